@@ -1,0 +1,16 @@
+// Package clock reads the machine's time since boot, which keeps running
+// through a suspend. Leases are counted on it, and every process of one machine
+// reads the same value, so a deadline can be handed from a node to its
+// processes. Times from different machines must never be compared.
+package clock
+
+import "time"
+
+// Time is an instant, in nanoseconds since the machine booted.
+type Time int64
+
+// Add returns the instant d after t.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns the time from u to t.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }

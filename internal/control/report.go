@@ -1,0 +1,60 @@
+package control
+
+import "time"
+
+// Handler stands for a route's HTTP handler where a method index is expected,
+// and NoRoute for work outside any request where a route index is.
+const (
+	Handler = -1
+	NoRoute = -1
+)
+
+// Report is what a node measured since its last report. Losing one is harmless.
+type Report struct {
+	Elapsed time.Duration
+	// CPU is what the node and all its processes used.
+	CPU      time.Duration
+	Profiles []Profile
+}
+
+// Profile is the traffic of one version. A process fills in Edges and Costs, and
+// a gateway Routes. Profiles are merged by appending their lists.
+type Profile struct {
+	Version Version
+	Routes  []RouteTraffic
+	Edges   []Edge
+	Costs   []Cost
+}
+
+// RouteTraffic counts the requests that a gateway pinned to the version.
+type RouteTraffic struct {
+	Route    int
+	Requests uint64
+	// Hops counts those that it sent to another machine.
+	Hops uint64
+	// Outcomes counts them by their Placewell-Outcome.
+	Outcomes map[string]uint64
+	// Latency counts them by LatencyBucket, without trailing zeros.
+	Latency []uint64
+}
+
+// Edge counts the calls from one method to another within one route.
+type Edge struct {
+	Route, From, To int
+	Calls           uint64
+	// Remote counts the calls that left the process.
+	Remote uint64
+	// Overlapped counts the calls made while the caller had another under way.
+	Overlapped uint64
+	// Bytes is the encoded size of the arguments and results of all the calls,
+	// estimated from a sample.
+	Bytes uint64
+}
+
+// Cost is the CPU that a sample of a method's runs used, without their calls.
+type Cost struct {
+	// Route is set only if Method is Handler.
+	Route, Method int
+	Samples       uint64
+	CPU           time.Duration
+}

@@ -1,0 +1,78 @@
+package control
+
+import "time"
+
+// Machine describes a node.
+type Machine struct {
+	Name        string
+	Incarnation Incarnation
+	// Address is where it serves binaries, and Gateway the URL for clients.
+	Address string
+	Gateway string
+	Zone    string
+	Labels  []string
+	Cores   float64
+	// ModuleMemory is the live heap, in bytes, that one version may hold here.
+	ModuleMemory int64
+}
+
+// Status is the whole state of a node. It is sent first on each connection to
+// the manager, and again whenever it changes.
+type Status struct {
+	Machine  Machine
+	Versions []VersionStatus
+	// Silent names machines that have stopped answering this one.
+	Silent []string
+	// Leaving is set while the node shuts down, so that work is moved away.
+	Leaving bool
+}
+
+// VersionStatus is the state of one version on a node. It is listed until the
+// last of its processes has exited.
+type VersionStatus struct {
+	Version   Version
+	HasBinary bool
+	// Problem says why the binary cannot be fetched or run.
+	Problem string
+	// Connected is set when the gateway can reach every route's module.
+	Connected bool
+	// Drained is set when the gateway will never admit to the version again and
+	// has none of its requests in flight.
+	Drained bool
+	// MaxHold is the longest that a request was held for this version's cut.
+	MaxHold   time.Duration
+	Processes []ProcessStatus
+}
+
+// ProcessStatus is the state of one process.
+type ProcessStatus struct {
+	// The node fills in these five. Incarnation is 0 while nothing runs.
+	Slot        string
+	Incarnation Incarnation
+	Address     string
+	PID         int
+	Crashes     int
+
+	// Running lists the modules that have started and take calls.
+	Running []ModuleStatus
+	// Busy lists the modules that hold memory while they start or stop.
+	Busy []int
+	// Problem says why a module did not start, a check failed or it crashed.
+	Problem string
+	// Connected is set when the process can reach every module.
+	Connected bool
+	// Checked is set once the checks that it was asked to run have passed.
+	Checked bool
+	// Swept names the tables whose sweep it has finished.
+	Swept []string
+	// Silent names machines that have stopped answering this process.
+	Silent []string
+}
+
+// ModuleStatus is what starting a module cost.
+type ModuleStatus struct {
+	Module int
+	// Memory is its live heap in bytes.
+	Memory    int64
+	StartTime time.Duration
+}

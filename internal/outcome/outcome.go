@@ -1,0 +1,44 @@
+// Package outcome names the ways in which a call can end. A call ran (it gave a
+// result or an error of its own), was refused (it provably never started), or
+// is unknown (it may have run, once, and must never be sent again).
+package outcome
+
+import (
+	"context"
+	"errors"
+	"fmt"
+)
+
+var (
+	// ErrRefused marks a call that never started, and so may be tried again.
+	ErrRefused = errors.New("refused")
+	// ErrUnknown marks a call that may have run.
+	ErrUnknown = errors.New("outcome unknown")
+)
+
+// Refused returns an error that matches ErrRefused. The format may use %w.
+func Refused(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", ErrRefused, fmt.Errorf(format, args...))
+}
+
+// Unknown returns an error that matches ErrUnknown. The format may use %w.
+func Unknown(format string, args ...any) error {
+	return fmt.Errorf("%w: %w", ErrUnknown, fmt.Errorf(format, args...))
+}
+
+// A Witness remembers that part of a request had an unknown outcome, whatever
+// the program then does with the error.
+type Witness interface{ SawUnknown() }
+
+// WitnessKey is the context key of a request's Witness.
+type WitnessKey struct{}
+
+// Note tells the Witness of ctx if err is an unknown outcome, and returns err.
+func Note(ctx context.Context, err error) error {
+	if errors.Is(err, ErrUnknown) {
+		if w, ok := ctx.Value(WitnessKey{}).(Witness); ok {
+			w.SawUnknown()
+		}
+	}
+	return err
+}
