@@ -1,0 +1,40 @@
+package pki
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const tokenFormat = "pw1"
+
+// Token returns a secret with which any number of machines can obtain a
+// certificate for role, until the given time. Any manager can check it alone.
+func (a *Authority) Token(role Role, until time.Time) string {
+	claim := fmt.Sprintf("%s.%s.%d", tokenFormat, role, until.Unix())
+	mac := hmac.New(sha256.New, a.key.Seed())
+	mac.Write([]byte(claim))
+	return claim + "." + hex.EncodeToString(mac.Sum(nil))
+}
+
+// CheckToken returns nil if token admits a machine to role now.
+func (a *Authority) CheckToken(token string, role Role) error {
+	parts := strings.Split(token, ".")
+	if len(parts) != 4 {
+		return errors.New("the join token is malformed")
+	}
+	seconds, err := strconv.ParseInt(parts[2], 10, 64)
+	until := time.Unix(seconds, 0)
+	if err != nil || !hmac.Equal([]byte(token), []byte(a.Token(role, until))) {
+		return fmt.Errorf("the join token is not one of this cluster's for a %s", role)
+	}
+	if time.Now().After(until) {
+		return fmt.Errorf("the join token expired on %s; make another with `placewell credential %s`", until.UTC().Format(time.DateOnly), role)
+	}
+	return nil
+}
