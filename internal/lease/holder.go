@@ -1,0 +1,94 @@
+package lease
+
+import (
+	"time"
+
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+)
+
+const (
+	// renewals is how many times a lease is renewed within its length.
+	renewals = 4
+	// retryEvery is the longest wait for a reply before asking again.
+	retryEvery = 500 * time.Millisecond
+	// idlePaces slows the requests of a holder that has no version to admit to.
+	idlePaces = 50
+	// minPace is the least time between two requests.
+	minPace = 2 * time.Millisecond
+)
+
+// Holder keeps one node's lease. Its user calls Ask whenever Due has come, and
+// on each new connection, without waiting for earlier replies; and passes every
+// reply to Take, which may move Due. It is not safe for concurrent use.
+type Holder struct {
+	self   control.Incarnation
+	rights Rights
+	// asked is when the latest request was sent, and answered when the latest
+	// request that has a reply was.
+	asked, answered clock.Time
+	length, pace    time.Duration
+}
+
+// NewHolder returns the holder for one run of a node. It has no rights.
+func NewHolder(self control.Incarnation) *Holder {
+	return &Holder{self: self, pace: minPace}
+}
+
+// Rights returns what the node may do.
+func (h *Holder) Rights() Rights { return h.rights }
+
+// Ask returns a request, which must not be sent before now.
+func (h *Holder) Ask(now clock.Time) Request {
+	h.asked = now
+	return Request{Holder: h.self, Sent: now}
+}
+
+// Take adds a grant that was received no later than now. It ignores one that
+// answers no request of this holder.
+func (h *Holder) Take(now clock.Time, g Grant) {
+	sent := g.Request.Sent
+	if g.Request.Holder != h.self || sent > h.asked {
+		return
+	}
+	h.answered, h.length, h.pace = max(h.answered, sent), g.Length, max(g.Pace, minPace)
+
+	r := &h.rights
+	if g.Floor > r.Floor {
+		r.Floor, r.OldFloor, r.OldUntil = g.Floor, r.Floor, r.Until
+	}
+	r.Until = max(r.Until, sent.Add(g.Length))
+	for _, right := range []Right{g.Older, g.Newer} {
+		r.widen(Window{right.Version, now.Add(right.After), sent.Add(right.For)})
+	}
+}
+
+// Due returns when to ask next.
+func (h *Holder) Due() clock.Time {
+	if h.asked == 0 {
+		return 0
+	}
+	wait := h.length / renewals
+	if h.answered < h.asked {
+		wait = retryEvery
+	}
+	return h.asked.Add(max(min(wait, h.toNextBound()/2), h.pace))
+}
+
+// toNextBound returns the time between the last request and the bound that
+// matters next. Asking at half of it tightens the bounds of a cut step by step,
+// and backs off again if the bound passes with no news.
+func (h *Holder) toNextBound() time.Duration {
+	r := h.rights
+	switch {
+	case r.Newer.Version == 0:
+		return 2 * idlePaces * h.pace
+	case h.asked < r.Older.Until && h.asked < r.Newer.From:
+		return r.Older.Until.Sub(h.asked)
+	case h.asked < r.Newer.From:
+		return r.Newer.From.Sub(h.asked)
+	case h.asked < r.Newer.Until:
+		return r.Newer.Until.Sub(h.asked)
+	}
+	return min(h.asked.Sub(r.Newer.Until), retryEvery)
+}
