@@ -31,6 +31,11 @@ const (
 	RoleAgent = "agent"
 )
 
+// ConfigEnv names the file of settings that a binary checks when it describes
+// itself, and uses when it serves by itself. If they are wrong, it says why on
+// its standard error and exits with status 1.
+const ConfigEnv = "PLACEWELL_CONFIG"
+
 // The descriptors that a process inherits from its node.
 const (
 	ControlFD = 3 // a socket to the node; the process exits when it closes

@@ -14,7 +14,18 @@ var (
 	ErrRefused = errors.New("refused")
 	// ErrUnknown marks a call that may have run.
 	ErrUnknown = errors.New("outcome unknown")
+	// ErrRefusedWithin marks a call that ran, and failed because one that it made
+	// was refused. It is what ErrRefused becomes when a method passes it up.
+	ErrRefusedWithin = errors.New("an inner call was refused")
+	// ErrPanicked marks a call that ran and panicked.
+	ErrPanicked = errors.New("panicked")
 )
+
+// Retryable reports whether the cause of err is a refusal, at any depth, and
+// nothing in it is unknown.
+func Retryable(err error) bool {
+	return (errors.Is(err, ErrRefused) || errors.Is(err, ErrRefusedWithin)) && !errors.Is(err, ErrUnknown)
+}
 
 // Refused returns an error that matches ErrRefused. The format may use %w.
 func Refused(format string, args ...any) error {

@@ -1,0 +1,28 @@
+package placewell
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/placewell/placewell/internal/agent"
+)
+
+// Version returns the number of the version that runs ctx's work, or 0 if ctx
+// does not come from the runtime.
+func Version(ctx context.Context) uint64 { return agent.Version(ctx) }
+
+// OlderVersionsGone reports whether no older version can run any more. Until
+// then, write to your own database only what the older version can read.
+func OlderVersionsGone(ctx context.Context) bool { return agent.OlderVersionsGone(ctx) }
+
+// Logger returns slog's default logger, with the version and ctx's module.
+func Logger(ctx context.Context) *slog.Logger { return agent.Logger(ctx) }
+
+// WithMetadata returns a context whose calls, and the calls that they make, carry
+// a value under key. A call may carry 16 KiB of metadata.
+func WithMetadata(ctx context.Context, key, value string) context.Context {
+	return agent.WithMetadata(ctx, key, value)
+}
+
+// Metadata returns the value that a caller set with WithMetadata, or "".
+func Metadata(ctx context.Context, key string) string { return agent.Metadata(ctx, key) }

@@ -1,0 +1,58 @@
+// Package decl holds what a program declares: its methods, modules and routes.
+// Compile checks the declarations and numbers them, the same way in every
+// process of one binary.
+package decl
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"reflect"
+
+	"github.com/placewell/placewell/internal/control"
+)
+
+// Module is a declared module. The values that its functions take as impl are
+// those that Open returns.
+type Module struct {
+	control.Module
+	// Type is the type of the value that Open returns.
+	Type reflect.Type
+	// NewConfig returns a pointer to an empty configuration. It is nil if the
+	// module takes none.
+	NewConfig func() any
+	Open      func(ctx context.Context, config any) (impl any, err error)
+
+	Bindings []Binding
+	Routes   []Route
+	Checks   []func(impl any, ctx context.Context) error
+	Tasks    []Task
+	// Problems are mistakes in the declaration, which Compile reports.
+	Problems []error
+}
+
+// Route is a declared HTTP route.
+type Route struct {
+	control.Route
+	Handler func(impl any) http.Handler
+}
+
+// Task is work that a module does outside any request.
+type Task struct {
+	// Job, if set, names work that runs on one replica only.
+	Job string
+	Run func(impl any, ctx context.Context) error
+}
+
+// Problemf records a mistake in the declaration.
+func (m *Module) Problemf(format string, args ...any) {
+	m.Problems = append(m.Problems, fmt.Errorf(format, args...))
+}
+
+// Expect records a problem unless the module's value can be given to what, a
+// function that takes a T.
+func Expect[T any](m *Module, what string) {
+	if want := reflect.TypeFor[T](); !m.Type.AssignableTo(want) {
+		m.Problemf("%s takes a %v, but the module's open function returns a %v", what, want, m.Type)
+	}
+}

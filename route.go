@@ -1,0 +1,56 @@
+package placewell
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/placewell/placewell/internal/agent"
+	"github.com/placewell/placewell/internal/agent/decl"
+)
+
+// DefaultTimeout bounds the requests of a route that sets no Timeout.
+const DefaultTimeout = 30 * time.Second
+
+// A RouteOption changes how a route is served.
+type RouteOption struct{ apply func(*decl.Route) }
+
+// Route serves an http.ServeMux pattern, such as "POST /orders/{id}", with a
+// method of the module.
+func Route[T any](pattern string, serve func(T, http.ResponseWriter, *http.Request), options ...RouteOption) Option {
+	return Mount(pattern, func(impl T) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(impl, w, r) })
+	}, options...)
+}
+
+// Mount serves a pattern with any http.Handler, such as a router with its
+// middleware. Each replica calls handler once, when it starts.
+func Mount[T any](pattern string, handler func(T) http.Handler, options ...RouteOption) Option {
+	return Option{func(m *decl.Module) {
+		decl.Expect[T](m, "the handler of "+pattern)
+		r := decl.Route{Handler: func(impl any) http.Handler { return handler(impl.(T)) }}
+		r.Pattern, r.Timeout = pattern, DefaultTimeout
+		for _, option := range options {
+			option.apply(&r)
+		}
+		m.Keyed = m.Keyed || r.KeyParam != ""
+		m.Routes = append(m.Routes, r)
+	}}
+}
+
+// KeyParam sends each request to the replica that owns the value of the named
+// path wildcard or query parameter. It makes the module keyed; see BindKeyed.
+func KeyParam(name string) RouteOption {
+	return RouteOption{func(r *decl.Route) { r.KeyParam = name }}
+}
+
+// Timeout bounds a request, streams included. An old version may have to wait
+// this long before it can exit.
+func Timeout(d time.Duration) RouteOption {
+	return RouteOption{func(r *decl.Route) { r.Timeout = d }}
+}
+
+// Fail ends a request that ran only in part. The client gets status 500 and the
+// outcome "failed", marked as retryable if Retryable(err); or "unknown" if any
+// call in the request had an unknown outcome. The error is logged, not sent.
+// Call it instead of writing a response, and then return.
+func Fail(w http.ResponseWriter, r *http.Request, err error) { agent.Fail(w, r, err) }
