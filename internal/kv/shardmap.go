@@ -1,0 +1,102 @@
+package kv
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"sync"
+)
+
+const (
+	// Slots is the number of parts into which keys are hashed. A slot is the
+	// least that moves between shards.
+	Slots = 1 << 16
+	// MaxShards is the most shards that a Map may have.
+	MaxShards = 128
+	// MaxServers is the most servers that a shard may have.
+	MaxServers = 9
+)
+
+// Map says which shard holds each key. It is immutable, and nil is the map with
+// no shards. A map is only a hint: each shard knows which slots it owns, and
+// turns away the rest.
+type Map struct {
+	// Epoch rises with each change.
+	Epoch uint64
+	// Shards holds the addresses of each shard's servers.
+	Shards [][]string
+	// Moving is set while the last shard is still being set up and filled.
+	Moving bool
+}
+
+// Add returns the map with one more shard. The caller makes it durable, passes
+// it to Client.Install until that succeeds, and then replaces it by Settled.
+func (m *Map) Add(servers []string) (*Map, error) {
+	next := &Map{Epoch: 1, Shards: [][]string{slices.Clone(servers)}, Moving: true}
+	if m != nil {
+		if m.Moving {
+			return nil, fmt.Errorf("%w: shard %d is still being added", ErrBadMap, len(m.Shards)-1)
+		}
+		next.Epoch, next.Shards = m.Epoch+1, slices.Concat(m.Shards, next.Shards)
+	}
+	if err := next.Validate(); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// Settled returns the map that follows m once its last shard has been filled.
+func (m *Map) Settled() *Map { return &Map{Epoch: m.Epoch + 1, Shards: m.Shards} }
+
+// Validate reports whether m is within the limits and names no server twice.
+func (m *Map) Validate() error {
+	if m == nil || len(m.Shards) == 0 || len(m.Shards) > MaxShards {
+		return fmt.Errorf("%w: it must have 1 to %d shards", ErrBadMap, MaxShards)
+	}
+	seen := map[string]bool{}
+	for _, servers := range m.Shards {
+		if len(servers) == 0 || len(servers) > MaxServers {
+			return fmt.Errorf("%w: a shard must have 1 to %d servers, not %d", ErrBadMap, MaxServers, len(servers))
+		}
+		for _, address := range servers {
+			if address == "" || seen[address] {
+				return fmt.Errorf("%w: the address %q is empty or already in use", ErrBadMap, address)
+			}
+			seen[address] = true
+		}
+	}
+	return nil
+}
+
+// Owner returns the shard that holds slot once m has settled.
+func (m *Map) Owner(slot int) int { return int(owners(len(m.Shards))[slot]) }
+
+// Slot returns the slot of the records with the given name, in every space.
+// It is part of the stored format.
+func Slot(name string) int {
+	// The multiplication breaks up the CRC's linearity, which would otherwise
+	// crowd names that differ in a few digits.
+	return int(crc32.ChecksumIEEE([]byte(name)) * 0x9e3779b1 >> 16)
+}
+
+var ownerTables sync.Map // by number of shards
+
+// owners returns each slot's shard. A new shard takes an equal share from the
+// top of every other, so slots move in long runs, only to the newest shard, and
+// never back. It is part of the stored format.
+func owners(shards int) *[Slots]uint8 {
+	if table, ok := ownerTables.Load(shards); ok {
+		return table.(*[Slots]uint8)
+	}
+	table := new([Slots]uint8)
+	for n := 2; n <= shards; n++ {
+		var kept [MaxShards]int
+		for slot, shard := range table {
+			if kept[shard]++; kept[shard] > Slots/n {
+				table[slot] = uint8(n - 1)
+			}
+		}
+	}
+	ownerTables.Store(shards, table)
+	return table
+}
