@@ -1,0 +1,183 @@
+package local
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Member is one manager, store replica or machine. Signals reach its server and
+// every process below that, as they would if they struck a whole host.
+type Member struct {
+	Name string
+	IP   netip.Addr
+	// Address is where it listens for other members.
+	Address string
+	// Gateway is the URL of a machine's gateway.
+	Gateway string
+	// Dir is its disk, and Log the file that takes its output.
+	Dir, Log string
+
+	binary string
+	args   []string
+
+	mu      sync.Mutex
+	run     *run          // nil until Start and after Kill
+	pastCPU time.Duration // of the runs that were killed
+}
+
+// run is one life of a member's server.
+type run struct {
+	process *os.Process
+	exited  chan struct{}
+	err     error // set before exited is closed
+}
+
+// Start starts the member's server, unless it was started and not killed since.
+func (m *Member) Start() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.run != nil {
+		return nil
+	}
+	log, err := os.OpenFile(m.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(m.binary, m.args...)
+	cmd.Stdout, cmd.Stderr = log, log
+	// Its own process group keeps a terminal's Ctrl-C from it.
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if err := Spawn(cmd); err != nil {
+		return fmt.Errorf("starting %s: %w", m.Name, err)
+	}
+	r := &run{process: cmd.Process, exited: make(chan struct{})}
+	go func() {
+		r.err = cmd.Wait()
+		close(r.exited)
+	}()
+	m.run = r
+	return nil
+}
+
+// PID is the process id of its server, or 0 if that is not running.
+func (m *Member) PID() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.run.pid()
+}
+
+func (r *run) pid() int {
+	if r == nil {
+		return 0
+	}
+	select {
+	case <-r.exited:
+		return 0
+	default:
+		return r.process.Pid
+	}
+}
+
+// Err is not nil if the server has exited without being killed. It quotes the log.
+func (m *Member) Err() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.run == nil || m.run.pid() != 0 {
+		return nil
+	}
+	log, _ := os.ReadFile(m.Log)
+	return fmt.Errorf("%s exited by itself (%s); its log ends:\n%s", m.Name, fmt.Sprint(m.run.err), lastLines(log, 10))
+}
+
+// Kill sends SIGKILL, and returns when the server has gone.
+func (m *Member) Kill() { m.kill(readProcesses()) }
+
+func (m *Member) kill(all processes) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if pid := m.run.pid(); pid != 0 {
+		m.pastCPU += all.cpu(pid)
+		_ = m.run.process.Kill() // fails only if it has just exited
+		all.signal(pid, syscall.SIGKILL)
+		<-m.run.exited
+	}
+	m.run = nil
+}
+
+// Pause sends SIGSTOP.
+func (m *Member) Pause() { m.signal(syscall.SIGSTOP) }
+
+// Resume sends SIGCONT.
+func (m *Member) Resume() { m.signal(syscall.SIGCONT) }
+
+func (m *Member) signal(s syscall.Signal) {
+	if pid := m.PID(); pid != 0 {
+		readProcesses().signal(pid, s)
+	}
+}
+
+// Child returns the process with that id if it runs below the member's server.
+// The handle never reaches another process that is later given the same id.
+func (m *Member) Child(pid int) (*os.Process, bool) {
+	server := m.PID()
+	if server == 0 || pid == server || !readProcesses().below(pid, server) {
+		return nil, false
+	}
+	p, err := os.FindProcess(pid)
+	return p, err == nil
+}
+
+// CPU is the time used so far by all members and their processes, dead or alive.
+func (c *Cluster) CPU() time.Duration {
+	var total time.Duration
+	for _, used := range c.CPUByMember() {
+		total += used
+	}
+	return total
+}
+
+// CPUByMember is CPU for each member's name.
+func (c *Cluster) CPUByMember() map[string]time.Duration {
+	all, used := readProcesses(), map[string]time.Duration{}
+	for _, m := range c.Members() {
+		m.mu.Lock()
+		used[m.Name] = m.pastCPU
+		if pid := m.run.pid(); pid != 0 {
+			used[m.Name] += all.cpu(pid)
+		}
+		m.mu.Unlock()
+	}
+	return used
+}
+
+func (m *Member) awaitListening(ctx context.Context) error {
+	address := m.Address
+	if m.Gateway != "" {
+		address = strings.TrimPrefix(m.Gateway, "http://")
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for {
+		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+		if err == nil {
+			return conn.Close()
+		}
+		if err := m.Err(); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%s does not listen (see %s): %w", m.Name, m.Log, err)
+		case <-time.After(20 * time.Millisecond):
+		}
+	}
+}

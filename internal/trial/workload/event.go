@@ -1,0 +1,131 @@
+package workload
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// The values of Event.Do.
+const (
+	Rollout   = "rollout"
+	BadBuild  = "bad_build"
+	Rollback  = "rollback"
+	Kill      = "kill"
+	Pause     = "pause"
+	Partition = "partition"
+	Wipe      = "wipe"
+	OldDisk   = "old_disk"
+)
+
+// The values of Event.Schema.
+const (
+	Same        = "same"
+	Convertible = "convertible"
+	Breaking    = "breaking"
+)
+
+// The values of Target.Kind.
+const (
+	Leader    = "leader"
+	Managers  = "managers"
+	Stores    = "stores"
+	Machines  = "machines"
+	OneModule = "module"
+)
+
+// Event is a command or a fault.
+type Event struct {
+	AtS    float64 `json:"at_s"`
+	Do     string  `json:"do"`
+	Schema string  `json:"schema"`
+	// Target is as in the file, and Who is its meaning.
+	Target string `json:"target"`
+	Who    Target `json:"-"`
+	// ForS is nil if the event is never undone.
+	ForS *float64 `json:"for_s"`
+	// From is "all" or "managers".
+	From string `json:"from"`
+}
+
+// IsFault reports whether the event strikes a target, rather than gives a command.
+func (e Event) IsFault() bool { return e.Do != Rollout && e.Do != BadBuild && e.Do != Rollback }
+
+// Has reports whether any event does that.
+func (w *Workload) Has(do string) bool {
+	return slices.ContainsFunc(w.Events, func(e Event) bool { return e.Do == do })
+}
+
+// Target says whom a fault strikes.
+type Target struct {
+	Kind    string
+	Module  string
+	count   int
+	percent float64
+}
+
+// Count is how many of that many members the target strikes.
+func (t Target) Count(members int) int {
+	if t.percent > 0 {
+		return int(math.Ceil(t.percent * float64(members) / 100))
+	}
+	return t.count
+}
+
+func (w *Workload) checkEvents() error {
+	for i := range w.Events {
+		if err := w.checkEvent(&w.Events[i]); err != nil {
+			return fmt.Errorf("events[%d]: %w", i, err)
+		}
+	}
+	slices.SortStableFunc(w.Events, func(a, b Event) int { return cmp.Compare(a.AtS, b.AtS) })
+	return nil
+}
+
+func (w *Workload) checkEvent(e *Event) (err error) {
+	e.Schema, e.From = cmp.Or(e.Schema, Same), cmp.Or(e.From, "all")
+	if err := cmp.Or(
+		oneOf("do", e.Do, Rollout, BadBuild, Rollback, Kill, Pause, Partition, Wipe, OldDisk),
+		oneOf("schema", e.Schema, Same, Convertible, Breaking),
+		oneOf("from", e.From, "all", Managers),
+		within("at_s", e.AtS, 0, maxSeconds),
+	); err != nil || !e.IsFault() {
+		return err
+	}
+	if e.ForS != nil {
+		if err := within("for_s", *e.ForS, 0, maxSeconds); err != nil {
+			return err
+		}
+	}
+	if e.Who, err = w.parseTarget(e.Target); err != nil {
+		return fmt.Errorf("target %q: %w", e.Target, err)
+	}
+	return nil
+}
+
+func (w *Workload) parseTarget(text string) (Target, error) {
+	kind, rest, _ := strings.Cut(text, ":")
+	number, isShare := strings.CutSuffix(rest, "%")
+	switch {
+	case text == Leader:
+		return Target{Kind: kind, count: 1}, nil
+	case kind == OneModule:
+		if !slices.ContainsFunc(w.Modules, func(m *Module) bool { return m.Name == rest }) {
+			return Target{}, errors.New("there is no such module")
+		}
+		return Target{Kind: kind, Module: rest}, nil
+	case kind == Machines && isShare:
+		if p, err := strconv.ParseFloat(number, 64); err == nil && p > 0 && p <= 100 {
+			return Target{Kind: kind, percent: p}, nil
+		}
+	case kind == Machines || kind == Managers || kind == Stores:
+		if n, err := strconv.Atoi(rest); err == nil && n > 0 {
+			return Target{Kind: kind, count: n}, nil
+		}
+	}
+	return Target{}, errors.New("want leader, managers:N, stores:N, machines:N, machines:N% or module:NAME")
+}
