@@ -4,7 +4,11 @@
 // processes. Times from different machines must never be compared.
 package clock
 
-import "time"
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
 
 // Time is an instant, in nanoseconds since the machine booted.
 type Time int64
@@ -14,3 +18,13 @@ func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 
 // Sub returns the time from u to t.
 func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
+
+// Now returns the present instant. It is a system call; to test a deadline on a
+// hot path, use Before.
+func Now() Time {
+	var ts unix.Timespec
+	if err := unix.ClockGettime(sinceBoot, &ts); err != nil {
+		panic("clock: " + err.Error())
+	}
+	return Time(ts.Nano())
+}
