@@ -1,0 +1,79 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// read is the goroutine of the connection. When it stops, it settles every call.
+func (c *Conn) read(frames *frameReader) {
+	var err error
+	for err == nil {
+		var h header
+		var payload []byte
+		if h, payload, err = frames.next(); err == nil {
+			err = c.receive(h, payload)
+		}
+	}
+	c.refuseNew(err)
+	c.out.stop()
+	c.mu.Lock()
+	if !errors.Is(err, errGoodbye) {
+		err = c.err
+	}
+	for _, k := range c.calls {
+		k.lost = true
+		c.settle(k, err)
+	}
+	c.watch.stop()
+	c.mu.Unlock()
+	close(c.done)
+}
+
+func (c *Conn) receive(h header, payload []byte) error {
+	if !c.heard.Load() {
+		c.heard.Store(true)
+		c.suspect.Store(false)
+	}
+	switch h.kind {
+	case kindPong:
+		return nil
+	case kindClosing:
+		c.refuseNew(errClosing)
+		return nil
+	case kindGoodbye:
+		return errGoodbye
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch k := c.calls[h.id]; {
+	case k == nil:
+		return nil // abandoned
+	case h.kind == kindReply:
+		return c.receiveReply(k, h, payload)
+	case k.pipe != nil:
+		return k.pipe.receive(h, payload)
+	}
+	return fmt.Errorf("unexpected frame of kind %d", h.kind)
+}
+
+func (c *Conn) receiveReply(k *call, h header, payload []byte) error {
+	if h.op != statusOK {
+		c.settle(k, &Error{Text: string(payload), status: h.op})
+		return nil
+	}
+	more := h.flags&flagMore != 0
+	if k.size+len(payload) > MaxMessage || more && (h.number < 0 || h.number > MaxMessage) {
+		return fmt.Errorf("a reply is over the limit of %d bytes", MaxMessage)
+	}
+	if more && k.size == 0 {
+		k.reply = slices.Grow(k.reply, int(h.number))
+	}
+	k.size += len(payload)
+	k.reply = append(k.reply, payload...)
+	if !more {
+		c.settle(k, nil)
+	}
+	return nil
+}

@@ -1,0 +1,187 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/buffer"
+	"github.com/placewell/placewell/internal/outcome"
+)
+
+// session is the serving end of a connection.
+type session struct {
+	out       *sender
+	handler   Handler
+	workers   *workers
+	anonymous bool
+
+	// Only the reader uses these.
+	parts      map[uint32]*buffer.Buffer // half-received requests; nil if refused
+	assembling int                       // their capacity
+
+	mu       sync.Mutex
+	calls    map[uint32]*served // until the reply is queued
+	draining bool
+	running  sync.WaitGroup
+}
+
+// read serves the connection until it ends, and then cancels its calls.
+func (s *session) read(frames *frameReader) {
+	for {
+		h, payload, err := frames.next()
+		if err != nil || s.receive(h, payload) != nil {
+			break
+		}
+	}
+	s.out.stop()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, k := range s.calls {
+		k.cancel()
+	}
+}
+
+func (s *session) receive(h header, payload []byte) error {
+	switch h.kind {
+	case kindCall:
+		return s.receiveCall(h, payload)
+	case kindPing:
+		s.out.control(header{kind: kindPong}, nil)
+	case kindCancel:
+		s.takeParts(h.id)
+		if k := s.find(h.id); k != nil {
+			k.cancel()
+		}
+	case kindData, kindEnd, kindWindow:
+		if k := s.find(h.id); k != nil && k.streamed {
+			return k.stream().receive(h, payload)
+		}
+	default:
+		return fmt.Errorf("unexpected frame of kind %d", h.kind)
+	}
+	return nil
+}
+
+func (s *session) find(id uint32) *served {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.calls[id]
+}
+
+func (s *session) takeParts(id uint32) (request *buffer.Buffer, begun bool) {
+	if request, begun = s.parts[id]; request != nil {
+		s.assembling -= cap(request.B)
+	}
+	delete(s.parts, id)
+	return request, begun
+}
+
+func (s *session) receiveCall(h header, payload []byte) error {
+	more := h.flags&flagMore != 0
+	request, begun := s.takeParts(h.id)
+	switch {
+	case begun:
+	case !more:
+		request = buffer.Get(len(payload))
+	case h.number <= 0 || h.number > MaxMessage || len(s.parts) >= MaxCalls:
+		return errors.New("a request is over the limits")
+	case !s.anonymous && s.assembling+int(h.number) <= maxAssembling:
+		request = buffer.Get(int(h.number))
+	}
+	if request != nil {
+		if len(payload) > cap(request.B)-len(request.B) {
+			return errors.New("a request is longer than it said")
+		}
+		request.B = append(request.B, payload...)
+	}
+	switch {
+	case more:
+		if s.parts[h.id] = request; request != nil {
+			s.assembling += cap(request.B)
+		}
+	case request == nil:
+		s.out.control(errorFrame(h.id, outcome.Refused("the connection has no room for so large a request")))
+	default:
+		return s.start(h, request)
+	}
+	return nil
+}
+
+func (s *session) start(h header, request *buffer.Buffer) error {
+	k := &served{session: s, id: h.id, op: h.op, streamed: h.flags&flagStream != 0, request: request}
+	if h.number > 0 {
+		k.deadline = time.Now().Add(time.Duration(h.number))
+	}
+	limit := MaxCalls
+	if s.anonymous {
+		limit = maxAnonymousCalls
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.calls[h.id] != nil:
+		return fmt.Errorf("call %d is already under way", h.id)
+	case s.draining:
+		s.out.control(errorFrame(h.id, outcome.Refused("%w", errClosing)))
+	case len(s.calls) >= limit:
+		s.out.control(errorFrame(h.id, outcome.Refused("the limit of %d calls on one connection is reached", limit)))
+	default:
+		s.calls[h.id] = k
+		s.running.Add(1)
+		s.workers.run(k)
+	}
+	return nil
+}
+
+// serve runs a call on a worker.
+func (s *session) serve(k *served) {
+	scratch := buffer.Get(len(k.request.B))
+	var reply []byte
+	err := k.Err()
+	if err != nil {
+		err = outcome.Refused("%w", err)
+	} else if reply, err = s.handler(k, k.op, k.request.B, scratch.B); err == nil && len(reply) > MaxMessage {
+		err = fmt.Errorf("a reply of %d bytes is over the limit of %d", len(reply), MaxMessage)
+	}
+	k.cancel()
+	h := header{kind: kindReply, id: k.id}
+	if err != nil {
+		h, reply = errorFrame(k.id, err)
+	}
+	s.mu.Lock()
+	others := len(s.calls) > 1
+	s.mu.Unlock()
+	// If this fails the connection is lost, which the caller will find out.
+	_, _ = s.out.message(context.Background(), h, reply, others)
+	scratch.Free()
+	k.request.Free()
+
+	s.mu.Lock()
+	delete(s.calls, k.id)
+	s.leaveIfDrained()
+	s.mu.Unlock()
+	s.running.Done()
+}
+
+// drain starts no more calls, and ends the connection after the last.
+func (s *session) drain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.draining {
+		s.draining = true
+		s.out.control(header{kind: kindClosing}, nil)
+		s.leaveIfDrained()
+	}
+}
+
+// leaveIfDrained lets the client close first: closing a socket with unread bytes
+// resets it, and the goodbye could be lost. The caller holds mu.
+func (s *session) leaveIfDrained() {
+	if s.draining && len(s.calls) == 0 {
+		s.out.control(header{kind: kindGoodbye}, nil)
+		_ = s.out.socket.SetReadDeadline(time.Now().Add(linger)) // fails only if closed
+	}
+}

@@ -1,0 +1,144 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// socket is a connection that can be written without blocking. It lies beneath
+// TLS and collects its records, so that a whole batch leaves in one system call.
+type socket struct {
+	net.Conn
+	raw    syscall.RawConn // nil if the connection has no descriptor
+	secure *tls.Conn       // nil if the link is plain
+
+	// The TLS layer may write while it reads, so these need a lock.
+	mu         sync.Mutex
+	collecting bool
+	records    []byte
+
+	// Only the one flusher uses these. They spare tryWrite an allocation.
+	attempt func(fd uintptr) bool
+	pending []byte
+	written int
+}
+
+func newSocket(conn net.Conn) *socket {
+	s := &socket{Conn: conn}
+	if c, ok := conn.(syscall.Conn); ok {
+		if raw, err := c.SyscallConn(); err == nil {
+			s.raw = raw
+		}
+	}
+	s.attempt = func(fd uintptr) bool {
+		// An error is left for the blocking write that follows to report.
+		n, _ := syscall.Write(int(fd), s.pending)
+		s.written = max(n, 0)
+		return true
+	}
+	if _, ok := conn.(*net.TCPConn); ok && s.raw != nil {
+		// What waits in the kernel cannot be passed by a small call, so keep it short.
+		// Without the option the link is only slower.
+		_ = s.raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*bulkLimit)
+		})
+	}
+	return s
+}
+
+// local reports whether the connection stays on this machine, and so needs no TLS.
+func (s *socket) local() bool {
+	network := s.LocalAddr().Network()
+	return network == "unix" || network == "pipe"
+}
+
+// checkUser returns an error if a Unix socket's peer is another user.
+func (s *socket) checkUser() error {
+	if s.raw == nil {
+		return nil
+	}
+	var peer *unix.Ucred
+	var err error
+	controlErr := s.raw.Control(func(fd uintptr) {
+		peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED)
+	})
+	if err := errors.Join(controlErr, err); err != nil {
+		return fmt.Errorf("identify the local peer: %w", err)
+	}
+	if int(peer.Uid) != os.Geteuid() {
+		return fmt.Errorf("the local peer is user %d, not %d", peer.Uid, os.Geteuid())
+	}
+	return nil
+}
+
+// startTLS shakes hands as side, which is tls.Client or tls.Server.
+func (s *socket) startTLS(side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
+	config = config.Clone()
+	config.DynamicRecordSizingDisabled = true
+	s.secure = side(s, config)
+	if err := s.secure.Handshake(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.collecting = true
+	return nil
+}
+
+// Write is for the TLS layer alone.
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.collecting {
+		return s.Conn.Write(p)
+	}
+	s.records = append(s.records, p...)
+	return len(p), nil
+}
+
+func (s *socket) frames() *frameReader {
+	if s.secure != nil {
+		return &frameReader{from: s.secure}
+	}
+	return &frameReader{from: s.Conn}
+}
+
+// seal trades frames for the bytes that carry them on this link.
+func (s *socket) seal(frames []byte) ([]byte, error) {
+	if s.secure == nil {
+		return frames, nil
+	}
+	_, err := s.secure.Write(frames)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sealed := s.records
+	s.records = frames[:0]
+	return sealed, err
+}
+
+// tryWrite writes as much of p as the socket takes at once.
+func (s *socket) tryWrite(p []byte) int {
+	if s.raw == nil {
+		return 0
+	}
+	s.pending, s.written = p, 0
+	_ = s.raw.Write(s.attempt) // as in attempt
+	s.pending = nil
+	return s.written
+}
+
+// writeFrame writes one frame, before the connection has a sender.
+func (s *socket) writeFrame(h header, payload []byte) error {
+	sealed, err := s.seal(appendFrame(nil, h, payload))
+	if err == nil {
+		_, err = s.Conn.Write(sealed)
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package rpc
+
+import (
+	"context"
+	"io"
+)
+
+// Stream is a call that also carries bytes in both directions. A writer waits
+// while the other end has 256 KiB unread, and other calls go on meanwhile. One
+// goroutine may read while another writes.
+type Stream struct {
+	ctx       context.Context
+	conn      *Conn
+	call      call
+	pipe      pipe
+	stop      func() bool
+	writeDone bool
+}
+
+// Open starts a call whose handler can use StreamOf. It does not wait for the
+// server, so a refusal may come later. Every error of its own is a refusal. The
+// call is bound to ctx, and the caller must Close it.
+func (c *Conn) Open(ctx context.Context, op uint16, request []byte) (*Stream, error) {
+	s := &Stream{ctx: ctx, conn: c}
+	s.pipe.init(c.out, 0)
+	s.call.pipe = &s.pipe
+	if err := c.start(ctx, &s.call, header{kind: kindCall, flags: flagStream, op: op}, request); err != nil {
+		return nil, err
+	}
+	s.stop = context.AfterFunc(ctx, func() { c.abandon(&s.call, ctx.Err()) })
+	return s, nil
+}
+
+// Read returns what the handler wrote, and then io.EOF if the handler succeeded,
+// or else the error of Result.
+func (s *Stream) Read(b []byte) (int, error) {
+	n, err := s.pipe.read(b)
+	if err == nil {
+		return n, nil
+	}
+	if _, err := s.Result(); err != nil {
+		return 0, err
+	}
+	return 0, io.EOF
+}
+
+// Write sends bytes to the handler. If the call has ended, it returns the error
+// of Result, or io.ErrClosedPipe if the handler succeeded without them.
+func (s *Stream) Write(b []byte) (int, error) {
+	if s.writeDone {
+		return 0, errWriteEnd
+	}
+	n, err := s.pipe.write(s.ctx, b)
+	if err == nil {
+		return n, nil
+	}
+	if _, err := s.Result(); err != nil {
+		return n, err
+	}
+	return n, io.ErrClosedPipe
+}
+
+// CloseWrite makes the handler read io.EOF after what has been written. If the
+// call has failed, Result says so.
+func (s *Stream) CloseWrite() error {
+	if !s.writeDone {
+		s.writeDone = true
+		s.conn.out.control(header{kind: kindEnd, id: s.call.id}, nil)
+	}
+	return nil
+}
+
+// Result waits for the call to end, and returns what Call would have.
+func (s *Stream) Result() ([]byte, error) {
+	s.pipe.awaitEnd()
+	return s.conn.result(&s.call)
+}
+
+// Close cancels the call, unless it has ended.
+func (s *Stream) Close() error {
+	s.stop()
+	s.conn.abandon(&s.call, context.Canceled)
+	return nil
+}
+
+// StreamOf returns the handler's end of a Stream, given the handler's context.
+// It fails once that context is done. It is nil if the call was made by Call.
+func StreamOf(ctx context.Context) io.ReadWriter {
+	k, ok := ctx.Value(servedKey{}).(*served)
+	if !ok || !k.streamed {
+		return nil
+	}
+	p := k.stream()
+	context.AfterFunc(k, func() { p.end(k.Err()) })
+	return handlerStream{k, p}
+}
+
+type handlerStream struct {
+	ctx  context.Context
+	pipe *pipe
+}
+
+func (s handlerStream) Read(b []byte) (int, error)  { return s.pipe.read(b) }
+func (s handlerStream) Write(b []byte) (int, error) { return s.pipe.write(s.ctx, b) }

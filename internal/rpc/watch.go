@@ -1,0 +1,93 @@
+package rpc
+
+import (
+	"cmp"
+	"time"
+)
+
+// Patience says how long a server may be silent while calls wait for it. It is
+// pinged after half of Suspect, and a live one answers however slow its handlers
+// are. A connection with no call under way sends nothing.
+type Patience struct {
+	// Suspect is when the connection stops being Responsive. The default is 500 ms.
+	Suspect time.Duration
+	// GiveUp is when it is closed. The default is 8 s, or twice Suspect if that is more.
+	GiveUp time.Duration
+}
+
+var defaultPatience = Patience{Suspect: 500 * time.Millisecond}
+
+func (p Patience) or(other Patience) Patience {
+	return Patience{cmp.Or(p.Suspect, other.Suspect), cmp.Or(p.GiveUp, other.GiveUp)}
+}
+
+const ticksToSuspect = 4
+
+// watch notices a silent server, with one timer for all of a connection's calls.
+// It counts ticks rather than time, so that a pause of this process is not
+// blamed on the other. Conn.mu guards it.
+type watch struct {
+	Patience
+	timer   *time.Timer
+	running bool
+	quiet   int // ticks since the server was last heard
+}
+
+func (w *watch) period() time.Duration { return max(w.Suspect/ticksToSuspect, time.Millisecond) }
+
+// untilTick aligns the ticks of all connections, so that they share a wake-up.
+func (w *watch) untilTick() time.Duration {
+	return w.period() - time.Duration(time.Now().UnixNano())%w.period()
+}
+
+func (w *watch) stop() {
+	if w.running = false; w.timer != nil {
+		w.timer.Stop()
+	}
+}
+
+func (c *Conn) startWatch() {
+	w := &c.watch
+	if w.running {
+		return
+	}
+	w.running = true
+	w.quiet = -1 // the first tick comes early, and does not count
+	c.heard.Store(false)
+	if w.timer == nil {
+		w.timer = time.AfterFunc(w.untilTick(), c.tick)
+	} else {
+		w.timer.Reset(w.untilTick())
+	}
+}
+
+func (c *Conn) tick() {
+	ping, giveUp := c.countSilence()
+	if ping {
+		c.out.control(header{kind: kindPing}, nil)
+	}
+	if giveUp {
+		c.refuseNew(errSilent)
+		c.out.socket.Close()
+	}
+}
+
+func (c *Conn) countSilence() (ping, giveUp bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	w := &c.watch
+	heard := c.heard.Swap(false)
+	if w.quiet++; heard {
+		w.quiet = 0
+	}
+	c.suspect.Store(w.quiet >= ticksToSuspect)
+	// Silence goes on being counted after its calls have given up: otherwise calls
+	// with short deadlines would never find out that the server is gone.
+	if !w.running || len(c.calls) == 0 && heard {
+		w.running = false
+		return false, false
+	}
+	w.timer.Reset(w.untilTick())
+	limit := cmp.Or(w.GiveUp, max(8*time.Second, 2*w.Suspect))
+	return w.quiet == ticksToSuspect/2, time.Duration(w.quiet)*w.period() >= limit
+}
