@@ -29,11 +29,12 @@ type Conn struct {
 	suspect  atomic.Bool // the server is silent
 	closing  atomic.Bool // err is set
 
-	mu     sync.Mutex
-	calls  map[uint32]*call
-	lastID uint32
-	err    error // why no new call is made
-	watch  watch
+	mu      sync.Mutex
+	calls   map[uint32]*call
+	lastID  uint32
+	err     error // why no new call is made
+	retired bool
+	watch   watch
 }
 
 // call is a call under way. Whoever takes it out of Conn.calls settles it.
@@ -80,6 +81,22 @@ func (c *Conn) Close() error {
 	c.out.socket.Close()
 	<-c.done
 	return nil
+}
+
+// Retire refuses new calls, and closes the connection once those under way end.
+func (c *Conn) Retire() {
+	c.refuseNew(net.ErrClosed)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.retired = true
+	c.closeIfRetired()
+}
+
+// closeIfRetired is called with mu held.
+func (c *Conn) closeIfRetired() {
+	if c.retired && len(c.calls) == 0 {
+		c.out.socket.Close()
+	}
 }
 
 // Call runs op at the server, and appends its reply to reply, which may be nil.
@@ -161,6 +178,7 @@ func (c *Conn) settle(k *call, err error) {
 	} else {
 		k.done <- struct{}{}
 	}
+	c.closeIfRetired()
 }
 
 // abandon gives up on k, unless it has ended.
