@@ -1,0 +1,154 @@
+package codec
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"sync"
+)
+
+// compiled maps a reflect.Type to its *program, or to why it has none.
+var compiled sync.Map
+
+func compile(t reflect.Type) (*program, error) {
+	result, ok := compiled.Load(t)
+	if !ok {
+		c := compiler{programs: map[reflect.Type]*program{}}
+		if p, err := c.program(t, t.String()); err != nil {
+			result = err
+		} else {
+			p.strings = p.reachesString(map[*program]bool{})
+			result = p
+		}
+		compiled.Store(t, result)
+	}
+	if p, ok := result.(*program); ok {
+		return p, nil
+	}
+	return nil, result.(error)
+}
+
+// A compiler holds the programs of the types that one root type reaches,
+// including unfinished ones, to which recursive types refer.
+type compiler struct{ programs map[reflect.Type]*program }
+
+func (c *compiler) program(t reflect.Type, path string) (*program, error) {
+	if p, ok := c.programs[t]; ok {
+		return p, nil
+	}
+	p := &program{typ: t, size: t.Size()}
+	c.programs[t] = p
+	return p, c.fill(p, path)
+}
+
+func (c *compiler) fill(p *program, path string) error {
+	err := c.emit(p, p.typ, 0, path)
+	p.finish()
+	return err
+}
+
+// emit adds to p the ops for a t at offset. A type travels by its structure if
+// it can, and else by its own methods for marshalling.
+func (c *compiler) emit(p *program, t reflect.Type, offset uintptr, path string) error {
+	custom := delegated(t)
+	if custom == nil {
+		if custom = marshaller(t); custom == nil {
+			return c.emitStructure(p, t, offset, path)
+		}
+		before, ops := maps.Clone(c.programs), append([]op(nil), p.ops...)
+		if c.emitStructure(p, t, offset, path) == nil {
+			return nil
+		}
+		c.programs, p.ops = before, ops
+	}
+	p.add(op{code: opCustom, offset: offset, typ: t, custom: custom})
+	return nil
+}
+
+func (c *compiler) emitStructure(p *program, t reflect.Type, offset uintptr, path string) (err error) {
+	if reason := unfit(t); reason != "" {
+		return fmt.Errorf("%s cannot travel between processes: %s %s", path, t, reason)
+	}
+	o := op{offset: offset, typ: t}
+	switch t.Kind() {
+	case reflect.Struct:
+		return c.emitFields(p, t, offset, path)
+	case reflect.Array:
+		return c.emitArray(p, t, offset, path)
+	case reflect.Bool:
+		o.code, o.length = opBool, 1
+	case reflect.String:
+		o.code = opString
+	case reflect.Slice:
+		o.code = opSlice
+		o.elem, err = c.program(t.Elem(), path+"[]")
+	case reflect.Pointer:
+		o.code = opPointer
+		o.elem, err = c.program(t.Elem(), path)
+	case reflect.Map:
+		o.code = opMap
+		if o.key, err = c.program(t.Key(), path+"[key]"); err == nil {
+			o.elem, err = c.program(t.Elem(), path+"[]")
+		}
+	default:
+		o.code, o.length = opBytes, int(t.Size())
+	}
+	p.add(o)
+	return err
+}
+
+func (c *compiler) emitFields(p *program, t reflect.Type, offset uintptr, path string) error {
+	emit := func(f reflect.StructField, at uintptr, path string) error { return c.emit(p, f.Type, at, path) }
+	if isProtobuf(t) {
+		emit = func(f reflect.StructField, at uintptr, path string) error {
+			return c.emitProtobufField(p, t, f, at, path)
+		}
+	}
+	for f := range t.Fields() {
+		if f.Name == "_" {
+			continue
+		}
+		if err := emit(f, offset+f.Offset, path+"."+f.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *compiler) emitArray(p *program, t reflect.Type, offset uintptr, path string) error {
+	if t.Len() == 0 {
+		return nil
+	}
+	// The element's shared program may be unfinished, so it gets one of its own.
+	elem := &program{typ: t.Elem(), size: t.Elem().Size()}
+	if err := c.fill(elem, path+"[]"); err != nil || elem.size == 0 {
+		return err
+	}
+	if elem.raw {
+		p.add(op{code: opBytes, offset: offset, length: int(t.Size())})
+	} else {
+		p.add(op{code: opArray, offset: offset, length: t.Len(), elem: elem})
+	}
+	return nil
+}
+
+// unfit says why a t means nothing in another process, or returns "".
+func unfit(t reflect.Type) string {
+	switch t.Kind() {
+	case reflect.Interface:
+		return "is an interface; use a concrete type, or a struct with a pointer for each alternative"
+	case reflect.Func:
+		return "is a function"
+	case reflect.Chan:
+		return "is a channel"
+	case reflect.Uintptr, reflect.UnsafePointer:
+		return "is an address"
+	}
+	switch t.PkgPath() {
+	case "sync":
+		return "coordinates the goroutines of one process"
+	case "unique", "weak":
+		return "depends on an address"
+	}
+	return ""
+}

@@ -1,0 +1,170 @@
+package codec
+
+import (
+	"encoding/binary"
+	"fmt"
+	"reflect"
+	"slices"
+	"unsafe"
+)
+
+// headerSize is the room for the total length of a message's strings.
+const headerSize = 4
+
+type encoder struct {
+	budget
+	// limit is the length that the buffer may reach.
+	limit       int
+	stringBytes int
+}
+
+func encode(buf []byte, p *program, v unsafe.Pointer) ([]byte, error) {
+	e := encoder{limit: len(buf) + MaxSize}
+	out := buf
+	if p.strings {
+		out = binary.LittleEndian.AppendUint32(out, 0)
+	}
+	if out = e.values(out, p, v, 1); len(out) > e.limit {
+		e.fail(ErrTooLarge)
+	}
+	if e.err != nil {
+		return buf, e.err
+	}
+	if p.strings {
+		binary.LittleEndian.PutUint32(out[len(buf):], uint32(e.stringBytes))
+	}
+	return out, nil
+}
+
+// values appends n neighbouring values. It is the hot loop: the common leaves
+// are handled here, and the buffer stays in registers.
+func (e *encoder) values(buf []byte, p *program, first unsafe.Pointer, n int) []byte {
+	if p.raw {
+		return append(buf, unsafe.Slice((*byte)(first), n*int(p.size))...)
+	}
+	for i := range uintptr(n) {
+		for j := range p.ops {
+			o := &p.ops[j]
+			at := unsafe.Add(first, i*p.size+o.offset)
+			switch o.code {
+			case opBytes, opBool:
+				buf = appendBytes(buf, at, o.length)
+			case opString:
+				s := *(*string)(at)
+				if len(s) > e.limit-len(buf) {
+					e.fail(ErrTooLarge)
+					return buf
+				}
+				e.stringBytes += len(s)
+				buf = binary.AppendUvarint(buf, uint64(len(s)))
+				buf = appendBytes(buf, unsafe.Pointer(unsafe.StringData(s)), len(s))
+			default:
+				if buf = e.composite(buf, o, at); e.err != nil {
+					return buf
+				}
+			}
+		}
+	}
+	return buf
+}
+
+func appendBytes(buf []byte, from unsafe.Pointer, n int) []byte {
+	return append(buf, unsafe.Slice((*byte)(from), n)...)
+}
+
+func (e *encoder) composite(buf []byte, o *op, at unsafe.Pointer) []byte {
+	switch o.code {
+	case opArray:
+		return e.values(buf, o.elem, at, o.length)
+	case opSlice:
+		s := (*sliceHeader)(at)
+		return e.elements(buf, o.elem, s.data, s.len)
+	case opPointer:
+		return e.elements(buf, o.elem, *(*unsafe.Pointer)(at), 1)
+	case opMap:
+		return e.entries(buf, o, o.value(at))
+	case opUnion:
+		return e.variant(buf, o, o.value(at))
+	case opCustom:
+		return e.custom(buf, o, at)
+	}
+	return buf
+}
+
+func (e *encoder) elements(buf []byte, p *program, first unsafe.Pointer, n int) []byte {
+	if first == nil {
+		return append(buf, 0)
+	}
+	if !e.enter(n, p.size) {
+		return buf
+	}
+	buf = binary.AppendUvarint(buf, uint64(n)+1)
+	if !p.raw {
+		buf = slices.Grow(buf, n*p.minWire)
+	}
+	buf = e.values(buf, p, first, n)
+	e.leave()
+	return buf
+}
+
+func (e *encoder) entries(buf []byte, o *op, m reflect.Value) []byte {
+	if m.IsNil() {
+		return append(buf, 0)
+	}
+	if !e.enter(m.Len(), o.key.size+o.elem.size) {
+		return buf
+	}
+	buf = binary.AppendUvarint(buf, uint64(m.Len())+1)
+	entry := o.entry()
+	for it := m.MapRange(); e.err == nil && it.Next(); {
+		entry.load(it)
+		buf = e.values(buf, o.key, entry.keyAt, 1)
+		buf = e.values(buf, o.elem, entry.elemAt, 1)
+	}
+	e.leave()
+	return buf
+}
+
+func (e *encoder) variant(buf []byte, o *op, union reflect.Value) []byte {
+	if union.IsNil() {
+		return append(buf, 0)
+	}
+	index, box, err := o.unbox(union)
+	if err != nil {
+		e.fail(err)
+		return buf
+	}
+	return e.values(binary.AppendUvarint(buf, uint64(index)+1), o.variants[index], box.UnsafePointer(), 1)
+}
+
+// custom writes the length after the bytes are known, making room for it in the
+// rare case that it takes more than one byte.
+func (e *encoder) custom(buf []byte, o *op, at unsafe.Pointer) []byte {
+	start := len(buf)
+	out, err := o.custom.append(append(buf, 0), at)
+	if err != nil {
+		e.fail(fmt.Errorf("encoding %s: %w", o.typ, err))
+		return buf
+	}
+	if len(out) > e.limit {
+		e.fail(ErrTooLarge)
+	}
+	var length [binary.MaxVarintLen64]byte
+	return slices.Replace(out, start, start+1, binary.AppendUvarint(length[:0], uint64(len(out)-start-1))...)
+}
+
+// An entry is addressable room for one key and element of a map.
+type entry struct {
+	key, elem     reflect.Value
+	keyAt, elemAt unsafe.Pointer
+}
+
+func (o *op) entry() entry {
+	key, elem := reflect.New(o.key.typ), reflect.New(o.elem.typ)
+	return entry{key.Elem(), elem.Elem(), key.UnsafePointer(), elem.UnsafePointer()}
+}
+
+func (e *entry) load(it *reflect.MapIter) {
+	e.key.SetIterKey(it)
+	e.elem.SetIterValue(it)
+}

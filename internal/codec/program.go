@@ -1,0 +1,182 @@
+package codec
+
+import (
+	"reflect"
+	"slices"
+	"unsafe"
+)
+
+// The wire format. A count is a uvarint: 0 for nil, else the length plus one.
+//
+//	message   [4 bytes: total length of its strings, if the type can have any] value
+//	numbers   as in memory, without padding
+//	bool      0 or 1
+//	string    uvarint length, bytes
+//	slice     count, elements
+//	pointer   count (0 or 2), element
+//	map       count, (key, element)...
+//	union     uvarint 0 for nil or the variant's index plus one, variant
+//	custom    uvarint length, bytes
+
+// A program is the compiled form of a type: its leaves, in order of offset, with
+// nested structs flattened and neighbouring numbers merged into one run.
+type program struct {
+	typ  reflect.Type
+	size uintptr
+	ops  []op
+	// shared holds the ops whose memory an assignment does not copy.
+	shared []op
+	// minWire is the least that a value takes on the wire.
+	minWire int
+	// raw is set if a value's memory is its encoding.
+	raw bool
+	// strings is set if a value may reach a string.
+	strings bool
+}
+
+type opCode uint8
+
+const (
+	opBytes opCode = iota
+	opBool
+	opString
+	opArray
+	opSlice
+	opPointer
+	opMap
+	opUnion
+	opCustom
+	opScratch // is not sent, and arrives as zero
+)
+
+// An op handles the leaf at one offset.
+type op struct {
+	code   opCode
+	offset uintptr
+	// length counts bytes for opBytes and opBool, and elements for opArray.
+	length    int
+	typ       reflect.Type
+	key, elem *program
+	variants  []*program
+	custom    *custom
+}
+
+func (p *program) flat() bool { return len(p.shared) == 0 }
+
+// add appends o, merging it with a run of bytes that it continues.
+func (p *program) add(o op) {
+	if last := len(p.ops) - 1; o.code == opBytes && last >= 0 {
+		if run := &p.ops[last]; run.code == opBytes && run.offset+uintptr(run.length) == o.offset {
+			run.length += o.length
+			return
+		}
+	}
+	p.ops = append(p.ops, o)
+}
+
+// finish derives what follows from ops alone. It looks into no other program but
+// an array's element, which cannot be recursive and so is already finished.
+func (p *program) finish() {
+	for _, o := range p.ops {
+		switch o.code {
+		case opBytes:
+			p.minWire += o.length
+		case opArray:
+			p.minWire += o.length * o.elem.minWire
+		case opScratch:
+		default:
+			p.minWire++
+		}
+		if o.code > opArray || o.code == opArray && !o.elem.flat() {
+			p.shared = append(p.shared, o)
+		}
+	}
+	p.raw = p.size == 0 || len(p.ops) == 1 && p.ops[0].code == opBytes && uintptr(p.ops[0].length) == p.size
+}
+
+func (p *program) reachesString(seen map[*program]bool) bool {
+	if p == nil || seen[p] {
+		return false
+	}
+	seen[p] = true
+	reaches := func(p *program) bool { return p.reachesString(seen) }
+	return slices.ContainsFunc(p.ops, func(o op) bool {
+		return o.code == opString || reaches(o.key) || reaches(o.elem) || slices.ContainsFunc(o.variants, reaches)
+	})
+}
+
+// value returns the leaf at p, which can be set even if its field is unexported.
+func (o *op) value(p unsafe.Pointer) reflect.Value { return reflect.NewAt(o.typ, p).Elem() }
+
+// sliceHeader is the layout of every slice.
+type sliceHeader struct {
+	data     unsafe.Pointer
+	len, cap int
+}
+
+// nothing is what empty slices point to.
+var nothing struct{}
+
+// makeSlice replaces the slice at p with one of n zero elements.
+func (o *op) makeSlice(p unsafe.Pointer, n int) unsafe.Pointer {
+	s := (*sliceHeader)(p)
+	*s = sliceHeader{data: unsafe.Pointer(&nothing)}
+	if n > 0 && o.elem.size > 0 {
+		o.value(p).Grow(n)
+	}
+	s.len, s.cap = n, n
+	return s.data
+}
+
+// copySlice replaces the slice at p with a shallow copy.
+func (o *op) copySlice(p unsafe.Pointer) unsafe.Pointer {
+	old := *(*sliceHeader)(p)
+	fresh := o.makeSlice(p, old.len)
+	reflect.Copy(o.value(p), o.value(unsafe.Pointer(&old)))
+	return fresh
+}
+
+// cloneSlice replaces the slice at p with n raw elements copied from memory,
+// which saves clearing them first. Go aligns an allocation whose size is a
+// multiple of an alignment to that alignment.
+func cloneSlice(p unsafe.Pointer, n int, memory []byte) {
+	data := unsafe.Pointer(&nothing)
+	if len(memory) > 0 {
+		fresh := make([]byte, len(memory))
+		copy(fresh, memory)
+		data = unsafe.Pointer(&fresh[0])
+	}
+	*(*sliceHeader)(p) = sliceHeader{data, n, n}
+}
+
+// A budget holds one walk to the limits. Encoding, decoding and copying charge
+// it alike, so that they fail on the same values.
+type budget struct {
+	depth, memory int
+	err           error
+}
+
+// enter charges for going into n elements of size bytes. If it returns true,
+// the caller must call leave.
+func (b *budget) enter(n int, size uintptr) bool {
+	switch {
+	case b.err != nil:
+	case b.depth >= MaxDepth:
+		b.err = ErrTooDeep
+	case n > MaxMemory || b.memory+n*max(int(size), 1) > MaxMemory:
+		b.err = ErrTooLarge
+	default:
+		b.depth++
+		b.memory += n * max(int(size), 1)
+		return true
+	}
+	return false
+}
+
+func (b *budget) leave() { b.depth-- }
+
+func (b *budget) fail(err error) {
+	if b.err == nil {
+		b.err = err
+	}
+}

@@ -1,0 +1,148 @@
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"reflect"
+	"sync"
+	"time"
+	"unsafe"
+)
+
+// A time travels as its instant and its zone, without the monotonic reading,
+// which means nothing in another process.
+//
+//	time   8 bytes of Unix seconds, 4 of nanoseconds, zone
+//	zone   a kind and, for the last two, 4 bytes of offset and the name
+const (
+	zoneUTC = iota
+	zoneLocal
+	zoneFixed
+	zoneNamed // from the zone database, so that its rules travel too
+	zoneNone  // a nil *time.Location
+)
+
+const (
+	instantSize = 12
+	// maxZones bounds the zones that are remembered, and maxZoneName their names.
+	maxZones    = 2048
+	maxZoneName = 255
+)
+
+var errBadTime = errors.New("bad time")
+
+// timeCustom returns the custom for a type of package time, or one defined as it.
+func timeCustom(t reflect.Type) *custom {
+	switch {
+	case t.Kind() == reflect.Struct && t.ConvertibleTo(reflect.TypeFor[time.Time]()):
+		c := customOf(appendTime, decodeTime)
+		c.arrive = func(v unsafe.Pointer) {
+			t := (*time.Time)(v)
+			*t = time.Unix(t.Unix(), int64(t.Nanosecond())).In(zoneOf(*t).location())
+		}
+		return c
+	case t == reflect.TypeFor[*time.Location]():
+		return customOf(appendLocation, decodeLocation)
+	}
+	return nil
+}
+
+func appendTime(buf []byte, t time.Time) ([]byte, error) {
+	buf = binary.LittleEndian.AppendUint64(buf, uint64(t.Unix()))
+	buf = binary.LittleEndian.AppendUint32(buf, uint32(t.Nanosecond()))
+	return zoneOf(t).append(buf), nil
+}
+
+func decodeTime(data []byte) (time.Time, error) {
+	if len(data) < instantSize {
+		return time.Time{}, errBadTime
+	}
+	location, err := decodeLocation(data[instantSize:])
+	if err != nil || location == nil {
+		return time.Time{}, errBadTime
+	}
+	seconds, nanos := binary.LittleEndian.Uint64(data), binary.LittleEndian.Uint32(data[8:])
+	return time.Unix(int64(seconds), int64(nanos)).In(location), nil
+}
+
+func appendLocation(buf []byte, l *time.Location) ([]byte, error) {
+	if l == nil {
+		return append(buf, zoneNone), nil
+	}
+	return zoneOf(time.Unix(0, 0).In(l)).append(buf), nil
+}
+
+func decodeLocation(data []byte) (*time.Location, error) {
+	switch {
+	case len(data) == 1 && (data[0] < zoneFixed || data[0] == zoneNone):
+		return zone{kind: data[0]}.location(), nil
+	case len(data) >= 5 && len(data) <= 5+maxZoneName && (data[0] == zoneFixed || data[0] == zoneNamed):
+		return zone{data[0], int32(binary.LittleEndian.Uint32(data[1:])), string(data[5:])}.location(), nil
+	}
+	return nil, errBadTime
+}
+
+type zone struct {
+	kind   byte
+	offset int32
+	name   string
+}
+
+func zoneOf(t time.Time) zone {
+	switch t.Location() {
+	case time.UTC:
+		return zone{kind: zoneUTC}
+	case time.Local:
+		return zone{kind: zoneLocal}
+	}
+	_, offset := t.Zone()
+	name := t.Location().String()
+	z := zone{zoneNamed, int32(offset), name[:min(len(name), maxZoneName)]}
+	if start, end := t.ZoneBounds(); start.IsZero() && end.IsZero() {
+		z.kind = zoneFixed
+	}
+	return z
+}
+
+func (z zone) append(buf []byte) []byte {
+	if buf = append(buf, z.kind); z.kind < zoneFixed {
+		return buf
+	}
+	return append(binary.LittleEndian.AppendUint32(buf, uint32(z.offset)), z.name...)
+}
+
+var zones struct {
+	sync.RWMutex
+	known map[zone]*time.Location
+}
+
+// location returns the zone's rules or, on a machine that lacks them, its offset.
+func (z zone) location() *time.Location {
+	switch z.kind {
+	case zoneUTC:
+		return time.UTC
+	case zoneLocal:
+		return time.Local
+	case zoneNone:
+		return nil
+	}
+	zones.RLock()
+	location := zones.known[z]
+	zones.RUnlock()
+	if location != nil {
+		return location
+	}
+	location = time.FixedZone(z.name, int(z.offset))
+	if z.kind == zoneNamed {
+		if loaded, err := time.LoadLocation(z.name); err == nil {
+			location = loaded
+		}
+	}
+	zones.Lock()
+	defer zones.Unlock()
+	if zones.known == nil || len(zones.known) >= maxZones {
+		zones.known = map[zone]*time.Location{}
+	}
+	zones.known[z] = location
+	return location
+}
