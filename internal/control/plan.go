@@ -55,7 +55,13 @@ type Share struct {
 
 // Peers lists, for each shape, the processes that one machine may send to: a
 // small subset, or all of them if the shape holds a keyed module.
-type Peers struct{ ByShape [][]Peer }
+type Peers struct {
+	ByShape [][]Peer
+	// Home is the machine's home shape, or NoShape.
+	Home int
+	// Fleet is the number of machines, to within a factor of two.
+	Fleet int
+}
 
 // Peer is a process that is ready for its shape's work.
 type Peer struct {

@@ -21,6 +21,9 @@ type Machine struct {
 type Status struct {
 	Machine  Machine
 	Versions []VersionStatus
+	// Oldest is the lowest version in the orders last applied. The node never
+	// again starts one below it.
+	Oldest Version
 	// Silent names machines that have stopped answering this one.
 	Silent []string
 	// Leaving is set while the node shuts down, so that work is moved away.

@@ -1,0 +1,97 @@
+package route
+
+import (
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/placewell/placewell/internal/clock"
+)
+
+const (
+	// mostOwners bounds how many replicas share a hot key.
+	mostOwners = 8
+	// hotRate is the fleet's calls a second that earn a key one more owner.
+	hotRate = 500
+
+	heatCells  = 1024
+	heatPeriod = 256
+	// heatNoise is a count that a cold key can reach by chance.
+	heatNoise = 4
+)
+
+// owners appends to into the usable peers that own a key, best first. Ownership
+// is by rendezvous hashing, so callers agree without talking, and a replica that
+// comes or goes moves only its own keys.
+func (r *Router) owners(t *table, module int, key string, tried, into []*link) []*link {
+	holders, hash := t.holders[module], xxhash.Sum64String(key)
+	want := 1
+	if heat := r.heat[module]; heat != nil {
+		want = heat.spread(hash, len(holders), t.fleet)
+	}
+	var scores [mostOwners + 1]uint64
+	for _, l := range holders {
+		score := mix(hash ^ l.rank)
+		at := len(into)
+		for at > 0 && scores[at-1] < score {
+			at--
+		}
+		if at == want || l.usable() == nil || slices.Contains(tried, l) {
+			continue
+		}
+		if len(into) < want {
+			into = append(into, nil)
+		}
+		copy(into[at+1:], into[at:])
+		copy(scores[at+1:], scores[at:want])
+		into[at], scores[at] = l, score
+	}
+	return into
+}
+
+// mix is the finaliser of SplitMix64.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// heat estimates how much of a module's traffic each key takes, from one
+// caller's last few hundred calls. Lost updates only blur the estimate.
+type heat struct {
+	calls  atomic.Uint32
+	cells  [heatCells]atomic.Uint32 // halved every heatPeriod calls
+	halved atomic.Int64             // when, as a clock.Time
+	rate   atomic.Int64             // this caller's calls a second
+}
+
+// spread counts a call, and returns how many owners its key should have: enough
+// that none gets more than half a fair share from it, provided that the key is
+// busy in absolute terms as well.
+func (h *heat) spread(hash uint64, replicas, fleet int) int {
+	count := h.cells[hash%heatCells].Add(1)
+	calls := h.calls.Add(1) % heatPeriod
+	if calls == 0 {
+		h.halve()
+	}
+	if count <= heatNoise {
+		return 1
+	}
+	share := float64(count) / float64(heatPeriod+calls)
+	fleetRate := share * float64(h.rate.Load()) * float64(fleet)
+	return max(1, int(math.Ceil(min(2*share*float64(replicas), fleetRate/hotRate, mostOwners))))
+}
+
+func (h *heat) halve() {
+	now := clock.Now()
+	if before := clock.Time(h.halved.Swap(int64(now))); before != 0 && before < now {
+		h.rate.Store(int64(heatPeriod / now.Sub(before).Seconds()))
+	}
+	for i := range h.cells {
+		if count := h.cells[i].Load(); count > 0 {
+			h.cells[i].Store(count / 2)
+		}
+	}
+}

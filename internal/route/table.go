@@ -1,0 +1,123 @@
+package route
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/placewell/placewell/internal/control"
+)
+
+// table is an immutable view of routes and peers, arranged for picking.
+type table struct {
+	byShape [][]*link
+	// holders lists, for each module, the peers that run it.
+	holders [][]*link
+	// entries is by route, and calls by route and then method.
+	entries [][]control.Share
+	calls   [][][]control.Share
+	fleet   int
+}
+
+func (r *Router) newTable(routes *control.Routes, peers *control.Peers, byShape [][]*link) *table {
+	program := r.config.Program
+	t := &table{
+		byShape: byShape, fleet: peers.Fleet,
+		holders: make([][]*link, len(program.Modules)),
+		calls:   make([][][]control.Share, len(program.Routes)),
+	}
+	for shape, links := range byShape {
+		for _, module := range routes.Shapes[shape].Modules {
+			t.holders[module] = append(t.holders[module], links...)
+		}
+	}
+	if len(routes.Shapes) > 0 {
+		// A machine with no home yet borrows the first shape's, which beats picking blindly.
+		t.entries = routes.Shapes[max(peers.Home, 0)].Entries
+	}
+	for _, call := range routes.Calls {
+		if call.Route == control.NoRoute {
+			continue
+		}
+		if t.calls[call.Route] == nil {
+			t.calls[call.Route] = make([][]control.Share, len(program.Methods))
+		}
+		t.calls[call.Route][call.Method] = call.Shares
+	}
+	return t
+}
+
+func (t *table) shares(target Target) []control.Share {
+	switch {
+	case target.Route == control.NoRoute:
+	case target.Method == control.Handler:
+		if target.Route < len(t.entries) {
+			return t.entries[target.Route]
+		}
+	case t.calls[target.Route] != nil:
+		return t.calls[target.Route][target.Method]
+	}
+	return nil
+}
+
+// pick returns a usable peer for the target that is not in tried, or nil.
+func (r *Router) pick(target Target, tried []*link) *link {
+	t := r.table.Load()
+	if target.Keyed {
+		var buffer [mostOwners]*link
+		return leastLoaded(r.owners(t, target.Module, target.Key, tried, buffer[:0]), nil)
+	}
+	if shares := t.shares(target); len(shares) > 0 {
+		first := draw(shares)
+		for i := range shares {
+			if l := leastLoaded(t.byShape[shares[(first+i)%len(shares)].Shape], tried); l != nil {
+				return l
+			}
+		}
+	}
+	return leastLoaded(t.holders[target.Module], tried)
+}
+
+// draw returns the index of a share, chosen by weight.
+func draw(shares []control.Share) int {
+	var total float32
+	for _, share := range shares {
+		total += share.Weight
+	}
+	left := rand.Float32() * total
+	for i, share := range shares {
+		if left -= share.Weight; left < 0 {
+			return i
+		}
+	}
+	return 0
+}
+
+// leastLoaded returns the usable link on this machine if there is one, and
+// otherwise the less loaded of two. It skips those in tried.
+func leastLoaded(links, tried []*link) *link {
+	for _, l := range links {
+		if l.sameMachine && l.usable() != nil && !slices.Contains(tried, l) {
+			return l
+		}
+	}
+	if len(links) == 0 {
+		return nil
+	}
+	var first *link
+	var load int
+	start := rand.IntN(len(links))
+	for i := range links {
+		l := links[(start+i)%len(links)]
+		conn := l.usable()
+		switch {
+		case conn == nil || slices.Contains(tried, l):
+		case first == nil:
+			first, load = l, conn.InFlight()
+		case conn.InFlight() < load:
+			return l
+		default:
+			return first
+		}
+	}
+	return first
+}

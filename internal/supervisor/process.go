@@ -1,0 +1,130 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/route"
+)
+
+const (
+	// Ports is how many ports after the node's own its processes may take.
+	Ports = 32
+	// stopTimeout is how long a process has to drain and close its modules.
+	stopTimeout = 90 * time.Second
+	// leastHeadroom is the least room for garbage above the modules' live heap.
+	leastHeadroom = 192 << 20
+)
+
+// process is one run of a user's binary.
+type process struct {
+	*channel
+	incarnation control.Incarnation
+	address     string
+	cmd         *exec.Cmd
+	lastWords   lastWords
+	usedCPU     time.Duration
+}
+
+// start runs the binary. The node opens its sockets, so that their addresses are
+// known, and connections to them queue, from the first instant.
+func (s *Supervisor) start(ctx context.Context, version control.Version, binary string) (*process, error) {
+	p := &process{incarnation: rand.Uint64() | 1}
+	var inherited []*os.File
+	defer func() {
+		for _, f := range inherited {
+			f.Close()
+		}
+	}()
+	ours, theirs, err := socketPair()
+	if err != nil {
+		return nil, err
+	}
+	peers, port, peersErr := listenAfter(s.config.Listen)
+	local, localErr := listen("unix", route.LocalAddress(p.incarnation))
+	inherited = []*os.File{theirs, peers, local} // ControlFD, PeerFD, LocalFD
+
+	host, _, _ := net.SplitHostPort(s.config.Machine.Address)
+	p.address = net.JoinHostPort(host, strconv.Itoa(port))
+	p.cmd = exec.CommandContext(ctx, binary)
+	p.cmd.Args[0] = fmt.Sprintf("placewell-version-%d", version)
+	p.cmd.Env = append(s.limits(), os.Environ()...) // the operator's own settings win
+	p.cmd.Env = append(p.cmd.Env, control.RoleEnv+"="+control.RoleAgent)
+	p.cmd.ExtraFiles = inherited
+	p.cmd.Stdout = io.MultiWriter(s.config.Logs.Writer(version), &p.lastWords)
+	p.cmd.Stderr = p.cmd.Stdout
+	// Its own group keeps a terminal's Ctrl-C from it, so that the node can drain first.
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	p.cmd.Cancel = func() error { return p.cmd.Process.Signal(syscall.SIGTERM) }
+	p.cmd.WaitDelay = stopTimeout
+	if err = errors.Join(peersErr, localErr); err == nil {
+		err = p.cmd.Start()
+	}
+	if err != nil {
+		ours.Close()
+		return nil, fmt.Errorf("cannot start the binary: %w", err)
+	}
+	p.channel = s.openChannel(ours, p, version)
+	return p, nil
+}
+
+// limits returns the settings that fit a process's Go runtime to the machine.
+func (s *Supervisor) limits() []string {
+	machine := s.config.Machine
+	return []string{
+		fmt.Sprintf("GOMEMLIMIT=%d", machine.ModuleMemory+max(machine.ModuleMemory/8, leastHeadroom)),
+		fmt.Sprintf("GOMAXPROCS=%d", int(math.Ceil(machine.Cores))),
+	}
+}
+
+// wait returns why the process exited.
+func (p *process) wait() error {
+	_ = p.cmd.Wait() // ProcessState says more
+	p.close()
+	if p.lastWords.line == "" {
+		return fmt.Errorf("the process ended with %s", p.cmd.ProcessState)
+	}
+	return fmt.Errorf("the process ended with %s: %s", p.cmd.ProcessState, p.lastWords.line)
+}
+
+func (p *process) status() control.ProcessStatus {
+	status := p.reported()
+	status.Incarnation, status.Address, status.PID = p.incarnation, p.address, p.cmd.Process.Pid
+	return status
+}
+
+// cpu never falls, not even once the process has been reaped.
+func (p *process) cpu() time.Duration {
+	p.usedCPU = max(p.usedCPU, cpuOf(p.cmd.Process.Pid))
+	return p.usedCPU
+}
+
+// setExpendable makes the process the kernel's first choice to kill for memory, or not.
+func (p *process) setExpendable(expendable bool) {
+	score := "0"
+	if expendable {
+		score = "1000"
+	}
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", p.cmd.Process.Pid), []byte(score), 0) // it may have exited
+}
+
+// cpuOf returns the CPU time of a process, or of this one for 0.
+func cpuOf(pid int) time.Duration {
+	const scheduledTime = 2 // see clock_getcpuclockid(3)
+	var used unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|scheduledTime), &used) // it may have exited
+	return time.Duration(used.Nano())
+}

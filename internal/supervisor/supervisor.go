@@ -1,0 +1,222 @@
+// Package supervisor makes a machine's processes match its orders: it fetches
+// each version's binary, runs one process for each slot, restarts what crashes,
+// and passes orders and the lease down and statuses up.
+//
+// One mutex guards all of its state. Each version has a goroutine that fetches
+// its binary, and each slot one that runs its process; neither does I/O while it
+// holds the mutex.
+package supervisor
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/blob"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/logbook"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// mostVersions is how many versions may have processes on a machine at once.
+const mostVersions = 2
+
+// Config describes the machine.
+type Config struct {
+	Machine control.Machine
+	// Listen is the node's own HOST:PORT. Processes take the ports after it.
+	Listen string
+	Dialer *rpc.Dialer
+	Blobs  *blob.Store
+	Logs   *logbook.Book
+	// Credential is the one that processes are given.
+	Credential *pki.Credential
+	// Changed is called when Status may have changed. It must not block.
+	Changed func()
+}
+
+// Supervisor runs the processes of one machine.
+type Supervisor struct {
+	config  Config
+	running sync.WaitGroup
+
+	mu       sync.Mutex
+	orders   control.Orders
+	rights   lease.Rights
+	versions map[control.Version]*version
+	profiles map[control.Version]*control.Profile
+	// exitedCPU is what the processes that have exited used.
+	exitedCPU time.Duration
+	closed    bool
+}
+
+type version struct {
+	orders control.VersionOrders
+	// binary is the executable's path, once it is here.
+	binary  string
+	problem string
+	slots   map[string]*slot
+	ctx     context.Context // ends when the version is no longer wanted
+	drop    context.CancelFunc
+}
+
+// New returns a supervisor with no orders.
+func New(config Config) *Supervisor {
+	return &Supervisor{config: config, versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{}}
+}
+
+// Apply replaces the orders, which must be whole.
+func (s *Supervisor) Apply(orders control.Orders) {
+	s.change(func() { s.orders = orders })
+}
+
+// SetRights hands a renewed lease to the processes.
+func (s *Supervisor) SetRights(rights lease.Rights) {
+	s.change(func() { s.rights = rights })
+}
+
+// Close stops every process, and returns when they have exited.
+func (s *Supervisor) Close() {
+	s.change(func() { s.closed = true })
+	s.running.Wait()
+}
+
+// change runs edit under the mutex, and then acts on the new state.
+func (s *Supervisor) change(edit func()) {
+	s.mu.Lock()
+	edit()
+	if s.closed {
+		s.orders.Versions = nil
+	}
+	s.reconcile()
+	s.mu.Unlock()
+	s.config.Changed()
+}
+
+func (s *Supervisor) reconcile() {
+	for number, v := range s.versions {
+		if s.orders.Find(number).Version == 0 {
+			v.drop()
+			if len(v.slots) == 0 {
+				delete(s.versions, number)
+			}
+		}
+	}
+	for _, orders := range s.orders.Versions {
+		v := s.versions[orders.Version]
+		if v != nil && v.ctx.Err() != nil && len(v.slots) == 0 { // wanted again, and its old processes have gone
+			delete(s.versions, orders.Version)
+			v = nil
+		}
+		if v == nil && len(s.versions) < mostVersions && orders.Release != nil {
+			v = s.addVersion(orders)
+		}
+		if v != nil && v.ctx.Err() == nil {
+			v.orders = orders
+			s.reconcileSlots(v)
+		}
+	}
+}
+
+func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
+	v := &version{orders: orders, slots: map[string]*slot{}}
+	v.ctx, v.drop = context.WithCancel(context.Background())
+	s.versions[orders.Version] = v
+	s.running.Go(func() { s.fetch(v, orders.Release.Binary) })
+	return v
+}
+
+func (s *Supervisor) reconcileSlots(v *version) {
+	for name, sl := range v.slots {
+		if !slices.ContainsFunc(v.orders.Slots, func(wanted control.Slot) bool { return wanted.Name == name }) {
+			sl.drop()
+		}
+	}
+	if v.binary == "" {
+		return
+	}
+	for _, wanted := range v.orders.Slots {
+		sl := v.slots[wanted.Name]
+		if sl == nil {
+			sl = s.addSlot(v, wanted.Name)
+		}
+		sl.orders = s.processOrders(v, wanted)
+	}
+	for _, sl := range v.slots {
+		// One that is stopping keeps its last orders, but needs the lease in order to drain.
+		sl.orders.LeasedUntil = s.rights.LeasedUntil(v.orders.Version)
+		if sl.process != nil {
+			sl.process.order(sl.orders)
+		}
+	}
+}
+
+// processOrders returns the part of the node's orders that concerns one slot.
+func (s *Supervisor) processOrders(v *version, slot control.Slot) control.ProcessOrders {
+	own := v.orders
+	own.Slots, own.Sources = []control.Slot{slot}, nil
+	if slot.Name != v.orders.Slots[0].Name {
+		own.Check, own.Sweep = false, nil
+	}
+	orders := s.orders
+	orders.Sequence, orders.Versions = 0, []control.VersionOrders{own}
+	return control.ProcessOrders{Orders: orders, Credential: s.config.Credential.Encode()}
+}
+
+// Status returns the state of each version, oldest first, apart from what only
+// the gateway knows.
+func (s *Supervisor) Status() []control.VersionStatus {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var statuses []control.VersionStatus
+	for _, number := range slices.Sorted(maps.Keys(s.versions)) {
+		v := s.versions[number]
+		status := control.VersionStatus{Version: number, HasBinary: v.binary != "", Problem: v.problem}
+		for _, name := range slices.Sorted(maps.Keys(v.slots)) {
+			status.Processes = append(status.Processes, v.slots[name].status())
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+// TakeProfiles returns what the processes have reported since the last call.
+func (s *Supervisor) TakeProfiles() []control.Profile {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var profiles []control.Profile
+	for _, p := range s.profiles {
+		profiles = append(profiles, *p)
+	}
+	clear(s.profiles)
+	return profiles
+}
+
+func (s *Supervisor) addProfile(version control.Version, p control.Profile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if sum := s.profiles[version]; sum != nil {
+		p.Edges, p.Costs = append(sum.Edges, p.Edges...), append(sum.Costs, p.Costs...)
+	}
+	p.Version = version
+	s.profiles[version] = &p
+}
+
+// CPU returns the time that the node and all its processes have used so far.
+func (s *Supervisor) CPU() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	total := s.exitedCPU + cpuOf(0)
+	for _, v := range s.versions {
+		for _, sl := range v.slots {
+			if sl.process != nil {
+				total += sl.process.cpu()
+			}
+		}
+	}
+	return total
+}
