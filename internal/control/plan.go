@@ -21,6 +21,10 @@ type Slot struct {
 	// Shape is an index of Routes.Shapes, or NoShape. The process is sent that
 	// shape's work once it runs all of the shape's modules.
 	Shape int
+	// Sizes, if set, holds for each of Modules the live heap that this version
+	// measured elsewhere, or 0. A process starts the modules with a size all at
+	// once and reports that size; it starts and measures the others one by one.
+	Sizes []int64 `json:",omitempty"`
 }
 
 // Routes is the part of a plan that is the same for every machine.
