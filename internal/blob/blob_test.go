@@ -1,0 +1,78 @@
+package blob
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+var authority = must(pki.NewAuthority())
+
+func as(role pki.Role) *rpc.Dialer { return &rpc.Dialer{Credential: must(authority.Issue(role, "x"))} }
+
+func source(t *testing.T) (*Store, string) {
+	store, server := must(Open(t.TempDir())), &rpc.Server{Credential: as(pki.Manager).Credential}
+	store.Serve(server)
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { server.Close() })
+	return store, listener.Addr().String()
+}
+
+func TestABinaryTravelsOnlyIntact(t *testing.T) {
+	content, path := make([]byte, 3<<20), filepath.Join(t.TempDir(), "binary")
+	must(rand.NewChaCha8([32]byte{}).Read(content))
+	if err := os.WriteFile(path, content, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	_, empty := source(t)
+	rotten, rottenAddress := source(t)
+	_, good := source(t)
+	for _, role := range []pki.Role{pki.Node, pki.Process} {
+		if _, err := Upload(t.Context(), as(role), good, path); err == nil {
+			t.Errorf("a %s uploaded a binary", role)
+		}
+	}
+	hash := must(Upload(t.Context(), as(pki.Admin), good, path))
+	if err := os.WriteFile(filepath.Join(rotten.dir, hash), content[1:], 0o600); err != nil {
+		t.Fatal(err)
+	}
+
+	store := must(Open(t.TempDir()))
+	if store.Fetch(t.Context(), as(pki.Node), pki.Manager, hash, []string{empty, rottenAddress}) == nil || len(must(os.ReadDir(store.dir))) > 0 {
+		t.Fatal("a damaged binary was kept")
+	}
+	if err := store.Fetch(t.Context(), as(pki.Node), pki.Manager, hash, []string{empty, rottenAddress, good}); err != nil {
+		t.Fatal(err)
+	}
+	if !bytes.Equal(must(os.ReadFile(must(store.Path(hash)))), content) {
+		t.Error("the bytes differ")
+	}
+	if store.Has("../sha256/" + hash) {
+		t.Error("a path passed as a hash")
+	}
+}
+
+func TestKeep(t *testing.T) {
+	store := must(Open(t.TempDir()))
+	wanted, fresh := must(store.Put(bytes.NewBufferString("a"))), must(store.Put(bytes.NewBufferString("b")))
+	if err := store.Keep([]string{wanted}); err != nil || !store.Has(fresh) {
+		t.Errorf("a new arrival was deleted: %v", err)
+	}
+	if err := store.KeepOnly([]string{wanted}); err != nil || store.Has(fresh) || !store.Has(wanted) {
+		t.Errorf("the wrong files remain: %v", err)
+	}
+}
