@@ -1,0 +1,143 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/trial/counter"
+	"github.com/placewell/placewell/internal/trial/history"
+)
+
+// Collector checks one host's requests as they end, and gathers its Evidence.
+// Many goroutines may use it.
+type Collector struct {
+	audit    bool
+	keepByID float64
+
+	mu        sync.Mutex
+	evidence  *Evidence
+	host      Host
+	explained map[int]int // failures with a Why, by second
+	recent    Histogram
+}
+
+// NewCollector keeps, for reading back, that share of the records by ID that
+// were answered, and all others. With audit it keeps each request's fate.
+func NewCollector(audit bool, keepByID float64) *Collector {
+	return &Collector{
+		audit: audit, keepByID: keepByID, evidence: NewEvidence(), explained: map[int]int{}, recent: Histogram{},
+		host: Host{Versions: map[uint64]Span{}, Lag: Histogram{}},
+	}
+}
+
+// Add takes a request that has ended.
+func (c *Collector) Add(r *history.Request) {
+	f := examine(r)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i := range r.Attempts {
+		c.addAttempt(&f, &r.Attempts[i])
+	}
+	c.addFigures(r)
+	c.addOperations(&f)
+	c.evidence.Violations.merge(f.violations)
+	if c.audit {
+		c.evidence.Fates[r.ID] = f.fate
+	}
+}
+
+func second(t time.Duration) int { return int(t / time.Second) }
+
+func (c *Collector) addAttempt(f *finding, a *history.Attempt) {
+	e := c.evidence
+	e.Attempts[cmp.Or(a.Lost, a.Outcome)]++
+	if a.Probe {
+		e.Probes++
+	}
+	version, started := a.Version, a.Sent
+	if version != 0 {
+		e.serve(a.Gateway, second(a.Sent), a.Ended)
+		e.Answers[Slot{int(version), second(a.Ended)}]++
+	} else if version, started = a.Original, f.start; version == 0 {
+		return
+	}
+	span, known := c.host.Versions[version]
+	if !known || a.Ended < span.First {
+		span.First, span.FirstID = a.Ended, f.ID
+	}
+	if !known || started > span.Last {
+		span.Last, span.LastID = started, f.ID
+	}
+	if build := f.fate.Build; build != "" && a.Answered() {
+		if span.Build = cmp.Or(span.Build, build); span.Build != build {
+			f.accuse(OneVersion, fmt.Sprintf("version %d also answered as %s", version, span.Build))
+		}
+	}
+	c.host.Versions[version] = span
+}
+
+func (c *Collector) addFigures(r *history.Request) {
+	last := r.Last()
+	if last == nil {
+		return
+	}
+	c.host.Lag.Add(r.Attempts[0].Sent - r.Due)
+	latency := c.evidence.latency(Slot{r.Route.Index, second(r.Due)})
+	if last.Answered() {
+		latency.Add(last.Ended - r.Due)
+		if r.Route.Index == 0 {
+			c.recent.Add(last.Ended - r.Due)
+		}
+		return
+	}
+	latency[notDone]++
+	if r.Route.Index == 0 {
+		c.recent[notDone]++
+	}
+	failure := Failure{Due: r.Due, Ended: last.Ended}
+	if c.explained[second(r.Due)]++; c.explained[second(r.Due)] <= 3 {
+		failure.Why = fmt.Sprintf("%s id=%s, attempt %d: %v", r.Route.Name, r.ID, len(r.Attempts), last)
+	}
+	c.evidence.Failures = append(c.evidence.Failures, failure)
+}
+
+func (c *Collector) addOperations(f *finding) {
+	answered := f.fate.Build != ""
+	keepOwn := !answered || rand.Float64() < c.keepByID
+	for _, count := range f.counts {
+		if count.Key == f.ID && !keepOwn {
+			continue
+		}
+		// A record with no operations is still read back, to show that it is 0.
+		record := Record{count.Table, count.Key}
+		ops := c.evidence.Records[record]
+		if op := f.op(count); answered || op.Kind == counter.Maybe && !f.fate.Refused {
+			ops = append(ops, op)
+		}
+		c.evidence.Records[record] = ops
+	}
+}
+
+// Progress returns the totals so far, and the first route's latency since it was
+// last called.
+func (c *Collector) Progress() (requests, notDone int64, violations int, recent Histogram) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	recent, c.recent = c.recent, Histogram{}
+	return c.host.Lag.Count(), int64(len(c.evidence.Failures)), c.evidence.Violations.Total(), recent
+}
+
+// Finish returns the evidence. The collector may not be used again.
+func (c *Collector) Finish(clockError time.Duration, trouble error) *Evidence {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.host.ClockError = clockError
+	if trouble != nil {
+		c.host.Trouble = trouble.Error()
+	}
+	c.evidence.Hosts = []Host{c.host}
+	return c.evidence
+}

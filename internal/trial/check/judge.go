@@ -1,0 +1,187 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/trial/counter"
+	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/workload"
+)
+
+const (
+	// Lease is the runtime's documented default.
+	Lease = 10 * time.Second
+	// leaseSlack covers a grant that was on its way when the machine was cut off,
+	// and the moment between a lease check and the audit's reading of the clock.
+	leaseSlack = 250 * time.Millisecond
+	// Recovery is how long after a fault has healed it may still fail a request.
+	Recovery = 30 * time.Second
+	// FirstBuild is the label of the build that a trial starts with.
+	FirstBuild = "b1"
+)
+
+// Judge returns everything that the evidence shows against the runtime.
+func Judge(e *Evidence, t *history.Timeline) Violations {
+	v := Violations{}
+	v.merge(e.Violations)
+	v.checkOrder(e.Hosts)
+	v.checkBuilds(e.Hosts, t)
+	v.checkRollouts(t)
+	v.checkFailures(e.Failures, t)
+	v.checkLeases(e, t.CutOffs)
+	for record, ops := range e.Records {
+		if err := counter.Check(ops); err != nil {
+			v.add(Linearizable, "%s/%s: %v", record.Table, record.Key, err)
+		}
+	}
+	for _, crash := range t.Crashes {
+		v.add(NoFailure, "%s", crash)
+	}
+	for _, what := range t.Unrecovered {
+		v.add(ComesBack, "%s", what)
+	}
+	return v
+}
+
+// checkOrder needs no allowance within one host, where it covers the hoppers.
+func (v Violations) checkOrder(hosts []Host) {
+	for i, saw := range hosts {
+		for j, sent := range hosts {
+			slack := saw.ClockError + sent.ClockError
+			if i == j {
+				slack = 0
+			}
+			for newer, n := range saw.Versions {
+				for older, o := range sent.Versions {
+					if older < newer && o.Last > n.First+slack {
+						v.add(NoGoingBack, "version %d answered %s at %.6fs, yet version %d served %s, sent at %.6fs",
+							newer, n.FirstID, n.First.Seconds(), older, o.LastID, o.Last.Seconds())
+					}
+				}
+			}
+		}
+	}
+}
+
+// Builds works out from the commands which build each version must run. It
+// lacks the versions that were never cut to.
+func Builds(t *history.Timeline) map[uint64]string {
+	builds, stack := map[uint64]string{t.FirstVersion: FirstBuild}, []string{FirstBuild}
+	for _, r := range t.Rollouts {
+		switch {
+		case r.Cut == 0 || r.Do == workload.BadBuild:
+			continue
+		case r.Do == workload.Rollout:
+			stack = append(stack, r.Build)
+		case len(stack) > 1:
+			stack = stack[:len(stack)-1]
+		}
+		builds[r.Version] = stack[len(stack)-1]
+	}
+	return builds
+}
+
+func (v Violations) checkBuilds(hosts []Host, t *history.Timeline) {
+	builds := Builds(t)
+	for _, h := range hosts {
+		for version, span := range h.Versions {
+			if want, cut := builds[version]; !cut {
+				v.add(NeverWrong, "version %d served %s, but no rollout cut to it", version, span.FirstID)
+			} else if cmp.Or(span.Build, want) != want {
+				v.add(OneVersion, "version %d answered as %s, but was deployed as %s", version, span.Build, want)
+			}
+		}
+	}
+}
+
+// checkRollouts holds a command to its word, unless a fault was at work.
+func (v Violations) checkRollouts(t *history.Timeline) {
+	var schemas []string // of the rollouts that a rollback can undo
+	for _, r := range t.Rollouts {
+		mayFail := r.Do == workload.BadBuild || DuringFault(t, r.Given, r.Returned)
+		if r.Do == workload.Rollback {
+			// Going back over a change of schema is refused if the old build could misread.
+			mayFail = mayFail || len(schemas) == 0 || schemas[len(schemas)-1] != workload.Same
+		}
+		switch {
+		case r.Do == workload.BadBuild && (r.Err == "" || r.Cut != 0):
+			v.add(NeverWrong, "the bad build at %.1fs was not dropped", r.Given.Seconds())
+		case r.Returned == history.Never && t.Beyond == "":
+			v.add(ComesBack, "the %s at %.1fs never ended: %s", r.Do, r.Given.Seconds(), r.Err)
+		case r.Err != "" && !mayFail:
+			v.add(NoFailure, "the %s at %.1fs failed: %s", r.Do, r.Given.Seconds(), r.Err)
+		case r.Err == "" && r.Cut == 0:
+			v.add(NeverWrong, "the %s at %.1fs succeeded, but the status shows no cut", r.Do, r.Given.Seconds())
+		}
+		if r.Cut != 0 && r.Do == workload.Rollout {
+			schemas = append(schemas, r.Schema)
+		} else if r.Cut != 0 && len(schemas) > 0 {
+			schemas = schemas[:len(schemas)-1]
+		}
+	}
+}
+
+// DuringFault reports whether any fault, or the recovery from it, overlaps a time.
+func DuringFault(t *history.Timeline, from, to time.Duration) bool {
+	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool { return Overlaps(f, from, to) })
+}
+
+// Overlaps is DuringFault for one fault.
+func Overlaps(f history.Fault, from, to time.Duration) bool {
+	return to >= f.Start && from <= f.End+Recovery
+}
+
+func (v Violations) checkFailures(failures []Failure, t *history.Timeline) {
+	for _, f := range failures {
+		breaking := func(r history.Rollout) bool {
+			return r.Schema == workload.Breaking && r.Cut != 0 && f.Ended >= r.Given && f.Due <= r.Returned
+		}
+		if DuringFault(t, f.Due, f.Ended) || slices.ContainsFunc(t.Rollouts, breaking) {
+			continue
+		}
+		check := NoFailure
+		if DuringFault(t, 0, f.Ended) {
+			check = ComesBack
+		}
+		if f.Why == "" {
+			v.of(check).Count++
+		} else {
+			v.add(check, "due at %.3fs: %s", f.Due.Seconds(), f.Why)
+		}
+	}
+}
+
+func (v Violations) checkLeases(e *Evidence, cutOffs []history.CutOff) {
+	for _, c := range cutOffs {
+		seconds := e.Served[c.Gateway]
+		for _, s := range slices.Sorted(maps.Keys(seconds)) {
+			if time.Duration(s)*time.Second > c.Start+Lease+leaseSlack && seconds[s] < c.End {
+				v.add(LeaseEnds, "%s was cut off at %.1fs, and served a request sent after %ds", c.Gateway, c.Start.Seconds(), s)
+			}
+		}
+	}
+}
+
+// The generator has fallen behind if it sent more than lateShare of a host's
+// requests more than lateBy after they were due.
+const (
+	lateShare = 0.01
+	lateBy    = 100 * time.Millisecond
+)
+
+// Behind says why the run does not count, or is empty.
+func (e *Evidence) Behind() string {
+	for i, h := range e.Hosts {
+		if h.Trouble != "" {
+			return h.Trouble
+		}
+		if lag := h.Lag.Quantile(1 - lateShare); lag > float64(lateBy.Milliseconds()) {
+			return fmt.Sprintf("client host %d sent %v%% of its requests %.0f ms late or more", i, 100*lateShare, lag)
+		}
+	}
+	return ""
+}

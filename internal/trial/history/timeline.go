@@ -1,0 +1,86 @@
+package history
+
+import (
+	"math"
+	"time"
+)
+
+// Never is the end of something that does not end.
+const Never = time.Duration(math.MaxInt64 / 2)
+
+// Timeline is everything that was done to the cluster, and what it said of itself.
+type Timeline struct {
+	// Origin is the start of the first phase.
+	Origin time.Time
+	// FirstVersion runs the first build.
+	FirstVersion uint64
+	Rollouts     []Rollout
+	Faults       []Fault
+	CutOffs      []CutOff
+	Samples      []Sample
+	// Groups are the serving version's when the traffic ended.
+	Groups []Group
+	// CPU is what each kind of member used during the traffic, if it is known.
+	CPU map[string]time.Duration
+	// Beyond, if set, says why the faults left a cluster that cannot serve.
+	Beyond string
+	// Crashes lists the members that exited by themselves.
+	Crashes []string
+	// Unrecovered lists what still failed long after the faults had healed.
+	Unrecovered []string
+}
+
+// Rollout is one command to deploy or go back.
+type Rollout struct {
+	Do, Schema string
+	// Build is the label deployed. It is empty for a rollback.
+	Build string
+	// Version is 0 if the cluster never took the command.
+	Version uint64
+	// Cut and Exit are 0 if they did not happen.
+	Given, Cut, Exit, Returned time.Duration
+	// Err is what the command said if it failed.
+	Err       string
+	MaxHoldMS float64
+}
+
+// Fault is one event that struck members.
+type Fault struct {
+	Do, Target string
+	Members    []string
+	// End is when it healed. For a loss that the cluster must route around for
+	// good, it is the Start; for one that goes on failing clients, Never.
+	Start, End time.Duration
+}
+
+// CutOff is a time in which a machine could not renew its lease.
+type CutOff struct {
+	Gateway string
+	// PID is the machine's node, if the machine is on this host.
+	PID        int
+	Start, End time.Duration
+}
+
+// Sample is the leading manager's counters at one time.
+type Sample struct {
+	At           time.Duration
+	Leader       string
+	ModuleStarts uint64
+	Routes       map[string]RouteCounts
+	// MeanCPU and MaxCPU are the machines' shares of their cores in use.
+	MeanCPU, MaxCPU float64
+}
+
+// RouteCounts only rise under one leader.
+type RouteCounts struct {
+	Requests    uint64 `json:"requests"`
+	RemoteCalls uint64 `json:"remote_calls"`
+	GatewayHops uint64 `json:"gateway_hops"`
+}
+
+// Group is a set of modules that share a process.
+type Group struct {
+	Modules     []string `json:"modules"`
+	Replicas    int      `json:"replicas"`
+	MemoryBytes int64    `json:"memory_bytes"`
+}

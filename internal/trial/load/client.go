@@ -1,0 +1,128 @@
+// Package load sends a workload's traffic. It is open-loop: a request is sent
+// when it falls due, however many are waiting, and is timed from then.
+package load
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strconv"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/placewell/placewell/internal/trial/history"
+)
+
+const (
+	// RetryFor is how long after its first attempt a request may be tried again.
+	RetryFor = 10 * time.Second
+	// avoidFor is how long a gateway is left alone after it fails a client.
+	avoidFor = time.Second
+	// A keyed request's connection is silent after its route's waits and silentAfter.
+	// Any other cannot be retried, so it gets RetryFor instead.
+	silentAfter = 4 * time.Second
+)
+
+// Client reaches a cluster's gateways as a plain load balancer would.
+type Client struct {
+	// Origin is time 0 of the attempts that it records.
+	Origin time.Time
+
+	gateways []*gateway
+	starved  atomic.Int64 // connects that failed for lack of this host's own resources
+}
+
+// NewClient takes the gateways' URLs. Its Origin is now.
+func NewClient(urls []string) (*Client, error) {
+	if len(urls) == 0 {
+		return nil, errors.New("there are no gateways")
+	}
+	c := &Client{Origin: time.Now()}
+	for _, url := range urls {
+		g, err := newGateway(url)
+		if err != nil {
+			return nil, err
+		}
+		c.gateways = append(c.gateways, g)
+	}
+	return c, nil
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() {
+	for _, g := range c.gateways {
+		g.closeIdle()
+	}
+}
+
+func (c *Client) now() time.Duration { return time.Since(c.Origin) }
+
+// pick draws a gateway other than last, if there is one, and prefers one that
+// has not just failed.
+func (c *Client) pick(last *gateway) *gateway {
+	now, fallback := c.now(), last
+	for try, at := 0, 0; try < 8+len(c.gateways); try++ {
+		if at++; try < 8 { // then a scan, for when nearly all have failed
+			at = rand.N(len(c.gateways))
+		}
+		if g := c.gateways[at%len(c.gateways)]; g != last {
+			if time.Duration(g.avoidUntil.Load()) <= now {
+				return g
+			}
+			fallback = g
+		}
+	}
+	return fallback
+}
+
+// do makes attempts at a request, starting at g, until one may not be retried.
+func (c *Client) do(ctx context.Context, r *history.Request, g *gateway) {
+	for pause := time.Duration(0); ; pause = min(2*pause+2*time.Millisecond, 400*time.Millisecond) {
+		a := c.attempt(r, g)
+		r.Attempts = append(r.Attempts, a)
+		retry := a.RanNothing() || a.Outcome == history.Running || r.Route.Keyed && a.Lost != ""
+		if !retry || c.now()+pause > r.Attempts[0].Sent+RetryFor || !sleep(ctx, pause/2+rand.N(pause/2+1)) {
+			return
+		}
+		g = c.pick(g)
+	}
+}
+
+// attempt sends r once. It does not read r.Attempts.
+func (c *Client) attempt(r *history.Request, g *gateway) history.Attempt {
+	b, patience := append(make([]byte, 0, 192), "GET"...), RetryFor
+	if r.Route.Keyed {
+		b, patience = append(b[:0], "POST"...), silentAfter
+	}
+	b = append(append(append(b, " /r/"...), r.Route.Name...), "?key="...)
+	b = append(append(strconv.AppendInt(b, r.Key, 10), "&id="...), r.ID...)
+	b = append(append(b, " HTTP/1.1\r\nHost: "...), g.host...)
+	if r.Route.Keyed {
+		b = append(append(b, "\r\nContent-Length: 0\r\nIdempotency-Key: "...), r.ID...)
+	}
+	return c.exchange(g, append(b, "\r\n\r\n"...), patience+r.Route.Wait)
+}
+
+func (c *Client) exchange(g *gateway, request []byte, patience time.Duration) history.Attempt {
+	a := history.Attempt{Gateway: g.url, Sent: c.now()}
+	if err := g.exchange(request, patience, &a); errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		c.starved.Add(1)
+	}
+	a.Ended = c.now()
+	if a.Lost != "" || a.Outcome == history.Refused {
+		g.avoidUntil.Store(int64(a.Ended + avoidFor))
+	}
+	return a
+}
+
+// sleep reports whether ctx is still live after d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	if d > 0 {
+		select {
+		case <-time.After(d):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,161 @@
+package load
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/placewell/placewell/internal/trial/history"
+)
+
+const (
+	connectTimeout = time.Second
+	maxBody        = 256 << 20
+	// A connection idle for checkIdle is tested before use, and one idle for
+	// maxIdle is closed, before the gateway would close it under a request.
+	checkIdle = 5 * time.Millisecond
+	maxIdle   = 20 * time.Second
+)
+
+// gateway is a pool of HTTP/1.1 connections to one address. Unlike
+// http.Transport, it never sends a request again, and needs no goroutines.
+type gateway struct {
+	url, host string
+	// avoidUntil is a time.Duration on the client's clock.
+	avoidUntil atomic.Int64
+
+	mu   sync.Mutex
+	idle []*conn // the most recently used last
+}
+
+type conn struct {
+	*net.TCPConn
+	in        *bufio.Reader
+	idleSince time.Time
+}
+
+func newGateway(address string) (*gateway, error) {
+	u, err := url.Parse(address)
+	if err != nil || u.Scheme != "http" || u.Port() == "" {
+		return nil, fmt.Errorf("gateway %q is not like http://HOST:PORT", address)
+	}
+	g := &gateway{url: address, host: u.Host}
+	g.avoidUntil.Store(-int64(history.Never))
+	return g, nil
+}
+
+// exchange sends one request and fills in the response's part of a. The error
+// is that of a failed connect.
+func (g *gateway) exchange(request []byte, patience time.Duration, a *history.Attempt) error {
+	c, err := g.connection()
+	if err != nil {
+		a.Lost, a.Body = history.NoConnect, []byte(err.Error())
+		return err
+	}
+	reusable, err := c.exchange(request, patience, a)
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		a.Lost, a.Body = history.Silent, []byte(err.Error())
+	case err != nil:
+		a.Lost, a.Body = history.Broken, []byte(err.Error())
+	}
+	if !reusable {
+		c.Close()
+		return nil
+	}
+	c.idleSince = time.Now()
+	g.mu.Lock()
+	g.idle = append(g.idle, c)
+	g.mu.Unlock()
+	return nil
+}
+
+func (c *conn) exchange(request []byte, patience time.Duration, a *history.Attempt) (reusable bool, err error) {
+	if err := c.SetDeadline(time.Now().Add(patience)); err != nil {
+		return false, err
+	}
+	if _, err := c.Write(request); err != nil {
+		return false, err
+	}
+	response, err := http.ReadResponse(c.in, nil)
+	if err != nil {
+		return false, err
+	}
+	defer response.Body.Close()
+	var body []byte
+	if n := response.ContentLength; n >= 0 && n <= maxBody {
+		body = make([]byte, n)
+		_, err = io.ReadFull(response.Body, body)
+	} else {
+		body, err = io.ReadAll(io.LimitReader(response.Body, maxBody))
+	}
+	if err != nil {
+		return false, err
+	}
+	a.Status, a.Body, a.Outcome = response.StatusCode, body, response.Header.Get("Placewell-Outcome")
+	a.Version, a.Original = version(response.Header, "Placewell-Version"), version(response.Header, "Placewell-Original-Version")
+	return !response.Close, nil
+}
+
+// version is 0 for a header that is missing or not a number.
+func version(h http.Header, name string) (v uint64) {
+	if text := h.Get(name); text != "" {
+		v, _ = strconv.ParseUint(text, 10, 64)
+	}
+	return v
+}
+
+func (g *gateway) connection() (*conn, error) {
+	for {
+		g.mu.Lock()
+		if len(g.idle) == 0 {
+			g.mu.Unlock()
+			break
+		}
+		c := g.idle[len(g.idle)-1]
+		g.idle = g.idle[:len(g.idle)-1]
+		g.mu.Unlock()
+		if idle := time.Since(c.idleSince); idle < checkIdle || idle < maxIdle && c.open() {
+			return c, nil
+		}
+		c.Close()
+	}
+	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	c, err := dialer.DialContext(context.Background(), "tcp", g.host)
+	if err != nil {
+		return nil, err
+	}
+	return &conn{TCPConn: c.(*net.TCPConn), in: bufio.NewReaderSize(c, 1024)}, nil
+}
+
+// open reports whether an idle connection has neither been closed nor spoken.
+func (c *conn) open() (open bool) {
+	if raw, err := c.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { // if it fails, open stays false
+			var b [1]byte
+			_, err := syscall.Read(int(fd), b[:])
+			open = errors.Is(err, syscall.EAGAIN)
+		})
+	}
+	return open
+}
+
+func (g *gateway) closeIdle() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, c := range g.idle {
+		c.Close()
+	}
+	g.idle = nil
+}
