@@ -110,6 +110,9 @@ func ForType(t reflect.Type) (*Dynamic, error) {
 	return &Dynamic{p}, nil
 }
 
+// Flat reports whether assignment is already a full copy of a value.
+func (d *Dynamic) Flat() bool { return d.program.flat() }
+
 // Append adds the encoding of v, which must be of the codec's type, to buf.
 func (d *Dynamic) Append(buf []byte, v any) ([]byte, error) {
 	return encode(buf, d.program, d.box(v).UnsafePointer())

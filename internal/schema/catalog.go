@@ -85,7 +85,7 @@ func (c *Catalog) Gone(version uint64) {
 	all := slices.Clone(c.Releases)
 	c.remove(func(old Release) bool {
 		return old.Phase == Retired && slices.ContainsFunc(all, func(r Release) bool {
-			return r.Version > old.Version && r.Phase != Admitted && sameTables(r.Tables, old.Tables)
+			return r.Version > old.Version && r.Phase != Admitted && slices.EqualFunc(r.Tables, old.Tables, Table.Equal)
 		})
 	})
 	if open := c.Windows(); len(open) > maxWindows {
@@ -216,10 +216,4 @@ func (r Release) table(name string) (Table, bool) {
 // includes reports whether set has every one of forms.
 func includes(set, forms []Form) bool {
 	return !slices.ContainsFunc(forms, func(f Form) bool { return !Table{Forms: set}.knows(f.ID) })
-}
-
-func sameTables(a, b []Table) bool {
-	return slices.EqualFunc(a, b, func(a, b Table) bool {
-		return a.Name == b.Name && slices.Equal(a.Forms, b.Forms)
-	})
 }

@@ -54,6 +54,12 @@ func (p *Policy) Forms(t Table) int {
 // Equal reports whether two policies say the same.
 func (p Policy) Equal(other Policy) bool { return maps.Equal(p.Write, other.Write) }
 
+// Equal reports whether two tables have the same name, and read and write alike.
+func (t Table) Equal(other Table) bool {
+	return t.Name == other.Name && t.Writable == other.Writable &&
+		slices.EqualFunc(t.Forms, other.Forms, func(a, b Form) bool { return a.ID == b.ID })
+}
+
 // knows reports whether t can read the form id.
 func (t Table) knows(id ID) bool {
 	return slices.ContainsFunc(t.Forms, func(f Form) bool { return f.ID == id })

@@ -1,0 +1,67 @@
+package table
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/kv"
+)
+
+// sweepWidth bounds a sweep's writes under way, and so its share of the store.
+const sweepWidth = 16
+
+// Sweep rewrites each record of the named table that lacks the program's own
+// form as a current one. It can be repeated, and does nothing twice. A record
+// that cannot be rewritten fails the sweep, but does not hold up the others.
+func (s *Session) Sweep(ctx context.Context, name string) error {
+	i := slices.IndexFunc(s.config.Tables, func(t Any) bool { return t.declaration().schema.Name == name })
+	if i < 0 {
+		return fmt.Errorf("sweeping table %q: this program does not declare it", name)
+	}
+	d := s.config.Tables[i].declaration()
+	var group errgroup.Group
+	var failed atomic.Int64
+	group.SetLimit(sweepWidth)
+	rewrite := func(old []byte) ([]byte, error) { return d.rewrite(old, s.forms(d)) }
+	scanErr := s.config.Store.Scan(ctx, name, func(key string, record kv.Record) error {
+		if forms, err := parseRecord(record.Value); err == nil && d.isSwept(forms) {
+			return nil
+		}
+		record.Value = slices.Clone(record.Value)
+		s.learn(d.key(key), record)
+		group.Go(func() error {
+			err := s.submit(d.key(key), &update{ctx: ctx, edit: rewrite})
+			if err != nil {
+				failed.Add(1)
+			}
+			return d.fail(ctx, key, err)
+		})
+		return s.admit(ctx, true)
+	})
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("sweeping: %d records were not rewritten, the first in %w", failed.Load(), err)
+	}
+	if scanErr != nil {
+		return fmt.Errorf("sweeping table %q: %w", name, scanErr)
+	}
+	return nil
+}
+
+func (d *Declaration) isSwept(forms []form) bool { return find(forms, d.forms[0].ID).current }
+
+// rewrite is the edit of a sweep.
+func (d *Declaration) rewrite(old []byte, n int) ([]byte, error) {
+	forms, err := parseRecord(old)
+	if err != nil || old == nil || d.isSwept(forms) {
+		return old, err
+	}
+	value, err := d.read(forms)
+	if err != nil {
+		return nil, err
+	}
+	return d.write(value, forms, n)
+}

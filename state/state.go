@@ -1,0 +1,78 @@
+// Package state keeps a program's shared data in typed tables that every module,
+// on every machine and in both versions of a rollout, can use at once.
+//
+//	var Stock = state.NewTable[Item]("stock")
+//
+//	item, err := Stock.Update(ctx, sku, func(item *Item, _ bool) error {
+//		if item.Left == 0 {
+//			return ErrSoldOut
+//		}
+//		item.Left--
+//		return nil
+//	})
+//
+// Each operation on one key is atomic, durable and linearizable. There are no
+// transactions across keys. The context must come from Placewell: the one given
+// to a module, a method or a handler.
+//
+// An error that matches placewell.ErrRefused means that nothing was written. One
+// that matches placewell.ErrUnknown means that the write may have been made, once.
+package state
+
+import (
+	"context"
+	"reflect"
+
+	"github.com/placewell/placewell/internal/table"
+)
+
+// ErrDelete, returned by the function given to Update, deletes the record.
+// Update then returns the zero value and no error.
+var ErrDelete = table.ErrDelete
+
+type declaration = table.Declaration
+
+// A Table maps string keys of up to 1 KiB to values of type T, of up to 1 MiB.
+type Table[T any] struct{ *declaration }
+
+// NewTable declares a table. Call it at package level, so that a deploy can check
+// that the binary understands what the store holds.
+//
+// T may be built from booleans, numbers, strings, slices, arrays, maps, pointers,
+// structs with exported fields, time.Time, big.Int, and types that have
+// MarshalBinary and UnmarshalBinary. Anything that would not come back as it
+// went in stops the program at start-up, with an error that names the field.
+//
+// Adding, removing, renaming or retyping a field changes the table's schema,
+// and needs a conversion: see From.
+func NewTable[T any](name string, options ...Option) *Table[T] {
+	return &Table[T]{table.Declare(name, reflect.TypeFor[T](), gather(options))}
+}
+
+// Get returns the value of key, or the zero value and false if there is none.
+func (t *Table[T]) Get(ctx context.Context, key string) (value T, exists bool, err error) {
+	return table.Get[T](ctx, t.declaration, key)
+}
+
+// Put sets the value of key. It replaces the whole record, including any fields
+// that only another version knows; Update keeps those.
+func (t *Table[T]) Put(ctx context.Context, key string, value T) error {
+	return table.Put(ctx, t.declaration, key, value)
+}
+
+// Delete removes key. It is not an error if there is no such key.
+func (t *Table[T]) Delete(ctx context.Context, key string) error {
+	return table.Delete(ctx, t.declaration, key)
+}
+
+// Update calls change with a copy of the value of key, or with the zero value if
+// there is none, stores what change leaves there, and returns it. If change
+// returns an error, nothing is stored and Update returns that error.
+//
+// change must be quick and must have no other effect: it may run several times,
+// on another goroutine, and on values that turn out to be out of date. Only its
+// last run counts, and that is always on the true value. It never runs after
+// Update has returned.
+func (t *Table[T]) Update(ctx context.Context, key string, change func(value *T, exists bool) error) (T, error) {
+	return table.Update(ctx, t.declaration, key, change)
+}

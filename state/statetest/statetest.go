@@ -1,0 +1,132 @@
+// Package statetest runs the tables of several versions of a program against
+// one store in memory, under the same rules as a cluster.
+//
+//	old := statetest.NewTable[OldPrice]("prices")
+//	store := statetest.NewStore(t)
+//	blue := store.Deploy(old)
+//	green := store.Deploy(Prices)
+//	Prices.Put(green.Context(), "tea", Price{Cents: 250, Currency: "EUR"})
+//	old.Update(blue.Context(), "tea", raise)
+//	price, _, err := Prices.Get(green.Context(), "tea") // is the currency still there?
+package statetest
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/schema"
+	"github.com/placewell/placewell/internal/table"
+	"github.com/placewell/placewell/state"
+)
+
+// Table is any *state.Table.
+type Table = table.Any
+
+// NewTable is state.NewTable for a table of another version. It does not become
+// part of the program, and so may share the name of one that is.
+func NewTable[T any](name string, options ...state.Option) *state.Table[T] {
+	private := func(o *table.Options) { o.Private = true }
+	return state.NewTable[T](name, append(slices.Clip(options), private)...)
+}
+
+// A Store is the shared data of an imaginary cluster. Its methods fail the test
+// on error, and must be called from the test's goroutine.
+type Store struct {
+	t        testing.TB
+	memory   *kv.Memory
+	catalog  schema.Catalog
+	versions []*Version // version n is at n-1
+}
+
+// A Version is one deployed set of tables.
+type Version struct {
+	ctx     context.Context
+	session *table.Session
+}
+
+// Context returns the context with which to use the version's tables.
+func (v *Version) Context() context.Context { return v.ctx }
+
+// NewStore returns an empty store.
+func NewStore(t testing.TB) *Store { return &Store{t: t, memory: kv.NewMemory()} }
+
+// Check returns the error with which Deploy would reject tables, or nil.
+func (s *Store) Check(tables ...Table) error {
+	described, err := table.Describe(tables)
+	if err != nil {
+		return err
+	}
+	return s.catalog.Check(described, false)
+}
+
+// Deploy cuts over to a version that declares tables. The version before it
+// keeps working, as it does while its requests drain; any older one is stopped.
+// To roll back, deploy the old tables again.
+func (s *Store) Deploy(tables ...Table) *Version {
+	s.t.Helper()
+	return s.deploy(tables, false)
+}
+
+// DeployBreaking is Deploy with the operator's consent to a breaking change.
+func (s *Store) DeployBreaking(tables ...Table) *Version {
+	s.t.Helper()
+	return s.deploy(tables, true)
+}
+
+func (s *Store) deploy(tables []Table, allowBreaking bool) *Version {
+	s.t.Helper()
+	s.Drain()
+	number := s.serving() + 1
+	described, err := table.Describe(tables)
+	s.must(err)
+	s.must(s.catalog.Admit(number, described, allowBreaking))
+	s.catalog.Cut(number)
+	session := table.NewSession(table.Config{Store: s.memory, Version: number, Tables: append([]Table{}, tables...)})
+	s.t.Cleanup(session.Close)
+	version := &Version{context.WithValue(s.t.Context(), table.SessionKey{}, session), session}
+	s.versions = append(s.versions, version)
+	s.spreadPolicy()
+	return version
+}
+
+// Drain ends a rollout: the writes of all but the newest version are refused
+// from now on. It can still be rolled back.
+func (s *Store) Drain() {
+	s.t.Helper()
+	if s.serving() > 1 {
+		s.must(s.memory.RaiseFloor(s.t.Context(), s.serving()))
+		s.catalog.Gone(s.serving() - 1)
+		s.spreadPolicy()
+	}
+}
+
+// Settle drains, closes the rollback window and sweeps the old records, as a
+// cluster does an hour after a rollout. The next version needs no conversion
+// from any but the newest schema.
+func (s *Store) Settle() {
+	s.t.Helper()
+	s.Drain()
+	s.catalog.CloseWindow(s.serving())
+	s.spreadPolicy()
+	for _, name := range s.catalog.Sweeps(s.serving()) {
+		s.must(s.versions[s.serving()-1].session.Sweep(s.t.Context(), name))
+		s.catalog.Swept(s.serving(), name)
+	}
+}
+
+func (s *Store) serving() uint64 { return uint64(len(s.versions)) }
+
+func (s *Store) spreadPolicy() {
+	for i, v := range s.versions {
+		v.session.SetPolicy(new(s.catalog.Policy(uint64(i + 1))))
+	}
+}
+
+func (s *Store) must(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
