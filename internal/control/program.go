@@ -50,6 +50,12 @@ type Program struct {
 	Methods  []Method
 	Routes   []Route
 	Tables   []schema.Table
+	// CallerHeader, if set, names a request header that holds a stable identity of
+	// the caller. Idempotency keys are then the caller's own, whatever its credentials.
+	CallerHeader string
+	// CredentialHeaders names the request headers that hold credentials, besides
+	// Authorization, Cookie and X-Api-Key.
+	CredentialHeaders []string
 }
 
 // Module holds a module's constraints.

@@ -40,7 +40,9 @@ type Conn struct {
 // call is a call under way. Whoever takes it out of Conn.calls settles it.
 type call struct {
 	id    uint32
-	batch uint64 // of its last frame; only the caller uses it
+	batch uint64        // of its last frame; only the caller uses it
+	sent  time.Duration // since epoch
+	ran   time.Duration // at the server, without its own calls' time in queues
 	reply []byte
 	size  int // of the reply so far
 	err   error
@@ -117,6 +119,9 @@ func (c *Conn) Call(ctx context.Context, op uint16, request, reply []byte) ([]by
 		c.abandon(k, ctx.Err())
 		<-k.done
 	}
+	if k.err == nil {
+		noteQueued(ctx, k.queued())
+	}
 	return c.result(k)
 }
 
@@ -128,6 +133,7 @@ func (c *Conn) start(ctx context.Context, k *call, h header, request []byte) err
 	if err := ctx.Err(); err != nil {
 		return outcome.Refused("%w", err)
 	}
+	k.sent = time.Since(epoch)
 	if deadline, ok := ctx.Deadline(); ok {
 		if h.number = int64(time.Until(deadline)); h.number <= 0 {
 			return outcome.Refused("%w", context.DeadlineExceeded)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // read is the goroutine of the connection. When it stops, it settles every call.
@@ -73,6 +74,7 @@ func (c *Conn) receiveReply(k *call, h header, payload []byte) error {
 	k.size += len(payload)
 	k.reply = append(k.reply, payload...)
 	if !more {
+		k.ran = time.Duration(h.number)
 		c.settle(k, nil)
 	}
 	return nil

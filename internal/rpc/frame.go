@@ -21,7 +21,7 @@ type kind uint8
 const (
 	kindHello   kind = iota + 1 // a greeting; the answer is a kindReply
 	kindCall                    // number is the nanoseconds left, or 0
-	kindReply                   // op is a status
+	kindReply                   // op is a status; for number, see queueing.go
 	kindCancel                  // the caller has gone
 	kindData                    // bytes of a stream
 	kindEnd                     // the caller's side of a stream has ended

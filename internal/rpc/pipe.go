@@ -36,11 +36,20 @@ func (p *pipe) init(out *sender, id uint32) {
 	p.out, p.id, p.changed.L = out, id, &p.mu
 }
 
-func (p *pipe) read(b []byte) (int, error) {
-	p.mu.Lock()
-	for len(b) > 0 && p.offset == len(p.unread) && !p.eof && p.err == nil {
+// awaitData is called with mu held.
+func (p *pipe) awaitData() bool {
+	for p.offset == len(p.unread) && !p.eof && p.err == nil {
 		p.changed.Wait()
 	}
+	return p.offset < len(p.unread)
+}
+
+func (p *pipe) read(b []byte) (int, error) {
+	if len(b) == 0 {
+		return 0, nil
+	}
+	p.mu.Lock()
+	p.awaitData()
 	n := copy(b, p.unread[p.offset:])
 	p.offset += n
 	var credit int

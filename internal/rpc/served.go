@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/buffer"
@@ -19,6 +20,7 @@ type served struct {
 	streamed bool
 	deadline time.Time
 	request  *buffer.Buffer
+	queued   atomic.Int64 // the longest that one of the handler's calls was queued
 
 	mu        sync.Mutex
 	cancelled bool

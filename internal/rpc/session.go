@@ -139,6 +139,7 @@ func (s *session) start(h header, request *buffer.Buffer) error {
 // serve runs a call on a worker.
 func (s *session) serve(k *served) {
 	scratch := buffer.Get(len(k.request.B))
+	began := time.Since(epoch)
 	var reply []byte
 	err := k.Err()
 	if err != nil {
@@ -147,7 +148,7 @@ func (s *session) serve(k *served) {
 		err = fmt.Errorf("a reply of %d bytes is over the limit of %d", len(reply), MaxMessage)
 	}
 	k.cancel()
-	h := header{kind: kindReply, id: k.id}
+	h := header{kind: kindReply, id: k.id, number: int64(time.Since(epoch)-began) - k.queued.Load()}
 	if err != nil {
 		h, reply = errorFrame(k.id, err)
 	}

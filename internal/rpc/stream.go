@@ -44,6 +44,13 @@ func (s *Stream) Read(b []byte) (int, error) {
 	return 0, io.EOF
 }
 
+// AwaitData waits until Read would not, and reports whether it would give bytes.
+func (s *Stream) AwaitData() bool {
+	s.pipe.mu.Lock()
+	defer s.pipe.mu.Unlock()
+	return s.pipe.awaitData()
+}
+
 // Write sends bytes to the handler. If the call has ended, it returns the error
 // of Result, or io.ErrClosedPipe if the handler succeeded without them.
 func (s *Stream) Write(b []byte) (int, error) {

@@ -1,0 +1,155 @@
+package relay
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// Client is the gateway's way to the one who asked. Forward uses it only for the
+// parts of an exchange that are streamed. An error ends the exchange.
+type Client interface {
+	// Body returns the request's body, and a function that gives its trailer once
+	// it has been read.
+	Body() (io.Reader, func() http.Header)
+	// Head starts the response.
+	Head(status int, header http.Header) error
+	// Upgrade starts the response, and returns what the client sends after it.
+	Upgrade(status int, header http.Header) (io.Reader, error)
+	// Data continues the response.
+	Data(p []byte) error
+	// Flush is called when no more of the response is at hand.
+	Flush() error
+	// StopReading interrupts the reader that Body or Upgrade returned.
+	StopReading()
+}
+
+// Reply is what Forward brings back.
+type Reply struct {
+	Answer
+	// Encoded is the answer as Append gives it.
+	Encoded []byte
+	// Queued is how long the request waited in queues; see rpc.Stream.Queued.
+	Queued time.Duration
+}
+
+// Forward sends an encoded Request to a process. Every error matches either
+// outcome.ErrUnknown or, and then client was not used, outcome.ErrRefused.
+func Forward(ctx context.Context, conn *rpc.Conn, request []byte, client Client) (Reply, error) {
+	stream, err := conn.Open(ctx, Op, request)
+	if err != nil {
+		return Reply{}, err
+	}
+	defer stream.Close()
+	used := stream.AwaitData()
+	if used {
+		f := forwarder{stream: stream, client: client}
+		if err := f.run(); err != nil {
+			return Reply{}, outcome.Unknown("%s", err.Error())
+		}
+	}
+	var reply Reply
+	if reply.Encoded, err = stream.Result(); err == nil {
+		reply.Answer, err = DecodeAnswer(reply.Encoded)
+	}
+	switch {
+	case err == nil:
+		reply.Queued = stream.Queued()
+	case used || !errors.Is(err, outcome.ErrRefused) && !errors.Is(err, outcome.ErrUnknown):
+		err = outcome.Unknown("%s", err.Error())
+	}
+	return reply, err
+}
+
+// forwarder handles the streamed parts of an exchange.
+type forwarder struct {
+	stream  *rpc.Stream
+	client  Client
+	started bool          // the response has
+	read    chan struct{} // if not nil, closed when the client is no longer read
+}
+
+func (f *forwarder) run() error {
+	defer f.stopUpload()
+	chunks := chunkReader{from: bufio.NewReader(f.stream)}
+	for {
+		kind, payload, err := chunks.next()
+		if err == io.EOF {
+			return nil
+		}
+		if err == nil {
+			err = f.handle(kind, payload)
+		}
+		if err == nil && f.started && chunks.from.Buffered() == 0 {
+			err = f.client.Flush()
+		}
+		if err != nil {
+			f.stream.Close()
+			return err
+		}
+	}
+}
+
+func (f *forwarder) handle(kind byte, payload []byte) error {
+	switch {
+	case kind == chunkData && f.started:
+		return f.client.Data(payload)
+	case kind == chunkWantBody && f.read == nil:
+		f.upload(f.client.Body())
+		return nil
+	case kind == chunkHead && !f.started, kind == chunkUpgrade && !f.started && f.read == nil:
+		d := decoder{rest: payload}
+		status, header := d.head()
+		if d.err != nil || status == 0 {
+			return errors.Join(errors.New("malformed head"), d.err)
+		}
+		if f.started = true; kind == chunkHead {
+			return f.client.Head(status, header)
+		}
+		raw, err := f.client.Upgrade(status, header)
+		if err == nil {
+			f.upload(raw, func() http.Header { return nil })
+		}
+		return err
+	}
+	return fmt.Errorf("unexpected chunk of kind %d", kind)
+}
+
+func (f *forwarder) upload(from io.Reader, trailer func() http.Header) {
+	read, stream := make(chan struct{}), f.stream
+	f.read = read
+	send := func(chunk []byte) error {
+		_, err := stream.Write(chunk)
+		return err
+	}
+	go func() {
+		var last []byte
+		if err := sendData(from, send); err != nil {
+			last = appendChunk(nil, chunkBroken, []byte(err.Error()))
+		} else {
+			last = appendChunk(nil, chunkEnd, appendHeader(nil, trailer()))
+		}
+		close(read)
+		_ = send(last) // fails only if the call has ended, which run reports
+	}()
+}
+
+// stopUpload is needed because net/http allows no read after its handler returns.
+func (f *forwarder) stopUpload() {
+	if f.read == nil {
+		return
+	}
+	select {
+	case <-f.read:
+	default:
+		f.client.StopReading()
+		<-f.read
+	}
+}

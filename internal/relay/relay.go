@@ -1,0 +1,80 @@
+// Package relay carries one HTTP exchange over one rpc call, between a gateway
+// ([Forward]) and the process that runs the handler ([Serve]).
+//
+// An ordinary exchange is one frame each way: the call holds the request, and
+// its reply holds the whole [Answer]. The call's stream is used only for a body
+// that is large or of unknown length, a response that is flushed or outgrows
+// [MaxBuffered], and an upgraded connection. A streamed request body is not
+// touched until the handler reads it, so a refused call can go to another process.
+package relay
+
+import (
+	"errors"
+	"net/http"
+)
+
+// Op is the rpc operation that Serve answers. Those below 16 are kept for relay.
+const Op uint16 = 1
+
+// MaxBuffered is the largest response body that is held back until its handler
+// returns. Only until then can a failure still replace the response.
+const MaxBuffered = 256 << 10
+
+// format is the first byte of a request and of an answer. A node and its
+// processes may be different builds, and answers are stored.
+const format = 1
+
+// Outcome is how a request that ran has ended. The values are stored.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Done    Outcome = iota // the handler's response stands
+	Failed                 // it ran in part and has stopped
+	Unknown                // it, or a call in it, may have run
+)
+
+// Result is a process's verdict on a request that it ran.
+type Result struct {
+	Outcome Outcome
+	// Retryable says that the cause of a failure was a refused call.
+	Retryable bool
+}
+
+// Answer is the end of an exchange.
+type Answer struct {
+	Result
+	// Status is 0 if the outcome is not Done, or if the head was streamed. In that
+	// case Body is only the part that was not.
+	Status          int
+	Header, Trailer http.Header
+	Body            []byte
+}
+
+// Append encodes the answer.
+func (a *Answer) Append(b []byte) []byte {
+	return a.appendTail(appendHead(appendResult(b, a.Result), a.Status, a.Header))
+}
+
+func appendResult(b []byte, r Result) []byte {
+	return append(b, format, byte(r.Outcome), flag(r.Retryable))
+}
+
+func (a *Answer) appendTail(b []byte) []byte {
+	return append(appendHeader(b, a.Trailer), a.Body...)
+}
+
+// DecodeAnswer reverses Append. The body is a part of b.
+func DecodeAnswer(b []byte) (Answer, error) {
+	d := decoder{rest: b}
+	d.format()
+	var a Answer
+	a.Outcome, a.Retryable = Outcome(d.number(int(Unknown))), d.number(1) == 1
+	a.Status, a.Header = d.head()
+	a.Trailer = d.header()
+	a.Body = d.rest
+	if d.err != nil {
+		return Answer{}, errors.Join(errors.New("malformed answer"), d.err)
+	}
+	return a, nil
+}
