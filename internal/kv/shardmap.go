@@ -5,6 +5,8 @@ import (
 	"hash/crc32"
 	"slices"
 	"sync"
+
+	"github.com/placewell/placewell/internal/kv/field"
 )
 
 const (
@@ -48,9 +50,58 @@ func (m *Map) Add(servers []string) (*Map, error) {
 // Settled returns the map that follows m once its last shard has been filled.
 func (m *Map) Settled() *Map { return &Map{Epoch: m.Epoch + 1, Shards: m.Shards} }
 
+// Replace returns the map in which a server has a new address. The caller makes
+// it durable and passes it to Client.Install.
+func (m *Map) Replace(old, replacement string) (*Map, error) {
+	for i := range m.size() {
+		if at := slices.Index(m.Shards[i], old); at >= 0 {
+			next := &Map{Epoch: m.Epoch + 1, Shards: slices.Clone(m.Shards), Moving: m.Moving}
+			next.Shards[i] = slices.Clone(m.Shards[i])
+			next.Shards[i][at] = replacement
+			return next, next.Validate()
+		}
+	}
+	return nil, fmt.Errorf("%w: no shard has the server %q", ErrBadMap, old)
+}
+
+func (m *Map) size() int {
+	if m == nil {
+		return 0
+	}
+	return len(m.Shards)
+}
+
+// Newer reports whether m is later than the map of the given epoch.
+func (m *Map) Newer(epoch uint64) bool { return m != nil && m.Epoch > epoch }
+
+// Append appends the encoding of m.
+func (m *Map) Append(buf []byte) []byte {
+	buf = field.AppendUints(buf, m.Epoch, field.Flags(m.Moving), uint64(len(m.Shards)))
+	for _, servers := range m.Shards {
+		buf = field.AppendUints(buf, uint64(len(servers)))
+		for _, address := range servers {
+			buf = field.AppendBytes(buf, address)
+		}
+	}
+	return buf
+}
+
+// ReadMap reverses Append, and validates the map.
+func ReadMap(in *field.Reader) (*Map, error) {
+	m := &Map{Epoch: in.Uint()}
+	in.Flags(&m.Moving)
+	m.Shards = make([][]string, in.Int(MaxShards))
+	for i := range m.Shards {
+		for range in.Int(MaxServers) {
+			m.Shards[i] = append(m.Shards[i], string(in.Bytes()))
+		}
+	}
+	return m, m.Validate()
+}
+
 // Validate reports whether m is within the limits and names no server twice.
 func (m *Map) Validate() error {
-	if m == nil || len(m.Shards) == 0 || len(m.Shards) > MaxShards {
+	if m.size() == 0 || m.size() > MaxShards {
 		return fmt.Errorf("%w: it must have 1 to %d shards", ErrBadMap, MaxShards)
 	}
 	seen := map[string]bool{}

@@ -1,0 +1,146 @@
+package kv
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"maps"
+	"slices"
+)
+
+// A backup is backupHeader, then frames of a length, a running checksum and an
+// encoded Page, then an empty frame.
+const (
+	backupHeader = "placewell store backup 1\n"
+	maxFrame     = 3 * MaxValue
+)
+
+// ErrBadBackup marks a backup that is damaged, cut short or of another format.
+var ErrBadBackup = errors.New("not a whole store backup")
+
+// Backup writes every record while the store serves. It has every write that
+// ended before the call, but records are not all of the same instant.
+func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+	spaces, err := c.spaces(ctx)
+	if err != nil {
+		return err
+	}
+	out := bufio.NewWriter(w)
+	_, _ = out.WriteString(backupHeader) // A bufio.Writer keeps its first error.
+	var sum uint32
+	frame := func(page []byte) error {
+		sum = crc32.Update(sum, crc32.IEEETable, page)
+		head := binary.BigEndian.AppendUint32(nil, uint32(len(page)))
+		_, err := out.Write(append(binary.BigEndian.AppendUint32(head, sum), page...))
+		return err
+	}
+	for _, space := range spaces {
+		if err := c.pages(ctx, space, func(p *Page) error { return frame(p.Append(nil)) }); err != nil {
+			return err
+		}
+	}
+	return errors.Join(frame(nil), out.Flush())
+}
+
+// spaces asks the shards oldest first. Records move only to a newer shard, and
+// leave the old one last, so none is missed.
+func (c *Client) spaces(ctx context.Context) ([]string, error) {
+	if len(c.routes.Load().links) == 0 {
+		return nil, errNoShards
+	}
+	names := map[string]bool{}
+	for i := 0; i < len(c.routes.Load().links); i++ {
+		reply, err := repeat(ctx, c.routes.Load().links[i], OpSpaces, struct{}{})
+		if err != nil {
+			return nil, err
+		}
+		c.SetMap(reply.Map)
+		for _, name := range reply.Names {
+			names[string(name)] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(names)), nil
+}
+
+// Restore loads a backup into a store that no client has written to, whatever
+// its engine and number of shards. It checks the whole backup before it loads
+// any of it. After an error, it may be run again.
+func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker) error {
+	r := c.routes.Load()
+	if len(r.links) == 0 {
+		return errNoShards
+	}
+	if err := readBackup(backup, func(*Page) error { return nil }); err != nil {
+		return err
+	}
+	for shard := range r.links {
+		if err := c.Load(ctx, shard, Load{Restore: true}); err != nil {
+			return err
+		}
+	}
+	if _, err := backup.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	return readBackup(backup, func(p *Page) error {
+		parts := map[int][]Entry{}
+		for _, e := range p.Entries {
+			shard := r.Owner(Slot(e.Name))
+			parts[shard] = append(parts[shard], e)
+		}
+		for shard, entries := range parts {
+			part := Page{Next: p.Next, Entries: entries}
+			if err := c.Load(ctx, shard, Load{Page: part.Append(nil), Restore: true}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func readBackup(backup io.Reader, visit func(*Page) error) error {
+	in := bufio.NewReader(backup)
+	header := make([]byte, len(backupHeader))
+	if _, err := io.ReadFull(in, header); err != nil || string(header) != backupHeader {
+		return fmt.Errorf("%w: it does not start with %q", ErrBadBackup, backupHeader)
+	}
+	var sum uint32
+	for {
+		page, err := readFrame(in, &sum)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrBadBackup, err)
+		}
+		if page == nil {
+			return nil
+		}
+		if err := visit(page); err != nil {
+			return err
+		}
+	}
+}
+
+// readFrame returns nil for the last frame.
+func readFrame(in io.Reader, sum *uint32) (*Page, error) {
+	var head struct{ Size, Sum uint32 }
+	if err := binary.Read(in, binary.BigEndian, &head); err != nil {
+		return nil, err
+	}
+	if head.Size > maxFrame {
+		return nil, fmt.Errorf("a frame of %d bytes is over the limit of %d", head.Size, maxFrame)
+	}
+	body := make([]byte, head.Size)
+	if _, err := io.ReadFull(in, body); err != nil {
+		return nil, err
+	}
+	if *sum = crc32.Update(*sum, crc32.IEEETable, body); *sum != head.Sum {
+		return nil, errors.New("a checksum does not match")
+	}
+	if len(body) == 0 {
+		return nil, nil
+	}
+	page := new(Page)
+	return page, page.Parse(body)
+}

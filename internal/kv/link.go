@@ -1,0 +1,213 @@
+package kv
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+const (
+	// maxPause is the longest wait between two attempts.
+	maxPause = 100 * time.Millisecond
+	// precedence is the head start that a server has over the next in its shard
+	// when both can serve. Clients that share a server share its batches.
+	precedence = 150 * time.Millisecond
+)
+
+var errClosed = errors.New("the client is closed")
+
+// attempts paces the tries of one operation, and ends them.
+type attempts struct {
+	ctx, closed context.Context
+	deadline    time.Time // zero until something has gone wrong
+	delay       time.Duration
+}
+
+// pause waits a little longer each time, and not at all the first.
+func (a *attempts) pause(cause error) error {
+	delay := a.delay
+	a.delay = min(2*delay+2*time.Millisecond, maxPause)
+	return a.wait(nil, delay, cause)
+}
+
+// wait returns after ready or delay, or with the reason to give up. Cause goes
+// into it as text only: the outcome of one try is not that of the operation.
+func (a *attempts) wait(ready <-chan struct{}, delay time.Duration, cause error) error {
+	if a.deadline.IsZero() {
+		a.deadline = time.Now().Add(Patience)
+	}
+	select {
+	case <-ready:
+	case <-time.After(min(delay, time.Until(a.deadline))):
+	case <-a.ctx.Done():
+	case <-a.closed.Done():
+	}
+	switch {
+	case a.ctx.Err() != nil:
+		return fmt.Errorf("%w (%s)", a.ctx.Err(), cause.Error())
+	case a.closed.Err() != nil:
+		return errClosed
+	case time.Until(a.deadline) <= 0:
+		return fmt.Errorf("gave up after %v (%s)", Patience, cause.Error())
+	}
+	return nil
+}
+
+// A link is a client's way to one shard.
+type link struct {
+	client *Client
+	shard  int
+	conn   atomic.Pointer[rpc.Conn] // to the serving member, or nil
+	writes window
+
+	mu       sync.Mutex
+	servers  []string
+	searched chan struct{} // closed when the running search ends; nil without one
+	problem  error         // the latest that a search met
+}
+
+func (l *link) setServers(servers []string) {
+	l.mu.Lock()
+	l.servers = servers
+	l.mu.Unlock()
+	l.search()
+}
+
+// do calls try on the serving member until it succeeds. Its error matches no outcome.
+func (l *link) do(a *attempts, try func(*rpc.Conn) error) error {
+	for {
+		var err error
+		if conn := l.conn.Load(); conn == nil {
+			searched, problem := l.search()
+			err = a.wait(searched, maxPause, problem)
+		} else if err = try(conn); err == nil {
+			return nil
+		} else {
+			if a.ctx.Err() == nil {
+				l.conn.CompareAndSwap(conn, nil)
+			}
+			err = a.pause(err)
+		}
+		if err != nil {
+			return fmt.Errorf("store shard %d: %w", l.shard, err)
+		}
+	}
+}
+
+// search makes sure that the link has a connection or is looking for one. Every
+// server is asked at once, and answers when it can serve. So a silent one delays
+// nothing, a new leader is found as it is elected, and the connection to it is
+// open beforehand.
+func (l *link) search() (<-chan struct{}, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.searched == nil {
+		l.searched, l.problem = make(chan struct{}), errors.New("no server is serving")
+		ctx, found := context.WithTimeout(l.client.ctx, Patience)
+		for rank, address := range l.servers {
+			go l.await(ctx, found, rank, address)
+		}
+		context.AfterFunc(ctx, func() {
+			found()
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			close(l.searched)
+			l.searched = nil
+		})
+	}
+	return l.searched, l.problem
+}
+
+// await asks one server until it can serve or the search ends.
+func (l *link) await(ctx context.Context, found func(), rank int, address string) {
+	a := attempts{ctx: ctx, closed: ctx}
+	for {
+		conn, err := l.client.pool.Get(ctx, address)
+		var d Description
+		if err == nil {
+			d, err = OpAwait.Call(ctx, conn, struct{}{})
+		}
+		if err == nil {
+			if d.Database == "" || a.wait(nil, time.Duration(rank)*precedence, errClosed) == nil {
+				l.conn.CompareAndSwap(nil, conn)
+				found()
+			}
+			return
+		}
+		if a.pause(err) != nil {
+			return
+		}
+		l.mu.Lock()
+		l.problem = fmt.Errorf("%s: %w", address, err)
+		l.mu.Unlock()
+	}
+}
+
+var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// exchange makes one call of an operation on records.
+func exchange(ctx context.Context, conn *rpc.Conn, op uint16, encode func([]byte) []byte) (answer Answer, err error) {
+	buf := requestBuffers.Get().(*[]byte)
+	defer requestBuffers.Put(buf)
+	*buf = encode((*buf)[:0])
+	reply, err := conn.Call(ctx, op, *buf, nil)
+	if err == nil {
+		err = answer.Parse(reply)
+	}
+	return answer, err
+}
+
+// ask runs an operation that changes nothing.
+func (l *link) ask(a *attempts, op uint16, encode func([]byte) []byte) (answer Answer, err error) {
+	err = l.do(a, func(conn *rpc.Conn) (err error) {
+		answer, err = exchange(a.ctx, conn, op, encode)
+		return err
+	})
+	if err != nil {
+		return Answer{}, outcome.Refused("%w", err)
+	}
+	return answer, nil
+}
+
+// write gives r a ticket and sends it until the shard has given its verdict.
+func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
+	if r.Ticket, err = l.writes.open(l.client.incarnation); err != nil {
+		return Answer{}, err
+	}
+	defer l.writes.settle(r.Sequence)
+	err = l.do(a, func(conn *rpc.Conn) (err error) {
+		answer, err = exchange(a.ctx, conn, OpSwap, r.Append)
+		if err != nil && !errors.Is(err, outcome.ErrRefused) {
+			r.Try++
+		}
+		return err
+	})
+	switch {
+	case err == nil:
+		return answer, nil
+	case r.Try > 0:
+		return Answer{}, outcome.Unknown("%w", err)
+	}
+	return Answer{}, outcome.Refused("%w", err)
+}
+
+// repeat runs an operation that is harmless to run twice.
+func repeat[Req, Resp any](ctx context.Context, l *link, op rpc.Op[Req, Resp], request Req) (reply Resp, err error) {
+	var permanent error
+	err = l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(conn *rpc.Conn) (err error) {
+		reply, err = op.Call(ctx, conn, request)
+		if errors.Is(err, outcome.ErrRefused) || errors.Is(err, outcome.ErrUnknown) {
+			return err
+		}
+		permanent = err
+		return nil
+	})
+	return reply, cmp.Or(err, permanent)
+}
