@@ -2,14 +2,29 @@
 // takes and the status that it gives. The JSON forms are what --json prints.
 package admin
 
-import "time"
+import (
+	"time"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/planner"
+)
 
 // Status is the state of the cluster, as its leading manager sees it.
 type Status struct {
 	Leader   string    `json:"leader"`
 	Serving  uint64    `json:"serving"`
+	Managers []Replica `json:"managers"`
+	// Stores is nil until a shard has been added.
+	Stores   *kv.Map   `json:"stores"`
 	Machines []Machine `json:"machines"`
+	Controls Controls  `json:"controls"`
 	Shapes   []Shape   `json:"shapes"`
+	// Edges is the call graph between modules, and HotEdges its busiest remote part.
+	Edges    []planner.EdgeSummary `json:"edges"`
+	HotEdges []planner.EdgeSummary `json:"hot_edges"`
+	// Pending says what a move waits for, and Problem why placement is stuck.
+	Pending string `json:"pending,omitempty"`
+	Problem string `json:"problem,omitempty"`
 	// Rollouts holds the latest, oldest first.
 	Rollouts []Rollout `json:"rollouts"`
 	Routes   []Route   `json:"routes"`
@@ -17,14 +32,43 @@ type Status struct {
 	ModuleStarts uint64 `json:"module_starts"`
 }
 
+// Replica is one member of the managers' group, or of a shard's.
+type Replica struct {
+	Address string `json:"address"`
+	// State is "leader", "follower", "catching up", "empty" or "unreachable".
+	State string `json:"state"`
+	// Waiting says why it has no leader or is not trusted.
+	Waiting string `json:"waiting,omitempty"`
+}
+
+// Controls is what the operator has asked of placement.
+type Controls struct {
+	Frozen bool `json:"frozen"`
+	// Apart lists pairs of modules that may not share a process.
+	Apart [][2]string `json:"apart"`
+	// Drained lists the machines that are to run no modules.
+	Drained []string `json:"drained"`
+}
+
+// The states of a machine.
+const (
+	MachineUp       = "up"
+	MachineSilent   = "silent"   // it gets no work, but its lease may be live
+	MachineDraining = "draining" // its modules are being moved away
+	MachineDrained  = "drained"  // it runs no modules; its gateway still serves
+	MachineExpired  = "expired"  // its lease has ended
+)
+
 // Machine is one node.
 type Machine struct {
 	Name    string `json:"name"`
+	Address string `json:"address"`
 	Gateway string `json:"gateway"`
-	// State is "up", "silent", "draining" or "expired".
-	State string `json:"state"`
+	Zone    string `json:"zone,omitempty"`
+	State   string `json:"state"`
 	// CPU is the share of its cores in use.
 	CPU       float64   `json:"cpu"`
+	Problem   string    `json:"problem,omitempty"`
 	Processes []Process `json:"processes"`
 }
 
@@ -33,23 +77,41 @@ type Process struct {
 	Version uint64   `json:"version"`
 	PID     int      `json:"pid"`
 	Modules []string `json:"modules"`
+	Crashes int      `json:"crashes,omitempty"`
+	Problem string   `json:"problem,omitempty"`
 }
 
 // Shape is one group of modules of the serving version.
 type Shape struct {
-	Modules  []string `json:"modules"`
-	Replicas int      `json:"replicas"`
-	Memory   int64    `json:"memory_bytes"`
+	Modules []string `json:"modules"`
+	// Replicas counts its planned processes, and Ready those that run all of it.
+	Replicas int   `json:"replicas"`
+	Ready    int   `json:"ready"`
+	Memory   int64 `json:"memory_bytes"`
 }
+
+// The states of a rollout, in order. It ends as done or dropped.
+const (
+	Queued    = "queued"    // behind another
+	Starting  = "starting"  // green starts beside blue
+	Scheduled = "scheduled" // green is ready, and the cut has an instant
+	Draining  = "draining"  // green serves, and blue finishes its work and exits
+	Done      = "done"
+	Dropped   = "dropped"
+)
 
 // Rollout is the history of one deploy or rollback.
 type Rollout struct {
+	ID      string `json:"id"`
 	Version uint64 `json:"version"`
-	// State is "queued", "starting", "scheduled", "draining", "done" or "dropped".
-	State string `json:"state"`
+	// Binary is the executable's SHA-256. A rollback has none while it is queued.
+	Binary   string `json:"binary"`
+	Rollback bool   `json:"rollback,omitempty"`
+	State    string `json:"state"`
 	// Reason says what it waits for, or why it was dropped.
 	Reason    string    `json:"reason,omitempty"`
 	Requested time.Time `json:"requested"`
+	Started   time.Time `json:"started,omitzero"`
 	Cut       time.Time `json:"cut,omitzero"`
 	Ended     time.Time `json:"ended,omitzero"`
 	MaxHoldMS float64   `json:"max_hold_ms"`
@@ -61,4 +123,19 @@ type Route struct {
 	Requests    uint64 `json:"requests"`
 	RemoteCalls uint64 `json:"remote_calls"`
 	GatewayHops uint64 `json:"gateway_hops"`
+	// Outcomes counts the requests by their Placewell-Outcome.
+	Outcomes map[string]uint64 `json:"outcomes"`
+	Recent   Recent            `json:"recent"`
+}
+
+// Recent describes a route's traffic over the last Seconds.
+type Recent struct {
+	Seconds   float64 `json:"seconds"`
+	PerSecond float64 `json:"per_second"`
+	// P50MS and P99MS are the upper bounds of histogram buckets, 26% apart.
+	P50MS float64 `json:"p50_ms"`
+	P99MS float64 `json:"p99_ms"`
+	// RemoteCalls is the mean for a request.
+	RemoteCalls float64           `json:"remote_calls"`
+	Outcomes    map[string]uint64 `json:"outcomes"`
 }

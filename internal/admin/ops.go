@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/planner"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// Service is the managers' rpc service for operators.
+const Service = "admin"
+
+// The ops of Service. Each may be repeated safely, so after a refusal or an
+// unknown outcome a client finds the leader again and repeats it.
+const (
+	// OpLeader is answered by every manager, also on the service for nodes.
+	OpLeader = rpc.Op[struct{}, Leadership](101)
+
+	OpDeploy   = rpc.Op[Deploy, Rollout](1)
+	OpAwait    = rpc.Op[Rollout, Rollout](2) // returns when it differs from the one given
+	OpAbort    = rpc.Op[uint64, Rollout](3)
+	OpHistory  = rpc.Op[struct{}, []Rollout](4)
+	OpStatus   = rpc.Op[struct{}, Status](5)
+	OpExplain  = rpc.Op[string, planner.Explanation](6)
+	OpControl  = rpc.Op[Control, Controls](7)
+	OpAddShard = rpc.Op[[]string, *kv.Map](8)
+	OpStores   = rpc.Op[struct{}, *kv.Map](9)
+	// OpMoveStore changes a server's address in the shard map, from and to.
+	OpMoveStore = rpc.Op[[2]string, *kv.Map](10)
+	// OpBinaries lists the hashes of the binaries that the log refers to.
+	OpBinaries = rpc.Op[struct{}, []string](11)
+)
+
+// Leadership is a manager's word on who leads.
+type Leadership struct {
+	Leading bool
+	Term    uint64
+	// Leader is the leader's address, if one is known, and Waiting why none is.
+	Leader, Waiting string
+}
+
+// Deploy asks for a new version.
+type Deploy struct {
+	// ID makes the command safe to repeat: one with a known ID changes nothing.
+	// The client draws one if it is empty.
+	ID string
+	// Release is what to run. Its Version is ignored, and all of it in a rollback.
+	Release  control.Release
+	Rollback bool
+	// AllowBreaking consents to a change of schema that cannot be converted back.
+	AllowBreaking bool
+	// DryRun makes every check, and starts nothing.
+	DryRun bool
+	// Patience is how long green may take to be ready; 0 means five minutes.
+	Patience time.Duration
+}
+
+// Control changes one of the operator's Controls: Freeze, Apart or Drain.
+type Control struct {
+	Freeze bool
+	Apart  [2]string
+	Drain  string
+	// Undo reverses it.
+	Undo bool
+}

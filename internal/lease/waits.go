@@ -1,0 +1,66 @@
+package lease
+
+import (
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+)
+
+// Heard records a holder's word that every version up to drained is closed and
+// has no request in flight at its gateway, and that every version up to exited
+// has no process on its node and never will.
+func (g *Grantor) Heard(id control.Incarnation, drained, exited control.Version) {
+	if r := g.holders[id]; r != nil {
+		r.drained, r.exited = max(r.drained, drained), max(r.exited, exited)
+	}
+}
+
+// Opens returns the instant of the latest cut, or a later one if that is unknown.
+func (g *Grantor) Opens() clock.Time { return g.opens }
+
+// Draining returns the holders that may have a request in flight to blue, the
+// version before the latest cut, whose requests last at most timeout. More may
+// join them until Opens.
+func (g *Grantor) Draining(now clock.Time, blue control.Version, timeout time.Duration) []control.Incarnation {
+	return g.find(func(r *record) bool {
+		return r.drained < blue && r.oldAdmit != 0 && now < r.oldAdmit.Add(Stretch(timeout))
+	})
+}
+
+// Running returns, after Retire, the holders that may have a leased process of blue.
+func (g *Grantor) Running(now clock.Time, blue control.Version) []control.Incarnation {
+	return g.find(func(r *record) bool { return r.exited < blue && now < r.oldLease })
+}
+
+// Untold returns the leased holders that have not been granted the latest version.
+func (g *Grantor) Untold(now clock.Time) []control.Incarnation {
+	return g.find(func(r *record) bool { return r.told < g.serving && now < r.lease })
+}
+
+// Leased reports whether a holder's lease may still be live.
+func (g *Grantor) Leased(now clock.Time, id control.Incarnation) bool {
+	return g.Enrolled(id) && now < g.holders[id].lease
+}
+
+// Forget removes and returns the holders whose leases ended so long ago that a
+// request of the given timeout has too. They may then leave the logged roster.
+func (g *Grantor) Forget(now clock.Time, timeout time.Duration) []control.Incarnation {
+	gone := g.find(func(r *record) bool { return now >= r.lease.Add(Stretch(timeout+g.length)) })
+	for _, id := range gone {
+		delete(g.holders, id)
+	}
+	return gone
+}
+
+func (g *Grantor) find(match func(*record) bool) []control.Incarnation {
+	var found []control.Incarnation
+	for id, r := range g.holders {
+		if match(r) {
+			found = append(found, id)
+		}
+	}
+	slices.Sort(found)
+	return found
+}
