@@ -1,0 +1,174 @@
+// Package fleet is a leader's picture of the nodes: what each last said, whether
+// it should be given work, and the orders that it has yet to collect. All of it
+// is soft state. A message from one node costs the same in a fleet of any size;
+// work on the whole fleet is done on snapshots, as often as its user can afford.
+package fleet
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+)
+
+const (
+	// answerTime is how long a node that others call silent has to answer.
+	answerTime = 250 * time.Millisecond
+	tick       = 50 * time.Millisecond
+	// forgetAfter is how long a machine that is down stays listed.
+	forgetAfter = time.Hour
+	// MaxMachines bounds the fleet, machines that are down included.
+	MaxMachines = 20_000
+)
+
+// Node is one machine in a Snapshot.
+type Node struct {
+	// Status is the last that it sent. It holds only the name if none has come.
+	*control.Status
+	// Up says that it is connected and answers.
+	Up bool
+	// CPU is the share of its cores that it last reported in use.
+	CPU float64
+
+	link *Link
+}
+
+// Find returns the node's status for a version, or the zero value.
+func (n Node) Find(v control.Version) control.VersionStatus {
+	for _, each := range n.Versions {
+		if each.Version == v {
+			return each
+		}
+	}
+	return control.VersionStatus{}
+}
+
+// Snapshot is the fleet at one moment. It is shared, and must not be changed.
+type Snapshot struct {
+	// Nodes is in order of name.
+	Nodes []Node
+	// Partial says that many machines are missing and are likely to be back
+	// soon, as after an election. Acting on it would tear down a healthy cluster.
+	Partial bool
+}
+
+// Fleet is safe for concurrent use.
+type Fleet struct {
+	lease   time.Duration
+	changed func()
+
+	mu     sync.Mutex
+	nodes  map[string]*node
+	sorted []*node // nil after a node is added or removed
+	// partialSince is zero unless the picture is partial. Its nodes are awaited.
+	partialSince, lastReturn time.Time
+}
+
+type node struct {
+	Node
+	// heard is when it last sent anything, and probed when it was asked to.
+	heard, probed time.Time
+	// missed is when it went down, until a partial picture has waited for it.
+	missed time.Time
+}
+
+// New returns the fleet of a new leader, which expects the named machines to
+// connect. It calls changed, which must not block, when a snapshot would differ.
+func New(lease time.Duration, expected []string, changed func()) *Fleet {
+	f := &Fleet{lease: lease, changed: changed, nodes: map[string]*node{}}
+	now := time.Now()
+	for _, name := range expected {
+		status := &control.Status{Machine: control.Machine{Name: name}}
+		f.nodes[name] = &node{Node: Node{Status: status}, heard: now, missed: now}
+		f.partialSince = now
+	}
+	return f
+}
+
+// Snapshot returns the present picture.
+func (f *Fleet) Snapshot() Snapshot {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.assess(time.Now())
+	s := Snapshot{Nodes: make([]Node, len(f.sorted)), Partial: !f.partialSince.IsZero()}
+	for i, n := range f.sorted {
+		s.Nodes[i] = n.Node
+	}
+	return s
+}
+
+// Run notices silence until ctx ends.
+func (f *Fleet) Run(ctx context.Context) error {
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			f.mu.Lock()
+			f.assess(time.Now())
+			f.mu.Unlock()
+		}
+	}
+}
+
+// assess marks silent nodes down, and decides whether the picture is partial.
+func (f *Fleet) assess(now time.Time) {
+	if f.sorted == nil {
+		f.sorted = slices.SortedFunc(maps.Values(f.nodes), func(a, b *node) int {
+			return cmp.Compare(a.Machine.Name, b.Machine.Name)
+		})
+	}
+	up, missing := 0, 0
+	f.sorted = slices.DeleteFunc(f.sorted, func(n *node) bool {
+		// A node renews four times a lease. One that misses a renewal loses its
+		// work well before it loses its lease.
+		quiet := now.Sub(n.heard)
+		if quiet > f.lease*2/5 || !n.probed.IsZero() && now.Sub(n.probed) > answerTime {
+			f.setUp(n, false, now)
+		}
+		switch {
+		case n.Up:
+			up++
+		case n.link == nil && quiet > forgetAfter:
+			delete(f.nodes, n.Machine.Name)
+			return true
+		case !n.missed.IsZero() && (!f.partialSince.IsZero() || now.Sub(n.missed) < f.lease/5):
+			missing++
+		}
+		return false
+	})
+
+	waited := now.Sub(f.partialSince)
+	switch {
+	case f.partialSince.IsZero():
+		// Most machines at once is more likely this manager's fault than theirs.
+		if missing > up {
+			f.partialSince = now
+		}
+	case missing == 0 || waited > f.lease || waited > f.lease*3/5 && now.Sub(f.lastReturn) > f.lease/10:
+		f.partialSince = time.Time{}
+		for _, n := range f.sorted {
+			n.missed = time.Time{}
+		}
+		f.changed()
+	}
+}
+
+func (f *Fleet) setUp(n *node, up bool, now time.Time) {
+	if n.Up == up {
+		return
+	}
+	n.Up, n.missed = up, time.Time{}
+	if up {
+		f.lastReturn = now
+	} else if !n.Leaving {
+		n.missed = now
+	}
+	f.changed()
+}

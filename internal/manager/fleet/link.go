@@ -1,0 +1,203 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/outcome"
+)
+
+// maxName is the length of the longest machine name.
+const maxName = 253
+
+// Link is one connection from a node. The Fleet's lock guards it.
+type Link struct {
+	fleet  *Fleet
+	node   *node // nil until the first status
+	closed bool
+	// wanted is the latest orders, and sent those that Watch last returned.
+	wanted, sent control.Orders
+	wake         chan struct{}
+}
+
+// Connect returns the link for a new connection.
+func (f *Fleet) Connect() *Link { return &Link{fleet: f, wake: make(chan struct{}, 1)} }
+
+// Close says that the connection has ended.
+func (l *Link) Close() {
+	l.fleet.mu.Lock()
+	defer l.fleet.mu.Unlock()
+	if l.current() {
+		l.node.link = nil
+		l.fleet.setUp(l.node, false, time.Now())
+	}
+	l.closed = true
+}
+
+// Tell takes the node's status.
+func (l *Link) Tell(status *control.Status) error {
+	f, now := l.fleet, time.Now()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if l.node == nil && !l.closed {
+		if err := l.claim(status.Machine, now); err != nil {
+			return err
+		}
+	}
+	if !l.current() {
+		return errReplaced
+	}
+	if name := l.node.Machine.Name; name != status.Machine.Name {
+		return fmt.Errorf("machine %q cannot change its name on one connection", name)
+	}
+	l.node.Status = status
+	l.hear(now)
+	f.suspect(status.Silent, now)
+	for _, v := range status.Versions {
+		for _, p := range v.Processes {
+			f.suspect(p.Silent, now)
+		}
+	}
+	f.changed()
+	return nil
+}
+
+var errReplaced = outcome.Refused("this connection has been replaced by a newer one")
+
+// claim makes l the link of the named machine, unless another node answers to it.
+func (l *Link) claim(machine control.Machine, now time.Time) error {
+	f := l.fleet
+	n := f.nodes[machine.Name]
+	switch {
+	case machine.Name == "" || len(machine.Name) > maxName:
+		return fmt.Errorf("a machine's name must have 1 to %d bytes", maxName)
+	case n == nil && len(f.nodes) >= MaxMachines:
+		return fmt.Errorf("the cluster has %d machines, which is the limit", MaxMachines)
+	case n == nil:
+		n = &node{Node: Node{Status: &control.Status{Machine: machine}}}
+		f.nodes[machine.Name], f.sorted = n, nil
+	case n.Up && n.Machine.Incarnation != machine.Incarnation:
+		f.suspect([]string{machine.Name}, now)
+		return outcome.Refused("another node, at %s, is named %q", n.Machine.Address, machine.Name)
+	case n.link != nil:
+		n.link.signal()
+	}
+	l.node, n.link = n, l
+	return nil
+}
+
+// suspect asks nodes to show that they are alive, by sending their orders again:
+// a node answers that with its next Watch.
+func (f *Fleet) suspect(names []string, now time.Time) {
+	for _, name := range names {
+		n := f.nodes[name]
+		if n != nil && n.Up && n.probed.IsZero() && n.link.wanted.Sequence != 0 && now.Sub(n.heard) > tick {
+			n.probed = now
+			n.link.wanted.Sequence++
+			n.link.signal()
+		}
+	}
+}
+
+// Hear notes that the node has sent something, and returns what it last said of
+// itself, which is nothing before its first status.
+func (l *Link) Hear() control.Machine {
+	l.fleet.mu.Lock()
+	defer l.fleet.mu.Unlock()
+	if !l.current() {
+		return control.Machine{}
+	}
+	l.hear(time.Now())
+	return l.node.Machine
+}
+
+// Measure notes the CPU in a report.
+func (l *Link) Measure(report control.Report) {
+	l.fleet.mu.Lock()
+	defer l.fleet.mu.Unlock()
+	if l.current() && report.Elapsed > 0 && l.node.Machine.Cores > 0 {
+		l.node.CPU = report.CPU.Seconds() / report.Elapsed.Seconds() / l.node.Machine.Cores
+	}
+}
+
+// Watch waits for orders other than those with the sequence last, and returns
+// them without the parts that the node already has. One call may wait at a time.
+func (l *Link) Watch(ctx context.Context, last uint64) (control.Orders, error) {
+	l.Hear()
+	for {
+		if orders, err := l.collect(last); !errors.Is(err, errNoNews) {
+			return orders, err
+		}
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return control.Orders{}, outcome.Refused("no new orders: %w", context.Cause(ctx))
+		}
+	}
+}
+
+var errNoNews = errors.New("no new orders")
+
+func (l *Link) collect(last uint64) (control.Orders, error) {
+	l.fleet.mu.Lock()
+	defer l.fleet.mu.Unlock()
+	switch {
+	case l.node != nil && !l.current():
+		return control.Orders{}, errReplaced
+	case l.wanted.Sequence <= last:
+		return control.Orders{}, errNoNews
+	case last != l.sent.Sequence:
+		l.sent = control.Orders{} // the last reply was lost
+	}
+	orders := l.wanted.Since(l.sent)
+	l.sent = l.wanted
+	return orders, nil
+}
+
+// Order gives a node new orders, if it is still connected and they differ from
+// its last. Their Sequence is ignored.
+func (n Node) Order(orders control.Orders) {
+	l := n.link
+	if l == nil {
+		return
+	}
+	l.fleet.mu.Lock()
+	defer l.fleet.mu.Unlock()
+	if l.wanted.Sequence == 0 || !same(l.wanted, orders) {
+		orders.Sequence = l.wanted.Sequence + 1
+		l.wanted = orders
+		l.signal()
+	}
+}
+
+func (l *Link) current() bool { return l.node != nil && l.node.link == l }
+
+func (l *Link) hear(now time.Time) {
+	l.node.heard, l.node.probed = now, time.Time{}
+	l.fleet.setUp(l.node, true, now)
+}
+
+func (l *Link) signal() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+func same(a, b control.Orders) bool {
+	return a.Stores == b.Stores && a.ReportEvery == b.ReportEvery && slices.Equal(a.Managers, b.Managers) &&
+		slices.EqualFunc(a.Versions, b.Versions, sameVersion)
+}
+
+func sameVersion(a, b control.VersionOrders) bool {
+	return a.Version == b.Version && a.Stage == b.Stage && a.Check == b.Check &&
+		a.Release == b.Release && a.Routes == b.Routes && a.Peers == b.Peers && a.Data == b.Data &&
+		slices.Equal(a.Sources, b.Sources) && slices.Equal(a.Sweep, b.Sweep) &&
+		slices.EqualFunc(a.Slots, b.Slots, func(a, b control.Slot) bool {
+			return a.Name == b.Name && a.Shape == b.Shape && slices.Equal(a.Modules, b.Modules)
+		})
+}

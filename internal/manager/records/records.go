@@ -1,0 +1,158 @@
+// Package records is the managers' replicated state: a few named CBOR values.
+// The leader decides, and the log only stores, so replicas of different builds
+// cannot diverge. Each key has one writer at a time.
+package records
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/replica"
+)
+
+// format is the version of commands and values. Fields may be added freely.
+const format = 1
+
+// ErrFormat marks a command or value that this build cannot read.
+var ErrFormat = errors.New("unknown format of the managers' state")
+
+// The options are constant and valid, so there is no error.
+var (
+	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
+	decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+)
+
+// Key names a value of type T.
+type Key[T any] string
+
+// Family is a set of numbered keys.
+type Family[T any] string
+
+// Write sets a key or, with no Value, deletes it.
+type Write struct {
+	Key   string
+	Value []byte
+	err   error
+}
+
+// Set returns the write that stores value.
+func (k Key[T]) Set(value T) Write {
+	encoded, err := seal(value)
+	return Write{string(k), encoded, err}
+}
+
+// Delete returns the write that removes the key.
+func (k Key[T]) Delete() Write { return Write{Key: string(k)} }
+
+// Get reads the key. It returns the zero value if there is none.
+func (k Key[T]) Get(state pebble.Reader) (value T, err error) {
+	encoded, closer, err := state.Get([]byte(k))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return value, nil
+	} else if err != nil {
+		return value, err
+	}
+	defer closer.Close()
+	if err = unseal(encoded, &value); err != nil {
+		err = fmt.Errorf("reading %s: %w", k, err)
+	}
+	return value, err
+}
+
+// Key returns the family's key with the given number.
+func (f Family[T]) Key(n uint64) Key[T] { return Key[T](fmt.Sprintf("%s/%d", f, n)) }
+
+// All reads the whole family.
+func (f Family[T]) All(state pebble.Reader) (map[uint64]T, error) {
+	iter, err := state.NewIter(&pebble.IterOptions{LowerBound: []byte(f + "/0"), UpperBound: []byte(f + "/:")})
+	if err != nil {
+		return nil, err
+	}
+	all := map[uint64]T{}
+	for iter.First(); iter.Valid() && err == nil; iter.Next() {
+		var value T
+		n, notNumber := strconv.ParseUint(string(iter.Key()[len(f)+1:]), 10, 64)
+		if err = errors.Join(notNumber, unseal(iter.Value(), &value)); err != nil {
+			err = fmt.Errorf("reading %s: %w", iter.Key(), err)
+		}
+		all[n] = value
+	}
+	return all, errors.Join(err, iter.Close())
+}
+
+// Command encodes writes that are to be applied together.
+func Command(writes ...Write) ([]byte, error) {
+	for _, w := range writes {
+		if w.err != nil {
+			return nil, fmt.Errorf("encoding %s: %w", w.Key, w.err)
+		}
+	}
+	return seal(writes)
+}
+
+// Commit logs writes if group leads in term. Unless the error matches
+// outcome.ErrUnknown, they have been applied or never will be.
+func Commit(ctx context.Context, group *replica.Group, term uint64, writes ...Write) error {
+	command, err := Command(writes...)
+	if err != nil {
+		return err
+	}
+	result, err := group.ProposeIn(ctx, term, command)
+	if err != nil && !errors.Is(err, outcome.ErrRefused) {
+		return outcome.Unknown("logging a decision: %w", err)
+	}
+	if rejected, ok := result.(error); ok {
+		return rejected
+	}
+	return err
+}
+
+// Machine applies commands for a replica.Group.
+type Machine struct{}
+
+// Restore implements replica.Machine. Nothing is cached.
+func (Machine) Restore(pebble.Reader) error { return nil }
+
+// Apply implements replica.Machine. A command of a later format stops the
+// replica, since skipping it would make this one diverge from newer builds.
+func (Machine) Apply(state *pebble.Batch, _ uint64, command []byte) (any, error) {
+	if len(command) > 0 && command[0] > format {
+		return nil, fmt.Errorf("%w: upgrade this manager", ErrFormat)
+	}
+	var writes []Write
+	if err := unseal(command, &writes); err != nil {
+		return err, nil
+	}
+	for _, w := range writes {
+		if w.Key == "" || w.Key[0] == replica.Reserved {
+			return fmt.Errorf("the key %q is reserved", w.Key), nil
+		}
+	}
+	var err error
+	for _, w := range writes {
+		if w.Value == nil {
+			err = errors.Join(err, state.Delete([]byte(w.Key), nil))
+		} else {
+			err = errors.Join(err, state.Set([]byte(w.Key), w.Value, nil))
+		}
+	}
+	return nil, err
+}
+
+func seal(value any) ([]byte, error) {
+	encoded, err := encoding.Marshal(value)
+	return append([]byte{format}, encoded...), err
+}
+
+func unseal(sealed []byte, value any) error {
+	if len(sealed) == 0 || sealed[0] != format {
+		return ErrFormat
+	}
+	return decoding.Unmarshal(sealed[1:], value)
+}

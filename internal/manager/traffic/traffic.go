@@ -1,0 +1,159 @@
+// Package traffic adds up the nodes' reports into each route's totals, and its
+// recent rate, latency and outcomes, for an operator to read.
+package traffic
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/control"
+)
+
+const (
+	// period is half of the longest time that "recent" covers.
+	period = 10 * time.Second
+	// maxOutcomes bounds the kinds of outcome that are counted for a route.
+	maxOutcomes = 16
+)
+
+// Meter is safe for concurrent use. The zero value is ready.
+type Meter struct {
+	mu     sync.Mutex
+	routes map[string]*route
+	// The two periods of recent traffic began at these times.
+	began, beganBefore time.Time
+}
+
+type route struct{ total, latest, before counts }
+
+type counts struct {
+	requests, remote, hops uint64
+	outcomes               map[string]uint64
+	latency                [control.LatencyBuckets]uint64
+}
+
+// Add counts a profile of a version that runs program.
+func (m *Meter) Add(now time.Time, program *control.Program, profile control.Profile) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.roll(now)
+	each := func(index int, count func(*counts)) {
+		if index < 0 || index >= len(program.Routes) {
+			return
+		}
+		pattern := program.Routes[index].Pattern
+		if m.routes[pattern] == nil {
+			m.routes[pattern] = &route{}
+		}
+		count(&m.routes[pattern].total)
+		count(&m.routes[pattern].latest)
+	}
+	for _, t := range profile.Routes {
+		each(t.Route, func(c *counts) { c.add(t.Requests, t.Hops, t.Outcomes, t.Latency) })
+	}
+	for _, edge := range profile.Edges {
+		if edge.Remote > 0 {
+			each(edge.Route, func(c *counts) { c.remote += edge.Remote })
+		}
+	}
+}
+
+// Keep forgets the routes that none of the programs has.
+func (m *Meter) Keep(programs []*control.Program) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	maps.DeleteFunc(m.routes, func(pattern string, _ *route) bool {
+		return !slices.ContainsFunc(programs, func(p *control.Program) bool {
+			return slices.ContainsFunc(p.Routes, func(r control.Route) bool { return r.Pattern == pattern })
+		})
+	})
+}
+
+// Routes describes the routes of program.
+func (m *Meter) Routes(now time.Time, program *control.Program) []admin.Route {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.roll(now)
+	var routes []admin.Route
+	for _, declared := range program.Routes {
+		var r route
+		if known := m.routes[declared.Pattern]; known != nil {
+			r = *known
+		}
+		routes = append(routes, admin.Route{
+			Pattern: declared.Pattern, Requests: r.total.requests, RemoteCalls: r.total.remote,
+			GatewayHops: r.total.hops, Outcomes: maps.Clone(r.total.outcomes),
+			Recent: r.recent(now.Sub(m.beganBefore)),
+		})
+	}
+	return routes
+}
+
+// roll starts a new period if the latest is over.
+func (m *Meter) roll(now time.Time) {
+	age := now.Sub(m.began)
+	switch {
+	case age < period:
+		return
+	case age < 2*period:
+		m.beganBefore = m.began
+	default:
+		m.beganBefore = now
+	}
+	if m.began = now; m.routes == nil {
+		m.routes = map[string]*route{}
+	}
+	for _, r := range m.routes {
+		if r.before, r.latest = r.latest, (counts{}); age >= 2*period {
+			r.before = counts{}
+		}
+	}
+}
+
+func (r route) recent(over time.Duration) admin.Recent {
+	var sum counts
+	for _, c := range []counts{r.before, r.latest} {
+		sum.add(c.requests, c.hops, c.outcomes, c.latency[:])
+		sum.remote += c.remote
+	}
+	seconds := max(over, time.Second).Seconds()
+	return admin.Recent{
+		Seconds: seconds, PerSecond: float64(sum.requests) / seconds,
+		P50MS: sum.quantile(0.5), P99MS: sum.quantile(0.99),
+		RemoteCalls: float64(sum.remote) / float64(max(sum.requests, 1)), Outcomes: sum.outcomes,
+	}
+}
+
+func (c *counts) add(requests, hops uint64, outcomes map[string]uint64, latency []uint64) {
+	c.requests += requests
+	c.hops += hops
+	if c.outcomes == nil {
+		c.outcomes = map[string]uint64{}
+	}
+	for outcome, n := range outcomes {
+		if _, known := c.outcomes[outcome]; known || len(c.outcomes) < maxOutcomes {
+			c.outcomes[outcome] += n
+		}
+	}
+	for bucket, n := range latency {
+		c.latency[min(bucket, control.LatencyBuckets-1)] += n
+	}
+}
+
+// quantile returns a latency in milliseconds, or 0 if nothing was counted.
+func (c *counts) quantile(q float64) float64 {
+	var total, seen uint64
+	for _, n := range c.latency {
+		total += n
+	}
+	for bucket, n := range c.latency {
+		if seen += n; n > 0 && float64(seen) >= math.Ceil(q*float64(total)) {
+			return control.LatencyBound(bucket).Seconds() * 1000
+		}
+	}
+	return 0
+}
