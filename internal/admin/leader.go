@@ -74,6 +74,7 @@ type answer struct {
 // probe asks one manager again and again whether it leads.
 func probe(ctx context.Context, dialer *rpc.Dialer, target rpc.Target, address string, answers chan<- answer) {
 	var conn *rpc.Conn
+	said := Leadership{Leading: true} // so that the first answer comes at once
 	hangUp := func() {
 		if conn != nil {
 			conn.Close()
@@ -83,13 +84,12 @@ func probe(ctx context.Context, dialer *rpc.Dialer, target rpc.Target, address s
 	defer hangUp()
 	for {
 		a := answer{address: address}
-		var said Leadership
 		limited, cancel := context.WithTimeout(ctx, probeTimeout)
 		if conn == nil {
 			conn, a.err = dialer.Dial(limited, address, target)
 		}
 		if a.err == nil {
-			said, a.err = OpLeader.Call(limited, conn, struct{}{})
+			said, a.err = OpLeader.Call(limited, conn, said)
 		}
 		cancel()
 		switch {

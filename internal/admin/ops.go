@@ -15,8 +15,9 @@ const Service = "admin"
 // The ops of Service. Each may be repeated safely, so after a refusal or an
 // unknown outcome a client finds the leader again and repeats it.
 const (
-	// OpLeader is answered by every manager, also on the service for nodes.
-	OpLeader = rpc.Op[struct{}, Leadership](101)
+	// OpLeader is answered by every manager, also on the service for nodes. It
+	// waits a moment for an answer that differs from the one given.
+	OpLeader = rpc.Op[Leadership, Leadership](101)
 
 	OpDeploy   = rpc.Op[Deploy, Rollout](1)
 	OpAwait    = rpc.Op[Rollout, Rollout](2) // returns when it differs from the one given
@@ -36,7 +37,6 @@ const (
 // Leadership is a manager's word on who leads.
 type Leadership struct {
 	Leading bool
-	Term    uint64
 	// Leader is the leader's address, if one is known, and Waiting why none is.
 	Leader, Waiting string
 }

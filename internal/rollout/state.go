@@ -176,3 +176,12 @@ func (s *State) unfinished() int {
 	}
 	return n
 }
+
+// String returns the phase's name.
+func (p Phase) String() string {
+	names := []string{"none", "queued", "starting", "draining", "retiring", "done", "dropped"}
+	if int(p) >= len(names) {
+		return "unknown"
+	}
+	return names[p]
+}

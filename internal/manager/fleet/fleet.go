@@ -102,13 +102,13 @@ func (f *Fleet) Snapshot() Snapshot {
 }
 
 // Run notices silence until ctx ends.
-func (f *Fleet) Run(ctx context.Context) error {
+func (f *Fleet) Run(ctx context.Context) {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-ticker.C:
 			f.mu.Lock()
 			f.assess(time.Now())

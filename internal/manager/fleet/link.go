@@ -49,7 +49,7 @@ func (l *Link) Tell(status *control.Status) error {
 		}
 	}
 	if !l.current() {
-		return errReplaced
+		return ErrReplaced
 	}
 	if name := l.node.Machine.Name; name != status.Machine.Name {
 		return fmt.Errorf("machine %q cannot change its name on one connection", name)
@@ -66,7 +66,8 @@ func (l *Link) Tell(status *control.Status) error {
 	return nil
 }
 
-var errReplaced = outcome.Refused("this connection has been replaced by a newer one")
+// ErrReplaced refuses a call on a link whose node has connected again.
+var ErrReplaced = outcome.Refused("this connection has been replaced by a newer one")
 
 // claim makes l the link of the named machine, unless another node answers to it.
 func (l *Link) claim(machine control.Machine, now time.Time) error {
@@ -147,7 +148,7 @@ func (l *Link) collect(last uint64) (control.Orders, error) {
 	defer l.fleet.mu.Unlock()
 	switch {
 	case l.node != nil && !l.current():
-		return control.Orders{}, errReplaced
+		return control.Orders{}, ErrReplaced
 	case l.wanted.Sequence <= last:
 		return control.Orders{}, errNoNews
 	case last != l.sent.Sequence:

@@ -1,0 +1,118 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// binariesService is where the leader asks other managers to hold a binary.
+const binariesService = "binaries"
+
+// opHold returns once the manager has durably stored a binary.
+const opHold = rpc.Op[holding, struct{}](1)
+
+type holding struct{ Hash, Source string }
+
+// keepEvery is how often a manager matches its binaries to its copy of the log.
+const keepEvery = 2 * time.Second
+
+func (m *manager) binaryHolder() *rpc.Mux {
+	mux := rpc.NewMux()
+	opHold.Handle(mux, func(ctx context.Context, h holding) (struct{}, error) {
+		return struct{}{}, m.blobs.Fetch(ctx, m.Dialer, pki.Manager, h.Hash, []string{h.Source})
+	})
+	return mux
+}
+
+// replicate returns once a majority of the managers hold a binary that this one
+// has. The rest fetch it when they see it in the log.
+func (m *manager) replicate(ctx context.Context, hash string) error {
+	if !m.blobs.Has(hash) {
+		return outcome.Refused("the binary %q has not been uploaded to %s", hash, m.Address)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	members := m.members()
+	results := make(chan error, len(members))
+	for _, address := range members {
+		go func() { results <- m.askToHold(ctx, address, hash) }()
+	}
+	var problems []error
+	for held, answered := 0, 0; held <= len(members)/2; answered++ {
+		if answered == len(members) {
+			return outcome.Refused("only %d of %d managers hold the binary: %w", held, len(members), errors.Join(problems...))
+		}
+		if err := <-results; err != nil {
+			problems = append(problems, err)
+		} else {
+			held++
+		}
+	}
+	return nil
+}
+
+func (m *manager) askToHold(ctx context.Context, address, hash string) error {
+	if address == m.Address {
+		return nil
+	}
+	conn, err := m.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: binariesService})
+	if err == nil {
+		defer conn.Close()
+		_, err = opHold.Call(ctx, conn, holding{hash, m.Address})
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", address, err)
+	}
+	return nil
+}
+
+// wantedBinaries returns the hashes that this manager's copy of the log names.
+func (m *manager) wantedBinaries() ([]string, error) {
+	state, err := rolloutsKey.Get(m.group.State())
+	if state == nil {
+		return nil, err
+	}
+	var hashes []string
+	for _, build := range state.Builds() {
+		hashes = append(hashes, build.Binary)
+	}
+	slices.Sort(hashes)
+	return slices.Compact(hashes), err
+}
+
+// catchUp fetches every binary that the log names and this manager lacks.
+func (m *manager) catchUp(ctx context.Context, others []string) error {
+	hashes, err := m.wantedBinaries()
+	for _, hash := range hashes {
+		if !m.blobs.Has(hash) {
+			err = errors.Join(err, m.blobs.Fetch(ctx, m.Dialer, pki.Manager, hash, others))
+		}
+	}
+	return err
+}
+
+// keepBinaries fetches what is missing and deletes what is no longer needed.
+func (m *manager) keepBinaries(ctx context.Context) error {
+	for pause(ctx, keepEvery, nil) {
+		// A log that is behind would not name the latest binaries.
+		if status, _ := m.group.Status(); !status.Trusted || status.Leader == "" {
+			continue
+		}
+		hashes, err := m.wantedBinaries()
+		if err == nil {
+			others := slices.DeleteFunc(m.members(), func(address string) bool { return address == m.Address })
+			err = errors.Join(m.blobs.Keep(hashes), m.catchUp(ctx, others))
+		}
+		if err != nil && ctx.Err() == nil {
+			m.Logger.Warn("keeping binaries", "cause", err)
+		}
+	}
+	return nil
+}

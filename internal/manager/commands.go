@@ -1,0 +1,133 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// maxControls bounds the pairs kept apart, and the drained machines.
+const maxControls = 5000
+
+// commands returns the operators' service.
+func (m *manager) commands() *rpc.Mux {
+	mux := rpc.NewMux()
+	admin.OpLeader.Handle(mux, m.whoLeads)
+	command(m, mux, admin.OpDeploy, (*reign).deploy)
+	command(m, mux, admin.OpAwait, (*reign).await)
+	command(m, mux, admin.OpAbort, (*reign).abort)
+	command(m, mux, admin.OpControl, (*reign).control)
+	command(m, mux, admin.OpStatus, (*reign).status)
+	command(m, mux, admin.OpExplain, (*reign).explain)
+	command(m, mux, admin.OpHistory, func(r *reign, _ context.Context, _ struct{}) ([]admin.Rollout, error) {
+		return r.history(), nil
+	})
+	command(m, mux, admin.OpStores, func(r *reign, _ context.Context, _ struct{}) (*kv.Map, error) {
+		return r.stores.shards.Load(), nil
+	})
+	command(m, mux, admin.OpAddShard, func(r *reign, ctx context.Context, servers []string) (*kv.Map, error) {
+		return r.stores.add(ctx, servers)
+	})
+	command(m, mux, admin.OpMoveStore, func(r *reign, _ context.Context, move [2]string) (*kv.Map, error) {
+		return r.stores.move(move[0], move[1])
+	})
+	command(m, mux, admin.OpBinaries, func(r *reign, _ context.Context, _ struct{}) ([]string, error) {
+		return r.wantedBinaries()
+	})
+	return mux
+}
+
+// command serves op after a quorum round, so that a deposed leader answers nothing.
+func command[Req, Resp any](m *manager, mux *rpc.Mux, op rpc.Op[Req, Resp], method func(*reign, context.Context, Req) (Resp, error)) {
+	op.Handle(mux, within(m.leading, func(r *reign, ctx context.Context, request Req) (reply Resp, err error) {
+		if err := r.confirm(ctx); err != nil {
+			return reply, err
+		}
+		return method(r, ctx, request)
+	}))
+}
+
+func (r *reign) control(_ context.Context, change admin.Control) (admin.Controls, error) {
+	if !change.Undo {
+		if err := r.checkControl(change); err != nil {
+			return admin.Controls{}, err
+		}
+	}
+	r.deciding.Lock()
+	defer r.deciding.Unlock()
+	next := *r.controls.Load()
+	switch {
+	case change.Freeze:
+		next.Frozen = !change.Undo
+	case change.Drain != "":
+		next.Drained = toggle(next.Drained, change.Drain, !change.Undo)
+		slices.Sort(next.Drained)
+	default:
+		slices.Sort(change.Apart[:])
+		next.Apart = toggle(next.Apart, change.Apart, !change.Undo)
+	}
+	if max(len(next.Drained), len(next.Apart)) > maxControls {
+		return admin.Controls{}, fmt.Errorf("at most %d machines can be drained, or pairs kept apart", maxControls)
+	}
+	if err := r.commit(controlsKey.Set(next)); err != nil {
+		return admin.Controls{}, err
+	}
+	r.controls.Store(&next)
+	r.changed.ring()
+	return next, nil
+}
+
+func (r *reign) checkControl(change admin.Control) error {
+	switch {
+	case change.Freeze:
+		return nil
+	case change.Drain != "":
+		for _, n := range r.fleet.Snapshot().Nodes {
+			if n.Machine.Name == change.Drain {
+				return nil
+			}
+		}
+		return fmt.Errorf("no machine is named %q", change.Drain)
+	case change.Apart[0] == change.Apart[1]:
+		return errors.New("name two different modules")
+	}
+	serving, err := r.serving()
+	if err != nil {
+		return err
+	}
+	for _, name := range change.Apart {
+		if !slices.ContainsFunc(serving.release.Program.Modules, func(m control.Module) bool { return m.Name == name }) {
+			return fmt.Errorf("version %d has no module named %q", serving.release.Version, name)
+		}
+	}
+	return nil
+}
+
+// toggle returns a copy of set that has item, or lacks it.
+func toggle[T comparable](set []T, item T, present bool) []T {
+	set = slices.DeleteFunc(slices.Clone(set), func(each T) bool { return each == item })
+	if present {
+		set = append(set, item)
+	}
+	return set
+}
+
+func (r *reign) abort(_ context.Context, version control.Version) (admin.Rollout, error) {
+	r.deciding.Lock()
+	defer r.deciding.Unlock()
+	next, err := r.state().Abort(version, time.Now())
+	if err == nil {
+		err = r.advance(next, nil)
+	}
+	if err != nil {
+		return admin.Rollout{}, err
+	}
+	return r.describe(version)
+}

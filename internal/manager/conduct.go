@@ -1,0 +1,151 @@
+package manager
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/manager/readiness"
+	"github.com/placewell/placewell/internal/rollout"
+)
+
+// How often the conductor looks at the clock, during a rollout and between them.
+const (
+	conductEvery = 100 * time.Millisecond
+	tidyEvery    = time.Second
+)
+
+// chores is the work that only some machines are given for the newest version.
+type chores struct {
+	version control.Version
+	// checkers run the program's checks, and sweeper rewrites old records.
+	checkers []string
+	sweeper  string
+}
+
+// The conductor gathers facts for the rollout.Driver, and does what it asks.
+type conductor struct {
+	*reign
+	// judge, maxHold and assigned are all about assigned.version.
+	judge    *readiness.Judge
+	maxHold  time.Duration
+	assigned chores
+}
+
+func (c *conductor) pass() time.Duration {
+	facts := c.observe()
+	c.deciding.Lock()
+	defer c.deciding.Unlock()
+	if c.ctx.Err() != nil {
+		return 0
+	}
+	c.mu.Lock()
+	action := c.driver.Step(clock.Now(), time.Now(), facts)
+	c.mu.Unlock()
+
+	waiting := action.Waiting + c.nameBlockers(action.Blockers)
+	if action.Commit != nil {
+		err := c.advance(action.Commit, nil)
+		if err == nil || c.ctx.Err() != nil {
+			return 0
+		}
+		c.mu.Lock()
+		c.driver.Refused()
+		c.mu.Unlock()
+		waiting = "the managers' log refuses: " + err.Error()
+	}
+	c.stores.demandFloor(action.RaiseFloor)
+	c.publish(waiting)
+	switch {
+	case action.Wake != 0:
+		return min(action.Wake.Sub(clock.Now()), conductEvery)
+	case waiting != "":
+		return conductEvery
+	}
+	return tidyEvery
+}
+
+// observe gathers the facts about the newest version.
+func (c *conductor) observe() rollout.Facts {
+	facts := rollout.Facts{StoreFloor: c.stores.floor.Load()}
+	state, placers := c.running()
+	if len(placers) == 0 {
+		return facts
+	}
+	newest := placers[len(placers)-1]
+	if facts.Version = newest.release.Version; facts.Version != c.assigned.version {
+		c.judge, c.maxHold, c.assigned = readiness.NewJudge(newest.release), 0, chores{version: facts.Version}
+	}
+	sweeps := state.Data.Sweeps(facts.Version)
+	if state.Active().Phase == 0 && len(sweeps) == 0 {
+		return facts
+	}
+
+	snapshot := c.fleet.Snapshot()
+	for _, n := range snapshot.Nodes {
+		c.maxHold = max(c.maxHold, n.Find(facts.Version).MaxHold)
+	}
+	facts.MaxHold, c.assigned.checkers = c.maxHold, nil
+	switch placement := newest.placement.Load(); {
+	case snapshot.Partial:
+		facts.Waiting = "machines are reconnecting"
+	case facts.Version == state.Serving.Version:
+		facts.Swept = c.sweep(snapshot)
+	case placement == nil:
+		facts.Waiting = "planning"
+	default:
+		verdict := c.judge.Judge(clock.Now(), *placement, snapshot.Nodes)
+		facts.Ready, facts.Waiting, facts.Failed = verdict.Ready, verdict.Waiting, verdict.Failed
+		c.assigned.checkers = verdict.Checkers
+	}
+	return facts
+}
+
+// sweep keeps one working machine as the sweeper, and returns what it has swept.
+func (c *conductor) sweep(snapshot fleet.Snapshot) (swept []string) {
+	var chosen fleet.Node
+	for _, n := range snapshot.Nodes {
+		processes := n.Find(c.assigned.version).Processes
+		works := slices.ContainsFunc(processes, func(p control.ProcessStatus) bool { return len(p.Running) > 0 })
+		if n.Up && works && (chosen.Status == nil || n.Machine.Name == c.assigned.sweeper) {
+			chosen = n
+		}
+	}
+	if chosen.Status == nil {
+		return nil
+	}
+	c.assigned.sweeper = chosen.Machine.Name
+	for _, p := range chosen.Find(c.assigned.version).Processes {
+		swept = append(swept, p.Swept...)
+	}
+	return swept
+}
+
+func (c *conductor) publish(waiting string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if waiting != c.waiting || c.assigned.sweeper != c.chores.sweeper || !slices.Equal(c.assigned.checkers, c.chores.checkers) {
+		c.changed.ring()
+	}
+	c.waiting, c.chores = waiting, c.assigned
+}
+
+func (c *conductor) nameBlockers(holders []control.Incarnation) string {
+	const most = 3
+	if len(holders) > most {
+		return fmt.Sprintf(" (%d machines)", len(holders))
+	}
+	if len(holders) == 0 {
+		return ""
+	}
+	var names []string
+	for _, id := range holders {
+		names = append(names, c.roster.name(id))
+	}
+	slices.Sort(names)
+	return " (" + strings.Join(names, ", ") + ")"
+}

@@ -1,0 +1,179 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/rollout"
+)
+
+// The limits on a deploy.
+const (
+	maxID      = 128
+	maxConfig  = 1 << 20
+	maxModules = 2000
+	maxTimeout = 24 * time.Hour
+)
+
+// awaitTime is the longest that one call waits for a rollout to change.
+const awaitTime = 5 * time.Second
+
+func (r *reign) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, error) {
+	if d.ID == "" || len(d.ID) > maxID {
+		return admin.Rollout{}, fmt.Errorf("a deploy's id must have 1 to %d bytes", maxID)
+	}
+	request := rollout.Request{ID: d.ID, Rollback: d.Rollback, AllowBreaking: d.AllowBreaking, Patience: d.Patience}
+	var err error
+	if !d.Rollback {
+		if request.Build, err = buildOf(d.Release); err != nil {
+			return admin.Rollout{}, fmt.Errorf("this binary cannot be deployed: %w", err)
+		}
+	}
+	if d.DryRun {
+		return r.rehearse(request, d.Release)
+	}
+	if !d.Rollback {
+		if err := r.replicate(ctx, d.Release.Binary); err != nil {
+			return admin.Rollout{}, err
+		}
+	}
+
+	r.deciding.Lock()
+	defer r.deciding.Unlock()
+	state := r.state()
+	if known := state.Find(d.ID); known.Version != 0 {
+		if known.Rollback != d.Rollback || !d.Rollback && known.Build.Binary != d.Release.Binary {
+			return admin.Rollout{}, fmt.Errorf("the id %q was used for version %d, which is something else", d.ID, known.Version)
+		}
+		return r.describe(known.Version)
+	}
+	next, err := state.Submit(request, time.Now())
+	if err != nil {
+		return admin.Rollout{}, err
+	}
+	var added *control.Release
+	if !d.Rollback {
+		added, d.Release.Version = &d.Release, next.Last
+	}
+	if err := r.advance(next, added); err != nil {
+		return admin.Rollout{}, err
+	}
+	return r.describe(next.Last)
+}
+
+// buildOf checks a release, on which the planner and every gateway will rely.
+func buildOf(release control.Release) (rollout.Build, error) {
+	program := release.Program
+	build := rollout.Build{Binary: release.Binary, Tables: program.Tables}
+	var problems []error
+	require := func(ok bool, format string, args ...any) {
+		if !ok {
+			problems = append(problems, fmt.Errorf(format, args...))
+		}
+	}
+	exists := func(module int) bool { return module >= 0 && module < len(program.Modules) }
+	require(program.Protocol == control.Protocol, "it speaks protocol %d, and the managers speak %d", program.Protocol, control.Protocol)
+	require(exists(0) && !exists(maxModules), "it must have 1 to %d modules", maxModules)
+	require(len(release.Config) <= maxConfig, "its configuration is over %d bytes", maxConfig)
+	for _, method := range program.Methods {
+		require(exists(method.Module), "the method %s has no module", method.Name)
+	}
+	for _, route := range program.Routes {
+		require(exists(route.Module), "the route %q has no module", route.Pattern)
+		require(route.Timeout > 0 && route.Timeout <= maxTimeout, "the route %q needs a timeout of up to %v", route.Pattern, maxTimeout)
+		build.Timeout = max(build.Timeout, route.Timeout)
+	}
+	for _, table := range program.Tables {
+		require(table.Writable >= 1 && table.Writable <= len(table.Forms), "the table %s has no form that it can write", table.Name)
+	}
+	return build, errors.Join(problems...)
+}
+
+// rehearse makes a deploy's checks as if its turn came now, with the real
+// planner on the real machines, and says what it would do.
+func (r *reign) rehearse(request rollout.Request, release control.Release) (admin.Rollout, error) {
+	state := r.state()
+	build, err := state.Check(request)
+	if err != nil {
+		return admin.Rollout{}, err
+	}
+	if request.Rollback {
+		r.mu.Lock()
+		earlier := r.releases[build.Origin]
+		r.mu.Unlock()
+		if earlier == nil {
+			return admin.Rollout{}, rollout.ErrNoEarlierBuild
+		}
+		release = *earlier
+	}
+	release.Version = state.Last + 1
+	machines, err := r.tryPlacing(&release)
+	if err != nil {
+		return admin.Rollout{}, err
+	}
+	reason := fmt.Sprintf("dry run: %d modules would start on %d machines", len(release.Program.Modules), machines)
+	if active := state.Active(); active.Phase != 0 {
+		reason += fmt.Sprintf(", after version %d, against which they would be checked again", active.Version)
+	}
+	return admin.Rollout{
+		ID: request.ID, Version: release.Version, Binary: build.Binary, Rollback: request.Rollback,
+		State: admin.Queued, Reason: reason, Requested: time.Now(),
+	}, nil
+}
+
+// await returns a rollout once it differs from shown, or after a while.
+func (r *reign) await(ctx context.Context, shown admin.Rollout) (admin.Rollout, error) {
+	ctx, cancel := context.WithTimeout(ctx, awaitTime)
+	defer cancel()
+	for {
+		changed := r.changed.next()
+		now, err := r.describe(shown.Version)
+		if err != nil || now.State != shown.State || now.Reason != shown.Reason {
+			return now, err
+		}
+		if !pause(ctx, leastRest, nil) || !pause(ctx, awaitTime, changed) {
+			return now, nil
+		}
+	}
+}
+
+func (r *reign) describe(version control.Version) (admin.Rollout, error) {
+	history := r.history()
+	i := slices.IndexFunc(history, func(each admin.Rollout) bool { return each.Version == version })
+	if i < 0 {
+		return admin.Rollout{}, fmt.Errorf("there is no rollout of version %d", version)
+	}
+	return history[i], nil
+}
+
+func (r *reign) history() []admin.Rollout {
+	r.mu.Lock()
+	state, scheduled, waiting := r.driver.State(), r.driver.Scheduled(), r.waiting
+	r.mu.Unlock()
+	active := state.Active().Version
+	history := make([]admin.Rollout, len(state.Rollouts))
+	for i, each := range state.Rollouts {
+		history[i] = admin.Rollout{
+			ID: each.ID, Version: each.Version, Binary: each.Build.Binary, Rollback: each.Rollback,
+			State: each.Phase.String(), Reason: each.Reason, MaxHoldMS: each.MaxHold.Seconds() * 1000,
+			Requested: each.Requested, Started: each.Started, Cut: each.Cut, Ended: each.Ended,
+		}
+		switch shown := &history[i]; {
+		case each.Version != active && each.Phase == rollout.Queued:
+			shown.Reason = fmt.Sprintf("behind version %d", active)
+		case each.Version != active:
+		case scheduled:
+			shown.State, shown.Reason = admin.Scheduled, waiting
+		case each.Phase == rollout.Retiring:
+			shown.State, shown.Reason = admin.Draining, waiting
+		default:
+			shown.Reason = waiting
+		}
+	}
+	return history
+}

@@ -1,0 +1,192 @@
+// Package manager is the control plane's wiring: it connects the pure decisions
+// of packages lease, rollout and planner to the replicated log and to the nodes.
+//
+// Every manager keeps the log and the binaries. The one that leads also has a
+// reign, which holds all soft state and lasts for one term. A reign's jobs run
+// side by side, so that none delays a lease:
+//
+//	nodes.go     answers nodes: leases, statuses, reports
+//	roster.go    logs who holds a lease, before the first is granted
+//	conduct.go   steps the active rollout
+//	placer.go    runs one version's planner
+//	orders.go    turns plans into each node's orders
+//	stores.go    installs shards and raises their floors
+//	commands.go  answers operators
+package manager
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/blob"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// Config describes one manager.
+type Config struct {
+	Dir      string
+	Listener net.Listener
+	// Address is where others reach Listener, and is one of Managers.
+	Address    string
+	Managers   []string
+	Credential *pki.Credential
+	Dialer     *rpc.Dialer
+	// Register, if set, adds other services to the manager's server.
+	Register func(*rpc.Server)
+	// Lease replaces lease.DefaultLength. Only a cluster's first leader reads it.
+	Lease time.Duration
+	// Logger defaults to slog.Default.
+	Logger *slog.Logger
+}
+
+type manager struct {
+	Config
+	group *replica.Group
+	blobs *blob.Store
+	// reign is nil unless this manager leads.
+	reign atomic.Pointer[reign]
+	// leadership rings when the answer to admin.OpLeader may have changed.
+	leadership bell
+}
+
+// Run runs a manager until ctx ends or its disk fails. It closes the listener.
+func Run(ctx context.Context, config Config) error {
+	defer config.Listener.Close()
+	m := &manager{Config: config}
+	m.Lease, m.Logger = cmp.Or(m.Lease, lease.DefaultLength), cmp.Or(m.Logger, slog.Default())
+	var err error
+	if m.blobs, err = blob.Open(filepath.Join(m.Dir, "binaries")); err != nil {
+		return err
+	}
+	server := &rpc.Server{Credential: m.Credential}
+	opened := make(chan struct{})
+	m.group, err = replica.Open(replica.Config{
+		Dir: filepath.Join(m.Dir, "log"), Address: m.Address, Members: m.Managers,
+		Role: pki.Manager, Dialer: m.Dialer, Server: server, Logger: m.Logger,
+		CatchUp: func(ctx context.Context, others []string) error {
+			<-opened
+			return m.catchUp(ctx, others)
+		},
+	}, records.Machine{})
+	if err != nil {
+		return fmt.Errorf("opening the managers' log: %w", err)
+	}
+	close(opened)
+
+	m.blobs.Serve(server)
+	server.Handle(control.FleetService, []pki.Role{pki.Node}, m.acceptNode)
+	server.Handle(admin.Service, []pki.Role{pki.Admin}, m.commands().Accept)
+	server.Handle(binariesService, []pki.Role{pki.Manager}, m.binaryHolder().Accept)
+	if m.Register != nil {
+		m.Register(server)
+	}
+
+	jobs, ctx := errgroup.WithContext(ctx)
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(m.Listener) }()
+	jobs.Go(func() error { return m.followLeadership(ctx) })
+	jobs.Go(func() error { return m.keepBinaries(ctx) })
+	jobs.Go(func() error {
+		select {
+		case err := <-served:
+			return err
+		case <-m.group.Done():
+			return errors.New("the managers' log has stopped")
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	// The log closes before the server, which it needs to hand over leadership.
+	return errors.Join(jobs.Wait(), m.group.Close(), server.Close())
+}
+
+// followLeadership runs a reign for each term in which this manager leads.
+func (m *manager) followLeadership(ctx context.Context) error {
+	var last uint64
+	for ctx.Err() == nil {
+		status, changed := m.group.Status()
+		m.leadership.ring()
+		if !status.Leading {
+			pause(ctx, time.Hour, changed)
+			continue
+		}
+		err := m.rule(ctx, status.Term, status.Term == last)
+		if errors.Is(err, records.ErrFormat) {
+			return err
+		}
+		m.Logger.Info("no longer leading", "term", status.Term, "cause", err)
+		last = status.Term
+		pause(ctx, 50*time.Millisecond, changed)
+	}
+	return nil
+}
+
+// rule runs one reign, and returns why it ended.
+func (m *manager) rule(ctx context.Context, term uint64, again bool) error {
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	go func() {
+		for ctx.Err() == nil {
+			status, changed := m.group.Status()
+			if !status.Leading || status.Term != term {
+				end(errors.New("leadership was lost"))
+			}
+			pause(ctx, time.Hour, changed)
+		}
+	}()
+	if again {
+		// Whatever the last reign left undecided comes before this in the log.
+		if err := records.Commit(ctx, m.group, term); err != nil {
+			return err
+		}
+	}
+	r := &reign{manager: m, term: term, ctx: ctx, end: end}
+	if err := r.load(); err != nil {
+		return err
+	}
+	m.Logger.Info("leading", "term", term, "serving", r.state().Serving.Version)
+	m.reign.Store(r)
+	m.leadership.ring()
+	r.run()
+	m.reign.Store(nil)
+	return context.Cause(ctx)
+}
+
+// leading returns the present reign, or a refusal.
+func (m *manager) leading() (*reign, error) {
+	if r := m.reign.Load(); r != nil && r.ctx.Err() == nil {
+		return r, nil
+	}
+	return nil, outcome.Refused("manager %s does not lead", m.Address)
+}
+
+// whoLeads answers admin.OpLeader.
+func (m *manager) whoLeads(ctx context.Context, known admin.Leadership) (admin.Leadership, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for {
+		changed := m.leadership.next()
+		status, _ := m.group.Status()
+		_, err := m.leading()
+		said := admin.Leadership{Leading: err == nil, Leader: status.Leader, Waiting: status.Waiting}
+		if said != known || said.Leading || !pause(ctx, time.Hour, changed) {
+			return said, nil
+		}
+	}
+}

@@ -1,0 +1,160 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// A session is a node's connection to one reign. When the reign ends, every call
+// on it is refused, and the node must connect again.
+type session struct {
+	*reign
+	link *fleet.Link
+	// told is closed once the node has said who it is.
+	told     chan struct{}
+	toldOnce sync.Once
+}
+
+// acceptNode serves a node's connection, which may have opened before this
+// manager was elected.
+func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
+	join := sync.OnceValues(func() (*session, error) {
+		r, err := m.leading()
+		if err != nil {
+			return nil, err
+		}
+		s := &session{reign: r, link: r.fleet.Connect(), told: make(chan struct{})}
+		context.AfterFunc(conn, s.link.Close)
+		return s, nil
+	})
+	mux := rpc.NewMux()
+	admin.OpLeader.Handle(mux, m.whoLeads)
+	control.TellStatus.Handle(mux, within(join, (*session).tell))
+	control.WatchOrders.Handle(mux, within(join, (*session).watch))
+	control.SendReport.Handle(mux, within(join, (*session).report))
+	lease.Renew.Handle(mux, within(join, (*session).renew))
+	return mux.Serve
+}
+
+// within makes a handler of a method whose receiver belongs to a reign. The
+// method's context ends with the reign.
+func within[T interface{ context() context.Context }, Req, Resp any](
+	find func() (T, error), method func(T, context.Context, Req) (Resp, error),
+) func(context.Context, Req) (Resp, error) {
+	return func(ctx context.Context, request Req) (reply Resp, err error) {
+		receiver, err := find()
+		if err != nil {
+			return reply, err
+		}
+		if receiver.context().Err() != nil {
+			return reply, errDeposed
+		}
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(receiver.context(), cancel)()
+		if reply, err = method(receiver, ctx, request); err != nil && receiver.context().Err() != nil {
+			err = outcome.Unknown("this manager no longer leads: %v", err)
+		}
+		return reply, err
+	}
+}
+
+var errDeposed = outcome.Refused("this manager no longer leads")
+
+func (r *reign) context() context.Context { return r.ctx }
+
+func (s *session) renew(ctx context.Context, request lease.Request) (lease.Grant, error) {
+	arrived := clock.Now()
+	select {
+	case <-s.told:
+	case <-ctx.Done():
+		return lease.Grant{}, outcome.Refused("a node must send its status before it is leased")
+	}
+	machine := s.link.Hear()
+	if machine.Name == "" {
+		return lease.Grant{}, fleet.ErrReplaced
+	}
+	if request.Holder != machine.Incarnation || request.Holder == lease.Stranger {
+		return lease.Grant{}, errors.New("a lease's holder must be the node's incarnation, and not 0")
+	}
+	for {
+		if err := s.confirm(ctx); err != nil {
+			return lease.Grant{}, err
+		}
+		s.mu.Lock()
+		grant, enrolled := s.driver.Leases.Grant(arrived, clock.Now(), request)
+		s.mu.Unlock()
+		if enrolled {
+			return grant, nil
+		}
+		if err := s.roster.enrol(ctx, machine); err != nil {
+			return lease.Grant{}, err
+		}
+	}
+}
+
+func (s *session) tell(_ context.Context, status control.Status) (control.None, error) {
+	drained, exited := finished(status)
+	s.mu.Lock()
+	s.driver.Leases.Heard(status.Machine.Incarnation, drained, exited)
+	s.mu.Unlock()
+	if err := s.link.Tell(&status); err != nil {
+		return control.None{}, err
+	}
+	s.toldOnce.Do(func() { close(s.told) })
+	return control.None{}, nil
+}
+
+// finished returns the versions up to which a node has no request in flight,
+// and no process, for good.
+func finished(status control.Status) (drained, exited control.Version) {
+	exited = max(status.Oldest, 1) - 1
+	versions := slices.SortedFunc(slices.Values(status.Versions), func(a, b control.VersionStatus) int {
+		return cmp.Compare(a.Version, b.Version)
+	})
+	if len(versions) > 0 {
+		exited = min(exited, max(versions[0].Version, 1)-1)
+	}
+	drained = exited
+	for _, v := range versions {
+		if !v.Drained {
+			break
+		}
+		drained = v.Version
+	}
+	return drained, exited
+}
+
+func (s *session) watch(ctx context.Context, last uint64) (control.Orders, error) {
+	return s.link.Watch(ctx, last)
+}
+
+func (s *session) report(_ context.Context, report control.Report) (control.None, error) {
+	machine := s.link.Hear()
+	if machine.Name == "" {
+		return control.None{}, nil
+	}
+	s.link.Measure(report)
+	_, placers := s.running()
+	for _, p := range placers {
+		p.observe(machine.Name, report)
+		for _, profile := range report.Profiles {
+			if profile.Version == p.release.Version {
+				s.traffic.Add(time.Now(), &p.release.Program, profile)
+			}
+		}
+	}
+	return control.None{}, nil
+}

@@ -1,0 +1,141 @@
+package manager
+
+import (
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/rollout"
+	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/schema"
+)
+
+// reportsPerSecond bounds the reports of a large fleet.
+const reportsPerSecond = 300
+
+// The dispatcher builds every node's orders from the latest plans and statuses.
+// It never waits for a planner, so a dead machine leaves its peers' lists at once.
+type dispatcher struct {
+	*reign
+	versions map[control.Version]*dispatch
+	// began is set once orders have gone out under this leader.
+	began bool
+}
+
+// dispatch holds what the orders for one version are made from.
+type dispatch struct {
+	common    control.VersionOrders
+	plan      control.Plan
+	sweeps    []string
+	directory *route.Directory
+	spread    spread
+}
+
+func (d *dispatcher) pass() time.Duration {
+	state, placers := d.running()
+	snapshot := d.fleet.Snapshot()
+	// Until the picture is whole, nodes do best to keep the orders that they have.
+	unplanned := func(p *placer) bool { return p.placement.Load() == nil }
+	if snapshot.Partial || !d.began && slices.ContainsFunc(placers, unplanned) || d.ctx.Err() != nil {
+		return time.Second
+	}
+	d.began = true
+
+	common := control.Orders{Stores: d.stores.shards.Load(), Managers: d.members(), ReportEvery: reportEvery(len(snapshot.Nodes))}
+	versions := d.prepare(state, placers, snapshot, common.Managers)
+	d.mu.Lock()
+	chores := d.chores
+	d.mu.Unlock()
+	for _, n := range snapshot.Nodes {
+		orders := common
+		for _, v := range versions {
+			orders.Versions = append(orders.Versions, v.orders(n.Machine.Name, chores))
+		}
+		n.Order(orders)
+	}
+	return time.Second
+}
+
+// reportEvery is a power of two, so that it seldom changes as machines come and go.
+func reportEvery(machines int) time.Duration {
+	seconds := 1
+	for seconds*reportsPerSecond < machines {
+		seconds *= 2
+	}
+	return time.Duration(seconds) * time.Second
+}
+
+// prepare brings up to date what all the nodes' orders share.
+func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot fleet.Snapshot, managers []string) []*dispatch {
+	var ready []*dispatch
+	var programs []*control.Program
+	versions := map[control.Version]*dispatch{}
+	for i, staged := range state.Versions()[:len(placers)] {
+		release, placement := placers[i].release, placers[i].placement.Load()
+		programs = append(programs, &release.Program)
+		if placement == nil {
+			continue
+		}
+		v := d.versions[staged.Version]
+		if v == nil {
+			v = &dispatch{directory: route.NewDirectory(&release.Program)}
+			v.common = control.VersionOrders{Version: staged.Version, Release: release, Data: &schema.Policy{}}
+		}
+		if policy := state.Data.Policy(staged.Version); !policy.Equal(*v.common.Data) {
+			v.common.Data = &policy
+		}
+		v.plan, v.sweeps = placement.Plan, state.Data.Sweeps(staged.Version)
+		v.common.Stage, v.common.Routes = staged.Stage, v.plan.Routes
+		v.directory.Update(v.plan, reachable(release, snapshot.Nodes))
+		v.spread.update(time.Now(), staged.Version, snapshot.Nodes, managers)
+		versions[staged.Version], ready = v, append(ready, v)
+	}
+	if len(versions) < len(d.versions) {
+		d.traffic.Keep(programs)
+	}
+	d.versions = versions
+	return ready
+}
+
+func (v *dispatch) orders(machine string, chores chores) control.VersionOrders {
+	orders := v.common
+	orders.Slots, orders.Sources = v.plan.Slots[machine], v.spread.sources(machine)
+	if v.plan.Routes != nil {
+		orders.Peers = v.directory.Peers(machine)
+	}
+	if chores.version == orders.Version {
+		orders.Check = slices.Contains(chores.checkers, machine)
+		if machine == chores.sweeper {
+			orders.Sweep = v.sweeps
+		}
+	}
+	return orders
+}
+
+// reachable returns the machines that should be sent a version's work: those that
+// are up, and any that has the last replicas of a module. A machine that has only
+// lost the manager can serve until its lease ends, which beats having no replica.
+func reachable(release *control.Release, nodes []fleet.Node) []route.Machine {
+	machines := make([]route.Machine, 0, len(nodes))
+	covered := make([]bool, len(release.Program.Modules))
+	for _, up := range []bool{true, false} {
+		for _, n := range nodes {
+			if n.Up != up {
+				continue
+			}
+			processes, needed := n.Find(release.Version).Processes, up
+			for _, p := range processes {
+				for _, running := range p.Running {
+					if i := running.Module; i >= 0 && i < len(covered) && !covered[i] {
+						covered[i], needed = up, true
+					}
+				}
+			}
+			if needed {
+				machines = append(machines, route.Machine{Name: n.Machine.Name, Processes: processes})
+			}
+		}
+	}
+	return machines
+}

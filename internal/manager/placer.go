@@ -1,0 +1,197 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/manager/readiness"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/planner"
+	"github.com/placewell/placewell/internal/rollout"
+)
+
+const (
+	// stepEvery is the longest time between a planner's steps.
+	stepEvery = 250 * time.Millisecond
+	// logProfileEvery is how stale the logged traffic profile may become.
+	logProfileEvery = time.Minute
+	// reportQueue bounds the reports that wait for a planner. The rest are lost.
+	reportQueue = 2048
+)
+
+// A placer runs the planner of one version, on a goroutine of its own.
+type placer struct {
+	reign   *reign
+	release *control.Release
+	stop    context.CancelFunc
+	reports chan report
+	// placement is nil until the first step.
+	placement atomic.Pointer[readiness.Placement]
+
+	// mu guards planner, and is held for a whole step.
+	mu       sync.Mutex
+	planner  *planner.Planner
+	revision uint64
+	logged   time.Time
+}
+
+type report struct {
+	at      clock.Time
+	machine string
+	control.Report
+}
+
+// running returns the logged state, and the placers of its Versions.
+func (r *reign) running() (*rollout.State, []*placer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.driver.State(), slices.SortedFunc(maps.Values(r.placers), func(a, b *placer) int {
+		return cmp.Compare(a.release.Version, b.release.Version)
+	})
+}
+
+// matchPlacers gives each version that should run a placer. The caller holds r.mu.
+func (r *reign) matchPlacers() {
+	if r.placers == nil {
+		return
+	}
+	state := r.driver.State()
+	placers := map[control.Version]*placer{}
+	for _, v := range state.Versions() {
+		if placers[v.Version] = r.placers[v.Version]; placers[v.Version] == nil {
+			release := *r.releases[v.Build.Origin]
+			release.Version = v.Version
+			placers[v.Version] = r.startPlacer(&release, placers[state.Serving.Version])
+		}
+	}
+	for version, p := range r.placers {
+		if placers[version] == nil {
+			p.stop()
+		}
+	}
+	r.placers = placers
+}
+
+// startPlacer carries on from the version's logged plan, or else inherits blue's.
+func (r *reign) startPlacer(release *control.Release, blue *placer) *placer {
+	ctx, stop := context.WithCancel(r.ctx)
+	p := &placer{reign: r, release: release, stop: stop, reports: make(chan report, reportQueue)}
+	from := r.plans[release.Version]
+	if from == nil && r.driver.State().Restored && len(r.plans) > 0 {
+		from = r.plans[slices.Min(slices.Collect(maps.Keys(r.plans)))]
+	}
+	p.mu.Lock() // until there is a planner
+	r.jobs.Go(func() {
+		if from == nil && blue != nil {
+			blue.ask(func(plan *planner.Planner) { from = plan.State() })
+		}
+		p.planner = planner.New(release, from)
+		p.mu.Unlock()
+		r.changed.repeat(ctx, p.step)
+		p.ask(func(plan *planner.Planner) { r.oldMoves.Add(plan.Summary().Starts.Move) })
+	})
+	return p
+}
+
+// ask runs question between two steps.
+func (p *placer) ask(question func(*planner.Planner)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	question(p.planner)
+}
+
+// observe never waits for the planner.
+func (p *placer) observe(machine string, measured control.Report) {
+	select {
+	case p.reports <- report{clock.Now(), machine, measured}:
+	default:
+	}
+}
+
+func (p *placer) step() time.Duration {
+	r := p.reign
+	p.mu.Lock()
+	for range len(p.reports) {
+		next := <-p.reports
+		p.planner.Observe(next.at, next.machine, next.Report)
+	}
+	snapshot := r.fleet.Snapshot()
+	if snapshot.Partial {
+		p.mu.Unlock()
+		return stepEvery
+	}
+	controls := r.controls.Load()
+	frozen := controls.Frozen || r.state().Active().Phase != 0
+	machines := placeable(p.release, snapshot, controls.Drained)
+	plan, changed := p.planner.Step(clock.Now(), machines, planner.Controls{Frozen: frozen, Apart: controls.Apart})
+	next := &readiness.Placement{Plan: plan}
+	next.Ready, next.Missing = p.planner.Ready()
+	if err := p.planner.Problem(); err != nil {
+		next.Misfit = err.Error()
+	}
+	revision := p.planner.Revision()
+	var state *planner.State
+	if revision != p.revision || time.Since(p.logged) > logProfileEvery {
+		state = p.planner.State()
+	}
+	p.mu.Unlock()
+
+	// A decision is logged before nodes act on it. If the log refuses, as when its
+	// disk is full, repairs must go on all the same.
+	if state != nil && p.log(state) == nil {
+		p.revision, p.logged = revision, time.Now()
+	}
+	last := p.placement.Swap(next)
+	if last == nil || changed || last.Ready != next.Ready {
+		r.changed.ring()
+	}
+	return stepEvery
+}
+
+// log stores the planner's state, and deletes that of every version that is gone.
+func (p *placer) log(state *planner.State) error {
+	r := p.reign
+	writes := []records.Write{planKeys.Key(p.release.Version).Set(state)}
+	r.mu.Lock()
+	r.plans[p.release.Version] = state
+	for version := range r.plans {
+		if r.placers != nil && r.placers[version] == nil && !r.driver.State().Restored {
+			delete(r.plans, version)
+			writes = append(writes, planKeys.Key(version).Delete())
+		}
+	}
+	r.mu.Unlock()
+	return r.commit(writes...)
+}
+
+// placeable returns the machines on which a version can be placed.
+func placeable(release *control.Release, snapshot fleet.Snapshot, drained []string) []planner.Machine {
+	machines := make([]planner.Machine, 0, len(snapshot.Nodes))
+	for _, n := range snapshot.Nodes {
+		if status := n.Find(release.Version); n.Up && status.Problem == "" && plausible(release, status) {
+			_, draining := slices.BinarySearch(drained, n.Machine.Name)
+			machines = append(machines, planner.Machine{
+				Machine: n.Machine, Processes: status.Processes, Draining: draining || n.Leaving,
+			})
+		}
+	}
+	return machines
+}
+
+// plausible reports whether a status, which the user's code helped to write,
+// names only modules that exist.
+func plausible(release *control.Release, status control.VersionStatus) bool {
+	unknown := func(module int) bool { return module < 0 || module >= len(release.Program.Modules) }
+	return !slices.ContainsFunc(status.Processes, func(process control.ProcessStatus) bool {
+		return slices.ContainsFunc(process.Busy, unknown) ||
+			slices.ContainsFunc(process.Running, func(s control.ModuleStatus) bool { return unknown(s.Module) })
+	})
+}

@@ -1,0 +1,248 @@
+// Package readiness judges whether a new version may be cut to, or never will
+// be. It is pure. In a large fleet some machine is always slow or broken, so one
+// machine can neither hold a version back for long nor get it dropped.
+package readiness
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/manager/fleet"
+)
+
+const (
+	// failTime is how long a failure must last, so that a retry may cure it.
+	failTime = 2 * time.Second
+	// misfitTime is how long the constraints may stay unmet while machines join.
+	misfitTime = 20 * time.Second
+	// stragglerTime is how long the last few machines are waited for. They are
+	// one in stragglerShare, or a single one of at least three.
+	stragglerTime  = 10 * time.Second
+	stragglerShare = 10
+)
+
+// Placement is the planner's latest word on a version.
+type Placement struct {
+	Plan control.Plan
+	// Ready says that every module has enough capacity, and Missing what has not.
+	Ready   bool
+	Missing string
+	// Misfit says why the constraints cannot be met.
+	Misfit string
+}
+
+// Verdict is Ready, or has a reason in Waiting or Failed.
+type Verdict struct {
+	Ready           bool
+	Waiting, Failed string
+	// Checkers are the machines that should run the program's own checks.
+	Checkers []string
+}
+
+// Judge follows one version. It is not safe for concurrent use.
+type Judge struct {
+	release *control.Release
+	// checked says, for each module, that a replica has passed its checks.
+	checked                     []bool
+	checkers                    []string
+	failing, misfit, straggling spell
+}
+
+// NewJudge returns a judge that has seen nothing.
+func NewJudge(release *control.Release) *Judge {
+	return &Judge{release: release, checked: make([]bool, len(release.Program.Modules))}
+}
+
+// A spell measures how long a condition has held without a break.
+type spell struct {
+	on    bool
+	since clock.Time
+}
+
+func (s *spell) lasted(now clock.Time, holds bool, d time.Duration) bool {
+	if holds && !s.on {
+		s.since = now
+	}
+	s.on = holds
+	return holds && now.Sub(s.since) >= d
+}
+
+// machine is what a working node was asked to run of the version, and does.
+type machine struct {
+	name  string
+	slots []control.Slot
+	control.VersionStatus
+}
+
+func (m machine) process(slot string) control.ProcessStatus {
+	for _, p := range m.Processes {
+		if p.Slot == slot {
+			return p
+		}
+	}
+	return control.ProcessStatus{}
+}
+
+// Judge gives the verdict at now.
+func (j *Judge) Judge(now clock.Time, placement Placement, nodes []fleet.Node) Verdict {
+	var machines []machine
+	for _, n := range nodes {
+		if name := n.Machine.Name; n.Up && !n.Leaving {
+			machines = append(machines, machine{name, placement.Plan.Slots[name], n.Find(j.release.Version)})
+		}
+	}
+	failure := cmp.Or(j.startFailure(machines), j.checkFailure(machines))
+	behind, example := stragglers(machines)
+	few := behind <= len(machines)/stragglerShare || behind == 1 && len(machines) >= 3
+	failed := j.failing.lasted(now, failure != "", failTime)
+	misfits := j.misfit.lasted(now, placement.Misfit != "" && !placement.Ready && len(machines) > 0, misfitTime)
+	excused := j.straggling.lasted(now, placement.Ready && few, stragglerTime)
+
+	var v Verdict
+	switch {
+	case failed:
+		v.Failed = failure
+	case misfits:
+		v.Failed = placement.Misfit
+	case len(machines) == 0:
+		v.Waiting = "no machine has joined"
+	case failure != "":
+		v.Waiting = failure
+	case !placement.Ready:
+		v.Waiting = cmp.Or(placement.Misfit, placement.Missing)
+	case behind > 0 && !excused:
+		v.Waiting = fmt.Sprintf("%d of %d machines are not ready: %s", behind, len(machines), example)
+	case !j.check(machines):
+		v.Waiting = "running the program's checks"
+	default:
+		v.Ready = true
+	}
+	v.Checkers = j.checkers
+	return v
+}
+
+// startFailure finds a module that fails on every machine that was given it, or
+// a version that fails on most machines.
+func (j *Judge) startFailure(machines []machine) string {
+	modules := j.release.Program.Modules
+	hopeful, problems := make([]bool, len(modules)), make([]string, len(modules))
+	troubled, example := 0, ""
+	for _, m := range machines {
+		worst := m.Problem
+		for _, slot := range m.slots {
+			p := m.process(slot.Name)
+			problem := cmp.Or(m.Problem, p.Problem)
+			if problem != "" {
+				worst, problem = problem, fmt.Sprintf("on %s: %s", m.name, problem)
+			}
+			for _, module := range slot.Modules {
+				if problem == "" || runs(p, module) {
+					hopeful[module] = true
+				} else {
+					problems[module] = problem
+				}
+			}
+		}
+		if worst != "" {
+			troubled, example = troubled+1, fmt.Sprintf("on %s: %s", m.name, worst)
+		}
+	}
+	for module, problem := range problems {
+		if problem != "" && !hopeful[module] {
+			return "a module cannot start " + problem
+		}
+	}
+	if troubled > len(machines)/2 {
+		return fmt.Sprintf("it fails on %d of %d machines, as %s", troubled, len(machines), example)
+	}
+	return ""
+}
+
+func (j *Judge) checkFailure(machines []machine) string {
+	for _, m := range machines {
+		if !slices.Contains(j.checkers, m.name) {
+			continue
+		}
+		for _, p := range m.Processes {
+			if p.Problem != "" && !p.Checked && len(p.Running) > 0 {
+				return fmt.Sprintf("its checks fail on %s: %s", m.name, p.Problem)
+			}
+		}
+	}
+	return ""
+}
+
+// check reports whether every module has passed its checks, and otherwise makes
+// sure that each of the rest runs on a checker.
+func (j *Judge) check(machines []machine) bool {
+	covered := slices.Clone(j.checked)
+	cover := func(m machine, mark bool) (adds bool) {
+		for _, p := range m.Processes {
+			for _, running := range p.Running {
+				if i := running.Module; i >= 0 && i < len(covered) {
+					adds = adds || !covered[i]
+					covered[i] = covered[i] || mark
+					j.checked[i] = j.checked[i] || p.Checked
+				}
+			}
+		}
+		return adds
+	}
+	for _, m := range machines {
+		if slices.Contains(j.checkers, m.name) {
+			cover(m, true)
+		}
+	}
+	if !slices.Contains(j.checked, false) {
+		return true
+	}
+	for _, m := range machines {
+		if m.lag() == "" && cover(m, false) {
+			cover(m, true)
+			j.checkers = append(slices.Clip(j.checkers), m.name)
+		}
+	}
+	return false
+}
+
+// stragglers counts the machines that could not serve the version yet.
+func stragglers(machines []machine) (count int, example string) {
+	for _, m := range machines {
+		if lag := m.lag(); lag != "" {
+			if count++; count == 1 {
+				example = m.name + " " + lag
+			}
+		}
+	}
+	return count, example
+}
+
+func (m machine) lag() string {
+	switch {
+	case m.Problem != "":
+		return "reports: " + m.Problem
+	case !m.HasBinary && len(m.slots) > 0:
+		return "is fetching the binary"
+	case !m.Connected:
+		return "is connecting its gateway"
+	}
+	for _, slot := range m.slots {
+		switch p := m.process(slot.Name); {
+		case p.Problem != "":
+			return "reports: " + p.Problem
+		case len(p.Running) < len(slot.Modules):
+			return "is starting modules"
+		case !p.Connected:
+			return "is connecting to its peers"
+		}
+	}
+	return ""
+}
+
+func runs(p control.ProcessStatus, module int) bool {
+	return slices.ContainsFunc(p.Running, func(s control.ModuleStatus) bool { return s.Module == module })
+}

@@ -1,0 +1,220 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/manager/traffic"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/planner"
+	"github.com/placewell/placewell/internal/rollout"
+)
+
+// What the log holds.
+const (
+	rolloutsKey = records.Key[*rollout.State]("rollouts")
+	controlsKey = records.Key[admin.Controls]("controls")
+	storesKey   = records.Key[*kv.Map]("stores")
+	// releaseKeys is numbered by a build's origin, planKeys by version, and
+	// holderKeys, which gives machines' names, by incarnation.
+	releaseKeys = records.Family[*control.Release]("release")
+	planKeys    = records.Family[*planner.State]("plan")
+	holderKeys  = records.Family[string]("holder")
+)
+
+// versionsSkipped is how many version numbers a restore skips, besides one for
+// each second of the backup's age. A cut takes more than a second, so no
+// sequence of rollouts and restores can have reached the numbers that follow.
+const versionsSkipped = 1000
+
+// A reign is the soft state of one leader.
+type reign struct {
+	*manager
+	term uint64
+	ctx  context.Context
+	end  context.CancelCauseFunc
+	jobs sync.WaitGroup
+	// changed rings whenever anything that a job reads has changed.
+	changed bell
+
+	fleet    *fleet.Fleet
+	roster   *roster
+	traffic  traffic.Meter
+	controls atomic.Pointer[admin.Controls]
+	stores   *stores
+	// oldMoves counts the modules started by the moves of versions that are gone.
+	oldMoves atomic.Uint64
+
+	// deciding is held from reading the rollouts or controls until their
+	// successor has been logged. It is taken before mu.
+	deciding sync.Mutex
+
+	// mu is on the path of every lease, so it is never held across I/O or planning.
+	mu       sync.Mutex
+	driver   *rollout.Driver
+	releases map[control.Version]*control.Release
+	placers  map[control.Version]*placer
+	// plans holds what earlier leaders logged.
+	plans map[control.Version]*planner.State
+	// waiting says what the active rollout waits for.
+	waiting string
+	chores  chores
+}
+
+// load reads the log.
+func (r *reign) load() error {
+	log := r.group.State()
+	state, err1 := rolloutsKey.Get(log)
+	controls, err2 := controlsKey.Get(log)
+	shards, err3 := storesKey.Get(log)
+	restore, err4 := records.Restored.Get(log)
+	holders, err5 := holderKeys.All(log)
+	releases, err6 := releaseKeys.All(log)
+	plans, err7 := planKeys.All(log)
+	if err := errors.Join(err1, err2, err3, err4, err5, err6, err7); err != nil {
+		return err
+	}
+	if state == nil {
+		// Later leaders must wait out leases of the same length.
+		state = &rollout.State{Lease: r.Lease}
+		if err := r.commit(rolloutsKey.Set(state)); err != nil {
+			return err
+		}
+	}
+	if restore != nil {
+		if err := r.finishRestore(state, restore); err != nil {
+			return err
+		}
+		return r.load()
+	}
+
+	r.driver = rollout.NewDriver(clock.Now(), state, slices.Collect(maps.Keys(holders)))
+	r.releases, r.plans, r.placers = releases, plans, map[control.Version]*placer{}
+	r.controls.Store(&controls)
+	r.roster, r.stores = newRoster(r, holders), newStores(r, shards)
+	delete(holders, lease.Stranger)
+	r.fleet = fleet.New(state.Lease, slices.Collect(maps.Values(holders)), r.changed.ring)
+	return nil
+}
+
+func (r *reign) finishRestore(state *rollout.State, restore *records.Restore) error {
+	highest := state.Last + versionsSkipped + control.Version(max(restore.Age, 0)/time.Second)
+	writes := []records.Write{
+		rolloutsKey.Set(state.Restore(highest, time.Now())),
+		holderKeys.Key(lease.Stranger).Set("machines from before the restore"),
+		records.Restored.Delete(),
+	}
+	if restore.ForgetStores {
+		writes = append(writes, storesKey.Delete())
+	}
+	return r.commit(writes...)
+}
+
+// run returns when the reign has ended and its jobs have stopped.
+func (r *reign) run() {
+	r.mu.Lock()
+	r.matchPlacers()
+	r.mu.Unlock()
+	r.jobs.Go(func() { r.fleet.Run(r.ctx) })
+	r.jobs.Go(r.roster.run)
+	r.jobs.Go(r.stores.run)
+	r.jobs.Go(func() { r.changed.repeat(r.ctx, (&conductor{reign: r}).pass) })
+	r.jobs.Go(func() { r.changed.repeat(r.ctx, (&dispatcher{reign: r}).pass) })
+	<-r.ctx.Done()
+	r.mu.Lock() // matchPlacers starts no job after this
+	r.placers = nil
+	r.mu.Unlock()
+	r.jobs.Wait()
+}
+
+// commit logs writes. If their fate is unknown the reign ends, since its state
+// may no longer be the log's; the next one starts from the log.
+func (r *reign) commit(writes ...records.Write) error {
+	if r.ctx.Err() != nil {
+		return outcome.Refused("no longer leading: %w", context.Cause(r.ctx))
+	}
+	err := records.Commit(r.ctx, r.group, r.term, writes...)
+	if errors.Is(err, outcome.ErrUnknown) {
+		r.end(err)
+	}
+	return err
+}
+
+// confirm proves, by a quorum round that begins now, that the reign goes on.
+func (r *reign) confirm(ctx context.Context) error {
+	term, err := r.group.Confirm(ctx)
+	if err == nil && (term != r.term || r.ctx.Err() != nil) {
+		return outcome.Refused("manager %s no longer leads", r.Address)
+	}
+	return err
+}
+
+func (r *reign) state() *rollout.State {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.driver.State()
+}
+
+// advance logs next in place of the present state, with the release of a new
+// build if there is one, and deletes those of builds that can no longer run.
+// The caller holds r.deciding.
+func (r *reign) advance(next *rollout.State, added *control.Release) error {
+	writes := []records.Write{rolloutsKey.Set(next)}
+	if added != nil {
+		writes = append(writes, releaseKeys.Key(added.Version).Set(added))
+	}
+	kept := map[control.Version]*control.Release{}
+	r.mu.Lock()
+	before := r.driver.State()
+	for _, build := range next.Builds() {
+		kept[build.Origin] = cmp.Or(r.releases[build.Origin], added)
+	}
+	for origin := range r.releases {
+		if kept[origin] == nil {
+			writes = append(writes, releaseKeys.Key(origin).Delete())
+		}
+	}
+	r.mu.Unlock()
+	if err := r.commit(writes...); err != nil {
+		return err
+	}
+
+	r.mu.Lock()
+	r.driver.Committed(clock.Now(), next)
+	r.releases = kept
+	r.matchPlacers()
+	if before.Active().Version != next.Active().Version || before.Active().Phase != next.Active().Phase {
+		r.waiting = ""
+	}
+	r.mu.Unlock()
+	r.changed.ring()
+	for _, now := range next.Rollouts {
+		if now.Phase != before.Find(now.ID).Phase {
+			r.Logger.Info("rollout", "version", now.Version, "phase", now.Phase, "reason", now.Reason)
+		}
+	}
+	return nil
+}
+
+// members returns the managers' addresses.
+func (m *manager) members() []string {
+	status, _ := m.group.Status()
+	var addresses []string
+	for _, member := range status.Members {
+		addresses = append(addresses, member.Address)
+	}
+	return addresses
+}

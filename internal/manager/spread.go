@@ -1,0 +1,65 @@
+package manager
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/manager/fleet"
+)
+
+const (
+	// fanOut is how many machines fetch from one source at a time.
+	fanOut = 4
+	// turnTime is how long a slow fetch keeps its source from the next machine.
+	turnTime = 5 * time.Second
+)
+
+// A spread says where each machine fetches one version's binary. Every machine
+// that has it becomes a source, so the tree grows fivefold in each wave and is
+// made only of machines that work. A machine has no sources until its turn.
+type spread struct{ turns map[string]turn }
+
+type turn struct {
+	began time.Time
+	// sources holds the assigned source, and then the managers to fall back on.
+	sources []string
+}
+
+func (s *spread) sources(machine string) []string { return s.turns[machine].sources }
+
+func (s *spread) update(now time.Time, version control.Version, nodes []fleet.Node, managers []string) {
+	var waiting, holders []string
+	busy := map[string]int{}
+	for _, n := range nodes {
+		name := n.Machine.Name
+		switch t, assigned := s.turns[name]; {
+		case !n.Up:
+			delete(s.turns, name)
+		case n.Find(version).HasBinary:
+			holders = append(holders, n.Machine.Address)
+		case !assigned:
+			waiting = append(waiting, name)
+		case now.Sub(t.began) < turnTime:
+			busy[t.sources[0]]++
+		}
+	}
+	if len(waiting) == 0 {
+		return
+	}
+	if s.turns == nil {
+		s.turns = map[string]turn{}
+	}
+	// One fetch from every machine comes before a second from any.
+	for level := range fanOut {
+		for _, source := range slices.Concat(holders, managers) {
+			if len(waiting) > 0 && busy[source] == level {
+				busy[source]++
+				first := rand.N(len(managers))
+				s.turns[waiting[0]] = turn{now, slices.Concat([]string{source}, managers[first:], managers[:first])}
+				waiting = waiting[1:]
+			}
+		}
+	}
+}

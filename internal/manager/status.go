@@ -1,0 +1,136 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/planner"
+)
+
+func (r *reign) status(context.Context, struct{}) (admin.Status, error) {
+	state, placers := r.running()
+	status := admin.Status{
+		Leader: r.Address, Serving: state.Serving.Version, Managers: r.replicas(), Stores: r.stores.shards.Load(),
+		Controls: *r.controls.Load(), Rollouts: r.history(), ModuleStarts: r.oldMoves.Load(),
+	}
+	if state.Restored {
+		status.Serving = 0
+	}
+	programs := map[control.Version]*control.Program{}
+	for _, p := range placers {
+		programs[p.release.Version] = &p.release.Program
+		var summary planner.Summary
+		p.ask(func(plan *planner.Planner) { summary = plan.Summary() })
+		status.ModuleStarts += summary.Starts.Move
+		if p.release.Version != status.Serving {
+			continue
+		}
+		status.Edges, status.HotEdges = summary.Edges, summary.HotEdges
+		status.Pending, status.Problem = summary.Pending, summary.Problem
+		status.Routes = r.traffic.Routes(time.Now(), &p.release.Program)
+		for _, s := range summary.Shapes {
+			status.Shapes = append(status.Shapes, admin.Shape{Modules: s.Modules, Replicas: s.Processes, Ready: s.Ready, Memory: s.Memory})
+		}
+	}
+	for _, n := range r.fleet.Snapshot().Nodes {
+		m := describeMachine(n, programs)
+		m.State = r.machineState(n, m, status.Controls.Drained)
+		status.Machines = append(status.Machines, m)
+	}
+	return status, nil
+}
+
+func (r *reign) replicas() []admin.Replica {
+	group, _ := r.group.Status()
+	var replicas []admin.Replica
+	for _, member := range group.Members {
+		state := "follower"
+		switch {
+		case member.Address == r.Address:
+			state = "leader"
+		case !member.Heard:
+			state = "unreachable"
+		case !member.Trusted:
+			state = "catching up"
+		}
+		replicas = append(replicas, admin.Replica{Address: member.Address, State: state})
+	}
+	return replicas
+}
+
+func describeMachine(n fleet.Node, programs map[control.Version]*control.Program) admin.Machine {
+	m := admin.Machine{Name: n.Machine.Name, Address: n.Machine.Address, Gateway: n.Machine.Gateway, Zone: n.Machine.Zone}
+	if !n.Up {
+		return m
+	}
+	m.CPU = n.CPU
+	for _, v := range n.Versions {
+		m.Problem = cmp.Or(m.Problem, v.Problem)
+		for _, p := range v.Processes {
+			process := admin.Process{Version: v.Version, PID: p.PID, Crashes: p.Crashes, Problem: p.Problem}
+			for _, running := range p.Running {
+				if program := programs[v.Version]; program != nil && running.Module >= 0 && running.Module < len(program.Modules) {
+					process.Modules = append(process.Modules, program.Modules[running.Module].Name)
+				}
+			}
+			m.Processes = append(m.Processes, process)
+		}
+	}
+	return m
+}
+
+func (r *reign) machineState(n fleet.Node, described admin.Machine, drained []string) string {
+	if !n.Up {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.driver.Leases.Leased(clock.Now(), n.Machine.Incarnation) {
+			return admin.MachineSilent
+		}
+		return admin.MachineExpired
+	}
+	switch _, draining := slices.BinarySearch(drained, n.Machine.Name); {
+	case !draining && !n.Leaving:
+		return admin.MachineUp
+	case slices.ContainsFunc(described.Processes, func(p admin.Process) bool { return len(p.Modules) > 0 }):
+		return admin.MachineDraining
+	}
+	return admin.MachineDrained
+}
+
+// serving returns the placer of the version that serves.
+func (r *reign) serving() (*placer, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.placers[r.driver.State().Serving.Version]; p != nil {
+		return p, nil
+	}
+	return nil, errors.New("no version serves yet")
+}
+
+func (r *reign) explain(_ context.Context, module string) (explanation planner.Explanation, err error) {
+	p, err := r.serving()
+	if err == nil {
+		p.ask(func(plan *planner.Planner) { explanation, err = plan.Explain(module) })
+	}
+	return explanation, err
+}
+
+// tryPlacing plans a release as a rollout would, and throws the plan away. It
+// returns the number of machines used, or why the constraints cannot be met.
+func (r *reign) tryPlacing(release *control.Release) (int, error) {
+	var from *planner.State
+	if blue, err := r.serving(); err == nil {
+		blue.ask(func(plan *planner.Planner) { from = plan.State() })
+	}
+	controls, trial := r.controls.Load(), planner.New(release, from)
+	machines := placeable(release, r.fleet.Snapshot(), controls.Drained)
+	plan, _ := trial.Step(clock.Now(), machines, planner.Controls{Frozen: true, Apart: controls.Apart})
+	return len(plan.Slots), trial.Problem()
+}
