@@ -1,0 +1,197 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/shard"
+)
+
+const (
+	// maxQueued is how many reads, and how many writes, may wait for a batch.
+	maxQueued = 1 << 14
+	// maxBatch is the most requests in one transaction.
+	maxBatch = 2048
+	// minExpiry is how many keys a batch may expire, beside two for each write.
+	minExpiry = 128
+	// stallAfter is how long a transaction may take before its clients are told to
+	// try another server.
+	stallAfter = 2 * time.Second
+)
+
+var (
+	errBusy    = outcome.Refused("%d requests are waiting for the shard", maxQueued)
+	errClosing = outcome.Refused("the server is closing")
+	errGone    = outcome.Refused("the caller had given up")
+)
+
+// A job is a read, a write or a change to the shard, on its way through a batch.
+type job struct {
+	ctx     context.Context
+	request kv.Request
+	change  func(*shard.Batch) // in place of request
+	answer  kv.Answer
+	err     error
+	done    chan struct{} // is sent one value
+	// ended, if set, is called first.
+	ended func(*job)
+}
+
+func (j *job) end(err error) {
+	if j.err = err; j.ended != nil {
+		j.ended(j)
+	}
+	j.done <- struct{}{}
+}
+
+func endAll(jobs []*job, err error) {
+	for _, j := range jobs {
+		j.end(err)
+	}
+}
+
+// A queue holds jobs until a batch takes them.
+type queue chan *job
+
+func (q queue) add(j *job) {
+	select {
+	case q <- j:
+	default:
+		j.end(errBusy)
+	}
+}
+
+// take appends the waiting jobs. A batch waits for none: it is as large as the
+// arrivals during the one before it.
+func (q queue) take(jobs []*job) []*job {
+	for len(jobs) < maxBatch {
+		select {
+		case j := <-q:
+			jobs = append(jobs, j)
+		default:
+			return jobs
+		}
+	}
+	return jobs
+}
+
+func requestsOf(jobs []*job) []*kv.Request {
+	requests := make([]*kv.Request, 0, len(jobs))
+	for _, j := range jobs {
+		if j.change == nil {
+			requests = append(requests, &j.request)
+		}
+	}
+	return requests
+}
+
+// refusal says that err, whatever its own outcome, kept a job from starting.
+func refusal(err error) error {
+	if err == nil || errors.Is(err, outcome.ErrRefused) {
+		return err
+	}
+	return outcome.Refused("%s", err.Error())
+}
+
+// view runs read on the latest state. Its error is a refusal.
+func (s *server) view(ctx context.Context, requests []*kv.Request, read func(*shard.View)) error {
+	ctx, cancel := context.WithTimeout(ctx, stallAfter)
+	defer cancel()
+	return refusal(s.engine.View(ctx, func(reader engine.Reader) error {
+		v := shard.NewView(reader, requests)
+		read(v)
+		return v.Err()
+	}))
+}
+
+// runReads answers reads until ctx ends. They do not wait for the disk, or for writes.
+func (s *server) runReads(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case first := <-s.reads:
+			jobs := s.reads.take([]*job{first})
+			endAll(jobs, s.view(ctx, requestsOf(jobs), func(v *shard.View) {
+				for _, j := range jobs {
+					j.answer = v.Get(&j.request)
+				}
+			}))
+		}
+	}
+}
+
+// runWrites runs one batch after another until ctx ends.
+func (s *server) runWrites(ctx context.Context) {
+	tick := time.NewTicker(shard.TickEvery)
+	defer tick.Stop()
+	var left []*job
+	for backlog := false; ctx.Err() == nil; left, backlog = s.runBatch(ctx, left) {
+		if len(left) == 0 && !backlog {
+			select {
+			case first := <-s.writes:
+				left = []*job{first}
+			case <-tick.C:
+			case <-ctx.Done():
+			}
+		}
+	}
+	endAll(left, errClosing)
+}
+
+// runBatch commits jobs and whichever others are waiting. It returns those that
+// did not fit, and whether expiry has fallen behind.
+func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlog bool) {
+	ctx, cancel := context.WithTimeout(ctx, stallAfter)
+	txn, err := s.engine.Begin(ctx)
+	jobs = s.writes.take(jobs)
+	if err != nil {
+		cancel()
+		endAll(jobs, refusal(err))
+		return nil, false
+	}
+	batch := shard.NewBatch(txn, requestsOf(jobs))
+	taken := jobs[:0:0]
+	for left = jobs; len(left) > 0 && batch.Room(); left = left[1:] {
+		switch j := left[0]; {
+		case j.ctx.Err() != nil:
+			j.end(errGone)
+		case j.change != nil:
+			j.change(batch)
+			taken = append(taken, j)
+		default:
+			j.answer, taken = batch.Swap(&j.request), append(taken, j)
+		}
+	}
+	backlog = batch.Room() && batch.Expire(minExpiry+2*len(taken))
+	changes, idle, err := batch.Finish()
+	if err != nil || idle && len(taken) == 0 {
+		txn.Abort()
+		cancel()
+		s.report(err)
+		endAll(taken, refusal(err))
+		return left, false
+	}
+	giving := batch.Giving()
+	txn.Commit(changes, func(err error) {
+		cancel()
+		endAll(taken, err)
+		if s.report(err); err == nil && giving {
+			s.wakeMover()
+		}
+	})
+	return left, backlog
+}
+
+// change runs a function as part of a batch. What it saw and did counts only if
+// the result is nil.
+func (s *server) change(ctx context.Context, change func(*shard.Batch)) error {
+	j := &job{ctx: ctx, change: change, done: make(chan struct{}, 1)}
+	s.writes.add(j)
+	<-j.done
+	return j.err
+}

@@ -1,0 +1,131 @@
+// Package embedded keeps a shard's rows in a replica group of its own servers.
+//
+// The leader runs each transaction and the log carries only its changes, so
+// followers read nothing. A command names the state from which it was computed,
+// by a random stamp, and is ignored in any other. That one check covers changes
+// of leader, and lets the leader build on commands that have not committed yet.
+package embedded
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/store/engine"
+)
+
+const (
+	// depth is how many transactions may be running or committing.
+	depth = 2
+
+	defaultCache  = 256 << 20
+	memtableBytes = 64 << 20
+)
+
+var errClosed = outcome.Refused("the engine is closed")
+
+// Config describes one server's replica.
+type Config struct {
+	Dir, Address string
+	Replicas     []string
+	CacheBytes   int64
+	Dialer       *rpc.Dialer
+	Server       *rpc.Server
+	Logger       *slog.Logger
+}
+
+// Engine implements engine.Engine.
+type Engine struct {
+	config Config
+	group  *replica.Group
+	clock  uint64 // names this process's clock
+
+	places    chan struct{} // holds a value for each transaction under way
+	pending   []*proposal   // oldest first; belongs to the running transaction
+	fullUntil atomic.Int64  // a clock.Time
+
+	open   sync.RWMutex // held for reading while the state is being read
+	closed bool
+}
+
+// Open starts the replica.
+func Open(config Config) (*Engine, error) {
+	group, err := replica.Open(replica.Config{
+		Dir: config.Dir, Address: config.Address, Members: config.Replicas, Role: pki.Store,
+		Dialer: config.Dialer, Server: config.Server, Logger: config.Logger,
+		CacheBytes: cmp.Or(config.CacheBytes, defaultCache), MemtableBytes: memtableBytes,
+	}, machine{})
+	if err != nil {
+		return nil, err
+	}
+	return &Engine{config: config, group: group, clock: rand.Uint64(), places: make(chan struct{}, depth)}, nil
+}
+
+// Describe implements engine.Engine.
+func (e *Engine) Describe(context.Context) (kv.Description, error) {
+	status, _ := e.group.Status()
+	return kv.Description{Replicas: e.config.Replicas, Used: status.Bootstrapped}, nil
+}
+
+// Found implements engine.Engine.
+func (e *Engine) Found(ctx context.Context) error {
+	if status, _ := e.group.Status(); status.Leader != "" {
+		return nil
+	}
+	err := replica.Bootstrap(ctx, e.config.Dialer, pki.Store, e.config.Replicas)
+	if errors.Is(err, replica.ErrBootstrapped) {
+		return nil
+	}
+	return err
+}
+
+// Await implements engine.Engine. A leader that is cut off does not pass.
+func (e *Engine) Await(ctx context.Context) (kv.Description, error) {
+	for {
+		status, changed := e.group.Status()
+		if status.Leading {
+			_, err := e.group.Confirm(ctx)
+			return kv.Description{}, err
+		}
+		select {
+		case <-changed:
+		case <-e.group.Done():
+			return kv.Description{}, errClosed
+		case <-ctx.Done():
+			return kv.Description{}, errors.New(cmp.Or(status.Waiting, "it does not lead"))
+		}
+	}
+}
+
+// View implements engine.Engine.
+func (e *Engine) View(ctx context.Context, read func(engine.Reader) error) error {
+	if _, err := e.group.Confirm(ctx); err != nil {
+		return err
+	}
+	r, err := e.newReader(nil)
+	if err != nil {
+		return err
+	}
+	defer r.close()
+	return read(r)
+}
+
+// Done implements engine.Engine.
+func (e *Engine) Done() <-chan struct{} { return e.group.Done() }
+
+// Close implements engine.Engine.
+func (e *Engine) Close() error {
+	e.open.Lock()
+	e.closed = true
+	e.open.Unlock()
+	return e.group.Close()
+}

@@ -1,0 +1,79 @@
+// Package engine says what a shard needs from its storage: ordered rows of
+// bytes, with serializable transactions that survive the loss of a machine. An
+// engine knows nothing of records. Package shard decides everything, once, on
+// the server that runs the transaction, and the engine keeps the effects.
+package engine
+
+import (
+	"context"
+	"time"
+
+	"github.com/placewell/placewell/internal/kv"
+)
+
+// Engine is the storage of one shard, as one of its servers sees it. It is safe
+// for concurrent use, except that each Begin must follow the last one's Commit
+// or Abort.
+type Engine interface {
+	// Describe works even if the server cannot serve.
+	Describe(ctx context.Context) (kv.Description, error)
+	// Found sets up a new shard. It does nothing to an existing one.
+	Found(ctx context.Context) error
+	// Await returns once this server can run transactions.
+	Await(ctx context.Context) (kv.Description, error)
+	// View runs read on a durable state that holds every transaction committed
+	// before the call. What it read counts only if View returns nil.
+	View(ctx context.Context, read func(Reader) error) error
+	// Begin starts the next transaction. It may see earlier ones that have not
+	// committed yet, and then fails if they do.
+	Begin(ctx context.Context) (Txn, error)
+	// Done is closed if the engine stops by itself. Close then gives the reason.
+	Done() <-chan struct{}
+	Close() error
+}
+
+// Row is a key and its value, which is never empty.
+type Row struct {
+	Key   string
+	Value []byte
+}
+
+// Reader reads one state. Values must not be changed, and may be kept.
+type Reader interface {
+	// Get returns the value of each key, or nil. The keys are sorted.
+	Get(keys []string) ([][]byte, error)
+	// Range returns, in order, the first rows with from <= key < to. It stops
+	// after the given number of rows, or once their values have the given size.
+	Range(from, to string, rows, bytes int) ([]Row, error)
+}
+
+// Txn is a transaction. Nothing that it read counts until it has committed.
+type Txn interface {
+	Reader
+	// Clock may be called after the first Get.
+	Clock() Reading
+	// Full reports whether the transaction should add no data.
+	Full() bool
+	// Commit calls done, perhaps later and on another goroutine, with nil or an
+	// error that matches outcome.ErrRefused or outcome.ErrUnknown.
+	Commit(changes Changes, done func(error))
+	Abort()
+}
+
+// A Reading is the time on some clock. Only those of one clock can be compared.
+type Reading struct {
+	Clock uint64
+	Time  time.Duration
+}
+
+// MaxChanges is the most bytes that the Changes of a transaction may hold.
+const MaxChanges = 4<<20 - 64<<10
+
+// Changes are the effects of a transaction.
+type Changes struct {
+	// Rows are sorted. A nil Value deletes its key.
+	Rows []Row
+	// The rows with DropFrom <= key < DropTo will not be read again. They are
+	// deleted first.
+	DropFrom, DropTo string
+}

@@ -1,0 +1,195 @@
+package postgres
+
+import (
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/store/engine"
+)
+
+// fullFor is how long the engine takes no new data after the database's disk
+// refused some.
+const fullFor = time.Second
+
+const (
+	lockRows  = `SELECT pg_advisory_xact_lock('placewell_rows'::regclass::oid::bigint)`
+	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp()`
+	// evictStalled ends a session that has the lock and waits for its own server in
+	// the middle of a message, which no timeout of PostgreSQL covers.
+	evictStalled = `SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
+		WHERE locktype = 'advisory' AND granted AND objsubid = 1 AND classid = 0 AND objid = 'placewell_rows'::regclass
+		AND datname = current_database() AND wait_event_type = 'Client' AND xact_start < now() - interval '1s'`
+	// touchLog makes a transaction without changes wait for the standby.
+	touchLog = `SELECT pg_logical_emit_message(true, 'placewell', '')`
+
+	getRows   = `SELECT key, value FROM placewell_rows WHERE key = ANY($1)`
+	rangeRows = `SELECT key, value FROM (
+			SELECT key, value, sum(octet_length(value)) OVER (ORDER BY key ROWS UNBOUNDED PRECEDING) - octet_length(value) AS before
+			FROM placewell_rows WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3
+		) page WHERE before < $4 ORDER BY key`
+	dropRows   = `DELETE FROM placewell_rows WHERE key >= $1 AND key < $2`
+	deleteRows = `DELETE FROM placewell_rows WHERE key = ANY($1)`
+	putRows    = `INSERT INTO placewell_rows SELECT * FROM unnest($1::bytea[], $2::bytea[])
+		ON CONFLICT (key) DO UPDATE SET value = excluded.value`
+)
+
+// A txn holds statements back until it needs a result, so the usual one takes
+// two round trips: one to lock and read, and one to write and commit.
+type txn struct {
+	engine  *Engine
+	ctx     context.Context
+	conn    *pgxpool.Conn
+	unsent  *pgx.Batch
+	reading engine.Reading
+}
+
+func (e *Engine) begin(ctx context.Context, isolation string) (*txn, error) {
+	conn, err := e.pool.Acquire(ctx)
+	if err != nil {
+		return nil, outcome.Refused("%w", err)
+	}
+	t := &txn{engine: e, ctx: ctx, conn: conn, unsent: new(pgx.Batch)}
+	t.unsent.Queue("BEGIN ISOLATION LEVEL " + isolation)
+	return t, nil
+}
+
+// View implements engine.Engine.
+func (e *Engine) View(ctx context.Context, read func(engine.Reader) error) error {
+	t, err := e.begin(ctx, "REPEATABLE READ")
+	if err != nil {
+		return err
+	}
+	if err := read(t); err != nil {
+		t.Abort()
+		return err
+	}
+	t.unsent.Queue(touchLog)
+	return t.commit()
+}
+
+// Begin implements engine.Engine. Each statement after the lock takes a fresh
+// snapshot, and so sees what the last holder committed.
+func (e *Engine) Begin(ctx context.Context) (engine.Txn, error) {
+	t, err := e.begin(ctx, "READ COMMITTED")
+	if err != nil {
+		return nil, err
+	}
+	t.unsent.Queue(lockRows)
+	t.unsent.Queue(readClock).QueryRow(func(row pgx.Row) error {
+		var started, now time.Time
+		err := row.Scan(&started, &now)
+		t.reading = engine.Reading{Clock: uint64(started.UnixMicro()), Time: now.Sub(started)}
+		return err
+	})
+	return t, nil
+}
+
+func (t *txn) send() error {
+	batch := t.unsent
+	t.unsent = new(pgx.Batch)
+	err := t.conn.SendBatch(t.ctx, batch).Close()
+	switch {
+	case err == nil:
+	case hasCode(err, diskFull):
+		t.engine.fullUntil.Store(int64(clock.Now().Add(fullFor)))
+	case hasCode(err, lockTimeout):
+		// If this fails, the next to wait for the lock does it again.
+		_, _ = t.engine.pool.Exec(t.ctx, evictStalled)
+	case t.conn.Conn().IsClosed():
+		// The other connections lead to the same host, and would each fail in turn.
+		t.engine.provenUntil.Store(0)
+		t.engine.pool.Reset()
+	}
+	return err
+}
+
+func (t *txn) query(visit func(engine.Row), statement string, arguments ...any) error {
+	t.unsent.Queue(statement, arguments...).Query(func(rows pgx.Rows) error {
+		var key, value []byte
+		_, err := pgx.ForEachRow(rows, []any{&key, &value}, func() error {
+			visit(engine.Row{Key: string(key), Value: value})
+			return nil
+		})
+		return err
+	})
+	return t.send()
+}
+
+func (t *txn) Get(keys []string) ([][]byte, error) {
+	wanted, places := make([][]byte, len(keys)), make(map[string]int, len(keys))
+	for i, key := range keys {
+		wanted[i], places[key] = []byte(key), i
+	}
+	values := make([][]byte, len(keys))
+	return values, t.query(func(row engine.Row) { values[places[row.Key]] = row.Value }, getRows, wanted)
+}
+
+func (t *txn) Range(from, to string, limit, size int) (rows []engine.Row, err error) {
+	err = t.query(func(row engine.Row) { rows = append(rows, row) }, rangeRows, []byte(from), []byte(to), limit, size)
+	return rows, err
+}
+
+func (t *txn) Clock() engine.Reading { return t.reading }
+
+func (t *txn) Full() bool { return int64(clock.Now()) < t.engine.fullUntil.Load() }
+
+func (t *txn) Abort() {
+	// If this fails, Release closes the connection, which has the same effect.
+	_, _ = t.conn.Exec(t.ctx, "ROLLBACK")
+	t.conn.Release()
+}
+
+func (t *txn) Commit(changes engine.Changes, done func(error)) {
+	var deleted, keys, values [][]byte
+	for _, row := range changes.Rows {
+		if row.Value == nil {
+			deleted = append(deleted, []byte(row.Key))
+		} else {
+			keys, values = append(keys, []byte(row.Key)), append(values, row.Value)
+		}
+	}
+	if changes.DropFrom < changes.DropTo {
+		t.unsent.Queue(dropRows, []byte(changes.DropFrom), []byte(changes.DropTo))
+	}
+	if len(deleted) > 0 {
+		t.unsent.Queue(deleteRows, deleted)
+	}
+	t.unsent.Queue(putRows, keys, values)
+	done(t.commit())
+}
+
+// warningKey is where a connection keeps the last warning of its server.
+const warningKey = "warning"
+
+func noteWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
+	// Warnings about the age of transaction ids come with every write, and have a
+	// hint. That of a cancelled wait has none, in any language.
+	if notice.SeverityUnlocalized == "WARNING" && notice.Hint == "" {
+		conn.CustomData()[warningKey] = notice.Message
+	}
+}
+
+// commit ends the transaction. If its wait for the standby is cancelled,
+// PostgreSQL reports success with a warning, though the commit can still be lost.
+func (t *txn) commit() error {
+	defer t.conn.Release()
+	notes := t.conn.Conn().PgConn().CustomData()
+	delete(notes, warningKey)
+	t.unsent.Queue("COMMIT")
+	switch err := t.send(); {
+	case hasCode(err, diskFull) && t.conn.Conn().PgConn().TxStatus() == 'E':
+		return outcome.Refused("%w", err)
+	case err != nil:
+		return outcome.Unknown("%w", err)
+	case notes[warningKey] != nil:
+		return outcome.Unknown("PostgreSQL warned: %s", notes[warningKey])
+	}
+	t.engine.provenUntil.Store(int64(clock.Now().Add(provenFor)))
+	return nil
+}

@@ -1,0 +1,116 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/store/shard"
+)
+
+// awaitFor is how long a server that cannot serve holds an OpAwait.
+const awaitFor = time.Second
+
+// register offers records to every member of the cluster, and the shard's
+// settings only to those that run no user's code.
+func (s *server) register(server *rpc.Server) {
+	records, all := rpc.NewMux(), rpc.NewMux()
+	for _, mux := range []*rpc.Mux{records, all} {
+		mux.Handle(kv.OpGet, s.operate)
+		mux.Handle(kv.OpSwap, s.operate)
+		mux.Handle(kv.OpList, s.list)
+		kv.OpAwait.Handle(mux, s.await)
+	}
+	kv.OpSpaces.Handle(all, s.spaces)
+	kv.OpConfigure.Handle(all, s.configure)
+	kv.OpLoad.Handle(all, s.load)
+	kv.OpDescribe.Handle(all, func(ctx context.Context, _ struct{}) (kv.Description, error) {
+		return s.engine.Describe(ctx)
+	})
+	kv.OpFound.Handle(all, func(ctx context.Context, none struct{}) (struct{}, error) {
+		return none, s.engine.Found(ctx)
+	})
+	roles := []pki.Role{pki.Process, pki.Node, pki.Store, pki.Manager, pki.Admin}
+	server.Handle(kv.Service, roles, func(_ context.Context, peer rpc.Peer) rpc.Handler {
+		if peer.Role == pki.Process || peer.Role == pki.Node {
+			return records.Serve
+		}
+		return all.Serve
+	})
+}
+
+var jobs = sync.Pool{New: func() any { return &job{done: make(chan struct{}, 1)} }}
+
+// operate reads or writes one record. It waits for its job even if the caller
+// has gone, since the job refers to the request's bytes.
+func (s *server) operate(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
+	j := jobs.Get().(*job)
+	defer func() {
+		*j = job{done: j.done}
+		jobs.Put(j)
+	}()
+	j.ctx = ctx
+	switch err := j.request.Parse(request); {
+	case err != nil:
+		return nil, refusal(err)
+	case op == kv.OpGet:
+		s.reads.add(j)
+	case j.request.Queue:
+		s.turns.add(j)
+	default:
+		s.writes.add(j)
+	}
+	if <-j.done; j.err != nil {
+		return nil, j.err
+	}
+	return j.answer.Append(reply), nil
+}
+
+func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]byte, error) {
+	var listing kv.Listing
+	if err := listing.Parse(request); err != nil {
+		return nil, refusal(err)
+	}
+	var answer kv.Answer
+	if err := s.view(ctx, nil, func(v *shard.View) { answer = v.List(listing) }); err != nil {
+		return nil, err
+	}
+	return answer.Append(reply), nil
+}
+
+func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) {
+	ctx, cancel := context.WithTimeout(ctx, awaitFor)
+	defer cancel()
+	d, err := s.engine.Await(ctx)
+	if err != nil {
+		return d, outcome.Refused("not serving: %s", err.Error())
+	}
+	return d, nil
+}
+
+func (s *server) spaces(ctx context.Context, _ struct{}) (reply kv.Spaces, err error) {
+	err = s.view(ctx, nil, func(v *shard.View) {
+		reply.Map = v.Settings().Map
+		for _, space := range v.Spaces() {
+			reply.Names = append(reply.Names, []byte(space))
+		}
+	})
+	return reply, err
+}
+
+func (s *server) configure(ctx context.Context, want kv.Settings) (has kv.Settings, err error) {
+	var rejected error
+	err = s.change(ctx, func(b *shard.Batch) { rejected, has = b.Configure(want), b.Settings() })
+	return has, cmp.Or(err, rejected)
+}
+
+func (s *server) load(ctx context.Context, load kv.Load) (status kv.Status, err error) {
+	var rejected error
+	err = s.change(ctx, func(b *shard.Batch) { status, rejected = b.Load(load, time.Now()) })
+	return status, cmp.Or(err, rejected)
+}

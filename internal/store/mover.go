@@ -1,0 +1,113 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/store/shard"
+)
+
+// freezeTarget is how long a move should keep a key waiting. The number of slots
+// in each step is adjusted to it.
+const freezeTarget = 50 * time.Millisecond
+
+func (s *server) wakeMover() {
+	select {
+	case s.giving <- struct{}{}:
+	default:
+	}
+}
+
+// runMover hands slots to the newest shard whenever a batch has found some to
+// give. All progress is in the shards, so whichever server serves next goes on.
+func (s *server) runMover(ctx context.Context) {
+	for width := 16; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.giving:
+		}
+		frozen, err := s.moveStep(ctx, width)
+		switch {
+		case err != nil:
+			s.log.Warn("moving slots failed, and will be tried again", "error", err)
+			select {
+			case <-ctx.Done():
+			case <-time.After(shard.TickEvery):
+			}
+		case frozen.copying < max(freezeTarget/2, frozen.fixed):
+			width = min(2*width, kv.Slots/16)
+		case frozen.copying > max(freezeTarget, 2*frozen.fixed):
+			width = max(width/2, 1)
+		}
+	}
+}
+
+// freeze is how long a step kept its slots waiting: the part that grows with
+// their records, and the part that narrower steps would not shorten.
+type freeze struct{ copying, fixed time.Duration }
+
+// moveStep takes some slots through the steps described in package shard.
+func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err error) {
+	// Slots are released only while their new shard answers.
+	var settings kv.Settings
+	if err := s.view(ctx, nil, func(v *shard.View) { settings = v.Settings() }); err != nil {
+		return frozen, err
+	}
+	s.peers.SetMap(settings.Map)
+	start := time.Now()
+	if err := s.peers.Load(ctx, len(settings.Map.Shards)-1, kv.Load{}); err != nil {
+		return frozen, err
+	}
+	frozen.fixed = time.Since(start)
+
+	var grant kv.Load
+	err = s.change(ctx, func(b *shard.Batch) { grant, settings = b.Release(width), b.Settings() })
+	if err != nil || grant.Grant == (kv.Span{}) {
+		return frozen, err
+	}
+	s.peers.SetMap(settings.Map)
+	var spaces []string
+	if err := s.view(ctx, nil, func(v *shard.View) { spaces = v.Spaces() }); err != nil {
+		return frozen, err
+	}
+	start = time.Now()
+	to := settings.Map.Owner(grant.Grant.From)
+	for _, space := range spaces {
+		if err := s.copySpace(ctx, space, grant.Grant, to); err != nil {
+			return frozen, err
+		}
+	}
+	frozen.copying, frozen.fixed = time.Since(start), frozen.fixed*time.Duration(2*len(spaces))
+	if err := s.peers.Load(ctx, to, grant); err != nil {
+		return frozen, err
+	}
+	return frozen, s.discard(ctx, spaces, grant.Grant)
+}
+
+func (s *server) copySpace(ctx context.Context, space string, span kv.Span, to int) error {
+	page := kv.Page{Next: kv.Listing{From: kv.Key{Space: space}, Slot: span.From}}
+	for page.Next.Slot < span.To {
+		if err := s.view(ctx, nil, func(v *shard.View) { page = v.Page(page.Next, span.To) }); err != nil {
+			return err
+		}
+		if len(page.Entries) > 0 {
+			if err := s.peers.Load(ctx, to, kv.Load{Page: page.Append(nil)}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *server) discard(ctx context.Context, spaces []string, span kv.Span) error {
+	for _, space := range spaces {
+		for from, more := "", true; more; more = from != "" {
+			if err := s.change(ctx, func(b *shard.Batch) { from = b.Discard(span, space, from) }); err != nil {
+				return err
+			}
+		}
+	}
+	return s.change(ctx, func(b *shard.Batch) { b.Forget(span) })
+}

@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/store/engine"
+)
+
+const (
+	// TickEvery is how often a server must run a batch, even an empty one, to
+	// keep the shard's time.
+	TickEvery = 250 * time.Millisecond
+	// maxStep is the most that one batch advances the time. It limits the harm
+	// from a database whose clock is set forward.
+	maxStep = 4 * TickEvery
+	// minTail is the size of the smallest tail that is worth a row.
+	minTail = 48
+)
+
+// A Batch applies requests in order within one transaction. What it returns
+// counts only once the Changes from Finish have been committed.
+type Batch struct {
+	*View
+	full     bool
+	changed  []string // keys, some more than once
+	size     int      // of the changes
+	sessions map[uint64]*session
+	alarms   map[millis][]byte
+}
+
+// NewBatch starts a batch that will be given the writes.
+func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
+	b := &Batch{
+		View: NewView(txn, writes), full: txn.Full(), changed: make([]string, 0, 8+3*len(writes)),
+		sessions: map[uint64]*session{}, alarms: map[millis][]byte{},
+	}
+	reading := txn.Clock()
+	if reading.Clock == b.head.reading.Clock {
+		// A clock may run 10% fast.
+		b.head.now += min(max(reading.Time-b.head.reading.Time, 0), maxStep) * 10 / 11
+	}
+	b.head.reading = reading
+	return b
+}
+
+// Room reports whether the batch can take one more request, of any size.
+func (b *Batch) Room() bool { return b.size < engine.MaxChanges-5*kv.MaxValue/2 }
+
+func (b *Batch) set(key string, value []byte) {
+	b.rows[key], b.changed = value, append(b.changed, key)
+	b.size += len(key) + len(value) + 8
+}
+
+func (b *Batch) nextID() uint64 {
+	b.head.revision++
+	return b.head.revision
+}
+
+// Swap answers a write, and applies it unless some copy of it has been.
+func (b *Batch) Swap(r *kv.Request) kv.Answer {
+	s := b.session(r.Client)
+	if answer, known := s.recall(r.Ticket); known {
+		return answer
+	}
+	answer := b.swap(r)
+	s.remember(r.Ticket, answer)
+	return answer
+}
+
+func (b *Batch) swap(r *kv.Request) kv.Answer {
+	switch {
+	case !b.settings.owns(kv.Slot(r.Key.Name)):
+		return b.elsewhere(r.Epoch)
+	case r.Fenced(b.settings.floor):
+		return kv.Answer{Status: kv.Fenced}
+	}
+	key := recordKey(r.Key)
+	old := b.stored(key)
+	switch {
+	case !r.Matches(b.visible(old).Revision):
+		return kv.Answer{Status: kv.Lost, Record: b.record(old)}
+	case b.full && !r.Delete:
+		return kv.Answer{Status: kv.Full}
+	}
+	b.head.used = true
+	if r.Delete {
+		b.set(key, nil)
+		return kv.Answer{}
+	}
+	revision := b.nextID()
+	b.put(key, old, kv.Record{Revision: revision, Value: r.Value}, r.Expiry)
+	return kv.Answer{Record: kv.Record{Revision: revision}}
+}
+
+// put replaces old by a record. The part of its value that expires first goes
+// into a tail. Tails are in order of time, so an engine appends them, drops them
+// wholesale without reading them, and has only small rows to keep sorted.
+func (b *Batch) put(key string, old stored, r kv.Record, e kv.Expiry) {
+	s := stored{revision: r.Revision, value: r.Value}
+	if e.TrimAfter > 0 || e.DeleteAfter > 0 {
+		s.expiry = kv.Expiry{TrimAfter: duration(ceil(e.TrimAfter)), TrimTo: min(e.TrimTo, kv.MaxValue), DeleteAfter: duration(ceil(e.DeleteAfter))}
+		s.written = ceil(b.head.now) - millis(r.Age/time.Millisecond)
+		kept := 0
+		if e.TrimAfter > 0 {
+			kept = s.expiry.TrimTo
+		}
+		if len(r.Value)-kept >= minTail && s.tailDue() > b.now() {
+			s.value, s.tail, s.tailSize = r.Value[:kept], b.nextID(), len(r.Value)-kept
+			b.set(b.tailKey(s), slices.Clone(r.Value[kept:]))
+			b.head.tailsTo = max(b.head.tailsTo, s.tailDue())
+		}
+	}
+	b.keep(key, s, old.alarm)
+}
+
+// Finish returns the batch's changes. If idle is set, it changed only the time
+// and nothing waits for the time, so it need not be committed.
+func (b *Batch) Finish() (changes engine.Changes, idle bool, err error) {
+	b.saveSessions()
+	b.saveAlarms()
+	idle = len(b.changed) == 0 && !b.Giving() && b.head.nextAlarm == "" && b.head.tailsFrom > b.head.tailsTo
+	changes.DropFrom, changes.DropTo = b.dropTails()
+	b.set(headKey, b.head.append(nil))
+	slices.Sort(b.changed)
+	changes.Rows = make([]engine.Row, 0, len(b.changed))
+	for _, key := range slices.Compact(b.changed) {
+		changes.Rows = append(changes.Rows, engine.Row{Key: key, Value: b.rows[key]})
+	}
+	if b.err == nil && b.size > engine.MaxChanges {
+		b.err = fmt.Errorf("a batch of %d bytes is over the limit of %d", b.size, engine.MaxChanges)
+	}
+	return changes, idle, b.err
+}

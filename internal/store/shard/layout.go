@@ -1,0 +1,164 @@
+// Package shard is the meaning of a shard's rows: records, their expiry, the
+// memory of each client's recent writes, and which slots the shard owns. It is
+// pure. It keeps nothing between transactions, and its only clock is the
+// engine's reading, so every engine behaves alike and any server can take over.
+//
+// The rows, by the first byte of their keys:
+//
+//	c                    settings: map, floor and owned slots
+//	h                    head: format, revision counter, time, progress of expiry
+//	r space slot name    a record
+//	s client             a session: the verdicts that a client may ask for again
+//	t time id            a tail: the part of a value that is gone at that time
+//	x time id            an alarm: keys of records and sessions to look at then
+//
+// Reads judge expiry by the head's time, so reclaiming the space may lag.
+package shard
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/kv/field"
+	"github.com/placewell/placewell/internal/store/engine"
+)
+
+// format is the version of everything in this package's rows.
+const format = 1
+
+const (
+	settingsKey = "c"
+	headKey     = "h"
+	recordTag   = "r"
+	sessionTag  = "s"
+	tailTag     = "t"
+	alarmTag    = "x"
+)
+
+// millis is a duration, or a time on the shard's clock, in milliseconds.
+type millis = uint64
+
+func ceil(d time.Duration) millis { return millis((d + time.Millisecond - 1) / time.Millisecond) }
+
+func duration(m millis) time.Duration { return time.Duration(m) * time.Millisecond }
+
+// position returns the row key of a slot and name. The slot may be kv.Slots.
+func position(space string, slot int, name string) string {
+	return recordTag + string([]byte{byte(len(space))}) + space + string([]byte{byte(slot >> 16), byte(slot >> 8), byte(slot)}) + name
+}
+
+func recordKey(k kv.Key) string { return position(k.Space, kv.Slot(k.Name), k.Name) }
+
+// splitKey reverses recordKey.
+func splitKey(key string) (kv.Key, error) {
+	if len(key) < 2 || len(key) < int(key[1])+5 {
+		return kv.Key{}, fmt.Errorf("row %q: %w", key, field.ErrMalformed)
+	}
+	end := 2 + int(key[1])
+	return kv.Key{Space: key[2:end], Name: key[end+3:]}, nil
+}
+
+// numberedKey returns a key that sorts by its numbers.
+func numberedKey(tag string, numbers ...uint64) string {
+	key := append(make([]byte, 0, 17), tag...)
+	for _, n := range numbers {
+		key = binary.BigEndian.AppendUint64(key, n)
+	}
+	return string(key)
+}
+
+// after returns the least key above every key with the given tag.
+func after(tag string) string { return string(rune(tag[0] + 1)) }
+
+// head is the row that every transaction rewrites.
+type head struct {
+	// revision is the latest given out. Tails and alarms take their ids from it.
+	revision uint64
+	// now is the shard's time: the sum of intervals that some server saw pass. It
+	// stands still between clocks, and so never runs ahead of true time.
+	now     time.Duration
+	reading engine.Reading
+	// No alarm is below nextAlarm, which is empty if there is none.
+	nextAlarm string
+	// No tail is due before tailsFrom, or after tailsTo.
+	tailsFrom, tailsTo millis
+	// used is set by the first write of a client.
+	used bool
+}
+
+// origin is the time of a new shard. Records that move in may be older than it.
+const origin = 10 * kv.MaxExpiry
+
+func (h *head) append(buf []byte) []byte {
+	buf = field.AppendUints(buf, format, h.revision, uint64(h.now), h.reading.Clock, uint64(h.reading.Time),
+		h.tailsFrom, h.tailsTo, field.Flags(h.used))
+	return field.AppendBytes(buf, h.nextAlarm)
+}
+
+func (h *head) parse(b []byte) error {
+	if b == nil {
+		*h = head{now: origin}
+		return nil
+	}
+	in := field.Read(b)
+	if found := in.Uint(); found != format {
+		return fmt.Errorf("the shard has format %d, and this program knows only %d", found, format)
+	}
+	h.revision, h.now = in.Uint(), time.Duration(in.Uint())
+	h.reading = engine.Reading{Clock: in.Uint(), Time: time.Duration(in.Uint())}
+	h.tailsFrom, h.tailsTo = in.Uint(), in.Uint()
+	in.Flags(&h.used)
+	h.nextAlarm = string(in.Bytes())
+	return in.End()
+}
+
+// stored is the row of a record or session. The zero value is none.
+type stored struct {
+	revision uint64
+	value    []byte
+	// The rest is set only if the row expires.
+	expiry  kv.Expiry
+	written millis
+	// alarm is when an alarm that names the row is due. Earlier ones are obsolete.
+	alarm millis
+	// tail, if not 0, is the id of the row with tailSize more bytes of the value.
+	tail     uint64
+	tailSize int
+}
+
+func (s *stored) expires() bool { return s.expiry != kv.Expiry{} }
+
+// tailDue is when the tail is gone, by trimming or with the record.
+func (s *stored) tailDue() millis {
+	if e := s.expiry; e.TrimAfter > 0 && (e.DeleteAfter == 0 || e.TrimAfter < e.DeleteAfter) {
+		return s.written + ceil(e.TrimAfter)
+	}
+	return s.deleteDue()
+}
+
+func (s *stored) deleteDue() millis { return s.written + ceil(s.expiry.DeleteAfter) }
+
+func (s *stored) encode() []byte {
+	buf := field.AppendUints(make([]byte, 0, len(s.value)+48), s.revision)
+	buf = field.AppendBytes(buf, s.value)
+	if e := s.expiry; s.expires() {
+		buf = field.AppendUints(buf, ceil(e.TrimAfter), uint64(e.TrimTo), ceil(e.DeleteAfter),
+			s.written, s.alarm, s.tail, uint64(s.tailSize))
+	}
+	return buf
+}
+
+func (s *stored) parse(b []byte) error {
+	if *s = (stored{}); b == nil {
+		return nil
+	}
+	in := field.Read(b)
+	s.revision, s.value = in.Uint(), in.Bytes()
+	if in.More() {
+		s.expiry = kv.Expiry{TrimAfter: duration(in.Uint()), TrimTo: in.Int(kv.MaxValue), DeleteAfter: duration(in.Uint())}
+		s.written, s.alarm, s.tail, s.tailSize = in.Uint(), in.Uint(), in.Uint(), in.Int(kv.MaxValue)
+	}
+	return in.End()
+}

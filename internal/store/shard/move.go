@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/placewell/placewell/internal/kv"
+)
+
+// Slots move a few at a time, in four steps:
+//
+//  1. The old shard Releases them. Nobody owns them, so clients wait.
+//  2. The new shard Loads their records, page by page,
+//  3. and then a Grant, which makes it the owner.
+//  4. The old shard Discards its copies.
+//
+// Each step is durable and may be repeated, late or by two servers at once.
+
+// Giving reports whether the shard may have slots to give up.
+func (v *View) Giving() bool {
+	s := &v.settings
+	return s.shards != nil && !s.settled && s.index < len(s.shards.Shards)-1
+}
+
+// Release gives up at most width slots, the lowest that belong to the newest
+// shard, unless some are leaving already. It returns the Load that grants them,
+// whose span is empty if none are left.
+func (b *Batch) Release(width int) kv.Load {
+	s := &b.settings
+	if s.leaving == (kv.Span{}) && b.Giving() {
+		goes := func(slot int) bool { return slot < kv.Slots && s.shards.Owner(slot) != s.index && s.owns(slot) }
+		var next kv.Span
+		for next.From < kv.Slots && !goes(next.From) {
+			next.From++
+		}
+		for next.To = next.From; next.To-next.From < width && goes(next.To); {
+			next.To++
+		}
+		if next.From < next.To {
+			s.leaving, s.owned = next, s.owned.with(next, false)
+			b.saveSettings()
+		}
+	}
+	return kv.Load{Grant: s.leaving, Revision: b.head.revision, Floor: s.floor}
+}
+
+// Discard deletes a page of the rows that a space has in span, which must have
+// been granted, starting at the key from. It returns where to go on, or "".
+func (b *Batch) Discard(span kv.Span, space, from string) string {
+	if span != b.settings.leaving {
+		return ""
+	}
+	rows := b.scan(max(from, position(space, span.From, "")), position(space, span.To, ""), pageRows)
+	from = ""
+	for _, row := range rows {
+		b.set(row.Key, nil)
+		from = row.Key
+	}
+	return from
+}
+
+// Forget ends the move of span, once it has been discarded.
+func (b *Batch) Forget(span kv.Span) {
+	if span == b.settings.leaving {
+		b.settings.leaving = kv.Span{}
+		b.saveSettings()
+	}
+}
+
+// Load takes records from another shard or from a backup, with their revisions
+// and ages. Today is the wall clock's time.
+func (b *Batch) Load(load kv.Load, today time.Time) (kv.Status, error) {
+	var page kv.Page
+	if len(load.Page) > 0 {
+		if err := page.Parse(load.Page); err != nil {
+			return 0, err
+		}
+	}
+	if g := load.Grant; g.From < 0 || g.To < g.From || g.To > kv.Slots || len(load.Page) > 2*kv.MaxValue {
+		return 0, fmt.Errorf("cannot load %d bytes for the slots %v", len(load.Page), g)
+	}
+	s := &b.settings
+	takes := s.awaits
+	switch {
+	case s.shards == nil, load.Restore && !s.settled:
+		return kv.Elsewhere, nil
+	case load.Restore && b.head.used:
+		return kv.InUse, nil
+	case b.full:
+		return kv.Full, nil
+	case load.Restore:
+		// The old store gave out revisions after the backup too, but fewer than one
+		// a microsecond.
+		takes, b.head.revision = s.owns, max(b.head.revision, uint64(today.UnixMicro()))
+	}
+	for _, e := range page.Entries {
+		if slot := kv.Slot(e.Name); takes(slot) {
+			b.head.revision = max(b.head.revision, e.Revision)
+			b.put(position(page.Next.From.Space, slot, e.Name), stored{}, e.Record, e.Expiry)
+		} else if load.Restore {
+			return kv.Elsewhere, nil
+		}
+	}
+	if g := load.Grant; g.From < g.To && s.awaits(g.From) {
+		s.owned, s.floor = s.owned.with(g, true), max(s.floor, load.Floor)
+		b.head.revision = max(b.head.revision, load.Revision)
+		b.saveSettings()
+	}
+	return kv.OK, nil
+}

@@ -1,0 +1,134 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/kv/field"
+)
+
+// settings is the row that changes only on the manager's orders and in moves.
+type settings struct {
+	floor  uint64
+	shards *kv.Map // nil until the shard is installed
+	index  int
+	owned  spans
+	// leaving has been given up, and its records may not have reached their new
+	// shard yet. They do not change.
+	leaving kv.Span
+	settled bool // owned is just what shards says, and nothing is leaving
+}
+
+func (s *settings) owns(slot int) bool { return s.owned.find(slot) >= 0 }
+
+// awaits reports whether slot is on its way to this shard. That ends for good
+// when the shard owns it, since a slot never comes back.
+func (s *settings) awaits(slot int) bool {
+	return s.shards != nil && s.shards.Owner(slot) == s.index && !s.owns(slot)
+}
+
+func (s *settings) append(buf []byte) []byte {
+	buf = field.AppendUints(buf, s.floor, uint64(s.index), field.Flags(s.settled), uint64(len(s.owned)))
+	for _, span := range append(spans{s.leaving}, s.owned...) {
+		buf = field.AppendUints(buf, uint64(span.From), uint64(span.To))
+	}
+	if s.shards != nil {
+		buf = s.shards.Append(buf)
+	}
+	return buf
+}
+
+func (s *settings) parse(b []byte) (err error) {
+	if b == nil {
+		return nil
+	}
+	in := field.Read(b)
+	span := func() kv.Span { return kv.Span{From: in.Int(kv.Slots), To: in.Int(kv.Slots)} }
+	s.floor, s.index = in.Uint(), in.Int(kv.MaxShards)
+	in.Flags(&s.settled)
+	s.owned, s.leaving = make(spans, in.Int(kv.Slots)), span()
+	for i := range s.owned {
+		s.owned[i] = span()
+	}
+	if in.More() {
+		s.shards, err = kv.ReadMap(&in)
+	}
+	return cmp.Or(in.End(), err)
+}
+
+func (b *Batch) saveSettings() {
+	s := &b.settings
+	s.settled = s.shards != nil && s.leaving == kv.Span{}
+	for slot := 0; s.settled && slot < kv.Slots; slot++ {
+		s.settled = s.owns(slot) == (s.shards.Owner(slot) == s.index)
+	}
+	b.set(settingsKey, s.append(nil))
+}
+
+// Settings returns the shard's settings.
+func (v *View) Settings() kv.Settings {
+	s := &v.settings
+	return kv.Settings{Map: s.shards, Index: s.index, Floor: s.floor, Settled: s.settled}
+}
+
+// Configure takes whatever in want is later than what the shard has.
+func (b *Batch) Configure(want kv.Settings) error {
+	s := &b.settings
+	if want.Map != nil {
+		if err := want.Map.Validate(); err != nil {
+			return err
+		}
+		switch n := len(want.Map.Shards); {
+		case want.Index < 0 || want.Index >= n:
+			return fmt.Errorf("%w: it has no shard %d", kv.ErrBadMap, want.Index)
+		case s.shards == nil && !(want.Map.Moving && want.Index == n-1):
+			return fmt.Errorf("%w: shard %d is empty, though it is not new", kv.ErrBadMap, want.Index)
+		case s.shards == nil:
+			s.shards, s.index = want.Map, want.Index
+			if n == 1 {
+				s.owned = spans{{From: 0, To: kv.Slots}}
+			}
+		case want.Index != s.index:
+			return fmt.Errorf("%w: its shard %d is shard %d", kv.ErrBadMap, want.Index, s.index)
+		case !want.Map.Newer(s.shards.Epoch):
+		case n < len(s.shards.Shards) || n > len(s.shards.Shards) && !s.settled:
+			return fmt.Errorf("%w: shard %d has a map of %d shards that it cannot leave for one of %d", kv.ErrBadMap, s.index, len(s.shards.Shards), n)
+		default:
+			s.shards = want.Map
+		}
+	}
+	s.floor = max(s.floor, want.Floor)
+	b.saveSettings()
+	return nil
+}
+
+// spans is a set of slots, as spans in order that do not touch.
+type spans []kv.Span
+
+// find returns the index of the span with slot, or -1.
+func (set spans) find(slot int) int {
+	at, found := slices.BinarySearchFunc(set, slot, func(s kv.Span, slot int) int { return cmp.Compare(s.From, slot) })
+	if !found {
+		at--
+	}
+	if at < 0 || !set[at].Has(slot) {
+		return -1
+	}
+	return at
+}
+
+// with returns the set with the slots of change put in or taken out.
+func (set spans) with(change kv.Span, in bool) (result spans) {
+	for slot := range kv.Slots {
+		switch last := len(result) - 1; {
+		case change.Has(slot) && !in, !change.Has(slot) && set.find(slot) < 0:
+		case last >= 0 && result[last].To == slot:
+			result[last].To++
+		default:
+			result = append(result, kv.Span{From: slot, To: slot + 1})
+		}
+	}
+	return result
+}

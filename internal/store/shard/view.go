@@ -1,0 +1,190 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/store/engine"
+)
+
+// The size of a page of records. It may go over by one record.
+const (
+	pageRows  = 512
+	pageBytes = 512 << 10
+)
+
+// A View reads one state of a shard. Its first error sticks, and whatever it
+// returns after that is meaningless: check Err before using any result.
+type View struct {
+	reader   engine.Reader
+	rows     map[string][]byte
+	head     head
+	settings settings
+	err      error
+}
+
+// NewView reads the shard's own rows, and in the same trip those that the
+// requests will need.
+func NewView(reader engine.Reader, requests []*kv.Request) *View {
+	keys := append(make([]string, 0, 2+2*len(requests)), headKey, settingsKey)
+	for i, r := range requests {
+		keys = append(keys, recordKey(r.Key))
+		if r.Client != 0 && (i == 0 || r.Client != requests[i-1].Client) {
+			keys = append(keys, numberedKey(sessionTag, r.Client))
+		}
+	}
+	v := &View{reader: reader, rows: make(map[string][]byte, len(keys))}
+	v.fetch(keys)
+	v.check(headKey, v.head.parse(v.rows[headKey]))
+	v.check(settingsKey, v.settings.parse(v.rows[settingsKey]))
+	return v
+}
+
+// Err returns the first error.
+func (v *View) Err() error { return v.err }
+
+func (v *View) check(key string, err error) {
+	if err != nil && v.err == nil {
+		v.err = fmt.Errorf("row %q: %w", key, err)
+	}
+}
+
+// fetch reads those keys that it has not read yet. It reorders them.
+func (v *View) fetch(keys []string) {
+	keys = slices.DeleteFunc(keys, func(key string) bool { _, has := v.rows[key]; return has })
+	if len(keys) == 0 || v.err != nil {
+		return
+	}
+	slices.Sort(keys)
+	keys = slices.Compact(keys)
+	var values [][]byte
+	values, v.err = v.reader.Get(keys)
+	for i, value := range values {
+		v.rows[keys[i]] = value
+	}
+}
+
+func (v *View) row(key string) []byte {
+	value, has := v.rows[key]
+	if !has {
+		v.fetch([]string{key})
+		value = v.rows[key]
+	}
+	return value
+}
+
+// scan does not show the changes of the transaction that it is part of.
+func (v *View) scan(from, to string, rows int) (found []engine.Row) {
+	if v.err == nil {
+		found, v.err = v.reader.Range(from, to, rows, pageBytes)
+	}
+	return found
+}
+
+func (v *View) stored(key string) (s stored) {
+	v.check(key, s.parse(v.row(key)))
+	return s
+}
+
+func (v *View) now() millis { return millis(v.head.now / time.Millisecond) }
+
+// visible returns what expiry has left of s, without its tail.
+func (v *View) visible(s stored) kv.Record {
+	return s.expiry.At(kv.Record{Revision: s.revision, Value: s.value}, duration(v.now()-min(v.now(), s.written)))
+}
+
+// tailKey returns the key of the tail of s, or "" if it has none any more.
+func (v *View) tailKey(s stored) string {
+	if s.tail == 0 || s.tailDue() <= v.now() {
+		return ""
+	}
+	return numberedKey(tailTag, s.tailDue(), s.tail)
+}
+
+// record returns what expiry has left of s.
+func (v *View) record(s stored) kv.Record {
+	r := v.visible(s)
+	if key := v.tailKey(s); key != "" {
+		tail := v.row(key)
+		if len(tail) != s.tailSize {
+			v.check(key, fmt.Errorf("it has %d bytes, not %d", len(tail), s.tailSize))
+		}
+		r.Value = slices.Concat(r.Value, tail)
+	}
+	return r
+}
+
+// Get answers a read.
+func (v *View) Get(r *kv.Request) kv.Answer {
+	if !v.settings.owns(kv.Slot(r.Key.Name)) {
+		return v.elsewhere(r.Epoch)
+	}
+	return kv.Answer{Record: v.record(v.stored(recordKey(r.Key)))}
+}
+
+func (v *View) elsewhere(epoch uint64) kv.Answer {
+	answer := kv.Answer{Status: kv.Elsewhere}
+	if v.settings.shards.Newer(epoch) {
+		answer.Map = v.settings.shards
+	}
+	return answer
+}
+
+// List answers with the next page among the slots that the shard owns.
+func (v *View) List(l kv.Listing) kv.Answer {
+	at := v.settings.owned.find(l.Slot)
+	if at < 0 {
+		return v.elsewhere(l.Epoch)
+	}
+	page := v.Page(l, v.settings.owned[at].To)
+	return kv.Answer{Record: kv.Record{Value: page.Append(nil)}}
+}
+
+// Page returns the next page below the slot end, whoever owns it.
+func (v *View) Page(l kv.Listing, end int) kv.Page {
+	space := l.From.Space
+	rows := v.scan(position(space, l.Slot, l.From.Name), position(space, end, ""), pageRows)
+	page := kv.Page{Next: kv.Listing{From: kv.Key{Space: space}, Slot: end}}
+	var (
+		held  []stored
+		tails []string
+		size  int
+	)
+	for _, row := range rows {
+		var s stored
+		key, err := splitKey(row.Key)
+		v.check(row.Key, err)
+		v.check(row.Key, s.parse(row.Value))
+		if v.visible(s).Revision != 0 {
+			held, page.Entries = append(held, s), append(page.Entries, kv.Entry{Name: key.Name, Expiry: s.expiry})
+		}
+		if tail := v.tailKey(s); tail != "" {
+			tails, size = append(tails, tail), size+s.tailSize
+		}
+		size += len(row.Key) + len(row.Value)
+		if size >= pageBytes || len(rows) == pageRows && row.Key == rows[pageRows-1].Key {
+			page.Next = kv.Listing{From: kv.Key{Space: space, Name: key.Name + "\x00"}, Slot: kv.Slot(key.Name)}
+			break
+		}
+	}
+	v.fetch(tails)
+	for i, s := range held {
+		page.Entries[i].Record = v.record(s)
+	}
+	return page
+}
+
+// Spaces lists the spaces that have rows, with one seek for each.
+func (v *View) Spaces() (spaces []string) {
+	for from := recordTag; ; {
+		rows := v.scan(from, after(recordTag), 1)
+		if len(rows) == 0 {
+			return spaces
+		}
+		key, err := splitKey(rows[0].Key)
+		v.check(rows[0].Key, err)
+		spaces, from = append(spaces, key.Space), position(key.Space, kv.Slots, "")
+	}
+}

@@ -1,0 +1,139 @@
+// Package store is a shard server. It gathers the fleet's small operations into
+// batches, has package shard decide them, and has an engine make them durable.
+//
+// One goroutine runs the batches of writes, a few run those of reads, and one
+// moves slots to a new shard. A server holds no state that matters: after any
+// failure, clients send their writes again, to whichever server then serves.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/engine/embedded"
+	"github.com/placewell/placewell/internal/store/engine/postgres"
+)
+
+// readers is how many batches of reads may be under way.
+const readers = 2
+
+// Config describes one shard server. Either Replicas or Postgres must be set.
+type Config struct {
+	Listener   net.Listener
+	Credential *pki.Credential
+	Dialer     *rpc.Dialer
+	Logger     *slog.Logger // default slog.Default()
+
+	// Replicas are the addresses of an embedded shard's servers, and Address is
+	// this one's. Dir holds its data.
+	Replicas     []string
+	Address, Dir string
+	// CacheBytes sizes the embedded engine's block cache. The default is 256 MiB.
+	CacheBytes int64
+
+	// Postgres is the connection string of the shard's database.
+	Postgres string
+}
+
+type server struct {
+	engine        engine.Engine
+	peers         *kv.Client // reaches other shards
+	log           *slog.Logger
+	reads, writes queue
+	turns         turns
+	giving        chan struct{} // wakes the mover
+	failing       atomic.Bool
+}
+
+// Run serves until ctx ends, which gives nil, or the engine fails. It closes the
+// listener.
+func Run(ctx context.Context, config Config) error {
+	defer config.Listener.Close()
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	listener := &rpc.Server{Credential: config.Credential}
+	storage, err := open(config, listener)
+	if err != nil {
+		return err
+	}
+	s := &server{
+		engine: storage, peers: kv.NewClient(config.Dialer, rand.Uint64()), log: config.Logger,
+		reads: make(queue, maxQueued), writes: make(queue, maxQueued), giving: make(chan struct{}, 1),
+	}
+	s.turns = turns{submit: s.writes.add, lines: map[kv.Key]*line{}}
+	s.register(listener)
+	return s.serve(ctx, listener, config.Listener)
+}
+
+func open(config Config, listener *rpc.Server) (engine.Engine, error) {
+	switch {
+	case (config.Postgres == "") == (len(config.Replicas) == 0):
+		return nil, errors.New("a store server needs either replicas or a PostgreSQL connection string")
+	case config.Postgres != "":
+		return postgres.Open(config.Postgres, config.Logger)
+	}
+	return embedded.Open(embedded.Config{
+		Dir: config.Dir, Address: config.Address, Replicas: config.Replicas, CacheBytes: config.CacheBytes,
+		Dialer: config.Dialer, Server: listener, Logger: config.Logger,
+	})
+}
+
+func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Listener) (err error) {
+	work, stop := context.WithCancel(context.WithoutCancel(ctx))
+	var loops, others sync.WaitGroup
+	loops.Go(func() { s.runWrites(work) })
+	for range readers {
+		loops.Go(func() { s.runReads(work) })
+	}
+	others.Go(func() { s.runMover(work) })
+	broken := make(chan error, 1)
+	others.Go(func() { broken <- listener.Serve(socket) })
+	select {
+	case <-ctx.Done():
+	case <-s.engine.Done():
+	case err = <-broken:
+	}
+
+	// The engine closes before the listener, to hand over leadership. Whatever is
+	// queued meanwhile is refused, until the last handler has returned.
+	stop()
+	loops.Wait()
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		err = errors.Join(err, s.engine.Close())
+		s.peers.Close()
+		listener.Close()
+		_ = listener.Shutdown(context.WithoutCancel(ctx)) // It fails only if its context ends.
+		others.Wait()
+	}()
+	for {
+		select {
+		case j := <-s.reads:
+			j.end(errClosing)
+		case j := <-s.writes:
+			j.end(errClosing)
+		case <-closed:
+			return err
+		}
+	}
+}
+
+// report logs the first of a run of failed batches, and its end.
+func (s *server) report(err error) {
+	switch was := s.failing.Swap(err != nil); {
+	case err != nil && !was:
+		s.log.Warn("a batch of writes failed", "error", err)
+	case err == nil && was:
+		s.log.Info("writes succeed again")
+	}
+}
