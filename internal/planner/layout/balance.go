@@ -1,0 +1,71 @@
+package layout
+
+import "slices"
+
+const (
+	balanceRounds = 120
+	// A kind's CPU has the price evenPrice for each unit of busyness, which settles
+	// ties, and busyPrice more for each unit above shedAbove, which buys relief with
+	// remote calls.
+	evenPrice = 0.02
+	busyPrice = 8
+	shedAbove = 1.14
+)
+
+// Balance returns the routing for l that costs least while it keeps every kind
+// near the mean CPU. It is the Frank-Wolfe method: each round routes everything
+// by the prices that the rounds so far imply, and is averaged in.
+func (m *Model) Balance(l Layout) *Flows {
+	m.Cost(l)
+	m.Spread()
+	var mean Flows
+	for i, table := range m.Flows.tables() {
+		*mean.tables()[i] = slices.Clone(*table)
+	}
+	var prices []float64
+	for round := range balanceRounds {
+		prices, _ = m.Busyness(&mean, m.share, prices)
+		for k, ratio := range prices {
+			prices[k] = evenPrice*ratio + busyPrice*max(0, ratio-shedAbove)
+		}
+		m.solve(prices)
+		m.spread(prices)
+		step := 2 / float64(round+4)
+		for i, table := range m.Flows.tables() {
+			into := *mean.tables()[i]
+			for j, value := range *table {
+				into[j] += step * (value - into[j])
+			}
+		}
+	}
+	return &mean
+}
+
+// Targets returns each kind's weight among the targets of remote calls to a node,
+// under the flows that Balance just returned.
+func (m *Model) Targets(f *Flows, node int) []float64 {
+	kinds := len(m.layout)
+	weights := slices.Clone(f.Arrivals[node*kinds : (node+1)*kinds])
+	if slices.Max(weights) > 0 {
+		return weights
+	}
+	// No such call is expected, but a process in the midst of a move may make one.
+	holders := m.holders[m.nodes[node].module]
+	if len(holders) > 0 {
+		costs := m.cost[node*kinds:]
+		cheapest := costs[holders[0]]
+		for _, k := range holders {
+			cheapest = min(cheapest, costs[k])
+		}
+		for _, k := range holders {
+			if costs[k] <= cheapest+m.hop[m.nodes[node].route]/2 {
+				weights[k] = m.cores[k]
+			}
+		}
+	}
+	return weights
+}
+
+func (f *Flows) tables() [6]*[]float64 {
+	return [...]*[]float64{&f.Runs, &f.Arrivals, &f.Stays, &f.Load, &f.Remote, &f.Hops}
+}

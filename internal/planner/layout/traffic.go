@@ -1,0 +1,97 @@
+package layout
+
+import "math"
+
+// Traffic is a program's measured behaviour. CPU is in microseconds.
+type Traffic struct {
+	// Nodes holds every route's call graph, callers before their callees.
+	Nodes []Node
+	// Entries gives the node of each route's handler.
+	Entries []int
+	// Mixes are the proportions of routes that a layout should serve well.
+	Mixes []Mix
+	// Call is the CPU of a remote call without its payload, at both ends together.
+	// Every other overhead is a multiple of it.
+	Call float64
+}
+
+// Node is one method within the requests of one route.
+type Node struct {
+	Route, Method, Module int
+	// CPU is for one run, without its calls.
+	CPU float64
+	// Keyed is set if a run happens at its key's owner.
+	Keyed bool
+	// Echo marks the leaf that stands for a recursive call.
+	Echo  bool
+	Edges []Edge
+}
+
+// Edge is the calls that one run of a node makes to another.
+type Edge struct {
+	To    int
+	Times float64
+	// Bytes is the payload of one call, both ways.
+	Bytes float64
+	// Serial is the part of the calls that add to the caller's time.
+	Serial float64
+}
+
+// Mix gives each route's share of the requests.
+type Mix struct {
+	Weight float64
+	Shares []float64
+}
+
+// DefaultCall is Traffic.Call until it has been measured.
+const DefaultCall = 60
+
+// Overheads, in remote calls.
+const (
+	// Gateway is HTTP and the ledger, at the machine that the client chose.
+	Gateway = 1.5
+	// LocalEntry takes a request from the gateway to a process of its own machine,
+	// and Hop to one of another.
+	LocalEntry = 0.4
+	Hop        = 1.0
+	// PerByte is for encoding, encrypting, copying and decoding a payload.
+	PerByte = 1.0 / 24000
+)
+
+const (
+	// timeWeight is what a remote call on the critical path costs in time, against
+	// its cost in CPU.
+	timeWeight = 0.5
+	// leastShare keeps a route that is quiet now in the plan.
+	leastShare = 0.002
+)
+
+// RouteWeights returns how much each route's CPU and its time count. CPU counts
+// by the route's share of requests, and time by the root of that share, so that a
+// rare route is not starved.
+func (t *Traffic) RouteWeights() (cpu, time []float64) {
+	cpu, time = make([]float64, len(t.Entries)), make([]float64, len(t.Entries))
+	var weights, roots float64
+	for _, mix := range t.Mixes {
+		weights += mix.Weight
+	}
+	for r := range cpu {
+		for _, mix := range t.Mixes {
+			cpu[r] += mix.Shares[r] * mix.Weight / weights
+		}
+		cpu[r] = max(cpu[r], leastShare)
+		time[r] = math.Sqrt(cpu[r])
+		roots += time[r]
+	}
+	for r := range time {
+		time[r] *= timeWeight / roots
+	}
+	return cpu, time
+}
+
+// Under returns t with one mix.
+func (t *Traffic) Under(shares []float64) *Traffic {
+	under := *t
+	under.Mixes = []Mix{{Weight: 1, Shares: shares}}
+	return &under
+}

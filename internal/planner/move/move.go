@@ -1,0 +1,251 @@
+// Package move takes a fleet from the modules that it runs to those that it
+// should, in steps that are each safe:
+//
+//   - a module starts only where there is memory, counting all that still holds
+//     some, and only within its replica limit, counting every copy;
+//   - a module leaves routing only while enough other replicas serve;
+//   - it stops only Linger after it left routing, when no caller still sends to it.
+package move
+
+import (
+	"math"
+	"time"
+
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/planner/layout"
+)
+
+// Linger is how long a module runs on after it has left routing.
+const Linger = 1500 * time.Millisecond
+
+// Machine is one machine's progress. Serving is always a part of Held.
+type Machine struct {
+	Name, Zone string
+	Class      int
+	Memory     int64
+	// Draining is set if it belongs to no class, and should end up empty.
+	Draining bool
+
+	// Want is where it is going, Held what it has been told to run, and Serving
+	// what it is sent work for.
+	Want, Held, Serving layout.Set
+	// Running is what it reports as running, and Occupied adds what is starting or
+	// stopping.
+	Running, Occupied layout.Set
+
+	leaving layout.Set // out of routing, and to be stopped at stopAt
+	stopAt  clock.Time
+	lodgers layout.Set // held for another machine, which is making room
+}
+
+// Arrived reports whether the machine runs and serves just what it should.
+func (m *Machine) Arrived() bool {
+	return m.Held == m.Want && m.Serving == m.Want && m.Running == m.Want && m.Occupied == m.Want
+}
+
+// Aim sets where the machine is going, and ends any detour through it.
+func (m *Machine) Aim(want layout.Set) { m.Want, m.lodgers = want, layout.Set{} }
+
+// Changing reports whether something that it was told to do is still under way.
+func (m *Machine) Changing() bool {
+	return !m.leaving.Empty() || m.Running != m.Held || m.Occupied != m.Held
+}
+
+// Pace says how fast a move may go.
+type Pace struct {
+	// Live is set once the version may have requests. Before that nothing waits.
+	Live bool
+	// Paused lets machines finish what they have begun, and begins nothing.
+	Paused bool
+	// Share is the part of the machines, and of each module's replicas, that may be
+	// out of service at once.
+	Share float64
+	// Before is each module's replicas when the move began.
+	Before []int
+	// Elsewhere counts, by module, replicas that may run on machines out of reach.
+	Elsewhere []int
+}
+
+// Result is what one Advance did.
+type Result struct {
+	Starts int
+	// Stuck is set if the move is unfinished, and waiting will not help.
+	Stuck bool
+}
+
+// mover holds the counts for one Advance.
+type mover struct {
+	Pace
+	rules    *layout.Rules
+	now      clock.Time
+	machines []*Machine
+	// By module: machines that hold memory for it, that serve it, and that want it.
+	copies, serving, wanted []int
+	changing, starts        int
+	// placed holds the modules that serve on a machine that wants them.
+	placed layout.Set
+	acted  bool
+}
+
+// Advance takes every step that is safe now.
+func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time) Result {
+	n := len(rules.Modules)
+	v := &mover{Pace: pace, rules: rules, now: now, machines: machines, copies: make([]int, n), serving: make([]int, n), wanted: make([]int, n)}
+	copy(v.copies, pace.Elsewhere)
+	for _, m := range machines {
+		count(v.copies, m.Held.Or(m.Occupied), 1)
+		count(v.serving, m.Routed(), 1)
+		count(v.wanted, m.Want, 1)
+		v.placed = v.placed.Or(m.Routed().And(m.Want))
+	}
+	unfinished := false
+	for _, m := range machines {
+		if m.Arrived() {
+			continue
+		}
+		v.finish(m)
+		if !v.Paused || m.Serving.Minus(m.Want).Empty() {
+			v.start(m)
+		}
+		if m.Changing() {
+			v.changing++
+		}
+		unfinished = unfinished || !m.Arrived()
+	}
+	if v.Paused || !unfinished {
+		return Result{Starts: v.starts}
+	}
+	v.withdrawAll(v.floor)
+	// When nothing else can happen, safety margins give way, though never the last replica.
+	if v.idle() {
+		v.withdrawAll(func(int) int { return 1 })
+	}
+	if v.idle() && !v.detour() {
+		v.handOver()
+	}
+	return Result{Starts: v.starts, Stuck: v.idle()}
+}
+
+func (v *mover) idle() bool { return !v.acted && v.changing == 0 }
+
+// Routed returns the modules that calls can reach here: none, while the machine
+// lacks a part of its shape.
+func (m *Machine) Routed() layout.Set {
+	if !m.Serving.Minus(m.Running).Empty() {
+		return layout.Set{}
+	}
+	return m.Serving
+}
+
+func count(counts []int, modules layout.Set, by int) {
+	for m := range modules.All() {
+		counts[m] += by
+	}
+}
+
+func (v *mover) serve(m *Machine, modules layout.Set) {
+	if modules != m.Serving {
+		count(v.serving, m.Routed(), -1)
+		m.Serving, v.acted = modules, true
+		count(v.serving, m.Routed(), 1)
+	}
+}
+
+// finish stops what has lingered, and routes to what has started.
+func (v *mover) finish(m *Machine) {
+	m.leaving = m.leaving.Minus(m.Want)
+	if !m.leaving.Empty() && v.now >= m.stopAt {
+		m.Held, m.leaving, v.acted = m.Held.Minus(m.leaving), layout.Set{}, true
+	}
+	started := m.Held.Minus(m.leaving).And(m.Running)
+	if m.Held.Minus(m.Running).Empty() {
+		v.serve(m, m.Serving.Or(started))
+		return
+	}
+	// Each change of shape is sent to the whole fleet, so only a module that no one
+	// serves is announced before the rest have started.
+	for module := range started.Minus(m.Serving).All() {
+		if v.Live && v.serving[module] == 0 {
+			v.serve(m, m.Serving.Or(layout.SetOf(module)))
+		}
+	}
+}
+
+// start starts the missing modules that there is room for, scarce ones first.
+func (v *mover) start(m *Machine) {
+	missing := m.Want.Minus(m.Held).Minus(m.Occupied)
+	for _, scarce := range []bool{true, false} {
+		for module := range missing.Minus(m.Held).All() {
+			if (v.serving[module] < 2) == scarce && v.hasRoom(m, module) {
+				v.hold(m, module)
+			}
+		}
+	}
+}
+
+func (v *mover) hasRoom(m *Machine, module int) bool {
+	taken := m.Held.Or(m.Occupied)
+	spec := &v.rules.Modules[module]
+	return !taken.Has(module) && v.copies[module] < spec.Limit && v.rules.Memory(taken)+spec.Memory <= m.Memory
+}
+
+func (v *mover) hold(m *Machine, module int) {
+	m.Held.Add(module)
+	v.copies[module]++
+	v.starts++
+	v.acted = true
+}
+
+// floor returns the replicas of a module that must go on serving.
+func (v *mover) floor(module int) int {
+	usual := v.wanted[module]
+	if v.Before != nil {
+		usual = min(usual, v.Before[module])
+	}
+	return max(1, min(usual, 2), int(math.Round(float64(usual)*(1-v.Share))))
+}
+
+// withdrawAll takes unwanted modules out of routing, on as many machines as the
+// budget allows. A machine first starts all that it has room for.
+func (v *mover) withdrawAll(floor func(module int) int) {
+	budget := max(1, int(v.Share*float64(len(v.machines))))
+	for _, m := range v.machines {
+		if m.Changing() && m.Serving.Minus(m.Want).Empty() && m.Serving != m.Want {
+			budget--
+		}
+	}
+	for _, m := range v.machines {
+		surplus := m.Held.Minus(m.Want).Minus(m.leaving)
+		short := !m.Want.Minus(m.Held).Empty()
+		if surplus.Empty() || v.Live && (m.Changing() && !m.Draining || short && budget <= 0) {
+			continue
+		}
+		var out layout.Set
+		routed := m.Routed()
+		for module := range surplus.All() {
+			if m.lodgers.Has(module) && !v.placed.Has(module) {
+				continue
+			}
+			if !v.Live || !routed.Has(module) || v.serving[module] > floor(module) {
+				out.Add(module)
+			}
+		}
+		if !out.Empty() {
+			v.withdraw(m, out)
+			if short {
+				budget--
+			}
+		}
+	}
+}
+
+func (v *mover) withdraw(m *Machine, modules layout.Set) {
+	v.acted = true
+	m.lodgers = m.lodgers.Minus(modules)
+	v.serve(m, m.Serving.Minus(modules))
+	if !v.Live && modules.Minus(m.Occupied).Empty() {
+		m.Held = m.Held.Minus(modules)
+		return
+	}
+	m.leaving, m.stopAt = m.leaving.Or(modules), v.now.Add(Linger)
+}

@@ -1,0 +1,149 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/planner/layout"
+	"github.com/placewell/placewell/internal/planner/move"
+	"github.com/placewell/placewell/internal/planner/search"
+)
+
+// repairEvery is how often a layout that could not be made legal is tried again.
+const repairEvery = 5 * time.Second
+
+// place brings the layout in line with the rules, disturbing as little as it can.
+func (p *Planner) place() {
+	p.repairAt = p.now.Add(repairEvery)
+	p.review.forget()
+	if len(p.members) == 0 {
+		return
+	}
+	if !p.placed && !p.takeOver() {
+		p.placeFirst()
+		return
+	}
+	p.admitJoiners()
+	current := p.wanted()
+	if p.problem = nil; p.rules.Check(current) == nil {
+		return
+	}
+	var repaired layout.Layout
+	repaired, p.problem = search.Repair(&p.rules, current, p.random)
+	p.adopt(move.Assign(&p.rules, movable(p.members), repaired), repair)
+}
+
+// takeOver accepts what the machines run as the layout, if that is every module
+// with some sharing a machine. It is what a new leader finds if the old one was
+// lost before it could log a State.
+func (p *Planner) takeOver() bool {
+	var running layout.Set
+	for _, m := range p.members {
+		running = running.Or(m.Running.Minus(m.Want))
+	}
+	if running != p.rules.Everything() || p.starts != (Starts{}) {
+		return false
+	}
+	for _, m := range p.members {
+		m.former = m.Running
+	}
+	p.placed, p.live = true, true
+	return true
+}
+
+// placeFirst makes the version's first layout. Nothing has requests yet, so it
+// takes the best that it can find, starting from the last version's.
+func (p *Planner) placeFirst() {
+	var start layout.Layout
+	for _, m := range p.members {
+		m.former = p.earlier[m.Name]
+	}
+	if slices.ContainsFunc(p.members, func(m *machine) bool { return !m.former.Empty() }) {
+		p.admitJoiners()
+		start, p.problem = search.Repair(&p.rules, p.wanted(), p.random)
+	} else {
+		start, p.problem = search.Pack(&p.rules, p.random)
+		p.informed = false
+	}
+	if p.problem != nil {
+		for _, m := range p.members {
+			m.Aim(layout.Set{})
+			m.joined = false
+		}
+		return
+	}
+	model := p.model()
+	best := search.Improve(model, start, nil, changePrice(model, start, firstHorizon), p.random)
+	if score := model.Score(start); !p.informed || score-model.Score(best) > minGain*model.RequestCPU() {
+		start = best
+	}
+	p.placed, p.informed, p.earlier = true, p.profile.Informed(), nil
+	p.adopt(move.Assign(&p.rules, movable(p.members), start), initial)
+}
+
+// admitJoiners gives each member without a place its former one, as far as the
+// rules still allow, or else a copy of the busiest kind. No other machine changes.
+func (p *Planner) admitJoiners() {
+	replicas := p.rules.Replicas(p.wanted())
+	var fresh []*machine
+	for _, m := range p.members {
+		if !m.joined && m.former.Empty() {
+			fresh = append(fresh, m)
+		} else if !m.joined {
+			p.join(m, m.former, replicas)
+		}
+	}
+	if len(fresh) == 0 {
+		return
+	}
+	kinds, model := p.wanted(), p.model()
+	model.Score(kinds)
+	pressure, _ := model.Busyness(&model.Flows, model.Shares(), nil)
+	for _, m := range fresh {
+		var modules layout.Set
+		best, most := -1, 0.0
+		for k, kind := range kinds {
+			// A partial copy takes on only a part of the kind's work.
+			copied := p.allowedPart(m, kind.Modules, replicas)
+			relief := (pressure[k] + 0.01) * float64(copied.Len()) / float64(max(kind.Modules.Len(), 1))
+			if copied != kind.Modules {
+				relief /= 4
+			}
+			if relief > most {
+				best, most, modules = k, relief, copied
+			}
+		}
+		if best >= 0 {
+			kinds[best].Count++
+			pressure[best] = (pressure[best]+0.01)*float64(kinds[best].Count-1)/float64(kinds[best].Count) - 0.01
+		}
+		p.join(m, modules, replicas)
+	}
+}
+
+func (p *Planner) join(m *machine, modules layout.Set, replicas []int) {
+	m.Aim(p.allowedPart(m, modules, replicas))
+	for module := range m.Want.All() {
+		replicas[module]++
+	}
+	m.joined = true
+	p.revision++
+}
+
+// allowedPart returns as many of the modules as m can take on.
+func (p *Planner) allowedPart(m *machine, modules layout.Set, replicas []int) (part layout.Set) {
+	for module := range modules.All() {
+		if replicas[module] >= p.rules.Modules[module].Limit {
+			modules.Remove(module)
+		}
+	}
+	if p.rules.Fits(m.Class, modules) {
+		return modules
+	}
+	for module := range modules.All() {
+		if more := part.Or(layout.SetOf(module)); p.rules.Fits(m.Class, more) {
+			part = more
+		}
+	}
+	return part
+}

@@ -1,0 +1,90 @@
+package profile
+
+import (
+	"slices"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/planner/layout"
+)
+
+// faded is the calls a request below which an edge is left out of the graph.
+const faded = 1e-5
+
+// Traffic returns the call graphs and the mixes to plan for.
+func (p *Profile) Traffic() *layout.Traffic {
+	t := &layout.Traffic{Call: p.costs.call, Mixes: p.mixes.planned(len(p.routes))}
+	for r := range p.routes {
+		t.Entries = append(t.Entries, len(t.Nodes))
+		t.Nodes = p.appendGraph(t.Nodes, r)
+	}
+	return t
+}
+
+// appendGraph appends the nodes of route r, callers first. A call back to a
+// method that is already on the path ends in a leaf: its own calls are counted
+// with those of the first run.
+func (p *Profile) appendGraph(nodes []layout.Node, r int) []layout.Node {
+	route := &p.routes[r]
+	callees := map[int][]int{}
+	for _, key := range route.sortedEdges() {
+		if route.requests > 0 && route.edges[key].Calls > faded*route.requests {
+			callees[key.From] = append(callees[key.From], key.To)
+		}
+	}
+	order := callersFirst(callees)
+	position := map[int]int{}
+	for _, method := range order {
+		position[method] = len(nodes)
+		nodes = append(nodes, p.node(r, method))
+	}
+	runs := map[int]float64{control.Handler: route.requests}
+	for _, from := range order {
+		for _, to := range callees[from] {
+			counts, at := route.edges[edgeKey{from, to}], position[to]
+			if at > position[from] {
+				runs[to] += counts.Calls
+			} else {
+				echo := p.node(r, to)
+				echo.Echo = true
+				at, nodes = len(nodes), append(nodes, echo)
+			}
+			caller := &nodes[position[from]]
+			caller.Edges = append(caller.Edges, layout.Edge{
+				To: at, Times: counts.Calls / runs[from],
+				Bytes: counts.Bytes / counts.Calls, Serial: 1 - counts.Overlapped/counts.Calls,
+			})
+		}
+	}
+	return nodes
+}
+
+func (p *Profile) node(r, method int) layout.Node {
+	module := p.moduleOf(r, method)
+	node := layout.Node{Route: r, Method: method, Module: module, Keyed: p.program.Modules[module].Keyed}
+	if method == control.Handler {
+		node.CPU = p.routes[r].handler.mean()
+		node.Keyed = node.Keyed && p.program.Routes[r].KeyParam != ""
+	} else {
+		node.CPU = p.methods[method].mean()
+	}
+	node.CPU = max(0, node.CPU+p.costs.extra[module])
+	return node
+}
+
+// callersFirst lists what the handler reaches, in reverse postorder.
+func callersFirst(callees map[int][]int) (order []int) {
+	seen := map[int]bool{}
+	var visit func(method int)
+	visit = func(method int) {
+		seen[method] = true
+		for _, callee := range callees[method] {
+			if !seen[callee] {
+				visit(callee)
+			}
+		}
+		order = append(order, method)
+	}
+	visit(control.Handler)
+	slices.Reverse(order)
+	return order
+}

@@ -1,0 +1,201 @@
+// Package profile turns reports into the traffic that placement plans for: each
+// route's call graph, the mixes of routes that have lasted, and CPU costs that
+// agree with what the machines measured.
+package profile
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/placewell/placewell/internal/control"
+)
+
+const (
+	// graphDecay ages a route's counts once for each period in which it had
+	// requests, so a quiet route is never forgotten.
+	graphDecay = 0.97
+	// maxEdges bounds the memory that reports can take.
+	maxEdges = 100_000
+)
+
+// Profile is what is known of one version's traffic.
+type Profile struct {
+	program *control.Program
+	routes  []routeCounts
+	methods []cpuSample
+	edges   int
+	mixes   mixHistory
+	costs   calibration
+}
+
+// routeCounts holds decaying sums, and those of the open period as fresh.
+type routeCounts struct {
+	requests, hops, fresh float64
+	handler               cpuSample
+	edges                 map[edgeKey]*edgeCounts
+	// recent decays faster, for figures that should follow a move.
+	recent struct{ requests, hops, remote float64 }
+}
+
+type edgeKey struct{ From, To int }
+
+type edgeCounts struct {
+	Calls, Overlapped, Bytes  float64
+	recentCalls, recentRemote float64
+}
+
+type cpuSample struct{ Runs, Micros float64 }
+
+func (s cpuSample) mean() float64 { return s.Micros / max(s.Runs, 1e-9) }
+
+// New returns an empty Profile.
+func New(program *control.Program) *Profile {
+	p := &Profile{program: program, routes: make([]routeCounts, len(program.Routes)), methods: make([]cpuSample, len(program.Methods))}
+	for r := range p.routes {
+		p.routes[r].edges = map[edgeKey]*edgeCounts{}
+	}
+	p.costs = newCalibration(len(program.Modules))
+	return p
+}
+
+// Add counts a report's profile. It ignores work outside any request, and indexes
+// that the program does not have.
+func (p *Profile) Add(report control.Profile) {
+	for _, traffic := range report.Routes {
+		if within(p.routes, traffic.Route) {
+			route := &p.routes[traffic.Route]
+			route.requests += float64(traffic.Requests)
+			route.fresh += float64(traffic.Requests)
+			route.recent.requests += float64(traffic.Requests)
+			route.recent.hops += float64(traffic.Hops)
+		}
+	}
+	for _, edge := range report.Edges {
+		if counts := p.edge(edge.Route, edgeKey{edge.From, edge.To}); counts != nil {
+			counts.Calls += float64(edge.Calls)
+			counts.Overlapped += float64(min(edge.Overlapped, edge.Calls))
+			counts.Bytes += float64(edge.Bytes)
+			counts.recentCalls += float64(edge.Calls)
+			counts.recentRemote += float64(edge.Remote)
+			p.routes[edge.Route].recent.remote += float64(edge.Remote)
+		}
+	}
+	for _, cost := range report.Costs {
+		var sample *cpuSample
+		switch {
+		case cost.Samples == 0 || cost.CPU < 0:
+			continue
+		case cost.Method == control.Handler && within(p.routes, cost.Route):
+			sample = &p.routes[cost.Route].handler
+		case within(p.methods, cost.Method):
+			sample = &p.methods[cost.Method]
+		default:
+			continue
+		}
+		sample.add(float64(cost.Samples), float64(cost.CPU.Nanoseconds())/1e3)
+	}
+}
+
+// add takes in more runs, and lets old ones fade once there are plenty.
+func (s *cpuSample) add(runs, micros float64) {
+	const plenty = 2000
+	s.Runs, s.Micros = s.Runs+runs, s.Micros+micros
+	if s.Runs > plenty {
+		s.Runs, s.Micros = plenty, s.mean()*plenty
+	}
+}
+
+// edge returns the counts of an edge, or nil if there can be no such edge.
+func (p *Profile) edge(route int, key edgeKey) *edgeCounts {
+	if !within(p.routes, route) || !within(p.methods, key.To) || key.From != control.Handler && !within(p.methods, key.From) {
+		return nil
+	}
+	counts := p.routes[route].edges[key]
+	if counts == nil && p.edges < maxEdges {
+		counts = &edgeCounts{}
+		p.routes[route].edges[key] = counts
+		p.edges++
+	}
+	return counts
+}
+
+func within[T any](s []T, i int) bool { return i >= 0 && i < len(s) }
+
+// Close ends a period of the given length, which should be about Period. It
+// returns the period's requests a second, by route.
+func (p *Profile) Close(seconds float64) []float64 {
+	const recentDecay = 0.7
+	rates := make([]float64, len(p.routes))
+	for r := range p.routes {
+		route := &p.routes[r]
+		rates[r] = route.fresh / seconds
+		decay := 1.0
+		if route.fresh > 0 {
+			decay = graphDecay
+		}
+		route.fresh = 0
+		route.requests *= decay
+		route.recent.requests *= recentDecay
+		route.recent.hops *= recentDecay
+		route.recent.remote *= recentDecay
+		for _, counts := range route.edges {
+			counts.Calls *= decay
+			counts.Overlapped *= decay
+			counts.Bytes *= decay
+			counts.recentCalls *= recentDecay
+			counts.recentRemote *= recentDecay
+		}
+	}
+	p.mixes.add(rates, seconds)
+	return rates
+}
+
+// RouteFigures is a route's recent traffic. Remote and Hops are for one request.
+type RouteFigures struct{ PerSecond, Remote, Hops float64 }
+
+// Route returns the recent traffic of a route.
+func (p *Profile) Route(r int) RouteFigures {
+	recent := p.routes[r].recent
+	if recent.requests < 0.01 || p.mixes.rates == nil {
+		return RouteFigures{}
+	}
+	return RouteFigures{p.mixes.rates[r], recent.remote / recent.requests, recent.hops / recent.requests}
+}
+
+// Link is the recent calls a second from one module to another.
+type Link struct {
+	From, To      int
+	Calls, Remote float64
+}
+
+// Links returns the traffic between modules, most remote calls first.
+func (p *Profile) Links() []Link {
+	sums := map[edgeKey]Link{}
+	for r := range p.routes {
+		route := &p.routes[r]
+		rate := p.Route(r).PerSecond
+		if rate == 0 {
+			continue
+		}
+		for _, key := range route.sortedEdges() {
+			pair := edgeKey{p.moduleOf(r, key.From), p.moduleOf(r, key.To)}
+			scale, sum := rate/route.recent.requests, sums[pair]
+			sums[pair] = Link{pair.From, pair.To, sum.Calls + scale*route.edges[key].recentCalls, sum.Remote + scale*route.edges[key].recentRemote}
+		}
+	}
+	return slices.SortedFunc(maps.Values(sums), func(a, b Link) int {
+		return cmp.Or(cmp.Compare(b.Remote, a.Remote), cmp.Compare(b.Calls, a.Calls), a.From-b.From, a.To-b.To)
+	})
+}
+
+func (r *routeCounts) sortedEdges() []edgeKey {
+	return slices.SortedFunc(maps.Keys(r.edges), func(a, b edgeKey) int { return cmp.Or(a.From-b.From, a.To-b.To) })
+}
+
+func (p *Profile) moduleOf(route, method int) int {
+	if method == control.Handler {
+		return p.program.Routes[route].Module
+	}
+	return p.program.Methods[method].Module
+}

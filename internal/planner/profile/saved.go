@@ -1,0 +1,122 @@
+package profile
+
+import (
+	"slices"
+
+	"github.com/placewell/placewell/internal/control"
+)
+
+// Saved is a Profile by names, so that another version can take what still applies.
+type Saved struct {
+	Routes []SavedRoute
+	// Methods names the indexes that Routes and MethodCPU use.
+	Methods   []string
+	MethodCPU []float64
+	// Regimes have a share for each of Routes.
+	Regimes []regime
+	Call    float64
+	Extra   map[string]float64
+}
+
+// SavedRoute is one route's call graph.
+type SavedRoute struct {
+	Pattern       string
+	Requests, CPU float64
+	// Edges holds from, to, calls, overlapped calls and bytes.
+	Edges [][5]float32
+}
+
+// inheritedRequests caps the weight of a saved graph, so that what a new version
+// does differently soon shows.
+const inheritedRequests = 2000
+
+// Save returns what a later Profile can start from.
+func (p *Profile) Save() Saved {
+	s := Saved{Call: p.costs.call, Extra: map[string]float64{}}
+	for m, module := range p.program.Modules {
+		s.Extra[module.Name] = p.costs.extra[m]
+	}
+	for i, method := range p.program.Methods {
+		s.Methods = append(s.Methods, method.Name)
+		s.MethodCPU = append(s.MethodCPU, p.methods[i].mean())
+	}
+	for r := range p.routes {
+		route := &p.routes[r]
+		saved := SavedRoute{Pattern: p.program.Routes[r].Pattern, Requests: route.requests, CPU: route.handler.mean()}
+		for _, key := range route.sortedEdges() {
+			c := route.edges[key]
+			saved.Edges = append(saved.Edges, [5]float32{float32(key.From), float32(key.To), float32(c.Calls), float32(c.Overlapped), float32(c.Bytes)})
+		}
+		s.Routes = append(s.Routes, saved)
+	}
+	for _, r := range p.mixes.regimes {
+		if p.Informed() {
+			s.Regimes = append(s.Regimes, regime{slices.Clone(r.Shares), r.Visits, r.Absent})
+		}
+	}
+	return s
+}
+
+// Load takes into an empty Profile all of s that its program has names for.
+func (p *Profile) Load(s Saved) {
+	const weight = 20
+	if s.Call > 0 {
+		p.costs.call = s.Call
+	}
+	for m, module := range p.program.Modules {
+		p.costs.extra[m] = s.Extra[module.Name]
+	}
+	methods := map[int]int{control.Handler: control.Handler}
+	for old, name := range s.Methods {
+		if i := slices.IndexFunc(p.program.Methods, func(m control.Method) bool { return m.Name == name }); i >= 0 && within(s.MethodCPU, old) {
+			methods[old] = i
+			p.methods[i] = cpuSample{weight, weight * s.MethodCPU[old]}
+		}
+	}
+	routes := make([]int, len(p.routes))
+	for r := range p.routes {
+		routes[r] = slices.IndexFunc(s.Routes, func(saved SavedRoute) bool { return saved.Pattern == p.program.Routes[r].Pattern })
+		if routes[r] >= 0 {
+			saved := s.Routes[routes[r]]
+			p.routes[r].handler = cpuSample{weight, weight * saved.CPU}
+			p.loadGraph(r, saved, methods)
+		}
+	}
+	p.loadRegimes(s.Regimes, routes)
+}
+
+func (p *Profile) loadGraph(r int, saved SavedRoute, methods map[int]int) {
+	scale := inheritedRequests / max(saved.Requests, inheritedRequests)
+	p.routes[r].requests = scale * saved.Requests
+	for _, edge := range saved.Edges {
+		from, hasFrom := methods[int(edge[0])]
+		to, hasTo := methods[int(edge[1])]
+		if !hasFrom || !hasTo {
+			continue
+		}
+		if counts := p.edge(r, edgeKey{from, to}); counts != nil {
+			*counts = edgeCounts{Calls: scale * float64(edge[2]), Overlapped: scale * float64(edge[3]), Bytes: scale * float64(edge[4])}
+		}
+	}
+}
+
+// loadRegimes takes saved regimes, given each route's saved index. The one in
+// force also fills the window, so that a burst is not mistaken for the norm.
+func (p *Profile) loadRegimes(regimes []regime, routes []int) {
+	h := &p.mixes
+	for _, saved := range regimes {
+		shares := make([]float64, len(routes))
+		for r, old := range routes {
+			if within(saved.Shares, old) {
+				shares[r] = saved.Shares[old]
+			}
+		}
+		if sum(shares) > 0 {
+			h.regimes = append(h.regimes, regime{normalised(shares), saved.Visits, saved.Absent})
+		}
+	}
+	if len(h.regimes) > 0 {
+		h.periods = slices.Repeat([][]float64{slices.Clone(h.regimes[0].Shares)}, window)
+		h.seconds = window * Period.Seconds()
+	}
+}

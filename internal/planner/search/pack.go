@@ -1,0 +1,156 @@
+package search
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/placewell/placewell/internal/planner/layout"
+)
+
+const (
+	packAttempts = 200
+	// commonFill is the part of each machine that a first layout gives to the
+	// smallest modules. With no traffic to go by, they save the most calls a byte.
+	commonFill = 0.4
+)
+
+// Pack returns a legal layout made without regard to traffic, or says why there
+// is none.
+func Pack(rules *layout.Rules, random *rand.Rand) (layout.Layout, error) {
+	if err := diagnose(rules); err != nil {
+		return nil, err
+	}
+	order := bySize(rules, rules.Everything())
+	if bins, left := fill(rules, order, commonModules(rules, order)); left < 0 && (len(bins) == 1 || 2*len(bins) <= rules.Machines()) {
+		return replicate(rules, bins), nil
+	}
+	for attempt := 0; ; attempt++ {
+		bins, left := fill(rules, order, layout.Set{})
+		if left < 0 {
+			return replicate(rules, bins), nil
+		}
+		if attempt == packAttempts {
+			module := rules.Modules[left]
+			return nil, fmt.Errorf("found no room for module %s (%s) beside the others: the modules need %s of the %s on %d machines; add a machine or memory, or relax a constraint",
+				module.Name, mib(module.Memory), mib(rules.Memory(rules.Everything())), mib(rules.Capacity()), rules.Machines())
+		}
+		// The module that was left over gets an earlier turn, and others are stirred.
+		at := slices.Index(order, left)
+		order = slices.Insert(slices.Delete(order, at, at+1), random.IntN(at+1), left)
+		i, j := random.IntN(len(order)), random.IntN(len(order))
+		order[i], order[j] = order[j], order[i]
+	}
+}
+
+// diagnose finds the causes of failure that can be named exactly.
+func diagnose(rules *layout.Rules) error {
+	if rules.Machines() == 0 {
+		return fmt.Errorf("no machine is available")
+	}
+	for m, module := range rules.Modules {
+		largest := int64(-1)
+		for _, class := range rules.Classes {
+			if class.Allowed.Has(m) {
+				largest = max(largest, class.Memory)
+			}
+		}
+		if largest < 0 {
+			return fmt.Errorf("no machine has the label that module %s requires", module.Name)
+		}
+		if module.Memory > largest {
+			return fmt.Errorf("module %s holds %s, but no machine that may run it gives a version more than %s", module.Name, mib(module.Memory), mib(largest))
+		}
+	}
+	if need := rules.Memory(rules.Everything()); need > rules.Capacity() {
+		return fmt.Errorf("the modules hold %s in all, but the %d machines give a version only %s; add machines or memory", mib(need), rules.Machines(), mib(rules.Capacity()))
+	}
+	return nil
+}
+
+func mib(bytes int64) string { return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20)) }
+
+// bySize lists the modules, largest first.
+func bySize(rules *layout.Rules, modules layout.Set) []int {
+	order := modules.List()
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(rules.Modules[b].Memory, rules.Modules[a].Memory) })
+	return order
+}
+
+// commonModules picks the modules that every machine starts with.
+func commonModules(rules *layout.Rules, order []int) (common layout.Set) {
+	for _, m := range slices.Backward(order) {
+		module := rules.Modules[m]
+		fits := !module.Isolated && module.Apart.Empty() && blindLimit(rules, m) >= rules.Machines()
+		for _, class := range rules.Classes {
+			fits = fits && class.Allowed.Has(m) && float64(rules.Memory(common)+module.Memory) <= commonFill*float64(class.Memory)
+		}
+		if fits {
+			common.Add(m)
+		}
+	}
+	return common
+}
+
+// blindLimit is the most replicas that a module gets before its load is known.
+func blindLimit(rules *layout.Rules, m int) int {
+	module := rules.Modules[m]
+	if module.Keyed || module.Isolated {
+		return min(module.Limit, int(2*math.Sqrt(float64(rules.Machines()))))
+	}
+	return module.Limit
+}
+
+// fill puts each module on the first machine with room. It returns a kind for
+// each machine used, and the module that did not fit, or -1.
+func fill(rules *layout.Rules, order []int, common layout.Set) (bins layout.Layout, left int) {
+	used := make([]int, len(rules.Classes))
+	for _, m := range order {
+		one := layout.SetOf(m)
+		at := slices.IndexFunc(bins, func(bin layout.Kind) bool { return rules.Fits(bin.Class, bin.Modules.Or(one)) })
+		if at < 0 {
+			open := -1
+			for c, class := range rules.Classes {
+				if used[c] < class.Machines && rules.Fits(c, common.Or(one)) && (open < 0 || class.Memory > rules.Classes[open].Memory) {
+					open = c
+				}
+			}
+			if open < 0 {
+				return nil, m
+			}
+			used[open]++
+			at, bins = len(bins), append(bins, layout.Kind{Class: open, Count: 1, Modules: common})
+		}
+		bins[at].Modules.Add(m)
+	}
+	return bins, -1
+}
+
+// replicate gives each unused machine a copy of a bin, in turn, without what the
+// machine or a limit does not allow.
+func replicate(rules *layout.Rules, bins layout.Layout) layout.Layout {
+	result, replicas, turn := slices.Clone(bins), rules.Replicas(bins), 0
+	for c, class := range rules.Classes {
+		spare := class.Machines
+		for _, bin := range bins {
+			if bin.Class == c {
+				spare--
+			}
+		}
+		for ; spare > 0 && len(bins) > 0; spare, turn = spare-1, turn+1 {
+			kind := layout.Kind{Class: c, Count: 1}
+			room := class.Memory
+			for m := range bins[turn%len(bins)].Modules.And(class.Allowed).All() {
+				if size := rules.Modules[m].Memory; size <= room && replicas[m] < blindLimit(rules, m) {
+					kind.Modules.Add(m)
+					replicas[m]++
+					room -= size
+				}
+			}
+			result, _ = result.With(kind)
+		}
+	}
+	return result.Merged()
+}

@@ -1,0 +1,111 @@
+package planner
+
+import (
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/planner/layout"
+	"github.com/placewell/placewell/internal/planner/profile"
+)
+
+// stateFormat is the version of State's meaning. A State of another is ignored,
+// which costs only the time to measure again.
+const stateFormat = 1
+
+// State is what a Planner hands to a new leader or to the next version. It can
+// be encoded as CBOR or JSON, and is never changed once returned.
+type State struct {
+	Format  int
+	Version control.Version
+	Modules []ModuleState
+	// Kinds is the layout. It is empty until there is one.
+	Kinds []KindState
+	// Informed is set if the layout was chosen for measured traffic.
+	Informed bool
+	Profile  profile.Saved
+}
+
+// ModuleState is what starting a module cost. Memory is 0 if that is not known.
+type ModuleState struct {
+	Name         string
+	Memory       int64
+	StartSeconds float64
+}
+
+// KindState is some machines and their modules, as indexes of State.Modules.
+type KindState struct {
+	Modules  []int
+	Machines []string
+}
+
+// State returns what is worth keeping. Log it when Revision has changed.
+func (p *Planner) State() *State {
+	s := &State{Format: stateFormat, Version: p.version, Informed: p.informed, Profile: p.profile.Save()}
+	for _, module := range p.rules.Modules {
+		s.Modules = append(s.Modules, ModuleState{module.Name, module.Memory, module.Start})
+	}
+	index := map[layout.Set]int{}
+	record := func(name string, modules layout.Set) {
+		at, ok := index[modules]
+		if !ok {
+			at, index[modules] = len(s.Kinds), len(s.Kinds)
+			s.Kinds = append(s.Kinds, KindState{Modules: modules.List()})
+		}
+		s.Kinds[at].Machines = append(s.Kinds[at].Machines, name)
+	}
+	for _, m := range p.all {
+		if p.placed && m.joined {
+			record(m.Name, m.Want)
+		} else if p.placed && !m.former.Empty() {
+			record(m.Name, m.former)
+		}
+	}
+	// A planner that has taken no Step still holds the layout that it was given.
+	if p.placed && p.all == nil {
+		s.Kinds = p.restored
+	}
+	return s
+}
+
+func (p *Planner) load(s *State) {
+	if s.Format != stateFormat {
+		return
+	}
+	same := s.Version == p.version
+	p.profile.Load(s.Profile)
+	p.informed = s.Informed
+	now := make([]int, len(s.Modules))
+	for old, saved := range s.Modules {
+		if now[old] = p.moduleNamed(saved.Name); now[old] < 0 {
+			continue
+		}
+		p.rules.Modules[now[old]].Start = saved.StartSeconds
+		if same && saved.Memory > 0 {
+			p.rules.Modules[now[old]].Memory = saved.Memory
+			p.unsized.Remove(now[old])
+		}
+	}
+	p.earlier = map[string]layout.Set{}
+	for _, kind := range s.Kinds {
+		var modules layout.Set
+		for _, old := range kind.Modules {
+			if old >= 0 && old < len(now) && now[old] >= 0 {
+				modules.Add(now[old])
+			}
+		}
+		for _, name := range kind.Machines {
+			p.earlier[name] = modules
+		}
+	}
+	// The last leader may have let it serve, so it is treated as if it does.
+	if same && len(s.Kinds) > 0 && p.unsized.Empty() {
+		p.placed, p.live, p.restored = true, true, s.Kinds
+	}
+}
+
+// expectEarlier takes the machines of a restored layout to be running it still.
+func (p *Planner) expectEarlier() {
+	for name, modules := range p.earlier {
+		m := p.machineNamed(name)
+		m.former, m.Want, m.Held = modules, modules, modules
+	}
+	p.earlier, p.restored = nil, nil
+}
