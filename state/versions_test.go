@@ -1,0 +1,167 @@
+package state_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/state"
+	"github.com/placewell/placewell/state/statetest"
+)
+
+// Three schemas of one table. Each changes the unit and adds a field, and the
+// second also drops one.
+type (
+	v1 struct{ Units, Legacy int }
+	v2 struct{ Tenths, Second int }
+	v3 struct{ Hundredths, Second, Third int }
+)
+
+func orZero[T any](previous *T) (value T) {
+	if previous != nil {
+		value = *previous
+	}
+	return value
+}
+
+func up12(old v1, previous *v2) v2   { return v2{old.Units * 10, orZero(previous).Second} }
+func down21(now v2, previous *v1) v1 { return v1{now.Tenths / 10, orZero(previous).Legacy} }
+func up23(old v2, previous *v3) v3   { return v3{old.Tenths * 10, old.Second, orZero(previous).Third} }
+func down32(now v3, _ *v2) v2        { return v2{now.Hundredths / 10, now.Second} }
+
+var (
+	table1 = statetest.NewTable[v1]("t")
+	table2 = statetest.NewTable[v2]("t", state.From(up12, down21))
+	table3 = statetest.NewTable[v3]("t", state.From(up23, down32), state.From(up12, down21))
+)
+
+// A tally counts the updates of a record: all of them, then those by builds that
+// know Legacy, Second and Third.
+type tally struct{ all, legacy, second, third int }
+
+// bump raises every field that a build knows, and checks them against want.
+func bump(ctx context.Context, build int, key string, want *tally) error {
+	var got, expected any
+	var err error
+	switch want.all++; build {
+	case 1:
+		want.legacy++
+		expected = v1{want.all, want.legacy}
+		got, err = table1.Update(ctx, key, func(v *v1, _ bool) error { v.Units++; v.Legacy++; return nil })
+	case 2:
+		want.second++
+		expected = v2{want.all * 10, want.second}
+		got, err = table2.Update(ctx, key, func(v *v2, _ bool) error { v.Tenths += 10; v.Second++; return nil })
+	case 3:
+		want.second, want.third = want.second+1, want.third+1
+		expected = v3{want.all * 100, want.second, want.third}
+		got, err = table3.Update(ctx, key, func(v *v3, _ bool) error { v.Hundredths += 100; v.Second++; v.Third++; return nil })
+	}
+	if err == nil && got != expected {
+		err = fmt.Errorf("build %d got %+v for key %s, want %+v", build, got, key, expected)
+	}
+	return err
+}
+
+func TestNoUpdateOrFieldIsLostOverChainsAndRollbacks(t *testing.T) {
+	tables := []statetest.Table{1: table1, 2: table2, 3: table3}
+	for seed := range uint64(200) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		store, want := statetest.NewStore(t), make([]tally, 6)
+		builds, versions := []int{1}, []*statetest.Version{store.Deploy(table1)}
+		for range 8 {
+			builds = append(builds, 1+r.IntN(3))
+			versions = append(versions, store.Deploy(tables[builds[len(builds)-1]]))
+			for range 10 {
+				i, key := len(builds)-1-r.IntN(2), r.IntN(len(want))
+				if err := bump(versions[i].Context(), builds[i], fmt.Sprint(key), &want[key]); err != nil {
+					t.Fatalf("seed %d, builds %v: %v", seed, builds, err)
+				}
+			}
+		}
+	}
+}
+
+func TestASweepLetsConversionsBeDeleted(t *testing.T) {
+	store, bare := statetest.NewStore(t), statetest.NewTable[v2]("t")
+	blue := store.Deploy(table1)
+	for i := range 100 {
+		must(t, table1.Put(blue.Context(), fmt.Sprint(i), v1{Units: i}))
+	}
+	store.Deploy(table2)
+	if store.Drain(); store.Check(bare) == nil || store.Check(table1) != nil {
+		t.Fatalf("within the window: without the conversion %v, rollback %v", store.Check(bare), store.Check(table1))
+	}
+	if err := table1.Put(blue.Context(), "late", v1{}); !errors.Is(err, outcome.ErrRefused) {
+		t.Errorf("a write from a version that is gone gave %v", err)
+	}
+	store.Settle()
+	if err := store.Check(table1); err == nil || !strings.Contains(err.Error(), `table "t"`) {
+		t.Errorf("a rollback after the window gave %v", err)
+	}
+	last := store.Deploy(bare)
+	for i := range 100 {
+		if got, _, err := bare.Get(last.Context(), fmt.Sprint(i)); err != nil || got.Tenths != i*10 {
+			t.Fatalf("record %d: got %+v, %v", i, got, err)
+		}
+	}
+}
+
+func TestABreakingChangeRefusesBlueAndMisleadsNobody(t *testing.T) {
+	type price struct{ Amount int }
+	dollars := statetest.NewTable[price]("t")
+	cents := statetest.NewTable[price]("t", state.Number(1),
+		state.From(func(old price, _ *price) price { return price{old.Amount * 100} }, nil))
+	raise := func(p *price, _ bool) error { p.Amount++; return nil }
+
+	store := statetest.NewStore(t)
+	blue := store.Deploy(dollars).Context()
+	if store.Check(cents) == nil {
+		t.Error("no consent was needed")
+	}
+	green := store.DeployBreaking(cents).Context()
+	must(t, dollars.Put(blue, "k", price{2}))
+	if got, _, err := cents.Get(green, "k"); err != nil || got.Amount != 200 {
+		t.Errorf("green read %v, %v", got, err)
+	}
+	if got, err := dollars.Update(blue, "k", raise); err != nil || got.Amount != 3 {
+		t.Errorf("after green only read, blue got %v, %v", got, err)
+	}
+	if got, err := cents.Update(green, "k", raise); err != nil || got.Amount != 301 {
+		t.Errorf("green got %v, %v", got, err)
+	}
+	_, updateErr := dollars.Update(blue, "k", raise)
+	_, _, getErr := dollars.Get(blue, "k")
+	if !errors.Is(updateErr, outcome.ErrRefused) || !errors.Is(getErr, outcome.ErrRefused) {
+		t.Errorf("after green wrote, blue got %v and %v", updateErr, getErr)
+	}
+	if store.Check(dollars) == nil {
+		t.Error("a rollback was accepted")
+	}
+}
+
+func TestPutAndDeleteDropOtherForms(t *testing.T) {
+	store := statetest.NewStore(t)
+	blue, green := store.Deploy(table1).Context(), store.Deploy(table2).Context()
+	must(t, table2.Put(green, "put", v2{10, 7}))
+	must(t, table2.Put(green, "deleted", v2{10, 7}))
+	must(t, table1.Put(blue, "put", v1{Units: 1}))
+	must(t, table1.Delete(blue, "deleted"))
+	must(t, bump(blue, 1, "deleted", &tally{}))
+	for _, key := range []string{"put", "deleted"} {
+		if got, _, err := table2.Get(green, key); err != nil || got != (v2{Tenths: 10}) {
+			t.Errorf("%s: got %+v, %v", key, got, err)
+		}
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
