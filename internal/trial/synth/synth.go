@@ -23,6 +23,9 @@ type Request struct {
 	Payload  []Item
 }
 
+// KeyText is the key by which a call to a sharded module is routed.
+func (r Request) KeyText() string { return strconv.FormatInt(r.Key, 10) }
+
 // Reply is the result of every method.
 type Reply struct {
 	Digest  uint64
@@ -114,7 +117,7 @@ func (m *Method) run(ctx context.Context, r *Request) (Reply, error) {
 	if s := m.State; s != nil {
 		key := r.ID
 		if !s.ByID {
-			key = strconv.FormatInt(r.Key, 10)
+			key = r.KeyText()
 		}
 		n, err := s.Do(ctx, key)
 		if err != nil {

@@ -44,7 +44,7 @@ func Parse(data []byte) (*Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := new(Workload)
+	w := &Workload{Text: data}
 	if err := json.Unmarshal(data, w); err != nil {
 		return nil, explain(data, err)
 	}

@@ -19,6 +19,8 @@ type Workload struct {
 	Methods []*Method `json:"-"`
 	// Tables lists the names of all tables, in order of first use.
 	Tables []string `json:"-"`
+	// Text is the file itself, which scaling does not change.
+	Text []byte `json:"-"`
 	// Warnings names what was in the file but is not part of the format.
 	Warnings []string `json:"-"`
 }

@@ -1,0 +1,134 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/program"
+	"github.com/placewell/placewell/internal/trial/synth"
+	"github.com/placewell/placewell/internal/trial/workload"
+)
+
+// patience is how long a command may take once those before it have ended and
+// every fault has healed.
+const patience = 4 * time.Minute
+
+// DeployFirst waits for that many machines, and deploys the first build.
+func (o *Operator) DeployFirst(ctx context.Context, w *workload.Workload, machines int) (*Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*patience)
+	defer cancel()
+	var up []string
+	if _, err := o.Await(ctx, func(s *Status) bool { up, _ = s.Gateways(); return len(up) >= machines }); err != nil {
+		return nil, fmt.Errorf("%d of %d machines came up: %w", len(up), machines, err)
+	}
+	first, _ := program.Builds(w)
+	if _, err := o.Run(ctx, "deploy", filepath.Join(o.Binaries, first.Label)); err != nil {
+		return nil, err
+	}
+	return o.Await(ctx, func(s *Status) bool { return s.Serving != 0 })
+}
+
+// Command gives the workload's deploys and rollbacks at their times, after Watch
+// has been called, and returns when they have ended or been given up on.
+func (o *Operator) Command(ctx context.Context, w *workload.Workload) {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
+	quiet := w.Duration()
+	for _, e := range w.Events {
+		if quiet = max(quiet, workload.Seconds(e.AtS)); e.ForS != nil {
+			quiet = max(quiet, workload.Seconds(e.AtS+*e.ForS))
+		}
+	}
+	remaining := func() time.Duration { return max(0, time.Until(o.origin.Add(quiet))) + patience }
+	watchdog := time.AfterFunc(remaining(), giveUp)
+	defer watchdog.Stop()
+
+	var wg sync.WaitGroup
+	defer wg.Wait()
+	_, builds := program.Builds(w)
+	for i, e := range w.Events {
+		if e.IsFault() || synth.Sleep(ctx, time.Until(o.origin.Add(workload.Seconds(e.AtS)))) != nil {
+			continue
+		}
+		n, newest := o.begin(e, builds[i].Label)
+		running, returned := context.WithCancel(ctx)
+		wg.Go(func() {
+			o.give(ctx, n, e, builds[i])
+			returned()
+			watchdog.Reset(remaining())
+		})
+		o.learnVersion(ctx, running, n, newest)
+	}
+}
+
+// begin records a command, and returns its index and the newest version before it.
+func (o *Operator) begin(e workload.Event, build string) (n int, newest uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.commands = append(o.commands, history.Rollout{Do: e.Do, Schema: e.Schema, Build: build, Given: time.Since(o.origin)})
+	return len(o.commands) - 1, slices.Max(append(slices.Collect(maps.Keys(o.rollouts)), 0))
+}
+
+func (o *Operator) give(ctx context.Context, n int, e workload.Event, build program.Build) {
+	args, what := []string{"rollback"}, "rollback"
+	if e.Do != workload.Rollback {
+		args, what = []string{"deploy", filepath.Join(o.Binaries, build.Label)}, "deploy "+build.Label+", schema "+e.Schema
+	}
+	if e.Do == workload.Rollout && e.Schema == workload.Breaking {
+		args = append(args, "--allow-breaking")
+	}
+	o.Say("%s", what)
+	_, err := o.Run(ctx, args...)
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	c := &o.commands[n]
+	if c.Returned = time.Since(o.origin); err != nil {
+		c.Err = err.Error()
+		o.Say("%s: %v", what, err)
+	}
+	if ctx.Err() != nil {
+		c.Returned = history.Never
+	}
+}
+
+// learnVersion waits until the cluster has taken command n or the command has
+// returned. So commands reach the cluster in order, and each new version is
+// known to be that of the last one given.
+func (o *Operator) learnVersion(ctx, running context.Context, n int, newest uint64) {
+	returned := false
+	_, _ = o.Await(ctx, func(s *Status) bool { // a failure shows as a command that never ended
+		if i := slices.IndexFunc(s.Rollouts, func(r rollout) bool { return r.Version > newest }); i >= 0 {
+			o.mu.Lock()
+			defer o.mu.Unlock()
+			o.commands[n].Version = s.Rollouts[i].Version
+			return true
+		}
+		// Only a status asked for after the command's end shows that it was rejected.
+		rejected := returned
+		returned = running.Err() != nil
+		return rejected
+	})
+}
+
+// Record adds what the operator did and saw to a timeline.
+func (o *Operator) Record(t *history.Timeline) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	t.Samples = o.samples
+	for _, c := range o.commands {
+		r := o.rollouts[c.Version]
+		if r.State == "draining" || r.State == "done" {
+			c.Cut, c.MaxHoldMS = r.Cut.Sub(o.origin), r.MaxHoldMS
+		}
+		if r.State == "done" {
+			c.Exit = r.Ended.Sub(o.origin)
+		}
+		t.Rollouts = append(t.Rollouts, c)
+	}
+}

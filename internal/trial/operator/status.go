@@ -1,0 +1,179 @@
+// Package operator does a trial's deploys and watches its cluster, as a person
+// would: only through the placewell command and what that prints.
+package operator
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/trial/history"
+)
+
+// Status is the part of "placewell status --json" that a trial reads.
+type Status struct {
+	Leader   string
+	Serving  uint64
+	Machines []Machine
+	Shapes   []history.Group
+	Rollouts []rollout
+	Routes   []struct {
+		Pattern string
+		history.RouteCounts
+	}
+	ModuleStarts uint64 `json:"module_starts"`
+}
+
+// Machine is one node.
+type Machine struct {
+	Name, Gateway, State string
+	CPU                  float64
+	Processes            []struct {
+		PID     int
+		Modules []string
+	}
+}
+
+type rollout struct {
+	Version       uint64
+	State, Reason string
+	Cut, Ended    time.Time
+	MaxHoldMS     float64 `json:"max_hold_ms"`
+}
+
+// Gateways lists the URLs of the machines that are up, and of the others.
+func (s *Status) Gateways() (up, down []string) {
+	for _, m := range s.Machines {
+		url := "http://" + strings.TrimPrefix(m.Gateway, "http://")
+		if m.State == "up" {
+			up = append(up, url)
+		} else {
+			down = append(down, url)
+		}
+	}
+	return up, down
+}
+
+// Operator gives commands to one cluster.
+type Operator struct {
+	// Run gives a placewell command and returns its output.
+	Run func(ctx context.Context, args ...string) ([]byte, error)
+	// Binaries is the directory of the builds.
+	Binaries string
+	// Say reports progress.
+	Say func(format string, args ...any)
+
+	mu       sync.Mutex
+	origin   time.Time // zero until Watch
+	latest   Status
+	rollouts map[uint64]rollout // the last that was heard of each
+	samples  []history.Sample
+	commands []history.Rollout
+}
+
+// Status asks the leading manager, and remembers the answer.
+func (o *Operator) Status(ctx context.Context) (*Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	out, err := o.Run(ctx, "status", "--json")
+	if err != nil {
+		return nil, err
+	}
+	s := new(Status)
+	if err := json.Unmarshal(out, s); err != nil {
+		return nil, fmt.Errorf("placewell status: %w", err)
+	}
+	o.remember(s)
+	return s, nil
+}
+
+// Latest is the last Status that was had.
+func (o *Operator) Latest() Status {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.latest
+}
+
+var stages = []string{"", "queued", "starting", "scheduled", "draining", "done", "dropped"}
+
+func (o *Operator) remember(s *Status) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.rollouts == nil {
+		o.rollouts = map[uint64]rollout{}
+	}
+	for _, r := range s.Rollouts {
+		// Answers can overtake one another, and nothing from the cut on is undone.
+		known := o.rollouts[r.Version]
+		if stage := slices.Index(stages, known.State); stage > 3 && slices.Index(stages, r.State) < stage {
+			continue
+		}
+		if r.State != known.State && !o.origin.IsZero() {
+			o.Say("version %d: %s", r.Version, strings.TrimSuffix(r.State+": "+r.Reason, ": "))
+		}
+		o.rollouts[r.Version] = r
+	}
+	if o.latest.Leader != "" && s.Leader != o.latest.Leader {
+		o.Say("manager %s now leads", s.Leader)
+	}
+	o.latest = *s
+	if !o.origin.IsZero() {
+		o.samples = append(o.samples, s.sample(time.Since(o.origin)))
+	}
+}
+
+func (s *Status) sample(at time.Duration) history.Sample {
+	sample := history.Sample{At: at, Leader: s.Leader, ModuleStarts: s.ModuleStarts, Routes: map[string]history.RouteCounts{}}
+	for _, r := range s.Routes {
+		if _, name, ok := strings.Cut(r.Pattern, "/r/"); ok {
+			sample.Routes[name] = r.RouteCounts
+		}
+	}
+	for _, m := range s.Machines {
+		sample.MeanCPU += m.CPU / float64(len(s.Machines))
+		sample.MaxCPU = max(sample.MaxCPU, m.CPU)
+	}
+	return sample
+}
+
+// Await asks for the status until it satisfies ok, or ctx ends.
+func (o *Operator) Await(ctx context.Context, ok func(*Status) bool) (*Status, error) {
+	for {
+		s, err := o.Status(ctx)
+		if err == nil && ok(s) {
+			return s, nil
+		}
+		select {
+		case <-ctx.Done():
+			if err == nil {
+				err = ctx.Err()
+			}
+			return nil, err
+		case <-time.After(250 * time.Millisecond):
+		}
+	}
+}
+
+// Watch samples the status each second, on a clock that starts at origin, until
+// stop is called.
+func (o *Operator) Watch(ctx context.Context, origin time.Time) (stop func()) {
+	o.mu.Lock()
+	o.origin = origin
+	o.mu.Unlock()
+	ctx, cancel := context.WithCancel(ctx)
+	var wg sync.WaitGroup
+	wg.Go(func() {
+		for tick := time.Tick(time.Second); ctx.Err() == nil; {
+			_, _ = o.Status(ctx) // faults leave gaps in the samples
+			select {
+			case <-tick:
+			case <-ctx.Done():
+			}
+		}
+	})
+	return func() { cancel(); wg.Wait() }
+}

@@ -1,0 +1,83 @@
+package trial
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/trial/check"
+	"github.com/placewell/placewell/internal/trial/counter"
+	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/load"
+)
+
+const (
+	maxReadBack = 60_000
+	readAtOnce  = 100
+)
+
+// sample returns every record, or else a third each of the hottest, of those
+// that a request may or may not have changed, and of any others.
+func sample(records map[check.Record][]counter.Op) []check.Record {
+	all := slices.Collect(maps.Keys(records)) // in random order
+	if len(all) <= maxReadBack {
+		return all
+	}
+	chosen := map[check.Record]bool{}
+	for _, r := range all {
+		ops := records[r]
+		doubtful := len(ops) == 0 || slices.ContainsFunc(ops, func(op counter.Op) bool { return op.Kind == counter.Maybe })
+		if doubtful && len(chosen) < maxReadBack/3 {
+			chosen[r] = true
+		}
+	}
+	hottest := slices.SortedFunc(slices.Values(all), func(a, b check.Record) int { return cmp.Compare(len(records[b]), len(records[a])) })
+	for _, r := range slices.Concat(hottest[:maxReadBack/3], all) {
+		if len(chosen) < maxReadBack {
+			chosen[r] = true
+		}
+	}
+	return slices.Collect(maps.Keys(chosen))
+}
+
+// readBack reads records once the traffic has ended. Each read is one more
+// operation on its record, so an update that was lost makes it not linearizable.
+func readBack(ctx context.Context, client *load.Client, e *check.Evidence, t *history.Timeline) *check.Evidence {
+	byTable := map[string][]string{}
+	for _, r := range sample(e.Records) {
+		byTable[r.Table] = append(byTable[r.Table], r.Key)
+	}
+	var mu sync.Mutex
+	reads := check.NewEvidence()
+	g, ctx := errgroup.WithContext(ctx)
+	g.SetLimit(4)
+	for table, all := range byTable {
+		for keys := range slices.Chunk(all, readAtOnce) {
+			g.Go(func() error {
+				if ctx.Err() != nil {
+					return ctx.Err()
+				}
+				ctx, cancel := context.WithTimeout(ctx, check.Recovery)
+				defer cancel()
+				counts, a, err := client.Read(ctx, table, keys)
+				if err != nil {
+					return err
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				for i, key := range keys {
+					reads.Records[check.Record{Table: table, Key: key}] = []counter.Op{{Kind: counter.Read, Count: counts[i], Start: a.Sent, End: a.Ended}}
+				}
+				return nil
+			})
+		}
+	}
+	if err := g.Wait(); err != nil {
+		t.Unrecovered = append(t.Unrecovered, "records could not be read back: "+err.Error())
+	}
+	return reads
+}
