@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"context"
+	"time"
+
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/lease"
+)
+
+// releaseWait is how long a request waits for the release of a version to which
+// it could be admitted. Rights and orders reach a node separately.
+const releaseWait = 3 * time.Second
+
+// SetRights replaces what the gateway may do.
+func (g *Gateway) SetRights(rights lease.Rights) {
+	g.mu.Lock()
+	old := g.rights
+	g.rights = rights
+	g.wakeHeld()
+	changed := old.Newer.Version != rights.Newer.Version || old.Newer.From != rights.Newer.From ||
+		old.Older.Version != rights.Older.Version
+	if changed {
+		g.timeClosing()
+	}
+	g.mu.Unlock()
+	if changed {
+		g.config.Changed()
+	}
+}
+
+// timeClosing arranges for Changed to be called once the older version is closed.
+// The caller holds mu.
+func (g *Gateway) timeClosing() {
+	if g.closing != nil {
+		g.closing.Stop()
+	}
+	if wait := g.rights.Newer.From.Sub(g.config.Now()); wait > 0 {
+		g.closing = time.AfterFunc(wait, func() {
+			g.mu.Lock()
+			g.timeClosing() // in case the timer's clock ran ahead
+			g.mu.Unlock()
+			g.config.Changed()
+		})
+	}
+}
+
+func (g *Gateway) wakeHeld() {
+	close(g.news)
+	g.news = make(chan struct{})
+}
+
+// pin chooses the version of a request that has arrived. Reading the clock,
+// choosing and counting are one step under mu, so Drained cannot miss a request,
+// and one that sat in a socket through a pause meets the rights of after it.
+// Unless it returns nil, unpin must follow.
+func (g *Gateway) pin(ctx context.Context) (*version, clock.Time) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	arrived := g.config.Now()
+	for now := arrived; ; now = g.config.Now() {
+		number, until, ok := g.rights.Admit(now)
+		if newest := g.versions[g.rights.Newer.Version]; newest != nil && number == newest.number && now > arrived {
+			newest.maxHold = max(newest.maxHold, now.Sub(arrived))
+		}
+		if v := g.versions[number]; ok && v != nil {
+			v.inFlight++
+			return v, now
+		}
+		if number != 0 {
+			until = arrived.Add(releaseWait)
+			ok = now < until
+		}
+		if !ok || !g.hold(ctx, until.Sub(now)) {
+			return nil, now
+		}
+	}
+}
+
+// hold releases mu until there is news or d has passed. It reports whether the
+// client is still there.
+func (g *Gateway) hold(ctx context.Context, d time.Duration) bool {
+	news := g.news
+	g.mu.Unlock()
+	defer g.mu.Lock()
+	select {
+	case <-news:
+	case <-time.After(d):
+	case <-ctx.Done():
+		return false
+	}
+	return true
+}
+
+// unpin is called with mu held, and reports whether v is now drained.
+func (g *Gateway) unpin(v *version, now clock.Time) bool {
+	v.inFlight--
+	return v.inFlight == 0 && g.rights.Closed(v.number, now)
+}
+
+// leased reports whether the node may still speak for a version.
+func (g *Gateway) leased(v *version) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.config.Now() < g.rights.LeasedUntil(v.number)
+}
+
+// Drained reports whether the gateway will never again admit to a version, and
+// has none of its requests in flight.
+func (g *Gateway) Drained(number control.Version) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	v := g.versions[number]
+	return g.rights.Closed(number, g.config.Now()) && (v == nil || v.inFlight == 0)
+}
+
+// MaxHold returns the longest that a request was held for a version's cut.
+func (g *Gateway) MaxHold(number control.Version) time.Duration {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if v := g.versions[number]; v != nil {
+		return v.maxHold
+	}
+	return 0
+}

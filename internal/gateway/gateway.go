@@ -1,0 +1,140 @@
+// Package gateway is the HTTP front of a node. A request goes through these steps,
+// and until the last but one it can be refused with nothing having run:
+//
+//  1. Its body is read, if that is small or it has an idempotency key (intake.go).
+//  2. It is pinned to the version that the node's rights allow, or held while a
+//     cut passes (admission.go).
+//  3. It is matched to a route of that version, which may be overloaded (version.go).
+//  4. Its key is claimed in the ledger, and it is relayed to a process (serve.go).
+//  5. Its answer is stored, the lease is read again, and the client is told (reply.go).
+//
+// One mutex guards the rights, the versions and their counts. It is never held
+// while waiting.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/ledger"
+	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// HealthPath answers 200 while the gateway admits requests, and 503 otherwise.
+const HealthPath = "/.placewell/health"
+
+// Config is what a gateway needs. Only Store is required.
+type Config struct {
+	// Store holds the ledger.
+	Store     kv.Store
+	Retention ledger.Retention
+	// MaxRequests limits the requests in the gateway at once, streams included.
+	// The default is 8,192 for each core, up to 65,536.
+	MaxRequests int
+	// Changed is called when Drained may have changed. It must not block.
+	Changed func()
+	Logger  *slog.Logger
+	// Now is the clock of the rights.
+	Now func() clock.Time
+}
+
+// Router reaches the processes of one version, as route.Router does.
+type Router interface {
+	Do(ctx context.Context, target route.Target, send func(conn *rpc.Conn, sameMachine bool) error) error
+}
+
+// Gateway is an http.Handler. It refuses everything until it is given rights.
+type Gateway struct {
+	config    Config
+	ledger    *ledger.Ledger
+	requests  atomic.Int64 // in the gateway
+	bodyBytes atomic.Int64 // that they hold
+	leaving   atomic.Bool
+	lastLog   atomic.Int64
+
+	mu       sync.Mutex
+	rights   lease.Rights
+	versions map[control.Version]*version
+	news     chan struct{} // closed and replaced when held requests should look again
+	closing  *time.Timer   // runs when the older version is closed for good
+}
+
+// New returns a gateway without versions.
+func New(config Config) *Gateway {
+	config.MaxRequests = cmp.Or(config.MaxRequests, 8192*min(runtime.GOMAXPROCS(0), 8))
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	if config.Changed == nil {
+		config.Changed = func() {}
+	}
+	if config.Now == nil {
+		config.Now = clock.Now
+	}
+	return &Gateway{
+		config: config, ledger: ledger.New(config.Store, config.Retention),
+		versions: map[control.Version]*version{}, news: make(chan struct{}),
+	}
+}
+
+// Server returns a server for the gateway, which speaks HTTP/1 and HTTP/2 with or
+// without TLS, and has the limits that a public port needs.
+func (g *Gateway) Server() *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true)
+	protocols.SetHTTP2(true)
+	protocols.SetUnencryptedHTTP2(true)
+	return &http.Server{
+		Handler:                      g,
+		Protocols:                    &protocols,
+		MaxHeaderBytes:               maxHeader,
+		ReadHeaderTimeout:            clientPatience,
+		IdleTimeout:                  15 * time.Minute, // longer than a load balancer's, so that it closes first
+		DisableGeneralOptionsHandler: true,
+		ErrorLog:                     slog.NewLogLogger(g.config.Logger.Handler(), slog.LevelDebug),
+	}
+}
+
+// SetLeaving fails the health check from now on. Requests are still served.
+func (g *Gateway) SetLeaving() { g.leaving.Store(true) }
+
+// Close takes away the gateway's rights and stops its background work. Shut its
+// server down first, to let requests finish.
+func (g *Gateway) Close() {
+	g.SetRights(lease.Rights{})
+	g.ledger.Close()
+}
+
+func (g *Gateway) health(w http.ResponseWriter) {
+	g.mu.Lock()
+	v, _, ok := g.rights.Admit(g.config.Now())
+	ok = ok && (v == 0 || g.versions[v] != nil)
+	g.mu.Unlock()
+	w.Header().Set("Cache-Control", "no-store")
+	switch {
+	case g.leaving.Load():
+		tell(w, nil, refusal("this machine is shutting down"))
+	case !ok:
+		tell(w, nil, errNoRight)
+	default:
+		tell(w, nil, notice{outcome: done, status: http.StatusOK, text: "ok"})
+	}
+}
+
+// warn logs why a request failed, at most once a second. Clients are told less,
+// since causes name the cluster's machines.
+func (g *Gateway) warn(r *http.Request, outcome outcomeName, cause error) {
+	now, last := int64(g.config.Now()), g.lastLog.Load()
+	if now-last >= int64(time.Second) && g.lastLog.CompareAndSwap(last, now) {
+		g.config.Logger.Warn("request not done", "route", r.Pattern, "outcome", outcome, "cause", cause)
+	}
+}

@@ -1,0 +1,155 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/placewell/placewell/internal/buffer"
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/ledger"
+)
+
+// The limits on what a client sends.
+const (
+	maxHeader = 64 << 10
+	maxKey    = 255
+	// maxInlineBody is the largest body that travels with its request. Larger ones
+	// are streamed, unless there is a key: then the whole body must be seen first.
+	maxInlineBody = 64 << 10
+	maxKeyedBody  = 8 << 20
+	// maxBodyBytes limits the bodies that the gateway holds, all together.
+	maxBodyBytes = 256 << 20
+	// clientPatience is how long a client has to send a head, to send a body that
+	// is not streamed, or to take a response that is not.
+	clientPatience = 30 * time.Second
+)
+
+// parseKey returns the idempotency key, which may be quoted or bare, or "".
+func parseKey(values []string) (string, error) {
+	if len(values) == 0 {
+		return "", nil
+	}
+	if len(values) > 1 {
+		return "", errors.New("it is given more than once")
+	}
+	key, err := unquote(values[0])
+	switch {
+	case err != nil:
+		return "", err
+	case key == "" || len(key) > maxKey:
+		return "", fmt.Errorf("it must have 1 to %d characters", maxKey)
+	case strings.ContainsFunc(key, func(c rune) bool { return c < ' ' || c > '~' }):
+		return "", errors.New("it must be printable ASCII")
+	}
+	return key, nil
+}
+
+// unquote reads a string as RFC 8941 has it. Text without a quote stays as it is.
+func unquote(text string) (string, error) {
+	if !strings.HasPrefix(text, `"`) {
+		return text, nil
+	}
+	var plain []byte
+	for i := 1; i < len(text); i++ {
+		switch {
+		case text[i] == '"' && i == len(text)-1:
+			return string(plain), nil
+		case text[i] == '"':
+			return "", errors.New("text follows its closing quote")
+		case text[i] == '\\':
+			if i++; i == len(text) || text[i] != '"' && text[i] != '\\' {
+				return "", errors.New(`only \" and \\ may be escaped`)
+			}
+		}
+		plain = append(plain, text[i])
+	}
+	return "", errors.New("its quote is not closed")
+}
+
+// takeIn checks the request and reads what must be read before it is admitted,
+// so that a slow client holds neither a version nor a key.
+func (q *request) takeIn() (problem notice, ok bool) {
+	dropOwnHeaders(q.r.Header)
+	dropOwnHeaders(q.r.Trailer)
+	var err error
+	if q.key, err = parseKey(q.r.Header["Idempotency-Key"]); err != nil {
+		return rejection(http.StatusBadRequest, "bad Idempotency-Key: "+err.Error()), false
+	}
+	switch size := q.r.ContentLength; {
+	case size == 0 && len(q.r.Trailer) == 0:
+	case q.key == "" && (size < 0 || size > maxInlineBody || len(q.r.Trailer) > 0):
+		q.bodyStreamed = true
+	case size > maxKeyedBody:
+		return errBodyTooLarge, false
+	default:
+		return q.readBody()
+	}
+	return notice{}, true
+}
+
+var errBodyTooLarge = rejection(http.StatusRequestEntityTooLarge,
+	fmt.Sprintf("a request with an Idempotency-Key may have a body of at most %d bytes", maxKeyedBody))
+
+// readBody takes memory as the bytes come, not as the client promises them.
+func (q *request) readBody() (problem notice, ok bool) {
+	// net/http lifts the deadline at the end of the body. A writer without deadlines
+	// is a test's, or belongs to a server with its own.
+	_ = http.NewResponseController(q.w).SetReadDeadline(time.Now().Add(clientPatience))
+	q.body = buffer.Get(0)
+	for {
+		b := slices.Grow(q.body.B, 512)
+		n, err := q.r.Body.Read(b[len(b):cap(b)])
+		q.body.B = b[:len(b)+n]
+		switch total := q.gateway.bodyBytes.Add(int64(n)); {
+		case len(q.body.B) > maxKeyedBody:
+			return errBodyTooLarge, false
+		case total > maxBodyBytes:
+			return errOverloaded, false
+		case err == io.EOF:
+			dropOwnHeaders(q.r.Trailer)
+			return notice{}, true
+		case err != nil:
+			return rejection(http.StatusBadRequest, "the request's body could not be read"), false
+		}
+	}
+}
+
+func (q *request) bodyRead() []byte {
+	if q.body == nil {
+		return nil
+	}
+	return q.body.B
+}
+
+// identify returns the ledger's name for the request, and what a retry must
+// repeat. A replay skips the program's authentication, so that includes the
+// credentials, unless the caller is named by a header that the program trusts.
+func (q *request) identify() (kv.Key, ledger.Fingerprint) {
+	r, v := q.r, q.version
+	parts := append(make([]string, 0, 8), q.key, r.Method, r.URL.EscapedPath(), r.URL.RawQuery)
+	caller := strings.Join(r.Header[v.callerHeader], "\n")
+	if caller == "" {
+		for _, name := range v.credentialHeaders {
+			for _, value := range r.Header[name] {
+				parts = append(parts, name, value)
+			}
+		}
+	}
+	return ledger.Key(caller, q.key), ledger.NewFingerprint(q.bodyRead(), parts...)
+}
+
+// dropOwnHeaders removes the headers that only the gateway may set. A handler can
+// spell a name in any case, or as a trailer.
+func dropOwnHeaders(h http.Header) {
+	for name := range h {
+		bare := strings.TrimPrefix(name, http.TrailerPrefix)
+		if len(bare) >= len(headerPrefix) && strings.EqualFold(bare[:len(headerPrefix)], headerPrefix) {
+			delete(h, name)
+		}
+	}
+}

@@ -1,0 +1,185 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/placewell/placewell/internal/buffer"
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/ledger"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+var errLeaseLost = errors.New("the machine's lease has ended")
+
+// request is one request on its way through the gateway.
+type request struct {
+	gateway *Gateway
+	w       http.ResponseWriter
+	r       *http.Request
+
+	key          string
+	body         *buffer.Buffer // nil if there is none, or it is streamed
+	bodyStreamed bool
+
+	version *version
+	pinned  clock.Time
+	match   match
+	counted bool // by the route's limiter
+
+	hopped   bool
+	measured bool // queued is known
+	queued   time.Duration
+	outcome  outcomeName
+	stream   *stream // nil unless some of the response was streamed
+}
+
+// ServeHTTP serves a client's request.
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.URL.Path == HealthPath {
+		g.health(w)
+		return
+	}
+	q := &request{gateway: g, w: w, r: r, outcome: unknown}
+	defer q.end()
+	if g.requests.Add(1) > int64(g.config.MaxRequests) {
+		q.tell(errOverloaded)
+		return
+	}
+	if problem, ok := q.takeIn(); !ok {
+		q.tell(problem)
+		return
+	}
+	if q.version, q.pinned = g.pin(r.Context()); q.version == nil {
+		q.tell(errNoRight)
+		return
+	}
+	q.version.mux.ServeHTTP(&q.match, r)
+	switch {
+	case q.match.entry == nil:
+		q.serveUnrouted()
+	case !q.admit():
+		q.tell(errOverloaded)
+	case q.key == "":
+		q.servePlain()
+	default:
+		q.serveKeyed()
+	}
+}
+
+func (q *request) admit() bool {
+	q.gateway.mu.Lock()
+	defer q.gateway.mu.Unlock()
+	q.counted = q.match.entry.limiter.Admit(q.pinned)
+	return q.counted
+}
+
+// end gives back all that the request holds, and counts it.
+func (q *request) end() {
+	g := q.gateway
+	g.requests.Add(-1)
+	if q.body != nil {
+		g.bodyBytes.Add(-int64(len(q.body.B)))
+		q.body.Free()
+	}
+	if q.version == nil {
+		return
+	}
+	g.mu.Lock()
+	now := g.config.Now()
+	if e := q.match.entry; e != nil {
+		e.traffic.count(q.outcome, q.hopped, now.Sub(q.pinned))
+		if q.counted {
+			e.limiter.Leave()
+		}
+		if q.measured {
+			e.limiter.Observe(now, q.pinned, q.queued)
+		}
+	}
+	drained := g.unpin(q.version, now)
+	g.mu.Unlock()
+	if drained {
+		g.config.Changed()
+	}
+}
+
+// serveUnrouted answers for the version's mux. An older version may have had the
+// route, so a key is looked up first.
+func (q *request) serveUnrouted() {
+	if q.key != "" {
+		key, fingerprint := q.identify()
+		verdict, err := q.gateway.ledger.Look(q.r.Context(), key, fingerprint)
+		if err != nil {
+			q.fail(errNoLedger, err)
+			return
+		}
+		if verdict.Standing != ledger.Free {
+			q.replay(verdict)
+			return
+		}
+	}
+	q.deliver(&q.match.answer, nil)
+}
+
+func (q *request) servePlain() {
+	ctx, cancel := context.WithTimeout(q.r.Context(), q.match.entry.Timeout)
+	defer cancel()
+	reply, err := q.forward(ctx)
+	q.deliver(&reply.Answer, err)
+}
+
+// serveKeyed goes on if the client leaves, so that its retry finds the answer.
+func (q *request) serveKeyed() {
+	book, timeout := q.gateway.ledger, q.match.entry.Timeout
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	key, fingerprint := q.identify()
+	attempt, verdict, err := book.Claim(ctx, key, fingerprint, timeout)
+	if err != nil {
+		q.fail(errNoLedger, err)
+		return
+	}
+	if verdict.Standing != ledger.Claimed {
+		q.replay(verdict)
+		return
+	}
+	reply, err := q.forward(ctx)
+	if errors.Is(err, outcome.ErrRefused) {
+		book.Release(attempt)
+	} else if storeErr := book.Settle(attempt, q.version.number, q.toStore(&reply, err)); err == nil {
+		err = storeErr
+	}
+	q.deliver(&reply.Answer, err)
+}
+
+// toStore returns what a retry should get, or nil if it cannot be given anything.
+func (q *request) toStore(reply *relay.Reply, err error) []byte {
+	switch {
+	case err != nil:
+		return nil
+	case q.stream == nil || reply.Outcome != relay.Done:
+		return reply.Encoded
+	}
+	return q.stream.whole(&reply.Answer)
+}
+
+// forward runs the request in a process of its version. An error matches
+// outcome.ErrRefused only if nothing ran.
+func (q *request) forward(ctx context.Context) (reply relay.Reply, err error) {
+	e := q.match.entry
+	encoded := buffer.Get(len(q.bodyRead()) + 512)
+	defer encoded.Free()
+	relayed := relay.Request{Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead(), Streamed: q.bodyStreamed}
+	encoded.B = relayed.Append(encoded.B)
+	err = q.version.router.Do(ctx, e.target(q.r), func(conn *rpc.Conn, sameMachine bool) (err error) {
+		q.hopped = !sameMachine
+		reply, err = relay.Forward(ctx, conn, encoded.B, (*client)(q))
+		return err
+	})
+	q.queued, q.measured = reply.Queued, err == nil && q.stream == nil
+	return reply, err
+}

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+)
+
+// traffic counts a route's requests since the last profile.
+type traffic struct {
+	requests, hops uint64
+	outcomes       [len(outcomeNames)]uint64
+	latency        [control.LatencyBuckets]uint64
+}
+
+func (t *traffic) count(outcome outcomeName, hopped bool, latency time.Duration) {
+	t.requests++
+	if hopped {
+		t.hops++
+	}
+	t.outcomes[outcome]++
+	t.latency[control.LatencyBucket(latency)]++
+}
+
+func (t *traffic) report(route int) control.RouteTraffic {
+	r := control.RouteTraffic{Route: route, Requests: t.requests, Hops: t.hops, Outcomes: map[string]uint64{}}
+	for outcome, n := range t.outcomes {
+		if n > 0 {
+			r.Outcomes[outcomeNames[outcome]] = n
+		}
+	}
+	latency := t.latency[:]
+	for latency[len(latency)-1] == 0 {
+		latency = latency[:len(latency)-1]
+	}
+	r.Latency = slices.Clone(latency)
+	return r
+}
+
+// TakeProfiles returns the requests that have ended since it was last called, for
+// each version that had any.
+func (g *Gateway) TakeProfiles() []control.Profile {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	var profiles []control.Profile
+	for _, v := range g.versions {
+		profile := control.Profile{Version: v.number}
+		for _, e := range v.entries {
+			if e.traffic.requests > 0 {
+				profile.Routes = append(profile.Routes, e.traffic.report(e.index))
+				e.traffic = traffic{}
+			}
+		}
+		if len(profile.Routes) > 0 {
+			profiles = append(profiles, profile)
+		}
+	}
+	slices.SortFunc(profiles, func(a, b control.Profile) int { return cmp.Compare(a.Version, b.Version) })
+	return profiles
+}

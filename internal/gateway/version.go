@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/overload"
+	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/route"
+)
+
+// version is a release as the gateway serves it.
+type version struct {
+	number  control.Version
+	router  Router
+	mux     *http.ServeMux
+	entries []*entry
+	// callerHeader and credentialHeaders are canonical.
+	callerHeader      string
+	credentialHeaders []string
+
+	// Gateway.mu guards these.
+	inFlight int
+	maxHold  time.Duration
+}
+
+// entry is one route of a version.
+type entry struct {
+	control.Route
+	index     int
+	wildcards []string
+
+	// Gateway.mu guards these. Versions share the limiter of a pattern, so that a
+	// cut does not forget an overload.
+	limiter *overload.Limiter
+	traffic traffic
+}
+
+var wildcard = regexp.MustCompile(`\{([^$.{}]+)(?:\.\.\.)?\}`)
+
+// AddVersion lets the gateway serve a release, once its rights allow. It fails
+// if the release's routes are invalid or in conflict.
+func (g *Gateway) AddVersion(release *control.Release, router Router) error {
+	program := &release.Program
+	v := &version{
+		number: release.Version, router: router, mux: http.NewServeMux(),
+		callerHeader:      http.CanonicalHeaderKey(program.CallerHeader),
+		credentialHeaders: []string{"Authorization", "Cookie", "X-Api-Key"},
+	}
+	for _, name := range program.CredentialHeaders {
+		v.credentialHeaders = append(v.credentialHeaders, http.CanonicalHeaderKey(name))
+	}
+	slices.Sort(v.credentialHeaders)
+	v.credentialHeaders = slices.Compact(v.credentialHeaders)
+	for _, r := range program.Routes {
+		if err := v.addRoute(r); err != nil {
+			return fmt.Errorf("route %q of version %d: %w", r.Pattern, v.number, err)
+		}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.versions[v.number] != nil {
+		return fmt.Errorf("the gateway has version %d already", v.number)
+	}
+	for _, other := range g.versions {
+		v.shareLimiters(other)
+	}
+	g.versions[v.number] = v
+	g.wakeHeld()
+	return nil
+}
+
+// RemoveVersion forgets a version. Its requests in flight go on.
+func (g *Gateway) RemoveVersion(number control.Version) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.versions, number)
+}
+
+func (v *version) addRoute(r control.Route) (err error) {
+	if r.Timeout <= 0 {
+		return fmt.Errorf("its timeout is %v", r.Timeout)
+	}
+	defer func() {
+		if p := recover(); p != nil { // the only way in which a ServeMux rejects a pattern
+			err = fmt.Errorf("%v", p)
+		}
+	}()
+	e := &entry{Route: r, index: len(v.entries), limiter: new(overload.Limiter)}
+	for _, found := range wildcard.FindAllStringSubmatch(r.Pattern, -1) {
+		e.wildcards = append(e.wildcards, found[1])
+	}
+	v.mux.HandleFunc(r.Pattern, func(w http.ResponseWriter, _ *http.Request) { w.(*match).entry = e })
+	v.entries = append(v.entries, e)
+	return nil
+}
+
+func (v *version) shareLimiters(other *version) {
+	limiters := map[string]*overload.Limiter{}
+	for _, e := range other.entries {
+		limiters[e.Pattern] = e.limiter
+	}
+	for _, e := range v.entries {
+		if limiter := limiters[e.Pattern]; limiter != nil {
+			e.limiter = limiter
+		}
+	}
+}
+
+// target says where a request for the route should enter.
+func (e *entry) target(r *http.Request) route.Target {
+	t := route.Target{Route: e.index, Method: control.Handler, Module: e.Module, Keyed: e.KeyParam != ""}
+	if slices.Contains(e.wildcards, e.KeyParam) {
+		t.Key = r.PathValue(e.KeyParam)
+	} else if t.Keyed {
+		t.Key = r.URL.Query().Get(e.KeyParam)
+	}
+	return t
+}
+
+// match is given to a version's ServeMux. It ends up with either the route, or
+// the mux's own answer: not found, method not allowed, or a redirect.
+type match struct {
+	entry  *entry
+	answer relay.Answer
+}
+
+func (m *match) Header() http.Header {
+	if m.answer.Header == nil {
+		m.answer.Header = http.Header{}
+	}
+	return m.answer.Header
+}
+
+func (m *match) WriteHeader(status int) { m.answer.Status = status }
+
+func (m *match) Write(p []byte) (int, error) {
+	m.answer.Body = append(m.answer.Body, p...)
+	return len(p), nil
+}
