@@ -39,7 +39,7 @@ type VersionOrders struct {
 	// Sources are addresses from which to fetch the binary, best first.
 	Sources []string
 	Slots   []Slot
-	// Check asks this node's first process to run the program's own checks.
+	// Check asks this node's processes to run the program's own checks.
 	Check bool
 	// Sweep names tables whose old records its first process should rewrite.
 	Sweep []string

@@ -97,7 +97,7 @@ func (m Member) keep(ctx context.Context, role pki.Role, sponsor *pki.Credential
 		slog.Warn("waiting for a manager to sign this member's certificate", "cause", err)
 		time.Sleep(pause)
 	}
-	go KeepFresh(ctx, credential, renew)
+	go keepFresh(ctx, credential, renew)
 	return credential, nil
 }
 
@@ -152,8 +152,25 @@ func askOne(ctx context.Context, dialer *rpc.Dialer, address string, r request) 
 	return sign.Call(ctx, conn, r)
 }
 
-// KeepFresh calls renew whenever the credential is getting old, until ctx ends.
-func KeepFresh(ctx context.Context, credential *pki.Credential, renew func() error) {
+// SelfSigned returns a manager's credential, and keeps it fresh until ctx ends.
+func SelfSigned(ctx context.Context, authority *pki.Authority, name string) (*pki.Credential, error) {
+	credential := authority.Anonymous()
+	renew := func() error {
+		fresh, err := authority.Issue(pki.Manager, name)
+		if err != nil {
+			return err
+		}
+		return credential.Replace(fresh.Encode())
+	}
+	if err := renew(); err != nil {
+		return nil, err
+	}
+	go keepFresh(ctx, credential, renew)
+	return credential, nil
+}
+
+// keepFresh calls renew whenever the credential is getting old, until ctx ends.
+func keepFresh(ctx context.Context, credential *pki.Credential, renew func() error) {
 	for ctx.Err() == nil {
 		if time.Until(credential.Expires()) < renewWithin {
 			if err := renew(); err != nil {

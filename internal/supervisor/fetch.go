@@ -27,6 +27,7 @@ func (s *Supervisor) fetch(v *version, hash string) {
 		select {
 		case <-v.ctx.Done():
 			return
+		case <-v.newSources:
 		case <-time.After(pause + rand.N(pause)):
 		}
 	}

@@ -59,9 +59,11 @@ type version struct {
 	// binary is the executable's path, once it is here.
 	binary  string
 	problem string
-	slots   map[string]*slot
-	ctx     context.Context // ends when the version is no longer wanted
-	drop    context.CancelFunc
+	// newSources holds a token when the fetch should try again at once.
+	newSources chan struct{}
+	slots      map[string]*slot
+	ctx        context.Context // ends when the version is no longer wanted
+	drop       context.CancelFunc
 }
 
 // New returns a supervisor with no orders.
@@ -116,6 +118,9 @@ func (s *Supervisor) reconcile() {
 			v = s.addVersion(orders)
 		}
 		if v != nil && v.ctx.Err() == nil {
+			if !slices.Equal(v.orders.Sources, orders.Sources) && len(v.newSources) == 0 {
+				v.newSources <- struct{}{}
+			}
 			v.orders = orders
 			s.reconcileSlots(v)
 		}
@@ -123,7 +128,7 @@ func (s *Supervisor) reconcile() {
 }
 
 func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
-	v := &version{orders: orders, slots: map[string]*slot{}}
+	v := &version{orders: orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1)}
 	v.ctx, v.drop = context.WithCancel(context.Background())
 	s.versions[orders.Version] = v
 	s.running.Go(func() { s.fetch(v, orders.Release.Binary) })
@@ -160,7 +165,7 @@ func (s *Supervisor) processOrders(v *version, slot control.Slot) control.Proces
 	own := v.orders
 	own.Slots, own.Sources = []control.Slot{slot}, nil
 	if slot.Name != v.orders.Slots[0].Name {
-		own.Check, own.Sweep = false, nil
+		own.Sweep = nil
 	}
 	orders := s.orders
 	orders.Sequence, orders.Versions = 0, []control.VersionOrders{own}

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/enrol"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/replica"
+)
+
+func initCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "init DIR --managers HOST:PORT,...",
+		Short: "Make the credentials of a new cluster",
+		Long: `Make the credentials of a new cluster, in DIR:
+
+  manager.json  for each manager; it holds the key that signs certificates
+  store.json    a join token for each store server
+  node.json     a join token for each machine
+  admin.json    for operators; whoever holds it can run code on the cluster`,
+		Args: cobra.ExactArgs(1),
+	}
+	managers := cmd.Flags().StringSlice("managers", nil, "the `addresses` of the managers: 1, 3 or 5")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if err := enrol.CheckAddresses(*managers); err != nil {
+			return fmt.Errorf("--managers: %w", err)
+		}
+		authority, err := pki.NewAuthority()
+		if err != nil {
+			return err
+		}
+		if err := os.MkdirAll(args[0], 0o700); err != nil {
+			return err
+		}
+		pathOf := func(role pki.Role) string { return filepath.Join(args[0], string(role)+".json") }
+		for _, role := range enrol.Roles {
+			if _, err := os.Stat(pathOf(role)); err == nil {
+				return fmt.Errorf("%s exists; a new cluster needs a directory of its own", pathOf(role))
+			}
+		}
+		for _, role := range enrol.Roles {
+			file, err := enrol.NewFile(authority, role, *managers, enrol.TokenLife)
+			if err == nil {
+				err = file.Save(pathOf(role))
+			}
+			if err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), "wrote", pathOf(role))
+		}
+		return nil
+	}
+	return cmd
+}
+
+func credentialCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "credential ROLE FILE --credential manager.json",
+		Short: "Make another credential file: a fresh join token, or an operator's",
+		Args:  cobra.ExactArgs(2),
+	}
+	source := cmd.Flags().String("credential", "manager.json", "a manager's `file`, which holds the signing key")
+	managers := cmd.Flags().StringSlice("managers", nil, "the managers' `addresses`, if they have changed")
+	life := cmd.Flags().Duration("token-life", enrol.TokenLife, "how long a join token lasts")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		from, err := enrol.Load(*source, pki.Manager)
+		if err != nil {
+			return err
+		}
+		authority, err := from.Authority()
+		if err != nil {
+			return err
+		}
+		if len(*managers) > 0 {
+			from.Managers = *managers
+		}
+		file, err := enrol.NewFile(authority, pki.Role(args[0]), from.Managers, *life)
+		if err != nil {
+			return err
+		}
+		return file.Save(args[1])
+	}
+	return cmd
+}
+
+func bootstrapCommand() *cobra.Command {
+	return operate(&cobra.Command{
+		Use:   "bootstrap",
+		Short: "Found the cluster, once, when all its managers run",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, o operator) error {
+		err := o.Bootstrap(ctx)
+		if errors.Is(err, replica.ErrBootstrapped) {
+			fmt.Fprintln(o.out, "the cluster exists already")
+			return nil
+		}
+		return err
+	})
+}

@@ -1,0 +1,118 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/logbook"
+)
+
+const (
+	logsTimeout = 3 * time.Second
+	// followLimit is the most lines that one machine gives in a second.
+	followLimit = 10000
+)
+
+type machineLine struct {
+	Machine string `json:"machine"`
+	logbook.Line
+}
+
+func logsCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "logs [MACHINE...]", Short: "Print the latest output of the whole fleet, or of some machines"}
+	contains := cmd.Flags().String("contains", "", "only lines with this `text`, such as module=booking")
+	limit := cmd.Flags().IntP("lines", "n", 100, "how many lines to print")
+	following := cmd.Flags().BoolP("follow", "f", false, "go on printing new lines")
+	asJSON := cmd.Flags().Bool("json", false, "print a JSON object for each line")
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		fleet := fleetLogs{client: logbook.NewClient(o.Dialer), read: map[string]uint64{}, failing: map[string]bool{}}
+		defer fleet.client.Close()
+		status, err := o.Status(ctx)
+		if err != nil {
+			return err
+		}
+		machines, err := namedMachines(status.Machines, o.args)
+		if err != nil {
+			return err
+		}
+		for q := (logbook.Query{Contains: *contains, Limit: max(*limit, 0)}); ; q.Limit = followLimit {
+			for _, line := range fleet.next(ctx, machines, q) {
+				if !*asJSON {
+					fmt.Fprintf(o.out, "%s  %s\n", printable(line.Machine), printable(line.Text))
+				} else if err := json.NewEncoder(o.out).Encode(line); err != nil {
+					return err
+				}
+			}
+			if !*following {
+				return nil
+			}
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-time.After(time.Second):
+			}
+		}
+	})
+}
+
+// namedMachines returns the machines with the given names, or all for none.
+func namedMachines(all []admin.Machine, names []string) ([]admin.Machine, error) {
+	if len(names) == 0 {
+		return all, nil
+	}
+	var named []admin.Machine
+	for _, name := range names {
+		i := slices.IndexFunc(all, func(m admin.Machine) bool { return m.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no machine %q; `placewell status --machines` lists them", name)
+		}
+		named = append(named, all[i])
+	}
+	return named, nil
+}
+
+// fleetLogs remembers how far each machine's log has been read.
+type fleetLogs struct {
+	client  logbook.Client
+	mu      sync.Mutex
+	read    map[string]uint64
+	failing map[string]bool
+}
+
+// next returns the last q.Limit of the lines that are new since the last call.
+func (f *fleetLogs) next(ctx context.Context, machines []admin.Machine, q logbook.Query) (all []machineLine) {
+	var group errgroup.Group
+	group.SetLimit(128)
+	for _, m := range machines {
+		f.mu.Lock()
+		own := logbook.Query{After: f.read[m.Name], Contains: q.Contains, Limit: q.Limit}
+		f.mu.Unlock()
+		group.Go(func() error {
+			limited, cancel := context.WithTimeout(ctx, logsTimeout)
+			defer cancel()
+			lines, err := f.client.Search(limited, m.Address, own)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			if err != nil && !f.failing[m.Name] && ctx.Err() == nil {
+				fmt.Fprintf(os.Stderr, "no logs from %s: %v\n", printable(m.Name), err)
+			}
+			f.failing[m.Name] = err != nil
+			for _, line := range lines {
+				all, f.read[m.Name] = append(all, machineLine{m.Name, line}), line.Number
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // each failure has been reported
+	slices.SortStableFunc(all, func(a, b machineLine) int { return a.Time.Compare(b.Time) })
+	return all[max(0, len(all)-q.Limit):]
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
+
+	"github.com/placewell/placewell/internal/enrol"
+	"github.com/placewell/placewell/internal/manager"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/store"
+)
+
+// member is what the commands that start a server have in common.
+type member struct {
+	enrol.Member
+	listener net.Listener
+	// address is the one that other members dial.
+	address string
+}
+
+// serve makes cmd one that starts a server with the given role and default port.
+func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Command, member) error) *cobra.Command {
+	flags := cmd.Flags()
+	credential := flags.String("credential", string(role)+".json", "the `file` from \"placewell init\"")
+	dir := flags.String("dir", "", "the `directory` for this server's data (required)")
+	listen := flags.String("listen", ":"+port, "the `address` on which to listen for other members")
+	advertise := flags.String("advertise", "", "the `address` that they should dial (default: --listen, or this host's name)")
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		file, err := enrol.Load(*credential, role)
+		if err != nil {
+			return err
+		}
+		lock, err := lockDir(*dir)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		listener, err := net.Listen("tcp", *listen)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		m := member{Member: enrol.Member{File: file, Dir: *dir}, listener: listener}
+		if ip := listener.Addr().(*net.TCPAddr).IP; !ip.IsUnspecified() {
+			m.From = ip.String()
+		}
+		if m.address, err = advertised(*advertise, *listen, listener); err != nil {
+			return err
+		}
+		m.Name = m.address
+		return run(cmd, m)
+	}
+	return cmd
+}
+
+// advertised returns the address at which others reach a listener.
+func advertised(given, listen string, listener net.Listener) (string, error) {
+	if given != "" {
+		return given, enrol.CheckAddresses([]string{given})
+	}
+	bound := listener.Addr().(*net.TCPAddr)
+	host, _, err := net.SplitHostPort(listen)
+	if bound.IP.IsUnspecified() {
+		host, err = os.Hostname()
+	}
+	return net.JoinHostPort(host, fmt.Sprint(bound.Port)), err
+}
+
+// lockDir keeps a second server out of dir for as long as the file is open.
+func lockDir(dir string) (*os.File, error) {
+	if dir == "" {
+		return nil, errors.New("--dir is required")
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("another server is using %s: %w", dir, err)
+	}
+	return lock, nil
+}
+
+func managerCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "manager --dir DIR", Short: "Run one replica of the manager"}
+	return serve(cmd, pki.Manager, "7400", func(cmd *cobra.Command, m member) error {
+		authority, err := m.File.Authority()
+		if err != nil {
+			return err
+		}
+		credential, err := enrol.SelfSigned(cmd.Context(), authority, m.Name)
+		if err != nil {
+			return err
+		}
+		return manager.Run(cmd.Context(), manager.Config{
+			Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: m.File.Managers,
+			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From},
+			Register: func(server *rpc.Server) { enrol.Serve(server, authority) },
+		})
+	})
+}
+
+func storeCommand() *cobra.Command {
+	const postgresEnv = "PLACEWELL_POSTGRES"
+	cmd := &cobra.Command{Use: "store --dir DIR (--replicas A,B,C | --postgres URL)", Short: "Run one server of a store shard"}
+	replicas := cmd.Flags().StringSlice("replicas", nil, "the `addresses` of all the shard's replicas, this one included")
+	postgres := cmd.Flags().String("postgres", "", "keep the shard in PostgreSQL, at this connection `string` (default $"+postgresEnv+")")
+	return serve(cmd, pki.Store, "7410", func(cmd *cobra.Command, m member) error {
+		database := cmp.Or(*postgres, os.Getenv(postgresEnv))
+		if (database == "") == (len(*replicas) == 0) {
+			return errors.New("give either --replicas or --postgres")
+		}
+		credential, err := m.Join(cmd.Context())
+		if err != nil {
+			return err
+		}
+		return store.Run(cmd.Context(), store.Config{
+			Dir: filepath.Join(m.Dir, "shard"), Listener: m.listener, Address: m.address, Replicas: *replicas, Postgres: database,
+			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From},
+		})
+	})
+}

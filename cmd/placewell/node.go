@@ -1,0 +1,89 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+	"net"
+	"os"
+	"runtime"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/logbook"
+	"github.com/placewell/placewell/internal/node"
+	"github.com/placewell/placewell/internal/pki"
+)
+
+const mib = 1 << 20
+
+func nodeCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "node --dir DIR",
+		Short: "Run a machine's gateway and its share of the program",
+		Long: `Run a machine's gateway and its share of the program.
+
+The program's processes listen on the 32 ports after --listen. On SIGTERM the
+node has its modules moved elsewhere and finishes its requests before it exits.`,
+	}
+	var machine control.Machine
+	flags := cmd.Flags()
+	flags.StringVar(&machine.Name, "name", "", "the machine's name, unique in the cluster (default: the host's)")
+	flags.StringVar(&machine.Zone, "zone", "", "the zone that fails with it; replicas are spread over zones")
+	flags.StringSliceVar(&machine.Labels, "label", nil, "a `label` that modules may require")
+	flags.Float64Var(&machine.Cores, "cores", float64(runtime.GOMAXPROCS(0)), "the cores that each of its processes may use")
+	memory := flags.Float64("module-memory-mib", 0, "the live heap that one version's modules may hold (default: what lets two versions fit)")
+	address := flags.String("http", ":8080", "the `address` on which to serve clients")
+	certificate := flags.String("tls-cert", "", "serve clients over TLS, with this PEM `file`; it is read again when it changes")
+	key := flags.String("tls-key", "", "the PEM `file` with the key of --tls-cert")
+	return serve(cmd, pki.Node, "7420", func(cmd *cobra.Command, m member) (err error) {
+		if !(machine.Cores > 0 && *memory >= 0) {
+			return errors.New("--cores and --module-memory-mib must be positive")
+		}
+		runtime.GOMAXPROCS(int(math.Ceil(machine.Cores)))
+		if machine.ModuleMemory = int64(*memory * mib); *memory == 0 {
+			if machine.ModuleMemory, err = moduleMemory(1); err != nil {
+				return err
+			}
+		}
+		config := node.Config{Members: m.listener, Logs: logbook.New(os.Stderr)}
+		slog.SetDefault(slog.New(slog.NewTextHandler(config.Logs.Writer(0), nil)))
+		scheme := "http://"
+		if *certificate != "" || *key != "" {
+			scheme = "https://"
+			if config.TLS, err = node.ClientTLS(*certificate, *key); err != nil {
+				return err
+			}
+		}
+		if config.Clients, err = net.Listen("tcp", *address); err != nil {
+			return err
+		}
+		defer config.Clients.Close()
+		gateway := config.Clients.Addr().(*net.TCPAddr)
+		host, _, _ := net.SplitHostPort(m.address)
+		if !gateway.IP.IsUnspecified() {
+			host = gateway.IP.String()
+		}
+		hostname, _ := os.Hostname() // the advertised address names the machine well enough without it
+		machine.Name = cmp.Or(machine.Name, hostname, m.address)
+		machine.Address, machine.Gateway = m.address, scheme+net.JoinHostPort(host, fmt.Sprint(gateway.Port))
+		m.Name = machine.Name
+		config.Machine, config.Member = machine, m.Member
+		return node.Run(cmd.Context(), config)
+	})
+}
+
+// moduleMemory returns what one version's modules may hold, if that many nodes
+// share this host, so that two versions, their garbage and the system all fit.
+func moduleMemory(nodes int) (int64, error) {
+	total, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+	if err != nil {
+		return 0, fmt.Errorf("cannot tell how much memory there is; pass --module-memory-mib: %w", err)
+	}
+	share := int64(total) / int64(nodes)
+	return max((share-512*mib)*4/9, share/8), nil
+}

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/planner"
+)
+
+const (
+	// leaderWait is how long status looks for a leader before it says why there is none.
+	leaderWait = 5 * time.Second
+	// A list in a summary has at most shortList items.
+	shortList = 12
+)
+
+func statusCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "status", Short: "Show the version, the machines, the groups of modules and the traffic", Args: cobra.NoArgs}
+	everyMachine := cmd.Flags().Bool("machines", false, "list every machine, not only those in trouble")
+	return query(cmd, func(ctx context.Context, o operator) (admin.Status, error) {
+		o.Patience = leaderWait
+		return o.Status(ctx)
+	}, func(out io.Writer, s admin.Status) {
+		showSummary(out, s)
+		showMachines(out, s.Machines, *everyMachine || len(s.Machines) <= shortList)
+		showPlacement(out, s)
+		showRoutes(out, s.Routes)
+		showRollouts(out, s.Rollouts[max(0, len(s.Rollouts)-3):])
+	})
+}
+
+func showSummary(out io.Writer, s admin.Status) {
+	if s.Serving == 0 {
+		fmt.Fprintln(out, "serving   nothing yet")
+	} else {
+		fmt.Fprintln(out, "serving   version", s.Serving)
+	}
+	for _, m := range s.Managers {
+		fmt.Fprintln(out, "manager  ", strings.TrimSpace(m.Address+" "+m.State+" "+m.Waiting))
+	}
+	if s.Stores == nil {
+		fmt.Fprintln(out, "store     no shard yet; see `placewell shard add`")
+	} else {
+		for _, servers := range s.Stores.Shards {
+			fmt.Fprintln(out, "shard    ", strings.Join(servers, ","))
+		}
+	}
+	states := map[string]uint64{}
+	for _, m := range s.Machines {
+		states[m.State]++
+	}
+	fmt.Fprintln(out, "machines ", counts(states))
+	showControls(out, s.Controls)
+	if s.Pending != "" {
+		fmt.Fprintln(out, "moving   ", printable(s.Pending))
+	}
+	if s.Problem != "" {
+		fmt.Fprintln(out, "PROBLEM  ", printable(s.Problem))
+	}
+	fmt.Fprintln(out)
+}
+
+func showMachines(out io.Writer, machines []admin.Machine, all bool) {
+	t := newTable(out, "MACHINE", "STATE", "CPU", "GATEWAY", "PROCESSES", "PROBLEM")
+	defer t.end()
+	for _, m := range machines {
+		var processes []string
+		problem := m.Problem
+		for _, p := range m.Processes {
+			processes = append(processes, fmt.Sprintf("v%d with %d modules", p.Version, len(p.Modules)))
+			if p.Crashes > 0 {
+				problem += fmt.Sprintf(" v%d has crashed %d times", p.Version, p.Crashes)
+			}
+			problem = strings.TrimSpace(problem + " " + p.Problem)
+		}
+		if all || m.State != admin.MachineUp || problem != "" {
+			t.row(m.Name, m.State, fmt.Sprintf("%.0f%%", 100*m.CPU), m.Gateway, strings.Join(processes, ", "), problem)
+		}
+	}
+}
+
+func showPlacement(out io.Writer, s admin.Status) {
+	shapes := newTable(out, "READY", "MEMORY", "MODULES THAT SHARE A PROCESS")
+	for _, shape := range s.Shapes {
+		shapes.row(fmt.Sprintf("%d/%d", shape.Ready, shape.Replicas), mebibytes(shape.Memory), strings.Join(shape.Modules, " "))
+	}
+	shapes.end()
+	edges := newTable(out, "HOTTEST REMOTE EDGES", "REMOTE/S", "ALL/S")
+	for _, e := range s.HotEdges {
+		edges.row(e.From+" -> "+e.To, fmt.Sprintf("%.1f", e.RemotePerSecond), fmt.Sprintf("%.1f", e.PerSecond))
+	}
+	edges.end()
+}
+
+func showRoutes(out io.Writer, routes []admin.Route) {
+	t := newTable(out, "ROUTE", "REQUESTS/S", "P50 MS", "P99 MS", "REMOTE CALLS", "RECENT OUTCOMES")
+	defer t.end()
+	for _, route := range routes {
+		r := route.Recent
+		t.row(route.Pattern, fmt.Sprintf("%.1f", r.PerSecond), fmt.Sprintf("%.1f", r.P50MS), fmt.Sprintf("%.1f", r.P99MS),
+			fmt.Sprintf("%.2f", r.RemoteCalls), counts(r.Outcomes))
+	}
+}
+
+func explainCommand() *cobra.Command {
+	return query(&cobra.Command{Use: "explain MODULE", Short: "Say why a module is where it is", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, o operator) (planner.Explanation, error) { return o.Explain(ctx, o.args[0]) },
+		func(out io.Writer, e planner.Explanation) {
+			machines := strings.Join(e.Machines[:min(len(e.Machines), shortList)], " ")
+			if len(e.Machines) > shortList {
+				machines += fmt.Sprintf(" and %d more", len(e.Machines)-shortList)
+			}
+			fmt.Fprintf(out, "%s holds %s and starts in %s\nruns on: %s\n", e.Module, mebibytes(e.Memory), e.StartTime.Round(time.Millisecond), printable(machines))
+			for _, reason := range e.Reasons {
+				fmt.Fprintln(out, "-", printable(reason))
+			}
+			if e.Pending != "" {
+				fmt.Fprintln(out, "pending:", printable(e.Pending))
+			}
+		})
+}
+
+func mebibytes(bytes int64) string { return fmt.Sprintf("%.1f MiB", float64(bytes)/mib) }
+
+func counts(byName map[string]uint64) string {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		parts = append(parts, fmt.Sprintf("%d %s", byName[name], name))
+	}
+	if len(parts) == 0 {
+		return "none"
+	}
+	return strings.Join(parts, ", ")
+}

@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/admin"
+)
+
+// steer makes cmd set one of the operator's controls, or with --undo clear it.
+func steer(cmd *cobra.Command, set func(ctx context.Context, o operator, on bool) (admin.Controls, error)) *cobra.Command {
+	undo := cmd.Flags().Bool("undo", false, "reverse it")
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		controls, err := set(ctx, o, !*undo)
+		if err == nil && !showControls(o.out, controls) {
+			fmt.Fprintln(o.out, "placement is free")
+		}
+		return err
+	})
+}
+
+// showControls reports whether there was anything to show.
+func showControls(out io.Writer, c admin.Controls) bool {
+	if c.Frozen {
+		fmt.Fprintln(out, "placement is frozen")
+	}
+	for _, pair := range c.Apart {
+		fmt.Fprintf(out, "%s and %s are kept apart\n", pair[0], pair[1])
+	}
+	if len(c.Drained) > 0 {
+		fmt.Fprintln(out, "drained:", printable(strings.Join(c.Drained, " ")))
+	}
+	return c.Frozen || len(c.Apart)+len(c.Drained) > 0
+}
+
+func freezeCommand() *cobra.Command {
+	return steer(&cobra.Command{Use: "freeze", Short: "Stop moving modules, except for repairs and drains", Args: cobra.NoArgs},
+		func(ctx context.Context, o operator, on bool) (admin.Controls, error) { return o.Freeze(ctx, on) })
+}
+
+func apartCommand() *cobra.Command {
+	return steer(&cobra.Command{Use: "apart MODULE MODULE", Short: "Keep two modules out of the same process", Args: cobra.ExactArgs(2)},
+		func(ctx context.Context, o operator, on bool) (admin.Controls, error) {
+			return o.KeepApart(ctx, o.args[0], o.args[1], on)
+		})
+}
+
+func drainCommand() *cobra.Command {
+	return steer(&cobra.Command{Use: "drain MACHINE", Short: "Move every module off a machine, and wait until it is empty", Args: cobra.ExactArgs(1)},
+		func(ctx context.Context, o operator, on bool) (admin.Controls, error) {
+			controls, err := o.Drain(ctx, o.args[0], on)
+			if err == nil && on {
+				err = awaitDrained(ctx, o, o.args[0])
+			}
+			return controls, err
+		})
+}
+
+func awaitDrained(ctx context.Context, o operator, machine string) error {
+	for shown := ""; ; time.Sleep(250 * time.Millisecond) {
+		status, err := o.Status(ctx)
+		if err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(status.Machines, func(m admin.Machine) bool { return m.Name == machine && m.State == admin.MachineDraining }) {
+			return nil
+		}
+		if waiting := strings.TrimSpace(status.Pending + " " + status.Problem); waiting != shown && waiting != "" {
+			shown = waiting
+			fmt.Fprintln(o.out, "waiting:", printable(waiting))
+		}
+	}
+}

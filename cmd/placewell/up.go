@@ -1,0 +1,95 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/local"
+)
+
+func upCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "up [PROGRAM]",
+		Short: "Run a whole cluster on this host until Ctrl-C, and deploy PROGRAM to it",
+		Long: `Run a whole cluster on this host, as separate processes on loopback, until Ctrl-C.
+
+PROGRAM is a binary or the directory of a main package. Other commands that are
+given in this directory meanwhile go to this cluster. Its data ends with it.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	var options local.Options
+	flags := cmd.Flags()
+	flags.IntVar(&options.Machines, "machines", 3, "the number of nodes")
+	flags.IntVar(&options.Managers, "managers", 3, "the number of managers")
+	flags.IntVar(&options.Shards, "shards", 1, "the number of store shards, of three replicas each")
+	flags.Float64Var(&options.ModuleMemoryMiB, "module-memory-mib", 0, "what one version's modules may hold on each node (default: a share of this host)")
+	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if options.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+		if options.ModuleMemoryMiB == 0 {
+			bytes, err := moduleMemory(max(options.Machines, 1))
+			if err != nil {
+				return err
+			}
+			options.ModuleMemoryMiB = float64(bytes / mib)
+		}
+		cluster, err := local.Start(cmd.Context(), options)
+		if err != nil {
+			return err
+		}
+		defer cluster.Close()
+		forget, err := leaveCredential(cluster.Credential())
+		if err != nil {
+			return err
+		}
+		defer forget()
+		out := cmd.OutOrStdout()
+		fmt.Fprintln(out, "logs:", filepath.Join(cluster.Dir, "logs"))
+		if len(args) == 1 {
+			deploy := rootCommand()
+			deploy.SetArgs([]string{"deploy", "--credential", cluster.Credential(), "--", args[0]})
+			if err := deploy.ExecuteContext(cmd.Context()); err != nil {
+				return err
+			}
+		}
+		fmt.Fprintln(out, "gateways:", strings.Join(cluster.Gateways(), " "))
+		fmt.Fprintln(out, "Try `placewell status` or `placewell deploy` in this directory. Ctrl-C stops the cluster.")
+		for {
+			select {
+			case <-cmd.Context().Done():
+				return nil
+			case <-time.After(time.Second):
+			}
+			for _, m := range cluster.Members() {
+				if err := m.Err(); err != nil {
+					fmt.Fprintln(cmd.ErrOrStderr(), err)
+					m.Kill() // so that it is reported once; the others carry on
+				}
+			}
+		}
+	}
+	return cmd
+}
+
+// leaveCredential links the cluster's credential to where other commands look.
+func leaveCredential(path string) (forget func(), err error) {
+	if _, err := os.Stat(localCredential); err == nil {
+		return nil, errors.New(localCredential + " exists: is `placewell up` already running in this directory?")
+	}
+	forget = func() {
+		os.Remove(localCredential)
+		os.Remove(filepath.Dir(localCredential))
+	}
+	forget() // a link to a cluster that was killed leads nowhere
+	if err := os.MkdirAll(filepath.Dir(localCredential), 0o700); err != nil {
+		return nil, err
+	}
+	return forget, os.Symlink(path, localCredential)
+}

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// leaseKeeper gives a lease.Holder its clock and its connection.
+type leaseKeeper struct {
+	// publish is called with mu held, so that rights arrive in order.
+	publish func(lease.Rights)
+	granted chan struct{}
+
+	mu     sync.Mutex
+	holder *lease.Holder
+}
+
+func newLeaseKeeper(self control.Incarnation, publish func(lease.Rights)) *leaseKeeper {
+	return &leaseKeeper{publish: publish, granted: make(chan struct{}, 1), holder: lease.NewHolder(self)}
+}
+
+// renew asks at once, and then whenever the holder is due. Each request runs in
+// calls, so that none waits for an earlier reply.
+func (k *leaseKeeper) renew(ctx context.Context, conn *rpc.Conn, calls *errgroup.Group) error {
+	for ctx.Err() == nil {
+		k.mu.Lock()
+		request := k.holder.Ask(clock.Now())
+		k.mu.Unlock()
+		calls.Go(func() error {
+			grant, err := lease.Renew.Call(ctx, conn, request)
+			if err == nil {
+				k.take(grant)
+			}
+			return err
+		})
+		k.awaitDue(ctx)
+	}
+	return ctx.Err()
+}
+
+func (k *leaseKeeper) take(grant lease.Grant) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.holder.Take(clock.Now(), grant)
+	k.publish(k.holder.Rights())
+	select {
+	case k.granted <- struct{}{}:
+	default:
+	}
+}
+
+func (k *leaseKeeper) awaitDue(ctx context.Context) {
+	for ctx.Err() == nil {
+		k.mu.Lock()
+		left := k.holder.Due().Sub(clock.Now())
+		k.mu.Unlock()
+		if left <= 0 {
+			return
+		}
+		select {
+		case <-ctx.Done():
+		case <-k.granted:
+		case <-time.After(left):
+		}
+	}
+}
