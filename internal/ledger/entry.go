@@ -9,8 +9,8 @@ import (
 	"github.com/placewell/placewell/internal/kv"
 )
 
-// Space is the ledger's part of the store.
-const Space = "\x00ledger"
+// Space is the ledger's part of the store. No table can have this name.
+const Space = "~ledger"
 
 // Key names the record of an idempotency key. Scope is the caller's identity, or
 // empty if all callers share their keys.
