@@ -26,7 +26,7 @@ import (
 	"github.com/placewell/placewell/internal/table"
 )
 
-// ErrDelete, returned by the function given to Update, deletes the record.
+// ErrDelete deletes the record, if the function given to Update returns it.
 // Update then returns the zero value and no error.
 var ErrDelete = table.ErrDelete
 

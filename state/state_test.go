@@ -61,10 +61,11 @@ func TestValuesThatCouldNotBeReadBackAreNotStored(t *testing.T) {
 		deep = &booking{Parent: deep}
 	}
 	for want, value := range map[string]booking{
-		"cycle":  *cycle,
-		"nested": *deep,
-		"limit":  {Name: strings.Repeat("x", 1<<20)},
-		"year":   {When: time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)},
+		"cycle":   *cycle,
+		"nested":  *deep,
+		"limit":   {Name: strings.Repeat("x", 1<<20)},
+		"minutes": {When: time.Date(1900, 1, 1, 0, 0, 0, 0, time.FixedZone("PMT", 561))},
+		"year":    {When: time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC)},
 	} {
 		err := bookings.Put(ctx, "k", value)
 		if err == nil || !strings.Contains(err.Error(), want) || errors.Is(err, outcome.ErrRefused) {

@@ -77,7 +77,7 @@ func (d *decoder) values(p *program, first unsafe.Pointer, n int) {
 			rest := d.data[d.next:]
 			switch {
 			case o.code == opBytes && o.length <= len(rest):
-				copy(unsafe.Slice((*byte)(at), o.length), rest)
+				move(at, unsafe.Pointer(&rest[0]), o.length)
 				d.next += o.length
 			case o.code == opString && len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < min(len(rest), len(d.chunk)-d.used+1):
 				d.next += 1 + int(rest[0])

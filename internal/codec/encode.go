@@ -36,44 +36,46 @@ func encode(buf []byte, p *program, v unsafe.Pointer) ([]byte, error) {
 	return out, nil
 }
 
-// values appends n neighbouring values. It is the hot loop: the common leaves
-// are handled here, and the buffer stays in registers.
+// values appends n neighbouring values. It is the hot loop: it handles the common
+// leaves itself while the buffer has room.
 func (e *encoder) values(buf []byte, p *program, first unsafe.Pointer, n int) []byte {
 	if p.raw {
 		return append(buf, unsafe.Slice((*byte)(first), n*int(p.size))...)
 	}
+	ops, size := p.ops, p.size
 	for i := range uintptr(n) {
-		for j := range p.ops {
-			o := &p.ops[j]
-			at := unsafe.Add(first, i*p.size+o.offset)
-			switch o.code {
-			case opBytes, opBool:
-				buf = appendBytes(buf, at, o.length)
-			case opString:
+		for j := range ops {
+			o := &ops[j]
+			at, end := unsafe.Add(first, i*size+o.offset), len(buf)
+			if o.code <= opBool && o.length < cap(buf)-end {
+				buf = buf[:end+o.length]
+				move(unsafe.Pointer(&buf[end]), at, o.length)
+			} else if o.code == opString && len(*(*string)(at)) < min(0x80, cap(buf)-end-1) {
 				s := *(*string)(at)
-				if len(s) > e.limit-len(buf) {
-					e.fail(ErrTooLarge)
-					return buf
-				}
+				buf = buf[:end+1+len(s)]
+				buf[end] = byte(len(s))
 				e.stringBytes += len(s)
-				buf = binary.AppendUvarint(buf, uint64(len(s)))
-				buf = appendBytes(buf, unsafe.Pointer(unsafe.StringData(s)), len(s))
-			default:
-				if buf = e.composite(buf, o, at); e.err != nil {
-					return buf
-				}
+				move(unsafe.Add(unsafe.Pointer(&buf[end]), 1), unsafe.Pointer(unsafe.StringData(s)), len(s))
+			} else if buf = e.leaf(buf, o, at); e.err != nil {
+				return buf
 			}
 		}
 	}
 	return buf
 }
 
-func appendBytes(buf []byte, from unsafe.Pointer, n int) []byte {
-	return append(buf, unsafe.Slice((*byte)(from), n)...)
-}
-
-func (e *encoder) composite(buf []byte, o *op, at unsafe.Pointer) []byte {
+func (e *encoder) leaf(buf []byte, o *op, at unsafe.Pointer) []byte {
 	switch o.code {
+	case opBytes, opBool:
+		return append(buf, unsafe.Slice((*byte)(at), o.length)...)
+	case opString:
+		s := *(*string)(at)
+		if len(s) > e.limit-len(buf) {
+			e.fail(ErrTooLarge)
+			return buf
+		}
+		e.stringBytes += len(s)
+		return append(binary.AppendUvarint(buf, uint64(len(s))), s...)
 	case opArray:
 		return e.values(buf, o.elem, at, o.length)
 	case opSlice:

@@ -108,6 +108,18 @@ func (p *program) reachesString(seen map[*program]bool) bool {
 // value returns the leaf at p, which can be set even if its field is unexported.
 func (o *op) value(p unsafe.Pointer) reflect.Value { return reflect.NewAt(o.typ, p).Elem() }
 
+// move copies n bytes. It is inlined, so the commonest sizes make no call.
+func move(to, from unsafe.Pointer, n int) {
+	switch n {
+	case 16:
+		*(*[16]byte)(to) = *(*[16]byte)(from)
+	case 8:
+		*(*[8]byte)(to) = *(*[8]byte)(from)
+	default:
+		copy(unsafe.Slice((*byte)(to), n), unsafe.Slice((*byte)(from), n))
+	}
+}
+
 // sliceHeader is the layout of every slice.
 type sliceHeader struct {
 	data     unsafe.Pointer

@@ -17,6 +17,7 @@ type item struct {
 	Name  string
 }
 
+//nolint:unused // filled by reflection
 type padded struct {
 	A byte
 	B int64
@@ -34,6 +35,8 @@ type tree[T any] struct {
 }
 
 // decimal has the layout of the common decimal packages.
+//
+//nolint:unused // filled by reflection
 type decimal struct {
 	value *big.Int
 	exp   int32
@@ -57,7 +60,7 @@ type everything struct {
 	Tree    tree[string]
 	Null    sql.NullString
 	Complex complex128
-	hidden  []int
+	hidden  []int //nolint:unused // filled by reflection
 	When    time.Time
 	Maybe   *time.Time
 	Amount  decimal

@@ -1,8 +1,10 @@
 package table
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math"
 	"reflect"
@@ -17,14 +19,9 @@ import (
 const maxNesting = 256
 
 var (
-	// Equal values encode alike, which is how a write of no change is spotted.
-	encoding = must(cbor.EncOptions{
-		Sort:       cbor.SortBytewiseLexical,
-		NaNConvert: cbor.NaNConvertNone,
-		InfConvert: cbor.InfConvertNone,
-		Time:       cbor.TimeRFC3339Nano,
-		OmitEmpty:  cbor.OmitEmptyGoValue,
-	}.EncMode())
+	encoding = encodingWith(cbor.TimeRFC3339Nano)
+	// exact is for comparing values: it keeps every instant, but no offset.
+	exact = encodingWith(cbor.TimeRFC3339NanoUTC)
 	// A record's size already bounds its arrays and maps.
 	decoding = must(cbor.DecOptions{
 		MaxNestedLevels:   maxNesting,
@@ -35,6 +32,18 @@ var (
 		ExtraReturnErrors: cbor.ExtraDecErrorUnknownField,
 	}.DecMode())
 )
+
+// encodingWith returns a mode in which equal values encode alike, which is how a
+// write of no change is spotted.
+func encodingWith(times cbor.TimeMode) cbor.EncMode {
+	return must(cbor.EncOptions{
+		Sort:       cbor.SortBytewiseLexical,
+		NaNConvert: cbor.NaNConvertNone,
+		InfConvert: cbor.InfConvertNone,
+		Time:       times,
+		OmitEmpty:  cbor.OmitEmptyGoValue,
+	}.EncMode())
+}
 
 func must[T any](mode T, err error) T {
 	if err != nil {
@@ -49,6 +58,8 @@ type format struct {
 	typ reflect.Type
 	// readBack is set if some values encode and then do not decode.
 	readBack bool
+	// times is set if it holds a time.Time.
+	times bool
 	// cycles, set for a recursive type, finds what would make CBOR recurse for ever.
 	cycles *codec.Dynamic
 }
@@ -60,7 +71,7 @@ func newFormat(t reflect.Type, number uint64) (*format, error) {
 		return nil, err
 	}
 	hash := sha256.Sum256(fmt.Appendf(nil, "%d %s", number, shape))
-	f := &format{typ: t, readBack: w.recursive || w.opaque}
+	f := &format{typ: t, readBack: w.recursive || w.opaque, times: w.times}
 	f.Form = schema.Form{ID: schema.ID(binary.BigEndian.Uint64(hash[:])), Label: t.String()}
 	if number != 0 {
 		f.Label += fmt.Sprintf(" number %d", number)
@@ -81,12 +92,26 @@ func (f *format) encode(value any) (data []byte, err error) {
 		data, err = encoding.Marshal(value)
 	}
 	if err == nil && f.readBack {
-		err = decoding.Unmarshal(data, f.zero())
+		err = f.verify(value, data)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("this %s cannot be stored: %w", f.Label, err)
 	}
 	return data, nil
+}
+
+// verify checks that data reads back, and with the times that value has.
+func (f *format) verify(value any, data []byte) error {
+	back := f.zero()
+	if err := decoding.Unmarshal(data, back); err != nil || !f.times {
+		return err
+	}
+	before, errBefore := exact.Marshal(value)
+	after, errAfter := exact.Marshal(back)
+	if err := errors.Join(errBefore, errAfter); err != nil || bytes.Equal(before, after) {
+		return err
+	}
+	return errors.New("it would read back differently, as a time does whose zone is not a whole number of minutes from UTC")
 }
 
 func (f *format) decode(data []byte) (any, error) {

@@ -23,7 +23,8 @@ type shapeWriter struct {
 	// open holds the types being described, to which a recursive type refers.
 	open []reflect.Type
 	// opaque is set if some part is encoded by rules other than its structure.
-	opaque, recursive bool
+	opaque           bool
+	recursive, times bool
 }
 
 // marshallers holds the pairs of interfaces that CBOR uses, in its order.
@@ -45,7 +46,7 @@ func (w *shapeWriter) shape(t reflect.Type, path string) (string, error) {
 	defer func() { w.open = w.open[:len(w.open)-1] }()
 
 	if t == reflect.TypeFor[time.Time]() || t == reflect.TypeFor[big.Int]() {
-		w.opaque = true
+		w.opaque, w.times = true, w.times || t == reflect.TypeFor[time.Time]()
 		return t.String(), nil
 	}
 	for _, pair := range marshallers {

@@ -11,7 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/kv"
 )
 
-// ErrDelete, returned by an update function, deletes the record.
+// ErrDelete deletes the record, if an update function returns it.
 var ErrDelete = errors.New("delete this record")
 
 // Get returns the value of key, and whether there is one. In this and the other
