@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,13 +9,33 @@ import (
 	"github.com/placewell/placewell/internal/control"
 )
 
-// Heard records a holder's word that every version up to drained is closed and
-// has no request in flight at its gateway, and that every version up to exited
-// has no process on its node and never will.
-func (g *Grantor) Heard(id control.Incarnation, drained, exited control.Version) {
-	if r := g.holders[id]; r != nil {
+// Heard notes which versions a holder has finished with. That never changes
+// back, so statuses may come in any order.
+func (g *Grantor) Heard(status control.Status) {
+	if r := g.holders[status.Machine.Incarnation]; r != nil {
+		drained, exited := finished(status)
 		r.drained, r.exited = max(r.drained, drained), max(r.exited, exited)
 	}
+}
+
+// finished returns the versions up to which a node has no request in flight,
+// and no process, for good.
+func finished(status control.Status) (drained, exited control.Version) {
+	exited = max(status.Oldest, 1) - 1
+	versions := slices.SortedFunc(slices.Values(status.Versions), func(a, b control.VersionStatus) int {
+		return cmp.Compare(a.Version, b.Version)
+	})
+	if len(versions) > 0 {
+		exited = min(exited, max(versions[0].Version, 1)-1)
+	}
+	drained = exited
+	for _, v := range versions {
+		if !v.Drained {
+			break
+		}
+		drained = v.Version
+	}
+	return drained, exited
 }
 
 // Opens returns the instant of the latest cut, or a later one if that is unknown.

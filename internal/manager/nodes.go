@@ -1,10 +1,8 @@
 package manager
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -106,35 +104,14 @@ func (s *session) renew(ctx context.Context, request lease.Request) (lease.Grant
 }
 
 func (s *session) tell(_ context.Context, status control.Status) (control.None, error) {
-	drained, exited := finished(status)
 	s.mu.Lock()
-	s.driver.Leases.Heard(status.Machine.Incarnation, drained, exited)
+	s.driver.Leases.Heard(status)
 	s.mu.Unlock()
 	if err := s.link.Tell(&status); err != nil {
 		return control.None{}, err
 	}
 	s.toldOnce.Do(func() { close(s.told) })
 	return control.None{}, nil
-}
-
-// finished returns the versions up to which a node has no request in flight,
-// and no process, for good.
-func finished(status control.Status) (drained, exited control.Version) {
-	exited = max(status.Oldest, 1) - 1
-	versions := slices.SortedFunc(slices.Values(status.Versions), func(a, b control.VersionStatus) int {
-		return cmp.Compare(a.Version, b.Version)
-	})
-	if len(versions) > 0 {
-		exited = min(exited, max(versions[0].Version, 1)-1)
-	}
-	drained = exited
-	for _, v := range versions {
-		if !v.Drained {
-			break
-		}
-		drained = v.Version
-	}
-	return drained, exited
 }
 
 func (s *session) watch(ctx context.Context, last uint64) (control.Orders, error) {
