@@ -1,0 +1,85 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/rollout"
+)
+
+// judge checks the promises against true time and the true log.
+type judge struct {
+	// timeouts has an entry for each version whose cut has committed.
+	timeouts map[control.Version]time.Duration
+	admitted map[control.Version]*span
+	// newest is the highest version admitted, and highest the highest given out.
+	newest, highest control.Version
+	// Versions up to lost ran before a restore, and so are owed no drain. Those
+	// below gone have been declared gone.
+	lost, gone control.Version
+	// numbers holds the version of each command that was logged.
+	numbers       map[string]control.Version
+	cuts, refused int
+}
+
+// span is the first and last admission to a version, and when its requests end.
+type span struct{ first, last, busyUntil time.Duration }
+
+func widen(spans map[control.Version]*span, v control.Version, now, ends time.Duration) {
+	if spans[v] == nil {
+		spans[v] = &span{first: now}
+	}
+	spans[v].last, spans[v].busyUntil = now, max(spans[v].busyUntil, ends)
+}
+
+func (w *world) judgeAdmission(n *node, v control.Version) {
+	j := &w.judge
+	_, cut := j.timeouts[v]
+	w.require(cut, "one version: %d is admitted, and was never cut to", v)
+	w.require(v <= j.lost || v >= w.log.state.Floor, "one version: %d is admitted after its processes were told to exit", v)
+	w.require(v >= j.newest, "no going back: %d is admitted after %d", v, j.newest)
+	j.newest = max(j.newest, v)
+	w.judgeLease(n)
+}
+
+func (w *world) judgeLease(n *node) {
+	rights := n.holder.Rights()
+	longest := w.log.state.Lease*10/9 + time.Microsecond
+	w.require(n.until(rights.Until) <= max(n.reached+longest-w.now, 0), "control: a lease outlasts the last contact with the leader")
+	for _, v := range n.versions {
+		w.require(v >= w.judge.gone || rights.LeasedUntil(v) <= n.clock(), "gone: a process of %d is leased", v)
+	}
+}
+
+func (w *world) judgeCommit(next *rollout.State) {
+	j, state := &w.judge, w.log.state
+	w.require(next.Serving.Version >= state.Serving.Version && next.Floor >= state.Floor, "control: the log went back")
+	w.require(len(next.Versions()) <= 2, "more than two versions are to run")
+	for _, r := range next.Rollouts {
+		was := state.Find(r.ID)
+		if was.Version == 0 {
+			w.require(r.Version > j.highest && j.numbers[r.ID] == 0, "control: %s got version %d after %d", r.ID, r.Version, j.highest)
+			j.highest, j.numbers[r.ID] = r.Version, r.Version
+		}
+		if r.Phase == was.Phase {
+			continue
+		}
+		w.note("version %d is %v %s", r.Version, r.Phase, r.Reason)
+		w.require(r.Phase > was.Phase && (r.Phase != rollout.Dropped || was.Phase < rollout.Draining), "control: %v became %v", was.Phase, r.Phase)
+		switch r.Phase {
+		case rollout.Draining:
+			j.timeouts[r.Version] = r.Build.Timeout
+			j.cuts++
+		case rollout.Retiring:
+			blue := j.admitted[state.Blue.Version]
+			w.require(blue == nil || blue.busyUntil <= w.now, "drain: %d is retired with a request in flight", state.Blue.Version)
+		case rollout.Done:
+			w.require(state.Blue.Version == 0 || w.log.storeFloor >= r.Version, "gone: the store still takes the writes of %d", state.Blue.Version)
+			j.gone = state.Blue.Version + 1
+			for _, n := range slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.dead }) {
+				w.judgeLease(n)
+			}
+		}
+	}
+}

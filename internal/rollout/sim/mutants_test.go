@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"encoding/json"
+	"flag"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var mutate = flag.Bool("mutants", false, "rebuild the simulation over broken code, and require it to fail")
+
+// Each mutant replaces one piece of a source file, whose path is under internal.
+var mutants = []struct{ name, file, right, wrong string }{
+	{"rights are not shrunk", "lease/lease.go", "return d * slow / fast", "return d"},
+	{"waits are not stretched", "lease/lease.go", "return (d*fast + slow - 1) / slow", "return d"},
+	{"the lease is counted from receipt", "lease/holder.go", "sent.Add(g.Length)", "now.Add(g.Length)"},
+	{"blue is counted from receipt", "lease/holder.go", "sent.Add(right.For)", "now.Add(right.For)"},
+	{"green is counted from the send", "lease/holder.go", "now.Add(right.After)", "sent.Add(right.After)"},
+	{"a retired version stays leased", "lease/rights.go", "case v >= r.Floor:", "case true:"},
+	{"closed before green opens", "lease/rights.go", "v < r.Newer.Version && now >= r.Newer.From", "v < r.Newer.Version"},
+	{"rights are not capped", "lease/grantor.go", "end = min(end, g.limit)", ""},
+	{"a new leader opens green at once", "lease/grantor.go", "now.Add(Stretch(Lead))", "now"},
+	{"a new leader assumes no rights", "lease/grantor.go", "worst.admit = worst.lease", ""},
+	{"a new leader assumes no requests", "lease/grantor.go", ", oldAdmit: g.opens}", "}"},
+	{"a new leader assumes no processes", "lease/grantor.go", "worst.oldLease = worst.lease", ""},
+	{"a restored version is admitted", "lease/grantor.go", "g.serving == 0 || g.restored", "g.serving == 0"},
+	{"the drain ignores deadlines", "lease/waits.go", "r.oldAdmit.Add(Stretch(timeout))", "r.oldAdmit"},
+	{"holders are forgotten early", "lease/waits.go", "Stretch(timeout+g.length)", "0"},
+	{"an unlisted version has exited", "lease/waits.go", "exited = max(status.Oldest, 1) - 1", "exited = 1 << 62"},
+	{"the cut is logged early", "rollout/driver.go", "d.cutAt.Add(-lease.Lead)", "d.cutAt.Add(-3 * lease.Lead)"},
+	{"a command lifts the cap", "rollout/driver.go", "	d.state = next\n", "	d.state = next\n	d.Leases.Lift()\n"},
+	{"the store is not fenced", "rollout/driver.go", "facts.StoreFloor < r.Version", "false"},
+	{"a repeated command deploys twice", "rollout/changes.go", "s.Find(request.ID).Version != 0", "false"},
+	{"a restore reuses versions", "rollout/changes.go", "max(s.Last, highest) + 1", "s.Last + 1"},
+	{"a holder never asks again", "lease/holder.go", "wait = retryEvery", "return 1 << 52"},
+	{"grants skip the quorum round", "rollout/sim/leader_test.go", "l.quorum(func() {}, func() {\n", "l.after(0, func() {\n"},
+}
+
+func TestMutantsAreCaught(t *testing.T) {
+	if !*mutate {
+		t.Skip("it rebuilds the simulation many times; pass -mutants")
+	}
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			path, err := filepath.Abs(filepath.Join("..", "..", m.file))
+			check(t, err)
+			source, err := os.ReadFile(path)
+			check(t, err)
+			if n := strings.Count(string(source), m.right); n != 1 {
+				t.Fatalf("%s has %q %d times", m.file, m.right, n)
+			}
+			broken, overlay := filepath.Join(t.TempDir(), "broken.go"), filepath.Join(t.TempDir(), "overlay.json")
+			check(t, os.WriteFile(broken, []byte(strings.Replace(string(source), m.right, m.wrong, 1)), 0o600))
+			replace, err := json.Marshal(map[string]any{"Replace": map[string]string{path: broken}})
+			check(t, err)
+			check(t, os.WriteFile(overlay, replace, 0o600))
+
+			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "TestPromises", ".", "-seeds", "20000").CombinedOutput()
+			caught := regexp.MustCompile(`-seed \d+ at .*`).Find(output)
+			if caught == nil {
+				t.Fatalf("not caught:\n%s", output)
+			}
+			t.Logf("%s", caught)
+		})
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
