@@ -65,12 +65,8 @@ func (in *Injector) hopeless() string {
 			return "the group of " + group[0].Name + " has a dead replica and no majority that kept running"
 		}
 	}
-	var need float64
-	for _, m := range in.Workload.Modules {
-		need += m.MemoryMiB
-	}
 	left := len(in.Cluster.Machines) - in.count(in.Cluster.Machines, isLost)
-	if left == 0 || float64(left)*in.Workload.Machine.ModuleMemoryMiB < need {
+	if left == 0 || float64(left)*in.Workload.Machine.ModuleMemoryMiB < in.Workload.MemoryMiB() {
 		return "the modules do not fit the machines that are left"
 	}
 	return ""

@@ -49,6 +49,24 @@ func NewClient(urls []string) (*Client, error) {
 	return c, nil
 }
 
+// Gateways lists the URLs that the client was given.
+func (c *Client) Gateways() (urls []string) {
+	for _, g := range c.gateways {
+		urls = append(urls, g.url)
+	}
+	return urls
+}
+
+// Connect opens a connection to each gateway that will take one.
+func (c *Client) Connect() {
+	c.atEach(nil, func(g *gateway) error {
+		if conn, err := g.connection(); err == nil {
+			g.release(conn)
+		}
+		return nil
+	})
+}
+
 // Close closes the idle connections.
 func (c *Client) Close() {
 	for _, g := range c.gateways {

@@ -70,15 +70,19 @@ func (g *gateway) exchange(request []byte, patience time.Duration, a *history.At
 	case err != nil:
 		a.Lost, a.Body = history.Broken, []byte(err.Error())
 	}
-	if !reusable {
+	if reusable {
+		g.release(c)
+	} else {
 		c.Close()
-		return nil
 	}
+	return nil
+}
+
+func (g *gateway) release(c *conn) {
 	c.idleSince = time.Now()
 	g.mu.Lock()
+	defer g.mu.Unlock()
 	g.idle = append(g.idle, c)
-	g.mu.Unlock()
-	return nil
 }
 
 func (c *conn) exchange(request []byte, patience time.Duration, a *history.Attempt) (reusable bool, err error) {

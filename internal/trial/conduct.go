@@ -1,0 +1,202 @@
+package trial
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/trial/check"
+	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/load"
+	"github.com/placewell/placewell/internal/trial/meet"
+	"github.com/placewell/placewell/internal/trial/operator"
+	"github.com/placewell/placewell/internal/trial/program"
+	"github.com/placewell/placewell/internal/trial/report"
+	"github.com/placewell/placewell/internal/trial/synth"
+	"github.com/placewell/placewell/internal/trial/workload"
+)
+
+const (
+	// leadTime lets the client hosts set their clocks and connect before the start.
+	leadTime = 5 * time.Second
+	// handInWithin is how long after the traffic a client host may take to report.
+	handInWithin = 2 * time.Minute
+)
+
+// plan is what every client host is told.
+type plan struct {
+	Settings
+	Traffic  load.Traffic
+	Gateways []string
+}
+
+// Conductor runs a trial on a cluster that others have started, with traffic
+// from other hosts. It gives the workload's commands, but causes no faults.
+type Conductor struct {
+	// Settings chooses the traffic. The rest comes from the Binaries.
+	Settings
+	Binaries, Credential string
+	// Listener takes the client hosts, of which there are Hosts.
+	Listener net.Listener
+	Hosts    int
+	// Hoppers is the number on each client host.
+	Hoppers int
+	Probe   bool
+	KeyBase int64
+	// Dir takes the evidence, for Recheck.
+	Dir string
+	Out io.Writer
+}
+
+// Run runs the trial. An error means that it could not reach a verdict.
+func (c *Conductor) Run(ctx context.Context) (*report.Report, error) {
+	var built kept
+	if err := errors.Join(built.load(filepath.Join(c.Binaries, buildFile)), os.MkdirAll(c.Dir, 0o755)); err != nil {
+		return nil, err
+	}
+	c.File, c.MemoryScale, c.NoState, c.Audit = built.File, built.MemoryScale, built.NoState, built.Audit
+	w, err := c.workload()
+	if err != nil {
+		return nil, err
+	}
+	meeting := meet.Open(c.Listener, c.Hosts, c.Dir, check.MaxFileBytes)
+	defer meeting.Close()
+	s, err := c.prepare(ctx, w)
+	if err != nil {
+		return nil, err
+	}
+	s.say("Waiting for %d client hosts at %s", c.Hosts, c.Listener.Addr())
+	select {
+	case <-meeting.Full():
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+	t := &s.timeline
+	t.Origin = time.Now().Add(leadTime)
+	s.client.Origin = t.Origin
+	meeting.Begin(plan{c.Settings, s.traffic, s.client.Gateways()}, t.Origin)
+	s.say("Sending %.0f requests/s at load 1, for %.0fs from Unix time %.3f", c.Rate, w.Duration().Seconds(), float64(t.Origin.UnixMilli())/1000)
+	s.startClock(t.Origin)
+	if err := s.follow(ctx, meeting); err != nil {
+		return nil, err
+	}
+	return c.conclude(ctx, s)
+}
+
+func (c *Conductor) prepare(ctx context.Context, w *workload.Workload) (_ *stage, err error) {
+	traffic := c.traffic("t" + strconv.FormatInt(time.Now().Unix(), 36))
+	traffic.Rate, traffic.Hoppers, traffic.KeyBase, traffic.Probe = c.Rate/float64(c.Hosts), c.Hoppers, c.KeyBase, c.Probe || c.Audit
+	s := &stage{sender: &sender{console: &console{out: c.Out}, workload: w, traffic: traffic, collector: c.collector(w)}}
+	if slices.ContainsFunc(w.Events, workload.Event.IsFault) {
+		s.say("The workload's faults are not caused on real machines. Cause them yourself, and list them for \"trial check\".")
+	}
+	command, err := filepath.Abs(filepath.Join(c.Binaries, program.Command))
+	if err != nil {
+		return nil, err
+	}
+	s.operator = &operator.Operator{Binaries: c.Binaries, Say: s.say, Run: func(ctx context.Context, args ...string) ([]byte, error) {
+		return local.Operate(ctx, command, c.Credential, args...)
+	}}
+	if s.client, s.timeline.FirstVersion, err = deployFirst(ctx, s.console, s.operator, w, c.Machines, nil); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, check.Recovery)
+	defer cancel()
+	hottest := strconv.FormatInt(c.KeyBase+load.HottestKey(w, 0), 10)
+	for _, table := range w.Tables {
+		if counts, _, err := s.client.Read(ctx, table, []string{hottest}); err != nil {
+			return nil, fmt.Errorf("reading table %s: %w", table, err)
+		} else if counts[0] != 0 {
+			return nil, fmt.Errorf("counters must start at 0, but %s/%s is %d; use a new store, or another --key-base", table, hottest, counts[0])
+		}
+	}
+	return s, nil
+}
+
+// follow gives the commands while the client hosts send, and waits for their evidence.
+func (s *stage) follow(ctx context.Context, meeting *meet.Meeting) error {
+	t := &s.timeline
+	defer s.operator.Watch(ctx, t.Origin)()
+	s.operator.Command(ctx, s.workload)
+	end := t.Origin.Add(s.workload.Duration())
+	if err := synth.Sleep(ctx, time.Until(end)); err != nil {
+		return err
+	}
+	t.Groups = s.operator.Latest().Shapes
+	ctx, cancel := context.WithTimeout(ctx, handInWithin)
+	defer cancel()
+	return meeting.Await(ctx)
+}
+
+func (c *Conductor) conclude(ctx context.Context, s *stage) (*report.Report, error) {
+	t, status := &s.timeline, s.operator.Latest()
+	up, _ := status.Gateways()
+	lost := slices.DeleteFunc(s.client.Gateways(), func(url string) bool { return slices.Contains(up, url) })
+	if len(lost) > 0 {
+		s.say("%d machines are not up, and are left out: %v", len(lost), lost)
+	}
+	s.awaitRecovery(ctx, t, lost)
+	s.operator.Record(t)
+	if err := saveEvidence(s.collector.Finish(0, nil), meet.File(c.Dir, c.Hosts)); err != nil {
+		return nil, err
+	}
+	evidence, err := mergeEvidence(c.Dir, c.Hosts+1)
+	if err != nil {
+		return nil, err
+	}
+	s.say("reading records back")
+	reads := readBack(ctx, s.client, evidence, t)
+	k := kept{Settings: c.Settings, Hosts: c.Hosts + 1, Timeline: *t}
+	if err := errors.Join(context.Cause(ctx), saveEvidence(reads, filepath.Join(c.Dir, readsFile)), k.save(filepath.Join(c.Dir, runFile))); err != nil {
+		return nil, err
+	}
+	return c.judge(s.workload, evidence, reads, t, "")
+}
+
+// Load joins the conductor at HOST:PORT, sends this host's share of the traffic,
+// and hands in its evidence. If historyPath is set, it writes a history there.
+func Load(ctx context.Context, conductor, historyPath string, out io.Writer) (err error) {
+	s := &sender{console: &console{out: out}}
+	if historyPath != "" {
+		if s.history, err = history.Create(historyPath); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, s.history.Close()) }()
+	}
+	guest, p, err := meet.Join[plan](ctx, conductor)
+	if err != nil {
+		return err
+	}
+	if s.workload, err = p.workload(); err != nil {
+		return err
+	}
+	if s.client, err = load.NewClient(p.Gateways); err != nil {
+		return err
+	}
+	defer s.client.Close()
+	s.traffic, s.collector = p.Traffic, p.collector(s.workload)
+	s.traffic.Share, s.client.Origin = guest.Share, guest.Origin
+	s.say("Share %d: %.0f requests/s at load 1", guest.Share, s.traffic.Rate)
+	s.startClock(guest.Origin)
+	s.client.Connect()
+	trouble := s.send(ctx)
+	clockError, err := guest.ClockError(ctx)
+	if err != nil {
+		return err
+	}
+	var evidence bytes.Buffer
+	if err := s.collector.Finish(clockError, trouble).Save(&evidence); err != nil {
+		return err
+	}
+	s.say("handing in %d KiB of evidence; this clock was within %v", evidence.Len()>>10, clockError)
+	return guest.HandIn(ctx, evidence.Bytes())
+}

@@ -1,0 +1,171 @@
+package trial
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/trial/check"
+	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/meet"
+	"github.com/placewell/placewell/internal/trial/program"
+	"github.com/placewell/placewell/internal/trial/report"
+)
+
+// The files that the parts of a trial on real machines leave for one another.
+const (
+	buildFile = "build.json"
+	runFile   = "run.json"
+	readsFile = "reads.evidence"
+	format    = 1
+)
+
+// kept is the contents of buildFile and runFile.
+type kept struct {
+	Format int
+	Settings
+	// Hosts counts the evidence files, the conductor's own included.
+	Hosts    int
+	Timeline history.Timeline
+}
+
+func (k *kept) save(path string) error {
+	k.Format = format
+	text, err := json.Marshal(k)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, text, 0o644)
+}
+
+func (k *kept) load(path string) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, k); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if k.Format != format {
+		return fmt.Errorf("%s has format %d, but this trial reads format %d", path, k.Format, format)
+	}
+	return nil
+}
+
+// Build puts the placewell command and every build of the program in dir. If
+// auditDir is set, each machine logs its executions there.
+func Build(ctx context.Context, s Settings, dir, auditDir string) error {
+	s.Machines, s.Rate, s.TimeScale, s.Audit = 1, 1, 1, auditDir != "" // the traffic is chosen later
+	w, err := s.workload()
+	if err != nil {
+		return err
+	}
+	if err := program.Compile(ctx, w, dir, auditDir); err != nil {
+		return err
+	}
+	return (&kept{Settings: s}).save(filepath.Join(dir, buildFile))
+}
+
+func saveEvidence(e *check.Evidence, path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(e.Save(file), file.Close())
+}
+
+func loadEvidence(path string) (*check.Evidence, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	e, err := check.Load(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return e, nil
+}
+
+func mergeEvidence(dir string, hosts int) (*check.Evidence, error) {
+	all := check.NewEvidence()
+	for share := range hosts {
+		part, err := loadEvidence(meet.File(dir, share))
+		if err != nil {
+			return nil, err
+		}
+		all.Merge(part)
+	}
+	return all, nil
+}
+
+// OutsideFault is a fault that something other than the trial caused.
+type OutsideFault struct {
+	Do     string `json:"do"`
+	Target string `json:"target"`
+	// Start and End are Unix times by the conductor's clock. Without End it never healed.
+	Start float64 `json:"start"`
+	End   float64 `json:"end"`
+	// CutOff lists the gateways' URLs of machines that could not reach the managers.
+	CutOff []string `json:"cut_off"`
+}
+
+// Recheck is what only becomes known after Conduct has returned.
+type Recheck struct {
+	// Dir is what Conduct wrote.
+	Dir    string
+	Faults []OutsideFault
+	// AuditDir, if set, holds the execution logs of all machines.
+	AuditDir string
+	// CPU, if not 0, is what all servers used during the traffic.
+	CPU time.Duration
+}
+
+// Run merges the evidence again, and checks it.
+func (r Recheck) Run() (*report.Report, error) {
+	var k kept
+	if err := k.load(filepath.Join(r.Dir, runFile)); err != nil {
+		return nil, err
+	}
+	w, err := k.workload()
+	if err != nil {
+		return nil, err
+	}
+	if r.AuditDir != "" && !k.Audit {
+		return nil, errors.New("this run's program was built without --audit-dir")
+	}
+	t := &k.Timeline
+	since := func(unix float64) time.Duration { return time.UnixMicro(int64(unix * 1e6)).Sub(t.Origin) }
+	for i, f := range r.Faults {
+		if f.Start <= 0 || f.End != 0 && f.End < f.Start {
+			return nil, fmt.Errorf("fault %d needs a start, and an end that is not before it", i)
+		}
+		start, healed, until := since(f.Start), since(f.Start), history.Never
+		if f.End != 0 {
+			healed, until = since(f.End), since(f.End)
+		}
+		t.Faults = append(t.Faults, history.Fault{Do: f.Do, Target: f.Target, Start: start, End: healed})
+		for _, gateway := range f.CutOff {
+			t.CutOffs = append(t.CutOffs, history.CutOff{Gateway: gateway, Start: start, End: until})
+		}
+	}
+	slices.SortStableFunc(t.Faults, func(a, b history.Fault) int { return cmp.Compare(a.Start, b.Start) })
+	if r.CPU != 0 {
+		t.CPU = map[string]time.Duration{"all": r.CPU}
+	}
+	evidence, err := mergeEvidence(r.Dir, k.Hosts)
+	if err != nil {
+		return nil, err
+	}
+	reads, err := loadEvidence(filepath.Join(r.Dir, readsFile))
+	if err != nil {
+		return nil, err
+	}
+	return k.judge(w, evidence, reads, t, r.AuditDir)
+}
