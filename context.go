@@ -18,6 +18,11 @@ func OlderVersionsGone(ctx context.Context) bool { return agent.OlderVersionsGon
 // Logger returns slog's default logger, with the version and ctx's module.
 func Logger(ctx context.Context) *slog.Logger { return agent.Logger(ctx) }
 
+// Draining returns a channel that is closed when open-ended work in ctx's module
+// should finish, because its version has been replaced or its replica is moving.
+// Server-sent events and WebSockets need not watch it: their ctx ends then.
+func Draining(ctx context.Context) <-chan struct{} { return agent.Draining(ctx) }
+
 // WithMetadata returns a context whose calls, and the calls that they make, carry
 // a value under key. A call may carry 16 KiB of metadata.
 func WithMetadata(ctx context.Context, key, value string) context.Context {

@@ -47,10 +47,7 @@ func BindKeyed[T, A, R any](c Contract[A, R], run func(T, context.Context, A) (R
 		}
 		decl.Expect[T](m, "the function bound to "+c.Name())
 		m.Keyed = m.Keyed || key != nil
-		m.Bindings = append(m.Bindings, &decl.Bound[A, R]{
-			Method: c.method,
-			Key:    key,
-			Run:    func(impl any, ctx context.Context, arg A) (R, error) { return run(impl.(T), ctx, arg) },
-		})
+		untyped := func(ctx context.Context, impl any, arg A) (R, error) { return run(impl.(T), ctx, arg) }
+		m.Bindings = append(m.Bindings, decl.Bind(c.method, untyped, key))
 	}}
 }

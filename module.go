@@ -27,6 +27,9 @@ func Define[T any](name string, open func(context.Context) (T, error), options .
 	return m
 }
 
+// New is the open function of a module whose value needs no setting up.
+func New[T any](context.Context) (*T, error) { return new(T), nil }
+
 // DefineWith is Define for a module with settings or secrets. C is a struct,
 // read from the table with the module's name in the version's TOML file. If *C
 // has a method Defaults(), it runs before the file is read, and Validate() error
@@ -72,7 +75,7 @@ func RequireLabel(label string) Option {
 func Check[T any](check func(T, context.Context) error) Option {
 	return Option{func(m *decl.Module) {
 		decl.Expect[T](m, "its check")
-		m.Checks = append(m.Checks, func(impl any, ctx context.Context) error { return check(impl.(T), ctx) })
+		m.Checks = append(m.Checks, func(ctx context.Context, impl any) error { return check(impl.(T), ctx) })
 	}}
 }
 
@@ -97,7 +100,7 @@ func Job[T any](name string, work func(T, context.Context) error) Option {
 func task[T any](job string, work func(T, context.Context) error) Option {
 	return Option{func(m *decl.Module) {
 		decl.Expect[T](m, "its background work")
-		run := func(impl any, ctx context.Context) error { return work(impl.(T), ctx) }
+		run := func(ctx context.Context, impl any) error { return work(impl.(T), ctx) }
 		m.Tasks = append(m.Tasks, decl.Task{Job: job, Run: run})
 	}}
 }

@@ -49,6 +49,22 @@ func Timeout(d time.Duration) RouteOption {
 	return RouteOption{func(r *decl.Route) { r.Timeout = d }}
 }
 
+// CallerHeader names a request header in which a proxy that you trust puts the
+// caller's stable identity. On every route of the program, idempotency keys are
+// then the caller's own, and a retry gets its answer even with new credentials.
+func CallerHeader(name string) Option {
+	return Option{func(m *decl.Module) { m.CallerHeader = http.CanonicalHeaderKey(name) }}
+}
+
+// CredentialHeader names a request header that holds credentials, besides
+// Authorization, Cookie and X-Api-Key. On every route of the program, a stored
+// answer is replayed only to a retry with the same credentials.
+func CredentialHeader(name string) Option {
+	return Option{func(m *decl.Module) {
+		m.CredentialHeaders = append(m.CredentialHeaders, http.CanonicalHeaderKey(name))
+	}}
+}
+
 // Fail ends a request that ran only in part. The client gets status 500 and the
 // outcome "failed", marked as retryable if Retryable(err); or "unknown" if any
 // call in the request had an unknown outcome. The error is logged, not sent.

@@ -1,19 +1,185 @@
-// Package agent runs a program's modules inside the user's binary.
+// Package agent runs a program's modules inside the user's binary. It takes
+// requests and calls from other processes, keeps a call in this process when it
+// can, and sends it to the router when it cannot.
+//
+// Work finds its agent through its context, so one process can hold several.
+// Every piece of work runs in a scope (one request's stay in this process), and
+// each method in it is given a frame, which is its context.
 package agent
 
 import (
 	"context"
-	"errors"
 	"log/slog"
-	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/agent/host"
+	"github.com/placewell/placewell/internal/agent/settings"
+	"github.com/placewell/placewell/internal/agent/traffic"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/table"
 )
 
-func Call[A, R any](context.Context, *decl.Method, A) (r R, _ error) { return r, errors.ErrUnsupported }
-func Fail(http.ResponseWriter, *http.Request, error)                 {}
-func Version(context.Context) uint64                                 { return 0 }
-func OlderVersionsGone(context.Context) bool                         { return false }
-func Logger(context.Context) *slog.Logger                            { return slog.Default() }
-func WithMetadata(ctx context.Context, _, _ string) context.Context  { return ctx }
-func Metadata(context.Context, string) string                        { return "" }
+// Router is the part of a route.Router that calls use.
+type Router interface {
+	Owns(module int, key string) bool
+	Do(ctx context.Context, target route.Target, send func(conn *rpc.Conn, sameMachine bool) error) error
+}
+
+// Config is what an agent is made from.
+type Config struct {
+	Program  *decl.Program
+	Settings *settings.Values
+	Version  control.Version
+	Store    kv.Store
+	Router   Router
+	// Yield makes modules that start before the cut use only spare CPU.
+	Yield bool
+	// Changed is called when Status may have changed. It must not block.
+	Changed func()
+}
+
+// Agent runs the modules of one process.
+type Agent struct {
+	config Config
+	// methods is indexed by decl.Method.ID.
+	methods []method
+	host    *host.Host
+	graph   *traffic.Graph
+	session *table.Session
+	lease   processLease
+
+	// cut is set once the version's cut is known to have committed, and alone
+	// once every older version is gone.
+	cut, alone atomic.Bool
+	// serving is closed when the manager says that the cut has happened.
+	serving  chan struct{}
+	draining context.Context
+	drain    context.CancelFunc
+
+	mu     sync.Mutex
+	duties map[duty]*dutyState
+	dutied sync.WaitGroup
+}
+
+type method struct {
+	binding       decl.Binding
+	index, module int
+}
+
+// New returns an agent that has no lease and runs no module.
+func New(config Config) *Agent {
+	program := config.Program
+	a := &Agent{
+		config: config, methods: make([]method, len(decl.Declared())),
+		graph: traffic.New(&program.Description), serving: make(chan struct{}), duties: map[duty]*dutyState{},
+	}
+	for i, b := range program.Bindings {
+		a.methods[b.Contract().ID] = method{b, i, program.Description.Methods[i].Module}
+	}
+	a.lease.init()
+	a.draining, a.drain = context.WithCancel(context.Background())
+	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate})
+	a.host = host.New(host.Config{
+		Modules: program.Description.Modules, Draining: a.draining,
+		Open: a.open, Started: a.startTasks, Close: a.close, Changed: config.Changed,
+	})
+	return a
+}
+
+// Apply follows orders, which hold the process's own slot only. Calls to it must
+// not overlap each other, or Stop.
+func (a *Agent) Apply(orders control.VersionOrders) {
+	// The policy comes first, since it says how a write may be made.
+	a.session.SetPolicy(orders.Data)
+	if orders.Stage > control.Starting {
+		a.cut.Store(true)
+	}
+	switch orders.Stage {
+	case control.Alone:
+		a.alone.Store(true)
+		fallthrough
+	case control.Serving:
+		select {
+		case <-a.serving:
+		default:
+			close(a.serving)
+		}
+	case control.Draining:
+		a.drain()
+	}
+	var slot control.Slot
+	if len(orders.Slots) > 0 {
+		slot = orders.Slots[0]
+	}
+	// A thread of low priority could hold up the collector, and so every request,
+	// in a process that serves.
+	a.host.Want(slot, a.config.Yield && !a.cut.Load())
+	a.setDuties(orders, slot)
+}
+
+// Drain ends background work and open-ended streams. Calls are still served.
+func (a *Agent) Drain() { a.drain() }
+
+// Stop drains and closes every module.
+func (a *Agent) Stop() {
+	a.drain()
+	a.setDuties(control.VersionOrders{}, control.Slot{})
+	a.dutied.Wait()
+	a.host.Stop()
+	a.session.Close()
+	a.Lease(0)
+}
+
+// Status returns what the agent knows of its process's status.
+func (a *Agent) Status() control.ProcessStatus {
+	status := a.host.Status()
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for d, state := range a.duties {
+		switch {
+		case d.sweep == "":
+			status.Checked = state.done
+			if status.Problem == "" {
+				status.Problem = state.problem
+			}
+		case state.done:
+			status.Swept = append(status.Swept, d.sweep)
+		}
+	}
+	slices.Sort(status.Swept)
+	return status
+}
+
+// TakeProfile returns the traffic since it was last called.
+func (a *Agent) TakeProfile() control.Profile { return a.graph.Take(a.config.Version) }
+
+// gate decides whether shared data may be used now.
+func (a *Agent) gate(_ context.Context, write bool) error {
+	if !a.lease.valid() {
+		return errNoLease
+	}
+	if write && !a.cut.Load() {
+		return outcome.Refused("version %d may not write shared data before its cut", a.config.Version)
+	}
+	return nil
+}
+
+// proveCut records that a gateway has admitted a request to this version.
+func (a *Agent) proveCut() {
+	if !a.cut.Load() {
+		a.cut.Store(true)
+	}
+}
+
+func (a *Agent) moduleName(module int) string { return a.config.Program.Modules[module].Name }
+
+func (a *Agent) logger(module int) *slog.Logger {
+	return slog.With("version", a.config.Version, "module", a.moduleName(module))
+}

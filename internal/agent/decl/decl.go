@@ -25,8 +25,11 @@ type Module struct {
 
 	Bindings []Binding
 	Routes   []Route
-	Checks   []func(impl any, ctx context.Context) error
+	Checks   []func(ctx context.Context, impl any) error
 	Tasks    []Task
+	// CallerHeader and CredentialHeaders are about the whole program.
+	CallerHeader      string
+	CredentialHeaders []string
 	// Problems are mistakes in the declaration, which Compile reports.
 	Problems []error
 }
@@ -41,7 +44,7 @@ type Route struct {
 type Task struct {
 	// Job, if set, names work that runs on one replica only.
 	Job string
-	Run func(impl any, ctx context.Context) error
+	Run func(ctx context.Context, impl any) error
 }
 
 // Problemf records a mistake in the declaration.

@@ -1,0 +1,76 @@
+package agent
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+)
+
+// maxMetadata is how many bytes of keys and values a call may carry.
+const maxMetadata = 16 << 10
+
+// metadata is immutable. A nil pointer holds nothing.
+type metadata struct{ values map[string]string }
+
+type metadataKey struct{}
+
+func metadataOf(ctx context.Context) *metadata {
+	md, _ := ctx.Value(metadataKey{}).(*metadata)
+	return md
+}
+
+func (md *metadata) all() map[string]string {
+	if md == nil {
+		return nil
+	}
+	return md.values
+}
+
+func (md *metadata) size() (n int) {
+	for key, value := range md.all() {
+		n += len(key) + len(value)
+	}
+	return n
+}
+
+// WithMetadata returns a context whose calls carry value under key.
+func WithMetadata(ctx context.Context, key, value string) context.Context {
+	md := &metadata{map[string]string{}}
+	maps.Copy(md.values, metadataOf(ctx).all())
+	md.values[key] = value
+	return context.WithValue(ctx, metadataKey{}, md)
+}
+
+// Metadata returns the value that ctx carries under key.
+func Metadata(ctx context.Context, key string) string { return metadataOf(ctx).all()[key] }
+
+// Version returns the version that runs ctx's work, or 0.
+func Version(ctx context.Context) uint64 {
+	if f := frameOf(ctx); f != nil {
+		return f.scope.agent.config.Version
+	}
+	return 0
+}
+
+// OlderVersionsGone reports whether ctx's version has heard that it is alone.
+func OlderVersionsGone(ctx context.Context) bool {
+	f := frameOf(ctx)
+	return f != nil && f.scope.agent.alone.Load()
+}
+
+// Logger returns the default logger, with the version and module of ctx.
+func Logger(ctx context.Context) *slog.Logger {
+	if f := frameOf(ctx); f != nil {
+		return f.scope.agent.logger(f.node.Module)
+	}
+	return slog.Default()
+}
+
+// Draining returns a channel that is closed when ctx's replica should finish its
+// open-ended work. It is nil if ctx has no replica.
+func Draining(ctx context.Context) <-chan struct{} {
+	if f := frameOf(ctx); f != nil {
+		return f.scope.agent.host.Ending(f.node.Module).Done()
+	}
+	return nil
+}

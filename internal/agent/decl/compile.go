@@ -1,0 +1,137 @@
+package decl
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/table"
+)
+
+var moduleName = regexp.MustCompile(`^[\pL\pN_-]{1,64}$`)
+
+// Program is a checked program. Its slices have the indexes of Description's.
+type Program struct {
+	Description control.Program
+	Modules     []*Module
+	Bindings    []Binding
+	Routes      []Route
+}
+
+// Compile checks and numbers modules. Its error lists every mistake.
+func Compile(modules []*Module) (*Program, error) {
+	if len(modules) == 0 || slices.Contains(modules, nil) {
+		return nil, errors.New("a program needs at least one module, each made by Define")
+	}
+	tables, err := table.Declared()
+	c := compiler{problems: []error{err}, owners: map[string]string{}, mux: http.NewServeMux()}
+	c.Description = control.Program{Protocol: control.Protocol, Tables: tables}
+	for _, m := range modules {
+		c.add(m)
+	}
+	if err := errors.Join(c.problems...); err != nil {
+		return nil, err
+	}
+	return &c.Program, nil
+}
+
+// Unbound returns an error that names each declared method that no module binds.
+func (p *Program) Unbound() error {
+	bound := map[*Method]bool{}
+	for _, b := range p.Bindings {
+		bound[b.Contract()] = true
+	}
+	var problems []error
+	for _, m := range Declared() {
+		if !bound[m] {
+			problems = append(problems, NotBound(m))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// NotBound returns the error for a method that no module binds.
+func NotBound(m *Method) error {
+	if m == nil {
+		return errors.New("this contract was not made by placewell.Method")
+	}
+	return fmt.Errorf("method %s is not bound: add placewell.Bind to a module, and that module to the program", m.Name)
+}
+
+type compiler struct {
+	Program
+	problems []error
+	// owners has the module that took each name.
+	owners map[string]string
+	mux    *http.ServeMux
+}
+
+func (c *compiler) add(m *Module) {
+	if slices.ContainsFunc(c.Modules, func(other *Module) bool { return other.Name == m.Name }) {
+		c.problems = append(c.problems, fmt.Errorf("two modules are named %q", m.Name))
+		return
+	}
+	index := len(c.Modules)
+	c.Modules = append(c.Modules, m)
+	c.Description.Modules = append(c.Description.Modules, m.Module)
+
+	problems := slices.Clone(m.Problems)
+	if !moduleName.MatchString(m.Name) {
+		problems = append(problems, errors.New("a name is 1 to 64 letters, digits, '_' and '-'"))
+	}
+	for _, b := range m.Bindings {
+		name := b.Contract().Name
+		problems = append(problems, b.problem(), c.claim("method "+name, m))
+		c.Bindings = append(c.Bindings, b)
+		c.Description.Methods = append(c.Description.Methods, control.Method{Name: name, Module: index})
+	}
+	for _, r := range m.Routes {
+		r.Module = index
+		problems = append(problems, c.checkRoute(r.Route))
+		c.Routes = append(c.Routes, r)
+		c.Description.Routes = append(c.Description.Routes, r.Route)
+	}
+	if name := m.CallerHeader; name != "" && name != c.Description.CallerHeader {
+		problems = append(problems, c.claim("the caller header", m))
+		c.Description.CallerHeader = name
+	}
+	c.Description.CredentialHeaders = append(c.Description.CredentialHeaders, m.CredentialHeaders...)
+	for _, t := range m.Tasks {
+		if t.Job != "" {
+			problems = append(problems, c.claim("job "+t.Job, m))
+		}
+	}
+	for _, err := range problems {
+		if err != nil {
+			c.problems = append(c.problems, fmt.Errorf("module %q: %w", m.Name, err))
+		}
+	}
+}
+
+func (c *compiler) claim(what string, m *Module) error {
+	if owner, taken := c.owners[what]; taken {
+		return fmt.Errorf("%s already belongs to module %q", what, owner)
+	}
+	c.owners[what] = m.Name
+	return nil
+}
+
+// registeredAt matches the part of ServeMux's complaints that points at this file.
+var registeredAt = regexp.MustCompile(` \(registered at .*?\)`)
+
+func (c *compiler) checkRoute(r control.Route) (err error) {
+	if r.Timeout <= 0 {
+		return fmt.Errorf("route %q: its timeout must be positive", r.Pattern)
+	}
+	// ServeMux reports a bad or conflicting pattern only by panicking.
+	defer func() {
+		if reason := recover(); reason != nil {
+			err = fmt.Errorf("route %q: %s", r.Pattern, registeredAt.ReplaceAllString(fmt.Sprint(reason), ""))
+		}
+	}()
+	c.mux.Handle(r.Pattern, http.NotFoundHandler())
+	return nil
+}

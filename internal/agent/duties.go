@@ -1,0 +1,105 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/placewell/placewell/internal/agent/host"
+	"github.com/placewell/placewell/internal/agent/job"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/outcome"
+)
+
+const (
+	// checkTimeout bounds one check.
+	checkTimeout     = time.Minute
+	longestDutyPause = 200 * time.Millisecond
+)
+
+// A duty is work that the manager asks of a process: the sweep of a table, or
+// else the checks of some modules, which begin again if the modules change.
+type duty struct{ sweep, modules string }
+
+type dutyState struct {
+	cancel  context.CancelFunc
+	done    bool
+	problem string
+}
+
+// setDuties starts the duties that orders add, and forgets those that they drop.
+func (a *Agent) setDuties(orders control.VersionOrders, slot control.Slot) {
+	wanted := map[duty]bool{{modules: fmt.Sprint(slot.Modules)}: orders.Check}
+	for _, table := range orders.Sweep {
+		wanted[duty{sweep: table}] = true
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for d, state := range a.duties {
+		if !wanted[d] {
+			state.cancel()
+			delete(a.duties, d)
+		}
+	}
+	for d, want := range wanted {
+		if want && a.duties[d] == nil {
+			ctx, cancel := context.WithCancel(context.Background())
+			state := &dutyState{cancel: cancel}
+			a.duties[d] = state
+			a.dutied.Go(func() { a.perform(ctx, d, slot.Modules, state) })
+		}
+	}
+}
+
+func (a *Agent) perform(ctx context.Context, d duty, modules []int, state *dutyState) {
+	for pause := 10 * time.Millisecond; a.lease.await(ctx); pause = min(2*pause, longestDutyPause) {
+		var again bool
+		var err error
+		if d.sweep == "" {
+			again, err = a.runChecks(ctx, modules)
+		} else {
+			err = a.session.Sweep(ctx, d.sweep)
+			again = err != nil
+		}
+		if !again {
+			a.mu.Lock()
+			if state.done = err == nil; err != nil {
+				state.problem = err.Error()
+			}
+			a.mu.Unlock()
+			a.config.Changed()
+			return
+		}
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("cannot finish yet, and will try again", "version", a.config.Version, "error", err)
+			job.Sleep(ctx, firstPause)
+		}
+		job.Sleep(ctx, pause)
+	}
+}
+
+// runChecks runs the checks of modules. A check that could not reach what it
+// needs has not failed, since other replicas may still be starting.
+func (a *Agent) runChecks(ctx context.Context, modules []int) (again bool, _ error) {
+	for _, module := range modules {
+		if a.host.Replica(module) == nil {
+			return true, nil
+		}
+	}
+	for _, module := range modules {
+		for _, check := range a.config.Program.Modules[module].Checks {
+			bounded, cancel := context.WithTimeout(ctx, checkTimeout)
+			edge := a.graph.Route(control.NoRoute).HandlerEntry(module)
+			end, err := a.admit(bounded, edge, nil, "it", func(f *frame, replica *host.Replica) error { return check(f, replica.Value) })
+			late := bounded.Err() != nil
+			cancel()
+			if err = cmp.Or(err, end.err); err != nil {
+				again = !late && (outcome.Retryable(err) || end.unknown || end.lapsed)
+				return again, fmt.Errorf("a check of module %s failed: %w", a.moduleName(module), err)
+			}
+		}
+	}
+	return false, nil
+}

@@ -1,0 +1,239 @@
+// Package host starts and stops the modules of one process while it runs.
+//
+// Each module that holds memory has one goroutine, which takes it through its
+// life: open, serve, drain, close, free. All state is under one lock, and
+// reconcile decides after every change what may start. Nothing opens until the
+// memory of stopping modules is free. A module whose size is not known opens
+// alone, since it is measured by the growth of the whole heap.
+package host
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+)
+
+// The pause before a module that failed to open is tried again doubles between
+// these bounds.
+const (
+	firstRetry = time.Second
+	lastRetry  = 30 * time.Second
+)
+
+// Config is what a Host needs from its agent.
+type Config struct {
+	Modules []control.Module
+	// Draining is done once the version takes no new requests.
+	Draining context.Context
+	// Open fills in a replica. Its ctx ends if the module is no longer wanted
+	// before Open returns, and otherwise after the replica's calls have drained.
+	Open func(ctx context.Context, module int, r *Replica) error
+	// Started is told when a replica takes calls, and Close when it has drained.
+	Started, Close func(module int, r *Replica)
+	// Changed is called, without the lock, when Status may have changed.
+	Changed func()
+}
+
+// Host runs modules.
+type Host struct {
+	config  Config
+	serving []atomic.Pointer[Replica]
+
+	mu      sync.Mutex
+	modules []module
+	order   []int // the wanted modules
+	gentle  bool
+	lives   sync.WaitGroup
+	// scales is held while a module is measured, and shared while one is closed.
+	scales sync.RWMutex
+}
+
+type phase uint8
+
+const (
+	absent phase = iota
+	opening
+	running
+	stopping
+)
+
+type module struct {
+	phase  phase
+	wanted bool
+	// dismiss ends the present life.
+	dismiss context.CancelFunc
+	ending  context.Context
+	// size is 0 until it is measured or told.
+	size      int64
+	measuring bool
+	startTime time.Duration
+
+	problem error
+	retry   time.Duration
+	resting *time.Timer
+}
+
+// New returns a host that runs nothing.
+func New(config Config) *Host {
+	n := len(config.Modules)
+	return &Host{config: config, serving: make([]atomic.Pointer[Replica], n), modules: make([]module, n)}
+}
+
+// Replica returns the replica of a module that takes calls, or nil.
+func (h *Host) Replica(module int) *Replica { return h.serving[module].Load() }
+
+// Ending returns the Ending of the module's latest replica, which may still be
+// opening. It is never done for a module that has had none.
+func (h *Host) Ending(module int) context.Context {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return cmp.Or(h.modules[module].ending, context.Background())
+}
+
+// Want makes the host run the slot's modules, and no others. While gentle, it
+// opens them only with CPU that nothing else on the machine wants.
+func (h *Host) Want(slot control.Slot, gentle bool) {
+	h.change(func() {
+		h.order, h.gentle = nil, gentle
+		for i, index := range slot.Modules {
+			if index < 0 || index >= len(h.modules) {
+				continue
+			}
+			h.order = append(h.order, index)
+			if m := &h.modules[index]; m.size == 0 && i < len(slot.Sizes) {
+				m.size = slot.Sizes[i]
+			}
+		}
+		for index := range h.modules {
+			m := &h.modules[index]
+			if m.wanted = slices.Contains(h.order, index); m.wanted {
+				continue
+			}
+			if m.resting != nil {
+				m.resting.Stop()
+			}
+			m.problem, m.retry, m.resting = nil, 0, nil
+			if m.phase != absent {
+				m.phase = stopping
+				m.dismiss()
+			}
+		}
+	})
+}
+
+// Stop stops every module, and waits until they have closed.
+func (h *Host) Stop() {
+	h.Want(control.Slot{}, false)
+	h.lives.Wait()
+}
+
+// Status fills in what runs, what is busy, and why a module did not start.
+func (h *Host) Status() (status control.ProcessStatus) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for index, m := range h.modules {
+		switch m.phase {
+		case running:
+			status.Running = append(status.Running, control.ModuleStatus{Module: index, Memory: m.size, StartTime: m.startTime})
+		case opening, stopping:
+			status.Busy = append(status.Busy, index)
+		}
+		if m.problem != nil && status.Problem == "" {
+			status.Problem = fmt.Sprintf("module %s did not start: %v", h.config.Modules[index].Name, m.problem)
+		}
+	}
+	return status
+}
+
+func (h *Host) change(edit func()) {
+	h.mu.Lock()
+	edit()
+	h.reconcile()
+	h.mu.Unlock()
+	h.config.Changed()
+}
+
+func (h *Host) reconcile() {
+	if slices.ContainsFunc(h.modules, func(m module) bool { return m.measuring || m.phase == stopping }) {
+		return
+	}
+	unmeasured := -1
+	for _, index := range h.order {
+		switch m := &h.modules[index]; {
+		case m.phase != absent || m.resting != nil:
+		case m.size > 0:
+			h.start(index)
+		case unmeasured < 0:
+			unmeasured = index
+		}
+	}
+	if unmeasured >= 0 && !slices.ContainsFunc(h.modules, func(m module) bool { return m.phase == opening }) {
+		h.modules[unmeasured].measuring = true
+		h.start(unmeasured)
+	}
+}
+
+func (h *Host) start(index int) {
+	m := &h.modules[index]
+	wanted, dismiss := context.WithCancel(context.Background())
+	m.phase, m.dismiss = opening, dismiss
+	measure, gentle := m.measuring, h.gentle
+	h.lives.Go(func() {
+		defer dismiss()
+		err := h.live(wanted, index, measure, gentle)
+		debug.FreeOSMemory()
+		h.change(func() {
+			if err != nil && m.phase != stopping {
+				m.problem, m.retry = err, min(max(2*m.retry, firstRetry), lastRetry)
+				m.resting = time.AfterFunc(m.retry, func() { h.change(func() { m.resting = nil }) })
+			}
+			m.phase, m.measuring = absent, false
+		})
+	})
+}
+
+// live runs one replica until it is no longer wanted. Once it has returned,
+// nothing here refers to the replica.
+func (h *Host) live(wanted context.Context, index int, measure, gentle bool) error {
+	life, end := context.WithCancel(context.Background())
+	defer end()
+	r := newReplica(h.config.Draining)
+	defer r.stop()
+	h.mu.Lock()
+	h.modules[index].ending = r.Ending
+	h.mu.Unlock()
+	abandon := context.AfterFunc(wanted, end)
+	cost, err := h.open(measure, gentle, func() error { return h.config.Open(life, index, r) })
+	if err != nil {
+		return err
+	}
+	if abandon() {
+		h.serving[index].Store(r)
+		h.config.Started(index, r)
+		h.change(func() {
+			m := &h.modules[index]
+			if m.phase == opening {
+				m.phase = running
+			}
+			if measure {
+				m.size = cost.memory
+			}
+			m.measuring, m.startTime, m.problem, m.retry = false, cost.time, nil, 0
+		})
+		<-wanted.Done()
+		h.serving[index].Store(nil)
+	}
+	r.drain()
+	h.scales.RLock()
+	defer h.scales.RUnlock()
+	end()
+	h.config.Close(index, r)
+	return nil
+}

@@ -1,0 +1,106 @@
+package agent
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/placewell/placewell/internal/agent/host"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/relay"
+)
+
+// streamGrace is how long an open-ended response may go on once its replica is
+// ending: time for one that is nearly over to finish, or to say goodbye.
+const streamGrace = 3 * time.Second
+
+func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (relay.Result, error) {
+	routes := a.config.Program.Routes
+	if x.Route < 0 || x.Route >= len(routes) {
+		return relay.Result{}, outcome.Refused("the program has no route %d", x.Route)
+	}
+	a.proveCut()
+	route := &routes[x.Route]
+	w := &response{Exchange: x}
+	end, err := a.admit(ctx, a.graph.Route(x.Route).HandlerEntry(route.Module), nil, route.Pattern, func(f *frame, replica *host.Replica) error {
+		w.scope, w.ending, w.handler = f.scope, replica.Ending, replica.Handlers[x.Route]
+		x.Run(f, w)
+		if failure := f.scope.request.failure.Load(); failure != nil {
+			return *failure
+		}
+		return nil
+	})
+	if w.unhook != nil {
+		w.unhook()
+	}
+	switch {
+	case err != nil:
+		return relay.Result{}, err
+	case end.lapsed || ctx.Err() != nil:
+		// The handler was cancelled, so what it wrote may be only a part.
+		return relay.Result{Outcome: relay.Unknown}, nil
+	case end.err == nil && !(end.unknown && w.status >= http.StatusInternalServerError):
+		return relay.Result{Outcome: relay.Done}, nil
+	case end.unknown || errors.Is(end.err, outcome.ErrUnknown):
+		return relay.Result{Outcome: relay.Unknown}, nil
+	}
+	return relay.Result{Outcome: relay.Failed, Retryable: outcome.Retryable(end.err)}, nil
+}
+
+// Fail marks the request as failed. Outside the runtime, it writes a plain 500.
+func Fail(w http.ResponseWriter, r *http.Request, err error) {
+	if err == nil {
+		err = errors.New("no reason was given")
+	}
+	Logger(r.Context()).Warn("request failed", "route", r.Pattern, "error", err)
+	if f := frameOf(r.Context()); f != nil {
+		f.scope.request.failure.CompareAndSwap(nil, &err)
+	}
+	// The gateway replaces this, but middleware should see the status.
+	w.WriteHeader(http.StatusInternalServerError)
+}
+
+// response is the handler's http.ResponseWriter. It notes the status, and ends a
+// response that would never end by itself when its replica is ending.
+type response struct {
+	*relay.Exchange
+	scope   *scope
+	ending  context.Context
+	handler http.Handler
+	status  int
+	unhook  func() bool
+}
+
+func (w *response) ServeHTTP(_ http.ResponseWriter, r *http.Request) { w.handler.ServeHTTP(w, r) }
+
+func (w *response) WriteHeader(status int) {
+	if w.status < http.StatusOK {
+		w.status = status
+	}
+	w.Exchange.WriteHeader(status)
+}
+
+func (w *response) Flush() { _ = w.FlushError() }
+
+func (w *response) FlushError() error {
+	if strings.HasPrefix(w.Header().Get("Content-Type"), "text/event-stream") {
+		w.openEnded()
+	}
+	return w.Exchange.FlushError()
+}
+
+func (w *response) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	w.openEnded()
+	return w.Exchange.Hijack()
+}
+
+func (w *response) openEnded() {
+	if w.unhook == nil {
+		s := w.scope
+		w.unhook = context.AfterFunc(w.ending, func() { time.AfterFunc(streamGrace, s.end) })
+	}
+}

@@ -1,0 +1,143 @@
+// Package job runs work on one replica at a time, under a claim in the store.
+//
+// The store deletes a claim no sooner than term after it was written. Its holder
+// counts a shorter time from before it sent the write, so it has stopped by then.
+package job
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/lease"
+)
+
+const (
+	// space cannot be the name of a table.
+	space = "/jobs"
+	term  = 10 * time.Second
+	every = term / 5
+	// format starts the value of a claim.
+	format = "1:"
+)
+
+var errLost = errors.New("the job's claim could not be renewed")
+
+// claim is one attempt to hold a job.
+type claim struct {
+	store kv.Store
+	// next is the write that takes or renews it.
+	next kv.Write
+}
+
+// Run waits until this replica holds the named job, and then runs work, whose ctx
+// ends if the claim is lost. If work returns nil, the claim is kept until ctx
+// ends, so that no other replica repeats it.
+func Run(ctx context.Context, store kv.Store, version uint64, name string, work func(context.Context) error) error {
+	c := &claim{store, kv.Write{
+		Key: kv.Key{Space: space, Name: name}, Value: []byte(format + rand.Text()),
+		Version: version, Expiry: kv.Expiry{DeleteAfter: term},
+	}}
+	if err := c.next.Validate(); err != nil {
+		return err
+	}
+	defer c.release()
+	left, err := c.acquire(ctx)
+	if err != nil {
+		return err
+	}
+
+	held, lose := context.WithCancelCause(ctx)
+	defer lose(nil)
+	expiry := time.AfterFunc(left, func() { lose(errLost) })
+	defer expiry.Stop()
+	// Renewal outlasts ctx, since work may be slow to stop.
+	renewing, stopRenewing := context.WithCancel(context.Background())
+	renewed := make(chan struct{})
+	go func() {
+		defer close(renewed)
+		c.keep(renewing, expiry)
+	}()
+	defer func() {
+		stopRenewing()
+		<-renewed
+	}()
+
+	if err := work(held); err != nil {
+		return err
+	}
+	<-held.Done()
+	return context.Cause(held)
+}
+
+// acquire returns for how long the claim is held.
+func (c *claim) acquire(ctx context.Context) (time.Duration, error) {
+	for {
+		// Reading first spares the store a write from every waiting replica.
+		if r, err := c.store.Get(ctx, c.next.Key); err == nil && (r.Revision == 0 || c.ours(r)) {
+			c.next.If = r.Revision
+			if left, _ := c.write(ctx); left > 0 {
+				return left, nil
+			}
+		}
+		if !Sleep(ctx, every) {
+			return 0, ctx.Err()
+		}
+	}
+}
+
+func (c *claim) keep(ctx context.Context, expiry *time.Timer) {
+	for Sleep(ctx, every) {
+		switch left, lost := c.write(ctx); {
+		case lost:
+			expiry.Reset(0)
+			return
+		case left > 0:
+			expiry.Reset(left)
+		}
+	}
+}
+
+// write returns how long the claim is now good for, or 0 if it was not written.
+func (c *claim) write(ctx context.Context) (left time.Duration, lost bool) {
+	ctx, cancel := context.WithTimeout(ctx, term/2)
+	defer cancel()
+	sent := clock.Now()
+	r, won, err := c.store.Swap(ctx, c.next)
+	if err != nil {
+		return 0, false
+	}
+	// A loss to its own value means that an earlier write's reply was lost.
+	if !won && !c.ours(r) {
+		return 0, true
+	}
+	if c.next.If = r.Revision; !won {
+		return 0, false
+	}
+	return sent.Add(lease.Shrink(term)).Sub(clock.Now()), false
+}
+
+func (c *claim) ours(r kv.Record) bool { return string(r.Value) == string(c.next.Value) }
+
+// release lets the next replica start without waiting out the term.
+func (c *claim) release() {
+	if c.next.If == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	// If this fails, the claim expires.
+	_, _, _ = c.store.Swap(ctx, kv.Write{Key: c.next.Key, If: c.next.If, Delete: true, Version: c.next.Version})
+}
+
+// Sleep waits for d, and reports whether ctx is still live.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,98 @@
+package agent
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/outcome"
+)
+
+var errNoLease = outcome.Refused("this process has no lease")
+
+// processLease is the process's right to work. Only the clock decides whether it
+// is valid. The timer is there to cancel work that is waiting on something else.
+type processLease struct {
+	until atomic.Int64
+	term  atomic.Pointer[term]
+
+	mu    sync.Mutex
+	timer *time.Timer
+}
+
+// A term is an unbroken time under lease.
+type term struct {
+	// ctx is done when the term is over, and next is closed when another begins.
+	ctx  context.Context
+	end  context.CancelFunc
+	next chan struct{}
+}
+
+func newTerm() *term {
+	t := &term{next: make(chan struct{})}
+	t.ctx, t.end = context.WithCancel(context.Background())
+	return t
+}
+
+func (l *processLease) init() {
+	t := newTerm()
+	t.end()
+	l.term.Store(t)
+	l.timer = time.AfterFunc(time.Hour, l.expire)
+	l.timer.Stop()
+}
+
+// Lease lets the agent work until the given instant.
+func (a *Agent) Lease(until clock.Time) {
+	l := &a.lease
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.check() // a renewal must not hide a lapse that a pause kept the timer from seeing
+	if old := l.term.Load(); old.ctx.Err() != nil && clock.Now() < until {
+		defer close(old.next)
+		l.term.Store(newTerm())
+	}
+	l.until.Store(int64(until))
+	l.check()
+}
+
+func (l *processLease) valid() bool {
+	if clock.Before(clock.Time(l.until.Load())) {
+		return true
+	}
+	l.expire()
+	return false
+}
+
+func (l *processLease) expire() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.check()
+}
+
+// check ends the term, or sets the timer for its end.
+func (l *processLease) check() {
+	if left := clock.Time(l.until.Load()).Sub(clock.Now()); left > 0 {
+		l.timer.Reset(left)
+		return
+	}
+	l.timer.Stop()
+	l.term.Load().end()
+}
+
+// await returns once there is a lease, or false if ctx ends first.
+func (l *processLease) await(ctx context.Context) bool {
+	for ctx.Err() == nil {
+		t := l.term.Load()
+		if l.valid() && t.ctx.Err() == nil {
+			return true
+		}
+		select {
+		case <-t.next:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}

@@ -1,0 +1,136 @@
+package agent
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/agent/host"
+	"github.com/placewell/placewell/internal/agent/job"
+	"github.com/placewell/placewell/internal/control"
+)
+
+// The pause before failed background work starts again doubles between these bounds.
+const (
+	firstPause = time.Second
+	lastPause  = 30 * time.Second
+)
+
+// outside returns a frame for a module's work outside any request. The caller
+// must end its scope.
+func (a *Agent) outside(parent context.Context, module int) *frame {
+	return a.arrive(parent, a.graph.Route(control.NoRoute).HandlerEntry(module).To, nil)
+}
+
+// Context returns a context, derived from parent, in which calls can be made and
+// tables used as if by the first module. It lasts as long as parent.
+func (a *Agent) Context(parent context.Context) context.Context { return a.unleased(parent, 0) }
+
+// unleased is outside for a context that a lapse of the lease does not end, though
+// its calls are refused meanwhile.
+func (a *Agent) unleased(parent context.Context, module int) *frame {
+	f := a.outside(parent, module)
+	f.scope.lease = context.Background()
+	return f
+}
+
+func (a *Agent) open(ctx context.Context, module int, replica *host.Replica) error {
+	program := a.config.Program
+	f := a.unleased(ctx, module)
+	err := f.guard("its open function", func() error {
+		config, err := a.config.Settings.For(module)
+		if err == nil {
+			replica.Value, err = program.Modules[module].Open(f, config)
+		}
+		if err == nil && replica.Value == nil {
+			err = fmt.Errorf("its open function returned a nil %v", program.Modules[module].Type)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	replica.Handlers = map[int]http.Handler{}
+	for i, r := range program.Routes {
+		if r.Module != module {
+			continue
+		}
+		err := f.guard("making the handler of "+r.Pattern, func() error {
+			replica.Handlers[i] = r.Handler(replica.Value)
+			return nil
+		})
+		if err != nil {
+			a.close(module, replica)
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *Agent) close(module int, replica *host.Replica) {
+	err := a.unleased(context.Background(), module).guard("Close", func() error {
+		switch value := replica.Value.(type) {
+		case io.Closer:
+			return value.Close()
+		case interface{ Close() }:
+			value.Close()
+		}
+		return nil
+	})
+	if err != nil {
+		a.logger(module).Error("closing the module failed", "error", err)
+	}
+}
+
+// startTasks starts a replica's background work, which its drain then waits for.
+func (a *Agent) startTasks(module int, replica *host.Replica) {
+	for _, task := range a.config.Program.Modules[module].Tasks {
+		if replica.Enter() {
+			go func() {
+				defer replica.Leave()
+				a.keepRunning(module, replica, task)
+			}()
+		}
+	}
+}
+
+func (a *Agent) keepRunning(module int, replica *host.Replica, task decl.Task) {
+	ctx := replica.Ending
+	select {
+	case <-a.serving:
+	case <-ctx.Done():
+	}
+	for pause := firstPause; a.lease.await(ctx); pause = min(2*pause, lastPause) {
+		began := time.Now()
+		lapsed, err := a.runTask(module, replica, task)
+		if ctx.Err() != nil || err == nil && !lapsed {
+			return
+		}
+		if lapsed || time.Since(began) > lastPause {
+			pause = firstPause
+		}
+		if !lapsed {
+			a.logger(module).Error("background work failed", "job", task.Job, "error", err, "retry_in", pause)
+		}
+		job.Sleep(ctx, pause)
+	}
+}
+
+func (a *Agent) runTask(module int, replica *host.Replica, task decl.Task) (lapsed bool, err error) {
+	f := a.outside(replica.Ending, module)
+	defer f.scope.end()
+	run := func(ctx context.Context) error {
+		own := a.outside(ctx, module)
+		defer own.scope.end()
+		return own.guard("background work", func() error { return task.Run(own, replica.Value) })
+	}
+	if task.Job == "" {
+		err = run(f)
+	} else {
+		err = job.Run(f, a.config.Store, a.config.Version, task.Job, run)
+	}
+	return f.scope.lease.Err() != nil, err
+}

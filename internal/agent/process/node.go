@@ -1,0 +1,238 @@
+package process
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"reflect"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/agent"
+	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/agent/settings"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+const (
+	// orphanGrace is how long a process whose node has gone may take to close.
+	orphanGrace = 2 * time.Second
+	// statusGap spaces out statuses, so that a burst of changes sends few.
+	statusGap = 5 * time.Millisecond
+	forever   = 100 * 365 * 24 * time.Hour
+)
+
+// member is a process of a node. One goroutine follows the node's orders, one
+// tells it the status, and one sends it profiles.
+type member struct {
+	node       *rpc.Conn
+	agent      *agent.Agent
+	router     *route.Router
+	store      *kv.Client
+	credential *pki.Credential
+	server     *rpc.Server
+
+	changed     chan struct{}
+	reportEvery atomic.Int64
+	// applying is held to apply orders, and for good once the process stops.
+	applying chan struct{}
+}
+
+func serveNode(ctx context.Context, program *decl.Program) error {
+	conn, connErr := inherit(control.ControlFD, net.FileConn)
+	peers, peersErr := inherit(control.PeerFD, net.FileListener)
+	locals, localsErr := inherit(control.LocalFD, net.FileListener)
+	if err := errors.Join(connErr, peersErr, localsErr); err != nil {
+		return fmt.Errorf("only a node may set %s=%s: %w", control.RoleEnv, control.RoleAgent, err)
+	}
+	// A node that is only paused will come back, and the lease covers the wait.
+	target := rpc.Target{Service: control.NodeService, Patience: rpc.Patience{Suspect: forever, GiveUp: forever}}
+	node, err := new(rpc.Dialer).Connect(ctx, conn, target)
+	if err != nil {
+		return fmt.Errorf("connecting to the node: %w", err)
+	}
+	m, orders, err := join(ctx, node, program)
+	if err != nil {
+		if ctx.Err() != nil {
+			return nil
+		}
+		return err
+	}
+	m.apply(control.ProcessOrders{}, orders)
+
+	failed := make(chan error, 3)
+	go func() { failed <- m.server.Serve(peers) }()
+	go func() { failed <- m.server.Serve(locals) }()
+	go func() { failed <- m.follow(orders) }()
+	go m.tell()
+	go m.report()
+
+	select {
+	case <-ctx.Done():
+	case err = <-failed:
+	}
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		m.stop()
+	}()
+	select {
+	case <-stopped:
+	case <-node.Done():
+		m.agent.Lease(0)
+		select {
+		case <-stopped:
+		case <-time.After(orphanGrace):
+		}
+	}
+	return err
+}
+
+// inherit takes over a descriptor, so that a child process will not get it.
+func inherit[T any](fd uintptr, open func(*os.File) (T, error)) (T, error) {
+	f := os.NewFile(fd, fmt.Sprint("descriptor ", fd))
+	defer f.Close()
+	return open(f)
+}
+
+// join makes the member from the node's first orders, which it returns.
+func join(ctx context.Context, node *rpc.Conn, program *decl.Program) (*member, control.ProcessOrders, error) {
+	var orders control.ProcessOrders
+	setup, err := control.StartProcess.Call(ctx, node, control.None{})
+	if err == nil {
+		orders, err = control.WatchProcess.Call(ctx, node, 0)
+	}
+	if err != nil {
+		return nil, orders, fmt.Errorf("asking the node for orders: %w", err)
+	}
+	if len(orders.Versions) != 1 || orders.Versions[0].Release == nil {
+		return nil, orders, errors.New("the node's first orders name no release")
+	}
+	release := orders.Versions[0].Release
+	values, err := settings.Parse(release.Config, program.Modules)
+	if err != nil {
+		return nil, orders, err
+	}
+	if theirs, ours := release.Program, program.Description; !sameList(theirs.Modules, ours.Modules) ||
+		!sameList(theirs.Methods, ours.Methods) || !sameList(theirs.Routes, ours.Routes) {
+		return nil, orders, errors.New("the program declares other modules, methods or routes than when it was deployed; they must be the same, and in the same order, in every run")
+	}
+	m := &member{node: node, changed: make(chan struct{}, 1), applying: make(chan struct{}, 1)}
+	if m.credential, err = pki.Decode(orders.Credential); err != nil {
+		return nil, orders, err
+	}
+	dialer := &rpc.Dialer{Credential: m.credential, From: setup.DialFrom}
+	m.store = kv.NewClient(dialer, setup.Incarnation)
+	m.router = route.New(route.Config{
+		Dialer: dialer, Version: release.Version, Program: &program.Description,
+		Machine: setup.Machine, Self: setup.Incarnation, Changed: m.touch,
+	})
+	m.agent = agent.New(agent.Config{
+		Program: program, Settings: values, Version: release.Version,
+		Store: m.store, Router: m.router, Yield: true, Changed: m.touch,
+	})
+	m.server = &rpc.Server{Credential: m.credential, Version: release.Version, Incarnation: setup.Incarnation}
+	m.server.Handle(route.Service, []pki.Role{pki.Node, pki.Process}, func(context.Context, rpc.Peer) rpc.Handler { return m.agent.Serve })
+	return m, orders, nil
+}
+
+func sameList[T any](a, b []T) bool { return len(a)+len(b) == 0 || reflect.DeepEqual(a, b) }
+
+func (m *member) follow(have control.ProcessOrders) error {
+	for {
+		next, err := control.WatchProcess.Call(context.Background(), m.node, have.Sequence)
+		if err != nil {
+			return fmt.Errorf("the node has gone: %w", err)
+		}
+		if len(next.Versions) != 1 {
+			return fmt.Errorf("the node sent orders for %d versions", len(next.Versions))
+		}
+		next.Orders = next.Over(have.Orders)
+		m.apply(have, next)
+		have = next
+	}
+}
+
+func (m *member) apply(old, now control.ProcessOrders) {
+	m.agent.Lease(now.LeasedUntil)
+	m.reportEvery.Store(int64(now.ReportEvery))
+	if len(old.Credential) > 0 && string(now.Credential) != string(old.Credential) {
+		if err := m.credential.Replace(now.Credential); err != nil {
+			slog.Error("the node sent a credential that cannot be used", "error", err)
+		}
+	}
+	if now.Stores != old.Stores {
+		m.store.SetMap(now.Stores)
+	}
+	orders := now.Versions[0]
+	before := old.Find(orders.Version)
+	if orders.Routes != before.Routes || orders.Peers != before.Peers {
+		m.router.Update(orders.Routes, orders.Peers)
+	}
+	// A stopping process still needs its lease and routes, but starts nothing.
+	select {
+	case m.applying <- struct{}{}:
+		m.agent.Apply(orders)
+		<-m.applying
+	default:
+	}
+}
+
+func (m *member) touch() {
+	select {
+	case m.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (m *member) tell() {
+	var told *control.ProcessStatus
+	for range m.changed {
+		status := m.agent.Status()
+		status.Connected, status.Silent = m.router.Connected(), m.router.Silent()
+		if reflect.DeepEqual(&status, told) {
+			continue
+		}
+		if _, err := control.TellProcess.Call(context.Background(), m.node, status); err != nil {
+			return // follow reports it
+		}
+		told = &status
+		time.Sleep(statusGap)
+	}
+}
+
+func (m *member) report() {
+	for m.node.Err() == nil {
+		every := time.Duration(m.reportEvery.Load())
+		if every <= 0 {
+			every = time.Second
+		}
+		time.Sleep(every)
+		m.sendProfile()
+	}
+}
+
+func (m *member) sendProfile() {
+	if profile := m.agent.TakeProfile(); len(profile.Edges)+len(profile.Costs) > 0 {
+		_, _ = control.SendProfile.Call(context.Background(), m.node, profile) // losing one is harmless
+	}
+}
+
+// stop lets the calls under way finish, with every module still there for them to
+// call, and then closes the modules. The node bounds how long this takes.
+func (m *member) stop() {
+	m.applying <- struct{}{}
+	m.agent.Drain()
+	_ = m.server.Shutdown(context.Background()) // it fails only if its ctx ends
+	m.sendProfile()
+	m.agent.Stop()
+	m.router.Close()
+	m.store.Close()
+}

@@ -1,0 +1,98 @@
+package agent
+
+import (
+	"errors"
+
+	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/agent/traffic"
+	"github.com/placewell/placewell/internal/agent/travel"
+	"github.com/placewell/placewell/internal/buffer"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// usualSize is the room that a message's buffer starts with.
+const usualSize = 4 << 10
+
+func callRemote[A, R any](s *scope, to *method, b *decl.Bound[A, R], edge *traffic.Edge, key string, arg A) (zero R, _ error) {
+	values := struct { // one allocation for both
+		arg    A
+		result R
+	}{arg: arg}
+	request, reply := buffer.Get(usualSize), buffer.Get(usualSize)
+	defer request.Free()
+	defer reply.Free()
+
+	h := header{route: edge.To.Route.Index, method: to.index, cut: s.agent.cut.Load(), metadata: s.metadata}
+	request.B = h.append(request.B)
+	headerSize := len(request.B)
+	var err error
+	if request.B, err = b.Arg.Append(request.B, &values.arg); err != nil {
+		return zero, b.BadArg(err)
+	}
+	edge.CountRemote()
+	target := route.Target{Route: h.route, Method: to.index, Module: to.module, Keyed: b.Key != nil, Key: key}
+	result, err := s.send(target, request.B, reply)
+	if err != nil {
+		return zero, err
+	}
+	edge.SampleBytes(len(request.B) - headerSize + len(result))
+	if err := b.Result.Decode(result, &values.result); err != nil {
+		return zero, b.BadResult(err)
+	}
+	return values.result, nil
+}
+
+// send makes a call in another process. It returns the encoded result, which lies
+// in reply, or the call's error.
+func (s *scope) send(target route.Target, request []byte, reply *buffer.Buffer) ([]byte, error) {
+	a, ctx := s.agent, s.context()
+	s.request.away.Add(1)
+	defer s.request.away.Add(-1)
+	err := a.config.Router.Do(ctx, target, func(conn *rpc.Conn, _ bool) error {
+		if !a.lease.valid() { // the router may have waited
+			return errNoLease
+		}
+		answer, err := conn.Call(ctx, opCall, request, reply.B[:0])
+		if err == nil {
+			reply.B = answer
+		}
+		return err
+	})
+	if err != nil {
+		return nil, s.note(s.explain(err))
+	}
+	if len(reply.B) == 0 {
+		return nil, s.note(outcome.Unknown("the reply was empty"))
+	}
+	body, flags := reply.B[:len(reply.B)-1], reply.B[len(reply.B)-1]
+	if flags&replySawUnknown != 0 {
+		s.request.SawUnknown()
+	}
+	if flags&replyError == 0 {
+		return body, nil
+	}
+	theirs, err := travel.Decode(body)
+	if err != nil {
+		return nil, s.note(outcome.Unknown("%w", err))
+	}
+	return nil, s.note(theirs)
+}
+
+// explain gives a failure of the transport the meaning that it has for a local call.
+func (s *scope) explain(err error) error {
+	refused, late := errors.Is(err, outcome.ErrRefused), s.context().Err()
+	switch {
+	case late == nil || errors.Is(err, late):
+	case refused:
+		return errors.Join(err, late)
+	default:
+		return outcome.Unknown("%w", late)
+	}
+	if !refused && !errors.Is(err, outcome.ErrUnknown) {
+		return outcome.Unknown("%w", err)
+	}
+	return err
+}
+

@@ -1,0 +1,155 @@
+package agent
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/agent/traffic"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/table"
+)
+
+// request is what all of one request's work in this process shares.
+type request struct {
+	// unknown is set once anything in it has had an unknown outcome.
+	unknown atomic.Bool
+	// away counts its calls that run apart from the goroutine that made them.
+	away atomic.Int32
+	// failure is set by Fail.
+	failure atomic.Pointer[error]
+}
+
+// SawUnknown implements outcome.Witness.
+func (r *request) SawUnknown() { r.unknown.Store(true) }
+
+// scope is the work of one request that has one deadline, cancellation and set of
+// metadata. It ends with its parent, with the lease, and when end is called.
+type scope struct {
+	agent    *Agent
+	request  *request
+	parent   context.Context
+	lease    context.Context
+	metadata *metadata
+	// frames has a frame for each node that the route had when the scope began.
+	// They are made together, so that a call allocates nothing.
+	frames []frame
+
+	// watched is set, once, to &live. Work that makes no call and never looks at
+	// its context does not pay for a real one.
+	watched atomic.Pointer[context.Context]
+	mu      sync.Mutex
+	live    context.Context
+	cancel  context.CancelFunc
+	unhook  func() bool
+	ended   bool
+}
+
+// frame is the context of a method or handler. It is immutable.
+type frame struct {
+	scope *scope
+	node  *traffic.Node
+	// meter is set if this run is sampled.
+	meter *traffic.Meter
+}
+
+type frameKey struct{}
+
+// arrival is the memory for work that enters the process.
+type arrival struct {
+	scope
+	own   request
+	first frame
+}
+
+// arrive returns the frame of work that enters at node. The caller must end its scope.
+func (a *Agent) arrive(parent context.Context, node *traffic.Node, md *metadata) *frame {
+	n := &arrival{scope: scope{agent: a, parent: parent, lease: a.lease.term.Load().ctx, metadata: md}}
+	n.request, n.first = &n.own, frame{scope: &n.scope, node: node}
+	if node.Calls() {
+		nodes := node.Route.Nodes()
+		n.frames = make([]frame, len(nodes))
+		for i, each := range nodes {
+			n.frames[i] = frame{scope: &n.scope, node: each}
+		}
+	}
+	return &n.first
+}
+
+// frame returns the context for a run of node.
+func (s *scope) frame(node *traffic.Node) *frame {
+	if node.Slot < len(s.frames) {
+		return &s.frames[node.Slot]
+	}
+	return &frame{scope: s, node: node}
+}
+
+// context returns the real context that stands behind the scope's frames.
+func (s *scope) context() context.Context {
+	if live := s.watched.Load(); live != nil {
+		return *live
+	}
+	return s.watch()
+}
+
+func (s *scope) watch() context.Context {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.live == nil {
+		s.live, s.cancel = context.WithCancel(s.parent)
+		if s.ended || s.lease.Err() != nil {
+			s.cancel()
+		} else {
+			s.unhook = context.AfterFunc(s.lease, s.cancel)
+		}
+		s.watched.Store(&s.live)
+	}
+	return s.live
+}
+
+func (s *scope) end() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ended = true
+	if s.unhook != nil {
+		s.unhook()
+		s.cancel()
+	}
+}
+
+func (f *frame) Deadline() (time.Time, bool) { return f.scope.parent.Deadline() }
+func (f *frame) Done() <-chan struct{}       { return f.scope.context().Done() }
+func (f *frame) Err() error                  { return f.scope.context().Err() }
+
+// AfterFunc lets package context attach children without a goroutine for each.
+func (f *frame) AfterFunc(run func()) (stop func() bool) {
+	return context.AfterFunc(f.scope.context(), run)
+}
+
+// Value never asks the parent, whose values another process would not have.
+func (f *frame) Value(key any) any {
+	switch key.(type) {
+	case frameKey:
+		return f
+	case metadataKey:
+		return f.scope.metadata
+	case table.SessionKey:
+		return f.scope.agent.session
+	case outcome.WitnessKey:
+		return f.scope.request
+	}
+	return nil
+}
+
+// frameOf returns the frame that ctx was derived from, or nil.
+func frameOf(ctx context.Context) *frame {
+	f, _ := ctx.Value(frameKey{}).(*frame)
+	return f
+}
+
+// metered returns a frame for a sampled run of node, on the calling goroutine,
+// which must stop its meter.
+func (s *scope) metered(node *traffic.Node) *frame {
+	return &frame{scope: s, node: node, meter: node.Start()}
+}

@@ -1,0 +1,90 @@
+package agent
+
+import (
+	"context"
+
+	"github.com/placewell/placewell/internal/agent/host"
+	"github.com/placewell/placewell/internal/agent/traffic"
+	"github.com/placewell/placewell/internal/agent/travel"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/relay"
+)
+
+// Serve is the rpc.Handler of a process's service. It returns a refusal only for
+// work that it did not start: a method's own error goes inside the reply.
+func (a *Agent) Serve(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
+	switch op {
+	case opCall:
+		return a.serveCall(ctx, request, reply)
+	case relay.Op:
+		return relay.Serve(ctx, request, reply, a.serveHTTP)
+	}
+	return nil, outcome.Refused("a process has no operation %d", op)
+}
+
+func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, error) {
+	program := a.config.Program
+	h, arg, err := parseHeader(request, &program.Description)
+	if err != nil {
+		return nil, outcome.Refused("%w", err)
+	}
+	if h.cut {
+		a.proveCut()
+	}
+	b := program.Bindings[h.method]
+	var result []byte
+	ran := true // a panic leaves it so
+	end, err := a.admit(ctx, a.graph.Route(h.route).Entry(h.method), h.metadata, b.Contract().Name, func(f *frame, replica *host.Replica) (err error) {
+		result, ran, err = b.Serve(f, replica.Value, arg, reply)
+		return err
+	})
+	var flags byte
+	switch {
+	case err != nil:
+		return nil, err
+	case !ran:
+		return nil, end.err
+	case end.lapsed:
+		return nil, outcome.Unknown("the process lost its lease while it ran %s", b.Contract().Name)
+	case end.err != nil:
+		result, flags = travel.Append(reply, end.err), replyError
+	}
+	if end.unknown {
+		flags |= replySawUnknown
+	}
+	return append(result, flags), nil
+}
+
+// ending is how admitted work ended.
+type ending struct {
+	err error
+	// unknown is set if a part of the work may have run, or may still be running.
+	unknown bool
+	// lapsed is set if the work outlived the lease, so that it must not answer.
+	lapsed bool
+}
+
+// admit runs work that enters the process along edge, or else returns a refusal.
+func (a *Agent) admit(ctx context.Context, edge *traffic.Edge, md *metadata, what string, work func(*frame, *host.Replica) error) (ending, error) {
+	if !a.lease.valid() {
+		return ending{}, errNoLease
+	}
+	replica := a.host.Replica(edge.To.Module)
+	if replica == nil || !replica.Enter() {
+		return ending{}, outcome.Refused("module %s does not run in this process", a.moduleName(edge.To.Module))
+	}
+	defer replica.Leave()
+	f := a.arrive(ctx, edge.To, md)
+	s := f.scope
+	defer s.end()
+	if edge.Count() {
+		f = s.metered(edge.To)
+		defer f.meter.Stop()
+	}
+	err := f.guard(what, func() error { return work(f, replica) })
+	return ending{
+		err:     err,
+		unknown: s.request.away.Load() > 0 || s.request.unknown.Load(),
+		lapsed:  !a.lease.valid() || s.lease.Err() != nil,
+	}, nil
+}

@@ -1,0 +1,158 @@
+// Package traffic counts the calls of one process, and samples their cost.
+//
+// The graph has a node for each method within each route, made when it is first
+// reached. Readers take no lock: lists are replaced, never changed.
+package traffic
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+)
+
+// Graph is the call graph that a process has seen.
+type Graph struct {
+	program *control.Program
+	// routes is indexed by route + 1, so that NoRoute comes first.
+	routes []Route
+	mu     sync.Mutex // held to add to any list, and to take a profile
+}
+
+// Route holds the nodes of one route.
+type Route struct {
+	Index int
+	graph *Graph
+	nodes list[*Node]
+	// outside is the caller of work that enters the process.
+	outside Node
+}
+
+// Node is one method, or one module's handler or task, within one route.
+type Node struct {
+	Route *Route
+	// Method is control.Handler for a handler or task.
+	Method, Module int
+	// Slot is the node's index in Route.Nodes.
+	Slot  int
+	edges list[link]
+
+	samples, cpu atomic.Int64
+}
+
+type link struct {
+	to   int
+	edge *Edge
+}
+
+// Edge counts the calls from one node to another.
+type Edge struct {
+	To *Node
+
+	calls, remote atomic.Uint64
+	// sampleAt is the count of calls at which the next sample is due.
+	sampleAt       atomic.Uint64
+	bytes, overlap ratio
+	// reported is calls at the last profile.
+	reported uint64
+}
+
+// New returns an empty graph.
+func New(program *control.Program) *Graph {
+	g := &Graph{program: program, routes: make([]Route, len(program.Routes)+1)}
+	for i := range g.routes {
+		r := &g.routes[i]
+		r.Index, r.graph, r.outside.Route = i-1, g, r
+	}
+	return g
+}
+
+// Route returns a route by its index, which may be control.NoRoute.
+func (g *Graph) Route(index int) *Route { return &g.routes[index+1] }
+
+// Nodes returns the route's nodes so far.
+func (r *Route) Nodes() []*Node { return r.nodes.load() }
+
+// Entry returns the edge by which a call from another process enters a method.
+func (r *Route) Entry(method int) *Edge { return r.outside.Edge(method) }
+
+// HandlerEntry returns the edge by which a module's handler or task is entered.
+func (r *Route) HandlerEntry(module int) *Edge { return r.outside.Edge(^module) }
+
+// Calls reports whether the node has ever made a call.
+func (n *Node) Calls() bool { return len(n.edges.load()) > 0 }
+
+// Edge returns the edge to a method.
+func (n *Node) Edge(method int) *Edge {
+	for _, l := range n.edges.load() {
+		if l.to == method {
+			return l.edge
+		}
+	}
+	return n.addEdge(method)
+}
+
+// addEdge takes a method, or the complement of a module for its handler.
+func (n *Node) addEdge(to int) *Edge {
+	g := n.Route.graph
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, l := range n.edges.load() {
+		if l.to == to {
+			return l.edge
+		}
+	}
+	e := new(Edge)
+	if to < 0 {
+		e.To = n.Route.node(control.Handler, ^to)
+	} else {
+		e.To = n.Route.node(to, g.program.Methods[to].Module)
+	}
+	n.edges.add(link{to, e})
+	return e
+}
+
+func (r *Route) node(method, module int) *Node {
+	for _, n := range r.Nodes() {
+		if n.Method == method && n.Module == module {
+			return n
+		}
+	}
+	n := &Node{Route: r, Method: method, Module: module, Slot: len(r.Nodes())}
+	r.nodes.add(n)
+	return n
+}
+
+// Count counts a call, and reports whether it should be sampled.
+func (e *Edge) Count() bool {
+	at := e.sampleAt.Load()
+	return e.calls.Add(1) >= at && e.sampleAt.CompareAndSwap(at, math.MaxUint64)
+}
+
+// CountRemote records that a counted call left the process.
+func (e *Edge) CountRemote() { e.remote.Add(1) }
+
+// SampleBytes records the encoded size of one call's argument and result.
+func (e *Edge) SampleBytes(n int) { e.bytes.add(uint64(n)) }
+
+func (n *Node) sampleCPU(d time.Duration) {
+	n.cpu.Add(int64(d))
+	n.samples.Add(1)
+}
+
+// list is an append-only slice that can be read without a lock.
+type list[T any] struct{ items atomic.Pointer[[]T] }
+
+func (l *list[T]) load() []T {
+	if items := l.items.Load(); items != nil {
+		return *items
+	}
+	return nil
+}
+
+func (l *list[T]) add(item T) {
+	items := append(l.load(), item)
+	l.items.Store(&items)
+}

@@ -1,0 +1,77 @@
+package traffic
+
+import (
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Meter watches one sampled run of a method. It locks the run's goroutine to a
+// thread and reads that thread's CPU clock, so waiting adds nothing. Goroutines
+// that the method starts are not counted.
+type Meter struct {
+	node *Node
+	// thread is the locked thread, or 0 while the run is inside a call or over.
+	thread atomic.Int64
+	// calls counts the run's calls that are under way.
+	calls atomic.Int32
+	// Only the run's goroutine uses these.
+	since, used time.Duration
+}
+
+// Start begins to meter the calling goroutine, which must later call Stop.
+func (n *Node) Start() *Meter {
+	m := &Meter{node: n}
+	m.resume()
+	return m
+}
+
+// Stop records the sample.
+func (m *Meter) Stop() {
+	m.pause()
+	m.node.sampleCPU(m.used)
+}
+
+// BeginCall notes that the run, on any goroutine, makes a call along e. Pass its
+// result to EndCall.
+func (m *Meter) BeginCall(e *Edge) (paused bool) {
+	var overlapped uint64
+	if m.calls.Add(1) > 1 {
+		overlapped = 1
+	}
+	e.overlap.add(overlapped)
+	// No other goroutine can be on the locked thread.
+	if thread := m.thread.Load(); thread == 0 || thread != threadID() {
+		return false
+	}
+	m.pause()
+	return true
+}
+
+// EndCall notes that the call has returned.
+func (m *Meter) EndCall(paused bool) {
+	m.calls.Add(-1)
+	if paused {
+		m.resume()
+	}
+}
+
+func (m *Meter) resume() {
+	runtime.LockOSThread()
+	m.thread.Store(threadID())
+	m.since = threadCPU()
+}
+
+func (m *Meter) pause() {
+	m.used += threadCPU() - m.since
+	m.thread.Store(0)
+	runtime.UnlockOSThread()
+}
+
+func threadCPU() time.Duration {
+	var ts unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts) // on failure, the sample is 0
+	return time.Duration(ts.Nano())
+}
