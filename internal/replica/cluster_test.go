@@ -1,0 +1,249 @@
+package replica
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// patience only bounds a test that hangs.
+const patience = 60 * time.Second
+
+// setter is a machine whose commands are "key=value". The result is the index.
+type setter struct{}
+
+func (setter) Restore(pebble.Reader) error { return nil }
+
+func (setter) Apply(state *pebble.Batch, index uint64, command []byte) (any, error) {
+	key, value, _ := bytes.Cut(command, []byte("="))
+	return index, state.Set(key, value, nil)
+}
+
+// cluster is a group of real replicas on loopback, with TLS and disks in memory.
+type cluster struct {
+	testing.TB
+	ctx        context.Context
+	credential *pki.Credential
+	members    []*member
+	configure  func(*Config)
+}
+
+type member struct {
+	address  string
+	listener net.Listener // held from before the first start
+	disk     *vfs.MemFS
+	full     atomic.Bool
+	stall    sync.RWMutex // held to stall the disk
+	server   *rpc.Server
+	*Group
+}
+
+func must(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+// loopback gives each member an address of its own, so no other test can take
+// its port while it is down.
+var loopback atomic.Uint32
+
+// newCluster starts size empty replicas.
+func newCluster(tb testing.TB, size int, configure func(*Config)) *cluster {
+	authority, err := pki.NewAuthority()
+	must(tb, err)
+	credential, err := authority.Issue(pki.Store, "test")
+	must(tb, err)
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	c := &cluster{TB: tb, ctx: ctx, credential: credential, configure: configure}
+	tb.Cleanup(cancel)
+	for range size {
+		c.members = append(c.members, c.newMember())
+	}
+	for _, m := range c.members {
+		c.start(m)
+	}
+	return c
+}
+
+// newGroup starts size replicas and bootstraps them.
+func newGroup(tb testing.TB, size int, configure func(*Config)) *cluster {
+	c := newCluster(tb, size, configure)
+	must(tb, c.bootstrap())
+	return c
+}
+
+func (c *cluster) newMember() *member {
+	n := loopback.Add(1)
+	listener, err := net.Listen("tcp", fmt.Sprintf("127.77.%d.%d:0", n/250%250, n%250+1))
+	must(c, err)
+	m := &member{address: listener.Addr().String(), listener: listener, disk: vfs.NewCrashableMem()}
+	c.Cleanup(func() { c.stop(m) })
+	return m
+}
+
+func (c *cluster) operator() Operator {
+	o := Operator{Dialer: &rpc.Dialer{Credential: c.credential}, Role: pki.Store}
+	for _, m := range c.members {
+		o.Members = append(o.Members, m.address)
+	}
+	return o
+}
+
+func (c *cluster) bootstrap() error {
+	o := c.operator()
+	return Bootstrap(c.ctx, o.Dialer, o.Role, o.Members)
+}
+
+// MaybeError makes a member's disk stall or fill.
+func (m *member) MaybeError(op errorfs.Op) error {
+	switch op.Kind {
+	case errorfs.OpFileWrite, errorfs.OpFileWriteAt, errorfs.OpCreate:
+		m.stall.RLock()
+		defer m.stall.RUnlock()
+		if m.full.Load() {
+			return syscall.ENOSPC
+		}
+	}
+	return nil
+}
+
+func (m *member) String() string { return m.address }
+
+func (c *cluster) start(m *member) {
+	c.Helper()
+	var err error
+	if m.listener == nil {
+		m.listener, err = net.Listen("tcp", m.address)
+		must(c, err)
+	}
+	o := c.operator()
+	m.server = &rpc.Server{Credential: c.credential}
+	config := Config{
+		Dir: "/replica", Address: m.address, Members: o.Members, Role: o.Role, Dialer: o.Dialer, Server: m.server,
+		FS: errorfs.Wrap(m.disk, m), LogBytes: 32 << 10, MemtableBytes: 256 << 10, Logger: slog.New(slog.DiscardHandler),
+	}
+	if c.configure != nil {
+		c.configure(&config)
+	}
+	m.Group, err = Open(config, setter{})
+	must(c, err)
+	go m.server.Serve(m.listener) //nolint:errcheck // it ends when the test closes it
+}
+
+// stop shuts a member down cleanly.
+func (c *cluster) stop(m *member) {
+	if m.Group != nil {
+		must(c, m.Close())
+		m.server.Close()
+		m.listener.Close()
+		m.Group, m.listener = nil, nil
+	}
+}
+
+// crash cuts the power of members: they say no more, and lose what was not synced.
+func (c *cluster) crash(members ...*member) {
+	for _, m := range members {
+		m.Group.stop(errClosed)
+	}
+	for _, m := range members {
+		disk := m.disk.CrashClone(vfs.CrashCloneCfg{})
+		c.stop(m)
+		m.disk = disk
+	}
+}
+
+func (c *cluster) await(what string, done func() bool) {
+	c.Helper()
+	for !done() {
+		if !pause(c.ctx, 5*time.Millisecond) {
+			c.Fatalf("still waiting for %s: %+v", what, c.operator().Statuses(context.Background()))
+		}
+	}
+}
+
+func (m *member) status() (s Status) {
+	if m.Group != nil {
+		s, _ = m.Status()
+	}
+	return s
+}
+
+func (c *cluster) leader() (leader *member) {
+	c.Helper()
+	c.await("a leader", func() bool {
+		i := slices.IndexFunc(c.members, func(m *member) bool { return m.status().Leading })
+		leader = c.members[max(i, 0)]
+		return i >= 0
+	})
+	return leader
+}
+
+func (c *cluster) others(m *member) []*member {
+	return slices.DeleteFunc(slices.Clone(c.members), func(o *member) bool { return o == m })
+}
+
+func (c *cluster) awaitTrust() {
+	c.Helper()
+	must(c, c.operator().awaitTrusted(c.ctx, c.operator().Members...))
+}
+
+func command(i int) []byte { return fmt.Appendf(nil, "key%06d=%0200d", i, i) }
+
+// write commits keys from up to to, whoever leads.
+func (c *cluster) write(from, to int) {
+	c.Helper()
+	for i := from; i < to; i++ {
+		c.await("a commit", func() bool {
+			_, err := c.leader().Propose(c.ctx, command(i))
+			if err != nil && !errors.Is(err, outcome.ErrRefused) && !errors.Is(err, outcome.ErrUnknown) {
+				c.Fatalf("an error with no outcome: %v", err)
+			}
+			return err == nil
+		})
+	}
+}
+
+// expect checks that every running member comes to hold exactly the first n keys.
+func (c *cluster) expect(n int) {
+	c.Helper()
+	c.await("a confirmation", func() bool { _, err := c.leader().Confirm(c.ctx); return err == nil })
+	applied := c.leader().status().Applied
+	for _, m := range c.members {
+		if m.Group == nil {
+			continue
+		}
+		c.await("a member to catch up", func() bool { return m.status().Applied >= applied })
+		iter, err := m.State().NewIter(&pebble.IterOptions{UpperBound: []byte{Reserved}})
+		must(c, err)
+		var got, want []string
+		for iter.First(); iter.Valid(); iter.Next() {
+			got = append(got, string(iter.Key())+"="+string(iter.Value()))
+		}
+		must(c, iter.Close())
+		for i := range n {
+			want = append(want, string(command(i)))
+		}
+		if !slices.Equal(got, want) {
+			c.Fatalf("%s holds %d keys that are not the %d written", m.address, len(got), n)
+		}
+	}
+}

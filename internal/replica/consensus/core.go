@@ -1,0 +1,257 @@
+package consensus
+
+import (
+	"io"
+	"log"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// TickEvery is how often Tick must be called. Ticks that a busy or paused
+// process misses must be dropped, not made up.
+const TickEvery = 50 * time.Millisecond
+
+// Durations, in ticks.
+const (
+	beatTicks   = 2  // between heartbeats, and between hellos
+	leaseTicks  = 14 // a follower stands by a silent leader for this long
+	quorumTicks = 20 // a leader goes on without a majority for this long
+	stallTicks  = 10 // a leader whose disk takes this long gives way
+	never       = -1 << 40
+)
+
+// Config describes one incarnation of a replica.
+type Config struct {
+	Address     string
+	Incarnation uint64 // random, not zero, and never used before; also seeds the timers
+	// KeepLog is how many bytes of applied entries stay in memory. MaxLog is
+	// how many may stay for a member that is catching up.
+	KeepLog, MaxLog int
+	// Pipeline is how many batches of proposals may be uncommitted at once.
+	Pipeline int
+
+	flaws flaws
+}
+
+// flaws switch safety rules off, so that tests can show each to be needed.
+type flaws struct{ trustAtStart, trustAtCommit, oneRound, noFence bool }
+
+// Core is one replica's protocol state. It is not safe for concurrent use.
+type Core struct {
+	config Config
+	random *rand.Rand
+	now    int64
+	work   Work
+
+	// node is nil until the replica knows its group and seat, from its disk
+	// or from the first envelope.
+	node        *raft.RawNode
+	group, seat uint64
+	peers       []peer // by seat; element 0 is unused
+
+	// Raft's state as of the last collect.
+	hard Hard
+	role raft.StateType
+	lead uint64
+	last Position
+
+	log       stableLog
+	roster    Roster      // as committed
+	moves     []*pb.Entry // in the log, but not yet in roster
+	addresses []string    // roster's, with moves: who may be counted
+	seating   uint64      // rises when addresses change
+
+	disk     disk
+	standing standing
+	election election
+	requests requests
+}
+
+// New starts an incarnation from what its disk holds.
+func New(config Config, stored Stored) *Core {
+	c := &Core{config: config, random: rand.New(rand.NewPCG(config.Incarnation, 0))}
+	c.election.heardLeader, c.disk.stalledAt = never, never
+	c.standing.trusted = config.flaws.trustAtStart
+
+	at := stored.Checkpoint.Position
+	c.roster, c.group, c.last = stored.Checkpoint.Roster, stored.Checkpoint.Roster.Group, at
+	c.log.reset(at)
+	c.reseat()
+	c.hard = stored.Hard
+	if !stored.Continues() {
+		c.hard.Commit = 0
+	} else if entries := stored.Entries; len(entries) > 0 {
+		if first := PositionOf(entries[0]); first.Index <= at.Index {
+			c.log.base, entries = first, entries[1:]
+		}
+		c.log.add(entries)
+		c.appended(entries[at.Index-c.log.base.Index:])
+	}
+	if c.hard.Term < c.last.Term {
+		c.hard.Term, c.hard.Vote = c.last.Term, raft.None
+	}
+	c.hard.Commit = min(max(c.hard.Commit, at.Index), c.last.Index)
+	c.log.hard, c.disk.hard = c.hard, c.hard
+
+	if i := slices.Index(c.addresses, config.Address); i >= 0 {
+		c.sit(c.group, uint64(i+1), len(c.addresses))
+		c.collect()
+	}
+	return c
+}
+
+// quiet drops Raft's logging, and keeps its panics.
+var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+// sit starts Raft in a seat of a group of the given size.
+func (c *Core) sit(group, seat uint64, size int) {
+	c.group, c.seat, c.peers = group, seat, make([]peer, size+1)
+	c.log.voters = &pb.ConfState{AutoLeave: new(false)}
+	for s := range uint64(size) {
+		c.log.voters.Voters = append(c.log.voters.Voters, s+1)
+		c.peers[s+1].heard = never
+	}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        seat,
+		HeartbeatTick:             1, // required, but Raft is never ticked
+		ElectionTick:              2,
+		Storage:                   &c.log,
+		Applied:                   c.log.applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             1 << 20,
+		MaxCommittedSizePerReady:  4 << 20,
+		MaxInflightMsgs:           256,
+		MaxInflightBytes:          16 << 20,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		Logger:                    quiet,
+	})
+	if err != nil {
+		panic(err) // NewRawNode has no failure but a panic
+	}
+	c.node = node
+}
+
+// Tick advances time by TickEvery.
+func (c *Core) Tick() {
+	c.now++
+	if c.node == nil {
+		return
+	}
+	if c.disk.waited(c.now) >= stallTicks/2 {
+		c.disk.stalledAt = c.now
+	}
+	if c.role == raft.StateLeader {
+		c.tickLeader()
+	} else {
+		c.tickFollower()
+	}
+	c.settle()
+}
+
+// step hands Raft a message. Its errors only say that it ignored one.
+func (c *Core) step(m *pb.Message) { _ = c.node.Step(m) }
+
+// stepLocal fires one of the timers that Raft would run itself.
+func (c *Core) stepLocal(t pb.MessageType) {
+	c.step(&pb.Message{Type: t.Enum(), From: new(raft.LocalAppendThread)})
+}
+
+// settle starts whatever an input made possible. Every exported method that
+// can move Raft ends with it.
+func (c *Core) settle() {
+	c.collect()
+	if c.role == raft.StateLeader {
+		c.handOver()
+	}
+	if c.role == raft.StateLeader {
+		c.startBatch()
+		c.startRound()
+		c.collect()
+	}
+	c.startDisk()
+}
+
+// collect turns Raft's output into work. It runs after each input, so every
+// envelope is addressed by what was known when Raft made its message.
+func (c *Core) collect() {
+	for c.node.HasReady() {
+		ready := c.node.Ready()
+		wasLeader, was := c.role == raft.StateLeader, c.hard
+		if h := ready.HardState; !raft.IsEmptyHardState(h) {
+			c.hard = Hard{h.GetTerm(), h.GetVote(), h.GetCommit()}
+		}
+		if s := ready.SoftState; s != nil {
+			c.role, c.lead = s.RaftState, s.Lead
+		}
+		if wasLeader && (c.role != raft.StateLeader || c.hard.Term != was.Term) {
+			c.deposed()
+		} else if !wasLeader && c.role == raft.StateLeader {
+			c.election.ledSince, c.election.failures = c.now, 0
+		}
+		if c.hard.Vote != raft.None && (c.hard.Term != was.Term || c.hard.Vote != was.Vote) {
+			c.campaigning()
+		}
+		if !raft.IsEmptySnap(ready.Snapshot) {
+			c.last, c.moves = c.disk.offered.Position, nil
+			c.setRoster(c.disk.offered.Roster, c.last.Index)
+		}
+		c.appended(ready.Entries)
+		c.trustIfElected()
+		for _, m := range ready.Messages {
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				c.queueWrite(m)
+			case raft.LocalApplyThread:
+				c.queueApply(m)
+			default:
+				c.sendRaft(m)
+			}
+		}
+		for _, read := range ready.ReadStates {
+			c.roundEnded(read.Index)
+		}
+	}
+}
+
+// appended notes entries that joined the log. A move takes effect at once, not
+// when committed: whoever holds it stops counting the seat's former holder, so
+// two holders of one seat are never both counted.
+func (c *Core) appended(entries []*pb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	c.last = PositionOf(entries[len(entries)-1])
+	changed := len(c.moves) > 0
+	c.moves = slices.DeleteFunc(c.moves, func(e *pb.Entry) bool { return e.GetIndex() >= entries[0].GetIndex() })
+	for _, e := range entries {
+		if hasKind(e, entryMove) {
+			c.moves, changed = append(c.moves, e), true
+		}
+	}
+	if changed {
+		c.reseat()
+	}
+}
+
+func (c *Core) reseat() {
+	roster := c.roster
+	for _, e := range c.moves {
+		roster = roster.after(e.Data)
+	}
+	if !slices.Equal(c.addresses, roster.Addresses) {
+		c.addresses = roster.Addresses
+		c.seating++
+	}
+}
+
+// holds reports whether this replica's log puts address in seat.
+func (c *Core) holds(seat uint64, address string) bool {
+	return seat <= uint64(len(c.addresses)) && c.addresses[seat-1] == address
+}
+
+func (c *Core) majority() int { return (len(c.peers)-1)/2 + 1 }

@@ -1,0 +1,97 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// handOverContext is how Raft marks a campaign that the leader asked for.
+const handOverContext = "CampaignTransfer"
+
+// election holds the timers and promises that decide who leads.
+type election struct {
+	heardLeader int64
+	lastLeader  uint64 // a seat
+	next        int64  // when to campaign
+	failures    int    // elections in a row that gave no leader
+
+	ballot       ballot
+	pledge       pledge
+	excused      [MaxSeats + 1]bool
+	excusedUntil int64
+
+	ledSince    int64
+	resignUntil int64
+	yieldUntil  int64 // proposals are held until then, for a successor to catch up
+}
+
+// leaderless reports whether this replica would help to elect another.
+func (c *Core) leaderless() bool {
+	return c.role != raft.StateLeader && c.now-c.election.heardLeader >= leaseTicks
+}
+
+func (c *Core) mayCampaign() bool { return c.standing.trusted && c.holds(c.seat, c.config.Address) }
+
+// wait puts the next campaign off. The seats after the last leader's take
+// turns, which avoids split votes, and an unfit replica goes last.
+func (c *Core) wait(ticks int64) {
+	size := uint64(len(c.peers) - 1)
+	turn := (c.seat + size - c.election.lastLeader - 1) % size
+	if !c.fit() {
+		turn += size
+	}
+	c.election.next = c.now + ticks + 1 + 2*int64(turn)
+}
+
+// patience is how long an election is given. It grows, for slow disks and links.
+func (c *Core) patience() int64 {
+	ticks := int64(leaseTicks/2) << min(c.election.failures, 4)
+	c.election.failures++
+	return ticks + c.random.Int64N(ticks)
+}
+
+// Disconnected says that the connection from address broke, as when its process
+// died. If it led, there is no need to wait out its lease. A false alarm is
+// harmless, since a campaign needs a majority that agrees.
+func (c *Core) Disconnected(address string) {
+	if c.role == raft.StateFollower && c.lead != raft.None && c.peers[c.lead].address == address {
+		c.election.heardLeader = never
+		c.wait(0)
+	}
+}
+
+func (c *Core) tickFollower() {
+	if !c.leaderless() {
+		return
+	}
+	if c.now%beatTicks == 0 {
+		for seat, p := range c.others() {
+			if c.addresses != nil {
+				c.greet(seat, c.addresses[seat-1])
+			}
+			if c.now-p.heard <= leaseTicks && !c.holds(seat, p.address) {
+				c.greet(seat, p.address)
+			}
+		}
+	}
+	// Without its disk a replica could neither vote for itself nor lead.
+	if c.now < c.election.next || len(c.disk.writes) > 0 || !c.holds(c.seat, c.config.Address) {
+		return
+	}
+	if obstacle, term := c.ballotObstacle(); obstacle == none {
+		c.startBallot(term)
+	} else if c.mayCampaign() {
+		_ = c.node.Campaign() // only a pre-vote, so it is cheap to repeat
+		c.election.next = c.now + beatTicks + c.random.Int64N(4*beatTicks)
+	}
+}
+
+// campaigning notes that a real election began, here or for a vote given here.
+func (c *Core) campaigning() { c.election.next = c.now + c.patience() }
+
+func (c *Core) askedToVote(m *pb.Message) {
+	if c.standing.trusted && m.GetTerm() > c.standing.votesAfter &&
+		(c.leaderless() || string(m.Context) == handOverContext) {
+		c.step(m)
+	}
+}

@@ -1,0 +1,144 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	unfitTicks  = 40 // after a stall or a resignation, a replica avoids leading for this long
+	yieldTicks  = 6  // how long proposals are held for a successor to catch up
+	recentTicks = 3 * beatTicks
+)
+
+func (c *Core) tickLeader() {
+	if c.now%beatTicks == 0 {
+		for _, p := range c.others() {
+			p.sentEmpty = false
+		}
+		c.stepLocal(pb.MsgBeat)
+	}
+	support := 1
+	for seat, p := range c.others() {
+		if c.present(seat, quorumTicks) && c.vouchedFor(seat, p) && !p.is(isLeaderless) {
+			support++
+		}
+	}
+	e := &c.election
+	if support < c.majority() && c.now-e.ledSince > quorumTicks {
+		c.stepDown()
+	} else if c.disk.full || c.disk.waited(c.now) >= stallTicks || c.now < e.resignUntil {
+		c.startYield()
+	}
+}
+
+func (c *Core) stepDown() {
+	// The first check forgets who was active, so the second finds no quorum.
+	c.stepLocal(pb.MsgCheckQuorum)
+	c.stepLocal(pb.MsgCheckQuorum)
+	c.collect()
+}
+
+// deposed runs when this replica stops leading.
+func (c *Core) deposed() {
+	for seat, p := range c.others() {
+		c.dropLearner(seat, p)
+	}
+	e := &c.election
+	e.yieldUntil, e.excusedUntil, e.lastLeader = 0, 0, c.seat
+	c.wait(beatTicks)
+	c.failRequests()
+}
+
+func (c *Core) fit() bool {
+	return !c.disk.full && c.now-c.disk.stalledAt > unfitTicks && c.now >= c.election.resignUntil
+}
+
+// Resign makes a leader hand over, and reports whether there is anyone to take over.
+func (c *Core) Resign() bool {
+	c.election.resignUntil = c.now + unfitTicks
+	if c.role != raft.StateLeader || c.successor() == raft.None {
+		return false
+	}
+	c.startYield()
+	c.settle()
+	return true
+}
+
+// startYield begins a hand-over. One that fails is not tried again at once,
+// so that it cannot keep proposals out for good.
+func (c *Core) startYield() {
+	if e := &c.election; c.now >= e.yieldUntil+yieldTicks || e.yieldUntil == 0 {
+		if c.successor() != raft.None {
+			e.yieldUntil = c.now + yieldTicks
+		}
+	}
+}
+
+// successor returns the fit follower with the longest log, if the followers
+// could elect it alone. A leader with a bad disk is better than none.
+func (c *Core) successor() uint64 {
+	best, voters, progress := raft.None, 0, c.progress()
+	for seat, p := range c.others() {
+		if !c.present(seat, recentTicks) || !p.is(isTrusted) {
+			continue
+		}
+		voters++
+		if p.is(isFit) && (best == raft.None || progress[seat].Match > progress[best].Match) {
+			best = seat
+		}
+	}
+	if voters < c.majority() {
+		return raft.None
+	}
+	return best
+}
+
+// handOver ends a yield once the successor has the whole log and, unless the
+// disk has stalled, every proposal in it has its answer.
+func (c *Core) handOver() {
+	if c.now >= c.election.yieldUntil {
+		return
+	}
+	to := c.successor()
+	drained := len(c.requests.pending) == 0 || c.disk.waited(c.now) >= stallTicks
+	if to == raft.None || !drained || c.progress()[to].Match < c.last.Index {
+		return
+	}
+	c.sendRaft(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), To: new(to), Term: new(c.hard.Term)})
+	c.stepDown()
+	c.wait(leaseTicks)
+}
+
+// progress returns a leader's view of each seat, or of the learner that stands for it.
+func (c *Core) progress() (bySeat [MaxSeats + 1]tracker.Progress) {
+	c.node.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		bySeat[seatOf(id)] = p // ids come in order, so learners come last
+	})
+	return bySeat
+}
+
+// neededAfter returns the index after which a live follower still needs the log.
+func (c *Core) neededAfter() uint64 {
+	index := c.last.Index
+	if c.role == raft.StateLeader {
+		progress := c.progress()
+		for seat := range c.others() {
+			if c.present(seat, quorumTicks) {
+				index = min(index, max(progress[seat].Match, progress[seat].PendingSnapshot))
+			}
+		}
+	}
+	return index
+}
+
+// SnapshotSent reports the end of an attempt to deliver a snapshot envelope.
+func (c *Core) SnapshotSent(e Envelope, delivered bool) {
+	status := raft.SnapshotFailure
+	if delivered {
+		status = raft.SnapshotFinish
+	}
+	c.node.ReportSnapshot(e.Raft.GetTo(), status)
+	c.settle()
+}

@@ -1,0 +1,230 @@
+package consensus
+
+import (
+	"iter"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// deafTicks is how long a disk may stall before its replica ignores all that
+// would queue more work for it.
+const deafTicks = 100
+
+// peer is what was last heard from a seat. Incarnations have no order, so a
+// late envelope can bring back a former one. That costs time, never safety.
+type peer struct {
+	address     string
+	incarnation uint64
+	condition   condition
+	heard       int64
+
+	// From its last hello.
+	greeted int64
+	term    uint64
+	last    Position
+
+	// Kept by a leader.
+	learner   uint64 // the incarnation that is fed as a learner, if any
+	sentEmpty bool   // an append without entries went out since the last heartbeat
+}
+
+func (p *peer) is(c condition) bool { return p.condition&c == c }
+
+// others yields every seat but this replica's.
+func (c *Core) others() iter.Seq2[uint64, *peer] {
+	return func(yield func(uint64, *peer) bool) {
+		for seat := uint64(1); seat < uint64(len(c.peers)); seat++ {
+			if seat != c.seat && !yield(seat, &c.peers[seat]) {
+				return
+			}
+		}
+	}
+}
+
+// present reports whether the rightful holder of seat was heard within ticks.
+func (c *Core) present(seat uint64, ticks int64) bool {
+	p := &c.peers[seat]
+	return c.now-p.heard <= ticks && c.holds(seat, p.address)
+}
+
+// Receive takes an envelope that is not a snapshot.
+func (c *Core) Receive(e Envelope) {
+	if !e.IsSnapshot() {
+		c.receive(e)
+	}
+}
+
+// Offer takes a snapshot envelope, once the state that came with it is staged.
+// The caller may discard that state as soon as Installing is false.
+func (c *Core) Offer(e Envelope, at Checkpoint) {
+	if e.IsSnapshot() && c.node != nil && !c.disk.installing &&
+		at.Roster.Group == c.group && len(at.Roster.Addresses) == len(c.peers)-1 {
+		c.disk.offered = at
+		e.Raft = &pb.Message{Type: e.Raft.Type, Term: e.Raft.Term, Snapshot: c.log.snapshotAt(at.Position)}
+		c.receive(e)
+	}
+}
+
+func (c *Core) receive(e Envelope) {
+	if c.node == nil && (c.group == 0 || c.group == e.Group && int(e.Size) == len(c.addresses)) {
+		c.sit(e.Group, uint64(e.To), int(e.Size))
+	}
+	if e.Group != c.group || uint64(e.To) != c.seat || int(e.Size) != len(c.peers)-1 {
+		return
+	}
+	seat, m := uint64(e.From), e.Raft
+	// A sender that the log here does not seat may have been seated by entries
+	// that are still to come, so it may lead or ask for votes. It is never counted.
+	if !c.holds(seat, e.Address) && !c.config.flaws.noFence {
+		counted := e.kind == kindConfirmed || e.kind == kindRaft && isResponse(m.GetType())
+		outranks := e.kind == kindRaft && isFromLeader(m.GetType()) && m.GetTerm() >= c.hard.Term
+		if counted || !outranks && !c.leaderless() || e.kind == kindHello && c.present(seat, leaseTicks) {
+			return
+		}
+	}
+	p := c.hear(e)
+	m.From, m.To = new(seat), new(c.seat)
+	switch {
+	case e.kind == kindHello:
+		p.greeted, p.term, p.last = c.now, m.GetTerm(), Position{m.GetLogTerm(), m.GetIndex()}
+	case c.disk.waited(c.now) > deafTicks && m.GetType() != pb.MsgHeartbeat && !isResponse(m.GetType()):
+	case e.kind == kindCanvass:
+		c.canvassed(p, m)
+	case e.kind == kindRaft && isVoteRequest(m.GetType()):
+		c.askedToVote(m)
+	case e.ToIncarnation != c.config.Incarnation:
+		// It speaks of a log or a request that this incarnation may not have.
+		c.greet(seat, e.Address)
+	case e.kind == kindConfirm:
+		c.askedToConfirm(seat, p, m.GetTerm())
+	case e.kind == kindConfirmed:
+		c.countConfirmation(seat, p.incarnation, m.GetTerm())
+	case isFromLeader(m.GetType()):
+		c.follow(m)
+	default:
+		c.countResponse(seat, p, m)
+	}
+	c.settle()
+}
+
+// hear records the sender of e.
+func (c *Core) hear(e Envelope) *peer {
+	p := &c.peers[e.From]
+	if p.incarnation != e.FromIncarnation {
+		*p = peer{address: e.Address, incarnation: e.FromIncarnation, greeted: never, learner: p.learner}
+	}
+	p.heard, p.condition = c.now, e.condition|p.condition&isTrusted
+	if c.role == raft.StateLeader && (c.holds(uint64(e.From), e.Address) || c.config.flaws.noFence) {
+		c.track(uint64(e.From), p)
+	}
+	return p
+}
+
+// follow takes a leader's message.
+func (c *Core) follow(m *pb.Message) {
+	if m.GetTerm() >= c.hard.Term {
+		e := &c.election
+		e.heardLeader, e.lastLeader, e.failures, e.excusedUntil = c.now, m.GetFrom(), 0, 0
+		c.wait(leaseTicks)
+	}
+	switch m.GetType() {
+	case pb.MsgApp:
+		if c.log.bytes > c.config.MaxLog && c.disk.applying {
+			return // the state is far behind the log; the leader will send it again
+		}
+	case pb.MsgHeartbeat:
+		if m.GetCommit() > c.last.Index && m.GetTerm() >= c.hard.Term {
+			return // Raft would panic
+		}
+	case pb.MsgTimeoutNow:
+		if !c.mayCampaign() {
+			return
+		}
+		c.wait(leaseTicks)
+	}
+	c.step(m)
+	if c.config.flaws.trustAtCommit && m.GetType() == pb.MsgApp && c.log.applied.Index >= m.GetCommit() {
+		c.trust()
+	}
+}
+
+// countResponse passes a vote or an acknowledgement to Raft, where it may count.
+func (c *Core) countResponse(seat uint64, p *peer, m *pb.Message) {
+	if m.GetReject() {
+		p.sentEmpty = false
+	}
+	switch {
+	case c.isBallotVote(m):
+		c.countVote(seat, p.incarnation, m)
+	case p.is(isTrusted):
+		c.step(m)
+	case p.learner == p.incarnation:
+		m.From = new(learnerID(seat))
+		c.step(m)
+	}
+}
+
+// sendRaft sends a message that need not wait for the disk.
+func (c *Core) sendRaft(m *pb.Message) {
+	p := &c.peers[seatOf(m.GetTo())]
+	if isFromLeader(m.GetType()) && (p.learner != 0) != isLearnerID(m.GetTo()) {
+		return // a suspect's seat is silent, and its learner speaks for it
+	}
+	if m.GetType() == pb.MsgApp && len(m.Entries) == 0 {
+		// Raft announces each commit with one of these. The next append or
+		// heartbeat says the same. One now and then finds lost appends.
+		if p.sentEmpty {
+			return
+		}
+		p.sentEmpty = true
+	}
+	e := c.wrap(m)
+	if m.GetType() == pb.MsgVote && m.GetTerm() == c.election.ballot.term {
+		e.kind = kindCanvass
+	}
+	c.work.Send = append(c.work.Send, e)
+}
+
+// wrap addresses a response to whoever asked, and the rest to the seat's holder.
+func (c *Core) wrap(m *pb.Message) Envelope {
+	seat := seatOf(m.GetTo())
+	address := c.peers[seat].address
+	if !isResponse(m.GetType()) {
+		address = c.addresses[seat-1]
+	}
+	return c.envelope(kindRaft, seat, address, m)
+}
+
+func (c *Core) envelope(k kind, seat uint64, address string, m *pb.Message) Envelope {
+	e := Envelope{
+		Address: address, Group: c.group,
+		Size: uint8(len(c.peers) - 1), From: uint8(c.seat), To: uint8(seat),
+		FromIncarnation: c.config.Incarnation, Raft: m, kind: k, condition: c.condition(),
+	}
+	if p := &c.peers[seat]; p.address == address {
+		e.ToIncarnation = p.incarnation
+	}
+	return e
+}
+
+func (c *Core) condition() (is condition) {
+	if c.standing.trusted {
+		is |= isTrusted
+	}
+	if c.fit() {
+		is |= isFit
+	}
+	if c.disk.full {
+		is |= isFull
+	}
+	if c.leaderless() {
+		is |= isLeaderless
+	}
+	return is
+}
+
+func (c *Core) greet(seat uint64, address string) {
+	hello := &pb.Message{Term: new(c.hard.Term), LogTerm: new(c.last.Term), Index: new(c.last.Index)}
+	c.work.Send = append(c.work.Send, c.envelope(kindHello, seat, address, hello))
+}

@@ -1,0 +1,113 @@
+package consensus
+
+import (
+	"fmt"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+)
+
+// Status is a replica's view of its group.
+type Status struct {
+	Address      string
+	Bootstrapped bool // it holds state, or has heard from a group that does
+	Trusted      bool // false from a start until it has been admitted again
+	// Leading means that this replica won Term and has applied an entry of
+	// it. Only Confirm proves that it still leads.
+	Leading bool
+	Leader  string // an address, or "" if none is known
+	Term    uint64
+	Applied uint64
+	Members []Member
+	Waiting string // why there is no leader or no trust, for an operator
+}
+
+// Member is one member of a group, as another sees it.
+type Member struct {
+	Address string
+	Heard   bool   // within the last second; only a leader hears everyone
+	Trusted bool   // by its own last message
+	Match   uint64 // how much of the log it holds; known only to the leader
+}
+
+// Outline is a comparable value that changes when Status does, apart from
+// progress and the state of other members.
+type Outline struct {
+	leading, trusted bool
+	leader           string
+	term, seating    uint64
+}
+
+// Outline is cheap enough to call after every input.
+func (c *Core) Outline() Outline {
+	return Outline{c.leading(), c.standing.trusted, c.leader(), c.hard.Term, c.seating}
+}
+
+func (c *Core) leading() bool { return c.role == raft.StateLeader && c.log.applied.Term == c.hard.Term }
+
+func (c *Core) leader() string {
+	switch {
+	case c.role == raft.StateLeader:
+		return c.config.Address
+	case c.lead == raft.None || c.leaderless():
+		return ""
+	}
+	return c.peers[c.lead].address
+}
+
+// Status describes this replica.
+func (c *Core) Status() Status {
+	s := Status{
+		Address: c.config.Address, Bootstrapped: c.group != 0, Trusted: c.standing.trusted,
+		Leading: c.leading(), Leader: c.leader(), Term: c.hard.Term, Applied: c.log.applied.Index,
+		Waiting: c.waiting(),
+	}
+	for i, address := range c.addresses {
+		m, seat := Member{Address: address}, uint64(i+1)
+		if address == c.config.Address {
+			m.Heard, m.Trusted = true, s.Trusted
+		} else if c.node != nil && c.present(seat, quorumTicks) {
+			m.Heard, m.Trusted = true, c.peers[seat].is(isTrusted)
+		}
+		if c.role == raft.StateLeader {
+			m.Match = c.progress()[seat].Match
+		}
+		s.Members = append(s.Members, m)
+	}
+	return s
+}
+
+func (c *Core) waiting() string {
+	switch {
+	case c.group == 0:
+		return "empty: waiting for a bootstrap, or to hear from its group"
+	case c.addresses == nil:
+		return "empty: waiting for a copy of the state"
+	case c.node == nil || !c.holds(c.seat, c.config.Address):
+		return fmt.Sprintf("its log does not list %s as a member", c.config.Address)
+	case c.leaderless():
+		return c.whyLeaderless()
+	case !c.standing.trusted:
+		return "restarted: catching up before it counts"
+	case c.disk.full:
+		return ErrDiskFull.Error()
+	}
+	return ""
+}
+
+func (c *Core) whyLeaderless() string {
+	switch obstacle, _ := c.ballotObstacle(); obstacle {
+	case missingMember:
+		var missing []string
+		for seat := range c.others() {
+			if !c.greeted(seat) && c.needs(seat) {
+				missing = append(missing, c.addresses[seat-1])
+			}
+		}
+		return "no trusted majority: waiting for " + strings.Join(missing, ", ") + " (if dead for good, recover without them)"
+	case emptyMajority:
+		return "most members lost their disks, and perhaps commits: recover to go on from what is left"
+	default:
+		return "electing a leader"
+	}
+}

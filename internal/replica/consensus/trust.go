@@ -1,0 +1,109 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// standing is how far this incarnation has come. Trust is never taken back.
+type standing struct {
+	trusted    bool
+	votesAfter uint64 // it never votes in this term or an earlier one
+	admittedAt uint64 // the index of a committed entry that names it
+	catchingUp bool
+}
+
+// A suspect cannot be a learner under its own id, since Raft would then take a
+// majority of the remaining seats for a quorum. So its seat stays a voter that
+// says nothing, and the leader alone adds a learner with another id.
+const learnerBase = 100
+
+func learnerID(seat uint64) uint64 { return seat + learnerBase }
+func isLearnerID(id uint64) bool   { return id > learnerBase }
+func seatOf(id uint64) uint64      { return id % learnerBase }
+
+// track makes a leader feed the peer as a learner exactly while it is suspect.
+// Each incarnation gets a new learner, because Raft assumes that a follower's
+// log never shrinks.
+func (c *Core) track(seat uint64, p *peer) {
+	want := p.incarnation
+	if p.is(isTrusted) {
+		want = 0
+	}
+	if p.learner == want {
+		return
+	}
+	var match uint64
+	if p.learner == p.incarnation {
+		match = c.progress()[seat].Match
+	}
+	c.dropLearner(seat, p)
+	if want == 0 {
+		// The seat carries on from its learner. What former incarnations
+		// acknowledged comes before the admission, so it holds again too.
+		c.node.ReportSnapshot(seat, raft.SnapshotFailure)
+		c.node.ReportUnreachable(seat)
+		c.step(&pb.Message{Type: pb.MsgAppResp.Enum(), From: new(seat), Term: new(c.hard.Term), Index: new(match)})
+	} else {
+		p.learner = want
+		c.node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeAddLearnerNode.Enum(), NodeId: new(learnerID(seat))})
+		_ = c.node.Propose(admitEntry(seat, want)) // a leader without a size limit drops nothing
+	}
+	c.collect()
+}
+
+func (c *Core) dropLearner(seat uint64, p *peer) {
+	if p.learner != 0 {
+		p.learner = 0
+		c.node.ApplyConfChange(&pb.ConfChange{Type: pb.ConfChangeRemoveNode.Enum(), NodeId: new(learnerID(seat))})
+	}
+}
+
+// setRoster takes the roster as committed at index.
+func (c *Core) setRoster(roster Roster, index uint64) {
+	c.roster = roster
+	c.reseat()
+	if c.standing.admittedAt == 0 && roster.Admitted[c.seat-1] == c.config.Incarnation {
+		c.standing.admittedAt = index
+	}
+}
+
+func (c *Core) catchUpIfAdmitted() {
+	if s := &c.standing; !s.catchingUp && s.admittedAt != 0 && c.log.applied.Index >= s.admittedAt {
+		s.catchingUp, c.work.CatchUp = true, true
+	}
+}
+
+// CaughtUp reports that the work asked for by Work.CatchUp is done.
+func (c *Core) CaughtUp() {
+	if c.standing.catchingUp {
+		c.trust()
+	}
+}
+
+func (c *Core) trust() {
+	if !c.standing.trusted {
+		c.standing.trusted, c.standing.votesAfter = true, c.hard.Term
+	}
+}
+
+// trustIfElected trusts a member of a ballot once it holds the winner's log:
+// an entry of the ballot's term comes after all of it. Nothing can commit
+// before a majority is trusted, so here the catch-up has to come afterwards.
+func (c *Core) trustIfElected() {
+	p := &c.election.pledge
+	if p.confirmed && c.last.Term == p.term && c.hard.Term == p.term && c.lead == p.seat {
+		p.confirmed = false
+		c.trust()
+		if c.standing.admittedAt == 0 {
+			c.standing.admittedAt = c.last.Index
+		}
+	}
+}
+
+// vouchedFor reports whether p is trusted, or needs only this leader's log to be.
+func (c *Core) vouchedFor(seat uint64, p *peer) bool {
+	b := &c.election.ballot
+	return p.is(isTrusted) || c.roster.Admitted[seat-1] == p.incarnation ||
+		b.term == c.hard.Term && b.voted[seat] == p.incarnation
+}

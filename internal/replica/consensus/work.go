@@ -1,0 +1,219 @@
+package consensus
+
+import (
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Work is what the caller must do next. Its parts may run side by side.
+type Work struct {
+	// Send may be lost, delayed, reordered or duplicated. For one that
+	// IsSnapshot, stream the state, and then call SnapshotSent.
+	Send []Envelope
+	// Write must be made durable, and then reported with Written.
+	Write *Write
+	// Apply must be executed, and then reported with Applied. It need not be durable.
+	Apply *Apply
+	// Answers end requests, other than proposals that committed.
+	Answers []Answer
+	// CatchUp asks, once, for whatever the state refers to. Then call CaughtUp.
+	CatchUp bool
+}
+
+// Write is a change to the durable log.
+type Write struct {
+	// Install, if set, comes first: replace the state, durably and atomically,
+	// with the snapshot last offered, and discard the log. No Apply is running.
+	Install *Checkpoint
+	Hard    Hard
+	Entries []*pb.Entry // replace any from their first index on
+
+	local   []*pb.Message // for Raft, once durable
+	replies []Envelope    // for peers, once durable
+}
+
+// Apply is a run of committed entries.
+type Apply struct {
+	Commands   []Command
+	Checkpoint Checkpoint // to store atomically with the commands' effects
+
+	local []*pb.Message
+}
+
+// Command is a committed command.
+type Command struct {
+	Index uint64
+	Data  []byte
+	Tag   any // the proposal's, if it was made here and is still unanswered
+}
+
+// Answer ends the request with the given tag.
+type Answer struct {
+	Tag  any
+	Term uint64
+	Err  error
+}
+
+// disk queues writes and applies. One of each runs at a time, and whatever
+// arrives meanwhile is merged, so a slow disk gets larger batches.
+type disk struct {
+	writes            []*Write
+	applies           []*Apply
+	writing, applying bool  // element 0 has been handed out
+	writeAt, applyAt  int64 // and when
+	hard              Hard  // as last queued
+	offered           Checkpoint
+	installing        bool
+	full              bool
+	stalledAt         int64
+}
+
+// waited returns how long the oldest running job has taken.
+func (d *disk) waited(now int64) (ticks int64) {
+	if d.writing {
+		ticks = now - d.writeAt
+	}
+	if d.applying {
+		ticks = max(ticks, now-d.applyAt)
+	}
+	return ticks
+}
+
+// Take returns the work that has arisen since it was last called. Its slices
+// are valid until the next call of any other method.
+func (c *Core) Take() Work {
+	work := c.work
+	c.work = Work{Send: work.Send[:0], Answers: work.Answers[:0]}
+	return work
+}
+
+// SetFull says whether the disk is nearly full.
+func (c *Core) SetFull(full bool) { c.disk.full = full }
+
+// Installing reports whether the snapshot last offered is still needed.
+func (c *Core) Installing() bool { return c.disk.installing }
+
+func (c *Core) queueWrite(m *pb.Message) {
+	d := &c.disk
+	install := m.Snapshot != nil
+	// A new commit index alone is not worth a write. It rides on the next.
+	if install || len(m.Entries) > 0 || c.hard.Term != d.hard.Term || c.hard.Vote != d.hard.Vote {
+		if install || len(d.writes) == 0 || len(d.writes) == 1 && d.writing {
+			d.writes = append(d.writes, &Write{})
+		}
+		w := d.writes[len(d.writes)-1]
+		if install {
+			w.Install, d.installing = new(d.offered), true
+		}
+		w.Entries = Splice(w.Entries, m.Entries)
+		w.Hard, d.hard = c.hard, c.hard
+	}
+	w := &Write{}
+	if len(d.writes) > 0 {
+		w = d.writes[len(d.writes)-1]
+	}
+	for _, response := range m.Responses {
+		if response.GetTo() == c.seat {
+			w.local = append(w.local, response)
+		} else {
+			w.reply(c.wrap(response))
+		}
+	}
+	if len(d.writes) == 0 {
+		c.release(w)
+	}
+}
+
+// reply adds e, in place of the last reply if e acknowledges more than it.
+func (w *Write) reply(e Envelope) {
+	if n := len(w.replies); n > 0 {
+		old := w.replies[n-1]
+		if isAck(old.Raft) && isAck(e.Raft) && old.ToIncarnation == e.ToIncarnation &&
+			old.Raft.GetTerm() == e.Raft.GetTerm() && old.Raft.GetIndex() <= e.Raft.GetIndex() {
+			w.replies = w.replies[:n-1]
+		}
+	}
+	w.replies = append(w.replies, e)
+}
+
+func isAck(m *pb.Message) bool { return m.GetType() == pb.MsgAppResp && !m.GetReject() }
+
+// release delivers the responses that waited for w.
+func (c *Core) release(w *Write) {
+	c.work.Send = append(c.work.Send, w.replies...)
+	for _, m := range w.local {
+		if c.isBallotVote(m) {
+			c.countVote(c.seat, c.config.Incarnation, m)
+		} else {
+			c.step(m)
+		}
+	}
+}
+
+func (c *Core) queueApply(m *pb.Message) {
+	d := &c.disk
+	if len(d.applies) == 0 || len(d.applies) == 1 && d.applying {
+		d.applies = append(d.applies, &Apply{})
+	}
+	a := d.applies[len(d.applies)-1]
+	a.Commands = slices.Grow(a.Commands, len(m.Entries))
+	for _, e := range m.Entries {
+		tag := c.requests.committed(e.GetIndex())
+		if hasKind(e, entryCommand) {
+			a.Commands = append(a.Commands, Command{e.GetIndex(), e.Data[1:], tag})
+			continue
+		}
+		c.moves = slices.DeleteFunc(c.moves, func(move *pb.Entry) bool { return move.GetIndex() <= e.GetIndex() })
+		c.setRoster(c.roster.after(e.Data), e.GetIndex())
+		if tag != nil {
+			c.answer(tag, nil)
+		}
+	}
+	a.Checkpoint = Checkpoint{PositionOf(m.Entries[len(m.Entries)-1]), c.roster}
+	a.local = append(a.local, m.Responses...)
+}
+
+func (c *Core) startDisk() {
+	d := &c.disk
+	// Raft commits nothing while it has a snapshot to install, so applies drain.
+	if !d.writing && len(d.writes) > 0 && (d.writes[0].Install == nil || len(d.applies) == 0) {
+		c.work.Write, d.writing, d.writeAt = d.writes[0], true, c.now
+	}
+	if !d.applying && len(d.applies) > 0 {
+		c.work.Apply, d.applying, d.applyAt = d.applies[0], true, c.now
+	}
+}
+
+// Written reports that the last Write is durable.
+func (c *Core) Written() {
+	d := &c.disk
+	w := d.writes[0]
+	d.writes, d.writing = slices.Delete(d.writes, 0, 1), false
+	if w.Install != nil {
+		d.installing = false
+		c.log.reset(w.Install.Position)
+		c.catchUpIfAdmitted()
+	}
+	c.log.add(w.Entries)
+	c.release(w)
+	c.settle()
+}
+
+// Applied reports that the last Apply is visible in the state.
+func (c *Core) Applied() {
+	d := &c.disk
+	a := d.applies[0]
+	d.applies, d.applying = slices.Delete(d.applies, 0, 1), false
+	c.log.applied = a.Checkpoint.Position
+	for _, m := range a.local {
+		c.step(m)
+	}
+	if c.log.bytes > c.config.KeepLog {
+		c.log.trim(c.neededAfter(), c.config.KeepLog)
+		c.log.trim(c.log.applied.Index, c.config.MaxLog)
+	}
+	c.catchUpIfAdmitted()
+	c.answerReads()
+	c.settle()
+}

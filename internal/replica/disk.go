@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/replica/statedb"
+	"github.com/placewell/placewell/internal/replica/wal"
+)
+
+const (
+	// A disk is nearly full with less than this free, or a tenth of a small one.
+	// What is left is for commands under way, and for compactions that free space.
+	spaceReserve = 256 << 20
+	housekeeping = 250 * time.Millisecond
+)
+
+func (g *Group) runLog() error {
+	for {
+		select {
+		case <-g.ctx.Done():
+			return nil
+		case w := <-g.writes:
+			if w.Install != nil {
+				if err := g.install(*w.Install); err != nil {
+					return fmt.Errorf("installing a snapshot: %w", err)
+				}
+			}
+			if err := g.log.Append(wal.Record{Reset: w.Install != nil, Hard: w.Hard, Entries: w.Entries}); err != nil {
+				return fmt.Errorf("writing the log: %w", err)
+			}
+			_ = g.with(func(c *consensus.Core) {
+				c.Written()
+				if w.Install != nil {
+					close(g.offered.installed)
+				}
+			})
+		}
+	}
+}
+
+func (g *Group) runApplier() error {
+	for {
+		select {
+		case <-g.ctx.Done():
+			return nil
+		case a := <-g.applies:
+			if err := g.apply(a); err != nil {
+				return fmt.Errorf("applying the log through entry %d: %w", a.Checkpoint.Index, err)
+			}
+			_ = g.with((*consensus.Core).Applied)
+		}
+	}
+}
+
+func (g *Group) apply(a *consensus.Apply) error {
+	batch := g.db.NewIndexedBatch()
+	defer batch.Close()
+	for _, command := range a.Commands {
+		result, err := g.machine.Apply(batch, command.Index, command.Data)
+		if err != nil {
+			return err
+		}
+		if p, ok := command.Tag.(*Pending); ok {
+			p.result = result
+		}
+	}
+	if err := statedb.Commit(batch, a.Checkpoint); err != nil {
+		return err
+	}
+	for _, command := range a.Commands {
+		if p, ok := command.Tag.(*Pending); ok {
+			close(p.done)
+		}
+	}
+	return nil
+}
+
+// runHousekeeping watches free space, tells the operator of changes, and trims
+// the log once the state no longer needs it.
+func (g *Group) runHousekeeping() error {
+	var reported Status
+	var flushed <-chan struct{}
+	var flushedIndex uint64
+	for pause(g.ctx, housekeeping) {
+		usage, err := g.fs.GetDiskUsage(g.config.Dir)
+		full := g.fs.Waiting() || err == nil && usage.AvailBytes < min(spaceReserve, usage.TotalBytes/10)
+		_ = g.with(func(c *consensus.Core) { c.SetFull(full) })
+
+		s, _ := g.Status()
+		if s.Leader != reported.Leader || s.Trusted != reported.Trusted || s.Waiting != reported.Waiting {
+			g.config.Logger.Info("replica", "leader", s.Leader, "term", s.Term, "trusted", s.Trusted, "waiting", s.Waiting)
+			reported = s
+		}
+
+		select {
+		case <-flushed:
+			if flushed, err = nil, g.log.Trim(flushedIndex); err != nil {
+				return fmt.Errorf("trimming the log: %w", err)
+			}
+		default:
+		}
+		if flushed == nil && g.log.Long() && s.Applied > flushedIndex {
+			flushedIndex = s.Applied
+			if flushed, err = g.db.AsyncFlush(); err != nil {
+				return fmt.Errorf("flushing the state: %w", err)
+			}
+		}
+	}
+	return nil
+}

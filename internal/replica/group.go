@@ -1,0 +1,266 @@
+package replica
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/replica/nospace"
+	"github.com/placewell/placewell/internal/replica/statedb"
+	"github.com/placewell/placewell/internal/replica/wal"
+)
+
+const (
+	defaultPipeline = 2
+	// A leader keeps up to this many times LogBytes for a member that is catching up.
+	catchUpLogFactor = 32
+	handOverLimit    = time.Second
+)
+
+var errClosed = errors.New("the replica is closed")
+
+// Group is the local member of a group. It is safe for concurrent use.
+type Group struct {
+	config  Config
+	machine Machine
+	fs      *nospace.FS
+	db      *statedb.DB
+	log     *wal.Log
+
+	ctx   context.Context // ends when the replica stops, with the reason
+	stop  context.CancelCauseFunc
+	users sync.WaitGroup // of db and log; joined only under mu, while ctx is live
+	close func() error
+
+	// The core has at most one of each under way, so sending never blocks.
+	writes  chan *consensus.Write
+	applies chan *consensus.Apply
+
+	staging sync.Mutex // held while a staged state exists
+
+	mu       sync.Mutex
+	core     *consensus.Core
+	outline  consensus.Outline
+	changed  chan struct{}
+	links    map[string]*link
+	sending  map[string]bool // addresses to which a snapshot is under way
+	offered  *offer
+	founding bool // the core is about to be replaced, so it must hear nothing
+}
+
+// Open starts a replica. An empty one waits for Bootstrap or for a leader.
+func Open(config Config, machine Machine) (*Group, error) {
+	if err := consensus.CheckAddresses(config.Members); err != nil {
+		return nil, err
+	}
+	if !slices.Contains(config.Members, config.Address) {
+		return nil, fmt.Errorf("this replica's address %s is not one of the members %v", config.Address, config.Members)
+	}
+	config.CacheBytes = cmp.Or(config.CacheBytes, 8<<20)
+	config.MemtableBytes = cmp.Or(config.MemtableBytes, 4<<20)
+	config.LogBytes = cmp.Or(config.LogBytes, 16<<20)
+	config.Logger = cmp.Or(config.Logger, slog.Default()).With("replica", config.Address)
+	g := &Group{
+		config: config, machine: machine,
+		writes: make(chan *consensus.Write, 1), applies: make(chan *consensus.Apply, 1),
+		changed: make(chan struct{}), links: map[string]*link{}, sending: map[string]bool{},
+	}
+	g.ctx, g.stop = context.WithCancelCause(context.Background())
+	g.fs = nospace.Wrap(g.ctx, cmp.Or(config.FS, vfs.Default))
+	g.close = sync.OnceValue(g.shutDown)
+	stored, err := g.load()
+	if err != nil {
+		g.stop(err)
+		return nil, fmt.Errorf("replica in %s: %w", config.Dir, errors.Join(err, g.closeFiles()))
+	}
+	g.core = g.newCore(stored)
+	g.with(func(*consensus.Core) {
+		for _, run := range []func() error{g.runLog, g.runApplier, g.runTicker, g.runHousekeeping} {
+			g.users.Go(func() { g.stop(run()) })
+		}
+	})
+	g.serve()
+	return g, nil
+}
+
+func (g *Group) load() (stored consensus.Stored, err error) {
+	c, path := g.config, func(name string) string { return g.fs.PathJoin(g.config.Dir, name) }
+	if err := g.fs.MkdirAll(path("log"), 0o700); err != nil {
+		return stored, err
+	}
+	// Pebble locks its directory, and syncs those above it.
+	g.db, stored.Checkpoint, err = statedb.Open(statedb.Options{
+		FS: g.fs, Dir: path("state"), Staging: path("staging"),
+		CacheBytes: c.CacheBytes, MemtableBytes: c.MemtableBytes, Logger: c.Logger,
+	})
+	if err != nil {
+		return stored, err
+	}
+	var all wal.Record
+	if g.log, all, err = wal.Open(g.fs, path("log"), int64(c.LogBytes)); err != nil {
+		return stored, err
+	}
+	if stored.Hard, stored.Entries = all.Hard, all.Entries; !stored.Continues() {
+		c.Logger.Warn("discarding a log that does not continue the state")
+		stored.Entries, stored.Hard.Commit = nil, 0
+		err = g.log.Append(wal.Record{Reset: true, Hard: stored.Hard})
+	}
+	return stored, errors.Join(err, wal.SyncDir(g.fs, c.Dir), wal.SyncDir(g.fs, g.fs.PathDir(c.Dir)), g.machine.Restore(g.db.DB))
+}
+
+// newID returns a random number that is not zero.
+func newID() uint64 { return rand.Uint64() | 1 }
+
+func (g *Group) newCore(stored consensus.Stored) *consensus.Core {
+	return consensus.New(consensus.Config{
+		Address: g.config.Address, Incarnation: newID(),
+		KeepLog: g.config.LogBytes, MaxLog: catchUpLogFactor * g.config.LogBytes,
+		Pipeline: cmp.Or(g.config.pipeline, defaultPipeline),
+	}, stored)
+}
+
+// with gives input to the core, and starts the work that follows from it. It
+// returns a refusal, and does nothing, once the replica has stopped.
+func (g *Group) with(input func(*consensus.Core)) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.ctx.Err() != nil {
+		return outcome.Refused("%w", context.Cause(g.ctx))
+	}
+	input(g.core)
+	work := g.core.Take()
+	for _, e := range work.Send {
+		g.send(e)
+	}
+	if work.Write != nil {
+		g.writes <- work.Write
+	}
+	if work.Apply != nil {
+		g.applies <- work.Apply
+	}
+	if outline := g.core.Outline(); outline != g.outline {
+		g.outline = outline
+		close(g.changed)
+		g.changed = make(chan struct{})
+	}
+	for _, a := range work.Answers {
+		a.Tag.(*Pending).finish(a.Term, nil, a.Err)
+	}
+	if work.CatchUp {
+		g.users.Go(g.catchUp)
+	}
+	clear(work.Send)
+	clear(work.Answers)
+	return nil
+}
+
+// use runs f, which may use the database, unless the replica has stopped.
+func (g *Group) use(f func() error) error {
+	if err := g.with(func(*consensus.Core) { g.users.Add(1) }); err != nil {
+		return err
+	}
+	defer g.users.Done()
+	return f()
+}
+
+// pause waits for d, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+	return ctx.Err() == nil
+}
+
+func (g *Group) runTicker() error {
+	for pause(g.ctx, consensus.TickEvery) {
+		_ = g.with((*consensus.Core).Tick)
+	}
+	return nil
+}
+
+func (g *Group) catchUp() {
+	for g.config.CatchUp != nil {
+		status, _ := g.Status()
+		var others []string
+		for _, m := range status.Members {
+			if m.Address != status.Address {
+				others = append(others, m.Address)
+			}
+		}
+		err := g.config.CatchUp(g.ctx, others)
+		if err == nil {
+			break
+		}
+		if !pause(g.ctx, time.Second) {
+			return
+		}
+		g.config.Logger.Warn("catching up again", "error", err)
+	}
+	_ = g.with((*consensus.Core).CaughtUp)
+}
+
+// State reads the applied state. It must not be used after Close.
+func (g *Group) State() pebble.Reader { return g.db.DB }
+
+// Status returns the present status, and a channel that is closed when
+// Leading, Leader, Term, Trusted or the membership next changes.
+func (g *Group) Status() (Status, <-chan struct{}) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	status := g.core.Status()
+	status.Leading = status.Leading && g.ctx.Err() == nil
+	return status, g.changed
+}
+
+// Done is closed when the replica has stopped; Close then gives the reason.
+func (g *Group) Done() <-chan struct{} { return g.ctx.Done() }
+
+// Close hands over leadership and stops. Call it before closing the Server.
+func (g *Group) Close() error { return g.close() }
+
+func (g *Group) shutDown() error {
+	var yielding bool
+	_ = g.with(func(c *consensus.Core) { yielding = c.Resign() })
+	// It stays until its successor has won, since its vote may help.
+	for limit := time.After(handOverLimit); yielding; {
+		status, changed := g.Status()
+		if status.Leader != "" && status.Leader != status.Address {
+			break
+		}
+		select {
+		case <-changed:
+		case <-limit:
+			yielding = false
+		}
+	}
+	g.mu.Lock()
+	g.stop(errClosed)
+	g.mu.Unlock()
+	g.users.Wait()
+	if err := context.Cause(g.ctx); !errors.Is(err, errClosed) {
+		return errors.Join(err, g.closeFiles())
+	}
+	return g.closeFiles()
+}
+
+func (g *Group) closeFiles() (err error) {
+	if g.log != nil {
+		err = g.log.Close()
+	}
+	if g.db != nil {
+		err = errors.Join(err, g.db.Close())
+	}
+	return err
+}

@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"time"
+
+	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/replica/frame"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+const (
+	linkQueue   = 1024 // envelopes; Raft sends again what does not fit
+	maxEnvelope = MaxCommand + 2<<20
+	sendSize    = 256 << 10 // a write takes waiting envelopes until it is this large
+	linkIdle    = 10 * time.Second
+	// linkPatience bounds dialling and silence. A new connection recovers from a
+	// partition sooner than TCP's retransmissions do.
+	linkPatience = 2 * time.Second
+	redialAfter  = 50 * time.Millisecond
+)
+
+// link carries envelopes to one address, in order, on a stream with no replies.
+type link struct {
+	address string
+	queue   chan consensus.Envelope
+}
+
+// send is called with mu held.
+func (g *Group) send(e consensus.Envelope) {
+	if e.IsSnapshot() {
+		g.users.Go(func() { g.sendSnapshot(e) })
+		return
+	}
+	l := g.links[e.Address]
+	if l == nil {
+		l = &link{e.Address, make(chan consensus.Envelope, linkQueue)}
+		g.links[e.Address] = l
+		g.users.Go(func() { g.runLink(l) })
+	}
+	select {
+	case l.queue <- e:
+	default:
+	}
+}
+
+// runLink lasts as long as one connection. What is still queued then is lost,
+// and the next envelope starts another link.
+func (g *Group) runLink(l *link) {
+	if err := g.pump(l); err != nil {
+		g.config.Logger.Debug("lost a member", "member", l.address, "error", err)
+		pause(g.ctx, redialAfter)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.links, l.address)
+}
+
+func (g *Group) dial(address string) (*rpc.Conn, error) {
+	ctx, cancel := context.WithTimeout(g.ctx, linkPatience)
+	defer cancel()
+	return g.config.Dialer.Dial(ctx, address, rpc.Target{
+		Role: g.config.Role, Service: memberService,
+		Patience: rpc.Patience{Suspect: linkPatience / 2, GiveUp: linkPatience},
+	})
+}
+
+func (g *Group) pump(l *link) error {
+	conn, err := g.dial(l.address)
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	stream, err := opEnvelopes.Open(g.ctx, conn, g.config.Address)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	idle := time.NewTicker(linkIdle)
+	defer idle.Stop()
+	var buf []byte
+	for used := false; ; {
+		select {
+		case e := <-l.queue:
+			buf, used = frame.Append(buf[:0], 0, e.Append), true
+			for len(l.queue) > 0 && len(buf) < sendSize {
+				buf = frame.Append(buf, 0, (<-l.queue).Append)
+			}
+			if _, err := stream.Write(buf); err != nil {
+				return err
+			}
+		case <-idle.C:
+			if !used {
+				return nil
+			}
+			used = false
+		case <-conn.Done():
+			return conn.Err()
+		case <-g.ctx.Done():
+			return nil
+		}
+	}
+}
+
+// readEnvelope reads one envelope, using and returning buf.
+func readEnvelope(r io.Reader, from string, buf []byte) (consensus.Envelope, []byte, error) {
+	buf, err := frame.Read(r, 0, maxEnvelope, buf)
+	if err != nil {
+		return consensus.Envelope{}, nil, err
+	}
+	e, err := consensus.ParseEnvelope(from, buf)
+	return e, buf, err
+}
+
+// receive serves the other end of a link.
+func (g *Group) receive(ctx context.Context, from string) (struct{}, error) {
+	defer g.with(func(c *consensus.Core) { c.Disconnected(from) }) //nolint:errcheck // a stopped replica need not know
+	r := bufio.NewReaderSize(rpc.StreamOf(ctx), 64<<10)
+	var e consensus.Envelope
+	var buf []byte
+	var err error
+	for err == nil {
+		if e, buf, err = readEnvelope(r, from, buf); err == nil {
+			err = g.with(func(c *consensus.Core) {
+				if !g.founding {
+					c.Receive(e)
+				}
+			})
+		}
+	}
+	return struct{}{}, err
+}

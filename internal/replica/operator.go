@@ -1,0 +1,264 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/replica/statedb"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+const (
+	pollEvery = 50 * time.Millisecond
+	askLimit  = 2 * time.Second
+)
+
+// ErrBootstrapped is returned by Bootstrap and Restore if the group exists already.
+var ErrBootstrapped = errors.New("the group exists already")
+
+// Operator sends an operator's commands to a group. Each waits for its effect
+// until its context ends, and then says what it was waiting for.
+type Operator struct {
+	Dialer  *rpc.Dialer
+	Role    pki.Role // of the members
+	Members []string
+}
+
+// on runs f on a connection to address.
+func (o Operator) on(ctx context.Context, address string, f func(*rpc.Conn) error) error {
+	conn, err := o.Dialer.Dial(ctx, address, rpc.Target{Role: o.Role, Service: operatorService})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	if err := f(conn); err != nil {
+		return fmt.Errorf("%s: %w", address, err)
+	}
+	return nil
+}
+
+// describe asks a member. If it does not answer, Configured is nil.
+func (o Operator) describe(ctx context.Context, address string) (d description) {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	if err := o.on(ctx, address, func(conn *rpc.Conn) (err error) {
+		d, err = opDescribe.Call(ctx, conn, struct{}{})
+		return err
+	}); err != nil {
+		return description{Status: Status{Address: address, Waiting: "no answer: " + err.Error()}}
+	}
+	return d
+}
+
+func (o Operator) describeAll(ctx context.Context) []description {
+	all := make([]description, len(o.Members))
+	var asking sync.WaitGroup
+	for i, address := range o.Members {
+		asking.Go(func() { all[i] = o.describe(ctx, address) })
+	}
+	asking.Wait()
+	return all
+}
+
+// Statuses asks every member; one that does not answer has only Address and Waiting.
+func (o Operator) Statuses(ctx context.Context) (statuses []Status) {
+	for _, d := range o.describeAll(ctx) {
+		statuses = append(statuses, d.Status)
+	}
+	return statuses
+}
+
+// retry runs try until it returns anything but a refusal.
+func retry(ctx context.Context, try func() error) error {
+	for err := try(); ; {
+		if !errors.Is(err, outcome.ErrRefused) {
+			return err
+		}
+		if !pause(ctx, pollEvery) {
+			return fmt.Errorf("%w: %s", context.Cause(ctx), strings.TrimPrefix(err.Error(), "refused: "))
+		}
+		if next := try(); ctx.Err() == nil || !errors.Is(next, outcome.ErrRefused) {
+			err = next
+		}
+	}
+}
+
+// leader returns the status of the leader, or a refusal that says why there is none.
+func (o Operator) leader(ctx context.Context) (Status, error) {
+	var leader Status
+	var reasons []string
+	statuses := o.Statuses(ctx)
+	for _, s := range statuses {
+		if !s.Leading && s.Leader != "" && !slices.Contains(o.Members, s.Leader) {
+			s = o.describe(ctx, s.Leader).Status
+		}
+		if s.Leading && s.Term > leader.Term {
+			leader = s
+		}
+		reasons = append(reasons, s.Address+": "+s.Waiting)
+	}
+	if !leader.Leading {
+		return leader, outcome.Refused("no leader (%s)", strings.Join(reasons, "; "))
+	}
+	return leader, nil
+}
+
+// awaitTrusted waits for a leader that trusts the given members.
+func (o Operator) awaitTrusted(ctx context.Context, addresses ...string) error {
+	return retry(ctx, func() error {
+		leader, err := o.leader(ctx)
+		for _, m := range leader.Members {
+			if !m.Trusted && slices.Contains(addresses, m.Address) {
+				return outcome.Refused("%s has not caught up", m.Address)
+			}
+		}
+		return err
+	})
+}
+
+// Bootstrap founds a group. Every member must be running and empty, with the
+// same Config.Members. It returns once one leads and all are trusted.
+func Bootstrap(ctx context.Context, dialer *rpc.Dialer, role pki.Role, members []string) error {
+	return Operator{dialer, role, members}.found(ctx, nil, nil)
+}
+
+// Restore founds a group, like Bootstrap, with the state in a backup. If first
+// is not nil, it is applied as a command before any other.
+func (o Operator) Restore(ctx context.Context, backup io.Reader, first []byte) error {
+	if backup == nil {
+		return errors.New("no backup to restore")
+	}
+	return o.found(ctx, backup, first)
+}
+
+func (o Operator) found(ctx context.Context, backup io.Reader, first []byte) error {
+	if err := consensus.CheckAddresses(o.Members); err != nil {
+		return err
+	}
+	members := sorted(o.Members)
+	if err := retry(ctx, func() (waiting error) {
+		for _, d := range o.describeAll(ctx) {
+			switch {
+			case d.Configured == nil:
+				waiting = outcome.Refused("every member must be running, and %s gave %s", d.Status.Address, d.Status.Waiting)
+			case d.Status.Bootstrapped:
+				return fmt.Errorf("%w: %s belongs to it", ErrBootstrapped, d.Status.Address)
+			case !slices.Equal(d.Configured, members):
+				return fmt.Errorf("%s was started with the members %v, not %v", d.Status.Address, d.Configured, members)
+			}
+		}
+		return waiting
+	}); err != nil {
+		return err
+	}
+	// Always the same member founds, so two attempts at once cannot make two groups.
+	if err := o.on(ctx, members[0], func(conn *rpc.Conn) error {
+		stream, err := opFound.Open(ctx, conn, founding{backup != nil, first})
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		if backup != nil {
+			if _, err := io.Copy(stream, backup); err != nil && !errors.Is(err, io.ErrClosedPipe) {
+				return err
+			}
+		}
+		_ = stream.CloseWrite() // Result gives any failure
+		_, err = stream.Result()
+		return err
+	}); err != nil {
+		return err
+	}
+	return o.awaitTrusted(ctx, members...)
+}
+
+// Recover ends the wait of a group that has no trusted majority, by going on
+// without the dead members, who must be a minority. It also accepts that most
+// disks are empty. Commits that no live member holds are lost.
+func (o Operator) Recover(ctx context.Context, dead []string) error {
+	for _, address := range dead {
+		if o.describe(ctx, address).Configured != nil {
+			return fmt.Errorf("%s is not dead: it answers", address)
+		}
+	}
+	o.Members = slices.DeleteFunc(slices.Clone(o.Members), func(a string) bool { return slices.Contains(dead, a) })
+	return retry(ctx, func() error {
+		for _, address := range o.Members {
+			if err := o.on(ctx, address, func(conn *rpc.Conn) error {
+				_, err := opRecover.Call(ctx, conn, dead)
+				return err
+			}); err != nil {
+				return err
+			}
+		}
+		_, err := o.leader(ctx)
+		return err
+	})
+}
+
+// Replace moves a member's seat to an empty replica at another address, and
+// waits until that is trusted. The old member may be dead or alive. It is safe
+// to repeat.
+func (o Operator) Replace(ctx context.Context, from, to string) error {
+	if err := retry(ctx, func() error {
+		leader, err := o.leader(ctx)
+		if err != nil {
+			return err
+		}
+		seated := func(address string) bool {
+			return slices.ContainsFunc(leader.Members, func(m Member) bool { return m.Address == address })
+		}
+		if seated(to) && !seated(from) {
+			return nil
+		}
+		if d := o.describe(ctx, to); d.Configured == nil {
+			return outcome.Refused("%s must be running, and gave %s", to, d.Status.Waiting)
+		} else if d.Status.Bootstrapped {
+			return fmt.Errorf("%s is not empty", to)
+		}
+		return o.on(ctx, leader.Address, func(conn *rpc.Conn) error {
+			_, err := opReplace.Call(ctx, conn, replacement{from, to})
+			return err
+		})
+	}); err != nil {
+		return err
+	}
+	o.Members = append(slices.DeleteFunc(slices.Clone(o.Members), func(a string) bool { return a == from }), to)
+	return o.awaitTrusted(ctx, to)
+}
+
+// Backup writes the state as of some moment after the call, and checks it on the way.
+func (o Operator) Backup(ctx context.Context, w io.Writer) error {
+	var leader Status
+	if err := retry(ctx, func() (err error) { leader, err = o.leader(ctx); return err }); err != nil {
+		return err
+	}
+	return o.copyFrom(ctx, leader.Address, true, w)
+}
+
+// Salvage is Backup from one member of a group that can have no leader. It may
+// lack commits.
+func (o Operator) Salvage(ctx context.Context, address string, w io.Writer) error {
+	return o.copyFrom(ctx, address, false, w)
+}
+
+func (o Operator) copyFrom(ctx context.Context, address string, current bool, w io.Writer) error {
+	return o.on(ctx, address, func(conn *rpc.Conn) error {
+		stream, err := opBackup.Open(ctx, conn, current)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		_, err = statedb.ReadCopy(io.TeeReader(stream, w), func(_, _ []byte) error { return nil })
+		return err
+	})
+}

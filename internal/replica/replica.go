@@ -1,0 +1,88 @@
+// Package replica runs one member of a replicated state machine: a Raft group
+// whose state is a Pebble database. The manager is one such group, and so is
+// each shard of the embedded store.
+//
+// Every decision is made in package consensus. This package gives it a clock,
+// sockets and a disk.
+//
+// # Goroutines
+//
+// One mutex guards the core. Whoever has an input takes it, steps the core, and
+// hands the resulting work to these, none of which it waits for: the log
+// writer, the applier, a sender for each peer, and one for each outgoing
+// snapshot. A ticker keeps time, and housekeeping trims the log and watches
+// free space.
+package replica
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/replica/statedb"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// MaxCommand is the size of the largest command, in bytes.
+const MaxCommand = 8 << 20
+
+// Reserved is the first byte of the keys that the replica keeps for itself. A
+// Machine must not write them or an empty key, and must keep its iterators
+// below them.
+const Reserved = statedb.Reserved
+
+// A Machine is the deterministic state machine that a group replicates. Its
+// methods are called from one goroutine at a time.
+type Machine interface {
+	// Restore says that the whole state was replaced, so anything cached from
+	// it must be rebuilt. Open calls it first. After a restart the state may
+	// be older than before; the missing commands are then applied again.
+	Restore(state pebble.Reader) error
+	// Apply executes a committed command. The batch is indexed, so reads see
+	// earlier commands; the replica commits it. Indexes only rise. The result
+	// goes to the proposer. An error means that the disk failed and stops the
+	// replica: a bad command must give a result instead. Command must not be
+	// changed, and may be kept.
+	Apply(state *pebble.Batch, index uint64, command []byte) (result any, err error)
+}
+
+// Config describes one replica.
+type Config struct {
+	Dir     string      // created if missing; the replica uses log, state and staging in it
+	Address string      // where the other members reach Server
+	Members []string    // the first members' addresses, Address included; later the log decides
+	Role    pki.Role    // of every member
+	Dialer  *rpc.Dialer // reaches the other members
+	Server  *rpc.Server // Open registers its services here
+	// CatchUp, if set, runs after a start, once the state has caught up and
+	// before the replica is trusted. It fetches whatever the state refers to
+	// from the other members, and is run again until it succeeds. After an
+	// election that needed every member, trust does not wait for it.
+	CatchUp func(ctx context.Context, others []string) error
+	// CacheBytes and MemtableBytes size Pebble. The defaults suit a small state.
+	CacheBytes, MemtableBytes int64
+	// LogBytes is how much of the applied log stays in memory, and the size of
+	// a log file. The default is 16 MiB.
+	LogBytes int
+	Logger   *slog.Logger // default slog.Default()
+	FS       vfs.FS       // default the operating system's
+
+	pipeline int // overrides the default, for benchmarks
+}
+
+type (
+	// Status is a replica's view of its group.
+	Status = consensus.Status
+	// Member is one member of a group, as another sees it.
+	Member = consensus.Member
+	// NotLeader is the cause of a refusal by a replica that does not lead.
+	// Find a pointer to it with errors.As.
+	NotLeader = consensus.NotLeader
+)
+
+// ErrDiskFull is the cause of a refusal for lack of space.
+var ErrDiskFull = consensus.ErrDiskFull

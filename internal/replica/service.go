@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/replica/statedb"
+	"github.com/placewell/placewell/internal/replica/wal"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// The names carry the protocol's version.
+const (
+	memberService   = "replica/1"
+	operatorService = "replica-operator/1"
+)
+
+// Between members. The request is the sender's address, and a stream follows.
+const (
+	opEnvelopes = rpc.Op[string, struct{}](1)
+	opSnapshot  = rpc.Op[string, struct{}](2)
+)
+
+// From an Operator.
+const (
+	opDescribe = rpc.Op[struct{}, description](1)
+	opFound    = rpc.Op[founding, struct{}](2)
+	opRecover  = rpc.Op[[]string, struct{}](3)
+	opReplace  = rpc.Op[replacement, struct{}](4)
+	opBackup   = rpc.Op[bool, struct{}](5) // whether it must be current
+)
+
+type description struct {
+	Status     Status
+	Configured []string // Config.Members, sorted
+}
+
+type founding struct {
+	Restore bool   // a backup follows on the stream
+	First   []byte // a command to apply before any other
+}
+
+type replacement struct{ From, To string }
+
+// restoreGap is how far a restored group's indexes jump, so that none that was
+// used after the backup is used again.
+const restoreGap = 1 << 40
+
+func (g *Group) serve() {
+	members := rpc.NewMux()
+	opEnvelopes.Handle(members, g.receive)
+	opSnapshot.Handle(members, g.receiveSnapshot)
+	g.config.Server.Handle(memberService, []pki.Role{g.config.Role}, members.Accept)
+
+	operators := rpc.NewMux()
+	opDescribe.Handle(operators, g.describe)
+	opFound.Handle(operators, g.found)
+	opRecover.Handle(operators, g.recover)
+	opReplace.Handle(operators, g.replace)
+	opBackup.Handle(operators, g.backup)
+	g.config.Server.Handle(operatorService, []pki.Role{pki.Admin, pki.Manager, g.config.Role}, operators.Accept)
+}
+
+func sorted(addresses []string) []string { return slices.Sorted(slices.Values(addresses)) }
+
+func (g *Group) describe(context.Context, struct{}) (d description, err error) {
+	err = g.with(func(c *consensus.Core) { d = description{c.Status(), sorted(g.config.Members)} })
+	return d, err
+}
+
+// found makes this replica the first of a new group.
+func (g *Group) found(ctx context.Context, f founding) (struct{}, error) {
+	if len(f.First) > MaxCommand {
+		return struct{}{}, fmt.Errorf("the first command is over the limit of %d bytes", MaxCommand)
+	}
+	var backup io.Reader
+	if f.Restore {
+		r, release := g.incoming(ctx)
+		defer release()
+		backup = r
+	}
+	return struct{}{}, g.stage(backup, func(staged *statedb.Staged) error {
+		var empty bool
+		if err := g.with(func(c *consensus.Core) { empty = !c.Status().Bootstrapped; g.founding = empty }); err != nil {
+			return err
+		} else if !empty {
+			return ErrBootstrapped
+		}
+		index := uint64(1)
+		if f.Restore {
+			index = staged.Checkpoint.Index + restoreGap
+		}
+		stored := consensus.Stored{Checkpoint: consensus.Genesis(newID(), index, sorted(g.config.Members))}
+		if f.First != nil {
+			stored.Entries = append(stored.Entries, consensus.FirstEntry(stored.Checkpoint, f.First))
+		}
+		if err := g.storeGenesis(staged, stored); err != nil {
+			g.stop(fmt.Errorf("founding the group: %w", err))
+			return err
+		}
+		return g.with(func(*consensus.Core) { g.core, g.founding = g.newCore(stored), false })
+	})
+}
+
+// storeGenesis writes the log first: without the state it is discarded, so a
+// crash leaves an empty replica. A core with no group has no work under way.
+func (g *Group) storeGenesis(staged *statedb.Staged, stored consensus.Stored) error {
+	if err := g.log.Append(wal.Record{Reset: true, Entries: stored.Entries}); err != nil {
+		return err
+	}
+	if err := staged.Install(stored.Checkpoint); err != nil {
+		return err
+	}
+	return g.machine.Restore(g.db.DB)
+}
+
+func (g *Group) recover(_ context.Context, dead []string) (_ struct{}, err error) {
+	stopped := g.with(func(c *consensus.Core) { err = c.Recover(dead) })
+	return struct{}{}, errors.Join(stopped, err)
+}
+
+func (g *Group) replace(ctx context.Context, r replacement) (struct{}, error) {
+	p := g.newPending()
+	err := g.with(func(c *consensus.Core) { c.Replace(p, r.From, r.To) })
+	if err == nil {
+		_, err = p.Wait(ctx)
+	}
+	return struct{}{}, err
+}
+
+func (g *Group) backup(ctx context.Context, current bool) (struct{}, error) {
+	if current {
+		if _, err := g.Confirm(ctx); err != nil {
+			return struct{}{}, err
+		}
+	}
+	// The pipe lets Close interrupt a copy whose reader has stalled.
+	r, w := io.Pipe()
+	defer r.Close()
+	defer context.AfterFunc(g.ctx, func() { w.CloseWithError(errClosed) })()
+	go func() { w.CloseWithError(g.use(func() error { return g.copyState(w) })) }()
+	_, err := io.Copy(rpc.StreamOf(ctx), r)
+	return struct{}{}, err
+}

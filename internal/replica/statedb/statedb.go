@@ -1,0 +1,116 @@
+// Package statedb keeps a replica's applied state in Pebble, together with the
+// checkpoint that says how much of the log it reflects.
+//
+// Pebble's own write-ahead log is off, since the Raft log is one already. A
+// crash takes the state back to its last flush, checkpoint included.
+package statedb
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/placewell/placewell/internal/replica/consensus"
+)
+
+// Reserved is the first byte of the keys that this package keeps for itself.
+const Reserved = 0xff
+
+// format is the first byte of an encoded checkpoint, and versions the database.
+const format = 1
+
+var (
+	checkpointKey = []byte{Reserved, 'c'}
+	everyKey      = pebble.KeyRange{Start: []byte{0}, End: []byte{Reserved, 0xff}}
+)
+
+// Options say where a database is, and how large.
+type Options struct {
+	FS                        vfs.FS
+	Dir                       string
+	Staging                   string // a directory for incoming copies, on the same file system
+	CacheBytes, MemtableBytes int64
+	Logger                    *slog.Logger
+}
+
+// DB is an open database.
+type DB struct {
+	*pebble.DB
+	options *pebble.Options
+	staging string
+}
+
+// Open opens or creates a database, and returns its checkpoint.
+func Open(o Options) (*DB, consensus.Checkpoint, error) {
+	const memtables = 4
+	options := &pebble.Options{
+		FS:                          o.FS,
+		DisableWAL:                  true,
+		FormatMajorVersion:          pebble.FormatColumnarBlocks,
+		MemTableSize:                uint64(o.MemtableBytes),
+		MemTableStopWritesThreshold: memtables,
+		// Pebble takes its memtables out of the cache's size.
+		CacheSize:                  o.CacheBytes + 2*o.MemtableBytes,
+		L0StopWritesThreshold:      64,
+		LBaseMaxBytes:              max(64<<20, 4*o.MemtableBytes),
+		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
+		Logger:                     logger{o.Logger},
+	}
+	options.TargetFileSizes[0] = max(2<<20, o.MemtableBytes/8)
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // lower levels inherit it
+	// An ingestion that waits among the memtables is durable only through the log that is off.
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.EnsureDefaults()
+	pdb, err := pebble.Open(o.Dir, options)
+	if err != nil {
+		return nil, consensus.Checkpoint{}, err
+	}
+	db := &DB{pdb, options, o.Staging}
+	view, err := db.View()
+	if err == nil {
+		err = errors.Join(view.Close(), o.FS.RemoveAll(o.Staging))
+	}
+	if err != nil {
+		return nil, consensus.Checkpoint{}, errors.Join(err, db.Close())
+	}
+	return db, view.Checkpoint, nil
+}
+
+// Commit commits batch, without waiting for the disk, as the state at a checkpoint.
+func Commit(batch *pebble.Batch, at consensus.Checkpoint) error {
+	if err := batch.Set(checkpointKey, encodeCheckpoint(at), nil); err != nil {
+		return err
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+func encodeCheckpoint(at consensus.Checkpoint) []byte {
+	encoded, _ := cbor.Marshal(at) // numbers and strings always encode
+	return append([]byte{format}, encoded...)
+}
+
+func decodeCheckpoint(encoded []byte) (at consensus.Checkpoint, err error) {
+	if len(encoded) == 0 || encoded[0] != format {
+		return at, fmt.Errorf("the state is not in format %d: damaged, or from a newer Placewell", format)
+	}
+	if err := cbor.Unmarshal(encoded[1:], &at); err != nil {
+		return at, fmt.Errorf("checkpoint: %w", err)
+	}
+	return at, at.Check()
+}
+
+type logger struct{ *slog.Logger }
+
+func (logger) Infof(string, ...any) {}
+
+func (l logger) Errorf(format string, args ...any) {
+	l.Error("state database", "error", fmt.Sprintf(format, args...))
+}
+
+// Fatalf must not return.
+func (logger) Fatalf(format string, args ...any) { panic("state database: " + fmt.Sprintf(format, args...)) }

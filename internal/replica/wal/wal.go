@@ -1,0 +1,232 @@
+// Package wal keeps a replica's Raft log in numbered files. An append is one
+// write and one fdatasync. Files are reused, because a sync that does not grow
+// its file need not wait for the file system's journal.
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/replica/frame"
+)
+
+const (
+	// The log asks to be trimmed once it has more than trimAbove segments.
+	trimAbove = 5
+	keep      = 2 // segments that a trim leaves, for followers that lag
+	maxSpares = trimAbove - keep + 1
+	category  = vfs.WriteCategoryUnspecified
+)
+
+// Log is an open log. Trim and Long may run beside Append.
+type Log struct {
+	fs          vfs.FS
+	dir         string
+	segmentSize int64
+
+	file   vfs.File // the last segment
+	number uint64
+	length int64
+	hard   consensus.Hard
+	buf    []byte
+
+	mu       sync.Mutex
+	segments []segment
+	spares   []string
+}
+
+type segment struct{ number, lastIndex uint64 }
+
+// Open reads the log in dir, which must exist, and returns all that it holds as
+// one record. A record that a crash tore is dropped.
+func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, Record, error) {
+	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize}
+	numbers, err := l.list()
+	if err != nil {
+		return nil, Record{}, err
+	}
+	var all Record
+	for i, number := range numbers {
+		records, err := l.read(number, i == 0)
+		if err != nil {
+			return nil, Record{}, fmt.Errorf("log file %s: %w", l.path(number), err)
+		}
+		l.segments = append(l.segments, segment{number: number})
+		for _, r := range records {
+			if r.Reset {
+				all.Entries = nil
+			}
+			all.Hard, all.Entries = r.Hard, consensus.Splice(all.Entries, r.Entries)
+			l.note(r)
+		}
+	}
+	// Writing over a torn record could make what follows it valid again.
+	return l, all, l.roll()
+}
+
+func (l *Log) path(number uint64) string { return l.fs.PathJoin(l.dir, fmt.Sprintf("%016d", number)) }
+
+// list returns the last run of consecutive segments, and removes other files:
+// spares, and segments whose removal a crash undid.
+func (l *Log) list() ([]uint64, error) {
+	names, err := l.fs.List(l.dir)
+	slices.Sort(names)
+	var numbers []uint64
+	for _, name := range slices.Backward(names) {
+		number, bad := strconv.ParseUint(name, 10, 64)
+		if bad == nil && (numbers == nil || number+1 == numbers[0]) {
+			numbers = slices.Insert(numbers, 0, number)
+		} else {
+			err = errors.Join(err, l.fs.Remove(l.fs.PathJoin(l.dir, name)))
+		}
+	}
+	return numbers, err
+}
+
+func (l *Log) read(number uint64, first bool) ([]Record, error) {
+	file, err := l.fs.OpenReadWrite(l.path(number), category)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	// After a crash of the process alone, the last record may not be durable yet.
+	if err = errors.Join(err, file.SyncData(), file.Close()); err != nil {
+		return nil, err
+	}
+	records, length, previous, err := parseSegment(data, number)
+	if err == nil && !first && previous != l.length {
+		err = fmt.Errorf("the file before it is damaged at byte %d of %d", l.length, previous)
+	}
+	l.number, l.length = number, length
+	return records, err
+}
+
+// Append makes r durable. After an error the log must be closed.
+func (l *Log) Append(r Record) error {
+	if l.length >= l.segmentSize {
+		if err := l.roll(); err != nil {
+			return err
+		}
+	}
+	l.buf = l.buf[:0]
+	return l.write(r)
+}
+
+// write syncs what is in buf, followed by r.
+func (l *Log) write(r Record) error {
+	l.buf = frame.Append(l.buf, l.number, r.append)
+	if _, err := l.file.WriteAt(l.buf, l.length); err != nil {
+		return err
+	}
+	l.length += int64(len(l.buf))
+	if err := l.file.SyncData(); err != nil {
+		return err
+	}
+	l.note(r)
+	return nil
+}
+
+func (l *Log) note(r Record) {
+	l.hard = r.Hard
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if n := len(r.Entries); n > 0 {
+		last := &l.segments[len(l.segments)-1]
+		last.lastIndex = max(last.lastIndex, r.Entries[n-1].GetIndex())
+	}
+}
+
+// roll starts the next segment. It gets its name only once its header and the
+// hard state are durable, so every segment on disk has both.
+func (l *Log) roll() error {
+	if err := l.Close(); err != nil {
+		return err
+	}
+	name := l.fs.PathJoin(l.dir, "next")
+	l.mu.Lock()
+	if n := len(l.spares); n > 0 {
+		name, l.spares = l.spares[n-1], l.spares[:n-1]
+	}
+	l.mu.Unlock()
+	file, err := l.fs.OpenReadWrite(name, category)
+	if err != nil {
+		return err
+	}
+	l.buf = appendHeader(nil, l.number+1, l.length)
+	l.file, l.number, l.length = file, l.number+1, 0
+	if err := l.write(Record{Hard: l.hard}); err != nil {
+		return err
+	}
+	if err := l.fs.Rename(name, l.path(l.number)); err != nil {
+		return err
+	}
+	if err := SyncDir(l.fs, l.dir); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments = append(l.segments, segment{number: l.number})
+	return nil
+}
+
+// Long reports whether it is time to make the state durable and call Trim.
+func (l *Log) Long() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.segments) > trimAbove
+}
+
+// Trim drops old segments that hold no entry after index, through which the
+// state must be durable. Only one may run at a time.
+func (l *Log) Trim(index uint64) error {
+	for {
+		l.mu.Lock()
+		oldest, left, spares := l.segments[0], len(l.segments), len(l.spares)
+		l.mu.Unlock()
+		if left <= keep || oldest.lastIndex > index {
+			return nil
+		}
+		name, spare := l.path(oldest.number), ""
+		var err error
+		if spares < maxSpares {
+			// The old name must be gone for good before the file is written again.
+			spare = name + ".spare"
+			err = errors.Join(l.fs.Rename(name, spare), SyncDir(l.fs, l.dir))
+		} else {
+			err = l.fs.Remove(name)
+		}
+		if err != nil {
+			return err
+		}
+		l.mu.Lock()
+		if l.segments = l.segments[1:]; spare != "" {
+			l.spares = append(l.spares, spare)
+		}
+		l.mu.Unlock()
+	}
+}
+
+// Close closes the log.
+func (l *Log) Close() error {
+	file := l.file
+	if l.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
+}
+
+// SyncDir makes the names in a directory durable.
+func SyncDir(fs vfs.FS, dir string) error {
+	file, err := fs.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
