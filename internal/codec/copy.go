@@ -2,9 +2,12 @@ package codec
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"unsafe"
 )
+
+var stringType = reflect.TypeFor[string]()
 
 // A copier turns a shallow copy into a deep one in place, by replacing each
 // thing that it shares with the original.
@@ -78,6 +81,13 @@ func (c *copier) entries(o *op, at unsafe.Pointer) {
 	if old.IsNil() || !c.enter(old.Len(), o.key.size+o.elem.size) {
 		return
 	}
+	defer c.leave()
+	if o.key.typ == stringType && o.elem.typ == stringType {
+		// The commonest map is cloned without hashing its keys again.
+		m := (*map[string]string)(at)
+		*m = maps.Clone(*m)
+		return
+	}
 	m, entry := reflect.MakeMapWithSize(o.typ, old.Len()), o.entry()
 	for it := old.MapRange(); c.err == nil && it.Next(); {
 		entry.load(it)
@@ -86,7 +96,6 @@ func (c *copier) entries(o *op, at unsafe.Pointer) {
 		m.SetMapIndex(entry.key, entry.elem)
 	}
 	*(*unsafe.Pointer)(at) = m.UnsafePointer()
-	c.leave()
 }
 
 func (c *copier) variant(o *op, union reflect.Value) {

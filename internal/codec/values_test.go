@@ -55,6 +55,7 @@ type everything struct {
 	Empties []struct{}
 	Twice   **string
 	ByName  map[string]*item
+	Labels  map[string]string
 	ByPair  map[[2]int8][]string
 	Set     map[struct{}]struct{}
 	Tree    tree[string]
