@@ -92,7 +92,8 @@ func TestASweepLetsConversionsBeDeleted(t *testing.T) {
 	for i := range 100 {
 		must(t, table1.Put(blue.Context(), fmt.Sprint(i), v1{Units: i}))
 	}
-	store.Deploy(table2)
+	green := store.Deploy(table2)
+	must(t, table2.Put(green.Context(), "0", v2{}))
 	if store.Drain(); store.Check(bare) == nil || store.Check(table1) != nil {
 		t.Fatalf("within the window: without the conversion %v, rollback %v", store.Check(bare), store.Check(table1))
 	}
@@ -100,6 +101,11 @@ func TestASweepLetsConversionsBeDeleted(t *testing.T) {
 		t.Errorf("a write from a version that is gone gave %v", err)
 	}
 	store.Settle()
+	for _, key := range []string{"0", "1"} {
+		if _, _, err := table1.Get(blue.Context(), key); err == nil {
+			t.Errorf("record %s still has its old form", key)
+		}
+	}
 	if err := store.Check(table1); err == nil || !strings.Contains(err.Error(), `table "t"`) {
 		t.Errorf("a rollback after the window gave %v", err)
 	}

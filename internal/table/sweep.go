@@ -14,9 +14,10 @@ import (
 // sweepWidth bounds a sweep's writes under way, and so its share of the store.
 const sweepWidth = 16
 
-// Sweep rewrites each record of the named table that lacks the program's own
-// form as a current one. It can be repeated, and does nothing twice. A record
-// that cannot be rewritten fails the sweep, but does not hold up the others.
+// Sweep gives each record of the named table the program's own form, and drops
+// the older forms that are no longer written. It can be repeated, and does nothing
+// twice. A record that cannot be rewritten fails the sweep, but does not hold up
+// the others.
 func (s *Session) Sweep(ctx context.Context, name string) error {
 	i := slices.IndexFunc(s.config.Tables, func(t Any) bool { return t.declaration().schema.Name == name })
 	if i < 0 {
@@ -28,7 +29,7 @@ func (s *Session) Sweep(ctx context.Context, name string) error {
 	group.SetLimit(sweepWidth)
 	rewrite := func(old []byte) ([]byte, error) { return d.rewrite(old, s.forms(d)) }
 	scanErr := s.config.Store.Scan(ctx, name, func(key string, record kv.Record) error {
-		if forms, err := parseRecord(record.Value); err == nil && d.isSwept(forms) {
+		if forms, err := parseRecord(record.Value); err == nil && d.isSwept(forms, s.forms(d)) {
 			return nil
 		}
 		record.Value = slices.Clone(record.Value)
@@ -51,13 +52,23 @@ func (s *Session) Sweep(ctx context.Context, name string) error {
 	return nil
 }
 
-func (d *Declaration) isSwept(forms []form) bool { return find(forms, d.forms[0].ID).current }
+// isSwept reports whether a record needs no sweep, when n forms are written.
+func (d *Declaration) isSwept(forms []form, n int) bool {
+	return find(forms, d.forms[0].ID).current && !slices.ContainsFunc(forms, d.obsolete(n))
+}
+
+func (d *Declaration) obsolete(n int) func(form) bool {
+	return func(f form) bool { return d.index(f.id) >= n }
+}
 
 // rewrite is the edit of a sweep.
 func (d *Declaration) rewrite(old []byte, n int) ([]byte, error) {
 	forms, err := parseRecord(old)
-	if err != nil || old == nil || d.isSwept(forms) {
+	if err != nil || old == nil {
 		return old, err
+	}
+	if find(forms, d.forms[0].ID).current {
+		return encodeRecord(slices.DeleteFunc(forms, d.obsolete(n)))
 	}
 	value, err := d.read(forms)
 	if err != nil {
