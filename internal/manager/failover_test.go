@@ -1,0 +1,122 @@
+package manager_test
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/blob"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/lease"
+)
+
+func (c *cluster) slots() (all [][]control.Slot) {
+	for _, p := range c.puppets {
+		p.with(func() { all = append(all, p.orders.Versions[0].Slots) })
+	}
+	return all
+}
+
+func (c *cluster) servedThroughout() {
+	c.Helper()
+	for _, p := range c.puppets {
+		p.with(func() {
+			if p.slack <= 0 || p.blind > 0 {
+				c.Errorf("%s: a lease had %v left, and %d orders left a module with no peer", p.machine.Name, p.slack, p.blind)
+			}
+		})
+	}
+}
+
+func TestNewLeaderKeepsPlacementAndLeases(t *testing.T) {
+	c := startCluster(t, 3, 8, lease.DefaultLength)
+	must(c.Freeze(t.Context(), true))(t)
+	c.deploy("b1", build(150, ""))
+	before := c.slots()
+	c.stopLeader()
+	c.eventually("the new leader hears of traffic", func() bool {
+		status := c.status()
+		return status.Routes[0].Requests > 200 && len(status.Shapes) > 0
+	})
+	if after := c.slots(); !reflect.DeepEqual(before, after) {
+		t.Errorf("placement changed from\n%v to\n%v", before, after)
+	}
+	c.equal(c.status().Controls.Frozen, true)
+	c.servedThroughout()
+}
+
+func TestRolloutSurvivesItsLeader(t *testing.T) {
+	for _, state := range []string{admin.Scheduled, admin.Draining} {
+		t.Run(state, func(t *testing.T) {
+			c := startCluster(t, 3, 3, 3*shortLease)
+			c.deploy("b1", build(5, ""))
+			p := c.puppets[0]
+			p.with(func() { p.busy = true })
+			wait := c.begin("b2", build(5, ""))
+			c.reaches(state)
+			c.stopLeader()
+			p.with(func() { p.busy = false })
+			c.equal(wait().State, admin.Done)
+			c.allAdmit(2)
+		})
+	}
+}
+
+func TestNoLeaseWithoutAMajority(t *testing.T) {
+	c := startCluster(t, 3, 2, shortLease)
+	c.deploy("b1", build(3, ""))
+	leader := c.status().Leader
+	for _, address := range c.addresses {
+		if address != leader {
+			c.stops[address]()
+		}
+	}
+	c.allAdmit(0)
+	for _, address := range c.addresses {
+		if address != leader {
+			c.startManager(address)
+		}
+	}
+	c.allAdmit(1)
+}
+
+func TestReplacedManagerHoldsTheBinaries(t *testing.T) {
+	c := startCluster(t, 3, 1, shortLease)
+	hash := c.deploy("b1", build(3, "")).Binary
+	old, fresh := c.stopLeader(), c.freeAddress()
+	c.addresses = slices.Clone(c.addresses)
+	c.addresses[slices.Index(c.addresses, old)] = fresh
+	c.startManager(fresh)
+	c.ok(c.Replace(t.Context(), old, fresh))
+	c.eventually("it follows", func() bool {
+		return slices.Contains(c.status().Managers, admin.Replica{Address: fresh, State: "follower"})
+	})
+	c.equal(must(blob.Open(filepath.Join(c.dirs[fresh], "binaries")))(t).Has(hash), true)
+	c.eventually("nodes learn of it", func() (known bool) {
+		c.puppets[0].with(func() { known = slices.Contains(c.puppets[0].orders.Managers, fresh) })
+		return known
+	})
+}
+
+func TestVersionsRiseAfterARestore(t *testing.T) {
+	c := startCluster(t, 1, 2, shortLease)
+	backedUp := c.deploy("b1", build(3, ""))
+	file := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
+	c.ok(c.Backup(t.Context(), file))
+	c.ok(file.Close())
+	later := c.deploy("b2", build(3, ""))
+
+	address := c.stopLeader()
+	delete(c.dirs, address)
+	c.startManager(address)
+	c.mentions(c.Restore(t.Context(), c.binary("not a backup"), false), "not a whole backup")
+	c.ok(c.Restore(t.Context(), file.Name(), false))
+	c.eventually("the build is deployed again", func() bool { return c.status().Serving > later.Version })
+	restored := c.reaches(admin.Done)
+	c.equal(restored.Binary, backedUp.Binary)
+	c.allAdmit(restored.Version)
+	c.equal(c.deploy("b3", build(3, "")).Version, restored.Version+1)
+}

@@ -1,0 +1,272 @@
+package manager_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// A puppet is a node that speaks the real protocol and runs nothing. Its modules
+// start at once, unless the release's configuration is one of these.
+const (
+	failsToStart = "fails to start"
+	failsChecks  = "fails its checks"
+	hangs        = "hangs"
+)
+
+type puppet struct {
+	machine control.Machine
+	stop    func()
+	changed chan struct{}
+
+	mu     sync.Mutex
+	holder *lease.Holder
+	orders control.Orders
+	oldest control.Version
+	// busy keeps a request in flight to every version, and deaf stops it answering.
+	busy, deaf bool
+	silent     []string
+	// slack is the least time that a lease had left when it was renewed.
+	slack time.Duration
+	// blind counts the orders that left a module of an admitted version with no peer.
+	blind int
+}
+
+func (c *cluster) addPuppet(name string) *puppet {
+	p := &puppet{changed: make(chan struct{}, 1), slack: time.Hour}
+	p.machine = control.Machine{Name: name, Incarnation: rand.Uint64(), Address: name + ":1", Cores: 1, ModuleMemory: c.memory}
+	p.holder = lease.NewHolder(p.machine.Incarnation)
+	p.stop = c.start(func(ctx context.Context) {
+		target := rpc.Target{Role: pki.Manager, Service: control.FleetService}
+		for leader := ""; ctx.Err() == nil; {
+			conn, address, err := admin.DialLeader(ctx, c.nodeDialer, target, c.addresses, leader)
+			if leader = address; err == nil {
+				p.follow(ctx, conn)
+			}
+		}
+	})
+	c.puppets = append(c.puppets, p)
+	return p
+}
+
+// with runs use under the puppet's lock, and then has its status looked at.
+func (p *puppet) with(use func()) {
+	p.mu.Lock()
+	use()
+	p.mu.Unlock()
+	select {
+	case p.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (p *puppet) follow(ctx context.Context, conn *rpc.Conn) {
+	defer conn.Close()
+	told := p.status()
+	if _, err := control.TellStatus.Call(ctx, conn, told); err != nil {
+		time.Sleep(10 * time.Millisecond)
+		return
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	// repeat runs step after each wait, unless the puppet is deaf, until one fails.
+	repeat := func(wait func() time.Duration, early <-chan struct{}, step func() error) {
+		group.Go(func() (err error) {
+			for deaf := false; err == nil && ctx.Err() == nil; {
+				p.mu.Lock()
+				d := wait()
+				p.mu.Unlock()
+				if deaf {
+					d = 10 * time.Millisecond
+				}
+				select {
+				case <-time.After(d):
+				case <-early:
+				case <-ctx.Done():
+				}
+				p.mu.Lock()
+				deaf = p.deaf
+				p.mu.Unlock()
+				if !deaf {
+					err = step()
+				}
+			}
+			return err
+		})
+	}
+	repeat(func() time.Duration { return p.holder.Due().Sub(clock.Now()) }, nil, func() error { return p.renew(ctx, conn) })
+	var have control.Orders
+	repeat(func() time.Duration { return 0 }, nil, func() error {
+		orders, err := control.WatchOrders.Call(ctx, conn, have.Sequence)
+		if err == nil {
+			have = orders.Over(have)
+			p.with(func() { p.obey(have) })
+		}
+		return err
+	})
+	repeat(func() time.Duration { return time.Hour }, p.changed, func() (err error) {
+		if status := p.status(); !reflect.DeepEqual(status, told) {
+			_, err = control.TellStatus.Call(ctx, conn, status)
+			told = status
+		}
+		return err
+	})
+	every := func() time.Duration { return max(p.orders.ReportEvery, time.Second) }
+	repeat(func() time.Duration { return every()/2 + rand.N(every()) }, nil, func() error {
+		_, err := control.SendReport.Call(ctx, conn, p.report())
+		return err
+	})
+	_ = group.Wait() // any error means that it must connect again
+}
+
+func (p *puppet) renew(ctx context.Context, conn *rpc.Conn) error {
+	p.mu.Lock()
+	request := p.holder.Ask(clock.Now())
+	p.mu.Unlock()
+	grant, err := lease.Renew.Call(ctx, conn, request)
+	if err != nil {
+		return err
+	}
+	p.with(func() {
+		now := clock.Now()
+		if until := p.holder.Rights().Until; until != 0 {
+			p.slack = min(p.slack, until.Sub(now))
+		}
+		p.holder.Take(now, grant)
+		if wait := p.holder.Rights().Newer.From.Sub(now); wait > 0 {
+			time.AfterFunc(wait, func() { p.with(func() {}) })
+		}
+	})
+	return nil
+}
+
+func (p *puppet) obey(orders control.Orders) {
+	if p.orders = orders; len(orders.Versions) > 0 {
+		p.oldest = max(p.oldest, orders.Versions[0].Version)
+	}
+	for _, v := range orders.Versions {
+		if v.Stage != control.Starting && !reachesAll(v) {
+			p.blind++
+		}
+	}
+}
+
+func reachesAll(v control.VersionOrders) bool {
+	if v.Routes == nil || v.Peers == nil {
+		return false
+	}
+	reached := make([]bool, len(v.Release.Program.Modules))
+	for shape, peers := range v.Peers.ByShape {
+		for _, module := range v.Routes.Shapes[shape].Modules {
+			reached[module] = reached[module] || len(peers) > 0
+		}
+	}
+	return !slices.Contains(reached, false)
+}
+
+func (p *puppet) status() control.Status {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	status := control.Status{Machine: p.machine, Oldest: p.oldest, Silent: p.silent}
+	for _, v := range p.orders.Versions {
+		// A binary needs a source, and a puppet that has run a version keeps it.
+		has := len(v.Sources) > 0 || v.Stage != control.Starting
+		s := control.VersionStatus{
+			Version: v.Version, HasBinary: has, Connected: reachesAll(v),
+			Drained: !p.busy && p.holder.Rights().Closed(v.Version, clock.Now()),
+		}
+		for i, slot := range v.Slots {
+			if has {
+				s.Processes = append(s.Processes, p.process(v, slot, i, s.Connected))
+			}
+		}
+		status.Versions = append(status.Versions, s)
+	}
+	return status
+}
+
+func (p *puppet) process(v control.VersionOrders, slot control.Slot, index int, connected bool) control.ProcessStatus {
+	process := control.ProcessStatus{
+		Slot: slot.Name, Incarnation: p.machine.Incarnation ^ v.Version<<8 ^ uint64(index), Address: p.machine.Address,
+		Connected: connected, Checked: v.Check, Swept: v.Sweep,
+	}
+	fault := string(v.Release.Config)
+	for _, module := range slot.Modules {
+		switch {
+		case module == 1 && fault == failsToStart:
+			process.Problem = "module m1: no database"
+		case module == 1 && fault == hangs:
+			process.Busy = []int{module}
+		default:
+			process.Running = append(process.Running, control.ModuleStatus{Module: module, Memory: moduleMemory})
+		}
+	}
+	if v.Check && fault == failsChecks {
+		process.Checked, process.Problem = false, "the prices are wrong"
+	}
+	return process
+}
+
+// report describes requests that each walk a chain of chainLength modules.
+func (p *puppet) report() control.Report {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	every := max(p.orders.ReportEvery, time.Second)
+	report := control.Report{Elapsed: every, CPU: every / 4}
+	version, _, _ := p.holder.Rights().Admit(clock.Now())
+	v := p.orders.Find(version)
+	if v.Release == nil {
+		return report
+	}
+	profile, requests := control.Profile{Version: version}, uint64(10*every.Seconds())
+	for route := range v.Release.Program.Routes {
+		latency := make([]uint64, control.LatencyBucket(5*time.Millisecond)+1)
+		latency[len(latency)-1] = requests
+		profile.Routes = append(profile.Routes, control.RouteTraffic{
+			Route: route, Requests: requests, Latency: latency, Outcomes: map[string]uint64{"done": requests},
+		})
+	}
+	for _, slot := range v.Slots {
+		for _, module := range slot.Modules {
+			edge := control.Edge{Route: module / chainLength, From: module - 1, To: module, Calls: requests, Bytes: 200 * requests}
+			if module%chainLength == 0 {
+				edge.From = control.Handler
+			} else if !slices.Contains(slot.Modules, edge.From) {
+				edge.Remote = requests
+			}
+			profile.Edges = append(profile.Edges, edge)
+			profile.Costs = append(profile.Costs, control.Cost{Method: module, Samples: 10, CPU: time.Millisecond})
+		}
+	}
+	report.Profiles = []control.Profile{profile}
+	return report
+}
+
+// admits returns the version to which a request would be pinned now.
+func (p *puppet) admits() (version control.Version) {
+	p.with(func() { version, _, _ = p.holder.Rights().Admit(clock.Now()) })
+	return version
+}
+
+// sendsTo reports whether any of its versions has a peer on a machine.
+func (p *puppet) sendsTo(machine string) (found bool) {
+	p.with(func() {
+		for _, v := range p.orders.Versions {
+			found = found || v.Peers != nil && slices.ContainsFunc(slices.Concat(v.Peers.ByShape...), func(peer control.Peer) bool {
+				return peer.Machine == machine
+			})
+		}
+	})
+	return found
+}
