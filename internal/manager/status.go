@@ -32,7 +32,7 @@ func (r *reign) status(context.Context, struct{}) (admin.Status, error) {
 		if p.release.Version != status.Serving {
 			continue
 		}
-		status.HotEdges = summary.HotEdges
+		status.Edges, status.HotEdges = summary.Edges, summary.HotEdges
 		status.Pending, status.Problem = summary.Pending, summary.Problem
 		status.Routes = r.traffic.Routes(time.Now(), &p.release.Program)
 		for _, s := range summary.Shapes {

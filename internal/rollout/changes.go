@@ -72,7 +72,7 @@ func (s *State) Abort(version control.Version, wall time.Time) (*State, error) {
 // and the build that served is queued again under a new number.
 func (s *State) Restore(highest control.Version, wall time.Time) *State {
 	served := s.Serving.Build
-	next := s.edit(0, func(s *State, _ *Rollout) {
+	return s.edit(0, func(s *State, _ *Rollout) {
 		for i := range s.Rollouts {
 			if r := &s.Rollouts[i]; r.Phase < Done {
 				s.Data.Drop(r.Version)
@@ -80,14 +80,14 @@ func (s *State) Restore(highest control.Version, wall time.Time) *State {
 			}
 		}
 		s.Last = max(s.Last, highest) + 1
-		s.Serving.Version, s.Blue, s.Restored = s.Last, Running{}, true
+		// The backup's floor would lease versions that have since been declared gone.
+		s.Serving.Version, s.Floor, s.Blue, s.Restored = s.Last, s.Last, Running{}, true
 		if served.Origin != 0 {
 			s.Last++
 			again := Request{ID: fmt.Sprint("restore-", s.Last), Build: served, Patience: DefaultPatience}
 			s.Rollouts = append(s.Rollouts, Rollout{Request: again, Version: s.Last, Phase: Queued, Requested: wall})
 		}
 	})
-	return next
 }
 
 // start gives a queued rollout its turn.

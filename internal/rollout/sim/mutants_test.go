@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -60,11 +61,16 @@ func TestMutantsAreCaught(t *testing.T) {
 			check(t, os.WriteFile(overlay, replace, 0o600))
 
 			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "TestPromises", ".", "-seeds", "20000").CombinedOutput()
-			caught := regexp.MustCompile(`-seed \d+ at .*`).Find(output)
+			caught := regexp.MustCompile(`-seed (\d+) at .*`).FindSubmatch(output)
 			if caught == nil {
 				t.Fatalf("not caught:\n%s", output)
 			}
-			t.Logf("%s", caught)
+			t.Logf("%s", caught[0])
+			seed, err := strconv.ParseUint(string(caught[1]), 10, 64)
+			check(t, err)
+			if failure := run(seed, nil).failure; failure != nil {
+				t.Fatalf("the real code fails that seed too: %v", failure)
+			}
 		})
 	}
 }
