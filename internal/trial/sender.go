@@ -45,7 +45,7 @@ func (s *sender) send(ctx context.Context) error {
 			case <-tick:
 			}
 			requests, notDone, violations, recent := s.collector.Progress()
-			s.say("%d requests, %d not done, %d violations; %s p50 %v ms, p99 %v ms", requests, notDone, violations,
+			s.say("%d requests, %d not done, %d violations; %s ms: p50 %v, p99 %v", requests, notDone, violations,
 				s.workload.Routes[0].Name, report.Figure(recent.Quantile(0.5)), report.Figure(recent.Quantile(0.99)))
 		}
 	})

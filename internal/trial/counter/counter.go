@@ -34,7 +34,7 @@ type Op struct {
 }
 
 func (o Op) String() string {
-	return fmt.Sprintf("the %s that gave %d (%.6f-%.6fs)", [...]string{"add", "read", "unseen add"}[o.Kind], o.Count, o.Start.Seconds(), o.End.Seconds())
+	return fmt.Sprintf("the %s that gave %d (%.6f-%.6fs)", map[Kind]string{Add: "add", Read: "read", Maybe: "unseen add"}[o.Kind], o.Count, o.Start.Seconds(), o.End.Seconds())
 }
 
 // Check returns an error that names the first contradiction. It reorders ops.
@@ -50,11 +50,15 @@ func Check(ops []Op) error {
 	for seen > 0 && ops[seen-1].Kind == Maybe {
 		seen--
 	}
-	// Each operation is placed at the earliest instant that it can have.
-	unseen := spares{waiting: ops[seen:]}
-	now, count := time.Duration(math.MinInt64), int64(0)
-	var latest Op // the operation that set now
-	for _, op := range ops[:seen] {
+	// deadlines[i] is the earliest end of any operation from i on.
+	deadlines, deadline := make([]time.Duration, seen), time.Duration(math.MaxInt64)
+	for i, op := range slices.Backward(ops[:seen]) {
+		deadline = min(deadline, op.End)
+		deadlines[i] = deadline
+	}
+	unseen, count := spares{waiting: ops[seen:]}, int64(0)
+	latest := Op{Start: math.MinInt64} // the last to start of those so far
+	for i, op := range ops[:seen] {
 		before := op.Count
 		if op.Kind == Add {
 			before--
@@ -62,20 +66,16 @@ func Check(ops []Op) error {
 		if before < count {
 			return fmt.Errorf("%v repeats a count, or is below the start", op)
 		}
-		for ; count < before; count++ {
-			spare, ok := unseen.take(now)
-			if !ok {
-				return fmt.Errorf("%v follows count %d, which no add can have made", op, count+1)
-			}
-			if spare.Count = count + 1; spare.Start > now {
-				now, latest = spare.Start, spare
-			}
-		}
-		if op.End < now {
+		if op.End < latest.Start {
 			return fmt.Errorf("%v ended before %v began", op, latest)
 		}
-		if count = op.Count; op.Start > now {
-			now, latest = op.Start, op
+		for ; count < before; count++ {
+			if !unseen.take(latest.Start, deadlines[i]) {
+				return fmt.Errorf("%v follows count %d, which no add can have made", op, count+1)
+			}
+		}
+		if count = op.Count; op.Start > latest.Start {
+			latest = op
 		}
 	}
 	return nil
@@ -87,24 +87,19 @@ type spares struct {
 	started byEnd
 }
 
-// take returns the add that can take effect soonest at or after now, and of
-// those the one that ends first. No other choice leaves more for later gaps.
-func (s *spares) take(now time.Duration) (Op, bool) {
-	for {
-		for len(s.waiting) > 0 && s.waiting[0].Start <= now {
-			heap.Push(&s.started, s.waiting[0])
-			s.waiting = s.waiting[1:]
-		}
-		for len(s.started) > 0 {
-			if op := heap.Pop(&s.started).(Op); op.End >= now {
-				return op, true
-			}
-		}
-		if len(s.waiting) == 0 {
-			return Op{}, false
-		}
-		now = s.waiting[0].Start
+// take uses up the add that ends first of those that overlap a gap's time. From
+// gap to gap both bounds only rise, so no other choice leaves more for later ones.
+func (s *spares) take(from, to time.Duration) bool {
+	for len(s.waiting) > 0 && s.waiting[0].Start <= to {
+		heap.Push(&s.started, s.waiting[0])
+		s.waiting = s.waiting[1:]
 	}
+	for len(s.started) > 0 {
+		if heap.Pop(&s.started).(Op).End >= from {
+			return true
+		}
+	}
+	return false
 }
 
 type byEnd []Op

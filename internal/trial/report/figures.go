@@ -71,7 +71,10 @@ func New(w *workload.Workload, e *check.Evidence, t *history.Timeline, broken ch
 // wholeSeconds yields each second of the traffic that overlaps a time.
 func (x run) wholeSeconds(from, to time.Duration) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for s := max(0, int(from/time.Second)); time.Duration(s)*time.Second < min(to, x.Duration()) && yield(s); s++ {
+		for s := max(0, int(from/time.Second)); time.Duration(s)*time.Second < min(to, x.Duration()); s++ {
+			if !yield(s) {
+				return
+			}
 		}
 	}
 }
