@@ -10,6 +10,7 @@
 package overload
 
 import (
+	"math"
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
@@ -17,15 +18,19 @@ import (
 
 const (
 	// Limiting begins when even the luckiest request was queued for longQueue,
-	// and that time and the number in flight rose for so many periods in a row.
-	longQueue   = 500 * time.Millisecond
+	// and that time and the number in flight have risen for some periods in a row.
+	// A steep rise counts twice.
+	longQueue   = 1500 * time.Millisecond
 	watchPeriod = 500 * time.Millisecond
-	risesToAct  = 3
+	risesToAct  = 12
+	// Past hopelessQueue the number in flight need not rise: other limits hold it.
+	hopelessQueue = 4 * time.Second
 
-	// shortQueue is the mean time in queues at which the limit aims.
+	// shortQueue is the mean time in queues at which the limit aims, over the usual.
 	shortQueue  = 40 * time.Millisecond
 	limitPeriod = 100 * time.Millisecond
 	leastLimit  = 2
+	usualDrift  = time.Millisecond // in a period
 	// calm is how long without a refusal ends the limiting.
 	calm = 5 * time.Second
 )
@@ -34,6 +39,8 @@ const (
 type Limiter struct {
 	inFlight int
 	period   period
+	// usual is the least mean time in queues of late, which is mostly the network's.
+	usual time.Duration
 
 	// While it watches.
 	rises        int
@@ -56,7 +63,7 @@ type period struct {
 // Admit reports whether a request may start. If so, Leave must follow.
 func (l *Limiter) Admit(now clock.Time) bool {
 	if l.limit != 0 && now.Sub(l.refused) > calm {
-		*l = Limiter{inFlight: l.inFlight}
+		*l = Limiter{inFlight: l.inFlight, usual: l.usual}
 	}
 	if l.limit != 0 && float64(l.inFlight) >= l.limit {
 		l.refused = now
@@ -85,7 +92,7 @@ func (l *Limiter) Observe(now, began clock.Time, queued time.Duration) {
 	case l.limit == 0 && elapsed >= watchPeriod:
 		l.watch(now, elapsed)
 	case l.limit != 0 && elapsed >= limitPeriod:
-		l.adjust()
+		l.adjust(elapsed)
 	default:
 		return
 	}
@@ -94,28 +101,39 @@ func (l *Limiter) Observe(now, began clock.Time, queued time.Duration) {
 
 func (l *Limiter) watch(now clock.Time, elapsed time.Duration) {
 	p := l.period
-	stalled := elapsed > 2*watchPeriod
-	if l.rises++; stalled || p.leastQueued < max(longQueue, l.lastQueued) || l.inFlight <= l.lastInFlight {
+	switch growth := l.inFlight - l.lastInFlight; {
+	case elapsed > 2*watchPeriod || p.leastQueued < l.lastQueued: // a stall, or the end of one
+		l.rises = 0
+	case growth > p.count/2 || p.leastQueued >= hopelessQueue:
+		l.rises += 2
+	case growth > 0:
+		l.rises++
+	default:
 		l.rises = 0
 	}
 	l.lastInFlight, l.lastQueued = l.inFlight, p.leastQueued
-	if l.rises == risesToAct {
+	l.usual = min(p.queued/time.Duration(p.count), l.usual+usualDrift)
+	if l.rises >= risesToAct && p.leastQueued >= longQueue {
+		l.target, l.since, l.refused = l.usual+shortQueue, now, now
 		// By Little's law, this many in flight keep up the rate with a short queue.
-		wanted := p.latency - p.queued + time.Duration(p.count)*shortQueue
-		l.limit = max(float64(wanted)/float64(elapsed), leastLimit)
-		l.target, l.since, l.refused = shortQueue, now, now
+		// A slow route learns slowly, so it starts with room for its usual swings.
+		wanted := float64(p.latency-p.queued+time.Duration(p.count)*l.target) / float64(elapsed)
+		l.limit = max(wanted+4*math.Sqrt(wanted), leastLimit)
 	}
 }
 
 // adjust scales the limit by the latency that it wants over the one that it got.
-func (l *Limiter) adjust() {
+// A change shows only one latency later, so it is spread over that time.
+func (l *Limiter) adjust(elapsed time.Duration) {
 	p := l.period
 	queued, latency := p.queued/time.Duration(p.count), max(p.latency/time.Duration(p.count), 1)
 	if queued > l.target && l.limit == leastLimit {
 		l.target = queued + shortQueue // refusing does not cure this delay
 	}
-	factor := 1 + float64(l.target-queued)/float64(2*latency)
-	if queued < l.target/2 {
+	// A slow route bears a longer queue, so those that react quickly give way first.
+	target := l.target + (latency-queued)/50
+	factor := 1 + float64(target-queued)/float64(2*latency)*min(float64(elapsed)/float64(latency), 1)
+	if queued < target-shortQueue/2 {
 		factor = max(factor, 1.1)
 	}
 	if factor < 1 || l.refused >= p.start || float64(l.inFlight) > l.limit/2 {

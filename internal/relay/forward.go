@@ -81,7 +81,7 @@ func (f *forwarder) run() error {
 	chunks := chunkReader{from: bufio.NewReader(f.stream)}
 	for {
 		kind, payload, err := chunks.next()
-		if err == io.EOF {
+		if errors.Is(err, io.EOF) {
 			return nil
 		}
 		if err == nil {

@@ -19,7 +19,7 @@ func (x *Exchange) receive(w io.Writer) (http.Header, error) {
 		kind, payload, err := chunks.next()
 		switch {
 		case err != nil:
-			return nil, errors.Join(io.ErrUnexpectedEOF, err)
+			return nil, fmt.Errorf("%w: %s", io.ErrUnexpectedEOF, err.Error())
 		case kind == chunkEnd:
 			d := decoder{rest: payload}
 			trailer := d.header()
@@ -61,7 +61,7 @@ func newBody(ctx context.Context, x *Exchange, r *http.Request) *body {
 func (b *body) Read(p []byte) (int, error) {
 	b.start()
 	n, err := b.PipeReader.Read(p)
-	if err == io.EOF && len(b.trailer) > 0 {
+	if errors.Is(err, io.EOF) && len(b.trailer) > 0 {
 		if b.request.Trailer == nil {
 			b.request.Trailer = http.Header{}
 		}

@@ -15,6 +15,7 @@ import (
 var (
 	errClosing = errors.New("the server is shutting down")
 	errGoodbye = errors.New("the server has shut down")
+	errHungUp  = errors.New("the server closed the connection")
 	errSilent  = errors.New("the server has stopped answering")
 )
 
@@ -211,8 +212,7 @@ func (c *Conn) result(k *call) ([]byte, error) {
 	case errors.Is(k.err, errGoodbye) || c.out.neverLeft(k.batch):
 		return nil, outcome.Refused("call %s: %w", c.out.socket.RemoteAddr(), k.err)
 	}
-	// The cause is not wrapped: a lost connection's io.EOF is not a stream's end.
-	return nil, outcome.Unknown("call %s: connection lost: %v", c.out.socket.RemoteAddr(), k.err)
+	return nil, outcome.Unknown("call %s: connection lost: %w", c.out.socket.RemoteAddr(), k.err)
 }
 
 func (c *Conn) refuseNew(cause error) {

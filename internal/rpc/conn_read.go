@@ -3,6 +3,7 @@ package rpc
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 )
@@ -16,6 +17,9 @@ func (c *Conn) read(frames *frameReader) {
 		if h, payload, err = frames.next(); err == nil {
 			err = c.receive(h, payload)
 		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = errHungUp // not to be taken for the end of a stream
 	}
 	c.refuseNew(err)
 	c.out.stop()

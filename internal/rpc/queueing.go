@@ -7,7 +7,7 @@ import (
 
 // A reply's number says how long its handler ran. The rest of the round trip was
 // spent on the way or waiting for a processor, at either end. A handler takes the
-// longest such wait of its own calls off its number, so the first caller learns
+// waits of its own calls off its number, so the first caller learns
 // of a queue anywhere in the tree of calls, and never mistakes slow work for one.
 
 // epoch makes instants small, and spares them a reading of the wall clock.
@@ -21,13 +21,25 @@ func noteQueued(ctx context.Context, d time.Duration) {
 		return
 	}
 	if k, ok := ctx.Value(servedKey{}).(*served); ok {
-		for old := k.queued.Load(); old < int64(d) && !k.queued.CompareAndSwap(old, int64(d)); {
-			old = k.queued.Load()
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		now := time.Since(epoch)
+		if k.queuedUntil != 0 { // calls that waited side by side count once
+			d = min(d, now-k.queuedUntil)
 		}
+		k.queued += d
+		k.queuedUntil = now
 	}
 }
 
+// workSince returns a reply's number.
+func (k *served) workSince(began time.Duration) time.Duration {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return time.Since(epoch) - began - k.queued
+}
+
 // Queued returns how much of the call's time so far was not its handler's work:
-// the network and the queues, its own and on its worst chain of further calls.
+// the network and the queues, its own and those of the calls that it led to.
 // It is meant to be called as soon as Result has succeeded.
 func (s *Stream) Queued() time.Duration { return s.call.queued() }

@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/buffer"
@@ -20,13 +19,14 @@ type served struct {
 	streamed bool
 	deadline time.Time
 	request  *buffer.Buffer
-	queued   atomic.Int64 // the longest that one of the handler's calls was queued
 
 	mu        sync.Mutex
 	cancelled bool
 	real      context.Context
 	stop      context.CancelFunc
 	pipe      *pipe
+	// queued is how long the handler's calls were queued, up to queuedUntil.
+	queued, queuedUntil time.Duration
 }
 
 func (k *served) Deadline() (time.Time, bool) { return k.deadline, !k.deadline.IsZero() }

@@ -148,7 +148,7 @@ func (s *session) serve(k *served) {
 		err = fmt.Errorf("a reply of %d bytes is over the limit of %d", len(reply), MaxMessage)
 	}
 	k.cancel()
-	h := header{kind: kindReply, id: k.id, number: int64(time.Since(epoch)-began) - k.queued.Load()}
+	h := header{kind: kindReply, id: k.id, number: int64(k.workSince(began))}
 	if err != nil {
 		h, reply = errorFrame(k.id, err)
 	}

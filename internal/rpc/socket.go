@@ -64,16 +64,16 @@ func (s *socket) checkUser() error {
 	if s.raw == nil {
 		return nil
 	}
-	var peer *unix.Ucred
+	var user uint32
 	var err error
 	controlErr := s.raw.Control(func(fd uintptr) {
-		peer, err = unix.GetsockoptUcred(int(fd), unix.SOL_SOCKET, unix.SO_PEERCRED)
+		user, err = peerUser(int(fd))
 	})
 	if err := errors.Join(controlErr, err); err != nil {
 		return fmt.Errorf("identify the local peer: %w", err)
 	}
-	if int(peer.Uid) != os.Geteuid() {
-		return fmt.Errorf("the local peer is user %d, not %d", peer.Uid, os.Geteuid())
+	if int(user) != os.Geteuid() {
+		return fmt.Errorf("the local peer is user %d, not %d", user, os.Geteuid())
 	}
 	return nil
 }

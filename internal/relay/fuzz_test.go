@@ -1,0 +1,75 @@
+package relay
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"reflect"
+	"testing"
+)
+
+// Whole exchanges are tested through the gateway, with real clients.
+
+func TestARequestSurvivesItsBuffer(t *testing.T) {
+	sent := httptest.NewRequest(http.MethodPut, "https://host/a%2Fb?q=1", nil)
+	sent.Header = http.Header{"One": {"1"}, "Two": {"2", ""}}
+	sent.Pattern, sent.ContentLength = "/{id}", 4
+	sent.SetPathValue("id", "a/b")
+	b := (&Request{Route: 3, HTTP: sent, Wildcards: []string{"id"}, Body: []byte("body")}).Append(nil)
+	var got http.Request
+	route, streamed, err := decodeRequest(b, &got)
+	if route != 3 || streamed || err != nil {
+		t.Fatal(route, streamed, err)
+	}
+	clear(b)
+	got.Header.Add("One", "must not spill into Two")
+	sent.Header.Add("One", "must not spill into Two")
+	summary := func(r *http.Request) []any {
+		return []any{r.Method, *r.URL, r.Proto, r.ProtoMinor, r.Host, r.RemoteAddr, r.Pattern, r.Header, r.ContentLength, *r.TLS, r.PathValue("id")}
+	}
+	if body, _ := io.ReadAll(got.Body); string(body) != "body" || !reflect.DeepEqual(summary(&got), summary(sent)) {
+		t.Errorf("got %v with %q, want %v", summary(&got), body, summary(sent))
+	}
+}
+
+func FuzzRequest(f *testing.F) {
+	seed := httptest.NewRequest(http.MethodPost, "https://host/path?q", nil)
+	seed.Header.Set("Name", "value")
+	f.Add((&Request{HTTP: seed, Wildcards: []string{"id"}, Body: []byte("body")}).Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var first, second http.Request
+		if _, _, err := decodeRequest(b, &first); err != nil {
+			return
+		}
+		_, _, err := decodeRequest((&Request{HTTP: &first}).Append(nil), &second)
+		if err != nil || !reflect.DeepEqual(first.Header, second.Header) || first.URL.String() != second.URL.String() {
+			t.Fatalf("%v became %v, %v", first, second, err)
+		}
+	})
+}
+
+func FuzzAnswer(f *testing.F) {
+	f.Add((&Answer{Status: 200, Header: http.Header{"A": {"1", "2"}, "Date": nil}, Trailer: http.Header{"B": {""}}, Body: []byte("body")}).Append(nil))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		first, err := DecodeAnswer(b)
+		if err != nil {
+			return
+		}
+		if second, err := DecodeAnswer(first.Append(nil)); !reflect.DeepEqual(first, second) {
+			t.Fatalf("%v became %v, %v", first, second, err)
+		}
+	})
+}
+
+func FuzzChunks(f *testing.F) {
+	f.Add(appendChunk(appendChunk(nil, chunkData, []byte("data")), chunkEnd, []byte{0}))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		var got bytes.Buffer
+		x := Exchange{stream: bufio.NewReadWriter(bufio.NewReader(bytes.NewReader(b)), nil)}
+		if _, err := x.receive(&got); got.Len() > len(b) || err == nil && !bytes.Contains(b, []byte{chunkEnd}) {
+			t.Fatalf("%x gave %x, %v", b, got.Bytes(), err)
+		}
+	})
+}
