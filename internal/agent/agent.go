@@ -39,6 +39,9 @@ type Config struct {
 	Version  control.Version
 	Store    kv.Store
 	Router   Router
+	// Divert, if set, is asked whether a call that could stay in the process
+	// should go to the Router all the same.
+	Divert func(method int) bool
 	// Yield makes modules that start before the cut use only spare CPU.
 	Yield bool
 	// Changed is called when Status may have changed. It must not block.

@@ -41,8 +41,13 @@ func callDerived[A, R any](ctx context.Context, m *decl.Method, arg A) (zero R, 
 	}
 	a := outer.agent
 	s := &scope{agent: a, request: outer.request, parent: ctx, lease: a.lease.term.Load().ctx, metadata: md}
+	if inherited {
+		s.lease = outer.lease
+		s.watched.Store(outer.watched.Load()) // Done has set it
+		return call[A, R](from, s, m, arg, false)
+	}
 	defer s.end()
-	return call[A, R](from, s, m, arg, !inherited && done != nil)
+	return call[A, R](from, s, m, arg, done != nil)
 }
 
 // call makes a call from a frame, in scope s. If apart is set, s can end before
@@ -72,7 +77,7 @@ func call[A, R any](from *frame, s *scope, m *decl.Method, arg A, apart bool) (r
 		key = b.Key(arg)
 	}
 	replica := a.host.Replica(to.module)
-	if replica == nil || b.Key != nil && !a.config.Router.Owns(to.module, key) {
+	if replica == nil || b.Key != nil && !a.config.Router.Owns(to.module, key) || a.config.Divert != nil && a.config.Divert(to.index) {
 		return callRemote(s, to, b, edge, key, arg)
 	}
 	if !b.FlatArg {

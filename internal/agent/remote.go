@@ -95,4 +95,3 @@ func (s *scope) explain(err error) error {
 	}
 	return err
 }
-

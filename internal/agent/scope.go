@@ -36,8 +36,8 @@ type scope struct {
 	// They are made together, so that a call allocates nothing.
 	frames []frame
 
-	// watched is set, once, to &live. Work that makes no call and never looks at
-	// its context does not pay for a real one.
+	// watched is set once, to &live or to that of an outer scope. Work that makes
+	// no call and never looks at its context does not pay for a real one.
 	watched atomic.Pointer[context.Context]
 	mu      sync.Mutex
 	live    context.Context

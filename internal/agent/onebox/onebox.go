@@ -45,7 +45,9 @@ type Config struct {
 	Program  *decl.Program
 	Settings *settings.Values
 	// Intercept, if set, stands between a process and each call that leaves it.
-	Intercept func(target route.Target, send func() error) error
+	// Divert can make a call leave that would have stayed.
+	Intercept func(method int, send func() error) error
+	Divert    func(method int) bool
 }
 
 // Box is a running program.
@@ -97,7 +99,8 @@ func Start(ctx context.Context, config Config, layout Layout) (*Box, error) {
 
 func (b *Box) addProcess(ctx context.Context, index int, store kv.Store) error {
 	a := agent.New(agent.Config{
-		Program: b.config.Program, Settings: b.config.Settings, Version: version, Store: store, Router: router{b, index},
+		Program: b.config.Program, Settings: b.config.Settings, Version: version, Store: store,
+		Router: router{b, index}, Divert: b.config.Divert,
 		Changed: func() {
 			select {
 			case b.changed <- struct{}{}:

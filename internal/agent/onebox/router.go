@@ -38,7 +38,7 @@ func (r router) Owns(module int, key string) bool {
 
 func (r router) Do(_ context.Context, target route.Target, send func(*rpc.Conn, bool) error) error {
 	if intercept := r.box.config.Intercept; intercept != nil && r.self >= 0 {
-		return intercept(target, func() error { return r.do(target, send) })
+		return intercept(target.Method, func() error { return r.do(target, send) })
 	}
 	return r.do(target, send)
 }

@@ -19,14 +19,22 @@ type part struct {
 // split returns the settable values for which v has a part each.
 func split(v reflect.Value) []reflect.Value {
 	if v.Kind() != reflect.Struct || plainCodec(v.Type()) != nil {
-		return []reflect.Value{v}
+		return []reflect.Value{settable(v)}
 	}
 	fields := make([]reflect.Value, v.NumField())
 	for i := range fields {
-		f := v.Field(i)
-		fields[i] = reflect.NewAt(f.Type(), f.Addr().UnsafePointer()).Elem() // unexported ones too
+		fields[i] = settable(v.Field(i))
 	}
 	return fields
+}
+
+// settable gives access to v even if it is unexported.
+func settable(v reflect.Value) reflect.Value {
+	t := v.Type()
+	if t.Kind() == reflect.Uintptr { // the codec takes it for an address, but syscall.Errno is one
+		t = reflect.TypeFor[uint]()
+	}
+	return reflect.NewAt(t, v.Addr().UnsafePointer()).Elem()
 }
 
 // takeApart returns the parts of an error's value. A nil pointer has none.

@@ -1,0 +1,81 @@
+package placewell_test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/placewelltest"
+)
+
+type point struct {
+	ID   int64
+	X, Y float64
+}
+
+var move = placewell.Method[point, point]("point.Move")
+
+// inRequest runs work in the handler of a real request. It sends two, since the
+// first is sampled and teaches the process which methods the route calls.
+func inRequest(t testing.TB, layout placewelltest.Layout, work func(context.Context)) {
+	warm := false
+	front := placewell.Define("front", placewell.New[empty], placewell.Route("/", func(_ *empty, _ http.ResponseWriter, r *http.Request) {
+		if _, err := move.Call(r.Context(), point{}); err != nil {
+			t.Error(err)
+		}
+		if warm {
+			work(r.Context())
+		}
+		warm = true
+	}, placewell.Timeout(time.Hour)))
+	mover := placewell.Define("point", placewell.New[empty], placewell.Bind(move, (*empty).move))
+	p := placewelltest.Start(t, layout, placewelltest.Config{Modules: []placewell.Module{front, mover}})
+	for range 2 {
+		if got := fetch(t, p.URL); got.outcome != "done" {
+			t.Fatal(got)
+		}
+	}
+}
+
+func (*empty) move(_ context.Context, p point) (point, error) { return point{p.ID, p.Y, p.X}, nil }
+
+func TestALocalCallAllocatesNothing(t *testing.T) {
+	inRequest(t, placewelltest.Together, func(ctx context.Context) {
+		if n := testing.AllocsPerRun(1000, func() { _, _ = move.Call(ctx, point{ID: 1}) }); n != 0 {
+			t.Errorf("%v allocations a call", n)
+		}
+	})
+}
+
+func BenchmarkCall(b *testing.B) {
+	type key struct{}
+	for _, c := range []struct {
+		name   string
+		layout placewelltest.Layout
+		wrap   func(context.Context) context.Context
+	}{
+		{"local", placewelltest.Together, func(ctx context.Context) context.Context { return ctx }},
+		{"local/value", placewelltest.Together, func(ctx context.Context) context.Context { return context.WithValue(ctx, key{}, 1) }},
+		{"local/metadata", placewelltest.Together, func(ctx context.Context) context.Context { return placewell.WithMetadata(ctx, "k", "v") }},
+		{"local/cancel", placewelltest.Together, func(ctx context.Context) context.Context {
+			ctx, cancel := context.WithCancel(ctx)
+			b.Cleanup(cancel)
+			return ctx
+		}},
+		{"pipe", placewelltest.Apart, func(ctx context.Context) context.Context { return ctx }},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			b.ReportAllocs()
+			inRequest(b, c.layout, func(ctx context.Context) {
+				ctx = c.wrap(ctx)
+				for b.Loop() {
+					if _, err := move.Call(ctx, point{ID: 1}); err != nil {
+						b.Error(err)
+					}
+				}
+			})
+		})
+	}
+}

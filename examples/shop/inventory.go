@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/state"
+)
+
+// Reserve takes items from the stock, and returns how many are left. A contract
+// refers to no code, so it could live in a package of its own.
+var Reserve = placewell.Method[Hold, int]("inventory.Reserve")
+
+// Hold asks for some of one item.
+type Hold struct {
+	Item  string
+	Count int
+}
+
+// SoldOut is Reserve's error when too few are left.
+type SoldOut struct{ Left int }
+
+func (e SoldOut) Error() string { return fmt.Sprintf("only %d left", e.Left) }
+
+// sales lives in the store, so it outlasts any replica.
+var sales = state.NewTable[sale]("sales")
+
+type sale struct{ Count int }
+
+// Calls for one item go to one replica, which combines their writes.
+var inventory = placewell.DefineWith("inventory", openStock,
+	placewell.BindKeyed(Reserve, (*stock).Reserve, func(h Hold) string { return h.Item }))
+
+// stockSettings is the [inventory] table of placewell.toml.
+type stockSettings struct {
+	PerItem int `toml:"per_item"`
+}
+
+func (s *stockSettings) Defaults() { s.PerItem = 10 }
+
+type stock struct{ perItem int }
+
+func openStock(_ context.Context, settings stockSettings) (*stock, error) {
+	return &stock{settings.PerItem}, nil
+}
+
+func (s *stock) Reserve(ctx context.Context, hold Hold) (int, error) {
+	sold, err := sales.Update(ctx, hold.Item, func(sold *sale, _ bool) error {
+		if left := s.perItem - sold.Count; hold.Count > left {
+			return SoldOut{left}
+		}
+		sold.Count += hold.Count
+		return nil
+	})
+	return s.perItem - sold.Count, err
+}

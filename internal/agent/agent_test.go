@@ -1,0 +1,316 @@
+package agent_test
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/internal/agent"
+	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/agent/settings"
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/state"
+)
+
+var (
+	outer  = placewell.Method[[]byte, int]("outer.Run")
+	inner  = placewell.Method[[]byte, int]("inner.Run")
+	counts = state.NewTable[int]("counts")
+)
+
+type empty struct{}
+
+func module(c placewell.Contract[[]byte, int], run func(context.Context) error, options ...placewell.Option) placewell.Module {
+	name, _, _ := strings.Cut(c.Name(), ".")
+	bound := placewell.Bind(c, func(_ *empty, ctx context.Context, _ []byte) (int, error) { return 1, run(ctx) })
+	return placewell.Define(name, placewell.New[empty], append(options, bound)...)
+}
+
+// process is an agent whose calls go to one peer, which owns every key.
+type process struct {
+	*agent.Agent
+	t    testing.TB
+	ctx  context.Context
+	peer *rpc.Conn
+}
+
+func (p *process) Owns(int, string) bool { return false }
+
+func (p *process) Do(_ context.Context, _ route.Target, send func(*rpc.Conn, bool) error) error {
+	if p.peer == nil {
+		return outcome.Refused("no peer")
+	}
+	return send(p.peer, true)
+}
+
+func start(t testing.TB, store kv.Store, modules ...placewell.Module) *process {
+	t.Helper()
+	program, err := decl.Compile(modules)
+	if err != nil {
+		t.Fatal(err)
+	}
+	values, _ := settings.Parse(nil, modules)
+	p := &process{t: t}
+	p.Agent = agent.New(agent.Config{Program: program, Settings: values, Version: 7, Store: store, Router: p, Changed: func() {}})
+	p.Lease(math.MaxInt64)
+	p.ctx = p.Context(t.Context())
+	t.Cleanup(p.Stop)
+	return p
+}
+
+// run gives orders, and waits until exactly the modules run.
+func (p *process) run(orders control.VersionOrders, modules ...int) {
+	p.t.Helper()
+	orders.Slots = []control.Slot{{Modules: modules, Sizes: slices.Repeat([]int64{1}, len(modules))}}
+	p.Apply(orders)
+	eventually(p.t, func() bool { s := p.Status(); return len(s.Running) == len(modules) && len(s.Busy) == 0 })
+}
+
+func (p *process) connect(to *process) {
+	p.t.Helper()
+	server := new(rpc.Server)
+	server.Handle(route.Service, nil, func(context.Context, rpc.Peer) rpc.Handler { return to.Serve })
+	listener, err := net.Listen("unix", p.t.TempDir()+"/s")
+	if err != nil {
+		p.t.Fatal(err)
+	}
+	go func() { _ = server.Serve(listener) }()
+	p.t.Cleanup(func() { server.Close() })
+	conn, err := net.Dial("unix", listener.Addr().String())
+	if err == nil {
+		p.peer, err = new(rpc.Dialer).Connect(p.t.Context(), conn, rpc.Target{Service: route.Service})
+	}
+	if err != nil {
+		p.t.Fatal(err)
+	}
+}
+
+func eventually(t testing.TB, holds func() bool) {
+	t.Helper()
+	for giveUp := time.Now().Add(30 * time.Second); !holds(); time.Sleep(time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatal("the condition never held")
+		}
+	}
+}
+
+func stage(s control.Stage) control.VersionOrders { return control.VersionOrders{Stage: s} }
+
+func write(ctx context.Context) error { return counts.Put(ctx, "k", 1) }
+
+func TestNothingIsWrittenUntilTheCutIsProven(t *testing.T) {
+	modules := []placewell.Module{module(inner, write)}
+	green, caller := start(t, kv.NewMemory(), modules...), start(t, kv.NewMemory(), modules...)
+	caller.connect(green)
+	green.run(stage(control.Starting), 0)
+	if _, _, err := counts.Get(green.ctx, "k"); err != nil {
+		t.Errorf("a read before the cut: %v", err)
+	}
+	if _, err := inner.Call(caller.ctx, nil); !placewell.Retryable(err) || !strings.Contains(err.Error(), "before its cut") {
+		t.Errorf("a write before the cut: %v", err)
+	}
+	caller.run(stage(control.Serving))
+	if _, err := inner.Call(caller.ctx, nil); err != nil {
+		t.Errorf("a write for a caller that knows of the cut: %v", err)
+	}
+	if placewell.Version(green.ctx) != 7 || placewell.OlderVersionsGone(green.ctx) {
+		t.Error("wrong version, or alone too early")
+	}
+	if green.run(stage(control.Alone), 0); !placewell.OlderVersionsGone(green.ctx) {
+		t.Error("not alone")
+	}
+}
+
+func TestWorkStopsWithTheLease(t *testing.T) {
+	var server *process
+	var afterwards []error
+	waits := module(outer, func(ctx context.Context) error {
+		server.Lease(clock.Now().Add(20 * time.Millisecond))
+		<-ctx.Done()
+		_, err := inner.Call(context.WithoutCancel(ctx), nil)
+		afterwards = append(afterwards, err, write(context.WithoutCancel(ctx)))
+		server.Lease(math.MaxInt64) // too late to save this call
+		return nil
+	})
+	modules := []placewell.Module{waits, module(inner, func(context.Context) error { return nil })}
+	server = start(t, kv.NewMemory(), modules...)
+	caller := start(t, kv.NewMemory(), modules...)
+	caller.connect(server)
+	server.run(stage(control.Alone), 0, 1)
+
+	if _, err := outer.Call(caller.ctx, nil); !errors.Is(err, placewell.ErrUnknown) {
+		t.Errorf("a call that outlived the lease: %v", err)
+	}
+	server.Lease(clock.Now())
+	_, err := inner.Call(caller.ctx, nil)
+	for i, err := range append(afterwards, err) {
+		if !errors.Is(err, placewell.ErrRefused) || !strings.Contains(err.Error(), "no lease") {
+			t.Errorf("operation %d without a lease: %v", i, err)
+		}
+	}
+	server.Lease(math.MaxInt64)
+	if _, err := inner.Call(caller.ctx, nil); err != nil {
+		t.Errorf("after the lease came back: %v", err)
+	}
+}
+
+func TestBackgroundWorkRunsBetweenTheCuts(t *testing.T) {
+	events := make(chan string, 10)
+	p := start(t, kv.NewMemory(), module(inner, write, placewell.Background(func(_ *empty, ctx context.Context) error {
+		events <- "started"
+		<-ctx.Done()
+		events <- "stopped"
+		return nil
+	})))
+	expect := func(want string) {
+		t.Helper()
+		if got := <-events; got != want {
+			t.Fatalf("got %s, want %s", got, want)
+		}
+	}
+	p.run(stage(control.Starting), 0)
+	if time.Sleep(20 * time.Millisecond); len(events) > 0 {
+		t.Fatal("it started before the cut")
+	}
+	p.run(stage(control.Serving), 0)
+	expect("started")
+	p.Lease(0)
+	expect("stopped")
+	p.Lease(math.MaxInt64)
+	expect("started")
+	p.run(stage(control.Draining), 0)
+	expect("stopped")
+	if _, err := inner.Call(p.ctx, nil); err != nil {
+		t.Errorf("a draining version must still take calls: %v", err)
+	}
+}
+
+func TestAJobMovesWithItsReplica(t *testing.T) {
+	var running sync.Mutex
+	started := make(chan struct{}, 10)
+	m := module(inner, write, placewell.Job("billing", func(_ *empty, ctx context.Context) error {
+		if !running.TryLock() {
+			t.Error("the job runs twice")
+			return nil
+		}
+		defer running.Unlock()
+		started <- struct{}{}
+		<-ctx.Done()
+		return ctx.Err()
+	}))
+	store := kv.NewMemory()
+	blue, green := start(t, store, m), start(t, store, m)
+	blue.run(stage(control.Alone), 0)
+	<-started
+	green.run(stage(control.Serving), 0)
+	time.Sleep(50 * time.Millisecond)
+	blue.run(stage(control.Draining), 0)
+	<-started
+}
+
+func TestChecks(t *testing.T) {
+	check := func(run func(context.Context) error) placewell.Option {
+		return placewell.Check(func(_ *empty, ctx context.Context) error { return run(ctx) })
+	}
+	refusals := 1
+	p := start(t, kv.NewMemory(),
+		module(outer, write, check(func(context.Context) error {
+			if refusals--; refusals >= 0 {
+				return outcome.Refused("its peer is still starting")
+			}
+			return nil
+		})),
+		module(inner, write, check(func(context.Context) error { return errors.New("prices are negative") })))
+	orders := control.VersionOrders{Stage: control.Starting, Check: true}
+	p.run(orders, 0)
+	eventually(t, func() bool { return p.Status().Checked })
+	p.run(orders, 0, 1)
+	eventually(t, func() bool { return p.Status().Problem == "a check of module inner failed: prices are negative" })
+	if p.Status().Checked {
+		t.Error("checked, though a check failed")
+	}
+}
+
+func spin(steps int) {
+	for x := uint64(1); steps > 0 && x != 0; steps-- {
+		x ^= x << 13
+		x ^= x >> 7
+	}
+}
+
+func TestProfile(t *testing.T) {
+	var together sync.WaitGroup
+	fanOut := module(outer, func(ctx context.Context) error {
+		time.Sleep(100 * time.Millisecond)
+		var group sync.WaitGroup
+		together.Add(2)
+		for range 2 {
+			group.Go(func() { _, _ = inner.Call(ctx, make([]byte, 1000)) })
+		}
+		group.Wait()
+		together.Add(1)
+		_, err := inner.Call(ctx, make([]byte, 1000))
+		return err
+	})
+	busy := module(inner, func(context.Context) error {
+		together.Done()
+		together.Wait()
+		spin(20_000_000)
+		return nil
+	})
+	for _, remote := range []uint64{0, 3} {
+		here, there := start(t, kv.NewMemory(), fanOut, busy), start(t, kv.NewMemory(), fanOut, busy)
+		here.connect(there)
+		there.run(stage(control.Alone), 1)
+		here.run(stage(control.Alone), []int{0, 1}[:2-remote/3]...)
+		if _, err := outer.Call(here.ctx, nil); err != nil {
+			t.Fatal(err)
+		}
+		profile := here.TakeProfile()
+		edge := profile.Edges[len(profile.Edges)-1]
+		bytes := edge.Bytes
+		edge.Bytes = 0
+		if want := (control.Edge{Route: control.NoRoute, From: 0, To: 1, Calls: 3, Remote: remote, Overlapped: 1}); edge != want || bytes < 3000 || bytes > 3100 {
+			t.Errorf("got %+v and %d bytes, want %+v", edge, bytes, want)
+		}
+		cpu := map[int]time.Duration{}
+		for _, cost := range append(profile.Costs, there.TakeProfile().Costs...) {
+			cpu[cost.Method] = cost.CPU / time.Duration(cost.Samples)
+		}
+		if cpu[0] == 0 || cpu[0] > cpu[1]/2 {
+			t.Errorf("a method that sleeps and calls used %v, and one that spins %v", cpu[0], cpu[1])
+		}
+		if again := here.TakeProfile(); len(again.Edges)+len(again.Costs) > 0 {
+			t.Errorf("reported twice: %+v", again)
+		}
+	}
+}
+
+func BenchmarkRemoteCall(b *testing.B) {
+	m := module(inner, func(context.Context) error { return nil })
+	here, there := start(b, kv.NewMemory(), m), start(b, kv.NewMemory(), m)
+	here.connect(there)
+	there.run(stage(control.Alone), 0)
+	arg := make([]byte, 128)
+	b.ReportAllocs()
+	b.SetParallelism(16)
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			if _, err := inner.Call(here.ctx, arg); err != nil {
+				b.Error(err)
+			}
+		}
+	})
+}

@@ -1,0 +1,29 @@
+package agent
+
+import (
+	"bytes"
+	"maps"
+	"testing"
+
+	"github.com/placewell/placewell/internal/control"
+)
+
+func FuzzHeader(f *testing.F) {
+	program := &control.Program{Routes: make([]control.Route, 3), Methods: make([]control.Method, 200)}
+	f.Add(header{route: control.NoRoute}.append(nil))
+	f.Add(append(header{route: 2, method: 199, cut: true, metadata: &metadata{map[string]string{"k": "v", "": ""}}}.append(nil), "argument"...))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		h, arg, err := parseHeader(data, program)
+		if err != nil {
+			return
+		}
+		if h.route < control.NoRoute || h.route >= 3 || h.method < 0 || h.method >= 200 || h.metadata.size() > maxMetadata {
+			t.Fatalf("accepted %+v", h)
+		}
+		again, rest, err := parseHeader(append(h.append(nil), arg...), program)
+		if err != nil || again.route != h.route || again.method != h.method || again.cut != h.cut ||
+			!maps.Equal(again.metadata.all(), h.metadata.all()) || !bytes.Equal(rest, arg) {
+			t.Fatalf("%+v came back as %+v, %v", h, again, err)
+		}
+	})
+}

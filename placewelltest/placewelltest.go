@@ -1,0 +1,143 @@
+// Package placewelltest runs a program inside a test, with the real agent and
+// gateway and with shared data in memory. One test body runs under several
+// placements, so that it finds code that depends on where a module runs.
+//
+//	func TestOrder(t *testing.T) {
+//		placewelltest.Run(t, placewelltest.Config{Modules: modules}, func(t *testing.T, p *placewelltest.Program) {
+//			receipt, err := Reserve.Call(p.Context(), hold)
+//			...
+//		})
+//	}
+package placewelltest
+
+import (
+	"context"
+	"fmt"
+	"net/http/httptest"
+	"slices"
+	"testing"
+
+	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/agent/onebox"
+	"github.com/placewell/placewell/internal/agent/settings"
+)
+
+// Config describes the program under test.
+type Config struct {
+	// Modules may be only a part of the program. A call to a method that none of
+	// them binds, and that has no fake, returns an error.
+	Modules []placewell.Module
+	// Fakes take the place of the methods that they name.
+	Fakes []FakeMethod
+	// Settings is the text of the TOML file for modules made by DefineWith.
+	Settings string
+	// Refusals and LostReplies are the shares, from 0 to 1, of all calls that are
+	// refused, and that run but end with an unknown outcome.
+	Refusals, LostReplies float64
+	// Seed fixes the sequence of placements and faults, though not how it falls
+	// among concurrent calls. With 0, one is drawn, and logged if the test fails.
+	Seed uint64
+}
+
+// FakeMethod is a stand-in for one method.
+type FakeMethod struct{ module placewell.Module }
+
+// Fake makes run answer a contract's calls. They are real calls, with copies.
+func Fake[A, R any](c placewell.Contract[A, R], run func(context.Context, A) (R, error)) FakeMethod {
+	bound := placewell.Bind(c, func(_ *struct{}, ctx context.Context, arg A) (R, error) { return run(ctx, arg) })
+	return FakeMethod{placewell.Define("fake", placewell.New[struct{}], bound)}
+}
+
+// Program is a running program.
+type Program struct {
+	// URL is the gateway's, such as "http://127.0.0.1:41234".
+	URL string
+
+	t      testing.TB
+	ctx    context.Context
+	faults *faults
+}
+
+// Context returns a context in which the test can call methods and use tables.
+func (p *Program) Context() context.Context { return p.ctx }
+
+// Run runs body as a subtest under each Layout, each time with a new program.
+func Run(t *testing.T, config Config, body func(*testing.T, *Program)) {
+	t.Helper()
+	for _, layout := range []Layout{Together, Apart, Shifting} {
+		t.Run(string(layout), func(t *testing.T) { body(t, Start(t, layout, config)) })
+	}
+}
+
+// Start starts a program, and stops it when the test ends. As in a deploy, its
+// modules open and pass their checks before they may write shared data.
+func Start(t testing.TB, layout Layout, config Config) *Program {
+	t.Helper()
+	program, err := decl.Compile(withFakes(config.Modules, config.Fakes))
+	if err != nil {
+		t.Fatal(err)
+	}
+	values, err := settings.Parse([]byte(config.Settings), program.Modules)
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.Seed = chooseSeed(t, config.Seed)
+	places := newPlacer(program.Description.Modules, config.Seed)
+	first, err := places.first(layout)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := &Program{t: t, faults: newFaults(program.Description.Methods, config.Seed)}
+	box, err := onebox.Start(t.Context(), onebox.Config{
+		Program: program, Settings: values, Intercept: p.faults.intercept, Divert: p.faults.divert,
+	}, first)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.faults.setShares(config.Refusals, config.LostReplies)
+	p.ctx = box.Agents[0].Context(t.Context())
+
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = box.Gateway.Server()
+	server.Start()
+	p.URL = server.URL
+
+	shifted := make(chan struct{})
+	go func() {
+		defer close(shifted)
+		if layout == Shifting {
+			places.shift(t, box)
+		}
+	}()
+	t.Cleanup(func() {
+		<-shifted
+		box.Drain()
+		server.CloseClientConnections()
+		box.Close()
+		server.Close()
+	})
+	return p
+}
+
+// withFakes returns copies of the modules without the faked methods, and a
+// module for each fake.
+func withFakes(modules []placewell.Module, fakes []FakeMethod) []placewell.Module {
+	faked := func(b decl.Binding) bool {
+		return slices.ContainsFunc(fakes, func(f FakeMethod) bool { return f.module.Bindings[0].Contract() == b.Contract() })
+	}
+	var all []placewell.Module
+	for _, m := range modules {
+		if m != nil {
+			m = new(*m)
+			m.Bindings = slices.DeleteFunc(slices.Clone(m.Bindings), faked)
+		}
+		all = append(all, m)
+	}
+	for i, f := range fakes {
+		m := new(*f.module)
+		m.Name = fmt.Sprint("fake-", i+1)
+		all = append(all, m)
+	}
+	return all
+}

@@ -1,0 +1,103 @@
+package placewell_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"testing"
+
+	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/placewelltest"
+)
+
+type answer struct {
+	status             int
+	outcome, retryable string
+}
+
+func fetch(t testing.TB, url string) answer {
+	t.Helper()
+	response, err := http.Get(url)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	return answer{response.StatusCode, response.Header.Get("Placewell-Outcome"), response.Header.Get("Placewell-Retryable")}
+}
+
+func TestOutcomes(t *testing.T) {
+	// The outer method hides what became of the inner call, unless n is 1.
+	hide := module(outer, func(ctx context.Context, n int) (int, error) {
+		if _, err := inner.Call(ctx, n); n == 1 {
+			return 0, err
+		}
+		return 0, errors.New("something went wrong")
+	})
+	front := placewell.Define("front", placewell.New[empty], placewell.Route("GET /{how}", func(_ *empty, w http.ResponseWriter, r *http.Request) {
+		_, err := outer.Call(r.Context(), len(r.FormValue("show")))
+		switch r.PathValue("how") {
+		case "fail":
+			placewell.Fail(w, r, err)
+		case "panic":
+			panic(err)
+		case "error":
+			w.WriteHeader(http.StatusBadGateway)
+		}
+	}))
+	everywhere(t, func(t *testing.T, p *program) {
+		none := func(placewelltest.Named) {}
+		for _, c := range []struct {
+			path  string
+			fault func(placewelltest.Named)
+			want  answer
+		}{
+			{"/fail", none, answer{500, "failed", ""}},
+			{"/panic", none, answer{500, "failed", ""}},
+			{"/error", none, answer{502, "done", ""}},
+			{"/fail?show=1", p.RefuseNext, answer{500, "failed", "true"}},
+			{"/fail", p.LoseNextReply, answer{504, "unknown", ""}},
+			{"/panic", p.LoseNextReply, answer{504, "unknown", ""}},
+			{"/error", p.LoseNextReply, answer{504, "unknown", ""}},
+			{"/cope", p.LoseNextReply, answer{200, "done", ""}},
+		} {
+			c.fault(inner)
+			if got := fetch(t, p.URL+c.path); got != c.want {
+				t.Errorf("%s: got %v, want %v", c.path, got, c.want)
+			}
+		}
+	}, front, hide, module(inner, func(context.Context, int) (int, error) { return 0, nil }))
+}
+
+func TestStreamsEndCleanlyWhenTheirModuleMoves(t *testing.T) {
+	serve := func(_ *empty, w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/"+r.PathValue("type"))
+		fmt.Fprint(w, "hello ")
+		w.(http.Flusher).Flush()
+		if r.PathValue("type") == "event-stream" {
+			<-r.Context().Done()
+		} else {
+			<-placewell.Draining(r.Context())
+			fmt.Fprint(w, "goodbye")
+		}
+	}
+	var group sync.WaitGroup
+	for kind, want := range map[string]string{"event-stream": "hello ", "plain": "hello goodbye"} {
+		front := placewell.Define("front", placewell.New[empty], placewell.Route("GET /{type}", serve))
+		p := placewelltest.Start(t, placewelltest.Shifting, placewelltest.Config{Modules: []placewell.Module{front}})
+		group.Go(func() {
+			response, err := http.Get(p.URL + "/" + kind)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			defer response.Body.Close()
+			if body, err := io.ReadAll(response.Body); string(body) != want || err != nil {
+				t.Errorf("%s: got %q, %v", kind, body, err)
+			}
+		})
+	}
+	group.Wait()
+}
