@@ -50,6 +50,8 @@ func (c *cluster) addPuppet(name string) *puppet {
 	p.holder = lease.NewHolder(p.machine.Incarnation)
 	p.stop = c.start(func(ctx context.Context) {
 		target := rpc.Target{Role: pki.Manager, Service: control.FleetService}
+		// A real node looks for another leader after a second of silence.
+		target.Patience = rpc.Patience{Suspect: time.Second, GiveUp: 2 * time.Second}
 		for leader := ""; ctx.Err() == nil; {
 			conn, address, err := admin.DialLeader(ctx, c.nodeDialer, target, c.addresses, leader)
 			if leader = address; err == nil {

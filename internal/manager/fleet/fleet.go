@@ -151,7 +151,9 @@ func (f *Fleet) assess(now time.Time) {
 		if missing > up {
 			f.partialSince = now
 		}
-	case missing == 0 || waited > f.lease || waited > f.lease*3/5 && now.Sub(f.lastReturn) > f.lease/10:
+	case missing > 0 && up == 0:
+		f.partialSince = now // the wait is counted from the first return
+	case missing == 0 || waited > 2*f.lease || waited > f.lease*3/10 && now.Sub(f.lastReturn) > f.lease/10:
 		f.partialSince = time.Time{}
 		for _, n := range f.sorted {
 			n.missed = time.Time{}

@@ -1,0 +1,145 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/outcome"
+)
+
+const lease = 10 * time.Second
+
+type fixture struct {
+	*testing.T
+	*Fleet
+}
+
+func bubble(t *testing.T, expected []string, test func(fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		f := fixture{t, New(lease, expected, func() {})}
+		go f.Fleet.Run(t.Context())
+		test(f)
+	})
+}
+
+func status(name string, id control.Incarnation, silent ...string) *control.Status {
+	return &control.Status{Machine: control.Machine{Name: name, Incarnation: id}, Silent: silent}
+}
+
+// join connects a node that has orders.
+func (f fixture) join(name string) *Link {
+	l := f.Connect()
+	if err := l.Tell(status(name, 1)); err != nil {
+		f.Fatal(err)
+	}
+	for _, n := range f.Snapshot().Nodes {
+		n.Order(control.Orders{})
+	}
+	return l
+}
+
+// after lets time pass, in which the given nodes go on talking, and checks the picture.
+func (f fixture) after(d time.Duration, talking []*Link, want string) {
+	f.Helper()
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		for _, l := range talking {
+			l.Hear()
+		}
+	}
+	snapshot, got := f.Snapshot(), ""
+	for _, n := range snapshot.Nodes {
+		if n.Up {
+			got += n.Machine.Name
+		}
+	}
+	if snapshot.Partial {
+		got += " partial"
+	}
+	if got != want {
+		f.Fatalf("got %q, want %q", got, want)
+	}
+}
+
+func TestSilence(t *testing.T) {
+	bubble(t, nil, func(f fixture) {
+		a, b, c, d := f.join("a"), f.join("b"), f.join("c"), f.join("d")
+		f.after(time.Second, nil, "abcd")
+		if err := a.Tell(status("a", 1, "b", "c", "unknown")); err != nil {
+			f.Fatal(err)
+		}
+		f.after(300*time.Millisecond, []*Link{c}, "acd")
+		f.after(3*time.Second, []*Link{a, b, c}, "abc")
+		d.Hear()
+		c.Close()
+		f.after(0, nil, "abd")
+	})
+}
+
+func TestNewLeaderWaitsForTheFleet(t *testing.T) {
+	bubble(t, []string{"a", "b"}, func(f fixture) {
+		f.join("a")
+		f.after(0, nil, "a partial")
+		f.join("b")
+		f.after(0, nil, "ab")
+	})
+	bubble(t, []string{"a", "b", "c"}, func(f fixture) {
+		f.after(3*lease, nil, " partial")
+		a := f.join("a")
+		f.after(2500*time.Millisecond, []*Link{a}, "a partial")
+		b := f.join("b")
+		f.after(900*time.Millisecond, []*Link{a, b}, "ab partial")
+		f.after(200*time.Millisecond, []*Link{a, b}, "ab")
+	})
+}
+
+func TestLosingMostMachinesAtOnceIsDoubted(t *testing.T) {
+	bubble(t, nil, func(f fixture) {
+		a := []*Link{f.join("a")}
+		f.join("b").Close()
+		f.after(lease, a, "a")
+		f.join("b").Close()
+		f.join("c").Close()
+		f.after(time.Second, a, "a partial")
+		f.after(2100*time.Millisecond, a, "a")
+	})
+}
+
+func TestNameIsTakenOnlyFromASilentNode(t *testing.T) {
+	bubble(t, nil, func(f fixture) {
+		old, b := f.join("a"), f.join("b")
+		f.after(time.Second, nil, "ab")
+		if err := f.Connect().Tell(status("a", 2)); !errors.Is(err, outcome.ErrRefused) {
+			f.Fatal(err)
+		}
+		f.after(300*time.Millisecond, []*Link{b}, "b")
+		if err := f.Connect().Tell(status("a", 2)); err != nil {
+			f.Fatal(err)
+		}
+		if _, err := old.Watch(f.Context(), 0); !errors.Is(err, ErrReplaced) {
+			f.Fatal(err)
+		}
+		old.Close()
+		f.after(0, nil, "ab")
+	})
+}
+
+func TestOrdersAreDeltasUnlessAReplyWasLost(t *testing.T) {
+	bubble(t, nil, func(f fixture) {
+		l, release := f.join("a"), &control.Release{}
+		var got []string
+		for stage, last := range []uint64{0, 2, 2} {
+			orders := control.Orders{Versions: []control.VersionOrders{{Version: 1, Stage: control.Stage(stage), Release: release}}}
+			f.Snapshot().Nodes[0].Order(orders)
+			f.Snapshot().Nodes[0].Order(orders)
+			sent, err := l.Watch(f.Context(), last)
+			got = append(got, fmt.Sprint(sent.Sequence, sent.Versions[0].Release != nil, err))
+		}
+		if want := "[2 true <nil> 3 false <nil> 4 true <nil>]"; fmt.Sprint(got) != want {
+			f.Fatalf("got %v, want %s", got, want)
+		}
+	})
+}

@@ -1,0 +1,72 @@
+package readiness
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/manager/fleet"
+)
+
+func TestVerdicts(t *testing.T) {
+	type change = func(machine int, v *control.VersionStatus)
+	on := func(which func(int) bool, do func(*control.VersionStatus)) change {
+		return func(i int, v *control.VersionStatus) {
+			if which(i) {
+				do(v)
+			}
+		}
+	}
+	none, first := func(int) bool { return false }, func(i int) bool { return i == 0 }
+	odd, all := func(i int) bool { return i%2 == 1 }, func(int) bool { return true }
+	crash := func(v *control.VersionStatus) { v.Processes[0].Running, v.Processes[0].Problem = nil, "boom" }
+	fetch := func(v *control.VersionStatus) { *v = control.VersionStatus{Version: 1} }
+	refute := func(v *control.VersionStatus) { v.Processes[0].Checked, v.Processes[0].Problem = false, "wrong" }
+
+	for name, c := range map[string]struct {
+		change      change
+		misfit      string
+		soon, later string
+	}{
+		"all well":              {on(none, nil), "", "ready", "ready"},
+		"one broken machine":    {on(first, crash), "", "waiting: 1 of 20 machines", "ready"},
+		"one slow machine":      {on(first, fetch), "", "n0 is fetching", "ready"},
+		"half are slow":         {on(odd, fetch), "", "waiting: 10 of 20", "waiting: 10 of 20"},
+		"a module never starts": {on(odd, crash), "", "waiting: a module cannot start", "failed: a module cannot start"},
+		"every check fails":     {on(all, refute), "", "waiting: it fails on 20", "failed: it fails on 20"},
+		"nothing fits":          {on(none, nil), "too big", "waiting: too big", "failed: too big"},
+	} {
+		// Even machines run module 0 and odd ones module 1.
+		placement := Placement{Plan: control.Plan{Slots: map[string][]control.Slot{}}, Ready: c.misfit == "", Misfit: c.misfit}
+		var nodes []fleet.Node
+		for i := range 20 {
+			process := control.ProcessStatus{Running: []control.ModuleStatus{{Module: i % 2}}, Connected: true, Checked: true}
+			v := control.VersionStatus{Version: 1, HasBinary: true, Connected: true, Processes: []control.ProcessStatus{process}}
+			c.change(i, &v)
+			status := &control.Status{Machine: control.Machine{Name: fmt.Sprint("n", i)}, Versions: []control.VersionStatus{v}}
+			nodes = append(nodes, fleet.Node{Status: status, Up: true})
+			placement.Plan.Slots[status.Machine.Name] = []control.Slot{{Modules: []int{i % 2}}}
+		}
+		judge := NewJudge(&control.Release{Version: 1, Program: control.Program{Modules: make([]control.Module, 2)}})
+		for i, want := range []string{c.soon, c.later} {
+			now := clock.Time(time.Duration(i) * time.Minute)
+			judge.Judge(now, placement, nodes) // picks the checkers
+			if got := describe(judge.Judge(now, placement, nodes)); !strings.Contains(got, want) || want == "ready" && got != want {
+				t.Errorf("%s, after %d minutes: got %q, want %q", name, i, got, want)
+			}
+		}
+	}
+}
+
+func describe(v Verdict) string {
+	switch {
+	case v.Ready:
+		return "ready"
+	case v.Failed != "":
+		return "failed: " + v.Failed
+	}
+	return "waiting: " + v.Waiting
+}

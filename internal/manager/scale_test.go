@@ -1,0 +1,158 @@
+package manager_test
+
+import (
+	"context"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/pprof"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/manager"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+var (
+	fleetSize     = flag.Int("fleet", 0, "run TestScale with this many machines")
+	fleetProfiles = flag.String("fleet-profiles", "", "a directory for the CPU profiles of TestScale's managers")
+)
+
+// childEnv makes the test binary run one manager, whose cost can then be measured.
+const childEnv = "PLACEWELL_TEST_MANAGER"
+
+type child struct {
+	Dir, Address, Profile string
+	Managers              []string
+	Credential            []byte
+}
+
+func TestMain(m *testing.M) {
+	if text := os.Getenv(childEnv); text != "" {
+		fmt.Fprintln(os.Stderr, runChild(text))
+		os.Exit(1)
+	}
+	os.Exit(m.Run())
+}
+
+// runChild runs until its standard input closes.
+func runChild(text string) error {
+	var c child
+	if err := json.Unmarshal([]byte(text), &c); err != nil {
+		return err
+	}
+	credential, err := pki.Decode(c.Credential)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Address)
+	if err != nil {
+		return err
+	}
+	if file, err := os.Create(c.Profile); err == nil && pprof.StartCPUProfile(file) == nil {
+		defer pprof.StopCPUProfile()
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin) // only its end matters
+		stop()
+	}()
+	return manager.Run(ctx, manager.Config{
+		Dir: c.Dir, Listener: listener, Address: c.Address, Managers: c.Managers,
+		Credential: credential, Dialer: &rpc.Dialer{Credential: credential},
+	})
+}
+
+// spawnManager starts a manager as a process with two cores.
+func (c *cluster) spawnManager(address string) *os.Process {
+	config := child{Dir: c.TempDir(), Address: address, Managers: c.addresses, Credential: c.dialer(pki.Manager).Credential.Encode()}
+	if *fleetProfiles != "" {
+		config.Profile = filepath.Join(*fleetProfiles, address+".pprof")
+	}
+	cmd := exec.Command(os.Args[0])
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", childEnv+"="+string(must(json.Marshal(config))(c.T)))
+	cmd.Stderr = c.Output()
+	stdin := must(cmd.StdinPipe())(c.T)
+	c.ok(cmd.Start())
+	c.Cleanup(func() {
+		stdin.Close()
+		_ = cmd.Process.Signal(syscall.SIGCONT) // it may be stopped, or dead already
+		_ = cmd.Wait()
+	})
+	return cmd.Process
+}
+
+// TestScale runs five real managers against many puppets and 200 modules, and
+// reports what each phase costs the leader.
+func TestScale(t *testing.T) {
+	if *fleetSize == 0 {
+		t.Skip("it is a measurement; pass -fleet 5000")
+	}
+	c := newCluster(t, 5, lease.DefaultLength)
+	c.memory = 50 * moduleMemory
+	processes := map[string]*os.Process{}
+	for _, address := range c.addresses {
+		processes[address] = c.spawnManager(address)
+	}
+	c.ok(c.Bootstrap(t.Context()))
+	leader := func() *os.Process { return processes[must(c.Status(t.Context()))(t).Leader] }
+
+	phase := func(name string, run func()) {
+		before, began := map[int]usage{}, time.Now()
+		for _, p := range processes {
+			before[p.Pid] = c.usage(p)
+		}
+		run()
+		seconds, p := time.Since(began).Seconds(), leader()
+		now, slack := c.usage(p), time.Hour
+		for _, n := range c.puppets {
+			n.with(func() { slack = min(slack, n.slack) })
+		}
+		t.Logf("%5d machines, %-13s %5.1f s, leader %.2f cores, %4d MiB, %6.0f B/s a machine; least lease left so far %v",
+			*fleetSize, name, seconds, (now.cpu-before[p.Pid].cpu)/seconds, now.memory>>20,
+			float64(now.bytes-before[p.Pid].bytes)/seconds/float64(*fleetSize), min(slack, lease.DefaultLength).Round(time.Millisecond))
+	}
+	deploy := func(binary string) func() {
+		return func() { c.equal(c.deploy(binary, build(200, "")).State, admin.Done) }
+	}
+	outlast := func(signal os.Signal) func() {
+		return func() {
+			c.ok(leader().Signal(signal))
+			time.Sleep(lease.DefaultLength + time.Second)
+			c.allAdmit(2)
+		}
+	}
+	phase("join", func() { c.join(*fleetSize) })
+	phase("first deploy", deploy("b1"))
+	phase("learning", func() { time.Sleep(30 * time.Second) })
+	phase("rollout", deploy("b2"))
+	phase("steady", func() { time.Sleep(20 * time.Second) })
+	phase("leader killed", outlast(syscall.SIGKILL))
+	phase("leader frozen", outlast(syscall.SIGSTOP))
+	c.servedThroughout()
+}
+
+type usage struct {
+	cpu    float64
+	memory int
+	// bytes counts reads and writes of sockets and files.
+	bytes uint64
+}
+
+func (c *cluster) usage(p *os.Process) usage {
+	proc := must(procfs.NewProc(p.Pid))(c.T)
+	stat := must(proc.Stat())(c.T)
+	transfers, _ := proc.IO() // a dead process has none
+	return usage{stat.CPUTime(), stat.ResidentMemory(), transfers.RChar + transfers.WChar}
+}
