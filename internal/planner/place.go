@@ -73,7 +73,7 @@ func (p *Planner) placeFirst() {
 		return
 	}
 	model := p.model()
-	best := search.Improve(model, start, nil, changePrice(model, start, firstHorizon), p.random)
+	best := search.Improve(model, search.Goal{Current: start, ChangePrice: changePrice(model, start, firstHorizon), Effort: p.review.effort}, p.random)
 	if score := model.Score(start); !p.informed || score-model.Score(best) > minGain*model.RequestCPU() {
 		start = best
 	}

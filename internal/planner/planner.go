@@ -85,7 +85,7 @@ func New(release *control.Release, from *State) *Planner {
 		version: release.Version, program: &release.Program,
 		random:    rand.New(rand.NewPCG(release.Version, 0)),
 		fleet:     fleet{byName: map[string]*machine{}},
-		review:    review{strategy: &rentOrBuy{}},
+		review:    review{strategy: &rentOrBuy{}, effort: 1},
 		readiness: readiness{reason: "no machine is available"},
 		plan:      control.Plan{Routes: &control.Routes{}},
 	}

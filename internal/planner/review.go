@@ -19,19 +19,25 @@ const (
 	usualHorizon, firstHorizon = 240, 3000
 	// Searches follow each other at minPause while things change, and at up to
 	// maxPause while they do not.
-	minPause, maxPause = 4 * time.Second, 4 * time.Minute
+	minPause, maxPause = 4 * time.Second, 10 * time.Minute
+	settleTime         = 9 * time.Second
 )
 
 // review looks for a better layout, and decides when to move to it.
 type review struct {
 	strategy strategy
+	effort   float64
 	closedAt clock.Time
 	begun    bool
 	offer    offer
+	// provisional is set after the first regrouping, which went by costs measured
+	// under a poor layout. One more, settleTime after it, need not wait for its rent.
+	provisional bool
 
 	// What the last search saw, and when the next is due.
 	searchedAt clock.Time
 	pause      time.Duration
+	shares     []float64
 	score      float64
 }
 
@@ -61,9 +67,11 @@ type strategy interface {
 type rentOrBuy struct{ loss, recentMoves float64 }
 
 const (
-	// servingWhileMoving is the part of its work that a changing machine goes on doing.
-	servingWhileMoving = 0.6
-	moveMemorySeconds  = 300
+	// idleWhileChanging is the part of its work that a changing machine does not do.
+	idleWhileChanging = 0.4
+	// Losses and moves fade over these times. A saving too small to pay for its move
+	// within about lossSeconds is never bought.
+	lossSeconds, moveMemorySeconds = 120, 300
 )
 
 func (*rentOrBuy) traffic(p *profile.Profile) *layout.Traffic { return p.Traffic() }
@@ -74,8 +82,8 @@ func (r *rentOrBuy) accepts(o offer, machines int, seconds float64) bool {
 		r.loss /= 2
 		return false
 	}
-	r.loss += o.gain * float64(machines) * seconds
-	if r.loss < o.price*(1-servingWhileMoving)*math.Exp2(r.recentMoves) {
+	r.loss = r.loss*math.Exp(-seconds/lossSeconds) + o.gain*float64(machines)*seconds
+	if r.loss < o.price*math.Exp2(r.recentMoves) {
 		return false
 	}
 	r.loss = 0
@@ -123,32 +131,60 @@ func (p *Planner) reviewPeriodically() {
 
 func (p *Planner) consider(seconds float64) {
 	r := &p.review
-	if p.controls.Frozen && r.offer.target == nil {
+	first := !p.informed && p.profile.Informed()
+	// What a burst does to the costs says nothing about the layout to keep.
+	if p.controls.Frozen || !first && p.profile.InBurst() {
 		return
 	}
-	first := !p.informed && p.profile.Informed()
+	second := r.provisional && p.now.Sub(p.journey.endedAt) >= settleTime
+	if r.provisional && !second {
+		return
+	}
 	model, current := p.model(), p.wanted()
 	score := model.Score(current)
 	cpu := model.RequestCPU()
-	since := p.now.Sub(r.searchedAt)
-	if moved := math.Abs(score-r.score) > minGain*cpu; !p.controls.Frozen && (first || since >= r.pause || moved && since >= minPause) {
-		if moved {
-			r.pause = 0
-		}
-		r.searchedAt, r.score, r.pause = p.now, score, min(max(2*r.pause, minPause), maxPause)
+	if first || second || r.searchDue(p.now, model.Shares(), score/cpu) {
+		r.searchedAt, r.shares, r.score = p.now, model.Shares(), score/cpu
+		r.pause = min(max(3*r.pause, minPause), maxPause)
 		p.seek(model, current, first)
 	}
-	r.offer.gain = (score - model.Score(r.offer.reached)) / cpu
-	if p.controls.Frozen {
-		return
+	if !first && !second {
+		model.Allowance = layout.Tolerable
 	}
-	if first && r.offer.gain > 0 || r.strategy.accepts(r.offer, len(p.members), seconds) {
-		p.adopt(r.offer.wants, regroup)
+	o := &r.offer
+	o.gain = (model.Score(current) - model.Score(o.reached)) / cpu
+	var accept bool
+	switch {
+	case first:
+		accept = o.gain > 0
+	case second:
+		accept = o.gain >= minGain && o.gain*float64(len(p.members))*lossSeconds >= o.price
+	default:
+		accept = r.strategy.accepts(*o, len(p.members), seconds)
 	}
-	if first {
-		p.informed = true
+	if accept {
+		p.adopt(o.wants, regroup)
+	}
+	if first || second {
+		p.informed, r.provisional = true, first && accept
 		p.revision++
 	}
+}
+
+// searchDue reports whether to search again, given the routes' shares and the
+// current layout's score as a part of a request's CPU.
+func (r *review) searchDue(now clock.Time, shares []float64, score float64) bool {
+	const newMix, newScore = 0.05, 0.08
+	since := now.Sub(r.searchedAt)
+	switch {
+	case r.offer.target == nil:
+	case since >= minPause && (len(shares) != len(r.shares) || profile.Distance(shares, r.shares) > newMix):
+		r.pause = 0
+	case since >= 5*minPause && math.Abs(score-r.score) > newScore:
+	default:
+		return since >= r.pause
+	}
+	return true
 }
 
 // seek searches for a better layout, and makes it the offer.
@@ -158,21 +194,35 @@ func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool) {
 		horizon = firstHorizon
 	}
 	price := changePrice(model, current, horizon)
-	p.review.offer = p.quote(search.Improve(model, current, p.review.offer.target, price, p.random))
+	goal := search.Goal{Current: current, Earlier: p.review.offer.target, ChangePrice: price, Effort: p.review.effort}
+	p.review.offer = p.quote(model, current, search.Improve(model, goal, p.random))
 }
 
-// quote works out how the members would get to target, and at what price.
-func (p *Planner) quote(target layout.Layout) offer {
+// quote works out how the members would get to target, and at what price: the
+// machines' time, and the extra remote calls while they are in between.
+func (p *Planner) quote(model *layout.Model, current, target layout.Layout) offer {
+	const roundSeconds = 2
 	members := movable(p.members)
 	o := offer{target: target, wants: move.Assign(&p.rules, members, target)}
-	for i, reached := range move.Rehearse(&p.rules, members, o.wants) {
+	model.Score(current)
+	cost, cpu := model.Cost(current), model.RequestCPU()
+	pace := move.Pace{Live: true, Share: p.affordableShare(), Before: p.rules.Replicas(current)}
+	var between layout.Layout
+	ends := move.Rehearse(&p.rules, members, o.wants, pace, func(machines []*move.Machine) {
+		between = between[:0]
+		for _, m := range machines {
+			between, _ = between.With(layout.Kind{Class: m.Class, Count: 1, Modules: m.Serving})
+		}
+		o.price += max(0, model.Cost(between)-cost) / cpu * roundSeconds * float64(len(members))
+	})
+	for i, reached := range ends {
 		m := members[i]
 		o.reached, _ = o.reached.With(layout.Kind{Class: m.Class, Count: 1, Modules: reached})
-		o.price += p.rules.ChangeCost(m.Want, reached)
+		o.price += idleWhileChanging * p.rules.ChangeCost(m.Want, reached)
 		o.touches = o.touches.Or(reached.Minus(m.Want)).Or(m.Want.Minus(reached))
 	}
 	if p.rules.Check(o.reached) != nil {
-		return p.quote(p.wanted())
+		o.reached, o.touches = current, layout.Set{}
 	}
 	return o
 }

@@ -5,7 +5,11 @@
 // so nothing here grows with the fleet.
 package layout
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+)
 
 // MaxIsolated is the most isolated modules on one machine. A node has 32 ports
 // for the processes of two versions.
@@ -83,11 +87,13 @@ func (r *Rules) Capacity() (total int64) {
 
 // Fits reports whether one machine of a class may run all of the modules.
 func (r *Rules) Fits(class int, modules Set) bool {
-	var memory int64
+	c := &r.Classes[class]
+	if r.Memory(modules) > c.Memory || !modules.Minus(c.Allowed).Empty() {
+		return false
+	}
 	isolated := 0
 	for m := range modules.All() {
 		module := &r.Modules[m]
-		memory += module.Memory
 		if module.Isolated {
 			isolated++
 		}
@@ -95,8 +101,7 @@ func (r *Rules) Fits(class int, modules Set) bool {
 			return false
 		}
 	}
-	c := &r.Classes[class]
-	return memory <= c.Memory && isolated <= MaxIsolated && modules.Minus(c.Allowed).Empty()
+	return isolated <= MaxIsolated
 }
 
 // Replicas returns the number of machines that run each module.
@@ -123,6 +128,19 @@ func (r *Rules) Check(l Layout) error {
 		}
 	}
 	return nil
+}
+
+// LargestFirst lists the modules by their memory.
+func (r *Rules) LargestFirst(modules Set) []int {
+	order := modules.List()
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(r.Modules[b].Memory, r.Modules[a].Memory) })
+	return order
+}
+
+// Tight reports whether there is too little memory for two replicas of everything.
+func (r *Rules) Tight() bool {
+	const packable = 0.92
+	return 2*float64(r.Memory(r.Everything())) > packable*float64(r.Capacity())
 }
 
 // Names returns the names of the modules.

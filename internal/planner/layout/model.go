@@ -13,13 +13,15 @@ const tie = 1e-9
 type Model struct {
 	Rules   *Rules
 	Traffic *Traffic
+	// Allowance is the busyness that costs nothing. It starts as Balanced.
+	Allowance float64
 	// Flows is filled in by Spread.
 	Flows Flows
 
-	nodes        []modelNode
-	share, hop   []float64 // by route: its share of CPU; what a hop adds to its cost
-	machines     float64
-	canDuplicate bool
+	nodes      []modelNode
+	share, hop []float64 // by route: its share of CPU; what a hop adds to its cost
+	machines   float64
+	tight      bool
 
 	layout   Layout
 	cores    []float64 // by kind, of all its machines
@@ -49,14 +51,14 @@ type modelEdge struct {
 // NewModel prepares to evaluate layouts.
 func NewModel(rules *Rules, traffic *Traffic) *Model {
 	m := &Model{
-		Rules: rules, Traffic: traffic,
+		Rules: rules, Traffic: traffic, Allowance: Balanced,
 		machines: float64(rules.Machines()),
 		nodes:    make([]modelNode, len(traffic.Nodes)),
 		reach:    make([]float64, len(traffic.Nodes)),
 		holders:  make([][]int, len(rules.Modules)),
 		replicas: make([]int, len(rules.Modules)),
 	}
-	m.canDuplicate = 2*float64(rules.Memory(rules.Everything())) <= duplicateFill*float64(rules.Capacity())
+	m.tight = rules.Tight()
 	share, time := traffic.RouteWeights()
 	m.share, m.hop = share, make([]float64, len(share))
 	for r := range share {

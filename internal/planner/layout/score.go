@@ -1,17 +1,26 @@
 package layout
 
-// Balanced is how far above the mean a kind's CPU may be at no cost. It leaves
-// room below 1.25 for the model's errors and for hot keys.
-const Balanced = 1.1
+// A layout is chosen to keep each kind's CPU within Balanced times the mean, and
+// kept while it is within Tolerable. The gap stops noise from causing moves, and
+// both leave room below 1.25 for the model's errors and for hot keys.
+const (
+	Balanced  = 1.1
+	Tolerable = 1.17
+)
+
+// A surge gives one route surgeShare of the requests on top of its part of the
+// rest. Busyness above surgeAllowance then counts with surgeWeight over all routes.
+const surgeShare, surgeAllowance, surgeWeight = 0.2, 1.5, 0.15
 
 // What a layout's flaws cost, in remote calls for each request.
 const (
-	// loneCost is for each module that one machine's loss would take away, if two
-	// replicas of everything fill at most duplicateFill of the fleet. Otherwise some
-	// loss is certain, and tightLoneCost only makes use of spare memory.
+	// loneCost is for each module that one machine's loss would take away, unless
+	// the fleet is tight. Then some loss is certain, and tightLoneCost only makes use
+	// of spare memory.
 	loneCost      = 2
 	tightLoneCost = 0.01
-	duplicateFill = 0.92
+	// processCost is for an isolated module on every machine: each is a process more.
+	processCost = 0.1
 	// ownerCost is for each process with a keyed module: all callers connect to it.
 	ownerCost = 0.003
 	// kindCost is for each kind: all callers connect to a few of its processes.
@@ -22,9 +31,9 @@ const (
 // connections.
 func (m *Model) Overhead() float64 {
 	total := kindCost * float64(len(m.layout))
-	lone := tightLoneCost
-	if m.canDuplicate {
-		lone = loneCost
+	lone := float64(loneCost)
+	if m.tight {
+		lone = tightLoneCost
 	}
 	var keyed Set
 	for i, replicas := range m.replicas {
@@ -32,8 +41,12 @@ func (m *Model) Overhead() float64 {
 		if replicas == 1 && module.Limit > 1 {
 			total += lone
 		}
-		if module.Keyed {
+		// Without traffic there is no load to weigh against having fewer replicas.
+		if module.Keyed && len(m.nodes) > 0 {
 			keyed.Add(i)
+		}
+		if module.Isolated && len(m.nodes) > 0 {
+			total += processCost * float64(replicas) / m.machines
 		}
 	}
 	for k := range m.layout {
@@ -52,7 +65,7 @@ func (m *Model) Imbalance() float64 {
 	for _, mix := range m.Traffic.Mixes {
 		ratios, cpu := m.Busyness(&m.Flows, mix.Shares, buffer[:])
 		for _, ratio := range ratios {
-			if over := ratio - Balanced; over > 0 {
+			if over := ratio - m.Allowance; over > 0 {
 				total += mix.Weight * cpu * over * (0.5 + 2*min(over, 0.25))
 			}
 		}
@@ -61,7 +74,26 @@ func (m *Model) Imbalance() float64 {
 	if weights == 0 {
 		return 0
 	}
-	return total / weights
+	return total/weights + m.surges(buffer[:])
+}
+
+// surges returns the cost of the kinds that a burst on any one route would swamp.
+// Bursts move nothing, so a layout has to take them as it stands.
+func (m *Model) surges(buffer []float64) (total float64) {
+	kinds := len(m.layout)
+	usual, cpu := m.Busyness(&m.Flows, m.share, buffer)
+	var cores float64
+	for _, c := range m.cores {
+		cores += c
+	}
+	for r := range m.share {
+		var worst float64
+		for k, load := range m.Flows.Load[r*kinds : (r+1)*kinds] {
+			worst = max(worst, (1-surgeShare)*usual[k]+surgeShare*load*cores/cpu/m.cores[k])
+		}
+		total += max(0, worst-surgeAllowance)
+	}
+	return total * cpu * surgeWeight / float64(max(len(m.share), 1))
 }
 
 // Score returns all that l costs. Lower is better.

@@ -6,10 +6,10 @@ import (
 )
 
 // MaxModules is the most modules that a program may have.
-const MaxModules = 512
+const MaxModules = 64 * len(Set{})
 
 // Set is a set of module indexes. It is a value, and can be a map's key.
-type Set [MaxModules / 64]uint64
+type Set [8]uint64
 
 // SetOf returns the set of the given modules.
 func SetOf(modules ...int) (s Set) {
@@ -53,7 +53,7 @@ func (s Set) Minus(t Set) Set {
 }
 
 // Empty reports whether s has no members.
-func (s Set) Empty() bool { return s == Set{} }
+func (s Set) Empty() bool { return s[0]|s[1]|s[2]|s[3]|s[4]|s[5]|s[6]|s[7] == 0 }
 
 // Len returns the number of members.
 func (s Set) Len() (n int) {

@@ -82,9 +82,10 @@ type mover struct {
 	// By module: machines that hold memory for it, that serve it, and that want it.
 	copies, serving, wanted []int
 	changing, starts        int
-	// placed holds the modules that serve on a machine that wants them.
-	placed layout.Set
-	acted  bool
+	// placed holds the modules that serve on a machine that wants them. While spare
+	// memory is needed to get others there, these get no more replicas: postponed.
+	placed, postponed layout.Set
+	acted             bool
 }
 
 // Advance takes every step that is safe now.
@@ -97,6 +98,9 @@ func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time
 		count(v.serving, m.Routed(), 1)
 		count(v.wanted, m.Want, 1)
 		v.placed = v.placed.Or(m.Routed().And(m.Want))
+	}
+	if pace.Live && v.placed != rules.Everything() && rules.Tight() {
+		v.postponed = v.placed
 	}
 	unfinished := false
 	for _, m := range machines {
@@ -121,6 +125,12 @@ func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time
 		v.withdrawAll(func(int) int { return 1 })
 	}
 	if v.idle() && !v.detour() {
+		v.postponed = layout.Set{}
+		for _, m := range machines {
+			v.start(m)
+		}
+	}
+	if v.idle() {
 		v.handOver()
 	}
 	return Result{Starts: v.starts, Stuck: v.idle()}
@@ -173,7 +183,7 @@ func (v *mover) finish(m *Machine) {
 
 // start starts the missing modules that there is room for, scarce ones first.
 func (v *mover) start(m *Machine) {
-	missing := m.Want.Minus(m.Held).Minus(m.Occupied)
+	missing := m.Want.Minus(m.Held).Minus(m.Occupied).Minus(v.postponed)
 	for _, scarce := range []bool{true, false} {
 		for module := range missing.Minus(m.Held).All() {
 			if (v.serving[module] < 2) == scarce && v.hasRoom(m, module) {
@@ -202,7 +212,7 @@ func (v *mover) floor(module int) int {
 	if v.Before != nil {
 		usual = min(usual, v.Before[module])
 	}
-	return max(1, min(usual, 2), int(math.Round(float64(usual)*(1-v.Share))))
+	return max(1, int(math.Round(float64(usual)*(1-v.Share))))
 }
 
 // withdrawAll takes unwanted modules out of routing, on as many machines as the

@@ -121,7 +121,7 @@ func (h *mixHistory) planned(routes int) []layout.Mix {
 // Informed reports whether enough requests have been seen to plan from.
 func (p *Profile) Informed() bool {
 	h := &p.mixes
-	return h.seconds >= 4 && h.requests >= 300 || h.seconds >= 12
+	return h.seconds >= 5 && h.requests >= 300 || h.seconds >= 12
 }
 
 // Latest returns the mix of the last few seconds that had requests.
@@ -130,6 +130,12 @@ func (p *Profile) Latest() []float64 {
 		return p.mixes.planned(len(p.routes))[0].Shares
 	}
 	return normalised(p.mixes.rates)
+}
+
+// InBurst reports whether the latest mix is unlike every one that has lasted.
+func (p *Profile) InBurst() bool {
+	latest := p.Latest()
+	return len(p.mixes.regimes) > 0 && !slices.ContainsFunc(p.mixes.regimes, func(r regime) bool { return Distance(r.Shares, latest) < 1.5*sameMix })
 }
 
 // Distance returns the part of the requests in which two mixes differ.

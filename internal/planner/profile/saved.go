@@ -61,7 +61,7 @@ func (p *Profile) Save() Saved {
 func (p *Profile) Load(s Saved) {
 	const weight = 20
 	if s.Call > 0 {
-		p.costs.call = s.Call
+		p.costs.call, p.costs.periods = s.Call, weight
 	}
 	for m, module := range p.program.Modules {
 		p.costs.extra[m] = s.Extra[module.Name]

@@ -26,7 +26,7 @@ type Options struct {
 }
 
 // finalHeat is the loss of score that the search accepts at the end.
-const finalHeat = 0.001
+const finalHeat = 0.002
 
 // Anneal returns the best layout that simulated annealing finds from the legal
 // layout start. Every layout that it visits is legal.

@@ -8,40 +8,52 @@ import (
 
 // Effort grows with the program up to a cap, which keeps a search under a second.
 const (
-	effortForModule = 1.5
-	maxEffort       = 90
+	effortForModule = 3
+	maxEffort       = 110
 )
 
-// Improve returns the best layout that it finds, counting changePrice for each
-// machine-second of change from the legal layout current. If an earlier call's
-// result is given, it is improved further.
-func Improve(model *layout.Model, current, earlier layout.Layout, changePrice float64, random *rand.Rand) layout.Layout {
+// Goal says what Improve starts from.
+type Goal struct {
+	// Current is the legal layout that runs now. Earlier, if set, is the result of
+	// an earlier call, to be improved further.
+	Current, Earlier layout.Layout
+	// ChangePrice is what each machine-second of change from Current adds to a score.
+	ChangePrice float64
+	// Effort multiplies the usual effort.
+	Effort float64
+}
+
+// Improve returns the best layout that it finds, the price of change included. It
+// looks near the best so far, and then further afield, where change is ignored
+// until the result is tidied.
+func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 	rules := model.Rules
 	if whole, ok := everywhere(rules); ok {
 		return whole
 	}
-	effort := min(effortForModule*float64(len(rules.Modules)), maxEffort)
+	effort := goal.Effort * min(effortForModule*float64(len(rules.Modules)), maxEffort)
 	if len(model.Traffic.Nodes) == 0 {
 		effort /= 10
 	}
-	priced := Options{Effort: effort / 8, Heat: 0.01, Current: current, ChangePrice: changePrice}
-	judge := newAnnealer(model, priced, random)
+	near := Options{Effort: effort / 16, Heat: 0.01, Current: goal.Current, ChangePrice: goal.ChangePrice}
+	judge := newAnnealer(model, near, random)
 	total := func(l layout.Layout) float64 {
 		judge.draft = l
 		return model.Score(l) + judge.changeCost()
 	}
-	best := current
+	best := goal.Current
 	keep := func(l layout.Layout) {
 		if total(l) < total(best) {
 			best = l
 		}
 	}
-	if earlier != nil {
-		keep(earlier)
+	if goal.Earlier != nil {
+		keep(goal.Earlier)
 	}
-	keep(Anneal(model, best, priced, random))
-	for _, heat := range []float64{0.4, 0.15, 0.05} {
-		keep(Anneal(model, Anneal(model, best, Options{Effort: effort / 4.5, Heat: heat}, random), Options{Effort: effort / 16, Heat: 0.01, Current: current, ChangePrice: changePrice}, random))
+	keep(Anneal(model, best, near, random))
+	for _, heat := range []float64{0.6, 0.2, 0.05} {
+		far := Anneal(model, best, Options{Effort: effort / 4, Heat: heat}, random)
+		keep(Anneal(model, far, near, random))
 	}
 	return best
 }

@@ -1,7 +1,6 @@
 package search
 
 import (
-	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -23,7 +22,7 @@ func Pack(rules *layout.Rules, random *rand.Rand) (layout.Layout, error) {
 	if err := diagnose(rules); err != nil {
 		return nil, err
 	}
-	order := bySize(rules, rules.Everything())
+	order := rules.LargestFirst(rules.Everything())
 	if bins, left := fill(rules, order, commonModules(rules, order)); left < 0 && (len(bins) == 1 || 2*len(bins) <= rules.Machines()) {
 		return replicate(rules, bins), nil
 	}
@@ -71,13 +70,6 @@ func diagnose(rules *layout.Rules) error {
 }
 
 func mib(bytes int64) string { return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20)) }
-
-// bySize lists the modules, largest first.
-func bySize(rules *layout.Rules, modules layout.Set) []int {
-	order := modules.List()
-	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(rules.Modules[b].Memory, rules.Modules[a].Memory) })
-	return order
-}
 
 // commonModules picks the modules that every machine starts with.
 func commonModules(rules *layout.Rules, order []int) (common layout.Set) {

@@ -26,10 +26,10 @@ func Repair(rules *layout.Rules, l layout.Layout, random *rand.Rand) (layout.Lay
 			missing.Add(m)
 		}
 	}
-	for _, m := range bySize(rules, missing) {
+	for _, m := range rules.LargestFirst(missing) {
 		l = addReplica(rules, l, m)
 	}
-	for _, m := range bySize(rules, missing) {
+	for _, m := range rules.LargestFirst(missing) {
 		if rules.Modules[m].Limit > 1 && rules.Machines() > 1 {
 			l = addReplica(rules, l, m)
 		}
@@ -52,7 +52,7 @@ func shrink(rules *layout.Rules, l layout.Layout, k int) (kept layout.Set) {
 		return kind.Modules
 	}
 	replicas := rules.Replicas(l)
-	order := bySize(rules, kind.Modules)
+	order := rules.LargestFirst(kind.Modules)
 	slices.Reverse(order)
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(min(replicas[a]-kind.Count, 1), min(replicas[b]-kind.Count, 1)) })
 	for _, m := range order {
@@ -91,7 +91,7 @@ func addReplica(rules *layout.Rules, l layout.Layout, m int) layout.Layout {
 			continue
 		}
 		modules, loss := kind.Modules.Or(layout.SetOf(m)), 0.0
-		victims := bySize(rules, kind.Modules)
+		victims := rules.LargestFirst(kind.Modules)
 		// What may not share m's process goes first.
 		apart := kind.Modules.And(rules.Modules[m].Apart).List()
 		for _, victim := range append(apart, victims...) {

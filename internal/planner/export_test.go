@@ -1,0 +1,55 @@
+package planner
+
+import (
+	"github.com/placewell/placewell/internal/planner/layout"
+	"github.com/placewell/placewell/internal/planner/profile"
+)
+
+// Instance returns the cost model and the layout that p plans from.
+func (p *Planner) Instance() (*layout.Model, layout.Layout) { return p.model(), p.wanted() }
+
+// UseEager makes p plan for the latest traffic, and move for any gain at once.
+func (p *Planner) UseEager() { p.review.strategy = eager{} }
+
+// UseDwell makes p plan for the latest traffic, and move once a gain above the
+// threshold has lasted for the given seconds.
+func (p *Planner) UseDwell(threshold, seconds float64) {
+	p.review.strategy = &dwell{threshold: threshold, seconds: seconds}
+}
+
+// UsePlainRentOrBuy makes p rent or buy for the latest traffic alone.
+func (p *Planner) UsePlainRentOrBuy() { p.review.strategy = &plainRentOrBuy{} }
+
+type latest struct{}
+
+func (latest) traffic(p *profile.Profile) *layout.Traffic { return p.Traffic().Under(p.Latest()) }
+
+type eager struct{ latest }
+
+func (eager) accepts(o offer, _ int, _ float64) bool { return o.gain > 0 }
+
+type dwell struct {
+	latest
+	threshold, seconds, lasted float64
+}
+
+func (d *dwell) accepts(o offer, _ int, seconds float64) bool {
+	if d.lasted += seconds; o.gain < d.threshold {
+		d.lasted = 0
+	}
+	if d.lasted < d.seconds {
+		return false
+	}
+	d.lasted = 0
+	return true
+}
+
+type plainRentOrBuy struct {
+	latest
+	rent rentOrBuy
+}
+
+func (r *plainRentOrBuy) accepts(o offer, machines int, seconds float64) bool {
+	r.rent.recentMoves = 0
+	return r.rent.accepts(o, machines, seconds)
+}
