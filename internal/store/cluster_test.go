@@ -1,0 +1,175 @@
+package store_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/store"
+	"github.com/placewell/placewell/internal/store/localpg"
+)
+
+// clientHost is where every client dials from.
+const clientHost = "127.0.0.1"
+
+func must[T any](value T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
+		t.Helper()
+		check(t, err)
+		return value
+	}
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// eventually waits until holds, for much longer than any test should need.
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("still waiting until %s", what)
+		}
+	}
+}
+
+// A cluster is some shards, whose servers run in this process, and their manager.
+type cluster struct {
+	t         *testing.T
+	authority *pki.Authority
+	network   *network
+	manager   *kv.Client
+	shards    *kv.Map
+	hosts     int
+}
+
+func newCluster(t *testing.T) *cluster {
+	c := &cluster{t: t, authority: must(pki.NewAuthority())(t), network: newNetwork(t)}
+	c.manager = c.client(pki.Manager)
+	return c
+}
+
+func (c *cluster) dialer(role pki.Role, host string) *rpc.Dialer {
+	return &rpc.Dialer{Credential: must(c.authority.Issue(role, host))(c.t), From: host}
+}
+
+// client returns a client with the present map, which is not sent later ones.
+func (c *cluster) client(role pki.Role) *kv.Client {
+	client := kv.NewClient(c.dialer(role, clientHost), rand.Uint64())
+	c.t.Cleanup(client.Close)
+	client.SetMap(c.shards)
+	return client
+}
+
+func (c *cluster) store() kv.Store { return c.client(pki.Process) }
+
+// A server keeps its address and directory when it is restarted.
+type server struct {
+	t       *testing.T
+	config  store.Config
+	backend atomic.Value // the address behind the proxy
+	stop    func()
+}
+
+func (s *server) host() string { return hostOf(s.config.Address) }
+
+func (s *server) start() {
+	s.config.Listener = listen(s.t, s.host())
+	s.backend.Store(s.config.Listener.Addr().String())
+	ctx, cancel := context.WithCancel(context.Background())
+	ended, config := make(chan struct{}), s.config
+	go func() {
+		defer close(ended)
+		if err := store.Run(ctx, config); err != nil {
+			s.t.Errorf("server %s: %v", config.Address, err)
+		}
+	}()
+	s.stop = func() { cancel(); <-ended }
+}
+
+// startServers starts a shard's servers, on the embedded engine if database is empty.
+func (c *cluster) startServers(count int, database string) (servers []*server, addresses []string) {
+	for range count {
+		c.hosts++
+		host, s := fmt.Sprintf("127.0.7.%d", c.hosts), &server{t: c.t}
+		s.backend.Store("")
+		dialer := c.dialer(pki.Store, host)
+		s.config = store.Config{
+			Address: c.network.proxy(c.t, host, func() string { return s.backend.Load().(string) }),
+			Dir:     c.t.TempDir(), Dialer: dialer, Credential: dialer.Credential, Postgres: database, CacheBytes: 8 << 20,
+			Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("host", host),
+		}
+		servers, addresses = append(servers, s), append(addresses, s.config.Address)
+	}
+	for _, s := range servers {
+		if database == "" {
+			s.config.Replicas = addresses
+		}
+		s.start()
+		c.t.Cleanup(func() { s.stop() })
+	}
+	return servers, addresses
+}
+
+// addShard does what the manager does.
+func (c *cluster) addShard(count int, database string) []*server {
+	c.t.Helper()
+	servers, addresses := c.startServers(count, database)
+	check(c.t, c.manager.Probe(c.t.Context(), addresses))
+	next := must(c.shards.Add(addresses))(c.t)
+	check(c.t, c.manager.Install(c.t.Context(), next))
+	c.shards = next.Settled()
+	return servers
+}
+
+// serving returns the first of the servers that can serve.
+func (c *cluster) serving(servers []*server) (found *server) {
+	pool := rpc.NewPool(c.dialer(pki.Admin, clientHost), rpc.Target{Role: pki.Store, Service: kv.Service})
+	defer pool.Close()
+	eventually(c.t, "a server serves", func() bool {
+		for _, found = range servers {
+			ctx, cancel := context.WithTimeout(c.t.Context(), 300*time.Millisecond)
+			conn, err := pool.Get(ctx, found.config.Address)
+			if err == nil {
+				_, err = kv.OpAwait.Call(ctx, conn, struct{}{})
+			}
+			if cancel(); err == nil {
+				return true
+			}
+		}
+		return false
+	})
+	return found
+}
+
+// startPostgres starts a primary, or skips the test outside CI if it cannot.
+func startPostgres(t *testing.T) *localpg.Server {
+	t.Helper()
+	primary, err := localpg.New("shared_buffers = 16MB")
+	if errors.Is(err, localpg.ErrNotInstalled) && os.Getenv("CI") != "true" {
+		t.Skip(err)
+	}
+	check(t, err)
+	t.Cleanup(func() { check(t, primary.Close()) })
+	return primary
+}
+
+func startStandby(t *testing.T, primary *localpg.Server) *localpg.Server {
+	t.Helper()
+	standby := must(primary.NewStandby())(t)
+	t.Cleanup(func() { check(t, standby.Close()) })
+	return standby
+}

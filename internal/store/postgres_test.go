@@ -1,0 +1,147 @@
+package store_test
+
+import (
+	"bytes"
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/placewell/placewell/internal/kv"
+)
+
+func TestPostgresCrashAndPromotion(t *testing.T) {
+	t.Parallel()
+	primary, c := startPostgres(t), newCluster(t)
+	standby := startStandby(t, primary)
+	c.addShard(2, primary.URL(primary.Address, standby.Address))
+	want := fill(t, c.store(), "kept", 600)
+	tr := startTraffic(t, c.store)
+	tr.advance(30)
+
+	primary.Crash()
+	check(t, primary.Start())
+	tr.advance(30)
+
+	primary.Crash()
+	check(t, standby.Exec("SELECT pg_promote()"))
+	tr.verify()
+	wantContents(t, c.store(), "kept", want)
+}
+
+func TestPostgresLostCommitReply(t *testing.T) {
+	t.Parallel()
+	primary, c := startPostgres(t), newCluster(t)
+	marker := []byte("the reply to this is lost")
+	var lost atomic.Int32
+	address := proxy(t, clientHost, func() string { return primary.Address }, func(string) filter {
+		var doomed atomic.Bool
+		return func(piece []byte, isReply bool) bool {
+			if !isReply && bytes.Contains(piece, marker) {
+				doomed.Store(true)
+			}
+			if isReply && doomed.Load() && bytes.Contains(piece, []byte("COMMIT\x00")) {
+				lost.Add(1)
+				return false
+			}
+			return true
+		}
+	})
+	c.addShard(1, primary.URL(address))
+
+	// Applied twice, the write would lose against itself.
+	s, key := c.store(), kv.Key{Space: "s", Name: "k"}
+	written := swap(t, s, kv.Write{Key: key, Value: marker}, true)
+	wantRecord(t, must(s.Get(t.Context(), key))(t), written.Revision, string(marker))
+	if lost.Load() != 1 {
+		t.Errorf("%d commits of the value lost their replies, want 1", lost.Load())
+	}
+}
+
+// A write whose wait for the standby was cancelled is visible on the primary
+// alone. Nobody may be told of it, since a promotion then loses it.
+func TestPostgresCancelledWaitIsNotSuccess(t *testing.T) {
+	t.Parallel()
+	primary, c := startPostgres(t), newCluster(t)
+	standby := startStandby(t, primary)
+	c.addShard(1, primary.URL(primary.Address, standby.Address))
+	s, key, value := c.store(), kv.Key{Space: "s", Name: "k"}, []byte("on the primary alone")
+	standby.Crash()
+
+	var written kv.Record
+	var won bool
+	wrote, read := make(chan error, 1), make(chan kv.Record, 1)
+	go func() {
+		var err error
+		written, won, err = s.Swap(t.Context(), kv.Write{Key: key, Value: value})
+		wrote <- err
+	}()
+	const cancelWaits = "SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+	check(t, primary.Await("SELECT ("+cancelWaits+") IS NOT NULL AND EXISTS (SELECT FROM placewell_rows WHERE position('primary alone' IN value) > 0)"))
+	ctx, stopReading := context.WithCancel(t.Context())
+	go func() {
+		r, _ := s.Get(ctx, key)
+		read <- r
+	}()
+	for range 6 {
+		check(t, primary.Await(cancelWaits))
+	}
+	stopReading()
+	if r := <-read; r.Revision != 0 || len(wrote) > 0 {
+		t.Fatalf("without a standby, a read gave %q and %d writes ended", r.Value, len(wrote))
+	}
+
+	primary.Crash()
+	check(t, standby.Start())
+	check(t, standby.Exec("SELECT pg_promote()"))
+	if err := <-wrote; err != nil || !won {
+		t.Fatalf("won = %v, error = %v", won, err)
+	}
+	wantRecord(t, must(s.Get(t.Context(), key))(t), written.Revision, string(value))
+}
+
+func TestPostgresWithSeveralServersAtOnce(t *testing.T) {
+	t.Parallel()
+	primary, c := startPostgres(t), newCluster(t)
+	servers := c.addShard(3, primary.URL(primary.Address))
+	tr := startTraffic(t, func() kv.Store {
+		// Each client prefers another server.
+		addresses := c.shards.Shards[0]
+		c.shards = &kv.Map{Epoch: c.shards.Epoch, Shards: [][]string{{addresses[1], addresses[2], addresses[0]}}}
+		return c.store()
+	})
+	tr.advance(50)
+	c.network.block(func(from, _ string) bool { return from == servers[0].host() })
+	tr.advance(50)
+	servers[1].stop()
+	tr.advance(50)
+	c.network.block(nil)
+	tr.verify()
+}
+
+func TestPostgresServerThatStallsWithTheLock(t *testing.T) {
+	t.Parallel()
+	for name, marker := range map[string]string{"between messages": "restarts", "within a message": "the end"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			primary, c := startPostgres(t), newCluster(t)
+			release := make(chan struct{})
+			var stalled atomic.Bool
+			address := proxy(t, clientHost, func() string { return primary.Address }, func(string) filter {
+				return func(piece []byte, isReply bool) bool {
+					if !isReply && bytes.Contains(piece, []byte(marker)) && !stalled.Swap(true) {
+						<-release
+					}
+					return true
+				}
+			})
+			defer close(release)
+			c.addShard(2, primary.URL(address))
+			// The proxy passes the first pieces of so large a value before it meets the end.
+			value := append(bytes.Repeat([]byte("restarts"), 50_000), "the end, the end"...)
+			swap(t, c.store(), kv.Write{Key: kv.Key{Space: "s", Name: "k"}, Value: value}, true)
+			if !stalled.Load() {
+				t.Error("no connection stalled")
+			}
+		})
+	}
+}
