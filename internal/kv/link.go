@@ -85,8 +85,7 @@ func (l *link) do(a *attempts, try func(*rpc.Conn) error) error {
 	for {
 		var err error
 		if conn := l.conn.Load(); conn == nil {
-			searched, problem := l.search()
-			err = a.wait(searched, maxPause, problem)
+			err = a.wait(l.search(), maxPause, l.lastProblem())
 		} else if err = try(conn); err == nil {
 			return nil
 		} else {
@@ -104,8 +103,8 @@ func (l *link) do(a *attempts, try func(*rpc.Conn) error) error {
 // search makes sure that the link has a connection or is looking for one. Every
 // server is asked at once, and answers when it can serve. So a silent one delays
 // nothing, a new leader is found as it is elected, and the connection to it is
-// open beforehand.
-func (l *link) search() (<-chan struct{}, error) {
+// open beforehand. The result is closed when the search ends.
+func (l *link) search() <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.searched == nil {
@@ -122,7 +121,13 @@ func (l *link) search() (<-chan struct{}, error) {
 			l.searched = nil
 		})
 	}
-	return l.searched, l.problem
+	return l.searched
+}
+
+func (l *link) lastProblem() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.problem
 }
 
 // await asks one server until it can serve or the search ends.

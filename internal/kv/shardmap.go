@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -122,6 +123,20 @@ func (m *Map) Validate() error {
 // Owner returns the shard that holds slot once m has settled.
 func (m *Map) Owner(slot int) int { return int(owners(len(m.Shards))[slot]) }
 
+// Spans returns, in order, the slots that a shard holds once m has settled.
+func (m *Map) Spans(shard int) (spans []Span) {
+	table := owners(len(m.Shards))[:]
+	for at := 0; ; {
+		skip := bytes.IndexByte(table[at:], byte(shard))
+		if skip < 0 {
+			return spans
+		}
+		from := at + skip
+		at = Slots - len(bytes.TrimLeft(table[from:], string(rune(shard))))
+		spans = append(spans, Span{from, at})
+	}
+}
+
 // Slot returns the slot of the records with the given name, in every space.
 // It is part of the stored format.
 func Slot(name string) int {
@@ -142,8 +157,9 @@ func owners(shards int) *[Slots]uint8 {
 	table := new([Slots]uint8)
 	for n := 2; n <= shards; n++ {
 		var kept [MaxShards]int
+		share := Slots / n
 		for slot, shard := range table {
-			if kept[shard]++; kept[shard] > Slots/n {
+			if kept[shard]++; kept[shard] > share {
 				table[slot] = uint8(n - 1)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -87,7 +88,7 @@ type server struct {
 func (s *server) host() string { return hostOf(s.config.Address) }
 
 func (s *server) start() {
-	s.config.Listener = listen(s.t, s.host())
+	s.config.Listener = must(net.Listen("tcp", s.host()+":0"))(s.t)
 	s.backend.Store(s.config.Listener.Addr().String())
 	ctx, cancel := context.WithCancel(context.Background())
 	ended, config := make(chan struct{}), s.config

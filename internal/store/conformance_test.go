@@ -97,7 +97,7 @@ func (s subject) testSwap(t *testing.T) {
 	wantRecord(t, swap(t, s, kv.Write{Key: key, If: first, Delete: true}, false), empty, "")
 	wantRecord(t, swap(t, s, kv.Write{Key: key, If: empty, Delete: true}, true), 0, "")
 	wantRecord(t, get(), 0, "")
-	if again := swap(t, s, kv.Write{Key: key, Always: true, If: 1}, true).Revision; !(0 < first && first < empty && empty < again) {
+	if again := swap(t, s, kv.Write{Key: key, Always: true, If: 1}, true).Revision; first == 0 || empty <= first || again <= empty {
 		t.Errorf("revisions %d, %d and %d do not rise", first, empty, again)
 	}
 

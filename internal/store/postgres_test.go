@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"github.com/placewell/placewell/internal/kv"
 )
 
@@ -120,28 +122,31 @@ func TestPostgresWithSeveralServersAtOnce(t *testing.T) {
 
 func TestPostgresServerThatStallsWithTheLock(t *testing.T) {
 	t.Parallel()
-	for name, marker := range map[string]string{"between messages": "restarts", "within a message": "the end"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			primary, c := startPostgres(t), newCluster(t)
-			release := make(chan struct{})
-			var stalled atomic.Bool
-			address := proxy(t, clientHost, func() string { return primary.Address }, func(string) filter {
-				return func(piece []byte, isReply bool) bool {
-					if !isReply && bytes.Contains(piece, []byte(marker)) && !stalled.Swap(true) {
-						<-release
-					}
-					return true
-				}
-			})
-			defer close(release)
-			c.addShard(2, primary.URL(address))
-			// The proxy passes the first pieces of so large a value before it meets the end.
-			value := append(bytes.Repeat([]byte("restarts"), 50_000), "the end, the end"...)
-			swap(t, c.store(), kv.Write{Key: kv.Key{Space: "s", Name: "k"}, Value: value}, true)
-			if !stalled.Load() {
-				t.Error("no connection stalled")
+	primary, c := startPostgres(t), newCluster(t)
+	marker, release := []byte("stall here"), make(chan struct{})
+	defer close(release)
+	var stalled atomic.Bool
+	address := proxy(t, clientHost, func() string { return primary.Address }, func(string) filter {
+		return func(piece []byte, isReply bool) bool {
+			if !isReply && bytes.Contains(piece, marker) && !stalled.Swap(true) {
+				<-release
 			}
-		})
+			return true
+		}
+	})
+	c.addShard(2, primary.URL(address))
+	swap(t, c.store(), kv.Write{Key: kv.Key{Space: "s", Name: "between messages"}, Value: marker}, true)
+	if !stalled.Load() {
+		t.Error("no connection stalled")
 	}
+
+	// A session that stops in the middle of a pipeline is not idle, and never times out.
+	conn := must(pgconn.Connect(t.Context(), primary.URL(primary.Address)))(t)
+	defer conn.Close(t.Context())
+	pipeline := conn.StartPipeline(t.Context())
+	pipeline.SendQueryParams("SELECT pg_advisory_xact_lock('placewell_rows'::regclass::oid::bigint)", nil, nil, nil, nil)
+	pipeline.SendFlushRequest()
+	check(t, pipeline.Flush())
+	must(must(pipeline.GetResults())(t).(*pgconn.ResultReader).Close())(t)
+	swap(t, c.store(), kv.Write{Key: kv.Key{Space: "s", Name: "within a pipeline"}}, true)
 }

@@ -30,7 +30,7 @@ func TestAddingShardsWhileServing(t *testing.T) {
 	go func() { died <- c.manager.Install(ctx, next) }()
 	c.serving(second)
 	die()
-	<-died
+	t.Log("the first manager ended with:", <-died)
 	installed := make(chan error, 1)
 	successor := c.client(pki.Manager)
 	go func() { installed <- successor.Install(t.Context(), next) }()

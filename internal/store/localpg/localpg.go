@@ -45,6 +45,9 @@ func New(settings ...string) (*Server, error) {
 		}
 		initdb = found[len(found)-1]
 	}
+	if initdb, err = filepath.EvalSymlinks(initdb); err != nil {
+		return nil, err
+	}
 	s := &Server{bin: filepath.Dir(initdb), password: rand.Text()}
 	return s, s.create(func() error {
 		secret := filepath.Join(s.dir, "password")

@@ -28,16 +28,9 @@ func (v *View) Giving() bool {
 func (b *Batch) Release(width int) kv.Load {
 	s := &b.settings
 	if s.leaving == (kv.Span{}) && b.Giving() {
-		goes := func(slot int) bool { return slot < kv.Slots && s.shards.Owner(slot) != s.index && s.owns(slot) }
-		var next kv.Span
-		for next.From < kv.Slots && !goes(next.From) {
-			next.From++
-		}
-		for next.To = next.From; next.To-next.From < width && goes(next.To); {
-			next.To++
-		}
-		if next.From < next.To {
-			s.leaving, s.owned = next, s.owned.with(next, false)
+		if surplus := s.owned.without(s.shards.Spans(s.index)...); len(surplus) > 0 {
+			s.leaving = kv.Span{From: surplus[0].From, To: min(surplus[0].To, surplus[0].From+width)}
+			s.owned = s.owned.without(s.leaving)
 			b.saveSettings()
 		}
 	}
@@ -102,7 +95,7 @@ func (b *Batch) Load(load kv.Load, today time.Time) (kv.Status, error) {
 		}
 	}
 	if g := load.Grant; g.From < g.To && s.awaits(g.From) {
-		s.owned, s.floor = s.owned.with(g, true), max(s.floor, load.Floor)
+		s.owned, s.floor = s.owned.with(g), max(s.floor, load.Floor)
 		b.head.revision = max(b.head.revision, load.Revision)
 		b.saveSettings()
 	}

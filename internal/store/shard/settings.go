@@ -60,10 +60,7 @@ func (s *settings) parse(b []byte) (err error) {
 
 func (b *Batch) saveSettings() {
 	s := &b.settings
-	s.settled = s.shards != nil && s.leaving == kv.Span{}
-	for slot := 0; s.settled && slot < kv.Slots; slot++ {
-		s.settled = s.owns(slot) == (s.shards.Owner(slot) == s.index)
-	}
+	s.settled = s.shards != nil && s.leaving == kv.Span{} && slices.Equal(s.owned, s.shards.Spans(s.index))
 	b.set(settingsKey, s.append(nil))
 }
 
@@ -83,12 +80,12 @@ func (b *Batch) Configure(want kv.Settings) error {
 		switch n := len(want.Map.Shards); {
 		case want.Index < 0 || want.Index >= n:
 			return fmt.Errorf("%w: it has no shard %d", kv.ErrBadMap, want.Index)
-		case s.shards == nil && !(want.Map.Moving && want.Index == n-1):
+		case s.shards == nil && (!want.Map.Moving || want.Index != n-1):
 			return fmt.Errorf("%w: shard %d is empty, though it is not new", kv.ErrBadMap, want.Index)
 		case s.shards == nil:
 			s.shards, s.index = want.Map, want.Index
 			if n == 1 {
-				s.owned = spans{{From: 0, To: kv.Slots}}
+				s.owned = everySlot
 			}
 		case want.Index != s.index:
 			return fmt.Errorf("%w: its shard %d is shard %d", kv.ErrBadMap, want.Index, s.index)
@@ -119,16 +116,21 @@ func (set spans) find(slot int) int {
 	return at
 }
 
-// with returns the set with the slots of change put in or taken out.
-func (set spans) with(change kv.Span, in bool) (result spans) {
-	for slot := range kv.Slots {
-		switch last := len(result) - 1; {
-		case change.Has(slot) && !in, !change.Has(slot) && set.find(slot) < 0:
-		case last >= 0 && result[last].To == slot:
-			result[last].To++
-		default:
-			result = append(result, kv.Span{From: slot, To: slot + 1})
+// without returns the set less some slots.
+func (set spans) without(gone ...kv.Span) spans {
+	for _, g := range gone {
+		var rest spans
+		for _, s := range set {
+			rest = append(rest, kv.Span{From: s.From, To: min(s.To, g.From)}, kv.Span{From: max(s.From, g.To), To: s.To})
 		}
+		set = slices.DeleteFunc(rest, func(s kv.Span) bool { return s.From >= s.To })
 	}
-	return result
+	return set
 }
+
+// with returns the set and some more slots.
+func (set spans) with(more kv.Span) spans {
+	return everySlot.without(everySlot.without(set...).without(more)...)
+}
+
+var everySlot = spans{{From: 0, To: kv.Slots}}

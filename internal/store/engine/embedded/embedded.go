@@ -50,8 +50,12 @@ type Engine struct {
 	clock  uint64 // names this process's clock
 
 	places    chan struct{} // holds a value for each transaction under way
-	pending   []*proposal   // oldest first; belongs to the running transaction
 	fullUntil atomic.Int64  // a clock.Time
+
+	// These belong to the running transaction.
+	pending       []*proposal // oldest first
+	status        replica.Status
+	statusChanged <-chan struct{}
 
 	open   sync.RWMutex // held for reading while the state is being read
 	closed bool
@@ -67,7 +71,9 @@ func Open(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Engine{config: config, group: group, clock: rand.Uint64(), places: make(chan struct{}, depth)}, nil
+	e := &Engine{config: config, group: group, clock: rand.Uint64(), places: make(chan struct{}, depth)}
+	e.status, e.statusChanged = group.Status()
+	return e, nil
 }
 
 // Describe implements engine.Engine.

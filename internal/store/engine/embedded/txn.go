@@ -48,8 +48,13 @@ func (e *Engine) Begin(ctx context.Context) (engine.Txn, error) {
 }
 
 func (e *Engine) begin(ctx context.Context) (*txn, error) {
-	if status, _ := e.group.Status(); !status.Leading {
-		return nil, outcome.Refused("%w", &replica.NotLeader{Leader: status.Leader})
+	select {
+	case <-e.statusChanged:
+		e.status, e.statusChanged = e.group.Status()
+	default:
+	}
+	if !e.status.Leading {
+		return nil, outcome.Refused("%w", &replica.NotLeader{Leader: e.status.Leader})
 	}
 	// Proposals are dropped before the state is opened, so that it shows them.
 	for i, p := range slices.Backward(e.pending) {
@@ -95,19 +100,21 @@ func (t *txn) Commit(changes engine.Changes, done func(error)) {
 	t.close()
 	e := t.engine
 	p := &proposal{rows: changes.Rows, stamp: field.AppendUints(nil, rand.Uint64(), rand.Uint64())}
-	e.pending = append(e.pending, p)
-	propose := e.group.Propose
-	if t.full {
-		propose = e.group.Reclaim
-	}
 	encoded := (&command{base: t.base, stamp: p.stamp, Changes: changes}).encode()
-	go func() {
-		result, err := propose(t.ctx, encoded)
-		if rejected, ok := result.(error); ok {
-			err = rejected
-		}
+	submitted, err := e.group.Submit(replica.Proposal{Command: encoded, Reclaims: t.full})
+	if err != nil {
 		if errors.Is(err, replica.ErrDiskFull) {
 			e.fullUntil.Store(int64(clock.Now().Add(fullFor)))
+		}
+		<-e.places
+		done(err)
+		return
+	}
+	e.pending = append(e.pending, p)
+	go func() {
+		result, err := submitted.Wait(t.ctx)
+		if rejected, ok := result.(error); ok {
+			err = rejected
 		}
 		p.applied.Store(err == nil)
 		p.failed.Store(err != nil)

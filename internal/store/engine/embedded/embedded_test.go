@@ -1,0 +1,108 @@
+package embedded
+
+import (
+	"errors"
+	"maps"
+	"net"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/store/engine"
+)
+
+func check(t rapid.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func openAlone(t *testing.T) *Engine {
+	authority, err := pki.NewAuthority()
+	check(t, err)
+	credential, err := authority.Issue(pki.Store, "alone")
+	check(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	address, server := listener.Addr().String(), &rpc.Server{Credential: credential}
+	e, err := Open(Config{Dir: t.TempDir(), Address: address, Replicas: []string{address}, Dialer: &rpc.Dialer{Credential: credential}, Server: server})
+	check(t, err)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { check(t, errors.Join(e.Close(), server.Close())) })
+	check(t, e.Found(t.Context()))
+	_, err = e.Await(t.Context())
+	check(t, err)
+	return e
+}
+
+// Each transaction begins while the last is still being committed.
+func TestATransactionSeesAllBeforeIt(t *testing.T) {
+	e, model := openAlone(t), map[string][]byte{}
+	keys := []string{"a", "b", "c", "d", "e", "f"}
+	rapid.Check(t, func(rt *rapid.T) {
+		for range 4 {
+			txn, err := e.Begin(t.Context())
+			check(rt, err)
+			from, to, limit := rapid.SampledFrom(keys).Draw(rt, "from"), rapid.SampledFrom(keys).Draw(rt, "to"), rapid.IntRange(1, 6).Draw(rt, "limit")
+			rows, rangeErr := txn.Range(from, to, limit, 100)
+			values, getErr := txn.Get(keys)
+			before := maps.Clone(model)
+			var changes engine.Changes
+			for _, key := range keys {
+				if n := rapid.IntRange(-9, 9).Draw(rt, key); n%2 == 0 {
+					if model[key] = []byte{byte(n)}; n <= 0 {
+						model[key] = nil
+					}
+					changes.Rows = append(changes.Rows, engine.Row{Key: key, Value: model[key]})
+				}
+			}
+			txn.Commit(changes, func(err error) {
+				if err != nil && t.Context().Err() == nil {
+					t.Error(err)
+				}
+			})
+
+			check(rt, errors.Join(rangeErr, getErr))
+			var want []engine.Row
+			for i, key := range keys {
+				if !slices.Equal(values[i], before[key]) {
+					rt.Fatalf("%s is %v, want %v", key, values[i], before[key])
+				}
+				if before[key] != nil && from <= key && key < to && len(want) < limit {
+					want = append(want, engine.Row{Key: key, Value: before[key]})
+				}
+			}
+			if !reflect.DeepEqual(rows, want) {
+				rt.Fatalf("the range has %v, want %v", rows, want)
+			}
+		}
+	})
+}
+
+func FuzzApply(f *testing.F) {
+	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	check(f, err)
+	defer db.Close()
+	first := command{stamp: []byte{1}, Changes: engine.Changes{Rows: []engine.Row{{Key: "a", Value: []byte{1}}, {Key: "b"}}, DropFrom: "c", DropTo: "d"}}
+	f.Add(first.encode())
+	f.Add((&command{base: []byte{1}, stamp: []byte{2}}).encode())
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		state := db.NewIndexedBatch()
+		defer state.Close()
+		_, err := machine{}.Apply(state, 1, first.encode())
+		check(t, err)
+		before := state.Count()
+		if result, err := (machine{}).Apply(state, 2, encoded); err == nil && (result != nil) != (state.Count() == before) {
+			t.Errorf("the result is %v after %d changes", result, state.Count()-before)
+		} else if slices.Equal(encoded, first.encode()) && result == nil {
+			t.Error("a command was applied to another state than its own")
+		}
+	})
+}

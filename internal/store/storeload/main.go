@@ -1,0 +1,109 @@
+// Storeload measures one shard, whose servers it runs as processes on loopback,
+// with TLS and fsync. The load is open: latency counts from when an operation was
+// due, so a slow shard cannot hide by slowing its clients.
+//
+//	go run ./internal/store/storeload -rate 50000 -duration 10m -cpus 0-3
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+)
+
+type options struct {
+	workload, engine, fault, cpus, profile string
+	rate, clients, size                    int
+	duration, every, trim, keep            time.Duration
+	fair                                   bool
+}
+
+func main() {
+	var o options
+	flag.StringVar(&o.workload, "workload", "ledger", "ledger (a claim, then its answer), insert, overwrite, read, or hot (each client swaps one key, as fast as it can)")
+	flag.StringVar(&o.engine, "engine", "embedded", "embedded (three replicas) or postgres (two servers, a primary and a synchronous standby)")
+	flag.StringVar(&o.fault, "fault", "", "kill or pause the serving server half-way")
+	flag.StringVar(&o.cpus, "cpus", "", "CPUs for the whole shard, as for taskset")
+	flag.StringVar(&o.profile, "profile", "", "directory for the servers' CPU profiles")
+	flag.IntVar(&o.rate, "rate", 50000, "operations a second")
+	flag.IntVar(&o.clients, "clients", 16, "clients, each with its own connections")
+	flag.IntVar(&o.size, "size", 200, "bytes in a value")
+	flag.DurationVar(&o.duration, "duration", 30*time.Second, "length of the run")
+	flag.DurationVar(&o.every, "every", 5*time.Second, "interval between reports")
+	flag.DurationVar(&o.trim, "trim", time.Minute, "how long the ledger keeps an answer")
+	flag.DurationVar(&o.keep, "keep", 5*time.Minute, "how long the ledger keeps a key")
+	flag.BoolVar(&o.fair, "fair", true, "take turns on the hot key")
+	flag.Parse()
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	var err error
+	if os.Getenv(serverEnv) != "" {
+		err = serve(ctx)
+	} else {
+		err = measure(ctx, o)
+	}
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "storeload:", err)
+		os.Exit(1)
+	}
+}
+
+func measure(ctx context.Context, o options) (err error) {
+	if o.rate < 1 || o.clients < 1 || o.size < 1 || o.every <= 0 {
+		return errors.New("-rate, -clients, -size and -every must be positive")
+	}
+	signals := map[string]syscall.Signal{"": 0, "kill": syscall.SIGKILL, "pause": syscall.SIGSTOP}
+	fault, known := signals[o.fault]
+	if !known {
+		return fmt.Errorf("there is no fault %q", o.fault)
+	}
+	s := new(shard)
+	defer func() { err = errors.Join(err, s.close()) }()
+	if err := s.start(ctx, o); err != nil {
+		return err
+	}
+	l := &load{options: o}
+	for range o.clients {
+		client, err := s.client()
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		l.stores = append(l.stores, client)
+	}
+	if fault != 0 {
+		defer time.AfterFunc(o.duration/2, func() { s.signalServing(ctx, fault) }).Stop()
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- l.run(ctx) }()
+
+	fmt.Println("    time      ops/s   p50 ms   p99 ms p99.9 ms   max ms errors  cores µs CPU/op max RSS MiB disk MiB")
+	first := s.usage()
+	var total histogram
+	for last, tick := first, time.Tick(o.every); ; {
+		select {
+		case <-tick:
+			h, now := l.drain(), s.usage()
+			total.add(h)
+			report(now.at.Sub(first.at).Round(time.Second).String(), h, last, now)
+			last = now
+		case err := <-ended:
+			total.add(l.drain())
+			report("all", &total, first, s.usage())
+			return err
+		}
+	}
+}
+
+func report(label string, h *histogram, from, to usage) {
+	seconds, cpu := to.at.Sub(from.at).Seconds(), (to.cpu - from.cpu).Seconds()
+	fmt.Printf("%8s %10.0f %8.1f %8.1f %8.1f %8.1f %6d %6.2f %9.1f %11d %8d\n", label, float64(h.count)/seconds,
+		h.quantile(.5), h.quantile(.99), h.quantile(.999), h.quantile(1), h.errors,
+		cpu/seconds, cpu*1e6/float64(h.count), to.resident>>20, to.disk>>20)
+}

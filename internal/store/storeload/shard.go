@@ -1,0 +1,202 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime/pprof"
+	"syscall"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/store"
+	"github.com/placewell/placewell/internal/store/localpg"
+)
+
+// serverEnv makes the program a server. It reads its orders from standard input,
+// and inherits its listener.
+const serverEnv = "STORELOAD_SERVER"
+
+type orders struct {
+	Credential                      []byte
+	Address, Dir, Postgres, Profile string
+	Replicas                        []string
+}
+
+func serve(ctx context.Context) error {
+	var o orders
+	if err := json.NewDecoder(os.Stdin).Decode(&o); err != nil {
+		return err
+	}
+	credential, err := pki.Decode(o.Credential)
+	if err != nil {
+		return err
+	}
+	listener, err := net.FileListener(os.NewFile(3, "listener"))
+	if err != nil {
+		return err
+	}
+	if o.Profile != "" {
+		out, err := os.Create(filepath.Join(o.Profile, filepath.Base(o.Dir)+".pprof"))
+		if err != nil {
+			return err
+		}
+		defer out.Close()
+		if err := pprof.StartCPUProfile(out); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
+	return store.Run(ctx, store.Config{
+		Listener: listener, Credential: credential, Dialer: &rpc.Dialer{Credential: credential},
+		Address: o.Address, Dir: o.Dir, Replicas: o.Replicas, Postgres: o.Postgres,
+		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
+	})
+}
+
+// A shard is the processes under test.
+type shard struct {
+	dir       string
+	dialer    *rpc.Dialer
+	shards    *kv.Map
+	servers   []*exec.Cmd
+	databases []*localpg.Server
+}
+
+func (s *shard) start(ctx context.Context, o options) (err error) {
+	if s.dir, err = os.MkdirTemp("", "storeload-"); err != nil {
+		return err
+	}
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return err
+	}
+	credential, err := authority.Issue(pki.Store, "storeload")
+	if err != nil {
+		return err
+	}
+	s.dialer = &rpc.Dialer{Credential: credential}
+	each, count := orders{Credential: credential.Encode(), Profile: o.profile}, 3
+	if o.engine == "postgres" {
+		if err := s.startDatabases(o.cpus); err != nil {
+			return err
+		}
+		each.Postgres, count = s.databases[0].URL(s.databases[0].Address), 2
+	} else if o.engine != "embedded" {
+		return fmt.Errorf("there is no engine %q", o.engine)
+	}
+	var listeners []*net.TCPListener
+	var addresses []string
+	for range count {
+		listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		listeners, addresses = append(listeners, listener), append(addresses, listener.Addr().String())
+	}
+	if each.Postgres == "" {
+		each.Replicas = addresses
+	}
+	for i, listener := range listeners {
+		each.Address, each.Dir = addresses[i], filepath.Join(s.dir, fmt.Sprint("server", i))
+		if err := s.startServer(each, listener, o.cpus); err != nil {
+			return err
+		}
+	}
+	if s.shards, err = s.shards.Add(addresses); err != nil {
+		return err
+	}
+	manager := kv.NewClient(s.dialer, rand.Uint64())
+	defer manager.Close()
+	return manager.Install(ctx, s.shards)
+}
+
+func (s *shard) startServer(o orders, listener *net.TCPListener, cpus string) error {
+	self, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	socket, err := listener.File()
+	if err != nil {
+		return err
+	}
+	defer socket.Close()
+	cmd := exec.Command(self)
+	if cpus != "" {
+		cmd = exec.Command("taskset", "--cpu-list", cpus, self)
+	}
+	encoded, _ := json.Marshal(o) // Strings and bytes always encode.
+	cmd.Stdin, cmd.Stderr, cmd.ExtraFiles = bytes.NewReader(encoded), os.Stderr, []*os.File{socket}
+	cmd.Env, cmd.SysProcAttr = append(os.Environ(), serverEnv+"=1"), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	s.servers = append(s.servers, cmd)
+	return nil
+}
+
+func (s *shard) startDatabases(cpus string) error {
+	primary, err := localpg.New("shared_buffers = 1GB", "max_wal_size = 4GB")
+	if err != nil {
+		return err
+	}
+	s.databases = append(s.databases, primary)
+	standby, err := primary.NewStandby()
+	if err != nil {
+		return err
+	}
+	s.databases = append(s.databases, standby)
+	for _, pid := range s.processes() {
+		if cpus != "" {
+			// A backend may have exited since it was listed.
+			_ = exec.Command("taskset", "--pid", "--cpu-list", cpus, pid).Run()
+		}
+	}
+	return nil
+}
+
+// client returns a client that has found the serving server.
+func (s *shard) client() (*kv.Client, error) {
+	client := kv.NewClient(s.dialer, rand.Uint64())
+	client.SetMap(s.shards)
+	_, err := client.Get(context.Background(), common())
+	return client, err
+}
+
+func (s *shard) signalServing(ctx context.Context, signal syscall.Signal) {
+	pool := rpc.NewPool(s.dialer, rpc.Target{Role: pki.Store, Service: kv.Service})
+	defer pool.Close()
+	for i, address := range s.shards.Shards[0] {
+		if conn, err := pool.Get(ctx, address); err == nil {
+			if _, err = kv.OpAwait.Call(ctx, conn, struct{}{}); err == nil && s.servers[i].Process.Signal(signal) == nil {
+				fmt.Printf("server %d: %v\n", i, signal)
+				return
+			}
+		}
+	}
+	fmt.Println("no fault: no server was serving")
+}
+
+func (s *shard) close() (err error) {
+	for _, cmd := range s.servers {
+		// A server may have been killed or paused on purpose.
+		_, _ = cmd.Process.Signal(syscall.SIGCONT), cmd.Process.Signal(syscall.SIGTERM)
+	}
+	for _, cmd := range s.servers {
+		_ = cmd.Wait()
+	}
+	for _, database := range s.databases {
+		err = errors.Join(err, database.Close())
+	}
+	return errors.Join(err, os.RemoveAll(s.dir))
+}

@@ -1,0 +1,106 @@
+package store
+
+import (
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/placewell/placewell/internal/kv"
+)
+
+// contended is one key behind turns, whose batches take a millisecond.
+type contended struct {
+	turns
+	writes queue
+}
+
+func newContended() *contended {
+	c := &contended{writes: make(queue, 100)}
+	c.turns = turns{submit: c.writes.add, lines: map[kv.Key]*line{}}
+	go func() {
+		var revision uint64
+		for first := range c.writes {
+			if first == nil {
+				return
+			}
+			time.Sleep(time.Microsecond)
+			batch := c.writes.take([]*job{first})
+			time.Sleep(time.Millisecond)
+			for _, j := range batch {
+				if j.answer.Status = kv.Lost; j.request.If == revision {
+					j.answer.Status, revision = kv.OK, revision+1
+				}
+				j.answer.Revision = revision
+			}
+			endAll(batch, nil)
+		}
+	}()
+	return c
+}
+
+func (c *contended) swap(client, revision uint64) kv.Answer {
+	j := &job{request: kv.Request{Ticket: kv.Ticket{Client: client}, Write: kv.Write{If: revision}}, done: make(chan struct{}, 1)}
+	c.add(j)
+	<-j.done
+	return j.answer
+}
+
+func (c *contended) stop(t *testing.T) {
+	time.Sleep(2 * turnLength)
+	c.writes <- nil
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.lines) > 0 {
+		t.Errorf("a line remains: %+v", c.lines[kv.Key{}])
+	}
+}
+
+func TestFarAndNearWritersTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, end := newContended(), time.Now().Add(2*time.Second)
+		trips := []time.Duration{10 * time.Microsecond, 300 * time.Microsecond, 2 * time.Millisecond, 9 * time.Millisecond}
+		const round = 18 * time.Millisecond // a trip and a batch for each, and a batch under way
+		wins := make([]int, len(trips))
+		var clients sync.WaitGroup
+		for id, trip := range trips {
+			clients.Go(func() {
+				var answer kv.Answer
+				for losses, since := 0, time.Now(); time.Now().Before(end); {
+					time.Sleep(trip)
+					if answer, losses = c.swap(uint64(id), answer.Revision), losses+1; answer.Status == kv.OK {
+						if waited := time.Since(since); waited > round+trip && wins[id] > 0 {
+							t.Errorf("client %d waited %v", id, waited)
+						}
+						wins[id], losses, since = wins[id]+1, 0, time.Now()
+					} else if losses > 1 && wins[id] > 0 {
+						t.Errorf("client %d lost %d times in a row", id, losses)
+					}
+				}
+			})
+		}
+		clients.Wait()
+		if c.stop(t); slices.Min(wins) < 50 {
+			t.Errorf("the clients won %v times", wins)
+		}
+	})
+}
+
+func TestATurnLapses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, start := newContended(), time.Now()
+		for revision := range uint64(3) {
+			c.swap(1, revision)
+		}
+		if took := time.Since(start); took > 4*time.Millisecond {
+			t.Errorf("three writes without a rival took %v", took)
+		}
+		c.swap(2, 0) // It loses, and never comes back.
+		start = time.Now()
+		if answer, took := c.swap(1, 3), time.Since(start); answer.Status != kv.OK || took < turnLength || took > turnLength+2*time.Millisecond {
+			t.Errorf("got %+v after %v", answer, took)
+		}
+		c.stop(t)
+	})
+}
