@@ -20,7 +20,7 @@ const (
 	raceOneIn    = 20
 	replayOneIn  = 20
 	replayWithin = 15 * time.Second
-	hopEvery     = 2 * time.Millisecond
+	hopEvery     = 10 * time.Millisecond
 )
 
 // Traffic is one client host's part of a workload's traffic.

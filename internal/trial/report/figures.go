@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"iter"
 	"math"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/placewell/placewell/internal/trial/check"
@@ -147,7 +149,23 @@ func (x run) rollout(c history.Rollout) Rollout {
 	return r
 }
 
-// faults blames each failure on the latest fault that can have caused it.
+// culprit is the likeliest cause of a failure, or -1: the latest fault in force
+// when it was due, or the first that struck in its life, or the latest before it.
+func culprit(faults []history.Fault, failure check.Failure) int {
+	for i, f := range slices.Backward(faults) {
+		if f.Start <= failure.Due && failure.Due <= f.End {
+			return i
+		}
+	}
+	next := sort.Search(len(faults), func(i int) bool { return faults[i].Start > failure.Due })
+	for _, i := range []int{next, next - 1} {
+		if i >= 0 && i < len(faults) && check.Overlaps(faults[i], failure.Due, failure.Ended) {
+			return i
+		}
+	}
+	return -1
+}
+
 func (x run) faults() []Fault {
 	all, faults := x.timeline.Faults, []Fault{}
 	for i, f := range all {
@@ -161,12 +179,9 @@ func (x run) faults() []Fault {
 		})
 	}
 	for _, failure := range x.Failures {
-		for i := len(all) - 1; i >= 0; i-- {
-			if check.Overlaps(all[i], failure.Due, failure.Ended) {
-				faults[i].NotDone++
-				faults[i].LastNotDone = max(faults[i].LastNotDone, seconds(failure.Due-all[i].Start))
-				break
-			}
+		if i := culprit(all, failure); i >= 0 {
+			faults[i].NotDone++
+			faults[i].LastNotDone = max(faults[i].LastNotDone, seconds(failure.Due-all[i].Start))
 		}
 	}
 	return faults

@@ -1,0 +1,72 @@
+package fault
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/trial/workload"
+)
+
+// unstarted returns the injector of a cluster that has no processes.
+func unstarted(t *testing.T) *Injector {
+	members := func(kind string, n int) (list []*local.Member) {
+		for i := range n {
+			list = append(list, &local.Member{Name: fmt.Sprint(kind, i), Gateway: fmt.Sprint("g", i)})
+		}
+		return list
+	}
+	in := &Injector{
+		Workload: &workload.Workload{Machine: workload.Machine{ModuleMemoryMiB: 1}, Modules: []*workload.Module{{MemoryMiB: 1.5}}},
+		Cluster:  &local.Cluster{Managers: members("manager", 5), Shards: [][]*local.Member{members("store", 3)}, Machines: members("machine", 2)},
+		origin:   time.Now(),
+	}
+	if err := in.Prepare(); err != nil {
+		t.Fatal(err)
+	}
+	return in
+}
+
+func TestEveryMachineIsCutOffWhileTheManagersHaveNoMajority(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := unstarted(t)
+		for _, step := range []func(){
+			func() { in.change(in.Cluster.Managers[:2], func(s *state) { s.down++ }) },
+			func() { in.change(in.Cluster.Machines[:1], func(s *state) { s.cut++ }) },
+			func() { in.change(in.Cluster.Managers[2:3], func(s *state) { s.paused++ }) },
+			func() { in.change(in.Cluster.Managers[:1], func(s *state) { s.down-- }) },
+			func() { in.change(in.Cluster.Machines[:1], func(s *state) { s.cut-- }) },
+		} {
+			time.Sleep(time.Second)
+			step()
+		}
+		if got, want := fmt.Sprint(in.cutOffs, in.beyond), "[{g0 0 2s 5s} {g1 0 3s 4s}]"; got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	})
+}
+
+func TestOnlyLastingLossesExcuseRecovery(t *testing.T) {
+	lose, restart := func(s *state) { s.down, s.lost = 1, true }, func(s *state) { s.down = 1 }
+	for want, strike := range map[string]func(*Injector, *local.Cluster){
+		"": func(in *Injector, c *local.Cluster) {
+			in.change(c.Managers[:2], lose)
+			in.change(c.Shards[0], restart)
+			in.change(c.Machines, restart)
+		},
+		"manager0 lost its majority": func(in *Injector, c *local.Cluster) { in.change(c.Managers[:3], lose) },
+		"store0 has a dead replica": func(in *Injector, c *local.Cluster) {
+			in.change(c.Shards[0][:1], lose)
+			in.change(c.Shards[0][1:2], restart)
+		},
+		"do not fit": func(in *Injector, c *local.Cluster) { in.change(c.Machines[:1], lose) },
+	} {
+		in := unstarted(t)
+		if strike(in, in.Cluster); !strings.Contains(in.beyond, want) || want == "" && in.beyond != "" {
+			t.Errorf("got %q, want %q", in.beyond, want)
+		}
+	}
+}
