@@ -43,7 +43,7 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (relay.Result,
 	case end.lapsed || ctx.Err() != nil:
 		// The handler was cancelled, so what it wrote may be only a part.
 		return relay.Result{Outcome: relay.Unknown}, nil
-	case end.err == nil && !(end.unknown && w.status >= http.StatusInternalServerError):
+	case end.err == nil && (!end.unknown || w.status < http.StatusInternalServerError):
 		return relay.Result{Outcome: relay.Done}, nil
 	case end.unknown || errors.Is(end.err, outcome.ErrUnknown):
 		return relay.Result{Outcome: relay.Unknown}, nil

@@ -89,7 +89,7 @@ func TestOnlyModulesOfKnownSizeOpenTogether(t *testing.T) {
 			if time.Sleep(want - 1); len(h.Status().Running) == 3 {
 				t.Errorf("%v started in less than %v", slot, want)
 			}
-			time.Sleep(1)
+			time.Sleep(time.Nanosecond)
 			expect(t, h, []int{0, 1, 2}, nil)
 			if got := h.Status().Running[0].StartTime; got != time.Second {
 				t.Errorf("start time %v", got)

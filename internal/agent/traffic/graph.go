@@ -40,6 +40,8 @@ type Node struct {
 	edges list[link]
 
 	samples, cpu atomic.Int64
+	// metering counts its metered runs. Each holds a thread, however long it waits.
+	metering atomic.Int32
 }
 
 type link struct {
@@ -128,7 +130,7 @@ func (r *Route) node(method, module int) *Node {
 // Count counts a call, and reports whether it should be sampled.
 func (e *Edge) Count() bool {
 	at := e.sampleAt.Load()
-	return e.calls.Add(1) >= at && e.sampleAt.CompareAndSwap(at, math.MaxUint64)
+	return e.calls.Add(1) >= at && e.To.metering.Load() == 0 && e.sampleAt.CompareAndSwap(at, math.MaxUint64)
 }
 
 // CountRemote records that a counted call left the process.

@@ -23,6 +23,7 @@ type Meter struct {
 
 // Start begins to meter the calling goroutine, which must later call Stop.
 func (n *Node) Start() *Meter {
+	n.metering.Add(1)
 	m := &Meter{node: n}
 	m.resume()
 	return m
@@ -32,6 +33,7 @@ func (n *Node) Start() *Meter {
 func (m *Meter) Stop() {
 	m.pause()
 	m.node.sampleCPU(m.used)
+	m.node.metering.Add(-1)
 }
 
 // BeginCall notes that the run, on any goroutine, makes a call along e. Pass its

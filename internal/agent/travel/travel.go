@@ -147,7 +147,7 @@ func (l *link) Unwrap() []error {
 
 // Is reports whether the original was target, or said that it matched it.
 func (l *link) Is(target error) (is bool) {
-	switch target { //nolint:errorlint // errors.Is does the unwrapping
+	switch target {
 	case outcome.ErrRefused:
 		return false
 	case outcome.ErrRefusedWithin:

@@ -48,7 +48,7 @@ type loop struct{ next error }
 func (l *loop) Error() string { return "loop" }
 
 func samples() []error {
-	var nested error = io.EOF
+	nested := io.EOF
 	for i := range 100 {
 		nested = &coded{code: i, cause: nested}
 	}
