@@ -57,9 +57,9 @@ func BenchmarkCall(b *testing.B) {
 		wrap   func(context.Context) context.Context
 	}{
 		{"local", placewelltest.Together, func(ctx context.Context) context.Context { return ctx }},
-		{"local/value", placewelltest.Together, func(ctx context.Context) context.Context { return context.WithValue(ctx, key{}, 1) }},
-		{"local/metadata", placewelltest.Together, func(ctx context.Context) context.Context { return placewell.WithMetadata(ctx, "k", "v") }},
-		{"local/cancel", placewelltest.Together, func(ctx context.Context) context.Context {
+		{"value", placewelltest.Together, func(ctx context.Context) context.Context { return context.WithValue(ctx, key{}, 1) }},
+		{"metadata", placewelltest.Together, func(ctx context.Context) context.Context { return placewell.WithMetadata(ctx, "k", "v") }},
+		{"cancel", placewelltest.Together, func(ctx context.Context) context.Context {
 			ctx, cancel := context.WithCancel(ctx)
 			b.Cleanup(cancel)
 			return ctx

@@ -49,8 +49,10 @@ type Host struct {
 	mu      sync.Mutex
 	modules []module
 	order   []int // the wanted modules
-	gentle  bool
-	lives   sync.WaitGroup
+	// gentle is done once the process may be serving.
+	gentle context.Context
+	hurry  context.CancelFunc
+	lives  sync.WaitGroup
 	// scales is held while a module is measured, and shared while one is closed.
 	scales sync.RWMutex
 }
@@ -83,7 +85,9 @@ type module struct {
 // New returns a host that runs nothing.
 func New(config Config) *Host {
 	n := len(config.Modules)
-	return &Host{config: config, serving: make([]atomic.Pointer[Replica], n), modules: make([]module, n)}
+	h := &Host{config: config, serving: make([]atomic.Pointer[Replica], n), modules: make([]module, n)}
+	h.gentle, h.hurry = context.WithCancel(context.Background())
+	return h
 }
 
 // Replica returns the replica of a module that takes calls, or nil.
@@ -97,11 +101,14 @@ func (h *Host) Ending(module int) context.Context {
 	return cmp.Or(h.modules[module].ending, context.Background())
 }
 
-// Want makes the host run the slot's modules, and no others. While gentle, it
-// opens them only with CPU that nothing else on the machine wants.
+// Want makes the host run the slot's modules, and no others. Until gentle has
+// once been false, it opens them with CPU that nothing else on the machine wants.
 func (h *Host) Want(slot control.Slot, gentle bool) {
+	if !gentle {
+		h.hurry()
+	}
 	h.change(func() {
-		h.order, h.gentle = nil, gentle
+		h.order = nil
 		for i, index := range slot.Modules {
 			if index < 0 || index >= len(h.modules) {
 				continue
@@ -184,10 +191,10 @@ func (h *Host) start(index int) {
 	m := &h.modules[index]
 	wanted, dismiss := context.WithCancel(context.Background())
 	m.phase, m.dismiss = opening, dismiss
-	measure, gentle := m.measuring, h.gentle
+	measure := m.measuring
 	h.lives.Go(func() {
 		defer dismiss()
-		err := h.live(wanted, index, measure, gentle)
+		err := h.live(wanted, index, measure)
 		debug.FreeOSMemory()
 		h.change(func() {
 			if err != nil && m.phase != stopping {
@@ -201,7 +208,7 @@ func (h *Host) start(index int) {
 
 // live runs one replica until it is no longer wanted. Once it has returned,
 // nothing here refers to the replica.
-func (h *Host) live(wanted context.Context, index int, measure, gentle bool) error {
+func (h *Host) live(wanted context.Context, index int, measure bool) error {
 	life, end := context.WithCancel(context.Background())
 	defer end()
 	r := newReplica(h.config.Draining)
@@ -210,7 +217,7 @@ func (h *Host) live(wanted context.Context, index int, measure, gentle bool) err
 	h.modules[index].ending = r.Ending
 	h.mu.Unlock()
 	abandon := context.AfterFunc(wanted, end)
-	cost, err := h.open(measure, gentle, func() error { return h.config.Open(life, index, r) })
+	cost, err := h.open(measure, h.gentle, func() error { return h.config.Open(life, index, r) })
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"math"
 	"runtime"
@@ -8,14 +9,18 @@ import (
 	"time"
 )
 
+// gentleFor bounds how long an open makes do with spare CPU. An old version that
+// leaves none must not keep its own fix from being deployed.
+const gentleFor = 20 * time.Second
+
 // cost is what starting a replica took.
 type cost struct {
 	memory int64
 	time   time.Duration
 }
 
-// open runs a module's open function on a goroutine of its own, and measures it.
-func (h *Host) open(measure, gentle bool, open func() error) (c cost, err error) {
+// open runs a module's open function, and measures it.
+func (h *Host) open(measure bool, gentle context.Context, open func() error) (c cost, err error) {
 	var before int64
 	if measure {
 		h.scales.Lock()
@@ -23,24 +28,41 @@ func (h *Host) open(measure, gentle bool, open func() error) (c cost, err error)
 		before = liveHeap()
 	}
 	began := time.Now()
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		if gentle {
-			// The thread is never unlocked, so it ends with the goroutine, and
-			// nothing that serves ever runs at its priority.
-			runtime.LockOSThread()
-			yieldCPU()
-		}
-		err = errors.New("its open function called runtime.Goexit")
-		err = open()
-	}()
-	<-done
+	err = runAside(gentle, open)
 	c.time = time.Since(began)
 	if measure && err == nil {
 		c.memory = max(liveHeap()-before, 1)
 	}
 	return c, err
+}
+
+// runAside runs open on a goroutine of its own, with only spare CPU while gentle lasts.
+func runAside(gentle context.Context, open func() error) (err error) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if gentle.Err() == nil {
+			// The thread is never unlocked, so it ends with the goroutine, and
+			// nothing that serves ever runs at its priority.
+			runtime.LockOSThread()
+			patient, hurry := context.WithTimeout(gentle, gentleFor)
+			restore, restored := make(chan func(), 1), make(chan struct{})
+			go func() {
+				defer close(restored)
+				<-patient.Done()
+				(<-restore)()
+			}()
+			restore <- yieldCPU()
+			defer func() {
+				hurry()
+				<-restored // the thread's id must not be used once it has ended
+			}()
+		}
+		err = errors.New("its open function called runtime.Goexit")
+		err = open()
+	}()
+	<-done
+	return err
 }
 
 // liveHeap returns the least of a few readings. The first collection only ages

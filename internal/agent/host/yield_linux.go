@@ -2,8 +2,15 @@ package host
 
 import "golang.org/x/sys/unix"
 
-// yieldCPU makes the calling thread run only when a core is otherwise idle.
-func yieldCPU() {
-	// A sandbox may forbid it, and then the module starts at full speed.
-	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0)
+// yieldCPU makes the calling thread run only when a core is otherwise idle, and
+// returns a function that undoes it. A sandbox may forbid the first, and the
+// second needs CAP_SYS_NICE or an RLIMIT_NICE of 20; either then does nothing.
+func yieldCPU() (restore func()) {
+	thread := unix.Gettid()
+	usual, err := unix.SchedGetAttr(thread, 0)
+	if err != nil {
+		return func() {}
+	}
+	_ = unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: usual.Nice}, 0)
+	return func() { _ = unix.SchedSetAttr(thread, usual, 0) }
 }

@@ -2,4 +2,4 @@
 
 package host
 
-func yieldCPU() {}
+func yieldCPU() (restore func()) { return func() {} }

@@ -1,0 +1,104 @@
+package traffic
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+)
+
+func newEdge() (*Graph, *Edge) {
+	g := New(&control.Program{Routes: make([]control.Route, 1), Methods: make([]control.Method, 2)})
+	return g, g.Route(0).HandlerEntry(0).To.Edge(1)
+}
+
+func TestEveryCallIsReportedOnce(t *testing.T) {
+	const callers, calls = 4, 10_000
+	g, e := newEdge()
+	var group sync.WaitGroup
+	for range callers {
+		group.Go(func() {
+			for range calls {
+				e.Count()
+			}
+		})
+	}
+	var total uint64
+	take := func() {
+		for _, edge := range g.Take(1).Edges {
+			total += edge.Calls
+		}
+	}
+	for range 100 {
+		take()
+	}
+	group.Wait()
+	if take(); total != callers*calls {
+		t.Errorf("reported %d calls", total)
+	}
+}
+
+func TestSamplesDoNotGrowWithTheLoad(t *testing.T) {
+	for _, calls := range []int{1, 10_000} {
+		g, e := newEdge()
+		samples := 0
+		for range 50 {
+			for range calls {
+				if e.Count() {
+					samples++
+				}
+			}
+			g.Take(1)
+		}
+		if samples != 50 {
+			t.Errorf("%d samples in 50 reports of %d calls", samples, calls)
+		}
+	}
+}
+
+func TestALongRunHoldsOneThread(t *testing.T) {
+	g, e := newEdge()
+	meter := e.To.Start()
+	if g.Take(1); e.Count() {
+		t.Error("a second run was sampled")
+	}
+	if meter.Stop(); !e.Count() {
+		t.Error("sampling did not resume")
+	}
+}
+
+func TestSizesFollowAChange(t *testing.T) {
+	var r ratio
+	for _, size := range []uint64{10, 1000} {
+		for range 1000 {
+			r.add(size)
+			r.scale(1)
+		}
+		if got := r.scale(1); got != size {
+			t.Errorf("got %d, want %d", got, size)
+		}
+	}
+}
+
+// BenchmarkMeter compares what the meter and a stopwatch say of the same work,
+// alone and followed by a wait.
+func BenchmarkMeter(b *testing.B) {
+	work := func() {
+		for x, steps := uint64(1), 20_000; steps > 0 && x != 0; steps-- {
+			x ^= x << 13
+			x ^= x >> 7
+		}
+	}
+	for name, run := range map[string]func(){"empty": func() {}, "work": work, "work+wait": func() { work(); time.Sleep(time.Millisecond) }} {
+		b.Run(name, func(b *testing.B) {
+			_, e := newEdge()
+			for b.Loop() {
+				meter := e.To.Start()
+				run()
+				meter.Stop()
+			}
+			b.ReportMetric(float64(e.To.cpu.Load())/float64(b.N), "metered-ns/op")
+		})
+	}
+}
