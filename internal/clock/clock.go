@@ -21,10 +21,7 @@ func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
 // Now returns the present instant. It is a system call; to test a deadline on a
 // hot path, use Before.
-func Now() Time {
-	var ts unix.Timespec
-	if err := unix.ClockGettime(sinceBoot, &ts); err != nil {
-		panic("clock: " + err.Error())
-	}
-	return Time(ts.Nano())
-}
+func Now() Time { return Time(system(sinceBoot)) }
+
+// ThreadCPU returns the CPU time that the calling thread has used.
+func ThreadCPU() time.Duration { return time.Duration(system(unix.CLOCK_THREAD_CPUTIME_ID)) }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/control"
 )
 
@@ -54,12 +55,6 @@ func TestMain(m *testing.M) {
 	}
 }
 
-func threadCPU() time.Duration {
-	var ts unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts)
-	return time.Duration(ts.Nano())
-}
-
 // BenchmarkPace measures blue's latency while green starts on the same core. Blue
 // gets a request every 2.4 ms, and each takes 1.5 ms of CPU.
 func BenchmarkPace(b *testing.B) {
@@ -90,7 +85,7 @@ func BenchmarkPace(b *testing.B) {
 					if wait := time.Until(due); wait > 0 {
 						_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(wait))), nil)
 					}
-					for began := threadCPU(); threadCPU()-began < work; {
+					for began := clock.ThreadCPU(); clock.ThreadCPU()-began < work; {
 					}
 					latencies = append(latencies, time.Since(due))
 				}

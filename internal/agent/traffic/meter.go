@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
+	"github.com/placewell/placewell/internal/clock"
 )
 
 // Meter watches one sampled run of a method. It locks the run's goroutine to a
@@ -63,17 +63,11 @@ func (m *Meter) EndCall(paused bool) {
 func (m *Meter) resume() {
 	runtime.LockOSThread()
 	m.thread.Store(threadID())
-	m.since = threadCPU()
+	m.since = clock.ThreadCPU()
 }
 
 func (m *Meter) pause() {
-	m.used += threadCPU() - m.since
+	m.used += clock.ThreadCPU() - m.since
 	m.thread.Store(0)
 	runtime.UnlockOSThread()
-}
-
-func threadCPU() time.Duration {
-	var ts unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &ts) // on failure, the sample is 0
-	return time.Duration(ts.Nano())
 }

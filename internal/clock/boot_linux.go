@@ -1,5 +1,0 @@
-package clock
-
-import "golang.org/x/sys/unix"
-
-const sinceBoot = unix.CLOCK_BOOTTIME
