@@ -133,6 +133,21 @@ func TestNothingIsWrittenUntilTheCutIsProven(t *testing.T) {
 	}
 }
 
+func TestAKeyedCallLeavesForTheKeysOwner(t *testing.T) {
+	var replicas int
+	open := func(context.Context) (int, error) { replicas++; return replicas, nil }
+	who := func(replica int, _ context.Context, _ []byte) (int, error) { return replica, nil }
+	m := placewell.Define("both", open, placewell.Bind(outer, who), placewell.BindKeyed(inner, who, func(key []byte) string { return string(key) }))
+	here, owner := start(t, kv.NewMemory(), m), start(t, kv.NewMemory(), m)
+	here.connect(owner)
+	here.run(stage(control.Alone), 0)
+	owner.run(stage(control.Alone), 0)
+	plain, _ := outer.Call(here.ctx, nil)
+	if keyed, err := inner.Call(here.ctx, []byte("k")); plain != 1 || keyed != 2 {
+		t.Errorf("a plain call ran in replica %d, and a keyed one in %d: %v", plain, keyed, err)
+	}
+}
+
 func TestWorkStopsWithTheLease(t *testing.T) {
 	var server *process
 	var afterwards []error

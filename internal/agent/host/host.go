@@ -2,9 +2,10 @@
 //
 // Each module that holds memory has one goroutine, which takes it through its
 // life: open, serve, drain, close, free. All state is under one lock, and
-// reconcile decides after every change what may start. Nothing opens until the
-// memory of stopping modules is free. A module whose size is not known opens
-// alone, since it is measured by the growth of the whole heap.
+// reconcile decides after every change what may start. A module whose size is not
+// known opens alone, since it is measured by the growth of the whole heap. A
+// stopping module holds up no other: it is reported as busy until its memory is
+// free, and the planner counts that memory.
 package host
 
 import (
@@ -168,7 +169,7 @@ func (h *Host) change(edit func()) {
 }
 
 func (h *Host) reconcile() {
-	if slices.ContainsFunc(h.modules, func(m module) bool { return m.measuring || m.phase == stopping }) {
+	if slices.ContainsFunc(h.modules, func(m module) bool { return m.measuring }) {
 		return
 	}
 	unmeasured := -1

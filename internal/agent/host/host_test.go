@@ -46,7 +46,7 @@ func expect(t *testing.T, h *Host, running, busy []int) {
 	}
 }
 
-func TestAModuleDrainsBeforeItClosesOrMakesRoom(t *testing.T) {
+func TestAModuleDrainsBeforeItCloses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var lives [3]context.Context
 		var closes atomic.Int32
@@ -62,7 +62,7 @@ func TestAModuleDrainsBeforeItClosesOrMakesRoom(t *testing.T) {
 		}
 
 		h.Want(sized(1), false)
-		expect(t, h, nil, []int{0})
+		expect(t, h, []int{1}, []int{0})
 		if r.Enter() || h.Replica(0) != nil || r.Ending.Err() == nil || closes.Load() > 0 || lives[0].Err() != nil {
 			t.Error("a draining replica must take no call, and stay whole for the one that it has")
 		}
