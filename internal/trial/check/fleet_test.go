@@ -1,0 +1,75 @@
+package check
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/workload"
+)
+
+// BenchmarkFleet checks what 30 hosts see of Larkspur's 250,000 requests/s in two
+// minutes, then merges and judges it. It takes several minutes.
+func BenchmarkFleet(b *testing.B) {
+	const hosts, perSecond, seconds = 30, 250_000 / 30, 120
+	w, err := workload.Load("../../../workloads/larkspur.json")
+	if err != nil {
+		b.Fatal(err)
+	}
+	for b.Loop() {
+		random, counts, all := rand.New(rand.NewPCG(1, 2)), map[Record]int64{}, NewEvidence()
+		var adding, merging time.Duration
+		var saved bytes.Buffer
+		for host := range hosts {
+			c := NewCollector(false, 0.002)
+			for n := range perSecond * seconds {
+				route := w.Routes[[]int{0, 0, 1, 1, 1, 1, 1, 2, 2, 3}[n%10]]
+				r := &history.Request{ID: fmt.Sprint("t-", host, "-", n), Route: route, Key: int64(math.Pow(1e6, random.Float64())) - 1}
+				r.Due = time.Duration(host*seconds)*s + time.Duration(n)*s/perSecond // hosts take turns, so that counts are in order
+				want := route.Expect("b1", r.Key, r.ID)
+				for i, op := range want.Counts {
+					if want.Counts[i].Count = 1; op.Key != r.ID {
+						record := Record{op.Table, op.Key}
+						counts[record] += map[string]int64{"add": 1}[op.Op]
+						want.Counts[i].Count = counts[record]
+					}
+				}
+				body, _ := json.Marshal(workload.Answer{Build: "b1", Digest: want.Digest, Counts: want.Counts})
+				r.Attempts = []history.Attempt{{
+					Gateway: strconv.Itoa(random.IntN(600)), Sent: r.Due, Ended: r.Due + time.Duration(random.ExpFloat64()*1e7),
+					Status: 200, Outcome: history.Done, Version: 1, Body: body,
+				}}
+				began := time.Now()
+				c.Add(r)
+				adding += time.Since(began)
+			}
+			if saved.Reset(); c.Finish(time.Millisecond, nil).Save(&saved) != nil {
+				b.Fatal("cannot save")
+			}
+			began := time.Now()
+			part, err := Load(bytes.NewReader(saved.Bytes()))
+			if err != nil {
+				b.Fatal(err)
+			}
+			all.Merge(part)
+			merging += time.Since(began)
+		}
+		began := time.Now()
+		if v := Judge(all, &history.Timeline{FirstVersion: 1}); v.Total() > 0 {
+			b.Fatal(v.Total(), " violations")
+		}
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
+		b.ReportMetric(float64(adding.Microseconds())/hosts/perSecond/seconds, "µs/request")
+		b.ReportMetric(float64(saved.Len())/(1<<20), "MiB/host")
+		b.ReportMetric((merging + time.Since(began)).Seconds(), "s-to-judge")
+		b.ReportMetric(float64(memory.Sys>>20), "MiB-memory")
+	}
+}
