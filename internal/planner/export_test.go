@@ -53,3 +53,12 @@ func (r *plainRentOrBuy) accepts(o offer, machines int, seconds float64) bool {
 	r.rent.recentMoves = 0
 	return r.rent.accepts(o, machines, seconds)
 }
+
+// ScaleEffort makes p's searches shorter or longer.
+func (p *Planner) ScaleEffort(by float64) { p.review.effort = by }
+
+// Seek searches for a better layout and prices the move to it.
+func (p *Planner) Seek() { p.seek(p.model(), p.wanted(), true) }
+
+// Moving reports whether a move is under way.
+func (p *Planner) Moving() bool { return p.journey.cause != none }

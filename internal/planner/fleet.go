@@ -62,7 +62,8 @@ func (p *Planner) readFleet(machines []Machine, controls Controls) bool {
 	p.controls = controls
 	p.controls.Apart = slices.Clone(controls.Apart)
 	p.controls.Lease = cmp.Or(controls.Lease, defaultLease)
-	if p.all == nil && p.placed {
+	if p.all == nil {
+		p.probedAt = p.now
 		p.expectEarlier()
 	}
 	for i := range machines {
@@ -112,7 +113,7 @@ func (p *Planner) readProcesses(m *machine, processes []control.ProcessStatus) (
 			if spec := &p.rules.Modules[running.Module]; p.unsized.Has(running.Module) || float64(running.Memory) > regrowth*float64(spec.Memory)+1 {
 				spec.Memory, spec.Start = max(running.Memory, 1), running.StartTime.Seconds()
 				p.unsized.Remove(running.Module)
-				resized = true
+				resized, p.probedAt = true, p.now
 			}
 		}
 		for _, busy := range processes[i].Busy {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/planner"
 	"github.com/placewell/placewell/internal/planner/layout"
 	"github.com/placewell/placewell/internal/planner/search"
 	"github.com/placewell/placewell/internal/planner/simulate"
@@ -31,6 +32,44 @@ func generate(t testing.TB, spec simulate.Spec) *workload.Workload {
 	return w
 }
 
+// quick is the part of the usual search effort that most tests take.
+const quick = 0.04
+
+// newCluster returns a cluster whose planner searches briefly.
+func newCluster(w *workload.Workload, machines int, seed uint64) *simulate.Cluster {
+	c := simulate.New(w, machines, seed)
+	c.Planner.ScaleEffort(quick)
+	return c
+}
+
+// replan gives c a new planner for the same release, as a new leader would.
+func replan(c *simulate.Cluster, from *planner.State) {
+	c.Planner = planner.New(c.Release, from)
+	c.Planner.ScaleEffort(quick)
+}
+
+// placement returns what each machine runs.
+func placement(c *simulate.Cluster) (modules [][]int) {
+	for _, m := range c.Machines {
+		modules = append(modules, m.Running())
+	}
+	return modules
+}
+
+// holders returns the machines that are up and run the named module.
+func holders(c *simulate.Cluster, name string) (machines []*simulate.Machine) {
+	for _, m := range c.Machines {
+		if !m.Down && slices.Contains(m.Running(), moduleIndex(c, name)) {
+			machines = append(machines, m)
+		}
+	}
+	return machines
+}
+
+func moduleIndex(c *simulate.Cluster, name string) int {
+	return slices.IndexFunc(c.Workload.Modules, func(m *workload.Module) bool { return m.Name == name })
+}
+
 // serve runs c until it is ready and then for d, and fails the test at its end if
 // any plan broke a rule.
 func serve(t testing.TB, c *simulate.Cluster, d time.Duration) *simulate.Cluster {
@@ -51,7 +90,7 @@ func serve(t testing.TB, c *simulate.Cluster, d time.Duration) *simulate.Cluster
 // instance measures w under its first layout, and returns the problem to solve.
 func instance(t testing.TB, w *workload.Workload, machines int) (*layout.Model, layout.Layout) {
 	t.Helper()
-	c := simulate.New(w, machines, 1)
+	c := newCluster(w, machines, 1)
 	c.Controls.Frozen = true
 	return serve(t, c, 10*time.Second).Planner.Instance()
 }

@@ -48,20 +48,6 @@ func (p *Planner) adopt(wants []layout.Set, why cause) {
 	p.review.forget()
 }
 
-// affordableShare returns the part of the fleet that may be out of service at
-// once, which is larger when the rest has CPU to spare.
-func (p *Planner) affordableShare() float64 {
-	const least, most, comfortable = 0.25, 0.5, 0.85
-	if !p.informed {
-		return most // a layout made blind is itself the main cause of load
-	}
-	var used, total float64
-	for _, m := range p.members {
-		used, total = used+m.usage, total+cores(m.info)
-	}
-	return min(max(1-used/total/comfortable, least), most)
-}
-
 func (p *Planner) servingReplicas() []int {
 	replicas := make([]int, len(p.rules.Modules))
 	for _, m := range p.present {
@@ -88,7 +74,7 @@ func (p *Planner) advance() {
 		j.progressAt = p.now
 		j.urgent = slices.Contains(p.servingReplicas(), 0) || len(p.members) < len(p.present)
 	}
-	pace := move.Pace{Live: p.live, Paused: p.paused(), Share: max(j.share, 0.25), Before: j.before, Elsewhere: elsewhere}
+	pace := move.Pace{Live: p.live, Paused: p.paused(), Share: max(j.share, 0.25), Before: j.before, Elsewhere: elsewhere, Strained: p.strained()}
 	result := move.Advance(&p.rules, movable(p.present), pace, p.now)
 	switch {
 	case !p.live || j.cause == initial:

@@ -62,7 +62,7 @@ func (p *Planner) placeFirst() {
 		p.admitJoiners()
 		start, p.problem = search.Repair(&p.rules, p.wanted(), p.random)
 	} else {
-		start, p.problem = search.Pack(&p.rules, p.random)
+		start, p.problem = search.Pack(&p.rules, p.entries(), p.random)
 		p.informed = false
 	}
 	if p.problem != nil {
@@ -74,11 +74,20 @@ func (p *Planner) placeFirst() {
 	}
 	model := p.model()
 	best := search.Improve(model, search.Goal{Current: start, ChangePrice: changePrice(model, start, firstHorizon), Effort: p.review.effort}, p.random)
+	model.Allowance = layout.Tolerable
 	if score := model.Score(start); !p.informed || score-model.Score(best) > minGain*model.RequestCPU() {
 		start = best
 	}
 	p.placed, p.informed, p.earlier = true, p.profile.Informed(), nil
 	p.adopt(move.Assign(&p.rules, movable(p.members), start), initial)
+}
+
+// entries returns the modules that serve routes.
+func (p *Planner) entries() (modules layout.Set) {
+	for _, route := range p.program.Routes {
+		modules.Add(route.Module)
+	}
+	return modules
 }
 
 // admitJoiners gives each member without a place its former one, as far as the

@@ -58,6 +58,10 @@ type Planner struct {
 	rules    layout.Rules
 	unsized  layout.Set
 	isolated layout.Set
+	// hints holds each module's size in the last version, or 0. probedAt is when
+	// the last module was measured.
+	hints    []int64
+	probedAt clock.Time
 	// earlier is the layout that another version or leader had, by machine.
 	earlier  map[string]layout.Set
 	restored []KindState
@@ -101,7 +105,7 @@ func New(release *control.Release, from *State) *Planner {
 			p.isolated.Add(m)
 		}
 	}
-	p.unsized = p.rules.Everything()
+	p.unsized, p.hints = p.rules.Everything(), make([]int64, len(p.rules.Modules))
 	if from != nil {
 		p.load(from)
 	}

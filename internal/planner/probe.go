@@ -2,17 +2,29 @@ package planner
 
 import (
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/placewell/placewell/internal/planner/layout"
 )
 
-// probeCopies is the most machines that measure one module, so that a slow or
-// stuck machine holds nothing up.
-const probeCopies = 3
+const (
+	// probeCopies is the most machines that measure one module, so that a slow or
+	// stuck machine holds nothing up.
+	probeCopies = 3
+	// growthRoom is how many times its earlier size must be free for a module to be
+	// measured beside others. A third of the machine must be free as well.
+	growthRoom = 4
+	// inPlacePatience is how long a module waits, after the last was measured, for a
+	// machine that is going to run it anyway.
+	inPlacePatience = 5 * time.Second
+)
 
 // probe gives each idle machine one module of unknown size. Nothing else runs
 // there meanwhile, so a module that fits a machine at all cannot overfill it.
-// Sizes from another version are not trusted: any module may have grown.
+//
+// Sizes from another version are only hints, since any module may have grown. They
+// let most modules be measured where they will stay, beside others.
 func (p *Planner) probe() {
 	p.problem = nil
 	copies := make([]int, len(p.rules.Modules))
@@ -36,8 +48,13 @@ func (p *Planner) probe() {
 		if !m.Want.And(p.unsized).Empty() {
 			continue
 		}
+		if own := p.nextInPlace(m, copies); own >= 0 {
+			m.Aim(m.Want.Or(layout.SetOf(own)))
+			copies[own]++
+			continue
+		}
 		next := p.nextProbe(m, copies)
-		if next < 0 {
+		if next < 0 || p.awaitsItsPlace(next, copies) {
 			continue
 		}
 		if m.Occupied.Empty() && m.Held.Empty() {
@@ -47,6 +64,35 @@ func (p *Planner) probe() {
 			m.Aim(layout.Set{})
 		}
 	}
+}
+
+// nextInPlace picks the largest module that m ran in the last version and has ample
+// room to measure, or returns -1.
+func (p *Planner) nextInPlace(m *machine, copies []int) int {
+	taken := m.Want.Or(m.Held).Or(m.Occupied)
+	free, next := m.Memory-p.rules.Memory(taken), -1
+	for module := range p.earlier[m.Name].And(p.mayProbe(m)).All() {
+		roomy := taken.Empty() || free >= max(growthRoom*p.hints[module], m.Memory/3)
+		if !roomy || copies[module] >= min(probeCopies, p.rules.Modules[module].Limit) {
+			continue
+		}
+		if next < 0 || copies[module] < copies[next] || copies[module] == copies[next] && p.hints[module] > p.hints[next] {
+			next = module
+		}
+	}
+	return next
+}
+
+// awaitsItsPlace reports whether a module is being measured, or soon may be, on a
+// machine that ran it in the last version.
+func (p *Planner) awaitsItsPlace(module int, copies []int) bool {
+	if p.hints[module] == 0 || p.now.Sub(p.probedAt) > inPlacePatience {
+		return false
+	}
+	return copies[module] > 0 || slices.ContainsFunc(p.members, func(m *machine) bool {
+		earlier := p.earlier[m.Name]
+		return earlier.Has(module) && !m.Want.And(p.unsized).Empty()
+	})
 }
 
 // probeAlone measures on a fleet of one, where all modules must fit together

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -52,7 +53,7 @@ func (p *Planner) lack() (reason string, complete bool) {
 	case len(p.present) == 0:
 		return "no machine is available", false
 	case !p.placed:
-		return p.pending(p.rules.Everything()), false
+		return cmp.Or(p.pending(p.rules.Everything()), "no legal placement has been found"), false
 	}
 	complete = p.problem == nil
 	for _, m := range p.members {

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
@@ -33,6 +34,8 @@ type review struct {
 	// provisional is set after the first regrouping, which went by costs measured
 	// under a poor layout. One more, settleTime after it, need not wait for its rent.
 	provisional bool
+	// deadEnds counts the searches in a row whose layout could not be reached.
+	deadEnds int
 
 	// What the last search saw, and when the next is due.
 	searchedAt clock.Time
@@ -49,6 +52,8 @@ type offer struct {
 	touches         layout.Set
 	// gain is the part of the fleet's CPU saved, and price is in machine-seconds.
 	gain, price float64
+	// overload is the part of requests that fail for lack of CPU meanwhile.
+	overload float64
 }
 
 // forget drops what a change to the fleet or the layout has made stale.
@@ -69,6 +74,8 @@ type rentOrBuy struct{ loss, recentMoves float64 }
 const (
 	// idleWhileChanging is the part of its work that a changing machine does not do.
 	idleWhileChanging = 0.4
+	// failureCost is how much faster the loss grows when every request is failing.
+	failureCost = 20
 	// Losses and moves fade over these times. A saving too small to pay for its move
 	// within about lossSeconds is never bought.
 	lossSeconds, moveMemorySeconds = 120, 300
@@ -82,7 +89,7 @@ func (r *rentOrBuy) accepts(o offer, machines int, seconds float64) bool {
 		r.loss /= 2
 		return false
 	}
-	r.loss = r.loss*math.Exp(-seconds/lossSeconds) + o.gain*float64(machines)*seconds
+	r.loss = r.loss*math.Exp(-seconds/lossSeconds) + o.gain*(1+failureCost*o.overload)*float64(machines)*seconds
 	if r.loss < o.price*math.Exp2(r.recentMoves) {
 		return false
 	}
@@ -119,12 +126,15 @@ func (p *Planner) reviewPeriodically() {
 		return
 	}
 	r.closedAt = p.now
-	p.calibrate(p.profile.Close(elapsed.Seconds()))
+	p.profile.Close(elapsed.Seconds())
+	p.calibrate()
 	p.routing.stale = true
 
+	// The others are not rearranged around machines that are expected back, unless
+	// the layout is failing: it may be the reason for their silence.
 	const tolerableAbsence = 0.02
-	if p.live && p.problem == nil && p.journey.cause == none && len(p.members) > 1 &&
-		float64(p.expected) <= tolerableAbsence*float64(len(p.members)) {
+	waiting := float64(p.expected) > tolerableAbsence*float64(len(p.members)) && p.informed && p.overload() == 0
+	if p.live && p.problem == nil && p.journey.cause == none && len(p.members) > 1 && !waiting {
 		p.consider(min(elapsed, 2*profile.Period).Seconds())
 	}
 }
@@ -133,7 +143,7 @@ func (p *Planner) consider(seconds float64) {
 	r := &p.review
 	first := !p.informed && p.profile.Informed()
 	// What a burst does to the costs says nothing about the layout to keep.
-	if p.controls.Frozen || !first && p.profile.InBurst() {
+	if p.controls.Frozen || !first && p.profile.InBurst() && p.overload() == 0 {
 		return
 	}
 	second := r.provisional && p.now.Sub(p.journey.endedAt) >= settleTime
@@ -158,8 +168,12 @@ func (p *Planner) consider(seconds float64) {
 	case first:
 		accept = o.gain > 0
 	case second:
-		accept = o.gain >= minGain && o.gain*float64(len(p.members))*lossSeconds >= o.price
+		accept = o.gain >= minGain && (o.gain*float64(len(p.members))*lossSeconds >= o.price || p.overload() > 0)
 	default:
+		o.overload = 0
+		if !p.profile.InBurst() {
+			o.overload = p.overload()
+		}
 		accept = r.strategy.accepts(*o, len(p.members), seconds)
 	}
 	if accept {
@@ -193,17 +207,28 @@ func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool) {
 	if first {
 		horizon = firstHorizon
 	}
-	price := changePrice(model, current, horizon)
-	goal := search.Goal{Current: current, Earlier: p.review.offer.target, ChangePrice: price, Effort: p.review.effort}
-	p.review.offer = p.quote(model, current, search.Improve(model, goal, p.random))
+	r := &p.review
+	price := changePrice(model, current, horizon) * math.Exp2(float64(r.deadEnds))
+	goal := search.Goal{Current: current, Earlier: r.offer.target, ChangePrice: price, Effort: r.effort}
+	var reachable bool
+	if r.offer, reachable = p.quote(model, current, search.Improve(model, goal, p.random)); reachable {
+		r.deadEnds = 0
+		return
+	}
+	// There is too little spare memory to get there. A nearer layout may do.
+	const persistence = 6
+	if r.offer.target = r.offer.reached; r.deadEnds < persistence {
+		r.deadEnds++
+		r.pause = minPause
+	}
 }
 
 // quote works out how the members would get to target, and at what price: the
 // machines' time, and the extra remote calls while they are in between.
-func (p *Planner) quote(model *layout.Model, current, target layout.Layout) offer {
+func (p *Planner) quote(model *layout.Model, current, target layout.Layout) (o offer, reachable bool) {
 	const roundSeconds = 2
 	members := movable(p.members)
-	o := offer{target: target, wants: move.Assign(&p.rules, members, target)}
+	o = offer{target: target, wants: move.Assign(&p.rules, members, target)}
 	model.Score(current)
 	cost, cpu := model.Cost(current), model.RequestCPU()
 	pace := move.Pace{Live: true, Share: p.affordableShare(), Before: p.rules.Replicas(current)}
@@ -224,5 +249,5 @@ func (p *Planner) quote(model *layout.Model, current, target layout.Layout) offe
 	if p.rules.Check(o.reached) != nil {
 		o.reached, o.touches = current, layout.Set{}
 	}
-	return o
+	return o, slices.Equal(ends, o.wants)
 }

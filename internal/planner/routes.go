@@ -200,32 +200,3 @@ func sharesAlike(a, b []control.Share) bool {
 	}
 	return true
 }
-
-// calibrate compares the CPU that the machines reported with what the routing
-// should have cost at the given requests a second. It passes over periods in which
-// CPU also went to starting modules, or to another version.
-func (p *Planner) calibrate(rates []float64) {
-	const quiet, fresh = time.Second, 15 * time.Second
-	const saturated = 0.97
-	r := &p.routing
-	if r.flows == nil || p.controls.Frozen || p.journey.cause != none || p.now.Sub(p.journey.endedAt) < quiet {
-		return
-	}
-	measured, full := make([]float64, len(r.serving)), make([]bool, len(r.serving))
-	for k, kind := range r.serving {
-		var reporting, available float64
-		for _, m := range p.present {
-			if routingClass(m) == kind.Class && m.Routed() == kind.Modules && m.usage > 0 && p.now.Sub(m.usageAt) < fresh {
-				measured[k] += m.usage * 1e6
-				available += cores(m.info) * 1e6
-				reporting++
-			}
-		}
-		if reporting == 0 {
-			return
-		}
-		full[k] = measured[k] > saturated*available
-		measured[k] *= float64(kind.Count) / reporting
-	}
-	p.profile.Calibrate(r.traffic, r.flows, rates, measured, full)
-}

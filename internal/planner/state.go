@@ -77,7 +77,7 @@ func (p *Planner) load(s *State) {
 		if now[old] = p.moduleNamed(saved.Name); now[old] < 0 {
 			continue
 		}
-		p.rules.Modules[now[old]].Start = saved.StartSeconds
+		p.rules.Modules[now[old]].Start, p.hints[now[old]] = saved.StartSeconds, saved.Memory
 		if same && saved.Memory > 0 {
 			p.rules.Modules[now[old]].Memory = saved.Memory
 			p.unsized.Remove(now[old])
@@ -103,6 +103,9 @@ func (p *Planner) load(s *State) {
 
 // expectEarlier takes the machines of a restored layout to be running it still.
 func (p *Planner) expectEarlier() {
+	if !p.placed {
+		return
+	}
 	for name, modules := range p.earlier {
 		m := p.machineNamed(name)
 		m.former, m.Want, m.Held = modules, modules, modules

@@ -44,7 +44,7 @@ type Mix struct {
 }
 
 // DefaultCall is Traffic.Call until it has been measured.
-const DefaultCall = 60
+const DefaultCall = 120
 
 // Overheads, in remote calls.
 const (

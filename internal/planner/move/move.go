@@ -9,6 +9,7 @@ package move
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
@@ -62,6 +63,9 @@ type Pace struct {
 	Share float64
 	// Before is each module's replicas when the move began.
 	Before []int
+	// Strained holds the modules that are short of capacity. They give up none that
+	// they will need, and machines that add to it go first.
+	Strained layout.Set
 	// Elsewhere counts, by module, replicas that may run on machines out of reach.
 	Elsewhere []int
 }
@@ -212,6 +216,9 @@ func (v *mover) floor(module int) int {
 	if v.Before != nil {
 		usual = min(usual, v.Before[module])
 	}
+	if v.Strained.Has(module) {
+		return max(1, usual)
+	}
 	return max(1, int(math.Round(float64(usual)*(1-v.Share))))
 }
 
@@ -224,7 +231,12 @@ func (v *mover) withdrawAll(floor func(module int) int) {
 			budget--
 		}
 	}
-	for _, m := range v.machines {
+	order := v.machines
+	if !v.Strained.Empty() {
+		relief := func(m *Machine) int { return m.Want.Minus(m.Held).And(v.Strained).Len() }
+		order = slices.SortedStableFunc(slices.Values(order), func(a, b *Machine) int { return relief(b) - relief(a) })
+	}
+	for _, m := range order {
 		surplus := m.Held.Minus(m.Want).Minus(m.leaving)
 		short := !m.Want.Minus(m.Held).Empty()
 		if surplus.Empty() || v.Live && (m.Changing() && !m.Draining || short && budget <= 0) {

@@ -1,24 +1,21 @@
 package profile
 
-import (
-	"math"
-
-	"github.com/placewell/placewell/internal/planner/layout"
-)
+import "github.com/placewell/placewell/internal/planner/layout"
 
 const (
 	// learningRate is the part of an error that one period corrects.
 	learningRate = 0.3
 	// Bounds on a remote call's CPU, in microseconds.
-	leastCall, mostCall = 10, 500
+	leastCall, mostCall = 10, 5000
+	// Saturated is the part of its cores above which a machine is asked for more
+	// than it reports, and unmetDemand how much more it is taken to be.
+	Saturated, unmetDemand = 0.92, 1.25
 )
 
 // calibration holds what makes predicted CPU agree with measured CPU.
 type calibration struct {
-	call float64
-	// periods counts those that call was measured in, and rate is the last one's
-	// requests a second.
-	periods, rate float64
+	// call is the CPU of a remote call, as measured in that many periods.
+	call, periods float64
 	// extra is, by module, the CPU of a run that its samples miss, such as garbage
 	// collection and the store's client.
 	extra []float64
@@ -28,54 +25,61 @@ func newCalibration(modules int) calibration {
 	return calibration{call: layout.DefaultCall, extra: make([]float64, modules)}
 }
 
-// Calibrate corrects CPU costs by one period's evidence: traffic took the given
-// flows at rates requests a second, and each kind's machines together used
-// measured microseconds a second, or wanted more if the kind is full. The fleet's total sets the cost of a remote
-// call. What is left of each kind's error is laid on the modules that ran there,
-// so that weights, counts and shapes all take it into account.
-func (p *Profile) Calibrate(traffic *layout.Traffic, flows *layout.Flows, rates, measured []float64, full []bool) {
+// CalibrateCall corrects the cost of a remote call, given that the fleet used that
+// many microseconds a second in the last period. It goes by the calls that were
+// counted, so it holds under any layout and under overload.
+func (p *Profile) CalibrateCall(used float64) {
 	// Requests and CPU are not counted over quite the same time, which shows when
-	// the load is changing.
-	const steady = 0.15
-	before := p.costs.rate
-	if p.costs.rate = sum(rates); math.Abs(p.costs.rate-before) >= steady*before {
+	// the load is changing. The first estimate is still better than none.
+	if p.last.overhead > 0 && (p.last.steady || p.costs.periods == 0 && len(p.mixes.periods) > 1) {
+		call := min(max((used-p.last.work)/p.last.overhead, leastCall), mostCall)
+		p.costs.periods++
+		p.costs.call += max(learningRate, 1/p.costs.periods) * (call - p.costs.call)
+	}
+}
+
+// Usage is the microseconds a second that the machines of one kind used, and had.
+type Usage struct{ Used, Available float64 }
+
+// CalibrateModules compares what each kind used in the last period with what the
+// given flows should have cost it. The error is laid on the modules that ran
+// there, so that weights, counts and shapes all take it into account.
+func (p *Profile) CalibrateModules(traffic *layout.Traffic, flows *layout.Flows, usage []Usage) {
+	if !p.last.steady {
 		return
 	}
-	kinds := len(measured)
-	runs := make([]float64, len(p.costs.extra)*kinds)
-	work, overhead := make([]float64, kinds), make([]float64, kinds)
-	for k := range measured {
-		for r, rate := range rates {
-			overhead[k] += rate * flows.Load[r*kinds+k]
+	kinds := len(usage)
+	runs, predicted := make([]float64, len(p.costs.extra)*kinds), make([]float64, kinds)
+	var used float64
+	for k := range usage {
+		used += usage[k].Used
+		for r, rate := range p.last.rates {
+			predicted[k] += rate * flows.Load[r*kinds+k] * p.costs.call
 		}
 		for i, node := range traffic.Nodes {
-			perSecond := rates[node.Route] * flows.Runs[i*kinds+k]
+			perSecond := p.last.rates[node.Route] * flows.Runs[i*kinds+k]
 			runs[node.Module*kinds+k] += perSecond
-			overhead[k] -= perSecond * node.CPU / traffic.Call
-			work[k] += perSecond * p.node(node.Route, node.Method).CPU
-		}
-		if full[k] {
-			measured[k] = max(measured[k], work[k]+p.costs.call*overhead[k])
+			predicted[k] += perSecond * (p.node(node.Route, node.Method).CPU - node.CPU/traffic.Call*p.costs.call)
 		}
 	}
-	if sum(overhead) <= 0 {
-		return
-	}
-	call := (sum(measured) - sum(work)) / sum(overhead)
-	p.costs.periods++
-	p.costs.call += max(learningRate, 1/p.costs.periods) * (min(max(call, leastCall), mostCall) - p.costs.call)
-
 	for m := range p.costs.extra {
 		p.costs.extra[m] *= 0.99
 	}
-	for k := range measured {
+	for k, kind := range usage {
+		// An error that all kinds share is CalibrateCall's to correct.
+		miss := kind.Used*sum(predicted)/used - predicted[k]
+		if p.Failing() > 0 {
+			// Work was shed, so all that is known is that a saturated kind had too much.
+			if miss = 0; kind.Used > Saturated*kind.Available {
+				miss = max(0, unmetDemand*kind.Available-predicted[k])
+			}
+		}
+		// One period is believed only so far, since a pause or a stray report skews it.
+		miss = min(max(miss, -predicted[k]/4), predicted[k]/4)
 		var norm float64
 		for m := range p.costs.extra {
 			norm += runs[m*kinds+k] * runs[m*kinds+k]
 		}
-		// One period is believed only so far, since a pause or a stray report skews it.
-		predicted := work[k] + call*overhead[k]
-		miss := min(max(measured[k]-predicted, -predicted/4), predicted/4)
 		for m := 0; norm > 0 && m < len(p.costs.extra); m++ {
 			extra := p.costs.extra[m] + learningRate*miss*runs[m*kinds+k]/norm
 			p.costs.extra[m] = min(max(extra, -p.costs.call/2), 4*p.costs.call)

@@ -50,7 +50,7 @@ func (p *Profile) appendGraph(nodes []layout.Node, r int) []layout.Node {
 			}
 			caller := &nodes[position[from]]
 			caller.Edges = append(caller.Edges, layout.Edge{
-				To: at, Times: counts.Calls / runs[from],
+				To: at, Times: route.uncensored(counts.Calls / runs[from]),
 				Bytes: counts.Bytes / counts.Calls, Serial: 1 - counts.Overlapped/counts.Calls,
 			})
 		}

@@ -4,13 +4,9 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/placewell/placewell/internal/planner/layout"
 )
-
-// Period is how often a Profile should be closed.
-const Period = 2 * time.Second
 
 const (
 	// window is the periods over which the settled mix is taken. A burst that
@@ -121,7 +117,7 @@ func (h *mixHistory) planned(routes int) []layout.Mix {
 // Informed reports whether enough requests have been seen to plan from.
 func (p *Profile) Informed() bool {
 	h := &p.mixes
-	return h.seconds >= 5 && h.requests >= 300 || h.seconds >= 12
+	return h.seconds >= 3 && h.requests >= 3000 || h.seconds >= 5 && h.requests >= 300 || h.seconds >= 12
 }
 
 // Latest returns the mix of the last few seconds that had requests.

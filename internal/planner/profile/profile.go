@@ -11,13 +11,8 @@ import (
 	"github.com/placewell/placewell/internal/control"
 )
 
-const (
-	// graphDecay ages a route's counts once for each period in which it had
-	// requests, so a quiet route is never forgotten.
-	graphDecay = 0.97
-	// maxEdges bounds the memory that reports can take.
-	maxEdges = 100_000
-)
+// maxEdges bounds the memory that reports can take.
+const maxEdges = 100_000
 
 // Profile is what is known of one version's traffic.
 type Profile struct {
@@ -27,13 +22,16 @@ type Profile struct {
 	edges   int
 	mixes   mixHistory
 	costs   calibration
+	last    periodTotals
 }
 
-// routeCounts holds decaying sums, and those of the open period as fresh.
+// routeCounts holds sums that decay, and those of the open period as fresh.
 type routeCounts struct {
-	requests, hops, fresh float64
-	handler               cpuSample
-	edges                 map[edgeKey]*edgeCounts
+	// requests counts those that a gateway sent on, and done those that ran to the end.
+	requests, done float64
+	fresh          struct{ arrived, refused, done, hops float64 }
+	handler        cpuSample
+	edges          map[edgeKey]*edgeCounts
 	// recent decays faster, for figures that should follow a move.
 	recent struct{ requests, hops, remote float64 }
 }
@@ -43,6 +41,7 @@ type edgeKey struct{ From, To int }
 type edgeCounts struct {
 	Calls, Overlapped, Bytes  float64
 	recentCalls, recentRemote float64
+	fresh                     struct{ calls, overlapped, bytes, remote float64 }
 }
 
 type cpuSample struct{ Runs, Micros float64 }
@@ -64,21 +63,21 @@ func New(program *control.Program) *Profile {
 func (p *Profile) Add(report control.Profile) {
 	for _, traffic := range report.Routes {
 		if within(p.routes, traffic.Route) {
-			route := &p.routes[traffic.Route]
-			route.requests += float64(traffic.Requests)
-			route.fresh += float64(traffic.Requests)
-			route.recent.requests += float64(traffic.Requests)
-			route.recent.hops += float64(traffic.Hops)
+			fresh := &p.routes[traffic.Route].fresh
+			refused := min(traffic.Outcomes["refused"], traffic.Requests)
+			broken := min(traffic.Outcomes["failed"]+traffic.Outcomes["unknown"], traffic.Requests-refused)
+			fresh.arrived += float64(traffic.Requests)
+			fresh.refused += float64(refused)
+			fresh.done += float64(traffic.Requests - refused - broken)
+			fresh.hops += float64(traffic.Hops)
 		}
 	}
 	for _, edge := range report.Edges {
 		if counts := p.edge(edge.Route, edgeKey{edge.From, edge.To}); counts != nil {
-			counts.Calls += float64(edge.Calls)
-			counts.Overlapped += float64(min(edge.Overlapped, edge.Calls))
-			counts.Bytes += float64(edge.Bytes)
-			counts.recentCalls += float64(edge.Calls)
-			counts.recentRemote += float64(edge.Remote)
-			p.routes[edge.Route].recent.remote += float64(edge.Remote)
+			counts.fresh.calls += float64(edge.Calls)
+			counts.fresh.overlapped += float64(min(edge.Overlapped, edge.Calls))
+			counts.fresh.bytes += float64(edge.Bytes)
+			counts.fresh.remote += float64(edge.Remote)
 		}
 	}
 	for _, cost := range report.Costs {
@@ -121,35 +120,6 @@ func (p *Profile) edge(route int, key edgeKey) *edgeCounts {
 }
 
 func within[T any](s []T, i int) bool { return i >= 0 && i < len(s) }
-
-// Close ends a period of the given length, which should be about Period. It
-// returns the period's requests a second, by route.
-func (p *Profile) Close(seconds float64) []float64 {
-	const recentDecay = 0.7
-	rates := make([]float64, len(p.routes))
-	for r := range p.routes {
-		route := &p.routes[r]
-		rates[r] = route.fresh / seconds
-		decay := 1.0
-		if route.fresh > 0 {
-			decay = graphDecay
-		}
-		route.fresh = 0
-		route.requests *= decay
-		route.recent.requests *= recentDecay
-		route.recent.hops *= recentDecay
-		route.recent.remote *= recentDecay
-		for _, counts := range route.edges {
-			counts.Calls *= decay
-			counts.Overlapped *= decay
-			counts.Bytes *= decay
-			counts.recentCalls *= recentDecay
-			counts.recentRemote *= recentDecay
-		}
-	}
-	p.mixes.add(rates, seconds)
-	return rates
-}
 
 // RouteFigures is a route's recent traffic. Remote and Hops are for one request.
 type RouteFigures struct{ PerSecond, Remote, Hops float64 }

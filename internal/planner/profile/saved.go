@@ -20,8 +20,8 @@ type Saved struct {
 
 // SavedRoute is one route's call graph.
 type SavedRoute struct {
-	Pattern       string
-	Requests, CPU float64
+	Pattern             string
+	Requests, Done, CPU float64
 	// Edges holds from, to, calls, overlapped calls and bytes.
 	Edges [][5]float32
 }
@@ -42,7 +42,7 @@ func (p *Profile) Save() Saved {
 	}
 	for r := range p.routes {
 		route := &p.routes[r]
-		saved := SavedRoute{Pattern: p.program.Routes[r].Pattern, Requests: route.requests, CPU: route.handler.mean()}
+		saved := SavedRoute{Pattern: p.program.Routes[r].Pattern, Requests: route.requests, Done: route.done, CPU: route.handler.mean()}
 		for _, key := range route.sortedEdges() {
 			c := route.edges[key]
 			saved.Edges = append(saved.Edges, [5]float32{float32(key.From), float32(key.To), float32(c.Calls), float32(c.Overlapped), float32(c.Bytes)})
@@ -87,7 +87,7 @@ func (p *Profile) Load(s Saved) {
 
 func (p *Profile) loadGraph(r int, saved SavedRoute, methods map[int]int) {
 	scale := inheritedRequests / max(saved.Requests, inheritedRequests)
-	p.routes[r].requests = scale * saved.Requests
+	p.routes[r].requests, p.routes[r].done = scale*saved.Requests, scale*saved.Done
 	for _, edge := range saved.Edges {
 		from, hasFrom := methods[int(edge[0])]
 		to, hasTo := methods[int(edge[1])]

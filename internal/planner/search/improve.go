@@ -33,6 +33,10 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 	}
 	effort := goal.Effort * min(effortForModule*float64(len(rules.Modules)), maxEffort)
 	if len(model.Traffic.Nodes) == 0 {
+		// Without traffic, all that can be gained is a second replica.
+		if !hasLone(rules, goal.Current) {
+			return goal.Current
+		}
 		effort /= 10
 	}
 	near := Options{Effort: effort / 16, Heat: 0.01, Current: goal.Current, ChangePrice: goal.ChangePrice}
@@ -56,6 +60,15 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 		keep(Anneal(model, far, near, random))
 	}
 	return best
+}
+
+func hasLone(rules *layout.Rules, l layout.Layout) bool {
+	for m, replicas := range rules.Replicas(l) {
+		if replicas < min(2, rules.Modules[m].Limit) {
+			return true
+		}
+	}
+	return false
 }
 
 // everywhere returns the layout with the whole program on every machine, if that

@@ -9,27 +9,24 @@ import (
 	"github.com/placewell/placewell/internal/planner/layout"
 )
 
-const (
-	packAttempts = 200
-	// commonFill is the part of each machine that a first layout gives to the
-	// smallest modules. With no traffic to go by, they save the most calls a byte.
-	commonFill = 0.4
-)
+const packAttempts = 200
 
 // Pack returns a legal layout made without regard to traffic, or says why there
-// is none.
-func Pack(rules *layout.Rules, random *rand.Rand) (layout.Layout, error) {
+// is none. Since any module may turn out to be the busy one, it has the fewest
+// kinds that it can, with equal counts. The modules in entries, at which requests
+// arrive, go on every machine if that takes no further kind.
+func Pack(rules *layout.Rules, entries layout.Set, random *rand.Rand) (layout.Layout, error) {
 	if err := diagnose(rules); err != nil {
 		return nil, err
 	}
 	order := rules.LargestFirst(rules.Everything())
-	if bins, left := fill(rules, order, commonModules(rules, order)); left < 0 && (len(bins) == 1 || 2*len(bins) <= rules.Machines()) {
-		return replicate(rules, bins), nil
-	}
 	for attempt := 0; ; attempt++ {
 		bins, left := fill(rules, order, layout.Set{})
 		if left < 0 {
-			return replicate(rules, bins), nil
+			if wider, left := fill(rules, order, commonModules(rules, entries)); left < 0 && len(wider) == len(bins) {
+				bins = wider
+			}
+			return replicate(rules, topUp(rules, bins, entries)), nil
 		}
 		if attempt == packAttempts {
 			module := rules.Modules[left]
@@ -71,26 +68,50 @@ func diagnose(rules *layout.Rules) error {
 
 func mib(bytes int64) string { return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20)) }
 
-// commonModules picks the modules that every machine starts with.
-func commonModules(rules *layout.Rules, order []int) (common layout.Set) {
-	for _, m := range slices.Backward(order) {
-		module := rules.Modules[m]
-		fits := !module.Isolated && module.Apart.Empty() && blindLimit(rules, m) >= rules.Machines()
-		for _, class := range rules.Classes {
-			fits = fits && class.Allowed.Has(m) && float64(rules.Memory(common)+module.Memory) <= commonFill*float64(class.Memory)
+// copiable reports whether module m may go on any number of machines unasked.
+func copiable(rules *layout.Rules, m int) bool {
+	module := rules.Modules[m]
+	return !module.Keyed && !module.Isolated && module.Limit >= rules.Machines()
+}
+
+// commonModules returns as many of the modules as every machine can hold.
+func commonModules(rules *layout.Rules, modules layout.Set) (common layout.Set) {
+	for _, m := range slices.Backward(rules.LargestFirst(modules)) {
+		more, fits := common.Or(layout.SetOf(m)), copiable(rules, m)
+		for c := range rules.Classes {
+			fits = fits && rules.Fits(c, more)
 		}
 		if fits {
-			common.Add(m)
+			common = more
 		}
 	}
 	return common
 }
 
+// topUp fills the bins' spare memory with entries, and then with the smallest
+// modules, which save the most calls for their size.
+func topUp(rules *layout.Rules, bins layout.Layout, entries layout.Set) layout.Layout {
+	order := append(rules.LargestFirst(rules.Everything()), rules.LargestFirst(entries)...)
+	for b := range bins {
+		for _, m := range slices.Backward(order) {
+			if more := bins[b].Modules.Or(layout.SetOf(m)); copiable(rules, m) && rules.Fits(bins[b].Class, more) {
+				bins[b].Modules = more
+			}
+		}
+	}
+	return bins
+}
+
 // blindLimit is the most replicas that a module gets before its load is known.
+// Every caller connects to all of a keyed module's, and each of an isolated
+// module's is a process.
 func blindLimit(rules *layout.Rules, m int) int {
-	module := rules.Modules[m]
-	if module.Keyed || module.Isolated {
-		return min(module.Limit, int(2*math.Sqrt(float64(rules.Machines()))))
+	module, root := rules.Modules[m], math.Sqrt(float64(rules.Machines()))
+	switch {
+	case module.Keyed:
+		return min(module.Limit, int(3*root))
+	case module.Isolated:
+		return min(module.Limit, max(2, int(root*3/4)))
 	}
 	return module.Limit
 }

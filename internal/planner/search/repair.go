@@ -37,7 +37,7 @@ func Repair(rules *layout.Rules, l layout.Layout, random *rand.Rand) (layout.Lay
 	if l = l.Merged(); rules.Check(l) == nil {
 		return l, nil
 	}
-	packed, err := Pack(rules, random)
+	packed, err := Pack(rules, layout.Set{}, random)
 	if err != nil {
 		return l, err
 	}

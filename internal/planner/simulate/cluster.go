@@ -36,6 +36,8 @@ type Cluster struct {
 	// Requests flow once the planner has been ready.
 	Mix  []float64
 	Rate float64
+	// Network multiplies the CPU of gateways, hops and remote calls. It starts as 1.
+	Network float64
 	// MayLose excuses modules that nothing serves, as after a fault.
 	MayLose bool
 
@@ -75,7 +77,7 @@ type replica struct {
 
 // New returns a cluster of that many machines, about to deploy w for the first time.
 func New(w *workload.Workload, machines int, seed uint64) *Cluster {
-	c := &Cluster{Workload: w, random: rand.New(rand.NewPCG(seed, 2)), Now: clock.Time(time.Hour), Rate: w.Traffic.PeakPerMachine * float64(machines)}
+	c := &Cluster{Workload: w, Network: 1, random: rand.New(rand.NewPCG(seed, 2)), Now: clock.Time(time.Hour), Rate: w.Traffic.PeakPerMachine * float64(machines)}
 	for range machines {
 		c.AddMachine()
 	}

@@ -24,7 +24,7 @@ func (f *fabric) sample() float64 {
 }
 
 func (f *fabric) run(method *workload.Method, shape int, m *Machine) float64 {
-	elapsed := work(method)
+	elapsed := f.work(method)
 	for _, call := range method.Calls {
 		var sum, longest float64
 		for range call.Times {
@@ -50,7 +50,7 @@ func (f *fabric) call(method *workload.Method, shape int, from *Machine) float64
 		return 0
 	}
 	to := f.member(shape)
-	return roundTrip + 2*halfCall(method) + f.wait(to) + f.run(method, shape, to) + f.wait(from)
+	return roundTrip + 2*f.halfCall(method) + f.wait(to) + f.run(method, shape, to) + f.wait(from)
 }
 
 func (f *fabric) member(shape int) *Machine {

@@ -31,6 +31,8 @@ type Second struct {
 	// Busiest is the busiest machine's CPU use over the mean, and CPU the
 	// microseconds of all machines for a request.
 	Busiest, CPU float64
+	// Failed is the part of the requests that saturated machines shed.
+	Failed float64
 }
 
 // fabric is the routing of one second.
@@ -42,13 +44,15 @@ type fabric struct {
 	holders [][]float64  // by module: each shape's part of its replicas
 	homes   []int        // by machine of up
 	calls   map[[2]int][]control.Share
-	cpu     []float64 // by shape, of all its processes
+	cpu     []float64         // by shape, of all its processes
+	visits  map[int][]float64 // by route and shape: how often a request comes there
 	profile control.Profile
 }
 
 func (c *Cluster) newFabric() *fabric {
 	shapes := c.Plan.Routes.Shapes
 	f := &fabric{Cluster: c, members: make([][]*Machine, len(shapes)), cpu: make([]float64, len(shapes)), calls: map[[2]int][]control.Share{}}
+	f.visits = map[int][]float64{}
 	f.profile.Version = c.Release.Version
 	for _, m := range c.Machines {
 		if m.Down {
@@ -143,6 +147,7 @@ func (c *Cluster) serve() {
 			m.busy += f.cpu[s] / 1e6 / float64(len(members))
 		}
 	}
+	failed := f.censor()
 	var used, cores float64
 	for i, m := range f.up {
 		used, cores, second.Busiest = used+m.busy, cores+m.Cores, max(second.Busiest, m.busy/m.Cores)
@@ -155,7 +160,7 @@ func (c *Cluster) serve() {
 		c.Planner.Observe(c.Now, m.Name, report)
 	}
 	if requests > 0 {
-		c.Last = Second{second.Remote, second.MeanRemote / requests, second.Hops / requests, second.Busiest * cores / used, used * 1e6 / requests}
+		c.Last = Second{second.Remote, second.MeanRemote / requests, second.Hops / requests, second.Busiest * cores / used, used * 1e6 / requests, failed / requests}
 		for range samples {
 			c.Latencies = append(c.Latencies, f.sample()/1000)
 		}
@@ -171,7 +176,7 @@ func (f *fabric) enter(route int, requests float64, gateways []float64) (runs []
 		if byHome[home] == nil {
 			byHome[home] = f.entryTargets(home, route)
 		}
-		gateways[i] += each * gatewayCPU
+		gateways[i] += each * gatewayCPU * f.Network
 		for s, part := range byHome[home] {
 			runs[s] += each * part
 			stays := 0.0
@@ -179,7 +184,7 @@ func (f *fabric) enter(route int, requests float64, gateways []float64) (runs []
 				stays = f.localPart(s, f.Release.Program.Routes[route].Module)
 			}
 			hops += each * part * (1 - stays)
-			half := each * part * (stays*localEntryCPU + (1-stays)*callCPU) / 2
+			half := each * part * (stays*localEntryCPU + (1-stays)*callCPU) * f.Network / 2
 			gateways[i], f.cpu[s] = gateways[i]+half, f.cpu[s]+half
 		}
 	}
@@ -194,6 +199,7 @@ func (f *fabric) entryTargets(home, route int) []float64 {
 // follow spreads a route's calls over the shapes, and returns the remote ones.
 func (f *fabric) follow(route int, entered []float64) (remote float64) {
 	entry := f.Workload.Routes[route].Method
+	f.visits[route] = make([]float64, len(f.members))
 	runs := map[*workload.Method][]float64{entry: entered}
 	for _, method := range callersFirst(entry) {
 		from := method.Index
@@ -202,7 +208,8 @@ func (f *fabric) follow(route int, entered []float64) (remote float64) {
 		}
 		f.profile.Costs = append(f.profile.Costs, control.Cost{Route: route, Method: from, Samples: 1, CPU: workload.Millis(method.CPUMicros * (0.5 + f.random.Float64()) / 1000)})
 		for s, n := range runs[method] {
-			f.cpu[s] += n * work(method)
+			f.cpu[s] += n * f.work(method)
+			f.visits[route][s] = max(f.visits[route][s], n/total(entered))
 		}
 		for _, call := range method.Calls {
 			module := f.moduleOf[call.Method.Index]
@@ -214,12 +221,12 @@ func (f *fabric) follow(route int, entered []float64) (remote float64) {
 				n *= float64(call.Times*call.Percent) / 100
 				local := n * f.localPart(s, module)
 				runs[call.Method][s] += local
-				f.cpu[s] += (n - local) * halfCall(call.Method)
+				f.cpu[s] += (n - local) * f.halfCall(call.Method)
 				made, left = made+n, left+n-local
 			}
 			for s, part := range f.targets(module, f.calls[[2]int{route, call.Method.Index}]) {
 				runs[call.Method][s] += left * part
-				f.cpu[s] += left * part * halfCall(call.Method)
+				f.cpu[s] += left * part * f.halfCall(call.Method)
 			}
 			remote += left
 			edge := control.Edge{Route: route, From: from, To: call.Method.Index, Calls: uint64(made + f.random.Float64()), Remote: uint64(left + f.random.Float64())}
@@ -232,15 +239,15 @@ func (f *fabric) follow(route int, entered []float64) (remote float64) {
 	return remote
 }
 
-func work(method *workload.Method) float64 {
+func (f *fabric) work(method *workload.Method) float64 {
 	if method.State != nil {
-		return method.CPUMicros*unsampled + stateCPU
+		return method.CPUMicros*unsampled + stateCPU*f.Network
 	}
 	return method.CPUMicros * unsampled
 }
 
-func halfCall(method *workload.Method) float64 {
-	return (callCPU + byteCPU*float64(method.RequestBytes+method.ResponseBytes)) / 2
+func (f *fabric) halfCall(method *workload.Method) float64 {
+	return (callCPU*f.Network + byteCPU*float64(method.RequestBytes+method.ResponseBytes)) / 2
 }
 
 func callersFirst(entry *workload.Method) (order []*workload.Method) {
