@@ -17,12 +17,15 @@ import (
 )
 
 const (
-	// Limiting begins when even the luckiest request was queued for longQueue,
-	// and that time and the number in flight have risen for some periods in a row.
-	// A steep rise counts twice.
+	// A mean time in queues of congested starts a watch, which compares the number
+	// in flight after each watchPeriod. Limiting begins when that has risen
+	// risesToAct times in a row and the queue is long, and longer than ever in this
+	// watch. The periods are long because a busy Go process answers in waves.
+	calmPeriod  = 250 * time.Millisecond
+	congested   = 250 * time.Millisecond
+	watchPeriod = 1500 * time.Millisecond
+	risesToAct  = 2
 	longQueue   = 1500 * time.Millisecond
-	watchPeriod = 500 * time.Millisecond
-	risesToAct  = 12
 	// Past hopelessQueue the number in flight need not rise: other limits hold it.
 	hopelessQueue = 4 * time.Second
 
@@ -42,10 +45,11 @@ type Limiter struct {
 	// usual is the least mean time in queues of late, which is mostly the network's.
 	usual time.Duration
 
-	// While it watches.
+	// Until it limits.
+	carried      float64       // in flight, when last it was not congested
+	peak         time.Duration // the longest queue of this watch; 0 outside one
 	rises        int
 	lastInFlight int
-	lastQueued   time.Duration
 
 	// While it limits, which is when limit is not 0.
 	limit          float64
@@ -55,9 +59,9 @@ type Limiter struct {
 
 // period sums up the requests that finished since start.
 type period struct {
-	start                        clock.Time
-	count                        int
-	leastQueued, queued, latency time.Duration
+	start           clock.Time
+	count           int
+	queued, latency time.Duration
 }
 
 // Admit reports whether a request may start. If so, Leave must follow.
@@ -83,13 +87,11 @@ func (l *Limiter) Observe(now, began clock.Time, queued time.Duration) {
 	if l.limit != 0 && began < l.since {
 		return // it tells of the queue that the limit is already emptying
 	}
-	if p.count++; p.count == 1 || queued < p.leastQueued {
-		p.leastQueued = queued
-	}
+	p.count++
 	p.queued += queued
 	p.latency += now.Sub(began)
 	switch elapsed := now.Sub(p.start); {
-	case l.limit == 0 && elapsed >= watchPeriod:
+	case l.limit == 0 && (elapsed >= watchPeriod || l.peak == 0 && elapsed >= calmPeriod):
 		l.watch(now, elapsed)
 	case l.limit != 0 && elapsed >= limitPeriod:
 		l.adjust(elapsed)
@@ -101,25 +103,29 @@ func (l *Limiter) Observe(now, began clock.Time, queued time.Duration) {
 
 func (l *Limiter) watch(now clock.Time, elapsed time.Duration) {
 	p := l.period
-	switch growth := l.inFlight - l.lastInFlight; {
-	case elapsed > 2*watchPeriod || p.leastQueued < l.lastQueued: // a stall, or the end of one
-		l.rises = 0
-	case growth > p.count/2 || p.leastQueued >= hopelessQueue:
-		l.rises += 2
-	case growth > 0:
-		l.rises++
-	default:
+	queued := p.queued / time.Duration(p.count)
+	if l.usual == 0 || queued < l.usual+usualDrift {
+		l.usual = max(queued, 1)
+	} else {
+		l.usual += usualDrift
+	}
+	// By Little's law, this many in flight keep up the rate with a short queue.
+	target := l.usual + shortQueue
+	wanted := float64(p.latency-p.queued+time.Duration(p.count)*target) / float64(elapsed)
+	if queued < congested {
+		l.rises, l.peak, l.carried = 0, 0, wanted
+		return
+	}
+	if l.rises++; l.peak == 0 || l.inFlight <= l.lastInFlight && queued < hopelessQueue {
 		l.rises = 0
 	}
-	l.lastInFlight, l.lastQueued = l.inFlight, p.leastQueued
-	l.usual = min(p.queued/time.Duration(p.count), l.usual+usualDrift)
-	if l.rises >= risesToAct && p.leastQueued >= longQueue {
-		l.target, l.since, l.refused = l.usual+shortQueue, now, now
-		// By Little's law, this many in flight keep up the rate with a short queue.
+	if l.rises >= risesToAct && queued > max(longQueue, l.peak) {
 		// A slow route learns slowly, so it starts with room for its usual swings.
-		wanted := float64(p.latency-p.queued+time.Duration(p.count)*l.target) / float64(elapsed)
+		wanted = max(wanted, l.carried)
 		l.limit = max(wanted+4*math.Sqrt(wanted), leastLimit)
+		l.target, l.since, l.refused = target, now, now
 	}
+	l.lastInFlight, l.peak = l.inFlight, max(l.peak, queued)
 }
 
 // adjust scales the limit by the latency that it wants over the one that it got.

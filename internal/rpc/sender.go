@@ -19,6 +19,13 @@ const (
 // keptCapacity is the largest write buffer that a connection keeps.
 const keptCapacity = 4 * bulkLimit
 
+// A yield that takes maxYield costs more than the writes that it saves, and the
+// next yieldPause batches go without.
+const (
+	maxYield   = 500 * time.Microsecond
+	yieldPause = 8
+)
+
 var errBacklog = errors.New("the peer does not read what it is sent")
 
 // sender writes the frames of one connection in numbered batches. At most one
@@ -34,6 +41,11 @@ type sender struct {
 	flushed  sync.Cond     // flushing became false
 	room     chan struct{} // if not nil, closed when the queue is next emptied
 	err      error         // why nothing more is accepted
+
+	// The flusher may be yielding, since yielded, and then anyone may take its place.
+	yielding bool
+	yielded  time.Duration
+	noYields int // how many more batches are written without one
 
 	// Only the flusher uses these.
 	batch   []byte
@@ -78,13 +90,11 @@ func (s *sender) frame(ctx context.Context, h header, payload []byte, limit int,
 	}
 	s.queue = appendFrame(s.queue, h, payload)
 	batch := s.taken + 1
-	if !s.flushing {
-		s.flushing = true
-		if busy {
-			s.mu.Unlock()
-			runtime.Gosched()
-			s.mu.Lock()
-		}
+	switch {
+	case s.flushing && (!s.yielding || time.Since(epoch)-s.yielded < maxYield):
+	case !s.flushing && busy && s.noYields == 0:
+		s.yieldAndFlush()
+	default:
 		s.flushOnce()
 	}
 	return batch, nil
@@ -101,8 +111,7 @@ func (s *sender) control(h header, payload []byte) {
 		return
 	}
 	s.queue = appendFrame(s.queue, h, payload)
-	if !s.flushing {
-		s.flushing = true
+	if !s.flushing || s.yielding {
 		s.flushOnce()
 	}
 }
@@ -159,8 +168,25 @@ func (s *sender) fail(err error) {
 	}
 }
 
+// yieldAndFlush lets the goroutines that are ready add their frames. If they turn
+// out to have long work, the next sender takes over, and yields stop for a while.
+func (s *sender) yieldAndFlush() {
+	began, batch := time.Since(epoch), s.taken
+	s.flushing, s.yielding, s.yielded = true, true, began
+	s.mu.Unlock()
+	runtime.Gosched()
+	s.mu.Lock()
+	if time.Since(epoch)-began >= maxYield {
+		s.noYields = yieldPause
+	}
+	if s.yielding && s.taken == batch {
+		s.flushOnce()
+	}
+}
+
 // flushOnce writes one batch without blocking, and leaves the rest to drain.
 func (s *sender) flushOnce() {
+	s.flushing, s.yielding, s.noYields = true, false, max(s.noYields-1, 0)
 	if s.err == nil {
 		s.write(false)
 	}
