@@ -29,11 +29,12 @@ type request struct {
 	version *version
 	pinned  clock.Time
 	match   match
-	counted bool // by the route's limiter
+	counted bool // by the route's limiter, until it ends or starts to stream
 
 	hopped   bool
 	measured bool // queued is known
 	queued   time.Duration
+	lost     bool // see overload.Limiter.Lose
 	outcome  outcomeName
 	stream   *stream // nil unless some of the response was streamed
 }
@@ -78,6 +79,14 @@ func (q *request) admit() bool {
 	return q.counted
 }
 
+// leaveLimiter is called with Gateway.mu held.
+func (q *request) leaveLimiter() {
+	if q.counted {
+		q.counted = false
+		q.match.entry.limiter.Leave()
+	}
+}
+
 // end gives back all that the request holds, and counts it.
 func (q *request) end() {
 	g := q.gateway
@@ -93,8 +102,9 @@ func (q *request) end() {
 	now := g.config.Now()
 	if e := q.match.entry; e != nil {
 		e.traffic.count(q.outcome, q.hopped, now.Sub(q.pinned))
-		if q.counted {
-			e.limiter.Leave()
+		q.leaveLimiter()
+		if q.lost {
+			e.limiter.Lose(now, q.pinned)
 		}
 		if q.measured {
 			e.limiter.Observe(now, q.pinned, q.queued)
@@ -175,11 +185,21 @@ func (q *request) forward(ctx context.Context) (reply relay.Reply, err error) {
 	defer encoded.Free()
 	relayed := relay.Request{Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead(), Streamed: q.bodyStreamed}
 	encoded.B = relayed.Append(encoded.B)
+	began, sent := time.Now(), time.Duration(0)
 	err = q.version.router.Do(ctx, e.target(q.r), func(conn *rpc.Conn, sameMachine bool) (err error) {
-		q.hopped = !sameMachine
+		q.hopped, sent = !sameMachine, time.Since(began)
 		reply, err = relay.Forward(ctx, conn, encoded.B, (*client)(q))
 		return err
 	})
-	q.queued, q.measured = reply.Queued, err == nil && q.stream == nil
+	switch {
+	case q.stream != nil:
+	case err == nil:
+		q.queued, q.measured, q.lost = sent+reply.Queued, true, reply.Retryable
+	case errors.Is(err, outcome.ErrRefused), errors.Is(ctx.Err(), context.DeadlineExceeded):
+		// When nothing comes back at all, these are the only sign of a queue.
+		q.queued, q.measured, q.lost = time.Since(began), true, true
+	default:
+		q.lost = true
+	}
 	return reply, err
 }

@@ -59,6 +59,9 @@ func (c *client) begin(status int, header http.Header) (int, error) {
 		return 0, errLeaseLost
 	}
 	q := (*request)(c)
+	c.gateway.mu.Lock()
+	q.leaveLimiter() // however long it stays open, it is in no queue
+	c.gateway.mu.Unlock()
 	q.setVersion(VersionHeader, c.version.number)
 	c.stream = &stream{to: c.w}
 	return q.setHead(status, header), nil

@@ -19,7 +19,7 @@ import (
 const (
 	// A mean time in queues of congested starts a watch, which compares the number
 	// in flight after each watchPeriod. Limiting begins when that has risen
-	// risesToAct times in a row and the queue is long, and longer than ever in this
+	// risesToAct times in a row, and the queue is both long and the longest of this
 	// watch. The periods are long because a busy Go process answers in waves.
 	calmPeriod  = 250 * time.Millisecond
 	congested   = 250 * time.Millisecond
@@ -28,6 +28,8 @@ const (
 	longQueue   = 1500 * time.Millisecond
 	// Past hopelessQueue the number in flight need not rise: other limits hold it.
 	hopelessQueue = 4 * time.Second
+	lostForSample = 32
+	lately        = 30 * time.Second
 
 	// shortQueue is the mean time in queues at which the limit aims, over the usual.
 	shortQueue  = 40 * time.Millisecond
@@ -48,6 +50,7 @@ type Limiter struct {
 	// Until it limits.
 	carried      float64       // in flight, when last it was not congested
 	peak         time.Duration // the longest queue of this watch; 0 outside one
+	wellUntil    clock.Time    // when that will no longer be lately
 	rises        int
 	lastInFlight int
 
@@ -60,7 +63,7 @@ type Limiter struct {
 // period sums up the requests that finished since start.
 type period struct {
 	start           clock.Time
-	count           int
+	count, lost     int
 	queued, latency time.Duration
 }
 
@@ -80,7 +83,18 @@ func (l *Limiter) Admit(now clock.Time) bool {
 // Leave ends a request, however it went.
 func (l *Limiter) Leave() { l.inFlight-- }
 
-// Observe learns from a request that was admitted at began, and answered at now
+// Lose counts a request that was admitted and came to nothing: its time ran out,
+// its client left, or no process would take it or one of its calls.
+// If hardly anything else ends, on a route that was lately well, the time until it
+// was given up stands in for the measurements that are missing.
+func (l *Limiter) Lose(now, began clock.Time) {
+	l.period.lost++
+	if l.period.lost >= lostForSample*(l.period.count+1) && (l.limit != 0 || now < l.wellUntil) {
+		l.Observe(now, began, now.Sub(began))
+	}
+}
+
+// Observe learns from a request that was admitted at began, and ended at now
 // after it had spent queued in queues.
 func (l *Limiter) Observe(now, began clock.Time, queued time.Duration) {
 	p := &l.period
@@ -113,16 +127,19 @@ func (l *Limiter) watch(now clock.Time, elapsed time.Duration) {
 	target := l.usual + shortQueue
 	wanted := float64(p.latency-p.queued+time.Duration(p.count)*target) / float64(elapsed)
 	if queued < congested {
-		l.rises, l.peak, l.carried = 0, 0, wanted
+		l.rises, l.peak, l.carried, l.wellUntil = 0, 0, wanted, now.Add(lately)
 		return
 	}
-	if l.rises++; l.peak == 0 || l.inFlight <= l.lastInFlight && queued < hopelessQueue {
+	// A queue whose requests give up does not grow, and yet its work is wasted.
+	wasteful := p.lost > p.count/4
+	grown := float64(l.inFlight-l.lastInFlight) > math.Sqrt(float64(2*p.count)) // by more than chance
+	if l.rises++; l.peak == 0 || !grown && !wasteful && queued < hopelessQueue {
 		l.rises = 0
 	}
-	if l.rises >= risesToAct && queued > max(longQueue, l.peak) {
+	if l.rises >= risesToAct && (queued > max(longQueue, l.peak+l.peak/32) || wasteful) {
 		// A slow route learns slowly, so it starts with room for its usual swings.
 		wanted = max(wanted, l.carried)
-		l.limit = max(wanted+4*math.Sqrt(wanted), leastLimit)
+		l.limit = max(1.1*wanted+4*math.Sqrt(wanted), leastLimit)
 		l.target, l.since, l.refused = target, now, now
 	}
 	l.lastInFlight, l.peak = l.inFlight, max(l.peak, queued)

@@ -16,6 +16,7 @@ type scenario struct {
 	hops     int
 	slow     float64       // the share of requests, on their own route, that also sleep 2 s
 	network  time.Duration // looks like a queue, but is none
+	patience time.Duration // after which a client gives up; 0 for never
 	load     func(at time.Duration) float64
 	speed    func(at time.Duration) float64
 }
@@ -65,6 +66,12 @@ func (s scenario) run(seed uint64, seconds int) []second {
 		}
 		for credit += time.Duration(s.speed(at) * float64(step)); len(queue) > 0 && queue[0].work <= credit; {
 			j := queue[0]
+			if s.patience != 0 && now.Sub(j.began) > s.patience {
+				j.limiter.Leave()
+				j.limiter.Lose(now, j.began)
+				queue, inFlight = queue[1:], inFlight-1
+				continue
+			}
 			queue, credit, j.queued = queue[1:], credit-j.work, j.queued+max(now.Sub(j.entered)-j.work, 0)
 			if j.hop++; j.hop < s.hops {
 				enter(j, now)
@@ -130,6 +137,17 @@ func TestTwiceTheLoadKeepsTheRateAndRecovers(t *testing.T) {
 				t.Errorf("%s, seed %d misses a goal", name, seed)
 			}
 		}
+	}
+}
+
+func TestImpatientClientsDoNotHideOverload(t *testing.T) {
+	s := scenario{capacity: 600, gateways: 1, hops: 4, patience: time.Second, load: during(5, 99, 2, 0.7), speed: during(0, 0, 1, 1)}
+	done := 0
+	for _, r := range s.run(0, 35)[15:] {
+		done += r.done
+	}
+	if rate := float64(done) / 20 / s.capacity; rate < 0.9 {
+		t.Errorf("the rate is %.2f of capacity", rate)
 	}
 }
 

@@ -121,7 +121,7 @@ func (c *Conn) Call(ctx context.Context, op uint16, request, reply []byte) ([]by
 		<-k.done
 	}
 	if k.err == nil {
-		noteQueued(ctx, k.queued())
+		NoteQueued(ctx, k.queued())
 	}
 	return c.result(k)
 }

@@ -15,8 +15,9 @@ var epoch = time.Now()
 
 func (k *call) queued() time.Duration { return max(time.Since(epoch)-k.sent-k.ran, 0) }
 
-// noteQueued tells the handler, if ctx is one's, how long its call was queued.
-func noteQueued(ctx context.Context, d time.Duration) {
+// NoteQueued tells the handler, if ctx is one's, that it has just waited for d in
+// a queue. Call does so for its own waits.
+func NoteQueued(ctx context.Context, d time.Duration) {
 	if d < time.Millisecond {
 		return
 	}
