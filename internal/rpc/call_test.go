@@ -37,6 +37,37 @@ func TestEveryCallerGetsItsOwnReply(t *testing.T) {
 	})
 }
 
+func TestAConnectionGivesLargeBuffersBack(t *testing.T) {
+	conn, _ := connect(t, "tcp", echo)
+	for _, size := range []int{1 << 20, 1} {
+		must(conn.Call(t.Context(), 0, make([]byte, size), nil))
+	}
+	conn.Close()
+	if out := conn.out; max(cap(out.queue), cap(out.batch), cap(out.socket.records)) > keptCapacity {
+		t.Errorf("it keeps %d, %d and %d bytes", cap(out.queue), cap(out.batch), cap(out.socket.records))
+	}
+}
+
+// A worker is always found, however many calls wait for one that comes after them.
+func TestCallsMayWaitForEachOther(t *testing.T) {
+	const calls = 3000
+	var begun, callers sync.WaitGroup
+	begun.Add(calls)
+	conn, _ := connect(t, "unix", func(context.Context, uint16, []byte, []byte) ([]byte, error) {
+		begun.Done()
+		begun.Wait()
+		return nil, nil
+	})
+	for range calls {
+		callers.Go(func() {
+			if _, err := conn.Call(t.Context(), 0, nil, nil); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	callers.Wait()
+}
+
 func TestStreamsCarryBothDirections(t *testing.T) {
 	eachNetwork(t, func(t *testing.T, network string) {
 		conn, _ := connect(t, network, func(ctx context.Context, _ uint16, request, _ []byte) ([]byte, error) {

@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+
+	"github.com/placewell/placewell/internal/buffer"
 )
 
 // A frame is a header and a payload. The header is, in little-endian order:
@@ -49,7 +51,7 @@ type header struct {
 }
 
 func appendFrame(b []byte, h header, payload []byte) []byte {
-	b = binary.LittleEndian.AppendUint32(b, uint32(len(payload)))
+	b = binary.LittleEndian.AppendUint32(grown(b, headerSize+len(payload)), uint32(len(payload)))
 	b = append(b, byte(h.kind), h.flags)
 	b = binary.LittleEndian.AppendUint16(b, h.op)
 	b = binary.LittleEndian.AppendUint32(b, h.id)
@@ -95,11 +97,21 @@ func (r *frameReader) fill(size int) error {
 	if r.end-r.start >= size {
 		return nil
 	}
-	waiting := r.buf[r.start:r.end]
-	if size > len(r.buf) || r.end == len(r.buf) && len(r.buf) < largest {
-		r.buf = make([]byte, min(max(2*len(r.buf), 2*size, smallest), largest))
+	waiting, room := r.buf[r.start:r.end], len(r.buf)
+	switch {
+	case size > room || r.end == room:
+		room = min(max(2*room, 2*size, smallest), largest)
+	case len(waiting) == 0 && r.end < smallest/4:
+		room = min(room, keptCapacity) // the large messages are over
+	}
+	old := r.buf
+	if room != len(old) {
+		r.buf = buffer.Get(room).B[:room]
 	}
 	r.start, r.end = 0, copy(r.buf, waiting)
+	if room != len(old) {
+		recycle(old)
+	}
 	n, err := io.ReadAtLeast(r.from, r.buf[r.end:], size-r.end)
 	r.end += n
 	return err

@@ -16,9 +16,6 @@ const (
 	controlLimit = 8 << 20  // for what cannot wait; past it the link is dropped
 )
 
-// keptCapacity is the largest write buffer that a connection keeps.
-const keptCapacity = 4 * bulkLimit
-
 // A yield that takes maxYield costs more than the writes that it saves, and the
 // next yieldPause batches go without.
 const (
@@ -211,9 +208,7 @@ func (s *sender) hasWork() bool {
 }
 
 func (s *sender) rest() {
-	if cap(s.batch) > keptCapacity {
-		s.batch, s.written = nil, 0
-	}
+	s.queue, s.batch, s.written = trimmed(s.queue), trimmed(s.batch), 0
 	s.flushing = false
 	s.flushed.Broadcast()
 }

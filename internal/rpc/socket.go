@@ -99,7 +99,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	if !s.collecting {
 		return s.Conn.Write(p)
 	}
-	s.records = append(s.records, p...)
+	s.records = append(grown(s.records, len(p)), p...)
 	return len(p), nil
 }
 
@@ -119,7 +119,7 @@ func (s *socket) seal(frames []byte) ([]byte, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	sealed := s.records
-	s.records = frames[:0]
+	s.records = trimmed(frames)
 	return sealed, err
 }
 
