@@ -82,7 +82,10 @@ func (g *gateway) release(c *conn) {
 	c.idleSince = time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.idle = append(g.idle, c)
+	if g.idle = append(g.idle, c); c.idleSince.Sub(g.idle[0].idleSince) > maxIdle {
+		g.idle[0].Close() // left over from a burst
+		g.idle = g.idle[1:]
+	}
 }
 
 func (c *conn) exchange(request []byte, patience time.Duration, a *history.Attempt) (reusable bool, err error) {
