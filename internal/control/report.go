@@ -12,7 +12,8 @@ const (
 // Report is what a node measured since its last report. Losing one is harmless.
 type Report struct {
 	Elapsed time.Duration
-	// CPU is what the node and all its processes used.
+	// CPU is the busy time of the machine or, if the node shares its host, what the
+	// node and its processes used.
 	CPU      time.Duration
 	Profiles []Profile
 }

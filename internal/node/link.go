@@ -126,7 +126,7 @@ func (n *node) tellChanges(ctx context.Context, conn *rpc.Conn, told control.Sta
 }
 
 func (n *node) report(ctx context.Context, conn *rpc.Conn) error {
-	since, used := time.Now(), n.supervisor.CPU()
+	since, used := time.Now(), n.cpu()
 	// The first wait is random, so that a fleet that reconnects together reports apart.
 	for part := 0.5 + rand.Float64(); ; part = 1 {
 		n.mu.Lock()
@@ -137,7 +137,7 @@ func (n *node) report(ctx context.Context, conn *rpc.Conn) error {
 			return ctx.Err()
 		case <-time.After(time.Duration(part * float64(every))):
 		}
-		now, cpu := time.Now(), n.supervisor.CPU()
+		now, cpu := time.Now(), n.cpu()
 		report := control.Report{Elapsed: now.Sub(since), CPU: cpu - used, Profiles: append(n.supervisor.TakeProfiles(), n.gateway.TakeProfiles()...)}
 		since, used = now, cpu
 		if _, err := control.SendReport.Call(ctx, conn, report); err != nil {

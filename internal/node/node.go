@@ -26,6 +26,7 @@ import (
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/logbook"
+	"github.com/placewell/placewell/internal/quiet"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/supervisor"
@@ -54,6 +55,7 @@ type node struct {
 	gateway    *gateway.Gateway
 	supervisor *supervisor.Supervisor
 	lease      *leaseKeeper
+	cpu        func() time.Duration
 	// changed holds a token while the status may differ from the last one sent.
 	changed            chan struct{}
 	leaving, connected atomic.Bool
@@ -91,6 +93,7 @@ func Run(ctx context.Context, config Config) error {
 		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer,
 		Blobs: blobs, Logs: config.Logs, Credential: forProcesses, Changed: n.notify,
 	})
+	n.cpu = cpuMeter(config.Machine.Cores, n.supervisor.CPU)
 	n.lease = newLeaseKeeper(config.Machine.Incarnation, func(rights lease.Rights) {
 		// Processes hear first, so that they are leased by the time a request arrives.
 		n.supervisor.SetRights(rights)
@@ -126,10 +129,11 @@ func (n *node) serve(ctx context.Context, members *rpc.Server) error {
 }
 
 func (n *node) serveClients(server *http.Server) (err error) {
+	listener := quiet.Listener{Listener: n.config.Clients}
 	if server.TLSConfig != nil {
-		err = server.ServeTLS(n.config.Clients, "", "")
+		err = server.ServeTLS(listener, "", "")
 	} else {
-		err = server.Serve(n.config.Clients)
+		err = server.Serve(listener)
 	}
 	if errors.Is(err, http.ErrServerClosed) {
 		return nil

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/placewell/placewell/internal/quiet"
+
 	"golang.org/x/sys/unix"
 )
 
@@ -23,25 +25,14 @@ type socket struct {
 	mu         sync.Mutex
 	collecting bool
 	records    []byte
-
-	// Only the one flusher uses these. They spare tryWrite an allocation.
-	attempt func(fd uintptr) bool
-	pending []byte
-	written int
 }
 
 func newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: conn}
+	s := &socket{Conn: quiet.Wrap(conn)}
 	if c, ok := conn.(syscall.Conn); ok {
 		if raw, err := c.SyscallConn(); err == nil {
 			s.raw = raw
 		}
-	}
-	s.attempt = func(fd uintptr) bool {
-		// An error is left for the blocking write that follows to report.
-		n, _ := syscall.Write(int(fd), s.pending)
-		s.written = max(n, 0)
-		return true
 	}
 	if _, ok := conn.(*net.TCPConn); ok && s.raw != nil {
 		// What waits in the kernel cannot be passed by a small call, so keep it short.
@@ -125,13 +116,10 @@ func (s *socket) seal(frames []byte) ([]byte, error) {
 
 // tryWrite writes as much of p as the socket takes at once.
 func (s *socket) tryWrite(p []byte) int {
-	if s.raw == nil {
-		return 0
+	if conn, ok := s.Conn.(*quiet.Conn); ok {
+		return conn.TryWrite(p)
 	}
-	s.pending, s.written = p, 0
-	_ = s.raw.Write(s.attempt) // as in attempt
-	s.pending = nil
-	return s.written
+	return 0
 }
 
 // writeFrame writes one frame, before the connection has a sender.

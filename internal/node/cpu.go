@@ -1,0 +1,30 @@
+package node
+
+import (
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// cpuMeter returns a function that gives the CPU time used so far.
+//
+// A node that was given the whole machine counts all of it, since the kernel's
+// work on packets, and time taken by a hypervisor, are as much of a limit as its
+// own. One that shares a host counts only its own processes.
+func cpuMeter(cores float64, own func() time.Duration) func() time.Duration {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return own
+	}
+	if stat, err := proc.Stat(); err != nil || float64(len(stat.CPU)) > cores {
+		return own
+	}
+	var used time.Duration
+	return func() time.Duration {
+		if stat, err := proc.Stat(); err == nil {
+			t := stat.CPUTotal
+			used = time.Duration((t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal) * float64(time.Second))
+		}
+		return used
+	}
+}
