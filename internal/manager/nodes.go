@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/control"
@@ -40,7 +42,7 @@ func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
 	mux := rpc.NewMux()
 	admin.OpLeader.Handle(mux, m.whoLeads)
 	control.TellStatus.Handle(mux, within(join, (*session).tell))
-	control.WatchOrders.Handle(mux, within(join, (*session).watch))
+	rpc.Op[uint64, cbor.RawMessage](control.WatchOrders).Handle(mux, within(join, (*session).watch))
 	control.SendReport.Handle(mux, within(join, (*session).report))
 	lease.Renew.Handle(mux, within(join, (*session).renew))
 	return mux.Serve
@@ -114,7 +116,7 @@ func (s *session) tell(_ context.Context, status control.Status) (control.None, 
 	return control.None{}, nil
 }
 
-func (s *session) watch(ctx context.Context, last uint64) (control.Orders, error) {
+func (s *session) watch(ctx context.Context, last uint64) (cbor.RawMessage, error) {
 	return s.link.Watch(ctx, last)
 }
 

@@ -60,6 +60,9 @@ type Snapshot struct {
 type Fleet struct {
 	lease   time.Duration
 	changed func()
+	// turn holds the one encoder. When every node has new orders, they queue here,
+	// and not in the scheduler ahead of lease renewals and the log's heartbeats.
+	turn chan *encoder
 
 	mu     sync.Mutex
 	nodes  map[string]*node
@@ -79,7 +82,8 @@ type node struct {
 // New returns the fleet of a new leader, which expects the named machines to
 // connect. It calls changed, which must not block, when a snapshot would differ.
 func New(lease time.Duration, expected []string, changed func()) *Fleet {
-	f := &Fleet{lease: lease, changed: changed, nodes: map[string]*node{}}
+	f := &Fleet{lease: lease, changed: changed, nodes: map[string]*node{}, turn: make(chan *encoder, 1)}
+	f.turn <- &encoder{}
 	now := time.Now()
 	for _, name := range expected {
 		status := &control.Status{Machine: control.Machine{Name: name}}

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/outcome"
 )
@@ -135,7 +137,9 @@ func TestOrdersAreDeltasUnlessAReplyWasLost(t *testing.T) {
 			orders := control.Orders{Versions: []control.VersionOrders{{Version: 1, Stage: control.Stage(stage), Release: release}}}
 			f.Snapshot().Nodes[0].Order(orders)
 			f.Snapshot().Nodes[0].Order(orders)
-			sent, err := l.Watch(f.Context(), last)
+			var sent control.Orders
+			encoded, err := l.Watch(f.Context(), last)
+			err = errors.Join(err, cbor.Unmarshal(encoded, &sent))
 			got = append(got, fmt.Sprint(sent.Sequence, sent.Versions[0].Release != nil, err))
 		}
 		if want := "[2 true <nil> 3 false <nil> 4 true <nil>]"; fmt.Sprint(got) != want {

@@ -2,10 +2,11 @@ package fleet
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/outcome"
@@ -125,38 +126,51 @@ func (l *Link) Measure(report control.Report) {
 	}
 }
 
-// Watch waits for orders other than those with the sequence last, and returns
-// them without the parts that the node already has. One call may wait at a time.
-func (l *Link) Watch(ctx context.Context, last uint64) (control.Orders, error) {
+// Watch waits for orders later than those with the sequence last, and returns
+// them encoded, without the parts that the node has. One call may wait at a time.
+func (l *Link) Watch(ctx context.Context, last uint64) (cbor.RawMessage, error) {
 	l.Hear()
-	for {
-		if orders, err := l.collect(last); !errors.Is(err, errNoNews) {
-			return orders, err
+	for ctx.Err() == nil {
+		news, err := l.news(last)
+		if err != nil {
+			return nil, err
+		}
+		wake, turn := l.wake, l.fleet.turn
+		if news {
+			wake = nil
+		} else {
+			turn = nil
 		}
 		select {
-		case <-l.wake:
+		case e := <-turn:
+			orders, err := e.encode(l.collect(last))
+			turn <- e
+			return orders, err
+		case <-wake:
 		case <-ctx.Done():
-			return control.Orders{}, outcome.Refused("no new orders: %w", context.Cause(ctx))
 		}
 	}
+	return nil, outcome.Refused("no new orders: %w", context.Cause(ctx))
 }
 
-var errNoNews = errors.New("no new orders")
-
-func (l *Link) collect(last uint64) (control.Orders, error) {
+func (l *Link) news(last uint64) (bool, error) {
 	l.fleet.mu.Lock()
 	defer l.fleet.mu.Unlock()
-	switch {
-	case l.node != nil && !l.current():
-		return control.Orders{}, ErrReplaced
-	case l.wanted.Sequence <= last:
-		return control.Orders{}, errNoNews
-	case last != l.sent.Sequence:
+	if l.node != nil && !l.current() {
+		return false, ErrReplaced
+	}
+	return l.wanted.Sequence > last, nil
+}
+
+func (l *Link) collect(last uint64) control.Orders {
+	l.fleet.mu.Lock()
+	defer l.fleet.mu.Unlock()
+	if last != l.sent.Sequence {
 		l.sent = control.Orders{} // the last reply was lost
 	}
 	orders := l.wanted.Since(l.sent)
 	l.sent = l.wanted
-	return orders, nil
+	return orders
 }
 
 // Order gives a node new orders, if it is still connected and they differ from
