@@ -127,11 +127,11 @@ func (c *Client) connect(ctx context.Context, patience time.Duration) (*rpc.Conn
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		target := rpc.Target{Role: pki.Manager, Service: Service}
-		conn, leader, err := DialLeader(ctx, c.Dialer, target, c.Managers, c.leader)
+		found, err := Finder{c.Dialer, target, func() []string { return c.Managers }}.find(ctx, c.leader, "")
 		if err != nil {
 			return nil, "", err
 		}
-		c.conn, c.leader = conn, leader
+		c.conn, c.leader = found.conn, found.address
 	}
 	return c.conn, c.leader, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,54 +15,77 @@ import (
 )
 
 const (
-	// headStart is how long the likeliest manager has to answer before all are asked.
-	headStart = 100 * time.Millisecond
+	// widenEvery is how long the managers asked so far have to name a leader.
+	widenEvery = 700 * time.Millisecond
 	// probeTimeout bounds one connection and question. It allows for a leader
 	// that a whole fleet is dialling at once.
-	probeTimeout = 5 * time.Second
+	probeTimeout = 10 * time.Second
 	// probeEvery is how often a manager that does not lead is asked again.
 	probeEvery = 100 * time.Millisecond
 )
 
-// DialLeader connects to the target service of the leading manager, and returns
-// its address too. It asks hint first, if it is not empty, then every manager
-// and whomever they name, until one leads or ctx ends. A silent manager delays
-// nobody, and an election is waited out on connections that stay open.
-func DialLeader(ctx context.Context, dialer *rpc.Dialer, target rpc.Target, managers []string, hint string) (*rpc.Conn, string, error) {
+// A Finder connects to a service of the leading manager.
+type Finder struct {
+	Dialer   *rpc.Dialer
+	Target   rpc.Target
+	Managers func() []string
+}
+
+// find asks hint or a random manager, and whomever that names, until one leads or
+// ctx ends. It never asks avoid. Another manager is asked only while nobody names
+// a leader, because a fleet's handshakes are most of the cost of a failover.
+func (f Finder) find(ctx context.Context, hint, avoid string) (answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	answers := make(chan answer)
-	problems := map[string]error{}
+	answers, latest := make(chan answer), map[string]answer{}
+	// ask starts to ask the first of addresses that is not being asked.
 	ask := func(addresses ...string) {
 		for _, address := range addresses {
-			if _, asked := problems[address]; !asked && address != "" {
-				problems[address] = fmt.Errorf("%s: no answer", address)
-				go probe(ctx, dialer, target, address, answers)
+			if _, asked := latest[address]; !asked && address != "" && address != avoid {
+				latest[address] = answer{err: errors.New("no answer")}
+				go f.probe(ctx, address, answers)
+				return
 			}
 		}
 	}
-	if ask(hint); hint == "" {
-		ask(managers...)
-	}
-	everyone := time.After(headStart)
+	managers := slices.Clone(f.Managers())
+	rand.Shuffle(len(managers), func(i, j int) { managers[i], managers[j] = managers[j], managers[i] })
+	ask(append([]string{hint}, managers...)...)
+	widen := time.NewTicker(widenEvery)
+	defer widen.Stop()
 	for {
 		select {
-		case <-everyone:
-			ask(managers...)
 		case a := <-answers:
 			if a.conn != nil {
-				return a.conn, a.address, nil
+				return a, nil
 			}
-			problems[a.address] = fmt.Errorf("%s: %w", a.address, a.err)
-			ask(a.leader)
+			first := !latest[a.address].broken
+			latest[a.address] = a
+			if ask(a.leader); first && a.broken && !named(latest) {
+				ask(managers...)
+			}
+		case <-widen.C:
+			if !named(latest) {
+				ask(managers...)
+			}
 		case <-ctx.Done():
-			var all []error
-			for _, address := range slices.Sorted(maps.Keys(problems)) {
-				all = append(all, problems[address])
+			var problems []error
+			for _, address := range slices.Sorted(maps.Keys(latest)) {
+				problems = append(problems, fmt.Errorf("%s: %w", address, latest[address].err))
 			}
-			return nil, "", outcome.Refused("no manager leads:\n%w", errors.Join(all...))
+			return answer{}, outcome.Refused("no manager leads:\n%w", errors.Join(problems...))
 		}
 	}
+}
+
+// named reports whether some manager knows of a leader.
+func named(latest map[string]answer) bool {
+	for _, a := range latest {
+		if a.leader != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // answer holds a connection to the leader, or the reason for there being none.
@@ -69,10 +93,12 @@ type answer struct {
 	address, leader string
 	conn            *rpc.Conn
 	err             error
+	// broken says that the manager could not be asked.
+	broken bool
 }
 
 // probe asks one manager again and again whether it leads.
-func probe(ctx context.Context, dialer *rpc.Dialer, target rpc.Target, address string, answers chan<- answer) {
+func (f Finder) probe(ctx context.Context, address string, answers chan<- answer) {
 	var conn *rpc.Conn
 	said := Leadership{Leading: true} // so that the first answer comes at once
 	hangUp := func() {
@@ -86,7 +112,7 @@ func probe(ctx context.Context, dialer *rpc.Dialer, target rpc.Target, address s
 		a := answer{address: address}
 		limited, cancel := context.WithTimeout(ctx, probeTimeout)
 		if conn == nil {
-			conn, a.err = dialer.Dial(limited, address, target)
+			conn, a.err = f.Dialer.Dial(limited, address, f.Target)
 		}
 		if a.err == nil {
 			said, a.err = OpLeader.Call(limited, conn, said)
@@ -96,6 +122,7 @@ func probe(ctx context.Context, dialer *rpc.Dialer, target rpc.Target, address s
 		case ctx.Err() != nil:
 			return
 		case a.err != nil:
+			a.broken = true
 			hangUp()
 		case said.Leading:
 			a.conn = conn

@@ -48,16 +48,10 @@ func (c *cluster) addPuppet(name string) *puppet {
 	p := &puppet{changed: make(chan struct{}, 1), slack: time.Hour}
 	p.machine = control.Machine{Name: name, Incarnation: rand.Uint64(), Address: name + ":1", Cores: 1, ModuleMemory: c.memory}
 	p.holder = lease.NewHolder(p.machine.Incarnation)
+	managers := c.addresses
 	p.stop = c.start(func(ctx context.Context) {
-		target := rpc.Target{Role: pki.Manager, Service: control.FleetService}
-		// A real node looks for another leader after a second of silence.
-		target.Patience = rpc.Patience{Suspect: time.Second, GiveUp: 2 * time.Second}
-		for leader := ""; ctx.Err() == nil; {
-			conn, address, err := admin.DialLeader(ctx, c.nodeDialer, target, c.addresses, leader)
-			if leader = address; err == nil {
-				p.follow(ctx, conn)
-			}
-		}
+		target := rpc.Target{Role: pki.Manager, Service: control.FleetService, Patience: rpc.Patience{Suspect: time.Second}}
+		admin.Finder{Dialer: c.nodeDialer, Target: target, Managers: func() []string { return managers }}.Follow(ctx, p.follow, func(error) {})
 	})
 	c.puppets = append(c.puppets, p)
 	return p
@@ -74,12 +68,10 @@ func (p *puppet) with(use func()) {
 	}
 }
 
-func (p *puppet) follow(ctx context.Context, conn *rpc.Conn) {
-	defer conn.Close()
+func (p *puppet) follow(ctx context.Context, conn *rpc.Conn) error {
 	told := p.status()
 	if _, err := control.TellStatus.Call(ctx, conn, told); err != nil {
-		time.Sleep(10 * time.Millisecond)
-		return
+		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	// repeat runs step after each wait, unless the puppet is deaf, until one fails.
@@ -129,7 +121,7 @@ func (p *puppet) follow(ctx context.Context, conn *rpc.Conn) {
 		_, err := control.SendReport.Call(ctx, conn, p.report())
 		return err
 	})
-	_ = group.Wait() // any error means that it must connect again
+	return group.Wait()
 }
 
 func (p *puppet) renew(ctx context.Context, conn *rpc.Conn) error {
