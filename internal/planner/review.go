@@ -210,14 +210,18 @@ func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool) {
 	r := &p.review
 	price := changePrice(model, current, horizon) * math.Exp2(float64(r.deadEnds))
 	goal := search.Goal{Current: current, Earlier: r.offer.target, ChangePrice: price, Effort: r.effort}
-	var reachable bool
-	if r.offer, reachable = p.quote(model, current, search.Improve(model, goal, p.random)); reachable {
-		r.deadEnds = 0
+	found, reachable := p.quote(model, current, search.Improve(model, goal, p.random))
+	if reachable {
+		r.offer, r.deadEnds = found, 0
 		return
 	}
-	// There is too little spare memory to get there. A nearer layout may do.
+	// There is too little spare memory to get there. A part of the way may still be
+	// the best offer, and a nearer layout may do better.
+	if found.target = found.reached; r.offer.target == nil || model.Score(found.reached) < model.Score(r.offer.reached) {
+		r.offer = found
+	}
 	const persistence = 6
-	if r.offer.target = r.offer.reached; r.deadEnds < persistence {
+	if r.deadEnds < persistence {
 		r.deadEnds++
 		r.pause = minPause
 	}

@@ -19,39 +19,6 @@ import (
 // Linger is how long a module runs on after it has left routing.
 const Linger = 1500 * time.Millisecond
 
-// Machine is one machine's progress. Serving is always a part of Held.
-type Machine struct {
-	Name, Zone string
-	Class      int
-	Memory     int64
-	// Draining is set if it belongs to no class, and should end up empty.
-	Draining bool
-
-	// Want is where it is going, Held what it has been told to run, and Serving
-	// what it is sent work for.
-	Want, Held, Serving layout.Set
-	// Running is what it reports as running, and Occupied adds what is starting or
-	// stopping.
-	Running, Occupied layout.Set
-
-	leaving layout.Set // out of routing, and to be stopped at stopAt
-	stopAt  clock.Time
-	lodgers layout.Set // held for another machine, which is making room
-}
-
-// Arrived reports whether the machine runs and serves just what it should.
-func (m *Machine) Arrived() bool {
-	return m.Held == m.Want && m.Serving == m.Want && m.Running == m.Want && m.Occupied == m.Want
-}
-
-// Aim sets where the machine is going, and ends any detour through it.
-func (m *Machine) Aim(want layout.Set) { m.Want, m.lodgers = want, layout.Set{} }
-
-// Changing reports whether something that it was told to do is still under way.
-func (m *Machine) Changing() bool {
-	return !m.leaving.Empty() || m.Running != m.Held || m.Occupied != m.Held
-}
-
 // Pace says how fast a move may go.
 type Pace struct {
 	// Live is set once the version may have requests. Before that nothing waits.
@@ -101,7 +68,7 @@ func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time
 		count(v.copies, m.Held.Or(m.Occupied), 1)
 		count(v.serving, m.Routed(), 1)
 		count(v.wanted, m.Want, 1)
-		v.placed = v.placed.Or(m.Routed().And(m.Want))
+		v.placed = v.placed.Or(m.Routed().And(m.goal()))
 	}
 	if pace.Live && v.placed != rules.Everything() && rules.Tight() {
 		v.postponed = v.placed
@@ -131,6 +98,7 @@ func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time
 	if v.idle() && !v.detour() {
 		v.postponed = layout.Set{}
 		for _, m := range machines {
+			m.waypoint = layout.Set{}
 			v.start(m)
 		}
 	}
@@ -141,15 +109,6 @@ func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time
 }
 
 func (v *mover) idle() bool { return !v.acted && v.changing == 0 }
-
-// Routed returns the modules that calls can reach here: none, while the machine
-// lacks a part of its shape.
-func (m *Machine) Routed() layout.Set {
-	if !m.Serving.Minus(m.Running).Empty() {
-		return layout.Set{}
-	}
-	return m.Serving
-}
 
 func count(counts []int, modules layout.Set, by int) {
 	for m := range modules.All() {
@@ -167,7 +126,7 @@ func (v *mover) serve(m *Machine, modules layout.Set) {
 
 // finish stops what has lingered, and routes to what has started.
 func (v *mover) finish(m *Machine) {
-	m.leaving = m.leaving.Minus(m.Want)
+	m.leaving = m.leaving.Minus(m.goal())
 	if !m.leaving.Empty() && v.now >= m.stopAt {
 		m.Held, m.leaving, v.acted = m.Held.Minus(m.leaving), layout.Set{}, true
 	}
@@ -187,13 +146,16 @@ func (v *mover) finish(m *Machine) {
 
 // start starts the missing modules that there is room for, scarce ones first.
 func (v *mover) start(m *Machine) {
-	missing := m.Want.Minus(m.Held).Minus(m.Occupied).Minus(v.postponed)
+	missing := m.goal().Minus(m.Held).Minus(m.Occupied).Minus(v.postponed)
 	for _, scarce := range []bool{true, false} {
 		for module := range missing.Minus(m.Held).All() {
 			if (v.serving[module] < 2) == scarce && v.hasRoom(m, module) {
 				v.hold(m, module)
 			}
 		}
+	}
+	if m.waypoint.Minus(m.Held).Empty() {
+		m.waypoint = layout.Set{}
 	}
 }
 
@@ -237,7 +199,7 @@ func (v *mover) withdrawAll(floor func(module int) int) {
 		order = slices.SortedStableFunc(slices.Values(order), func(a, b *Machine) int { return relief(b) - relief(a) })
 	}
 	for _, m := range order {
-		surplus := m.Held.Minus(m.Want).Minus(m.leaving)
+		surplus := m.Held.Minus(m.goal()).Minus(m.leaving)
 		short := !m.Want.Minus(m.Held).Empty()
 		if surplus.Empty() || v.Live && (m.Changing() && !m.Draining || short && budget <= 0) {
 			continue

@@ -5,59 +5,74 @@ import (
 	"github.com/placewell/placewell/internal/planner/layout"
 )
 
+// maxDetours bounds the detours of one machine in one move.
+const maxDetours = 20
+
 // detour breaks a deadlock, in which each machine waits for memory that is held by
-// some module's only replica. It lodges such modules in other machines' spare
-// memory, but only if that makes room for a wanted module. So each detour ends in
-// a start that is never undone, and there are finitely many.
+// some module's only replica. It makes room for the largest missing module that it
+// can, by lodging others in other machines' spare memory. Only unwanted or smaller
+// modules give way, so each detour leaves the fleet nearer its end.
 func (v *mover) detour() bool {
-	for _, blocked := range v.machines {
-		lodgings, freed := v.findLodgings(blocked)
-		useful := blocked.Draining && freed > 0
-		for module := range blocked.Want.Minus(blocked.Held).Minus(v.postponed).All() {
-			spec := &v.rules.Modules[module]
-			useful = useful || v.copies[module] < spec.Limit && v.rules.Memory(blocked.Held)-freed+spec.Memory <= blocked.Memory
-		}
-		if !useful {
-			continue
-		}
-		for i, modules := range lodgings {
-			for module := range modules.All() {
-				v.hold(v.machines[i], module)
-				v.machines[i].lodgers.Add(module)
-				blocked.lodgers.Remove(module)
+	var missing layout.Set
+	for _, m := range v.machines {
+		missing = missing.Or(m.Want.Minus(m.Held))
+	}
+	for _, module := range v.rules.LargestFirst(missing.Minus(v.postponed)) {
+		for _, m := range v.machines {
+			if m.Want.Has(module) && !m.Held.Has(module) && m.detours < maxDetours && v.copies[module] < v.rules.Modules[module].Limit && v.makeRoom(m, module) {
+				return true
 			}
 		}
-		return true
 	}
 	return false
 }
 
-// findLodgings finds other machines for as much as it can of what m does not want,
-// largest first and each in the tightest gap. It returns them by machine, and the
-// memory that m would gain.
-func (v *mover) findLodgings(m *Machine) (lodgings []layout.Set, freed int64) {
-	surplus := m.Held.Minus(m.Want)
-	if surplus.Empty() {
-		return nil, 0
-	}
-	lodgings = make([]layout.Set, len(v.machines))
-	for _, module := range v.rules.LargestFirst(surplus) {
-		best, fullest := -1, int64(0)
-		for i, host := range v.machines {
-			if host.Draining || host.Held.Has(module) || v.copies[module] >= v.rules.Modules[module].Limit {
-				continue
-			}
-			after := host.Held.Or(lodgings[i]).Or(layout.SetOf(module))
-			if memory := v.rules.Memory(after); memory > fullest && v.rules.Fits(host.Class, after) {
-				best, fullest = i, memory
-			}
-		}
-		if best >= 0 {
-			lodgings[best].Add(module)
-			freed += v.rules.Modules[module].Memory
+// makeRoom lodges enough of m's modules elsewhere for it to start module, if it can.
+func (v *mover) makeRoom(m *Machine, module int) bool {
+	size := v.rules.Modules[module].Memory
+	lodgings, kept := make([]layout.Set, len(v.machines)), m.Held
+	fits := func() bool { return v.rules.Memory(kept)+size <= m.Memory }
+	for _, other := range v.rules.LargestFirst(m.Held.Minus(m.Want)) {
+		if v.lodge(other, lodgings) {
+			kept.Remove(other)
 		}
 	}
-	return lodgings, freed
+	for _, other := range v.rules.LargestFirst(m.Held.And(m.Want)) {
+		if !fits() && v.rules.Modules[other].Memory < size && (v.serving[other] > 1 || v.lodge(other, lodgings)) {
+			kept.Remove(other)
+		}
+	}
+	if !fits() {
+		return false
+	}
+	for i, modules := range lodgings {
+		for other := range modules.All() {
+			v.hold(v.machines[i], other)
+			v.machines[i].lodgers.Add(other)
+		}
+	}
+	m.lodgers, m.waypoint = m.lodgers.And(kept), kept.Or(layout.SetOf(module))
+	m.detours++
+	v.acted = true
+	return true
+}
+
+// lodge adds a module to the lodgings of the machine with the tightest gap for it.
+func (v *mover) lodge(module int, lodgings []layout.Set) bool {
+	best, fullest := -1, int64(0)
+	for i, host := range v.machines {
+		if host.Draining || host.Held.Has(module) || v.copies[module] >= v.rules.Modules[module].Limit {
+			continue
+		}
+		after := host.Held.Or(lodgings[i]).Or(layout.SetOf(module))
+		if memory := v.rules.Memory(after); memory > fullest && v.rules.Fits(host.Class, after) {
+			best, fullest = i, memory
+		}
+	}
+	if best >= 0 {
+		lodgings[best].Add(module)
+	}
+	return best >= 0
 }
 
 // handOver moves a module that allows one replica off a draining machine. It has

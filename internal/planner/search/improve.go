@@ -33,8 +33,9 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 	}
 	effort := goal.Effort * min(effortForModule*float64(len(rules.Modules)), maxEffort)
 	if len(model.Traffic.Nodes) == 0 {
-		// Without traffic, all that can be gained is a second replica.
-		if !hasLone(rules, goal.Current) {
+		// Without traffic, all that can be gained is a second replica, and a tight
+		// fleet has a better use for its spare memory once traffic comes.
+		if rules.Tight() || !hasLone(rules, goal.Current) {
 			return goal.Current
 		}
 		effort /= 10

@@ -22,6 +22,9 @@ func Pack(rules *layout.Rules, entries layout.Set, random *rand.Rand) (layout.La
 	order := rules.LargestFirst(rules.Everything())
 	for attempt := 0; ; attempt++ {
 		bins, left := fill(rules, order, layout.Set{})
+		if left < 0 && rules.Tight() {
+			return replicate(rules, bins), nil // regrouping will need the spare memory
+		}
 		if left < 0 {
 			if wider, left := fill(rules, order, commonModules(rules, entries)); left < 0 && len(wider) == len(bins) {
 				bins = wider
