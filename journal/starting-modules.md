@@ -1,0 +1,53 @@
+# Starting and measuring modules
+
+## Green beside blue on one core
+
+**Problem.** Green touches 1.6 GB when it starts, on the core where blue is serving.
+
+`go test -bench Pace ./internal/agent/host` pins both to one core. Blue gets a request every 2.4 ms that takes 1.5 ms of CPU, and green opens 16
+modules of 100 MiB. Two runs each, on a shared AMD EPYC virtual machine:
+
+| Green's `open` runs at | Blue's p50, ms | Blue's p99, ms | Green's start, s |
+| --- | --- | --- | --- |
+| (no modules) | 1.58, 1.59 | 4.6, 4.0 | |
+| normal priority | 437, 269 | 840, 535 | 3.8, 2.4 |
+| nice 19 | 1.93, 1.61 | 7.2, 62.5 | 5.8, 5.0 |
+| **`SCHED_IDLE`** | 1.59, 1.58 | 4.8, 4.1 | 4.7, 2.6 |
+
+At normal priority green takes half of the core, blue needs 62%, and its queue grows for as long as the start lasts. With `SCHED_IDLE` blue cannot
+tell. An unprivileged thread cannot leave that class again, so `open` runs on a locked thread that ends with it.
+
+- **Priority inversion.** A starved thread can hold the process's only P, or hold up a collection. So only a process whose version has not been
+  cut to uses it. A process that serves opens modules at normal priority, and its requests feel that.
+- **Starvation.** A blue that spins leaves green about 0.3% of the core, and could keep its own fix out. So priority is restored after 20 s, or
+  at the cut. That needs `CAP_SYS_NICE` or an `RLIMIT_NICE` of 20; without one, such a rollout is only delayed. This case was not measured.
+- **Not covered:** goroutines that `open` starts, and the collector, run at normal priority. A module with many pointers will cost blue more
+  than this benchmark shows.
+
+## Memory
+
+A module's size is the growth of the live heap across its `open`, with the least of three collections on each side, since the first only ages
+`sync.Pool`s. The test asks for 200 KiB, 1 MiB and 32 MiB to within 32 KiB, amid 4 MiB of garbage. Walking the module's value was rejected, since it
+misses closures and races with the module's own goroutines; so was the heap profile, which samples every 512 KiB.
+
+That needs a module to open alone, and an `open` may sleep for seconds. So the planner passes on the sizes that the version has measured
+elsewhere, and modules with a size open together, with no forced collection.
+
+At first nothing opened while another module was stopping, to keep memory down. That let one slow call hold up a repair, and the planner
+already counts a stopping module's memory. Now only a `Close` waits, and only for a measurement.
+
+## CPU
+
+A stopwatch would charge a method for waiting. A sampled run is locked to its thread and reads the thread's CPU clock, with a pause around each of its
+calls. `go test -bench Meter ./internal/agent/traffic`:
+
+| The method | Stopwatch | Meter |
+| --- | --- | --- |
+| does nothing | 1.2 µs | 0.5 µs |
+| works | 22.2 µs | 21.3 µs |
+| works, then sleeps 1 ms | 1,182 µs | 47 µs |
+
+So a wait adds about 25 µs, for parking and waking a locked thread, and methods that wait look that much dearer than they are. Goroutines that a method
+starts are not counted. Each edge is sampled about once a report, at a random call, so a rare route is seen as well as a busy one and the cost does not
+grow with load. Reading the code again showed that hour-long streams would gather one locked thread each report, up to Go's limit of 10,000; now a
+method has one metered run at a time.
