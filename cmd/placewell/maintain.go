@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -45,6 +46,17 @@ func (o operator) stores(ctx context.Context) (*kv.Map, error) {
 		err = errors.New("the store has no shard yet; see `placewell shard add`")
 	}
 	return stores, err
+}
+
+// store returns a client of the store, which the caller must close.
+func (o operator) store(ctx context.Context) (*kv.Client, error) {
+	stores, err := o.stores(ctx)
+	if err != nil {
+		return nil, err
+	}
+	client := kv.NewClient(o.Dialer, rand.Uint64())
+	client.SetMap(stores)
+	return client, nil
 }
 
 func replaceCommand() *cobra.Command {

@@ -14,6 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/ledger"
 	"github.com/placewell/placewell/internal/logbook"
 	"github.com/placewell/placewell/internal/node"
 	"github.com/placewell/placewell/internal/pki"
@@ -40,9 +42,15 @@ node has its modules moved elsewhere and finishes its requests before it exits.`
 	address := flags.String("http", ":8080", "the `address` on which to serve clients")
 	certificate := flags.String("tls-cert", "", "serve clients over TLS, with this PEM `file`; it is read again when it changes")
 	key := flags.String("tls-key", "", "the PEM `file` with the key of --tls-cert")
+	var retention ledger.Retention
+	flags.DurationVar(&retention.Answers, "keep-answers", ledger.DefaultRetention.Answers, "how long a retry with the same Idempotency-Key gets the stored answer")
+	flags.DurationVar(&retention.Keys, "keep-keys", ledger.DefaultRetention.Keys, "how long it is told that there is none, rather than run again")
 	return serve(cmd, pki.Node, "7420", func(cmd *cobra.Command, m member) (err error) {
 		if !(machine.Cores > 0 && *memory >= 0) {
 			return errors.New("--cores and --module-memory-mib must be positive")
+		}
+		if retention.Answers <= 0 || retention.Keys < retention.Answers || retention.Keys > kv.MaxExpiry/2 {
+			return errors.New("--keep-answers must be positive, and --keep-keys from that to five years")
 		}
 		runtime.GOMAXPROCS(int(math.Ceil(machine.Cores)))
 		if machine.ModuleMemory = int64(*memory * mib); *memory == 0 {
@@ -50,7 +58,7 @@ node has its modules moved elsewhere and finishes its requests before it exits.`
 				return err
 			}
 		}
-		config := node.Config{Members: m.listener, Logs: logbook.New(os.Stderr)}
+		config := node.Config{Members: m.listener, Retention: retention, Logs: logbook.New(os.Stderr)}
 		slog.SetDefault(slog.New(slog.NewTextHandler(config.Logs.Writer(0), nil)))
 		scheme := "http://"
 		if *certificate != "" || *key != "" {

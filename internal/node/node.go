@@ -25,6 +25,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/ledger"
 	"github.com/placewell/placewell/internal/logbook"
 	"github.com/placewell/placewell/internal/quiet"
 	"github.com/placewell/placewell/internal/route"
@@ -44,8 +45,9 @@ type Config struct {
 	// Members accepts other members' connections, and Clients HTTP requests.
 	Members, Clients net.Listener
 	// TLS, if set, is for clients.
-	TLS  *tls.Config
-	Logs *logbook.Book
+	TLS       *tls.Config
+	Retention ledger.Retention
+	Logs      *logbook.Book
 }
 
 type node struct {
@@ -87,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.store = kv.NewClient(n.dialer, config.Machine.Incarnation)
 	defer n.store.Close()
-	n.gateway = gateway.New(gateway.Config{Store: n.store, Changed: n.notify})
+	n.gateway = gateway.New(gateway.Config{Store: n.store, Retention: config.Retention, Changed: n.notify})
 	defer n.gateway.Close()
 	n.supervisor = supervisor.New(supervisor.Config{
 		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer,

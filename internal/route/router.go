@@ -181,12 +181,14 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn *rpc.Conn
 		for _, l := range r.table.Load().holders[target.Module] {
 			l.hurry()
 		}
+		began := time.Now()
 		select {
 		case <-ctx.Done():
 			return refusal
 		case <-news:
 		case <-time.After(pause):
 		}
+		rpc.NoteQueued(ctx, time.Since(began))
 		if refusal = r.try(target, send); !errors.Is(refusal, outcome.ErrRefused) {
 			break
 		}

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"io"
+	"os"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+)
+
+func backupCommand() *cobra.Command {
+	backup := &cobra.Command{Use: "backup", Short: "Copy the managers' state, or the store's data, to a file while they serve"}
+	backup.AddCommand(operate(&cobra.Command{
+		Use: "managers FILE", Short: "Back up versions, binaries, settings and placement", Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, o operator) error {
+		return writeWhole(ctx, o.args[0], o.Backup)
+	}), operate(&cobra.Command{
+		Use: "store FILE", Short: "Back up every table and the request ledger", Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, o operator) error {
+		store, err := o.store(ctx)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return writeWhole(ctx, o.args[0], store.Backup)
+	}))
+	return backup
+}
+
+// writeWhole replaces the file at path only once all of the new one is on disk.
+func writeWhole(ctx context.Context, path string, write func(context.Context, io.Writer) error) error {
+	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }() // the error that matters is the write's
+	if err := write(ctx, file); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
+}
+
+func restoreCommand() *cobra.Command {
+	managers := &cobra.Command{
+		Use: "managers FILE", Short: "Found the cluster again on empty managers, in place of bootstrap", Args: cobra.ExactArgs(1),
+	}
+	forgetStores := managers.Flags().Bool("forget-shards", false, "start with no shards, because they were lost too")
+	restore := &cobra.Command{Use: "restore", Short: "Load a backup into empty managers, or an empty store"}
+	restore.AddCommand(operate(managers, func(ctx context.Context, o operator) error {
+		return o.Restore(ctx, o.args[0], *forgetStores)
+	}), operate(&cobra.Command{
+		Use: "store FILE", Short: "Load a backup into shards that nothing has written to", Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, o operator) error {
+		file, err := os.Open(o.args[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		store, err := o.store(ctx)
+		if err != nil {
+			return err
+		}
+		defer store.Close()
+		return store.Restore(ctx, file)
+	}))
+	return restore
+}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/ledger"
+	"github.com/placewell/placewell/internal/relay"
+)
+
+// keyStory is what the ledger knows of an idempotency key.
+type keyStory struct {
+	// Outcome is what a retry would be told, or "unused".
+	Outcome string `json:"outcome"`
+	Meaning string `json:"meaning"`
+	Version uint64 `json:"version,omitempty"`
+	Status  int    `json:"status,omitempty"`
+	Body    string `json:"body,omitempty"`
+}
+
+func lookupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "lookup KEY", Short: "Say what became of the request with an Idempotency-Key", Args: cobra.ExactArgs(1)}
+	caller := cmd.Flags().String("caller", "", "the caller's `identity`, if the program scopes keys by one")
+	return query(cmd, func(ctx context.Context, o operator) (keyStory, error) {
+		store, err := o.store(ctx)
+		if err != nil {
+			return keyStory{}, err
+		}
+		defer store.Close()
+		verdict, err := ledger.Inspect(ctx, store, ledger.Key(*caller, o.args[0]))
+		return storyOf(verdict), err
+	}, func(out io.Writer, s keyStory) {
+		fmt.Fprintf(out, "%s: %s\n", s.Outcome, s.Meaning)
+		if s.Version != 0 {
+			fmt.Fprintln(out, "version", s.Version)
+		}
+		if s.Status != 0 {
+			fmt.Fprintln(out, "status", s.Status)
+			fmt.Fprintln(out, printable(s.Body))
+		}
+	})
+}
+
+func storyOf(v ledger.Verdict) keyStory {
+	answer, err := relay.DecodeAnswer(v.Answer)
+	switch {
+	case v.Standing == ledger.Free:
+		return keyStory{Outcome: "unused", Meaning: "nothing has run under this key, unless it was so long ago that the key has expired"}
+	case v.Standing == ledger.Running:
+		return keyStory{Outcome: "running", Meaning: "its first attempt is within its deadline"}
+	case v.Version == 0:
+		return keyStory{Outcome: "unknown", Meaning: "it was claimed and its gateway never recorded an end; it may have run, once, and will not run again"}
+	case err == nil && answer.Outcome == relay.Done:
+		return keyStory{Outcome: "done", Meaning: "it ran, and a retry gets this answer", Version: v.Version, Status: answer.Status, Body: string(answer.Body)}
+	case err == nil && answer.Outcome == relay.Failed:
+		return keyStory{Outcome: "failed", Meaning: "it ran in part and has stopped", Version: v.Version}
+	}
+	return keyStory{Outcome: "unknown", Meaning: "it reached the program, and no answer is kept; it will not run again", Version: v.Version}
+}
