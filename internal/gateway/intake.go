@@ -95,11 +95,17 @@ func (q *request) takeIn() (problem notice, ok bool) {
 var errBodyTooLarge = rejection(http.StatusRequestEntityTooLarge,
 	fmt.Sprintf("a request with an Idempotency-Key may have a body of at most %d bytes", maxKeyedBody))
 
+// limitReading bounds the wait for the body, which net/http also reads when nobody
+// else has. It lifts the deadline at the body's end.
+func (q *request) limitReading(d time.Duration) {
+	if q.r.ContentLength != 0 {
+		// A writer without deadlines is a test's, or belongs to a server with its own.
+		_ = http.NewResponseController(q.w).SetReadDeadline(time.Now().Add(d))
+	}
+}
+
 // readBody takes memory as the bytes come, not as the client promises them.
 func (q *request) readBody() (problem notice, ok bool) {
-	// net/http lifts the deadline at the end of the body. A writer without deadlines
-	// is a test's, or belongs to a server with its own.
-	_ = http.NewResponseController(q.w).SetReadDeadline(time.Now().Add(clientPatience))
 	q.body = buffer.Get(0)
 	for {
 		b := slices.Grow(q.body.B, 512)
@@ -133,6 +139,10 @@ func (q *request) identify() (kv.Key, ledger.Fingerprint) {
 	r, v := q.r, q.version
 	parts := append(make([]string, 0, 8), q.key, r.Method, r.URL.EscapedPath(), r.URL.RawQuery)
 	caller := strings.Join(r.Header[v.callerHeader], "\n")
+	// Host counts only if the route has one, since a retry may name another gateway.
+	if e := q.match.entry; e != nil && e.namesHost {
+		parts = append(parts, r.Host)
+	}
 	if caller == "" {
 		for _, name := range v.credentialHeaders {
 			for _, value := range r.Header[name] {

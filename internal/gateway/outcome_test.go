@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/ledger"
@@ -80,6 +81,17 @@ func TestOnlyTheSameRequestGetsAReplay(t *testing.T) {
 	r.expect(r.post("/only", "a", keyHeader, "k", "X-Tenant", "one", "Authorization", "old"), 200, "done", VersionHeader, "1")
 	r.expect(r.post("/only", "a", keyHeader, "k", "X-Tenant", "one", "Authorization", "new"), 200, "done", OriginalVersionHeader, "1")
 	r.expect(r.post("/only", "b", keyHeader, "k", "X-Tenant", "two"), 200, "done", VersionHeader, "1")
+}
+
+func TestAKeyIsTiedToItsHostOnlyIfTheRouteIs(t *testing.T) {
+	r := newRig(t, echo)
+	r.program.Routes = []control.Route{{Pattern: "POST a.test/", Timeout: routeTimeout}, {Pattern: "b.test/", Timeout: routeTimeout}, {Pattern: "POST /", Timeout: routeTimeout}}
+	r.add(2, echo)
+	r.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: 2, Until: forever}})
+	r.expect(r.post("http://a.test/", "", keyHeader, "k"), 200, "done")
+	r.expect(r.post("http://b.test/", "", keyHeader, "k"), 422, "mismatch")
+	r.expect(r.post("http://one.test/", "", keyHeader, "other"), 200, "done")
+	r.expect(r.post("http://two.test/", "", keyHeader, "other"), 200, "done", OriginalVersionHeader, "2")
 }
 
 func TestAKeyThroughItsLife(t *testing.T) {

@@ -173,7 +173,7 @@ func (q *request) write(answer *relay.Answer) {
 		q.outcome = done
 		// A small response fits the socket's buffer, and is spared the timer.
 		if len(answer.Body) > 4<<10 {
-			_ = http.NewResponseController(q.w).SetWriteDeadline(time.Now().Add(clientPatience)) // as in readBody
+			_ = http.NewResponseController(q.w).SetWriteDeadline(time.Now().Add(clientPatience)) // as in limitReading
 		}
 		q.setTrailer(answer.Trailer)
 		q.w.WriteHeader(q.setHead(answer.Status, answer.Header))

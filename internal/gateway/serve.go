@@ -47,6 +47,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	q := &request{gateway: g, w: w, r: r, outcome: unknown}
 	defer q.end()
+	q.limitReading(clientPatience)
 	if g.requests.Add(1) > int64(g.config.MaxRequests) {
 		q.tell(errOverloaded)
 		return
@@ -181,6 +182,9 @@ func (q *request) toStore(reply *relay.Reply, err error) []byte {
 // outcome.ErrRefused only if nothing ran.
 func (q *request) forward(ctx context.Context) (reply relay.Reply, err error) {
 	e := q.match.entry
+	if q.bodyStreamed {
+		q.limitReading(e.Timeout)
+	}
 	encoded := buffer.Get(len(q.bodyRead()) + 512)
 	defer encoded.Free()
 	relayed := relay.Request{Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead(), Streamed: q.bodyStreamed}

@@ -38,7 +38,7 @@ func (s *stream) unlessKept(err error) error {
 }
 
 // client is a request as package relay sees it. Nothing is passed on without a
-// lease. Errors of the ResponseController are dropped as in readBody.
+// lease. Errors of the ResponseController are dropped as in limitReading.
 type client request
 
 func (c *client) control() *http.ResponseController { return http.NewResponseController(c.w) }
@@ -77,7 +77,9 @@ func (c *client) Head(status int, header http.Header) error {
 		// With a length, the client would have it all before it is stored.
 		c.w.Header().Del("Content-Length")
 	}
-	if c.bodyStreamed {
+	if c.bodyStreamed && c.r.ProtoMajor == 1 {
+		// If the handler leaves some of the body, net/http must not take it for a request.
+		c.w.Header().Set("Connection", "close")
 		_ = c.control().EnableFullDuplex()
 	}
 	_ = c.control().SetWriteDeadline(c.deadline())

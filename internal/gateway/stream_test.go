@@ -181,3 +181,23 @@ func TestUpgradesInBothStyles(t *testing.T) {
 		}
 	}
 }
+
+// If the rest of a body were read as a request, a client could slip one past a proxy.
+func TestTheUnreadRestOfABodyIsNotARequest(t *testing.T) {
+	r := newRig(t, converse)
+	address, _ := r.listen(1)
+	conn := must(net.Dial("tcp", address))
+	defer conn.Close()
+	fmt.Fprint(conn, "POST /only HTTP/1.1\r\nHost: x\r\nContent-Length: 100000\r\n\r\nenough\n")
+	from := bufio.NewReader(conn)
+	response, err := http.ReadResponse(from, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, _ = io.Copy(io.Discard, response.Body)
+	response.Body.Close()
+	fmt.Fprint(conn, "POST /only HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n")
+	if rest, _ := io.ReadAll(from); len(rest) > 0 || !response.Close {
+		t.Errorf("the connection stayed open, and said %q", rest)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/control"
@@ -33,6 +34,7 @@ type entry struct {
 	control.Route
 	index     int
 	wildcards []string
+	namesHost bool
 
 	// Gateway.mu guards these. Versions share the limiter of a pattern, so that a
 	// cut does not forget an overload.
@@ -91,6 +93,8 @@ func (v *version) addRoute(r control.Route) (err error) {
 		}
 	}()
 	e := &entry{Route: r, index: len(v.entries), limiter: new(overload.Limiter)}
+	before, _, _ := strings.Cut(r.Pattern, "/")
+	e.namesHost = before != "" && before == strings.TrimRight(before, " \t")
 	for _, found := range wildcard.FindAllStringSubmatch(r.Pattern, -1) {
 		e.wildcards = append(e.wildcards, found[1])
 	}
