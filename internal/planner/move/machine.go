@@ -22,6 +22,7 @@ type Machine struct {
 
 	leaving layout.Set // out of routing, and to be stopped at stopAt
 	stopAt  clock.Time
+	toldAt  clock.Time // since when it has been changing, without a new order
 	lodgers layout.Set // held for another machine, which is making room
 	// waypoint, unless empty, is what it must run before it goes on to Want.
 	waypoint layout.Set

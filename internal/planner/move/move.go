@@ -16,14 +16,18 @@ import (
 	"github.com/placewell/placewell/internal/planner/layout"
 )
 
-// Linger is how long a module runs on after it has left routing.
-const Linger = 1500 * time.Millisecond
+const (
+	// Linger is how long a module runs on after it has left routing.
+	Linger = 1500 * time.Millisecond
+	// overdue is how long one machine may hold up the others.
+	overdue = 45 * time.Second
+)
 
 // Pace says how fast a move may go.
 type Pace struct {
 	// Live is set once the version may have requests. Before that nothing waits.
 	Live bool
-	// Paused lets machines finish what they have begun, and begins nothing.
+	// Paused takes nothing more out of routing.
 	Paused bool
 	// Share is the part of the machines, and of each module's replicas, that may be
 	// out of service at once.
@@ -76,13 +80,15 @@ func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time
 	unfinished := false
 	for _, m := range machines {
 		if m.Arrived() {
+			m.toldAt = 0
 			continue
 		}
-		v.finish(m)
-		if !v.Paused || m.Serving.Minus(m.Want).Empty() {
-			v.start(m)
+		if m.toldAt == 0 {
+			m.toldAt = now
 		}
-		if m.Changing() {
+		v.finish(m)
+		v.start(m)
+		if v.awaited(m) {
 			v.changing++
 		}
 		unfinished = unfinished || !m.Arrived()
@@ -105,7 +111,12 @@ func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time
 	if v.idle() {
 		v.handOver()
 	}
-	return Result{Starts: v.starts, Stuck: v.idle()}
+	return Result{Starts: v.starts, Stuck: v.idle() && !slices.ContainsFunc(machines, (*Machine).Changing)}
+}
+
+// awaited reports whether m is changing, and is not so late that it may never finish.
+func (v *mover) awaited(m *Machine) bool {
+	return m.Changing() && v.now.Sub(m.toldAt) < overdue
 }
 
 func (v *mover) idle() bool { return !v.acted && v.changing == 0 }
@@ -167,6 +178,7 @@ func (v *mover) hasRoom(m *Machine, module int) bool {
 
 func (v *mover) hold(m *Machine, module int) {
 	m.Held.Add(module)
+	m.toldAt = v.now
 	v.copies[module]++
 	v.starts++
 	v.acted = true
@@ -189,7 +201,7 @@ func (v *mover) floor(module int) int {
 func (v *mover) withdrawAll(floor func(module int) int) {
 	budget := max(1, int(v.Share*float64(len(v.machines))))
 	for _, m := range v.machines {
-		if m.Changing() && m.Serving.Minus(m.Want).Empty() && m.Serving != m.Want {
+		if v.awaited(m) && m.Serving.Minus(m.Want).Empty() && m.Serving != m.Want {
 			budget--
 		}
 	}
@@ -224,7 +236,7 @@ func (v *mover) withdrawAll(floor func(module int) int) {
 }
 
 func (v *mover) withdraw(m *Machine, modules layout.Set) {
-	v.acted = true
+	v.acted, m.toldAt = true, v.now
 	m.lodgers = m.lodgers.Minus(modules)
 	v.serve(m, m.Serving.Minus(modules))
 	if !v.Live && modules.Minus(m.Occupied).Empty() {

@@ -1,0 +1,60 @@
+package layout
+
+import (
+	"math"
+	"slices"
+	"testing"
+)
+
+// chain returns a program in which a handler in module 0 calls 1, which calls 2
+// three times. Only module 2 does any work.
+func chain(machines int) (*Rules, *Traffic) {
+	rules := &Rules{Modules: slices.Repeat([]Module{{Memory: 1, Limit: machines}}, 3)}
+	rules.Classes = []Class{{Machines: machines, Memory: 3, Cores: 1, Allowed: rules.Everything()}}
+	return rules, &Traffic{
+		Nodes: []Node{
+			{Module: 0, Edges: []Edge{{To: 1, Times: 1, Serial: 1}}},
+			{Module: 1, Edges: []Edge{{To: 2, Times: 3, Serial: 1}}},
+			{Module: 2, CPU: 1000},
+		},
+		Entries: []int{0}, Mixes: []Mix{{Weight: 1, Shares: []float64{1}}}, Call: 100,
+	}
+}
+
+func TestRemoteCallsAndHops(t *testing.T) {
+	for name, c := range map[string]struct {
+		layout       Layout
+		change       func(*Rules, *Traffic)
+		remote, hops float64
+	}{
+		"together":                        {layout: Layout{{Count: 4, Modules: SetOf(0, 1, 2)}}},
+		"apart":                           {layout: Layout{{Count: 1, Modules: SetOf(0)}, {Count: 1, Modules: SetOf(1)}, {Count: 2, Modules: SetOf(2)}}, remote: 4, hops: 0.75},
+		"to the holder of what is called": {layout: Layout{{Count: 2, Modules: SetOf(0)}, {Count: 1, Modules: SetOf(1)}, {Count: 1, Modules: SetOf(1, 2)}}, remote: 1, hops: 0.5},
+		"a hop beats three calls":         {layout: Layout{{Count: 3, Modules: SetOf(0, 1)}, {Count: 1, Modules: SetOf(0, 1, 2)}}, hops: 0.75},
+		"keyed":                           {Layout{{Count: 4, Modules: SetOf(0, 1, 2)}}, func(_ *Rules, t *Traffic) { t.Nodes[2].Keyed = true }, 2.25, 0},
+		"isolated":                        {Layout{{Count: 4, Modules: SetOf(0, 1, 2)}}, func(r *Rules, _ *Traffic) { r.Modules[1].Isolated = true }, 4, 0},
+	} {
+		rules, traffic := chain(4)
+		if c.change != nil {
+			c.change(rules, traffic)
+		}
+		model := NewModel(rules, traffic)
+		model.Score(c.layout)
+		if f := model.Flows; math.Abs(f.Remote[0]-c.remote) > 1e-9 || math.Abs(f.Hops[0]-c.hops) > 1e-9 {
+			t.Errorf("%s: %v remote calls and %v hops, not %v and %v", name, f.Remote[0], f.Hops[0], c.remote, c.hops)
+		}
+	}
+}
+
+func TestBalanceSpendsCallsToRelieveABusyKind(t *testing.T) {
+	model := NewModel(chain(4))
+	l := Layout{{Count: 2, Modules: SetOf(0, 1, 2)}, {Count: 1, Modules: SetOf(0, 1)}, {Count: 1, Modules: SetOf(2)}}
+	model.Score(l)
+	cheapest, _ := model.Busyness(&model.Flows, model.Shares(), nil)
+	flows := model.Balance(l)
+	balanced, _ := model.Busyness(flows, model.Shares(), nil)
+	// Three of the four machines can do the work.
+	if slices.Max(cheapest) < 1.8 || slices.Max(balanced) > 4.0/3 || flows.Remote[0] == 0 {
+		t.Errorf("busyness went from %.2f to %.2f, for %.2f remote calls", cheapest, balanced, flows.Remote[0])
+	}
+}
