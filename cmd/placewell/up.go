@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"time"
 
@@ -40,6 +41,7 @@ given in this directory meanwhile go to this cluster. Its data ends with it.`,
 			}
 			options.ModuleMemoryMiB = float64(bytes / mib)
 		}
+		options.Cores = max(1, runtime.GOMAXPROCS(0)/max(options.Machines, 1))
 		cluster, err := local.Start(cmd.Context(), options)
 		if err != nil {
 			return err
