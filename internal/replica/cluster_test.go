@@ -24,7 +24,7 @@ import (
 )
 
 // patience only bounds a test that hangs.
-const patience = 60 * time.Second
+const patience = 40 * time.Second
 
 // setter is a machine whose commands are "key=value". The result is the index.
 type setter struct{}
@@ -49,7 +49,8 @@ type member struct {
 	address  string
 	listener net.Listener // held from before the first start
 	disk     *vfs.MemFS
-	full     atomic.Bool
+	free     atomic.Uint64
+	full     atomic.Bool  // writes fail
 	stall    sync.RWMutex // held to stall the disk
 	server   *rpc.Server
 	*Group
@@ -78,9 +79,7 @@ func newCluster(tb testing.TB, size int, configure func(*Config)) *cluster {
 	for range size {
 		c.members = append(c.members, c.newMember())
 	}
-	for _, m := range c.members {
-		c.start(m)
-	}
+	c.start(c.members...)
 	return c
 }
 
@@ -96,6 +95,7 @@ func (c *cluster) newMember() *member {
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.77.%d.%d:0", n/250%250, n%250+1))
 	must(c, err)
 	m := &member{address: listener.Addr().String(), listener: listener, disk: vfs.NewCrashableMem()}
+	m.free.Store(diskSize)
 	c.Cleanup(func() { c.stop(m) })
 	return m
 }
@@ -128,7 +128,31 @@ func (m *member) MaybeError(op errorfs.Op) error {
 
 func (m *member) String() string { return m.address }
 
-func (c *cluster) start(m *member) {
+const diskSize = 1 << 40
+
+// memberFS is a member's disk, with the free space that the test gives it.
+type memberFS struct {
+	vfs.FS
+	m *member
+}
+
+func (fs memberFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: fs.m.free.Load(), TotalBytes: diskSize}, nil
+}
+
+// close gives up a member that was never started, and returns its address.
+func (m *member) close() string {
+	m.listener.Close()
+	return m.address
+}
+
+func (c *cluster) start(members ...*member) {
+	for _, m := range members {
+		c.startOne(m)
+	}
+}
+
+func (c *cluster) startOne(m *member) {
 	c.Helper()
 	var err error
 	if m.listener == nil {
@@ -139,7 +163,7 @@ func (c *cluster) start(m *member) {
 	m.server = &rpc.Server{Credential: c.credential}
 	config := Config{
 		Dir: "/replica", Address: m.address, Members: o.Members, Role: o.Role, Dialer: o.Dialer, Server: m.server,
-		FS: errorfs.Wrap(m.disk, m), LogBytes: 32 << 10, MemtableBytes: 256 << 10, Logger: slog.New(slog.DiscardHandler),
+		FS: memberFS{errorfs.Wrap(m.disk, m), m}, LogBytes: 32 << 10, MemtableBytes: 256 << 10, Logger: slog.New(slog.DiscardHandler),
 	}
 	if c.configure != nil {
 		c.configure(&config)
@@ -203,7 +227,7 @@ func (c *cluster) others(m *member) []*member {
 
 func (c *cluster) awaitTrust() {
 	c.Helper()
-	must(c, c.operator().awaitTrusted(c.ctx, c.operator().Members...))
+	must(c, c.operator().AwaitTrusted(c.ctx, c.operator().Members...))
 }
 
 func command(i int) []byte { return fmt.Appendf(nil, "key%06d=%0200d", i, i) }
@@ -211,9 +235,18 @@ func command(i int) []byte { return fmt.Appendf(nil, "key%06d=%0200d", i, i) }
 // write commits keys from up to to, whoever leads.
 func (c *cluster) write(from, to int) {
 	c.Helper()
-	for i := from; i < to; i++ {
+	for ; from < to; from += 50 {
 		c.await("a commit", func() bool {
-			_, err := c.leader().Propose(c.ctx, command(i))
+			var last *Pending
+			var err error
+			leader := c.leader()
+			term := leader.status().Term
+			for i := from; i < min(from+50, to) && err == nil; i++ {
+				last, err = leader.Submit(Proposal{Command: command(i), Term: term})
+			}
+			if err == nil {
+				_, err = last.Wait(c.ctx)
+			}
 			if err != nil && !errors.Is(err, outcome.ErrRefused) && !errors.Is(err, outcome.ErrUnknown) {
 				c.Fatalf("an error with no outcome: %v", err)
 			}

@@ -51,6 +51,7 @@ type Group struct {
 
 	mu       sync.Mutex
 	core     *consensus.Core
+	pace     pacer
 	outline  consensus.Outline
 	changed  chan struct{}
 	links    map[string]*link
@@ -85,7 +86,8 @@ func Open(config Config, machine Machine) (*Group, error) {
 		return nil, fmt.Errorf("replica in %s: %w", config.Dir, errors.Join(err, g.closeFiles()))
 	}
 	g.core = g.newCore(stored)
-	g.with(func(*consensus.Core) {
+	g.pace = newPacer(cmp.Or(config.roundEvery, defaultRoundEvery), g.resume)
+	_ = g.with(func(*consensus.Core) {
 		for _, run := range []func() error{g.runLog, g.runApplier, g.runTicker, g.runHousekeeping} {
 			g.users.Go(func() { g.stop(run()) })
 		}
@@ -138,8 +140,16 @@ func (g *Group) with(input func(*consensus.Core)) error {
 	if g.ctx.Err() != nil {
 		return outcome.Refused("%w", context.Cause(g.ctx))
 	}
+	now := time.Now()
+	g.core.Hold(g.pace.wait(now) > 0)
 	input(g.core)
 	work := g.core.Take()
+	if work.Round {
+		g.pace.spend(now)
+	}
+	if g.core.Holding() {
+		g.pace.arm(now)
+	}
 	for _, e := range work.Send {
 		g.send(e)
 	}

@@ -112,9 +112,16 @@ func (o Operator) leader(ctx context.Context) (Status, error) {
 	return leader, nil
 }
 
-// awaitTrusted waits for a leader that trusts the given members.
-func (o Operator) awaitTrusted(ctx context.Context, addresses ...string) error {
+// AwaitTrusted waits for a leader, and for the given members to be trusted.
+// Call it between the restarts of two members, or the group may lose its majority.
+func (o Operator) AwaitTrusted(ctx context.Context, addresses ...string) error {
 	return retry(ctx, func() error {
+		// The leader alone will not do: it may remember a former incarnation.
+		for _, s := range (Operator{o.Dialer, o.Role, addresses}).Statuses(ctx) {
+			if !s.Trusted {
+				return outcome.Refused("%s is not trusted: %s", s.Address, s.Waiting)
+			}
+		}
 		leader, err := o.leader(ctx)
 		for _, m := range leader.Members {
 			if !m.Trusted && slices.Contains(addresses, m.Address) {
@@ -178,7 +185,7 @@ func (o Operator) found(ctx context.Context, backup io.Reader, first []byte) err
 	}); err != nil {
 		return err
 	}
-	return o.awaitTrusted(ctx, members...)
+	return o.AwaitTrusted(ctx, members...)
 }
 
 // Recover ends the wait of a group that has no trusted majority, by going on
@@ -233,7 +240,7 @@ func (o Operator) Replace(ctx context.Context, from, to string) error {
 		return err
 	}
 	o.Members = append(slices.DeleteFunc(slices.Clone(o.Members), func(a string) bool { return a == from }), to)
-	return o.awaitTrusted(ctx, to)
+	return o.AwaitTrusted(ctx, to)
 }
 
 // Backup writes the state as of some moment after the call, and checks it on the way.

@@ -17,6 +17,7 @@ package replica
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -71,7 +72,9 @@ type Config struct {
 	Logger   *slog.Logger // default slog.Default()
 	FS       vfs.FS       // default the operating system's
 
-	pipeline int // overrides the default, for benchmarks
+	// Benchmarks override these defaults.
+	pipeline   int
+	roundEvery time.Duration
 }
 
 type (

@@ -38,7 +38,7 @@ type Config struct {
 }
 
 // flaws switch safety rules off, so that tests can show each to be needed.
-type flaws struct{ trustAtStart, trustAtCommit, oneRound, noFence bool }
+type flaws struct{ trustAtStart, trustAtCommit, oneRound bool }
 
 // Core is one replica's protocol state. It is not safe for concurrent use.
 type Core struct {
@@ -69,6 +69,7 @@ type Core struct {
 	standing standing
 	election election
 	requests requests
+	held     bool
 }
 
 // New starts an incarnation from what its disk holds.
@@ -105,7 +106,9 @@ func New(config Config, stored Stored) *Core {
 }
 
 // quiet drops Raft's logging, and keeps its panics.
-var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+type quiet struct{ *raft.DefaultLogger }
+
+func (quiet) Infof(string, ...any) {}
 
 // sit starts Raft in a seat of a group of the given size.
 func (c *Core) sit(group, seat uint64, size int) {
@@ -128,7 +131,7 @@ func (c *Core) sit(group, seat uint64, size int) {
 		MaxInflightBytes:          16 << 20,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
-		Logger:                    quiet,
+		Logger:                    quiet{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
 	})
 	if err != nil {
 		panic(err) // NewRawNode has no failure but a panic

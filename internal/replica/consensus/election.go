@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -15,6 +17,7 @@ type election struct {
 	next        int64  // when to campaign
 	failures    int    // elections in a row that gave no leader
 
+	strangers    []stranger
 	ballot       ballot
 	pledge       pledge
 	excused      [MaxSeats + 1]bool
@@ -45,7 +48,7 @@ func (c *Core) wait(ticks int64) {
 
 // patience is how long an election is given. It grows, for slow disks and links.
 func (c *Core) patience() int64 {
-	ticks := int64(leaseTicks/2) << min(c.election.failures, 4)
+	ticks := int64(leaseTicks/2) << min(c.election.failures, 2)
 	c.election.failures++
 	return ticks + c.random.Int64N(ticks)
 }
@@ -65,14 +68,7 @@ func (c *Core) tickFollower() {
 		return
 	}
 	if c.now%beatTicks == 0 {
-		for seat, p := range c.others() {
-			if c.addresses != nil {
-				c.greet(seat, c.addresses[seat-1])
-			}
-			if c.now-p.heard <= leaseTicks && !c.holds(seat, p.address) {
-				c.greet(seat, p.address)
-			}
-		}
+		c.greetAll()
 	}
 	// Without its disk a replica could neither vote for itself nor lead.
 	if c.now < c.election.next || len(c.disk.writes) > 0 || !c.holds(c.seat, c.config.Address) {
@@ -84,6 +80,31 @@ func (c *Core) tickFollower() {
 		_ = c.node.Campaign() // only a pre-vote, so it is cheap to repeat
 		c.election.next = c.now + beatTicks + c.random.Int64N(4*beatTicks)
 	}
+}
+
+// A stranger sent a hello from a seat that the log here does not give it. Its
+// own log may be the better one, so it gets a hello back.
+type stranger struct {
+	seat    uint64
+	address string
+}
+
+func (c *Core) noteStranger(s stranger) {
+	if e := &c.election; len(e.strangers) < 2*MaxSeats && !slices.Contains(e.strangers, s) {
+		e.strangers = append(e.strangers, s)
+	}
+}
+
+func (c *Core) greetAll() {
+	for i, address := range c.addresses {
+		if seat := uint64(i + 1); seat != c.seat {
+			c.greet(seat, address)
+		}
+	}
+	for _, s := range c.election.strangers {
+		c.greet(s.seat, s.address)
+	}
+	c.election.strangers = nil
 }
 
 // campaigning notes that a real election began, here or for a vote given here.

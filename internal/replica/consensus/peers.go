@@ -76,10 +76,14 @@ func (c *Core) receive(e Envelope) {
 	seat, m := uint64(e.From), e.Raft
 	// A sender that the log here does not seat may have been seated by entries
 	// that are still to come, so it may lead or ask for votes. It is never counted.
-	if !c.holds(seat, e.Address) && !c.config.flaws.noFence {
+	if !c.holds(seat, e.Address) {
 		counted := e.kind == kindConfirmed || e.kind == kindRaft && isResponse(m.GetType())
 		outranks := e.kind == kindRaft && isFromLeader(m.GetType()) && m.GetTerm() >= c.hard.Term
-		if counted || !outranks && !c.leaderless() || e.kind == kindHello && c.present(seat, leaseTicks) {
+		if e.kind == kindHello {
+			c.noteStranger(stranger{seat, e.Address})
+			return
+		}
+		if counted || !outranks && !c.leaderless() {
 			return
 		}
 	}
@@ -115,7 +119,7 @@ func (c *Core) hear(e Envelope) *peer {
 		*p = peer{address: e.Address, incarnation: e.FromIncarnation, greeted: never, learner: p.learner}
 	}
 	p.heard, p.condition = c.now, e.condition|p.condition&isTrusted
-	if c.role == raft.StateLeader && (c.holds(uint64(e.From), e.Address) || c.config.flaws.noFence) {
+	if c.role == raft.StateLeader && c.holds(uint64(e.From), e.Address) {
 		c.track(uint64(e.From), p)
 	}
 	return p
@@ -168,8 +172,9 @@ func (c *Core) countResponse(seat uint64, p *peer, m *pb.Message) {
 // sendRaft sends a message that need not wait for the disk.
 func (c *Core) sendRaft(m *pb.Message) {
 	p := &c.peers[seatOf(m.GetTo())]
-	if isFromLeader(m.GetType()) && (p.learner != 0) != isLearnerID(m.GetTo()) {
-		return // a suspect's seat is silent, and its learner speaks for it
+	toSeat := isFromLeader(m.GetType()) && !isLearnerID(m.GetTo())
+	if toSeat && p.learner != 0 || isFromLeader(m.GetType()) && c.role != raft.StateLeader {
+		return // a suspect's seat is silent while its learner speaks for it
 	}
 	if m.GetType() == pb.MsgApp && len(m.Entries) == 0 {
 		// Raft announces each commit with one of these. The next append or
@@ -180,6 +185,9 @@ func (c *Core) sendRaft(m *pb.Message) {
 		p.sentEmpty = true
 	}
 	e := c.wrap(m)
+	if toSeat && !p.is(isTrusted) {
+		e.ToIncarnation = 0 // what Raft knows of the seat may be a former incarnation's
+	}
 	if m.GetType() == pb.MsgVote && m.GetTerm() == c.election.ballot.term {
 		e.kind = kindCanvass
 	}

@@ -51,6 +51,7 @@ type requests struct {
 	readers []any   // waiting for a round to begin
 	rounds  []round // in order; the first ended ones have an index
 	ended   int
+	riding  []round // in order; their round is the commit of a batch
 	reads   int
 }
 
@@ -144,7 +145,7 @@ func isMove(p proposed) bool { return hasKind(p.entry, entryMove) }
 func (c *Core) startBatch() {
 	r := &c.requests
 	r.batches = slices.DeleteFunc(r.batches, func(last uint64) bool { return last <= c.hard.Commit })
-	if len(r.queued) == 0 || len(c.disk.writes) > 0 || len(r.batches) >= c.config.Pipeline || c.now < c.election.yieldUntil {
+	if len(r.queued) == 0 || c.held || len(c.disk.writes) > 0 || len(r.batches) >= c.config.Pipeline || c.now < c.election.yieldUntil {
 		return
 	}
 	entries := make([]*pb.Entry, len(r.queued))
@@ -152,7 +153,11 @@ func (c *Core) startBatch() {
 		entries[i], p.index = p.entry, c.last.Index+1+uint64(i)
 		r.pending = append(r.pending, p)
 	}
-	r.batches = append(r.batches, c.last.Index+uint64(len(entries)))
+	last := c.last.Index + uint64(len(entries))
+	r.batches, c.work.Round = append(r.batches, last), true
+	if len(r.readers) > 0 {
+		r.riding, r.readers = append(r.riding, round{r.readers, last}), nil
+	}
 	clear(r.queued)
 	r.queued = r.queued[:0]
 	c.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(c.seat), Entries: entries})
@@ -169,46 +174,6 @@ func (r *requests) committed(index uint64) any {
 	return p.tag
 }
 
-// Confirm asks for proof that this replica leads. The answer comes once a
-// quorum round that began later has ended, and the state has caught up with it.
-func (c *Core) Confirm(tag any) {
-	switch r := &c.requests; {
-	case c.role != raft.StateLeader:
-		c.answer(tag, c.notLeader())
-	case r.reads >= maxReads:
-		c.answer(tag, outcome.Refused("%d reads wait for a quorum", maxReads))
-	default:
-		r.readers = append(r.readers, tag)
-		r.reads++
-		c.settle()
-	}
-}
-
-func (c *Core) startRound() {
-	if r := &c.requests; len(r.readers) > 0 && len(r.rounds)-r.ended < maxRounds && c.leading() {
-		r.rounds, r.readers = append(r.rounds, round{readers: r.readers}), nil
-		c.node.ReadIndex(nil) // Raft ends rounds in order
-	}
-}
-
-func (c *Core) roundEnded(index uint64) {
-	if r := &c.requests; r.ended < len(r.rounds) {
-		r.rounds[r.ended].index = index
-		r.ended++
-		c.answerReads()
-	}
-}
-
-func (c *Core) answerReads() {
-	for r := &c.requests; r.ended > 0 && r.rounds[0].index <= c.log.applied.Index; r.ended-- {
-		for _, tag := range r.rounds[0].readers {
-			c.answer(tag, nil)
-		}
-		r.reads -= len(r.rounds[0].readers)
-		r.rounds = slices.Delete(r.rounds, 0, 1)
-	}
-}
-
 func (c *Core) failRequests() {
 	r, refusal := c.requests, c.notLeader()
 	c.requests = requests{}
@@ -218,9 +183,23 @@ func (c *Core) failRequests() {
 	for _, p := range r.queued {
 		c.answer(p.tag, refusal)
 	}
-	for _, round := range append(r.rounds, round{readers: r.readers}) {
+	for _, round := range slices.Concat(r.rounds, r.riding, []round{{readers: r.readers}}) {
 		for _, tag := range round.readers {
 			c.answer(tag, refusal)
 		}
+	}
+}
+
+// Hold says whether new rounds must wait, which lets the caller pace them more
+// finely than by ticks. Held requests start with the next input after it is lifted.
+func (c *Core) Hold(held bool) { c.held = held }
+
+// Holding reports whether requests wait for a hold to be lifted.
+func (c *Core) Holding() bool { return c.held && len(c.requests.queued)+len(c.requests.readers) > 0 }
+
+// Resume lifts a hold, and starts what waited.
+func (c *Core) Resume() {
+	if c.held = false; c.node != nil {
+		c.settle()
 	}
 }

@@ -3,8 +3,12 @@ package consensus
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
+
+// applyBytes of committed entries are worth applying before the next tick.
+const applyBytes = 64 << 10
 
 // Work is what the caller must do next. Its parts may run side by side.
 type Work struct {
@@ -19,6 +23,8 @@ type Work struct {
 	Answers []Answer
 	// CatchUp asks, once, for whatever the state refers to. Then call CaughtUp.
 	CatchUp bool
+	// Round says that a quorum round began, for the sake of Hold.
+	Round bool
 }
 
 // Write is a change to the durable log.
@@ -39,6 +45,7 @@ type Apply struct {
 	Checkpoint Checkpoint // to store atomically with the commands' effects
 
 	local []*pb.Message
+	bytes int
 }
 
 // Command is a committed command.
@@ -160,6 +167,7 @@ func (c *Core) queueApply(m *pb.Message) {
 	a.Commands = slices.Grow(a.Commands, len(m.Entries))
 	for _, e := range m.Entries {
 		tag := c.requests.committed(e.GetIndex())
+		a.bytes += weight(e)
 		if hasKind(e, entryCommand) {
 			a.Commands = append(a.Commands, Command{e.GetIndex(), e.Data[1:], tag})
 			continue
@@ -180,7 +188,11 @@ func (c *Core) startDisk() {
 	if !d.writing && len(d.writes) > 0 && (d.writes[0].Install == nil || len(d.applies) == 0) {
 		c.work.Write, d.writing, d.writeAt = d.writes[0], true, c.now
 	}
-	if !d.applying && len(d.applies) > 0 {
+	if d.applying || len(d.applies) == 0 {
+		return
+	}
+	// Nobody waits for a follower's state, so it applies once a tick, in bulk.
+	if c.role != raft.StateFollower || !c.standing.trusted || c.now > d.applyAt || d.applies[0].bytes >= applyBytes {
 		c.work.Apply, d.applying, d.applyAt = d.applies[0], true, c.now
 	}
 }

@@ -68,7 +68,9 @@ func (fs *FS) OpenReadWrite(name string, c vfs.DiskWriteCategory, options ...vfs
 }
 
 // Link implements vfs.FS.
-func (fs *FS) Link(from, to string) error { return fs.retry(func() error { return fs.FS.Link(from, to) }) }
+func (fs *FS) Link(from, to string) error {
+	return fs.retry(func() error { return fs.FS.Link(from, to) })
+}
 
 // Rename implements vfs.FS.
 func (fs *FS) Rename(from, to string) error {

@@ -113,4 +113,6 @@ func (l logger) Errorf(format string, args ...any) {
 }
 
 // Fatalf must not return.
-func (logger) Fatalf(format string, args ...any) { panic("state database: " + fmt.Sprintf(format, args...)) }
+func (logger) Fatalf(format string, args ...any) {
+	panic("state database: " + fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,251 @@
+package consensus
+
+import "slices"
+
+// nemesis draws faults. It keeps within what a group promises to survive:
+//
+//   - a minority of seats may be damaged (wiped, rolled back, dead or being
+//     replaced) and not yet trusted again; or,
+//   - in a run with majorityLoss, any number, if one sound disk is as far on as
+//     all that were lost.
+//
+// Everything else, power cuts included, is unlimited.
+type nemesis struct {
+	*world
+	majorityLoss bool
+	faults       []func(*node)
+}
+
+// chaos is one whole run: faults, then healing, and then progress is required.
+func chaos(seed uint64, f flaws, trace func(string, ...any)) *world {
+	w := newWorld(seed, []int{3, 5, 3, 3, 5, 3, 5, 3, 3, 5, 3, 3, 5, 3, 7, 1}[seed%16], f, trace)
+	w.loss, w.duplication = pick(w, 0, 0, 0.02, 0.15), pick(w, 0, 0.05)
+	w.lateness, w.echo = pick(w, 0, 0.01, 0.1), pick(w, 0, 0.05)
+	w.slowness, w.encode = pick(w, 3, 3, 20, 120), w.chance(0.05)
+
+	// Each run has its own few kinds of fault, so that rare pairs meet often.
+	m := &nemesis{world: w, majorityLoss: w.chance(0.2)}
+	all := []func(*node){
+		m.restart, m.restart, m.powerCut, m.wipe, m.wipe, m.rollBack, m.rollBack, m.pause, m.stall, m.fill,
+		m.cutOff, m.cutOff, m.cutLinks, m.resign, m.replace, m.kill, m.ambush,
+	}
+	for range 3 + w.random.IntN(4) {
+		m.faults = append(m.faults, pick(w, all...))
+	}
+	gap := pick(w, 100, 500, 1500)
+	for range 12 {
+		// Faults that never let up would only test a group that is down.
+		if index, limit := w.latest.Index, w.now+2*second; w.chance(0.5) {
+			for w.latest.Index == index && w.now < limit {
+				w.run(tick)
+			}
+		}
+		w.run(w.random.IntN(gap))
+		m.strike()
+	}
+	m.heal()
+	return w
+}
+
+func (m *nemesis) strike() {
+	victim := pick(m.world, m.nodes...)
+	if i := slices.IndexFunc(m.nodes, (*node).leads); i >= 0 && m.chance(0.4) {
+		victim = m.nodes[i]
+	}
+	pick(m.world, m.faults...)(victim)
+	if n := pick(m.world, m.nodes...); m.chance(0.5) {
+		n.backups = append(n.backups, n.disk.clone())
+	}
+	for range min(len(m.attic), 5) {
+		m.after(m.random.IntN(second), pick(m.world, m.attic...).deliver)
+	}
+	if m.chance(0.2) {
+		m.recover()
+	}
+}
+
+func (m *nemesis) span() int { return m.random.IntN(pick(m.world, 20, second, 3*second)) }
+
+func (m *nemesis) restart(n *node) {
+	if n.core == nil {
+		return
+	}
+	n.crash()
+	m.after(m.span(), n.start)
+	if m.chance(0.5) { // only the process died, so its connections close
+		for _, other := range m.nodes {
+			other.later(m.delay(), func() { other.core.Disconnected(n.address) })
+		}
+	}
+}
+
+func (m *nemesis) powerCut(*node) {
+	for _, n := range m.nodes {
+		m.restart(n)
+	}
+}
+
+func (m *nemesis) wipe(n *node) { m.swapDisk(n, image{}) }
+
+func (m *nemesis) rollBack(n *node) {
+	if len(n.backups) > 0 {
+		m.swapDisk(n, pick(m.world, n.backups...).clone())
+	}
+}
+
+func (m *nemesis) swapDisk(n *node, disk image) {
+	if m.restart(n); m.damage(n) {
+		m.log("%s gets a disk at %v", n.address, disk.last())
+		n.disk = disk
+	}
+}
+
+func (m *nemesis) kill(n *node) {
+	if m.restart(n); !m.majorityLoss && n.id < m.size && m.damage(n) {
+		m.log("%s dies for good", n.address)
+		n.dead = true
+	}
+}
+
+// retired reports whether n's seat has moved for good.
+func (w *world) retired(n *node) bool {
+	return n.id < w.size && w.latest.Roster.Addresses[n.seat-1] != n.address
+}
+
+// minorityWith reports whether the damaged seats and the given one are a minority.
+func (m *nemesis) minorityWith(seat int) bool {
+	seats := map[int]bool{seat: true}
+	for _, n := range m.nodes {
+		if n.damaged && !m.retired(n) {
+			seats[n.seat] = true
+		}
+	}
+	return 2*len(seats) < m.size
+}
+
+// damage marks n, which is down, as damaged if the budget allows.
+func (m *nemesis) damage(n *node) bool {
+	was, lost := n.damaged, n.lost
+	if !was || n.disk.last().Compare(lost.last()) > 0 {
+		n.lost = n.disk.clone()
+	}
+	n.damaged, n.lost.hard.Term = true, max(n.disk.hard.Term, lost.hard.Term)
+	coversAll := func(holder *node) bool {
+		return !holder.damaged && !slices.ContainsFunc(m.nodes, func(d *node) bool {
+			return d.damaged && (d.lost.last().Compare(holder.disk.last()) > 0 || d.lost.hard.Term > holder.disk.hard.Term)
+		})
+	}
+	if m.retired(n) || m.minorityWith(n.seat) || m.majorityLoss && slices.ContainsFunc(m.nodes, coversAll) {
+		return true
+	}
+	n.damaged, n.lost = was, lost
+	return false
+}
+
+// replace moves n's seat to a new node, and leaves n running.
+func (m *nemesis) replace(n *node) {
+	i := slices.IndexFunc(m.nodes, (*node).leads)
+	if i < 0 || m.nodes[i] == n || m.majorityLoss || len(m.nodes) > m.size || !m.minorityWith(n.seat) {
+		return
+	}
+	leader, spare := m.nodes[i], m.addNode(n.seat)
+	m.log("%s is to replace %s", spare.address, n.address)
+	spare.start()
+	leader.input(leader.core, func() { leader.core.Replace("replace", n.address, spare.address) })
+}
+
+// ambush freezes the leader until the others have moved on, and then leaves it
+// alone with a member that has forgotten all that.
+func (m *nemesis) ambush(n *node) {
+	i := slices.IndexFunc(m.nodes, (*node).leads)
+	if i < 0 || m.nodes[i] == n {
+		return
+	}
+	leader, disk, span := m.nodes[i], n.disk.clone(), second+m.span()
+	m.log("%s is frozen", leader.address)
+	leader.pausedUntil = m.now + span
+	m.isolate(leader, true)
+	m.run(span - 1)
+	m.swapDisk(n, pick(m.world, disk, image{}))
+	n.start()
+	m.isolate(n, true)
+	m.cut[n.id][leader.id], m.cut[leader.id][n.id] = false, false
+	m.after(2*m.span(), func() { clear(m.cut[:]) })
+}
+
+func (m *nemesis) pause(n *node) { n.pausedUntil = m.now + m.span() }
+
+func (m *nemesis) stall(n *node) { n.stalledUntil = m.now + m.span() }
+
+func (m *nemesis) resign(n *node) { n.input(n.core, func() { n.core.Resign() }) }
+
+func (m *nemesis) fill(n *node) {
+	n.input(n.core, func() {
+		n.core.SetFull(true)
+		n.later(m.span(), func() { n.core.SetFull(false) })
+	})
+}
+
+func (m *nemesis) cutOff(n *node) {
+	m.log("%s is cut off", n.address)
+	m.isolate(n, true)
+	m.after(m.span(), func() { m.isolate(n, false) })
+}
+
+// cutLinks splits the network in two, or cuts links at random, each in one direction.
+func (m *nemesis) cutLinks(*node) {
+	sides, split := m.random.Uint32(), m.chance(0.6)
+	for _, a := range m.nodes {
+		for _, b := range m.nodes {
+			m.cut[a.id][b.id] = split && sides>>a.id&1 != sides>>b.id&1 || !split && m.chance(0.3)
+		}
+	}
+	m.log("links are cut: %v", m.cut)
+	m.after(2*m.span(), func() { clear(m.cut[:]) })
+}
+
+// recover is the operator, who is needed only after a death or the loss of most disks.
+func (m *nemesis) recover() {
+	for _, n := range m.nodes {
+		n.input(n.core, func() {
+			var dead []string
+			for _, d := range m.nodes {
+				if d.dead && slices.Contains(n.core.addresses, d.address) {
+					dead = append(dead, d.address)
+				}
+			}
+			if dead != nil || m.majorityLoss {
+				if err := n.core.Recover(dead); err != nil {
+					panic(err)
+				}
+			}
+		})
+	}
+}
+
+// heal ends the faults, and requires that the group serve again, with every
+// live member trusted and up to date.
+func (m *nemesis) heal() {
+	m.log("the faults end")
+	m.loss, m.lateness, m.echo = 0, 0, 0
+	clear(m.cut[:])
+	for _, n := range m.nodes {
+		n.pausedUntil, n.stalledUntil = 0, 0
+		n.start()
+	}
+	index, read := m.latest.Index, m.reads
+	m.await("healing", func() bool {
+		if m.now/tick%20 == 0 {
+			m.recover()
+		}
+		return m.acknowledged > index && m.confirmed > read && m.whole(index+1)
+	})
+}
+
+// whole reports whether every live member but those left out is trusted and has applied index.
+func (w *world) whole(index uint64, leftOut ...*node) bool {
+	return !slices.ContainsFunc(w.nodes, func(n *node) bool {
+		member := !n.dead && slices.Contains(w.latest.Roster.Addresses, n.address) && !slices.Contains(leftOut, n)
+		return member && (n.core == nil || !n.core.standing.trusted || n.state.Index < index)
+	})
+}

@@ -1,0 +1,178 @@
+package consensus
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// machine is a state machine that only digests its commands.
+type machine struct {
+	Checkpoint
+	digest uint64
+}
+
+// image is what a disk holds durably.
+type image struct {
+	state   machine
+	hard    Hard
+	entries []*pb.Entry
+}
+
+func (d image) clone() image {
+	d.entries = slices.Clone(d.entries)
+	return d
+}
+
+func (d image) stored() Stored { return Stored{d.state.Checkpoint, d.hard, slices.Clone(d.entries)} }
+
+func (d image) last() Position {
+	if len(d.entries) == 0 || !(Stored{d.state.Checkpoint, d.hard, d.entries}).Continues() {
+		return d.state.Position
+	}
+	return PositionOf(d.entries[len(d.entries)-1])
+}
+
+// node does for a core what package replica does.
+type node struct {
+	*world
+	id, seat int
+	address  string
+
+	core          *Core // nil while down
+	state, staged machine
+	disk          image
+	writing       *Write
+
+	pausedUntil, stalledUntil int
+
+	// For the fault budget.
+	backups []image
+	damaged bool  // it lost part of its disk, and has not been trusted since
+	lost    image // the furthest that its disk had come by then
+	dead    bool  // for good
+}
+
+func (n *node) leads() bool { return n.core != nil && n.core.role == raft.StateLeader }
+
+func (n *node) start() {
+	if n.core != nil || n.dead {
+		return
+	}
+	if !n.disk.stored().Continues() {
+		n.disk.entries, n.disk.hard.Commit = nil, 0
+	}
+	keep := pick(n.world, 2, 10, 1000) * entryOverhead
+	n.state, n.pausedUntil = n.disk.state, 0
+	n.core = New(Config{
+		Address: n.address, Incarnation: n.random.Uint64() | 1,
+		KeepLog: keep, MaxLog: 32 * keep, Pipeline: 1 + n.random.IntN(3), flaws: n.flaws,
+	}, n.disk.stored())
+	n.log("%s starts at %v, term %d", n.address, n.core.last, n.core.hard.Term)
+	period := tick - 5 + n.random.IntN(11) // clocks are off by up to 10%
+	var ticker func()
+	ticker = func() { n.core.Tick(); n.later(period, ticker) }
+	n.later(n.random.IntN(tick), ticker)
+}
+
+// crash stops the node. A write under way is lost, done, or cut off after its snapshot.
+func (n *node) crash() {
+	if w := n.writing; w != nil && n.chance(0.5) {
+		if w.Install != nil && n.chance(0.5) {
+			n.disk.state = n.staged
+		} else {
+			n.persist(w)
+		}
+	}
+	n.log("%s crashes", n.address)
+	n.core, n.writing = nil, nil
+}
+
+// later gives an input to this incarnation after a delay.
+func (n *node) later(delay int, f func()) {
+	core := n.core
+	n.after(delay, func() { n.input(core, f) })
+}
+
+// input runs f, if core is still the running incarnation, and does the work that follows.
+func (n *node) input(core *Core, f func()) {
+	if core == nil || n.core != core {
+		return
+	}
+	if n.now < n.pausedUntil {
+		n.later(n.pausedUntil-n.now+n.random.IntN(5), f)
+		return
+	}
+	f()
+	work := core.Take()
+	for _, e := range work.Send {
+		n.send(n, e)
+	}
+	if w := work.Write; w != nil {
+		n.writing = w
+		n.later(n.diskDelay(), func() { n.written(w) })
+	}
+	if a := work.Apply; a != nil {
+		n.later(n.diskDelay(), func() { n.apply(a) })
+	}
+	if work.Round && n.chance(0.3) {
+		core.Hold(true)
+		n.later(n.random.IntN(5), core.Resume)
+	}
+	if work.CatchUp {
+		n.later(pick(n.world, 0, 0, 30, 300), core.CaughtUp)
+	}
+	for _, a := range work.Answers {
+		n.answered(n, a)
+	}
+	if n.leads() {
+		n.checkLeader(n)
+	}
+	if n.damaged && core.standing.trusted && n.disk.last() == core.last && n.disk.hard.Term == core.hard.Term && core.last.Index > 0 {
+		n.damaged = n.flaws != flaws{} && n.disk.last().Compare(n.lost.last()) < 0 // flawed trust is no cure
+	}
+}
+
+func (n *node) diskDelay() int { return max(n.stalledUntil-n.now, 0) + n.random.IntN(n.slowness) }
+
+func (n *node) persist(w *Write) {
+	if w.Install != nil {
+		n.disk.state, n.disk.entries = n.staged, nil
+	}
+	n.disk.hard, n.disk.entries = w.Hard, Splice(n.disk.entries, w.Entries)
+}
+
+func (n *node) written(w *Write) {
+	n.persist(w)
+	if n.writing = nil; w.Install != nil {
+		n.state = n.staged
+	}
+	n.core.Written()
+}
+
+func (n *node) apply(a *Apply) {
+	for _, c := range a.Commands {
+		id := binary.BigEndian.Uint64(c.Data)
+		n.state.digest = (n.state.digest+id)*0x9e3779b97f4a7c15 + c.Index
+		n.applied(c, id, n.state.digest)
+	}
+	n.state.Checkpoint = a.Checkpoint
+	n.reached(n.state, n.core.hard.Term)
+	if n.chance(0.1) { // the state is flushed, and the log is trimmed
+		n.disk.state = n.state
+		through := n.state.Index - min(n.state.Index, n.random.Uint64N(5))
+		n.disk.entries = slices.DeleteFunc(n.disk.entries, func(e *pb.Entry) bool { return e.GetIndex() <= through })
+	}
+	n.core.Applied()
+}
+
+func (n *node) propose() {
+	p := n.newProposal()
+	if err := n.core.Propose(Proposal{Tag: p, Command: binary.BigEndian.AppendUint64(nil, p.id)}); err != nil {
+		n.answered(n, Answer{Tag: p, Err: err})
+	}
+}
+
+func (n *node) confirm() { n.core.Confirm(n.newRead()) }

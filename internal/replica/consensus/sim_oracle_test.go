@@ -1,0 +1,140 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/placewell/placewell/internal/outcome"
+)
+
+// The ways in which a run can fail.
+var (
+	lostCommit  = errors.New("a committed entry was lost")
+	staleRead   = errors.New("a confirmed read was stale")
+	twoLeaders  = errors.New("two leaders in one term")
+	wrongAnswer = errors.New("a proposal got a wrong answer")
+	noProgress  = errors.New("no progress")
+)
+
+func fail(kind error, format string, args ...any) {
+	panic(fmt.Errorf("%w: "+format, append([]any{kind}, args...)...))
+}
+
+// oracle knows the one true history: whatever any replica has ever applied.
+type oracle struct {
+	digests   []uint64 // by index
+	latest    Checkpoint
+	commits   []commit
+	leaders   map[uint64]*Core // by term
+	proposals []*proposal      // by id
+
+	// The highest index and the latest read that a client has seen succeed.
+	acknowledged, confirmed uint64
+	reads                   uint64
+}
+
+// commit is an entry that was committed in byTerm or earlier.
+type commit struct {
+	Position
+	byTerm uint64
+}
+
+type proposal struct {
+	id                uint64
+	index             uint64 // at which it was applied
+	answered, refused bool
+}
+
+// read must see everything that was applied anywhere before it began.
+type read struct {
+	serial uint64
+	floor  Position
+}
+
+func newOracle(genesis machine) oracle {
+	return oracle{digests: make([]uint64, genesis.Index+1), latest: genesis.Checkpoint, leaders: map[uint64]*Core{}}
+}
+
+func (o *oracle) newProposal() *proposal {
+	p := &proposal{id: uint64(len(o.proposals))}
+	o.proposals = append(o.proposals, p)
+	return p
+}
+
+func (o *oracle) newRead() read {
+	o.reads++
+	return read{o.reads, o.latest.Position}
+}
+
+// observe checks a replica's digest at an index, or records it if it is the first there.
+func (o *oracle) observe(index, digest uint64) {
+	for uint64(len(o.digests)) < index {
+		o.digests = append(o.digests, o.digests[len(o.digests)-1])
+	}
+	if uint64(len(o.digests)) == index {
+		o.digests = append(o.digests, digest)
+	} else if o.digests[index] != digest {
+		fail(lostCommit, "two states differ at index %d", index)
+	}
+}
+
+func (o *oracle) applied(c Command, id, digest uint64) {
+	o.observe(c.Index, digest)
+	p := o.proposals[id]
+	if p.refused || p.index != 0 && p.index != c.Index || c.Tag != nil && (c.Tag != any(p) || p.answered) {
+		fail(wrongAnswer, "%+v was applied at %d for %+v", p, c.Index, c.Tag)
+	}
+	if p.index = c.Index; c.Tag != nil {
+		p.answered, o.acknowledged = true, max(o.acknowledged, c.Index)
+	}
+}
+
+func (o *oracle) reached(state machine, term uint64) {
+	o.observe(state.Index, state.digest)
+	if state.Index > o.latest.Index {
+		o.latest = state.Checkpoint
+		o.commits = append(o.commits, commit{state.Position, term})
+	}
+}
+
+func (o *oracle) answered(n *node, a Answer) {
+	switch tag := a.Tag.(type) {
+	case *proposal:
+		tag.refused = errors.Is(a.Err, outcome.ErrRefused)
+		if tag.answered || tag.refused && tag.index != 0 || !tag.refused && !errors.Is(a.Err, outcome.ErrUnknown) {
+			fail(wrongAnswer, "%+v got %v", tag, a.Err)
+		}
+		tag.answered = true
+	case read:
+		if a.Err != nil {
+			return
+		}
+		if n.state.Index < tag.floor.Index || a.Term < tag.floor.Term || n.state.Term != a.Term {
+			fail(staleRead, "%s confirmed term %d at %v, after %v was applied", n.address, a.Term, n.state.Position, tag.floor)
+		}
+		o.confirmed = max(o.confirmed, tag.serial)
+	}
+}
+
+// checkLeader requires a new leader to hold all that earlier terms committed.
+func (o *oracle) checkLeader(n *node) {
+	c := n.core
+	if known := o.leaders[c.hard.Term]; known == c {
+		return
+	} else if known != nil {
+		fail(twoLeaders, "%s and %s in term %d", known.config.Address, n.address, c.hard.Term)
+	}
+	o.leaders[c.hard.Term] = c
+	n.log("%s leads in term %d", n.address, c.hard.Term)
+	for _, want := range slices.Backward(o.commits) {
+		if want.byTerm >= c.hard.Term {
+			continue
+		}
+		// A new leader's log is durable, apart from its own first entry.
+		if term, _ := c.log.Term(want.Index); term != want.Term && want.Index >= c.log.base.Index {
+			fail(lostCommit, "%s leads in term %d without %v", n.address, c.hard.Term, want.Position)
+		}
+		return
+	}
+}

@@ -1,0 +1,204 @@
+package consensus
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+var (
+	seedCount = flag.Uint64("seeds", defaultSeeds(), "how many runs to simulate")
+	firstSeed = flag.Uint64("first-seed", 0, "the seed of the first run")
+	replay    = flag.Int64("seed", -1, "replay this one run, with a trace")
+)
+
+// defaultSeeds is lower under the race detector, which is ten times slower and
+// has nothing to find in a run on one goroutine.
+func defaultSeeds() uint64 {
+	if info, ok := debug.ReadBuildInfo(); ok && slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		return 200
+	}
+	return 4000
+}
+
+func TestMain(m *testing.M) {
+	// Runs make much garbage and keep little, so the default pace would collect all the time.
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(256 << 20)
+	m.Run()
+}
+
+type scenario func(seed uint64, f flaws, trace func(string, ...any)) *world
+
+// try runs a scenario, and returns how it failed.
+func try(run scenario, seed uint64, f flaws, trace func(string, ...any)) (w *world, err error) {
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case runtime.Error, string:
+			err = fmt.Errorf("seed %d: panic: %v\n%s", seed, p, debug.Stack())
+		case error:
+			err = fmt.Errorf("seed %d: %w", seed, p)
+		}
+	}()
+	return run(seed, f, trace), nil
+}
+
+// forSeeds calls f on every core with each of count seeds, until it returns false.
+func forSeeds(count uint64, f func(seed uint64) bool) {
+	var next atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for i := next.Add(1); i <= count; i = next.Add(1) {
+				if !f(*firstSeed + i - 1) {
+					next.Store(count)
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
+func TestSimulation(t *testing.T) {
+	if *replay >= 0 {
+		if _, err := try(chaos, uint64(*replay), flaws{}, t.Logf); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	var entries, terms, reads, failures atomic.Uint64
+	forSeeds(*seedCount, func(seed uint64) bool {
+		w, err := try(chaos, seed, flaws{}, nil)
+		if err != nil {
+			t.Error(err)
+			return failures.Add(1) < 5
+		}
+		entries.Add(w.latest.Index)
+		terms.Add(uint64(len(w.leaders)))
+		reads.Add(w.reads)
+		return true
+	})
+	t.Logf("%d runs: %d entries committed, %d leaders, %d reads", *seedCount, entries.Load(), terms.Load(), reads.Load())
+}
+
+func TestSeedReplaysRun(t *testing.T) {
+	for seed := range uint64(16) {
+		var traces [2][]string
+		for i := range traces {
+			chaos(seed, flaws{}, func(format string, args ...any) { traces[i] = append(traces[i], fmt.Sprintf(format, args...)) })
+		}
+		if !slices.Equal(traces[0], traces[1]) {
+			t.Errorf("seed %d gave two different runs", seed)
+		}
+	}
+}
+
+func TestSimulationCatchesFlaws(t *testing.T) {
+	for name, f := range map[string]flaws{
+		"trusted from the start":               {trustAtStart: true},
+		"trusted at the leader's commit index": {trustAtCommit: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var caught atomic.Bool
+			forSeeds(1000, func(seed uint64) bool {
+				if _, err := try(chaos, seed, f, nil); errors.Is(err, lostCommit) {
+					t.Log(err)
+					caught.Store(true)
+				}
+				return !caught.Load()
+			})
+			if !caught.Load() {
+				t.Error("no run lost a commit")
+			}
+		})
+	}
+}
+
+// strandedCandidate is the schedule that a ballot's second round is for. Old
+// hellos make a cut-off member start a ballot. Each of the others in turn loses
+// its disk, votes, loses its disk again, and rejoins the group, which has gone
+// on committing. Only one disk is ever missing, yet the candidate gets every vote.
+func strandedCandidate(seed uint64, f flaws, trace func(string, ...any)) *world {
+	w := newWorld(seed, 5, f, trace)
+	restart := func(n *node, disk image) {
+		n.crash()
+		n.disk = disk
+		n.start()
+	}
+	w.await("the first election", func() bool { return w.whole(3) })
+	var hellos []packet
+	w.tap = func(p packet) {
+		if p.envelope.kind == kindHello && p.envelope.condition&isLeaderless != 0 {
+			hellos = append(hellos, p)
+		}
+	}
+	for _, n := range w.nodes {
+		restart(n, n.disk)
+		w.isolate(n, true)
+	}
+	w.run(second)
+	clear(w.cut[:])
+	w.await("the election after a power cut", func() bool { return w.whole(w.latest.Index) })
+	w.run(second)
+
+	leader := slices.IndexFunc(w.nodes, (*node).leads)
+	voters := slices.Concat(w.nodes[leader+1:], w.nodes[:leader+1]) // the leader goes last
+	candidate, voters := voters[0], voters[1:]
+	canvasses := map[*node]packet{}
+	w.tap = func(p packet) {
+		switch {
+		case p.envelope.kind == kindCanvass:
+			canvasses[p.to] = p
+		case p.to == candidate && p.envelope.Raft.GetType() == pb.MsgVoteResp, p.envelope.kind >= kindConfirm:
+			w.after(1, p.deliver)
+		}
+	}
+	w.isolate(candidate, true)
+	restart(candidate, candidate.disk)
+	w.run(second) // for heartbeats that were on their way
+	for _, p := range hellos {
+		if p.to == candidate {
+			p.deliver()
+		}
+	}
+	w.await("the ballot", func() bool { return len(canvasses) == 4 })
+
+	for _, n := range voters {
+		w.isolate(n, true)
+		restart(n, image{})
+		canvasses[n].deliver()
+		w.run(tick)
+		restart(n, image{})
+		w.isolate(n, false)
+		w.isolate(candidate, true)
+		index := w.latest.Index
+		w.await("the voter to rejoin", func() bool { return w.whole(index+1, candidate) })
+	}
+	(&nemesis{world: w}).heal()
+	return w
+}
+
+func TestSecondRoundIsNeeded(t *testing.T) {
+	var caught atomic.Int32
+	forSeeds(20, func(seed uint64) bool {
+		if _, err := try(strandedCandidate, seed, flaws{}, nil); err != nil {
+			t.Error(err)
+		}
+		if _, err := try(strandedCandidate, seed, flaws{oneRound: true}, nil); errors.Is(err, lostCommit) {
+			caught.Add(1)
+		}
+		return true
+	})
+	if t.Logf("with one round, %d of 20 runs lost a commit", caught.Load()); caught.Load() == 0 {
+		t.Fail()
+	}
+}

@@ -1,0 +1,92 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+)
+
+// settled returns a group with no faults and a writer that never rests.
+func settled(seed uint64, size int) (w *world, leader *node) {
+	w = newWorld(seed, size, flaws{}, nil)
+	var write func()
+	write = func() {
+		w.after(10, write)
+		for _, n := range w.nodes {
+			if n.leads() {
+				n.input(n.core, n.propose)
+			}
+		}
+	}
+	write()
+	w.await("a leader", func() bool { return w.whole(10) })
+	w.run(w.random.IntN(second))
+	return w, w.nodes[slices.IndexFunc(w.nodes, (*node).leads)]
+}
+
+// The times here are simulated, so they test the protocol's timers, not a machine.
+func TestFailoverTime(t *testing.T) {
+	for name, c := range map[string]struct {
+		limit int
+		fault func(*node)
+	}{
+		"resigned": {100, func(n *node) { n.input(n.core, func() { n.core.Resign() }) }},
+		"killed": {800, func(n *node) {
+			n.crash()
+			for _, other := range n.nodes {
+				other.later(5, func() { other.core.Disconnected(n.address) })
+			}
+		}},
+		"stalled": {1000, func(n *node) { n.stalledUntil = n.now + 60*second }},
+		"silent":  {1500, func(n *node) { n.isolate(n, true) }},
+	} {
+		var times []int
+		for seed := range *seedCount / 20 {
+			w, leader := settled(seed, 3+2*int(seed%2))
+			start, term := w.now, leader.core.hard.Term
+			for c.fault(leader); w.latest.Term == term && w.now < start+10*second; {
+				w.run(1)
+			}
+			times = append(times, w.now-start)
+		}
+		slices.Sort(times)
+		worst := times[len(times)-1]
+		if t.Logf("%s: median %d ms, worst %d ms", name, times[len(times)/2], worst); worst > c.limit {
+			t.Errorf("%s: over %d ms", name, c.limit)
+		}
+	}
+}
+
+func TestHiccupsCauseNoElection(t *testing.T) {
+	for seed := range uint64(10) {
+		w, leader := settled(seed, 3)
+		term := leader.core.hard.Term
+		for range 5 {
+			pick(w, w.nodes...).pausedUntil = w.now + 400
+			w.run(second)
+			for _, n := range w.nodes { // they share a disk
+				n.stalledUntil = w.now + 2*second
+			}
+			w.run(3 * second)
+			follower := w.nodes[(leader.id+1)%3]
+			w.isolate(follower, true)
+			w.run(2 * second)
+			w.isolate(follower, false)
+			w.run(second)
+		}
+		if !leader.leads() || leader.core.hard.Term != term {
+			t.Errorf("seed %d: the term went from %d to %d", seed, term, leader.core.hard.Term)
+		}
+	}
+}
+
+func TestCommitCostsOneMessageEachWay(t *testing.T) {
+	w, _ := settled(1, 3)
+	w.slowness = 1
+	messages, before := 0, len(w.commits)
+	w.tap = func(packet) { messages++ }
+	w.run(10 * second)
+	// Besides: heartbeats, the append that follows each, and the client's reads.
+	if batches := len(w.commits) - before; messages > 4*batches+8*110+4*int(w.reads) {
+		t.Errorf("%d batches took %d messages", batches, messages)
+	}
+}

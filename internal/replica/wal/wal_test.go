@@ -1,0 +1,130 @@
+package wal
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/replica/frame"
+)
+
+func must(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatal(err)
+	}
+}
+
+func newDisk(t *testing.T) *vfs.MemFS {
+	disk := vfs.NewCrashableMem()
+	must(t, disk.MkdirAll("/log", 0o700))
+	must(t, SyncDir(disk, "/"))
+	return disk
+}
+
+func entries(first, count, term uint64, size int) (all []*pb.Entry) {
+	for i := range count {
+		all = append(all, &pb.Entry{Index: new(first + i), Term: new(term), Data: []byte(strings.Repeat(string(rune('a'+term%26)), size))})
+	}
+	return all
+}
+
+// holds reports whether got is want, less any entries through trimmed.
+func holds(got, want Record, trimmed uint64) bool {
+	after := func(r Record) []*pb.Entry {
+		return slices.DeleteFunc(slices.Clone(r.Entries), func(e *pb.Entry) bool { return e.GetIndex() <= trimmed })
+	}
+	return got.Hard == want.Hard && slices.EqualFunc(after(got), after(want), func(a, b *pb.Entry) bool {
+		return consensus.PositionOf(a) == consensus.PositionOf(b) && string(a.Data) == string(b.Data)
+	})
+}
+
+// The power fails at a random file operation, and any part of what was not
+// synced survives. The log must hold every finished append, and all or none of
+// the one under way.
+func TestPowerCuts(t *testing.T) {
+	for seed := range uint64(100) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		disk := newDisk(t)
+		var done, attempted Record
+		var trimmed, term uint64
+		for range 10 {
+			left := random.IntN(150)
+			log, got, err := Open(errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+				if left--; left < 0 {
+					return errorfs.ErrInjected
+				}
+				return nil
+			})), "/log", 8<<10)
+			if err != nil && left >= 0 {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			if err == nil && holds(got, attempted, trimmed) {
+				done = attempted
+			} else if err == nil && !holds(got, done, trimmed) {
+				t.Fatalf("seed %d: the log has %+v and %d entries, want %+v", seed, got.Hard, len(got.Entries), done.Hard)
+			}
+			for err == nil {
+				term++
+				last := trimmed
+				if n := len(done.Entries); n > 0 {
+					last = done.Entries[n-1].GetIndex()
+				}
+				first := max(trimmed, last-min(last, random.Uint64N(2))) + 1
+				r := Record{Hard: consensus.Hard{Term: term}, Entries: entries(first, 1+random.Uint64N(3), term, random.IntN(3000))}
+				attempted = Record{Hard: r.Hard, Entries: consensus.Splice(slices.Clone(done.Entries), r.Entries)}
+				if err = log.Append(r); err == nil {
+					if done = attempted; log.Long() {
+						trimmed = first - 1
+						err = log.Trim(trimmed)
+					}
+				}
+			}
+			disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: random})
+		}
+	}
+}
+
+func TestResetAndDamage(t *testing.T) {
+	disk := newDisk(t)
+	log, _, err := Open(disk, "/log", 100)
+	must(t, err)
+	must(t, log.Append(Record{Entries: entries(1, 5, 1, 100)}))
+	must(t, log.Append(Record{Reset: true}))
+	_, got, err := Open(disk, "/log", 100)
+	if must(t, err); len(got.Entries) != 0 {
+		t.Errorf("%d entries outlived a reset", len(got.Entries))
+	}
+	for offset, want := range map[int64]string{0: "newer Placewell", 100: "damaged at byte"} {
+		damaged := disk.CrashClone(vfs.CrashCloneCfg{})
+		file, err := damaged.OpenReadWrite(log.path(1), category)
+		must(t, err)
+		_, err = file.WriteAt([]byte("?"), offset)
+		must(t, err)
+		if _, _, err := Open(damaged, "/log", 100); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("damage at %d gave %v", offset, err)
+		}
+	}
+}
+
+func FuzzSegment(f *testing.F) {
+	payload := Record{Hard: consensus.Hard{Term: 2}, Entries: entries(3, 2, 2, 5)}.append(nil)
+	f.Add(payload)
+	f.Add(frame.Append(appendHeader(nil, 1, 0), 1, func(b []byte) []byte { return append(b, payload...) }))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, length, _, _ := parseSegment(data, 1); length > int64(len(data)) {
+			t.Fatalf("%d of %d bytes are valid", length, len(data))
+		}
+		if r, err := parseRecord(data); err == nil {
+			if again, err := parseRecord(r.append(nil)); err != nil || !holds(again, r, 0) {
+				t.Fatalf("%+v came back as %+v, %v", r, again, err)
+			}
+		}
+	})
+}
