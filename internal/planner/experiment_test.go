@@ -170,7 +170,7 @@ func BenchmarkStrategies(b *testing.B) {
 			for _, strategy := range strategies {
 				c := simulate.New(each.workload, 60, 1)
 				c.Rate *= each.load
-				serve(b, c, 90*time.Second).Planner.ScaleEffort(0.15)
+				serve(b, c, 90*time.Second).Planner.ScaleEffort(0.1)
 				strategy.use(c)
 				p99, starts := follow(c, patterns[i], each.phase)
 				row += fmt.Sprintf(" | %.1f / %d", p99, starts)

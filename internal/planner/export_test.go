@@ -3,13 +3,15 @@ package planner
 import (
 	"github.com/placewell/placewell/internal/planner/layout"
 	"github.com/placewell/placewell/internal/planner/profile"
+	"github.com/placewell/placewell/internal/planner/search"
 )
 
 // Instance returns the cost model and the layout that p plans from.
 func (p *Planner) Instance() (*layout.Model, layout.Layout) { return p.model(), p.wanted() }
 
-// UseEager makes p plan for the latest traffic, and move for any gain at once.
-func (p *Planner) UseEager() { p.review.strategy = eager{} }
+// UseEager makes p search afresh for the latest traffic in every period, and move
+// for any gain at once, whatever the move costs.
+func (p *Planner) UseEager() { p.review.strategy = eager{p: p} }
 
 // UseDwell makes p plan for the latest traffic, and move once a gain above the
 // threshold has lasted for the given seconds.
@@ -24,9 +26,18 @@ type latest struct{}
 
 func (latest) traffic(p *profile.Profile) *layout.Traffic { return p.Traffic().Under(p.Latest()) }
 
-type eager struct{ latest }
+type eager struct {
+	latest
+	p *Planner
+}
 
-func (eager) accepts(o offer, _ int, _ float64) bool { return o.gain > 0 }
+func (e eager) accepts(offer, int, float64) bool {
+	p := e.p
+	model, current := p.model(), p.wanted()
+	best := search.Improve(model, search.Goal{Current: current, Effort: p.review.effort}, p.random)
+	p.review.offer, _ = p.quote(model, current, best)
+	return model.Score(p.review.offer.reached) < model.Score(current)
+}
 
 type dwell struct {
 	latest

@@ -75,7 +75,7 @@ func (p *Planner) placeFirst() {
 	model := p.model()
 	best := search.Improve(model, search.Goal{Current: start, ChangePrice: changePrice(model, start, firstHorizon), Effort: p.review.effort}, p.random)
 	model.Allowance = layout.Tolerable
-	if score := model.Score(start); !p.informed || score-model.Score(best) > minGain*model.RequestCPU() {
+	if score := model.Score(start); !p.informed || score-model.Score(best) > leastGain*model.RequestCPU() {
 		start = best
 	}
 	p.placed, p.informed, p.earlier = true, p.profile.Informed(), nil

@@ -2,19 +2,17 @@ package planner
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/planner/layout"
-	"github.com/placewell/placewell/internal/planner/move"
 	"github.com/placewell/placewell/internal/planner/profile"
-	"github.com/placewell/placewell/internal/planner/search"
 )
 
 const (
-	// minGain is the least saving, as a part of a request's CPU, that is told from noise.
-	minGain = 0.02
+	// minGain is the least saving, as a part of a request's CPU, for which a settled
+	// layout is disturbed. leastGain is the least that is told from noise.
+	minGain, leastGain = 0.04, 0.02
 	// A search weighs the cost of a change against its saving over a horizon, in
 	// seconds. A first layout is expected to last.
 	usualHorizon, firstHorizon = 240, 3000
@@ -44,59 +42,8 @@ type review struct {
 	score      float64
 }
 
-// offer is a better layout, with what it saves and costs.
-type offer struct {
-	// target is what to aim at, and reached as much of that as can be done safely.
-	target, reached layout.Layout
-	wants           []layout.Set
-	touches         layout.Set
-	// gain is the part of the fleet's CPU saved, and price is in machine-seconds.
-	gain, price float64
-	// overload is the part of requests that fail for lack of CPU meanwhile.
-	overload float64
-}
-
 // forget drops what a change to the fleet or the layout has made stale.
 func (r *review) forget() { r.offer, r.pause = offer{}, 0 }
-
-// strategy decides what traffic to plan for, and when a move is worth making.
-type strategy interface {
-	traffic(p *profile.Profile) *layout.Traffic
-	// accepts is asked once a period, of the given seconds, about the best offer.
-	accepts(o offer, machines int, seconds float64) bool
-}
-
-// rentOrBuy moves once the loss paid for staying has reached the price of moving.
-// Each recent move raises the price, since traffic that has just changed is likely
-// to change again.
-type rentOrBuy struct{ loss, recentMoves float64 }
-
-const (
-	// idleWhileChanging is the part of its work that a changing machine does not do.
-	idleWhileChanging = 0.4
-	// failureCost is how much faster the loss grows when every request is failing.
-	failureCost = 20
-	// Losses and moves fade over these times. A saving too small to pay for its move
-	// within about lossSeconds is never bought.
-	lossSeconds, moveMemorySeconds = 120, 300
-)
-
-func (*rentOrBuy) traffic(p *profile.Profile) *layout.Traffic { return p.Traffic() }
-
-func (r *rentOrBuy) accepts(o offer, machines int, seconds float64) bool {
-	r.recentMoves *= math.Exp(-seconds / moveMemorySeconds)
-	if o.gain < minGain {
-		r.loss /= 2
-		return false
-	}
-	r.loss = r.loss*math.Exp(-seconds/lossSeconds) + o.gain*(1+failureCost*o.overload)*float64(machines)*seconds
-	if r.loss < o.price*math.Exp2(r.recentMoves) {
-		return false
-	}
-	r.loss = 0
-	r.recentMoves++
-	return true
-}
 
 // model returns the cost model to plan by. Until there is traffic to go by, it
 // counts only risk and connections.
@@ -168,7 +115,7 @@ func (p *Planner) consider(seconds float64) {
 	case first:
 		accept = o.gain > 0
 	case second:
-		accept = o.gain >= minGain && (o.gain*float64(len(p.members))*lossSeconds >= o.price || p.overload() > 0)
+		accept = o.gain >= leastGain && (o.gain*float64(len(p.members))*lossSeconds >= o.price || p.overload() > 0)
 	default:
 		o.overload = 0
 		if !p.profile.InBurst() {
@@ -199,59 +146,4 @@ func (r *review) searchDue(now clock.Time, shares []float64, score float64) bool
 		return since >= r.pause
 	}
 	return true
-}
-
-// seek searches for a better layout, and makes it the offer.
-func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool) {
-	horizon := float64(usualHorizon)
-	if first {
-		horizon = firstHorizon
-	}
-	r := &p.review
-	price := changePrice(model, current, horizon) * math.Exp2(float64(r.deadEnds))
-	goal := search.Goal{Current: current, Earlier: r.offer.target, ChangePrice: price, Effort: r.effort}
-	found, reachable := p.quote(model, current, search.Improve(model, goal, p.random))
-	if reachable {
-		r.offer, r.deadEnds = found, 0
-		return
-	}
-	// There is too little spare memory to get there. A part of the way may still be
-	// the best offer, and a nearer layout may do better.
-	if found.target = found.reached; r.offer.target == nil || model.Score(found.reached) < model.Score(r.offer.reached) {
-		r.offer = found
-	}
-	const persistence = 6
-	if r.deadEnds < persistence {
-		r.deadEnds++
-		r.pause = minPause
-	}
-}
-
-// quote works out how the members would get to target, and at what price: the
-// machines' time, and the extra remote calls while they are in between.
-func (p *Planner) quote(model *layout.Model, current, target layout.Layout) (o offer, reachable bool) {
-	const roundSeconds = 2
-	members := movable(p.members)
-	o = offer{target: target, wants: move.Assign(&p.rules, members, target)}
-	model.Score(current)
-	cost, cpu := model.Cost(current), model.RequestCPU()
-	pace := move.Pace{Live: true, Share: p.affordableShare(), Before: p.rules.Replicas(current)}
-	var between layout.Layout
-	ends := move.Rehearse(&p.rules, members, o.wants, pace, func(machines []*move.Machine) {
-		between = between[:0]
-		for _, m := range machines {
-			between, _ = between.With(layout.Kind{Class: m.Class, Count: 1, Modules: m.Serving})
-		}
-		o.price += max(0, model.Cost(between)-cost) / cpu * roundSeconds * float64(len(members))
-	})
-	for i, reached := range ends {
-		m := members[i]
-		o.reached, _ = o.reached.With(layout.Kind{Class: m.Class, Count: 1, Modules: reached})
-		o.price += idleWhileChanging * p.rules.ChangeCost(m.Want, reached)
-		o.touches = o.touches.Or(reached.Minus(m.Want)).Or(m.Want.Minus(reached))
-	}
-	if p.rules.Check(o.reached) != nil {
-		o.reached, o.touches = current, layout.Set{}
-	}
-	return o, slices.Equal(ends, o.wants)
 }
