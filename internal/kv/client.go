@@ -76,7 +76,7 @@ func (c *Client) SetMap(m *Map) {
 	copy(r.links, old.links)
 	for i, servers := range m.Shards {
 		if r.links[i] == nil {
-			r.links[i] = &link{client: c, shard: i}
+			r.links[i] = newLink(c, i)
 		}
 		r.links[i].setServers(servers)
 	}
@@ -127,7 +127,12 @@ func (c *Client) atOwner(ctx context.Context, slot int, run func(*attempts, *lin
 		if slot < int(r.given[shard].Load()) {
 			shard = r.owner[slot]
 		}
-		answer, err := run(&a, r.links[shard], r.Epoch)
+		l := r.links[shard]
+		if err := l.enter(&a); err != nil {
+			return Answer{}, err
+		}
+		answer, err := run(&a, l, r.Epoch)
+		l.leave()
 		switch {
 		case err != nil:
 			return Answer{}, err

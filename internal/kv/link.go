@@ -14,51 +14,18 @@ import (
 )
 
 const (
-	// maxPause is the longest wait between two attempts.
-	maxPause = 100 * time.Millisecond
+	// maxUnderWay is how many operations a client sends to one shard at once. The
+	// rest wait in the client, where they cost an overloaded shard nothing.
+	maxUnderWay = 512
 	// precedence is the head start that a server has over the next in its shard
 	// when both can serve. Clients that share a server share its batches.
 	precedence = 150 * time.Millisecond
 )
 
-var errClosed = errors.New("the client is closed")
-
-// attempts paces the tries of one operation, and ends them.
-type attempts struct {
-	ctx, closed context.Context
-	deadline    time.Time // zero until something has gone wrong
-	delay       time.Duration
-}
-
-// pause waits a little longer each time, and not at all the first.
-func (a *attempts) pause(cause error) error {
-	delay := a.delay
-	a.delay = min(2*delay+2*time.Millisecond, maxPause)
-	return a.wait(nil, delay, cause)
-}
-
-// wait returns after ready or delay, or with the reason to give up. Cause goes
-// into it as text only: the outcome of one try is not that of the operation.
-func (a *attempts) wait(ready <-chan struct{}, delay time.Duration, cause error) error {
-	if a.deadline.IsZero() {
-		a.deadline = time.Now().Add(Patience)
-	}
-	select {
-	case <-ready:
-	case <-time.After(min(delay, time.Until(a.deadline))):
-	case <-a.ctx.Done():
-	case <-a.closed.Done():
-	}
-	switch {
-	case a.ctx.Err() != nil:
-		return fmt.Errorf("%w (%s)", a.ctx.Err(), cause.Error())
-	case a.closed.Err() != nil:
-		return errClosed
-	case time.Until(a.deadline) <= 0:
-		return fmt.Errorf("gave up after %v (%s)", Patience, cause.Error())
-	}
-	return nil
-}
+var (
+	errClosed  = errors.New("the client is closed")
+	errCrowded = errors.New("too many operations are waiting")
+)
 
 // A link is a client's way to one shard.
 type link struct {
@@ -66,11 +33,20 @@ type link struct {
 	shard  int
 	conn   atomic.Pointer[rpc.Conn] // to the serving member, or nil
 	writes window
+	places chan struct{} // holds a value for each more operation that may be sent
 
 	mu       sync.Mutex
 	servers  []string
 	searched chan struct{} // closed when the running search ends; nil without one
 	problem  error         // the latest that a search met
+}
+
+func newLink(client *Client, shard int) *link {
+	l := &link{client: client, shard: shard, places: make(chan struct{}, maxUnderWay)}
+	for range maxUnderWay {
+		l.leave()
+	}
+	return l
 }
 
 func (l *link) setServers(servers []string) {
@@ -85,7 +61,7 @@ func (l *link) do(a *attempts, try func(*rpc.Conn) error) error {
 	for {
 		var err error
 		if conn := l.conn.Load(); conn == nil {
-			err = a.wait(l.search(), maxPause, l.lastProblem())
+			_, err = a.wait(l.search(), maxPause, l.lastProblem())
 		} else if err = try(conn); err == nil {
 			return nil
 		} else {
@@ -99,6 +75,25 @@ func (l *link) do(a *attempts, try func(*rpc.Conn) error) error {
 		}
 	}
 }
+
+// enter waits for a place among the operations under way.
+func (l *link) enter(a *attempts) error {
+	select {
+	case <-l.places:
+		return nil
+	default:
+	}
+	taken, err := a.wait(l.places, Patience, errCrowded)
+	if err != nil {
+		if taken {
+			l.leave()
+		}
+		return outcome.Refused("store shard %d: %w", l.shard, err)
+	}
+	return nil
+}
+
+func (l *link) leave() { l.places <- struct{}{} }
 
 // search makes sure that the link has a connection or is looking for one. Every
 // server is asked at once, and answers when it can serve. So a silent one delays
@@ -140,7 +135,10 @@ func (l *link) await(ctx context.Context, found func(), rank int, address string
 			d, err = OpAwait.Call(ctx, conn, struct{}{})
 		}
 		if err == nil {
-			if d.Database == "" || a.wait(nil, time.Duration(rank)*precedence, errClosed) == nil {
+			if d.Database != "" {
+				_, err = a.wait(nil, time.Duration(rank)*precedence, errClosed)
+			}
+			if err == nil {
 				l.conn.CompareAndSwap(nil, conn)
 				found()
 			}

@@ -13,11 +13,12 @@ import (
 
 const (
 	// maxQueued is how many reads, and how many writes, may wait for a batch.
-	maxQueued = 1 << 14
+	maxQueued = 1 << 16
 	// maxBatch is the most requests in one transaction.
 	maxBatch = 2048
-	// minExpiry is how many keys a batch may expire, beside two for each write.
-	minExpiry = 128
+	// pace is the least time from a batch of several requests to the next. A batch
+	// costs as much as dozens of requests, most of it in packets and wake-ups.
+	pace = time.Millisecond
 	// stallAfter is how long a transaction may take before its clients are told to
 	// try another server.
 	stallAfter = 2 * time.Second
@@ -65,8 +66,7 @@ func (q queue) add(j *job) {
 	}
 }
 
-// take appends the waiting jobs. A batch waits for none: it is as large as the
-// arrivals during the one before it.
+// take appends the waiting jobs.
 func (q queue) take(jobs []*job) []*job {
 	for len(jobs) < maxBatch {
 		select {
@@ -87,6 +87,12 @@ func requestsOf(jobs []*job) []*kv.Request {
 		}
 	}
 	return requests
+}
+
+func keepPace(began time.Time, batch []*job) {
+	if len(batch) > 1 {
+		time.Sleep(pace - time.Since(began))
+	}
 }
 
 // refusal says that err, whatever its own outcome, kept a job from starting.
@@ -115,12 +121,13 @@ func (s *server) runReads(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case first := <-s.reads:
-			jobs := s.reads.take([]*job{first})
+			began, jobs := time.Now(), s.reads.take([]*job{first})
 			endAll(jobs, s.view(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
 					j.answer = v.Get(&j.request)
 				}
 			}))
+			keepPace(began, jobs)
 		}
 	}
 }
@@ -148,6 +155,7 @@ func (s *server) runWrites(ctx context.Context) {
 func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlog bool) {
 	ctx, cancel := context.WithTimeout(ctx, stallAfter)
 	txn, err := s.engine.Begin(ctx)
+	began := time.Now()
 	jobs = s.writes.take(jobs)
 	if err != nil {
 		cancel()
@@ -167,7 +175,6 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 			j.answer, taken = batch.Swap(&j.request), append(taken, j)
 		}
 	}
-	backlog = batch.Room() && batch.Expire(minExpiry+2*len(taken))
 	changes, idle, err := batch.Finish()
 	if err != nil || idle && len(taken) == 0 {
 		txn.Abort()
@@ -184,7 +191,8 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 			s.wakeMover()
 		}
 	})
-	return left, backlog
+	keepPace(began, taken)
+	return left, batch.Backlog()
 }
 
 // change runs a function as part of a batch. What it saw and did counts only if

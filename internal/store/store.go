@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -24,8 +25,11 @@ import (
 	"github.com/placewell/placewell/internal/store/engine/postgres"
 )
 
-// readers is how many batches of reads may be under way.
-const readers = 2
+const (
+	// readers is how many batches of reads may be under way.
+	readers      = 2
+	ballastBytes = 64 << 20
+)
 
 // Config describes one shard server. Either Replicas or Postgres must be set.
 type Config struct {
@@ -88,6 +92,11 @@ func open(config Config, listener *rpc.Server) (engine.Engine, error) {
 }
 
 func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Listener) (err error) {
+	// The live heap is tiny, since an engine's caches are outside it. Untouched
+	// ballast costs no memory, and makes the collector run that much less often.
+	ballast := make([]byte, ballastBytes)
+	defer runtime.KeepAlive(ballast)
+
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var loops, others sync.WaitGroup
 	loops.Go(func() { s.runWrites(work) })
@@ -131,6 +140,7 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 // report logs the first of a run of failed batches, and its end.
 func (s *server) report(err error) {
 	switch was := s.failing.Swap(err != nil); {
+	case errors.Is(err, context.Canceled): // The server is closing.
 	case err != nil && !was:
 		s.log.Warn("a batch of writes failed", "error", err)
 	case err == nil && was:

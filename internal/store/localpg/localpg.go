@@ -57,7 +57,7 @@ func New(settings ...string) (*Server, error) {
 		if err := s.run("initdb", "--username=placewell", "--auth=password", "--pwfile="+secret, "--no-sync", "--no-locale"); err != nil {
 			return err
 		}
-		return s.configure(append(settings, "listen_addresses = '127.0.0.1'", "unix_socket_directories = ''")...)
+		return s.configure(append(settings, "unix_socket_directories = ''")...)
 	})
 }
 
@@ -84,7 +84,11 @@ func (s *Server) create(fill func() error, then ...func() error) error {
 }
 
 func (s *Server) prepare() (err error) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	// A port from the kernel could go to someone else before the server has bound
+	// it, or while it is down. So each server has a loopback address of its own.
+	host := make([]byte, 3)
+	rand.Read(host)
+	free, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 128|host[0]&63, host[1], host[2]), Port: 15432})
 	if err != nil {
 		return err
 	}
@@ -135,8 +139,8 @@ func (s *Server) Start() error {
 		return err
 	}
 	defer log.Close()
-	_, port, _ := strings.Cut(s.Address, ":")
-	cmd := s.command("postgres", "-p", port)
+	host, port, _ := strings.Cut(s.Address, ":")
+	cmd := s.command("postgres", "-h", host, "-p", port)
 	cmd.Stderr = log
 	if err := cmd.Start(); err != nil {
 		return err

@@ -16,6 +16,8 @@ const (
 	// maxStep is the most that one batch advances the time. It limits the harm
 	// from a database whose clock is set forward.
 	maxStep = 4 * TickEvery
+	// minExpiry is how many rows a batch may expire, beside two for each write.
+	minExpiry = 128
 	// minTail is the size of the smallest tail that is worth a row.
 	minTail = 48
 )
@@ -31,7 +33,8 @@ type Batch struct {
 	alarms   map[millis][]byte
 }
 
-// NewBatch starts a batch that will be given the writes.
+// NewBatch starts a batch that will be given the writes. It advances the time,
+// and deletes some of what has expired.
 func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 	b := &Batch{
 		View: NewView(txn, writes), full: txn.Full(), changed: make([]string, 0, 8+3*len(writes)),
@@ -43,6 +46,7 @@ func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 		b.head.now += min(max(reading.Time-b.head.reading.Time, 0), maxStep) * 10 / 11
 	}
 	b.head.reading = reading
+	b.expire(minExpiry + 2*len(writes))
 	return b
 }
 
@@ -87,6 +91,7 @@ func (b *Batch) swap(r *kv.Request) kv.Answer {
 	}
 	b.head.used = true
 	if r.Delete {
+		b.cancel(old.alarm)
 		b.set(key, nil)
 		return kv.Answer{}
 	}

@@ -8,30 +8,54 @@ import (
 	"github.com/placewell/placewell/internal/kv/field"
 )
 
+// An alarm deletes a row without reading it, since a row that old is in no cache.
+// So whoever replaces or deletes a row must cancel its alarm, unless the new row
+// is also gone by then.
+type alarm struct {
+	due millis
+	id  uint64 // 0 for no alarm
+}
+
 const (
 	// alarmGrain is the interval between the times at which alarms may be due, so
-	// that keys which expire together share a row.
+	// that those of a batch share a row.
 	alarmGrain millis = 64
 	// alarmLag is how late an alarm is set. A row that is rewritten within that
-	// time, as a claim is by its answer, is due by the time its first alarm rings.
-	alarmLag millis = 3000
+	// time, as a claim is by its answer, keeps its alarm.
+	alarmLag millis = 10_000
 	// tailsEvery is how often the tails that are due are dropped.
 	tailsEvery millis = 500
+	// alarmRows is the most rows of alarms that one batch rings.
+	alarmRows = 32
 )
 
-// keep writes a row, and sees that some alarm names it if it is to be deleted.
-// Alarm is that of the row which it replaces, or 0.
-func (b *Batch) keep(key string, s stored, alarm millis) {
-	if s.alarm = alarm; s.expiry.DeleteAfter > 0 {
-		wanted := (max(s.deleteDue(), b.now()) + alarmLag) / alarmGrain * alarmGrain
-		if alarm == 0 || alarm > wanted {
-			s.alarm, b.alarms[wanted] = wanted, field.AppendBytes(b.alarms[wanted], key)
-			b.size += len(key) + 2
-		}
+func (a alarm) cancelKey() string { return numberedKey(cancelTag, a.due, a.id) }
+
+func (b *Batch) cancel(a alarm) {
+	if a.id != 0 {
+		b.set(a.cancelKey(), []byte{1})
+	}
+}
+
+// keep writes a row in place of one with the given alarm.
+func (b *Batch) keep(key string, s stored, old alarm) {
+	due := (max(s.deleteDue(), b.now()) + alarmLag) / alarmGrain * alarmGrain
+	switch {
+	case s.expiry.DeleteAfter == 0:
+		b.cancel(old)
+	case s.deleteDue() <= old.due && old.due <= due:
+		s.alarm = old
+	default:
+		b.cancel(old)
+		s.alarm = alarm{due, b.nextID()}
+		b.alarms[due] = field.AppendBytes(field.AppendUints(b.alarms[due], s.alarm.id), key)
+		b.size += len(key) + 12
 	}
 	b.set(key, s.encode())
 }
 
+// saveAlarms gives each row of alarms an id above theirs and below those of any
+// later batch. So the rows list alarms in the order of their cancelKeys.
 func (b *Batch) saveAlarms() {
 	for _, due := range slices.Sorted(maps.Keys(b.alarms)) {
 		key := numberedKey(alarmTag, due, b.nextID())
@@ -43,55 +67,53 @@ func (b *Batch) saveAlarms() {
 	}
 }
 
-// Expire rings alarms that are due, for about the given number of keys, and
-// reports whether more may be. It reads nothing unless one is. A batch may call
-// it once.
-func (b *Batch) Expire(limit int) (more bool) {
-	notDue := numberedKey(alarmTag, b.now()+1)
-	if b.head.nextAlarm == "" || b.head.nextAlarm >= notDue {
-		return false
+// expire rings about the given number of alarms, if so many are due. It must
+// come before the batch's other changes, which scans do not show.
+func (b *Batch) expire(limit int) {
+	alarms, keys := b.takeAlarms(limit)
+	if len(alarms) == 0 {
+		return
 	}
-	type ringing struct {
-		key string
-		due millis
+	cancelled := map[string]bool{}
+	for _, row := range b.scan(alarms[0].cancelKey(), alarms[len(alarms)-1].cancelKey()+"\x00", len(alarms)) {
+		cancelled[row.Key] = true
+		b.set(row.Key, nil)
 	}
-	var keys []string
-	var rung []ringing
-	rows := b.scan(b.head.nextAlarm, after(alarmTag), min(limit, 64))
+	for i, a := range alarms {
+		if len(cancelled) == 0 || !cancelled[a.cancelKey()] {
+			b.set(keys[i], nil)
+		}
+	}
+}
+
+// Backlog reports whether alarms may be due that the batch has not rung.
+func (b *Batch) Backlog() bool { return b.due(b.head.nextAlarm) }
+
+func (b *Batch) due(alarmKey string) bool {
+	return alarmKey != "" && alarmKey < numberedKey(alarmTag, b.now()+1)
+}
+
+// takeAlarms removes the first rows of alarms, and returns them with their keys.
+func (b *Batch) takeAlarms(limit int) (alarms []alarm, keys []string) {
+	if !b.Backlog() {
+		return nil, nil
+	}
+	rows := b.scan(b.head.nextAlarm, after(alarmTag), alarmRows)
 	b.head.nextAlarm = ""
 	for _, row := range rows {
-		if b.head.nextAlarm = row.Key; row.Key >= notDue || len(keys) >= limit {
+		if b.head.nextAlarm = row.Key; !b.due(row.Key) || len(keys) >= limit {
 			break
 		}
 		in := field.Read(row.Value)
-		for len(row.Key) == 17 && in.More() {
-			key := string(in.Bytes())
-			keys, rung = append(keys, key), append(rung, ringing{key, binary.BigEndian.Uint64([]byte(row.Key[1:9]))})
+		for len(row.Key) == len(numberedKey(alarmTag, 0, 0)) && in.More() {
+			alarms = append(alarms, alarm{binary.BigEndian.Uint64([]byte(row.Key[1:])), in.Uint()})
+			keys = append(keys, string(in.Bytes()))
 		}
 		b.check(row.Key, in.End())
 		b.set(row.Key, nil)
 		b.head.nextAlarm += "\x00"
 	}
-	b.fetch(keys)
-	for _, r := range rung {
-		b.ring(r.key, r.due)
-	}
-	return b.head.nextAlarm != "" && b.head.nextAlarm < notDue
-}
-
-// ring deletes a row, or sets its next alarm if it was rewritten since this one.
-func (b *Batch) ring(key string, due millis) {
-	switch s := b.stored(key); {
-	case s.alarm == 0 || s.alarm > due:
-	case b.visible(s).Revision == 0:
-		b.set(key, nil)
-	case b.Room():
-		b.keep(key, s, 0)
-	default:
-		later := b.now() + alarmGrain
-		b.alarms[later] = field.AppendBytes(b.alarms[later], key)
-		b.size += len(key) + 2
-	}
+	return alarms, keys
 }
 
 // dropTails returns the range of keys of the tails that have come due.

@@ -10,7 +10,8 @@
 //	r space slot name    a record
 //	s client             a session: the verdicts that a client may ask for again
 //	t time id            a tail: the part of a value that is gone at that time
-//	x time id            an alarm: keys of records and sessions to look at then
+//	v time id            the cancellation of an alarm
+//	x time id            alarms: keys of records and sessions to delete at that time
 //
 // Reads judge expiry by the head's time, so reclaiming the space may lag.
 package shard
@@ -34,6 +35,7 @@ const (
 	recordTag   = "r"
 	sessionTag  = "s"
 	tailTag     = "t"
+	cancelTag   = "v"
 	alarmTag    = "x"
 )
 
@@ -121,8 +123,7 @@ type stored struct {
 	// The rest is set only if the row expires.
 	expiry  kv.Expiry
 	written millis
-	// alarm is when an alarm that names the row is due. Earlier ones are obsolete.
-	alarm millis
+	alarm   alarm
 	// tail, if not 0, is the id of the row with tailSize more bytes of the value.
 	tail     uint64
 	tailSize int
@@ -141,11 +142,11 @@ func (s *stored) tailDue() millis {
 func (s *stored) deleteDue() millis { return s.written + ceil(s.expiry.DeleteAfter) }
 
 func (s *stored) encode() []byte {
-	buf := field.AppendUints(make([]byte, 0, len(s.value)+48), s.revision)
+	buf := field.AppendUints(make([]byte, 0, len(s.value)+56), s.revision)
 	buf = field.AppendBytes(buf, s.value)
 	if e := s.expiry; s.expires() {
 		buf = field.AppendUints(buf, ceil(e.TrimAfter), uint64(e.TrimTo), ceil(e.DeleteAfter),
-			s.written, s.alarm, s.tail, uint64(s.tailSize))
+			s.written, s.alarm.due, s.alarm.id, s.tail, uint64(s.tailSize))
 	}
 	return buf
 }
@@ -158,7 +159,7 @@ func (s *stored) parse(b []byte) error {
 	s.revision, s.value = in.Uint(), in.Bytes()
 	if in.More() {
 		s.expiry = kv.Expiry{TrimAfter: duration(in.Uint()), TrimTo: in.Int(kv.MaxValue), DeleteAfter: duration(in.Uint())}
-		s.written, s.alarm, s.tail, s.tailSize = in.Uint(), in.Uint(), in.Uint(), in.Int(kv.MaxValue)
+		s.written, s.alarm, s.tail, s.tailSize = in.Uint(), alarm{in.Uint(), in.Uint()}, in.Uint(), in.Int(kv.MaxValue)
 	}
 	return in.End()
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/kv"
@@ -86,10 +87,15 @@ func (b *Batch) Load(load kv.Load, today time.Time) (kv.Status, error) {
 		// a microsecond.
 		takes, b.head.revision = s.owns, max(b.head.revision, uint64(today.UnixMicro()))
 	}
-	for _, e := range page.Entries {
-		if slot := kv.Slot(e.Name); takes(slot) {
+	keys := make([]string, len(page.Entries))
+	for i, e := range page.Entries {
+		keys[i] = recordKey(kv.Key{Space: page.Next.From.Space, Name: e.Name})
+	}
+	b.fetch(slices.Clone(keys))
+	for i, e := range page.Entries {
+		if takes(kv.Slot(e.Name)) {
 			b.head.revision = max(b.head.revision, e.Revision)
-			b.put(position(page.Next.From.Space, slot, e.Name), stored{}, e.Record, e.Expiry)
+			b.put(keys[i], b.stored(keys[i]), e.Record, e.Expiry)
 		} else if load.Restore {
 			return kv.Elsewhere, nil
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/kv/field"
 )
 
-// SessionLife is how long a shard remembers a client after its last write. No
+// SessionLife is the least that a shard remembers a client after its last write. No
 // copy of a write may be under way for longer.
 const SessionLife = 24 * time.Hour
 
@@ -46,7 +46,9 @@ func (b *Batch) saveSessions() {
 	for _, client := range slices.Sorted(maps.Keys(b.sessions)) {
 		if s := b.sessions[client]; s.changed {
 			b.size -= len(s.row.value)
-			row := stored{revision: 1, value: s.encode(), expiry: kv.Expiry{DeleteAfter: SessionLife}, written: b.now()}
+			// Counting from the end of the hour, it needs a new alarm only once an hour.
+			hour := ceil(time.Hour)
+			row := stored{revision: 1, value: s.encode(), expiry: kv.Expiry{DeleteAfter: SessionLife}, written: (b.now()/hour + 1) * hour}
 			b.keep(numberedKey(sessionTag, client), row, s.row.alarm)
 		}
 	}

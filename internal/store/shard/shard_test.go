@@ -15,7 +15,7 @@ import (
 
 func drawExpiry(t *rapid.T) kv.Expiry {
 	tenths := func(label string) time.Duration {
-		return time.Duration(rapid.SampledFrom([]int{0, 1, 7, 30, 60}).Draw(t, label)) * 100 * time.Millisecond
+		return time.Duration(rapid.SampledFrom([]int{0, 1, 7, 30, 150}).Draw(t, label)) * 100 * time.Millisecond
 	}
 	e := kv.Expiry{TrimAfter: tenths("trim"), DeleteAfter: tenths("delete")}
 	if e.TrimAfter > 0 {
@@ -57,7 +57,7 @@ func TestExpiryMatchesAModelAndLeavesNothing(t *testing.T) {
 				}
 			},
 			"wait": func(t *rapid.T) {
-				pass(time.Duration(rapid.IntRange(1, 40).Draw(t, "tenths")) * 100 * time.Millisecond)
+				pass(time.Duration(rapid.IntRange(1, 120).Draw(t, "tenths")) * 100 * time.Millisecond)
 			},
 			"": func(t *rapid.T) {
 				for key, h := range model {
@@ -67,14 +67,14 @@ func TestExpiryMatchesAModelAndLeavesNothing(t *testing.T) {
 				}
 			},
 		})
-		pass(12 * time.Second)
+		pass(27 * time.Second)
 		left := 0
 		for _, h := range model {
 			if want(h).Revision != 0 {
 				left++
 			}
 		}
-		if tb.count(recordTag) != left || tb.count(tailTag) != 0 || tb.count(alarmTag) != tb.count(sessionTag) {
+		if tb.count(recordTag) != left || tb.count(tailTag)+tb.count(cancelTag) != 0 || tb.count(alarmTag) != tb.count(sessionTag) {
 			t.Fatalf("want %d records, and alarms only for sessions: %q", left, tb.rows)
 		}
 	})
@@ -135,8 +135,8 @@ func TestSessionsStaySmallAndEnd(t *testing.T) {
 	if size := len(tb.rows[numberedKey(sessionTag, 1)]); size == 0 || size > 64 {
 		t.Errorf("the session has %d bytes", size)
 	}
-	tb.run(func(b *Batch) { b.head.now += SessionLife })
-	tb.pass(5 * time.Second)
+	tb.run(func(b *Batch) { b.head.now += SessionLife + time.Hour })
+	tb.pass(11 * time.Second)
 	if tb.count(sessionTag)+tb.count(alarmTag) != 0 {
 		t.Errorf("rows remain: %q", tb.rows)
 	}
@@ -196,6 +196,7 @@ func FuzzRows(f *testing.F) {
 	tb, key := newTable(f, oneShard), kv.Key{Space: "s"}
 	write := kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{Key: key, Value: make([]byte, 60), Expiry: kv.Expiry{DeleteAfter: 1}}}
 	tb.swap(write)
+	tb.run(func(b *Batch) { b.head.now += time.Minute })
 	keys := []string{headKey, settingsKey, recordKey(key), numberedKey(sessionTag, 1), NewView(tb, nil).head.nextAlarm}
 	for i, key := range keys {
 		f.Add(uint8(i), tb.rows[key])
@@ -206,10 +207,8 @@ func FuzzRows(f *testing.F) {
 		defer func() { tb.rows[key] = good }()
 		tb.rows[key] = value
 		b := NewBatch(tb, nil)
-		b.head.now += time.Minute
 		b.Swap(&kv.Request{Ticket: kv.Ticket{Client: 1, Sequence: 1}, Write: write.Write})
 		b.List(kv.Listing{From: write.Key})
-		b.Expire(10)
 		if _, _, err := b.Finish(); err != nil && bytes.Equal(value, good) {
 			t.Errorf("a good row gave %v", err)
 		}

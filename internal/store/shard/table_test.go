@@ -71,7 +71,6 @@ func (tb *table) check(err error) {
 func (tb *table) run(work func(*Batch)) {
 	b := NewBatch(tb, nil)
 	work(b)
-	b.Expire(4)
 	changes, _, err := b.Finish()
 	tb.check(err)
 	tb.Commit(changes, tb.check)

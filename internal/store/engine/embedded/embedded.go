@@ -28,7 +28,7 @@ const (
 	depth = 2
 
 	defaultCache  = 256 << 20
-	memtableBytes = 64 << 20
+	memtableBytes = 32 << 20
 )
 
 var errClosed = outcome.Refused("the engine is closed")
@@ -53,7 +53,7 @@ type Engine struct {
 	fullUntil atomic.Int64  // a clock.Time
 
 	// These belong to the running transaction.
-	pending       []*proposal // oldest first
+	chain         *chain
 	status        replica.Status
 	statusChanged <-chan struct{}
 

@@ -17,6 +17,7 @@ type reader struct {
 	engine  *Engine
 	rows    *pebble.Iterator
 	pending []*proposal // oldest first
+	sought  []byte
 }
 
 func (e *Engine) newReader(pending []*proposal) (*reader, error) {
@@ -31,7 +32,7 @@ func (e *Engine) newReader(pending []*proposal) (*reader, error) {
 		e.open.RUnlock()
 		return nil, err
 	}
-	return &reader{e, rows, pending}, nil
+	return &reader{engine: e, rows: rows, pending: pending}, nil
 }
 
 func (r *reader) close() {
@@ -40,31 +41,26 @@ func (r *reader) close() {
 }
 
 // Get implements engine.Reader.
-func (r *reader) Get(keys []string) ([][]byte, error) {
-	values := make([][]byte, len(keys))
-	var buf []byte
-	for i, key := range keys {
-		var proposed bool
-		if values[i], proposed = r.proposed(key); proposed {
-			continue
-		}
-		if buf = append(buf[:0], key...); r.rows.SeekPrefixGE(buf) {
-			values[i] = bytes.Clone(r.rows.Value())
-		}
-		if err := r.rows.Error(); err != nil {
-			return nil, err
-		}
+func (r *reader) Get(keys []string) ([][]byte, error) { return getEach(keys, r.get) }
+
+func getEach(keys []string, get func(string) ([]byte, error)) (values [][]byte, err error) {
+	values = make([][]byte, len(keys))
+	for i := 0; i < len(keys) && err == nil; i++ {
+		values[i], err = get(keys[i])
 	}
-	return values, nil
+	return values, err
 }
 
-func (r *reader) proposed(key string) ([]byte, bool) {
+func (r *reader) get(key string) ([]byte, error) {
 	for _, p := range slices.Backward(r.pending) {
 		if at, found := p.find(key); found {
-			return p.rows[at].Value, true
+			return p.rows[at].Value, nil
 		}
 	}
-	return nil, false
+	if r.sought = append(r.sought[:0], key...); r.rows.SeekPrefixGE(r.sought) {
+		return bytes.Clone(r.rows.Value()), r.rows.Error()
+	}
+	return nil, r.rows.Error()
 }
 
 func (p *proposal) find(key string) (int, bool) {

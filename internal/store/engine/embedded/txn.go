@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
@@ -18,18 +16,11 @@ import (
 // fullFor is how long the engine takes no new data after its disk refused some.
 const fullFor = time.Second
 
-// A proposal is a transaction that is being committed.
-type proposal struct {
-	rows            []engine.Row
-	stamp           []byte
-	applied, failed atomic.Bool
-}
-
 type txn struct {
 	*reader
-	ctx  context.Context
-	base []byte // the stamp of the state that it sees
-	full bool
+	ctx   context.Context
+	chain *chain
+	full  bool
 }
 
 // Begin implements engine.Engine.
@@ -57,32 +48,34 @@ func (e *Engine) begin(ctx context.Context) (*txn, error) {
 		return nil, outcome.Refused("%w", &replica.NotLeader{Leader: e.status.Leader})
 	}
 	// Proposals are dropped before the state is opened, so that it shows them.
-	for i, p := range slices.Backward(e.pending) {
-		if p.failed.Load() {
-			e.pending = nil
-			break
-		}
-		if p.applied.Load() {
-			e.pending = slices.Delete(e.pending, 0, i+1)
-			break
-		}
+	c := e.chain
+	if c == nil || c.term != e.status.Term || !c.prune() {
+		c, e.chain = &chain{term: e.status.Term}, nil
 	}
-	r, err := e.newReader(e.pending)
+	r, err := e.newReader(c.pending)
 	if err != nil {
 		return nil, err
 	}
-	t := &txn{reader: r, ctx: ctx, full: int64(clock.Now()) < e.fullUntil.Load()}
-	if len(e.pending) > 0 {
-		t.base = e.pending[len(e.pending)-1].stamp
-		return t, nil
+	if e.chain == nil {
+		if c.stamp, err = r.get(stampKey); err != nil {
+			r.close()
+			return nil, err
+		}
+		e.chain = c
 	}
-	stamps, err := r.Get([]string{stampKey})
-	if err != nil {
-		r.close()
-		return nil, err
-	}
-	t.base = stamps[0]
-	return t, nil
+	return &txn{reader: r, ctx: ctx, chain: c, full: int64(clock.Now()) < e.fullUntil.Load()}, nil
+}
+
+func (t *txn) Get(keys []string) ([][]byte, error) {
+	return getEach(keys, func(key string) (value []byte, err error) {
+		value, found := t.chain.get(key)
+		if !found {
+			if value, err = t.get(key); err == nil {
+				t.chain.put(key, value)
+			}
+		}
+		return value, err
+	})
 }
 
 func (t *txn) Clock() engine.Reading {
@@ -99,9 +92,8 @@ func (t *txn) Abort() {
 func (t *txn) Commit(changes engine.Changes, done func(error)) {
 	t.close()
 	e := t.engine
-	p := &proposal{rows: changes.Rows, stamp: field.AppendUints(nil, rand.Uint64(), rand.Uint64())}
-	encoded := (&command{base: t.base, stamp: p.stamp, Changes: changes}).encode()
-	submitted, err := e.group.Submit(replica.Proposal{Command: encoded, Reclaims: t.full})
+	next := command{base: t.chain.stamp, stamp: field.AppendUints(nil, rand.Uint64(), rand.Uint64()), Changes: changes}
+	submitted, err := e.group.Submit(replica.Proposal{Command: next.encode(), Reclaims: t.full})
 	if err != nil {
 		if errors.Is(err, replica.ErrDiskFull) {
 			e.fullUntil.Store(int64(clock.Now().Add(fullFor)))
@@ -110,7 +102,7 @@ func (t *txn) Commit(changes engine.Changes, done func(error)) {
 		done(err)
 		return
 	}
-	e.pending = append(e.pending, p)
+	p := t.chain.extend(&next)
 	go func() {
 		result, err := submitted.Wait(t.ctx)
 		if rejected, ok := result.(error); ok {

@@ -1,0 +1,49 @@
+package kv
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// maxPause is the longest wait between two attempts.
+const maxPause = 100 * time.Millisecond
+
+// attempts paces the tries of one operation, and ends them.
+type attempts struct {
+	ctx, closed context.Context
+	deadline    time.Time // zero until something has gone wrong
+	delay       time.Duration
+}
+
+// pause waits a little longer each time, and not at all the first.
+func (a *attempts) pause(cause error) error {
+	delay := a.delay
+	a.delay = min(2*delay+2*time.Millisecond, maxPause)
+	_, err := a.wait(nil, delay, cause)
+	return err
+}
+
+// wait returns after ready or delay, or with the reason to give up. Cause goes
+// into it as text only: the outcome of one try is not that of the operation.
+func (a *attempts) wait(ready <-chan struct{}, delay time.Duration, cause error) (wasReady bool, err error) {
+	if a.deadline.IsZero() {
+		a.deadline = time.Now().Add(Patience)
+	}
+	select {
+	case <-ready:
+		wasReady = true
+	case <-time.After(min(delay, time.Until(a.deadline))):
+	case <-a.ctx.Done():
+	case <-a.closed.Done():
+	}
+	switch {
+	case a.ctx.Err() != nil:
+		err = fmt.Errorf("%w (%s)", a.ctx.Err(), cause.Error())
+	case a.closed.Err() != nil:
+		err = errClosed
+	case time.Until(a.deadline) <= 0:
+		err = fmt.Errorf("gave up after %v (%s)", Patience, cause.Error())
+	}
+	return wasReady, err
+}
