@@ -31,4 +31,5 @@ type is looked up in the linker's list of types, and a sentinel is only compared
 
 It leans on two things that Go does not document as stable: `reflect.typelinks`, which the runtime keeps for outside users, and the empty
 `Cleanup` of a variable that cannot be freed. If the first goes, the build fails; if the second changes, the test does.
-A sentinel made at run time, such as one from `fmt.Errorf`, is still recognised by type and text.
+A sentinel made at run time, such as one from `fmt.Errorf`, is still recognised by type and text. With inlining off, as in a
+debugger's build, that is every sentinel, and the test of two namesakes fails.

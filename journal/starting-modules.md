@@ -41,7 +41,7 @@ already counts a stopping module's memory. Now only a `Close` waits, and only fo
 A stopwatch would charge a method for waiting. A sampled run is locked to its thread and reads the thread's CPU clock, with a pause around each of its
 calls. `go test -bench Meter ./internal/agent/traffic`:
 
-| The method | Stopwatch | Meter |
+| The method | Stopwatch, meter included | Meter |
 | --- | --- | --- |
 | does nothing | 1.2 µs | 0.5 µs |
 | works | 22.2 µs | 21.3 µs |

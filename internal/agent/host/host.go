@@ -218,7 +218,7 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 	h.modules[index].ending = r.Ending
 	h.mu.Unlock()
 	abandon := context.AfterFunc(wanted, end)
-	cost, err := h.open(measure, h.gentle, func() error { return h.config.Open(life, index, r) })
+	cost, err := h.open(measure, func() error { return h.config.Open(life, index, r) })
 	if err != nil {
 		return err
 	}

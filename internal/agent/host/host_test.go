@@ -175,6 +175,25 @@ func TestMemoryIsMeasuredAndFreed(t *testing.T) {
 	}
 }
 
+func TestMovesLeakNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // which fails if a goroutine is left
+		h := newHost(t, func(_ context.Context, _ int, r *Replica) error {
+			r.Value = make([]byte, 64<<10)
+			return nil
+		}, nil)
+		var before int64
+		for move := range 1000 {
+			h.Want(sized(move%3), false)
+			if expect(t, h, []int{move % 3}, nil); move == 100 {
+				before = liveHeap()
+			}
+		}
+		if grown := liveHeap() - before; grown > 64<<10 {
+			t.Errorf("the heap grew by %d bytes", grown)
+		}
+	})
+}
+
 func TestNoCallMeetsAClosedReplica(t *testing.T) {
 	h := newHost(t, func(_ context.Context, _ int, r *Replica) error {
 		r.Value = new(atomic.Bool)

@@ -20,7 +20,7 @@ type cost struct {
 }
 
 // open runs a module's open function, and measures it.
-func (h *Host) open(measure bool, gentle context.Context, open func() error) (c cost, err error) {
+func (h *Host) open(measure bool, open func() error) (c cost, err error) {
 	var before int64
 	if measure {
 		h.scales.Lock()
@@ -28,7 +28,7 @@ func (h *Host) open(measure bool, gentle context.Context, open func() error) (c 
 		before = liveHeap()
 	}
 	began := time.Now()
-	err = runAside(gentle, open)
+	err = runAside(h.gentle, open)
 	c.time = time.Since(began)
 	if measure && err == nil {
 		c.memory = max(liveHeap()-before, 1)

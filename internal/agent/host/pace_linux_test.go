@@ -85,7 +85,8 @@ func BenchmarkPace(b *testing.B) {
 					if wait := time.Until(due); wait > 0 {
 						_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(wait))), nil)
 					}
-					for began := clock.ThreadCPU(); clock.ThreadCPU()-began < work; {
+					for began, used := clock.ThreadCPU(), time.Duration(0); used < work; {
+						used = clock.ThreadCPU() - began
 					}
 					latencies = append(latencies, time.Since(due))
 				}
