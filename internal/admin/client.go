@@ -107,7 +107,7 @@ func (c *Client) withLeader(ctx context.Context, do func(conn *rpc.Conn, leader 
 			return err
 		}
 		err = do(conn, leader)
-		if !errors.Is(err, outcome.ErrRefused) && !errors.Is(err, outcome.ErrUnknown) {
+		if !unanswered(err) {
 			return err
 		}
 		c.drop(conn)
@@ -118,6 +118,11 @@ func (c *Client) withLeader(ctx context.Context, do func(conn *rpc.Conn, leader 
 			return err
 		}
 	}
+}
+
+// unanswered reports whether err is not a leader's verdict.
+func unanswered(err error) bool {
+	return errors.Is(err, outcome.ErrRefused) || errors.Is(err, outcome.ErrUnknown)
 }
 
 func (c *Client) connect(ctx context.Context, patience time.Duration) (*rpc.Conn, string, error) {

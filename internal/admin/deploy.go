@@ -8,7 +8,6 @@ import (
 	"fmt"
 
 	"github.com/placewell/placewell/internal/blob"
-	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/rpc"
 )
 
@@ -24,7 +23,7 @@ func (c *Client) Deploy(ctx context.Context, path string, d Deploy, progress fun
 			return "", nil
 		}
 		hash, err := blob.Upload(ctx, c.Dialer, leader, path)
-		if err != nil && !errors.Is(err, outcome.ErrRefused) && !errors.Is(err, outcome.ErrUnknown) {
+		if err != nil {
 			err = fmt.Errorf("uploading %s: %w", path, err)
 		}
 		return hash, err
@@ -77,7 +76,12 @@ func (c *Client) roll(ctx context.Context, d Deploy, progress func(Rollout), upl
 		case Dropped:
 			return r, fmt.Errorf("version %d was %w: %s", r.Version, ErrDropped, r.Reason)
 		}
-		if r, err = call(ctx, c, OpAwait, shown); err != nil {
+		switch r, err = call(ctx, c, OpAwait, shown); {
+		case unanswered(err) && ctx.Err() == nil:
+			// The rollout is in the log, and goes on when the managers are back.
+			r = shown
+			r.Reason = "no manager leads"
+		case err != nil:
 			return shown, err
 		}
 	}

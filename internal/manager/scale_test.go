@@ -1,6 +1,7 @@
 package manager_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"flag"
@@ -10,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"syscall"
 	"testing"
@@ -27,6 +29,7 @@ import (
 var (
 	fleetSize     = flag.Int("fleet", 0, "run TestScale with this many machines")
 	fleetProfiles = flag.String("fleet-profiles", "", "a directory for the CPU profiles of TestScale's managers")
+	rollouts      = flag.Int("rollouts", 0, "make TestManyRollouts compare the manager after this many and twice as many")
 )
 
 // childEnv makes the test binary run one manager, whose cost can then be measured.
@@ -155,4 +158,37 @@ func (c *cluster) usage(p *os.Process) usage {
 	stat := must(proc.Stat())(c.T)
 	transfers, _ := proc.IO() // a dead process has none
 	return usage{stat.CPUTime(), stat.ResidentMemory(), transfers.RChar + transfers.WChar}
+}
+
+// TestManyRollouts shows that rollouts leave nothing behind in a manager.
+func TestManyRollouts(t *testing.T) {
+	if *rollouts == 0 {
+		t.Skip("it is slow; pass -rollouts 200")
+	}
+	c := newCluster(t, 1, shortLease/2)
+	c.startManager(c.addresses[0])
+	c.ok(c.Bootstrap(t.Context()))
+	c.join(4)
+	path := c.binary("b")
+	type footprint struct{ Goroutines, Descriptors, HeapKiB, BackupBytes int }
+	var half, end footprint
+	for i := 1; i <= 2**rollouts; i++ {
+		must(c.Deploy(t.Context(), path, build(45, fmt.Sprint(i)), nil))(t)
+		if i%*rollouts != 0 {
+			continue
+		}
+		var backup bytes.Buffer
+		c.ok(c.Backup(t.Context(), &backup))
+		runtime.GC()
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
+		descriptors := must(must(procfs.Self())(t).FileDescriptorsLen())(t)
+		half, end = end, footprint{runtime.NumGoroutine(), descriptors, int(memory.HeapAlloc >> 10), backup.Len()}
+		t.Logf("after %d rollouts: %+v", i, end)
+	}
+	grew := func(before, after int) bool { return after > before+before/4 }
+	if grew(half.Goroutines, end.Goroutines) || grew(half.Descriptors, end.Descriptors) ||
+		grew(half.HeapKiB, end.HeapKiB) || grew(half.BackupBytes, end.BackupBytes) {
+		t.Errorf("%+v grew to %+v", half, end)
+	}
 }
