@@ -171,7 +171,7 @@ func (x run) faults() []Fault {
 	for i, f := range all {
 		until := f.End + check.Recovery
 		if i+1 < len(all) {
-			until = min(until, max(f.End, all[i+1].Start))
+			until = min(until, max(f.End, all[i+1].Start.Truncate(time.Second), f.Start+1))
 		}
 		faults = append(faults, Fault{
 			Do: f.Do, Target: f.Target, Members: f.Members, At: seconds(f.Start), Healed: seconds(f.End),
