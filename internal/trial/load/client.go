@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"strconv"
 	"sync/atomic"
 	"syscall"
@@ -38,9 +39,9 @@ func NewClient(urls []string) (*Client, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("there are no gateways")
 	}
-	c := &Client{Origin: time.Now()}
+	c, dials := &Client{Origin: time.Now()}, make(chan struct{}, dialsPerCore*runtime.GOMAXPROCS(0))
 	for _, url := range urls {
-		g, err := newGateway(url)
+		g, err := newGateway(url, dials)
 		if err != nil {
 			return nil, err
 		}
@@ -60,7 +61,11 @@ func (c *Client) Gateways() (urls []string) {
 // Connect opens a connection to each gateway that will take one.
 func (c *Client) Connect() {
 	c.atEach(nil, func(g *gateway) error {
-		if conn, err := g.connection(); err == nil {
+		conn := g.take()
+		if conn == nil {
+			conn, _ = g.dial() // the first request will find out why
+		}
+		if conn != nil {
 			g.release(conn)
 		}
 		return nil
@@ -123,8 +128,18 @@ func (c *Client) attempt(r *history.Request, g *gateway) history.Attempt {
 }
 
 func (c *Client) exchange(g *gateway, request []byte, patience time.Duration) history.Attempt {
+	conn := g.take() // any wait for it counts as the generator's lag
 	a := history.Attempt{Gateway: g.url, Sent: c.now()}
-	if err := g.exchange(request, patience, &a); errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+	var err error
+	if conn == nil {
+		conn, err = g.dial()
+	}
+	if err != nil {
+		a.Lost, a.Body = history.NoConnect, []byte(err.Error())
+	} else {
+		g.exchange(conn, request, patience, &a)
+	}
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
 		c.starved.Add(1)
 	}
 	a.Ended = c.now()

@@ -26,6 +26,11 @@ const (
 	// maxIdle is closed, before the gateway would close it under a request.
 	checkIdle = 5 * time.Millisecond
 	maxIdle   = 20 * time.Second
+	// A client makes at most dialsPerCore connections for each core in dialWindow.
+	// Without a limit, a backlog makes every request dial, which costs several
+	// times as much as sending it, and so the backlog only grows.
+	dialsPerCore = 500
+	dialWindow   = 500 * time.Millisecond
 )
 
 // gateway is a pool of HTTP/1.1 connections to one address. Unlike
@@ -34,6 +39,10 @@ type gateway struct {
 	url, host string
 	// avoidUntil is a time.Duration on the client's clock.
 	avoidUntil atomic.Int64
+	// dials has an element for each recent dial of the whole client.
+	dials chan struct{}
+	// handOver passes a connection to a request that waits to dial.
+	handOver chan *conn
 
 	mu   sync.Mutex
 	idle []*conn // the most recently used last
@@ -45,24 +54,18 @@ type conn struct {
 	idleSince time.Time
 }
 
-func newGateway(address string) (*gateway, error) {
+func newGateway(address string, dials chan struct{}) (*gateway, error) {
 	u, err := url.Parse(address)
 	if err != nil || u.Scheme != "http" || u.Port() == "" {
 		return nil, fmt.Errorf("gateway %q is not like http://HOST:PORT", address)
 	}
-	g := &gateway{url: address, host: u.Host}
+	g := &gateway{url: address, host: u.Host, dials: dials, handOver: make(chan *conn)}
 	g.avoidUntil.Store(-int64(history.Never))
 	return g, nil
 }
 
-// exchange sends one request and fills in the response's part of a. The error
-// is that of a failed connect.
-func (g *gateway) exchange(request []byte, patience time.Duration, a *history.Attempt) error {
-	c, err := g.connection()
-	if err != nil {
-		a.Lost, a.Body = history.NoConnect, []byte(err.Error())
-		return err
-	}
+// exchange sends one request on c, and fills in the response's part of a.
+func (g *gateway) exchange(c *conn, request []byte, patience time.Duration, a *history.Attempt) {
 	reusable, err := c.exchange(request, patience, a)
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
@@ -75,10 +78,14 @@ func (g *gateway) exchange(request []byte, patience time.Duration, a *history.At
 	} else {
 		c.Close()
 	}
-	return nil
 }
 
 func (g *gateway) release(c *conn) {
+	select {
+	case g.handOver <- c:
+		return
+	default:
+	}
 	c.idleSince = time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -123,7 +130,8 @@ func version(h http.Header, name string) (v uint64) {
 	return v
 }
 
-func (g *gateway) connection() (*conn, error) {
+// take returns a connection that is open, or else nil and the right to dial.
+func (g *gateway) take() *conn {
 	for {
 		g.mu.Lock()
 		if len(g.idle) == 0 {
@@ -134,15 +142,26 @@ func (g *gateway) connection() (*conn, error) {
 		g.idle = g.idle[:len(g.idle)-1]
 		g.mu.Unlock()
 		if idle := time.Since(c.idleSince); idle < checkIdle || idle < maxIdle && c.open() {
-			return c, nil
+			return c
 		}
 		c.Close()
 	}
+	select {
+	case c := <-g.handOver:
+		return c
+	case g.dials <- struct{}{}:
+		return nil
+	}
+}
+
+func (g *gateway) dial() (*conn, error) {
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	c, err := dialer.DialContext(context.Background(), "tcp", g.host)
 	if err != nil {
+		<-g.dials
 		return nil, err
 	}
+	time.AfterFunc(dialWindow, func() { <-g.dials })
 	return &conn{TCPConn: c.(*net.TCPConn), in: bufio.NewReaderSize(c, 1024)}, nil
 }
 

@@ -66,24 +66,6 @@ func TestArrivalsFollowThePhases(t *testing.T) {
 	}
 }
 
-func TestAStallIsMadeUpForGradually(t *testing.T) {
-	var pace pacer
-	var now time.Duration
-	for due := time.Millisecond; due < 5*time.Second; due += time.Millisecond {
-		if due == time.Second {
-			now = 2 * time.Second
-		}
-		now += max(0, pace.wait(due, now))
-		want := due // on time before the stall, and once it is made up for
-		if due >= time.Second {
-			want = max(due, 2*time.Second, 2*time.Second-burst+(due-time.Second)/2)
-		}
-		if now != want {
-			t.Fatalf("the request due at %v was sent at %v, want %v", due, now, want)
-		}
-	}
-}
-
 func respond(w http.ResponseWriter, outcome string) {
 	if outcome == history.Broken {
 		panic(http.ErrAbortHandler)

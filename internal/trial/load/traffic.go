@@ -52,9 +52,9 @@ func (c *Client) Send(ctx context.Context, w *workload.Workload, t Traffic, reco
 	for i := range t.Hoppers {
 		wg.Go(func() { c.hop(scheduled, w, t.KeyBase, fmt.Sprintf("%shop%d-", prefix, i), record) })
 	}
-	slots, count, pace := make(chan struct{}, maxInFlight), 0, pacer{}
+	slots, count := make(chan struct{}, maxInFlight), 0
 	for a := range arrivals(w, t.Rate, rand.New(rand.NewPCG(t.Seed, uint64(t.Share)))) {
-		if !sleep(ctx, pace.wait(a.due, c.now())) {
+		if !sleep(ctx, a.due-c.now()) {
 			break
 		}
 		count++
@@ -76,20 +76,6 @@ func (c *Client) Send(ctx context.Context, w *workload.Workload, t Traffic, reco
 		return fmt.Errorf("%d connects failed for lack of descriptors or ports on the client's host", n)
 	}
 	return nil
-}
-
-// pacer catches up at twice the schedule's speed after this process has stalled.
-// All at once, each late request would need a new connection, and making those
-// would stall it again.
-type pacer struct{ due, ready time.Duration }
-
-// burst is the stall that is made up for at once.
-const burst = 20 * time.Millisecond
-
-// wait returns how long from now the next request should be sent.
-func (p *pacer) wait(due, now time.Duration) time.Duration {
-	p.due, p.ready = due, max(p.ready+(due-p.due)/2, now-burst)
-	return max(due, p.ready) - now
 }
 
 // doAndProbe is do, with a race and a replay for a sample. The end of scheduled
