@@ -19,7 +19,7 @@ makes two calls to an isolated module, about 700 requests/s of capacity, and 1,4
 | Longest single wait as the signal; act after 1.5 s of growth past 0.5 s | Model: full rate, but a neighbour that took half the core for 3 s caused 1,100 refusals. With half the requests slow, 120 to 240 were still refused 2 s after the load fell. |
 | Waits summed along the request; act past 1.5 s; a slow route's correction spread over its latency | Model: a 1 s burst at three times capacity caused about 200 refusals, because a request with several hops keeps the count in flight rising after the burst. |
 | Twelve rises of the *least* wait in half-second periods, steep ones counting twice (157368b) | Model: everything passed. **Real: it did not act in time.** Latency reached 12 s and more, and over 8,000 requests were lost. |
-| *Mean* wait over 1.5 s periods, two rises; and the transport fixed (see [transport](transport.md)) | Real: refusals began after 3.5 s. Then 700 to 750 requests/s at p99 of 75 to 108 ms, none lost, and no refusal one second after the load fell. |
+| *Mean* wait over 1.5 s periods, two rises; and the transport fixed (see [transport](transport.md)) | Real: refusals began within 4 s. Then 700 to 750 requests/s at p99 of 75 to 108 ms, none lost, and no refusal one second after the load fell. |
 | Requests that time out or are given up count too | Model, with clients that leave after 1 s: from no useful work at all to over 90% of capacity. |
 
 The wrong guess was that a busy process is a first-come queue with steady output. Go's scheduler answered in waves, with

@@ -1,5 +1,5 @@
 // Package gateway is the HTTP front of a node. A request goes through these steps,
-// and until the last but one it can be refused with nothing having run:
+// and until it is relayed it can be refused with nothing having run:
 //
 //  1. Its body is read, if that is small or it has an idempotency key (intake.go).
 //  2. It is pinned to the version that the node's rights allow, or held while a

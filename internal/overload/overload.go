@@ -28,6 +28,7 @@ const (
 	longQueue   = 1500 * time.Millisecond
 	// Past hopelessQueue the number in flight need not rise: other limits hold it.
 	hopelessQueue = 4 * time.Second
+	// See Lose: it takes one sample from so many lost requests, on a route that was well lately.
 	lostForSample = 32
 	lately        = 30 * time.Second
 

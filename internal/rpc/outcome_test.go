@@ -98,6 +98,7 @@ func TestASlowHandlerIsNotSilenceAndAnIdleLinkIsSilent(t *testing.T) {
 			}
 		}
 		expect(t, <-ended, nil)
+		time.Sleep(time.Second) // a ping may have crossed the reply
 		before := v.received.Load()
 		if time.Sleep(time.Hour); v.received.Load() != before {
 			t.Error("an idle connection sent something")
