@@ -126,7 +126,7 @@ func (b *Batch) put(key string, old stored, r kv.Record, e kv.Expiry) {
 func (b *Batch) Finish() (changes engine.Changes, idle bool, err error) {
 	b.saveSessions()
 	b.saveAlarms()
-	idle = len(b.changed) == 0 && !b.Giving() && b.head.nextAlarm == "" && b.head.tailsFrom > b.head.tailsTo
+	idle = len(b.changed) == 0 && !b.Giving() && b.head.nextAlarm == "" && !b.head.hasTails()
 	changes.DropFrom, changes.DropTo = b.dropTails()
 	b.set(headKey, b.head.append(nil))
 	slices.Sort(b.changed)

@@ -118,7 +118,7 @@ func (b *Batch) takeAlarms(limit int) (alarms []alarm, keys []string) {
 
 // dropTails returns the range of keys of the tails that have come due.
 func (b *Batch) dropTails() (from, to string) {
-	if b.now() < b.head.tailsFrom+tailsEvery || b.head.tailsFrom > b.head.tailsTo {
+	if b.now() < b.head.tailsFrom+tailsEvery || !b.head.hasTails() {
 		return "", ""
 	}
 	from, to = numberedKey(tailTag, b.head.tailsFrom), numberedKey(tailTag, b.now())

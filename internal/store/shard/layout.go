@@ -90,6 +90,8 @@ type head struct {
 	used bool
 }
 
+func (h *head) hasTails() bool { return h.tailsTo != 0 && h.tailsFrom <= h.tailsTo }
+
 // origin is the time of a new shard. Records that move in may be older than it.
 const origin = 10 * kv.MaxExpiry
 

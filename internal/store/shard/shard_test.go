@@ -159,6 +159,13 @@ func TestAFullDiskRefusesOnlyNewData(t *testing.T) {
 	}
 }
 
+// A database with rows is taken for some cluster's shard.
+func TestTimeAloneWritesNothingToANewShard(t *testing.T) {
+	if _, idle, err := NewBatch(&table{t: t}, nil).Finish(); !idle || err != nil {
+		t.Errorf("idle = %v, error = %v", idle, err)
+	}
+}
+
 func TestTimeNeverRunsAhead(t *testing.T) {
 	tb, key := newTable(t, oneShard), kv.Key{Space: "s"}
 	tb.swap(kv.Request{Write: kv.Write{Key: key, Expiry: kv.Expiry{DeleteAfter: time.Hour}}})
