@@ -54,9 +54,10 @@ type Driver struct {
 	state *State
 	// since is when this leader first saw the active rollout in its present phase.
 	since clock.Time
-	// cutAt is the instant of the cut, while one is scheduled.
+	// While a cut is scheduled, cutAt is its instant and notice how far ahead that was.
 	scheduled bool
 	cutAt     clock.Time
+	notice    time.Duration
 	// gone says when this leader first saw each open rollback window.
 	gone map[control.Version]clock.Time
 }
@@ -126,12 +127,12 @@ func (d *Driver) starting(now clock.Time, wall time.Time, r Rollout, facts Facts
 	}
 	if facts.Ready && !d.scheduled {
 		d.scheduled, d.cutAt = true, d.Leases.Schedule(now)
+		d.notice = d.cutAt.Sub(now).Round(100 * time.Millisecond)
 	}
 	decide := d.cutAt.Add(-lease.Lead)
 	switch {
 	case d.scheduled && now < decide:
-		left := d.cutAt.Sub(now).Round(time.Second)
-		return Action{Wake: decide, Waiting: fmt.Sprintf("the cut is in %v", left)}
+		return Action{Wake: decide, Waiting: fmt.Sprintf("ready; the cut was set %v ahead, to outlast every lease", d.notice)}
 	case facts.Ready:
 		return Action{Commit: d.state.cut(r.Version, wall.Add(max(d.cutAt.Sub(now), 0)))}
 	case now.Sub(d.since) >= r.Patience:
