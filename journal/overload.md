@@ -35,3 +35,7 @@ requests were refused more than 2 s after the load fell. A route that takes 2 s 
 The price of never refusing a burst is the onset. About 4 to 6 s of work is admitted before limiting begins, and those
 requests are slow: 5 to 6 s in the real test. If the load falls just then, recovery takes that long. The share of the best rate
 was not measured in the real test, since the host's other load moved the capacity between runs (560 to 750).
+
+The onset grows with the overload. In one more real run the host was so busy that capacity fell to about 350, a quarter
+of the load. Nothing was lost, but the backlog took 12 s to clear, latency reached 11.5 s, and refusals went on for over 2 s
+after the load fell. Acting sooner on a very steep rise has not been tried.
