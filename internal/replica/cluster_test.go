@@ -186,7 +186,7 @@ func (c *cluster) stop(m *member) {
 // crash cuts the power of members: they say no more, and lose what was not synced.
 func (c *cluster) crash(members ...*member) {
 	for _, m := range members {
-		m.Group.stop(errClosed)
+		m.stop(errClosed)
 	}
 	for _, m := range members {
 		disk := m.disk.CrashClone(vfs.CrashCloneCfg{})

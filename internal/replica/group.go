@@ -25,7 +25,7 @@ const (
 	defaultPipeline = 2
 	// A leader keeps up to this many times LogBytes for a member that is catching up.
 	catchUpLogFactor = 32
-	handOverLimit    = time.Second
+	handOverLimit    = 2 * time.Second
 )
 
 var errClosed = errors.New("the replica is closed")
@@ -57,6 +57,7 @@ type Group struct {
 	links    map[string]*link
 	sending  map[string]bool // addresses to which a snapshot is under way
 	offered  *offer
+	closing  bool
 	founding bool // the core is about to be replaced, so it must hear nothing
 }
 
@@ -242,18 +243,15 @@ func (g *Group) Close() error { return g.close() }
 
 func (g *Group) shutDown() error {
 	var yielding bool
-	_ = g.with(func(c *consensus.Core) { yielding = c.Resign() })
-	// It stays until its successor has won, since its vote may help.
-	for limit := time.After(handOverLimit); yielding; {
-		status, changed := g.Status()
-		if status.Leader != "" && status.Leader != status.Address {
-			break
-		}
-		select {
-		case <-changed:
-		case <-limit:
-			yielding = false
-		}
+	_ = g.with(func(c *consensus.Core) { g.closing, yielding = true, c.Resign() })
+	// It stays for its proposals, and until its successor has won, since its vote may help.
+	ctx, cancel := context.WithTimeout(g.ctx, handOverLimit)
+	defer cancel()
+	for done := false; !done && pause(ctx, time.Millisecond); {
+		_ = g.with(func(c *consensus.Core) {
+			s := c.Status()
+			done = c.Idle() && (!yielding || s.Leader != "" && s.Leader != s.Address)
+		})
 	}
 	g.mu.Lock()
 	g.stop(errClosed)

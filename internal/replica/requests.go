@@ -67,6 +67,10 @@ func (g *Group) Submit(proposal Proposal) (*Pending, error) {
 	p := g.newPending()
 	var refusal error
 	if err := g.with(func(c *consensus.Core) {
+		if g.closing {
+			refusal = outcome.Refused("%w: %w", errClosed, &NotLeader{})
+			return
+		}
 		refusal = c.Propose(consensus.Proposal{Tag: p, Command: proposal.Command, Term: proposal.Term, Reclaims: proposal.Reclaims})
 	}); err != nil {
 		return nil, err

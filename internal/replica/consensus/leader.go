@@ -1,14 +1,17 @@
 package consensus
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
-	unfitTicks  = 40 // after a stall or a resignation, a replica avoids leading for this long
-	yieldTicks  = 6  // how long proposals are held for a successor to catch up
+	unfitTicks  = 40  // after a stall or a resignation, a replica avoids leading for this long
+	yieldTicks  = 6   // how long proposals are held for a successor to catch up
+	keepTicks   = 600 // the log is kept for a silent member for this long, so that a restart needs no snapshot
 	recentTicks = 3 * beatTicks
 )
 
@@ -77,7 +80,8 @@ func (c *Core) startYield() {
 }
 
 // successor returns the fit follower with the longest log, if the followers
-// could elect it alone. A leader with a bad disk is better than none.
+// could elect it alone. A leader with a bad disk is better than none, and than
+// another like it; but one that resigns will take an unfit successor.
 func (c *Core) successor() uint64 {
 	best, voters, progress := raft.None, 0, c.progress()
 	for seat, p := range c.others() {
@@ -85,7 +89,13 @@ func (c *Core) successor() uint64 {
 			continue
 		}
 		voters++
-		if p.is(isFit) && (best == raft.None || progress[seat].Match > progress[best].Match) {
+		if !p.is(isFit) && c.now >= c.election.resignUntil {
+			continue
+		}
+		if best == raft.None || cmp.Or(
+			cmp.Compare(p.condition&isFit, c.peers[best].condition&isFit),
+			cmp.Compare(progress[seat].Match, progress[best].Match),
+		) > 0 {
 			best = seat
 		}
 	}
@@ -119,13 +129,13 @@ func (c *Core) progress() (bySeat [MaxSeats + 1]tracker.Progress) {
 	return bySeat
 }
 
-// neededAfter returns the index after which a live follower still needs the log.
+// neededAfter returns the index after which a follower may still need the log.
 func (c *Core) neededAfter() uint64 {
 	index := c.last.Index
 	if c.role == raft.StateLeader {
 		progress := c.progress()
-		for seat := range c.others() {
-			if c.present(seat, quorumTicks) {
+		for seat, p := range c.others() {
+			if c.present(seat, keepTicks) && !p.is(isFull) {
 				index = min(index, max(progress[seat].Match, progress[seat].PendingSnapshot))
 			}
 		}

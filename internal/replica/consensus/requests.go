@@ -190,6 +190,11 @@ func (c *Core) failRequests() {
 	}
 }
 
+// Idle reports whether every proposal has had its answer.
+func (c *Core) Idle() bool {
+	return c.requests.backlog == 0 && !slices.ContainsFunc(c.disk.applies, func(a *Apply) bool { return a.awaited })
+}
+
 // Hold says whether new rounds must wait, which lets the caller pace them more
 // finely than by ticks. Held requests start with the next input after it is lifted.
 func (c *Core) Hold(held bool) { c.held = held }

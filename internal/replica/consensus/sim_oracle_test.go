@@ -10,11 +10,11 @@ import (
 
 // The ways in which a run can fail.
 var (
-	lostCommit  = errors.New("a committed entry was lost")
-	staleRead   = errors.New("a confirmed read was stale")
-	twoLeaders  = errors.New("two leaders in one term")
-	wrongAnswer = errors.New("a proposal got a wrong answer")
-	noProgress  = errors.New("no progress")
+	errLostCommit  = errors.New("a committed entry was lost")
+	errStaleRead   = errors.New("a confirmed read was stale")
+	errTwoLeaders  = errors.New("two leaders in one term")
+	errWrongAnswer = errors.New("a proposal got a wrong answer")
+	errNoProgress  = errors.New("no progress")
 )
 
 func fail(kind error, format string, args ...any) {
@@ -75,7 +75,7 @@ func (o *oracle) observe(index, digest uint64) {
 	if uint64(len(o.digests)) == index {
 		o.digests = append(o.digests, digest)
 	} else if o.digests[index] != digest {
-		fail(lostCommit, "two states differ at index %d", index)
+		fail(errLostCommit, "two states differ at index %d", index)
 	}
 }
 
@@ -83,7 +83,7 @@ func (o *oracle) applied(c Command, id, digest uint64) {
 	o.observe(c.Index, digest)
 	p := o.proposals[id]
 	if p.refused || p.index != 0 && p.index != c.Index || c.Tag != nil && (c.Tag != any(p) || p.answered) {
-		fail(wrongAnswer, "%+v was applied at %d for %+v", p, c.Index, c.Tag)
+		fail(errWrongAnswer, "%+v was applied at %d for %+v", p, c.Index, c.Tag)
 	}
 	if p.index = c.Index; c.Tag != nil {
 		p.answered, o.acknowledged = true, max(o.acknowledged, c.Index)
@@ -103,7 +103,7 @@ func (o *oracle) answered(n *node, a Answer) {
 	case *proposal:
 		tag.refused = errors.Is(a.Err, outcome.ErrRefused)
 		if tag.answered || tag.refused && tag.index != 0 || !tag.refused && !errors.Is(a.Err, outcome.ErrUnknown) {
-			fail(wrongAnswer, "%+v got %v", tag, a.Err)
+			fail(errWrongAnswer, "%+v got %v", tag, a.Err)
 		}
 		tag.answered = true
 	case read:
@@ -111,7 +111,7 @@ func (o *oracle) answered(n *node, a Answer) {
 			return
 		}
 		if n.state.Index < tag.floor.Index || a.Term < tag.floor.Term || n.state.Term != a.Term {
-			fail(staleRead, "%s confirmed term %d at %v, after %v was applied", n.address, a.Term, n.state.Position, tag.floor)
+			fail(errStaleRead, "%s confirmed term %d at %v, after %v was applied", n.address, a.Term, n.state.Position, tag.floor)
 		}
 		o.confirmed = max(o.confirmed, tag.serial)
 	}
@@ -123,7 +123,7 @@ func (o *oracle) checkLeader(n *node) {
 	if known := o.leaders[c.hard.Term]; known == c {
 		return
 	} else if known != nil {
-		fail(twoLeaders, "%s and %s in term %d", known.config.Address, n.address, c.hard.Term)
+		fail(errTwoLeaders, "%s and %s in term %d", known.config.Address, n.address, c.hard.Term)
 	}
 	o.leaders[c.hard.Term] = c
 	n.log("%s leads in term %d", n.address, c.hard.Term)
@@ -133,7 +133,7 @@ func (o *oracle) checkLeader(n *node) {
 		}
 		// A new leader's log is durable, apart from its own first entry.
 		if term, _ := c.log.Term(want.Index); term != want.Term && want.Index >= c.log.base.Index {
-			fail(lostCommit, "%s leads in term %d without %v", n.address, c.hard.Term, want.Position)
+			fail(errLostCommit, "%s leads in term %d without %v", n.address, c.hard.Term, want.Position)
 		}
 		return
 	}

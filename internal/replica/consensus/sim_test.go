@@ -110,7 +110,7 @@ func TestSimulationCatchesFlaws(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var caught atomic.Bool
 			forSeeds(1000, func(seed uint64) bool {
-				if _, err := try(chaos, seed, f, nil); errors.Is(err, lostCommit) {
+				if _, err := try(chaos, seed, f, nil); errors.Is(err, errLostCommit) {
 					t.Log(err)
 					caught.Store(true)
 				}
@@ -193,7 +193,7 @@ func TestSecondRoundIsNeeded(t *testing.T) {
 		if _, err := try(strandedCandidate, seed, flaws{}, nil); err != nil {
 			t.Error(err)
 		}
-		if _, err := try(strandedCandidate, seed, flaws{oneRound: true}, nil); errors.Is(err, lostCommit) {
+		if _, err := try(strandedCandidate, seed, flaws{oneRound: true}, nil); errors.Is(err, errLostCommit) {
 			caught.Add(1)
 		}
 		return true

@@ -92,7 +92,7 @@ func pick[T any](w *world, from ...T) T { return from[w.random.IntN(len(from))] 
 
 func (w *world) after(delay int, run func()) {
 	if w.serial++; w.serial > maxEvents {
-		fail(noProgress, "a storm of messages")
+		fail(errNoProgress, "a storm of messages")
 	}
 	heap.Push(&w.events, &event{w.now + delay, w.serial, run})
 }
@@ -117,7 +117,7 @@ func (w *world) await(what string, done func() bool) {
 					statuses = append(statuses, n.core.Status())
 				}
 			}
-			fail(noProgress, "%s: %+v", what, statuses)
+			fail(errNoProgress, "%s: %+v", what, statuses)
 		}
 	}
 }

@@ -44,8 +44,9 @@ type Apply struct {
 	Commands   []Command
 	Checkpoint Checkpoint // to store atomically with the commands' effects
 
-	local []*pb.Message
-	bytes int
+	local   []*pb.Message
+	bytes   int
+	awaited bool // a proposer waits for it
 }
 
 // Command is a committed command.
@@ -167,7 +168,7 @@ func (c *Core) queueApply(m *pb.Message) {
 	a.Commands = slices.Grow(a.Commands, len(m.Entries))
 	for _, e := range m.Entries {
 		tag := c.requests.committed(e.GetIndex())
-		a.bytes += weight(e)
+		a.bytes, a.awaited = a.bytes+weight(e), a.awaited || tag != nil
 		if hasKind(e, entryCommand) {
 			a.Commands = append(a.Commands, Command{e.GetIndex(), e.Data[1:], tag})
 			continue
@@ -192,7 +193,7 @@ func (c *Core) startDisk() {
 		return
 	}
 	// Nobody waits for a follower's state, so it applies once a tick, in bulk.
-	if c.role != raft.StateFollower || !c.standing.trusted || c.now > d.applyAt || d.applies[0].bytes >= applyBytes {
+	if a := d.applies[0]; c.role != raft.StateFollower || a.awaited || !c.standing.trusted || c.now > d.applyAt || a.bytes >= applyBytes {
 		c.work.Apply, d.applying, d.applyAt = d.applies[0], true, c.now
 	}
 }
