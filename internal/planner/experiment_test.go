@@ -3,6 +3,7 @@ package planner_test
 import (
 	"flag"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 var (
 	upsetSeeds = flag.Int("upsets", 12, "seeds of random upsets to try")
+	only       = flag.String("only", "", "compare strategies only on workloads with this in their name")
 	firstSeed  = flag.Uint64("seed", 1000, "the first seed of the benchmarks' generated workloads")
 )
 
@@ -159,9 +161,12 @@ func BenchmarkStrategies(b *testing.B) {
 	for _, each := range []struct {
 		workload *workload.Workload
 		phase    int
-		load     float64 // enough to keep the machines about 60% busy
-	}{{larkspur(b), shiftedMix, 1.9}, {generate(b, simulate.Spec{Seed: *firstSeed, Modules: 40, Machines: 3.5}), 1, 1.5}} {
+		load     float64 // enough to keep the machines about half busy
+	}{{larkspur(b), shiftedMix, 1.9}, {generate(b, simulate.Spec{Seed: *firstSeed, Modules: 40, Machines: 3.5}), 1, 0.8}} {
 		header := each.workload.Name
+		if !strings.Contains(header, *only) {
+			continue
+		}
 		for _, strategy := range strategies {
 			header += " | " + strategy.name
 		}

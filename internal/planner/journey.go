@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -36,8 +37,8 @@ type journey struct {
 }
 
 // adopt sends each member toward a new set of modules.
-func (p *Planner) adopt(wants []layout.Set, why cause) {
-	p.journey = journey{cause: why, urgent: why != regroup, before: p.servingReplicas(), share: p.affordableShare(), progressAt: p.now}
+func (p *Planner) adopt(wants []layout.Set, why cause, share float64) {
+	p.journey = journey{cause: why, urgent: why != regroup, before: p.servingReplicas(), share: share, progressAt: p.now}
 	for i, m := range p.members {
 		if m.Want != wants[i] {
 			p.revision++
@@ -74,7 +75,7 @@ func (p *Planner) advance() {
 		j.progressAt = p.now
 		j.urgent = slices.Contains(p.servingReplicas(), 0) || len(p.members) < len(p.present)
 	}
-	pace := move.Pace{Live: p.live, Paused: p.paused(), Share: max(j.share, 0.25), Before: j.before, Elsewhere: elsewhere, Strained: p.strained()}
+	pace := move.Pace{Live: p.live, Paused: p.paused(), Share: cmp.Or(j.share, gentleShare), Before: j.before, Elsewhere: elsewhere, Strained: p.strained()}
 	result := move.Advance(&p.rules, movable(p.present), pace, p.now)
 	switch {
 	case !p.live || j.cause == initial:

@@ -15,6 +15,8 @@ type offer struct {
 	target, reached layout.Layout
 	wants           []layout.Set
 	touches         layout.Set
+	// share is the part of the fleet that may change at once.
+	share float64
 	// gain is the part of the fleet's CPU saved, and price is in machine-seconds.
 	gain, price float64
 	// overload is the part of requests that fail for lack of CPU meanwhile.
@@ -47,23 +49,27 @@ func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool) {
 	}
 }
 
-// quote works out how the members would get to target, and at what price: the
-// machines' time, and the extra remote calls while they are in between.
+const (
+	// gentleShare is the part of the fleet that changes at once when the usual pace
+	// would overload the rest.
+	gentleShare = 0.1
+	// overloadCost is the part of the fleet's time that counts as lost for each unit
+	// by which the busiest machine is overloaded.
+	overloadCost = 4
+	roughRounds  = 16
+)
+
+// quote works out how the members would get to target, and at what price.
 func (p *Planner) quote(model *layout.Model, current, target layout.Layout) (o offer, reachable bool) {
-	const roundSeconds = 2
 	members := movable(p.members)
-	o = offer{target: target, wants: move.Assign(&p.rules, members, target)}
-	model.Score(current)
-	cost, cpu := model.Cost(current), model.RequestCPU()
-	pace := move.Pace{Live: true, Share: p.affordableShare(), Before: p.rules.Replicas(current)}
-	var between layout.Layout
-	ends := move.Rehearse(&p.rules, members, o.wants, pace, func(machines []*move.Machine) {
-		between = between[:0]
-		for _, m := range machines {
-			between, _ = between.With(layout.Kind{Class: m.Class, Count: 1, Modules: m.Serving})
+	o = offer{target: target, wants: move.Assign(&p.rules, members, target), share: p.affordableShare()}
+	ends, price, overloads := p.rehearse(model, current, o.wants, o.share)
+	if overloads && p.informed {
+		if gentleEnds, gentlePrice, _ := p.rehearse(model, current, o.wants, gentleShare); gentlePrice < price {
+			ends, price, o.share = gentleEnds, gentlePrice, gentleShare
 		}
-		o.price += max(0, model.Cost(between)-cost) / cpu * roundSeconds * float64(len(members))
-	})
+	}
+	o.price = price
 	for i, reached := range ends {
 		m := members[i]
 		o.reached, _ = o.reached.With(layout.Kind{Class: m.Class, Count: 1, Modules: reached})
@@ -74,4 +80,41 @@ func (p *Planner) quote(model *layout.Model, current, target layout.Layout) (o o
 		o.reached, o.touches = current, layout.Set{}
 	}
 	return o, slices.Equal(ends, o.wants)
+}
+
+// rehearse returns where a move would end, and the machine-seconds that the layouts
+// on its way would lose: to extra remote calls, and to any overload.
+func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []layout.Set, share float64) (ends []layout.Set, price float64, overloads bool) {
+	const roundSeconds, safe = 2, 0.9
+	var use float64
+	if total, ok := p.usageOf(everyMachine); ok {
+		use = total.Used / total.Available
+	}
+	model.Score(current)
+	cost, cpu := model.Cost(current), model.RequestCPU()
+	peak := func(l layout.Layout) float64 {
+		model.Cost(l)
+		model.Spread()
+		ratios, needed := model.Busyness(&model.Flows, model.Shares(), nil)
+		return use * needed / cpu * slices.Max(ratios)
+	}
+	bar := max(safe, peak(current))
+	var between layout.Layout
+	pace := move.Pace{Live: true, Share: share, Before: p.rules.Replicas(current)}
+	ends = move.Rehearse(&p.rules, movable(p.members), wants, pace, func(machines []*move.Machine) {
+		between = between[:0]
+		for _, m := range machines {
+			between, _ = between.With(layout.Kind{Class: m.Class, Count: 1, Modules: m.Serving})
+		}
+		loss := max(0, model.Cost(between)-cost) / cpu
+		// Weights are worked out only if the cheapest routing would not do.
+		if peak(between) > bar {
+			ratios, needed := model.Busyness(model.Balance(between, roughRounds), model.Shares(), nil)
+			if over := use*needed/cpu*slices.Max(ratios) - bar; over > 0 {
+				loss, overloads = loss+overloadCost*min(over, 1), true
+			}
+		}
+		price += loss * roundSeconds * float64(len(machines))
+	})
+	return ends, price, overloads
 }

@@ -30,7 +30,7 @@ func (p *Planner) place() {
 	}
 	var repaired layout.Layout
 	repaired, p.problem = search.Repair(&p.rules, current, p.random)
-	p.adopt(move.Assign(&p.rules, movable(p.members), repaired), repair)
+	p.adopt(move.Assign(&p.rules, movable(p.members), repaired), repair, p.affordableShare())
 }
 
 // takeOver accepts what the machines run as the layout, if that is every module
@@ -79,7 +79,7 @@ func (p *Planner) placeFirst() {
 		start = best
 	}
 	p.placed, p.informed, p.earlier = true, p.profile.Informed(), nil
-	p.adopt(move.Assign(&p.rules, movable(p.members), start), initial)
+	p.adopt(move.Assign(&p.rules, movable(p.members), start), initial, 1)
 }
 
 // entries returns the modules that serve routes.

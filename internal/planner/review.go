@@ -124,7 +124,7 @@ func (p *Planner) consider(seconds float64) {
 		accept = r.strategy.accepts(*o, len(p.members), seconds)
 	}
 	if accept {
-		p.adopt(o.wants, regroup)
+		p.adopt(o.wants, regroup, o.share)
 	}
 	if first || second {
 		p.informed, r.provisional = true, first && accept

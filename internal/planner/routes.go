@@ -107,7 +107,7 @@ func (p *Planner) weigh() *control.Routes {
 	rules.Classes[0].Machines = len(p.present)
 	r.traffic = p.profile.Traffic().Under(p.profile.Latest())
 	model := layout.NewModel(&rules, r.traffic)
-	r.flows = model.Balance(r.serving)
+	r.flows = model.Balance(r.serving, layout.FineRounds)
 
 	routes := &control.Routes{}
 	for i, node := range r.traffic.Nodes {

@@ -3,7 +3,8 @@ package layout
 import "slices"
 
 const (
-	balanceRounds = 120
+	// FineRounds of Balance give weights that are good to about 1%.
+	FineRounds = 120
 	// A kind's CPU has the price evenPrice for each unit of busyness, which settles
 	// ties, and busyPrice more for each unit above shedAbove, which buys relief with
 	// remote calls.
@@ -15,7 +16,7 @@ const (
 // Balance returns the routing for l that costs least while it keeps every kind
 // near the mean CPU. It is the Frank-Wolfe method: each round routes everything
 // by the prices that the rounds so far imply, and is averaged in.
-func (m *Model) Balance(l Layout) *Flows {
+func (m *Model) Balance(l Layout, rounds int) *Flows {
 	m.Cost(l)
 	m.Spread()
 	var mean Flows
@@ -23,7 +24,7 @@ func (m *Model) Balance(l Layout) *Flows {
 		*mean.tables()[i] = slices.Clone(*table)
 	}
 	var prices []float64
-	for round := range balanceRounds {
+	for round := range rounds {
 		prices, _ = m.Busyness(&mean, m.share, prices)
 		for k, ratio := range prices {
 			prices[k] = evenPrice*ratio + busyPrice*max(0, ratio-shedAbove)

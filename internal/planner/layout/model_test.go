@@ -51,7 +51,7 @@ func TestBalanceSpendsCallsToRelieveABusyKind(t *testing.T) {
 	l := Layout{{Count: 2, Modules: SetOf(0, 1, 2)}, {Count: 1, Modules: SetOf(0, 1)}, {Count: 1, Modules: SetOf(2)}}
 	model.Score(l)
 	cheapest, _ := model.Busyness(&model.Flows, model.Shares(), nil)
-	flows := model.Balance(l)
+	flows := model.Balance(l, FineRounds)
 	balanced, _ := model.Busyness(flows, model.Shares(), nil)
 	// Three of the four machines can do the work.
 	if slices.Max(cheapest) < 1.8 || slices.Max(balanced) > 4.0/3 || flows.Remote[0] == 0 {

@@ -99,6 +99,9 @@ func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time
 	v.withdrawAll(v.floor)
 	// When nothing else can happen, safety margins give way, though never the last replica.
 	if v.idle() {
+		v.withdrawAll(func(module int) int { return max(1, v.floor(module)-1) })
+	}
+	if v.idle() {
 		v.withdrawAll(func(int) int { return 1 })
 	}
 	if v.idle() && !v.detour() {

@@ -31,7 +31,10 @@ func newCalibration(modules int) calibration {
 func (p *Profile) CalibrateCall(used float64) {
 	// Requests and CPU are not counted over quite the same time, which shows when
 	// the load is changing. The first estimate is still better than none.
-	if p.last.overhead > 0 && (p.last.steady || p.costs.periods == 0 && len(p.mixes.periods) > 1) {
+	// Under overload modules are charged for demand that was not met, which would
+	// be taken off the calls here.
+	sound := p.last.steady && (p.Failing() == 0 || p.costs.periods < 3)
+	if p.last.overhead > 0 && (sound || p.costs.periods == 0 && len(p.mixes.periods) > 1) {
 		call := min(max((used-p.last.work)/p.last.overhead, leastCall), mostCall)
 		p.costs.periods++
 		p.costs.call += max(learningRate, 1/p.costs.periods) * (call - p.costs.call)
