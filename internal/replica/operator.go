@@ -199,16 +199,22 @@ func (o Operator) Recover(ctx context.Context, dead []string) error {
 	}
 	o.Members = slices.DeleteFunc(slices.Clone(o.Members), func(a string) bool { return slices.Contains(dead, a) })
 	return retry(ctx, func() error {
-		for _, address := range o.Members {
-			if err := o.on(ctx, address, func(conn *rpc.Conn) error {
+		// A member that lags may not know who the members are, so only the
+		// verdict of the one that is furthest on counts.
+		var verdict error
+		var furthest uint64
+		for _, s := range o.Statuses(ctx) {
+			if err := o.on(ctx, s.Address, func(conn *rpc.Conn) error {
 				_, err := opRecover.Call(ctx, conn, dead)
 				return err
-			}); err != nil {
-				return err
+			}); s.Applied >= furthest {
+				verdict, furthest = err, s.Applied
 			}
 		}
-		_, err := o.leader(ctx)
-		return err
+		if verdict == nil {
+			_, verdict = o.leader(ctx)
+		}
+		return verdict
 	})
 }
 

@@ -215,6 +215,7 @@ func (c *Core) collect() {
 				c.sendRaft(m)
 			}
 		}
+		c.trustIfElected() // again, as a move may just have been committed
 		for _, read := range ready.ReadStates {
 			c.roundEnded(read.Index)
 		}

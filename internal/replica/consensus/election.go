@@ -111,8 +111,12 @@ func (c *Core) greetAll() {
 func (c *Core) campaigning() { c.election.next = c.now + c.patience() }
 
 func (c *Core) askedToVote(m *pb.Message) {
-	if c.standing.trusted && m.GetTerm() > c.standing.votesAfter &&
-		(c.leaderless() || string(m.Context) == handOverContext) {
+	switch {
+	case !c.standing.trusted || !c.leaderless() && string(m.Context) != handOverContext:
+	case m.GetTerm() > c.standing.votesAfter:
 		c.step(m)
+	case m.GetType() == pb.MsgPreVote:
+		// Told this term, the candidate will try a later one.
+		c.sendRaft(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), To: m.From, Term: new(c.hard.Term), Reject: new(true)})
 	}
 }

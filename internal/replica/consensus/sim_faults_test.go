@@ -215,9 +215,7 @@ func (m *nemesis) recover() {
 				}
 			}
 			if dead != nil || m.majorityLoss {
-				if err := n.core.Recover(dead); err != nil {
-					panic(err)
-				}
+				_ = n.core.Recover(dead) // one that has not heard of a move may count too many dead
 			}
 		})
 	}

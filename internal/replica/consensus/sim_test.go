@@ -202,3 +202,31 @@ func TestSecondRoundIsNeeded(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// Random runs reach this only about once in 300,000.
+func TestNewHolderDoesNotCommitItsOwnMove(t *testing.T) {
+	for seed := range uint64(20) {
+		w, leader := settled(seed, 3)
+		witness, old := w.nodes[(leader.id+1)%3], w.nodes[(leader.id+2)%3]
+		fresh := w.addNode(old.seat)
+		fresh.start()
+		witness.crash()
+		leader.input(leader.core, func() { leader.core.Replace("replace", old.address, fresh.address) })
+		w.run(3 * second)
+
+		// The witness takes part in a ballot, and is cut off before it hears of the move.
+		w.tap = func(p packet) {
+			if p.from == witness && p.envelope.kind == kindConfirmed {
+				w.isolate(witness, true)
+				w.after(1, p.deliver)
+			}
+		}
+		witness.start()
+		w.await("the ballot", func() bool { return leader.leads() || fresh.leads() })
+		if w.run(second); w.retired(old) {
+			t.Fatalf("seed %d: the move committed although only one of the other members holds it", seed)
+		}
+		w.tap = nil
+		(&nemesis{world: w}).heal()
+	}
+}

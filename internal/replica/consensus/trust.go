@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -11,6 +13,7 @@ type standing struct {
 	votesAfter uint64 // it never votes in this term or an earlier one
 	admittedAt uint64 // the index of a committed entry that names it
 	catchingUp bool
+	ownAck     *pb.Message // withheld by a leader that is still suspect
 }
 
 // A suspect cannot be a learner under its own id, since Raft would then take a
@@ -78,21 +81,30 @@ func (c *Core) catchUpIfAdmitted() {
 func (c *Core) CaughtUp() {
 	if c.standing.catchingUp {
 		c.trust()
+		c.settle()
 	}
 }
 
 func (c *Core) trust() {
 	if !c.standing.trusted {
 		c.standing.trusted, c.standing.votesAfter = true, c.hard.Term
+		if ack := c.standing.ownAck; ack != nil {
+			c.step(ack)
+		}
 	}
 }
 
 // trustIfElected trusts a member of a ballot once it holds the winner's log:
 // an entry of the ballot's term comes after all of it. Nothing can commit
 // before a majority is trusted, so here the catch-up has to come afterwards.
+//
+// A seat's new holder also waits for the others to commit its move. If it could
+// help, one lost disk would leave nobody else who knew of the move, and a
+// ballot that included the former holder would pass for one of everybody.
 func (c *Core) trustIfElected() {
 	p := &c.election.pledge
-	if p.confirmed && c.last.Term == p.term && c.hard.Term == p.term && c.lead == p.seat {
+	settled := !slices.ContainsFunc(c.moves, func(e *pb.Entry) bool { return len(e.Data) > 1 && uint64(e.Data[1]) == c.seat })
+	if p.confirmed && settled && c.last.Term == p.term && c.hard.Term == p.term && c.lead == p.seat {
 		p.confirmed = false
 		c.trust()
 		if c.standing.admittedAt == 0 {

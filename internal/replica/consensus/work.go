@@ -151,9 +151,12 @@ func isAck(m *pb.Message) bool { return m.GetType() == pb.MsgAppResp && !m.GetRe
 func (c *Core) release(w *Write) {
 	c.work.Send = append(c.work.Send, w.replies...)
 	for _, m := range w.local {
-		if c.isBallotVote(m) {
+		switch {
+		case c.isBallotVote(m):
 			c.countVote(c.seat, c.config.Incarnation, m)
-		} else {
+		case m.GetType() == pb.MsgAppResp && !c.standing.trusted:
+			c.standing.ownAck = m
+		default:
 			c.step(m)
 		}
 	}
