@@ -49,7 +49,7 @@ type routes struct {
 // ever have the same incarnation.
 func NewClient(dialer *rpc.Dialer, incarnation uint64) *Client {
 	// Giving up on a silent server is safe, since its writes are sent again.
-	patience := rpc.Patience{Suspect: 400 * time.Millisecond, GiveUp: time.Second}
+	patience := rpc.Patience{GiveUp: 1500 * time.Millisecond}
 	c := &Client{
 		incarnation: incarnation,
 		pool:        rpc.NewPool(dialer, rpc.Target{Role: pki.Store, Service: Service, Patience: patience}),

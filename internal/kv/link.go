@@ -17,9 +17,6 @@ const (
 	// maxUnderWay is how many operations a client sends to one shard at once. The
 	// rest wait in the client, where they cost an overloaded shard nothing.
 	maxUnderWay = 512
-	// precedence is the head start that a server has over the next in its shard
-	// when both can serve. Clients that share a server share its batches.
-	precedence = 150 * time.Millisecond
 )
 
 var (
@@ -35,6 +32,10 @@ type link struct {
 	writes window
 	places chan struct{} // holds a value for each more operation that may be sent
 
+	// watching is set while timer runs, and answered by each reply since it began.
+	watching, answered atomic.Bool
+	timer              *time.Timer
+
 	mu       sync.Mutex
 	servers  []string
 	searched chan struct{} // closed when the running search ends; nil without one
@@ -46,6 +47,8 @@ func newLink(client *Client, shard int) *link {
 	for range maxUnderWay {
 		l.leave()
 	}
+	l.timer = time.AfterFunc(time.Hour, l.check)
+	l.timer.Stop()
 	return l
 }
 
@@ -63,6 +66,7 @@ func (l *link) do(a *attempts, try func(*rpc.Conn) error) error {
 		if conn := l.conn.Load(); conn == nil {
 			_, err = a.wait(l.search(), maxPause, l.lastProblem())
 		} else if err = try(conn); err == nil {
+			l.answered.Store(true)
 			return nil
 		} else {
 			if a.ctx.Err() == nil {
@@ -78,6 +82,7 @@ func (l *link) do(a *attempts, try func(*rpc.Conn) error) error {
 
 // enter waits for a place among the operations under way.
 func (l *link) enter(a *attempts) error {
+	defer l.watch()
 	select {
 	case <-l.places:
 		return nil
@@ -94,64 +99,6 @@ func (l *link) enter(a *attempts) error {
 }
 
 func (l *link) leave() { l.places <- struct{}{} }
-
-// search makes sure that the link has a connection or is looking for one. Every
-// server is asked at once, and answers when it can serve. So a silent one delays
-// nothing, a new leader is found as it is elected, and the connection to it is
-// open beforehand. The result is closed when the search ends.
-func (l *link) search() <-chan struct{} {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.searched == nil {
-		l.searched, l.problem = make(chan struct{}), errors.New("no server is serving")
-		ctx, found := context.WithTimeout(l.client.ctx, Patience)
-		for rank, address := range l.servers {
-			go l.await(ctx, found, rank, address)
-		}
-		context.AfterFunc(ctx, func() {
-			found()
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			close(l.searched)
-			l.searched = nil
-		})
-	}
-	return l.searched
-}
-
-func (l *link) lastProblem() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.problem
-}
-
-// await asks one server until it can serve or the search ends.
-func (l *link) await(ctx context.Context, found func(), rank int, address string) {
-	a := attempts{ctx: ctx, closed: ctx}
-	for {
-		conn, err := l.client.pool.Get(ctx, address)
-		var d Description
-		if err == nil {
-			d, err = OpAwait.Call(ctx, conn, struct{}{})
-		}
-		if err == nil {
-			if d.Database != "" {
-				_, err = a.wait(nil, time.Duration(rank)*precedence, errClosed)
-			}
-			if err == nil {
-				l.conn.CompareAndSwap(nil, conn)
-				found()
-			}
-			return
-		}
-		if a.pause(err) != nil {
-			return
-		}
-		l.mu.Lock()
-		l.problem = fmt.Errorf("%s: %w", address, err)
-		l.mu.Unlock()
-	}
-}
 
 var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
