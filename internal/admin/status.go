@@ -76,6 +76,7 @@ type Machine struct {
 type Process struct {
 	Version uint64   `json:"version"`
 	PID     int      `json:"pid"`
+	Address string   `json:"address"`
 	Modules []string `json:"modules"`
 	Crashes int      `json:"crashes,omitempty"`
 	Problem string   `json:"problem,omitempty"`

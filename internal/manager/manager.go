@@ -34,6 +34,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/profiling"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/rpc"
 )
@@ -90,6 +91,7 @@ func Run(ctx context.Context, config Config) error {
 	close(opened)
 
 	m.blobs.Serve(server)
+	profiling.Serve(ctx, server)
 	server.Handle(control.FleetService, []pki.Role{pki.Node}, m.acceptNode)
 	server.Handle(admin.Service, []pki.Role{pki.Admin}, m.commands().Accept)
 	server.Handle(binariesService, []pki.Role{pki.Manager}, m.binaryHolder().Accept)

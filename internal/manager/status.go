@@ -74,7 +74,7 @@ func describeMachine(n fleet.Node, programs map[control.Version]*control.Program
 	for _, v := range n.Versions {
 		m.Problem = cmp.Or(m.Problem, v.Problem)
 		for _, p := range v.Processes {
-			process := admin.Process{Version: v.Version, PID: p.PID, Crashes: p.Crashes, Problem: p.Problem}
+			process := admin.Process{Version: v.Version, PID: p.PID, Address: p.Address, Crashes: p.Crashes, Problem: p.Problem}
 			for _, running := range p.Running {
 				if program := programs[v.Version]; program != nil && running.Module >= 0 && running.Module < len(program.Modules) {
 					process.Modules = append(process.Modules, program.Modules[running.Module].Name)

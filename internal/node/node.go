@@ -27,6 +27,7 @@ import (
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/ledger"
 	"github.com/placewell/placewell/internal/logbook"
+	"github.com/placewell/placewell/internal/profiling"
 	"github.com/placewell/placewell/internal/quiet"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/rpc"
@@ -104,6 +105,7 @@ func Run(ctx context.Context, config Config) error {
 	members := &rpc.Server{Credential: credential}
 	blobs.ServeDownloads(members)
 	config.Logs.Serve(members)
+	profiling.Serve(ctx, members)
 	return n.serve(ctx, members)
 }
 

@@ -19,6 +19,7 @@ import (
 
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/profiling"
 	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/engine/embedded"
@@ -75,6 +76,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	s.turns = turns{submit: s.writes.add, lines: map[kv.Key]*line{}}
 	s.register(listener)
+	profiling.Serve(ctx, listener)
 	return s.serve(ctx, listener, config.Listener)
 }
 

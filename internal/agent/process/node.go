@@ -17,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/profiling"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/rpc"
 )
@@ -140,6 +141,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program) (*member, 
 	})
 	m.server = &rpc.Server{Credential: m.credential, Version: release.Version, Incarnation: setup.Incarnation}
 	m.server.Handle(route.Service, []pki.Role{pki.Node, pki.Process}, func(context.Context, rpc.Peer) rpc.Handler { return m.agent.Serve })
+	profiling.Serve(ctx, m.server)
 	return m, orders, nil
 }
 

@@ -1,0 +1,104 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/profiling"
+)
+
+func profileCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "profile (program MACHINE | node MACHINE | manager [ADDRESS] | store ADDRESS)",
+		Short: "Save a Go profile of the program on a machine, or of one of Placewell's servers",
+		Example: `  placewell profile program web-7 --module booking && go tool pprof -top cpu.pprof
+  placewell profile node web-7 --kind heap
+  placewell profile manager --kind stacks -o -`,
+		Args: cobra.RangeArgs(1, 2),
+	}
+	var request profiling.Request
+	var wanted processChoice
+	flags := cmd.Flags()
+	flags.StringVar(&request.Kind, "kind", "cpu", "one of "+strings.Join(profiling.Kinds, ", "))
+	flags.DurationVar(&request.Duration, "for", 10*time.Second, "how long to sample for cpu, trace, mutex and block")
+	flags.Uint64Var(&wanted.version, "version", 0, "the program's version (default: the one that serves)")
+	flags.StringVar(&wanted.module, "module", "", "a module's `name`, if the machine has several processes of the version")
+	path := flags.StringP("output", "o", "", "the `file` to write, or - (default KIND.pprof, trace.out or stacks.txt)")
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		if err := request.Check(); err != nil {
+			return err
+		}
+		role, address, err := o.findServer(ctx, o.args[0], strings.Join(o.args[1:], ""), wanted)
+		if err != nil {
+			return err
+		}
+		fetch := func(ctx context.Context, out io.Writer) error {
+			return profiling.Fetch(ctx, o.Dialer, role, address, request, out)
+		}
+		if *path == "-" {
+			return fetch(ctx, o.out)
+		}
+		file := cmp.Or(*path, map[string]string{"trace": "trace.out", "stacks": "stacks.txt"}[request.Kind], request.Kind+".pprof")
+		if err := writeWhole(ctx, file, fetch); err != nil {
+			return err
+		}
+		fmt.Fprintln(o.out, "wrote", file)
+		return nil
+	})
+}
+
+// findServer needs no leader for a server that is named by its address.
+func (o operator) findServer(ctx context.Context, what, name string, wanted processChoice) (pki.Role, string, error) {
+	switch {
+	case !slices.Contains([]string{"program", "node", "manager", "store"}, what):
+		return "", "", fmt.Errorf("cannot profile %q; say program, node, manager or store", what)
+	case name == "" && what != "manager":
+		return "", "", fmt.Errorf("say which %s; `placewell status --machines` lists machines and store servers", what)
+	case name != "" && (what == "manager" || what == "store"):
+		return pki.Role(what), name, nil
+	}
+	status, err := o.Status(ctx)
+	if err != nil || what == "manager" {
+		return pki.Manager, status.Leader, err
+	}
+	machines, err := namedMachines(status.Machines, []string{name})
+	if err != nil {
+		return "", "", err
+	}
+	if what == "node" {
+		return pki.Node, machines[0].Address, nil
+	}
+	wanted.version = cmp.Or(wanted.version, status.Serving)
+	address, err := wanted.on(machines[0])
+	return pki.Process, address, err
+}
+
+// processChoice picks one of a machine's processes.
+type processChoice struct {
+	version uint64
+	module  string
+}
+
+func (c processChoice) on(machine admin.Machine) (address string, err error) {
+	found := slices.DeleteFunc(slices.Clone(machine.Processes), func(p admin.Process) bool {
+		return p.Address == "" || p.Version != c.version || c.module != "" && !slices.Contains(p.Modules, c.module)
+	})
+	switch {
+	case len(found) == 1:
+		return found[0].Address, nil
+	case len(found) > 1:
+		return "", fmt.Errorf("%s has %d processes of version %d; choose one with --module", machine.Name, len(found), c.version)
+	case c.module != "":
+		return "", fmt.Errorf("%s does not run module %q of version %d; `placewell explain` says where a module runs", machine.Name, c.module, c.version)
+	}
+	return "", fmt.Errorf("%s has no process of version %d", machine.Name, c.version)
+}
