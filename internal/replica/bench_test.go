@@ -3,7 +3,9 @@ package replica
 import (
 	"encoding/binary"
 	"flag"
+	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"syscall"
 	"testing"
@@ -72,5 +74,68 @@ func BenchmarkSteadyLoad(b *testing.B) {
 	slices.Sort(latencies)
 	for name, q := range map[string]float64{"p50-ms": 0.5, "p99-ms": 0.99, "max-ms": 1} {
 		b.ReportMetric(latencies[int(q*float64(len(latencies)-1))].Seconds()*1000, name)
+	}
+}
+
+// BenchmarkFailover times from a fault of the leader to the next commit.
+func BenchmarkFailover(b *testing.B) {
+	for name, fault := range map[string]func(*cluster, *member) (undo func()){
+		"shutdown": func(c *cluster, m *member) func() {
+			closed := make(chan error)
+			go func() { closed <- m.Close() }()
+			return func() { must(c, <-closed) }
+		},
+		"killed": func(_ *cluster, m *member) func() { m.stop(errClosed); return func() {} },
+		"frozen": func(_ *cluster, m *member) func() { m.mu.Lock(); return m.mu.Unlock },
+		"stalled": func(_ *cluster, m *member) func() {
+			m.stall.Lock()
+			_, _ = m.Submit(Proposal{Command: command(0)})
+			return m.stall.Unlock
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			var times []time.Duration
+			for range b.N {
+				c := newGroup(b, 3, nil)
+				c.write(0, 100)
+				leader, all := c.leader(), c.members
+				c.members = c.others(leader)
+				start := time.Now()
+				undo := fault(c, leader)
+				c.write(100, 101)
+				times = append(times, time.Since(start))
+				undo()
+				c.crash(all...)
+			}
+			slices.Sort(times)
+			b.ReportMetric(times[len(times)/2].Seconds()*1000, "p50-ms")
+			b.ReportMetric(times[len(times)-1].Seconds()*1000, "max-ms")
+		})
+	}
+}
+
+// BenchmarkCatchUp times how long an empty replica takes to be trusted, when the
+// state is 256 MiB of random bytes.
+func BenchmarkCatchUp(b *testing.B) {
+	const size, value = 256 << 20, 1 << 10
+	c := newGroup(b, 3, onRealDisk(b))
+	random := rand.NewChaCha8([32]byte{})
+	for i := range size / value {
+		command := append(fmt.Appendf(nil, "%08d=", i), make([]byte, value)...)
+		_, _ = random.Read(command[9:])
+		p, err := c.leader().Submit(Proposal{Command: command})
+		if must(b, err); i%1024 == 1023 {
+			_, err = p.Wait(c.ctx)
+			must(b, err)
+		}
+	}
+	b.SetBytes(size)
+	for b.Loop() {
+		m := c.others(c.leader())[0]
+		dir := m.config.Dir
+		c.stop(m)
+		must(b, os.RemoveAll(dir))
+		c.start(m)
+		c.awaitTrust()
 	}
 }
