@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -55,10 +56,11 @@ type cluster struct {
 	manager   *kv.Client
 	shards    *kv.Map
 	hosts     int
+	dir       string
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, authority: must(pki.NewAuthority())(t), network: newNetwork(t)}
+	c := &cluster{t: t, authority: must(pki.NewAuthority())(t), network: newNetwork(t), dir: t.TempDir()}
 	c.manager = c.client(pki.Manager)
 	return c
 }
@@ -110,7 +112,7 @@ func (c *cluster) startServers(count int, database string) (servers []*server, a
 		dialer := c.dialer(pki.Store, host)
 		s.config = store.Config{
 			Address: c.network.proxy(c.t, host, func() string { return s.backend.Load().(string) }),
-			Dir:     c.t.TempDir(), Dialer: dialer, Credential: dialer.Credential, Postgres: database, CacheBytes: 8 << 20,
+			Dir:     filepath.Join(c.dir, host), Dialer: dialer, Credential: dialer.Credential, Postgres: database, CacheBytes: 8 << 20,
 			Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("host", host),
 		}
 		servers, addresses = append(servers, s), append(addresses, s.config.Address)
