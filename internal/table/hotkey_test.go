@@ -98,6 +98,9 @@ func BenchmarkHotKey(b *testing.B) {
 	}
 }
 
+// never is the latency that a failed update counts as.
+const never = time.Hour
+
 func hotKey(b *testing.B, processes []context.Context) {
 	const rate, coldEvery = 30_000, 30
 	hot, cold := make([]time.Duration, b.N), make([]time.Duration, (b.N+coldEvery-1)/coldEvery)
@@ -110,7 +113,7 @@ func hotKey(b *testing.B, processes []context.Context) {
 			_, err = green.Update(processes[owner], key, func(t *tenths, _ bool) error { t.Tenths += 10; return nil })
 		}
 		if *latency = time.Since(due); err != nil {
-			*latency = time.Hour
+			*latency = never
 		}
 	}
 	b.ResetTimer()
@@ -130,7 +133,7 @@ func hotKey(b *testing.B, processes []context.Context) {
 	for owner := range min(len(processes), b.N) {
 		var own []time.Duration
 		for i := owner; i < b.N; i += len(processes) {
-			if own = append(own, hot[i]); hot[i] < time.Hour {
+			if own = append(own, hot[i]); hot[i] < never {
 				done++
 			}
 		}
