@@ -17,8 +17,8 @@ The loser is `patches/breaking-green-waits.patch`, on commit 8598407.
 
 Waiting is better than I expected when nothing goes wrong: no request fails. But it stops every write in the fleet until the slowest
 blue request ends, and one silent machine stretches that to 17 s, past the clients' patience. (Most of the 802 were on routes that
-write nothing, and fail when their gateway is the paused one.) Refusing cost about a quarter of the 80 or so long requests in flight. The 60% that was expected on paper
-assumes the full rate, at which more keys are rewritten within 2 s. Those requests have run in part, and are told so.
+write nothing, so they are the pause and not the change.) Refusing cost about a quarter of the 80 or so long requests in flight. The 60% that was expected on paper
+is probably the figure at the full rate, at which more keys are rewritten within 2 s. Those requests have run in part, and are told so.
 
 ## Convertible changes
 
