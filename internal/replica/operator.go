@@ -189,12 +189,15 @@ func (o Operator) found(ctx context.Context, backup io.Reader, first []byte) err
 }
 
 // Recover ends the wait of a group that has no trusted majority, by going on
-// without the dead members, who must be a minority. It also accepts that most
-// disks are empty. Commits that no live member holds are lost.
-func (o Operator) Recover(ctx context.Context, dead []string) error {
-	for _, address := range dead {
-		if o.describe(ctx, address).Configured != nil {
-			return fmt.Errorf("%s is not dead: it answers", address)
+// without the lost members. Those that do not answer must be a minority; the
+// rest must have been started again empty. Commits that only they held are lost.
+func (o Operator) Recover(ctx context.Context, lost []string) error {
+	var dead []string
+	for _, address := range lost {
+		if d := o.describe(ctx, address); d.Configured == nil {
+			dead = append(dead, address)
+		} else if d.Status.Applied > 0 {
+			return fmt.Errorf("%s is not dead: it answers, and has a state", address)
 		}
 	}
 	o.Members = slices.DeleteFunc(slices.Clone(o.Members), func(a string) bool { return slices.Contains(dead, a) })

@@ -87,7 +87,7 @@ func TestLostMajorityWaitsForOperator(t *testing.T) {
 	must(t, o.Salvage(c.ctx, o.Members[2], new(bytes.Buffer)))
 	c.start(c.members[:2]...)
 	c.awaitWaiting(c.members[2], "lost their disks")
-	must(t, o.Recover(c.ctx, nil))
+	must(t, o.Recover(c.ctx, o.Members[:2]))
 	c.expect(100)
 }
 

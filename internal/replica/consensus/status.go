@@ -106,7 +106,7 @@ func (c *Core) whyLeaderless() string {
 		}
 		return "no trusted majority: waiting for " + strings.Join(missing, ", ") + " (if dead for good, recover without them)"
 	case emptyMajority:
-		return "most members lost their disks, and perhaps commits: recover to go on from what is left"
+		return "most members lost their disks, and perhaps commits: recover without them to go on from what is left"
 	default:
 		return "electing a leader"
 	}

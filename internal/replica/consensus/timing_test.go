@@ -82,11 +82,12 @@ func TestHiccupsCauseNoElection(t *testing.T) {
 func TestCommitCostsOneMessageEachWay(t *testing.T) {
 	w, _ := settled(1, 3)
 	w.slowness = 1
-	messages, before := 0, len(w.commits)
+	messages, before, reads := 0, len(w.commits), w.reads
 	w.tap = func(packet) { messages++ }
 	w.run(10 * second)
 	// Besides: heartbeats, the append that follows each, and the client's reads.
-	if batches := len(w.commits) - before; messages > 4*batches+8*110+4*int(w.reads) {
-		t.Errorf("%d batches took %d messages", batches, messages)
+	batches := len(w.commits) - before
+	if t.Logf("%d batches took %d messages", batches, messages); messages > 4*batches+8*110+4*int(w.reads-reads) {
+		t.Fail()
 	}
 }
