@@ -11,6 +11,7 @@ import (
 
 	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/readiness"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -128,10 +129,12 @@ func (p *placer) step() time.Duration {
 		p.mu.Unlock()
 		return stepEvery
 	}
-	controls := r.controls.Load()
-	frozen := controls.Frozen || r.state().Active().Phase != 0
+	controls, rollouts := r.controls.Load(), r.state()
+	asked := planner.Controls{
+		Frozen: controls.Frozen || rollouts.Active().Phase != 0, Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease),
+	}
 	machines := placeable(p.release, snapshot, controls.Drained)
-	plan, changed := p.planner.Step(clock.Now(), machines, planner.Controls{Frozen: frozen, Apart: controls.Apart})
+	plan, changed := p.planner.Step(clock.Now(), machines, asked)
 	next := &readiness.Placement{Plan: plan}
 	next.Ready, next.Missing = p.planner.Ready()
 	if err := p.planner.Problem(); err != nil {
