@@ -137,6 +137,9 @@ func (a *Agent) Stop() {
 	a.dutied.Wait()
 	a.host.Stop()
 	a.session.Close()
+	if tracer := a.config.Program.Tracer; tracer != nil {
+		tracer.Flush()
+	}
 	a.Lease(0)
 }
 

@@ -16,14 +16,14 @@ import (
 
 // Call runs a method at most once, here or in another process.
 func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (R, error) {
-	if from, ok := ctx.(*frame); ok {
+	if from, ok := ctx.(*frame); ok && !from.scope.metadata.traced() {
 		return call[A, R](from, from.scope, m, arg, false)
 	}
 	return callDerived[A, R](ctx, m, arg)
 }
 
-// callDerived is Call with a context that the program has wrapped.
-func callDerived[A, R any](ctx context.Context, m *decl.Method, arg A) (zero R, _ error) {
+// callDerived is Call with a context that the program has wrapped, or in a trace.
+func callDerived[A, R any](ctx context.Context, m *decl.Method, arg A) (zero R, err error) {
 	from := frameOf(ctx)
 	if m == nil {
 		return zero, decl.NotBound(m)
@@ -32,6 +32,10 @@ func callDerived[A, R any](ctx context.Context, m *decl.Method, arg A) (zero R, 
 		return zero, fmt.Errorf("calling %s needs a context from the runtime: that of a request, method, task or test", m.Name)
 	}
 	outer, md, done := from.scope, metadataOf(ctx), ctx.Done()
+	if span := outer.agent.traceCall(ctx, m); span != nil {
+		md = md.in(span)
+		defer func() { endCall(span, err) }()
+	}
 	inherited := done == from.Done()
 	if inherited && md == outer.metadata {
 		return call[A, R](from, outer, m, arg, false)

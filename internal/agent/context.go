@@ -4,13 +4,19 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+
+	"github.com/placewell/placewell/internal/agent/spans"
 )
 
 // maxMetadata is how many bytes of keys and values a call may carry.
 const maxMetadata = 16 << 10
 
 // metadata is immutable. A nil pointer holds nothing.
-type metadata struct{ values map[string]string }
+type metadata struct {
+	values  map[string]string
+	span    spans.Span
+	sampled bool
+}
 
 type metadataKey struct{}
 
@@ -35,7 +41,7 @@ func (md *metadata) size() (n int) {
 
 // WithMetadata returns a context whose calls carry value under key.
 func WithMetadata(ctx context.Context, key, value string) context.Context {
-	md := &metadata{map[string]string{}}
+	md := &metadata{values: map[string]string{}}
 	maps.Copy(md.values, metadataOf(ctx).all())
 	md.values[key] = value
 	return context.WithValue(ctx, metadataKey{}, md)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/host"
+	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/relay"
 )
@@ -18,7 +19,7 @@ import (
 // ending: time for one that is nearly over to finish, or to say goodbye.
 const streamGrace = 3 * time.Second
 
-func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (relay.Result, error) {
+func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.Result, _ error) {
 	routes := a.config.Program.Routes
 	if x.Route < 0 || x.Route >= len(routes) {
 		return relay.Result{}, outcome.Refused("the program has no route %d", x.Route)
@@ -36,6 +37,9 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (relay.Result,
 	})
 	if w.unhook != nil {
 		w.unhook()
+	}
+	if w.span != nil {
+		defer func() { w.endSpan(result) }()
 	}
 	switch {
 	case err != nil:
@@ -73,9 +77,15 @@ type response struct {
 	handler http.Handler
 	status  int
 	unhook  func() bool
+	span    spans.Span
 }
 
-func (w *response) ServeHTTP(_ http.ResponseWriter, r *http.Request) { w.handler.ServeHTTP(w, r) }
+func (w *response) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
+	if tracer := w.scope.agent.config.Program.Tracer; tracer != nil {
+		w.traceRequest(tracer, r)
+	}
+	w.handler.ServeHTTP(w, r)
+}
 
 func (w *response) WriteHeader(status int) {
 	if w.status < http.StatusOK {

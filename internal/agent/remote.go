@@ -24,7 +24,7 @@ func callRemote[A, R any](s *scope, to *method, b *decl.Bound[A, R], edge *traff
 	defer request.Free()
 	defer reply.Free()
 
-	h := header{route: edge.To.Route.Index, method: to.index, cut: s.agent.cut.Load(), metadata: s.metadata}
+	h := header{route: edge.To.Route.Index, method: to.index, cut: s.agent.cut.Load(), metadata: s.metadata, span: s.metadata.encodedSpan()}
 	request.B = h.append(request.B)
 	headerSize := len(request.B)
 	var err error

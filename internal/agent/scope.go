@@ -139,6 +139,9 @@ func (f *frame) Value(key any) any {
 	case outcome.WitnessKey:
 		return f.scope.request
 	}
+	if md := f.scope.metadata; md != nil && md.span != nil {
+		return md.span.Value(key)
+	}
 	return nil
 }
 

@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/placewell/placewell/internal/agent/host"
+	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/outcome"
@@ -32,12 +34,20 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 		a.proveCut()
 	}
 	b := program.Bindings[h.method]
+	var span spans.Span
+	if h.span != "" && program.Tracer != nil {
+		span = program.Tracer.Serve(a.work(b.Contract().Name, program.Description.Methods[h.method].Module), h.span)
+		h.metadata = h.metadata.in(span)
+	}
 	var result []byte
 	ran := true // a panic leaves it so
 	end, err := a.admit(ctx, a.graph.Route(h.route).Entry(h.method), h.metadata, b.Contract().Name, func(f *frame, replica *host.Replica) (err error) {
 		result, ran, err = b.Serve(f, replica.Value, arg, reply)
 		return err
 	})
+	if span != nil {
+		endCall(span, cmp.Or(err, end.err))
+	}
 	var flags byte
 	switch {
 	case err != nil:

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/control"
 )
 
@@ -12,12 +13,14 @@ import (
 const opCall = 16
 
 // header comes before the argument of a call, as unsigned varints and strings:
-// route + 1, method, cut, the number of metadata pairs, and the pairs.
+// route + 1, method, cut, the number of metadata pairs, the pairs, and the span.
 type header struct {
 	route, method int
 	// cut is set if the caller knows that the version's cut has committed.
 	cut      bool
 	metadata *metadata
+	// span is the encoding of the caller's, if it has one.
+	span string
 }
 
 // The flags in the last byte of a reply. Before it comes the result or error.
@@ -41,7 +44,7 @@ func (h header) append(buf []byte) []byte {
 		buf = append(binary.AppendUvarint(buf, uint64(len(key))), key...)
 		buf = append(binary.AppendUvarint(buf, uint64(len(value))), value...)
 	}
-	return buf
+	return append(binary.AppendUvarint(buf, uint64(len(h.span))), h.span...)
 }
 
 // parseHeader returns the header of a request, and the argument that follows it.
@@ -49,12 +52,13 @@ func parseHeader(request []byte, program *control.Program) (header, []byte, erro
 	r := reader{rest: request}
 	h := header{route: r.below(len(program.Routes)+1) - 1, method: r.below(len(program.Methods)), cut: r.below(2) == 1}
 	if pairs := r.below(maxMetadata + 2); pairs > 0 {
-		h.metadata = &metadata{map[string]string{}}
+		h.metadata = &metadata{values: map[string]string{}}
 		for ; pairs > 0 && !r.bad; pairs-- {
 			key := r.text()
 			h.metadata.values[key] = r.text()
 		}
 	}
+	h.span = r.upTo(spans.MaxEncoded)
 	if r.bad {
 		return header{}, nil, errBadHeader
 	}
@@ -79,12 +83,18 @@ func (r *reader) below(limit int) int {
 }
 
 func (r *reader) text() string {
-	n := r.below(maxMetadata - r.texts + 1)
+	text := r.upTo(maxMetadata - r.texts)
+	r.texts += len(text)
+	return text
+}
+
+func (r *reader) upTo(limit int) string {
+	n := r.below(limit + 1)
 	if n > len(r.rest) {
 		r.bad = true
 		return ""
 	}
 	text := string(r.rest[:n])
-	r.rest, r.texts = r.rest[n:], r.texts+n
+	r.rest = r.rest[n:]
 	return text
 }

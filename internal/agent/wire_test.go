@@ -11,7 +11,7 @@ import (
 func FuzzHeader(f *testing.F) {
 	program := &control.Program{Routes: make([]control.Route, 3), Methods: make([]control.Method, 200)}
 	f.Add(header{route: control.NoRoute}.append(nil))
-	f.Add(append(header{route: 2, method: 199, cut: true, metadata: &metadata{map[string]string{"k": "v", "": ""}}}.append(nil), "argument"...))
+	f.Add(append(header{route: 2, method: 199, cut: true, span: "00-", metadata: &metadata{values: map[string]string{"k": "v", "": ""}}}.append(nil), "argument"...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		h, arg, err := parseHeader(data, program)
 		if err != nil {
@@ -21,7 +21,7 @@ func FuzzHeader(f *testing.F) {
 			t.Fatalf("accepted %+v", h)
 		}
 		again, rest, err := parseHeader(append(h.append(nil), arg...), program)
-		if err != nil || again.route != h.route || again.method != h.method || again.cut != h.cut ||
+		if err != nil || again.route != h.route || again.method != h.method || again.cut != h.cut || again.span != h.span ||
 			!maps.Equal(again.metadata.all(), h.metadata.all()) || !bytes.Equal(rest, arg) {
 			t.Fatalf("%+v came back as %+v, %v", h, again, err)
 		}

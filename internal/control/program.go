@@ -56,6 +56,8 @@ type Program struct {
 	// CredentialHeaders names the request headers that hold credentials, besides
 	// Authorization, Cookie and X-Api-Key.
 	CredentialHeaders []string
+	// Traced asks gateways to say how long each request waited in them.
+	Traced bool
 }
 
 // Module holds a module's constraints.

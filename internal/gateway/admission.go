@@ -65,7 +65,9 @@ func (g *Gateway) pin(ctx context.Context) (*version, clock.Time) {
 			newest.maxHold = max(newest.maxHold, now.Sub(arrived))
 		}
 		if v := g.versions[number]; ok && v != nil {
-			v.inFlight++
+			if v.inFlight++; now > arrived {
+				g.holds, g.held = g.holds+1, g.held+now.Sub(arrived)
+			}
 			return v, now
 		}
 		if number != 0 {

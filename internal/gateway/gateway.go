@@ -62,12 +62,15 @@ type Gateway struct {
 	bodyBytes atomic.Int64 // that they hold
 	leaving   atomic.Bool
 	lastLog   atomic.Int64
+	unrouted  [len(outcomeNames)]atomic.Uint64
 
 	mu       sync.Mutex
 	rights   lease.Rights
 	versions map[control.Version]*version
 	news     chan struct{} // closed and replaced when held requests should look again
-	closing  *time.Timer   // runs when the older version is closed for good
+	holds    uint64
+	held     time.Duration
+	closing  *time.Timer // runs when the older version is closed for good
 }
 
 // New returns a gateway without versions.

@@ -21,6 +21,7 @@ type request struct {
 	gateway *Gateway
 	w       http.ResponseWriter
 	r       *http.Request
+	arrived clock.Time
 
 	key          string
 	body         *buffer.Buffer // nil if there is none, or it is streamed
@@ -45,7 +46,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		g.health(w)
 		return
 	}
-	q := &request{gateway: g, w: w, r: r, outcome: unknown}
+	q := &request{gateway: g, w: w, r: r, outcome: unknown, arrived: g.config.Now()}
 	defer q.end()
 	q.limitReading(clientPatience)
 	if g.requests.Add(1) > int64(g.config.MaxRequests) {
@@ -96,13 +97,16 @@ func (q *request) end() {
 		g.bodyBytes.Add(-int64(len(q.body.B)))
 		q.body.Free()
 	}
+	if q.match.entry == nil {
+		g.unrouted[q.outcome].Add(1)
+	}
 	if q.version == nil {
 		return
 	}
 	g.mu.Lock()
 	now := g.config.Now()
 	if e := q.match.entry; e != nil {
-		e.traffic.count(q.outcome, q.hopped, now.Sub(q.pinned))
+		e.count(q.outcome, q.hopped, now.Sub(q.pinned))
 		q.leaveLimiter()
 		if q.lost {
 			e.limiter.Lose(now, q.pinned)
@@ -184,6 +188,9 @@ func (q *request) forward(ctx context.Context) (reply relay.Reply, err error) {
 	e := q.match.entry
 	if q.bodyStreamed {
 		q.limitReading(e.Timeout)
+	}
+	if q.version.traced {
+		q.r.Header.Set(relay.WaitedHeader, q.gateway.config.Now().Sub(q.arrived).String())
 	}
 	encoded := buffer.Get(len(q.bodyRead()) + 512)
 	defer encoded.Free()

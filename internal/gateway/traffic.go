@@ -8,20 +8,28 @@ import (
 	"github.com/placewell/placewell/internal/control"
 )
 
-// traffic counts a route's requests since the last profile.
+// traffic counts a route's requests.
 type traffic struct {
 	requests, hops uint64
+	time           time.Duration
 	outcomes       [len(outcomeNames)]uint64
 	latency        [control.LatencyBuckets]uint64
 }
 
-func (t *traffic) count(outcome outcomeName, hopped bool, latency time.Duration) {
+func (e *entry) count(outcome outcomeName, hopped bool, latency time.Duration) {
+	bucket := control.LatencyBucket(latency)
+	e.traffic.count(outcome, hopped, latency, bucket)
+	e.total.count(outcome, hopped, latency, bucket)
+}
+
+func (t *traffic) count(outcome outcomeName, hopped bool, latency time.Duration, bucket int) {
 	t.requests++
+	t.time += latency
 	if hopped {
 		t.hops++
 	}
 	t.outcomes[outcome]++
-	t.latency[control.LatencyBucket(latency)]++
+	t.latency[bucket]++
 }
 
 func (t *traffic) report(route int) control.RouteTraffic {

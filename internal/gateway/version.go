@@ -20,6 +20,7 @@ type version struct {
 	router  Router
 	mux     *http.ServeMux
 	entries []*entry
+	traced  bool
 	// callerHeader and credentialHeaders are canonical.
 	callerHeader      string
 	credentialHeaders []string
@@ -36,9 +37,10 @@ type entry struct {
 	wildcards []string
 	namesHost bool
 
-	// Gateway.mu guards these. Versions share the limiter of a pattern, so that a
-	// cut does not forget an overload.
+	// Gateway.mu guards these. Versions share the limiter and total of a pattern, so
+	// that a cut forgets neither. Traffic is what no profile has had yet.
 	limiter *overload.Limiter
+	total   *traffic
 	traffic traffic
 }
 
@@ -49,7 +51,7 @@ var wildcard = regexp.MustCompile(`\{([^$.{}]+)(?:\.\.\.)?\}`)
 func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 	program := &release.Program
 	v := &version{
-		number: release.Version, router: router, mux: http.NewServeMux(),
+		number: release.Version, router: router, mux: http.NewServeMux(), traced: program.Traced,
 		callerHeader:      http.CanonicalHeaderKey(program.CallerHeader),
 		credentialHeaders: []string{"Authorization", "Cookie", "X-Api-Key"},
 	}
@@ -69,7 +71,7 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 		return fmt.Errorf("the gateway has version %d already", v.number)
 	}
 	for _, other := range g.versions {
-		v.shareLimiters(other)
+		v.shareRoutes(other)
 	}
 	g.versions[v.number] = v
 	g.wakeHeld()
@@ -92,7 +94,7 @@ func (v *version) addRoute(r control.Route) (err error) {
 			err = fmt.Errorf("%v", p)
 		}
 	}()
-	e := &entry{Route: r, index: len(v.entries), limiter: new(overload.Limiter)}
+	e := &entry{Route: r, index: len(v.entries), limiter: new(overload.Limiter), total: new(traffic)}
 	before, _, _ := strings.Cut(r.Pattern, "/")
 	e.namesHost = before != "" && before == strings.TrimRight(before, " \t")
 	for _, found := range wildcard.FindAllStringSubmatch(r.Pattern, -1) {
@@ -103,14 +105,14 @@ func (v *version) addRoute(r control.Route) (err error) {
 	return nil
 }
 
-func (v *version) shareLimiters(other *version) {
-	limiters := map[string]*overload.Limiter{}
+func (v *version) shareRoutes(other *version) {
+	entries := map[string]*entry{}
 	for _, e := range other.entries {
-		limiters[e.Pattern] = e.limiter
+		entries[e.Pattern] = e
 	}
 	for _, e := range v.entries {
-		if limiter := limiters[e.Pattern]; limiter != nil {
-			e.limiter = limiter
+		if same := entries[e.Pattern]; same != nil {
+			e.limiter, e.total = same.limiter, same.total
 		}
 	}
 }

@@ -16,6 +16,10 @@ import (
 // Op is the rpc operation that Serve answers. Those below 16 are kept for relay.
 const Op uint16 = 1
 
+// WaitedHeader tells a traced program, as a time.Duration, how long a request was
+// in its gateway before it was sent on.
+const WaitedHeader = "Placewell-Waited"
+
 // MaxBuffered is the largest response body that is held back until its handler
 // returns. Only until then can a failure still replace the response.
 const MaxBuffered = 256 << 10

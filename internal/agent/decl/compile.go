@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/table"
 )
@@ -19,6 +20,8 @@ type Program struct {
 	Modules     []*Module
 	Bindings    []Binding
 	Routes      []Route
+	// Tracer is nil unless the program asks for traces.
+	Tracer spans.Tracer
 }
 
 // Compile checks and numbers modules. Its error lists every mistake.
@@ -99,6 +102,10 @@ func (c *compiler) add(m *Module) {
 		c.Description.CallerHeader = name
 	}
 	c.Description.CredentialHeaders = append(c.Description.CredentialHeaders, m.CredentialHeaders...)
+	if m.Tracer != nil && m.Tracer != c.Tracer {
+		problems = append(problems, c.claim("the tracer", m))
+		c.Tracer, c.Description.Traced = m.Tracer, true
+	}
 	for _, t := range m.Tasks {
 		if t.Job != "" {
 			problems = append(problems, c.claim("job "+t.Job, m))

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"reflect"
 
+	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/control"
 )
 
@@ -27,7 +28,8 @@ type Module struct {
 	Routes   []Route
 	Checks   []func(ctx context.Context, impl any) error
 	Tasks    []Task
-	// CallerHeader and CredentialHeaders are about the whole program.
+	// These three are about the whole program.
+	Tracer            spans.Tracer
 	CallerHeader      string
 	CredentialHeaders []string
 	// Problems are mistakes in the declaration, which Compile reports.

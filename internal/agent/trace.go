@@ -1,0 +1,78 @@
+package agent
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/agent/spans"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/relay"
+)
+
+// A span rides in the metadata, so it reaches a method in the same way whether the
+// call stays or leaves. Without a tracer there is never one.
+
+func (md *metadata) in(span spans.Span) *metadata {
+	return &metadata{values: md.all(), span: span, sampled: span.Sampled()}
+}
+
+// traced reports whether calls need spans of their own.
+func (md *metadata) traced() bool { return md != nil && md.sampled }
+
+func (md *metadata) encodedSpan() string {
+	if md == nil || md.span == nil {
+		return ""
+	}
+	return md.span.Encode()
+}
+
+func (a *Agent) work(name string, module int) spans.Work {
+	return spans.Work{Name: name, Module: a.moduleName(module), Version: a.config.Version}
+}
+
+// traceCall returns nil if the call is in no trace.
+func (a *Agent) traceCall(ctx context.Context, m *decl.Method) spans.Span {
+	tracer := a.config.Program.Tracer
+	if tracer == nil || m.ID >= len(a.methods) || a.methods[m.ID].binding == nil {
+		return nil
+	}
+	return tracer.Call(ctx, a.work(m.Name, a.methods[m.ID].module))
+}
+
+func endCall(span spans.Span, err error) {
+	end := spans.Ending{Outcome: "failed", Err: err}
+	switch {
+	case err == nil:
+		end.Outcome = "done"
+	case errors.Is(err, outcome.ErrRefused):
+		end.Outcome = "refused"
+	case errors.Is(err, outcome.ErrUnknown):
+		end.Outcome = "unknown"
+	}
+	span.End(end)
+}
+
+// traceRequest must be called before anything else uses the scope.
+func (w *response) traceRequest(tracer spans.Tracer, r *http.Request) {
+	a := w.scope.agent
+	waited, _ := time.ParseDuration(r.Header.Get(relay.WaitedHeader)) // 0 if the node does not say
+	delete(r.Header, relay.WaitedHeader)
+	route := &a.config.Program.Routes[w.Route]
+	w.span = tracer.Request(a.work(route.Pattern, route.Module), r, waited)
+	w.scope.metadata = w.scope.metadata.in(w.span)
+}
+
+func (w *response) endSpan(result relay.Result) {
+	switch result.Outcome {
+	case relay.Done:
+		w.span.End(spans.Ending{Outcome: "done", Status: cmp.Or(w.status, http.StatusOK)})
+	case relay.Failed:
+		w.span.End(spans.Ending{Outcome: "failed", Status: http.StatusInternalServerError})
+	case relay.Unknown:
+		w.span.End(spans.Ending{Outcome: "unknown", Status: http.StatusGatewayTimeout})
+	}
+}
