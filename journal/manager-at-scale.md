@@ -1,0 +1,46 @@
+# One leader and 5,000 nodes
+
+**Problem.** The leader must stay under two cores and lapse no lease, with 5,000 nodes and 200 modules, through rollouts
+and failovers. `TestScale` runs five real managers, each a process with `GOMAXPROCS=2`, against nodes that speak the real
+protocol over TLS and run nothing. That limit makes "two cores" true by construction, so what is tested is whether two
+are enough. All runs shared a 32-core host with a load average of 45 to 115, and the nodes shared five or six cores.
+
+**The starting design.** A message from a node does constant work and rings one bell. The planner, the rollout and the
+building of orders each work on a snapshot, on a goroutine of their own, and rest four times as long as they worked. The
+lock that leases need is never held across I/O or planning. The guess was that this would keep leases clear of the rest.
+It was wrong: no lock was the problem, the scheduler was.
+
+| change | what the run at 5,000 showed | least lease left |
+| --- | --- | --- |
+| none | in the first deploy the leader **lost its term**. Up to 5,000 goroutines were encoding orders, ahead of the log's heartbeats. 1.9 GiB | 0.22 s |
+| orders are encoded one node at a time, and the release and routes once | the term held, and the first deploy took 6.7 s, not 16.8. Then the leader was killed, and **leases lapsed**. TLS handshakes were 34% of one manager's CPU over the run | 5.5 s, then -5.6 s |
+| a node asks one manager at a time; connections give back large buffers | no lapse through a killed and a frozen leader. 0.7 GiB | 0.65 s |
+
+The first version of the search for a leader asked all five managers at once, which is quickest for one node and costs
+a fleet four handshakes each. A node that doubted a busy leader also dialled it again, on a follower's word. Now it asks
+one follower, goes where that points, and widens the search only while nobody names a leader. The third row changed the
+test's nodes too: they now share that code with real nodes, where before they hung up after 2 s of silence.
+
+Queueing for the one encoder has a second use: a node's orders are read when its turn comes, so a backlog merges changes
+instead of growing.
+
+**What is left.** 0.65 s is a thin margin, from one run on an overloaded host; at 600 nodes it is 6.7 s. The new leader
+still makes 5,000 handshakes, over a third of each in the hybrid key exchange. Idle standby connections to every manager
+would remove them. That was not tried: the test's one process would need 25,000 descriptors, and had 20,000.
+
+## Acting on a partial picture
+
+A new leader hears from nodes one by one. Orders built from the first few would take everyone else out of their peers.
+The first rule waited for all logged machines, or for 6 s from the election with nobody new in the last second. At 600
+nodes and a frozen leader, test nodes that took 8 s to give up arrived after that wait had ended, and at least 21 of them
+got orders in which some module had no peer. The wait now runs from the first node's return. It also starts when most
+machines vanish at once, which is more likely the manager's fault than theirs. Separately, a machine that is down stays in
+the peers if it has the last replicas of a module, since it may have lost only the manager.
+
+The price: if most machines really do die together, repairs start 3 s late.
+
+## The log stores, and the leader decides
+
+Commands are writes of named values, proposed in the term that decided them. Replicas run no rollout logic, so managers
+of different builds cannot diverge. If a write's outcome is unknown, the leader throws away all soft state and starts
+again from the log, exactly as a new leader would. That leaves one recovery path, and it is the one that is simulated.

@@ -1,0 +1,52 @@
+# The scheduled cut, against a barrier
+
+**Problem.** No request may reach blue after any has reached green, across every gateway, and in a fleet of 600 some
+gateway is always unreachable. The goal was that no other gateway holds a request for over 20 ms.
+
+**Options.** Both were built on the same lease messages.
+
+- *Scheduled cut* (kept). The leader picks an instant that every outstanding right ends before, and each gateway closes
+  in on it from both sides. Nobody is waited for.
+- *Barrier* ([patches/barrier.patch](patches/barrier.patch), on commit `41d5b27`). Log the cut, revoke blue everywhere, and
+  open green when every gateway has acknowledged or its right has run out. To be fair to it, gateways are first told to
+  poll every 2 to 6 ms, which stands in for a push, so one delayed packet does not stall the fleet.
+
+The longest hold at any reachable gateway:
+
+| | scheduled | barrier |
+| --- | --- | --- |
+| simulated, 600 gateways, all reachable (range of 10 cuts) | 5.1 to 7.5 ms | 27.6 to 35.4 ms |
+| simulated, 6 of them cut off | 5.3 to 7.6 ms | 6.2 to 8.7 s |
+| real processes, 12 machines, all reachable | 4.2 ms | 31 ms |
+| real processes, 1 of the 12 cut off | 1.5 ms | 6,954 ms |
+| the same rollout: requests not done, of 114,162 | 234 | 524 |
+| real processes: from the command to the cut | 12.5 and 11.6 s | 5.0 and 4.7 s |
+
+The simulation (`TestHolds`) has clocks up to 10% off, 0.25 to 0.75 ms each way, and 1% of messages delayed by up to
+200 ms. Its messages are independent, so it lacks TCP's head-of-line blocking, which flatters both. The real runs are one
+trial each of the program in `workloads/rollouts.json` at 1,200 requests/s, with a rollout at 2 s, then a partition and
+a rollout at 30 s, on a host with a load average near 80. One machine of 12 is 8%, not 1%. A real hold is seen only if
+a request arrives during it, so at 100 requests/s a gateway the millisecond figures are lower bounds. Clients still reach
+the machine that is cut off; in a shorter repeat of the partition alone, 108 of the 126 attempts that ended failed or
+unknown had entered at its own gateway.
+
+The barrier patch is good enough to measure and no more: under the fault simulation it misses the progress check (seed 32).
+
+**What it costs.** Every deploy waits 1.22 leases, where the barrier waits for one renewal. A hybrid was considered and
+not built: aim for an early instant, and keep it only if every gateway acknowledges the shorter right in time. It would
+make rights revocable, and the proof now rests on a holder being able to use the union of all its grants, in any order.
+
+**Details that came out of building it.**
+
+- Blue's right is computed from when the request *arrived*, and green's from when the reply leaves. The quorum round
+  lies between the two, so it adds nothing to a hold. Computing both at the reply would add the whole round.
+- Asking at half the time left never ends by itself, so the leader names a least gap, 10 µs for each holder. At 600
+  machines that is 6 ms, which is about the hold that is left.
+- The drain need not wait out an unreachable gateway's *lease*, since its right to blue ended at the cut. It waits for
+  the cut plus the longest request deadline.
+- A lease for the whole node is not enough to say that blue is gone: an expired node that returns is leased again before
+  it gets new orders, and blue's processes would wake. So a grant names the oldest version that it covers.
+- A new leader cannot tell who may still have a blue request in flight. Assuming an unknown holder would stall every drain
+  in the first 49 s of a term (1.22 times a 10 s lease and a 30 s deadline). So holders are logged before their first
+  grant. With that, rollouts whose leader was killed, paused or cut off just after the cut ended 2.1 to 2.8 s after it,
+  as they do with no fault (`workloads/faults-leader.json`, 6 machines, none of 61,475 requests failed).
