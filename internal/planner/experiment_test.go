@@ -17,7 +17,8 @@ import (
 var (
 	upsetSeeds = flag.Int("upsets", 12, "seeds of random upsets to try")
 	only       = flag.String("only", "", "compare strategies only on workloads with this in their name")
-	firstSeed  = flag.Uint64("seed", 1000, "the first seed of the benchmarks' generated workloads")
+	load       = flag.Float64("load", 1, "multiplies the requests of a cold start")
+	firstSeed  = flag.Uint64("seed", 5000, "the first seed of the benchmarks' generated workloads")
 )
 
 // table prints n rows of a Markdown table, which it works out side by side.
@@ -96,6 +97,7 @@ func BenchmarkColdStart(b *testing.B) {
 	list := scenarios(b)
 	table("workload | machines | ready | first remote calls | at 60 s | hops | busiest | at 180 s | busiest | starts after 60 s", len(list), func(i int) string {
 		c := simulate.New(list[i].workload, list[i].machines, 1)
+		c.Rate *= *load
 		start := c.Now
 		blind := serve(b, c, time.Second).Last
 		c.Run(time.Minute - c.Now.Sub(start))
@@ -199,4 +201,17 @@ func follow(c *simulate.Cluster, p pattern, phase int) (p99 float64, starts uint
 		moving = c.Planner.Moving()
 	}
 	return c.P99(), c.Planner.Summary().Starts.Move - starts
+}
+
+// BenchmarkApart forces Larkspur's chattiest pair apart, and then lets it be.
+func BenchmarkApart(b *testing.B) {
+	c := serve(b, simulate.New(larkspur(b), 60, 1), time.Minute)
+	fmt.Println("\n| after a minute | remote calls a booking | p99 ms |")
+	for _, apart := range [][][2]string{nil, {{"pricing", "tariffs"}}, nil} {
+		c.Controls.Apart = apart
+		c.Run(time.Minute)
+		c.Latencies = nil
+		c.Run(time.Minute)
+		fmt.Printf("| apart: %v | %.2f | %.1f |\n", apart, c.Last.Remote[0], c.P99())
+	}
 }

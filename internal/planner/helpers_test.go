@@ -92,6 +92,7 @@ func instance(t testing.TB, w *workload.Workload, machines int) (*layout.Model, 
 	t.Helper()
 	c := newCluster(w, machines, 1)
 	c.Controls.Frozen = true
+	c.Rate /= 10 // so that the first layout carries it, and every call is seen
 	return serve(t, c, 10*time.Second).Planner.Instance()
 }
 

@@ -2,14 +2,16 @@ package search
 
 import (
 	"math/rand/v2"
+	"slices"
 
 	"github.com/placewell/placewell/internal/planner/layout"
 )
 
 // Effort grows with the program up to a cap, which keeps a search under a second.
 const (
-	effortForModule = 3
-	maxEffort       = 110
+	effortForModule      = 3
+	minEffort, maxEffort = 60, 110
+	smallProgram         = 16
 )
 
 // Goal says what Improve starts from.
@@ -31,7 +33,7 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 	if whole, ok := everywhere(rules); ok {
 		return whole
 	}
-	effort := goal.Effort * min(effortForModule*float64(len(rules.Modules)), maxEffort)
+	effort := goal.Effort * min(max(effortForModule*float64(len(rules.Modules)), minEffort), maxEffort)
 	if len(model.Traffic.Nodes) == 0 {
 		// Without traffic, all that can be gained is a second replica, and a tight
 		// fleet has a better use for its spare memory once traffic comes.
@@ -56,8 +58,16 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 		keep(goal.Earlier)
 	}
 	keep(Anneal(model, best, near, random))
-	for _, heat := range []float64{0.6, 0.2, 0.05} {
-		far := Anneal(model, best, Options{Effort: effort / 4, Heat: heat}, random)
+	// A small program's search settles quickly, but in one of many deep valleys, so
+	// it gets many short runs, some of them hot enough to forget where they began.
+	heats := []float64{0.6, 0.2, 0.05}
+	if len(rules.Modules) <= smallProgram {
+		heats = slices.Repeat([]float64{20, 4, 1, 0.2}, 6)
+	}
+	for _, heat := range heats {
+		share := effort / float64(len(heats))
+		far := Anneal(model, best, Options{Effort: share * 3 / 4, Heat: heat}, random)
+		near.Effort = share / 5
 		keep(Anneal(model, far, near, random))
 	}
 	return best

@@ -1,9 +1,6 @@
 package search
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/placewell/placewell/internal/planner/layout"
 )
 
@@ -23,7 +20,9 @@ func (a *annealer) mutate() bool {
 	case roll < 50 && len(a.remotes) > 0:
 		// Every caller gains if the callee's side grows, or gets a kind to itself.
 		return a.found(a.bundleOf(a.pickRemote().to), -1)
-	case roll < 62:
+	case roll < 55:
+		return a.exchange(k, a.random.IntN(len(a.draft)))
+	case roll < 64:
 		return a.pull(k, a.anyBundle(a.random.IntN(len(a.rules.Modules))))
 	case roll < 76:
 		bundle := a.bundleIn(k, layout.Set{})
@@ -47,71 +46,31 @@ func (a *annealer) mutate() bool {
 	return true
 }
 
-func (a *annealer) pickRemote() remote {
-	at := a.random.Float64() * a.remotes[len(a.remotes)-1].upTo
-	i, _ := slices.BinarySearchFunc(a.remotes, at, func(r remote, at float64) int { return cmp.Compare(r.upTo, at) })
-	return a.remotes[i]
-}
-
-// bundleOf returns a node's module with all, or some kind's part, of those below.
-func (a *annealer) bundleOf(node int) layout.Set {
-	m := a.model.Traffic.Nodes[node].Module
-	switch a.random.IntN(6) {
-	case 0:
-		return layout.SetOf(m)
-	case 1, 2:
-		return a.below[node]
+// exchange swaps a few modules of kind k for a few of kind j, or if those are the
+// same kind, for any. It gets past full machines, on which no module can go first.
+func (a *annealer) exchange(k, j int) bool {
+	mine, theirs := a.draft[k].Modules, a.draft[j].Modules
+	if j == k && !a.Disjoint {
+		theirs = a.rules.Everything()
 	}
-	first := a.random.IntN(len(a.current))
-	for i := range a.current {
-		if kind := &a.current[(first+i)%len(a.current)]; kind.Modules.Has(m) {
-			return a.below[node].And(kind.Modules)
+	var out, in layout.Set
+	for range 1 + a.random.IntN(3) {
+		if choices := theirs.Minus(mine); !choices.Empty() {
+			in.Add(a.pick(choices))
 		}
 	}
-	return a.below[node]
-}
-
-func (a *annealer) anyBundle(m int) layout.Set {
-	if nodes := a.nodesOf[m]; len(nodes) > 0 {
-		return a.bundleOf(nodes[a.random.IntN(len(nodes))])
-	}
-	return layout.SetOf(m)
-}
-
-// bundleIn picks a bundle among kind k's modules, other than those in keep.
-func (a *annealer) bundleIn(k int, keep layout.Set) layout.Set {
-	choices := a.draft[k].Modules.Minus(keep)
-	if choices.Empty() {
-		return choices
-	}
-	bundle := a.anyBundle(a.pick(choices)).And(choices)
-	if a.random.IntN(2) == 0 {
-		// Hubs below the bundle are often still wanted by what stays.
-		var wanted layout.Set
-		for m := range a.draft[k].Modules.Minus(bundle).All() {
-			for _, node := range a.nodesOf[m] {
-				for _, edge := range a.model.Traffic.Nodes[node].Edges {
-					wanted.Add(a.model.Traffic.Nodes[edge.To].Module)
-				}
-			}
-		}
-		a.work += 100
-		if rest := bundle.Minus(wanted); !rest.Empty() {
-			head := a.pick(bundle)
-			return rest.Or(layout.SetOf(head))
+	for range 1 + a.random.IntN(3) {
+		if !mine.Empty() {
+			out.Add(a.pick(mine))
 		}
 	}
-	return bundle
-}
-
-func (a *annealer) pick(modules layout.Set) int {
-	skip := a.random.IntN(modules.Len())
-	for m := range modules.All() {
-		if skip--; skip < 0 {
-			return m
-		}
+	a.remove(k, out)
+	if j != k {
+		a.remove(j, in)
+		a.add(j, out)
 	}
-	panic("search: a set has fewer members than its length")
+	a.add(k, in)
+	return a.fits(k, layout.Set{}) && a.fits(j, layout.Set{})
 }
 
 // idle returns the modules that get no work in kind k and that it need not hold.
