@@ -66,6 +66,8 @@ type Machine struct {
 	Gateway string `json:"gateway"`
 	Zone    string `json:"zone,omitempty"`
 	State   string `json:"state"`
+	// Platform is the GOOS/GOARCH of the binaries that it can run.
+	Platform string `json:"platform,omitempty"`
 	// CPU is the share of its cores in use.
 	CPU       float64   `json:"cpu"`
 	Problem   string    `json:"problem,omitempty"`

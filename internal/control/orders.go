@@ -23,6 +23,9 @@ const (
 // Orders is all that the manager wants of one node. Parts behind pointers are
 // shared and immutable, so that Since can leave out those that have not changed.
 type Orders struct {
+	// Stranded tells a node that is leaving that no other machine can take its
+	// modules, so that it need not wait for them to be moved.
+	Stranded bool
 	// Sequence rises with each change, within one connection.
 	Sequence uint64
 	// Versions has at most two entries. The node stops every other version.

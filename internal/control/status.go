@@ -12,6 +12,8 @@ type Machine struct {
 	Zone    string
 	Labels  []string
 	Cores   float64
+	// Platform is the GOOS/GOARCH of the binaries that it can run.
+	Platform string
 	// ModuleMemory is the live heap, in bytes, that one version may hold here.
 	ModuleMemory int64
 }
