@@ -176,7 +176,9 @@ func (c *cluster) startOne(m *member) {
 // stop shuts a member down cleanly.
 func (c *cluster) stop(m *member) {
 	if m.Group != nil {
-		must(c, m.Close())
+		if err := m.Close(); !m.full.Load() || !errors.Is(err, syscall.ENOSPC) {
+			must(c, err)
+		}
 		m.server.Close()
 		m.listener.Close()
 		m.Group, m.listener = nil, nil

@@ -77,15 +77,35 @@ func (g *Group) apply(a *consensus.Apply) error {
 	return nil
 }
 
+func (g *Group) runPreparer() error {
+	for {
+		select {
+		case <-g.ctx.Done():
+			return nil
+		case <-g.log.WantsSpare():
+			if g.nearlyFull() {
+				continue
+			}
+			if err := g.log.Prepare(); err != nil {
+				return fmt.Errorf("preparing a log file: %w", err)
+			}
+		}
+	}
+}
+
+func (g *Group) nearlyFull() bool {
+	usage, err := g.fs.GetDiskUsage(g.config.Dir)
+	return g.fs.Waiting() || err == nil && usage.AvailBytes < min(spaceReserve, usage.TotalBytes/10)
+}
+
 // runHousekeeping watches free space, tells the operator of changes, and trims
 // the log once the state no longer needs it.
-func (g *Group) runHousekeeping() error {
+func (g *Group) runHousekeeping() (err error) {
 	var reported Status
 	var flushed <-chan struct{}
 	var flushedIndex uint64
 	for pause(g.ctx, housekeeping) {
-		usage, err := g.fs.GetDiskUsage(g.config.Dir)
-		full := g.fs.Waiting() || err == nil && usage.AvailBytes < min(spaceReserve, usage.TotalBytes/10)
+		full := g.nearlyFull()
 		_ = g.with(func(c *consensus.Core) { c.SetFull(full) })
 
 		s, _ := g.Status()

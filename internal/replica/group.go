@@ -22,9 +22,10 @@ import (
 )
 
 const (
-	defaultPipeline = 2
+	defaultPipeline = 8
 	// A leader keeps up to this many times LogBytes for a member that is catching up.
 	catchUpLogFactor = 32
+	releaseLimit     = 10 * time.Second
 	handOverLimit    = 2 * time.Second
 )
 
@@ -89,7 +90,7 @@ func Open(config Config, machine Machine) (*Group, error) {
 	g.core = g.newCore(stored)
 	g.pace = newPacer(cmp.Or(config.roundEvery, defaultRoundEvery), g.resume)
 	_ = g.with(func(*consensus.Core) {
-		for _, run := range []func() error{g.runLog, g.runApplier, g.runTicker, g.runHousekeeping} {
+		for _, run := range []func() error{g.runLog, g.runApplier, g.runTicker, g.runHousekeeping, g.runPreparer} {
 			g.users.Go(func() { g.stop(run()) })
 		}
 	})
@@ -256,7 +257,13 @@ func (g *Group) shutDown() error {
 	g.mu.Lock()
 	g.stop(errClosed)
 	g.mu.Unlock()
-	g.users.Wait()
+	released := make(chan struct{})
+	go func() { g.users.Wait(); close(released) }()
+	select {
+	case <-released:
+	case <-time.After(releaseLimit):
+		return errors.New("the replica has stopped, but its files stay open: the disk is stalled or full")
+	}
 	if err := context.Cause(g.ctx); !errors.Is(err, errClosed) {
 		return errors.Join(err, g.closeFiles())
 	}

@@ -231,9 +231,26 @@ func TestLogIsBounded(t *testing.T) {
 	c.await("the log to be trimmed", func() bool {
 		files, err := c.members[0].disk.List("/replica/log")
 		must(t, err)
-		return len(files) <= 9
+		return len(files) <= 11 // five segments, their spares, and one being written
 	})
 	c.crash(c.members...)
 	c.start(c.members...)
 	c.expect(5000)
+}
+
+func TestCloseWhileWaitingForSpace(t *testing.T) {
+	t.Parallel()
+	c := newGroup(t, 1, nil)
+	c.write(0, 10)
+	m := c.members[0]
+	m.full.Store(true)
+	p, err := m.Submit(Proposal{Command: command(0)})
+	must(t, err)
+	c.stop(m)
+	if _, err := p.Wait(c.ctx); !errors.Is(err, outcome.ErrUnknown) {
+		t.Errorf("a write that found no space gave %v", err)
+	}
+	m.full.Store(false)
+	c.start(m)
+	c.expect(10)
 }

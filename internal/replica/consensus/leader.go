@@ -22,7 +22,10 @@ func (c *Core) tickLeader() {
 		}
 		c.stepLocal(pb.MsgBeat)
 	}
-	support := 1
+	support := 0
+	if c.standing.trusted {
+		support++
+	}
 	for seat, p := range c.others() {
 		if c.present(seat, quorumTicks) && c.vouchedFor(seat, p) && !p.is(isLeaderless) {
 			support++

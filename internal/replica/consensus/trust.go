@@ -103,8 +103,7 @@ func (c *Core) trust() {
 // ballot that included the former holder would pass for one of everybody.
 func (c *Core) trustIfElected() {
 	p := &c.election.pledge
-	settled := !slices.ContainsFunc(c.moves, func(e *pb.Entry) bool { return len(e.Data) > 1 && uint64(e.Data[1]) == c.seat })
-	if p.confirmed && settled && c.last.Term == p.term && c.hard.Term == p.term && c.lead == p.seat {
+	if p.confirmed && !c.moving(c.seat) && c.last.Term == p.term && c.hard.Term == p.term && c.lead == p.seat {
 		p.confirmed = false
 		c.trust()
 		if c.standing.admittedAt == 0 {
@@ -117,5 +116,10 @@ func (c *Core) trustIfElected() {
 func (c *Core) vouchedFor(seat uint64, p *peer) bool {
 	b := &c.election.ballot
 	return p.is(isTrusted) || c.roster.Admitted[seat-1] == p.incarnation ||
-		b.term == c.hard.Term && b.voted[seat] == p.incarnation
+		b.term == c.hard.Term && b.voted[seat] == p.incarnation && !c.moving(seat)
+}
+
+// moving reports whether the log has a move of seat that is not known to be committed.
+func (c *Core) moving(seat uint64) bool {
+	return slices.ContainsFunc(c.moves, func(e *pb.Entry) bool { return len(e.Data) > 1 && uint64(e.Data[1]) == seat })
 }

@@ -20,6 +20,7 @@ func BenchmarkAppend(b *testing.B) {
 				must(b, err)
 				defer log.Close()
 				for reuse && !log.Long() {
+					must(b, log.Prepare())
 					must(b, log.Append(Record{Entries: entries(1, 1, 1, 16<<20)}))
 				}
 				for b.Loop() {

@@ -1,5 +1,5 @@
 // Package wal keeps a replica's Raft log in numbered files. An append is one
-// write and one fdatasync. Files are reused, because a sync that does not grow
+// write and one fdatasync. Files are written ahead or reused, because a sync that does not grow
 // its file need not wait for the file system's journal.
 package wal
 
@@ -25,7 +25,7 @@ const (
 	category  = vfs.WriteCategoryUnspecified
 )
 
-// Log is an open log. Trim and Long may run beside Append.
+// Log is an open log. Its methods for trimming and spares may run beside Append.
 type Log struct {
 	fs          vfs.FS
 	dir         string
@@ -36,18 +36,25 @@ type Log struct {
 	length int64
 	hard   consensus.Hard
 	buf    []byte
+	grows  bool // the last segment was not a spare
+
+	wantsSpare chan struct{}
+	prepared   int
 
 	mu       sync.Mutex
 	segments []segment
 	spares   []string
 }
 
-type segment struct{ number, lastIndex uint64 }
+type segment struct {
+	number, lastIndex uint64
+	whole             bool // its file has the full size, so it is worth reusing
+}
 
 // Open reads the log in dir, which must exist, and returns all that it holds as
 // one record. A record that a crash tore is dropped.
 func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, Record, error) {
-	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize}
+	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize, wantsSpare: make(chan struct{}, 1)}
 	numbers, err := l.list()
 	if err != nil {
 		return nil, Record{}, err
@@ -110,7 +117,14 @@ func (l *Log) read(number uint64, first bool) ([]Record, error) {
 
 // Append makes r durable. After an error the log must be closed.
 func (l *Log) Append(r Record) error {
-	if l.length >= l.segmentSize {
+	spare := l.hasSpare()
+	if !spare && l.length >= l.segmentSize/256 {
+		select {
+		case l.wantsSpare <- struct{}{}:
+		default:
+		}
+	}
+	if l.length >= l.segmentSize || l.grows && spare {
 		if err := l.roll(); err != nil {
 			return err
 		}
@@ -151,6 +165,7 @@ func (l *Log) roll() error {
 	}
 	name := l.fs.PathJoin(l.dir, "next")
 	l.mu.Lock()
+	l.grows = len(l.spares) == 0
 	if n := len(l.spares); n > 0 {
 		name, l.spares = l.spares[n-1], l.spares[:n-1]
 	}
@@ -172,45 +187,8 @@ func (l *Log) roll() error {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.segments = append(l.segments, segment{number: l.number})
+	l.segments = append(l.segments, segment{number: l.number, whole: !l.grows})
 	return nil
-}
-
-// Long reports whether it is time to make the state durable and call Trim.
-func (l *Log) Long() bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return len(l.segments) > trimAbove
-}
-
-// Trim drops old segments that hold no entry after index, through which the
-// state must be durable. Only one may run at a time.
-func (l *Log) Trim(index uint64) error {
-	for {
-		l.mu.Lock()
-		oldest, left, spares := l.segments[0], len(l.segments), len(l.spares)
-		l.mu.Unlock()
-		if left <= keep || oldest.lastIndex > index {
-			return nil
-		}
-		name, spare := l.path(oldest.number), ""
-		var err error
-		if spares < maxSpares {
-			// The old name must be gone for good before the file is written again.
-			spare = name + ".spare"
-			err = errors.Join(l.fs.Rename(name, spare), SyncDir(l.fs, l.dir))
-		} else {
-			err = l.fs.Remove(name)
-		}
-		if err != nil {
-			return err
-		}
-		l.mu.Lock()
-		if l.segments = l.segments[1:]; spare != "" {
-			l.spares = append(l.spares, spare)
-		}
-		l.mu.Unlock()
-	}
 }
 
 // Close closes the log.

@@ -83,6 +83,8 @@ func TestPowerCuts(t *testing.T) {
 					if done = attempted; log.Long() {
 						trimmed = first - 1
 						err = log.Trim(trimmed)
+					} else if random.IntN(4) == 0 {
+						err = log.Prepare()
 					}
 				}
 			}

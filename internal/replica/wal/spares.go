@@ -1,0 +1,81 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Long reports whether it is time to make the state durable and call Trim.
+func (l *Log) Long() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.segments) > trimAbove
+}
+
+// Trim drops old segments that hold no entry after index, through which the
+// state must be durable. Only one may run at a time.
+func (l *Log) Trim(index uint64) error {
+	for {
+		l.mu.Lock()
+		oldest, left, spares := l.segments[0], len(l.segments), len(l.spares)
+		l.mu.Unlock()
+		if left <= keep || oldest.lastIndex > index {
+			return nil
+		}
+		name, spare := l.path(oldest.number), ""
+		var err error
+		if spares < maxSpares && oldest.whole {
+			// The old name must be gone for good before the file is written again.
+			spare = name + ".spare"
+			err = errors.Join(l.fs.Rename(name, spare), SyncDir(l.fs, l.dir))
+		} else {
+			err = l.fs.Remove(name)
+		}
+		if err != nil {
+			return err
+		}
+		l.mu.Lock()
+		if l.segments = l.segments[1:]; spare != "" {
+			l.spares = append(l.spares, spare)
+		}
+		l.mu.Unlock()
+	}
+}
+
+// WantsSpare receives when it is time to call Prepare. A log that is hardly
+// written never asks.
+func (l *Log) WantsSpare() <-chan struct{} { return l.wantsSpare }
+
+// Prepare writes a file of zeros for the next segment, unless there is one to
+// reuse. Only one may run at a time.
+func (l *Log) Prepare() error {
+	if l.hasSpare() {
+		return nil
+	}
+	l.prepared++
+	name := l.fs.PathJoin(l.dir, fmt.Sprintf("zeros%d.spare", l.prepared))
+	file, err := l.fs.Create(name, category)
+	if err != nil {
+		return err
+	}
+	// Small syncs let the log's own in between.
+	zeros := make([]byte, min(l.segmentSize, 512<<10))
+	for size := int64(0); size < l.segmentSize && err == nil; size += int64(len(zeros)) {
+		if _, err = file.Write(zeros); err == nil {
+			err = file.SyncData()
+		}
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.spares = append(l.spares, name)
+	return nil
+}
+
+func (l *Log) hasSpare() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.spares) > 0
+}
