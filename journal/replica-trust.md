@@ -1,0 +1,62 @@
+# Replicas that come back with an empty or old disk
+
+**Problem.** Raft assumes that a member never forgets. One that does can elect a lagging member, and acknowledged writes
+are gone. The rule was given: every start is suspect, until a majority admits it without it, or all members elect in two
+rounds. The question was how to get that from etcd's Raft without a fork, and how to know that it holds.
+
+## Fitting it to the library
+
+These came from reading the library's source. Only the last of each list was built.
+
+- **Not counting a suspect.** Dropping its acknowledgements stops the flow of entries to it. Making it a learner shrinks the
+  quorum: five members with two suspects would commit on two. So its seat stays a voter that is never heard, and the
+  leader alone adds a learner with another id. A new learner for each incarnation also avoids the library's belief that a
+  follower's log never shrinks.
+- **Timers.** The election timeout uses a random source that cannot be seeded. We never tick the library, and step its
+  heartbeat and quorum messages ourselves.
+- **Replacing a member.** With Raft's membership changes, "all members" depends on which configuration an old disk holds.
+  Seats are fixed instead, and a log entry moves a seat to another address. The price is that a group cannot change size.
+- **Bootstrap and restore.** The first state is put on one member. The others are empty, so the ordinary ballot and
+  snapshot do the rest, and there is no second path to get wrong.
+
+One rule is ours: when most disks are empty, a ballot waits for the operator, because commits may be gone and the group can
+see that.
+
+## What the simulation found
+
+The first version passed its tests on real sockets, and its first 4,000 seeds. That meant little: with trust given at the
+leader's commit index, a known flaw, a run first failed at seed 12,506. We added one compound fault (freeze the leader until
+the others move on, then leave it alone with a member that forgot). The flaw then showed within 100 seeds, and so did
+bugs of our own within 16,000.
+
+| found after about | bug | fix |
+| --- | --- | --- |
+| 3,000 seeds | **Wrong entries applied.** A leader stepped down in the tick of a heartbeat. Its learners were dropped first, so the heartbeat went out with what a former incarnation had acknowledged, and the follower committed its old log up to there | A deposed leader sends nothing, and a suspect accepts only what was made for its learner |
+| 1,000 seeds | No leader. A member that had not heard of a move ignored the new holder, whose log was the best | Hellos from strangers are answered |
+| 135,000 seeds | **Commits lost.** After a ballot, a new holder helped to commit its own move. One wipe later, the former holder and a lagging member were "everybody" | The new holder stays suspect until the others commit the move, even if it leads |
+| 310,000 seeds | No leader. A member ignored a pre-vote for a term that it may not vote in, so the candidate never learned to go higher | It answers with its term |
+
+The last two were beyond the reach of the seeds in CI, and the first of them now has a scripted test. One more failure was the
+simulated operator's, who named too many dead to a member with an old list. The real command would have failed the same way.
+
+The fix of the third bug made a fifth, which first showed at seed 751,456 and then five times in 140,000: the leader counted
+the new holder as support, so it stayed in office with no quorum when another member restarted. It now steps down.
+
+## Showing that each rule is needed
+
+| rule switched off | caught |
+| --- | --- |
+| trusted from the start | by random runs, within 100 seeds |
+| trusted on reaching the leader's commit index | by random runs, within 100 seeds |
+| one round in a ballot | by a scripted schedule, in 20 of 20 seeds |
+
+We did not try random runs on the last. With one disk missing at a time, the schedule that we found needs five members, a
+candidate misled by old hellos, and eight wipes in the right order.
+
+We also tried to show that the check of a sender's address is needed, and the search ran for 33 s without a loss. A candidate
+asks only the addresses in its own log, so that check guards against little more than late replies. It stays, unproven.
+
+## Not covered
+
+The simulation runs the core, not the files or sockets. The log and the snapshot's installation have power-cut tests of
+their own on a simulated file system. A full disk is tested by injected errors, not on a real file system.
