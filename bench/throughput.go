@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/placewell/placewell/bench/drive"
+	"github.com/placewell/placewell/bench/system"
+	"github.com/placewell/placewell/internal/trial/workload"
+)
+
+// rolloutShare is the part of the best rate under which a rollout is measured.
+const rolloutShare = 0.7
+
+// workload reads the file afresh. With state, its only event is one rollout.
+func (b *bench) workload(state bool) (*workload.Workload, error) {
+	w, err := workload.Load(b.Workload)
+	if err != nil {
+		return nil, err
+	}
+	w.ScaleMemory(b.MemoryScale)
+	if w.Events = []workload.Event{{Do: workload.Rollout, Schema: workload.Same}}; !state {
+		w.DropState()
+		w.Events = nil
+	}
+	return w, nil
+}
+
+// with runs a system for as long as use takes.
+func (b *bench) with(ctx context.Context, w *workload.Workload, start system.Starter, use func(*system.System, *drive.Driver) error) error {
+	s, err := b.host.Start(ctx, w, start)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	d, err := drive.New(s, os.Stderr)
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	return use(s, d)
+}
+
+// throughput finds a system's best rate and, with state, goes on to a rollout.
+func (b *bench) throughput(ctx context.Context, name string) error {
+	w, err := b.workload(name == "state")
+	if err != nil {
+		return err
+	}
+	start := map[string]system.Starter{
+		"placewell": system.Placewell(b.Machines), "state": system.Placewell(b.Machines),
+		"weaver": system.Weaver(false), "weaver-direct": system.Weaver(true), "grpc": system.GRPC, "monolith": system.Monolith,
+	}[name]
+	return b.with(ctx, w, start, func(s *system.System, d *drive.Driver) error {
+		best, err := b.best(ctx, s, d)
+		if err != nil {
+			return err
+		}
+		if best.Rate == 0 {
+			return errors.New("no rate kept the limits")
+		}
+		if b.results.Systems[name] = (served{best, layout(ctx, s)}); name != "state" {
+			return nil
+		}
+		rate := b.Rate
+		if rate == 0 {
+			rate = rolloutShare * float64(best.Rate)
+		}
+		b.results.Rollout, err = d.Rollout(ctx, rate)
+		return err
+	})
+}
+
+func (b *bench) best(ctx context.Context, s *system.System, d *drive.Driver) (drive.Point, error) {
+	search := drive.Search{Cores: b.Cores, WarmUp: b.warmUp, Seconds: b.Seconds, Fixed: b.Rate}
+	if s.Operator == nil {
+		search.WarmUp /= 5
+	}
+	return d.Best(ctx, search)
+}
+
+func layout(ctx context.Context, s *system.System) string {
+	if s.Operator == nil {
+		return s.Layout
+	}
+	status, err := s.Operator.Status(ctx)
+	if err != nil {
+		return err.Error()
+	}
+	var requests, calls, hops float64
+	for _, r := range status.Routes {
+		requests, calls, hops = requests+float64(r.Requests), calls+float64(r.RemoteCalls), hops+float64(r.GatewayHops)
+	}
+	return fmt.Sprintf("%d groups, %.2f remote calls and %.2f gateway hops a request", len(status.Shapes), calls/requests, hops/requests)
+}
