@@ -30,6 +30,8 @@ a request arrives during it, so at 100 requests/s a gateway the millisecond figu
 the machine that is cut off; in a shorter repeat of the partition alone, 108 of the 126 attempts that ended failed or
 unknown had entered at its own gateway.
 
+A later change to the simulation drew other random numbers; the scheduled cut then gave 5.0 to 11.2 ms and 5.2 to 7.8 ms.
+
 The barrier patch is good enough to measure and no more: under the fault simulation it misses the progress check (seed 32).
 
 **What it costs.** Every deploy waits 1.22 leases, where the barrier waits for one renewal. A hybrid was considered and

@@ -26,17 +26,19 @@ type node struct {
 	reached time.Duration
 	// edges has the gateway admit a request at each end of each window.
 	edges [3]alarm
+	// quiet makes its requests end at once, except at an edge, so that it is mostly idle.
+	quiet bool
 	// admitted holds the span of true time in which it admitted to each version.
 	admitted map[control.Version]*span
 }
 
 func (w *world) newNode() *node {
-	n := &node{host: w.newHost(), id: w.Uint64() | 1, admitted: map[control.Version]*span{}}
+	n := &node{host: w.newHost(), id: w.Uint64() | 1, quiet: w.chance(0.3), admitted: map[control.Version]*span{}}
 	n.holder = lease.NewHolder(n.id)
 	w.after(w.upTo(w.log.state.Lease/4), n.runs(func() {
 		n.ask()
 		n.every(w.log.state.Lease/4, func() {
-			n.admit()
+			n.admit(false)
 			n.tell()
 		})
 	}))
@@ -56,24 +58,27 @@ func (n *node) ask() {
 }
 
 func (n *node) take(grant lease.Grant) {
-	n.admit()
+	n.admit(false)
 	n.holder.Take(n.clock(), grant)
 	n.due.reset(n.host, n.holder.Due(), n.ask)
-	n.admit()
+	n.admit(false)
 	n.judgeLease(n)
 	rights := n.holder.Rights()
 	for i, edge := range []clock.Time{rights.Older.Until - 2, rights.Newer.From, rights.Newer.Until - 2} {
 		if edge > n.clock() {
 			n.edges[i].reset(n.host, edge, func() {
-				n.admit()
+				n.admit(true)
 				n.tell()
 			})
 		}
 	}
+	if rights.Newer.From > n.clock() {
+		n.tell()
+	}
 }
 
 // admit offers the gateway a request, which lasts up to its version's timeout.
-func (n *node) admit() {
+func (n *node) admit(atEdge bool) {
 	version, _, ok := n.holder.Rights().Admit(n.clock())
 	if !ok && len(n.admitted) > 0 {
 		n.judge.refused++
@@ -83,7 +88,9 @@ func (n *node) admit() {
 	}
 	n.judgeAdmission(n, version)
 	lasts := n.judge.timeouts[version]
-	if n.chance(0.7) {
+	if n.quiet && !atEdge {
+		lasts = 0
+	} else if n.chance(0.7) {
 		lasts = n.upTo(lasts / 10)
 	}
 	ends := n.now + n.until(n.clock().Add(lasts)-1)

@@ -168,7 +168,9 @@ func run(seed uint64, trace func(string, ...any)) *world {
 	w.runFor(4*length, nil)
 	ahead := len(w.log.wanted) + len(w.log.state.Rollouts)
 	w.runFor(time.Duration(ahead)*6*length, func() bool { return len(w.log.wanted) == 0 && w.log.state.Active().Phase == 0 })
-	w.runFor(6*length, w.deploy(false))
+	if w.runFor(6*length, w.deploy(false)); w.failure != nil {
+		return w
+	}
 	last := w.log.state.Rollouts[len(w.log.state.Rollouts)-1]
 	w.require(last.Phase == rollout.Done && len(w.log.wanted) == 0, "progress: the last rollout is %v", last.Phase)
 	for i, n := range w.nodes {
