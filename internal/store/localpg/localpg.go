@@ -57,7 +57,7 @@ func New(settings ...string) (*Server, error) {
 		if err := s.run("initdb", "--username=placewell", "--auth=password", "--pwfile="+secret, "--no-sync", "--no-locale"); err != nil {
 			return err
 		}
-		return s.configure(append(settings, "unix_socket_directories = ''")...)
+		return s.configure(append([]string{"unix_socket_directories = ''"}, settings...)...)
 	})
 }
 
