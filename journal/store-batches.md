@@ -1,0 +1,50 @@
+# Where a store's writes are decided
+
+## The problem
+
+Two engines must give the same answers, and the embedded one has 4 cores for three replicas at 50,000 writes a second:
+27 µs for each write on each replica. A conditional write needs a read first, and the profiles later put a Pebble lookup
+at 5 to 7 µs. If every replica applies the command, every replica pays that.
+
+## The choice
+
+The serving server decides each batch once (`internal/store/shard`), and the engine keeps only the changed rows. A
+command names the state it was computed from by a random stamp and is ignored in any other. The same code then runs over
+PostgreSQL, where a lock takes the stamp's place. I did not build the usual replicated state machine, so there is no
+direct comparison. In the first profile the leader took 65 s of CPU and each follower 12.7 s; the leader's lookups
+were 14 s, more than all of a follower's work.
+
+All runs here used `internal/store/storeload` on a 32-core machine that other jobs kept at a load of 25 to 120. CPU for
+each operation is usable. Latencies are mostly the machine's.
+
+## What went wrong
+
+- **Proposals out of order.** At first each batch was proposed from its own goroutine. I thought a swap would be rare,
+  and harmless because of the stamp. It was harmless, and happened 7,700 times in a 205 s trial at 300 requests a second,
+  each a resend on a booking's path. Proposals now enter the log in call order.
+- **Collapse under overload.** When the shard fell behind, its queue refused, each client treated that as a lost server,
+  and tens of thousands of operations retried every 100 ms. 50,000 writes/s offered became 15,000 done. Now a client has
+  512 operations under way for each shard and the rest wait where they are. When it next fell behind, starved of
+  cores, it went on at about 40,000.
+- **A tiny heap.** Pebble's caches are outside Go's heap, so the collector ran all the time and shrank the handlers'
+  stacks, which then grew again (`runtime.newstack` was 4.7% of the leader). The server now holds 64 MiB of ballast.
+- **A database that looked used.** A server's first tick wrote a row, and `shard add` refuses a database with rows. The
+  tests passed for as long as they added the shard within 250 ms.
+
+## How many batches
+
+A batch costs far more than a write. 5,000 writes/s from 64 clients, one run of 8 s each:
+
+| batches under way | least interval | µs of CPU a write, all replicas | p50 ms |
+| --- | --- | --- | --- |
+| 2 | none | 344 | 2.3 |
+| 1 | none | 294 | 2.4 |
+| 2 | 1 ms | 275 | 2.7 |
+| 1 | 1 ms | 257 | 3.0 |
+
+I kept two and 1 ms, applied only after a batch of several requests so that a lone client never waits. One batch at a
+time is cheaper on loopback, but across a network it makes each of a booking's writes wait out half of another's commit.
+That part is reasoning, not measurement. The other rows are the constants `depth` and `pace`.
+
+The leader also remembers the rows that it has just read or written, since an answer rereads its claim and every batch
+rereads the head. At 50,000 writes/s offered that gave 36.9 µs a write against 43.3 without, one overloaded run each.
