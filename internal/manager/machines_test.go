@@ -64,6 +64,20 @@ func TestOperatorControls(t *testing.T) {
 	c.servedThroughout()
 }
 
+func TestLeavingMachinesAreEmptiedWhileAnotherRemains(t *testing.T) {
+	c := startCluster(t, 1, 2, lease.DefaultLength)
+	c.deploy("b1", build(3, ""))
+	first, last := c.puppets[0], c.puppets[1]
+	first.with(func() { first.leaving = true })
+	c.eventually("n0 is empty", func() bool { return c.machine("n0").State == admin.MachineDrained })
+	first.with(func() { c.equal(first.orders.Stranded, false) })
+	last.with(func() { last.leaving = true })
+	c.eventually("n1 is told that it has nowhere to send its work", func() (stranded bool) {
+		last.with(func() { stranded = last.orders.Stranded })
+		return stranded
+	})
+}
+
 func (c *cluster) startShard() []string {
 	address, dialer := c.freeAddress(), c.dialer(pki.Store)
 	config := store.Config{

@@ -47,8 +47,11 @@ func (d *dispatcher) pass() time.Duration {
 	d.mu.Lock()
 	chores := d.chores
 	d.mu.Unlock()
+	drained := d.controls.Load().Drained
+	refuge := slices.ContainsFunc(snapshot.Nodes, func(n fleet.Node) bool { return n.Up && !emptying(n, drained) })
 	for _, n := range snapshot.Nodes {
 		orders := common
+		orders.Stranded = n.Leaving && !refuge
 		for _, v := range versions {
 			orders.Versions = append(orders.Versions, v.orders(n.Machine.Name, chores))
 		}

@@ -180,13 +180,18 @@ func placeable(release *control.Release, snapshot fleet.Snapshot, drained []stri
 	machines := make([]planner.Machine, 0, len(snapshot.Nodes))
 	for _, n := range snapshot.Nodes {
 		if status := n.Find(release.Version); n.Up && status.Problem == "" && plausible(release, status) {
-			_, draining := slices.BinarySearch(drained, n.Machine.Name)
 			machines = append(machines, planner.Machine{
-				Machine: n.Machine, Processes: status.Processes, Draining: draining || n.Leaving,
+				Machine: n.Machine, Processes: status.Processes, Draining: emptying(n, drained),
 			})
 		}
 	}
 	return machines
+}
+
+// emptying reports whether a machine is to run no modules. Drained is in order.
+func emptying(n fleet.Node, drained []string) bool {
+	_, found := slices.BinarySearch(drained, n.Machine.Name)
+	return found || n.Leaving
 }
 
 // plausible reports whether a status, which the user's code helped to write,

@@ -38,6 +38,7 @@ type puppet struct {
 	// busy keeps a request in flight to every version, and deaf stops it answering.
 	busy, deaf bool
 	silent     []string
+	leaving    bool
 	// slack is the least time that a lease had left when it was renewed.
 	slack time.Duration
 	// blind counts the orders that left a module of an admitted version with no peer.
@@ -172,7 +173,7 @@ func reachesAll(v control.VersionOrders) bool {
 func (p *puppet) status() control.Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	status := control.Status{Machine: p.machine, Oldest: p.oldest, Silent: p.silent}
+	status := control.Status{Machine: p.machine, Oldest: p.oldest, Silent: p.silent, Leaving: p.leaving}
 	for _, v := range p.orders.Versions {
 		// A binary needs a source, and a puppet that has run a version keeps it.
 		has := len(v.Sources) > 0 || v.Stage != control.Starting

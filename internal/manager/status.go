@@ -66,7 +66,10 @@ func (r *reign) replicas() []admin.Replica {
 }
 
 func describeMachine(n fleet.Node, programs map[control.Version]*control.Program) admin.Machine {
-	m := admin.Machine{Name: n.Machine.Name, Address: n.Machine.Address, Gateway: n.Machine.Gateway, Zone: n.Machine.Zone}
+	m := admin.Machine{
+		Name: n.Machine.Name, Address: n.Machine.Address, Gateway: n.Machine.Gateway,
+		Zone: n.Machine.Zone, Platform: n.Machine.Platform,
+	}
 	if !n.Up {
 		return m
 	}
@@ -95,8 +98,8 @@ func (r *reign) machineState(n fleet.Node, described admin.Machine, drained []st
 		}
 		return admin.MachineExpired
 	}
-	switch _, draining := slices.BinarySearch(drained, n.Machine.Name); {
-	case !draining && !n.Leaving:
+	switch {
+	case !emptying(n, drained):
 		return admin.MachineUp
 	case slices.ContainsFunc(described.Processes, func(p admin.Process) bool { return len(p.Modules) > 0 }):
 		return admin.MachineDraining

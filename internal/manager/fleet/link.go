@@ -204,8 +204,8 @@ func (l *Link) signal() {
 }
 
 func same(a, b control.Orders) bool {
-	return a.Stores == b.Stores && a.ReportEvery == b.ReportEvery && slices.Equal(a.Managers, b.Managers) &&
-		slices.EqualFunc(a.Versions, b.Versions, sameVersion)
+	return a.Stores == b.Stores && a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded &&
+		slices.Equal(a.Managers, b.Managers) && slices.EqualFunc(a.Versions, b.Versions, sameVersion)
 }
 
 func sameVersion(a, b control.VersionOrders) bool {
