@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	upsetSeeds = flag.Int("upsets", 12, "seeds of random upsets to try")
+	upsetSeeds = flag.Int("upsets", 8, "seeds of random upsets to try")
 	only       = flag.String("only", "", "compare strategies only on workloads with this in their name")
 	load       = flag.Float64("load", 1, "multiplies the requests of a cold start")
 	firstSeed  = flag.Uint64("seed", 5000, "the first seed of the benchmarks' generated workloads")

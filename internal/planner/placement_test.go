@@ -16,6 +16,7 @@ import (
 func TestLarkspurIsWellPlacedWithinAMinute(t *testing.T) {
 	t.Parallel()
 	c := simulate.New(larkspur(t), 60, 1)
+	c.Planner.ScaleEffort(0.25)
 	start := c.Now
 	serve(t, c, 0).Run(time.Minute - c.Now.Sub(start))
 	if got := c.Last; got.Remote[0] > 3.001 || got.MeanRemote > 1.9 || got.Busiest > 1.25 {

@@ -11,6 +11,8 @@ const (
 	evenPrice = 0.02
 	busyPrice = 8
 	shedAbove = 1.14
+	// overshoot is how far one round may raise the peak.
+	overshoot = 0.02
 )
 
 // Balance returns the routing for l that costs least while it keeps every kind
@@ -23,15 +25,26 @@ func (m *Model) Balance(l Layout, rounds int) *Flows {
 	for i, table := range m.Flows.tables() {
 		*mean.tables()[i] = slices.Clone(*table)
 	}
-	var prices []float64
+	var ratios, next []float64
+	prices := make([]float64, len(l))
 	for round := range rounds {
-		prices, _ = m.Busyness(&mean, m.share, prices)
-		for k, ratio := range prices {
+		ratios, _ = m.Busyness(&mean, m.share, ratios)
+		peak := shedAbove
+		for k, ratio := range ratios {
 			prices[k] = evenPrice*ratio + busyPrice*max(0, ratio-shedAbove)
+			peak = max(peak, ratio)
 		}
 		m.solve(prices)
 		m.spread(prices)
+		// A sliver of a large kind's traffic can swamp a small one, so a step is cut
+		// short where it would make a new peak.
 		step := 2 / float64(round+4)
+		next, _ = m.Busyness(&m.Flows, m.share, next)
+		for k := range next {
+			if next[k] > peak+overshoot {
+				step = min(step, (peak+overshoot-ratios[k])/(next[k]-ratios[k]))
+			}
+		}
 		for i, table := range m.Flows.tables() {
 			into := *mean.tables()[i]
 			for j, value := range *table {

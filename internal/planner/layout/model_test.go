@@ -58,3 +58,13 @@ func TestBalanceSpendsCallsToRelieveABusyKind(t *testing.T) {
 		t.Errorf("busyness went from %.2f to %.2f, for %.2f remote calls", cheapest, balanced, flows.Remote[0])
 	}
 }
+
+func TestBalanceDoesNotSwampASmallKind(t *testing.T) {
+	model := NewModel(chain(1000))
+	l := Layout{{Count: 800, Modules: SetOf(0, 1, 2)}, {Count: 199, Modules: SetOf(0)}, {Count: 1, Modules: SetOf(1, 2)}}
+	for rounds := FineRounds - 10; rounds <= FineRounds; rounds++ {
+		if ratios, _ := model.Busyness(model.Balance(l, rounds), model.Shares(), nil); slices.Max(ratios) > 1.3 {
+			t.Errorf("after %d rounds the busyness is %.2f", rounds, ratios)
+		}
+	}
+}
