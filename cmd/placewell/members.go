@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/placewell/placewell/internal/enrol"
 	"github.com/placewell/placewell/internal/manager"
+	"github.com/placewell/placewell/internal/metrics"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/store"
@@ -24,6 +26,7 @@ type member struct {
 	listener net.Listener
 	// address is the one that other members dial.
 	address string
+	metrics *metrics.Registry
 }
 
 // serve makes cmd one that starts a server with the given role and default port.
@@ -33,6 +36,7 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 	dir := flags.String("dir", "", "the `directory` for this server's data (required)")
 	listen := flags.String("listen", ":"+port, "the `address` on which to listen for other members")
 	advertise := flags.String("advertise", "", "the `address` that they should dial (default: --listen, or this host's name)")
+	metricsAddress := flags.String("metrics", "", "serve Prometheus metrics on this `address`, to anyone who can reach it (default: nowhere)")
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		file, err := enrol.Load(*credential, role)
@@ -57,6 +61,19 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 			return err
 		}
 		m.Name = m.address
+		if *metricsAddress != "" {
+			scrapes, err := net.Listen("tcp", *metricsAddress)
+			if err != nil {
+				return fmt.Errorf("--metrics: %w", err)
+			}
+			defer scrapes.Close()
+			m.metrics = new(metrics.Registry)
+			go func() {
+				if err := m.metrics.Serve(scrapes); err != nil {
+					slog.Error("metrics are no longer served", "cause", err)
+				}
+			}()
+		}
 		return run(cmd, m)
 	}
 	return cmd
@@ -106,7 +123,7 @@ func managerCommand() *cobra.Command {
 			return err
 		}
 		return manager.Run(cmd.Context(), manager.Config{
-			Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: m.File.Managers,
+			Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: m.File.Managers, Metrics: m.metrics,
 			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From},
 			Register: func(server *rpc.Server) { enrol.Serve(server, authority) },
 		})
@@ -128,7 +145,7 @@ func storeCommand() *cobra.Command {
 			return err
 		}
 		return store.Run(cmd.Context(), store.Config{
-			Dir: filepath.Join(m.Dir, "shard"), Listener: m.listener, Address: m.address, Replicas: *replicas, Postgres: database,
+			Dir: filepath.Join(m.Dir, "shard"), Listener: m.listener, Address: m.address, Replicas: *replicas, Postgres: database, Metrics: m.metrics,
 			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From},
 		})
 	})

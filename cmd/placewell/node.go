@@ -58,7 +58,7 @@ node has its modules moved elsewhere and finishes its requests before it exits.`
 				return err
 			}
 		}
-		config := node.Config{Members: m.listener, Retention: retention, Logs: logbook.New(os.Stderr)}
+		config := node.Config{Members: m.listener, Retention: retention, Metrics: m.metrics, Logs: logbook.New(os.Stderr)}
 		slog.SetDefault(slog.New(slog.NewTextHandler(config.Logs.Writer(0), nil)))
 		scheme := "http://"
 		if *certificate != "" || *key != "" {

@@ -29,6 +29,7 @@ import (
 // Every port is below the range from which Linux picks source ports.
 const (
 	listenPort  = 7400
+	metricsPort = 7490
 	gatewayPort = 8080
 	// MaxMembers is the size of a cluster's block of addresses.
 	MaxMembers = 4000
@@ -148,12 +149,13 @@ func (c *Cluster) member(role, name string, extra ...string) *Member {
 		Name:    name,
 		IP:      c.block,
 		Address: netip.AddrPortFrom(c.block, listenPort).String(),
+		Metrics: netip.AddrPortFrom(c.block, metricsPort).String(),
 		Dir:     filepath.Join(c.Dir, name),
 		Log:     filepath.Join(c.Dir, "logs", name+".log"),
 		binary:  c.binary,
 	}
 	credential := filepath.Join(c.Dir, role+".json")
-	m.args = append([]string{role, "--credential", credential, "--dir", m.Dir, "--listen", m.Address}, extra...)
+	m.args = append([]string{role, "--credential", credential, "--dir", m.Dir, "--listen", m.Address, "--metrics", m.Metrics}, extra...)
 	return m
 }
 

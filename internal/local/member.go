@@ -20,6 +20,8 @@ type Member struct {
 	IP   netip.Addr
 	// Address is where it listens for other members.
 	Address string
+	// Metrics is where it serves /metrics.
+	Metrics string
 	// Gateway is the URL of a machine's gateway.
 	Gateway string
 	// Dir is its disk, and Log the file that takes its output.

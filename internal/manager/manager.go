@@ -32,6 +32,7 @@ import (
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/metrics"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/profiling"
@@ -53,7 +54,8 @@ type Config struct {
 	// Lease replaces lease.DefaultLength. Only a cluster's first leader reads it.
 	Lease time.Duration
 	// Logger defaults to slog.Default.
-	Logger *slog.Logger
+	Logger  *slog.Logger
+	Metrics *metrics.Registry
 }
 
 type manager struct {
@@ -90,6 +92,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	close(opened)
 
+	m.Metrics.Add(m.measure)
 	m.blobs.Serve(server)
 	profiling.Serve(ctx, server)
 	server.Handle(control.FleetService, []pki.Role{pki.Node}, m.acceptNode)

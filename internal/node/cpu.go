@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -19,12 +20,12 @@ func cpuMeter(cores float64, own func() time.Duration) func() time.Duration {
 	if stat, err := proc.Stat(); err != nil || float64(len(stat.CPU)) > cores {
 		return own
 	}
-	var used time.Duration
+	var used atomic.Int64
 	return func() time.Duration {
 		if stat, err := proc.Stat(); err == nil {
 			t := stat.CPUTotal
-			used = time.Duration((t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal) * float64(time.Second))
+			used.Store(int64((t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal) * float64(time.Second)))
 		}
-		return used
+		return time.Duration(used.Load())
 	}
 }

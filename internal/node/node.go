@@ -27,6 +27,7 @@ import (
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/ledger"
 	"github.com/placewell/placewell/internal/logbook"
+	"github.com/placewell/placewell/internal/metrics"
 	"github.com/placewell/placewell/internal/profiling"
 	"github.com/placewell/placewell/internal/quiet"
 	"github.com/placewell/placewell/internal/route"
@@ -49,6 +50,7 @@ type Config struct {
 	TLS       *tls.Config
 	Retention ledger.Retention
 	Logs      *logbook.Book
+	Metrics   *metrics.Registry
 }
 
 type node struct {
@@ -102,6 +104,7 @@ func Run(ctx context.Context, config Config) error {
 		n.supervisor.SetRights(rights)
 		n.gateway.SetRights(rights)
 	})
+	config.Metrics.Add(n.measure)
 	members := &rpc.Server{Credential: credential}
 	blobs.ServeDownloads(members)
 	config.Logs.Serve(members)

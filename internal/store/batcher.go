@@ -122,11 +122,13 @@ func (s *server) runReads(ctx context.Context) {
 			return
 		case first := <-s.reads:
 			began, jobs := time.Now(), s.reads.take([]*job{first})
-			endAll(jobs, s.view(ctx, requestsOf(jobs), func(v *shard.View) {
+			err := s.view(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
 					j.answer = v.Get(&j.request)
 				}
-			}))
+			})
+			s.read.add(jobs, began, err)
+			endAll(jobs, err)
 			keepPace(began, jobs)
 		}
 	}
@@ -159,6 +161,7 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 	jobs = s.writes.take(jobs)
 	if err != nil {
 		cancel()
+		s.written.add(jobs, began, err)
 		endAll(jobs, refusal(err))
 		return nil, false
 	}
@@ -180,12 +183,14 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 		txn.Abort()
 		cancel()
 		s.report(err)
+		s.written.add(taken, began, err)
 		endAll(taken, refusal(err))
 		return left, false
 	}
 	giving := batch.Giving()
 	txn.Commit(changes, func(err error) {
 		cancel()
+		s.written.add(taken, began, err)
 		endAll(taken, err)
 		if s.report(err); err == nil && giving {
 			s.wakeMover()

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/metrics"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/profiling"
 	"github.com/placewell/placewell/internal/rpc"
@@ -38,6 +39,7 @@ type Config struct {
 	Credential *pki.Credential
 	Dialer     *rpc.Dialer
 	Logger     *slog.Logger // default slog.Default()
+	Metrics    *metrics.Registry
 
 	// Replicas are the addresses of an embedded shard's servers, and Address is
 	// this one's. Dir holds its data.
@@ -55,6 +57,7 @@ type server struct {
 	peers         *kv.Client // reaches other shards
 	log           *slog.Logger
 	reads, writes queue
+	read, written batches
 	turns         turns
 	giving        chan struct{} // wakes the mover
 	failing       atomic.Bool
@@ -76,6 +79,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	s.turns = turns{submit: s.writes.add, lines: map[kv.Key]*line{}}
 	s.register(listener)
+	config.Metrics.Add(s.measure)
 	profiling.Serve(ctx, listener)
 	return s.serve(ctx, listener, config.Listener)
 }

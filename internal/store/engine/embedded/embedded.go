@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/metrics"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/replica"
@@ -81,6 +82,9 @@ func (e *Engine) Describe(context.Context) (kv.Description, error) {
 	status, _ := e.group.Status()
 	return kv.Description{Replicas: e.config.Replicas, Used: status.Bootstrapped}, nil
 }
+
+// Measure adds the replica's state to a scrape.
+func (e *Engine) Measure(p metrics.Page) { e.group.Measure(p) }
 
 // Found implements engine.Engine.
 func (e *Engine) Found(ctx context.Context) error {

@@ -1,0 +1,66 @@
+package manager
+
+import (
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/metrics"
+)
+
+// measure leaves the cluster's figures to the leader, so that sums are not doubled.
+func (m *manager) measure(p metrics.Page) {
+	m.group.Measure(p)
+	r, err := m.leading()
+	if err != nil {
+		return
+	}
+	s, err := r.status(r.ctx, struct{}{})
+	if err != nil {
+		return
+	}
+	p.Gauge("serving_version", "The version whose cut came last, or 0.", float64(s.Serving))
+	measureRollouts(p, s.Rollouts)
+	measurePlacement(p, s)
+	for _, route := range s.Routes {
+		for outcome, n := range route.Outcomes {
+			p.Counter("fleet_requests_total", "Requests that nodes have reported to this leader.", float64(n), "route", route.Pattern, "outcome", outcome)
+		}
+		p.Counter("fleet_remote_calls_total", "The calls in them that left their process.", float64(route.RemoteCalls), "route", route.Pattern)
+		p.Gauge("fleet_p99_seconds", "The 99th percentile of latency over the last 10 to 20 seconds, up to 26% high.", route.Recent.P99MS/1000, "route", route.Pattern)
+	}
+}
+
+func measureRollouts(p metrics.Page, history []admin.Rollout) {
+	states := map[string]float64{}
+	var ended admin.Rollout
+	for _, r := range history {
+		if states[r.State]++; r.State == admin.Done || r.State == admin.Dropped {
+			ended = r
+		}
+	}
+	for _, state := range []string{admin.Queued, admin.Starting, admin.Scheduled, admin.Draining} {
+		p.Gauge("rollouts", "Rollouts that are under way.", states[state], "state", state)
+	}
+	p.Flag("last_rollout_dropped", "Whether the last rollout to end was dropped.", ended.State == admin.Dropped)
+	p.Gauge("last_rollout_hold_seconds", "The longest that its cut held a request.", ended.MaxHoldMS/1000)
+}
+
+func measurePlacement(p metrics.Page, s admin.Status) {
+	states := map[string]float64{}
+	for _, m := range s.Machines {
+		states[m.State]++
+	}
+	for _, state := range []string{admin.MachineUp, admin.MachineSilent, admin.MachineExpired, admin.MachineDraining, admin.MachineDrained} {
+		p.Gauge("machines", "Machines by their state.", states[state], "state", state)
+	}
+	p.Flag("placement_stuck", "Whether the program's constraints cannot be met.", s.Problem != "")
+	p.Flag("placement_frozen", "Whether an operator has frozen placement.", s.Controls.Frozen)
+	p.Counter("module_starts_total", "Replicas that moves have started under this leader.", float64(s.ModuleStarts))
+	replicas := map[string]int{}
+	for _, shape := range s.Shapes {
+		for _, module := range shape.Modules {
+			replicas[module] += shape.Ready
+		}
+	}
+	for module, n := range replicas {
+		p.Gauge("module_replicas", "Processes of the serving version that run the module and all else that they should.", float64(n), "module", module)
+	}
+}

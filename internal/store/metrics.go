@@ -1,0 +1,45 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/metrics"
+)
+
+// batches counts once for each batch, so that an operation pays nothing for it.
+type batches struct{ count, operations, failed, nanoseconds atomic.Int64 }
+
+func (b *batches) add(jobs []*job, began time.Time, err error) {
+	if len(jobs) == 0 {
+		return
+	}
+	b.count.Add(1)
+	b.operations.Add(int64(len(jobs)))
+	b.nanoseconds.Add(int64(time.Since(began)))
+	if err != nil {
+		b.failed.Add(int64(len(jobs)))
+	}
+}
+
+func (b *batches) measure(p metrics.Page, kind string, waiting queue) {
+	p.Counter("store_operations_total", "Operations that reached a batch.", float64(b.operations.Load()), "kind", kind)
+	p.Counter("store_failed_operations_total", "Those whose batch was refused, or had an unknown outcome.", float64(b.failed.Load()), "kind", kind)
+	p.Counter("store_batches_total", "Batches of operations.", float64(b.count.Load()), "kind", kind)
+	p.Counter("store_batch_seconds_total", "The time that they took, replication included.", time.Duration(b.nanoseconds.Load()).Seconds(), "kind", kind)
+	p.Gauge("store_queued_operations", "Operations that wait for a batch.", float64(len(waiting)), "kind", kind)
+}
+
+func (s *server) measure(p metrics.Page) {
+	s.read.measure(p, "read", s.reads)
+	s.written.measure(p, "write", s.writes)
+	ctx, cancel := context.WithTimeout(context.Background(), stallAfter)
+	defer cancel()
+	_, err := s.engine.Describe(ctx)
+	p.Flag("store_engine_up", "Whether the server can reach its storage, such as PostgreSQL.", err == nil)
+	p.Flag("store_writes_failing", "Whether its latest batch of writes failed.", s.failing.Load())
+	if replicated, ok := s.engine.(interface{ Measure(metrics.Page) }); ok {
+		replicated.Measure(p)
+	}
+}
