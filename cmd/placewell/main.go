@@ -41,7 +41,7 @@ func rootCommand() *cobra.Command {
 	cobra.EnableCommandSorting = false
 	group("Start a cluster", upCommand(), initCommand(), managerCommand(), storeCommand(), nodeCommand(), bootstrapCommand())
 	group("Release", deployCommand(), rollbackCommand(), abortCommand(), historyCommand())
-	group("Look", statusCommand(), explainCommand(), logsCommand(), lookupCommand(), profileCommand())
+	group("Look", statusCommand(), dashboardCommand(), explainCommand(), logsCommand(), lookupCommand(), profileCommand())
 	group("Steer placement", freezeCommand(), drainCommand(), apartCommand())
 	group("Maintain", shardCommand(), replaceCommand(), recoverCommand(), backupCommand(), restoreCommand(), credentialCommand())
 	return root

@@ -62,7 +62,7 @@ given in this directory meanwhile go to this cluster. Its data ends with it.`,
 			}
 		}
 		fmt.Fprintln(out, "gateways:", strings.Join(cluster.Gateways(), " "))
-		fmt.Fprintln(out, "Try `placewell status` or `placewell deploy` in this directory. Ctrl-C stops the cluster.")
+		fmt.Fprintln(out, "Try `placewell status`, `placewell dashboard` or `placewell deploy` in this directory. Ctrl-C stops the cluster.")
 		for {
 			select {
 			case <-cmd.Context().Done():

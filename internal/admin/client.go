@@ -46,6 +46,11 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 	return call(ctx, c, OpStatus, struct{}{})
 }
 
+// Dashboard returns the document at a relative URL of the dashboard.
+func (c *Client) Dashboard(ctx context.Context, reference string) (Document, error) {
+	return call(ctx, c, OpDashboard, reference)
+}
+
 // History returns the latest rollouts, oldest first.
 func (c *Client) History(ctx context.Context) ([]Rollout, error) {
 	return call(ctx, c, OpHistory, struct{}{})

@@ -32,7 +32,15 @@ const (
 	OpMoveStore = rpc.Op[[2]string, *kv.Map](10)
 	// OpBinaries lists the hashes of the binaries that the log refers to.
 	OpBinaries = rpc.Op[struct{}, []string](11)
+	// OpDashboard gets a document of the dashboard by its relative URL.
+	OpDashboard = rpc.Op[string, Document](20)
 )
+
+// Document is a web page or one of its parts. Type is "" if there is none.
+type Document struct {
+	Type string
+	Body []byte
+}
 
 // Leadership is a manager's word on who leads.
 type Leadership struct {

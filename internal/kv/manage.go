@@ -19,7 +19,7 @@ func (c *Client) Probe(ctx context.Context, servers []string) error {
 	sorted := slices.Sorted(slices.Values(servers))
 	var database string
 	for i, address := range servers {
-		d, err := callServer(ctx, c, address, OpDescribe)
+		d, err := c.Describe(ctx, address)
 		if i == 0 {
 			database = d.Database
 		}
@@ -35,6 +35,11 @@ func (c *Client) Probe(ctx context.Context, servers []string) error {
 		}
 	}
 	return nil
+}
+
+// Describe asks one server what it is.
+func (c *Client) Describe(ctx context.Context, address string) (Description, error) {
+	return callServer(ctx, c, address, OpDescribe)
 }
 
 func callServer[Resp any](ctx context.Context, c *Client, address string, op rpc.Op[struct{}, Resp]) (reply Resp, err error) {

@@ -26,9 +26,13 @@ type Meter struct {
 	routes map[string]*route
 	// The two periods of recent traffic began at these times.
 	began, beganBefore time.Time
+	stepEnds           time.Time
 }
 
-type route struct{ total, latest, before counts }
+type route struct {
+	total, latest, before, step counts
+	points                      []Point
+}
 
 type counts struct {
 	requests, remote, hops uint64
@@ -41,6 +45,7 @@ func (m *Meter) Add(now time.Time, program *control.Program, profile control.Pro
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.roll(now)
+	m.step(now)
 	each := func(index int, count func(*counts)) {
 		if index < 0 || index >= len(program.Routes) {
 			return
@@ -51,6 +56,7 @@ func (m *Meter) Add(now time.Time, program *control.Program, profile control.Pro
 		}
 		count(&m.routes[pattern].total)
 		count(&m.routes[pattern].latest)
+		count(&m.routes[pattern].step)
 	}
 	for _, t := range profile.Routes {
 		each(t.Route, func(c *counts) { c.add(t.Requests, t.Hops, t.Outcomes, t.Latency) })

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -31,5 +32,22 @@ func TestRecentTrafficFadesAndTotalsStay(t *testing.T) {
 	}
 	if m.Keep(nil); m.Routes(now, program)[0].Requests != 0 {
 		t.Error("a route that no program has was kept")
+	}
+}
+
+func TestHistoryHasAPointForEachStepWithTraffic(t *testing.T) {
+	program := &control.Program{Routes: []control.Route{{Pattern: "/a"}}}
+	profile := control.Profile{Routes: []control.RouteTraffic{{Requests: 3, Latency: []uint64{3}, Outcomes: map[string]uint64{"done": 2, "refused": 1}}}}
+	var m Meter
+	began := time.Unix(1000, 0)
+	for _, second := range []time.Duration{0, 1, 4, 61} {
+		m.Add(began.Add(second*time.Second), program, profile)
+	}
+	want := []Point{{began.Add(Step), 9, 3, 0.1, 0.1}, {began.Add(13 * Step), 3, 1, 0.1, 0.1}}
+	if got := m.History(began.Add(2 * time.Minute))["/a"]; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	if got := m.History(began.Add(Memory + time.Minute))["/a"]; !slices.Equal(got, want[1:]) {
+		t.Errorf("later, got %v, want %v", got, want[1:])
 	}
 }
