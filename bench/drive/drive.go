@@ -29,6 +29,7 @@ type Driver struct {
 	timeline  history.Timeline
 	stretches int64
 	log       io.Writer
+	warned    bool // of trouble on the clients' side
 }
 
 // New returns a driver that reports its progress to log. Close it afterwards.
@@ -44,7 +45,7 @@ func New(s *system.System, log io.Writer) (*Driver, error) {
 	return d, nil
 }
 
-// Close closes its connections.
+// Close closes its idle connections. It can still be used.
 func (d *Driver) Close() {
 	for _, c := range d.clients {
 		c.Close()

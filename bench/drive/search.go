@@ -4,11 +4,14 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/placewell/placewell/internal/trial/check"
 	"github.com/placewell/placewell/internal/trial/history"
 	"github.com/placewell/placewell/internal/trial/report"
+	"github.com/placewell/placewell/internal/trial/synth"
 )
 
 const (
@@ -18,8 +21,10 @@ const (
 	// waits by at most slack, and at most lostShare of all requests may go unanswered.
 	slack     = 500 * time.Millisecond
 	lostShare = 0.001
-	// A stretch is cut short once hopeless of the first route's requests are late.
-	hopeless = 0.05
+	// A stretch is cut short once hopeless of the first route's requests are late,
+	// or maxBacklog requests wait.
+	hopeless   = 0.1
+	maxBacklog = 5000
 	// The search climbs by stride, and then halves its interval down to precision.
 	stride    = 1.2
 	precision = 1.03
@@ -100,23 +105,11 @@ func (d *Driver) warmUp(ctx context.Context, s Search) (float64, error) {
 // Try sends one rate for a second, which is left out of the latencies, and then that many more.
 func (d *Driver) Try(ctx context.Context, rate float64, seconds int) (Point, error) {
 	w, length := d.system.Workload, time.Duration(1+seconds)*time.Second
-	sending, giveUp := context.WithCancel(ctx)
-	defer giveUp()
-	var late atomic.Int64
-	tooMany := int64(1 + hopeless*rate*share(w, w.Routes[0])*float64(seconds))
 	origin, before := time.Now(), d.system.CPU()
-	var sent time.Duration
-	ended := make(chan struct{})
-	stop := context.AfterFunc(sending, func() { sent = time.Since(origin); close(ended) })
-	e := d.send(sending, origin, rate, length, func(r *history.Request) {
-		if r.Route.Index == 0 && r.Due > time.Second && r.Last().Ended-r.Due > limit+r.Route.Wait && late.Add(1) == tooMany {
-			giveUp()
-		}
-	})
-	whole := stop()
+	e, sent := d.sendWhileHopeful(ctx, origin, rate, length)
+	whole := sent == length
 	if !whole {
-		<-ended
-		length = min(length, sent)
+		d.Close() // the connections of a backlog would use up the descriptors
 	}
 	used, first, host := d.system.CPU()-before, latency(e, 0, 1, 1+seconds), e.Hosts[0]
 	requests := float64(host.Lag.Count())
@@ -124,18 +117,51 @@ func (d *Driver) Try(ctx context.Context, rate float64, seconds int) (Point, err
 		Rate: report.Figure(rate), NotDone: len(e.Failures), Lag: report.Figure(host.Lag.Quantile(0.99)),
 		P50: report.Figure(first.Quantile(0.5)), P99: report.Figure(first.Quantile(0.99)), P999: report.Figure(first.Quantile(0.999)),
 		CPU:   report.Figure(float64(used.Microseconds()) / (requests - float64(len(e.Failures)))),
-		Cores: report.Figure(used.Seconds() / length.Seconds()),
+		Cores: report.Figure(used.Seconds() / sent.Seconds()),
 	}
 	p.kept = whole && float64(p.P99) < millis(limit+w.Routes[0].Wait) && float64(p.NotDone) <= lostShare*requests
 	for i, r := range w.Routes {
 		p.kept = p.kept && !(latency(e, i, 1, 1+seconds).Quantile(0.99) > millis(slack+r.Wait))
 	}
-	fmt.Fprintf(d.log, "%8.0f/s  kept %-5v  p50 %v  p99 %v ms  %v us a request  %v cores  %d not done  lag %v ms %s\n",
-		rate, p.kept, p.P50, p.P99, p.CPU, p.Cores, p.NotDone, p.Lag, host.Trouble)
+	fmt.Fprintf(d.log, "%8.0f/s  kept %-5v  p50 %v  p99 %v ms  %v us a request  %v cores  %d not done  lag %v ms\n",
+		rate, p.kept, p.P50, p.P99, p.CPU, p.Cores, p.NotDone, p.Lag)
+	if host.Trouble != "" && !d.warned {
+		d.warned = true
+		fmt.Fprintln(d.log, host.Trouble)
+	}
 	if err := context.Cause(ctx); err != nil {
 		return p, err
 	}
 	return p, d.verify(e)
+}
+
+// sendWhileHopeful also returns for how long it sent.
+func (d *Driver) sendWhileHopeful(ctx context.Context, origin time.Time, rate float64, length time.Duration) (*check.Evidence, time.Duration) {
+	w := d.system.Workload
+	ctx, giveUp := context.WithCancel(ctx)
+	var late, ended atomic.Int64
+	var wg sync.WaitGroup
+	sent := length
+	wg.Go(func() {
+		tooLate, tooMany := hopeless*rate*share(w, w.Routes[0])*length.Seconds(), float64(maxBacklog)
+		for _, r := range w.Routes {
+			tooMany += rate * share(w, r) * r.Wait.Seconds()
+		}
+		for synth.Sleep(ctx, 20*time.Millisecond) == nil && time.Since(origin) < length {
+			if now := time.Since(origin); float64(late.Load()) > tooLate || rate*now.Seconds()-float64(ended.Load()) > tooMany {
+				sent = now
+				giveUp()
+			}
+		}
+	})
+	e := d.send(ctx, origin, rate, length, func(r *history.Request) {
+		if ended.Add(1); r.Route.Index == 0 && r.Due > time.Second && r.Last().Ended-r.Due > limit+r.Route.Wait {
+			late.Add(1)
+		}
+	})
+	giveUp()
+	wg.Wait()
+	return e, sent
 }
 
 func millis(d time.Duration) float64 { return d.Seconds() * 1000 }
