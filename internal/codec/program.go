@@ -54,8 +54,10 @@ type op struct {
 	code   opCode
 	offset uintptr
 	// length counts bytes for opBytes and opBool, and elements for opArray.
-	length    int
-	typ       reflect.Type
+	length int
+	typ    reflect.Type
+	// pointer is a nil pointer to typ.
+	pointer   any
 	key, elem *program
 	variants  []*program
 	custom    *custom
@@ -70,6 +72,9 @@ func (p *program) add(o op) {
 			run.length += o.length
 			return
 		}
+	}
+	if o.typ != nil {
+		o.pointer = reflect.Zero(reflect.PointerTo(o.typ)).Interface()
 	}
 	p.ops = append(p.ops, o)
 }
@@ -106,7 +111,12 @@ func (p *program) reachesString(seen map[*program]bool) bool {
 }
 
 // value returns the leaf at p, which can be set even if its field is unexported.
-func (o *op) value(p unsafe.Pointer) reflect.Value { return reflect.NewAt(o.typ, p).Elem() }
+// It is reflect.NewAt without the search for the pointer's type in a shared map.
+func (o *op) value(p unsafe.Pointer) reflect.Value {
+	pointer := o.pointer
+	(*[2]unsafe.Pointer)(unsafe.Pointer(&pointer))[1] = p // an interface is a type and a pointer
+	return reflect.ValueOf(pointer).Elem()
+}
 
 // move copies n bytes. It is inlined, so the commonest sizes make no call.
 func move(to, from unsafe.Pointer, n int) {
