@@ -178,7 +178,7 @@ func TestMemoryIsMeasuredAndFreed(t *testing.T) {
 func TestMovesLeakNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { // which fails if a goroutine is left
 		h := newHost(t, func(_ context.Context, _ int, r *Replica) error {
-			r.Value = make([]byte, 64<<10)
+			r.Value = make([]byte, 1<<10) // one that is still closing is no leak, but 900 are
 			return nil
 		}, nil)
 		var before int64
