@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/outcome"
 )
 
@@ -25,20 +26,17 @@ type processLease struct {
 // A term is an unbroken time under lease.
 type term struct {
 	// ctx is done when the term is over, and next is closed when another begins.
-	ctx  context.Context
-	end  context.CancelFunc
+	ctx  *lifetime.Context
 	next chan struct{}
 }
 
 func newTerm() *term {
-	t := &term{next: make(chan struct{})}
-	t.ctx, t.end = context.WithCancel(context.Background())
-	return t
+	return &term{ctx: new(lifetime.Context), next: make(chan struct{})}
 }
 
 func (l *processLease) init() {
 	t := newTerm()
-	t.end()
+	t.ctx.Cancel()
 	l.term.Store(t)
 	l.timer = time.AfterFunc(time.Hour, l.expire)
 	l.timer.Stop()
@@ -79,7 +77,7 @@ func (l *processLease) check() {
 		return
 	}
 	l.timer.Stop()
-	l.term.Load().end()
+	l.term.Load().ctx.Cancel()
 }
 
 // await returns once there is a lease, or false if ctx ends first.

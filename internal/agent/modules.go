@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/job"
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/lifetime"
 )
 
 // The pause before failed background work starts again doubles between these bounds.
@@ -33,7 +34,7 @@ func (a *Agent) Context(parent context.Context) context.Context { return a.unlea
 // its calls are refused meanwhile.
 func (a *Agent) unleased(parent context.Context, module int) *frame {
 	f := a.outside(parent, module)
-	f.scope.lease = context.Background()
+	f.scope.lease = new(lifetime.Context)
 	return f
 }
 

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/traffic"
+	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/table"
 )
 
@@ -30,7 +32,7 @@ type scope struct {
 	agent    *Agent
 	request  *request
 	parent   context.Context
-	lease    context.Context
+	lease    *lifetime.Context
 	metadata *metadata
 	// frames has a frame for each node that the route had when the scope began.
 	// They are made together, so that a call allocates nothing.
@@ -41,9 +43,11 @@ type scope struct {
 	watched atomic.Pointer[context.Context]
 	mu      sync.Mutex
 	live    context.Context
-	cancel  context.CancelFunc
-	unhook  func() bool
 	ended   bool
+	// own follows the lease. It is live itself if the parent is a call from another
+	// process, and otherwise it cancels a standard child of the parent.
+	own               lifetime.Context
+	toLease, toParent lifetime.Link
 }
 
 // frame is the context of a method or handler. It is immutable.
@@ -59,14 +63,14 @@ type frameKey struct{}
 // arrival is the memory for work that enters the process.
 type arrival struct {
 	scope
-	own   request
-	first frame
+	shared request
+	first  frame
 }
 
 // arrive returns the frame of work that enters at node. The caller must end its scope.
 func (a *Agent) arrive(parent context.Context, node *traffic.Node, md *metadata) *frame {
 	n := &arrival{scope: scope{agent: a, parent: parent, lease: a.lease.term.Load().ctx, metadata: md}}
-	n.request, n.first = &n.own, frame{scope: &n.scope, node: node}
+	n.request, n.first = &n.shared, frame{scope: &n.scope, node: node}
 	if node.Calls() {
 		nodes := node.Route.Nodes()
 		n.frames = make([]frame, len(nodes))
@@ -96,15 +100,23 @@ func (s *scope) context() context.Context {
 func (s *scope) watch() context.Context {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.live == nil {
-		s.live, s.cancel = context.WithCancel(s.parent)
-		if s.ended || s.lease.Err() != nil {
-			s.cancel()
-		} else {
-			s.unhook = context.AfterFunc(s.lease, s.cancel)
-		}
-		s.watched.Store(&s.live)
+	if s.live != nil {
+		return s.live
 	}
+	if !s.ended {
+		s.own.Follow(s.lease, &s.toLease)
+	}
+	if call := rpc.LifetimeOf(s.parent); call != nil {
+		s.live = (*served)(s)
+		s.own.Follow(call, &s.toParent)
+	} else {
+		var cancel context.CancelFunc
+		if s.live, cancel = context.WithCancel(s.parent); s.own.Err() != nil {
+			cancel()
+		}
+		s.own.AfterFunc(cancel)
+	}
+	s.watched.Store(&s.live)
 	return s.live
 }
 
@@ -112,11 +124,19 @@ func (s *scope) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.ended = true
-	if s.unhook != nil {
-		s.unhook()
-		s.cancel()
-	}
+	s.toLease.Break()
+	s.own.Cancel()
 }
+
+// served is the real context of a scope whose parent is a call from another process.
+type served scope
+
+func (s *served) Deadline() (time.Time, bool) { return s.parent.Deadline() }
+func (s *served) Done() <-chan struct{}       { return s.own.Done() }
+func (s *served) Err() error                  { return s.own.Err() }
+func (s *served) Value(key any) any           { return s.parent.Value(key) }
+
+func (s *served) AfterFunc(run func()) (stop func() bool) { return s.own.AfterFunc(run) }
 
 func (f *frame) Deadline() (time.Time, bool) { return f.scope.parent.Deadline() }
 func (f *frame) Done() <-chan struct{}       { return f.scope.context().Done() }

@@ -40,7 +40,7 @@ func (s *session) read(frames *frameReader) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, k := range s.calls {
-		k.cancel()
+		k.Cancel()
 	}
 }
 
@@ -53,7 +53,7 @@ func (s *session) receive(h header, payload []byte) error {
 	case kindCancel:
 		s.takeParts(h.id)
 		if k := s.find(h.id); k != nil {
-			k.cancel()
+			k.Cancel()
 		}
 	case kindData, kindEnd, kindWindow:
 		if k := s.find(h.id); k != nil && k.streamed {
@@ -113,7 +113,7 @@ func (s *session) receiveCall(h header, payload []byte) error {
 func (s *session) start(h header, request *buffer.Buffer) error {
 	k := &served{session: s, id: h.id, op: h.op, streamed: h.flags&flagStream != 0, request: request}
 	if h.number > 0 {
-		k.deadline = time.Now().Add(time.Duration(h.number))
+		k.Until = time.Now().Add(time.Duration(h.number))
 	}
 	limit := MaxCalls
 	if s.anonymous {
@@ -147,7 +147,7 @@ func (s *session) serve(k *served) {
 	} else if reply, err = s.handler(k, k.op, k.request.B, scratch.B); err == nil && len(reply) > MaxMessage {
 		err = fmt.Errorf("a reply of %d bytes is over the limit of %d", len(reply), MaxMessage)
 	}
-	k.cancel()
+	k.Cancel()
 	h := header{kind: kindReply, id: k.id, number: int64(k.workSince(began))}
 	if err != nil {
 		h, reply = errorFrame(k.id, err)

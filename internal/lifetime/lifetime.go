@@ -1,0 +1,179 @@
+// Package lifetime is cancellation for work that comes and goes by the thousand
+// each second. A [Context] is part of its work's own struct, and follows others
+// through [Link]s that are too, so it allocates at most a timer and a channel.
+// Package context would make several objects and a map for each generation.
+package lifetime
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// The states of a Context, in the order in which it passes through them.
+const (
+	unwatched = iota // its deadline, if any, has no timer
+	watched
+	cancelled
+	expired
+)
+
+var reasons = [...]error{cancelled: context.Canceled, expired: context.DeadlineExceeded}
+
+// Context is a context.Context without values. The zero one lasts until Cancel.
+// It must not be copied.
+type Context struct {
+	// Until is its deadline, if it has one. It is set before any other use.
+	Until time.Time
+
+	state atomic.Int32
+
+	mu    sync.Mutex
+	done  chan struct{}
+	timer *time.Timer
+	links *Link // the newest; nil once it has ended
+}
+
+// Link makes one Context, or one function, follow another. It is used once.
+type Link struct {
+	parent       *Context
+	child        *Context
+	run          func()
+	older, newer *Link // guarded by parent.mu, until the parent ends
+	attached     bool
+}
+
+// Deadline implements context.Context.
+func (c *Context) Deadline() (time.Time, bool) { return c.Until, !c.Until.IsZero() }
+
+// Value implements context.Context.
+func (c *Context) Value(any) any { return nil }
+
+// Done implements context.Context.
+func (c *Context) Done() <-chan struct{} {
+	c.watch()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.done == nil {
+		if c.done = make(chan struct{}); c.state.Load() > watched {
+			close(c.done)
+		}
+	}
+	return c.done
+}
+
+// Err implements context.Context. Once anything follows c, it reads no clock.
+func (c *Context) Err() error {
+	state := c.state.Load()
+	if state == watched {
+		return nil
+	}
+	if state == unwatched && !c.Until.IsZero() && time.Until(c.Until) <= 0 {
+		c.end(expired)
+	}
+	c.mu.Lock() // so that no error is seen before done is closed
+	defer c.mu.Unlock()
+	return reasons[c.state.Load()]
+}
+
+// Cancel ends c, and all that follows it, before it returns.
+func (c *Context) Cancel() { c.end(cancelled) }
+
+// Follow makes c end when parent does, and for the same reason, until l is broken.
+func (c *Context) Follow(parent *Context, l *Link) {
+	c.watch()
+	l.child = c
+	parent.attach(l)
+}
+
+// AfterFunc lets package context attach children without a goroutine for each.
+// Unless c has already ended, run is called by whoever ends it, and must not block.
+func (c *Context) AfterFunc(run func()) (stop func() bool) {
+	l := &Link{run: run}
+	c.attach(l)
+	return l.Break
+}
+
+// Break reports whether it parted the link before its parent ended.
+func (l *Link) Break() bool {
+	c := l.parent
+	if c == nil {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !l.attached || c.state.Load() > watched {
+		return false
+	}
+	if l.older != nil {
+		l.older.newer = l.newer
+	}
+	if l.newer != nil {
+		l.newer.older = l.older
+	} else {
+		c.links = l.older
+	}
+	l.attached, l.older, l.newer = false, nil, nil
+	return true
+}
+
+func (c *Context) attach(l *Link) {
+	c.watch()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch state := c.state.Load(); {
+	case state == watched:
+		if l.parent, l.attached, l.older = c, true, c.links; c.links != nil {
+			c.links.newer = l
+		}
+		c.links = l
+	case l.child != nil:
+		l.child.end(state)
+	default:
+		go l.run() // package context holds the child's lock
+	}
+}
+
+// watch gives the deadline its timer.
+func (c *Context) watch() {
+	if c.state.Load() != unwatched {
+		return
+	}
+	var left time.Duration
+	if !c.Until.IsZero() {
+		if left = time.Until(c.Until); left <= 0 {
+			c.end(expired)
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.state.CompareAndSwap(unwatched, watched) && left > 0 {
+		c.timer = time.AfterFunc(left, func() { c.end(expired) })
+	}
+}
+
+func (c *Context) end(reason int32) {
+	c.mu.Lock()
+	if c.state.Load() > watched {
+		c.mu.Unlock()
+		return
+	}
+	c.state.Store(reason)
+	if c.done != nil {
+		close(c.done)
+	}
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	l := c.links
+	c.links = nil
+	c.mu.Unlock()
+	for ; l != nil; l = l.older {
+		if l.child != nil {
+			l.child.end(reason)
+		} else {
+			l.run()
+		}
+	}
+}
