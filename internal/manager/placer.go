@@ -135,6 +135,7 @@ func (p *placer) step() time.Duration {
 	}
 	machines := placeable(p.release, snapshot, controls.Drained)
 	plan, changed := p.planner.Step(clock.Now(), machines, asked)
+	notes := p.planner.TakeNotes()
 	next := &readiness.Placement{Plan: plan}
 	next.Ready, next.Missing = p.planner.Ready()
 	if err := p.planner.Problem(); err != nil {
@@ -147,6 +148,9 @@ func (p *placer) step() time.Duration {
 	}
 	p.mu.Unlock()
 
+	for _, note := range notes {
+		r.Logger.Info("placement", "version", p.release.Version, "decision", note)
+	}
 	// A decision is logged before nodes act on it. If the log refuses, as when its
 	// disk is full, repairs must go on all the same.
 	if state != nil && p.log(state) == nil {

@@ -43,6 +43,18 @@ func TestNoiseAndBurstsChangeNoShape(t *testing.T) {
 	}
 }
 
+func TestAChangeOfLoadAloneChangesNoShape(t *testing.T) {
+	t.Parallel()
+	c := settled(t, 40)
+	c.Planner.ScaleEffort(quick)
+	before := c.Planner.Summary().Starts
+	// Busier machines batch their packets, so each call costs them less.
+	c.Rate, c.Network = 2*c.Rate, 0.7
+	if c.Run(3 * time.Minute); c.Planner.Summary().Starts != before {
+		t.Errorf("starts went from %+v to %+v: %q", before, c.Planner.Summary().Starts, c.Planner.TakeNotes())
+	}
+}
+
 func TestALastingShiftIsFollowedUnlessFrozen(t *testing.T) {
 	t.Parallel()
 	for _, frozen := range []bool{false, true} {

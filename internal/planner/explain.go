@@ -127,7 +127,7 @@ func (p *Planner) offerText(modules layout.Set) string {
 	if o.gain < minGain || o.touches.And(modules).Empty() {
 		return ""
 	}
-	text := fmt.Sprintf("a layout that saves %.0f%% of the CPU is known; ", 100*o.gain)
+	text := fmt.Sprintf("a layout is known that gains %.0f%% in calls and balance; ", 100*o.gain)
 	if p.controls.Frozen {
 		return text + "placement is frozen"
 	}

@@ -28,25 +28,35 @@ const patience = time.Minute
 type journey struct {
 	cause cause
 	// urgent is set if it goes on while placement is frozen.
-	urgent     bool
-	before     []int
-	share      float64
-	progressAt clock.Time
+	urgent           bool
+	staggered, noted bool
+	before           []int
+	share            float64
+	progressAt       clock.Time
 	// endedAt is when the last one ended.
 	endedAt clock.Time
 }
 
 // adopt sends each member toward a new set of modules.
 func (p *Planner) adopt(wants []layout.Set, why cause, share float64) {
-	p.journey = journey{cause: why, urgent: why != regroup, before: p.servingReplicas(), share: share, progressAt: p.now}
+	p.journey = journey{cause: why, urgent: why != regroup, staggered: why == regroup && p.atEase(), before: p.servingReplicas(), share: share, progressAt: p.now}
+	changing, starts := 0, 0
 	for i, m := range p.members {
 		if m.Want != wants[i] {
 			p.revision++
+			changing, starts = changing+1, starts+wants[i].Minus(m.Held).Len()
 		}
 		m.Aim(wants[i])
 		m.joined = true
 	}
+	if p.journey.noted = changing > 0; p.journey.noted {
+		p.note("%s: %d of %d machines change, %.0f%% at a time, with %d module starts, to %d kinds", why, changing, len(p.members), 100*share, starts, len(p.wanted()))
+	}
 	p.review.forget()
+}
+
+func (c cause) String() string {
+	return [...]string{"no move", "first placement", "repair", "regrouping"}[c]
 }
 
 func (p *Planner) servingReplicas() []int {
@@ -75,7 +85,7 @@ func (p *Planner) advance() {
 		j.progressAt = p.now
 		j.urgent = slices.Contains(p.servingReplicas(), 0) || len(p.members) < len(p.present)
 	}
-	pace := move.Pace{Live: p.live, Paused: p.paused(), Share: cmp.Or(j.share, gentleShare), Before: j.before, Elsewhere: elsewhere, Strained: p.strained()}
+	pace := move.Pace{Live: p.live, Paused: p.paused(), Staggered: j.staggered, Share: cmp.Or(j.share, gentleShare), Before: j.before, Elsewhere: elsewhere, Strained: p.strained()}
 	result := move.Advance(&p.rules, movable(p.present), pace, p.now)
 	switch {
 	case !p.live || j.cause == initial:
@@ -97,6 +107,9 @@ func (p *Planner) advance() {
 
 func (p *Planner) endJourney() {
 	if p.journey.cause != none {
+		if p.journey.noted {
+			p.note("%s has ended", p.journey.cause)
+		}
 		p.journey = journey{endedAt: p.now}
 	}
 }

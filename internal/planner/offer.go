@@ -52,7 +52,7 @@ func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool) {
 const (
 	// gentleShare is the part of the fleet that changes at once when the usual pace
 	// would overload the rest.
-	gentleShare = 0.1
+	gentleShare = 0.05
 	// overloadCost is the part of the fleet's time that counts as lost for each unit
 	// by which the busiest machine is overloaded.
 	overloadCost = 4
@@ -63,14 +63,17 @@ const (
 func (p *Planner) quote(model *layout.Model, current, target layout.Layout) (o offer, reachable bool) {
 	members := movable(p.members)
 	o = offer{target: target, wants: move.Assign(&p.rules, members, target), share: p.affordableShare()}
-	ends, price, overloads := p.rehearse(model, current, o.wants, o.share)
-	if overloads && p.informed {
-		if gentleEnds, gentlePrice, _ := p.rehearse(model, current, o.wants, gentleShare); gentlePrice < price {
-			ends, price, o.share = gentleEnds, gentlePrice, gentleShare
+	trip := p.rehearse(model, current, o.wants, o.share)
+	if trip.overloads && p.informed {
+		// A slower move also puts off the gain.
+		gain := (model.Score(current) - model.Score(target)) / model.RequestCPU()
+		total := func(r rehearsal) float64 { return r.price + gain*r.seconds*float64(len(members)) }
+		if gentle := p.rehearse(model, current, o.wants, gentleShare); total(gentle) < total(trip) {
+			trip, o.share = gentle, gentleShare
 		}
 	}
-	o.price = price
-	for i, reached := range ends {
+	o.price = trip.price
+	for i, reached := range trip.ends {
 		m := members[i]
 		o.reached, _ = o.reached.With(layout.Kind{Class: m.Class, Count: 1, Modules: reached})
 		o.price += idleWhileChanging * p.rules.ChangeCost(m.Want, reached)
@@ -79,12 +82,20 @@ func (p *Planner) quote(model *layout.Model, current, target layout.Layout) (o o
 	if p.rules.Check(o.reached) != nil {
 		o.reached, o.touches = current, layout.Set{}
 	}
-	return o, slices.Equal(ends, o.wants)
+	return o, slices.Equal(trip.ends, o.wants)
 }
 
-// rehearse returns where a move would end, and the machine-seconds that the layouts
-// on its way would lose: to extra remote calls, and to any overload.
-func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []layout.Set, share float64) (ends []layout.Set, price float64, overloads bool) {
+// rehearsal is how a move would go.
+type rehearsal struct {
+	ends    []layout.Set
+	seconds float64
+	// price is the machine-seconds that the layouts on its way would lose, to extra
+	// remote calls and to any overload.
+	price     float64
+	overloads bool
+}
+
+func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []layout.Set, share float64) (r rehearsal) {
 	const roundSeconds, safe = 2, 0.9
 	var use float64
 	if total, ok := p.usageOf(everyMachine); ok {
@@ -100,8 +111,8 @@ func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []l
 	}
 	bar := max(safe, peak(current))
 	var between layout.Layout
-	pace := move.Pace{Live: true, Share: share, Before: p.rules.Replicas(current)}
-	ends = move.Rehearse(&p.rules, movable(p.members), wants, pace, func(machines []*move.Machine) {
+	pace := move.Pace{Live: true, Share: share, Staggered: p.atEase(), Before: p.rules.Replicas(current)}
+	r.ends = move.Rehearse(&p.rules, movable(p.members), wants, pace, func(machines []*move.Machine) {
 		between = between[:0]
 		for _, m := range machines {
 			between, _ = between.With(layout.Kind{Class: m.Class, Count: 1, Modules: m.Serving})
@@ -111,10 +122,11 @@ func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []l
 		if peak(between) > bar {
 			ratios, needed := model.Busyness(model.Balance(between, roughRounds), model.Shares(), nil)
 			if over := use*needed/cpu*slices.Max(ratios) - bar; over > 0 {
-				loss, overloads = loss+overloadCost*min(over, 1), true
+				loss, r.overloads = loss+overloadCost*min(over, 1), true
 			}
 		}
-		price += loss * roundSeconds * float64(len(machines))
+		r.seconds += roundSeconds
+		r.price += loss * roundSeconds * float64(len(machines))
 	})
-	return ends, price, overloads
+	return r
 }

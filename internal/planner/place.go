@@ -25,8 +25,12 @@ func (p *Planner) place() {
 	}
 	p.admitJoiners()
 	current := p.wanted()
-	if p.problem = nil; p.rules.Check(current) == nil {
+	known, broken := p.problem != nil, p.rules.Check(current)
+	if p.problem = nil; broken == nil {
 		return
+	}
+	if !known {
+		p.note("the layout needs repair on %d machines: %v", len(p.members), broken)
 	}
 	var repaired layout.Layout
 	repaired, p.problem = search.Repair(&p.rules, current, p.random)

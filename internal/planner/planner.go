@@ -79,6 +79,7 @@ type Planner struct {
 	plan     control.Plan
 	starts   Starts
 	revision uint64
+	notes    []string
 }
 
 // New returns a Planner for release. If from is a State of the same version it
@@ -152,3 +153,18 @@ func (p *Planner) Problem() error { return p.problem }
 // Revision rises when a decision is made that a new leader should know of. It
 // does not rise with each stage of a move, nor with each report.
 func (p *Planner) Revision() uint64 { return p.revision }
+
+// maxNotes bounds the decisions that wait for TakeNotes. Later ones are dropped.
+const maxNotes = 32
+
+// TakeNotes returns a line for each decision since it was last called, for a log.
+func (p *Planner) TakeNotes() (notes []string) {
+	notes, p.notes = p.notes, nil
+	return notes
+}
+
+func (p *Planner) note(format string, args ...any) {
+	if len(p.notes) < maxNotes {
+		p.notes = append(p.notes, fmt.Sprintf(format, args...))
+	}
+}

@@ -64,6 +64,20 @@ func (p *Planner) probe() {
 			m.Aim(layout.Set{})
 		}
 	}
+	if !slices.ContainsFunc(p.unsized.List(), func(module int) bool { return copies[module] == 0 }) {
+		p.startAhead()
+	}
+}
+
+// startAhead lets machines with nothing left to measure start, all at once, those of
+// their earlier modules whose size is known.
+func (p *Planner) startAhead() {
+	for _, m := range p.members {
+		ahead := m.Want.Or(p.earlier[m.Name].Minus(p.unsized))
+		if ahead != m.Want && m.Want.And(p.unsized).Empty() && p.rules.Fits(m.Class, ahead) && p.now.Sub(p.probedAt) <= inPlacePatience {
+			m.Aim(ahead)
+		}
+	}
 }
 
 // nextInPlace picks the largest module that m ran in the last version and has ample

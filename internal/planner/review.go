@@ -13,6 +13,9 @@ const (
 	// minGain is the least saving, as a part of a request's CPU, for which a settled
 	// layout is disturbed. leastGain is the least that is told from noise.
 	minGain, leastGain = 0.04, 0.02
+	// steadyGain replaces minGain while the mix is unchanged and no kind reports more
+	// than unbalanced times the mean CPU.
+	steadyGain, unbalanced = 0.12, 1.22
 	// A search weighs the cost of a change against its saving over a horizon, in
 	// seconds. A first layout is expected to last.
 	usualHorizon, firstHorizon = 240, 3000
@@ -32,6 +35,8 @@ type review struct {
 	// provisional is set after the first regrouping, which went by costs measured
 	// under a poor layout. One more, settleTime after it, need not wait for its rent.
 	provisional bool
+	// chosenFor is the mix that the layout was chosen for.
+	chosenFor []float64
 	// deadEnds counts the searches in a row whose layout could not be reached.
 	deadEnds int
 
@@ -110,6 +115,17 @@ func (p *Planner) consider(seconds float64) {
 	}
 	o := &r.offer
 	o.gain = (model.Score(current) - model.Score(o.reached)) / cpu
+	// A change in load alone shifts the fitted costs, and with them the best layout.
+	// While the mix is the same and the machines report balance, only a large gain counts.
+	if r.chosenFor == nil || first {
+		r.chosenFor = model.Shares()
+	}
+	if !first && !second && !differ(model.Shares(), r.chosenFor) && p.overload() == 0 && p.busiest(current) <= unbalanced {
+		model.Allowance = math.Inf(1)
+		if (model.Score(current)-model.Score(o.reached))/cpu < steadyGain {
+			o.gain = 0
+		}
+	}
 	var accept bool
 	switch {
 	case first:
@@ -124,6 +140,9 @@ func (p *Planner) consider(seconds float64) {
 		accept = r.strategy.accepts(*o, len(p.members), seconds)
 	}
 	if accept {
+		r.chosenFor = model.Shares()
+		p.note("regrouping to gain %.0f%% at a price of %.0f machine-seconds (%s; the busiest kind has %.2f times the mean CPU; %.0f%% of requests fail; a call costs %.0f µs)",
+			100*o.gain, o.price, occasion(first, second), p.busiest(current), 100*p.overload(), model.Traffic.Call)
 		p.adopt(o.wants, regroup, o.share)
 	}
 	if first || second {
@@ -132,14 +151,30 @@ func (p *Planner) consider(seconds float64) {
 	}
 }
 
+func occasion(first, second bool) string {
+	switch {
+	case first:
+		return "first traffic"
+	case second:
+		return "costs measured again"
+	}
+	return "the saving has lasted"
+}
+
+// differ reports whether two mixes of routes differ by more than noise.
+func differ(a, b []float64) bool {
+	const noise = 0.05
+	return len(a) != len(b) || profile.Distance(a, b) > noise
+}
+
 // searchDue reports whether to search again, given the routes' shares and the
 // current layout's score as a part of a request's CPU.
 func (r *review) searchDue(now clock.Time, shares []float64, score float64) bool {
-	const newMix, newScore = 0.05, 0.08
+	const newScore = 0.08
 	since := now.Sub(r.searchedAt)
 	switch {
 	case r.offer.target == nil:
-	case since >= minPause && (len(shares) != len(r.shares) || profile.Distance(shares, r.shares) > newMix):
+	case since >= minPause && differ(shares, r.shares):
 		r.pause = 0
 	case since >= 5*minPause && math.Abs(score-r.score) > newScore:
 	default:

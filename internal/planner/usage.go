@@ -89,14 +89,33 @@ func (p *Planner) strained() (modules layout.Set) {
 	return modules
 }
 
-// affordableShare returns the part of the fleet that may be out of service at
-// once, which is larger when the rest has CPU to spare. Under a layout that is
-// itself the cause of the load, the quickest way out is the safest.
+// atEase reports whether the layout is carrying its traffic, so that a move can take
+// its time. Otherwise the layout is itself the trouble, and the quickest way out is
+// the safest.
+func (p *Planner) atEase() bool { return p.informed && p.overload() == 0 }
+
+// affordableShare returns the part of the machines that may change at once: a third
+// of an idle or lopsided fleet's, falling to a tenth of one that is half busy.
 func (p *Planner) affordableShare() float64 {
-	const least, most, comfortable = 0.25, 0.5, 0.85
+	const hurried, most, least = 0.5, 0.34, 0.1
+	const lopsided = 1.5
 	total, ok := p.usageOf(everyMachine)
-	if !ok || !p.informed || p.overload() > 0 {
+	if !ok || !p.atEase() {
+		return hurried
+	}
+	if p.busiest(p.wanted()) > lopsided {
 		return most
 	}
-	return min(max(1-total.Used/total.Available/comfortable, least), most)
+	return min(max(least+0.8*(0.5-total.Used/total.Available), least), most)
+}
+
+// busiest returns how the CPU that the busiest kind reported compares with the mean.
+func (p *Planner) busiest(l layout.Layout) (ratio float64) {
+	total, _ := p.usageOf(everyMachine)
+	for _, kind := range l {
+		if usage, ok := p.usageOf(func(m *machine) bool { return m.Class == kind.Class && m.Want == kind.Modules }); ok {
+			ratio = max(ratio, usage.Used/usage.Available*total.Available/total.Used)
+		}
+	}
+	return ratio
 }

@@ -22,7 +22,7 @@ const (
 	// processCost is for an isolated module on every machine: each is a process more.
 	processCost = 0.1
 	// ownerCost is for each process with a keyed module: all callers connect to it.
-	ownerCost = 0.003
+	ownerCost = 0.006
 	// kindCost is for each kind: all callers connect to a few of its processes.
 	kindCost = 0.004
 )

@@ -26,7 +26,10 @@ type Machine struct {
 	lodgers layout.Set // held for another machine, which is making room
 	// waypoint, unless empty, is what it must run before it goes on to Want.
 	waypoint layout.Set
-	detours  int
+	// origin is what it served when the move began, and begun is set once it has had its turn.
+	origin  layout.Set
+	begun   bool
+	detours int
 }
 
 // Arrived reports whether the machine runs and serves just what it should.
@@ -37,6 +40,7 @@ func (m *Machine) Arrived() bool {
 // Aim sets where the machine is going, and ends any detour through it.
 func (m *Machine) Aim(want layout.Set) {
 	m.Want, m.lodgers, m.waypoint, m.detours = want, layout.Set{}, layout.Set{}, 0
+	m.origin, m.begun = m.Serving, false
 }
 
 func (m *Machine) goal() layout.Set {

@@ -32,6 +32,9 @@ type Pace struct {
 	// Share is the part of the machines, and of each module's replicas, that may be
 	// out of service at once.
 	Share float64
+	// Staggered lets only Share of each kind's machines change at once, even if they
+	// only start modules: that takes CPU from the requests that they are serving.
+	Staggered bool
 	// Before is each module's replicas when the move began.
 	Before []int
 	// Strained holds the modules that are short of capacity. They give up none that
@@ -60,7 +63,9 @@ type mover struct {
 	// placed holds the modules that serve on a machine that wants them. While spare
 	// memory is needed to get others there, these get no more replicas: postponed.
 	placed, postponed layout.Set
-	acted             bool
+	// stalled is set once the machines whose turn it is can do nothing more.
+	stalled bool
+	acted   bool
 }
 
 // Advance takes every step that is safe now.
@@ -87,16 +92,24 @@ func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time
 			m.toldAt = now
 		}
 		v.finish(m)
-		v.start(m)
+		if m.begun = m.begun || !v.Staggered; m.begun {
+			v.start(m)
+		}
 		if v.awaited(m) {
 			v.changing++
 		}
 		unfinished = unfinished || !m.Arrived()
 	}
+	if v.Staggered && !v.Paused {
+		v.admit()
+	}
 	if v.Paused || !unfinished {
 		return Result{Starts: v.starts}
 	}
 	v.withdrawAll(v.floor)
+	if v.stalled = v.idle(); v.stalled && v.Staggered {
+		v.admit()
+	}
 	// When nothing else can happen, safety margins give way, though never the last replica.
 	if v.idle() {
 		v.withdrawAll(func(module int) int { return max(1, v.floor(module)-1) })
@@ -216,7 +229,7 @@ func (v *mover) withdrawAll(floor func(module int) int) {
 	for _, m := range order {
 		surplus := m.Held.Minus(m.goal()).Minus(m.leaving)
 		short := !m.Want.Minus(m.Held).Empty()
-		if surplus.Empty() || v.Live && (m.Changing() && !m.Draining || short && budget <= 0) {
+		if surplus.Empty() || !m.begun || v.Live && (m.Changing() && !m.Draining || short && budget <= 0) {
 			continue
 		}
 		var out layout.Set

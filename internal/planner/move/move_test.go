@@ -63,6 +63,7 @@ func TestEveryStepIsSafeAndTheMoveEnds(t *testing.T) {
 		for i, m := range machines {
 			m.Aim(to[i])
 		}
+		pace := Pace{Live: true, Share: 0.3, Staggered: random.IntN(2) == 0}
 		routedAt := map[[2]int]clock.Time{}
 		for now := clock.Time(time.Hour); slices.ContainsFunc(machines, func(m *Machine) bool { return !m.Arrived() }); now = now.Add(Linger / 3) {
 			if now > clock.Time(2*time.Hour) {
@@ -73,7 +74,7 @@ func TestEveryStepIsSafeAndTheMoveEnds(t *testing.T) {
 					routedAt[[2]int{i, module}] = now
 				}
 			}
-			if Advance(rules, machines, Pace{Live: true, Share: 0.3}, now).Stuck {
+			if Advance(rules, machines, pace, now).Stuck {
 				return
 			}
 			checkSafe(t, rules, machines)

@@ -94,7 +94,7 @@ func Rehearse(rules *layout.Rules, machines []*Machine, wants []layout.Set, pace
 	const maxRounds = 500
 	copies := make([]*Machine, len(machines))
 	for i, m := range machines {
-		copies[i] = &Machine{Class: m.Class, Memory: m.Memory, Want: wants[i], Held: m.Want, Serving: m.Want, Running: m.Want, Occupied: m.Want}
+		copies[i] = &Machine{Class: m.Class, Memory: m.Memory, Want: wants[i], Held: m.Want, Serving: m.Want, Running: m.Want, Occupied: m.Want, origin: m.Want}
 	}
 	for now, moving := clock.Time(0), true; moving && now < clock.Time(maxRounds*Linger); now = now.Add(Linger) {
 		stuck := Advance(rules, copies, pace, now).Stuck
