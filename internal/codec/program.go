@@ -56,8 +56,8 @@ type op struct {
 	// length counts bytes for opBytes and opBool, and elements for opArray.
 	length int
 	typ    reflect.Type
-	// pointer is a nil pointer to typ.
-	pointer   any
+	// pointer is a nil pointer to typ, in an interface.
+	pointer   face
 	key, elem *program
 	variants  []*program
 	custom    *custom
@@ -74,7 +74,7 @@ func (p *program) add(o op) {
 		}
 	}
 	if o.typ != nil {
-		o.pointer = reflect.Zero(reflect.PointerTo(o.typ)).Interface()
+		*(*any)(unsafe.Pointer(&o.pointer)) = reflect.Zero(reflect.PointerTo(o.typ)).Interface()
 	}
 	p.ops = append(p.ops, o)
 }
@@ -113,10 +113,12 @@ func (p *program) reachesString(seen map[*program]bool) bool {
 // value returns the leaf at p, which can be set even if its field is unexported.
 // It is reflect.NewAt without the search for the pointer's type in a shared map.
 func (o *op) value(p unsafe.Pointer) reflect.Value {
-	pointer := o.pointer
-	(*[2]unsafe.Pointer)(unsafe.Pointer(&pointer))[1] = p // an interface is a type and a pointer
-	return reflect.ValueOf(pointer).Elem()
+	pointer := face{o.pointer.typ, p}
+	return reflect.ValueOf(*(*any)(unsafe.Pointer(&pointer))).Elem()
 }
+
+// face is the layout of an empty interface.
+type face struct{ typ, data unsafe.Pointer }
 
 // move copies n bytes. It is inlined, so the commonest sizes make no call.
 func move(to, from unsafe.Pointer, n int) {

@@ -27,13 +27,13 @@ func TestADeadlinePassesWatchedOrNot(t *testing.T) {
 		standard, cancel := context.WithCancel(child)
 		defer cancel()
 		all := []context.Context{alone, parent, child, standard}
-		time.Sleep(time.Second - 1)
+		time.Sleep(time.Second - time.Nanosecond)
 		for i, ctx := range all {
 			if ctx.Err() != nil {
 				t.Errorf("context %d ended early", i)
 			}
 		}
-		time.Sleep(1)
+		time.Sleep(time.Nanosecond)
 		synctest.Wait()
 		for i, ctx := range all {
 			if !errors.Is(ctx.Err(), context.DeadlineExceeded) || !ended(ctx) {
