@@ -1,0 +1,104 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+// attempt is how one attempt ended: with the final answer, or with a cause.
+type attempt struct {
+	answer *http.Response
+	cause  error
+	// again says that another attempt is safe, and may do better.
+	again      bool
+	retryAfter time.Duration
+}
+
+// attempt calls the base once. Go's transport resends a request that has a key, or
+// is harmless, when a reused connection breaks, and reports only the last send. That
+// is safe, but a refusal of it says nothing of those before. So connections are counted.
+func (x *exchange) attempt() attempt {
+	var sought, got atomic.Int32
+	request := x.request.WithContext(httptrace.WithClientTrace(x.request.Context(), &httptrace.ClientTrace{
+		GetConn: func(string) { sought.Add(1) },
+		GotConn: func(httptrace.GotConnInfo) { got.Add(1) },
+	}))
+	if request.GetBody != nil {
+		var err error
+		if request.Body, err = request.GetBody(); err != nil {
+			return attempt{cause: err}
+		}
+	}
+	response, err := x.base.RoundTrip(request)
+	switch {
+	case err == nil:
+		x.doubt = x.doubt || got.Load() > 1
+		return x.judge(response)
+	case got.Load() > 0:
+		x.doubt = true
+		return attempt{cause: err, again: request.Context().Err() == nil}
+	case sought.Load() == 0: // the request is invalid, or the base does not say what it did
+		x.doubt = true
+		return attempt{cause: err}
+	}
+	return attempt{cause: err, again: unreachable(err)}
+}
+
+// unreachable reports whether a failure to connect may pass, as a bad certificate
+// or a misspelt host will not.
+func unreachable(err error) bool {
+	if lookup, ok := errors.AsType[*net.DNSError](err); ok {
+		return !lookup.IsNotFound
+	}
+	op, ok := errors.AsType[*net.OpError](err)
+	return ok && op.Op != "remote error" || errors.Is(err, io.EOF)
+}
+
+func outcomeOf(r *http.Response) string { return r.Header.Get("Placewell-Outcome") }
+
+// judge decides what a response means. It closes any that is not the answer.
+func (x *exchange) judge(r *http.Response) attempt {
+	again := true
+	switch outcomeOf(r) {
+	case "done", "failed":
+		return attempt{answer: r}
+	case "refused":
+		if r.Header.Get("Placewell-Retryable") != "false" {
+			break
+		}
+		fallthrough
+	case "mismatch":
+		if !x.doubt {
+			return attempt{answer: r}
+		}
+		again = false
+	case "running":
+		x.doubt = true
+	case "unknown":
+		// One with a version is this attempt's own, and the ledger may know more.
+		x.doubt, again = true, x.key != "" && r.Header.Get("Placewell-Version") != ""
+	default: // a proxy speaks, and it may have passed the request on
+		if r.StatusCode < http.StatusBadGateway || r.StatusCode > http.StatusGatewayTimeout {
+			if !x.doubt {
+				return attempt{answer: r}
+			}
+			again = false
+		}
+		x.doubt = true
+	}
+	defer r.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(r.Body, 512)) // the status says enough without it
+	seconds, _ := strconv.ParseUint(r.Header.Get("Retry-After"), 10, 16)
+	return attempt{
+		cause: fmt.Errorf("%s: %s", r.Status, bytes.TrimSpace(text)),
+		again: again, retryAfter: time.Duration(seconds) * time.Second,
+	}
+}

@@ -1,0 +1,187 @@
+// Package client is an HTTP transport for programs that call a Placewell cluster.
+// It gives each request an idempotency key, and sends it again only when that
+// cannot run it twice.
+//
+//	c := &http.Client{Transport: &client.Transport{}}
+//	response, err := c.Post("https://api.example.com/orders", "application/json", order)
+//
+// A response is final. An error matches ErrRefused if nothing ran, and otherwise
+// ErrUnknown. Bodies are held in memory, so use a plain transport to stream uploads.
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	mathrand "math/rand/v2"
+	"net/http"
+	"time"
+
+	"github.com/placewell/placewell/internal/outcome"
+)
+
+const (
+	// KeyHeader holds a request's idempotency key. Set it yourself if you must be
+	// able to repeat the request after your own process has crashed.
+	KeyHeader = "Idempotency-Key"
+	// DefaultPatience outlasts a key whose gateway died, on a route with the
+	// default timeout.
+	DefaultPatience = time.Minute
+
+	// maxBody is the gateway's limit for a request with a key.
+	maxBody      = 8 << 20
+	firstPause   = 25 * time.Millisecond
+	longestPause = 2 * time.Second
+)
+
+// Each error of a Transport matches one of these, which are package placewell's.
+var (
+	// ErrRefused means that no attempt ran anything.
+	ErrRefused = outcome.ErrRefused
+	// ErrUnknown means that the request may have run: at most once, if it had a key.
+	ErrUnknown = outcome.ErrUnknown
+)
+
+// Error is the error of a request that got no answer.
+type Error struct {
+	// Key is the request's idempotency key, if it had one. Sending the request again
+	// with it is safe, and "placewell lookup" says what became of it.
+	Key string
+	// Err matches ErrRefused or ErrUnknown, and the last attempt's cause.
+	Err error
+}
+
+func (e *Error) Error() string {
+	if e.Key == "" {
+		return e.Err.Error()
+	}
+	return fmt.Sprintf("%v (%s: %s)", e.Err, KeyHeader, e.Key)
+}
+
+func (e *Error) Unwrap() error { return e.Err }
+
+// Transport is an http.RoundTripper. Its zero value is ready, and it is safe for
+// concurrent use.
+//
+// GET, HEAD, OPTIONS and TRACE get no key, which would cost two durable writes:
+// HTTP defines them as harmless to repeat. Set KeyHeader on one that is not.
+type Transport struct {
+	// Base sends each attempt. It is http.DefaultTransport if nil. It must be an
+	// *http.Transport, or pass requests on to one with their contexts.
+	Base http.RoundTripper
+	// Patience is how long after the first attempt another may begin; 0 means
+	// DefaultPatience. Keep it well below the nodes' --keep-keys.
+	Patience time.Duration
+}
+
+// RoundTrip sends the request until it has a final answer, its context ends or
+// Patience has passed.
+func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
+	x := &exchange{
+		base: cmp.Or(t.Base, http.DefaultTransport), request: request.Clone(request.Context()),
+		giveUp: time.Now().Add(cmp.Or(t.Patience, DefaultPatience)), pause: firstPause,
+	}
+	if x.key = request.Header.Get(KeyHeader); x.key == "" && !harmless(request.Method) {
+		x.key = rand.Text()
+		if x.request.Header == nil {
+			x.request.Header = http.Header{}
+		}
+		x.request.Header.Set(KeyHeader, x.key)
+	}
+	if err := makeRepeatable(x.request); err != nil {
+		return nil, x.failure(err)
+	}
+	response, err := x.run()
+	if err == nil && x.key != "" && outcomeOf(response) == "done" && response.StatusCode != http.StatusSwitchingProtocols {
+		response.Body = &resumingBody{exchange: x, body: response.Body}
+	}
+	return response, err
+}
+
+func harmless(method string) bool {
+	switch method {
+	case "", http.MethodGet, http.MethodHead, http.MethodOptions, http.MethodTrace:
+		return true
+	}
+	return false
+}
+
+// makeRepeatable closes the request's body, and sees that GetBody can replace it.
+func makeRepeatable(r *http.Request) error {
+	if r.Body == nil || r.Body == http.NoBody {
+		r.GetBody = nil
+		return nil
+	}
+	defer r.Body.Close()
+	if r.GetBody != nil {
+		return nil
+	}
+	body, err := io.ReadAll(io.LimitReader(r.Body, maxBody+1))
+	if err != nil {
+		return fmt.Errorf("reading the request's body: %w", err)
+	}
+	if len(body) > maxBody {
+		return fmt.Errorf("the request's body is over %d bytes, so it cannot be sent again", maxBody)
+	}
+	r.ContentLength = int64(len(body))
+	r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	return nil
+}
+
+// exchange is one request, over all its attempts.
+type exchange struct {
+	base    http.RoundTripper
+	request *http.Request
+	key     string
+	giveUp  time.Time
+	pause   time.Duration
+	// doubt is set once an attempt may have run. No later refusal undoes it.
+	doubt bool
+}
+
+// run makes attempts until one has an answer, or no more may be made.
+func (x *exchange) run() (*http.Response, error) {
+	for {
+		a := x.attempt()
+		if a.answer != nil {
+			return a.answer, nil
+		}
+		if !a.again {
+			return nil, x.failure(a.cause)
+		}
+		if err := x.wait(a.retryAfter); err != nil {
+			return nil, x.failure(fmt.Errorf("%w; %w", a.cause, err))
+		}
+	}
+}
+
+var errNoPatience = errors.New("no time is left for another attempt")
+
+// wait pauses before the next attempt, for a random part longer than it must, so
+// that clients that were refused together do not return together.
+func (x *exchange) wait(atLeast time.Duration) error {
+	pause := max(x.pause, atLeast)
+	pause += mathrand.N(pause / 2)
+	x.pause = min(2*x.pause, longestPause)
+	if pause > time.Until(x.giveUp) {
+		return errNoPatience
+	}
+	ctx := x.request.Context()
+	select {
+	case <-time.After(pause):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (x *exchange) failure(cause error) error {
+	if x.doubt {
+		return &Error{x.key, outcome.Unknown("%w", cause)}
+	}
+	return &Error{x.key, outcome.Refused("%w", cause)}
+}
