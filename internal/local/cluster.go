@@ -21,7 +21,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -50,6 +50,12 @@ type Options struct {
 	// Cores and ModuleMemoryMiB go to each node, unless they are 0.
 	Cores           int
 	ModuleMemoryMiB float64
+	// Lease replaces the default length of a lease, unless it is 0.
+	Lease time.Duration
+	// FirstGateway, if set, is the HOST:PORT of the first machine's gateway.
+	FirstGateway string
+	// NodeFlags are added to each node's command line.
+	NodeFlags []string
 }
 
 // Cluster is a running cluster, with nothing deployed.
@@ -113,37 +119,47 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 func (c *Cluster) layOut(o Options) {
 	c.block = netip.AddrFrom4([4]byte{127, byte(1 + rand.N(254)), byte(16 * rand.N(16)), 0})
 	for i := range o.Managers {
-		c.Managers = append(c.Managers, c.member("manager", fmt.Sprintf("manager%d", i+1)))
+		m := c.NewMember("manager", fmt.Sprintf("manager%d", i+1))
+		if o.Lease != 0 {
+			m.AddFlags("--lease", o.Lease.String())
+		}
+		c.Managers = append(c.Managers, m)
 	}
 	for i, url := range o.Postgres {
-		c.Shards = append(c.Shards, []*Member{c.member("store", fmt.Sprintf("store%d", i+1), "--postgres", url)})
+		c.Shards = append(c.Shards, []*Member{c.NewMember("store", fmt.Sprintf("store%d", i+1), "--postgres", url)})
 	}
 	for i := 0; i < o.Shards && len(o.Postgres) == 0; i++ {
 		var shard []*Member
 		for j := range ShardReplicas {
-			shard = append(shard, c.member("store", fmt.Sprintf("store%d%c", i+1, 'a'+j)))
+			shard = append(shard, c.NewMember("store", fmt.Sprintf("store%d%c", i+1, 'a'+j)))
 		}
 		for _, m := range shard {
-			m.args = append(m.args, "--replicas", addresses(shard))
+			m.AddFlags("--replicas", addresses(shard))
 		}
 		c.Shards = append(c.Shards, shard)
 	}
 	for i := range o.Machines {
-		m := c.member("node", fmt.Sprintf("machine%d", i+1))
+		m := c.NewMember("node", fmt.Sprintf("machine%d", i+1))
 		http := netip.AddrPortFrom(m.IP, gatewayPort).String()
+		if i == 0 {
+			http = cmp.Or(o.FirstGateway, http)
+		}
 		m.Gateway = "http://" + http
-		m.args = append(m.args, "--name", m.Name, "--http", http)
+		m.AddFlags("--name", m.Name, "--http", http)
+		m.AddFlags(o.NodeFlags...)
 		if o.Cores > 0 {
-			m.args = append(m.args, "--cores", strconv.Itoa(o.Cores))
+			m.AddFlags("--cores", strconv.Itoa(o.Cores))
 		}
 		if o.ModuleMemoryMiB > 0 {
-			m.args = append(m.args, "--module-memory-mib", strconv.FormatFloat(o.ModuleMemoryMiB, 'f', -1, 64))
+			m.AddFlags("--module-memory-mib", strconv.FormatFloat(o.ModuleMemoryMiB, 'f', -1, 64))
 		}
 		c.Machines = append(c.Machines, m)
 	}
 }
 
-func (c *Cluster) member(role, name string, extra ...string) *Member {
+// NewMember returns a "manager", "store" or "node" with an address and a disk of
+// its own. It is not started, and is in none of the cluster's lists.
+func (c *Cluster) NewMember(role, name string, extra ...string) *Member {
 	c.block = c.block.Next()
 	m := &Member{
 		Name:    name,
@@ -211,7 +227,7 @@ func Operate(ctx context.Context, binary, credential string, args ...string) ([]
 
 func (c *Cluster) command(ctx context.Context, args ...string) *exec.Cmd {
 	cmd := exec.CommandContext(ctx, c.binary, args...)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = dieWithParent()
 	return cmd
 }
 

@@ -42,6 +42,9 @@ type run struct {
 	err     error // set before exited is closed
 }
 
+// AddFlags lengthens the command line of the member's next start.
+func (m *Member) AddFlags(flags ...string) { m.args = append(m.args, flags...) }
+
 // Start starts the member's server, unless it was started and not killed since.
 func (m *Member) Start() error {
 	m.mu.Lock()
@@ -56,8 +59,8 @@ func (m *Member) Start() error {
 	defer log.Close()
 	cmd := exec.Command(m.binary, m.args...)
 	cmd.Stdout, cmd.Stderr = log, log
-	// Its own process group keeps a terminal's Ctrl-C from it.
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	cmd.SysProcAttr = dieWithParent()
+	cmd.SysProcAttr.Setpgid = true // which keeps a terminal's Ctrl-C from it
 	if err := Spawn(cmd); err != nil {
 		return fmt.Errorf("starting %s: %w", m.Name, err)
 	}
@@ -98,6 +101,21 @@ func (m *Member) Err() error {
 	}
 	log, _ := os.ReadFile(m.Log)
 	return fmt.Errorf("%s exited by itself (%s); its log ends:\n%s", m.Name, fmt.Sprint(m.run.err), lastLines(log, 10))
+}
+
+// Stop sends SIGTERM to the server alone, as a service manager would, and returns
+// how it exited.
+func (m *Member) Stop() error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	r := m.run
+	if r == nil {
+		return nil
+	}
+	m.run = nil
+	_ = r.process.Signal(syscall.SIGTERM) // fails only if it has exited
+	<-r.exited
+	return r.err
 }
 
 // Kill sends SIGKILL, and returns when the server has gone.
