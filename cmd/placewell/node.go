@@ -30,9 +30,10 @@ func nodeCommand() *cobra.Command {
 		Long: `Run a machine's gateway and its share of the program.
 
 The program's processes listen on the 32 ports after --listen. On SIGTERM the
-node has its modules moved elsewhere and finishes its requests before it exits.`,
+node fails its health check, has its modules moved elsewhere and finishes its
+requests before it exits. A second signal ends it at once.`,
 	}
-	var machine control.Machine
+	machine := control.Machine{Platform: hostPlatform}
 	flags := cmd.Flags()
 	flags.StringVar(&machine.Name, "name", "", "the machine's name, unique in the cluster (default: the host's)")
 	flags.StringVar(&machine.Zone, "zone", "", "the zone that fails with it; replicas are spread over zones")
@@ -42,6 +43,7 @@ node has its modules moved elsewhere and finishes its requests before it exits.`
 	address := flags.String("http", ":8080", "the `address` on which to serve clients")
 	certificate := flags.String("tls-cert", "", "serve clients over TLS, with this PEM `file`; it is read again when it changes")
 	key := flags.String("tls-key", "", "the PEM `file` with the key of --tls-cert")
+	notice := flags.Duration("stop-notice", node.DefaultNotice, "how long it serves on after SIGTERM, for load balancers to see its health check fail")
 	var retention ledger.Retention
 	flags.DurationVar(&retention.Answers, "keep-answers", ledger.DefaultRetention.Answers, "how long a retry with the same Idempotency-Key gets the stored answer")
 	flags.DurationVar(&retention.Keys, "keep-keys", ledger.DefaultRetention.Keys, "how long it is told that there is none, rather than run again")
@@ -58,7 +60,7 @@ node has its modules moved elsewhere and finishes its requests before it exits.`
 				return err
 			}
 		}
-		config := node.Config{Members: m.listener, Retention: retention, Metrics: m.metrics, Logs: logbook.New(os.Stderr)}
+		config := node.Config{Members: m.listener, Retention: retention, Notice: *notice, Metrics: m.metrics, Logs: logbook.New(os.Stderr)}
 		slog.SetDefault(slog.New(slog.NewTextHandler(config.Logs.Writer(0), nil)))
 		scheme := "http://"
 		if *certificate != "" || *key != "" {

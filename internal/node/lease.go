@@ -57,6 +57,13 @@ func (k *leaseKeeper) take(grant lease.Grant) {
 	}
 }
 
+// live reports whether the node holds a lease.
+func (k *leaseKeeper) live() bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return clock.Now() < k.holder.Rights().Until
+}
+
 func (k *leaseKeeper) awaitDue(ctx context.Context) {
 	for ctx.Err() == nil {
 		k.mu.Lock()

@@ -24,19 +24,33 @@ var toManager = rpc.Target{Role: pki.Manager, Service: control.FleetService, Pat
 // followManager stays connected to whichever manager leads, until ctx ends.
 func (n *node) followManager(ctx context.Context) {
 	finder := admin.Finder{Dialer: n.dialer, Target: toManager, Managers: n.config.Member.Managers}
-	finder.Follow(ctx, n.session, func(err error) { slog.Warn("no link to a leading manager", "cause", err) })
+	// A cause that repeats, such as a name that is taken, is neither logged nor
+	// tried again at full speed.
+	var last string
+	var repeats time.Duration
+	finder.Follow(ctx, func(ctx context.Context, conn *rpc.Conn) error {
+		return n.session(ctx, conn, func() {
+			slog.Info("linked to the leading manager")
+			last = ""
+		})
+	}, func(err error) {
+		if repeats++; err.Error() != last {
+			last, repeats = err.Error(), 0
+			slog.Warn("no link to a leading manager", "cause", err)
+		}
+		time.Sleep(min(repeats*20*time.Millisecond, time.Second))
+	})
 }
 
 // session runs the link over one connection, until any call on it fails.
-func (n *node) session(ctx context.Context, conn *rpc.Conn) error {
+func (n *node) session(ctx context.Context, conn *rpc.Conn, accepted func()) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		status := n.status()
 		if _, err := control.TellStatus.Call(ctx, conn, status); err != nil {
 			return err
 		}
-		n.connected.Store(true)
-		defer n.connected.Store(false)
+		accepted()
 		group.Go(func() error { return n.lease.renew(ctx, conn, group) })
 		group.Go(func() error { return n.watchOrders(ctx, conn) })
 		group.Go(func() error { return n.report(ctx, conn) })

@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -35,10 +34,6 @@ import (
 	"github.com/placewell/placewell/internal/supervisor"
 )
 
-// leaveTimeout bounds each step of a shutdown: waiting for the modules to be
-// moved away, and for the requests in flight.
-const leaveTimeout = time.Minute
-
 // Config describes a node.
 type Config struct {
 	// Machine is complete but for its incarnation.
@@ -51,6 +46,8 @@ type Config struct {
 	Retention ledger.Retention
 	Logs      *logbook.Book
 	Metrics   *metrics.Registry
+	// Notice is how long a stopping node fails its health check before it closes its port.
+	Notice time.Duration
 }
 
 type node struct {
@@ -62,8 +59,8 @@ type node struct {
 	lease      *leaseKeeper
 	cpu        func() time.Duration
 	// changed holds a token while the status may differ from the last one sent.
-	changed            chan struct{}
-	leaving, connected atomic.Bool
+	changed chan struct{}
+	leaving atomic.Bool
 
 	mu      sync.Mutex
 	orders  control.Orders
@@ -114,7 +111,7 @@ func Run(ctx context.Context, config Config) error {
 
 func (n *node) serve(ctx context.Context, members *rpc.Server) error {
 	clients := n.gateway.Server()
-	clients.TLSConfig = n.config.TLS
+	clients.TLSConfig, clients.Handler = n.config.TLS, n.lastOnConnection(clients.Handler)
 	// The link outlives ctx, since draining needs both orders and the lease.
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
@@ -124,12 +121,9 @@ func (n *node) serve(ctx context.Context, members *rpc.Server) error {
 	group.Go(func() error {
 		<-ctx.Done()
 		defer unlink()
-		n.leave()
-		limited, cancel := context.WithTimeout(linked, leaveTimeout)
-		defer cancel()
-		err := clients.Shutdown(limited)
+		n.leave(clients)
 		n.supervisor.Close()
-		return errors.Join(err, members.Close())
+		return members.Close()
 	})
 	slog.Info("node is up", "name", n.config.Machine.Name, "gateway", n.config.Machine.Gateway)
 	return group.Wait()
@@ -142,27 +136,10 @@ func (n *node) serveClients(server *http.Server) (err error) {
 	} else {
 		err = server.Serve(listener)
 	}
-	if errors.Is(err, http.ErrServerClosed) {
+	if errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) {
 		return nil
 	}
 	return err
-}
-
-// leave fails the health check, and waits until the manager has moved every
-// module elsewhere, or cannot.
-func (n *node) leave() {
-	slog.Info("moving work to other machines before stopping")
-	n.leaving.Store(true)
-	n.gateway.SetLeaving()
-	n.notify()
-	busy := func(v control.VersionStatus) bool {
-		return slices.ContainsFunc(v.Processes, func(p control.ProcessStatus) bool { return len(p.Running)+len(p.Busy) > 0 })
-	}
-	for giveUp := time.Now().Add(leaveTimeout); n.connected.Load() && time.Now().Before(giveUp); time.Sleep(100 * time.Millisecond) {
-		if !slices.ContainsFunc(n.supervisor.Status(), busy) {
-			return
-		}
-	}
 }
 
 func (n *node) notify() {
