@@ -14,7 +14,7 @@ func backupCommand() *cobra.Command {
 	backup.AddCommand(operate(&cobra.Command{
 		Use: "managers FILE", Short: "Back up versions, binaries, settings and placement", Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operator) error {
-		return writeWhole(ctx, o.args[0], o.Backup)
+		return o.report(writeWhole(ctx, o.args[0], o.Backup), "wrote "+o.args[0])
 	}), operate(&cobra.Command{
 		Use: "store FILE", Short: "Back up every table and the request ledger", Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operator) error {
@@ -23,7 +23,7 @@ func backupCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		return writeWhole(ctx, o.args[0], store.Backup)
+		return o.report(writeWhole(ctx, o.args[0], store.Backup), "wrote "+o.args[0])
 	}))
 	return backup
 }
@@ -48,7 +48,7 @@ func restoreCommand() *cobra.Command {
 	forgetStores := managers.Flags().Bool("forget-shards", false, "start with no shards, because they were lost too")
 	restore := &cobra.Command{Use: "restore", Short: "Load a backup into empty managers, or an empty store"}
 	restore.AddCommand(operate(managers, func(ctx context.Context, o operator) error {
-		return o.Restore(ctx, o.args[0], *forgetStores)
+		return o.report(o.Restore(ctx, o.args[0], *forgetStores), "the managers are restored, and roll out the build that served; see `placewell status`")
 	}), operate(&cobra.Command{
 		Use: "store FILE", Short: "Load a backup into shards that nothing has written to", Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operator) error {
@@ -62,7 +62,7 @@ func restoreCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		return store.Restore(ctx, file)
+		return o.report(store.Restore(ctx, file), "the store is restored")
 	}))
 	return restore
 }

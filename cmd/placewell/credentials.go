@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/enrol"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/replica/consensus"
 )
 
 func initCommand() *cobra.Command {
@@ -26,9 +28,9 @@ func initCommand() *cobra.Command {
   admin.json    for operators; whoever holds it can run code on the cluster`,
 		Args: cobra.ExactArgs(1),
 	}
-	managers := cmd.Flags().StringSlice("managers", nil, "the `addresses` of the managers: 1, 3 or 5")
+	managers := cmd.Flags().StringSlice("managers", nil, "the `addresses` of the managers: 1, 3, 5 or 7")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if err := enrol.CheckAddresses(*managers); err != nil {
+		if err := cmp.Or(enrol.CheckAddresses(*managers), consensus.CheckAddresses(*managers)); err != nil {
 			return fmt.Errorf("--managers: %w", err)
 		}
 		authority, err := pki.NewAuthority()
@@ -68,7 +70,7 @@ func credentialCommand() *cobra.Command {
 	source := cmd.Flags().String("credential", "manager.json", "a manager's `file`, which holds the signing key")
 	managers := cmd.Flags().StringSlice("managers", nil, "the managers' `addresses`, if they have changed")
 	life := cmd.Flags().Duration("token-life", enrol.TokenLife, "how long a join token lasts")
-	cmd.RunE = func(_ *cobra.Command, args []string) error {
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		from, err := enrol.Load(*source, pki.Manager)
 		if err != nil {
 			return err
@@ -84,7 +86,11 @@ func credentialCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return file.Save(args[1])
+		if err := file.Save(args[1]); err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.OutOrStdout(), "wrote", args[1])
+		return nil
 	}
 	return cmd
 }
@@ -95,11 +101,11 @@ func bootstrapCommand() *cobra.Command {
 		Short: "Found the cluster, once, when all its managers run",
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, o operator) error {
-		err := o.Bootstrap(ctx)
+		err := patiently(ctx, o.Bootstrap)
 		if errors.Is(err, replica.ErrBootstrapped) {
 			fmt.Fprintln(o.out, "the cluster exists already")
 			return nil
 		}
-		return err
+		return o.report(err, "the cluster is founded; next, `placewell shard add`")
 	})
 }

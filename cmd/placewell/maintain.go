@@ -25,7 +25,7 @@ func shardCommand() *cobra.Command {
 		if err := enrol.CheckAddresses(servers); err != nil {
 			return err
 		}
-		return o.AddShard(ctx, servers)
+		return o.report(o.AddShard(ctx, servers), "the shard serves its share of the data")
 	}), query(&cobra.Command{
 		Use:   "locate TABLE KEY",
 		Short: "Print the servers of the shard that holds a key",
@@ -63,21 +63,43 @@ func replaceCommand() *cobra.Command {
 	return operate(&cobra.Command{
 		Use:   "replace OLD NEW",
 		Short: "Give the seat of a manager or store replica to an empty one at another address",
-		Args:  cobra.ExactArgs(2),
-	}, func(ctx context.Context, o operator) error { return o.Replace(ctx, o.args[0], o.args[1]) })
+		Long: `Give the seat of a manager or store replica to an empty one at another address,
+and wait until that has caught up. OLD may be dead or alive.
+
+Start NEW first, with --managers or --replicas listing it in place of OLD.`,
+		Args: cobra.ExactArgs(2),
+	}, func(ctx context.Context, o operator) error {
+		if err := enrol.CheckAddresses(o.args); err != nil {
+			return err
+		}
+		for { // copying a large shard takes long, and the command is safe to repeat
+			err := patiently(ctx, func(ctx context.Context) error { return o.Replace(ctx, o.args[0], o.args[1]) })
+			if !errors.Is(err, errImpatient) {
+				return o.report(err, o.args[1]+" has the seat; stop "+o.args[0]+" for good")
+			}
+			fmt.Fprintln(o.out, printable(err.Error()))
+		}
+	})
 }
 
 func recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover DEAD... --accept-data-loss",
 		Short: "End the managers' or a shard's wait for replicas that are dead for good",
-		Args:  cobra.MinimumNArgs(1),
+		Long: `End the managers' or a shard's wait for replicas that are dead for good.
+
+Name every replica whose disk is lost. Only a minority may be absent: start the
+others again, empty, at their old addresses. The group goes on from the best disk
+that is left. If the lost replicas can come back with their disks, start them
+instead, and nothing is lost.`,
+		Args: cobra.MinimumNArgs(1),
 	}
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that they will never return; writes that only they held are lost")
 	return operate(cmd, func(ctx context.Context, o operator) error {
 		if !*accepted {
 			return errors.New("writes that only the dead replicas held would be lost; if they can never return, pass --accept-data-loss")
 		}
-		return o.Recover(ctx, o.args)
+		err := patiently(ctx, func(ctx context.Context) error { return o.Recover(ctx, o.args) })
+		return o.report(err, "the group has a leader again")
 	})
 }

@@ -8,11 +8,16 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
 	"github.com/placewell/placewell/internal/enrol"
+	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/manager"
 	"github.com/placewell/placewell/internal/metrics"
 	"github.com/placewell/placewell/internal/pki"
@@ -39,6 +44,9 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 	metricsAddress := flags.String("metrics", "", "serve Prometheus metrics on this `address`, to anyone who can reach it (default: nowhere)")
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if err := needLinux(cmd); err != nil {
+			return err
+		}
 		file, err := enrol.Load(*credential, role)
 		if err != nil {
 			return err
@@ -79,6 +87,22 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 	return cmd
 }
 
+func needLinux(cmd *cobra.Command) error {
+	if runtime.GOOS != "linux" {
+		return fmt.Errorf("`placewell %s` needs Linux; here, `go run .` serves a program by itself, and the operator's commands work", cmd.Name())
+	}
+	return nil
+}
+
+// checkSeat explains the usual reason for a replica not finding itself in its group.
+func (m member) checkSeat(group []string, flag string) error {
+	if len(group) > 0 && !slices.Contains(group, m.address) {
+		return fmt.Errorf("this server is known as %s, which is not one of %s; pass --advertise with its address as listed, or %s with a list that has it",
+			m.address, strings.Join(group, ","), flag)
+	}
+	return nil
+}
+
 // advertised returns the address at which others reach a listener.
 func advertised(given, listen string, listener net.Listener) (string, error) {
 	if given != "" {
@@ -113,7 +137,19 @@ func lockDir(dir string) (*os.File, error) {
 
 func managerCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "manager --dir DIR", Short: "Run one replica of the manager"}
+	managers := cmd.Flags().StringSlice("managers", nil, "the `addresses` of all the managers, if this one is to replace one in --credential")
+	length := cmd.Flags().Duration("lease", lease.DefaultLength,
+		"how long a node serves without a manager; a rollout takes a little longer. It is fixed at bootstrap")
 	return serve(cmd, pki.Manager, "7400", func(cmd *cobra.Command, m member) error {
+		if *length < time.Second || *length > 10*time.Minute {
+			return errors.New("--lease must be from 1s to 10m")
+		}
+		if len(*managers) > 0 {
+			m.File.Managers = *managers
+		}
+		if err := m.checkSeat(m.File.Managers, "--managers"); err != nil {
+			return err
+		}
 		authority, err := m.File.Authority()
 		if err != nil {
 			return err
@@ -123,7 +159,7 @@ func managerCommand() *cobra.Command {
 			return err
 		}
 		return manager.Run(cmd.Context(), manager.Config{
-			Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: m.File.Managers, Metrics: m.metrics,
+			Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: m.File.Managers, Lease: *length, Metrics: m.metrics,
 			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From},
 			Register: func(server *rpc.Server) { enrol.Serve(server, authority) },
 		})
@@ -135,17 +171,22 @@ func storeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "store --dir DIR (--replicas A,B,C | --postgres URL)", Short: "Run one server of a store shard"}
 	replicas := cmd.Flags().StringSlice("replicas", nil, "the `addresses` of all the shard's replicas, this one included")
 	postgres := cmd.Flags().String("postgres", "", "keep the shard in PostgreSQL, at this connection `string` (default $"+postgresEnv+")")
+	cache := cmd.Flags().Uint32("cache-mib", 256, "the memory for caching an embedded shard's data")
 	return serve(cmd, pki.Store, "7410", func(cmd *cobra.Command, m member) error {
 		database := cmp.Or(*postgres, os.Getenv(postgresEnv))
 		if (database == "") == (len(*replicas) == 0) {
 			return errors.New("give either --replicas or --postgres")
+		}
+		if err := m.checkSeat(*replicas, "--replicas"); err != nil {
+			return err
 		}
 		credential, err := m.Join(cmd.Context())
 		if err != nil {
 			return err
 		}
 		return store.Run(cmd.Context(), store.Config{
-			Dir: filepath.Join(m.Dir, "shard"), Listener: m.listener, Address: m.address, Replicas: *replicas, Postgres: database, Metrics: m.metrics,
+			Dir: filepath.Join(m.Dir, "shard"), Listener: m.listener, Address: m.address, Replicas: *replicas, Postgres: database,
+			CacheBytes: int64(*cache) * mib, Metrics: m.metrics,
 			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From},
 		})
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -56,20 +57,41 @@ func connect(path string) (*admin.Client, error) {
 	return &admin.Client{Dialer: &rpc.Dialer{Credential: credential}, Managers: file.Managers}, err
 }
 
+// report says what was done, unless there is an error to return instead.
+func (o operator) report(err error, done string) error {
+	if err == nil {
+		fmt.Fprintln(o.out, done)
+	}
+	return err
+}
+
+// patiently bounds a command that would otherwise wait for its members for ever.
+// Its error then says what it was waiting for.
+func patiently(ctx context.Context, command func(context.Context) error) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, admin.DefaultPatience, errImpatient)
+	defer cancel()
+	return command(ctx)
+}
+
+var errImpatient = fmt.Errorf("still waiting after %v", admin.DefaultPatience)
+
+// partial is the error of a query whose value is worth printing all the same.
+type partial struct{ error }
+
 // query makes cmd an operator's command that prints one value, as text or JSON.
 func query[T any](cmd *cobra.Command, get func(context.Context, operator) (T, error), show func(io.Writer, T)) *cobra.Command {
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
 	return operate(cmd, func(ctx context.Context, o operator) error {
 		value, err := get(ctx, o)
-		if err != nil {
+		if _, printable := errors.AsType[partial](err); err != nil && !printable {
 			return err
 		}
 		if *asJSON {
 			encoder := json.NewEncoder(o.out)
 			encoder.SetIndent("", "  ")
-			return encoder.Encode(value)
+			return errors.Join(err, encoder.Encode(value))
 		}
 		show(o.out, value)
-		return nil
+		return err
 	})
 }

@@ -2,7 +2,9 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/sha256"
 	"debug/buildinfo"
 	"encoding/json"
 	"fmt"
@@ -10,11 +12,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/blob"
 	"github.com/placewell/placewell/internal/control"
 )
 
@@ -22,6 +27,7 @@ const (
 	libraryPath     = "github.com/placewell/placewell"
 	defaultConfig   = "placewell.toml"
 	describeTimeout = time.Minute
+	hostPlatform    = runtime.GOOS + "/" + runtime.GOARCH
 )
 
 // program is a binary that is ready to deploy.
@@ -31,8 +37,8 @@ type program struct {
 }
 
 // prepare builds source into scratch if it is a directory, and has the binary
-// describe itself and check its configuration.
-func prepare(ctx context.Context, source, config, scratch string) (p program, err error) {
+// describe itself and check its configuration. The platform is the cluster's.
+func prepare(ctx context.Context, source, config, scratch, platform string) (p program, err error) {
 	info, err := os.Stat(source)
 	if err != nil {
 		return p, fmt.Errorf("the program must be a binary or the directory of a main package: %w", err)
@@ -40,34 +46,89 @@ func prepare(ctx context.Context, source, config, scratch string) (p program, er
 	if p.binary, err = filepath.Abs(source); err != nil {
 		return p, err
 	}
+	native := p.binary
 	if info.IsDir() {
 		if _, err := os.Stat(filepath.Join(source, defaultConfig)); err == nil && config == "" {
 			config = filepath.Join(source, defaultConfig)
 		}
-		p.binary = filepath.Join(scratch, "program")
-		build := exec.CommandContext(ctx, "go", "build", "-trimpath", "-o", p.binary, ".")
-		build.Dir = source
-		if output, err := build.CombinedOutput(); err != nil {
-			return p, fmt.Errorf("building %s: %w\n%s", source, err, bytes.TrimSpace(output))
-		}
-	}
-	if !usesPlacewell(p.binary) {
-		return p, fmt.Errorf("%s is not a Go program that imports %s", source, libraryPath)
-	}
-	if config != "" {
-		if p.release.Config, err = os.ReadFile(config); err != nil {
+		if native, err = build(ctx, source, scratch, hostPlatform); err != nil {
 			return p, err
 		}
+		if p.binary = native; platform != hostPlatform {
+			p.binary, err = build(ctx, source, scratch, platform)
+		}
 	}
-	if p.release.Program, err = describe(ctx, p.binary, config); err != nil {
+	if err == nil {
+		err = checkBinary(native, source, platform, info.IsDir())
+	}
+	if err == nil && config != "" {
+		p.release.Config, err = os.ReadFile(config)
+	}
+	if err != nil {
+		return p, err
+	}
+	if p.release.Program, err = describe(ctx, native, config); err != nil {
 		return p, fmt.Errorf("%s: %w", source, err)
 	}
 	return p, nil
 }
 
-func usesPlacewell(binary string) bool {
+// clusterPlatform returns what every machine runs, and guesses if there is none.
+func clusterPlatform(machines []admin.Machine) (string, error) {
+	var first admin.Machine
+	for _, m := range machines {
+		switch {
+		case m.Platform == "" || m.State == admin.MachineExpired:
+		case first.Platform == "":
+			first = m
+		case m.Platform != first.Platform:
+			return "", fmt.Errorf("a version is one binary, but %s is %s and %s is %s", first.Name, first.Platform, m.Name, m.Platform)
+		}
+	}
+	return cmp.Or(first.Platform, "linux/"+runtime.GOARCH), nil
+}
+
+func build(ctx context.Context, source, scratch, platform string) (binary string, err error) {
+	system, architecture, _ := strings.Cut(platform, "/")
+	binary = filepath.Join(scratch, "program-"+filepath.Base(architecture+"-"+system))
+	cmd := exec.CommandContext(ctx, "go", "build", "-trimpath", "-o", binary, ".")
+	cmd.Dir, cmd.Env = source, append(os.Environ(), "GOOS="+system, "GOARCH="+architecture)
+	if output, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("building %s for %s: %w\n%s", source, platform, err, bytes.TrimSpace(output))
+	}
+	return binary, nil
+}
+
+// checkBinary returns nil if a binary can describe itself here, and unless it has
+// a twin that was built for the cluster, can run there too.
+func checkBinary(binary, source, platform string, twin bool) error {
 	info, err := buildinfo.ReadFile(binary)
-	return err == nil && slices.ContainsFunc(append(info.Deps, &info.Main), func(m *debug.Module) bool { return m.Path == libraryPath })
+	if err != nil || !slices.ContainsFunc(append(info.Deps, &info.Main), func(m *debug.Module) bool { return m.Path == libraryPath }) {
+		return fmt.Errorf("%s is not a Go program (package main) that imports %s", source, libraryPath)
+	}
+	settings := map[string]string{}
+	for _, s := range info.Settings {
+		settings[s.Key] = s.Value
+	}
+	const advice = "give its directory instead, and it is built as needed"
+	switch built := settings["GOOS"] + "/" + settings["GOARCH"]; {
+	case !twin && built != platform:
+		return fmt.Errorf("%s is built for %s, and the cluster's machines are %s; %s", source, built, platform, advice)
+	case built != hostPlatform:
+		return fmt.Errorf("%s must run here once, to list its modules, but it is built for %s and this is %s; %s", source, built, hostPlatform, advice)
+	}
+	return nil
+}
+
+// fingerprint tells one binary and settings from any other.
+func (p program) fingerprint() (string, error) {
+	binary, err := os.Open(p.binary)
+	if err != nil {
+		return "", err
+	}
+	defer binary.Close()
+	settings := sha256.Sum256(p.release.Config)
+	return blob.Hash(io.MultiReader(bytes.NewReader(settings[:]), binary))
 }
 
 // describe runs the binary, which starts no module, to learn what it declares.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,10 +20,15 @@ func deployCommand() *cobra.Command {
 		Long: `Roll out a binary, or the main package in a directory.
 
 It returns when the old version is gone, or with status 1 and the reason if the
-new one is dropped. One given during another rollout follows it.`,
+new one is dropped. One given during another rollout follows it. One that repeats
+the latest, with the same binary and settings, starts nothing and waits for that.
+
+A directory is built for the machines' platform. A binary must suit both them and
+this host, since it is run here to list its modules.`,
 		Args: cobra.ExactArgs(1),
 	}
 	config := cmd.Flags().String("config", "", "the program's settings `file` (default: "+defaultConfig+" in its directory)")
+	again := cmd.Flags().Bool("again", false, "make a new version, and so restart every module, even if nothing has changed")
 	d := rolloutFlags(cmd)
 	return operate(cmd, func(ctx context.Context, o operator) error {
 		scratch, err := os.MkdirTemp("", "placewell-build-")
@@ -30,15 +36,61 @@ new one is dropped. One given during another rollout follows it.`,
 			return err
 		}
 		defer os.RemoveAll(scratch)
-		p, err := prepare(ctx, o.args[0], *config, scratch)
+		status, err := o.Status(ctx)
+		if err != nil {
+			return err
+		}
+		platform, err := clusterPlatform(status.Machines)
+		if err != nil {
+			return err
+		}
+		p, err := prepare(ctx, o.args[0], *config, scratch, platform)
 		if err != nil {
 			return err
 		}
 		d.Release = p.release
+		if d.ID == "" {
+			if done, err := o.nameRollout(ctx, d, p, *again); done || err != nil {
+				return err
+			}
+		}
 		return follow(ctx, o.out, *d, func(progress func(admin.Rollout)) (admin.Rollout, error) {
 			return o.Deploy(ctx, p.binary, *d, progress)
 		})
 	})
+}
+
+// nameRollout gives a deploy an id made of its content and the latest version, so
+// that two which race are one. If it repeats the latest rollout that was not dropped,
+// it takes that one's id: a copy would take the place of the build to roll back to.
+func (o operator) nameRollout(ctx context.Context, d *admin.Deploy, p program, again bool) (done bool, err error) {
+	fingerprint, err := p.fingerprint()
+	if err != nil {
+		return false, err
+	}
+	history, err := o.History(ctx)
+	if err != nil {
+		return false, err
+	}
+	var last uint64
+	var latest admin.Rollout
+	for _, r := range history {
+		if last = r.Version; r.State != admin.Dropped {
+			latest = r
+		}
+	}
+	prefix := fmt.Sprintf("%.24s-after-", fingerprint)
+	if again || !strings.HasPrefix(latest.ID, prefix) {
+		d.ID = fmt.Sprint(prefix, last)
+		return false, nil
+	}
+	d.ID = latest.ID
+	if latest.State == admin.Done {
+		fmt.Fprintf(o.out, "nothing to do: version %d serves this binary with these settings (--again restarts it)\n", latest.Version)
+		return true, nil
+	}
+	fmt.Fprintf(o.out, "version %d, with this binary and these settings, is under way already\n", latest.Version)
+	return d.DryRun, nil
 }
 
 func rollbackCommand() *cobra.Command {

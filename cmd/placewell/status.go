@@ -15,23 +15,21 @@ import (
 	"github.com/placewell/placewell/internal/planner"
 )
 
-const (
-	// leaderWait is how long status looks for a leader before it says why there is none.
-	leaderWait = 5 * time.Second
-	// A list in a summary has at most shortList items.
-	shortList = 12
-)
+// A list in a summary has at most shortList items.
+const shortList = 12
 
 func statusCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "status", Short: "Show the version, the machines, the groups of modules and the traffic", Args: cobra.NoArgs}
 	everyMachine := cmd.Flags().Bool("machines", false, "list every machine, not only those in trouble")
-	return query(cmd, func(ctx context.Context, o operator) (admin.Status, error) {
-		o.Patience = leaderWait
-		return o.Status(ctx)
-	}, func(out io.Writer, s admin.Status) {
-		showSummary(out, s)
+	return query(cmd, func(ctx context.Context, o operator) (clusterStatus, error) {
+		return o.clusterStatus(ctx)
+	}, func(out io.Writer, s clusterStatus) {
+		if s.Leader != "" {
+			showSummary(out, s.Status)
+		}
+		showReplicas(out, s)
 		showMachines(out, s.Machines, *everyMachine || len(s.Machines) <= shortList)
-		showPlacement(out, s)
+		showPlacement(out, s.Status)
 		showRoutes(out, s.Routes)
 		showRollouts(out, s.Rollouts[max(0, len(s.Rollouts)-3):])
 	})
@@ -43,15 +41,8 @@ func showSummary(out io.Writer, s admin.Status) {
 	} else {
 		fmt.Fprintln(out, "serving   version", s.Serving)
 	}
-	for _, m := range s.Managers {
-		fmt.Fprintln(out, "manager  ", strings.TrimSpace(m.Address+" "+m.State+" "+m.Waiting))
-	}
 	if s.Stores == nil {
 		fmt.Fprintln(out, "store     no shard yet; see `placewell shard add`")
-	} else {
-		for _, servers := range s.Stores.Shards {
-			fmt.Fprintln(out, "shard    ", strings.Join(servers, ","))
-		}
 	}
 	states := map[string]uint64{}
 	for _, m := range s.Machines {

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -30,7 +32,12 @@ given in this directory meanwhile go to this cluster. Its data ends with it.`,
 	flags.IntVar(&options.Managers, "managers", 3, "the number of managers")
 	flags.IntVar(&options.Shards, "shards", 1, "the number of store shards, of three replicas each")
 	flags.Float64Var(&options.ModuleMemoryMiB, "module-memory-mib", 0, "what one version's modules may hold on each node (default: a share of this host)")
+	flags.DurationVar(&options.Lease, "lease", 2*time.Second, "the managers' --lease, which is short here so that rollouts are quick")
+	flags.StringVar(&options.FirstGateway, "http", "127.0.0.1:8080", "the `address` of the first machine's gateway")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
+		if err := cmp.Or(needLinux(cmd), checkAlone(), checkFree(options.FirstGateway)); err != nil {
+			return err
+		}
 		if options.Binary, err = os.Executable(); err != nil {
 			return err
 		}
@@ -80,11 +87,23 @@ given in this directory meanwhile go to this cluster. Its data ends with it.`,
 	return cmd
 }
 
+func checkAlone() error {
+	if _, err := os.Stat(localCredential); err == nil {
+		return errors.New(localCredential + " exists: is `placewell up` already running in this directory?")
+	}
+	return nil
+}
+
+func checkFree(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("%w; choose another address with --http", err)
+	}
+	return listener.Close()
+}
+
 // leaveCredential links the cluster's credential to where other commands look.
 func leaveCredential(path string) (forget func(), err error) {
-	if _, err := os.Stat(localCredential); err == nil {
-		return nil, errors.New(localCredential + " exists: is `placewell up` already running in this directory?")
-	}
 	forget = func() {
 		os.Remove(localCredential)
 		os.Remove(filepath.Dir(localCredential))
