@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -17,6 +18,8 @@ const (
 	leaderWait = 5 * time.Second
 	// storeWait is how long a store server has to describe itself.
 	storeWait = time.Second
+	// onPostgres is the state of a store server that answers, and is no replica.
+	onPostgres = "on PostgreSQL"
 )
 
 // clusterStatus is the leader's view, and what the store's servers say of themselves.
@@ -28,7 +31,9 @@ type clusterStatus struct {
 // clusterStatus returns at least the managers' own states, with the error if none leads.
 func (o operator) clusterStatus(ctx context.Context) (s clusterStatus, err error) {
 	o.Patience = leaderWait
-	if s.Status, err = o.Status(ctx); err != nil {
+	if s.Status, err = o.Status(ctx); errors.Is(err, admin.ErrOtherCluster) {
+		return s, err
+	} else if err != nil {
 		s.Managers = o.Replicas(ctx)
 		return s, partial{fmt.Errorf("no manager leads: %s", adviseOn(s.Managers))}
 	}
@@ -57,7 +62,7 @@ func (o operator) shardHealth(ctx context.Context, store *kv.Client, servers []s
 			if d, err := store.Describe(ctx, address); err != nil {
 				databases[i] = admin.Replica{Address: address, State: "unreachable", Waiting: err.Error()}
 			} else if d.Database != "" {
-				databases[i] = admin.Replica{Address: address, State: "on PostgreSQL"}
+				databases[i] = admin.Replica{Address: address, State: onPostgres}
 			}
 		})
 	}
@@ -78,7 +83,7 @@ func adviseOn(managers []admin.Replica) string {
 	}
 	switch {
 	case every("unreachable"):
-		return "none answers; check that they run, and that the credential is this cluster's admin.json"
+		return "none answers; check that they run, and that this host can reach them"
 	case every("empty", "unreachable"):
 		return "those that answer are empty; for a new cluster, start them all and run `placewell bootstrap`"
 	}

@@ -43,6 +43,6 @@ func rootCommand() *cobra.Command {
 	group("Release", deployCommand(), rollbackCommand(), abortCommand(), historyCommand())
 	group("Look", statusCommand(), dashboardCommand(), explainCommand(), logsCommand(), lookupCommand(), profileCommand())
 	group("Steer placement", freezeCommand(), drainCommand(), apartCommand())
-	group("Maintain", shardCommand(), replaceCommand(), recoverCommand(), backupCommand(), restoreCommand(), credentialCommand())
+	group("Maintain", awaitCommand(), shardCommand(), replaceCommand(), recoverCommand(), backupCommand(), restoreCommand(), credentialCommand())
 	return root
 }

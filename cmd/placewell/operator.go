@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -54,7 +55,16 @@ func connect(path string) (*admin.Client, error) {
 		return nil, err
 	}
 	credential, err := file.Credential()
-	return &admin.Client{Dialer: &rpc.Dialer{Credential: credential}, Managers: file.Managers}, err
+	if err != nil {
+		return nil, err
+	}
+	if credential.Identity().Role != pki.Admin {
+		return nil, fmt.Errorf("the certificate in %s is not an operator's", path)
+	}
+	if ended := credential.Expires(); time.Now().After(ended) {
+		return nil, fmt.Errorf("%s expired on %s; make another with `placewell credential admin`", path, ended.Format(time.DateOnly))
+	}
+	return &admin.Client{Dialer: &rpc.Dialer{Credential: credential}, Managers: file.Managers}, nil
 }
 
 // report says what was done, unless there is an error to return instead.

@@ -3,11 +3,13 @@ package admin
 import (
 	"cmp"
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/outcome"
@@ -61,6 +63,9 @@ func (f Finder) find(ctx context.Context, hint, avoid string) (answer, error) {
 			}
 			first := !latest[a.address].broken
 			latest[a.address] = a
+			if foreign(managers, latest) {
+				return answer{}, fmt.Errorf("%w: %s", ErrOtherCluster, strings.Join(managers, ", "))
+			}
 			if ask(a.leader); first && a.broken && !named(latest) {
 				ask(managers...)
 			}
@@ -76,6 +81,16 @@ func (f Finder) find(ctx context.Context, hint, avoid string) (answer, error) {
 			return answer{}, outcome.Refused("no manager leads:\n%w", errors.Join(problems...))
 		}
 	}
+}
+
+// ErrOtherCluster means that every manager has a certificate of another authority.
+var ErrOtherCluster = errors.New("the credential belongs to another cluster than these managers")
+
+func foreign(managers []string, latest map[string]answer) bool {
+	return len(managers) > 0 && !slices.ContainsFunc(managers, func(address string) bool {
+		_, unknown := errors.AsType[x509.UnknownAuthorityError](latest[address].err)
+		return !unknown
+	})
 }
 
 // named reports whether some manager knows of a leader.

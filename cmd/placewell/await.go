@@ -1,0 +1,72 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/admin"
+)
+
+func awaitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "await (MACHINE | ADDRESS)",
+		Short: "Wait until a restarted machine, manager or store server is back at work",
+		Long: `Wait until a restarted machine, manager or store server is back at work.
+
+Run it between one restart and the next. A replica that has not caught up counts
+towards no majority, so restarting another would stop its group.`,
+		Args: cobra.ExactArgs(1),
+	}
+	timeout := cmd.Flags().Duration("timeout", 10*time.Minute, "how long to wait before exiting with status 1")
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		for giveUp, shown := time.Now().Add(*timeout), ""; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
+			err := o.atWork(ctx, o.args[0])
+			if err == nil || time.Now().After(giveUp) {
+				return o.report(err, o.args[0]+" is at work")
+			}
+			if err.Error() != shown {
+				shown = err.Error()
+				fmt.Fprintln(o.out, "waiting:", printable(shown))
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+// atWork returns nil, or what the named member is still waiting for.
+func (o operator) atWork(ctx context.Context, name string) error {
+	s, err := o.clusterStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if i := slices.IndexFunc(s.Machines, func(m admin.Machine) bool { return m.Name == name }); i >= 0 {
+		switch state := s.Machines[i].State; {
+		case state != admin.MachineUp && (state != admin.MachineDrained || !slices.Contains(s.Controls.Drained, name)):
+			return fmt.Errorf("%s is %s", name, state)
+		case s.Pending != "":
+			return errors.New(s.Pending)
+		}
+		return nil
+	}
+	replicas := slices.Concat(s.Shards...)
+	if slices.ContainsFunc(s.Managers, func(r admin.Replica) bool { return r.Address == name }) {
+		// The leader alone will not do: it may remember the manager's former run.
+		itself := admin.Client{Dialer: o.Dialer, Managers: []string{name}}
+		replicas = append(itself.Replicas(ctx), s.Managers...)
+	}
+	err = fmt.Errorf("no machine, manager or store server is called %s", name)
+	for _, r := range replicas {
+		if r.Address != name {
+			continue
+		}
+		if err = nil; r.Waiting != "" || !slices.Contains([]string{"leader", "follower", onPostgres}, r.State) {
+			return fmt.Errorf("%s is %s. %s", name, r.State, r.Waiting)
+		}
+	}
+	return err
+}
