@@ -51,6 +51,8 @@ func (n *node) session(ctx context.Context, conn *rpc.Conn, accepted func()) err
 			return err
 		}
 		accepted()
+		n.connected.Store(true)
+		defer n.connected.Store(false)
 		group.Go(func() error { return n.lease.renew(ctx, conn, group) })
 		group.Go(func() error { return n.watchOrders(ctx, conn) })
 		group.Go(func() error { return n.report(ctx, conn) })

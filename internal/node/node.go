@@ -59,8 +59,8 @@ type node struct {
 	lease      *leaseKeeper
 	cpu        func() time.Duration
 	// changed holds a token while the status may differ from the last one sent.
-	changed chan struct{}
-	leaving atomic.Bool
+	changed            chan struct{}
+	leaving, connected atomic.Bool
 
 	mu      sync.Mutex
 	orders  control.Orders
