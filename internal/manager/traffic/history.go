@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// Step is the time that one Point covers, and Memory how long it is kept.
-	Step   = 5 * time.Second
+	// Step is the time that one Point covers.
+	Step = 5 * time.Second
+	// Memory is how long one is kept.
 	Memory = 10 * time.Minute
 )
 
