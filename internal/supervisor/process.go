@@ -29,6 +29,9 @@ const (
 	leastHeadroom = 192 << 20
 )
 
+// errRetired is why a version stops when another goes on serving.
+var errRetired = errors.New("the version has been retired")
+
 // process is one run of a user's binary.
 type process struct {
 	*channel
@@ -68,7 +71,12 @@ func (s *Supervisor) start(ctx context.Context, version control.Version, binary 
 	p.cmd.Stderr = p.cmd.Stdout
 	// Its own group keeps a terminal's Ctrl-C from it, so that the node can drain first.
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	p.cmd.Cancel = func() error { return p.cmd.Process.Signal(syscall.SIGTERM) }
+	p.cmd.Cancel = func() error {
+		if errors.Is(context.Cause(ctx), errRetired) {
+			p.yield()
+		}
+		return p.cmd.Process.Signal(syscall.SIGTERM)
+	}
 	p.cmd.WaitDelay = stopTimeout
 	if err = errors.Join(peersErr, localErr); err == nil {
 		err = p.cmd.Start()
@@ -110,15 +118,6 @@ func (p *process) status() control.ProcessStatus {
 func (p *process) cpu() time.Duration {
 	p.usedCPU = max(p.usedCPU, cpuOf(p.cmd.Process.Pid))
 	return p.usedCPU
-}
-
-// setExpendable makes the process the kernel's first choice to kill for memory, or not.
-func (p *process) setExpendable(expendable bool) {
-	score := "0"
-	if expendable {
-		score = "1000"
-	}
-	_ = os.WriteFile(fmt.Sprintf("/proc/%d/oom_score_adj", p.cmd.Process.Pid), []byte(score), 0) // it may have exited
 }
 
 // cpuOf returns the CPU time of a process, or of this one for 0.

@@ -63,7 +63,7 @@ type version struct {
 	newSources chan struct{}
 	slots      map[string]*slot
 	ctx        context.Context // ends when the version is no longer wanted
-	drop       context.CancelFunc
+	drop       context.CancelCauseFunc
 }
 
 // New returns a supervisor with no orders.
@@ -100,9 +100,13 @@ func (s *Supervisor) change(edit func()) {
 }
 
 func (s *Supervisor) reconcile() {
+	var why error
+	if len(s.orders.Versions) > 0 {
+		why = errRetired
+	}
 	for number, v := range s.versions {
 		if s.orders.Find(number).Version == 0 {
-			v.drop()
+			v.drop(why)
 			if len(v.slots) == 0 {
 				delete(s.versions, number)
 			}
@@ -129,7 +133,7 @@ func (s *Supervisor) reconcile() {
 
 func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
 	v := &version{orders: orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1)}
-	v.ctx, v.drop = context.WithCancel(context.Background())
+	v.ctx, v.drop = context.WithCancelCause(context.Background())
 	s.versions[orders.Version] = v
 	s.running.Go(func() { s.fetch(v, orders.Release.Binary) })
 	return v
