@@ -1,0 +1,87 @@
+// Probe is the program that the end-to-end tests deploy. Its settings make its
+// versions differ, and its counters show how many times a request ran.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/state"
+)
+
+type change struct {
+	Key string
+	By  int
+}
+
+var (
+	add    = placewell.Method[change, int]("counter.Add")
+	counts = state.NewTable[tally]("counts")
+)
+
+type tally struct{ Count int }
+
+type counter struct{}
+
+func (*counter) Add(ctx context.Context, c change) (int, error) {
+	sum, err := counts.Update(ctx, c.Key, func(t *tally, _ bool) error { t.Count += c.By; return nil })
+	return sum.Count, err
+}
+
+// front is both the module and its settings.
+type front struct {
+	Greeting string
+	// Broken fails the module's check, and Stuck keeps it from opening.
+	Broken, Stuck bool
+}
+
+func openFront(ctx context.Context, settings front) (*front, error) {
+	if settings.Stuck {
+		return nil, errors.New("the database is away")
+	}
+	placewell.Logger(ctx).Info("front is open")
+	return &settings, nil
+}
+
+func (f *front) check(context.Context) error {
+	if f.Broken {
+		return errors.New("two and two make five")
+	}
+	return nil
+}
+
+func (f *front) greet(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, f.Greeting) }
+
+func (*front) count(w http.ResponseWriter, r *http.Request) { respond(w, r, 0) }
+
+func (*front) increment(w http.ResponseWriter, r *http.Request) { respond(w, r, 1) }
+
+// hang has its effect, and then never answers.
+func (*front) hang(_ http.ResponseWriter, r *http.Request) {
+	_, _ = add.Call(r.Context(), change{r.PathValue("key"), 1}) // the test reads the count
+	<-r.Context().Done()
+}
+
+func respond(w http.ResponseWriter, r *http.Request, by int) {
+	if sum, err := add.Call(r.Context(), change{r.PathValue("key"), by}); err != nil {
+		placewell.Fail(w, r, err)
+	} else {
+		fmt.Fprint(w, sum)
+	}
+}
+
+func main() {
+	timeout := placewell.Timeout(10 * time.Second)
+	placewell.Main(
+		placewell.Define("counter", placewell.New[counter], placewell.Isolated(), placewell.Bind(add, (*counter).Add)),
+		placewell.DefineWith("front", openFront, placewell.Check((*front).check),
+			placewell.Route("GET /greet", (*front).greet, timeout),
+			placewell.Route("GET /count/{key}", (*front).count, timeout),
+			placewell.Route("POST /count/{key}", (*front).increment, timeout),
+			placewell.Route("/hang/{key}", (*front).hang, placewell.Timeout(3*time.Second)),
+			placewell.Mount("/", (*front).protocols, timeout)))
+}

@@ -1,0 +1,165 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/placewell/placewell/internal/local"
+)
+
+// A proxy starts with its file from deploy/ in front of three gateways, and returns its URL.
+type proxy func(t *testing.T, gateways ...string) string
+
+var proxies = map[string]proxy{"nginx": startNginx, "haproxy": startHAProxy}
+
+// configure copies a file from deploy/ with its example addresses replaced.
+func configure(t *testing.T, name string, gateways []string) (path, address string) {
+	path, address = filepath.Join(t.TempDir(), name), ownBlock()+"100:8080"
+	text := strings.NewReplacer("10.0.0.100:80", address, "10.0.1.1:8080", hostOf(gateways[0]),
+		"10.0.1.2:8080", hostOf(gateways[1]), "10.0.1.3:8080", hostOf(gateways[2]),
+	).Replace(string(must(os.ReadFile("../deploy/" + name))))
+	if strings.Contains(text, " 10.0.") {
+		t.Fatalf("%s has an address that the test does not replace", name)
+	}
+	check(t, os.WriteFile(path, []byte(text), 0o600))
+	return path, address
+}
+
+func startHAProxy(t *testing.T, gateways ...string) string {
+	path, address := configure(t, "haproxy.cfg", gateways)
+	background(t, exec.Command(needProgram(t, "haproxy"), "-db", "-n", "200", "-f", path))
+	eventually(t, "HAProxy listens", func() bool { return listening(address) })
+	return "http://" + address
+}
+
+func startNginx(t *testing.T, gateways ...string) string {
+	path, address := configure(t, "nginx.conf", gateways)
+	dir := t.TempDir()
+	text := "daemon off; master_process off; pid pid; events {} http { access_log off; include " + path + ";"
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		text += fmt.Sprintf("%s_temp_path %[1]s;", kind)
+	}
+	check(t, os.WriteFile(filepath.Join(dir, "main.conf"), []byte(text+"}"), 0o600))
+	background(t, exec.Command(needProgram(t, "nginx"), "-e", "stderr", "-p", dir, "-c", "main.conf"))
+	eventually(t, "nginx listens", func() bool { return listening(address) })
+	return "http://" + address
+}
+
+// startProxies starts each proxy in front of the same gateways.
+func startProxies(t *testing.T, gateways ...string) (urls []string) {
+	for _, start := range proxies {
+		urls = append(urls, start(t, gateways...))
+	}
+	return urls
+}
+
+func needProxies(t *testing.T) {
+	for name := range proxies {
+		needProgram(t, name)
+	}
+}
+
+// This is how Placewell itself is upgraded. The clients never retry.
+func TestRestartEveryNodeBehindProxies(t *testing.T) {
+	t.Parallel()
+	needProxies(t)
+	c := start(t, local.Options{Machines: 3})
+	var finishes []func()
+	for _, url := range startProxies(t, c.Gateways()...) {
+		finishes = append(finishes, load(t, &http.Client{Transport: new(http.Transport)}, always(url)))
+	}
+	for _, m := range c.Machines {
+		check(t, m.Stop())
+		check(t, m.Start())
+		c.ok("await", m.Name)
+	}
+	for _, finish := range finishes {
+		finish()
+	}
+}
+
+// facade stands before a gateway, and says that it is healthy whatever it does.
+func facade(t *testing.T, gateway string, serve func(w http.ResponseWriter, r *http.Request, gateway http.Handler)) string {
+	pass := httputil.NewSingleHostReverseProxy(must(url.Parse(gateway)))
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/.placewell/health" {
+			serve(w, r, pass)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestProxiesResendOnlyWhatNeverRan(t *testing.T) {
+	t.Parallel()
+	needProxies(t)
+	c := start(t, local.Options{})
+	good := c.Machines[0].Gateway
+	unleased := c.addNode("unleased", c.Machines[0].Name).Gateway
+	eventually(t, "the second gateway listens", func() bool { return listening(hostOf(unleased)) })
+
+	for name, start := range proxies {
+		t.Run(name+" resends a refusal and a failed connect", func(t *testing.T) {
+			var refusals atomic.Int64
+			refusing := facade(t, unleased, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) {
+				refusals.Add(1)
+				gateway.ServeHTTP(w, r)
+			})
+			dying := httptest.NewServer(httputil.NewSingleHostReverseProxy(must(url.Parse(good))))
+			url := start(t, good, refusing, dying.URL)
+			for i := 1; i <= 20; i++ {
+				if a := send(fresh, http.MethodPost, url+"/count/"+name); a.body != fmt.Sprint(i) {
+					t.Fatalf("request %d gave %v", i, a)
+				}
+				if i == 10 {
+					dying.Close()
+				}
+			}
+			if refusals.Load() == 0 {
+				t.Error("nothing was refused")
+			}
+		})
+		t.Run(name+" does not resend what may have run", func(t *testing.T) {
+			losing := func() string {
+				return facade(t, good, func(w http.ResponseWriter, r *http.Request, gateway http.Handler) {
+					if r.URL.RawQuery != "lose" {
+						gateway.ServeHTTP(w, r)
+						return
+					}
+					r.Method = http.MethodPost
+					gateway.ServeHTTP(httptest.NewRecorder(), r)
+					panic(http.ErrAbortHandler)
+				})
+			}
+			url := start(t, losing(), losing(), losing())
+			for _, method := range []string{http.MethodPost, http.MethodPut, http.MethodGet} {
+				for range 6 { // so that the next goes on a connection that is reused
+					expect(t, url+"/greet", "one")
+				}
+				counter := "/count/" + name + method
+				if a := send(fresh, method, url+counter+"?lose"); a.status == http.StatusOK || a.status == http.StatusServiceUnavailable {
+					t.Errorf("a %s whose reply was lost gave %v", method, a)
+				}
+				expect(t, good+counter, "1")
+			}
+			if a := send(fresh, http.MethodGet, url+"/hang/hung-"+name); a.outcome != "unknown" {
+				t.Errorf("a request that timed out gave %v", a)
+			}
+			expect(t, good+"/count/hung-"+name, "1")
+		})
+		t.Run(name+" passes streams", func(t *testing.T) {
+			url := start(t, good, good, good)
+			checkWebSocket(t, new(http.Client), url)
+			openEvents(t, fresh, url)
+		})
+	}
+}

@@ -1,0 +1,79 @@
+package e2e
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/placewell/placewell/internal/local"
+)
+
+// ownBlock returns the first three parts of loopback addresses that nothing else uses.
+func ownBlock() string { return fmt.Sprintf("127.%d.%d.", 1+rand.N(254), rand.N(256)) }
+
+// background starts a command in a process group, as a shell does, with its output in
+// a file. It returns functions that read the output, and that wait for the end.
+func background(t *testing.T, cmd *exec.Cmd) (output func() string, wait func() error) {
+	dir := t.TempDir()
+	log := must(os.Create(filepath.Join(dir, filepath.Base(cmd.Path)+".log")))
+	defer log.Close()
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	check(t, local.Spawn(cmd))
+	t.Cleanup(func() {
+		if cmd.ProcessState == nil {
+			_ = cmd.Process.Kill() // fails only if it has exited
+			_ = cmd.Wait()         // reports only the signal
+		}
+		showLogs(t, dir)
+	})
+	return func() string { return string(must(os.ReadFile(log.Name()))) }, cmd.Wait
+}
+
+// processesWith counts the processes that have a variable in their environment.
+func processesWith(variable string) (count int) {
+	for _, p := range must(procfs.AllProcs()) {
+		if environment, _ := p.Environ(); slices.Contains(environment, variable) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestUpLeavesNothingBehind(t *testing.T) {
+	t.Parallel()
+	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
+		t.Run(signal.String(), func(t *testing.T) {
+			t.Parallel()
+			o, scratch, address := operator{t: t, dir: t.TempDir()}, t.TempDir(), ownBlock()+"1:8080"
+			up := o.command(t.Context(), "up", probe, "--http", address, "--machines", "2", "--managers", "1")
+			up.Env = append(up.Env, "TMPDIR="+scratch)
+			output, wait := background(t, up)
+			eventually(t, "the cluster is up", func() bool { return strings.Contains(output(), "Ctrl-C") })
+			expect(t, "http://"+address+"/count/a", "0")
+			contains(t, o.ok("status"), "version 1", "2 up")
+			contains(t, o.fails("up", "--http", address), "already running")
+			contains(t, operator{t: t, dir: t.TempDir()}.fails("up", "--http", address), "--http")
+			if n := processesWith("TMPDIR=" + scratch); n < 8 {
+				t.Fatalf("only %d processes are found", n)
+			}
+
+			check(t, syscall.Kill(-up.Process.Pid, signal))
+			if err := wait(); signal == syscall.SIGINT && (err != nil || len(must(os.ReadDir(o.dir))) > 0) {
+				t.Errorf("it ended with %v, and left %v", err, must(os.ReadDir(o.dir)))
+			}
+			eventually(t, "its processes and files are gone", func() bool {
+				return processesWith("TMPDIR="+scratch) == 0 && len(must(os.ReadDir(scratch))) == 0
+			})
+			contains(t, o.fails("status"), "no cluster is named")
+		})
+	}
+}
