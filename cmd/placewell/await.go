@@ -64,7 +64,7 @@ func (o operator) atWork(ctx context.Context, name string) error {
 		if r.Address != name {
 			continue
 		}
-		if err = nil; r.Waiting != "" || !slices.Contains([]string{"leader", "follower", onPostgres}, r.State) {
+		if err = nil; r.Waiting != "" || !slices.Contains([]string{"leader", "follower", admin.Reachable}, r.State) {
 			return fmt.Errorf("%s is %s. %s", name, r.State, r.Waiting)
 		}
 	}

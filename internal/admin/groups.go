@@ -21,11 +21,6 @@ func (c *Client) Replicas(ctx context.Context) []Replica {
 	return Describe(c.group(pki.Manager, c.Managers).Statuses(ctx))
 }
 
-// ShardReplicas asks each server of an embedded shard for its own state.
-func (c *Client) ShardReplicas(ctx context.Context, servers []string) []Replica {
-	return Describe(c.group(pki.Store, servers).Statuses(ctx))
-}
-
 // Describe summarizes the states of a group's members.
 func Describe(statuses []replica.Status) []Replica {
 	var replicas []Replica

@@ -61,7 +61,7 @@ func short(n int, text string) string {
 // tone is the style for the state of a machine, a replica or a rollout.
 func tone(state string) string {
 	switch state {
-	case admin.MachineUp, admin.Done, "leader", "follower", "reachable":
+	case admin.MachineUp, admin.Done, "leader", "follower", admin.Reachable:
 		return "good"
 	case admin.MachineSilent, admin.MachineExpired, admin.Dropped, "unreachable":
 		return "bad"
