@@ -26,7 +26,7 @@ import (
 
 const (
 	// depth is how many transactions may be running or committing.
-	depth = 2
+	depth = 4
 
 	defaultCache  = 256 << 20
 	memtableBytes = 32 << 20
