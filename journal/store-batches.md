@@ -42,9 +42,23 @@ A batch costs far more than a write. 5,000 writes/s from 64 clients, one run of 
 | 2 | 1 ms | 275 | 2.7 |
 | 1 | 1 ms | 257 | 3.0 |
 
-I kept two and 1 ms, applied only after a batch of several requests so that a lone client never waits. One batch at a
+I took two and 1 ms, applied only after a batch of several requests so that a lone client never waits. One batch at a
 time is cheaper on loopback, but across a network it makes each of a booking's writes wait out half of another's commit.
 That part is reasoning, not measurement. The other rows are the constants `depth` and `pace`.
 
 The leader also remembers the rows that it has just read or written, since an answer rereads its claim and every batch
 rereads the head. At 50,000 writes/s offered that gave 36.9 µs a write against 43.3 without, one overloaded run each.
+
+## Ten minutes at 50,000 writes a second
+
+The first attempt fell behind after two minutes and I stopped it after four. The servers used 2.2 of their 4 cores, which
+looked like a serial bottleneck. The scheduler's counters said otherwise: their threads waited three times as long as they
+ran, because other jobs (load 75 to 110) had the rest of those cores.
+
+On a quieter machine it held, with no error, at 3.2 cores and p99 44 ms (`runs/store-ten-minutes.txt`). The goal is 25 ms,
+and only the first half minute met it. I guessed that three replicas compacting in step crowd out the leader. Allowing each
+one compaction instead of two did not help: p99 45 ms over 90 s. The cause of the tail is not known.
+
+Afterwards I raised the batches under way from two to four, for real networks, where a commit outlasts two intervals. On
+loopback it cost no CPU (233 µs a write at 5,000/s, 55 at 50,000/s). Its p99 over 90 s was 62 ms, run at the same time as
+the one above and on the same disk.
