@@ -22,6 +22,7 @@ import (
 	"github.com/placewell/placewell/internal/metrics"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/schema"
 	"github.com/placewell/placewell/internal/store"
 )
 
@@ -140,7 +141,11 @@ func managerCommand() *cobra.Command {
 	managers := cmd.Flags().StringSlice("managers", nil, "the `addresses` of all the managers, if this one is to replace one in --credential")
 	length := cmd.Flags().Duration("lease", lease.DefaultLength,
 		"how long a node serves without a manager; a rollout takes a little longer. It is fixed at bootstrap")
+	window := cmd.Flags().Duration("rollback-window", schema.RollbackWindow, "how long a change of schema can be rolled back; give every manager the same")
 	return serve(cmd, pki.Manager, "7400", func(cmd *cobra.Command, m member) error {
+		if *window <= 0 {
+			return errors.New("--rollback-window must be above 0")
+		}
 		if *length < time.Second || *length > 10*time.Minute {
 			return errors.New("--lease must be from 1s to 10m")
 		}
@@ -159,7 +164,8 @@ func managerCommand() *cobra.Command {
 			return err
 		}
 		return manager.Run(cmd.Context(), manager.Config{
-			Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: m.File.Managers, Lease: *length, Metrics: m.metrics,
+			Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: m.File.Managers, Metrics: m.metrics,
+			Lease: *length, RollbackWindow: *window,
 			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From},
 			Register: func(server *rpc.Server) { enrol.Serve(server, authority) },
 		})

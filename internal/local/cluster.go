@@ -54,8 +54,8 @@ type Options struct {
 	Lease time.Duration
 	// FirstGateway, if set, is the HOST:PORT of the first machine's gateway.
 	FirstGateway string
-	// NodeFlags are added to each node's command line.
-	NodeFlags []string
+	// NodeFlags are added to each node's command line, and ManagerFlags to each manager's.
+	NodeFlags, ManagerFlags []string
 }
 
 // Cluster is a running cluster, with nothing deployed.
@@ -119,7 +119,7 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 func (c *Cluster) layOut(o Options) {
 	c.block = netip.AddrFrom4([4]byte{127, byte(1 + rand.N(254)), byte(16 * rand.N(16)), 0})
 	for i := range o.Managers {
-		m := c.NewMember("manager", fmt.Sprintf("manager%d", i+1))
+		m := c.NewMember("manager", fmt.Sprintf("manager%d", i+1), o.ManagerFlags...)
 		if o.Lease != 0 {
 			m.AddFlags("--lease", o.Lease.String())
 		}

@@ -53,6 +53,8 @@ type Config struct {
 	Register func(*rpc.Server)
 	// Lease replaces lease.DefaultLength. Only a cluster's first leader reads it.
 	Lease time.Duration
+	// RollbackWindow, if set, replaces schema.RollbackWindow while this manager leads.
+	RollbackWindow time.Duration
 	// Logger defaults to slog.Default.
 	Logger  *slog.Logger
 	Metrics *metrics.Registry

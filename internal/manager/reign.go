@@ -102,6 +102,7 @@ func (r *reign) load() error {
 	}
 
 	r.driver = rollout.NewDriver(clock.Now(), state, slices.Collect(maps.Keys(holders)))
+	r.driver.RollbackWindow = r.RollbackWindow
 	r.releases, r.plans, r.placers = releases, plans, map[control.Version]*placer{}
 	r.controls.Store(&controls)
 	r.roster, r.stores = newRoster(r, holders), newStores(r, shards)

@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -50,6 +51,8 @@ type Action struct {
 type Driver struct {
 	// Leases is this leader's grantor.
 	Leases *lease.Grantor
+	// RollbackWindow, if set, replaces schema.RollbackWindow.
+	RollbackWindow time.Duration
 
 	state *State
 	// since is when this leader first saw the active rollout in its present phase.
@@ -189,7 +192,7 @@ func (d *Driver) tidy(now clock.Time, facts Facts) *State {
 		}
 	}
 	d.gone = gone
-	if len(windows) > 0 && now.Sub(gone[windows[0]]) >= schema.RollbackWindow {
+	if len(windows) > 0 && now.Sub(gone[windows[0]]) >= cmp.Or(d.RollbackWindow, schema.RollbackWindow) {
 		return d.state.edit(0, func(s *State, _ *Rollout) { s.Data.CloseWindow(windows[0]) })
 	}
 	return nil
