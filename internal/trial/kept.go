@@ -114,6 +114,8 @@ type OutsideFault struct {
 	End   float64 `json:"end"`
 	// CutOff lists the gateways' URLs of machines that could not reach the managers.
 	CutOff []string `json:"cut_off"`
+	// Tolerated is as in history.Fault.
+	Tolerated bool `json:"tolerated"`
 }
 
 // Recheck is what only becomes known after Conduct has returned.
@@ -150,7 +152,7 @@ func (r Recheck) Run() (*report.Report, error) {
 		if f.End != 0 {
 			healed, until = since(f.End), since(f.End)
 		}
-		t.Faults = append(t.Faults, history.Fault{Do: f.Do, Target: f.Target, Start: start, End: healed})
+		t.Faults = append(t.Faults, history.Fault{Do: f.Do, Target: f.Target, Start: start, End: healed, Tolerated: f.Tolerated})
 		for _, gateway := range f.CutOff {
 			t.CutOffs = append(t.CutOffs, history.CutOff{Gateway: gateway, Start: start, End: until})
 		}

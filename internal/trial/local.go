@@ -33,7 +33,9 @@ type Local struct {
 	History string
 	// Network is needed if the workload has a partition.
 	Network *fault.Network
-	Out     io.Writer
+	// Script, if set, runs beside the traffic, to cause faults that no event can.
+	Script func(context.Context, *fault.Injector) error
+	Out    io.Writer
 }
 
 func (l *Local) binaries() string { return filepath.Join(l.Dir, "bin") }
@@ -165,13 +167,16 @@ func (l *Local) Run(ctx context.Context) (_ *report.Report, err error) {
 		return nil, err
 	}
 	s.say("Sending %.0f requests/s at load 1, for %.0fs", l.Rate, s.workload.Duration().Seconds())
-	trouble, err := s.play(ctx, injector)
+	trouble, err := s.play(ctx, injector, l.Script)
 	if err != nil {
 		return nil, err
 	}
 	t := &s.timeline
 	if lost := injector.Record(t); len(t.Faults) > 0 && t.Beyond == "" {
 		s.awaitRecovery(ctx, t, lost)
+		if err := injector.AwaitReplicas(ctx, check.Recovery); err != nil {
+			t.Unrecovered = append(t.Unrecovered, err.Error())
+		}
 	}
 	evidence, reads := s.collector.Finish(0, trouble), check.NewEvidence()
 	if t.Beyond == "" {
@@ -191,14 +196,14 @@ func (l *Local) Run(ctx context.Context) (_ *report.Report, err error) {
 }
 
 // play sends the traffic, gives the commands and causes the faults, all at once.
-func (s *stage) play(ctx context.Context, injector *fault.Injector) (trouble, err error) {
+func (s *stage) play(ctx context.Context, injector *fault.Injector, script func(context.Context, *fault.Injector) error) (trouble, err error) {
 	t, before := &s.timeline, s.cluster.CPUByMember()
 	t.Origin = time.Now().Add(100 * time.Millisecond)
 	s.client.Origin = t.Origin
 	s.startClock(t.Origin)
 	defer s.operator.Watch(ctx, t.Origin)()
 	g, ctx := errgroup.WithContext(ctx)
-	g.Go(func() error { return injector.Run(ctx, t.Origin) })
+	g.Go(func() error { return injector.Run(ctx, t.Origin, script) })
 	g.Go(func() error { s.operator.Command(ctx, s.workload); return nil })
 	g.Go(func() error {
 		trouble = s.send(ctx)
@@ -215,6 +220,7 @@ func (s *stage) play(ctx context.Context, injector *fault.Injector) (trouble, er
 // judge adds the final reads to the evidence, and checks it all.
 func (s *Settings) judge(w *workload.Workload, e, reads *check.Evidence, t *history.Timeline, auditDir string) (_ *report.Report, err error) {
 	e.Merge(reads)
+	t.Strict = s.Strict
 	broken := check.Judge(e, t)
 	var runs int64
 	if auditDir != "" {

@@ -29,6 +29,8 @@ type Settings struct {
 	MemoryScale, TimeScale float64
 	Seed                   uint64
 	Audit, NoState         bool
+	// Strict is as in history.Timeline.
+	Strict bool
 }
 
 // workload returns the workload as scaled, and fills in the default rate.

@@ -177,7 +177,11 @@ func TestEachCheckCanFail(t *testing.T) {
 		"serving with no lease":    {func(x *scene) { x.first("b").Gateway = "cut" }, LeaseEnds},
 		"a failure before a fault": {failAt(4 * s), NoFailure},
 		"a failure long after one": {failAt(56 * s), ComesBack},
-		"a breaking change":        {func(x *scene) { failAt(56 * s)(x); x.Rollouts[0].Schema = workload.Breaking }, ""},
+		"a breaking change":        {func(x *scene) { failAt(70 * s)(x); x.Rollouts[0].Schema = workload.Breaking }, ""},
+		"before a breaking cut":    {func(x *scene) { failAt(56 * s)(x); x.Rollouts[0].Schema = workload.Breaking }, ComesBack},
+		"strictly in a fault":      {func(x *scene) { failAt(29 * s)(x); x.Strict = true }, ""},
+		"strictly after a fault":   {func(x *scene) { failAt(31 * s)(x); x.Strict = true }, ComesBack},
+		"strictly a minority":      {func(x *scene) { x.Strict, x.Faults[0].Tolerated = true, true }, NoFailure},
 		"a gateway that stays out": {func(x *scene) { x.Unrecovered = []string{"g"} }, ComesBack},
 		"a crash":                  {func(x *scene) { x.Crashes = []string{"m"} }, NoFailure},
 		"a deploy that fails": {func(x *scene) {

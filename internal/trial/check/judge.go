@@ -20,6 +20,10 @@ const (
 	leaseSlack = 250 * time.Millisecond
 	// Recovery is how long after a fault has healed it may still fail a request.
 	Recovery = 30 * time.Second
+	// strictRecovery replaces it in a strict run.
+	strictRecovery = 5 * time.Second
+	// cutSlack covers the difference between a cut's recorded and true instants.
+	cutSlack = time.Second
 	// FirstBuild is the label of the build that a trial starts with.
 	FirstBuild = "b1"
 )
@@ -125,12 +129,15 @@ func (v Violations) checkRollouts(t *history.Timeline) {
 	}
 }
 
-// DuringFault reports whether any fault, or the recovery from it, overlaps a time.
+// DuringFault reports whether any fault, or the recovery from it, excuses a
+// failure in a time.
 func DuringFault(t *history.Timeline, from, to time.Duration) bool {
-	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool { return Overlaps(f, from, to) })
+	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool {
+		return Overlaps(f, from, to) && (!t.Strict || !f.Tolerated && from <= f.End+strictRecovery)
+	})
 }
 
-// Overlaps is DuringFault for one fault.
+// Overlaps reports whether a fault, or the longest recovery from it, overlaps a time.
 func Overlaps(f history.Fault, from, to time.Duration) bool {
 	return to >= f.Start && from <= f.End+Recovery
 }
@@ -138,7 +145,7 @@ func Overlaps(f history.Fault, from, to time.Duration) bool {
 func (v Violations) checkFailures(failures []Failure, t *history.Timeline) {
 	for _, f := range failures {
 		breaking := func(r history.Rollout) bool {
-			return r.Schema == workload.Breaking && r.Cut != 0 && f.Ended >= r.Given && f.Due <= r.Returned
+			return r.Schema == workload.Breaking && r.Cut != 0 && f.Ended >= r.Cut-cutSlack && f.Due <= r.Returned
 		}
 		if DuringFault(t, f.Due, f.Ended) || slices.ContainsFunc(t.Rollouts, breaking) {
 			continue

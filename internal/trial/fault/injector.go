@@ -38,6 +38,7 @@ type Injector struct {
 	random  *rand.Rand
 	states  map[*local.Member]*state
 	faults  []history.Fault
+	struck  []blow
 	cutOffs []history.CutOff
 	beyond  string
 }
@@ -88,9 +89,13 @@ func (in *Injector) candidates(t workload.Target) (members []*local.Member) {
 }
 
 // Run causes each fault at its time after origin, and returns when all have healed.
-func (in *Injector) Run(ctx context.Context, origin time.Time) error {
+// A script, if there is one, runs meanwhile and may call Hold and Blame.
+func (in *Injector) Run(ctx context.Context, origin time.Time, script func(context.Context, *Injector) error) error {
 	in.origin = origin
 	healing, ctx := errgroup.WithContext(ctx)
+	if script != nil {
+		healing.Go(func() error { return script(ctx, in) })
+	}
 	healing.Go(func() error {
 		for _, e := range in.Workload.Events {
 			if !e.IsFault() {
@@ -99,7 +104,11 @@ func (in *Injector) Run(ctx context.Context, origin time.Time) error {
 			if err := synth.Sleep(ctx, time.Until(origin.Add(workload.Seconds(e.AtS)))); err != nil {
 				return err
 			}
-			heal, err := in.strike(ctx, e)
+			var heal func() error
+			members, processes, err := in.choose(ctx, e)
+			if err == nil {
+				heal, err = in.strike(e, members, processes)
+			}
 			if err != nil {
 				return fmt.Errorf("%s %s: %w", e.Do, e.Target, err)
 			}
@@ -117,11 +126,7 @@ func (in *Injector) Run(ctx context.Context, origin time.Time) error {
 	return healing.Wait()
 }
 
-func (in *Injector) strike(ctx context.Context, e workload.Event) (heal func() error, err error) {
-	members, processes, err := in.choose(ctx, e)
-	if err != nil {
-		return nil, err
-	}
+func (in *Injector) strike(e workload.Event, members []*local.Member, processes []*os.Process) (heal func() error, err error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	f := history.Fault{Do: e.Do, Target: e.Target, Start: time.Since(in.origin)}
@@ -138,8 +143,10 @@ func (in *Injector) strike(ctx context.Context, e workload.Event) (heal func() e
 		undo, err = in.partition(members, e.From)
 	case e.Do == workload.Pause:
 		undo = in.pause(members)
-	default:
+	case e.Do == workload.Kill || e.Do == workload.Wipe || e.Do == workload.OldDisk:
 		undo, err = in.kill(members, e.Do)
+	default:
+		undo = func() error { return nil } // a script causes it
 	}
 	if f.End = f.Start; e.ForS == nil {
 		for _, m := range members {
@@ -151,6 +158,7 @@ func (in *Injector) strike(ctx context.Context, e workload.Event) (heal func() e
 	}
 	index := len(in.faults)
 	in.faults = append(in.faults, f)
+	in.struck = append(in.struck, blow{index, members, e.ForS == nil})
 	in.takeStock()
 	return func() error {
 		in.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/google/nftables"
@@ -25,7 +26,7 @@ func Namespace() *syscall.SysProcAttr {
 }
 
 // Network is the loopback network of a process that was started with Namespace.
-type Network struct{ cuts int }
+type Network struct{ cuts atomic.Int64 }
 
 // OpenNetwork brings loopback up. It refuses a network in which that is up
 // already, since such a network may be shared with others.
@@ -72,8 +73,7 @@ func (n *Network) Cut(targets, peers []netip.Addr) (heal func() error, err error
 	if err != nil {
 		return nil, err
 	}
-	n.cuts++
-	table := conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: fmt.Sprintf("cut%d", n.cuts)})
+	table := conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: fmt.Sprintf("cut%d", n.cuts.Add(1))})
 	chain := conn.AddChain(&nftables.Chain{
 		Name: "input", Table: table, Type: nftables.ChainTypeFilter,
 		Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityFilter,

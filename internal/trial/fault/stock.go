@@ -1,7 +1,6 @@
 package fault
 
 import (
-	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/local"
@@ -55,7 +54,7 @@ func (in *Injector) takeStock() {
 // hopeless says why no cluster could serve again by itself, or is empty.
 func (in *Injector) hopeless() string {
 	isLost := func(s *state) bool { return s.lost }
-	for _, group := range append(slices.Clone(in.Cluster.Shards), in.Cluster.Managers) {
+	for _, group := range in.groups() {
 		lost := in.count(group, isLost)
 		if 2*lost >= len(group) {
 			return "the group of " + group[0].Name + " lost its majority for good"
@@ -76,6 +75,9 @@ func (in *Injector) hopeless() string {
 func (in *Injector) Record(t *history.Timeline) (lost []string) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	for _, b := range in.struck {
+		in.faults[b.fault].Tolerated = in.tolerated(b)
+	}
 	t.Faults, t.CutOffs, t.Beyond = in.faults, in.cutOffs, in.beyond
 	for _, m := range in.Cluster.Machines {
 		if in.states[m].lost {

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/operator"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
@@ -22,6 +24,7 @@ func unstarted(t *testing.T) *Injector {
 	in := &Injector{
 		Workload: &workload.Workload{Machine: workload.Machine{ModuleMemoryMiB: 1}, Modules: []*workload.Module{{MemoryMiB: 1.5}}},
 		Cluster:  &local.Cluster{Managers: members("manager", 5), Shards: [][]*local.Member{members("store", 3)}, Machines: members("machine", 2)},
+		Operator: &operator.Operator{Say: t.Logf},
 		origin:   time.Now(),
 	}
 	if err := in.Prepare(); err != nil {
@@ -69,4 +72,34 @@ func TestOnlyLastingLossesExcuseRecovery(t *testing.T) {
 			t.Errorf("got %q, want %q", in.beyond, want)
 		}
 	}
+}
+
+func TestOnlyALostMinorityIsTolerated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := unstarted(t)
+		c := in.Cluster
+		for _, step := range []struct {
+			after   time.Duration
+			members []*local.Member
+		}{
+			{0, c.Managers[:2]},
+			{0, c.Shards[0][:1]},
+			{0, c.Machines[:1]},
+			{time.Minute, c.Managers[:3]},
+			{time.Minute, c.Shards[0][:1]},
+			{time.Second, c.Shards[0][1:2]}, // the last one may not be trusted yet
+		} {
+			time.Sleep(step.after)
+			if err := in.Hold(t.Context(), "other", time.Second, step.members...); err != nil {
+				t.Fatal(err)
+			}
+		}
+		var timeline history.Timeline
+		in.Record(&timeline)
+		for i, f := range timeline.Faults {
+			if f.Tolerated != (i < 2) {
+				t.Errorf("fault %d: %+v", i, f)
+			}
+		}
+	})
 }

@@ -24,6 +24,8 @@ type Timeline struct {
 	CPU map[string]time.Duration
 	// Beyond, if set, says why the faults left a cluster that cannot serve.
 	Beyond string
+	// Strict narrows the failures that a fault excuses.
+	Strict bool
 	// Crashes lists the members that exited by themselves.
 	Crashes []string
 	// Unrecovered lists what still failed long after the faults had healed.
@@ -51,6 +53,9 @@ type Fault struct {
 	// End is when it healed. For a loss that the cluster must route around for
 	// good, it is the Start; for one that goes on failing clients, Never.
 	Start, End time.Duration
+	// Tolerated is set if it left a working majority of the managers or of a
+	// shard, and struck nothing else, so that no client need notice.
+	Tolerated bool
 }
 
 // CutOff is a time in which a machine could not renew its lease.

@@ -18,6 +18,8 @@ import (
 type Status struct {
 	Leader   string
 	Serving  uint64
+	Managers []Replica
+	Shards   [][]Replica
 	Machines []Machine
 	Shapes   []history.Group
 	Rollouts []rollout
@@ -27,6 +29,9 @@ type Status struct {
 	}
 	ModuleStarts uint64 `json:"module_starts"`
 }
+
+// Replica is a manager, or a server of a shard.
+type Replica struct{ Address, State, Waiting string }
 
 // Machine is one node.
 type Machine struct {
