@@ -1,0 +1,125 @@
+//go:build scenarios
+
+package scenario
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/trial"
+	"github.com/placewell/placewell/internal/trial/check"
+	"github.com/placewell/placewell/internal/trial/fault"
+	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/synth"
+	"github.com/placewell/placewell/internal/trial/workload"
+)
+
+const (
+	// Each blow is held for hold, and has a turn to itself.
+	warmUp, hold, turn = 14 * time.Second, 4 * time.Second, 7 * time.Second
+	// A booking that takes longer than hurt has waited for something that was struck.
+	hurt = 250 * time.Millisecond
+)
+
+type blow struct{ do, whom string }
+
+func BenchmarkReplicaLoss(b *testing.B) {
+	measure(b, 49, nil, blow{workload.Kill, "two-managers"}, blow{workload.Pause, "leader"},
+		blow{workload.Kill, "store-leader"}, blow{workload.Pause, "store-leader"}, blow{workload.Partition, "store-leader"})
+}
+
+// The last machine is cut off from before the cut until after it.
+func BenchmarkMachineLoss(b *testing.B) {
+	events := []object{rolloutAt(32, workload.Same), {"at_s": 41, "do": workload.Partition, "target": "machines:1%", "for_s": 8}}
+	measure(b, 49, events, blow{workload.Kill, "machine1"}, blow{workload.Pause, "machine2"})
+}
+
+func (b blow) members(ctx context.Context, in *fault.Injector) ([]*local.Member, error) {
+	c, group := in.Cluster, in.Cluster.Managers
+	if i := slices.IndexFunc(c.Machines, func(m *local.Member) bool { return m.Name == b.whom }); i >= 0 {
+		return c.Machines[i : i+1], nil
+	}
+	if b.whom == "store-leader" {
+		group = c.Shards[0]
+	}
+	leader, err := in.Leader(ctx, group)
+	if b.whom == "two-managers" {
+		return []*local.Member{leader, group[(slices.Index(group, leader)+1)%len(group)]}, err
+	}
+	return []*local.Member{leader}, err
+}
+
+// measure strikes 12 machines at Larkspur's peak load, and prints what each blow cost.
+func measure(b *testing.B, seconds float64, events []object, blows ...blow) {
+	file := must(json.Marshal(edited(b, "larkspur", seconds, events)))(b)
+	l := onCluster(b, trial.Settings{File: file, Machines: 12, MemoryScale: 0.05})
+	l.History, l.Out = filepath.Join(l.Dir, "history"), os.Stdout
+	var gateways []string
+	r := judge(b, l, func(ctx context.Context, in *fault.Injector) error {
+		for i, blow := range blows {
+			if err := synth.Sleep(ctx, warmUp+time.Duration(i)*turn-in.Now()); err != nil {
+				return err
+			}
+			members, err := blow.members(ctx, in)
+			if err != nil {
+				return err
+			}
+			gateways = append(gateways, members[0].Gateway)
+			if err := errors.Join(in.Hold(ctx, blow.do, hold, members...), in.AwaitReplicas(ctx, check.Recovery)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	attempts := readHistory(b, l.History)
+	for i, blow := range blows {
+		at := workload.Seconds(float64(r.Faults[i].At))
+		fmt.Printf("goal: %s %s: %d not done; %s\n", blow.do, blow.whom, r.Faults[i].NotDone, cost(attempts, at, gateways[i]))
+	}
+	for _, rollout := range r.Rollouts {
+		fmt.Printf("goal: cut at %.1f s with a machine cut off: held %v ms\n", rollout.At+rollout.ToCut, rollout.MaxHold)
+	}
+}
+
+func readHistory(t testing.TB, path string) (lines []history.Line) {
+	file := must(os.Open(path))(t)
+	defer file.Close()
+	for decoder := json.NewDecoder(file); decoder.More(); {
+		var line history.Line
+		noError(t, decoder.Decode(&line))
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+// cost describes the bookings around a blow. Those that a client sent to the
+// struck machine's own gateway are left out: to avoid it is the balancer's job.
+func cost(attempts []history.Line, at time.Duration, struck string) string {
+	var lastHurt, slowest time.Duration
+	before, after, leftOut := check.Histogram{}, check.Histogram{}, map[string]bool{}
+	for _, a := range attempts {
+		since, took := time.Duration(a.Due)-at, time.Duration(a.Ended-a.Due)
+		if leftOut[a.ID] = leftOut[a.ID] || a.Gateway == struck; leftOut[a.ID] || a.Route != "book" || since < -3*time.Second || since >= hold {
+			continue
+		}
+		if slowest = max(slowest, took); took > hurt || a.Outcome != history.Done {
+			lastHurt = max(lastHurt, since)
+		}
+		switch {
+		case since < -time.Second:
+			before.Add(took)
+		case since >= 2*time.Second:
+			after.Add(took)
+		}
+	}
+	return fmt.Sprintf("last hurt +%d ms, slowest %d ms, p99 %.0f ms before and %.0f from +2 s",
+		lastHurt.Milliseconds(), slowest.Milliseconds(), before.Quantile(0.99), after.Quantile(0.99))
+}
