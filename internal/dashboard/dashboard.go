@@ -35,6 +35,7 @@ var assets embed.FS
 var (
 	templates = template.Must(template.New("").Funcs(template.FuncMap{
 		"amount": amount, "millis": millis, "percent": percent, "mebibytes": mebibytes, "roughly": roughly, "short": short, "tone": tone,
+		"ordinal": func(index int) int { return index + 1 },
 	}).ParseFS(assets, "assets/*.html"))
 	staticTypes = map[string]string{".css": "text/css; charset=utf-8", ".js": "text/javascript; charset=utf-8", ".svg": "image/svg+xml"}
 )
