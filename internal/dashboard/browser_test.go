@@ -116,7 +116,7 @@ func (b *tab) expectReadable() {
 	b.Helper()
 	b.expect(`document.documentElement.scrollWidth <= innerWidth`, true)
 	b.expect(`all("section").filter(s => s.scrollWidth > s.clientWidth).map(s => s.id)`, "")
-	b.expect(`all(".node text:not(.replicas)").filter(t => t.getBoundingClientRect().height < 12 ||
+	b.expect(`all(".node .name").filter(t => t.getBoundingClientRect().height < 12 ||
 		t.getBoundingClientRect().right > t.nextSibling.getBoundingClientRect().left).map(t => t.textContent)`, "")
 	b.expect(`all(".node .box").map(n => n.getBoundingClientRect()).filter((a, i, boxes) =>
 		boxes.slice(0, i).some(b => a.left < b.right && b.left < a.right && a.top < b.bottom && b.top < a.bottom)).length`, 0)
@@ -127,6 +127,7 @@ func TestALargeClusterIsReadableAndStaysCurrent(t *testing.T) {
 	b := openTab(t, view)
 	b.screenshot("large")
 	b.expectReadable()
+	b.expect(`all(".node .name").filter(t => t.scrollWidth > t.clientWidth).length`, 0)
 	b.expect(`[count(".node"), count(".edge"), count(".zone a"), count(".zone .bad"), count("#routes td.name"), count("article")]`, fmt.Sprint("45,", len(view.Edges), ",600,3,6,3"))
 	b.expect(`document.documentElement.scrollHeight < 2*innerHeight`, true)
 	b.expect(`performance.getEntriesByType("resource").filter(r => !r.name.startsWith(location.origin)).length`, 0)
