@@ -32,6 +32,27 @@ type Status struct {
 	ModuleStarts uint64 `json:"module_starts"`
 }
 
+// ModuleReplicas counts, for each module of the serving version, the processes
+// that run it now.
+func (s Status) ModuleReplicas() map[string]int {
+	replicas := map[string]int{}
+	for _, shape := range s.Shapes {
+		for _, module := range shape.Modules {
+			replicas[module] = 0
+		}
+	}
+	for _, m := range s.Machines {
+		for _, p := range m.Processes {
+			for _, module := range p.Modules {
+				if p.Version == s.Serving {
+					replicas[module]++
+				}
+			}
+		}
+	}
+	return replicas
+}
+
 // Replica is one member of the managers' group, or of a shard's.
 type Replica struct {
 	Address string `json:"address"`

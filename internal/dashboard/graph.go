@@ -44,7 +44,6 @@ type graph struct {
 type graphNode struct {
 	Name          string
 	X, Y          float64
-	Replicas      int
 	Stripes       []stripe
 	Faded, Chosen bool
 }
@@ -122,10 +121,7 @@ func (g *graph) addNode(name string, at layered.Place, groups []group, f focus) 
 	n := graphNode{Name: name, X: float64(at.Column * columnWidth), Y: math.Round(at.Y), Chosen: name == f.Module}
 	width := float64(nodeWidth-2*stripeInset) / float64(max(1, min(len(groups), colours)))
 	for _, each := range groups {
-		if !slices.Contains(each.Modules, name) {
-			continue
-		}
-		if n.Replicas += each.Ready; each.Colour != 0 {
+		if each.Colour != 0 && slices.Contains(each.Modules, name) {
 			n.Stripes = append(n.Stripes, stripe{stripeInset + width*float64(each.Colour-1), width - 1, each.Colour})
 		}
 	}

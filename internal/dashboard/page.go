@@ -17,6 +17,7 @@ type page struct {
 	Traffic  routeTable
 	Timeline []rolloutBar
 	Groups   []group
+	Replicas map[string]int
 	Graph    graph
 	Fleet    fleet
 }
@@ -48,7 +49,7 @@ type group struct {
 const colours = 10
 
 func newPage(v View, query url.Values) page {
-	p := page{View: v, Focus: focus{Machine: query.Get("machine")}}
+	p := page{View: v, Replicas: v.ModuleReplicas(), Focus: focus{Machine: query.Get("machine")}}
 	for i, shape := range v.Shapes {
 		g := group{Shape: shape, Name: strconv.Itoa(i + 1)}
 		if i < colours {

@@ -54,13 +54,7 @@ func measurePlacement(p metrics.Page, s admin.Status) {
 	p.Flag("placement_stuck", "Whether the program's constraints cannot be met.", s.Problem != "")
 	p.Flag("placement_frozen", "Whether an operator has frozen placement.", s.Controls.Frozen)
 	p.Counter("module_starts_total", "Replicas that moves have started under this leader.", float64(s.ModuleStarts))
-	replicas := map[string]int{}
-	for _, shape := range s.Shapes {
-		for _, module := range shape.Modules {
-			replicas[module] += shape.Ready
-		}
-	}
-	for module, n := range replicas {
-		p.Gauge("module_replicas", "Processes of the serving version that run the module and all else that they should.", float64(n), "module", module)
+	for module, n := range s.ModuleReplicas() {
+		p.Gauge("module_replicas", "Processes of the serving version that run the module.", float64(n), "module", module)
 	}
 }

@@ -128,6 +128,7 @@ func TestAnOperatorSeesTrafficAndFailures(t *testing.T) {
 	c.await(`request_duration_seconds_bucket{`+route+`,le="52.4288"}`, orders+1, node)
 	c.await(`fleet_requests_total{outcome="done",`+route+`}`, orders, c.Managers...)
 	c.await(`machines{state="up"}`, 2, c.Managers...)
+	c.await(`module_replicas{module="inventory"}`, 2, c.Managers...)
 	c.await("serving_version", 1, c.Managers...)
 	c.await("replica_leading", 1, shard...)
 	c.await("store_engine_up", 3, shard...)
