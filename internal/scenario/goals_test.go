@@ -23,8 +23,10 @@ import (
 )
 
 const (
+	// The first placement knows nothing of the traffic, so that starts low for ramp seconds.
+	ramp = 16
 	// Each blow is held for hold, and has a turn to itself.
-	warmUp, hold, turn = 14 * time.Second, 4 * time.Second, 7 * time.Second
+	warmUp, hold, turn = 26 * time.Second, 3500 * time.Millisecond, 6 * time.Second
 	// A booking that takes longer than hurt has waited for something that was struck.
 	hurt = 250 * time.Millisecond
 )
@@ -32,14 +34,14 @@ const (
 type blow struct{ do, whom string }
 
 func BenchmarkReplicaLoss(b *testing.B) {
-	measure(b, 49, nil, blow{workload.Kill, "two-managers"}, blow{workload.Pause, "leader"},
+	measure(b, 55, nil, blow{workload.Kill, "two-managers"}, blow{workload.Pause, "leader"},
 		blow{workload.Kill, "store-leader"}, blow{workload.Pause, "store-leader"}, blow{workload.Partition, "store-leader"})
 }
 
 // The last machine is cut off from before the cut until after it.
 func BenchmarkMachineLoss(b *testing.B) {
-	events := []object{rolloutAt(32, workload.Same), {"at_s": 41, "do": workload.Partition, "target": "machines:1%", "for_s": 8}}
-	measure(b, 49, events, blow{workload.Kill, "machine1"}, blow{workload.Pause, "machine2"})
+	events := []object{rolloutAt(36, workload.Same), {"at_s": 45, "do": workload.Partition, "target": "machines:1%", "for_s": 10}}
+	measure(b, 55, events, blow{workload.Kill, "machine1"}, blow{workload.Pause, "machine2"})
 }
 
 func (b blow) members(ctx context.Context, in *fault.Injector) ([]*local.Member, error) {
@@ -59,7 +61,11 @@ func (b blow) members(ctx context.Context, in *fault.Injector) ([]*local.Member,
 
 // measure strikes 12 machines at Larkspur's peak load, and prints what each blow cost.
 func measure(b *testing.B, seconds float64, events []object, blows ...blow) {
-	file := must(json.Marshal(edited(b, "larkspur", seconds, events)))(b)
+	w := edited(b, "larkspur", seconds-ramp, events)
+	traffic := w["traffic"].(object)
+	peak := traffic["phases"].([]object)[0]
+	traffic["phases"] = []object{{"seconds": ramp, "load": 0.25, "mix": peak["mix"]}, peak}
+	file := must(json.Marshal(w))(b)
 	l := onCluster(b, trial.Settings{File: file, Machines: 12, MemoryScale: 0.05})
 	l.History, l.Out = filepath.Join(l.Dir, "history"), os.Stdout
 	var gateways []string

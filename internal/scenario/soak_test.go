@@ -18,6 +18,10 @@ import (
 
 var rollouts = flag.Int("rollouts", 0, "run TestManyRollouts with this many; 200 take 12 minutes")
 
+// logFile is the room that each file of a replica's log may take. A file fills
+// however little each rollout writes, so it is their number that must not grow.
+const logFile = 16 << 20
+
 // usage is what each kind of member holds, by "kind what".
 type usage map[string]float64
 
@@ -36,7 +40,11 @@ func (r *rig) usage() usage {
 			}
 			_ = filepath.WalkDir(m.Dir, func(path string, _ fs.DirEntry, _ error) error {
 				if info, err := os.Stat(path); err == nil {
-					u[kind+" disk MiB"] += float64(info.Size()) / (1 << 20)
+					size := info.Size()
+					if filepath.Base(filepath.Dir(path)) == "log" {
+						size = max(size, logFile)
+					}
+					u[kind+" disk MiB"] += float64(size) / (1 << 20)
 				}
 				return nil
 			})
