@@ -68,19 +68,20 @@ func (o operator) nameRollout(ctx context.Context, d *admin.Deploy, p program, a
 	if err != nil {
 		return false, err
 	}
-	history, err := o.History(ctx)
+	status, err := o.Status(ctx)
 	if err != nil {
 		return false, err
 	}
 	var last uint64
 	var latest admin.Rollout
-	for _, r := range history {
+	for _, r := range status.Rollouts {
 		if last = r.Version; r.State != admin.Dropped {
 			latest = r
 		}
 	}
 	prefix := fmt.Sprintf("%.24s-after-", fingerprint)
-	if again || !strings.HasPrefix(latest.ID, prefix) {
+	superseded := latest.State == admin.Done && latest.Version != status.Serving // as by a restore
+	if again || superseded || !strings.HasPrefix(latest.ID, prefix) {
 		d.ID = fmt.Sprint(prefix, last)
 		return false, nil
 	}
