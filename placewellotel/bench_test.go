@@ -37,8 +37,11 @@ func BenchmarkCall(b *testing.B) {
 				ctx, _ := provider.Tracer("test").Start(placewelltest.Start(b, layout, placewelltest.Config{Modules: modules}).Context(), "root")
 				b.ReportAllocs()
 				b.ResetTimer()
-				if _, err := repeat.Call(ctx, b.N); err != nil {
-					b.Fatal(err)
+				// One long run would be the first, whose calls are all metered for the planner.
+				for left := b.N; left > 0; left -= 100 {
+					if _, err := repeat.Call(ctx, min(left, 100)); err != nil {
+						b.Fatal(err)
+					}
 				}
 			})
 		}

@@ -36,6 +36,13 @@ func TestACutHoldsThenSwitchesThenDrains(t *testing.T) {
 		if !r.Drained(1) || r.Drained(2) || r.changes.Load() == changes {
 			t.Errorf("drained: blue %v, green %v; told: %v", r.Drained(1), r.Drained(2), r.changes.Load() != changes)
 		}
+		r.TakeProfiles()
+		r.RemoveVersion(1)
+		totals := r.Totals()
+		if app := totals.Routes["/app/{name}/{rest...}"]; app.Outcomes["done"] != 2 || app.Time != 2*time.Second ||
+			totals.Holds != 1 || totals.Held != 5*time.Millisecond || totals.Admitting != 2 {
+			t.Errorf("the totals of both versions are %+v", totals)
+		}
 	})
 }
 
