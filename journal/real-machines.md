@@ -1,0 +1,83 @@
+# What real machines taught
+
+The test machines were one-core virtual machines (AMD EPYC, 4 GiB), whose network is a user-space tunnel that runs on the machine's own
+core. All runs used Larkspur's first mix at full module memory, with state and TLS. Load 1 is 417 requests/s for each machine. Each
+figure is from one run, and two clusters of the same size could differ by a third in latency. Current figures are in
+[docs/scale.md](../docs/scale.md).
+
+## 20 machines: the baseline collapsed
+
+The commit that passed every trial on one host failed 65% of its requests at load 0.5, for the whole run. One host had hidden three
+faults, because its CPU was never short:
+
+- With no traffic profile, the planner gave 14 machines to leftover modules and 2 to each other shape. It now gives all shapes equal counts.
+- It never recovered, since saturated machines looked silent, and requests that die early make their later calls look rare.
+- The gateways did not shed load, because a saturated process held back its own replies. See [overload.md](overload.md).
+
+## Where the core goes
+
+At load 1 a machine was 65 to 100% busy:
+
+| | share of the core |
+| --- | --- |
+| the tunnel's threads | 27 to 40% |
+| stolen by the host, which rose with the tunnel's work | 3 to 26% |
+| the program's process (about a third of that is the workload's own work) | 14 to 34% |
+| the node, with its gateway | 6 to 15% |
+
+A machine moved about 5,500 packets/s, which is 13 for each request, at about 90 µs each. That count is what the messages alone predict:
+2 for the client, 4 for each of 1.55 remote calls and 0.45 gateway hops, and 2 for each of 1.1 store operations. We had guessed that
+our own code was the cost. Packets are 60% of it, so making our code free would not bring such a machine below 70% busy.
+
+A booking is also a chain of 12 to 13 round trips, of 1.5 to 2.7 ms each: the client's, 3.7 between machines, and two for each of its four
+store operations. So its p50 was 21 to 33 ms on an idle cluster.
+
+## Ways to send fewer packets, or wait for fewer
+
+| idea | result |
+| --- | --- |
+| Weigh gateway hops in the plan, and fit a hop's cost to the machines' CPU | Kept. 1.5 to 1.6 remote calls and about 0.45 hops a request, against a floor of 1.4 calls |
+| Do not wake Go's monitor thread | Kept. See [monitor-thread.md](monitor-thread.md) |
+| Hold back TCP acknowledgements (`TCP_QUICKACK` off after each write) | Not kept. See below |
+| Delay writes so that calls share a packet | Not built. A link carries 25 to 150 messages/s, so sharing needs a delay of 10 ms or more, on each of 12 round trips |
+| Write ledger entries straight to three replicas, in one round trip | Not built. It saves 2 of the 12 round trips, but adds 15% to the packets, which are the bottleneck |
+| Answer the client before the ledger has stored the answer | Rejected. A `done` could later read as `unknown` |
+
+A call on a quiet link costs a third packet, since its reply's acknowledgement has nothing to ride on within 40 ms. Packets for each call,
+counted with `TCP_INFO` on one loopback connection with Poisson arrivals, for 25 s each:
+
+| calls/s on the link | 2 | 10 | 30 | 60 | 150 |
+| --- | --- | --- | --- | --- | --- |
+| default | 3.03 | 2.92 | 2.45 | 2.16 | 2.01 |
+| `TCP_QUICKACK` off | 3.03 | 2.65 | 2.28 | 2.08 | 2.00 |
+
+The option saves at most 9%, on only some links, for a system call on each write. The larger lesson is that a big fleet's links are
+quieter, so it pays up to half as many packets again for the same request. Only a transport over UDP would avoid that.
+
+## The rollout
+
+Four rollouts in one run at load 0.5, with the variants chosen by version number
+([patch](patches/green-duty-cycle.patch), [report](runs/20-machines-pacing.json)). Steady p99 was 50 to 80 ms.
+
+| green while it starts | blue's exit | transfer | to the cut | booking p50 and p99 while green touches its memory | worst second at the exit |
+| --- | --- | --- | --- | --- | --- |
+| idle priority | normal | unpaced | 62 s | 65, 155 ms | 524 ms |
+| idle, and stopped half of the time | idle | 12 MiB/s | 64 s | 60, 145 ms | 202 ms |
+| idle, and stopped three quarters of the time | idle | 12 MiB/s | 82 s | 53, 145 ms, and later 100, 350 ms | 276 ms |
+| idle priority | idle | 12 MiB/s | 52 s | 62, 150 ms | 227 ms |
+
+We expected that a machine kept 100% busy by green, even at idle priority, was being throttled by its host, and that a duty cycle
+would cure it. It changed nothing but the length. Green was charged only 1 to 6 s of CPU; the rest seems to be the host's, which stops
+the whole virtual core while it finds memory for a page that is touched for the first time. No priority in the guest helps with that.
+
+Blue's exit at idle priority was kept. Pacing the binary's transfer had no effect that we could tell from the noise, and was not.
+
+With two cores a machine, 20 machines carried load 1 at a p99 of 39 ms, and 58 ms through a rollout
+([report](runs/20-machines-two-cores.json)).
+
+## 100 machines
+
+The plan was good (3.0 remote calls a booking, 1.58 a request), and no request failed. But 15 s after the load doubled, with the same
+mix, the planner started 280 modules, and everything behind the keyed modules stalled for 10 s. It had priced a move as on one host, and
+here starting a module spoils a machine for seconds. Now a change of load alone needs a 12% gain, and a tenth of a shape moves at a time.
+We could not tell which decision had done it, so each is now logged.
