@@ -24,7 +24,7 @@ import (
 
 const (
 	// The first placement knows nothing of the traffic, so that starts low for ramp seconds.
-	ramp = 16
+	ramp, seconds = 16, 43
 	// Each blow is held for hold, and has a turn to itself.
 	warmUp, hold, turn = 26 * time.Second, 3500 * time.Millisecond, 6 * time.Second
 	// A booking that takes longer than hurt has waited for something that was struck.
@@ -33,15 +33,21 @@ const (
 
 type blow struct{ do, whom string }
 
-func BenchmarkReplicaLoss(b *testing.B) {
-	measure(b, 55, nil, blow{workload.Kill, "two-managers"}, blow{workload.Pause, "leader"},
-		blow{workload.Kill, "store-leader"}, blow{workload.Pause, "store-leader"}, blow{workload.Partition, "store-leader"})
+func BenchmarkManagerLoss(b *testing.B) {
+	measure(b, nil, blow{workload.Kill, "two-managers"}, blow{workload.Pause, "leader"}, blow{workload.Partition, "leader"})
 }
 
-// The last machine is cut off from before the cut until after it.
+func BenchmarkStoreLoss(b *testing.B) {
+	measure(b, nil, blow{workload.Kill, "store-leader"}, blow{workload.Pause, "store-leader"}, blow{workload.Partition, "store-leader"})
+}
+
 func BenchmarkMachineLoss(b *testing.B) {
-	events := []object{rolloutAt(36, workload.Same), {"at_s": 45, "do": workload.Partition, "target": "machines:1%", "for_s": 10}}
-	measure(b, 55, events, blow{workload.Kill, "machine1"}, blow{workload.Pause, "machine2"})
+	measure(b, nil, blow{workload.Kill, "machine1"}, blow{workload.Pause, "machine2"}, blow{workload.Kill, "machine3"})
+}
+
+// A machine is cut off from before the cut until after it.
+func BenchmarkCutWithoutAMachine(b *testing.B) {
+	measure(b, []object{rolloutAt(22, workload.Same), {"at_s": 32, "do": workload.Partition, "target": "machines:1%", "for_s": 12}})
 }
 
 func (b blow) members(ctx context.Context, in *fault.Injector) ([]*local.Member, error) {
@@ -60,7 +66,7 @@ func (b blow) members(ctx context.Context, in *fault.Injector) ([]*local.Member,
 }
 
 // measure strikes 12 machines at Larkspur's peak load, and prints what each blow cost.
-func measure(b *testing.B, seconds float64, events []object, blows ...blow) {
+func measure(b *testing.B, events []object, blows ...blow) {
 	w := edited(b, "larkspur", seconds-ramp, events)
 	traffic := w["traffic"].(object)
 	peak := traffic["phases"].([]object)[0]
