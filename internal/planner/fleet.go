@@ -40,8 +40,10 @@ type machine struct {
 	here, known, joined bool
 	former              layout.Set
 	seenAt              clock.Time
-	// usage is the cores in use, as of usageAt.
+	// usage is the cores in use, as of usageAt. It is calm if all of it was
+	// measured after the last disturbance.
 	usage   float64
+	calm    bool
 	usageAt clock.Time
 	// published is what its slots in the plan were made from.
 	published slotSource

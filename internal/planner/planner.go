@@ -71,10 +71,12 @@ type Planner struct {
 	placed, live, informed bool
 	problem                error
 	repairAt               clock.Time
-	journey                journey
-	review                 review
-	routing                routing
-	readiness              readiness
+	// disturbedAt is when CPU last went to starting modules, or perhaps to another version.
+	disturbedAt clock.Time
+	journey     journey
+	review      review
+	routing     routing
+	readiness   readiness
 
 	plan     control.Plan
 	starts   Starts
@@ -122,6 +124,7 @@ func (p *Planner) Observe(now clock.Time, machine string, report control.Report)
 	}
 	if m := p.byName[machine]; m != nil && report.Elapsed > 0 {
 		m.usage, m.usageAt = report.CPU.Seconds()/report.Elapsed.Seconds(), now
+		m.calm = now.Add(-report.Elapsed) > p.disturbedAt
 	}
 }
 
@@ -142,6 +145,9 @@ func (p *Planner) Step(now clock.Time, machines []Machine, controls Controls) (c
 	}
 	p.reviewPeriodically()
 	p.advance()
+	if p.controls.Frozen || p.journey.cause != none || !p.live {
+		p.disturbedAt = now
+	}
 	p.judgeReadiness()
 	return p.publish()
 }

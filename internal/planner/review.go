@@ -80,6 +80,9 @@ func (p *Planner) reviewPeriodically() {
 	r.closedAt = p.now
 	p.profile.Close(elapsed.Seconds())
 	p.calibrate()
+	if p.informed && !p.profile.Informed() {
+		p.informed, r.provisional = false, false
+	}
 	p.routing.stale = true
 
 	// The others are not rearranged around machines that are expected back, unless

@@ -34,16 +34,28 @@ func (p *Planner) usageOf(matches func(*machine) bool) (profile.Usage, bool) {
 
 func everyMachine(*machine) bool { return true }
 
-// calibrate corrects the cost model by the CPU that the machines reported. It
-// passes over periods in which CPU also went to starting modules, or perhaps to
-// another version.
+// calm reports whether the CPU that machines report went to this layout's requests.
+func (p *Planner) calm() bool {
+	const most = 0.9
+	calm := 0
+	for _, m := range p.present {
+		if m.calm && m.usageAt > p.disturbedAt || p.now.Sub(m.usageAt) >= usageLasts {
+			calm++
+		}
+	}
+	return float64(calm) >= most*float64(len(p.present))
+}
+
+// calibrate corrects the cost model by the CPU that the machines reported.
 func (p *Planner) calibrate() {
 	r := &p.routing
 	total, ok := p.usageOf(everyMachine)
-	if !ok || r.flows == nil || p.controls.Frozen || p.journey.cause != none || p.now.Sub(p.journey.endedAt) < time.Second {
+	if !ok || r.flows == nil || !p.calm() {
 		return
 	}
-	p.profile.CalibrateCall(total.Used)
+	if p.profile.CalibrateCall(total); p.profile.Quiet(total) {
+		return
+	}
 	usage := make([]profile.Usage, len(r.serving))
 	for k, kind := range r.serving {
 		if usage[k], ok = p.usageOf(func(m *machine) bool { return routingClass(m) == kind.Class && m.Routed() == kind.Modules }); !ok {

@@ -6,7 +6,9 @@ const (
 	// learningRate is the part of an error that one period corrects.
 	learningRate = 0.3
 	// Bounds on a remote call's CPU, in microseconds.
-	leastCall, mostCall = 10, 5000
+	leastCall, mostCall = 10, 2000
+	// mostIdle bounds the part of its cores that a fleet is taken to use when idle.
+	mostIdle = 0.05
 	// Saturated is the part of its cores above which a machine is asked for more
 	// than it reports, and unmetDemand how much more it is taken to be.
 	Saturated, unmetDemand = 0.92, 1.25
@@ -14,8 +16,11 @@ const (
 
 // calibration holds what makes predicted CPU agree with measured CPU.
 type calibration struct {
-	// call is the CPU of a remote call, as measured in that many periods.
-	call, periods float64
+	// call is the CPU of a remote call, and evidence the calls a second, summed over
+	// fading periods, from which it was measured.
+	call, evidence float64
+	// idle is the part of its cores that the fleet uses with no requests.
+	idle float64
 	// extra is, by module, the CPU of a run that its samples miss, such as garbage
 	// collection and the store's client.
 	extra []float64
@@ -25,20 +30,37 @@ func newCalibration(modules int) calibration {
 	return calibration{call: layout.DefaultCall, extra: make([]float64, modules)}
 }
 
-// CalibrateCall corrects the cost of a remote call, given that the fleet used that
-// many microseconds a second in the last period. It goes by the calls that were
-// counted, so it holds under any layout and under overload.
-func (p *Profile) CalibrateCall(used float64) {
-	// Requests and CPU are not counted over quite the same time, which shows when
-	// the load is changing. The first estimate is still better than none.
-	// Under overload modules are charged for demand that was not met, which would
-	// be taken off the calls here.
-	sound := p.last.steady && (p.Failing() == 0 || p.costs.periods < 3)
-	if p.last.overhead > 0 && (sound || p.costs.periods == 0 && len(p.mixes.periods) > 1) {
-		call := min(max((used-p.last.work)/p.last.overhead, leastCall), mostCall)
-		p.costs.periods++
-		p.costs.call += max(learningRate, 1/p.costs.periods) * (call - p.costs.call)
+// Quiet reports whether the last period's requests were too few to account for
+// more than a trace of the fleet's CPU.
+func (p *Profile) Quiet(fleet Usage) bool {
+	const trace = 0.002
+	return p.last.work+p.last.overhead*layout.DefaultCall < trace*fleet.Available
+}
+
+// CalibrateCall corrects the cost of a remote call, given what the fleet used in
+// the last period. It goes by the calls that were counted, so it holds under any
+// layout and under overload. Each period counts by its number of calls, since the
+// fewer they are, the more of the CPU went to other things.
+func (p *Profile) CalibrateCall(fleet Usage) {
+	c := &p.costs
+	if p.Quiet(fleet) {
+		if idle := min(fleet.Used/fleet.Available, mostIdle); c.idle == 0 || idle < c.idle {
+			c.idle = idle
+		}
+		return
 	}
+	// Requests and CPU are not counted over quite the same time, which shows when
+	// the load is changing. Under overload modules are charged for demand that was not
+	// met, which would be taken off the calls here. Either beats no estimate.
+	weight := p.last.overhead
+	if !p.last.steady || p.Failing() > 0 {
+		if weight /= 20; c.evidence > 4*weight {
+			return
+		}
+	}
+	call := min(max((fleet.Used-c.idle*fleet.Available-p.last.work)/p.last.overhead, leastCall), mostCall)
+	c.evidence = c.evidence*(1-learningRate) + weight
+	c.call += weight / c.evidence * (call - c.call)
 }
 
 // Usage is the microseconds a second that the machines of one kind used, and had.
@@ -55,6 +77,7 @@ func (p *Profile) CalibrateModules(traffic *layout.Traffic, flows *layout.Flows,
 	runs, predicted := make([]float64, len(p.costs.extra)*kinds), make([]float64, kinds)
 	var used float64
 	for k := range usage {
+		usage[k].Used = max(usage[k].Used-p.costs.idle*usage[k].Available, usage[k].Used/2)
 		used += usage[k].Used
 		for r, rate := range p.last.rates {
 			predicted[k] += rate * flows.Load[r*kinds+k] * p.costs.call

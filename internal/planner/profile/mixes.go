@@ -20,6 +20,8 @@ const (
 	rememberSeconds = 600
 	pastWeight      = 0.15
 	maxRegimes      = 4
+	// A period with flood times the requests of all before it starts the history anew.
+	flood = 4
 )
 
 // mixHistory follows the proportions of routes. Only periods with requests count.
@@ -48,6 +50,10 @@ func (h *mixHistory) add(rates []float64, seconds float64) {
 	total := sum(rates)
 	if total == 0 {
 		return
+	}
+	// Health checks and a first few requests say nothing of the traffic that follows.
+	if total*seconds > flood*h.requests {
+		*h = mixHistory{rates: slices.Clone(rates), seconds: min(h.seconds, seconds)}
 	}
 	h.requests += total * seconds
 	h.seconds += seconds
@@ -117,7 +123,7 @@ func (h *mixHistory) planned(routes int) []layout.Mix {
 // Informed reports whether enough requests have been seen to plan from.
 func (p *Profile) Informed() bool {
 	h := &p.mixes
-	return h.seconds >= 3 && h.requests >= 3000 || h.seconds >= 5 && h.requests >= 300 || h.seconds >= 12
+	return len(h.periods) > 1 && (h.requests >= 3000 || h.seconds >= 5 && h.requests >= 300 || h.seconds >= 12 && h.requests >= 100 || h.seconds >= 40)
 }
 
 // Latest returns the mix of the last few seconds that had requests.

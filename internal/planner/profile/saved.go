@@ -12,10 +12,13 @@ type Saved struct {
 	// Methods names the indexes that Routes and MethodCPU use.
 	Methods   []string
 	MethodCPU []float64
+	// Requests is how many the Regimes were taken from.
+	Requests float64
 	// Regimes have a share for each of Routes.
 	Regimes []regime
-	Call    float64
-	Extra   map[string]float64
+	// Call, Evidence, Idle and Extra are the calibration.
+	Call, Evidence, Idle float64
+	Extra                map[string]float64
 }
 
 // SavedRoute is one route's call graph.
@@ -32,7 +35,7 @@ const inheritedRequests = 2000
 
 // Save returns what a later Profile can start from.
 func (p *Profile) Save() Saved {
-	s := Saved{Call: p.costs.call, Extra: map[string]float64{}}
+	s := Saved{Call: p.costs.call, Evidence: p.costs.evidence, Idle: p.costs.idle, Extra: map[string]float64{}, Requests: p.mixes.requests}
 	for m, module := range p.program.Modules {
 		s.Extra[module.Name] = p.costs.extra[m]
 	}
@@ -61,7 +64,7 @@ func (p *Profile) Save() Saved {
 func (p *Profile) Load(s Saved) {
 	const weight = 20
 	if s.Call > 0 {
-		p.costs.call, p.costs.periods = s.Call, weight
+		p.costs.call, p.costs.idle, p.costs.evidence = s.Call, s.Idle, s.Evidence
 	}
 	for m, module := range p.program.Modules {
 		p.costs.extra[m] = s.Extra[module.Name]
@@ -82,6 +85,7 @@ func (p *Profile) Load(s Saved) {
 			p.loadGraph(r, saved, methods)
 		}
 	}
+	p.mixes.requests = s.Requests
 	p.loadRegimes(s.Regimes, routes)
 }
 

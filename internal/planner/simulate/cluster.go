@@ -38,6 +38,9 @@ type Cluster struct {
 	Rate float64
 	// Network multiplies the CPU of gateways, hops and remote calls. It starts as 1.
 	Network float64
+	// Idle is the cores that a machine uses with no requests, and Touch the seconds of
+	// CPU that each MiB of a module takes to start.
+	Idle, Touch float64
 	// MayLose excuses modules that nothing serves, as after a fault.
 	MayLose bool
 
@@ -77,7 +80,7 @@ type replica struct {
 
 // New returns a cluster of that many machines, about to deploy w for the first time.
 func New(w *workload.Workload, machines int, seed uint64) *Cluster {
-	c := &Cluster{Workload: w, Network: 1, random: rand.New(rand.NewPCG(seed, 2)), Now: clock.Time(time.Hour), Rate: w.Traffic.PeakPerMachine * float64(machines)}
+	c := &Cluster{Workload: w, Network: 1, Touch: 0.0003, random: rand.New(rand.NewPCG(seed, 2)), Now: clock.Time(time.Hour), Rate: w.Traffic.PeakPerMachine * float64(machines)}
 	for range machines {
 		c.AddMachine()
 	}
@@ -132,6 +135,9 @@ func (c *Cluster) SetPhase(phase int) {
 // Crash ends all of the machine's processes.
 func (m *Machine) Crash() { clear(m.replicas); m.Processes = nil }
 
+// startCores is what starting modules may take of the machine.
+func (m *Machine) startCores() float64 { return m.Cores / 2 }
+
 // Running lists the modules that the machine last reported as running.
 func (m *Machine) Running() (modules []int) {
 	for _, process := range m.Processes {
@@ -159,8 +165,14 @@ func (c *Cluster) Run(d time.Duration) {
 			}
 		}
 		c.check()
-		if c.ReadyAt != 0 && c.Now%clock.Time(time.Second) == 0 {
+		switch {
+		case c.Now%clock.Time(time.Second) != 0:
+		case c.ReadyAt != 0:
 			c.serve()
+		default:
+			for _, m := range c.Machines {
+				m.startCPU = max(0, m.startCPU-m.startCores())
+			}
 		}
 	}
 }
@@ -191,14 +203,14 @@ func (c *Cluster) violate(format string, args ...any) {
 
 // obey starts and stops m's modules to match the plan, and updates its status.
 func (c *Cluster) obey(m *Machine) {
-	const touchSecondsPerMiB = 0.0003
 	ordered := map[int]bool{}
 	for _, slot := range c.Plan.Slots[m.Name] {
 		for _, module := range slot.Modules {
 			ordered[module] = true
 			if spec := c.Workload.Modules[module]; m.replicas[module] == nil {
-				m.replicas[module] = &replica{slot: slot.Name, readyAt: c.Now.Add(workload.Millis(spec.StartMS))}
-				m.startCPU += spec.MemoryMiB * touchSecondsPerMiB
+				m.startCPU += spec.MemoryMiB * c.Touch
+				touched := workload.Seconds(m.startCPU / m.startCores())
+				m.replicas[module] = &replica{slot: slot.Name, readyAt: c.Now.Add(touched + workload.Millis(spec.StartMS))}
 			}
 		}
 	}

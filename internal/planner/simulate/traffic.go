@@ -140,7 +140,8 @@ func (c *Cluster) serve() {
 		}
 	}
 	for i, m := range f.up {
-		m.busy, m.startCPU = gateways[i]/1e6+m.startCPU, 0
+		starting := min(m.startCPU, m.startCores())
+		m.busy, m.startCPU = gateways[i]/1e6+starting+c.Idle, m.startCPU-starting
 	}
 	for s, members := range f.members {
 		for _, m := range members {
