@@ -105,8 +105,10 @@ func (c *Core) Installing() bool { return c.disk.installing }
 func (c *Core) queueWrite(m *pb.Message) {
 	d := &c.disk
 	install := m.Snapshot != nil
-	// A new commit index alone is not worth a write. It rides on the next.
-	if install || len(m.Entries) > 0 || c.hard.Term != d.hard.Term || c.hard.Vote != d.hard.Vote {
+	// A new commit index alone is not worth a write. It rides on the next,
+	// unless it may settle a move, which a new holder must not forget.
+	settles := len(c.moves) > 0 && c.hard.Commit != d.hard.Commit
+	if install || settles || len(m.Entries) > 0 || c.hard.Term != d.hard.Term || c.hard.Vote != d.hard.Vote {
 		if install || len(d.writes) == 0 || len(d.writes) == 1 && d.writing {
 			d.writes = append(d.writes, &Write{})
 		}
