@@ -75,3 +75,12 @@ lease; a false alarm is harmless, as a pre-vote needs a majority. Seats campaign
 
 A leader with a stalled disk gives way only to a follower whose disk is sound. Otherwise a disk that all of them share would
 cause an election at each hiccup.
+
+## Held for longer
+
+The 4 s runs end before Pebble's first flush, and they flattered us. At 50,000 writes/s on four pinned cores, which other work
+could also use, 60 s gave p50 2.5 ms, p99 42 ms and 2.1 cores; 40 s gave p99 52 ms. **That misses the goal of 25 ms.**
+
+In the second run we logged every wait of over 15 ms: 48 log syncs (991 ms in all, over three replicas), 6 applies on the
+leader (138 ms), and 13 times that a sleeping goroutine woke late (259 ms). The last garbage collections marked for 18 to 51 ms.
+Slow syncs are the largest part. Three replicas, their flushes and other work shared one disk, and we did not separate them.

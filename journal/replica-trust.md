@@ -42,6 +42,14 @@ simulated operator's, who named too many dead to a member with an old list. The 
 The fix of the third bug made a fifth, which first showed at seed 751,456 and then five times in 140,000: the leader counted
 the new holder as support, so it stayed in office with no quorum when another member restarted. It now steps down.
 
+## The million
+
+At 1318511, seeds 0 to 999,999 ran in 586 s on 8 cores: 59.4 million entries committed, 3.7 million leaders, 53.9 million reads.
+No commit was lost, no read was stale and no term had two leaders. **One run, seed 905,050, did not heal:** a new holder
+restarted, had forgotten that its move was committed, and waited for a member that had just died for good. The commit index that
+settles a move is now written at once. After that, seeds 850,000 to 999,999 all passed; the whole million was not run again.
+A crash before that write still leaves the same wait.
+
 ## Showing that each rule is needed
 
 | rule switched off | caught |
