@@ -4,7 +4,8 @@
 //  1. Its body is read, if that is small or it has an idempotency key (intake.go).
 //  2. It is pinned to the version that the node's rights allow, or held while a
 //     cut passes (admission.go).
-//  3. It is matched to a route of that version, which may be overloaded (version.go).
+//  3. It is matched to a route of that version (version.go). If the route is
+//     overloaded, it is unpinned, waits its turn, and goes back to step 2 (waiting.go).
 //  4. Its key is claimed in the ledger, and it is relayed to a process (serve.go).
 //  5. Its answer is stored, the lease is read again, and the client is told (reply.go).
 //

@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/ledger"
 	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/overload"
 	"github.com/placewell/placewell/internal/relay"
 	"github.com/placewell/placewell/internal/rpc"
 )
@@ -30,12 +31,15 @@ type request struct {
 	version *version
 	pinned  clock.Time
 	match   match
-	counted bool // by the route's limiter, until it ends or starts to stream
+
+	limiter    *overload.Limiter // nil until it has a route
+	ticket     overload.Ticket   // in flight until it ends or starts to stream
+	waited     time.Duration     // for its turn
+	turnedAway bool              // its turn never came
 
 	hopped   bool
 	measured bool // queued is known
 	queued   time.Duration
-	lost     bool // see overload.Limiter.Lose
 	outcome  outcomeName
 	stream   *stream // nil unless some of the response was streamed
 }
@@ -57,35 +61,21 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		q.tell(problem)
 		return
 	}
-	if q.version, q.pinned = g.pin(r.Context()); q.version == nil {
-		q.tell(errNoRight)
-		return
+	routed := q.route()
+	if routed && q.match.entry != nil && q.takeTurn() {
+		routed = q.route()
 	}
-	q.version.mux.ServeHTTP(&q.match, r)
 	switch {
+	case !routed:
+		q.tell(errNoRight)
 	case q.match.entry == nil:
 		q.serveUnrouted()
-	case !q.admit():
+	case q.turnedAway:
 		q.tell(errOverloaded)
 	case q.key == "":
 		q.servePlain()
 	default:
 		q.serveKeyed()
-	}
-}
-
-func (q *request) admit() bool {
-	q.gateway.mu.Lock()
-	defer q.gateway.mu.Unlock()
-	q.counted = q.match.entry.limiter.Admit(q.pinned)
-	return q.counted
-}
-
-// leaveLimiter is called with Gateway.mu held.
-func (q *request) leaveLimiter() {
-	if q.counted {
-		q.counted = false
-		q.match.entry.limiter.Leave()
 	}
 }
 
@@ -100,22 +90,25 @@ func (q *request) end() {
 	if q.match.entry == nil {
 		g.unrouted[q.outcome].Add(1)
 	}
-	if q.version == nil {
+	if q.version == nil && q.limiter == nil {
 		return
 	}
+	gone := q.outcome != done && q.r.Context().Err() != nil
 	g.mu.Lock()
 	now := g.config.Now()
 	if e := q.match.entry; e != nil {
-		e.count(q.outcome, q.hopped, now.Sub(q.pinned))
-		q.leaveLimiter()
-		if q.lost {
-			e.limiter.Lose(now, q.pinned)
-		}
+		e.count(q.outcome, q.hopped, q.waited+now.Sub(q.pinned))
 		if q.measured {
-			e.limiter.Observe(now, q.pinned, q.queued)
+			q.limiter.Observe(now, &q.ticket, q.queued, e.Timeout)
 		}
 	}
-	drained := g.unpin(q.version, now)
+	if q.limiter != nil {
+		if gone {
+			q.limiter.Abandoned()
+		}
+		q.limiter.Leave(now, &q.ticket)
+	}
+	drained := q.version != nil && g.unpin(q.version, now)
 	g.mu.Unlock()
 	if drained {
 		g.config.Changed()
@@ -153,8 +146,11 @@ func (q *request) serveKeyed() {
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	key, fingerprint := q.identify()
+	began := time.Now()
 	attempt, verdict, err := book.Claim(ctx, key, fingerprint, timeout)
+	claiming := time.Since(began)
 	if err != nil {
+		q.queued, q.measured = claiming, true
 		q.fail(errNoLedger, err)
 		return
 	}
@@ -163,11 +159,13 @@ func (q *request) serveKeyed() {
 		return
 	}
 	reply, err := q.forward(ctx)
+	began = time.Now()
 	if errors.Is(err, outcome.ErrRefused) {
 		book.Release(attempt)
 	} else if storeErr := book.Settle(attempt, q.version.number, q.toStore(&reply, err)); err == nil {
 		err = storeErr
 	}
+	q.queued += claiming + time.Since(began) // the store is a queue like any other
 	q.deliver(&reply.Answer, err)
 }
 
@@ -205,12 +203,10 @@ func (q *request) forward(ctx context.Context) (reply relay.Reply, err error) {
 	switch {
 	case q.stream != nil:
 	case err == nil:
-		q.queued, q.measured, q.lost = sent+reply.Queued, true, reply.Retryable
+		q.queued, q.measured = sent+reply.Queued, true
 	case errors.Is(err, outcome.ErrRefused), errors.Is(ctx.Err(), context.DeadlineExceeded):
 		// When nothing comes back at all, these are the only sign of a queue.
-		q.queued, q.measured, q.lost = time.Since(began), true, true
-	default:
-		q.lost = true
+		q.queued, q.measured = time.Since(began), true
 	}
 	return reply, err
 }

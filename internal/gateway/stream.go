@@ -60,7 +60,7 @@ func (c *client) begin(status int, header http.Header) (int, error) {
 	}
 	q := (*request)(c)
 	c.gateway.mu.Lock()
-	q.leaveLimiter() // however long it stays open, it is in no queue
+	q.limiter.Leave(c.gateway.config.Now(), &q.ticket) // however long it stays open, it is in no queue
 	c.gateway.mu.Unlock()
 	q.setVersion(VersionHeader, c.version.number)
 	c.stream = &stream{to: c.w}

@@ -29,6 +29,8 @@ const (
 type Client struct {
 	// Origin is time 0 of the attempts that it records.
 	Origin time.Time
+	// Once leaves every request at its first attempt.
+	Once bool
 
 	gateways []*gateway
 	starved  atomic.Int64 // connects that failed for lack of this host's own resources
@@ -105,7 +107,7 @@ func (c *Client) do(ctx context.Context, r *history.Request, g *gateway) {
 		a := c.attempt(r, g)
 		r.Attempts = append(r.Attempts, a)
 		retry := a.RanNothing() || a.Outcome == history.Running || r.Route.Keyed && a.Lost != ""
-		if !retry || c.now()+pause > r.Attempts[0].Sent+RetryFor || !sleep(ctx, pause/2+rand.N(pause/2+1)) {
+		if !retry || c.Once || c.now()+pause > r.Attempts[0].Sent+RetryFor || !sleep(ctx, pause/2+rand.N(pause/2+1)) {
 			return
 		}
 		g = c.pick(g)

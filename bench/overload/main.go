@@ -1,0 +1,93 @@
+// Overload measures a cluster of real processes past its capacity. It finds the
+// best rate, and then sends the workload's phases with that rate as load 1.
+// docs/http.md describes the figures.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	"github.com/placewell/placewell/bench/system"
+	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/trial/load"
+	"github.com/placewell/placewell/internal/trial/workload"
+)
+
+var (
+	source   = flag.String("source", ".", "the bench `directory` of the checkout to measure")
+	file     = flag.String("workload", "../workloads/overload.json", "a workload `file` of three phases: before, overload, after")
+	cores    = flag.Int("cores", 2, "cores for the whole cluster")
+	machines = flag.Int("machines", 2, "machines, which share those cores")
+	times    = flag.Float64("load", 0, "the load of the second phase, in place of the file's")
+	retry    = flag.Bool("retry", false, "retry a refusal for 10 s, as the trial's clients do")
+	verbose  = flag.Bool("v", false, "print each second")
+)
+
+func main() {
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx)
+	if stop(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(ctx context.Context) error {
+	w, err := workload.Load(*file)
+	if err != nil {
+		return err
+	}
+	if len(w.Traffic.Phases) != 3 {
+		return errors.New("the workload must have three phases")
+	}
+	if *times > 0 {
+		w.Traffic.Phases[1].Load = *times
+	}
+	host := system.Host{GOGC: 100}
+	if host.Source, err = filepath.Abs(*source); err != nil {
+		return err
+	}
+	if err := host.Divide(ctx, *cores); err != nil {
+		return err
+	}
+	debug.SetGCPercent(400) // the clients' own collections would count as latency
+	var remove func()
+	if host.Dir, remove, err = local.TempDir("overload-"); err != nil {
+		return err
+	}
+	defer remove()
+	s, err := host.Start(ctx, w, system.Placewell(*machines))
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	client, err := load.NewClient(s.Gateways[0])
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+
+	best := bestRate(ctx, s.Gateways[0], w)
+	if best == 0 {
+		return errors.New("no request was answered")
+	}
+	result := newResult(w, best)
+	stopWatching := result.watch(ctx, s.Gateways[0])
+	client.Origin, client.Once = time.Now(), !*retry
+	err = client.Send(ctx, w, load.Traffic{Rate: best, Seed: 1, Run: "phases"}, result.add)
+	stopWatching()
+	if *verbose {
+		result.printSeconds()
+	}
+	fmt.Println(result)
+	return errors.Join(err, ctx.Err())
+}

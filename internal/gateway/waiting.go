@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/placewell/placewell/internal/overload"
+)
+
+// route pins the request and matches it. It reports whether there is a version.
+func (q *request) route() bool {
+	q.match = match{}
+	if q.version, q.pinned = q.gateway.pin(q.r.Context()); q.version == nil {
+		return false
+	}
+	q.version.mux.ServeHTTP(&q.match, q.r)
+	return true
+}
+
+// takeTurn enters the limiter of the request's route, and reports whether it had
+// to wait. A waiting request must not delay a drain, nor start on a version that
+// closed meanwhile, so it gives up its pin and must then be routed again.
+func (q *request) takeTurn() (waited bool) {
+	g := q.gateway
+	q.limiter = q.match.entry.limiter
+	g.mu.Lock()
+	began := g.config.Now()
+	if q.limiter.Enter(began, &q.ticket) {
+		g.mu.Unlock()
+		return false
+	}
+	turn := make(chan struct{})
+	q.limiter.Wait(began, &q.ticket, func() { close(turn) })
+	drained := g.unpin(q.version, began)
+	q.version = nil
+	g.mu.Unlock()
+	if drained {
+		g.config.Changed()
+	}
+
+	patience := overload.Patience(q.match.entry.Timeout)
+	if g.requests.Load() > int64(g.config.MaxRequests-g.config.MaxRequests/4) {
+		patience = 0 // the rest of the gateway is kept for requests that can start
+	}
+	select {
+	case <-turn:
+	case <-time.After(patience):
+	case <-q.r.Context().Done():
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.config.Now()
+	if q.waited = now.Sub(began); q.r.Context().Err() != nil {
+		q.limiter.Leave(now, &q.ticket)
+	} else {
+		q.limiter.Expire(now, &q.ticket)
+	}
+	q.turnedAway = !q.ticket.InFlight()
+	return true
+}
