@@ -117,6 +117,7 @@ func (c *Client) Swap(ctx context.Context, w Write) (Record, bool, error) {
 // shard only after the verdict Elsewhere, so a write is in doubt at one at most,
 // and what shards remember of writes need not move with their slots.
 func (c *Client) atOwner(ctx context.Context, slot int, run func(*attempts, *link, uint64) (Answer, error)) (Answer, error) {
+	defer rpc.NoteQueuedSince(ctx, time.Now()) // the store is a queue like any other
 	a := attempts{ctx: ctx, closed: c.ctx}
 	for {
 		r := c.routes.Load()

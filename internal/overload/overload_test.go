@@ -54,12 +54,15 @@ func TestImpatientClientsDoNotHideOverload(t *testing.T) {
 	}
 }
 
-func TestSlightOverloadIsLimitedToo(t *testing.T) {
+// Some gateways may never shed, so waits can stay as long as patience allows.
+func TestSlightOverloadKeepsTheClustersQueueShort(t *testing.T) {
 	for name, s := range clusters {
 		s.load, s.speed = during(0, 0, 0, 1.15), during(0, 0, 1, 1)
-		late := sum(s.run(0, 60)[50:56])
-		if t.Logf("%s: p50 %v, p90 %v", name, late.percentile(50), late.percentile(90)); late.percentile(90) > time.Second {
-			t.Errorf("%s still has a long queue", name)
+		late := sum(s.run(0, 60)[40:55])
+		rate, backlog := float64(late.done)/15/s.capacity, float64(late.inFlight)/s.capacity-2*s.slow
+		t.Logf("%s: rate %.2f, backlog %.1f s, p50 %v, p99 %v", name, rate, backlog, late.percentile(50), late.percentile(99))
+		if rate < 0.9 || backlog > 1 || late.percentile(99) > maxPatience+time.Second {
+			t.Errorf("%s misses a goal", name)
 		}
 	}
 }

@@ -33,6 +33,9 @@ func NoteQueued(ctx context.Context, d time.Duration) {
 	}
 }
 
+// NoteQueuedSince is NoteQueued for a wait that ends now, such as in a deferred call.
+func NoteQueuedSince(ctx context.Context, began time.Time) { NoteQueued(ctx, time.Since(began)) }
+
 // workSince returns a reply's number.
 func (k *served) workSince(began time.Duration) time.Duration {
 	k.mu.Lock()

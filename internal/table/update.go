@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"runtime/debug"
 	"sync"
+	"time"
 
 	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/rpc"
 )
 
 // An edit returns the record that should follow old, where nil is no record. It
@@ -65,6 +67,7 @@ func (u *update) end(err error) {
 
 // wait returns the answer, or gives up on it when the caller's context ends.
 func (u *update) wait() error {
+	defer rpc.NoteQueuedSince(u.ctx, time.Now())
 	select {
 	case <-u.done:
 		return u.err
