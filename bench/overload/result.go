@@ -29,7 +29,7 @@ type result struct {
 	seconds  map[int]*second
 	lastBad  time.Duration // when the last request was due that was not answered promptly
 	peakRSS  int
-	unleased int // health checks that failed
+	unleased int // health checks that said so
 }
 
 // second counts attempts by when they ended. Latencies are of the answered ones.
@@ -73,7 +73,7 @@ func (r *result) watch(ctx context.Context, gateways []string) (stop func()) {
 		for ; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
 			r.peakRSS = max(r.peakRSS, clusterRSS())
 			for _, url := range gateways {
-				if !healthy(ctx, url) && ctx.Err() == nil {
+				if unleased(ctx, url) {
 					r.unleased++
 				}
 			}
@@ -93,7 +93,8 @@ func clusterRSS() (bytes int) {
 	return bytes
 }
 
-func healthy(ctx context.Context, url string) bool {
+// unleased reports whether a gateway says that it admits nothing.
+func unleased(ctx context.Context, url string) bool {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+gateway.HealthPath, nil)
 	if err != nil {
 		return false
@@ -103,7 +104,7 @@ func healthy(ctx context.Context, url string) bool {
 		return false
 	}
 	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	return response.StatusCode == http.StatusServiceUnavailable
 }
 
 func (r *result) sum(from, until time.Duration) (all second) {

@@ -41,7 +41,7 @@ type Config struct {
 	Store     kv.Store
 	Retention ledger.Retention
 	// MaxRequests limits the requests in the gateway at once, streams included.
-	// The default is 8,192 for each core, up to 65,536.
+	// As many again may wait for their turn. The default is 8,192 for each core, up to 65,536.
 	MaxRequests int
 	// Changed is called when Drained may have changed. It must not block.
 	Changed func()
@@ -61,6 +61,7 @@ type Gateway struct {
 	ledger    *ledger.Ledger
 	requests  atomic.Int64 // in the gateway
 	bodyBytes atomic.Int64 // that they hold
+	waiting   atomic.Int64 // of them, for their turn
 	leaving   atomic.Bool
 	lastLog   atomic.Int64
 	unrouted  [len(outcomeNames)]atomic.Uint64

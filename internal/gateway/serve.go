@@ -53,7 +53,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	q := &request{gateway: g, w: w, r: r, outcome: unknown, arrived: g.config.Now()}
 	defer q.end()
 	q.limitReading(clientPatience)
-	if g.requests.Add(1) > int64(g.config.MaxRequests) {
+	if g.requests.Add(1)-g.waiting.Load() > int64(g.config.MaxRequests) {
 		q.tell(errOverloaded)
 		return
 	}

@@ -38,8 +38,9 @@ func (q *request) takeTurn() (waited bool) {
 	}
 
 	patience := overload.Patience(q.match.entry.Timeout)
-	if g.requests.Load() > int64(g.config.MaxRequests-g.config.MaxRequests/4) {
-		patience = 0 // the rest of the gateway is kept for requests that can start
+	defer g.waiting.Add(-1)
+	if g.waiting.Add(1) > int64(g.config.MaxRequests) {
+		patience = 0
 	}
 	select {
 	case <-turn:

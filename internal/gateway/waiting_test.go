@@ -82,6 +82,9 @@ func TestWaitersCannotFillTheGateway(t *testing.T) {
 			r.start("/app/0s/")
 			synctest.Wait()
 		}
+		if held := r.Totals().InFlight; held > 80 {
+			t.Errorf("it holds %d requests", held)
+		}
 		r.expect(r.post("/only", ""), http.StatusOK, "done")
 		time.Sleep(time.Minute)
 		if left := r.Totals().InFlight; left != 0 {

@@ -25,8 +25,12 @@ func NoteQueued(ctx context.Context, d time.Duration) {
 		k.mu.Lock()
 		defer k.mu.Unlock()
 		now := time.Since(epoch)
-		if k.queuedUntil != 0 { // calls that waited side by side count once
-			d = min(d, now-k.queuedUntil)
+		// Waits side by side, or one inside another, count once.
+		if from := now - d; k.queued > 0 && from < k.queuedUntil {
+			d = now - k.queuedUntil + max(k.queuedFrom-from, 0)
+			k.queuedFrom = min(k.queuedFrom, from)
+		} else {
+			k.queuedFrom = from
 		}
 		k.queued += d
 		k.queuedUntil = now
@@ -40,7 +44,7 @@ func NoteQueuedSince(ctx context.Context, began time.Time) { NoteQueued(ctx, tim
 func (k *served) workSince(began time.Duration) time.Duration {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return time.Since(epoch) - began - k.queued
+	return max(time.Since(epoch)-began-k.queued, 0)
 }
 
 // Queued returns how much of the call's time so far was not its handler's work:

@@ -22,8 +22,9 @@ type served struct {
 
 	mu   sync.Mutex
 	pipe *pipe
-	// queued is how long the handler's calls were queued, up to queuedUntil.
-	queued, queuedUntil time.Duration
+	// queued is how long the handler's calls were queued. The other two bound the
+	// last unbroken stretch of that.
+	queued, queuedFrom, queuedUntil time.Duration
 }
 
 // LifetimeOf returns the lifetime of a handler's own context, and nil for any other.
