@@ -92,7 +92,7 @@ func (r *rig) run(args ...string) ([]byte, error) {
 }
 
 func (r *rig) deploy(binary string, flags ...string) error {
-	_, err := r.run(append([]string{"deploy", binary, "--config", r.file("config")}, flags...)...)
+	_, err := r.run(append([]string{"deploy", binary, "--again", "--config", r.file("config")}, flags...)...)
 	return err
 }
 
