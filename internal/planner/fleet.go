@@ -19,8 +19,6 @@ const (
 	// rememberedFor is how long its slots are kept for it.
 	rememberedFor = 10 * time.Minute
 	defaultLease  = 13 * time.Second
-	// regrowth is how much larger a module must measure for its size to be revised.
-	regrowth = 1.1
 )
 
 // fleet holds the machines. Its lists are in order of name.
@@ -112,9 +110,8 @@ func (p *Planner) readProcesses(m *machine, processes []control.ProcessStatus) (
 				continue
 			}
 			m.Running.Add(running.Module)
-			if spec := &p.rules.Modules[running.Module]; p.unsized.Has(running.Module) || float64(running.Memory) > regrowth*float64(spec.Memory)+1 {
-				spec.Memory, spec.Start = max(running.Memory, 1), running.StartTime.Seconds()
-				p.unsized.Remove(running.Module)
+			if p.measure(running.Module, running.Memory) {
+				p.rules.Modules[running.Module].Start = running.StartTime.Seconds()
 				resized, p.probedAt = true, p.now
 			}
 		}

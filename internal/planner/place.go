@@ -62,12 +62,13 @@ func (p *Planner) placeFirst() {
 	for _, m := range p.members {
 		m.former = p.earlier[m.Name]
 	}
+	p.doubtUntil(func() bool { return p.rules.Memory(p.rules.Everything()) <= p.rules.Classes[0].Memory })
+	packed, misfit := p.pack()
 	if slices.ContainsFunc(p.members, func(m *machine) bool { return !m.former.Empty() }) {
 		p.admitJoiners()
 		start, p.problem = search.Repair(&p.rules, p.wanted(), p.random)
 	} else {
-		start, p.problem = search.Pack(&p.rules, p.entries(), p.random)
-		p.informed = false
+		start, p.problem, p.informed = packed, misfit, false
 	}
 	if p.problem != nil {
 		for _, m := range p.members {
@@ -84,6 +85,21 @@ func (p *Planner) placeFirst() {
 	}
 	p.placed, p.informed, p.earlier = true, p.profile.Informed(), nil
 	p.adopt(move.Assign(&p.rules, movable(p.members), start), initial, 1)
+}
+
+// pack returns a layout made without regard to traffic, or says why there is none.
+func (p *Planner) pack() (packed layout.Layout, err error) {
+	fits := func() bool {
+		packed, err = search.Pack(&p.rules, p.entries(), p.random)
+		return err == nil
+	}
+	if !p.doubtUntil(fits) {
+		// The reason quotes the sizes as they were measured.
+		defer p.setDoubt(p.doubt)
+		p.setDoubt(0)
+		fits()
+	}
+	return packed, err
 }
 
 // entries returns the modules that serve routes.

@@ -158,3 +158,24 @@ func TestAPairIsKeptApartUntilToldOtherwise(t *testing.T) {
 		t.Error("a module that does not exist was explained")
 	}
 }
+
+// Each machine's memory is cut into modules at random, so the fleet is exactly full.
+func TestAFleetThatIsExactlyFullIsPacked(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10) {
+		const machines, each = 4, 4
+		w, random := generate(t, simulate.Spec{Seed: seed, Modules: machines * each, Machines: 1, Plain: true}), seeded(seed)
+		for machine := range machines {
+			left := w.Machine.ModuleMemoryMiB
+			for i, module := range w.Modules[machine*each:][:each] {
+				if module.MemoryMiB = float64(200 + random.IntN(300)); i == each-1 {
+					module.MemoryMiB = left
+				}
+				left -= module.MemoryMiB
+			}
+		}
+		c := newCluster(w, machines, seed)
+		c.Overcount = 40 << 10
+		serve(t, c, 10*time.Second)
+	}
+}

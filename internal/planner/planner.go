@@ -58,9 +58,8 @@ type Planner struct {
 	rules    layout.Rules
 	unsized  layout.Set
 	isolated layout.Set
-	// hints holds each module's size in the last version, or 0. probedAt is when
-	// the last module was measured.
-	hints    []int64
+	sizes
+	// probedAt is when the last module was measured.
 	probedAt clock.Time
 	// earlier is the layout that another version or leader had, by machine.
 	earlier  map[string]layout.Set
@@ -108,7 +107,8 @@ func New(release *control.Release, from *State) *Planner {
 			p.isolated.Add(m)
 		}
 	}
-	p.unsized, p.hints = p.rules.Everything(), make([]int64, len(p.rules.Modules))
+	p.unsized = p.rules.Everything()
+	p.sizes = sizes{measured: make([]int64, len(p.rules.Modules)), hints: make([]int64, len(p.rules.Modules)), doubt: rounding}
 	if from != nil {
 		p.load(from)
 	}

@@ -72,7 +72,7 @@ func (p *Planner) slots(source slotSource) (slots []control.Slot) {
 			slot.Shape = shape
 		}
 		for _, module := range slot.Modules {
-			slot.Sizes = append(slot.Sizes, p.rules.Modules[module].Memory)
+			slot.Sizes = append(slot.Sizes, p.measured[module])
 		}
 		slots = append(slots, slot)
 	}

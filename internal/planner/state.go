@@ -21,6 +21,8 @@ type State struct {
 	// Informed is set if the layout was chosen for measured traffic.
 	Informed bool
 	Profile  profile.Saved
+	// Doubt is the bytes by which each module's Memory is taken to be too high.
+	Doubt int64
 }
 
 // ModuleState is what starting a module cost. Memory is 0 if that is not known.
@@ -38,9 +40,9 @@ type KindState struct {
 
 // State returns what is worth keeping. Log it when Revision has changed.
 func (p *Planner) State() *State {
-	s := &State{Format: stateFormat, Version: p.version, Informed: p.informed, Profile: p.profile.Save()}
-	for _, module := range p.rules.Modules {
-		s.Modules = append(s.Modules, ModuleState{module.Name, module.Memory, module.Start})
+	s := &State{Format: stateFormat, Version: p.version, Informed: p.informed, Profile: p.profile.Save(), Doubt: p.doubt}
+	for m, module := range p.rules.Modules {
+		s.Modules = append(s.Modules, ModuleState{module.Name, p.measured[m], module.Start})
 	}
 	index := map[layout.Set]int{}
 	record := func(name string, modules layout.Set) {
@@ -79,10 +81,10 @@ func (p *Planner) load(s *State) {
 		}
 		p.rules.Modules[now[old]].Start, p.hints[now[old]] = saved.StartSeconds, saved.Memory
 		if same && saved.Memory > 0 {
-			p.rules.Modules[now[old]].Memory = saved.Memory
-			p.unsized.Remove(now[old])
+			p.measure(now[old], saved.Memory)
 		}
 	}
+	p.setDoubt(max(s.Doubt, rounding))
 	p.earlier = map[string]layout.Set{}
 	for _, kind := range s.Kinds {
 		var modules layout.Set

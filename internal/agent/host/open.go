@@ -70,6 +70,7 @@ func runAside(gentle context.Context, open func() error) (err error) {
 func liveHeap() int64 {
 	least := int64(math.MaxInt64)
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(sample) // the first call builds tables that stay on the heap
 	for range 3 {
 		runtime.GC()
 		metrics.Read(sample)

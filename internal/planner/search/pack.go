@@ -32,6 +32,9 @@ func Pack(rules *layout.Rules, entries layout.Set, random *rand.Rand) (layout.La
 			return replicate(rules, topUp(rules, bins, entries)), nil
 		}
 		if attempt == packAttempts {
+			if bins, ok := packExactly(rules); ok {
+				return replicate(rules, bins), nil
+			}
 			module := rules.Modules[left]
 			return nil, fmt.Errorf("found no room for module %s (%s) beside the others: the modules need %s of the %s on %d machines; add a machine or memory, or relax a constraint",
 				module.Name, mib(module.Memory), mib(rules.Memory(rules.Everything())), mib(rules.Capacity()), rules.Machines())

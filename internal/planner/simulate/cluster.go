@@ -41,6 +41,8 @@ type Cluster struct {
 	// Idle is the cores that a machine uses with no requests, and Touch the seconds of
 	// CPU that each MiB of a module takes to start.
 	Idle, Touch float64
+	// Overcount is the bytes by which every module measures too large.
+	Overcount int64
 	// MayLose excuses modules that nothing serves, as after a fault.
 	MayLose bool
 
@@ -236,7 +238,7 @@ func (c *Cluster) obey(m *Machine) {
 		if process := &m.Processes[at]; r.goneAt != 0 || c.Now < r.readyAt || m.Stalled {
 			process.Busy = append(process.Busy, module)
 		} else {
-			process.Running = append(process.Running, control.ModuleStatus{Module: module, Memory: bytes(spec.MemoryMiB), StartTime: workload.Millis(spec.StartMS)})
+			process.Running = append(process.Running, control.ModuleStatus{Module: module, Memory: bytes(spec.MemoryMiB) + c.Overcount, StartTime: workload.Millis(spec.StartMS)})
 		}
 	}
 }
