@@ -66,7 +66,7 @@ func main() {
 	f.IntVar(&b.Cores, "cores", 8, "cores for all of a system's processes; at most half of the host's")
 	f.IntVar(&b.Machines, "machines", 8, "Placewell's machines, which share those cores")
 	f.Float64Var(&b.MemoryScale, "memory-scale", 0.05, "multiplies the memory of modules and machines")
-	f.IntVar(&b.GOGC, "gogc", 400, "GOGC of every server process")
+	f.IntVar(&b.GOGC, "gogc", 400, "GOGC of every server process, in runs without state")
 	f.IntVar(&b.PeerProcs, "peer-procs", 0, "GOMAXPROCS of each process of Weaver and gRPC (0: all the cores)")
 	f.IntVar(&b.Seconds, "seconds", 6, "how long each rate is tried")
 	f.DurationVar(&b.warmUp, "warm-up", 45*time.Second, "traffic before Placewell's search, for its planner; a peer gets a fifth")

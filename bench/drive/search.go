@@ -96,7 +96,7 @@ func (d *Driver) warmUp(ctx context.Context, s Search) (float64, error) {
 		if err != nil || time.Since(began) >= s.WarmUp {
 			return firstShare * full, err
 		}
-		if rate = max(leastRate, warmShare*full); s.Fixed > 0 {
+		if rate = max(leastRate, warmShare*full); s.Fixed > 0 && (rate > s.Fixed || time.Since(began) > s.WarmUp/2) {
 			rate = s.Fixed
 		}
 	}

@@ -17,7 +17,7 @@ import (
 type Host struct {
 	// Source is the directory of the bench module, and Dir one for temporary files.
 	Source, Dir string
-	// GOGC goes to every server process.
+	// GOGC goes to every server process, in runs without state.
 	GOGC int
 	// PeerProcs is the GOMAXPROCS of each process of Weaver and gRPC; 0 means all the cores.
 	PeerProcs int

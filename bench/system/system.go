@@ -59,7 +59,10 @@ func (h *Host) Start(ctx context.Context, w *workload.Workload, start Starter) (
 			s.Close()
 		}
 	}()
-	s.env = append(os.Environ(), "GOGC="+strconv.Itoa(h.GOGC), "TMPDIR="+s.dir, peer.WorkloadEnv+"="+s.path("workload.json"))
+	s.env = append(os.Environ(), "TMPDIR="+s.dir, peer.WorkloadEnv+"="+s.path("workload.json"))
+	if len(w.Tables) == 0 { // with state there is no peer to be level with, and every default stands
+		s.env = append(s.env, "GOGC="+strconv.Itoa(h.GOGC))
+	}
 	text, err := json.Marshal(w)
 	if err != nil {
 		return nil, err
