@@ -42,7 +42,8 @@ type Config struct {
 	// Divert, if set, is asked whether a call that could stay in the process
 	// should go to the Router all the same.
 	Divert func(method int) bool
-	// Yield makes modules that start before the cut use only spare CPU.
+	// Yield makes modules that start before the cut use only spare CPU, and later
+	// ones give way to requests. It is for an agent that has its process to itself.
 	Yield bool
 	// Changed is called when Status may have changed. It must not block.
 	Changed func()
@@ -91,7 +92,7 @@ func New(config Config) *Agent {
 	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate})
 	a.host = host.New(host.Config{
 		Modules: program.Description.Modules, Draining: a.draining,
-		Open: a.open, Started: a.startTasks, Close: a.close, Changed: config.Changed,
+		Open: a.open, Started: a.startTasks, Close: a.close, OwnsProcess: config.Yield, Changed: config.Changed,
 	})
 	return a
 }

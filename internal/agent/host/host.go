@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/placewell/placewell/internal/agent/garbage"
 	"github.com/placewell/placewell/internal/control"
 )
 
@@ -38,6 +39,8 @@ type Config struct {
 	Open func(ctx context.Context, module int, r *Replica) error
 	// Started is told when a replica takes calls, and Close when it has drained.
 	Started, Close func(module int, r *Replica)
+	// OwnsProcess lets the host change GOMAXPROCS while a module opens.
+	OwnsProcess bool
 	// Changed is called, without the lock, when Status may have changed.
 	Changed func()
 }
@@ -76,6 +79,7 @@ type module struct {
 	// size is 0 until it is measured or told.
 	size      int64
 	measuring bool
+	opened    bool // in this life
 	startTime time.Duration
 
 	problem error
@@ -202,9 +206,17 @@ func (h *Host) start(index int) {
 				m.problem, m.retry = err, min(max(2*m.retry, firstRetry), lastRetry)
 				m.resting = time.AfterFunc(m.retry, func() { h.change(func() { m.resting = nil }) })
 			}
-			m.phase, m.measuring = absent, false
+			m.phase, m.measuring, m.opened = absent, false, false
 		})
 	})
+}
+
+// openedLast notes that a module has opened, and reports whether all have.
+func (h *Host) openedLast(index int) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.modules[index].opened = true
+	return !slices.ContainsFunc(h.modules, func(m module) bool { return m.wanted && !m.opened })
 }
 
 // live runs one replica until it is no longer wanted. Once it has returned,
@@ -221,6 +233,9 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 	cost, err := h.open(measure, func() error { return h.config.Open(life, index, r) })
 	if err != nil {
 		return err
+	}
+	if h.openedLast(index) && h.gentle.Err() == nil {
+		_ = runAside(h.gentle, func() error { garbage.Touch(); return nil })
 	}
 	if abandon() {
 		h.serving[index].Store(r)

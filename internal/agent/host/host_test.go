@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"runtime"
 	"runtime/metrics"
 	"slices"
 	"strings"
@@ -147,13 +148,13 @@ func await(t testing.TB, h *Host, running int) control.ProcessStatus {
 	return control.ProcessStatus{}
 }
 
-var garbage atomic.Pointer[[]byte]
+var litter atomic.Pointer[[]byte]
 
 func TestMemoryIsMeasuredAndFreed(t *testing.T) {
 	sizes := []int64{200 << 10, 32 << 20, 1 << 20}
 	h := newHost(t, func(_ context.Context, module int, r *Replica) error {
-		garbage.Store(new(make([]byte, 4<<20)))
-		garbage.Store(nil)
+		litter.Store(new(make([]byte, 4<<20)))
+		litter.Store(nil)
 		r.Value = slices.Repeat([]byte{1}, int(sizes[module]))
 		return nil
 	}, nil)
@@ -176,9 +177,10 @@ func TestMemoryIsMeasuredAndFreed(t *testing.T) {
 }
 
 func TestMovesLeakNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { // which fails if a goroutine is left
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // each processor keeps dead goroutines, on the heap
+	synctest.Test(t, func(t *testing.T) {           // which fails if a goroutine is left
 		h := newHost(t, func(_ context.Context, _ int, r *Replica) error {
-			r.Value = make([]byte, 1<<10) // one that is still closing is no leak, but 900 are
+			r.Value = make([]byte, 64<<10)
 			return nil
 		}, nil)
 		var before int64

@@ -6,6 +6,7 @@ import (
 	"math"
 	"runtime"
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
@@ -28,7 +29,11 @@ func (h *Host) open(measure bool, open func() error) (c cost, err error) {
 		before = liveHeap()
 	}
 	began := time.Now()
-	err = runAside(h.gentle, open)
+	if h.config.OwnsProcess && h.gentle.Err() != nil {
+		err = runAside(h.gentle, func() error { return besideRequests(open) })
+	} else {
+		err = runAside(h.gentle, open)
+	}
 	c.time = time.Since(began)
 	if measure && err == nil {
 		c.memory = max(liveHeap()-before, 1)
@@ -63,6 +68,26 @@ func runAside(gentle context.Context, open func() error) (err error) {
 	}()
 	<-done
 	return err
+}
+
+// processors guards changes of GOMAXPROCS.
+var processors sync.Mutex
+
+func addProcessors(n int) {
+	processors.Lock()
+	defer processors.Unlock()
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + n)
+}
+
+// besideRequests runs open in a process that serves. Go would give it turns of
+// 10 ms or more with the requests; on a processor of its own, the kernel decides,
+// and prefers them. It keeps some share, since a collection must wait for it.
+func besideRequests(open func() error) error {
+	runtime.LockOSThread() // for good, as in runAside
+	addProcessors(1)
+	defer addProcessors(-1)
+	lowerPriority()
+	return open()
 }
 
 // liveHeap returns the least of a few readings. The first collection only ages

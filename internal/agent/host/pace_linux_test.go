@@ -33,11 +33,7 @@ func TestMain(m *testing.M) {
 				runtime.LockOSThread()
 				_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), 19)
 			}
-			memory := make([]byte, size)
-			for i := 0; i < size; i += 4096 {
-				memory[i] = 1
-			}
-			r.Value = memory
+			r.Value = touched(size)
 			return nil
 		},
 	})

@@ -14,3 +14,12 @@ func yieldCPU() (restore func()) {
 	_ = unix.SchedSetAttr(thread, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: usual.Nice}, 0)
 	return func() { _ = unix.SchedSetAttr(thread, usual, 0) }
 }
+
+// lowerPriority leaves the calling thread about a tenth of a core that others want.
+// A sandbox may forbid it.
+func lowerPriority() {
+	const niceness = 10
+	if usual, err := unix.SchedGetAttr(0, 0); err == nil {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), int(usual.Nice)+niceness)
+	}
+}

@@ -3,3 +3,5 @@
 package host
 
 func yieldCPU() (restore func()) { return func() {} }
+
+func lowerPriority() {}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/agent/garbage"
 	"github.com/placewell/placewell/internal/agent/settings"
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/kv"
@@ -66,6 +67,7 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 		}
 		return err
 	}
+	garbage.Limit()
 	m.apply(control.ProcessOrders{}, orders)
 
 	failed := make(chan error, 3)

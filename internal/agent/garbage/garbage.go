@@ -1,0 +1,69 @@
+// Package garbage keeps a process's garbage in a small part of its memory.
+//
+// Go lets garbage grow as large as the live heap, since a collection is taken to
+// cost in proportion to that. But it costs in proportion to what holds pointers,
+// and modules often hold large tables that have none. Room beyond that buys nothing,
+// and each of its pages is a fault in some request when it is first used.
+package garbage
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+const (
+	// roomPerCore is the least room that is left for garbage, unless Go would leave less.
+	roomPerCore = 32 << 20
+	// mostTouched bounds Touch where the operator has allowed very much garbage.
+	mostTouched    = 256 << 20
+	defaultPercent = 100
+)
+
+func read(name string) uint64 {
+	sample := []metrics.Sample{{Name: name}}
+	metrics.Read(sample)
+	return sample[0].Value.Uint64()
+}
+
+// Limit adjusts GOGC after each collection, unless the operator or the program sets it.
+func Limit() {
+	if os.Getenv("GOGC") == "" {
+		adjust(defaultPercent)
+	}
+}
+
+func adjust(current uint64) {
+	if read("/gc/gogc:percent") != current {
+		return
+	}
+	// A change stops the world, so small ones are not made.
+	wanted := percent(read("/gc/heap/live:bytes"), read("/gc/scan/total:bytes"), runtime.GOMAXPROCS(0))
+	if wanted > current || 3*wanted < 2*current {
+		current = min(wanted+wanted/4, defaultPercent)
+		debug.SetGCPercent(int(current))
+	}
+	// A pointer keeps the object from sharing a block with others that live on.
+	runtime.AddCleanup(new(*byte), adjust, current)
+}
+
+// percent leaves room for twice what must be scanned, so that the collector's
+// share of the CPU stays below what Go accepts for a heap of pointers.
+func percent(live, scanned uint64, cores int) uint64 {
+	room := max(uint64(cores)*roomPerCore, 2*scanned)
+	return min(1+100*room/max(live, 1), defaultPercent)
+}
+
+// Touch makes garbage until it has been collected once, so that the first requests
+// find pages that the kernel, and any hypervisor, have already supplied.
+func Touch() {
+	const cycles, chunk = "/gc/cycles/total:gc-cycles", 256 << 10
+	runtime.GC()
+	for made, before := 0, read(cycles); made < mostTouched && read(cycles) == before; made += chunk {
+		memory := make([]byte, chunk)
+		for i := 0; i < chunk; i += os.Getpagesize() {
+			memory[i] = 1
+		}
+	}
+}
