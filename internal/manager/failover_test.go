@@ -11,6 +11,8 @@ import (
 	"github.com/placewell/placewell/internal/blob"
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
 )
 
 func (c *cluster) slots() (all [][]control.Slot) {
@@ -28,6 +30,14 @@ func (c *cluster) servedThroughout() {
 				c.Errorf("%s: a lease had %v left, and %d orders left a module with no peer", p.machine.Name, p.slack, p.blind)
 			}
 		})
+	}
+}
+
+func (c *cluster) stopAllBut(survivor string) {
+	for _, address := range c.addresses {
+		if address != survivor {
+			c.stops[address]()
+		}
 	}
 }
 
@@ -69,11 +79,7 @@ func TestNoLeaseWithoutAMajority(t *testing.T) {
 	c := startCluster(t, 3, 2, shortLease)
 	c.deploy("b1", build(3, ""))
 	leader := c.status().Leader
-	for _, address := range c.addresses {
-		if address != leader {
-			c.stops[address]()
-		}
-	}
+	c.stopAllBut(leader)
 	c.allAdmit(0)
 	for _, address := range c.addresses {
 		if address != leader {
@@ -81,6 +87,24 @@ func TestNoLeaseWithoutAMajority(t *testing.T) {
 		}
 	}
 	c.allAdmit(1)
+}
+
+// A leader that was paused or cut off may be many rollouts behind, and does not
+// know it for a moment. Its orders would make a node stop the version that serves.
+func TestNoOrdersWithoutAMajority(t *testing.T) {
+	c := startCluster(t, 3, 1, shortLease)
+	c.deploy("b1", build(3, ""))
+	leader := c.status().Leader
+	conn := must(c.nodeDialer.Dial(t.Context(), leader, rpc.Target{Role: pki.Manager, Service: control.FleetService}))(t)
+	defer conn.Close()
+	c.stopAllBut(leader)
+	_, err := control.TellStatus.Call(t.Context(), conn, control.Status{Machine: control.Machine{Name: "late", Incarnation: 1}})
+	if err == nil {
+		t.Error("a leader without a majority took on a node")
+	}
+	if orders, err := control.WatchOrders.Call(t.Context(), conn, 0); err == nil {
+		t.Errorf("a leader without a majority gave orders for %d versions", len(orders.Versions))
+	}
 }
 
 func TestReplacedManagerHoldsTheBinaries(t *testing.T) {

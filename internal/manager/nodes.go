@@ -28,10 +28,14 @@ type session struct {
 }
 
 // acceptNode serves a node's connection, which may have opened before this
-// manager was elected.
+// manager was elected. A session begins with a quorum round: the node may have
+// come from a later leader, whose orders this one's would undo.
 func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
 	join := sync.OnceValues(func() (*session, error) {
 		r, err := m.leading()
+		if err == nil {
+			err = r.confirm(conn)
+		}
 		if err != nil {
 			return nil, err
 		}
