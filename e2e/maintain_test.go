@@ -75,6 +75,7 @@ func TestBackUpAndRestore(t *testing.T) {
 	gateway := c.Machines[0].Gateway
 	send(retrying, http.MethodPost, gateway+"/count/kept", client.KeyHeader, "before")
 	c.ok("backup", "managers", "managers.zip")
+	c.ok("backup", "managers", "salvaged.zip", "--from", c.Managers[0].Address)
 	c.ok("backup", "store", "store.backup")
 	c.ok(c.deployment(`greeting = "two"`)...)
 	send(retrying, http.MethodPost, gateway+"/count/kept")
@@ -90,7 +91,7 @@ func TestBackUpAndRestore(t *testing.T) {
 	t.Log("everything is lost")
 	c.Machines[0].Kill()
 	c.wipe(slices.Concat(c.Managers, c.Shards[0])...)
-	c.ok("restore", "managers", "managers.zip", "--forget-shards")
+	c.ok("restore", "managers", "salvaged.zip", "--forget-shards")
 	c.ok("shard", "add", addresses(c.Shards[0]...))
 	c.ok("restore", "store", "store.backup")
 	c.wipe(c.Machines...)

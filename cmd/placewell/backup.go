@@ -11,10 +11,14 @@ import (
 
 func backupCommand() *cobra.Command {
 	backup := &cobra.Command{Use: "backup", Short: "Copy the managers' state, or the store's data, to a file while they serve"}
-	backup.AddCommand(operate(&cobra.Command{
-		Use: "managers FILE", Short: "Back up versions, binaries, settings and placement", Args: cobra.ExactArgs(1),
-	}, func(ctx context.Context, o operator) error {
-		return o.report(writeWhole(ctx, o.args[0], o.Backup), "wrote "+o.args[0])
+	managers := &cobra.Command{Use: "managers FILE", Short: "Back up versions, binaries, settings and placement", Args: cobra.ExactArgs(1)}
+	survivor := managers.Flags().String("from", "", "copy the one manager at this `address`, which needs no leader and may lack the latest deploys")
+	backup.AddCommand(operate(managers, func(ctx context.Context, o operator) error {
+		write := o.Backup
+		if *survivor != "" {
+			write = func(ctx context.Context, w io.Writer) error { return o.Salvage(ctx, *survivor, w) }
+		}
+		return o.report(writeWhole(ctx, o.args[0], write), "wrote "+o.args[0])
 	}), operate(&cobra.Command{
 		Use: "store FILE", Short: "Back up every table and the request ledger", Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operator) error {

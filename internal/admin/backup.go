@@ -17,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/blob"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
 )
 
 // A backup is a zip archive of a manifest, the managers' state, and each binary
@@ -41,21 +42,51 @@ var ErrBadBackup = errors.New("not a whole backup of the managers")
 // Backup writes the managers' state and binaries, while they serve. It holds the
 // program's configuration, secrets included, but no credential and no shared data.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
+	return c.backUp(ctx, w, source{
+		state:    func(w io.Writer) error { return c.group(pki.Manager, c.known()).Backup(ctx, w) },
+		binaries: func() ([]string, error) { return call(ctx, c, OpBinaries, struct{}{}) },
+		holders:  c.known,
+	})
+}
+
+// Salvage is Backup from the one manager at address, for when there can be no
+// leader. It lacks the decisions that this manager had not applied.
+func (c *Client) Salvage(ctx context.Context, address string, w io.Writer) error {
+	conn, err := c.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: Service})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	return c.backUp(ctx, w, source{
+		state:    func(w io.Writer) error { return c.group(pki.Manager, nil).Salvage(ctx, address, w) },
+		binaries: func() ([]string, error) { return OpOwnBinaries.Call(ctx, conn, struct{}{}) },
+		holders:  func() []string { return append([]string{address}, c.Managers...) },
+	})
+}
+
+// source is where the parts of a backup come from.
+type source struct {
+	state    func(io.Writer) error
+	binaries func() (hashes []string, err error)
+	holders  func() (addresses []string)
+}
+
+func (c *Client) backUp(ctx context.Context, w io.Writer, from source) error {
 	return withScratch(func(scratch *blob.Store) error {
 		m := manifest{Format: backupFormat, Made: time.Now()}
 		archive := zip.NewWriter(w)
 		// A deploy may add or drop a binary meanwhile, so they are taken twice.
-		if err := c.backUpBinaries(ctx, archive, scratch, &m); err != nil {
+		if err := c.backUpBinaries(ctx, from, archive, scratch, &m); err != nil {
 			return err
 		}
 		entry, err := archive.Create(stateName)
 		if err != nil {
 			return err
 		}
-		if err := c.group(pki.Manager, c.known()).Backup(ctx, entry); err != nil {
+		if err := from.state(entry); err != nil {
 			return err
 		}
-		if err := c.backUpBinaries(ctx, archive, scratch, &m); err != nil {
+		if err := c.backUpBinaries(ctx, from, archive, scratch, &m); err != nil {
 			return err
 		}
 		if entry, err = archive.Create(manifestName); err != nil {
@@ -65,8 +96,8 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	})
 }
 
-func (c *Client) backUpBinaries(ctx context.Context, archive *zip.Writer, scratch *blob.Store, m *manifest) error {
-	hashes, err := call(ctx, c, OpBinaries, struct{}{})
+func (c *Client) backUpBinaries(ctx context.Context, from source, archive *zip.Writer, scratch *blob.Store, m *manifest) error {
+	hashes, err := from.binaries()
 	if err != nil {
 		return err
 	}
@@ -74,7 +105,7 @@ func (c *Client) backUpBinaries(ctx context.Context, archive *zip.Writer, scratc
 		if scratch.Has(hash) {
 			continue
 		}
-		if err := scratch.Fetch(ctx, c.Dialer, pki.Manager, hash, c.known()); err != nil {
+		if err := scratch.Fetch(ctx, c.Dialer, pki.Manager, hash, from.holders()); err != nil {
 			return err
 		}
 		path, err := scratch.Path(hash)

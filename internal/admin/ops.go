@@ -32,6 +32,8 @@ const (
 	OpMoveStore = rpc.Op[[2]string, *kv.Map](10)
 	// OpBinaries lists the hashes of the binaries that the log refers to.
 	OpBinaries = rpc.Op[struct{}, []string](11)
+	// OpOwnBinaries is OpBinaries for one manager's copy of the log. It needs no leader.
+	OpOwnBinaries = rpc.Op[struct{}, []string](12)
 	// OpDashboard gets a document of the dashboard by its relative URL.
 	OpDashboard = rpc.Op[string, Document](20)
 )

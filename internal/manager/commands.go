@@ -42,6 +42,7 @@ func (m *manager) commands() *rpc.Mux {
 	command(m, mux, admin.OpBinaries, func(r *reign, _ context.Context, _ struct{}) ([]string, error) {
 		return r.wantedBinaries()
 	})
+	admin.OpOwnBinaries.Handle(mux, func(context.Context, struct{}) ([]string, error) { return m.wantedBinaries() })
 	return mux
 }
 

@@ -1,6 +1,7 @@
 package manager_test
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -143,4 +144,27 @@ func TestVersionsRiseAfterARestore(t *testing.T) {
 	c.equal(restored.Binary, backedUp.Binary)
 	c.allAdmit(restored.Version)
 	c.equal(c.deploy("b3", build(3, "")).Version, restored.Version+1)
+}
+
+func TestOneSurvivorCanBeSalvaged(t *testing.T) {
+	c := startCluster(t, 3, 1, shortLease)
+	deployed := c.deploy("b1", build(3, ""))
+	survivor := c.status().Leader
+	c.stopAllBut(survivor)
+	c.eventually("nobody leads", func() bool {
+		return !slices.ContainsFunc(c.Replicas(t.Context()), func(r admin.Replica) bool { return r.State == "leader" })
+	})
+	file := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
+	c.ok(c.Salvage(t.Context(), survivor, file))
+	c.ok(file.Close())
+
+	c.stops[survivor]()
+	clear(c.dirs)
+	for _, address := range c.addresses {
+		c.startManager(address)
+	}
+	c.mentions(c.Salvage(t.Context(), survivor, io.Discard), "empty")
+	c.ok(c.Restore(t.Context(), file.Name(), false))
+	c.eventually("the build is deployed again", func() bool { return c.status().Serving > deployed.Version })
+	c.equal(c.reaches(admin.Done).Binary, deployed.Binary)
 }
