@@ -44,8 +44,10 @@ Our first runs used Larkspur's real memory limit on 6 machines. Three runs got p
 they could not be compared. We expected room for every module to fix the placement. It did not: 0.8 to 1.8 remote calls remained, though
 with little effect on CPU.
 
-We then alternated modes on a host with other work. Runs with nothing on gave 2,527 to 2,705 µs and a p99 of 22 to 37 ms, and sampling
-every request came out *cheaper* than off. That measured the neighbours.
+We then alternated modes at 600 requests/s on 4 cores of a host with much other work. Runs with nothing on gave 2,522 to 2,705 µs, and
+sampling every request came out *cheaper* in two pairs of three, so CPU there measured the neighbours. Booking p99 was 22 to 40 ms off;
+26, 44, 82 watched; 71, 51, 70 profiled; 62, 23, 57 with 1% traced; and 45, 84, 313 with all traced. We did not find out how much of that
+was chance. Tracing everything may hurt the tail on cores that are already contended.
 
 On an idle 32-core host we ran five trials side by side, 6 cores each, in rounds that alternated between all off and one of each mode.
 CPU for a request in µs, and booking p99 in ms:
