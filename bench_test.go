@@ -19,7 +19,7 @@ var move = placewell.Method[point, point]("point.Move")
 
 // inRequest runs work in the handler of a real request. It sends two, since the
 // first is sampled and teaches the process which methods the route calls.
-func inRequest(t testing.TB, layout placewelltest.Layout, work func(context.Context)) {
+func inRequest(t testing.TB, layout placewelltest.Layout, work func(context.Context), others ...placewell.Module) {
 	warm := false
 	front := placewell.Define("front", placewell.New[empty], placewell.Route("/", func(_ *empty, _ http.ResponseWriter, r *http.Request) {
 		if _, err := move.Call(r.Context(), point{}); err != nil {
@@ -31,7 +31,7 @@ func inRequest(t testing.TB, layout placewelltest.Layout, work func(context.Cont
 		warm = true
 	}, placewell.Timeout(time.Hour)))
 	mover := placewell.Define("point", placewell.New[empty], placewell.Bind(move, (*empty).move))
-	p := placewelltest.Start(t, layout, placewelltest.Config{Modules: []placewell.Module{front, mover}})
+	p := placewelltest.Start(t, layout, placewelltest.Config{Modules: append(others, front, mover)})
 	for range 2 {
 		if got := fetch(t, p.URL); got.outcome != "done" {
 			t.Fatal(got)

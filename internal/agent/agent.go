@@ -73,8 +73,9 @@ type Agent struct {
 }
 
 type method struct {
-	binding       decl.Binding
-	index, module int
+	binding        decl.Binding
+	index, module  int
+	request, reply room
 }
 
 // New returns an agent that has no lease and runs no module.
@@ -85,7 +86,7 @@ func New(config Config) *Agent {
 		graph: traffic.New(&program.Description), serving: make(chan struct{}), duties: map[duty]*dutyState{},
 	}
 	for i, b := range program.Bindings {
-		a.methods[b.Contract().ID] = method{b, i, program.Description.Methods[i].Module}
+		a.methods[b.Contract().ID] = method{binding: b, index: i, module: program.Description.Methods[i].Module}
 	}
 	a.lease.init()
 	a.draining, a.drain = context.WithCancel(context.Background())

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/traffic"
@@ -12,17 +13,27 @@ import (
 	"github.com/placewell/placewell/internal/rpc"
 )
 
-// usualSize is the room that a message's buffer starts with.
-const usualSize = 4 << 10
+// room is the size with which a method's buffers start: that of its last message,
+// since a buffer that has to grow is not taken from the pool.
+type room struct{ size atomic.Int32 }
+
+func (r *room) get() *buffer.Buffer { return buffer.Get(max(4<<10, int(r.size.Load()))) }
+
+func (r *room) free(b *buffer.Buffer) {
+	if size := int32(len(b.B) + len(b.B)/16); size != r.size.Load() {
+		r.size.Store(size)
+	}
+	b.Free()
+}
 
 func callRemote[A, R any](s *scope, to *method, b *decl.Bound[A, R], edge *traffic.Edge, key string, arg A) (zero R, _ error) {
 	values := struct { // one allocation for both
 		arg    A
 		result R
 	}{arg: arg}
-	request, reply := buffer.Get(usualSize), buffer.Get(usualSize)
-	defer request.Free()
-	defer reply.Free()
+	request, reply := to.request.get(), to.reply.get()
+	defer to.request.free(request)
+	defer to.reply.free(reply)
 
 	h := header{route: edge.To.Route.Index, method: to.index, cut: s.agent.cut.Load(), metadata: s.metadata, span: s.metadata.encodedSpan()}
 	request.B = h.append(request.B)

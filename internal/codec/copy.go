@@ -7,7 +7,31 @@ import (
 	"unsafe"
 )
 
-var stringType = reflect.TypeFor[string]()
+// cloners copy the commonest maps without hashing their keys again, which package
+// reflect cannot do. They are found by the types of key and element.
+var cloners = map[[2]reflect.Type]func(m unsafe.Pointer) unsafe.Pointer{}
+
+func init() {
+	addCloners[string]()
+	addCloners[int]()
+	addCloners[int64]()
+}
+
+func addCloners[K comparable]() {
+	addCloner[K, string]()
+	addCloner[K, int]()
+	addCloner[K, int64]()
+	addCloner[K, float64]()
+	addCloner[K, bool]()
+	addCloner[K, struct{}]()
+}
+
+func addCloner[K comparable, E any]() {
+	cloners[[2]reflect.Type{reflect.TypeFor[K](), reflect.TypeFor[E]()}] = func(m unsafe.Pointer) unsafe.Pointer {
+		fresh := maps.Clone(*(*map[K]E)(unsafe.Pointer(&m)))
+		return *(*unsafe.Pointer)(unsafe.Pointer(&fresh))
+	}
+}
 
 // A copier turns a shallow copy into a deep one in place, by replacing each
 // thing that it shares with the original.
@@ -82,10 +106,8 @@ func (c *copier) entries(o *op, at unsafe.Pointer) {
 		return
 	}
 	defer c.leave()
-	if o.key.typ == stringType && o.elem.typ == stringType {
-		// The commonest map is cloned without hashing its keys again.
-		m := (*map[string]string)(at)
-		*m = maps.Clone(*m)
+	if o.clone != nil {
+		*(*unsafe.Pointer)(at) = o.clone(*(*unsafe.Pointer)(at))
 		return
 	}
 	m, entry := reflect.MakeMapWithSize(o.typ, old.Len()), o.entry()

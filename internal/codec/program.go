@@ -59,6 +59,7 @@ type op struct {
 	// pointer is a nil pointer to typ, in an interface.
 	pointer   face
 	key, elem *program
+	clone     func(m unsafe.Pointer) unsafe.Pointer // for some maps
 	variants  []*program
 	custom    *custom
 }
