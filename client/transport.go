@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -171,12 +172,10 @@ func (x *exchange) wait(atLeast time.Duration) error {
 		return errNoPatience
 	}
 	ctx := x.request.Context()
-	select {
-	case <-time.After(pause):
-		return nil
-	case <-ctx.Done():
+	if !sleep.For(ctx, pause) {
 		return context.Cause(ctx)
 	}
+	return nil
 }
 
 func (x *exchange) failure(cause error) error {

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/agent/job"
 	"github.com/placewell/placewell/internal/agent/onebox"
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // A Layout says where modules run. Its processes are agents in the test's own
@@ -89,7 +89,7 @@ func (p *placer) draw() onebox.Layout {
 
 // shift moves modules until the test ends.
 func (p *placer) shift(t testing.TB, box *onebox.Box) {
-	for ctx := t.Context(); job.Sleep(ctx, shiftEvery); {
+	for ctx := t.Context(); sleep.For(ctx, shiftEvery); {
 		if err := box.Move(ctx, p.draw()); err != nil && ctx.Err() == nil {
 			t.Errorf("placewelltest: moving modules: %v", err)
 			return

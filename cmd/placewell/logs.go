@@ -14,6 +14,7 @@ import (
 
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/logbook"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -55,10 +56,8 @@ func logsCommand() *cobra.Command {
 			if !*following {
 				return nil
 			}
-			select {
-			case <-ctx.Done():
+			if !sleep.For(ctx, time.Second) {
 				return nil
-			case <-time.After(time.Second):
 			}
 		}
 	})

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 func upCommand() *cobra.Command {
@@ -71,10 +72,8 @@ given in this directory meanwhile go to this cluster. Its data ends with it.`,
 		fmt.Fprintln(out, "gateways:", strings.Join(cluster.Gateways(), " "))
 		fmt.Fprintln(out, "Try `placewell status`, `placewell dashboard` or `placewell deploy` in this directory. Ctrl-C stops the cluster.")
 		for {
-			select {
-			case <-cmd.Context().Done():
+			if !sleep.For(cmd.Context(), time.Second) {
 				return nil
-			case <-time.After(time.Second):
 			}
 			for _, m := range cluster.Members() {
 				if err := m.Err(); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/planner"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // DefaultPatience is how long a command goes on trying without an answer.
@@ -87,9 +88,10 @@ func (c *Client) Stores(ctx context.Context) (*kv.Map, error) {
 func (c *Client) AddShard(ctx context.Context, servers []string) error {
 	stores, err := call(ctx, c, OpAddShard, servers)
 	for err == nil && stores.Moving {
-		if err = sleep(ctx, probeEvery); err == nil {
-			stores, err = c.Stores(ctx)
+		if !sleep.For(ctx, probeEvery) {
+			return ctx.Err()
 		}
+		stores, err = c.Stores(ctx)
 	}
 	return err
 }
@@ -119,7 +121,7 @@ func (c *Client) withLeader(ctx context.Context, do func(conn *rpc.Conn, leader 
 		if giveUp.IsZero() {
 			giveUp = time.Now().Add(patience)
 		}
-		if time.Now().After(giveUp) || sleep(ctx, probeEvery) != nil {
+		if time.Now().After(giveUp) || !sleep.For(ctx, probeEvery) {
 			return err
 		}
 	}
@@ -152,14 +154,5 @@ func (c *Client) drop(conn *rpc.Conn) {
 	conn.Close()
 	if c.conn == conn {
 		c.conn = nil
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }

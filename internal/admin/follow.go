@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -63,14 +64,14 @@ func (f Finder) stay(ctx context.Context, link answer, session func(context.Cont
 // connection stays open meanwhile, since a leader that is only busy would be
 // finished off by a whole fleet reconnecting.
 func (f Finder) awaitSuccessor(ctx context.Context, link answer) answer {
-	for sleep(ctx, watchEvery) == nil {
+	for sleep.For(ctx, watchEvery) {
 		if link.conn.Responsive() {
 			continue
 		}
 		search, cancel := context.WithCancel(ctx)
 		go func() {
 			defer cancel()
-			for !link.conn.Responsive() && sleep(search, watchEvery) == nil {
+			for !link.conn.Responsive() && sleep.For(search, watchEvery) {
 				continue
 			}
 		}()

@@ -14,6 +14,7 @@ import (
 
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -160,9 +161,7 @@ func (f Finder) probe(ctx context.Context, address string, answers chan<- answer
 			conn = nil // the receiver owns it now
 			return
 		}
-		select {
-		case <-time.After(probeEvery):
-		case <-ctx.Done():
+		if !sleep.For(ctx, probeEvery) {
 			return
 		}
 	}

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/host"
-	"github.com/placewell/placewell/internal/agent/job"
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -74,9 +74,9 @@ func (a *Agent) perform(ctx context.Context, d duty, modules []int, state *dutyS
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot finish yet, and will try again", "version", a.config.Version, "error", err)
-			job.Sleep(ctx, firstPause)
+			sleep.For(ctx, firstPause)
 		}
-		job.Sleep(ctx, pause)
+		sleep.For(ctx, pause)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/job"
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/lifetime"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // The pause before failed background work starts again doubles between these bounds.
@@ -116,7 +117,7 @@ func (a *Agent) keepRunning(module int, replica *host.Replica, task decl.Task) {
 		if !lapsed {
 			a.logger(module).Error("background work failed", "job", task.Job, "error", err, "retry_in", pause)
 		}
-		job.Sleep(ctx, pause)
+		sleep.For(ctx, pause)
 	}
 }
 

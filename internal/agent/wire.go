@@ -1,11 +1,11 @@
 package agent
 
 import (
-	"encoding/binary"
 	"errors"
 
 	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/field"
 )
 
 // opCall is the rpc operation of a module call. Both ends are one build, which
@@ -32,69 +32,30 @@ const (
 var errBadHeader = errors.New("malformed call")
 
 func (h header) append(buf []byte) []byte {
-	var cut uint64
-	if h.cut {
-		cut = 1
-	}
 	values := h.metadata.all()
-	for _, n := range [...]uint64{uint64(h.route + 1), uint64(h.method), cut, uint64(len(values))} {
-		buf = binary.AppendUvarint(buf, n)
-	}
+	buf = field.AppendUints(buf, uint64(h.route+1), uint64(h.method), field.Flags(h.cut), uint64(len(values)))
 	for key, value := range values {
-		buf = append(binary.AppendUvarint(buf, uint64(len(key))), key...)
-		buf = append(binary.AppendUvarint(buf, uint64(len(value))), value...)
+		buf = field.AppendBytes(field.AppendBytes(buf, key), value)
 	}
-	return append(binary.AppendUvarint(buf, uint64(len(h.span))), h.span...)
+	return field.AppendBytes(buf, h.span)
 }
 
 // parseHeader returns the header of a request, and the argument that follows it.
 func parseHeader(request []byte, program *control.Program) (header, []byte, error) {
-	r := reader{rest: request}
-	h := header{route: r.below(len(program.Routes)+1) - 1, method: r.below(len(program.Methods)), cut: r.below(2) == 1}
-	if pairs := r.below(maxMetadata + 2); pairs > 0 {
+	in := field.Read(request)
+	h := header{route: in.Int(len(program.Routes)) - 1, method: in.Int(len(program.Methods)), cut: in.Int(1) == 1}
+	var size int
+	if pairs := in.Int(maxMetadata + 1); pairs > 0 {
 		h.metadata = &metadata{values: map[string]string{}}
-		for ; pairs > 0 && !r.bad; pairs-- {
-			key := r.text()
-			h.metadata.values[key] = r.text()
+		for ; pairs > 0 && size <= maxMetadata && !in.Failed(); pairs-- {
+			key, value := in.Bytes(), in.Bytes()
+			h.metadata.values[string(key)], size = string(value), size+len(key)+len(value)
 		}
 	}
-	h.span = r.upTo(spans.MaxEncoded)
-	if r.bad {
+	span := in.Bytes()
+	if in.Failed() || h.method == len(program.Methods) || size > maxMetadata || len(span) > spans.MaxEncoded {
 		return header{}, nil, errBadHeader
 	}
-	return h, r.rest, nil
-}
-
-type reader struct {
-	rest []byte
-	bad  bool
-	// texts counts the bytes of the strings so far.
-	texts int
-}
-
-func (r *reader) below(limit int) int {
-	value, n := binary.Uvarint(r.rest)
-	if n <= 0 || value >= uint64(limit) {
-		r.bad = true
-		return 0
-	}
-	r.rest = r.rest[n:]
-	return int(value)
-}
-
-func (r *reader) text() string {
-	text := r.upTo(maxMetadata - r.texts)
-	r.texts += len(text)
-	return text
-}
-
-func (r *reader) upTo(limit int) string {
-	n := r.below(limit + 1)
-	if n > len(r.rest) {
-		r.bad = true
-		return ""
-	}
-	text := string(r.rest[:n])
-	r.rest = r.rest[n:]
-	return text
+	h.span = string(span)
+	return h, in.Rest(), nil
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -177,9 +178,6 @@ func keepFresh(ctx context.Context, credential *pki.Credential, renew func() err
 				slog.Warn("cannot renew a certificate", "expires", credential.Expires(), "cause", err)
 			}
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(checkEvery):
-		}
+		sleep.For(ctx, checkEvery)
 	}
 }

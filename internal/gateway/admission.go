@@ -7,6 +7,7 @@ import (
 	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // releaseWait is how long a request waits for the release of a version to which
@@ -18,7 +19,7 @@ func (g *Gateway) SetRights(rights lease.Rights) {
 	g.mu.Lock()
 	old := g.rights
 	g.rights = rights
-	g.wakeHeld()
+	g.news.Ring()
 	changed := old.Newer.Version != rights.Newer.Version || old.Newer.From != rights.Newer.From ||
 		old.Older.Version != rights.Older.Version
 	if changed {
@@ -44,11 +45,6 @@ func (g *Gateway) timeClosing() {
 			g.config.Changed()
 		})
 	}
-}
-
-func (g *Gateway) wakeHeld() {
-	close(g.news)
-	g.news = make(chan struct{})
 }
 
 // pin chooses the version of a request that has arrived. Reading the clock,
@@ -83,16 +79,10 @@ func (g *Gateway) pin(ctx context.Context) (*version, clock.Time) {
 // hold releases mu until there is news or d has passed. It reports whether the
 // client is still there.
 func (g *Gateway) hold(ctx context.Context, d time.Duration) bool {
-	news := g.news
+	news := g.news.Next()
 	g.mu.Unlock()
 	defer g.mu.Lock()
-	select {
-	case <-news:
-	case <-time.After(d):
-	case <-ctx.Done():
-		return false
-	}
-	return true
+	return sleep.AtMost(ctx, d, news)
 }
 
 // unpin is called with mu held, and reports whether v is now drained.

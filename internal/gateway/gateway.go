@@ -30,6 +30,7 @@ import (
 	"github.com/placewell/placewell/internal/ledger"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // HealthPath answers 200 while the gateway admits requests, and 503 otherwise.
@@ -69,7 +70,7 @@ type Gateway struct {
 	mu       sync.Mutex
 	rights   lease.Rights
 	versions map[control.Version]*version
-	news     chan struct{} // closed and replaced when held requests should look again
+	news     sleep.Bell // rings when held requests should look again
 	holds    uint64
 	held     time.Duration
 	closing  *time.Timer // runs when the older version is closed for good
@@ -87,7 +88,7 @@ func New(config Config) *Gateway {
 	}
 	return &Gateway{
 		config: config, ledger: ledger.New(config.Store, config.Retention),
-		versions: map[control.Version]*version{}, news: make(chan struct{}),
+		versions: map[control.Version]*version{},
 	}
 }
 

@@ -74,7 +74,7 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 		v.shareRoutes(other)
 	}
 	g.versions[v.number] = v
-	g.wakeHeld()
+	g.news.Ring()
 	return nil
 }
 

@@ -1,9 +1,8 @@
 package gateway
 
 import (
-	"time"
-
 	"github.com/placewell/placewell/internal/overload"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // route pins the request and matches it. It reports whether there is a version.
@@ -42,11 +41,7 @@ func (q *request) takeTurn() (waited bool) {
 	if g.waiting.Add(1) > int64(g.config.MaxRequests) {
 		patience = 0
 	}
-	select {
-	case <-turn:
-	case <-time.After(patience):
-	case <-q.r.Context().Done():
-	}
+	sleep.AtMost(q.r.Context(), patience, turn)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.config.Now()

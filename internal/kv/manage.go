@@ -4,11 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // Probe checks that the servers are running and together form one unused shard.
@@ -83,9 +83,7 @@ func (c *Client) Install(ctx context.Context, m *Map) error {
 		if settled {
 			return nil
 		}
-		select {
-		case <-time.After(maxPause):
-		case <-ctx.Done():
+		if !sleep.For(ctx, maxPause) {
 			return ctx.Err()
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/placewell/placewell/internal/kv/field"
+	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/outcome"
 )
 

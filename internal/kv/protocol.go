@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv/field"
+	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/rpc"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/placewell/placewell/internal/kv/field"
+	"github.com/placewell/placewell/internal/field"
 )
 
 const (

@@ -17,6 +17,7 @@ import (
 
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -151,11 +152,9 @@ func (l *Ledger) pursue(ctx context.Context, a *Attempt, limit time.Duration) er
 		case errors.Is(err, kv.ErrInvalid), errors.Is(err, outcome.ErrRefused) && !a.placed:
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, pause) {
 			return err
-		case <-time.After(pause):
-			pause = min(2*pause, time.Second)
 		}
+		pause = min(2*pause, time.Second)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // binariesService is where the leader asks other managers to hold a binary.
@@ -100,7 +101,7 @@ func (m *manager) catchUp(ctx context.Context, others []string) error {
 
 // keepBinaries fetches what is missing and deletes what is no longer needed.
 func (m *manager) keepBinaries(ctx context.Context) error {
-	for pause(ctx, keepEvery, nil) {
+	for sleep.For(ctx, keepEvery) {
 		// A log that is behind would not name the latest binaries.
 		if status, _ := m.group.Status(); !status.Trusted || status.Leader == "" {
 			continue

@@ -82,7 +82,7 @@ func (r *reign) control(_ context.Context, change admin.Control) (admin.Controls
 		return admin.Controls{}, err
 	}
 	r.controls.Store(&next)
-	r.changed.ring()
+	r.changed.Ring()
 	return next, nil
 }
 

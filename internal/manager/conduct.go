@@ -129,7 +129,7 @@ func (c *conductor) publish(waiting string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if waiting != c.waiting || c.assigned.sweeper != c.chores.sweeper || !slices.Equal(c.assigned.checkers, c.chores.checkers) {
-		c.changed.ring()
+		c.changed.Ring()
 	}
 	c.waiting, c.chores = waiting, c.assigned
 }

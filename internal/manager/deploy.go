@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/rollout"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // The limits on a deploy.
@@ -131,12 +132,12 @@ func (r *reign) await(ctx context.Context, shown admin.Rollout) (admin.Rollout, 
 	ctx, cancel := context.WithTimeout(ctx, awaitTime)
 	defer cancel()
 	for {
-		changed := r.changed.next()
+		changed := r.changed.Next()
 		now, err := r.describe(shown.Version)
 		if err != nil || now.State != shown.State || now.Reason != shown.Reason {
 			return now, err
 		}
-		if !pause(ctx, leastRest, nil) || !pause(ctx, awaitTime, changed) {
+		if !sleep.For(ctx, leastRest) || !sleep.AtMost(ctx, awaitTime, changed) {
 			return now, nil
 		}
 	}

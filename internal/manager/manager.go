@@ -38,6 +38,7 @@ import (
 	"github.com/placewell/placewell/internal/profiling"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // Config describes one manager.
@@ -67,7 +68,7 @@ type manager struct {
 	// reign is nil unless this manager leads.
 	reign atomic.Pointer[reign]
 	// leadership rings when the answer to admin.OpLeader may have changed.
-	leadership bell
+	leadership sleep.Bell
 }
 
 // Run runs a manager until ctx ends or its disk fails. It closes the listener.
@@ -128,9 +129,9 @@ func (m *manager) followLeadership(ctx context.Context) error {
 	var last uint64
 	for ctx.Err() == nil {
 		status, changed := m.group.Status()
-		m.leadership.ring()
+		m.leadership.Ring()
 		if !status.Leading {
-			pause(ctx, time.Hour, changed)
+			sleep.AtMost(ctx, time.Hour, changed)
 			continue
 		}
 		err := m.rule(ctx, status.Term, status.Term == last)
@@ -139,7 +140,7 @@ func (m *manager) followLeadership(ctx context.Context) error {
 		}
 		m.Logger.Info("no longer leading", "term", status.Term, "cause", err)
 		last = status.Term
-		pause(ctx, 50*time.Millisecond, changed)
+		sleep.AtMost(ctx, 50*time.Millisecond, changed)
 	}
 	return nil
 }
@@ -154,7 +155,7 @@ func (m *manager) rule(ctx context.Context, term uint64, again bool) error {
 			if !status.Leading || status.Term != term {
 				end(errors.New("leadership was lost"))
 			}
-			pause(ctx, time.Hour, changed)
+			sleep.AtMost(ctx, time.Hour, changed)
 		}
 	}()
 	if again {
@@ -169,7 +170,7 @@ func (m *manager) rule(ctx context.Context, term uint64, again bool) error {
 	}
 	m.Logger.Info("leading", "term", term, "serving", r.state().Serving.Version)
 	m.reign.Store(r)
-	m.leadership.ring()
+	m.leadership.Ring()
 	r.run()
 	m.reign.Store(nil)
 	return context.Cause(ctx)
@@ -188,11 +189,11 @@ func (m *manager) whoLeads(ctx context.Context, known admin.Leadership) (admin.L
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
 	for {
-		changed := m.leadership.next()
+		changed := m.leadership.Next()
 		status, _ := m.group.Status()
 		_, err := m.leading()
 		said := admin.Leadership{Leading: err == nil, Leader: status.Leader, Waiting: status.Waiting}
-		if said != known || said.Leading || !pause(ctx, time.Hour, changed) {
+		if said != known || said.Leading || !sleep.AtMost(ctx, time.Hour, changed) {
 			return said, nil
 		}
 	}

@@ -96,7 +96,7 @@ func (r *reign) startPlacer(release *control.Release, blue *placer) *placer {
 		}
 		p.planner = planner.New(release, from)
 		p.mu.Unlock()
-		r.changed.repeat(ctx, p.step)
+		repeat(ctx, &r.changed, p.step)
 		p.ask(func(plan *planner.Planner) { r.oldMoves.Add(plan.Summary().Starts.Move) })
 	})
 	return p
@@ -158,7 +158,7 @@ func (p *placer) step() time.Duration {
 	}
 	last := p.placement.Swap(next)
 	if last == nil || changed || last.Ready != next.Ready {
-		r.changed.ring()
+		r.changed.Ring()
 	}
 	return stepEvery
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/planner"
 	"github.com/placewell/placewell/internal/rollout"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // What the log holds.
@@ -48,7 +49,7 @@ type reign struct {
 	end  context.CancelCauseFunc
 	jobs sync.WaitGroup
 	// changed rings whenever anything that a job reads has changed.
-	changed bell
+	changed sleep.Bell
 
 	fleet    *fleet.Fleet
 	roster   *roster
@@ -107,7 +108,7 @@ func (r *reign) load() error {
 	r.controls.Store(&controls)
 	r.roster, r.stores = newRoster(r, holders), newStores(r, shards)
 	delete(holders, lease.Stranger)
-	r.fleet = fleet.New(state.Lease, slices.Collect(maps.Values(holders)), r.changed.ring)
+	r.fleet = fleet.New(state.Lease, slices.Collect(maps.Values(holders)), r.changed.Ring)
 	return nil
 }
 
@@ -132,8 +133,8 @@ func (r *reign) run() {
 	r.jobs.Go(func() { r.fleet.Run(r.ctx) })
 	r.jobs.Go(r.roster.run)
 	r.jobs.Go(r.stores.run)
-	r.jobs.Go(func() { r.changed.repeat(r.ctx, (&conductor{reign: r}).pass) })
-	r.jobs.Go(func() { r.changed.repeat(r.ctx, (&dispatcher{reign: r}).pass) })
+	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&conductor{reign: r}).pass) })
+	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&dispatcher{reign: r}).pass) })
 	<-r.ctx.Done()
 	r.mu.Lock() // matchPlacers starts no job after this
 	r.placers = nil
@@ -201,7 +202,7 @@ func (r *reign) advance(next *rollout.State, added *control.Release) error {
 		r.waiting = ""
 	}
 	r.mu.Unlock()
-	r.changed.ring()
+	r.changed.Ring()
 	for _, now := range next.Rollouts {
 		if now.Phase != before.Find(now.ID).Phase {
 			r.Logger.Info("rollout", "version", now.Version, "phase", now.Phase, "reason", now.Reason)

@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // The roster logs each lease holder before its first grant, so that a new leader
@@ -17,7 +18,7 @@ import (
 // that returns just as it is being forgotten is deleted first and then added.
 type roster struct {
 	reign *reign
-	asked bell
+	asked sleep.Bell
 
 	mu    sync.Mutex
 	names map[control.Incarnation]string
@@ -44,7 +45,7 @@ func (s *roster) enrol(ctx context.Context, machine control.Machine) error {
 	batch := s.next
 	batch.names[machine.Incarnation] = machine.Name
 	s.mu.Unlock()
-	s.asked.ring()
+	s.asked.Ring()
 	select {
 	case <-batch.done:
 		return batch.err
@@ -62,10 +63,10 @@ func (s *roster) name(id control.Incarnation) string {
 
 func (s *roster) run() {
 	for r := s.reign; r.ctx.Err() == nil; {
-		asked := s.asked.next()
+		asked := s.asked.Next()
 		s.forget()
 		s.add()
-		pause(r.ctx, time.Second, asked)
+		sleep.AtMost(r.ctx, time.Second, asked)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // storeRetry is the pause before a failed command to the shards is repeated.
@@ -24,7 +25,7 @@ type stores struct {
 	shards atomic.Pointer[kv.Map]
 	// floor has been raised on every shard, and wantedFloor should be.
 	floor, wantedFloor atomic.Uint64
-	work               bell
+	work               sleep.Bell
 	// editing is held from reading the map until its successor is logged.
 	editing sync.Mutex
 }
@@ -40,7 +41,7 @@ func newStores(r *reign, shards *kv.Map) *stores {
 func (s *stores) demandFloor(version control.Version) {
 	if version > s.wantedFloor.Load() {
 		s.wantedFloor.Store(version)
-		s.work.ring()
+		s.work.Ring()
 	}
 }
 
@@ -55,10 +56,10 @@ func (s *stores) run() {
 // persist runs job whenever there may be work, and again until it succeeds.
 func (s *stores) persist(what string, job func(context.Context) error) {
 	for ctx := s.reign.ctx; ctx.Err() == nil; {
-		work := s.work.next()
+		work := s.work.Next()
 		if err := job(ctx); err == nil {
-			pause(ctx, time.Hour, work)
-		} else if pause(ctx, storeRetry, nil) {
+			sleep.AtMost(ctx, time.Hour, work)
+		} else if sleep.For(ctx, storeRetry) {
 			s.reign.Logger.Warn(what, "cause", err)
 		}
 	}
@@ -73,7 +74,7 @@ func (s *stores) raiseFloor(ctx context.Context) error {
 		return err
 	}
 	s.floor.Store(wanted)
-	s.reign.changed.ring()
+	s.reign.changed.Ring()
 	return nil
 }
 
@@ -142,7 +143,7 @@ func (s *stores) edit(change func(*kv.Map) (*kv.Map, error)) (*kv.Map, error) {
 	// The client learns first, so that no floor can miss a shard that nodes use.
 	s.client.SetMap(next)
 	s.shards.Store(next)
-	s.work.ring()
-	s.reign.changed.ring()
+	s.work.Ring()
+	s.reign.changed.Ring()
 	return next, nil
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // leaseKeeper gives a lease.Holder its clock and its connection.
@@ -51,10 +51,7 @@ func (k *leaseKeeper) take(grant lease.Grant) {
 	defer k.mu.Unlock()
 	k.holder.Take(clock.Now(), grant)
 	k.publish(k.holder.Rights())
-	select {
-	case k.granted <- struct{}{}:
-	default:
-	}
+	sleep.Wake(k.granted)
 }
 
 // live reports whether the node holds a lease.
@@ -72,10 +69,6 @@ func (k *leaseKeeper) awaitDue(ctx context.Context) {
 		if left <= 0 {
 			return
 		}
-		select {
-		case <-ctx.Done():
-		case <-k.granted:
-		case <-time.After(left):
-		}
+		sleep.AtMost(ctx, left, k.granted)
 	}
 }

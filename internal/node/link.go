@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // statusGap is the least time between statuses, so that a burst of changes makes one.
@@ -96,10 +97,8 @@ func (n *node) report(ctx context.Context, conn *rpc.Conn) error {
 		n.mu.Lock()
 		every := cmp.Or(n.orders.ReportEvery, time.Second)
 		n.mu.Unlock()
-		select {
-		case <-ctx.Done():
+		if !sleep.For(ctx, time.Duration(part*float64(every))) {
 			return ctx.Err()
-		case <-time.After(time.Duration(part * float64(every))):
 		}
 		now, cpu := time.Now(), n.cpu()
 		report := control.Report{Elapsed: now.Sub(since), CPU: cpu - used, Profiles: append(n.supervisor.TakeProfiles(), n.gateway.TakeProfiles()...)}

@@ -31,6 +31,7 @@ import (
 	"github.com/placewell/placewell/internal/quiet"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 	"github.com/placewell/placewell/internal/supervisor"
 )
 
@@ -143,8 +144,5 @@ func (n *node) serveClients(server *http.Server) (err error) {
 }
 
 func (n *node) notify() {
-	select {
-	case n.changed <- struct{}{}:
-	default:
-	}
+	sleep.Wake(n.changed)
 }

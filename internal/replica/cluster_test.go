@@ -21,6 +21,7 @@ import (
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // patience only bounds a test that hangs.
@@ -200,7 +201,7 @@ func (c *cluster) crash(members ...*member) {
 func (c *cluster) await(what string, done func() bool) {
 	c.Helper()
 	for !done() {
-		if !pause(c.ctx, 5*time.Millisecond) {
+		if !sleep.For(c.ctx, 5*time.Millisecond) {
 			c.Fatalf("still waiting for %s: %+v", what, c.operator().Statuses(context.Background()))
 		}
 	}

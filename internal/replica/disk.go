@@ -7,6 +7,7 @@ import (
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/replica/wal"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -104,7 +105,7 @@ func (g *Group) runHousekeeping() (err error) {
 	var reported Status
 	var flushed <-chan struct{}
 	var flushedIndex uint64
-	for pause(g.ctx, housekeeping) {
+	for sleep.For(g.ctx, housekeeping) {
 		full := g.nearlyFull()
 		_ = g.with(func(c *consensus.Core) { c.SetFull(full) })
 

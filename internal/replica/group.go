@@ -19,6 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/replica/nospace"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/replica/wal"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -186,17 +187,8 @@ func (g *Group) use(f func() error) error {
 	return f()
 }
 
-// pause waits for d, and reports whether ctx is still live.
-func pause(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
-}
-
 func (g *Group) runTicker() error {
-	for pause(g.ctx, consensus.TickEvery) {
+	for sleep.For(g.ctx, consensus.TickEvery) {
 		_ = g.with((*consensus.Core).Tick)
 	}
 	return nil
@@ -215,7 +207,7 @@ func (g *Group) catchUp() {
 		if err == nil {
 			break
 		}
-		if !pause(g.ctx, time.Second) {
+		if !sleep.For(g.ctx, time.Second) {
 			return
 		}
 		g.config.Logger.Warn("catching up again", "error", err)
@@ -248,7 +240,7 @@ func (g *Group) shutDown() error {
 	// It stays for its proposals, and until its successor has won, since its vote may help.
 	ctx, cancel := context.WithTimeout(g.ctx, handOverLimit)
 	defer cancel()
-	for done := false; !done && pause(ctx, time.Millisecond); {
+	for done := false; !done && sleep.For(ctx, time.Millisecond); {
 		_ = g.with(func(c *consensus.Core) {
 			s := c.Status()
 			done = c.Idle() && (!yielding || s.Leader != "" && s.Leader != s.Address)

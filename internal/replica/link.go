@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -51,7 +52,7 @@ func (g *Group) send(e consensus.Envelope) {
 func (g *Group) runLink(l *link) {
 	if err := g.pump(l); err != nil {
 		g.config.Logger.Debug("lost a member", "member", l.address, "error", err)
-		pause(g.ctx, redialAfter)
+		sleep.For(g.ctx, redialAfter)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -83,7 +84,7 @@ func retry(ctx context.Context, try func() error) error {
 		if !errors.Is(err, outcome.ErrRefused) {
 			return err
 		}
-		if !pause(ctx, pollEvery) {
+		if !sleep.For(ctx, pollEvery) {
 			return fmt.Errorf("%w: %s", context.Cause(ctx), strings.TrimPrefix(err.Error(), "refused: "))
 		}
 		if next := try(); ctx.Err() == nil || !errors.Is(next, outcome.ErrRefused) {

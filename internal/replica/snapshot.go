@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/replica/frame"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -35,7 +36,7 @@ func (g *Group) sendSnapshot(e consensus.Envelope) {
 	if !busy {
 		err = g.streamSnapshot(e)
 	}
-	if err != nil && pause(g.ctx, snapshotRetry) {
+	if err != nil && sleep.For(g.ctx, snapshotRetry) {
 		g.config.Logger.Warn("could not send a snapshot", "member", e.Address, "error", err)
 	}
 	_ = g.with(func(c *consensus.Core) {

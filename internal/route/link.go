@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -66,20 +67,14 @@ func (l *link) usable() *rpc.Conn {
 
 // hurry makes a first dial that is waiting for its turn start now.
 func (l *link) hurry() {
-	select {
-	case l.urgent <- struct{}{}:
-	default:
-	}
+	sleep.Wake(l.urgent)
 }
 
 func (l *link) keep(ctx context.Context, delay time.Duration) {
 	urgent := l.urgent
 	for {
-		select {
-		case <-ctx.Done():
+		if !sleep.AtMost(ctx, delay, urgent) {
 			return
-		case <-urgent:
-		case <-time.After(delay):
 		}
 		if urgent != nil {
 			urgent, delay = nil, 0

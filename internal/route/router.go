@@ -18,6 +18,7 @@ import (
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // Service is the rpc service of every process.
@@ -60,17 +61,17 @@ type Target struct {
 type Router struct {
 	config Config
 	table  atomic.Pointer[table]
-	heat   []*heat // by module; nil unless it is keyed
+	heat   []*heat    // by module; nil unless it is keyed
+	news   sleep.Bell // rings when a waiting call should look again
 
 	mu     sync.Mutex
 	links  map[control.Incarnation]*link
-	news   chan struct{} // closed and replaced when a waiting call should look again
 	closed bool
 }
 
 // New returns a router that has no peers until Update.
 func New(config Config) *Router {
-	r := &Router{config: config, links: map[control.Incarnation]*link{}, news: make(chan struct{})}
+	r := &Router{config: config, links: map[control.Incarnation]*link{}}
 	r.heat = make([]*heat, len(config.Program.Modules))
 	for i, m := range config.Program.Modules {
 		if m.Keyed {
@@ -175,18 +176,13 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn *rpc.Conn
 	}
 	giveUp := time.Now().Add(patience)
 	for pause := time.Millisecond; time.Now().Before(giveUp); pause = min(2*pause, 250*time.Millisecond) {
-		r.mu.Lock()
-		news := r.news
-		r.mu.Unlock()
+		news := r.news.Next()
 		for _, l := range r.table.Load().holders[target.Module] {
 			l.hurry()
 		}
 		began := time.Now()
-		select {
-		case <-ctx.Done():
+		if !sleep.AtMost(ctx, pause, news) {
 			return refusal
-		case <-news:
-		case <-time.After(pause):
 		}
 		rpc.NoteQueued(ctx, time.Since(began))
 		if refusal = r.try(target, send); !errors.Is(refusal, outcome.ErrRefused) {
@@ -220,10 +216,7 @@ func (r *Router) try(target Target, send func(*rpc.Conn, bool) error) error {
 
 // announce wakes waiting calls and tells the owner that something changed.
 func (r *Router) announce() {
-	r.mu.Lock()
-	close(r.news)
-	r.news = make(chan struct{})
-	r.mu.Unlock()
+	r.news.Ring()
 	r.tellOwner()
 }
 

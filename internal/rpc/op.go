@@ -39,7 +39,10 @@ func (o Op[Req, Resp]) Call(ctx context.Context, conn *Conn, req Req) (Resp, err
 	if err != nil {
 		return resp, err
 	}
-	return o.decode(reply)
+	if err := decoding.Unmarshal(reply, &resp); err != nil {
+		return resp, outcome.Unknown("decode %T: %w", resp, err)
+	}
+	return resp, nil
 }
 
 // Open is Conn.Open with a typed request.
@@ -49,24 +52,6 @@ func (o Op[Req, Resp]) Open(ctx context.Context, conn *Conn, req Req) (*Stream, 
 		return nil, outcome.Refused("encode %T: %w", req, err)
 	}
 	return conn.Open(ctx, uint16(o), request)
-}
-
-// Result is Stream.Result with a typed reply.
-func (o Op[Req, Resp]) Result(s *Stream) (Resp, error) {
-	reply, err := s.Result()
-	if err != nil {
-		var none Resp
-		return none, err
-	}
-	return o.decode(reply)
-}
-
-func (o Op[Req, Resp]) decode(reply []byte) (Resp, error) {
-	var resp Resp
-	if err := decoding.Unmarshal(reply, &resp); err != nil {
-		return resp, outcome.Unknown("decode %T: %w", resp, err)
-	}
-	return resp, nil
 }
 
 // Handle makes mux serve the operation.

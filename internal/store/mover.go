@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/sleep"
 	"github.com/placewell/placewell/internal/store/shard"
 )
 
@@ -13,10 +14,7 @@ import (
 const freezeTarget = 50 * time.Millisecond
 
 func (s *server) wakeMover() {
-	select {
-	case s.giving <- struct{}{}:
-	default:
-	}
+	sleep.Wake(s.giving)
 }
 
 // runMover hands slots to the newest shard whenever a batch has found some to
@@ -32,10 +30,7 @@ func (s *server) runMover(ctx context.Context) {
 		switch {
 		case err != nil:
 			s.log.Warn("moving slots failed, and will be tried again", "error", err)
-			select {
-			case <-ctx.Done():
-			case <-time.After(shard.TickEvery):
-			}
+			sleep.For(ctx, shard.TickEvery)
 		case frozen.copying < max(freezeTarget/2, frozen.fixed):
 			width = min(2*width, kv.Slots/16)
 		case frozen.copying > max(freezeTarget, 2*frozen.fixed):

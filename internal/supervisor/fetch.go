@@ -9,6 +9,7 @@ import (
 
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // fetch gets a version's binary, trying again for as long as the version is wanted.
@@ -24,11 +25,8 @@ func (s *Supervisor) fetch(v *version, hash string) {
 		if err != nil && !errors.Is(err, outcome.ErrRefused) && !errors.Is(err, outcome.ErrUnknown) {
 			s.change(func() { v.problem = err.Error() })
 		}
-		select {
-		case <-v.ctx.Done():
+		if !sleep.AtMost(v.ctx, pause+rand.N(pause), v.newSources) {
 			return
-		case <-v.newSources:
-		case <-time.After(pause + rand.N(pause)):
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -49,10 +50,7 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, version control.
 		if time.Since(began) > steadyAfter {
 			backoff = firstBackoff
 		}
-		select {
-		case <-ctx.Done():
-		case <-time.After(backoff):
-		}
+		sleep.For(ctx, backoff)
 	}
 }
 

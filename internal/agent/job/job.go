@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -83,14 +84,14 @@ func (c *claim) acquire(ctx context.Context) (time.Duration, error) {
 				return left, nil
 			}
 		}
-		if !Sleep(ctx, every) {
+		if !sleep.For(ctx, every) {
 			return 0, ctx.Err()
 		}
 	}
 }
 
 func (c *claim) keep(ctx context.Context, expiry *time.Timer) {
-	for Sleep(ctx, every) {
+	for sleep.For(ctx, every) {
 		switch left, lost := c.write(ctx); {
 		case lost:
 			expiry.Reset(0)
@@ -131,13 +132,4 @@ func (c *claim) release() {
 	defer cancel()
 	// If this fails, the claim expires.
 	_, _, _ = c.store.Swap(ctx, kv.Write{Key: c.next.Key, If: c.next.If, Delete: true, Version: c.next.Version})
-}
-
-// Sleep waits for d, and reports whether ctx is still live.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(d):
-	}
-	return ctx.Err() == nil
 }

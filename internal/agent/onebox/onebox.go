@@ -21,6 +21,7 @@ import (
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -102,10 +103,7 @@ func (b *Box) addProcess(ctx context.Context, index int, store kv.Store) error {
 		Program: b.config.Program, Settings: b.config.Settings, Version: version, Store: store,
 		Router: router{b, index}, Divert: b.config.Divert,
 		Changed: func() {
-			select {
-			case b.changed <- struct{}{}:
-			default:
-			}
+			sleep.Wake(b.changed)
 		},
 	})
 	a.Lease(forever)

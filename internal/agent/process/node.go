@@ -21,6 +21,7 @@ import (
 	"github.com/placewell/placewell/internal/profiling"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -190,10 +191,7 @@ func (m *member) apply(old, now control.ProcessOrders) {
 }
 
 func (m *member) touch() {
-	select {
-	case m.changed <- struct{}{}:
-	default:
-	}
+	sleep.Wake(m.changed)
 }
 
 func (m *member) tell() {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // maxName is the length of the longest machine name.
@@ -197,10 +198,7 @@ func (l *Link) hear(now time.Time) {
 }
 
 func (l *Link) signal() {
-	select {
-	case l.wake <- struct{}{}:
-	default:
-	}
+	sleep.Wake(l.wake)
 }
 
 func same(a, b control.Orders) bool {

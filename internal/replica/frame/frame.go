@@ -56,18 +56,3 @@ func Read(r io.Reader, salt uint64, limit int, buf []byte) ([]byte, error) {
 	}
 	return buf, nil
 }
-
-// AppendBytes appends a field that CutBytes reads.
-func AppendBytes(buf, field []byte) []byte {
-	return append(binary.AppendUvarint(buf, uint64(len(field))), field...)
-}
-
-// CutBytes splits the first field off a payload.
-func CutBytes(payload []byte) (field, rest []byte, ok bool) {
-	size, n := binary.Uvarint(payload)
-	if n <= 0 || size > uint64(len(payload)-n) {
-		return nil, nil, false
-	}
-	end := n + int(size)
-	return payload[n:end:end], payload[end:], true
-}

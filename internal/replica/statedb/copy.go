@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
 )
@@ -60,7 +61,7 @@ func (v *View) Copy(w io.Writer) error {
 		last = !valid
 		buf = frame.Append(buf, number, func(b []byte) []byte {
 			for ; valid && len(b) < chunkSize; valid = v.iter.Next() {
-				b = frame.AppendBytes(frame.AppendBytes(b, v.iter.Key()), v.iter.Value())
+				b = field.AppendBytes(field.AppendBytes(b, v.iter.Key()), v.iter.Value())
 			}
 			return b
 		})
@@ -94,11 +95,9 @@ func ReadCopy(r io.Reader, each func(key, value []byte) error) (at consensus.Che
 		} else if len(buf) == 0 {
 			return at, nil
 		}
-		for rest := buf; len(rest) > 0; {
-			var key, value []byte
-			var ok bool
-			key, rest, _ = frame.CutBytes(rest)
-			if value, rest, ok = frame.CutBytes(rest); !ok || bytes.Compare(key, previous) <= 0 || key[0] == Reserved {
+		for in := field.Read(buf); in.More(); {
+			key, value := in.Bytes(), in.Bytes()
+			if in.Failed() || bytes.Compare(key, previous) <= 0 || key[0] == Reserved {
 				return at, fmt.Errorf("piece %d of the copy has a malformed or misplaced key", number)
 			}
 			previous = append(previous[:0], key...)

@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
 )
@@ -25,18 +26,13 @@ type Record struct {
 }
 
 func (r Record) append(buf []byte) []byte {
-	var reset, first uint64
-	if r.Reset {
-		reset = 1
-	}
+	var first uint64
 	if len(r.Entries) > 0 {
 		first = r.Entries[0].GetIndex()
 	}
-	for _, n := range [...]uint64{reset, r.Hard.Term, r.Hard.Vote, r.Hard.Commit, first} {
-		buf = binary.AppendUvarint(buf, n)
-	}
+	buf = field.AppendUints(buf, field.Flags(r.Reset), r.Hard.Term, r.Hard.Vote, r.Hard.Commit, first)
 	for _, e := range r.Entries {
-		buf = frame.AppendBytes(binary.AppendUvarint(buf, e.GetTerm()), e.Data)
+		buf = field.AppendBytes(field.AppendUints(buf, e.GetTerm()), e.Data)
 	}
 	return buf
 }
@@ -44,21 +40,17 @@ func (r Record) append(buf []byte) []byte {
 var errRecord = errors.New("malformed record")
 
 func parseRecord(payload []byte) (r Record, err error) {
-	var reset, index uint64
-	for _, field := range [...]*uint64{&reset, &r.Hard.Term, &r.Hard.Vote, &r.Hard.Commit, &index} {
-		value, n := binary.Uvarint(payload)
-		if n <= 0 {
+	in := field.Read(payload)
+	in.Flags(&r.Reset)
+	r.Hard.Term, r.Hard.Vote, r.Hard.Commit = in.Uint(), in.Uint(), in.Uint()
+	for index := in.Uint(); in.More(); index++ {
+		if index == 0 {
 			return r, errRecord
 		}
-		*field, payload = value, payload[n:]
+		r.Entries = append(r.Entries, &pb.Entry{Term: new(in.Uint()), Index: new(index), Data: in.Bytes()})
 	}
-	for r.Reset = reset != 0; len(payload) > 0; index++ {
-		term, n := binary.Uvarint(payload)
-		data, rest, ok := frame.CutBytes(payload[max(n, 0):])
-		if n <= 0 || !ok || index == 0 {
-			return r, errRecord
-		}
-		r.Entries, payload = append(r.Entries, &pb.Entry{Term: new(term), Index: new(index), Data: data}), rest
+	if in.End() != nil {
+		return r, errRecord
 	}
 	return r, nil
 }

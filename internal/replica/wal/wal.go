@@ -15,6 +15,7 @@ import (
 
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -119,10 +120,7 @@ func (l *Log) read(number uint64, first bool) ([]Record, error) {
 func (l *Log) Append(r Record) error {
 	spare := l.hasSpare()
 	if !spare && l.length >= l.segmentSize/256 {
-		select {
-		case l.wantsSpare <- struct{}{}:
-		default:
-		}
+		sleep.Wake(l.wantsSpare)
 	}
 	if l.length >= l.segmentSize || l.grows && spare {
 		if err := l.roll(); err != nil {

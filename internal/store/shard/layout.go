@@ -21,8 +21,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/kv/field"
 	"github.com/placewell/placewell/internal/store/engine"
 )
 

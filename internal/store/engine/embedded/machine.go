@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/placewell/placewell/internal/kv/field"
+	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/store/engine"
 )

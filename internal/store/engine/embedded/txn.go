@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/kv/field"
+	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/engine"

@@ -1,6 +1,6 @@
-// Package field reads and writes the variable-length fields from which the
-// store's messages and rows are made. They are on the path of every operation,
-// and so do without reflection.
+// Package field reads and writes the variable-length fields from which call
+// headers, the log's records and the store's messages and rows are made. They are
+// on the path of every operation, and so do without reflection.
 package field
 
 import (
@@ -88,8 +88,18 @@ func (r *Reader) Bytes() []byte {
 	return b
 }
 
+// Rest reads all the bytes that are left.
+func (r *Reader) Rest() []byte {
+	rest := r.rest
+	r.rest = nil
+	return rest
+}
+
 // More reports whether any bytes are left.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
+
+// Failed reports whether a field could not be read.
+func (r *Reader) Failed() bool { return r.failed }
 
 // End reports whether every field was read whole, with nothing left over.
 func (r *Reader) End() error {

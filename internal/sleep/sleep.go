@@ -1,0 +1,58 @@
+// Package sleep has the ways in which a goroutine waits for time or for a change,
+// and is woken. None of them carries a value: a sleeper that wakes looks again.
+package sleep
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// For waits for d, and reports whether ctx is still live.
+func For(ctx context.Context, d time.Duration) bool { return AtMost(ctx, d, nil) }
+
+// AtMost is For, cut short when early can be received from.
+func AtMost(ctx context.Context, d time.Duration, early <-chan struct{}) bool {
+	select {
+	case <-time.After(d):
+	case <-early:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// Wake leaves a token for the one sleeper on a channel that has room for one. It
+// never blocks: wakes that come while the sleeper is busy count as one.
+func Wake(sleeper chan<- struct{}) {
+	select {
+	case sleeper <- struct{}{}:
+	default:
+	}
+}
+
+// A Bell wakes any number of sleepers. The zero value is ready.
+type Bell struct {
+	mu   sync.Mutex
+	rung chan struct{}
+}
+
+// Next returns a channel that the next Ring closes. To miss no change, call it
+// before looking at what may change.
+func (b *Bell) Next() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.rung == nil {
+		b.rung = make(chan struct{})
+	}
+	return b.rung
+}
+
+// Ring wakes everyone who has called Next since the last Ring.
+func (b *Bell) Ring() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.rung != nil {
+		close(b.rung)
+		b.rung = nil
+	}
+}
