@@ -64,6 +64,7 @@ func TestTwoNodesWithOneName(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{NodeFlags: []string{"--stop-notice", "0"}})
 	first := c.Machines[0]
+	contains(t, c.fails("drain", first.Name), "no other machine")
 	finish := load(t, fresh, always(first.Gateway))
 	twin := c.addNode("twin", first.Name)
 	eventually(t, "the second says why it waits", func() bool { return strings.Contains(logOf(twin), "another node, at "+first.Address) })

@@ -156,6 +156,12 @@ func TestProxiesResendOnlyWhatNeverRan(t *testing.T) {
 			}
 			expect(t, good+"/count/hung-"+name, "1")
 		})
+		t.Run(name+" refuses when no gateway can be reached", func(t *testing.T) {
+			nowhere := "http://" + ownBlock() + "1:8080"
+			if a := send(fresh, http.MethodPost, start(t, nowhere, nowhere, nowhere)); a.status != http.StatusServiceUnavailable {
+				t.Errorf("got %v", a)
+			}
+		})
 		t.Run(name+" passes streams", func(t *testing.T) {
 			url := start(t, good, good, good)
 			checkWebSocket(t, new(http.Client), url)

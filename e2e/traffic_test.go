@@ -45,7 +45,9 @@ func send(c *http.Client, method, url string, headers ...string) answer {
 	return answer{response.StatusCode, version, response.Header.Get("Placewell-Outcome"), string(body), err}
 }
 
-func (a answer) String() string { return fmt.Sprintf("%d %s %q %v", a.status, a.outcome, a.body, a.err) }
+func (a answer) String() string {
+	return fmt.Sprintf("%d %s %q %v", a.status, a.outcome, a.body, a.err)
+}
 
 func healthy(gateway string) bool {
 	return send(fresh, http.MethodGet, gateway+"/.placewell/health").status == http.StatusOK

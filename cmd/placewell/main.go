@@ -44,5 +44,26 @@ func rootCommand() *cobra.Command {
 	group("Look", statusCommand(), dashboardCommand(), explainCommand(), logsCommand(), lookupCommand(), profileCommand())
 	group("Steer placement", freezeCommand(), drainCommand(), apartCommand())
 	group("Maintain", awaitCommand(), shardCommand(), replaceCommand(), recoverCommand(), backupCommand(), restoreCommand(), credentialCommand())
+	explainArguments(root)
 	return root
+}
+
+// explainArguments makes each command below parent show its usage when given the
+// wrong arguments. Cobra's default for a group, such as "backup FILE", is to succeed.
+func explainArguments(parent *cobra.Command) {
+	for _, cmd := range parent.Commands() {
+		if cmd.HasSubCommands() {
+			explainArguments(cmd)
+			cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+				return fmt.Errorf("%s needs one of its commands\n\n%s", cmd.Name(), cmd.UsageString())
+			}
+		} else if check := cmd.Args; check != nil {
+			cmd.Args = func(cmd *cobra.Command, args []string) error {
+				if err := check(cmd, args); err != nil {
+					return fmt.Errorf("%w\nusage: %s", err, cmd.UseLine())
+				}
+				return nil
+			}
+		}
+	}
 }

@@ -33,6 +33,7 @@ const (
 // program is a binary that is ready to deploy.
 type program struct {
 	binary  string
+	config  string // the path of its settings, if it has any
 	release control.Release
 }
 
@@ -46,11 +47,14 @@ func prepare(ctx context.Context, source, config, scratch, platform string) (p p
 	if p.binary, err = filepath.Abs(source); err != nil {
 		return p, err
 	}
-	native := p.binary
+	native, beside := p.binary, filepath.Join(filepath.Dir(source), defaultConfig)
 	if info.IsDir() {
-		if _, err := os.Stat(filepath.Join(source, defaultConfig)); err == nil && config == "" {
-			config = filepath.Join(source, defaultConfig)
-		}
+		beside = filepath.Join(source, defaultConfig)
+	}
+	if _, err := os.Stat(beside); err == nil && config == "" {
+		config = beside
+	}
+	if p.config = config; info.IsDir() {
 		if native, err = build(ctx, source, scratch, hostPlatform); err != nil {
 			return p, err
 		}
@@ -146,7 +150,7 @@ func describe(ctx context.Context, binary, config string) (declared control.Prog
 	cmd.ExtraFiles = []*os.File{answer}
 	cmd.WaitDelay = time.Second
 	if output, err := cmd.CombinedOutput(); err != nil {
-		return declared, fmt.Errorf("it cannot describe itself (%w): %s", err, strings.TrimSpace(string(output)))
+		return declared, fmt.Errorf("it does not start (%w): %s", err, strings.TrimPrefix(strings.TrimSpace(string(output)), "placewell: "))
 	}
 	if err := json.NewDecoder(io.NewSectionReader(answer, 0, 1<<30)).Decode(&declared); err != nil {
 		return declared, fmt.Errorf("it exited without describing itself; does main call placewell.Main? (%w)", err)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -48,6 +49,7 @@ this host, since it is run here to list its modules.`,
 		if err != nil {
 			return err
 		}
+		fmt.Fprintln(o.out, "settings:", cmp.Or(p.config, "the defaults; there is no --config or "+defaultConfig))
 		d.Release = p.release
 		if d.ID == "" {
 			if done, err := o.nameRollout(ctx, d, p, *again); done || err != nil {
@@ -130,7 +132,7 @@ func follow(ctx context.Context, out io.Writer, d admin.Deploy, roll func(progre
 	case err != nil && ctx.Err() != nil && r.Version != 0:
 		return fmt.Errorf("interrupted, but the rollout of version %d goes on; `placewell abort` drops it before its cut", r.Version)
 	case err == nil && d.DryRun:
-		fmt.Fprintf(out, "every check passed; it would be version %d. %s\n", r.Version, printable(r.Reason))
+		fmt.Fprintf(out, "every check passed; it would be version %d\n%s\n", r.Version, printable(r.Reason))
 	}
 	return err
 }

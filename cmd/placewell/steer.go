@@ -54,12 +54,26 @@ func apartCommand() *cobra.Command {
 func drainCommand() *cobra.Command {
 	return steer(&cobra.Command{Use: "drain MACHINE", Short: "Move every module off a machine, and wait until it is empty", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, o operator, on bool) (admin.Controls, error) {
+			if on {
+				if err := checkRefuge(ctx, o, o.args[0]); err != nil {
+					return admin.Controls{}, err
+				}
+			}
 			controls, err := o.Drain(ctx, o.args[0], on)
 			if err == nil && on {
 				err = awaitDrained(ctx, o, o.args[0])
 			}
 			return controls, err
 		})
+}
+
+// checkRefuge returns nil if some other machine could take a machine's modules.
+func checkRefuge(ctx context.Context, o operator, machine string) error {
+	status, err := o.Status(ctx)
+	if err == nil && !slices.ContainsFunc(status.Machines, func(m admin.Machine) bool { return m.Name != machine && m.State == admin.MachineUp }) {
+		err = fmt.Errorf("no other machine is up to take the modules of %s", machine)
+	}
+	return err
 }
 
 func awaitDrained(ctx context.Context, o operator, machine string) error {

@@ -77,7 +77,8 @@ func respond(w http.ResponseWriter, r *http.Request, by int) {
 func main() {
 	timeout := placewell.Timeout(10 * time.Second)
 	placewell.Main(
-		placewell.Define("counter", placewell.New[counter], placewell.Isolated(), placewell.Bind(add, (*counter).Add)),
+		placewell.Define("counter", placewell.New[counter], placewell.Isolated(), placewell.MaxReplicas(2),
+			placewell.Bind(add, (*counter).Add)),
 		placewell.DefineWith("front", openFront, placewell.Check((*front).check),
 			placewell.Route("GET /greet", (*front).greet, timeout),
 			placewell.Route("GET /count/{key}", (*front).count, timeout),
