@@ -139,3 +139,22 @@ func TestRecoverFromLostMajority(t *testing.T) {
 		t.Errorf("version %d serves", version)
 	}
 }
+
+func TestRecoverAfterPowerCutKillsOneOfEachGroup(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Managers: 3, Lease: shortLease})
+	count := c.Machines[0].Gateway + "/count/a"
+	send(retrying, http.MethodPost, count)
+	for _, m := range c.Members() {
+		m.Kill()
+	}
+	for _, m := range slices.Concat(c.Managers[1:], c.Shards[0][1:], c.Machines) {
+		check(t, m.Start())
+		eventually(t, m.Name+" runs", func() bool { return listening(m.Address) })
+	}
+	contains(t, c.fails("status"), "waiting for "+c.Managers[0].Address)
+	c.ok("recover", c.Managers[0].Address, "--accept-data-loss")
+	contains(t, c.ok("status"), "waiting for "+c.Shards[0][0].Address)
+	c.ok("recover", c.Shards[0][0].Address, "--accept-data-loss")
+	expect(t, count, "1")
+}
