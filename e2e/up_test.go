@@ -17,7 +17,8 @@ import (
 )
 
 // ownBlock returns the first three parts of loopback addresses that nothing else uses.
-func ownBlock() string { return fmt.Sprintf("127.%d.%d.", 1+rand.N(254), rand.N(256)) }
+// The third part of a small local cluster's is even.
+func ownBlock() string { return fmt.Sprintf("127.%d.%d.", 1+rand.N(254), 1+2*rand.N(128)) }
 
 // background starts a command in a process group, as a shell does, with its output in
 // a file. It returns functions that read the output, and that wait for the end.

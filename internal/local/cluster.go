@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -65,9 +66,10 @@ type Cluster struct {
 	Shards   [][]*Member
 	Machines []*Member
 
-	binary  string
-	block   netip.Addr // the address last given out
-	release func()
+	binary      string
+	block       netip.Addr // the address last given out
+	reservation net.Listener
+	release     func()
 }
 
 // Start starts every member, bootstraps the managers and adds the shards.
@@ -85,6 +87,9 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	}
 	defer func() {
 		if err != nil {
+			for _, m := range c.Members() {
+				err = errors.Join(err, m.Err())
+			}
 			c.Close()
 		}
 	}()
@@ -92,6 +97,9 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 		return nil, err
 	}
 	if err := os.MkdirAll(filepath.Join(c.Dir, "logs"), 0o700); err != nil {
+		return nil, err
+	}
+	if err := c.reserveBlock(); err != nil {
 		return nil, err
 	}
 	c.layOut(o)
@@ -115,9 +123,20 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	return c, nil
 }
 
+// reserveBlock picks a block of addresses that no other cluster has, and keeps it
+// until Close by listening on its first, which no member gets.
+func (c *Cluster) reserveBlock() (err error) {
+	for range 100 {
+		c.block = netip.AddrFrom4([4]byte{127, byte(1 + rand.N(254)), byte(16 * rand.N(16)), 0})
+		if c.reservation, err = net.Listen("tcp", netip.AddrPortFrom(c.block, listenPort).String()); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("finding free loopback addresses: %w", err)
+}
+
 // layOut gives each member its address and its command line.
 func (c *Cluster) layOut(o Options) {
-	c.block = netip.AddrFrom4([4]byte{127, byte(1 + rand.N(254)), byte(16 * rand.N(16)), 0})
 	for i := range o.Managers {
 		m := c.NewMember("manager", fmt.Sprintf("manager%d", i+1), o.ManagerFlags...)
 		if o.Lease != 0 {
@@ -261,5 +280,8 @@ func (c *Cluster) Close() {
 		wg.Go(func() { m.kill(all) })
 	}
 	wg.Wait()
+	if c.reservation != nil {
+		c.reservation.Close()
+	}
 	c.release()
 }

@@ -102,6 +102,10 @@ func TestSignalsReachTheWholeMachine(t *testing.T) {
 
 func TestMembersHaveAddressesOfTheirOwn(t *testing.T) {
 	c, seen := new(Cluster), map[netip.Addr]bool{}
+	if err := c.reserveBlock(); err != nil {
+		t.Fatal(err)
+	}
+	defer c.reservation.Close()
 	c.layOut(Options{Managers: 5, Shards: 2, Machines: MaxMembers - 11})
 	for _, m := range c.Members() {
 		if seen[m.IP] || !m.IP.IsLoopback() || m.IP.As4()[1] == 0 {
