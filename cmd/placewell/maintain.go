@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -25,6 +26,9 @@ func shardCommand() *cobra.Command {
 		if err := enrol.CheckAddresses(servers); err != nil {
 			return err
 		}
+		if err := patiently(ctx, func(ctx context.Context) error { return o.awaitStores(ctx, servers) }); err != nil {
+			return err
+		}
 		return o.report(o.AddShard(ctx, servers), "the shard serves its share of the data")
 	}), query(&cobra.Command{
 		Use:   "locate TABLE KEY",
@@ -38,6 +42,29 @@ func shardCommand() *cobra.Command {
 		return stores.Shards[stores.Owner(kv.Slot(o.args[1]))], nil
 	}, func(out io.Writer, servers []string) { fmt.Fprintln(out, strings.Join(servers, ",")) }))
 	return shard
+}
+
+// awaitStores waits for servers that may have been started only a moment ago.
+func (o operator) awaitStores(ctx context.Context, servers []string) error {
+	store := kv.NewClient(o.Dialer, 0)
+	defer store.Close()
+	for _, address := range servers {
+		for shown := false; ; shown = true {
+			_, err := store.Describe(ctx, address)
+			if err == nil {
+				break
+			}
+			if !shown {
+				fmt.Fprintln(o.out, "waiting:", printable(err.Error()))
+			}
+			select {
+			case <-ctx.Done():
+				return fmt.Errorf("%w for %s", context.Cause(ctx), address)
+			case <-time.After(100 * time.Millisecond):
+			}
+		}
+	}
+	return nil
 }
 
 func (o operator) stores(ctx context.Context) (*kv.Map, error) {
