@@ -3,6 +3,8 @@ package e2e
 import (
 	"encoding/json"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -118,6 +120,10 @@ func TestRecoverFromLostMajority(t *testing.T) {
 	dead, emptied := c.Managers[0], c.Managers[1]
 	dead.Kill()
 	emptied.Kill()
+	// At worst the survivor is the one manager that had not yet fetched the binary.
+	for _, file := range must(filepath.Glob(filepath.Join(c.Managers[2].Dir, "binaries", "sha256", "*"))) {
+		check(t, os.Remove(file))
+	}
 
 	stdout, stderr, err := c.try("status", "--json")
 	var s status
@@ -134,6 +140,10 @@ func TestRecoverFromLostMajority(t *testing.T) {
 	expect(t, gateway+"/greet", "one")
 	c.wipe(dead)
 	c.awaitSettled()
+	eventually(t, "the binary is back from the node", func() bool {
+		_, _, err := c.try("backup", "managers", "managers.zip")
+		return err == nil
+	})
 	c.ok(c.deployment(`greeting = "two"`)...)
 	if version := expect(t, gateway+"/greet", "two"); version < 2 {
 		t.Errorf("version %d serves", version)

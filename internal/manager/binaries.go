@@ -29,6 +29,7 @@ func (m *manager) binaryHolder() *rpc.Mux {
 	opHold.Handle(mux, func(ctx context.Context, h holding) (struct{}, error) {
 		return struct{}{}, m.blobs.Fetch(ctx, m.Dialer, pki.Manager, h.Hash, []string{h.Source})
 	})
+	opHas.Handle(mux, func(_ context.Context, hash string) (bool, error) { return m.blobs.Has(hash), nil })
 	return mux
 }
 
@@ -88,12 +89,14 @@ func (m *manager) wantedBinaries() ([]string, error) {
 	return slices.Compact(hashes), err
 }
 
-// catchUp fetches every binary that the log names and this manager lacks.
+// catchUp fetches every binary that the log names and this manager lacks, unless
+// it is lost.
 func (m *manager) catchUp(ctx context.Context, others []string) error {
 	hashes, err := m.wantedBinaries()
 	for _, hash := range hashes {
-		if !m.blobs.Has(hash) {
-			err = errors.Join(err, m.blobs.Fetch(ctx, m.Dialer, pki.Manager, hash, others))
+		missing := m.blobs.Fetch(ctx, m.Dialer, pki.Manager, hash, others)
+		if missing != nil && !m.salvage(ctx, hash) && !m.lost(ctx, hash, others) {
+			err = errors.Join(err, missing)
 		}
 	}
 	return err
