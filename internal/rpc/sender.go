@@ -26,7 +26,8 @@ const (
 var errBacklog = errors.New("the peer does not read what it is sent")
 
 // sender writes the frames of one connection in numbered batches. At most one
-// goroutine is the flusher, and while frames are queued there is one.
+// goroutine is the flusher, and while frames are queued there is one, or a Replies
+// that has yet to be flushed.
 type sender struct {
 	socket *socket
 

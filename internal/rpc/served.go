@@ -19,6 +19,7 @@ type served struct {
 	op       uint16
 	streamed bool
 	request  *buffer.Buffer
+	began    time.Duration
 
 	mu   sync.Mutex
 	pipe *pipe

@@ -45,8 +45,9 @@ type Server struct {
 }
 
 type service struct {
-	roles  []pki.Role
-	accept func(context.Context, Peer) Handler
+	roles     []pki.Role
+	accept    func(context.Context, Peer) Handler
+	intercept func(Taken) bool
 }
 
 // Handle offers a service to local peers and to those with one of the roles,
@@ -58,7 +59,7 @@ func (s *Server) Handle(name string, roles []pki.Role, accept func(context.Conte
 	if s.services == nil {
 		s.services = map[string]service{}
 	}
-	s.services[name] = service{roles, accept}
+	s.services[name] = service{roles: roles, accept: accept}
 }
 
 // Serve accepts connections until the listener is closed. It returns nil if
@@ -98,12 +99,12 @@ func (s *Server) ServeConn(conn net.Conn) {
 	defer s.forget(sock)
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	peer, frames, handler, err := s.welcome(ctx, sock)
+	peer, frames, bound, err := s.welcome(ctx, sock)
 	if err != nil {
 		return
 	}
 	serving := &session{
-		out: newSender(sock), handler: handler, workers: &s.workers,
+		out: newSender(sock), binding: bound, workers: &s.workers,
 		anonymous: !peer.Local && peer.Role == "",
 		parts:     map[uint32]*buffer.Buffer{}, calls: map[uint32]*served{},
 	}

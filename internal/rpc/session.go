@@ -13,8 +13,8 @@ import (
 
 // session is the serving end of a connection.
 type session struct {
+	binding
 	out       *sender
-	handler   Handler
 	workers   *workers
 	anonymous bool
 
@@ -115,6 +115,15 @@ func (s *session) start(h header, request *buffer.Buffer) error {
 	if h.number > 0 {
 		k.Until = time.Now().Add(time.Duration(h.number))
 	}
+	admitted, err := s.admit(k)
+	if admitted && !s.intercepted(k) {
+		s.workers.run(k)
+	}
+	return err
+}
+
+// admit notes that a call is under way, or refuses it. An error ends the connection.
+func (s *session) admit(k *served) (bool, error) {
 	limit := MaxCalls
 	if s.anonymous {
 		limit = maxAnonymousCalls
@@ -122,44 +131,59 @@ func (s *session) start(h header, request *buffer.Buffer) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case s.calls[h.id] != nil:
-		return fmt.Errorf("call %d is already under way", h.id)
+	case s.calls[k.id] != nil:
+		return false, fmt.Errorf("call %d is already under way", k.id)
 	case s.draining:
-		s.out.control(errorFrame(h.id, outcome.Refused("%w", errClosing)))
+		s.out.control(errorFrame(k.id, outcome.Refused("%w", errClosing)))
 	case len(s.calls) >= limit:
-		s.out.control(errorFrame(h.id, outcome.Refused("the limit of %d calls on one connection is reached", limit)))
+		s.out.control(errorFrame(k.id, outcome.Refused("the limit of %d calls on one connection is reached", limit)))
 	default:
-		s.calls[h.id] = k
+		s.calls[k.id] = k
 		s.running.Add(1)
-		s.workers.run(k)
+		return true, nil
 	}
-	return nil
+	return false, nil
 }
 
 // serve runs a call on a worker.
 func (s *session) serve(k *served) {
 	scratch := buffer.Get(len(k.request.B))
-	began := time.Since(epoch)
+	k.began = time.Since(epoch)
 	var reply []byte
 	err := k.Err()
 	if err != nil {
 		err = outcome.Refused("%w", err)
-	} else if reply, err = s.handler(k, k.op, k.request.B, scratch.B); err == nil && len(reply) > MaxMessage {
+	} else {
+		reply, err = s.handler(k, k.op, k.request.B, scratch.B)
+	}
+	s.reply(k.answer(reply, err))
+	scratch.Free()
+	s.finish(k)
+}
+
+// answer ends the call's context, and returns the message that carries its result.
+func (k *served) answer(reply []byte, err error) (header, []byte) {
+	k.Cancel()
+	if err == nil && len(reply) > MaxMessage {
 		err = fmt.Errorf("a reply of %d bytes is over the limit of %d", len(reply), MaxMessage)
 	}
-	k.Cancel()
-	h := header{kind: kindReply, id: k.id, number: int64(k.workSince(began))}
 	if err != nil {
-		h, reply = errorFrame(k.id, err)
+		return errorFrame(k.id, err)
 	}
+	return header{kind: kindReply, id: k.id, number: int64(k.workSince(k.began))}, reply
+}
+
+func (s *session) reply(h header, payload []byte) {
 	s.mu.Lock()
 	others := len(s.calls) > 1
 	s.mu.Unlock()
 	// If this fails the connection is lost, which the caller will find out.
-	_, _ = s.out.message(context.Background(), h, reply, others)
-	scratch.Free()
-	k.request.Free()
+	_, _ = s.out.message(context.Background(), h, payload, others)
+}
 
+// finish forgets a call whose reply is queued.
+func (s *session) finish(k *served) {
+	k.request.Free()
 	s.mu.Lock()
 	delete(s.calls, k.id)
 	s.leaveIfDrained()

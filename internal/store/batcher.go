@@ -3,10 +3,12 @@ package store
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/shard"
 )
@@ -37,22 +39,34 @@ type job struct {
 	change  func(*shard.Batch) // in place of request
 	answer  kv.Answer
 	err     error
-	done    chan struct{} // is sent one value
-	// ended, if set, is called first.
+	// ended, if set, is called first. Then done, if set, is closed; otherwise
+	// call is answered and the job is used again.
 	ended func(*job)
+	done  chan struct{}
+	call  rpc.Taken
 }
 
-func (j *job) end(err error) {
-	if j.err = err; j.ended != nil {
-		j.ended(j)
-	}
-	j.done <- struct{}{}
-}
+var spareJobs = sync.Pool{New: func() any { return new(job) }}
+
+func (j *job) end(err error) { endAll([]*job{j}, err) }
 
 func endAll(jobs []*job, err error) {
+	var replies rpc.Replies
+	var reply []byte
 	for _, j := range jobs {
-		j.end(err)
+		if j.err = err; j.ended != nil {
+			j.ended(j)
+		}
+		if j.done != nil {
+			close(j.done)
+			continue
+		}
+		reply = j.answer.Append(reply[:0])
+		replies.Add(j.call, reply, err)
+		*j = job{}
+		spareJobs.Put(j)
 	}
+	replies.Flush()
 }
 
 // A queue holds jobs until a batch takes them.
@@ -203,7 +217,7 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 // change runs a function as part of a batch. What it saw and did counts only if
 // the result is nil.
 func (s *server) change(ctx context.Context, change func(*shard.Batch)) error {
-	j := &job{ctx: ctx, change: change, done: make(chan struct{}, 1)}
+	j := &job{ctx: ctx, change: change, done: make(chan struct{})}
 	s.writes.add(j)
 	<-j.done
 	return j.err

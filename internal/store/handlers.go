@@ -3,7 +3,6 @@ package store
 import (
 	"cmp"
 	"context"
-	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/kv"
@@ -21,8 +20,6 @@ const awaitFor = time.Second
 func (s *server) register(server *rpc.Server) {
 	records, all := rpc.NewMux(), rpc.NewMux()
 	for _, mux := range []*rpc.Mux{records, all} {
-		mux.Handle(kv.OpGet, s.operate)
-		mux.Handle(kv.OpSwap, s.operate)
 		mux.Handle(kv.OpList, s.list)
 		kv.OpAwait.Handle(mux, s.await)
 	}
@@ -42,33 +39,27 @@ func (s *server) register(server *rpc.Server) {
 		}
 		return all.Serve
 	})
+	server.Intercept(kv.Service, s.operate)
 }
 
-var jobs = sync.Pool{New: func() any { return &job{done: make(chan struct{}, 1)} }}
-
-// operate reads or writes one record. It waits for its job even if the caller
-// has gone, since the job refers to the request's bytes.
-func (s *server) operate(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
-	j := jobs.Get().(*job)
-	defer func() {
-		*j = job{done: j.done}
-		jobs.Put(j)
-	}()
-	j.ctx = ctx
-	switch err := j.request.Parse(request); {
+// operate takes a call that reads or writes one record, for a batch to answer.
+func (s *server) operate(call rpc.Taken) bool {
+	if call.Op() != kv.OpGet && call.Op() != kv.OpSwap {
+		return false
+	}
+	j := spareJobs.Get().(*job)
+	j.ctx, j.call = call.Context(), call
+	switch err := j.request.Parse(call.Request()); {
 	case err != nil:
-		return nil, refusal(err)
-	case op == kv.OpGet:
+		j.end(refusal(err))
+	case call.Op() == kv.OpGet:
 		s.reads.add(j)
 	case j.request.Queue:
 		s.turns.add(j)
 	default:
 		s.writes.add(j)
 	}
-	if <-j.done; j.err != nil {
-		return nil, j.err
-	}
-	return j.answer.Append(reply), nil
+	return true
 }
 
 func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]byte, error) {
