@@ -18,7 +18,7 @@ import (
 
 type options struct {
 	workload, engine, fault, cpus, profile string
-	rate, clients, size                    int
+	rate, clients, size, cache             int
 	duration, every, trim, keep            time.Duration
 	fair                                   bool
 }
@@ -33,6 +33,7 @@ func main() {
 	flag.IntVar(&o.rate, "rate", 50000, "operations a second")
 	flag.IntVar(&o.clients, "clients", 16, "clients, each with its own connections")
 	flag.IntVar(&o.size, "size", 200, "bytes in a value")
+	flag.IntVar(&o.cache, "cache-mib", 256, "each embedded server's cache")
 	flag.DurationVar(&o.duration, "duration", 30*time.Second, "length of the run")
 	flag.DurationVar(&o.every, "every", 5*time.Second, "interval between reports")
 	flag.DurationVar(&o.trim, "trim", time.Minute, "how long the ledger keeps an answer")
@@ -83,7 +84,7 @@ func measure(ctx context.Context, o options) (err error) {
 	ended := make(chan error, 1)
 	go func() { ended <- l.run(ctx) }()
 
-	fmt.Println("    time      ops/s   p50 ms   p99 ms p99.9 ms   max ms errors  cores µs CPU/op max RSS MiB disk MiB")
+	fmt.Println("    time      ops/s   p50 ms   p99 ms p99.9 ms   max ms errors  cores µs CPU/op switches/op max RSS MiB disk MiB")
 	first := s.usage()
 	var total histogram
 	for last, tick := first, time.Tick(o.every); ; {
@@ -103,7 +104,7 @@ func measure(ctx context.Context, o options) (err error) {
 
 func report(label string, h *histogram, from, to usage) {
 	seconds, cpu := to.at.Sub(from.at).Seconds(), (to.cpu - from.cpu).Seconds()
-	fmt.Printf("%8s %10.0f %8.1f %8.1f %8.1f %8.1f %6d %6.2f %9.1f %11d %8d\n", label, float64(h.count)/seconds,
+	fmt.Printf("%8s %10.0f %8.1f %8.1f %8.1f %8.1f %6d %6.2f %9.1f %11.1f %11d %8d\n", label, float64(h.count)/seconds,
 		h.quantile(.5), h.quantile(.99), h.quantile(.999), h.quantile(1), h.errors,
-		cpu/seconds, cpu*1e6/float64(h.count), to.resident>>20, to.disk>>20)
+		cpu/seconds, cpu*1e6/float64(h.count), float64(to.switches-from.switches)/float64(h.count), to.resident>>20, to.disk>>20)
 }

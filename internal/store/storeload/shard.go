@@ -30,6 +30,7 @@ type orders struct {
 	Credential                      []byte
 	Address, Dir, Postgres, Profile string
 	Replicas                        []string
+	CacheBytes                      int64
 }
 
 func serve(ctx context.Context) error {
@@ -58,7 +59,7 @@ func serve(ctx context.Context) error {
 	}
 	return store.Run(ctx, store.Config{
 		Listener: listener, Credential: credential, Dialer: &rpc.Dialer{Credential: credential},
-		Address: o.Address, Dir: o.Dir, Replicas: o.Replicas, Postgres: o.Postgres,
+		Address: o.Address, Dir: o.Dir, Replicas: o.Replicas, Postgres: o.Postgres, CacheBytes: o.CacheBytes,
 		Logger: slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn})),
 	})
 }
@@ -85,7 +86,7 @@ func (s *shard) start(ctx context.Context, o options) (err error) {
 		return err
 	}
 	s.dialer = &rpc.Dialer{Credential: credential}
-	each, count := orders{Credential: credential.Encode(), Profile: o.profile}, 3
+	each, count := orders{Credential: credential.Encode(), Profile: o.profile, CacheBytes: int64(o.cache) << 20}, 3
 	if o.engine == "postgres" {
 		if err := s.startDatabases(o.cpus); err != nil {
 			return err

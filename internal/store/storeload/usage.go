@@ -14,6 +14,7 @@ import (
 type usage struct {
 	at       time.Time
 	cpu      time.Duration // of all its processes
+	switches int64         // of context, by all their threads
 	resident int64         // of the largest
 	disk     int64         // of one embedded replica
 }
@@ -27,6 +28,18 @@ func (s *shard) processes() (pids []string) {
 		pids = append(append(pids, strconv.Itoa(database.PID())), strings.Fields(string(children))...)
 	}
 	return pids
+}
+
+func switches(pid string) (total int64) {
+	threads, _ := filepath.Glob("/proc/" + pid + "/task/*/schedstat")
+	for _, thread := range threads {
+		stat, _ := os.ReadFile(thread)
+		var ran, waited, turns int64
+		if _, err := fmt.Sscan(string(stat), &ran, &waited, &turns); err == nil {
+			total += turns
+		}
+	}
+	return total
 }
 
 // usage skips the processes and files that vanish while it looks.
@@ -43,6 +56,7 @@ func (s *shard) usage() usage {
 			return n
 		}
 		u.cpu += time.Duration(number(14)+number(15)+number(16)+number(17)) * 10 * time.Millisecond
+		u.switches += switches(pid)
 		u.resident = max(u.resident, number(24)*int64(os.Getpagesize()))
 	}
 	_ = filepath.WalkDir(filepath.Join(s.dir, "server0"), func(_ string, entry fs.DirEntry, err error) error {
