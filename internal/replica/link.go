@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"bufio"
+	"bytes"
 	"context"
 	"io"
 	"time"
@@ -16,6 +16,7 @@ const (
 	linkQueue   = 1024 // envelopes; Raft sends again what does not fit
 	maxEnvelope = MaxCommand + 2<<20
 	sendSize    = 256 << 10 // a write takes waiting envelopes until it is this large
+	directSize  = 24 << 10
 	linkIdle    = 10 * time.Second
 	// linkPatience bounds dialling and silence. A new connection recovers from a
 	// partition sooner than TCP's retransmissions do.
@@ -27,6 +28,12 @@ const (
 type link struct {
 	address string
 	queue   chan consensus.Envelope
+
+	// Group.mu guards these. While unsent is 0, the stream is anyone's to write.
+	unsent int         // envelopes in queue, or taken from it and not yet written
+	stream *rpc.Stream // nil until it is open
+	buf    []byte
+	used   bool // since the last check for idleness
 }
 
 // send is called with mu held.
@@ -37,14 +44,30 @@ func (g *Group) send(e consensus.Envelope) {
 	}
 	l := g.links[e.Address]
 	if l == nil {
-		l = &link{e.Address, make(chan consensus.Envelope, linkQueue)}
+		l = &link{address: e.Address, queue: make(chan consensus.Envelope, linkQueue)}
 		g.links[e.Address] = l
 		g.users.Go(func() { g.runLink(l) })
 	}
+	l.used = true
+	if l.unsent == 0 && l.stream != nil && isSmall(e) {
+		if l.buf = frame.Append(l.buf[:0], 0, e.Append); l.stream.TryWrite(l.buf) {
+			return
+		}
+	}
 	select {
 	case l.queue <- e:
+		l.unsent++
 	default:
 	}
+}
+
+// isSmall reports whether writing e costs less than waking its link would.
+func isSmall(e consensus.Envelope) bool {
+	size := 0
+	for _, entry := range e.Raft.GetEntries() {
+		size += len(entry.Data)
+	}
+	return size <= directSize
 }
 
 // runLink lasts as long as one connection. What is still queued then is lost,
@@ -54,9 +77,13 @@ func (g *Group) runLink(l *link) {
 		g.config.Logger.Debug("lost a member", "member", l.address, "error", err)
 		sleep.For(g.ctx, redialAfter)
 	}
+	g.locked(func() { delete(g.links, l.address) })
+}
+
+func (g *Group) locked(f func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	delete(g.links, l.address)
+	f()
 }
 
 func (g *Group) dial(address string) (*rpc.Conn, error) {
@@ -79,24 +106,26 @@ func (g *Group) pump(l *link) error {
 		return err
 	}
 	defer stream.Close()
+	g.locked(func() { l.stream = stream })
 	idle := time.NewTicker(linkIdle)
 	defer idle.Stop()
 	var buf []byte
-	for used := false; ; {
+	for {
 		select {
 		case e := <-l.queue:
-			buf, used = frame.Append(buf[:0], 0, e.Append), true
-			for len(l.queue) > 0 && len(buf) < sendSize {
+			taken := 1
+			for buf = frame.Append(buf[:0], 0, e.Append); len(l.queue) > 0 && len(buf) < sendSize; taken++ {
 				buf = frame.Append(buf, 0, (<-l.queue).Append)
 			}
 			if _, err := stream.Write(buf); err != nil {
 				return err
 			}
+			g.locked(func() { l.unsent -= taken })
 		case <-idle.C:
-			if !used {
+			var used bool
+			if g.locked(func() { used, l.used = l.used, false }); !used {
 				return nil
 			}
-			used = false
 		case <-conn.Done():
 			return conn.Err()
 		case <-g.ctx.Done():
@@ -118,18 +147,19 @@ func readEnvelope(r io.Reader, from string, buf []byte) (consensus.Envelope, []b
 // receive serves the other end of a link.
 func (g *Group) receive(ctx context.Context, from string) (struct{}, error) {
 	defer g.with(func(c *consensus.Core) { c.Disconnected(from) }) //nolint:errcheck // a stopped replica need not know
-	r := bufio.NewReaderSize(rpc.StreamOf(ctx), 64<<10)
-	var e consensus.Envelope
+	var arrived bytes.Buffer
 	var buf []byte
-	var err error
-	for err == nil {
-		if e, buf, err = readEnvelope(r, from, buf); err == nil {
-			err = g.with(func(c *consensus.Core) {
-				if !g.founding {
-					c.Receive(e)
-				}
-			})
+	return struct{}{}, rpc.Consume(ctx, func(more []byte) (err error) {
+		for arrived.Write(more); err == nil && frame.Ready(arrived.Bytes(), maxEnvelope); {
+			var e consensus.Envelope
+			if e, buf, err = readEnvelope(&arrived, from, buf); err == nil {
+				err = g.with(func(c *consensus.Core) {
+					if !g.founding {
+						c.Receive(e)
+					}
+				})
+			}
 		}
-	}
-	return struct{}{}, err
+		return err
+	})
 }

@@ -10,7 +10,8 @@
 // One mutex guards the core. Whoever has an input takes it, steps the core, and
 // hands the resulting work to these, none of which it waits for: the log
 // writer, the applier, a sender for each peer, and one for each outgoing
-// snapshot. A ticker keeps time, housekeeping trims the log and watches free
+// snapshot. It writes a small message itself, if the socket has room.
+// A ticker keeps time, housekeeping trims the log and watches free
 // space, and a preparer writes log files ahead of need.
 package replica
 

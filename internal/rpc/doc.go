@@ -16,7 +16,8 @@
 // Each end of a connection has one goroutine, which reads and never waits for
 // anything else. Whoever queues a frame on an idle connection also writes it,
 // without blocking; a goroutine is started only when the socket is full or other
-// frames keep coming. Handlers run on workers that the server reuses.
+// frames keep coming. Handlers run on workers that the server reuses,
+// unless the service intercepts its calls.
 package rpc
 
 import "time"

@@ -30,6 +30,8 @@ type pipe struct {
 	spent   int   // bytes written, for which this end has none
 	eof     bool  // the peer has ended its direction
 	err     error // the call has ended; what has arrived can still be read
+
+	take func([]byte) error // if set, it gets the bytes in place of unread
 }
 
 func (p *pipe) init(out *sender, id uint32) {
@@ -105,6 +107,9 @@ func (p *pipe) receive(h header, payload []byte) error {
 	defer p.mu.Unlock()
 	switch {
 	case p.err != nil:
+	case h.kind == kindData && p.take != nil:
+		p.deliver(payload)
+		return nil
 	case h.kind == kindData && len(p.unread)-p.offset+len(payload) <= window:
 		if p.offset >= len(p.unread)/2 {
 			p.unread, p.offset = p.unread[:copy(p.unread, p.unread[p.offset:])], 0

@@ -34,6 +34,15 @@ func checksum(salt uint64, payload []byte) uint32 {
 	return crc32.Update(uint32(salt)<<1|1, table, payload)
 }
 
+// Ready reports whether Read needs no more than the given bytes.
+func Ready(b []byte, limit int) bool {
+	if len(b) < Overhead {
+		return false
+	}
+	size := int(binary.BigEndian.Uint32(b))
+	return size > limit || size <= len(b)-Overhead
+}
+
 // Read returns the next payload, in buf if it fits. It returns io.EOF only
 // between frames, and ErrCorrupt for a payload of over limit bytes.
 func Read(r io.Reader, salt uint64, limit int, buf []byte) ([]byte, error) {
