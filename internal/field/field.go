@@ -95,6 +95,9 @@ func (r *Reader) Rest() []byte {
 	return rest
 }
 
+// Left returns how many bytes are left.
+func (r *Reader) Left() int { return len(r.rest) }
+
 // More reports whether any bytes are left.
 func (r *Reader) More() bool { return len(r.rest) > 0 }
 

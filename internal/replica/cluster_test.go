@@ -44,6 +44,7 @@ type cluster struct {
 	credential *pki.Credential
 	members    []*member
 	configure  func(*Config)
+	newMachine func() Machine
 }
 
 type member struct {
@@ -75,7 +76,7 @@ func newCluster(tb testing.TB, size int, configure func(*Config)) *cluster {
 	credential, err := authority.Issue(pki.Store, "test")
 	must(tb, err)
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
-	c := &cluster{TB: tb, ctx: ctx, credential: credential, configure: configure}
+	c := &cluster{TB: tb, ctx: ctx, credential: credential, configure: configure, newMachine: func() Machine { return setter{} }}
 	tb.Cleanup(cancel)
 	for range size {
 		c.members = append(c.members, c.newMember())
@@ -169,7 +170,7 @@ func (c *cluster) startOne(m *member) {
 	if c.configure != nil {
 		c.configure(&config)
 	}
-	m.Group, err = Open(config, setter{})
+	m.Group, err = Open(config, c.newMachine())
 	must(c, err)
 	go m.server.Serve(m.listener) //nolint:errcheck // it ends when the test closes it
 }
@@ -268,6 +269,7 @@ func (c *cluster) expect(n int) {
 			continue
 		}
 		c.await("a member to catch up", func() bool { return m.status().Applied >= applied })
+		must(c, m.storeHeld())
 		iter, err := m.State().NewIter(&pebble.IterOptions{UpperBound: []byte{Reserved}})
 		must(c, err)
 		var got, want []string

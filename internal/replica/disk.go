@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/replica/wal"
@@ -56,8 +58,31 @@ func (g *Group) runApplier() error {
 }
 
 func (g *Group) apply(a *consensus.Apply) error {
+	apply := g.applyStored
+	if g.holding.buffer != nil {
+		apply = g.applyHeld
+	}
+	if err := apply(a); err != nil {
+		return err
+	}
+	for _, command := range a.Commands {
+		if p, ok := command.Tag.(*Pending); ok {
+			close(p.done)
+		}
+	}
+	return nil
+}
+
+func (g *Group) applyStored(a *consensus.Apply) error {
 	batch := g.db.NewIndexedBatch()
 	defer batch.Close()
+	if err := g.execute(batch, a); err != nil {
+		return err
+	}
+	return statedb.Commit(batch, a.Checkpoint)
+}
+
+func (g *Group) execute(batch *pebble.Batch, a *consensus.Apply) error {
 	for _, command := range a.Commands {
 		result, err := g.machine.Apply(batch, command.Index, command.Data)
 		if err != nil {
@@ -65,14 +90,6 @@ func (g *Group) apply(a *consensus.Apply) error {
 		}
 		if p, ok := command.Tag.(*Pending); ok {
 			p.result = result
-		}
-	}
-	if err := statedb.Commit(batch, a.Checkpoint); err != nil {
-		return err
-	}
-	for _, command := range a.Commands {
-		if p, ok := command.Tag.(*Pending); ok {
-			close(p.done)
 		}
 	}
 	return nil
@@ -124,6 +141,9 @@ func (g *Group) runHousekeeping() (err error) {
 		}
 		if flushed == nil && g.log.Long() && s.Applied > flushedIndex {
 			flushedIndex = s.Applied
+			if g.storeHeld() != nil {
+				return nil // the replica has stopped, with its own reason
+			}
 			if flushed, err = g.db.AsyncFlush(); err != nil {
 				return fmt.Errorf("flushing the state: %w", err)
 			}

@@ -36,6 +36,7 @@ var errClosed = errors.New("the replica is closed")
 type Group struct {
 	config  Config
 	machine Machine
+	holding holding
 	fs      *nospace.FS
 	db      *statedb.DB
 	log     *wal.Log
@@ -80,6 +81,7 @@ func Open(config Config, machine Machine) (*Group, error) {
 		writes: make(chan *consensus.Write, 1), applies: make(chan *consensus.Apply, 1),
 		changed: make(chan struct{}), links: map[string]*link{}, sending: map[string]bool{},
 	}
+	g.holding.buffer, _ = machine.(Buffer)
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
 	g.fs = nospace.Wrap(g.ctx, cmp.Or(config.FS, vfs.Default))
 	g.close = sync.OnceValue(g.shutDown)
@@ -153,14 +155,14 @@ func (g *Group) with(input func(*consensus.Core)) error {
 	if g.core.Holding() {
 		g.pace.arm(now)
 	}
-	for _, e := range work.Send {
-		g.send(e)
-	}
 	if work.Write != nil {
 		g.writes <- work.Write
 	}
 	if work.Apply != nil {
 		g.applies <- work.Apply
+	}
+	for _, e := range work.Send {
+		g.send(e)
 	}
 	if outline := g.core.Outline(); outline != g.outline {
 		g.outline = outline

@@ -69,6 +69,9 @@ func (g *Group) streamSnapshot(e consensus.Envelope) error {
 }
 
 func (g *Group) copyState(w io.Writer) error {
+	if err := g.storeHeld(); err != nil {
+		return err
+	}
 	view, err := g.db.View()
 	if err != nil {
 		return err
@@ -150,6 +153,9 @@ func (g *Group) receiveSnapshot(ctx context.Context, from string) (struct{}, err
 }
 
 func (g *Group) install(at consensus.Checkpoint) error {
+	if err := g.storeHeld(); err != nil {
+		return err
+	}
 	if err := g.offered.staged.Install(at); err != nil {
 		return err
 	}

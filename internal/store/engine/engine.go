@@ -73,7 +73,7 @@ const MaxChanges = 4<<20 - 64<<10
 type Changes struct {
 	// Rows are sorted. A nil Value deletes its key.
 	Rows []Row
-	// The rows with DropFrom <= key < DropTo will not be read again. They are
-	// deleted first.
+	// The rows with DropFrom <= key < DropTo are deleted. No key in that range may
+	// be read or written again.
 	DropFrom, DropTo string
 }

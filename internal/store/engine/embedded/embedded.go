@@ -28,8 +28,9 @@ const (
 	// depth is how many transactions may be running or committing.
 	depth = 4
 
-	defaultCache  = 256 << 20
-	memtableBytes = 32 << 20
+	defaultCache = 256 << 20
+	// generationBytes of commands are applied in memory, and then stored as one.
+	generationBytes = 16 << 20
 )
 
 var errClosed = outcome.Refused("the engine is closed")
@@ -46,9 +47,10 @@ type Config struct {
 
 // Engine implements engine.Engine.
 type Engine struct {
-	config Config
-	group  *replica.Group
-	clock  uint64 // names this process's clock
+	config  Config
+	group   *replica.Group
+	machine *machine
+	clock   uint64 // names this process's clock
 
 	places    chan struct{} // holds a value for each transaction under way
 	fullUntil atomic.Int64  // a clock.Time
@@ -64,15 +66,16 @@ type Engine struct {
 
 // Open starts the replica.
 func Open(config Config) (*Engine, error) {
+	machine := newMachine(generationBytes)
 	group, err := replica.Open(replica.Config{
 		Dir: config.Dir, Address: config.Address, Members: config.Replicas, Role: pki.Store,
 		Dialer: config.Dialer, Server: config.Server, Logger: config.Logger,
-		CacheBytes: cmp.Or(config.CacheBytes, defaultCache), MemtableBytes: memtableBytes,
-	}, machine{})
+		CacheBytes: cmp.Or(config.CacheBytes, defaultCache), MemtableBytes: generationBytes,
+	}, machine)
 	if err != nil {
 		return nil, err
 	}
-	e := &Engine{config: config, group: group, clock: rand.Uint64(), places: make(chan struct{}, depth)}
+	e := &Engine{config: config, group: group, machine: machine, clock: rand.Uint64(), places: make(chan struct{}, depth)}
 	e.status, e.statusChanged = group.Status()
 	return e, nil
 }

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
 	"github.com/placewell/placewell/internal/pki"
@@ -87,20 +85,16 @@ func TestATransactionSeesAllBeforeIt(t *testing.T) {
 }
 
 func FuzzApply(f *testing.F) {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
-	check(f, err)
-	defer db.Close()
 	first := command{stamp: []byte{1}, Changes: engine.Changes{Rows: []engine.Row{{Key: "a", Value: []byte{1}}, {Key: "b"}}, DropFrom: "c", DropTo: "d"}}
 	f.Add(first.encode())
 	f.Add((&command{base: []byte{1}, stamp: []byte{2}}).encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		state := db.NewIndexedBatch()
-		defer state.Close()
-		_, err := machine{}.Apply(state, 1, first.encode())
+		m := newMachine(generationBytes)
+		_, err := m.Apply(nil, 1, first.encode())
 		check(t, err)
-		before := state.Count()
-		if result, err := (machine{}).Apply(state, 2, encoded); err == nil && (result != nil) != (state.Count() == before) {
-			t.Errorf("the result is %v after %d changes", result, state.Count()-before)
+		before := m.whole
+		if result, err := m.Apply(nil, 2, encoded); (err != nil || result != nil) && (m.whole != before || !slices.Equal(m.stamp, first.stamp)) {
+			t.Errorf("a command that gave %v, %v changed the state", result, err)
 		} else if slices.Equal(encoded, first.encode()) && result == nil {
 			t.Error("a command was applied to another state than its own")
 		}

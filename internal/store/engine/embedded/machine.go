@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -17,6 +20,9 @@ const (
 	commandFormat = 1
 	// stampKey holds the stamp of the last command applied. No row has this key.
 	stampKey = "\x00stamp"
+	// longLane is how many versions a scan may pass before their generation is
+	// sealed early. Scans come in long runs: a backup, a sweep or a move.
+	longLane = 1 << 15
 )
 
 var errOvertaken = outcome.Refused("the shard changed while the batch was being prepared")
@@ -41,44 +47,84 @@ func (c *command) encode() []byte {
 	return buf
 }
 
-// machine applies commands. It implements replica.Machine.
-type machine struct{}
+// machine applies commands. It implements replica.Buffer: most rows are rewritten
+// within milliseconds, and a hash table takes them for a fraction of what Pebble's
+// skip list does. A full generation is so large that it bypasses that list too.
+type machine struct {
+	// capacity is about the bytes of commands in a generation.
+	capacity int
+	// scanned is a generation that scans find too long.
+	scanned atomic.Pointer[generation]
 
-func (machine) Restore(pebble.Reader) error { return nil }
+	mu            sync.RWMutex
+	stamp         []byte
+	young, sealed *generation // sealed is nil unless it is being stored
+	whole         int32       // young's versions below it are of whole commands
+}
+
+// newMachine varies the capacity, so that replicas do not flush and compact in step.
+func newMachine(capacity int) *machine {
+	return &machine{capacity: capacity*3/4 + rand.IntN(capacity/2), young: newGeneration()}
+}
+
+// Restore implements replica.Machine.
+func (m *machine) Restore(state pebble.Reader) error {
+	stamp, closer, err := state.Get([]byte(stampKey))
+	if err == nil {
+		defer closer.Close()
+	} else if !errors.Is(err, pebble.ErrNotFound) {
+		return err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.stamp = bytes.Clone(stamp)
+	return nil
+}
 
 // Apply stops the replica at a command that it cannot read. Only a store writes
 // commands, and to skip one that others apply would split the shard.
-func (machine) Apply(state *pebble.Batch, index uint64, encoded []byte) (any, error) {
+func (m *machine) Apply(_ *pebble.Batch, index uint64, encoded []byte) (any, error) {
 	in := field.Read(encoded)
 	if format := in.Uint(); format != commandFormat {
 		return nil, fmt.Errorf("command %d has format %d, and this program knows only %d", index, format, commandFormat)
 	}
-	base, stamp, dropFrom, dropTo := in.Bytes(), in.Bytes(), in.Bytes(), in.Bytes()
-	if current, err := hasStamp(state, base); err != nil || !current {
-		return errOvertaken, err
+	base, stamp, drop := in.Bytes(), in.Bytes(), keyRange{string(in.Bytes()), string(in.Bytes())}
+	if in.Failed() {
+		return nil, fmt.Errorf("command %d: %w", index, in.End())
 	}
-	err := state.Set([]byte(stampKey), stamp, nil)
-	if err == nil && bytes.Compare(dropFrom, dropTo) < 0 {
-		err = state.DeleteRange(dropFrom, dropTo, nil)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if !bytes.Equal(base, m.stamp) {
+		return errOvertaken, nil
 	}
-	for err == nil && in.More() {
-		if key, value := in.Bytes(), in.Bytes(); value != nil {
-			err = state.Set(key, value, nil)
-		} else {
-			err = state.Delete(key, nil)
-		}
+	if err := m.young.add(in.Rest(), drop); err != nil {
+		return nil, fmt.Errorf("command %d: %w", index, err)
 	}
-	return nil, errors.Join(err, in.End())
+	m.stamp, m.whole = stamp, int32(len(m.young.versions))
+	return nil, nil
 }
 
-func hasStamp(state pebble.Reader, stamp []byte) (bool, error) {
-	current, closer, err := state.Get([]byte(stampKey))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return stamp == nil, nil
+// Full implements replica.Buffer.
+func (m *machine) Full() bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.young.bytes >= m.capacity || m.sealed == nil && m.scanned.Load() == m.young
+}
+
+// Seal implements replica.Buffer.
+func (m *machine) Seal() (write func(*pebble.Batch) error, stored func()) {
+	next := newGeneration()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	sealed, stamp := m.young, m.stamp
+	m.young, m.sealed, m.whole = next, sealed, 0
+	write = func(batch *pebble.Batch) error {
+		return errors.Join(batch.Set([]byte(stampKey), stamp, nil), sealed.write(batch))
 	}
-	if err != nil {
-		return false, err
+	return write, func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.sealed = nil
+		m.scanned.Store(nil)
 	}
-	defer closer.Close()
-	return bytes.Equal(current, stamp), nil
 }

@@ -2,7 +2,7 @@ package embedded
 
 import (
 	"bytes"
-	"maps"
+	"cmp"
 	"slices"
 	"strings"
 
@@ -12,11 +12,13 @@ import (
 	"github.com/placewell/placewell/internal/store/engine"
 )
 
-// A reader shows one applied state, with some proposals laid over it.
+// A reader shows one applied state, with some proposals laid over it. A row is in
+// the last proposal that has it, or else in the machine, or else in the database.
 type reader struct {
 	engine  *Engine
-	rows    *pebble.Iterator
 	pending []*proposal // oldest first
+	held    moment
+	rows    *pebble.Iterator
 	sought  []byte
 }
 
@@ -26,13 +28,12 @@ func (e *Engine) newReader(pending []*proposal) (*reader, error) {
 		e.open.RUnlock()
 		return nil, errClosed
 	}
-	// Most keys of a ledger are new, so the last level's filters pay too.
-	rows, err := e.group.State().NewIter(&pebble.IterOptions{UpperBound: []byte{replica.Reserved}, UseL6Filters: true})
+	held, rows, err := e.machine.open(e.group.State())
 	if err != nil {
 		e.open.RUnlock()
 		return nil, err
 	}
-	return &reader{engine: e, rows: rows, pending: pending}, nil
+	return &reader{engine: e, pending: pending, held: held, rows: rows}, nil
 }
 
 func (r *reader) close() {
@@ -41,12 +42,10 @@ func (r *reader) close() {
 }
 
 // Get implements engine.Reader.
-func (r *reader) Get(keys []string) ([][]byte, error) { return getEach(keys, r.get) }
-
-func getEach(keys []string, get func(string) ([]byte, error)) (values [][]byte, err error) {
+func (r *reader) Get(keys []string) (values [][]byte, err error) {
 	values = make([][]byte, len(keys))
 	for i := 0; i < len(keys) && err == nil; i++ {
-		values[i], err = get(keys[i])
+		values[i], err = r.get(keys[i])
 	}
 	return values, err
 }
@@ -57,7 +56,11 @@ func (r *reader) get(key string) ([]byte, error) {
 			return p.rows[at].Value, nil
 		}
 	}
-	if r.sought = append(r.sought[:0], key...); r.rows.SeekPrefixGE(r.sought) {
+	r.sought = append(r.sought[:0], key...)
+	if value, found := r.held.get(r.sought); found {
+		return value, nil
+	}
+	if r.rows.SeekPrefixGE(r.sought) {
 		return bytes.Clone(r.rows.Value()), r.rows.Error()
 	}
 	return nil, r.rows.Error()
@@ -69,32 +72,70 @@ func (p *proposal) find(key string) (int, bool) {
 
 // Range implements engine.Reader.
 func (r *reader) Range(from, to string, limit, size int) (rows []engine.Row, err error) {
-	proposed := map[string][]byte{}
-	for _, p := range r.pending {
-		first, _ := p.find(from)
-		end, _ := p.find(max(from, to))
-		for _, row := range p.rows[first:end] {
-			proposed[row.Key] = row.Value
-		}
-	}
-	keys := slices.Sorted(maps.Keys(proposed))
-
-	// The bound keeps the iterator from wading through deleted rows beyond it.
-	r.rows.SetBounds(nil, []byte(to))
 	defer r.rows.SetBounds(nil, []byte{replica.Reserved})
-	for applied := r.rows.SeekGE([]byte(from)); (applied || len(keys) > 0) && len(rows) < limit && size > 0; {
-		var row engine.Row
-		if len(keys) > 0 && (!applied || keys[0] <= string(r.rows.Key())) {
-			row, keys = engine.Row{Key: keys[0], Value: proposed[keys[0]]}, keys[1:]
-		} else {
-			row = engine.Row{Key: string(r.rows.Key()), Value: bytes.Clone(r.rows.Value())}
+	for from < to && len(rows) < limit && size > 0 {
+		changes := r.changes(from, to, limit)
+		changed := changes.rows
+		// The bound keeps the iterator from wading through deleted rows beyond it.
+		r.rows.SetBounds(nil, []byte(changes.to))
+		for stored := r.rows.SeekGE([]byte(from)); (stored || len(changed) > 0) && len(rows) < limit && size > 0; {
+			var row engine.Row
+			if len(changed) > 0 && (!stored || changed[0].Key <= string(r.rows.Key())) {
+				row, changed = changed[0], changed[1:]
+			} else {
+				row = engine.Row{Key: string(r.rows.Key()), Value: bytes.Clone(r.rows.Value())}
+			}
+			if stored && row.Key == string(r.rows.Key()) {
+				stored = r.rows.Next()
+			}
+			if row.Value != nil {
+				rows, size = append(rows, row), size-len(row.Value)
+			}
 		}
-		if applied && row.Key == string(r.rows.Key()) {
-			applied = r.rows.Next()
+		if err := r.rows.Error(); err != nil {
+			return nil, err
 		}
-		if row.Value != nil {
-			rows, size = append(rows, row), size-len(row.Value)
+		from = changes.to
+	}
+	return rows, nil
+}
+
+// changes returns the first rows of a range that the database does not show yet.
+func (r *reader) changes(from, to string, limit int) *lowest {
+	l := &lowest{from: from, to: to, limit: limit}
+	for _, p := range slices.Backward(r.pending) {
+		first, _ := p.find(from)
+		for _, row := range p.rows[first:] {
+			if row.Key >= l.to {
+				break
+			}
+			l.add(row)
 		}
 	}
-	return rows, r.rows.Error()
+	r.held.scan(l)
+	l.trim()
+	return l
+}
+
+// lowest collects the rows with from <= key < to, given newest first. It lowers to
+// so as to keep about limit keys.
+type lowest struct {
+	from, to string
+	limit    int
+	rows     []engine.Row
+}
+
+func (l *lowest) add(row engine.Row) {
+	if l.rows = append(l.rows, row); len(l.rows) > 2*l.limit+64 {
+		l.trim()
+	}
+}
+
+// trim leaves the newest row of each key, in order.
+func (l *lowest) trim() {
+	slices.SortStableFunc(l.rows, func(a, b engine.Row) int { return cmp.Compare(a.Key, b.Key) })
+	l.rows = slices.CompactFunc(l.rows, func(a, b engine.Row) bool { return a.Key == b.Key })
+	if len(l.rows) > l.limit {
+		l.rows, l.to = l.rows[:l.limit], l.rows[l.limit].Key
+	}
 }

@@ -57,25 +57,9 @@ func (e *Engine) begin(ctx context.Context) (*txn, error) {
 		return nil, err
 	}
 	if e.chain == nil {
-		if c.stamp, err = r.get(stampKey); err != nil {
-			r.close()
-			return nil, err
-		}
-		e.chain = c
+		c.stamp, e.chain = r.held.stamp, c
 	}
 	return &txn{reader: r, ctx: ctx, chain: c, full: int64(clock.Now()) < e.fullUntil.Load()}, nil
-}
-
-func (t *txn) Get(keys []string) ([][]byte, error) {
-	return getEach(keys, func(key string) (value []byte, err error) {
-		value, found := t.chain.get(key)
-		if !found {
-			if value, err = t.get(key); err == nil {
-				t.chain.put(key, value)
-			}
-		}
-		return value, err
-	})
 }
 
 func (t *txn) Clock() engine.Reading {

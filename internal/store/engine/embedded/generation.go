@@ -1,0 +1,113 @@
+package embedded
+
+import (
+	"hash/maphash"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/placewell/placewell/internal/field"
+)
+
+// buckets is about as many as the rows of a full generation of small records.
+const buckets = 1 << 18
+
+var seed = maphash.MakeSeed()
+
+// A generation indexes the rows of a run of commands, where they lie. It only
+// grows, so its first n versions are the state at an earlier moment. The index has
+// no pointers, and so costs the collector nothing.
+type generation struct {
+	commands [][]byte
+	bytes    int
+	versions []version    // oldest first; element 0 stands for none
+	newest   []int32      // the last version in each bucket
+	lanes    [256][]int32 // the versions by the first byte of their keys
+	drops    []keyRange
+}
+
+// A version is one write of a row.
+type version struct {
+	command, offset int32
+	older           int32 // the one before it in its bucket
+	hash            uint32
+}
+
+type keyRange struct{ from, to string }
+
+func newGeneration() *generation {
+	return &generation{versions: make([]version, 1, buckets), newest: make([]int32, buckets)}
+}
+
+// add takes the rows of a command, and keeps them.
+func (g *generation) add(rows []byte, drop keyRange) error {
+	g.commands, g.bytes = append(g.commands, rows), g.bytes+len(rows)
+	in := field.Read(rows)
+	for in.More() {
+		offset := len(rows) - in.Left()
+		key, _ := in.Bytes(), in.Bytes()
+		if len(key) == 0 {
+			return field.ErrMalformed
+		}
+		hash, number := uint32(maphash.Bytes(seed, key)), int32(len(g.versions))
+		g.versions = append(g.versions, version{int32(len(g.commands) - 1), int32(offset), g.newest[hash%buckets], hash})
+		g.newest[hash%buckets], g.lanes[key[0]] = number, append(g.lanes[key[0]], number)
+	}
+	switch last := len(g.drops) - 1; {
+	case drop.from >= drop.to:
+	case last >= 0 && g.drops[last].to == drop.from:
+		g.drops[last].to = drop.to
+	default:
+		g.drops = append(g.drops, drop)
+	}
+	return in.End()
+}
+
+// row returns a version. Its value is nil if it deletes.
+func (g *generation) row(number int32) (key, value []byte) {
+	v := g.versions[number]
+	in := field.Read(g.commands[v.command][v.offset:])
+	return in.Bytes(), in.Bytes()
+}
+
+// find returns the last version of key below limit, or 0.
+func (g *generation) find(key []byte, limit int32) int32 {
+	hash := uint32(maphash.Bytes(seed, key))
+	for number := g.newest[hash%buckets]; number != 0; number = g.versions[number].older {
+		if number < limit && g.versions[number].hash == hash {
+			if found, _ := g.row(number); slices.Equal(found, key) {
+				return number
+			}
+		}
+	}
+	return 0
+}
+
+// write puts the generation's net effect into batch. It must have stopped growing.
+func (g *generation) write(batch *pebble.Batch) error {
+	for _, drop := range g.drops {
+		if err := batch.DeleteRange([]byte(drop.from), []byte(drop.to), nil); err != nil {
+			return err
+		}
+	}
+	for _, lane := range &g.lanes {
+		for _, number := range lane {
+			var err error
+			switch key, value := g.row(number); {
+			case g.find(key, int32(len(g.versions))) != number || g.dropped(key):
+			case value == nil:
+				err = batch.Delete(key, nil)
+			default:
+				err = batch.Set(key, value, nil)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (g *generation) dropped(key []byte) bool {
+	return slices.ContainsFunc(g.drops, func(drop keyRange) bool { return drop.from <= string(key) && string(key) < drop.to })
+}

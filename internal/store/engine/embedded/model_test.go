@@ -1,0 +1,150 @@
+package embedded
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"pgregory.net/rapid"
+
+	"github.com/placewell/placewell/internal/store/engine"
+)
+
+// bench is a machine over a database, with the rows that they should show.
+type bench struct {
+	*rapid.T
+	db      *pebble.DB
+	machine *machine
+	model   map[string][]byte
+	stamps  int
+	dropped int    // the keys "t0" up to this one may not be used again
+	store   func() // stores what was sealed; nil if nothing is
+	opened  []openReader
+}
+
+type openReader struct {
+	*reader
+	want map[string][]byte
+}
+
+func (b *bench) key() string {
+	if rapid.Bool().Draw(b.T, "tail") {
+		return fmt.Sprintf("t%03d", b.dropped+rapid.IntRange(0, 5).Draw(b.T, "due"))
+	}
+	return rapid.StringMatching("[abu][a-d]{0,2}").Draw(b.T, "key")
+}
+
+func (b *bench) apply(*rapid.T) {
+	b.stamps++
+	next := command{base: b.machine.stamp, stamp: fmt.Append(nil, b.stamps)}
+	next.DropFrom = fmt.Sprintf("t%03d", b.dropped)
+	b.dropped += rapid.IntRange(0, 2).Draw(b.T, "drop")
+	next.DropTo = fmt.Sprintf("t%03d", b.dropped)
+	maps.DeleteFunc(b.model, func(key string, _ []byte) bool { return next.DropFrom <= key && key < next.DropTo })
+	for range rapid.IntRange(0, 60).Draw(b.T, "rows") {
+		row := engine.Row{Key: b.key()}
+		if delete(b.model, row.Key); rapid.Bool().Draw(b.T, "set") {
+			row.Value = next.stamp
+			b.model[row.Key] = row.Value
+		}
+		next.Rows = append(next.Rows, row)
+	}
+	for i, want := range []any{nil, errOvertaken} {
+		if result, err := b.machine.Apply(nil, 1, next.encode()); err != nil || result != want {
+			b.Fatalf("copy %d gave %v, %v", i, result, err)
+		}
+	}
+}
+
+// advance seals, or takes what was sealed one step further.
+func (b *bench) advance(*rapid.T) {
+	if b.store != nil {
+		b.store()
+		return
+	}
+	write, stored := b.machine.Seal()
+	want, stamp := maps.Clone(b.model), b.machine.stamp
+	b.store = func() {
+		batch := b.db.NewBatch()
+		check(b, write(batch))
+		check(b, batch.Commit(pebble.NoSync))
+		b.store = func() { stored(); b.store = nil }
+
+		restarted := newMachine(generationBytes)
+		check(b, restarted.Restore(b.db))
+		r := b.openOn(restarted)
+		rows, err := r.Range("a", "z", 1000, 1<<20)
+		check(b, err)
+		if !slices.Equal(restarted.stamp, stamp) || !reflect.DeepEqual(rows, between(want, "a", "z", 1000)) {
+			b.Fatalf("the database has %v at %q, want %v at %q", rows, restarted.stamp, want, stamp)
+		}
+	}
+}
+
+func (b *bench) openOn(m *machine) *reader {
+	held, rows, err := m.open(b.db)
+	check(b, err)
+	b.Cleanup(func() { check(b, rows.Close()) })
+	return &reader{held: held, rows: rows}
+}
+
+func between(model map[string][]byte, from, to string, limit int) (rows []engine.Row) {
+	for _, key := range slices.Sorted(maps.Keys(model)) {
+		if from <= key && key < to && len(rows) < limit {
+			rows = append(rows, engine.Row{Key: key, Value: model[key]})
+		}
+	}
+	return rows
+}
+
+func (b *bench) read(*rapid.T) {
+	b.opened = append(b.opened, openReader{b.openOn(b.machine), maps.Clone(b.model)})
+	for _, r := range b.opened {
+		key, limit := b.key(), rapid.IntRange(1, 30).Draw(b.T, "limit")
+		values, err := r.Get([]string{key})
+		check(b, err)
+		if !slices.Equal(values[0], r.want[key]) {
+			b.Fatalf("%s is %q, want %q", key, values[0], r.want[key])
+		}
+		from, to := rapid.StringMatching("[ab][a-d]?").Draw(b.T, "from"), rapid.StringMatching("[a-c][a-d]?").Draw(b.T, "to")
+		rows, err := r.Range(from, to, limit, 1<<20)
+		check(b, err)
+		if want := between(r.want, from, to, limit); !reflect.DeepEqual(rows, want) {
+			b.Fatalf("from %q to %q are %v, want %v", from, to, rows, want)
+		}
+	}
+}
+
+type silent struct{ pebble.Logger }
+
+func (silent) Infof(string, ...any) {}
+
+func TestAReaderKeepsItsMomentWhileRowsMoveToTheDatabase(t *testing.T) {
+	rapid.Check(t, func(rt *rapid.T) {
+		db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), MemTableSize: 4 << 10, Logger: silent{pebble.DefaultLogger}})
+		check(rt, err)
+		rt.Cleanup(func() { check(rt, db.Close()) })
+		b := &bench{T: rt, db: db, machine: newMachine(generationBytes), model: map[string][]byte{}}
+		rt.Repeat(map[string]func(*rapid.T){"apply": b.apply, "advance": b.advance, "read": b.read})
+	})
+}
+
+func TestAScanOfManyVersionsSealsThemEarly(t *testing.T) {
+	m, next := newMachine(generationBytes), command{stamp: []byte{1}}
+	for i := range longLane + 1 {
+		next.Rows = append(next.Rows, engine.Row{Key: fmt.Sprint("r", i), Value: []byte{1}})
+	}
+	_, err := m.Apply(nil, 1, next.encode())
+	check(t, err)
+	now := moment{machine: m, layers: []layer{{m.young, m.whole}}}
+	if now.scan(&lowest{from: "x", to: "y", limit: 1}); m.Full() {
+		t.Error("a scan of other rows sealed them")
+	}
+	if now.scan(&lowest{from: "r", to: "s", limit: 1}); !m.Full() {
+		t.Error("they stay in the way of every later page")
+	}
+}

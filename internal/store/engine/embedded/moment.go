@@ -1,0 +1,70 @@
+package embedded
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/store/engine"
+)
+
+// A moment is what a machine held when a reader was opened.
+type moment struct {
+	machine *machine
+	stamp   []byte
+	layers  []layer // newest first
+}
+
+// A layer is the versions of a generation below a limit.
+type layer struct {
+	*generation
+	limit int32
+}
+
+// open returns the applied state, as a moment to lay over the database's rows.
+// No generation is sealed or let go meanwhile, so the rows are no newer than the
+// moment, and have all that came before it.
+func (m *machine) open(state pebble.Reader) (moment, *pebble.Iterator, error) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	now := moment{m, m.stamp, []layer{{m.young, m.whole}}}
+	if m.sealed != nil {
+		now.layers = append(now.layers, layer{m.sealed, int32(len(m.sealed.versions))})
+	}
+	// Most keys of a ledger are new, so the last level's filters pay too.
+	rows, err := state.NewIter(&pebble.IterOptions{UpperBound: []byte{replica.Reserved}, UseL6Filters: true})
+	return now, rows, err
+}
+
+func (at moment) get(key []byte) (value []byte, found bool) {
+	at.machine.mu.RLock()
+	defer at.machine.mu.RUnlock()
+	for _, l := range at.layers {
+		if number := l.find(key, l.limit); number != 0 {
+			_, value = l.row(number)
+			return value, true
+		}
+	}
+	return nil, false
+}
+
+// scan goes through every version in the lanes of a range that is not empty.
+func (at moment) scan(into *lowest) {
+	for _, l := range at.layers {
+		for first := int((into.from + "\x00")[0]); first <= int(into.to[0]); first++ {
+			// What is below their present lengths never changes, so needs no lock.
+			at.machine.mu.RLock()
+			lane, g := l.lanes[first], generation{commands: l.commands, versions: l.versions}
+			at.machine.mu.RUnlock()
+			if len(lane) > longLane && l.generation == at.layers[0].generation {
+				at.machine.scanned.Store(l.generation)
+			}
+			for _, number := range slices.Backward(lane) {
+				if key, value := g.row(number); number < l.limit && string(key) < into.to && string(key) >= into.from {
+					into.add(engine.Row{Key: string(key), Value: value})
+				}
+			}
+		}
+	}
+}
