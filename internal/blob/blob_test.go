@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/pki"
@@ -75,4 +76,17 @@ func TestKeep(t *testing.T) {
 	if err := store.KeepOnly([]string{wanted}); err != nil || store.Has(fresh) || !store.Has(wanted) {
 		t.Errorf("the wrong files remain: %v", err)
 	}
+}
+
+func FuzzPath(f *testing.F) {
+	store := must(Open(f.TempDir()))
+	hash := must(store.Put(strings.NewReader("a binary")))
+	for _, seed := range []string{hash, hash + "\n", "../sha256/" + hash, ""} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, asked string) {
+		if path, err := store.Path(asked); (err == nil) != (asked == hash) {
+			t.Errorf("%q gave %q, %v", asked, path, err)
+		}
+	})
 }

@@ -125,3 +125,15 @@ func BenchmarkRender(b *testing.B) {
 		})
 	}
 }
+
+func FuzzRender(f *testing.F) {
+	view := troubledView(5, 3, plain)
+	for _, seed := range []string{"", "?route=%zz&module=m1", "../dashboard.go", "page.html"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, reference string) {
+		if document, err := Render(reference, view.look); err != nil || (document.Type == "") != (len(document.Body) == 0) {
+			t.Errorf("%q gave %d bytes of %q, %v", reference, len(document.Body), document.Type, err)
+		}
+	})
+}

@@ -103,3 +103,17 @@ func FuzzFile(f *testing.F) {
 		}
 	})
 }
+
+// Anyone who can reach a manager can send this.
+func FuzzAnonymousRequest(f *testing.F) {
+	authority := must(pki.NewAuthority())
+	issued := authority.Token(pki.Node, time.Now().Add(time.Hour))
+	f.Add(string(pki.Node), "n1", issued)
+	f.Add(string(pki.Admin), "n1", strings.Replace(issued, string(pki.Node), string(pki.Admin), 1))
+	f.Fuzz(func(t *testing.T, role, name, token string) {
+		r := request{Role: pki.Role(role), Name: name, Token: token}
+		if permit(authority, pki.Identity{}, r) == nil && (token != issued || r.Role != pki.Node) {
+			t.Errorf("permitted %+v", r)
+		}
+	})
+}

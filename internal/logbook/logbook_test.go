@@ -5,6 +5,7 @@ import (
 	"io"
 	"strings"
 	"testing"
+	"unicode/utf8"
 )
 
 func TestLinesAreWholeAndBounded(t *testing.T) {
@@ -30,4 +31,24 @@ func TestLinesAreWholeAndBounded(t *testing.T) {
 	if book.size > capacity || len(last) != longestLine || !strings.HasPrefix(last, "999 ") {
 		t.Errorf("it holds %d bytes, and the last line has %d", book.size, len(last))
 	}
+}
+
+func FuzzWriter(f *testing.F) {
+	f.Add([]byte("one\r\n\xff tw"), []byte("o\n\n"))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		var out strings.Builder
+		book := New(&out)
+		w := book.Writer(1)
+		for _, part := range [][]byte{first, second, []byte("end\n")} {
+			_, _ = w.Write(part)
+		}
+		if want := string(first) + string(second) + "end\n"; out.String() != want {
+			t.Errorf("copied %q, want %q", out.String(), want)
+		}
+		for _, line := range book.Search(Query{Limit: capacity}) {
+			if !utf8.ValidString(line.Text) || strings.Contains(line.Text, "\n") {
+				t.Errorf("kept the line %q", line.Text)
+			}
+		}
+	})
 }
