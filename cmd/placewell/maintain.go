@@ -13,6 +13,7 @@ import (
 
 	"github.com/placewell/placewell/internal/enrol"
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 func shardCommand() *cobra.Command {
@@ -57,10 +58,8 @@ func (o operator) awaitStores(ctx context.Context, servers []string) error {
 			if !shown {
 				fmt.Fprintln(o.out, "waiting:", printable(err.Error()))
 			}
-			select {
-			case <-ctx.Done():
+			if !sleep.For(ctx, 100*time.Millisecond) {
 				return fmt.Errorf("%w for %s", context.Cause(ctx), address)
-			case <-time.After(100 * time.Millisecond):
 			}
 		}
 	}
