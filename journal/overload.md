@@ -1,14 +1,16 @@
-# Overload: telling a queue that grows from one that will pass
+# Overload: wait first, refuse late
 
 **Problem.** At twice its capacity a cluster must keep 90% of its best rate and recover within 2 s. Yet with no
 fault no request may fail, so a stall, a burst or a starting version must cause no refusal. Latency cannot be the signal,
 since some requests rightly take 2 s.
 
 **Signal.** A reply says how long its handler ran, less the waits of the handler's own calls. The rest of the round
-trip is queueing, at any depth, and no clocks are compared. Each route of each gateway has a limiter. It does nothing
-until the queue has kept growing, and then limits the requests in flight so that the wait stays near 40 ms.
+trip is queueing, at any depth, and no clocks are compared. Each route of each gateway has a limiter.
 
-## What was tried
+## First design: refuse at once, but be slow to start
+
+It did nothing until the queue had kept growing, and then refused whatever would take the wait past 40 ms
+([patch](patches/overload-refuse-at-once.patch)).
 
 The model in `internal/overload` puts 1 to 12 gateways before one processor, with 1 to 4 hops and up to half the
 requests sleeping 2 s. The real test was two nodes, a manager and a store confined to two cores of a busy host, with a route that
@@ -26,16 +28,57 @@ The wrong guess was that a busy process is a first-come queue with steady output
 whole seconds of nothing, and the detector took each gap for a stall and started again. Twenty real one-core machines
 showed the same collapse. The model still has no waves, so a change here needs the real test as well.
 
-## Where it stands
+It failed in three ways. About 4 to 6 s of work got in before it acted, and at four times the load latency reached 11.5 s.
+After a module hung for 15 s, gateways went on refusing for 11 s. And on 20 one-core machines at about 1.1 times capacity, half the
+requests were not done: an instant 503 cost a sixth of a request, and clients retried within milliseconds.
 
-Over 40 seeds of five clusters in the model, no stall, burst, busy neighbour or 95% load caused a refusal, and at twice
-the load every run kept 90% of capacity. Three runs of 200 missed the recovery goal, all with half the requests slow: 1, 1 and 4
-requests were refused more than 2 s after the load fell. A route that takes 2 s learns 2 s late.
+## Second design: a line at the gateway
 
-The price of never refusing a burst is the onset. About 4 to 6 s of work is admitted before limiting begins, and those
-requests are slow: 5 to 6 s in the real test. If the load falls just then, recovery takes that long. The share of the best rate
-was not measured in the real test, since the host's other load moved the capacity between runs (560 to 750).
+The slow start was the price of refusing: a false alarm lost requests. If the excess waits instead, a false alarm only moves a queue
+from inside the cluster to its door, so the limit can act in 50 ms. A refusal that takes 3 s also slows whoever retries it.
 
-The onset grows with the overload. In one more real run the host was so busy that capacity fell to about 350, a quarter
-of the load. Nothing was lost, but the backlog took 12 s to clear, latency reached 11.5 s, and refusals went on for over 2 s
-after the load fell. Acting sooner on a very steep rise has not been tried.
+The first idea was newest first, with refusal after a second. Arithmetic ruled it out: after a 2 s stall at 70% load, the oldest
+would wait over 4 s. So the line is oldest first until someone has waited 3 s, and newest first from then on.
+
+| how the limit is set | result in the model |
+| --- | --- |
+| The number in flight that a request met, times wanted over actual latency | Steady at 2× and 4× in four clusters of five. But a 500 ms delay that load did not cause drew 1,851 to 9,438 refusals: the limit regrows by half in each round trip. Clients that left after 1 s got nothing done |
+| The measured rate times the wanted latency ([patch](patches/overload-limit-from-rate.patch)) | Bore the delay. But replies come in waves, a wave looks like a high rate, and a higher limit makes a larger wave: 9 s latency with 12 gateways. A real run of one variant had p50 1.4 s at 2× |
+| The first, with the rate from before the trouble as a floor until shedding begins (kept) | Rate 0.98 or more and p50 under 140 ms in those four, and no refusal for the delay |
+
+Two rounds of changes to the second went on a wrong guess, that starved routes were outbidding each other. Printing each
+limiter's state showed the waves at once. Two more things had to be learned:
+
+- Lifting a limit lets the whole line in. When silence could lift it, 4× load admitted 8 s of work. A limit now outlasts the queue that caused it.
+- Waiters were first refused at once when the gateway was three quarters full. With retrying clients that brought the storm back,
+  at 30,000 refusals a second. They now have a bound of their own.
+
+## Old against new, on real processes
+
+`bench/overload -cores 1`, three runs each. The two ran at the same time on different cores of a host with a load average over 100, so
+a difference of ten points means little. Each run's best rate was 720 to 940 requests/s. "Lost" attempts ended neither done nor refused.
+No lease lapsed in any. [The raw lines](runs/overload.txt) have latency and memory.
+
+| load | design | % of the best rate | slowest answer, s | refusals, thousands | lost | recovery, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2× | old | 82, 93, 94 | 5.6, 4.1, 3.7 | 21, 19, 18 | 555, 78, 0 | 4.0, 0, 0 |
+| | new | 83, 92, 86 | 3.9, 3.9, 3.6 | 19, 17, 19 | 0, 0, 0 | 0, 0, 0 |
+| 4× | old | 65, 93, 83 | 8.6, 9.4, 6.8 | 63, 43, 54 | 1,149, 1,456, 1,509 | 4.7, 2.4, 0 |
+| | new | 84, 85, 79 | 4.1, 4.1, 4.3 | 51, 51, 55 | 1, 1, 310 | 1.4, 1.5, 2.5 |
+| 1.2×, retrying | old | 53, 80, 63 | 4.2, 2.8, 3.1 | 251, 176, 253 | 0, 0, 4 | 7 or more |
+| | new | 84, 94, 103 | 3.9, 3.8, 3.5 | 22, 14, 0 | 0, 0, 0 | 6.4, 6.0, 3.6 |
+| 2×, retrying | old | 35, 46, 40 | 8.8, 5.6, 5.9 | 281, 329, 415 | 6,759, 5,699, 855 | 7 or more |
+| | new | 73, 81, 75 | 3.7, 3.9, 4.2 | 77, 78, 73 | 739, 35, 572 | 7 or more, 7 or more, 6.9 |
+
+In two of the old runs at 2× with retries the client ran out of descriptors, which is about half of their losses. After the 15 s
+hang of `faults-processes.json`, in one run, every request due from the moment of resuming was done, and p50 was back at 34 ms within 2 s.
+
+The new design is kept for retrying clients and for the onset. Without retries it keeps no more of the rate than the old, perhaps less,
+and **the goal of 90% at 2× was met in one run of three**. Refusals and the connections of waiting clients are the likely cost; no profile was taken.
+The old design's answers were also quicker once it had settled: p99 134 to 247 ms at 2×, against 482 to 687.
+
+The model's tests ask less about latency than they did. They once required every answer within 1 s in steady overload. Newest first has a tail up to
+the patience, and in a slight overload some gateways never shed and keep a 2 s line. With half the requests on a route that sleeps 2 s, p50 was about 1 s.
+
+Runs on two cores do not count: the new design "kept" 116 to 145% and the old 114 to 118%, so 64 callers had not found the best rate. There the new design's
+recovery took 0, 1.5 and 3.8 s, since a milder overload leaves the line oldest first for longer. None of this has been run on a quiet host.

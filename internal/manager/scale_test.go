@@ -13,6 +13,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/pprof"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -122,8 +124,8 @@ func TestScale(t *testing.T) {
 		for _, n := range c.puppets {
 			n.with(func() { slack = min(slack, n.slack) })
 		}
-		t.Logf("%5d machines, %-13s %5.1f s, leader %.2f cores, %4d MiB, %6.0f B/s a machine; least lease left so far %v",
-			*fleetSize, name, seconds, (now.cpu-before[p.Pid].cpu)/seconds, now.memory>>20,
+		t.Logf("%5d machines, %-13s %5.1f s, leader %.2f cores, %4d MiB, %4d sockets, %6.0f B/s a machine; least lease left so far %v",
+			*fleetSize, name, seconds, (now.cpu-before[p.Pid].cpu)/seconds, now.memory>>20, now.sockets,
 			float64(now.bytes-before[p.Pid].bytes)/seconds/float64(*fleetSize), min(slack, lease.DefaultLength).Round(time.Millisecond))
 	}
 	deploy := func(binary string) func() {
@@ -147,8 +149,8 @@ func TestScale(t *testing.T) {
 }
 
 type usage struct {
-	cpu    float64
-	memory int
+	cpu             float64
+	memory, sockets int
 	// bytes counts reads and writes of sockets and files.
 	bytes uint64
 }
@@ -157,7 +159,9 @@ func (c *cluster) usage(p *os.Process) usage {
 	proc := must(procfs.NewProc(p.Pid))(c.T)
 	stat := must(proc.Stat())(c.T)
 	transfers, _ := proc.IO() // a dead process has none
-	return usage{stat.CPUTime(), stat.ResidentMemory(), transfers.RChar + transfers.WChar}
+	targets, _ := proc.FileDescriptorTargets()
+	sockets := slices.DeleteFunc(targets, func(target string) bool { return !strings.HasPrefix(target, "socket:") })
+	return usage{stat.CPUTime(), stat.ResidentMemory(), len(sockets), transfers.RChar + transfers.WChar}
 }
 
 // TestManyRollouts shows that rollouts leave nothing behind in a manager.
