@@ -3,6 +3,7 @@ package planner_test
 import (
 	"flag"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,4 +47,33 @@ func BenchmarkRamp(b *testing.B) {
 	serve(b, c, 0)
 	fmt.Printf("the next version is ready after %v, with %d starts\n", c.ReadyAt.Sub(deployed), c.Planner.Summary().Starts.Initial)
 	watch(1, 40)
+}
+
+// BenchmarkFirstMinute shows what the first, blind layout and the way out of it cost.
+func BenchmarkFirstMinute(b *testing.B) {
+	list := []scenario{{larkspur(b), 6}, {larkspur(b), 12}, {larkspur(b), 24}, {larkspur(b), 60}}
+	for i := range 12 {
+		list = append(list, scenario{generate(b, simulate.Spec{Seed: *firstSeed + uint64(i), Modules: 15 + 8*i, Machines: 2 + float64(i)/4}), 8 + 4*(i%4)})
+	}
+	var mu sync.Mutex
+	var sums [6]float64
+	table("workload | machines | first remote calls | seconds with failures | seconds of requests lost | remote calls at 60 s | busiest | starts", len(list), func(i int) string {
+		c := simulate.New(list[i].workload, list[i].machines, 1)
+		c.Network, c.Rate = 2, c.Rate**load/2
+		blind := serve(b, c, time.Second).Last.MeanRemote
+		var failing, lost float64
+		for range 60 {
+			if c.Run(time.Second); c.Last.Failed > 0.01 {
+				failing, lost = failing+1, lost+c.Last.Failed
+			}
+		}
+		starts := float64(c.Planner.Summary().Starts.Move)
+		mu.Lock()
+		defer mu.Unlock()
+		for j, figure := range []float64{blind, failing, lost, c.Last.MeanRemote, c.Last.Busiest, starts} {
+			sums[j] += figure / float64(len(list))
+		}
+		return fmt.Sprintf("%s | %d | %.1f | %.0f | %.1f | %.2f | %.2f | %.0f", c.Workload.Name, len(c.Machines), blind, failing, lost, c.Last.MeanRemote, c.Last.Busiest, starts)
+	})
+	fmt.Printf("means: %.2f\n", sums)
 }
