@@ -117,8 +117,32 @@ func (p *placer) observe(machine string, measured control.Report) {
 	}
 }
 
+// learn passes on the serving version's traffic, if that had too little when this one began.
+func (p *placer) learn() {
+	var informed bool
+	if p.ask(func(plan *planner.Planner) { informed = plan.Informed() }); informed {
+		return
+	}
+	state, placers := p.reign.running()
+	for _, blue := range placers {
+		if blue == p || blue.release.Version != state.Serving.Version {
+			continue
+		}
+		var from *planner.State
+		blue.ask(func(plan *planner.Planner) {
+			if plan.Informed() {
+				from = plan.State()
+			}
+		})
+		if from != nil {
+			p.ask(func(plan *planner.Planner) { plan.Learn(from) })
+		}
+	}
+}
+
 func (p *placer) step() time.Duration {
 	r := p.reign
+	p.learn()
 	p.mu.Lock()
 	for range len(p.reports) {
 		next := <-p.reports
@@ -131,7 +155,7 @@ func (p *placer) step() time.Duration {
 	}
 	controls, rollouts := r.controls.Load(), r.state()
 	asked := planner.Controls{
-		Frozen: controls.Frozen || rollouts.Active().Phase != 0, Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease),
+		Frozen: controls.Frozen, Rollout: rollouts.Active().Phase != 0, Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease),
 	}
 	machines := placeable(p.release, snapshot, controls.Drained)
 	plan, changed := p.planner.Step(clock.Now(), machines, asked)

@@ -72,7 +72,7 @@ func TestALastingShiftIsFollowedUnlessFrozen(t *testing.T) {
 
 func TestOverloadFromAColdStartEndsQuickly(t *testing.T) {
 	t.Parallel()
-	c := newCluster(larkspur(t), 20, 1)
+	c := newCluster(shuffled(t, larkspur(t)), 20, 1)
 	c.Network, c.Rate = 3, c.Rate*0.7
 	if serve(t, c, 2*time.Second); c.Last.Failed < 0.5 {
 		t.Fatalf("the first layout should have been overloaded: %+v", c.Last)
@@ -281,5 +281,48 @@ func upset(t *testing.T, c *simulate.Cluster, which int, m *simulate.Machine) {
 		c.Controls.Apart = [][2]string{{"m2", "m3"}}[:1-len(c.Controls.Apart)]
 	default:
 		slices.Reverse(c.Mix)
+	}
+}
+
+func TestARolloutFreezesAllButTheFirstRegrouping(t *testing.T) {
+	t.Parallel()
+	c := newCluster(larkspur(t), 20, 1)
+	c.Controls.Rollout = true
+	if serve(t, c, 30*time.Second); c.Last.MeanRemote > 2.5 {
+		t.Errorf("the first layout was kept: %+v", c.Last)
+	}
+	before := c.Planner.Summary().Starts
+	c.SetPhase(burstMix)
+	if c.Run(2 * time.Minute); c.Planner.Summary().Starts != before {
+		t.Errorf("starts went from %+v to %+v", before, c.Planner.Summary().Starts)
+	}
+}
+
+func TestAVersionLearnsWhatAnotherSawSinceItBegan(t *testing.T) {
+	t.Parallel()
+	blue := serve(t, newCluster(larkspur(t), 20, 1), 10*time.Second)
+	green := newCluster(larkspur(t), 20, 1)
+	green.Rate = 0
+	serve(t, green, 0).Planner.Learn(blue.Planner.State())
+	green.Run(30 * time.Second)
+	green.Rate = blue.Rate
+	if green.Run(time.Second); green.Last.MeanRemote > 2.5 {
+		t.Errorf("its first requests: %+v", green.Last)
+	}
+}
+
+func TestAFewEarlyRequestsDecideNothing(t *testing.T) {
+	t.Parallel()
+	c := measuredCosts(newCluster(larkspur(t), 60, 1))
+	peak := c.Rate
+	c.Rate = 2
+	if serve(t, c, 20*time.Second); c.Planner.Summary().Starts.Move > 0 {
+		t.Errorf("it regrouped for 40 requests: %q", c.Planner.TakeNotes())
+	}
+	c.Rate = peak / 10
+	c.Run(time.Minute)
+	// The simulated calls cost 350 µs.
+	if model, _ := c.Planner.Instance(); model.Traffic.Call < 280 || model.Traffic.Call > 420 {
+		t.Errorf("a call is taken to cost %.0f µs", model.Traffic.Call)
 	}
 }

@@ -128,7 +128,7 @@ func (p *Planner) offerText(modules layout.Set) string {
 		return ""
 	}
 	text := fmt.Sprintf("a layout is known that gains %.0f%% in calls and balance; ", 100*o.gain)
-	if p.controls.Frozen {
+	if p.controls.Frozen || p.controls.Rollout {
 		return text + "placement is frozen"
 	}
 	return text + fmt.Sprintf("it is adopted once the saving has lasted long enough to pay for %.0f machine-seconds of moving", o.price)

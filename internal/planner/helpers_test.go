@@ -1,6 +1,7 @@
 package planner_test
 
 import (
+	"encoding/json"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -17,6 +18,20 @@ import (
 func larkspur(t testing.TB) *workload.Workload {
 	t.Helper()
 	w, err := workload.Load("../../workloads/larkspur.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return w
+}
+
+// shuffled lists w's modules in an order that says nothing of their calls.
+func shuffled(t testing.TB, w *workload.Workload) *workload.Workload {
+	t.Helper()
+	seeded(1).Shuffle(len(w.Modules), func(i, j int) { w.Modules[i], w.Modules[j] = w.Modules[j], w.Modules[i] })
+	file, err := json.Marshal(w)
+	if err == nil {
+		w, err = workload.Parse(file)
+	}
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -28,7 +28,9 @@ const patience = time.Minute
 type journey struct {
 	cause cause
 	// urgent is set if it goes on while placement is frozen.
-	urgent           bool
+	urgent bool
+	// first is set if it leaves a layout that was made without traffic.
+	first            bool
 	staggered, noted bool
 	before           []int
 	share            float64
@@ -39,7 +41,7 @@ type journey struct {
 
 // adopt sends each member toward a new set of modules.
 func (p *Planner) adopt(wants []layout.Set, why cause, share float64) {
-	p.journey = journey{cause: why, urgent: why != regroup, staggered: why == regroup && p.atEase(), before: p.servingReplicas(), share: share, progressAt: p.now}
+	p.journey = journey{cause: why, urgent: why != regroup, first: !p.informed, staggered: why == regroup && p.atEase(), before: p.servingReplicas(), share: share, progressAt: p.now}
 	changing, starts := 0, 0
 	for i, m := range p.members {
 		if m.Want != wants[i] {
@@ -70,7 +72,8 @@ func (p *Planner) servingReplicas() []int {
 }
 
 func (p *Planner) paused() bool {
-	return p.controls.Frozen && p.journey.cause == regroup && !p.journey.urgent
+	frozen := p.controls.Frozen || p.controls.Rollout && !p.journey.first
+	return frozen && p.journey.cause == regroup && !p.journey.urgent
 }
 
 // advance takes the steps that are safe now.

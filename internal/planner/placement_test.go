@@ -20,7 +20,7 @@ func TestLarkspurIsWellPlacedWithinAMinute(t *testing.T) {
 	start := c.Now
 	serve(t, c, 0).Run(time.Minute - c.Now.Sub(start))
 	if got := c.Last; got.Remote[0] > 3.001 || got.MeanRemote > 1.9 || got.Busiest > 1.25 {
-		t.Errorf("a minute after the deploy: %+v", got)
+		t.Errorf("a minute after the deploy: %+v, after %q", got, c.Planner.TakeNotes())
 	}
 }
 
@@ -28,7 +28,7 @@ func TestTightFleetsRegroupSafely(t *testing.T) {
 	for machines := 4; machines <= 6; machines++ {
 		t.Run(fmt.Sprint(machines), func(t *testing.T) {
 			t.Parallel()
-			c := serve(t, newCluster(larkspur(t), machines, 1), 2*time.Second)
+			c := serve(t, newCluster(shuffled(t, larkspur(t)), machines, 1), 2*time.Second)
 			blind := c.Last.MeanRemote
 			if c.Run(150 * time.Second); c.Last.MeanRemote > blind/2 {
 				t.Errorf("remote calls went from %.1f only to %.1f", blind, c.Last.MeanRemote)

@@ -36,6 +36,9 @@ type Machine struct {
 type Controls struct {
 	// Frozen forbids every move but first placement, repairs and drains.
 	Frozen bool
+	// Rollout is as Frozen, except that a layout made without traffic is replaced:
+	// it may be unable to carry the load until the rollout ends.
+	Rollout bool
 	// Apart lists pairs of modules, by name, that may not share a process.
 	Apart [][2]string
 	// Lease is how long a machine that is left out may go on running modules, which
@@ -145,7 +148,7 @@ func (p *Planner) Step(now clock.Time, machines []Machine, controls Controls) (c
 	}
 	p.reviewPeriodically()
 	p.advance()
-	if p.controls.Frozen || p.journey.cause != none || !p.live {
+	if p.controls.Frozen || p.controls.Rollout || p.journey.cause != none || !p.live {
 		p.disturbedAt = now
 	}
 	p.judgeReadiness()

@@ -3,7 +3,7 @@ package planner_test
 import (
 	"flag"
 	"fmt"
-	"sync"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +12,8 @@ import (
 
 var (
 	rampMachines = flag.Int("machines", 600, "the machines of the ramp")
+	shuffle      = flag.Bool("shuffle", false, "list modules in a random order")
+	network      = flag.Float64("network", 2, "multiplies the CPU of calls")
 	trickle      = flag.Duration("trickle", 20*time.Second, "how long a few requests come before the ramp")
 )
 
@@ -49,31 +51,51 @@ func BenchmarkRamp(b *testing.B) {
 	watch(1, 40)
 }
 
-// BenchmarkFirstMinute shows what the first, blind layout and the way out of it cost.
-func BenchmarkFirstMinute(b *testing.B) {
+// BenchmarkSmallFleets follows a first deploy at half load, and then a lasting shift.
+func BenchmarkSmallFleets(b *testing.B) {
 	list := []scenario{{larkspur(b), 6}, {larkspur(b), 12}, {larkspur(b), 24}, {larkspur(b), 60}}
 	for i := range 12 {
 		list = append(list, scenario{generate(b, simulate.Spec{Seed: *firstSeed + uint64(i), Modules: 15 + 8*i, Machines: 2 + float64(i)/4}), 8 + 4*(i%4)})
 	}
-	var mu sync.Mutex
-	var sums [6]float64
-	table("workload | machines | first remote calls | seconds with failures | seconds of requests lost | remote calls at 60 s | busiest | starts", len(list), func(i int) string {
-		c := simulate.New(list[i].workload, list[i].machines, 1)
-		c.Network, c.Rate = 2, c.Rate**load/2
-		blind := serve(b, c, time.Second).Last.MeanRemote
-		var failing, lost float64
+	const header = "workload | machines | first remote calls | seconds of requests lost | at 60 s: remote calls | busiest | starts by 120 s" +
+		" | 60 s after a shift: remote calls | busiest | starts by 120 s"
+	figures, means := make([][]float64, len(list)), make([]float64, 8)
+	table(header, len(list), func(i int) string {
+		if *shuffle {
+			list[i].workload = shuffled(b, list[i].workload)
+		}
+		c := simulate.New(list[i].workload, list[i].machines, *firstSeed)
+		c.Network, c.Rate = *network, c.Rate**load/2
+		blind, lost := serve(b, c, time.Second).Last.MeanRemote, 0.0
 		for range 60 {
-			if c.Run(time.Second); c.Last.Failed > 0.01 {
-				failing, lost = failing+1, lost+c.Last.Failed
-			}
+			c.Run(time.Second)
+			lost += c.Last.Failed
 		}
-		starts := float64(c.Planner.Summary().Starts.Move)
-		mu.Lock()
-		defer mu.Unlock()
-		for j, figure := range []float64{blind, failing, lost, c.Last.MeanRemote, c.Last.Busiest, starts} {
-			sums[j] += figure / float64(len(list))
+		minute := c.Last
+		c.Run(time.Minute)
+		starts := c.Planner.Summary().Starts.Move
+		c.SetPhase(len(c.Workload.Traffic.Phases) - 1)
+		c.Run(time.Minute)
+		shifted := c.Last
+		c.Run(time.Minute)
+		figures[i] = []float64{
+			blind, lost, minute.MeanRemote, minute.Busiest, float64(starts),
+			shifted.MeanRemote, shifted.Busiest, float64(c.Planner.Summary().Starts.Move - starts),
 		}
-		return fmt.Sprintf("%s | %d | %.1f | %.0f | %.1f | %.2f | %.2f | %.0f", c.Workload.Name, len(c.Machines), blind, failing, lost, c.Last.MeanRemote, c.Last.Busiest, starts)
+		return fmt.Sprintf("%s | %d | %s", c.Workload.Name, len(c.Machines), cells(figures[i]))
 	})
-	fmt.Printf("means: %.2f\n", sums)
+	for _, row := range figures {
+		for j, figure := range row {
+			means[j] += figure / float64(len(list))
+		}
+	}
+	fmt.Printf("| mean | | %s |\n", cells(means))
+}
+
+func cells(figures []float64) string {
+	var texts []string
+	for _, figure := range figures {
+		texts = append(texts, fmt.Sprintf("%.3g", figure))
+	}
+	return strings.Join(texts, " | ")
 }

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
@@ -80,6 +81,9 @@ func (p *Planner) reviewPeriodically() {
 	r.closedAt = p.now
 	p.profile.Close(elapsed.Seconds())
 	p.calibrate()
+	if !p.informed && slices.ContainsFunc(p.present, p.saturated) {
+		p.profile.Hurry()
+	}
 	if p.informed && !p.profile.Informed() {
 		p.informed, r.provisional = false, false
 	}
@@ -89,54 +93,58 @@ func (p *Planner) reviewPeriodically() {
 	// the layout is failing: it may be the reason for their silence.
 	const tolerableAbsence = 0.02
 	waiting := float64(p.expected) > tolerableAbsence*float64(len(p.members)) && p.informed && p.overload() == 0
-	if p.live && p.problem == nil && p.journey.cause == none && len(p.members) > 1 && !waiting {
-		p.consider(min(elapsed, 2*profile.Period).Seconds())
+	if why := p.occasion(); why != "" && p.live && p.problem == nil && p.journey.cause == none && len(p.members) > 1 && !waiting {
+		p.consider(why, min(elapsed, 2*profile.Period).Seconds())
 	}
 }
 
-func (p *Planner) consider(seconds float64) {
-	r := &p.review
-	first := !p.informed && p.profile.Informed()
+// An occasion is why a better layout is looked for.
+type occasion string
+
+const (
+	firstTraffic occasion = "first traffic"
+	secondLook   occasion = "costs measured again"
+	lasting      occasion = "the saving has lasted"
+)
+
+// occasion returns why to look for a better layout now, or "" if there is no reason.
+func (p *Planner) occasion() occasion {
+	switch {
+	case p.controls.Frozen:
+		return ""
+	case !p.informed && p.profile.Informed():
+		return firstTraffic
 	// What a burst does to the costs says nothing about the layout to keep.
-	if p.controls.Frozen || !first && p.profile.InBurst() && p.overload() == 0 {
-		return
+	case p.controls.Rollout, p.profile.InBurst() && p.overload() == 0:
+		return ""
+	case !p.review.provisional:
+		return lasting
+	case p.now.Sub(p.journey.endedAt) >= settleTime:
+		return secondLook
 	}
-	second := r.provisional && p.now.Sub(p.journey.endedAt) >= settleTime
-	if r.provisional && !second {
-		return
-	}
+	return ""
+}
+
+func (p *Planner) consider(why occasion, seconds float64) {
+	r, o := &p.review, &p.review.offer
 	model, current := p.model(), p.wanted()
-	score := model.Score(current)
-	cpu := model.RequestCPU()
-	if first || second || r.searchDue(p.now, model.Shares(), score/cpu) {
-		r.searchedAt, r.shares, r.score = p.now, model.Shares(), score/cpu
+	score := model.Score(current) / model.RequestCPU()
+	if why != lasting || r.searchDue(p.now, model.Shares(), score) {
+		r.searchedAt, r.shares, r.score = p.now, model.Shares(), score
 		r.pause = min(max(3*r.pause, minPause), maxPause)
-		p.seek(model, current, first)
+		p.seek(model, current, why == firstTraffic)
 	}
-	if !first && !second {
-		model.Allowance = layout.Tolerable
-	}
-	o := &r.offer
-	o.gain = (model.Score(current) - model.Score(o.reached)) / cpu
-	// A change in load alone shifts the fitted costs, and with them the best layout.
-	// While the mix is the same and the machines report balance, only a large gain counts.
-	if r.chosenFor == nil || first {
+	if r.chosenFor == nil || why == firstTraffic {
 		r.chosenFor = model.Shares()
 	}
-	if !first && !second && !differ(model.Shares(), r.chosenFor) && p.overload() == 0 && p.busiest(current) <= unbalanced {
-		model.Allowance = math.Inf(1)
-		if (model.Score(current)-model.Score(o.reached))/cpu < steadyGain {
-			o.gain = 0
-		}
-	}
+	o.gain, o.overload = p.gain(model, current, why), 0
 	var accept bool
-	switch {
-	case first:
+	switch why {
+	case firstTraffic:
 		accept = o.gain > 0
-	case second:
+	case secondLook:
 		accept = o.gain >= leastGain && (o.gain*float64(len(p.members))*lossSeconds >= o.price || p.overload() > 0)
 	default:
-		o.overload = 0
 		if !p.profile.InBurst() {
 			o.overload = p.overload()
 		}
@@ -145,23 +153,34 @@ func (p *Planner) consider(seconds float64) {
 	if accept {
 		r.chosenFor = model.Shares()
 		p.note("regrouping to gain %.0f%% at a price of %.0f machine-seconds (%s; the busiest kind has %.2f times the mean CPU; %.0f%% of requests fail; a call costs %.0f µs)",
-			100*o.gain, o.price, occasion(first, second), p.busiest(current), 100*p.overload(), model.Traffic.Call)
+			100*o.gain, o.price, why, p.busiest(current), 100*p.overload(), model.Traffic.Call)
 		p.adopt(o.wants, regroup, o.share)
 	}
-	if first || second {
-		p.informed, r.provisional = true, first && accept
+	if why != lasting {
+		p.informed, r.provisional = true, why == firstTraffic && accept
 		p.revision++
 	}
 }
 
-func occasion(first, second bool) string {
-	switch {
-	case first:
-		return "first traffic"
-	case second:
-		return "costs measured again"
+// gain returns the part of a request's CPU that the offer would save, or 0 if that
+// cannot be told from an error in the costs.
+func (p *Planner) gain(model *layout.Model, current layout.Layout, why occasion) float64 {
+	saving := func(allowance float64) float64 {
+		model.Allowance = allowance
+		after := model.Score(p.review.offer.reached)
+		return (model.Score(current) - after) / model.RequestCPU()
 	}
-	return "the saving has lasted"
+	// A change in load alone shifts the fitted costs, and with them the best layout.
+	// While the mix is the same and the machines report balance, only a large saving
+	// in calls counts.
+	steady := !differ(model.Shares(), p.review.chosenFor) && p.overload() == 0 && p.busiest(current) <= unbalanced+p.rules.Slack()
+	switch {
+	case why == secondLook && steady && saving(math.Inf(1)) < steadyGain/2, why == lasting && steady && saving(math.Inf(1)) < steadyGain:
+		return 0
+	case why == lasting:
+		return saving(layout.Tolerable)
+	}
+	return saving(layout.Balanced)
 }
 
 // differ reports whether two mixes of routes differ by more than noise.

@@ -67,6 +67,18 @@ func (p *Planner) State() *State {
 	return s
 }
 
+// Informed reports whether it has seen or inherited enough traffic to plan from.
+func (p *Planner) Informed() bool { return p.profile.Informed() }
+
+// Learn gives a planner that is not Informed the traffic that another version has
+// seen since this one began.
+func (p *Planner) Learn(from *State) {
+	if !p.Informed() && from.Format == stateFormat && len(from.Profile.Regimes) > 0 {
+		p.profile = profile.New(p.program)
+		p.profile.Load(from.Profile)
+	}
+}
+
 func (p *Planner) load(s *State) {
 	if s.Format != stateFormat {
 		return

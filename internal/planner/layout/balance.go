@@ -29,9 +29,9 @@ func (m *Model) Balance(l Layout, rounds int) *Flows {
 	prices := make([]float64, len(l))
 	for round := range rounds {
 		ratios, _ = m.Busyness(&mean, m.share, ratios)
-		peak := shedAbove
+		peak := shedAbove + m.slack
 		for k, ratio := range ratios {
-			prices[k] = evenPrice*ratio + busyPrice*max(0, ratio-shedAbove)
+			prices[k] = evenPrice*ratio + busyPrice*max(0, ratio-shedAbove-m.slack)
 			peak = max(peak, ratio)
 		}
 		m.solve(prices)

@@ -18,10 +18,10 @@ type Model struct {
 	// Flows is filled in by Spread.
 	Flows Flows
 
-	nodes      []modelNode
-	share, hop []float64 // by route: its share of CPU; what a hop adds to its cost
-	machines   float64
-	tight      bool
+	nodes           []modelNode
+	share, hop      []float64 // by route: its share of CPU; what a hop adds to its cost
+	machines, slack float64
+	tight           bool
 
 	layout   Layout
 	cores    []float64 // by kind, of all its machines
@@ -58,7 +58,7 @@ func NewModel(rules *Rules, traffic *Traffic) *Model {
 		holders:  make([][]int, len(rules.Modules)),
 		replicas: make([]int, len(rules.Modules)),
 	}
-	m.tight = rules.Tight()
+	m.tight, m.slack = rules.Tight(), rules.Slack()
 	share, time := traffic.RouteWeights()
 	m.share, m.hop = share, make([]float64, len(share))
 	for r := range share {

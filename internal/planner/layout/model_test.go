@@ -53,8 +53,8 @@ func TestBalanceSpendsCallsToRelieveABusyKind(t *testing.T) {
 	cheapest, _ := model.Busyness(&model.Flows, model.Shares(), nil)
 	flows := model.Balance(l, FineRounds)
 	balanced, _ := model.Busyness(flows, model.Shares(), nil)
-	// Three of the four machines can do the work.
-	if slices.Max(cheapest) < 1.8 || slices.Max(balanced) > 4.0/3 || flows.Remote[0] == 0 {
+	// Three of the four machines can do the work, at 1.33 times the mean.
+	if slices.Max(cheapest) < 1.8 || slices.Max(balanced) > shedAbove+model.Rules.Slack()+overshoot || flows.Remote[0] == 0 {
 		t.Errorf("busyness went from %.2f to %.2f, for %.2f remote calls", cheapest, balanced, flows.Remote[0])
 	}
 }

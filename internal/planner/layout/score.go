@@ -8,6 +8,13 @@ const (
 	Tolerable = 1.17
 )
 
+// Slack returns how much busier than those bounds a kind may be on a small fleet.
+// There one machine is a large step, and closer balance is bought with remote calls.
+func (r *Rules) Slack() float64 {
+	const most, machines, large = 0.2, 1.5, 60
+	return min(max(0, machines/float64(r.Machines())-machines/large), most)
+}
+
 // A surge gives one route surgeShare of the requests on top of its part of the
 // rest. Busyness above surgeAllowance then counts with surgeWeight over all routes.
 const surgeShare, surgeAllowance, surgeWeight = 0.2, 1.5, 0.15
@@ -65,7 +72,7 @@ func (m *Model) Imbalance() float64 {
 	for _, mix := range m.Traffic.Mixes {
 		ratios, cpu := m.Busyness(&m.Flows, mix.Shares, buffer[:])
 		for _, ratio := range ratios {
-			if over := ratio - m.Allowance; over > 0 {
+			if over := ratio - m.Allowance - m.slack; over > 0 {
 				total += mix.Weight * cpu * over * (0.5 + 2*min(over, 0.25))
 			}
 		}

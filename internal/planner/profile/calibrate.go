@@ -6,7 +6,7 @@ const (
 	// learningRate is the part of an error that one period corrects.
 	learningRate = 0.3
 	// Bounds on a remote call's CPU, in microseconds.
-	leastCall, mostCall = 10, 2000
+	leastCall, mostCall = 50, 2000
 	// mostIdle bounds the part of its cores that a fleet is taken to use when idle.
 	mostIdle = 0.05
 	// Saturated is the part of its cores above which a machine is asked for more
@@ -44,14 +44,14 @@ func (p *Profile) Quiet(fleet Usage) bool {
 func (p *Profile) CalibrateCall(fleet Usage) {
 	c := &p.costs
 	if p.Quiet(fleet) {
-		if idle := min(fleet.Used/fleet.Available, mostIdle); c.idle == 0 || idle < c.idle {
+		if idle := min(fleet.Used/fleet.Available, mostIdle); c.idle == 0 && !p.Informed() || idle < c.idle {
 			c.idle = idle
 		}
 		return
 	}
 	// Requests and CPU are not counted over quite the same time, which shows when
-	// the load is changing. Under overload modules are charged for demand that was not
-	// met, which would be taken off the calls here. Either beats no estimate.
+	// the load is changing. Under overload some CPU goes to requests that are shed.
+	// Either beats no estimate.
 	weight := p.last.overhead
 	if !p.last.steady || p.Failing() > 0 {
 		if weight /= 20; c.evidence > 4*weight {

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/planner/layout"
 )
 
@@ -60,7 +59,7 @@ func (p *Profile) closeRoute(r int, totals *periodTotals, seconds float64) {
 	route.recent.hops = route.recent.hops*recentDecay + fresh.hops
 	route.recent.remote *= recentDecay
 
-	work := ran * p.node(r, control.Handler).CPU
+	work := ran * route.handler.mean()
 	overhead := fresh.arrived*layout.Gateway + fresh.hops*layout.Hop + max(0, ran-fresh.hops)*layout.LocalEntry
 	for _, key := range route.sortedEdges() {
 		c := route.edges[key]
@@ -70,7 +69,7 @@ func (p *Profile) closeRoute(r int, totals *periodTotals, seconds float64) {
 		c.recentCalls = c.recentCalls*recentDecay + c.fresh.calls
 		c.recentRemote = c.recentRemote*recentDecay + c.fresh.remote
 		route.recent.remote += c.fresh.remote
-		work += c.fresh.calls * p.node(r, key.To).CPU
+		work += c.fresh.calls * p.methods[key.To].mean()
 		overhead += c.fresh.remote * (1 + layout.PerByte*c.fresh.bytes/max(c.fresh.calls, 1))
 		c.fresh = edgeCounts{}.fresh
 	}

@@ -121,6 +121,6 @@ func (p *Profile) loadRegimes(regimes []regime, routes []int) {
 	}
 	if len(h.regimes) > 0 {
 		h.periods = slices.Repeat([][]float64{slices.Clone(h.regimes[0].Shares)}, window)
-		h.seconds = window * Period.Seconds()
+		h.seconds = patientSeconds
 	}
 }

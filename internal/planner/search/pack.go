@@ -12,8 +12,8 @@ import (
 const packAttempts = 200
 
 // Pack returns a legal layout made without regard to traffic, or says why there
-// is none. Since any module may turn out to be the busy one, it has the fewest
-// kinds that it can, with equal counts. The modules in entries, at which requests
+// is none. Since any module may turn out to be the busy one, it has few
+// kinds, with equal counts. The modules in entries, at which requests
 // arrive, go on every machine if that takes no further kind.
 func Pack(rules *layout.Rules, entries layout.Set, random *rand.Rand) (layout.Layout, error) {
 	if err := diagnose(rules); err != nil {
@@ -22,14 +22,8 @@ func Pack(rules *layout.Rules, entries layout.Set, random *rand.Rand) (layout.La
 	order := rules.LargestFirst(rules.Everything())
 	for attempt := 0; ; attempt++ {
 		bins, left := fill(rules, order, layout.Set{})
-		if left < 0 && rules.Tight() {
-			return replicate(rules, bins), nil // regrouping will need the spare memory
-		}
 		if left < 0 {
-			if wider, left := fill(rules, order, commonModules(rules, entries)); left < 0 && len(wider) == len(bins) {
-				bins = wider
-			}
-			return replicate(rules, topUp(rules, bins, entries)), nil
+			return spread(rules, order, bins, entries), nil
 		}
 		if attempt == packAttempts {
 			if bins, ok := packExactly(rules); ok {
@@ -45,6 +39,23 @@ func Pack(rules *layout.Rules, entries layout.Set, random *rand.Rand) (layout.La
 		i, j := random.IntN(len(order)), random.IntN(len(order))
 		order[i], order[j] = order[j], order[i]
 	}
+}
+
+// spread makes a layout of the whole fleet, given an order that packs into bins.
+// People tend to list together the modules that work together, so the program's own
+// order is used instead if it needs at most one kind more.
+func spread(rules *layout.Rules, order []int, bins layout.Layout, entries layout.Set) layout.Layout {
+	declared := rules.Everything().List()
+	if near, left := fill(rules, declared, layout.Set{}); left < 0 && len(near) <= len(bins)+1 {
+		order, bins = declared, near
+	}
+	if rules.Tight() {
+		return replicate(rules, bins) // regrouping will need the spare memory
+	}
+	if wider, left := fill(rules, order, commonModules(rules, entries)); left < 0 && len(wider) == len(bins) {
+		bins = wider
+	}
+	return replicate(rules, topUp(rules, bins, entries))
 }
 
 // diagnose finds the causes of failure that can be named exactly.
