@@ -326,3 +326,14 @@ func TestAFewEarlyRequestsDecideNothing(t *testing.T) {
 		t.Errorf("a call is taken to cost %.0f µs", model.Traffic.Call)
 	}
 }
+
+func TestAFleetThatIsEvenlyOverloadedStaysPut(t *testing.T) {
+	t.Parallel()
+	c := settled(t, 40)
+	c.Planner.ScaleEffort(quick)
+	before := c.Planner.Summary().Starts
+	c.Rate *= 5
+	if c.Run(time.Minute); c.Last.Failed == 0 || c.Planner.Summary().Starts != before {
+		t.Errorf("%+v, after %q", c.Last, c.Planner.TakeNotes())
+	}
+}

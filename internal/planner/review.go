@@ -17,6 +17,9 @@ const (
 	// steadyGain replaces minGain while the mix is unchanged and no kind reports more
 	// than unbalanced times the mean CPU.
 	steadyGain, unbalanced = 0.12, 1.22
+	// quickPayback is the seconds within which a second look at a steady layout must
+	// earn its price.
+	quickPayback = 12
 	// A search weighs the cost of a change against its saving over a horizon, in
 	// seconds. A first layout is expected to last.
 	usualHorizon, firstHorizon = 240, 3000
@@ -143,7 +146,8 @@ func (p *Planner) consider(why occasion, seconds float64) {
 	case firstTraffic:
 		accept = o.gain > 0
 	case secondLook:
-		accept = o.gain >= leastGain && (o.gain*float64(len(p.members))*lossSeconds >= o.price || p.overload() > 0)
+		payback := o.price / (o.gain * float64(len(p.members)))
+		accept = o.gain >= leastGain && (payback <= quickPayback || !p.steady(model, current) && (payback <= lossSeconds || p.overload() > 0))
 	default:
 		if !p.profile.InBurst() {
 			o.overload = p.overload()
@@ -171,16 +175,20 @@ func (p *Planner) gain(model *layout.Model, current layout.Layout, why occasion)
 		return (model.Score(current) - after) / model.RequestCPU()
 	}
 	// A change in load alone shifts the fitted costs, and with them the best layout.
-	// While the mix is the same and the machines report balance, only a large saving
-	// in calls counts.
-	steady := !differ(model.Shares(), p.review.chosenFor) && p.overload() == 0 && p.busiest(current) <= unbalanced+p.rules.Slack()
+	// While the layout is steady, only a large saving in calls counts.
 	switch {
-	case why == secondLook && steady && saving(math.Inf(1)) < steadyGain/2, why == lasting && steady && saving(math.Inf(1)) < steadyGain:
+	case why != lasting:
+		return saving(layout.Balanced)
+	case p.steady(model, current) && saving(math.Inf(1)) < steadyGain:
 		return 0
-	case why == lasting:
-		return saving(layout.Tolerable)
 	}
-	return saving(layout.Balanced)
+	return saving(layout.Tolerable)
+}
+
+// steady reports whether the layout is carrying, evenly, the mix that it was chosen for.
+// If all its machines are overloaded, a move would only take more of their CPU.
+func (p *Planner) steady(model *layout.Model, current layout.Layout) bool {
+	return !differ(model.Shares(), p.review.chosenFor) && p.busiest(current) <= unbalanced+p.rules.Slack()
 }
 
 // differ reports whether two mixes of routes differ by more than noise.

@@ -44,7 +44,7 @@ type Mix struct {
 }
 
 // DefaultCall is Traffic.Call until it has been measured.
-const DefaultCall = 120
+const DefaultCall = 250
 
 // Overheads, in remote calls.
 const (
