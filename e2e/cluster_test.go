@@ -18,6 +18,7 @@ import (
 
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 )
 
 const (
@@ -50,20 +51,6 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func contains(t *testing.T, text string, wanted ...string) {
 	t.Helper()
 	for _, part := range wanted {
@@ -91,7 +78,7 @@ func needProgram(t *testing.T, name string) string {
 	if err != nil && os.Getenv("CI") != "true" {
 		t.Skipf("%s is not installed", name)
 	}
-	check(t, err)
+	must.Pass(t, err)
 	return path
 }
 
@@ -140,7 +127,7 @@ func (o operator) fails(args ...string) string {
 // asJSON decodes the output of a command with --json.
 func asJSON[T any](o operator, args ...string) (value T) {
 	o.t.Helper()
-	check(o.t, json.Unmarshal([]byte(o.ok(append(args, "--json")...)), &value))
+	must.Pass(o.t, json.Unmarshal([]byte(o.ok(append(args, "--json")...)), &value))
 	return value
 }
 
@@ -161,7 +148,7 @@ func (s status) machine(name string) admin.Machine {
 // deployment returns the command that deploys the probe with these settings.
 func (o operator) deployment(settings string, flags ...string) []string {
 	file := filepath.Join(o.t.TempDir(), "settings.toml")
-	check(o.t, os.WriteFile(file, []byte("[front]\n"+settings), 0o600))
+	must.Pass(o.t, os.WriteFile(file, []byte("[front]\n"+settings), 0o600))
 	return append([]string{"deploy", probe, "--config", file}, flags...)
 }
 
@@ -174,7 +161,7 @@ type cluster struct {
 func startEmpty(t *testing.T, options local.Options) cluster {
 	options.Binary, options.Dir, options.Cores, options.ModuleMemoryMiB = placewell, t.TempDir(), 1, 256
 	c, err := local.Start(t.Context(), options)
-	check(t, err)
+	must.Pass(t, err)
 	t.Cleanup(func() {
 		c.Close()
 		showLogs(t, filepath.Join(c.Dir, "logs"))
@@ -183,8 +170,8 @@ func startEmpty(t *testing.T, options local.Options) cluster {
 }
 
 func showLogs(t *testing.T, dir string) {
-	for _, file := range must(os.ReadDir(dir)) {
-		if text := must(os.ReadFile(filepath.Join(dir, file.Name()))); t.Failed() {
+	for _, file := range must.Get(os.ReadDir(dir)) {
+		if text := must.Get(os.ReadFile(filepath.Join(dir, file.Name()))); t.Failed() {
 			t.Logf("%s ends:\n%s", file.Name(), text[max(0, len(text)-1500):])
 		}
 	}
@@ -201,7 +188,7 @@ func start(t *testing.T, options local.Options) cluster {
 // add starts another member.
 func (c cluster) add(m *local.Member, flags ...string) *local.Member {
 	m.AddFlags(flags...)
-	check(c.t, m.Start())
+	must.Pass(c.t, m.Start())
 	c.t.Cleanup(m.Kill)
 	return m
 }
@@ -227,11 +214,11 @@ func addresses(members ...*local.Member) string {
 func (c cluster) wipe(members ...*local.Member) {
 	for _, m := range members {
 		m.Kill()
-		check(c.t, os.RemoveAll(m.Dir))
+		must.Pass(c.t, os.RemoveAll(m.Dir))
 	}
 	for _, m := range members {
-		check(c.t, m.Start())
+		must.Pass(c.t, m.Start())
 	}
 }
 
-func logOf(m *local.Member) string { return string(must(os.ReadFile(m.Log))) }
+func logOf(m *local.Member) string { return string(must.Get(os.ReadFile(m.Log))) }

@@ -7,12 +7,14 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/placewell/placewell/internal/must"
 )
 
 const installed = "/usr/local/bin/placewell"
 
 func unit(name string) string {
-	return string(must(os.ReadFile("../deploy/systemd/" + name + ".service")))
+	return string(must.Get(os.ReadFile("../deploy/systemd/" + name + ".service")))
 }
 
 func TestUnitsAreValid(t *testing.T) {
@@ -20,16 +22,16 @@ func TestUnitsAreValid(t *testing.T) {
 	dir, args := t.TempDir(), []string{"verify", "--man=no", "--recursive-errors=no"}
 	for _, name := range []string{"placewell-manager", "placewell-store", "placewell-node"} {
 		path := filepath.Join(dir, name+".service")
-		check(t, os.WriteFile(path, []byte(strings.ReplaceAll(unit(name), installed, placewell)), 0o644))
+		must.Pass(t, os.WriteFile(path, []byte(strings.ReplaceAll(unit(name), installed, placewell)), 0o644))
 		args = append(args, path)
 	}
 	// An unknown setting is only a warning, so any word about these files is a failure.
 	if out, err := exec.Command(needProgram(t, "systemd-analyze"), args...).CombinedOutput(); err != nil || strings.Contains(string(out), "placewell") {
 		t.Errorf("%v: %s", err, out)
 	}
-	users := must(filepath.Abs("../deploy/systemd/placewell.sysusers"))
+	users := must.Get(filepath.Abs("../deploy/systemd/placewell.sysusers"))
 	out, err := exec.Command(needProgram(t, "systemd-sysusers"), "--dry-run", "--root", t.TempDir(), users).CombinedOutput()
-	check(t, err)
+	must.Pass(t, err)
 	contains(t, string(out), "placewell-manager", "placewell-store", "placewell-node")
 }
 
@@ -38,8 +40,8 @@ func TestUnitsAreValid(t *testing.T) {
 func TestGuide(t *testing.T) {
 	t.Parallel()
 	home, nodes := t.TempDir(), ownBlock()
-	check(t, os.Symlink(probe, filepath.Join(home, "app")))
-	guide := strings.NewReplacer("10.0.0.", ownBlock(), "10.0.1.", nodes).Replace(string(must(os.ReadFile("../docs/operations.md"))))
+	must.Pass(t, os.Symlink(probe, filepath.Join(home, "app")))
+	guide := strings.NewReplacer("10.0.0.", ownBlock(), "10.0.1.", nodes).Replace(string(must.Get(os.ReadFile("../docs/operations.md"))))
 	shell := func(script string, env ...string) string {
 		cmd := exec.CommandContext(t.Context(), "sh", "-ec", script)
 		cmd.Dir, cmd.Env = home, append(env, "PATH="+filepath.Dir(placewell)+":"+os.Getenv("PATH"))
@@ -74,10 +76,10 @@ func TestGuide(t *testing.T) {
 // startUnit runs a unit's command with only the credential that it loads.
 func startUnit(t *testing.T, unit, credentials string) {
 	setting := func(name string) string { return regexp.MustCompile(name + `=-?(.*)`).FindStringSubmatch(unit)[1] }
-	variable, value, _ := strings.Cut(string(must(os.ReadFile(setting("EnvironmentFile")))), "=")
+	variable, value, _ := strings.Cut(string(must.Get(os.ReadFile(setting("EnvironmentFile")))), "=")
 	env := map[string]string{variable: value, "CREDENTIALS_DIRECTORY": t.TempDir(), "STATE_DIRECTORY": t.TempDir()}
 	name, source, _ := strings.Cut(setting("LoadCredential"), ":")
-	check(t, os.Link(filepath.Join(credentials, filepath.Base(source)), filepath.Join(env["CREDENTIALS_DIRECTORY"], name)))
+	must.Pass(t, os.Link(filepath.Join(credentials, filepath.Base(source)), filepath.Join(env["CREDENTIALS_DIRECTORY"], name)))
 	args := strings.Fields(os.Expand(strings.TrimPrefix(setting("ExecStart"), installed), func(name string) string { return env[name] }))
 	cmd := exec.Command(placewell, args...)
 	cmd.Env = []string{"GOMAXPROCS=2"}

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/client"
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 )
 
 // settled reports whether a group has a leader, and every other member follows it.
@@ -42,7 +43,7 @@ func TestReplaceReplicasAndAddShardUnderLoad(t *testing.T) {
 	shard, replica := c.Shards[0], c.NewMember("store", "store1d")
 	c.add(replica, "--replicas", addresses(replica, shard[1], shard[2]))
 	c.ok("replace", shard[0].Address, replica.Address)
-	check(t, shard[0].Stop())
+	must.Pass(t, shard[0].Stop())
 
 	second := []*local.Member{c.NewMember("store", "store2a"), c.NewMember("store", "store2b"), c.NewMember("store", "store2c")}
 	for _, m := range second {
@@ -53,8 +54,8 @@ func TestReplaceReplicasAndAddShardUnderLoad(t *testing.T) {
 	contains(t, c.ok("status"), manager.Address, replica.Address, "shard 2")
 
 	// The new members count: each group outlives another of its first three.
-	check(t, c.Managers[1].Stop())
-	check(t, shard[1].Stop())
+	must.Pass(t, c.Managers[1].Stop())
+	must.Pass(t, shard[1].Stop())
 	c.ok("freeze")
 	finish()
 }
@@ -64,8 +65,8 @@ func TestUpgradeManagersAndStoresUnderLoad(t *testing.T) {
 	c := start(t, local.Options{Managers: 3})
 	finish := load(t, fresh, always(c.Machines[0].Gateway))
 	for _, m := range slices.Concat(c.Managers, c.Shards[0]) {
-		check(t, m.Stop())
-		check(t, m.Start())
+		must.Pass(t, m.Stop())
+		must.Pass(t, m.Start())
 		c.ok("await", m.Address)
 	}
 	finish()
@@ -121,8 +122,8 @@ func TestRecoverFromLostMajority(t *testing.T) {
 	dead.Kill()
 	emptied.Kill()
 	// At worst the survivor is the one manager that had not yet fetched the binary.
-	for _, file := range must(filepath.Glob(filepath.Join(c.Managers[2].Dir, "binaries", "sha256", "*"))) {
-		check(t, os.Remove(file))
+	for _, file := range must.Get(filepath.Glob(filepath.Join(c.Managers[2].Dir, "binaries", "sha256", "*"))) {
+		must.Pass(t, os.Remove(file))
 	}
 
 	stdout, stderr, err := c.try("status", "--json")
@@ -159,7 +160,7 @@ func TestRecoverAfterPowerCutKillsOneOfEachGroup(t *testing.T) {
 		m.Kill()
 	}
 	for _, m := range slices.Concat(c.Managers[1:], c.Shards[0][1:], c.Machines) {
-		check(t, m.Start())
+		must.Pass(t, m.Start())
 		eventually(t, m.Name+" runs", func() bool { return listening(m.Address) })
 	}
 	contains(t, c.fails("status"), "waiting for "+c.Managers[0].Address)

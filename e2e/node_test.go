@@ -17,6 +17,7 @@ import (
 
 	"github.com/placewell/placewell/internal/enrol"
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/pki"
 )
 
@@ -52,7 +53,7 @@ func TestStoppingNodeBreaksNoRequest(t *testing.T) {
 		})
 	}
 	eventually(t, "requests flow", func() bool { return answered.Load() > 100 })
-	check(t, c.Machines[0].Stop())
+	must.Pass(t, c.Machines[0].Stop())
 	senders.Wait()
 	if broken.Load() > 0 {
 		t.Errorf("%d requests were answered, and %d broken", answered.Load(), broken.Load())
@@ -72,7 +73,7 @@ func TestTwoNodesWithOneName(t *testing.T) {
 	if healthy(twin.Gateway) || strings.Count(logOf(twin), "another node") > 2 {
 		t.Errorf("the second serves, or floods its log:\n%s", logOf(twin))
 	}
-	check(t, first.Stop())
+	must.Pass(t, first.Stop())
 	awaitGreeting(t, twin.Gateway, "one")
 }
 
@@ -80,8 +81,8 @@ func TestCertificatesRenewThemselves(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{NodeFlags: []string{"--stop-notice", "0"}})
 	node, store := c.Machines[0], c.Shards[0][0]
-	check(t, node.Stop())
-	check(t, store.Stop())
+	must.Pass(t, node.Stop())
+	must.Pass(t, store.Stop())
 	// A member that is getting old needs no token; one that has expired does.
 	c.ok("credential", "node", "stale.json", "--token-life", "1ns", "--credential", filepath.Join(c.Dir, "manager.json"))
 	node.AddFlags("--credential", filepath.Join(c.dir, "stale.json"))
@@ -93,11 +94,11 @@ func TestCertificatesRenewThemselves(t *testing.T) {
 	for path, life := range left {
 		c.shorten(path, life)
 	}
-	check(t, node.Start())
-	check(t, store.Start())
+	must.Pass(t, node.Start())
+	must.Pass(t, store.Start())
 	for path := range left {
 		eventually(t, path+" is renewed", func() bool {
-			return time.Until(must(pki.Decode(must(os.ReadFile(path)))).Expires()) > pki.Life-time.Hour
+			return time.Until(must.Get(pki.Decode(must.Get(os.ReadFile(path)))).Expires()) > pki.Life-time.Hour
 		})
 	}
 	expect(t, node.Gateway+"/count/a", "0")
@@ -110,15 +111,15 @@ func TestCertificatesRenewThemselves(t *testing.T) {
 
 // shorten signs a member's certificate again, with less life left.
 func (c cluster) shorten(path string, life time.Duration) {
-	signer := []byte(must(enrol.Load(filepath.Join(c.Dir, "manager.json"), pki.Manager)).PEM)
-	root := must(tls.X509KeyPair(signer, signer))
+	signer := []byte(must.Get(enrol.Load(filepath.Join(c.Dir, "manager.json"), pki.Manager)).PEM)
+	root := must.Get(tls.X509KeyPair(signer, signer))
 	var rewritten []byte
-	for block, rest := pem.Decode(must(os.ReadFile(path))); block != nil; block, rest = pem.Decode(rest) {
+	for block, rest := pem.Decode(must.Get(os.ReadFile(path))); block != nil; block, rest = pem.Decode(rest) {
 		if leaf, err := x509.ParseCertificate(block.Bytes); err == nil && !leaf.IsCA {
 			leaf.NotAfter = time.Now().Add(life)
-			block.Bytes = must(x509.CreateCertificate(nil, leaf, root.Leaf, leaf.PublicKey, root.PrivateKey))
+			block.Bytes = must.Get(x509.CreateCertificate(nil, leaf, root.Leaf, leaf.PublicKey, root.PrivateKey))
 		}
 		rewritten = append(rewritten, pem.EncodeToMemory(block)...)
 	}
-	check(c.t, os.WriteFile(path, rewritten, 0o600))
+	must.Pass(c.t, os.WriteFile(path, rewritten, 0o600))
 }

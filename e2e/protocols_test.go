@@ -24,6 +24,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 )
 
 // certificate writes a certificate and its key to one file, and returns settings that trust it.
@@ -33,8 +34,8 @@ func certificate(t *testing.T) (file string, trust *tls.Config) {
 	file, trust = filepath.Join(t.TempDir(), "site.pem"), &tls.Config{RootCAs: x509.NewCertPool(), ServerName: "example.com"}
 	trust.RootCAs.AddCert(server.Certificate())
 	text := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
-	key := must(x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey))
-	check(t, os.WriteFile(file, append(text, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+	key := must.Get(x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey))
+	must.Pass(t, os.WriteFile(file, append(text, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
 	return file, trust
 }
 
@@ -69,10 +70,10 @@ func TestProtocolsOverTLS(t *testing.T) {
 // openEvents returns once the first event has come, while the handler still runs.
 func openEvents(t *testing.T, client *http.Client, url string) (http.Header, io.Reader) {
 	response, err := client.Get(url + "/events")
-	check(t, err)
+	must.Pass(t, err)
 	t.Cleanup(func() { response.Body.Close() })
 	events := bufio.NewReader(response.Body)
-	contains(t, must(events.ReadString('\n')), "data: one")
+	contains(t, must.Get(events.ReadString('\n')), "data: one")
 	if events.Buffered() > 1 {
 		t.Error("the first event was held back until the last")
 	}
@@ -81,19 +82,19 @@ func openEvents(t *testing.T, client *http.Client, url string) (http.Header, io.
 
 func checkWebSocket(t *testing.T, client *http.Client, url string) {
 	socket, _, err := websocket.Dial(t.Context(), url+"/socket", &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // the socket owns it
-	check(t, err)
+	must.Pass(t, err)
 	for _, size := range []int{1, 30_000} {
 		message := bytes.Repeat([]byte{7}, size)
-		check(t, socket.Write(t.Context(), websocket.MessageBinary, message))
+		must.Pass(t, socket.Write(t.Context(), websocket.MessageBinary, message))
 		if _, echo, err := socket.Read(t.Context()); !bytes.Equal(echo, message) {
 			t.Fatalf("%d bytes came back as %d: %v", size, len(echo), err)
 		}
 	}
-	check(t, socket.Close(websocket.StatusNormalClosure, ""))
+	must.Pass(t, socket.Close(websocket.StatusNormalClosure, ""))
 }
 
 func checkGRPC(t *testing.T, host string, trust *tls.Config) {
-	conn := must(grpc.NewClient("passthrough:///"+host, grpc.WithTransportCredentials(credentials.NewTLS(trust))))
+	conn := must.Get(grpc.NewClient("passthrough:///"+host, grpc.WithTransportCredentials(credentials.NewTLS(trust))))
 	defer conn.Close()
 	health := grpc_health_v1.NewHealthClient(conn)
 	if reply, err := health.Check(t.Context(), nil); reply.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
@@ -102,7 +103,7 @@ func checkGRPC(t *testing.T, host string, trust *tls.Config) {
 	if _, err := health.Check(t.Context(), &grpc_health_v1.HealthCheckRequest{Service: "none"}); grpcstatus.Code(err) != codes.NotFound {
 		t.Errorf("a handler's error came as %v", err)
 	}
-	if reply, err := must(health.Watch(t.Context(), nil)).Recv(); reply.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
+	if reply, err := must.Get(health.Watch(t.Context(), nil)).Recv(); reply.GetStatus() != grpc_health_v1.HealthCheckResponse_SERVING {
 		t.Errorf("a stream gave %v and %v", reply, err)
 	}
 }
@@ -118,12 +119,12 @@ func checkConnect(t *testing.T, client *http.Client, url string, options ...conn
 	}
 	chat := connect.NewClient[text, text](client, url+"/probe.Echo/Chat", options...).CallBidiStream(t.Context())
 	for _, word := range []string{"one", "two"} {
-		check(t, chat.Send(&text{Value: word}))
+		must.Pass(t, chat.Send(&text{Value: word}))
 		if reply, err := chat.Receive(); reply.GetValue() != word {
 			t.Fatalf("%q came back as %v and %v", word, reply, err)
 		}
 	}
-	check(t, chat.CloseRequest())
+	must.Pass(t, chat.CloseRequest())
 	if _, err := chat.Receive(); !errors.Is(err, io.EOF) {
 		t.Errorf("the chat ended with %v", err)
 	}

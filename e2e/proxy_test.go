@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 )
 
 // A proxy starts with its file from deploy/ in front of three gateways, and returns its URL.
@@ -26,11 +27,11 @@ func configure(t *testing.T, name string, gateways []string) (path, address stri
 	path, address = filepath.Join(t.TempDir(), name), ownBlock()+"100:8080"
 	text := strings.NewReplacer("10.0.0.100:80", address, "10.0.1.1:8080", hostOf(gateways[0]),
 		"10.0.1.2:8080", hostOf(gateways[1]), "10.0.1.3:8080", hostOf(gateways[2]),
-	).Replace(string(must(os.ReadFile("../deploy/" + name))))
+	).Replace(string(must.Get(os.ReadFile("../deploy/" + name))))
 	if strings.Contains(text, " 10.0.") {
 		t.Fatalf("%s has an address that the test does not replace", name)
 	}
-	check(t, os.WriteFile(path, []byte(text), 0o600))
+	must.Pass(t, os.WriteFile(path, []byte(text), 0o600))
 	return path, address
 }
 
@@ -48,7 +49,7 @@ func startNginx(t *testing.T, gateways ...string) string {
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		text += fmt.Sprintf("%s_temp_path %[1]s;", kind)
 	}
-	check(t, os.WriteFile(filepath.Join(dir, "main.conf"), []byte(text+"}"), 0o600))
+	must.Pass(t, os.WriteFile(filepath.Join(dir, "main.conf"), []byte(text+"}"), 0o600))
 	background(t, exec.Command(needProgram(t, "nginx"), "-e", "stderr", "-p", dir, "-c", "main.conf"))
 	eventually(t, "nginx listens", func() bool { return listening(address) })
 	return "http://" + address
@@ -78,8 +79,8 @@ func TestRestartEveryNodeBehindProxies(t *testing.T) {
 		finishes = append(finishes, load(t, &http.Client{Transport: new(http.Transport)}, always(url)))
 	}
 	for _, m := range c.Machines {
-		check(t, m.Stop())
-		check(t, m.Start())
+		must.Pass(t, m.Stop())
+		must.Pass(t, m.Start())
 		c.ok("await", m.Name)
 	}
 	for _, finish := range finishes {
@@ -89,7 +90,7 @@ func TestRestartEveryNodeBehindProxies(t *testing.T) {
 
 // facade stands before a gateway, and says that it is healthy whatever it does.
 func facade(t *testing.T, gateway string, serve func(w http.ResponseWriter, r *http.Request, gateway http.Handler)) string {
-	pass := httputil.NewSingleHostReverseProxy(must(url.Parse(gateway)))
+	pass := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(gateway)))
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/.placewell/health" {
 			serve(w, r, pass)
@@ -114,7 +115,7 @@ func TestProxiesResendOnlyWhatNeverRan(t *testing.T) {
 				refusals.Add(1)
 				gateway.ServeHTTP(w, r)
 			})
-			dying := httptest.NewServer(httputil.NewSingleHostReverseProxy(must(url.Parse(good))))
+			dying := httptest.NewServer(httputil.NewSingleHostReverseProxy(must.Get(url.Parse(good))))
 			url := start(t, good, refusing, dying.URL)
 			for i := 1; i <= 20; i++ {
 				if a := send(fresh, http.MethodPost, url+"/count/"+name); a.body != fmt.Sprint(i) {

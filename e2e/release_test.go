@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/client"
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/planner"
 )
 
@@ -47,8 +48,8 @@ func TestBadBuildsLeaveTheOldVersionServing(t *testing.T) {
 	c := start(t, local.Options{Lease: shortLease})
 	contains(t, c.fails(c.deployment(`greting = "x"`)...), "greting", "did you mean")
 	contains(t, c.fails("deploy", "/bin/sh"), "not a Go program")
-	check(t, os.WriteFile(filepath.Join(c.dir, "go.mod"), []byte("module broken\n"), 0o600))
-	check(t, os.WriteFile(filepath.Join(c.dir, "main.go"), []byte("package main\nfunc main() { oops() }\n"), 0o600))
+	must.Pass(t, os.WriteFile(filepath.Join(c.dir, "go.mod"), []byte("module broken\n"), 0o600))
+	must.Pass(t, os.WriteFile(filepath.Join(c.dir, "main.go"), []byte("package main\nfunc main() { oops() }\n"), 0o600))
 	contains(t, c.fails("deploy", "."), "undefined: oops")
 	for range 2 { // a repeat is not taken for a success
 		contains(t, c.fails(c.deployment(`broken = true`)...), "dropped", "two and two make five")
@@ -72,8 +73,8 @@ func TestOnlyTheAdminCredentialDeploys(t *testing.T) {
 	t.Parallel()
 	c := startEmpty(t, local.Options{})
 	c.ok("init", "other", "--managers", addresses(c.Managers...))
-	relabelled := strings.Replace(string(must(os.ReadFile(filepath.Join(c.Dir, "node.json")))), `"role": "node"`, `"role": "admin"`, 1)
-	check(t, os.WriteFile(filepath.Join(c.dir, "relabelled.json"), []byte(relabelled), 0o600))
+	relabelled := strings.Replace(string(must.Get(os.ReadFile(filepath.Join(c.Dir, "node.json")))), `"role": "node"`, `"role": "admin"`, 1)
+	must.Pass(t, os.WriteFile(filepath.Join(c.dir, "relabelled.json"), []byte(relabelled), 0o600))
 	for credential, reason := range map[string]string{
 		"":                                "no cluster is named",
 		filepath.Join(c.Dir, "node.json"): "needs admin.json",
@@ -104,7 +105,7 @@ func TestLookAndSteer(t *testing.T) {
 	contains(t, c.fails("explain", "countr"), "countr")
 
 	var line struct{ Machine, Text string }
-	check(t, json.Unmarshal([]byte(c.ok("logs", "--json", "--contains", "front is open", "-n", "1")), &line))
+	must.Pass(t, json.Unmarshal([]byte(c.ok("logs", "--json", "--contains", "front is open", "-n", "1")), &line))
 	contains(t, line.Machine+" "+line.Text, "machine", "module=front")
 
 	send(fresh, http.MethodPost, gateway+"/count/a", client.KeyHeader, "first")

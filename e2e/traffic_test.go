@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/client"
+	"github.com/placewell/placewell/internal/must"
 )
 
 // fresh opens a connection for each request, and so never resends one by itself.
@@ -28,9 +29,9 @@ type answer struct {
 
 // send makes a request. Headers are name, value, name, value...
 func send(c *http.Client, method, url string, headers ...string) answer {
-	request := must(http.NewRequest(method, url, nil))
+	request := must.Get(http.NewRequest(method, url, nil))
 	if method == http.MethodPost {
-		request = must(http.NewRequest(method, url, strings.NewReader("a body")))
+		request = must.Get(http.NewRequest(method, url, strings.NewReader("a body")))
 	}
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 )
 
 // ownBlock returns the first three parts of loopback addresses that nothing else uses.
@@ -24,11 +25,11 @@ func ownBlock() string { return fmt.Sprintf("127.%d.%d.", 1+rand.N(254), 1+2*ran
 // a file. It returns functions that read the output, and that wait for the end.
 func background(t *testing.T, cmd *exec.Cmd) (output func() string, wait func() error) {
 	dir := t.TempDir()
-	log := must(os.Create(filepath.Join(dir, filepath.Base(cmd.Path)+".log")))
+	log := must.Get(os.Create(filepath.Join(dir, filepath.Base(cmd.Path)+".log")))
 	defer log.Close()
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
-	check(t, local.Spawn(cmd))
+	must.Pass(t, local.Spawn(cmd))
 	t.Cleanup(func() {
 		if cmd.ProcessState == nil {
 			_ = cmd.Process.Kill() // fails only if it has exited
@@ -36,12 +37,12 @@ func background(t *testing.T, cmd *exec.Cmd) (output func() string, wait func() 
 		}
 		showLogs(t, dir)
 	})
-	return func() string { return string(must(os.ReadFile(log.Name()))) }, cmd.Wait
+	return func() string { return string(must.Get(os.ReadFile(log.Name()))) }, cmd.Wait
 }
 
 // processesWith counts the processes that have a variable in their environment.
 func processesWith(variable string) (count int) {
-	for _, p := range must(procfs.AllProcs()) {
+	for _, p := range must.Get(procfs.AllProcs()) {
 		if environment, _ := p.Environ(); slices.Contains(environment, variable) {
 			count++
 		}
@@ -67,12 +68,12 @@ func TestUpLeavesNothingBehind(t *testing.T) {
 				t.Fatalf("only %d processes are found", n)
 			}
 
-			check(t, syscall.Kill(-up.Process.Pid, signal))
-			if err := wait(); signal == syscall.SIGINT && (err != nil || len(must(os.ReadDir(o.dir))) > 0) {
-				t.Errorf("it ended with %v, and left %v", err, must(os.ReadDir(o.dir)))
+			must.Pass(t, syscall.Kill(-up.Process.Pid, signal))
+			if err := wait(); signal == syscall.SIGINT && (err != nil || len(must.Get(os.ReadDir(o.dir))) > 0) {
+				t.Errorf("it ended with %v, and left %v", err, must.Get(os.ReadDir(o.dir)))
 			}
 			eventually(t, "its processes and files are gone", func() bool {
-				return processesWith("TMPDIR="+scratch) == 0 && len(must(os.ReadDir(scratch))) == 0
+				return processesWith("TMPDIR="+scratch) == 0 && len(must.Get(os.ReadDir(scratch))) == 0
 			})
 			contains(t, o.fails("status"), "no cluster is named")
 		})

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
@@ -45,7 +46,7 @@ func TestValuesComeBackAsTheyWentIn(t *testing.T) {
 		From: netip.MustParseAddr("::1"), Hash: [4]byte{1, 2}, Extremes: [2]int64{math.MinInt64, math.MaxInt64},
 		Parent: &booking{},
 	}
-	must(t, bookings.Put(ctx, "k", want))
+	must.Pass(t, bookings.Put(ctx, "k", want))
 	if got, exists, err := bookings.Get(ctx, "k"); err != nil || !exists || !reflect.DeepEqual(got, want) {
 		got.Long = nil
 		t.Errorf("got %+v, %v, %v", got, exists, err)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
@@ -90,10 +91,10 @@ func TestASweepLetsConversionsBeDeleted(t *testing.T) {
 	store, bare := statetest.NewStore(t), statetest.NewTable[v2]("t")
 	blue := store.Deploy(table1)
 	for i := range 100 {
-		must(t, table1.Put(blue.Context(), fmt.Sprint(i), v1{Units: i}))
+		must.Pass(t, table1.Put(blue.Context(), fmt.Sprint(i), v1{Units: i}))
 	}
 	green := store.Deploy(table2)
-	must(t, table2.Put(green.Context(), "0", v2{}))
+	must.Pass(t, table2.Put(green.Context(), "0", v2{}))
 	if store.Drain(); store.Check(bare) == nil || store.Check(table1) != nil {
 		t.Fatalf("within the window: without the conversion %v, rollback %v", store.Check(bare), store.Check(table1))
 	}
@@ -130,7 +131,7 @@ func TestABreakingChangeRefusesBlueAndMisleadsNobody(t *testing.T) {
 		t.Error("no consent was needed")
 	}
 	green := store.DeployBreaking(cents).Context()
-	must(t, dollars.Put(blue, "k", price{2}))
+	must.Pass(t, dollars.Put(blue, "k", price{2}))
 	if got, _, err := cents.Get(green, "k"); err != nil || got.Amount != 200 {
 		t.Errorf("green read %v, %v", got, err)
 	}
@@ -153,21 +154,14 @@ func TestABreakingChangeRefusesBlueAndMisleadsNobody(t *testing.T) {
 func TestPutAndDeleteDropOtherForms(t *testing.T) {
 	store := statetest.NewStore(t)
 	blue, green := store.Deploy(table1).Context(), store.Deploy(table2).Context()
-	must(t, table2.Put(green, "put", v2{10, 7}))
-	must(t, table2.Put(green, "deleted", v2{10, 7}))
-	must(t, table1.Put(blue, "put", v1{Units: 1}))
-	must(t, table1.Delete(blue, "deleted"))
-	must(t, bump(blue, 1, "deleted", &tally{}))
+	must.Pass(t, table2.Put(green, "put", v2{10, 7}))
+	must.Pass(t, table2.Put(green, "deleted", v2{10, 7}))
+	must.Pass(t, table1.Put(blue, "put", v1{Units: 1}))
+	must.Pass(t, table1.Delete(blue, "deleted"))
+	must.Pass(t, bump(blue, 1, "deleted", &tally{}))
 	for _, key := range []string{"put", "deleted"} {
 		if got, _, err := table2.Get(green, key); err != nil || got != (v2{Tenths: 10}) {
 			t.Errorf("%s: got %+v, %v", key, got, err)
 		}
-	}
-}
-
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }

@@ -9,25 +9,21 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
+var authority = must.Get(pki.NewAuthority())
+
+func as(role pki.Role) *rpc.Dialer {
+	return &rpc.Dialer{Credential: must.Get(authority.Issue(role, "x"))}
 }
 
-var authority = must(pki.NewAuthority())
-
-func as(role pki.Role) *rpc.Dialer { return &rpc.Dialer{Credential: must(authority.Issue(role, "x"))} }
-
 func source(t *testing.T) (*Store, string) {
-	store, server := must(Open(t.TempDir())), &rpc.Server{Credential: as(pki.Manager).Credential}
+	store, server := must.Get(Open(t.TempDir())), &rpc.Server{Credential: as(pki.Manager).Credential}
 	store.Serve(server)
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Close() })
 	return store, listener.Addr().String()
@@ -35,7 +31,7 @@ func source(t *testing.T) (*Store, string) {
 
 func TestABinaryTravelsOnlyIntact(t *testing.T) {
 	content, path := make([]byte, 3<<20), filepath.Join(t.TempDir(), "binary")
-	must(rand.NewChaCha8([32]byte{}).Read(content))
+	must.Get(rand.NewChaCha8([32]byte{}).Read(content))
 	if err := os.WriteFile(path, content, 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -47,19 +43,19 @@ func TestABinaryTravelsOnlyIntact(t *testing.T) {
 			t.Errorf("a %s uploaded a binary", role)
 		}
 	}
-	hash := must(Upload(t.Context(), as(pki.Admin), good, path))
+	hash := must.Get(Upload(t.Context(), as(pki.Admin), good, path))
 	if err := os.WriteFile(filepath.Join(rotten.dir, hash), content[1:], 0o600); err != nil {
 		t.Fatal(err)
 	}
 
-	store := must(Open(t.TempDir()))
-	if store.Fetch(t.Context(), as(pki.Node), pki.Manager, hash, []string{empty, rottenAddress}) == nil || len(must(os.ReadDir(store.dir))) > 0 {
+	store := must.Get(Open(t.TempDir()))
+	if store.Fetch(t.Context(), as(pki.Node), pki.Manager, hash, []string{empty, rottenAddress}) == nil || len(must.Get(os.ReadDir(store.dir))) > 0 {
 		t.Fatal("a damaged binary was kept")
 	}
 	if err := store.Fetch(t.Context(), as(pki.Node), pki.Manager, hash, []string{empty, rottenAddress, good}); err != nil {
 		t.Fatal(err)
 	}
-	if !bytes.Equal(must(os.ReadFile(must(store.Path(hash)))), content) {
+	if !bytes.Equal(must.Get(os.ReadFile(must.Get(store.Path(hash)))), content) {
 		t.Error("the bytes differ")
 	}
 	if store.Has("../sha256/" + hash) {
@@ -68,8 +64,8 @@ func TestABinaryTravelsOnlyIntact(t *testing.T) {
 }
 
 func TestKeep(t *testing.T) {
-	store := must(Open(t.TempDir()))
-	wanted, fresh := must(store.Put(bytes.NewBufferString("a"))), must(store.Put(bytes.NewBufferString("b")))
+	store := must.Get(Open(t.TempDir()))
+	wanted, fresh := must.Get(store.Put(bytes.NewBufferString("a"))), must.Get(store.Put(bytes.NewBufferString("b")))
 	if err := store.Keep([]string{wanted}); err != nil || !store.Has(fresh) {
 		t.Errorf("a new arrival was deleted: %v", err)
 	}
@@ -79,8 +75,8 @@ func TestKeep(t *testing.T) {
 }
 
 func FuzzPath(f *testing.F) {
-	store := must(Open(f.TempDir()))
-	hash := must(store.Put(strings.NewReader("a binary")))
+	store := must.Get(Open(f.TempDir()))
+	hash := must.Get(store.Put(strings.NewReader("a binary")))
 	for _, seed := range []string{hash, hash + "\n", "../sha256/" + hash, ""} {
 		f.Add(seed)
 	}

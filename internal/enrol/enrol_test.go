@@ -9,22 +9,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 func manager(t *testing.T) (*pki.Authority, []string, *rpc.Server) {
-	authority := must(pki.NewAuthority())
-	server := &rpc.Server{Credential: must(authority.Issue(pki.Manager, "m"))}
+	authority := must.Get(pki.NewAuthority())
+	server := &rpc.Server{Credential: must.Get(authority.Issue(pki.Manager, "m"))}
 	Serve(server, authority)
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Close() })
 	return authority, []string{listener.Addr().String()}, server
@@ -32,18 +26,18 @@ func manager(t *testing.T) (*pki.Authority, []string, *rpc.Server) {
 
 func TestJoinRenewAndRestart(t *testing.T) {
 	authority, managers, server := manager(t)
-	m := Member{File: must(NewFile(authority, pki.Node, managers, time.Hour)), Dir: t.TempDir(), Name: "n1"}
-	node := must(m.Join(t.Context()))
-	if id := must(m.JoinProcesses(t.Context(), node)).Identity(); id.Role != pki.Process || id.Name != "n1" {
+	m := Member{File: must.Get(NewFile(authority, pki.Node, managers, time.Hour)), Dir: t.TempDir(), Name: "n1"}
+	node := must.Get(m.Join(t.Context()))
+	if id := must.Get(m.JoinProcesses(t.Context(), node)).Identity(); id.Role != pki.Process || id.Name != "n1" {
 		t.Errorf("processes are %+v", id)
 	}
 
 	m.File.Token = "no longer valid"
-	if renewed := must(m.ask(t.Context(), node, pki.Node)); renewed.Identity() != node.Identity() {
+	if renewed := must.Get(m.ask(t.Context(), node, pki.Node)); renewed.Identity() != node.Identity() {
 		t.Errorf("renewed as %+v", renewed.Identity())
 	}
 	server.Close()
-	if again := must(m.Join(t.Context())); again.Identity() != node.Identity() {
+	if again := must.Get(m.Join(t.Context())); again.Identity() != node.Identity() {
 		t.Errorf("restarted as %+v", again.Identity())
 	}
 	m.Name = "n2"
@@ -54,11 +48,11 @@ func TestJoinRenewAndRestart(t *testing.T) {
 
 func TestNobodyRisesAboveTheirRole(t *testing.T) {
 	authority, managers, _ := manager(t)
-	m := Member{File: must(NewFile(authority, pki.Node, managers, time.Hour)), Dir: t.TempDir(), Name: "n1"}
+	m := Member{File: must.Get(NewFile(authority, pki.Node, managers, time.Hour)), Dir: t.TempDir(), Name: "n1"}
 	for who, sponsor := range map[string]*pki.Credential{
 		"a token":   authority.Anonymous(),
-		"a node":    must(authority.Issue(pki.Node, "n1")),
-		"a process": must(authority.Issue(pki.Process, "n1")),
+		"a node":    must.Get(authority.Issue(pki.Node, "n1")),
+		"a process": must.Get(authority.Issue(pki.Process, "n1")),
 	} {
 		for _, role := range []pki.Role{pki.Manager, pki.Admin, pki.Store} {
 			if _, err := m.ask(t.Context(), sponsor, role); err == nil {
@@ -66,17 +60,17 @@ func TestNobodyRisesAboveTheirRole(t *testing.T) {
 			}
 		}
 	}
-	if _, err := m.ask(t.Context(), must(authority.Issue(pki.Node, "n2")), pki.Node); err == nil {
+	if _, err := m.ask(t.Context(), must.Get(authority.Issue(pki.Node, "n2")), pki.Node); err == nil {
 		t.Error("one node took another's name")
 	}
-	m.File = must(NewFile(authority, pki.Node, managers, -time.Hour))
+	m.File = must.Get(NewFile(authority, pki.Node, managers, -time.Hour))
 	if _, err := m.Join(t.Context()); err == nil || !strings.Contains(err.Error(), "expired") {
 		t.Errorf("an old token: %v", err)
 	}
 }
 
 func TestFiles(t *testing.T) {
-	file := must(NewFile(must(pki.NewAuthority()), pki.Admin, []string{"a:1"}, 0))
+	file := must.Get(NewFile(must.Get(pki.NewAuthority()), pki.Admin, []string{"a:1"}, 0))
 	path := filepath.Join(t.TempDir(), "admin.json")
 	if err := file.Save(path); err != nil {
 		t.Fatal(err)
@@ -87,14 +81,14 @@ func TestFiles(t *testing.T) {
 	if _, err := Load(path, pki.Node); err == nil || !strings.Contains(err.Error(), "node.json") {
 		t.Errorf("the wrong role: %v", err)
 	}
-	fromWindows := "\ufeff" + strings.ReplaceAll(string(must(os.ReadFile(path))), "\n", "\r\n")
+	fromWindows := "\ufeff" + strings.ReplaceAll(string(must.Get(os.ReadFile(path))), "\n", "\r\n")
 	if got, err := parse([]byte(fromWindows), pki.Admin); err != nil || got.PEM != file.PEM {
 		t.Errorf("saved on Windows: %v", err)
 	}
 }
 
 func FuzzFile(f *testing.F) {
-	f.Add(must(json.Marshal(must(NewFile(must(pki.NewAuthority()), pki.Node, []string{"a:1"}, time.Hour)))))
+	f.Add(must.Get(json.Marshal(must.Get(NewFile(must.Get(pki.NewAuthority()), pki.Node, []string{"a:1"}, time.Hour)))))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		if file, err := parse(text, pki.Node); err == nil {
 			if _, err := file.Credential(); err != nil {
@@ -106,7 +100,7 @@ func FuzzFile(f *testing.F) {
 
 // Anyone who can reach a manager can send this.
 func FuzzAnonymousRequest(f *testing.F) {
-	authority := must(pki.NewAuthority())
+	authority := must.Get(pki.NewAuthority())
 	issued := authority.Token(pki.Node, time.Now().Add(time.Hour))
 	f.Add(string(pki.Node), "n1", issued)
 	f.Add(string(pki.Admin), "n1", strings.Replace(issued, string(pki.Node), string(pki.Admin), 1))

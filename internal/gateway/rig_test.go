@@ -16,6 +16,7 @@ import (
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/relay"
 	"github.com/placewell/placewell/internal/route"
@@ -26,13 +27,6 @@ const (
 	forever      = clock.Time(1 << 62)
 	routeTimeout = time.Minute
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // rig is a gateway with one process for each version, and version 1 serving.
 type rig struct {
@@ -100,7 +94,7 @@ func (r *rig) add(number control.Version, handler http.HandlerFunc) {
 	})
 	near, far := net.Pipe()
 	go server.ServeConn(far)
-	conn := must(new(rpc.Dialer).Connect(r.t.Context(), near, rpc.Target{Service: route.Service}))
+	conn := must.Get(new(rpc.Dialer).Connect(r.t.Context(), near, rpc.Target{Service: route.Service}))
 	r.t.Cleanup(func() {
 		conn.Close()
 		if err := server.Shutdown(context.Background()); err != nil {
@@ -167,7 +161,7 @@ func (r *rig) expectRuns(want int32) {
 // listen serves on loopback, and returns the address and a client that speaks
 // the given major version of HTTP.
 func (r *rig) listen(major int) (string, *http.Client) {
-	listener, server := must(net.Listen("tcp", "127.0.0.1:0")), r.Server()
+	listener, server := must.Get(net.Listen("tcp", "127.0.0.1:0")), r.Server()
 	go func() { _ = server.Serve(listener) }()
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetHTTP1(major == 1)

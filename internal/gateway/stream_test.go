@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/relay"
 )
 
@@ -38,7 +39,7 @@ func send(t *testing.T, client *http.Client, request *http.Request) (header http
 }
 
 func posting(url string, body io.Reader) *http.Request {
-	return must(http.NewRequest(http.MethodPost, url, body))
+	return must.Get(http.NewRequest(http.MethodPost, url, body))
 }
 
 func TestBodiesAndTrailersOfEverySizeArrive(t *testing.T) {
@@ -134,7 +135,7 @@ func TestABrokenUploadIsNotAWholeOne(t *testing.T) {
 		ended <- err
 	})
 	address, _ := r.listen(1)
-	conn := must(net.Dial("tcp", address))
+	conn := must.Get(net.Dial("tcp", address))
 	fmt.Fprint(conn, "POST /only HTTP/1.1\r\nHost: x\r\nContent-Length: 1000000\r\n\r\nhalf")
 	<-reading
 	conn.Close()
@@ -164,7 +165,7 @@ func TestUpgradesInBothStyles(t *testing.T) {
 	})
 	address, _ := r.listen(1)
 	for _, style := range []string{"header", "raw"} {
-		conn := must(net.Dial("tcp", address))
+		conn := must.Get(net.Dial("tcp", address))
 		defer conn.Close()
 		fmt.Fprintf(conn, "GET /app/%s/ HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: echo\r\n\r\nearly", style)
 		from := bufio.NewReader(conn)
@@ -186,7 +187,7 @@ func TestUpgradesInBothStyles(t *testing.T) {
 func TestTheUnreadRestOfABodyIsNotARequest(t *testing.T) {
 	r := newRig(t, converse)
 	address, _ := r.listen(1)
-	conn := must(net.Dial("tcp", address))
+	conn := must.Get(net.Dial("tcp", address))
 	defer conn.Close()
 	fmt.Fprint(conn, "POST /only HTTP/1.1\r\nHost: x\r\nContent-Length: 100000\r\n\r\nenough\n")
 	from := bufio.NewReader(conn)

@@ -51,8 +51,7 @@ func (m *Map) Add(servers []string) (*Map, error) {
 // Settled returns the map that follows m once its last shard has been filled.
 func (m *Map) Settled() *Map { return &Map{Epoch: m.Epoch + 1, Shards: m.Shards} }
 
-// Replace returns the map in which a server has a new address. The caller makes
-// it durable and passes it to Client.Install.
+// Replace returns the map in which a server has a new address.
 func (m *Map) Replace(old, replacement string) (*Map, error) {
 	for i := range m.size() {
 		if at := slices.Index(m.Shards[i], old); at >= 0 {

@@ -156,16 +156,7 @@ func (m *Member) Child(pid int) (*os.Process, bool) {
 	return p, err == nil
 }
 
-// CPU is the time used so far by all members and their processes, dead or alive.
-func (c *Cluster) CPU() time.Duration {
-	var total time.Duration
-	for _, used := range c.CPUByMember() {
-		total += used
-	}
-	return total
-}
-
-// CPUByMember is CPU for each member's name.
+// CPUByMember is the time used so far by each member and its processes, dead or alive.
 func (c *Cluster) CPUByMember() map[string]time.Duration {
 	all, used := readProcesses(), map[string]time.Duration{}
 	for _, m := range c.Members() {

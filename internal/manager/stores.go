@@ -115,17 +115,10 @@ func (s *stores) move(from, to string) (*kv.Map, error) {
 		if m == nil {
 			return nil, errors.New("the cluster has no store")
 		}
-		next := &kv.Map{Epoch: m.Epoch + 1, Shards: slices.Clone(m.Shards), Moving: m.Moving}
-		for i, servers := range m.Shards {
-			if slices.Contains(servers, to) {
-				return m, nil
-			}
-			if seat := slices.Index(servers, from); seat >= 0 {
-				next.Shards[i] = slices.Replace(slices.Clone(servers), seat, seat+1, to)
-				return next, next.Validate()
-			}
+		if servers := slices.Concat(m.Shards...); slices.Contains(servers, to) && !slices.Contains(servers, from) {
+			return m, nil
 		}
-		return nil, fmt.Errorf("%s is not a store server", from)
+		return m.Replace(from, to)
 	})
 }
 

@@ -10,20 +10,15 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-)
 
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
+	"github.com/placewell/placewell/internal/must"
+)
 
 func certificate(serial int64) []byte {
 	key, template := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), &x509.Certificate{SerialNumber: big.NewInt(serial)}
 	return append(
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must(x509.CreateCertificate(nil, template, template, key.Public(), key))}),
-		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))})...)
+		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must.Get(x509.CreateCertificate(nil, template, template, key.Public(), key))}),
+		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(key))})...)
 }
 
 func TestClientCertificateIsReadAgain(t *testing.T) {
@@ -35,11 +30,11 @@ func TestClientCertificateIsReadAgain(t *testing.T) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		write(certificate(1))
-		config := must(ClientTLS(path, path))
+		config := must.Get(ClientTLS(path, path))
 		for i, text := range [][]byte{[]byte("half written"), certificate(2)} {
 			write(text)
 			time.Sleep(rereadEvery + time.Second)
-			if serial := must(config.GetCertificate(nil)).Leaf.SerialNumber.Int64(); serial != int64(i+1) {
+			if serial := must.Get(config.GetCertificate(nil)).Leaf.SerialNumber.Int64(); serial != int64(i+1) {
 				t.Errorf("after write %d, certificate %d is served", i, serial)
 			}
 		}

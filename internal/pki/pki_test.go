@@ -6,18 +6,13 @@ import (
 	"strings"
 	"testing"
 	"time"
-)
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
+	"github.com/placewell/placewell/internal/must"
+)
 
 // shake returns who the server saw, and whether both ends accepted.
 func shake(client, server *Credential, expect Role) (Identity, bool) {
-	l := must(net.Listen("tcp", "127.0.0.1:0"))
+	l := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	defer l.Close()
 	clientErr := make(chan error)
 	go func() {
@@ -27,15 +22,15 @@ func shake(client, server *Credential, expect Role) (Identity, bool) {
 		}
 		clientErr <- err
 	}()
-	s := tls.Server(must(l.Accept()), server.ServerTLS())
+	s := tls.Server(must.Get(l.Accept()), server.ServerTLS())
 	defer s.Close()
 	serverErr := s.Handshake()
 	return PeerIdentity(s.ConnectionState()), <-clientErr == nil && serverErr == nil
 }
 
 func TestHandshakes(t *testing.T) {
-	ours, theirs := must(NewAuthority()), must(NewAuthority())
-	manager, node := must(ours.Issue(Manager, "m")), must(ours.Issue(Node, "n1"))
+	ours, theirs := must.Get(NewAuthority()), must.Get(NewAuthority())
+	manager, node := must.Get(ours.Issue(Manager, "m")), must.Get(ours.Issue(Node, "n1"))
 
 	if who, ok := shake(node, manager, Manager); !ok || who != node.Identity() || who.Role != Node || who.Name != "n1" {
 		t.Errorf("a node was seen as %+v, accepted %v", who, ok)
@@ -43,13 +38,13 @@ func TestHandshakes(t *testing.T) {
 	if who, ok := shake(ours.Anonymous(), manager, Manager); !ok || who != (Identity{}) {
 		t.Errorf("a peer without a certificate was seen as %+v, accepted %v", who, ok)
 	}
-	if _, ok := shake(node, must(ours.Issue(Process, "manager")), Manager); ok {
+	if _, ok := shake(node, must.Get(ours.Issue(Process, "manager")), Manager); ok {
 		t.Error("a process passed as a manager")
 	}
-	if _, ok := shake(node, must(theirs.Issue(Manager, "m")), Manager); ok {
+	if _, ok := shake(node, must.Get(theirs.Issue(Manager, "m")), Manager); ok {
 		t.Error("another cluster's manager was accepted")
 	}
-	stranger := must(theirs.Issue(Admin, "a"))
+	stranger := must.Get(theirs.Issue(Admin, "a"))
 	stranger.roots = node.roots
 	if who, ok := shake(stranger, manager, Manager); ok || who.Role != "" {
 		t.Errorf("another cluster's admin was seen as %+v", who)
@@ -57,15 +52,15 @@ func TestHandshakes(t *testing.T) {
 }
 
 func TestEncodingAndRenewal(t *testing.T) {
-	a := must(DecodeAuthority(must(NewAuthority()).Encode()))
-	c := must(Decode(must(a.Issue(Node, "old")).Encode()))
-	if err := c.Replace(must(a.Issue(Node, "new")).Encode()); err != nil {
+	a := must.Get(DecodeAuthority(must.Get(NewAuthority()).Encode()))
+	c := must.Get(Decode(must.Get(a.Issue(Node, "old")).Encode()))
+	if err := c.Replace(must.Get(a.Issue(Node, "new")).Encode()); err != nil {
 		t.Fatal(err)
 	}
-	if who, _ := shake(c, must(a.Issue(Manager, "m")), Manager); who.Name != "new" {
+	if who, _ := shake(c, must.Get(a.Issue(Manager, "m")), Manager); who.Name != "new" {
 		t.Errorf("after renewal the peer saw %+v", who)
 	}
-	if c.Replace(must(must(NewAuthority()).Issue(Node, "x")).Encode()) == nil {
+	if c.Replace(must.Get(must.Get(NewAuthority()).Issue(Node, "x")).Encode()) == nil {
 		t.Error("it adopted another cluster's certificate")
 	}
 	if _, err := DecodeAuthority(c.Encode()); err == nil {
@@ -74,7 +69,7 @@ func TestEncodingAndRenewal(t *testing.T) {
 }
 
 func TestTokens(t *testing.T) {
-	a := must(NewAuthority())
+	a := must.Get(NewAuthority())
 	token := a.Token(Node, time.Now().Add(time.Hour))
 	if err := a.CheckToken(token, Node); err != nil {
 		t.Fatal(err)
@@ -82,7 +77,7 @@ func TestTokens(t *testing.T) {
 	for name, err := range map[string]error{
 		"other role":    a.CheckToken(token, Store),
 		"edited role":   a.CheckToken(strings.Replace(token, "node", "admin", 1), Admin),
-		"other cluster": must(NewAuthority()).CheckToken(token, Node),
+		"other cluster": must.Get(NewAuthority()).CheckToken(token, Node),
 		"expired":       a.CheckToken(a.Token(Node, time.Now().Add(-time.Second)), Node),
 		"empty":         a.CheckToken("", Node),
 	} {
@@ -93,11 +88,11 @@ func TestTokens(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	a := must(NewAuthority())
+	a := must.Get(NewAuthority())
 	f.Add(a.Encode())
-	f.Add(must(a.Issue(Node, "n")).Encode())
+	f.Add(must.Get(a.Issue(Node, "n")).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if c, err := Decode(data); err == nil && must(Decode(c.Encode())).Identity() != c.Identity() {
+		if c, err := Decode(data); err == nil && must.Get(Decode(c.Encode())).Identity() != c.Identity() {
 			t.Error("the identity changed in a round trip")
 		}
 	})

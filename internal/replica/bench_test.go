@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/placewell/placewell/internal/must"
 )
 
 var (
@@ -83,7 +85,7 @@ func BenchmarkFailover(b *testing.B) {
 		"shutdown": func(c *cluster, m *member) func() {
 			closed := make(chan error)
 			go func() { closed <- m.Close() }()
-			return func() { must(c, <-closed) }
+			return func() { must.Pass(c, <-closed) }
 		},
 		"killed": func(_ *cluster, m *member) func() { m.stop(errClosed); return func() {} },
 		"frozen": func(_ *cluster, m *member) func() { m.mu.Lock(); return m.mu.Unlock },
@@ -124,9 +126,9 @@ func BenchmarkCatchUp(b *testing.B) {
 		command := append(fmt.Appendf(nil, "%08d=", i), make([]byte, value)...)
 		_, _ = random.Read(command[9:])
 		p, err := c.leader().Submit(Proposal{Command: command})
-		if must(b, err); i%1024 == 1023 {
+		if must.Pass(b, err); i%1024 == 1023 {
 			_, err = p.Wait(c.ctx)
-			must(b, err)
+			must.Pass(b, err)
 		}
 	}
 	b.SetBytes(size)
@@ -134,7 +136,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		m := c.others(c.leader())[0]
 		dir := m.config.Dir
 		c.stop(m)
-		must(b, os.RemoveAll(dir))
+		must.Pass(b, os.RemoveAll(dir))
 		c.start(m)
 		c.awaitTrust()
 	}

@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/placewell/placewell/internal/must"
 )
 
 // hoarder is a setter that holds up to 70 commands.
@@ -48,7 +50,7 @@ func TestABufferLosesNothingToPowerCutsOrSnapshots(t *testing.T) {
 	c.newMachine = func() Machine { return &hoarder{TB: t, sealed: make(chan struct{}, 1)} }
 	c.members = []*member{c.newMember(), c.newMember(), c.newMember()}
 	c.start(c.members...)
-	must(t, c.bootstrap())
+	must.Pass(t, c.bootstrap())
 	const each = 2010 // far more than the log keeps
 	for round := range 4 {
 		c.awaitTrust()

@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
@@ -58,13 +59,6 @@ type member struct {
 	*Group
 }
 
-func must(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
-	}
-}
-
 // loopback gives each member an address of its own, so no other test can take
 // its port while it is down.
 var loopback atomic.Uint32
@@ -72,9 +66,9 @@ var loopback atomic.Uint32
 // newCluster starts size empty replicas.
 func newCluster(tb testing.TB, size int, configure func(*Config)) *cluster {
 	authority, err := pki.NewAuthority()
-	must(tb, err)
+	must.Pass(tb, err)
 	credential, err := authority.Issue(pki.Store, "test")
-	must(tb, err)
+	must.Pass(tb, err)
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	c := &cluster{TB: tb, ctx: ctx, credential: credential, configure: configure, newMachine: func() Machine { return setter{} }}
 	tb.Cleanup(cancel)
@@ -88,14 +82,14 @@ func newCluster(tb testing.TB, size int, configure func(*Config)) *cluster {
 // newGroup starts size replicas and bootstraps them.
 func newGroup(tb testing.TB, size int, configure func(*Config)) *cluster {
 	c := newCluster(tb, size, configure)
-	must(tb, c.bootstrap())
+	must.Pass(tb, c.bootstrap())
 	return c
 }
 
 func (c *cluster) newMember() *member {
 	n := loopback.Add(1)
 	listener, err := net.Listen("tcp", fmt.Sprintf("127.77.%d.%d:0", n/250%250, n%250+1))
-	must(c, err)
+	must.Pass(c, err)
 	m := &member{address: listener.Addr().String(), listener: listener, disk: vfs.NewCrashableMem()}
 	m.free.Store(diskSize)
 	c.Cleanup(func() { c.stop(m) })
@@ -159,7 +153,7 @@ func (c *cluster) startOne(m *member) {
 	var err error
 	if m.listener == nil {
 		m.listener, err = net.Listen("tcp", m.address)
-		must(c, err)
+		must.Pass(c, err)
 	}
 	o := c.operator()
 	m.server = &rpc.Server{Credential: c.credential}
@@ -171,7 +165,7 @@ func (c *cluster) startOne(m *member) {
 		c.configure(&config)
 	}
 	m.Group, err = Open(config, c.newMachine())
-	must(c, err)
+	must.Pass(c, err)
 	go m.server.Serve(m.listener) //nolint:errcheck // it ends when the test closes it
 }
 
@@ -179,7 +173,7 @@ func (c *cluster) startOne(m *member) {
 func (c *cluster) stop(m *member) {
 	if m.Group != nil {
 		if err := m.Close(); !m.full.Load() || !errors.Is(err, syscall.ENOSPC) {
-			must(c, err)
+			must.Pass(c, err)
 		}
 		m.server.Close()
 		m.listener.Close()
@@ -231,7 +225,7 @@ func (c *cluster) others(m *member) []*member {
 
 func (c *cluster) awaitTrust() {
 	c.Helper()
-	must(c, c.operator().AwaitTrusted(c.ctx, c.operator().Members...))
+	must.Pass(c, c.operator().AwaitTrusted(c.ctx, c.operator().Members...))
 }
 
 func command(i int) []byte { return fmt.Appendf(nil, "key%06d=%0200d", i, i) }
@@ -269,14 +263,14 @@ func (c *cluster) expect(n int) {
 			continue
 		}
 		c.await("a member to catch up", func() bool { return m.status().Applied >= applied })
-		must(c, m.storeHeld())
+		must.Pass(c, m.storeHeld())
 		iter, err := m.State().NewIter(&pebble.IterOptions{UpperBound: []byte{Reserved}})
-		must(c, err)
+		must.Pass(c, err)
 		var got, want []string
 		for iter.First(); iter.Valid(); iter.Next() {
 			got = append(got, string(iter.Key())+"="+string(iter.Value()))
 		}
-		must(c, iter.Close())
+		must.Pass(c, iter.Close())
 		for i := range n {
 			want = append(want, string(command(i)))
 		}

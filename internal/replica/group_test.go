@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 )
 
@@ -35,13 +36,13 @@ func TestSubmitKeepsOrder(t *testing.T) {
 	var all []*Pending
 	for i := range 1000 {
 		p, err := c.leader().Submit(Proposal{Command: command(i)})
-		must(t, err)
+		must.Pass(t, err)
 		all = append(all, p)
 	}
 	var last uint64
 	for _, p := range all {
 		index, err := p.Wait(c.ctx)
-		if must(t, err); index.(uint64) <= last {
+		if must.Pass(t, err); index.(uint64) <= last {
 			t.Fatalf("index %d came after %d", index, last)
 		}
 		last = index.(uint64)
@@ -54,16 +55,16 @@ func TestRefusals(t *testing.T) {
 	leader := c.leader()
 	follower := c.others(leader)[0]
 	var notLeader *NotLeader
-	_, proposed := follower.Propose(c.ctx, command(0))
+	_, proposed := follower.Propose(c.ctx, Proposal{Command: command(0)})
 	_, confirmed := follower.Confirm(c.ctx)
 	if !errors.As(proposed, &notLeader) || notLeader.Leader != leader.address {
 		t.Errorf("a follower's refusal does not name the leader: %v", proposed)
 	}
-	_, wrongTerm := leader.ProposeIn(c.ctx, leader.status().Term+100, command(0))
-	_, tooLarge := leader.Propose(c.ctx, make([]byte, MaxCommand+1))
+	_, wrongTerm := leader.Propose(c.ctx, Proposal{Command: command(0), Term: leader.status().Term + 100})
+	_, tooLarge := leader.Propose(c.ctx, Proposal{Command: make([]byte, MaxCommand+1)})
 	group := follower.Group
 	c.stop(follower)
-	_, closed := group.Propose(c.ctx, command(0))
+	_, closed := group.Propose(c.ctx, Proposal{Command: command(0)})
 	for i, err := range []error{proposed, confirmed, wrongTerm, tooLarge, closed} {
 		if !errors.Is(err, outcome.ErrRefused) {
 			t.Errorf("case %d: %v is not a refusal", i, err)
@@ -76,7 +77,7 @@ func TestLargestCommand(t *testing.T) {
 	t.Parallel()
 	c := newGroup(t, 3, nil)
 	large := append([]byte("key000000="), make([]byte, MaxCommand-10)...)
-	c.await("a commit", func() bool { _, err := c.leader().Propose(c.ctx, large); return err == nil })
+	c.await("a commit", func() bool { _, err := c.leader().Propose(c.ctx, Proposal{Command: large}); return err == nil })
 	c.write(0, 1)
 	c.expect(1)
 }
@@ -205,7 +206,10 @@ func TestFullDisks(t *testing.T) {
 
 	setFree(1<<20, c.members...)
 	c.await("nearly full disks to refuse writes", refused)
-	c.await("a command that frees space", func() bool { _, err := c.leader().Reclaim(c.ctx, command(0)); return err == nil })
+	c.await("a command that frees space", func() bool {
+		_, err := c.leader().Propose(c.ctx, Proposal{Command: command(0), Reclaims: true})
+		return err == nil
+	})
 	c.expect(100)
 
 	// Now writes fail although the disks report room, as under a quota.
@@ -230,7 +234,7 @@ func TestLogIsBounded(t *testing.T) {
 	c.write(0, 5000) // over thirty files' worth
 	c.await("the log to be trimmed", func() bool {
 		files, err := c.members[0].disk.List("/replica/log")
-		must(t, err)
+		must.Pass(t, err)
 		return len(files) <= 11 // five segments, their spares, and one being written
 	})
 	c.crash(c.members...)
@@ -245,7 +249,7 @@ func TestCloseWhileWaitingForSpace(t *testing.T) {
 	m := c.members[0]
 	m.full.Store(true)
 	p, err := m.Submit(Proposal{Command: command(0)})
-	must(t, err)
+	must.Pass(t, err)
 	c.stop(m)
 	if _, err := p.Wait(c.ctx); !errors.Is(err, outcome.ErrUnknown) {
 		t.Errorf("a write that found no space gave %v", err)

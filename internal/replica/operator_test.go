@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/placewell/placewell/internal/must"
 )
 
 func wantError(t *testing.T, err error, text string) {
@@ -40,7 +42,7 @@ func TestNoBootstrapByAccident(t *testing.T) {
 	}
 
 	c.start(c.members[2])
-	must(t, c.bootstrap())
+	must.Pass(t, c.bootstrap())
 	c.write(0, 10)
 	c.expect(10)
 	c.crash(c.members...)
@@ -62,13 +64,13 @@ func TestRecoverAndReplaceDeadMember(t *testing.T) {
 	o := c.operator()
 	wantError(t, o.Recover(c.ctx, o.Members[1:2]), "is not dead")
 	wantError(t, o.Recover(c.ctx, []string{c.newMember().close()}), "not one of the members")
-	must(t, o.Recover(c.ctx, []string{dead.address}))
+	must.Pass(t, o.Recover(c.ctx, []string{dead.address}))
 	c.expect(1000)
 
 	c.members[2] = c.newMember()
 	c.start(c.members[2])
-	must(t, o.Replace(c.ctx, dead.address, c.members[2].address))
-	must(t, o.Replace(c.ctx, dead.address, c.members[2].address))
+	must.Pass(t, o.Replace(c.ctx, dead.address, c.members[2].address))
+	must.Pass(t, o.Replace(c.ctx, dead.address, c.members[2].address))
 	c.crash(c.members...)
 	c.start(c.members...)
 	c.expect(1000)
@@ -84,10 +86,10 @@ func TestLostMajorityWaitsForOperator(t *testing.T) {
 	c.start(c.members[2])
 	o := c.operator()
 	wantError(t, o.Recover(c.ctx, o.Members[:2]), "start empty replicas")
-	must(t, o.Salvage(c.ctx, o.Members[2], new(bytes.Buffer)))
+	must.Pass(t, o.Salvage(c.ctx, o.Members[2], new(bytes.Buffer)))
 	c.start(c.members[:2]...)
 	c.awaitWaiting(c.members[2], "lost their disks")
-	must(t, o.Recover(c.ctx, o.Members[:2]))
+	must.Pass(t, o.Recover(c.ctx, o.Members[:2]))
 	c.expect(100)
 }
 
@@ -99,7 +101,7 @@ func TestReplaceLiveLeader(t *testing.T) {
 	wantError(t, o.Replace(c.ctx, old.address, c.others(old)[0].address), "is not empty")
 	c.members[slices.Index(c.members, old)] = fresh
 	c.start(fresh)
-	must(t, o.Replace(c.ctx, old.address, fresh.address))
+	must.Pass(t, o.Replace(c.ctx, old.address, fresh.address))
 	c.crash(c.others(fresh)[0]) // so that every commit needs the new member
 	c.write(100, 200)
 	c.expect(200)
@@ -110,14 +112,14 @@ func TestBackupAndRestore(t *testing.T) {
 	original := newGroup(t, 3, nil)
 	original.write(0, 1000)
 	var backup bytes.Buffer
-	must(t, original.operator().Backup(original.ctx, &backup))
+	must.Pass(t, original.operator().Backup(original.ctx, &backup))
 	original.write(1000, 1100)
 
 	c := newCluster(t, 5, nil)
 	o, whole := c.operator(), backup.Bytes()
 	wantError(t, o.Restore(c.ctx, bytes.NewReader(whole[:len(whole)-1]), nil), "cut short")
 	wantError(t, o.Restore(c.ctx, strings.NewReader(strings.Repeat("junk", 1<<20)), nil), "not a copy")
-	must(t, o.Restore(c.ctx, &backup, command(1000)))
+	must.Pass(t, o.Restore(c.ctx, &backup, command(1000)))
 	c.expect(1001)
 	if was, is := original.leader().status().Applied, c.leader().status().Applied; is <= was {
 		t.Errorf("the restored group is at index %d, and the original reached %d", is, was)

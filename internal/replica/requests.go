@@ -81,7 +81,8 @@ func (g *Group) Submit(proposal Proposal) (*Pending, error) {
 	return p, nil
 }
 
-func (g *Group) propose(ctx context.Context, proposal Proposal) (any, error) {
+// Propose is Submit and Wait.
+func (g *Group) Propose(ctx context.Context, proposal Proposal) (any, error) {
 	if ctx.Err() != nil {
 		return nil, outcome.Refused("%w", context.Cause(ctx))
 	}
@@ -90,21 +91,6 @@ func (g *Group) propose(ctx context.Context, proposal Proposal) (any, error) {
 		return nil, err
 	}
 	return p.Wait(ctx)
-}
-
-// Propose is Submit and Wait.
-func (g *Group) Propose(ctx context.Context, command []byte) (any, error) {
-	return g.propose(ctx, Proposal{Command: command})
-}
-
-// ProposeIn is Propose, refused unless this replica leads in the given term.
-func (g *Group) ProposeIn(ctx context.Context, term uint64, command []byte) (any, error) {
-	return g.propose(ctx, Proposal{Command: command, Term: term})
-}
-
-// Reclaim is Propose for a command that frees space: a nearly full disk takes it.
-func (g *Group) Reclaim(ctx context.Context, command []byte) (any, error) {
-	return g.propose(ctx, Proposal{Command: command, Reclaims: true})
 }
 
 // Confirm proves, by a quorum round that began after the call, that this

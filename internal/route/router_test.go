@@ -11,20 +11,14 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
 )
 
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
-
 var (
-	credential = must(must(pki.NewAuthority()).Issue(pki.Process, "test"))
+	credential = must.Get(must.Get(pki.NewAuthority()).Issue(pki.Process, "test"))
 	toBack     = Target{Route: 0, Method: 0, Module: 1}
 	serial     atomic.Uint64
 )
@@ -40,7 +34,7 @@ func replica(t *testing.T, version control.Version, machine string, before func(
 			return []byte(machine), nil
 		}
 	})
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Close() })
 	return control.Peer{Machine: machine, Address: listener.Addr().String(), Incarnation: server.Incarnation}, server

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/placewell/placewell/internal/must"
 )
 
 // BenchmarkEcho runs both ends in one process. TCP is with TLS.
@@ -62,7 +64,7 @@ func BenchmarkSmallBehindLarge(b *testing.B) {
 	var took []time.Duration
 	for request := make([]byte, 128); b.Loop(); {
 		began := time.Now()
-		must(conn.Call(b.Context(), 0, request, nil))
+		must.Get(conn.Call(b.Context(), 0, request, nil))
 		took = append(took, time.Since(began))
 	}
 	stop.Store(true)

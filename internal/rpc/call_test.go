@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 )
 
@@ -40,7 +41,7 @@ func TestEveryCallerGetsItsOwnReply(t *testing.T) {
 func TestAConnectionGivesLargeBuffersBack(t *testing.T) {
 	conn, _ := connect(t, "tcp", echo)
 	for _, size := range []int{1 << 20, 1} {
-		must(conn.Call(t.Context(), 0, make([]byte, size), nil))
+		must.Get(conn.Call(t.Context(), 0, make([]byte, size), nil))
 	}
 	conn.Close()
 	if out := conn.out; max(cap(out.queue), cap(out.batch), cap(out.socket.records)) > keptCapacity {
@@ -75,7 +76,7 @@ func TestStreamsCarryBothDirections(t *testing.T) {
 			_, err := io.Copy(stream, stream)
 			return request, err
 		})
-		stream := must(conn.Open(t.Context(), 1, []byte("result")))
+		stream := must.Get(conn.Open(t.Context(), 1, []byte("result")))
 		defer stream.Close()
 		sent := randomBytes(rand.New(rand.NewPCG(1, 0)), 10*window+5)
 		go func() {

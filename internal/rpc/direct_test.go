@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"github.com/placewell/placewell/internal/must"
 )
 
 func TestTriedWritesAreConsumedInOrder(t *testing.T) {
@@ -21,7 +23,7 @@ func TestTriedWritesAreConsumedInOrder(t *testing.T) {
 			}
 			return reply, err
 		})
-		stream := must(conn.Open(t.Context(), 1, nil))
+		stream := must.Get(conn.Open(t.Context(), 1, nil))
 		defer stream.Close()
 		random := rand.New(rand.NewPCG(2, 2))
 		var sent []byte
@@ -34,13 +36,13 @@ func TestTriedWritesAreConsumedInOrder(t *testing.T) {
 		for range 100 {
 			b := randomBytes(random, random.IntN(maxPayload+5000))
 			if sent = append(sent, b...); !stream.TryWrite(b) {
-				must(stream.Write(b))
+				must.Get(stream.Write(b))
 			}
 		}
 		if err := stream.CloseWrite(); err != nil {
 			t.Fatal(err)
 		}
-		if got := must(stream.Result()); !bytes.Equal(got, sent) {
+		if got := must.Get(stream.Result()); !bytes.Equal(got, sent) {
 			t.Errorf("the %d bytes consumed are not the %d sent", len(got), len(sent))
 		}
 	})
@@ -55,7 +57,7 @@ func TestConsumeEndsWithItsFirstError(t *testing.T) {
 			return nil
 		})
 	})
-	stream := must(conn.Open(t.Context(), 1, nil))
+	stream := must.Get(conn.Open(t.Context(), 1, nil))
 	defer stream.Close()
 	stream.TryWrite([]byte{1})
 	if _, err := stream.Result(); err == nil || !strings.Contains(err.Error(), "unwanted") {

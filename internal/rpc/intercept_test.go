@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 )
 
@@ -29,7 +30,7 @@ func TestTakenCallsAreAnsweredTogether(t *testing.T) {
 	for range conns {
 		near, far := net.Pipe()
 		go server.ServeConn(far)
-		conn := must(new(Dialer).Connect(t.Context(), near, testTarget))
+		conn := must.Get(new(Dialer).Connect(t.Context(), near, testTarget))
 		defer conn.Close()
 		call := func(op uint16, request []byte) {
 			reply, err := conn.Call(t.Context(), op, request, nil)

@@ -6,23 +6,17 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 )
 
 // Typed messages nest at most 32 deep. A string may hold any bytes, as in Go.
 var (
-	encoding = must(cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode())
-	decoding = must(cbor.DecOptions{
+	encoding = must.Get(cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode())
+	decoding = must.Get(cbor.DecOptions{
 		MaxNestedLevels: 32, MaxArrayElements: 1 << 22, MaxMapPairs: 1 << 22, UTF8: cbor.UTF8DecodeInvalid,
 	}.DecMode())
 )
-
-func must[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
-}
 
 // Op is an operation's number within its service, together with the types of its
 // messages. They travel as CBOR with field names, so builds may differ.

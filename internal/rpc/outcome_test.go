@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 )
 
@@ -40,7 +41,7 @@ func throughValve(t *testing.T, handler Handler) (*Conn, *valve) {
 	near, far := net.Pipe()
 	v := &valve{Conn: far}
 	go newServer(t, handler).ServeConn(v)
-	conn := must(new(Dialer).Connect(t.Context(), near, testTarget))
+	conn := must.Get(new(Dialer).Connect(t.Context(), near, testTarget))
 	t.Cleanup(func() { conn.Close() })
 	return conn, v
 }
@@ -204,7 +205,7 @@ func TestAnUnreadStreamStopsItsWriterAndNothingElse(t *testing.T) {
 			}
 			return nil, nil
 		})
-		stream := must(conn.Open(t.Context(), 1, nil))
+		stream := must.Get(conn.Open(t.Context(), 1, nil))
 		synctest.Wait()
 		expect(t, <-startCall(t.Context(), conn, 0, nil), nil)
 		stream.Close()
@@ -228,7 +229,7 @@ func TestQueuedCountsWaitsAtAnyDepthButNotWork(t *testing.T) {
 			}
 			return nil, nil
 		})
-		stream := must(front.Open(t.Context(), 0, nil))
+		stream := must.Get(front.Open(t.Context(), 0, nil))
 		defer stream.Close()
 		if _, err := stream.Result(); err != nil || stream.Queued() != 200*time.Millisecond {
 			t.Errorf("queued for %v, with %v", stream.Queued(), err)

@@ -7,6 +7,7 @@ import (
 	"net"
 	"testing"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/pki"
 )
 
@@ -32,13 +33,13 @@ var testTarget = Target{Role: pki.Store, Service: "test"}
 
 // listen serves on a fresh address, and returns it with the cluster's authority.
 func listen(server *Server, network string) (string, *pki.Authority) {
-	authority := must(pki.NewAuthority())
-	server.Credential = must(authority.Issue(pki.Store, "server"))
+	authority := must.Get(pki.NewAuthority())
+	server.Credential = must.Get(authority.Issue(pki.Store, "server"))
 	address := "127.0.0.1:0"
 	if network == "unix" {
 		address = fmt.Sprintf("@placewell-test-%x", rand.Uint64())
 	}
-	listener := must(net.Listen(network, address))
+	listener := must.Get(net.Listen(network, address))
 	go func() { _ = server.Serve(listener) }()
 	return listener.Addr().String(), authority
 }
@@ -50,11 +51,11 @@ func connect(t testing.TB, network string, handler Handler) (*Conn, *Server) {
 	if network == "pipe" {
 		near, far := net.Pipe()
 		go server.ServeConn(far)
-		conn = must(new(Dialer).Connect(t.Context(), near, testTarget))
+		conn = must.Get(new(Dialer).Connect(t.Context(), near, testTarget))
 	} else {
 		address, authority := listen(server, network)
-		dialer := Dialer{Credential: must(authority.Issue(pki.Node, "client"))}
-		conn = must(dialer.Dial(t.Context(), address, testTarget))
+		dialer := Dialer{Credential: must.Get(authority.Issue(pki.Node, "client"))}
+		conn = must.Get(dialer.Dial(t.Context(), address, testTarget))
 	}
 	t.Cleanup(func() { conn.Close() })
 	return conn, server

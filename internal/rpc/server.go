@@ -22,8 +22,7 @@ type Peer struct {
 	// Identity is zero for a peer that is local or has no certificate.
 	pki.Identity
 	// Local is set for a process of this user on this machine.
-	Local   bool
-	Address string
+	Local bool
 }
 
 // Server serves named services on any number of listeners. Its fields must not

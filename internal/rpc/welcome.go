@@ -32,9 +32,6 @@ func (s *Server) welcome(ctx context.Context, sock *socket) (Peer, *frameReader,
 
 func (s *Server) identify(sock *socket) (Peer, error) {
 	peer := Peer{Local: sock.local()}
-	if address := sock.RemoteAddr(); address != nil {
-		peer.Address = address.String()
-	}
 	if err := sock.SetDeadline(time.Now().Add(openTimeout)); err != nil {
 		return peer, err
 	}

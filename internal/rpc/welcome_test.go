@@ -7,21 +7,22 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
 )
 
 func TestAConnectionMustProveEverything(t *testing.T) {
 	address, authority := listen(newServer(t, echo), "tcp")
-	node := must(authority.Issue(pki.Node, "client"))
+	node := must.Get(authority.Issue(pki.Node, "client"))
 	for why, c := range map[string]struct {
 		credential *pki.Credential
 		target     Target
 	}{
 		"needs a credential":   {nil, testTarget},
 		`not ""`:               {authority.Anonymous(), testTarget},
-		`not "process"`:        {must(authority.Issue(pki.Process, "module")), testTarget},
-		"certificate":          {must(must(pki.NewAuthority()).Issue(pki.Node, "stranger")), testTarget},
+		`not "process"`:        {must.Get(authority.Issue(pki.Process, "module")), testTarget},
+		"certificate":          {must.Get(must.Get(pki.NewAuthority()).Issue(pki.Node, "stranger")), testTarget},
 		"manager":              {node, Target{Role: pki.Manager, Service: "test"}},
 		`no service "other"`:   {node, Target{Role: pki.Store, Service: "other"}},
 		"version 7, not 8":     {node, Target{Role: pki.Store, Service: "test", Version: 8}},
@@ -38,7 +39,7 @@ func TestAPeerWithoutACertificateMaySendLittle(t *testing.T) {
 	server := newServer(t, nil)
 	server.Handle("open", []pki.Role{""}, func(context.Context, Peer) Handler { return echo })
 	address, authority := listen(server, "tcp")
-	conn := must((&Dialer{Credential: authority.Anonymous()}).Dial(t.Context(), address, Target{Role: pki.Store, Service: "open"}))
+	conn := must.Get((&Dialer{Credential: authority.Anonymous()}).Dial(t.Context(), address, Target{Role: pki.Store, Service: "open"}))
 	defer conn.Close()
 	_, err := conn.Call(t.Context(), 0, make([]byte, maxPayload+1), nil)
 	expect(t, err, outcome.ErrRefused)
@@ -54,8 +55,8 @@ func TestTypedCallsThroughAPoolThatRedials(t *testing.T) {
 	address, _ := listen(newServer(t, mux.Serve), "unix")
 	pool := NewPool(new(Dialer), testTarget)
 	for range 2 {
-		conn := must(pool.Get(t.Context(), address))
-		if sum, err := add.Call(t.Context(), conn, pair{1, 2}); sum != 3 || must(pool.Get(t.Context(), address)) != conn {
+		conn := must.Get(pool.Get(t.Context(), address))
+		if sum, err := add.Call(t.Context(), conn, pair{1, 2}); sum != 3 || must.Get(pool.Get(t.Context(), address)) != conn {
 			t.Errorf("got %d, %v", sum, err)
 		}
 		_, err := missing.Call(t.Context(), conn, pair{})
@@ -91,7 +92,7 @@ func frames(headers ...header) (b []byte) {
 }
 
 func FuzzServer(f *testing.F) {
-	greeting := appendFrame(nil, header{kind: kindHello}, must(encoding.Marshal(hello{Protocol: protocol, Service: "test"})))
+	greeting := appendFrame(nil, header{kind: kindHello}, must.Get(encoding.Marshal(hello{Protocol: protocol, Service: "test"})))
 	f.Add(greeting, frames(header{kind: kindCall, id: 1, flags: flagMore, number: 6}, header{kind: kindCall, id: 1}, header{kind: kindPing}))
 	f.Add(greeting, frames(header{kind: kindCall, flags: flagStream}, header{kind: kindData}, header{kind: kindWindow, number: 3}, header{kind: kindEnd}, header{kind: kindCancel}))
 	f.Fuzz(func(t *testing.T, greeting, rest []byte) {
@@ -121,8 +122,8 @@ func FuzzClient(f *testing.F) {
 	f.Fuzz(func(t *testing.T, said []byte) {
 		opened := make(gate)
 		peer := newScript(strings.NewReader(string(frames(header{kind: kindReply}))), opened, strings.NewReader(string(said)))
-		conn := must(new(Dialer).Connect(t.Context(), peer, testTarget))
-		stream := must(conn.Open(t.Context(), 0, nil))
+		conn := must.Get(new(Dialer).Connect(t.Context(), peer, testTarget))
+		stream := must.Get(conn.Open(t.Context(), 0, nil))
 		defer stream.Close()
 		close(opened)
 		<-conn.Done()

@@ -16,16 +16,10 @@ import (
 	"github.com/placewell/placewell/internal/blob"
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/logbook"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
 )
-
-func must[T any](v T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return v
-}
 
 // Modules that make the test binary misbehave when it runs as a process.
 const (
@@ -39,9 +33,9 @@ func TestMain(m *testing.M) {
 		return
 	}
 	ctx := context.Background()
-	conn := must(new(rpc.Dialer).Connect(ctx, must(net.FileConn(os.NewFile(control.ControlFD, ""))), rpc.Target{Service: control.NodeService}))
+	conn := must.Get(new(rpc.Dialer).Connect(ctx, must.Get(net.FileConn(os.NewFile(control.ControlFD, ""))), rpc.Target{Service: control.NodeService}))
 	for have := (control.Orders{}); ; {
-		have = must(control.WatchProcess.Call(ctx, conn, have.Sequence)).Over(have)
+		have = must.Get(control.WatchProcess.Call(ctx, conn, have.Sequence)).Over(have)
 		var status control.ProcessStatus
 		for _, module := range have.Versions[0].Slots[0].Modules {
 			switch module {
@@ -52,7 +46,7 @@ func TestMain(m *testing.M) {
 			}
 			status.Running = append(status.Running, control.ModuleStatus{Module: module, Memory: int64(have.Versions[0].Release.Version)})
 		}
-		must(control.TellProcess.Call(ctx, conn, status))
+		must.Get(control.TellProcess.Call(ctx, conn, status))
 	}
 }
 
@@ -64,21 +58,21 @@ type fixture struct {
 
 // newFixture returns a supervisor, and a manager's store that holds the test binary.
 func newFixture(t *testing.T) fixture {
-	authority := must(pki.NewAuthority())
-	source, server := must(blob.Open(t.TempDir())), &rpc.Server{Credential: must(authority.Issue(pki.Manager, "m"))}
+	authority := must.Get(pki.NewAuthority())
+	source, server := must.Get(blob.Open(t.TempDir())), &rpc.Server{Credential: must.Get(authority.Issue(pki.Manager, "m"))}
 	source.Serve(server)
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Close() })
-	self := must(os.Open(must(os.Executable())))
+	self := must.Get(os.Open(must.Get(os.Executable())))
 	defer self.Close()
 	s := New(Config{
 		Machine: control.Machine{Name: "n", Address: "127.0.0.1:1", Cores: 1}, Listen: listener.Addr().String(),
-		Dialer: &rpc.Dialer{Credential: must(authority.Issue(pki.Node, "n"))}, Credential: must(authority.Issue(pki.Process, "n")),
-		Blobs: must(blob.Open(t.TempDir())), Logs: logbook.New(io.Discard), Changed: func() {},
+		Dialer: &rpc.Dialer{Credential: must.Get(authority.Issue(pki.Node, "n"))}, Credential: must.Get(authority.Issue(pki.Process, "n")),
+		Blobs: must.Get(blob.Open(t.TempDir())), Logs: logbook.New(io.Discard), Changed: func() {},
 	})
 	t.Cleanup(s.Close)
-	return fixture{s, t, must(source.Put(self)), listener.Addr().String()}
+	return fixture{s, t, must.Get(source.Put(self)), listener.Addr().String()}
 }
 
 func (f fixture) version(number control.Version, stage control.Stage, modules ...int) control.VersionOrders {
@@ -111,7 +105,7 @@ func running(n int) func(control.ProcessStatus) bool {
 }
 
 func oomScore(p control.ProcessStatus) string {
-	return strings.TrimSpace(string(must(os.ReadFile(fmt.Sprintf("/proc/%d/oom_score_adj", p.PID)))))
+	return strings.TrimSpace(string(must.Get(os.ReadFile(fmt.Sprintf("/proc/%d/oom_score_adj", p.PID)))))
 }
 
 func TestModulesChangeWithinOneProcess(t *testing.T) {

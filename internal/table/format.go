@@ -12,6 +12,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/placewell/placewell/internal/codec"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/schema"
 )
 
@@ -23,7 +24,7 @@ var (
 	// exact is for comparing values: it keeps every instant, but no offset.
 	exact = encodingWith(cbor.TimeRFC3339NanoUTC)
 	// A record's size already bounds its arrays and maps.
-	decoding = must(cbor.DecOptions{
+	decoding = must.Get(cbor.DecOptions{
 		MaxNestedLevels:   maxNesting,
 		MaxArrayElements:  math.MaxInt32,
 		MaxMapPairs:       math.MaxInt32,
@@ -36,20 +37,13 @@ var (
 // encodingWith returns a mode in which equal values encode alike, which is how a
 // write of no change is spotted.
 func encodingWith(times cbor.TimeMode) cbor.EncMode {
-	return must(cbor.EncOptions{
+	return must.Get(cbor.EncOptions{
 		Sort:       cbor.SortBytewiseLexical,
 		NaNConvert: cbor.NaNConvertNone,
 		InfConvert: cbor.InfConvertNone,
 		Time:       times,
 		OmitEmpty:  cbor.OmitEmptyGoValue,
 	}.EncMode())
-}
-
-func must[T any](mode T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return mode
 }
 
 // A format stores the values of one schema. It takes and gives pointers to them.

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/replica"
 )
@@ -22,10 +23,9 @@ const format = 1
 // ErrFormat marks a command or value that this build cannot read.
 var ErrFormat = errors.New("unknown format of the managers' state")
 
-// The options are constant and valid, so there is no error.
 var (
-	encoding, _ = cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode()
-	decoding, _ = cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+	encoding = must.Get(cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode())
+	decoding = must.Get(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode())
 )
 
 // Key names a value of type T.
@@ -103,7 +103,7 @@ func Commit(ctx context.Context, group *replica.Group, term uint64, writes ...Wr
 	if err != nil {
 		return err
 	}
-	result, err := group.ProposeIn(ctx, term, command)
+	result, err := group.Propose(ctx, replica.Proposal{Command: command, Term: term})
 	if err != nil && !errors.Is(err, outcome.ErrRefused) {
 		return outcome.Unknown("logging a decision: %w", err)
 	}

@@ -13,16 +13,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
 )
-
-func must(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
-	}
-}
 
 func options(fs vfs.FS) Options {
 	return Options{FS: fs, Dir: "/state", Staging: "/staging", MemtableBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}
@@ -30,8 +24,8 @@ func options(fs vfs.FS) Options {
 
 func open(tb testing.TB, fs vfs.FS) *DB {
 	db, _, err := Open(options(fs))
-	must(tb, err)
-	tb.Cleanup(func() { must(tb, db.Close()) })
+	must.Pass(tb, err)
+	tb.Cleanup(func() { must.Pass(tb, db.Close()) })
 	return db
 }
 
@@ -39,17 +33,17 @@ func open(tb testing.TB, fs vfs.FS) *DB {
 func fill(tb testing.TB, db *DB, prefix string, count int, index uint64) {
 	batch := db.NewBatch()
 	for i := range count {
-		must(tb, batch.Set(fmt.Append([]byte(prefix), i), bytes.Repeat([]byte{byte(i)}, i%200), nil))
+		must.Pass(tb, batch.Set(fmt.Append([]byte(prefix), i), bytes.Repeat([]byte{byte(i)}, i%200), nil))
 	}
-	must(tb, Commit(batch, consensus.Genesis(7, index, []string{"a"})))
+	must.Pass(tb, Commit(batch, consensus.Genesis(7, index, []string{"a"})))
 }
 
 func dump(tb testing.TB, db *DB) []byte {
 	view, err := db.View()
-	must(tb, err)
+	must.Pass(tb, err)
 	defer view.Close()
 	var out bytes.Buffer
-	must(tb, view.Copy(&out))
+	must.Pass(tb, view.Copy(&out))
 	return out.Bytes()
 }
 
@@ -72,7 +66,7 @@ func TestInstallIsAtomic(t *testing.T) {
 		return nil
 	})))
 	fill(t, db, "\x00old", 100, 3)
-	must(t, db.Flush())
+	must.Pass(t, db.Flush())
 	flushed := dump(t, db)
 	fill(t, db, "unflushed", 100, 4)
 	before := dump(t, db)
@@ -80,8 +74,8 @@ func TestInstallIsAtomic(t *testing.T) {
 
 	record(true)
 	staged, err := db.Stage(bytes.NewReader(after))
-	must(t, err)
-	must(t, staged.Install(staged.Checkpoint))
+	must.Pass(t, err)
+	must.Pass(t, staged.Install(staged.Checkpoint))
 	record(false)
 	if !bytes.Equal(dump(t, open(t, disk.CrashClone(vfs.CrashCloneCfg{}))), after) || !bytes.Equal(dump(t, db), after) {
 		t.Fatal("the installed state is not the copy, or is not durable")
@@ -98,9 +92,9 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	db := open(t, disk)
 	batch := db.NewBatch()
-	must(t, batch.Set(checkpointKey, []byte{format + 1}, nil))
-	must(t, db.Apply(batch, pebble.NoSync))
-	must(t, db.Flush())
+	must.Pass(t, batch.Set(checkpointKey, []byte{format + 1}, nil))
+	must.Pass(t, db.Apply(batch, pebble.NoSync))
+	must.Pass(t, db.Flush())
 	if _, _, err := Open(options(disk.CrashClone(vfs.CrashCloneCfg{}))); err == nil || !strings.Contains(err.Error(), "newer Placewell") {
 		t.Fatalf("got %v", err)
 	}

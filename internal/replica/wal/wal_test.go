@@ -10,21 +10,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
 )
 
-func must(tb testing.TB, err error) {
-	tb.Helper()
-	if err != nil {
-		tb.Fatal(err)
-	}
-}
-
 func newDisk(t *testing.T) *vfs.MemFS {
 	disk := vfs.NewCrashableMem()
-	must(t, disk.MkdirAll("/log", 0o700))
-	must(t, SyncDir(disk, "/"))
+	must.Pass(t, disk.MkdirAll("/log", 0o700))
+	must.Pass(t, SyncDir(disk, "/"))
 	return disk
 }
 
@@ -96,19 +90,19 @@ func TestPowerCuts(t *testing.T) {
 func TestResetAndDamage(t *testing.T) {
 	disk := newDisk(t)
 	log, _, err := Open(disk, "/log", 100)
-	must(t, err)
-	must(t, log.Append(Record{Entries: entries(1, 5, 1, 100)}))
-	must(t, log.Append(Record{Reset: true}))
+	must.Pass(t, err)
+	must.Pass(t, log.Append(Record{Entries: entries(1, 5, 1, 100)}))
+	must.Pass(t, log.Append(Record{Reset: true}))
 	_, got, err := Open(disk, "/log", 100)
-	if must(t, err); len(got.Entries) != 0 {
+	if must.Pass(t, err); len(got.Entries) != 0 {
 		t.Errorf("%d entries outlived a reset", len(got.Entries))
 	}
 	for offset, want := range map[int64]string{0: "newer Placewell", 100: "damaged at byte"} {
 		damaged := disk.CrashClone(vfs.CrashCloneCfg{})
 		file, err := damaged.OpenReadWrite(log.path(1), category)
-		must(t, err)
+		must.Pass(t, err)
 		_, err = file.WriteAt([]byte("?"), offset)
-		must(t, err)
+		must.Pass(t, err)
 		if _, _, err := Open(damaged, "/log", 100); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("damage at %d gave %v", offset, err)
 		}

@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+
+	"github.com/placewell/placewell/internal/must"
 )
 
 var mutate = flag.Bool("mutants", false, "rebuild the simulation over broken code, and require it to fail")
@@ -48,17 +50,17 @@ func TestMutantsAreCaught(t *testing.T) {
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			path, err := filepath.Abs(filepath.Join("..", "..", m.file))
-			check(t, err)
+			must.Pass(t, err)
 			source, err := os.ReadFile(path)
-			check(t, err)
+			must.Pass(t, err)
 			if n := strings.Count(string(source), m.right); n != 1 {
 				t.Fatalf("%s has %q %d times", m.file, m.right, n)
 			}
 			broken, overlay := filepath.Join(t.TempDir(), "broken.go"), filepath.Join(t.TempDir(), "overlay.json")
-			check(t, os.WriteFile(broken, []byte(strings.Replace(string(source), m.right, m.wrong, 1)), 0o600))
+			must.Pass(t, os.WriteFile(broken, []byte(strings.Replace(string(source), m.right, m.wrong, 1)), 0o600))
 			replace, err := json.Marshal(map[string]any{"Replace": map[string]string{path: broken}})
-			check(t, err)
-			check(t, os.WriteFile(overlay, replace, 0o600))
+			must.Pass(t, err)
+			must.Pass(t, os.WriteFile(overlay, replace, 0o600))
 
 			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "TestPromises", ".", "-seeds", "20000").CombinedOutput()
 			caught := regexp.MustCompile(`-seed (\d+) at .*`).FindSubmatch(output)
@@ -67,17 +69,10 @@ func TestMutantsAreCaught(t *testing.T) {
 			}
 			t.Logf("%s", caught[0])
 			seed, err := strconv.ParseUint(string(caught[1]), 10, 64)
-			check(t, err)
+			must.Pass(t, err)
 			if failure := run(seed, nil).failure; failure != nil {
 				t.Fatalf("the real code fails that seed too: %v", failure)
 			}
 		})
-	}
-}
-
-func check(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }

@@ -10,33 +10,27 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/store/engine"
 )
 
-func check(t rapid.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openAlone(t *testing.T) *Engine {
 	authority, err := pki.NewAuthority()
-	check(t, err)
+	must.Pass(t, err)
 	credential, err := authority.Issue(pki.Store, "alone")
-	check(t, err)
+	must.Pass(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
+	must.Pass(t, err)
 	address, server := listener.Addr().String(), &rpc.Server{Credential: credential}
 	e, err := Open(Config{Dir: t.TempDir(), Address: address, Replicas: []string{address}, Dialer: &rpc.Dialer{Credential: credential}, Server: server})
-	check(t, err)
+	must.Pass(t, err)
 	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(func() { check(t, errors.Join(e.Close(), server.Close())) })
-	check(t, e.Found(t.Context()))
+	t.Cleanup(func() { must.Pass(t, errors.Join(e.Close(), server.Close())) })
+	must.Pass(t, e.Found(t.Context()))
 	_, err = e.Await(t.Context())
-	check(t, err)
+	must.Pass(t, err)
 	return e
 }
 
@@ -47,7 +41,7 @@ func TestATransactionSeesAllBeforeIt(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
 		for range 4 {
 			txn, err := e.Begin(t.Context())
-			check(rt, err)
+			must.Pass(rt, err)
 			from, to, limit := rapid.SampledFrom(keys).Draw(rt, "from"), rapid.SampledFrom(keys).Draw(rt, "to"), rapid.IntRange(1, 6).Draw(rt, "limit")
 			rows, rangeErr := txn.Range(from, to, limit, 100)
 			values, getErr := txn.Get(keys)
@@ -67,7 +61,7 @@ func TestATransactionSeesAllBeforeIt(t *testing.T) {
 				}
 			})
 
-			check(rt, errors.Join(rangeErr, getErr))
+			must.Pass(rt, errors.Join(rangeErr, getErr))
 			var want []engine.Row
 			for i, key := range keys {
 				if !slices.Equal(values[i], before[key]) {
@@ -91,7 +85,7 @@ func FuzzApply(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		m := newMachine(generationBytes)
 		_, err := m.Apply(nil, 1, first.encode())
-		check(t, err)
+		must.Pass(t, err)
 		before := m.whole
 		if result, err := m.Apply(nil, 2, encoded); (err != nil || result != nil) && (m.whole != before || !slices.Equal(m.stamp, first.stamp)) {
 			t.Errorf("a command that gave %v, %v changed the state", result, err)

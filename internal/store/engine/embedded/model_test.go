@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/store/engine"
 )
 
@@ -70,15 +71,15 @@ func (b *bench) advance(*rapid.T) {
 	want, stamp := maps.Clone(b.model), b.machine.stamp
 	b.store = func() {
 		batch := b.db.NewBatch()
-		check(b, write(batch))
-		check(b, batch.Commit(pebble.NoSync))
+		must.Pass(b, write(batch))
+		must.Pass(b, batch.Commit(pebble.NoSync))
 		b.store = func() { stored(); b.store = nil }
 
 		restarted := newMachine(generationBytes)
-		check(b, restarted.Restore(b.db))
+		must.Pass(b, restarted.Restore(b.db))
 		r := b.openOn(restarted)
 		rows, err := r.Range("a", "z", 1000, 1<<20)
-		check(b, err)
+		must.Pass(b, err)
 		if !slices.Equal(restarted.stamp, stamp) || !reflect.DeepEqual(rows, between(want, "a", "z", 1000)) {
 			b.Fatalf("the database has %v at %q, want %v at %q", rows, restarted.stamp, want, stamp)
 		}
@@ -87,8 +88,8 @@ func (b *bench) advance(*rapid.T) {
 
 func (b *bench) openOn(m *machine) *reader {
 	held, rows, err := m.open(b.db)
-	check(b, err)
-	b.Cleanup(func() { check(b, rows.Close()) })
+	must.Pass(b, err)
+	b.Cleanup(func() { must.Pass(b, rows.Close()) })
 	return &reader{held: held, rows: rows}
 }
 
@@ -106,13 +107,13 @@ func (b *bench) read(*rapid.T) {
 	for _, r := range b.opened {
 		key, limit := b.key(), rapid.IntRange(1, 30).Draw(b.T, "limit")
 		values, err := r.Get([]string{key})
-		check(b, err)
+		must.Pass(b, err)
 		if !slices.Equal(values[0], r.want[key]) {
 			b.Fatalf("%s is %q, want %q", key, values[0], r.want[key])
 		}
 		from, to := rapid.StringMatching("[ab][a-d]?").Draw(b.T, "from"), rapid.StringMatching("[a-c][a-d]?").Draw(b.T, "to")
 		rows, err := r.Range(from, to, limit, 1<<20)
-		check(b, err)
+		must.Pass(b, err)
 		if want := between(r.want, from, to, limit); !reflect.DeepEqual(rows, want) {
 			b.Fatalf("from %q to %q are %v, want %v", from, to, rows, want)
 		}
@@ -126,8 +127,8 @@ func (silent) Infof(string, ...any) {}
 func TestAReaderKeepsItsMomentWhileRowsMoveToTheDatabase(t *testing.T) {
 	rapid.Check(t, func(rt *rapid.T) {
 		db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), MemTableSize: 4 << 10, Logger: silent{pebble.DefaultLogger}})
-		check(rt, err)
-		rt.Cleanup(func() { check(rt, db.Close()) })
+		must.Pass(rt, err)
+		rt.Cleanup(func() { must.Pass(rt, db.Close()) })
 		b := &bench{T: rt, db: db, machine: newMachine(generationBytes), model: map[string][]byte{}}
 		rt.Repeat(map[string]func(*rapid.T){"apply": b.apply, "advance": b.advance, "read": b.read})
 	})
@@ -139,7 +140,7 @@ func TestAScanOfManyVersionsSealsThemEarly(t *testing.T) {
 		next.Rows = append(next.Rows, engine.Row{Key: fmt.Sprint("r", i), Value: []byte{1}})
 	}
 	_, err := m.Apply(nil, 1, next.encode())
-	check(t, err)
+	must.Pass(t, err)
 	now := moment{machine: m, layers: []layer{{m.young, m.whole}}}
 	if now.scan(&lowest{from: "x", to: "y", limit: 1}); m.Full() {
 		t.Error("a scan of other rows sealed them")
