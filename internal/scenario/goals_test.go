@@ -24,30 +24,39 @@ import (
 
 const (
 	// The first placement knows nothing of the traffic, so that starts low for ramp seconds.
-	ramp, seconds = 16, 43
-	// Each blow is held for hold, and has a turn to itself.
-	warmUp, hold, turn = 26 * time.Second, 3500 * time.Millisecond, 6 * time.Second
+	ramp = 16
+	// turn is the time from one blow to the next.
+	turn = 6 * time.Second
 	// A booking that takes longer than hurt has waited for something that was struck.
 	hurt = 250 * time.Millisecond
 )
 
+type timing struct {
+	seconds     float64
+	first, hold time.Duration // when the first blow falls, and how long each lasts
+	events      []object
+}
+
+var steady = timing{seconds: 43, first: 26 * time.Second, hold: 3500 * time.Millisecond}
+
 type blow struct{ do, whom string }
 
 func BenchmarkManagerLoss(b *testing.B) {
-	measure(b, nil, blow{workload.Kill, "two-managers"}, blow{workload.Pause, "leader"}, blow{workload.Partition, "leader"})
+	measure(b, steady, blow{workload.Kill, "two-managers"}, blow{workload.Pause, "leader"}, blow{workload.Partition, "leader"})
 }
 
 func BenchmarkStoreLoss(b *testing.B) {
-	measure(b, nil, blow{workload.Kill, "store-leader"}, blow{workload.Pause, "store-leader"}, blow{workload.Partition, "store-leader"})
+	measure(b, steady, blow{workload.Kill, "store-leader"}, blow{workload.Pause, "store-leader"}, blow{workload.Partition, "store-leader"})
 }
 
 func BenchmarkMachineLoss(b *testing.B) {
-	measure(b, nil, blow{workload.Kill, "machine1"}, blow{workload.Pause, "machine2"}, blow{workload.Kill, "machine3"})
+	measure(b, steady, blow{workload.Kill, "machine1"}, blow{workload.Pause, "machine2"}, blow{workload.Kill, "machine3"})
 }
 
 // A machine is cut off from before the cut until after it.
 func BenchmarkCutWithoutAMachine(b *testing.B) {
-	measure(b, []object{rolloutAt(22, workload.Same), {"at_s": 32, "do": workload.Partition, "target": "machines:1%", "for_s": 12}})
+	cut := timing{seconds: 50, first: 34 * time.Second, hold: 15 * time.Second, events: []object{rolloutAt(22, workload.Same)}}
+	measure(b, cut, blow{workload.Partition, "machine1"})
 }
 
 func (b blow) members(ctx context.Context, in *fault.Injector) ([]*local.Member, error) {
@@ -66,8 +75,8 @@ func (b blow) members(ctx context.Context, in *fault.Injector) ([]*local.Member,
 }
 
 // measure strikes 12 machines at Larkspur's peak load, and prints what each blow cost.
-func measure(b *testing.B, events []object, blows ...blow) {
-	w := edited(b, "larkspur", seconds-ramp, events)
+func measure(b *testing.B, when timing, blows ...blow) {
+	w := edited(b, "larkspur", when.seconds-ramp, when.events)
 	traffic := w["traffic"].(object)
 	peak := traffic["phases"].([]object)[0]
 	traffic["phases"] = []object{{"seconds": ramp, "load": 0.25, "mix": peak["mix"]}, peak}
@@ -77,7 +86,7 @@ func measure(b *testing.B, events []object, blows ...blow) {
 	var gateways []string
 	r := judge(b, l, func(ctx context.Context, in *fault.Injector) error {
 		for i, blow := range blows {
-			if err := synth.Sleep(ctx, warmUp+time.Duration(i)*turn-in.Now()); err != nil {
+			if err := synth.Sleep(ctx, when.first+time.Duration(i)*turn-in.Now()); err != nil {
 				return err
 			}
 			members, err := blow.members(ctx, in)
@@ -85,7 +94,7 @@ func measure(b *testing.B, events []object, blows ...blow) {
 				return err
 			}
 			gateways = append(gateways, members[0].Gateway)
-			if err := errors.Join(in.Hold(ctx, blow.do, hold, members...), in.AwaitReplicas(ctx, check.Recovery)); err != nil {
+			if err := errors.Join(in.Hold(ctx, blow.do, when.hold, members...), in.AwaitReplicas(ctx, check.Recovery)); err != nil {
 				return err
 			}
 		}
@@ -94,9 +103,12 @@ func measure(b *testing.B, events []object, blows ...blow) {
 	attempts := readHistory(b, l.History)
 	for i, blow := range blows {
 		at := workload.Seconds(float64(r.Faults[i].At))
-		fmt.Printf("goal: %s %s: %d not done; %s\n", blow.do, blow.whom, r.Faults[i].NotDone, cost(attempts, at, gateways[i]))
+		fmt.Printf("goal: %s %s: %d not done; %s\n", blow.do, blow.whom, r.Faults[i].NotDone, cost(attempts, at, when.hold, gateways[i]))
 	}
 	for _, rollout := range r.Rollouts {
+		if cut := rollout.At + rollout.ToCut; !(r.Faults[0].At < cut && cut < r.Faults[0].Healed) {
+			b.Error("the cut was not made while the machine was cut off")
+		}
 		fmt.Printf("goal: cut at %.1f s with a machine cut off: held %v ms\n", rollout.At+rollout.ToCut, rollout.MaxHold)
 	}
 }
@@ -114,7 +126,7 @@ func readHistory(t testing.TB, path string) (lines []history.Line) {
 
 // cost describes the bookings around a blow. Those that a client sent to the
 // struck machine's own gateway are left out: to avoid it is the balancer's job.
-func cost(attempts []history.Line, at time.Duration, struck string) string {
+func cost(attempts []history.Line, at, hold time.Duration, struck string) string {
 	var lastHurt, slowest time.Duration
 	before, after, leftOut := check.Histogram{}, check.Histogram{}, map[string]bool{}
 	for _, a := range attempts {
