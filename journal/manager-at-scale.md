@@ -44,3 +44,18 @@ The price: if most machines really do die together, repairs start 3 s late.
 Commands are writes of named values, proposed in the term that decided them. Replicas run no rollout logic, so managers
 of different builds cannot diverge. If a write's outcome is unknown, the leader throws away all soft state and starts
 again from the log, exactly as a new leader would. That leaves one recovery path, and it is the one that is simulated.
+
+## 300 whole machines on one host
+
+    go run ./cmd/trial workloads/larkspur.json --machines 300 --rate 60 --memory-scale 0.005 --time-scale 0.4
+
+This [run](runs/300-machines-one-host.json) **failed**: 54 of 7,876 requests were not done, with no fault. Every other check passed, and both rollouts
+finished, in 66 and 69 s. Between moves a booking's p50 was about 11 ms. The host had 32 cores, other work, and priority over the trial.
+
+The trouble came whenever many machines changed at once. The first regrouping, 7 s into the traffic, changed half the machines at a time with 2,684
+module starts, and bookings took about 5 s for the next 20 s; 39 of the 54 were lost there. Starting green did the same more mildly, and the leader lost its term
+four times. The cluster used 2,000 core-seconds, or 6.7 for each machine, on almost no traffic. Separate machines would each pay that from their own
+core, so this shows a cost, but not that they would fail. Where it goes was not profiled.
+
+At this memory scale, each version's first placement was also followed by repairs on about a third of the machines, because a shape was found not to fit.
+An earlier try at 300 requests/s, beside a scale test, lost 2,819 of 29,067 requests, let leases lapse, and was stopped before any cut.
