@@ -24,6 +24,7 @@ var clusters = map[string]scenario{
 }
 
 func TestOverloadKeepsTheRateAndRecovers(t *testing.T) {
+	t.Parallel()
 	for name, s := range clusters {
 		for _, load := range []float64{2, 4} {
 			s.load, s.speed = during(5, 35, load, 0.5), during(0, 0, 1, 1)
@@ -44,6 +45,7 @@ func TestOverloadKeepsTheRateAndRecovers(t *testing.T) {
 }
 
 func TestImpatientClientsDoNotHideOverload(t *testing.T) {
+	t.Parallel()
 	s := scenario{capacity: 600, gateways: 1, hops: 4, patience: time.Second, load: during(5, 99, 2, 0.7), speed: during(0, 0, 1, 1)}
 	done := 0
 	for _, r := range s.run(0, 35)[15:] {
@@ -56,6 +58,7 @@ func TestImpatientClientsDoNotHideOverload(t *testing.T) {
 
 // Some gateways may never shed, so waits can stay as long as patience allows.
 func TestSlightOverloadKeepsTheClustersQueueShort(t *testing.T) {
+	t.Parallel()
 	for name, s := range clusters {
 		s.load, s.speed = during(0, 0, 0, 1.15), during(0, 0, 1, 1)
 		late := sum(s.run(0, 60)[40:55])
@@ -68,6 +71,7 @@ func TestSlightOverloadKeepsTheClustersQueueShort(t *testing.T) {
 }
 
 func TestServiceReturnsAfterAHang(t *testing.T) {
+	t.Parallel()
 	for name, s := range clusters {
 		s.load, s.speed = during(0, 0, 0, 0.1), during(5, 20, 0, 1)
 		if after := sum(s.run(0, 35)[20:]); after.refused > 0 {
@@ -77,6 +81,7 @@ func TestServiceReturnsAfterAHang(t *testing.T) {
 }
 
 func TestADelayThatLoadDoesNotCauseIsBorne(t *testing.T) {
+	t.Parallel()
 	for name, s := range clusters {
 		s.load, s.speed, s.disk = during(0, 0, 0, 0.7), during(0, 0, 1, 1), during(5, 25, 500, 0)
 		if all := sum(s.run(0, 30)); all.refused > 0 {
@@ -91,6 +96,7 @@ func TestADelayThatLoadDoesNotCauseIsBorne(t *testing.T) {
 }
 
 func TestNothingIsRefusedWithoutLastingOverload(t *testing.T) {
+	t.Parallel()
 	steady := during(0, 0, 1, 1)
 	for name, s := range clusters {
 		for trouble, c := range map[string][2]func(time.Duration) float64{
