@@ -25,8 +25,9 @@ type subject struct {
 
 func (c *cluster) subject() subject { return subject{c.store(), c.store, c.manager.RaiseFloor} }
 
+// It runs before the parallel tests, whose traffic takes all the CPU it can get:
+// its largest writes must commit within the store's own patience.
 func TestConformance(t *testing.T) {
-	t.Parallel()
 	for name, start := range map[string]func(*testing.T) subject{
 		"memory": func(*testing.T) subject {
 			m := kv.NewMemory()
