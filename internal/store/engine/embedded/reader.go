@@ -42,28 +42,26 @@ func (r *reader) close() {
 }
 
 // Get implements engine.Reader.
-func (r *reader) Get(keys []string) (values [][]byte, err error) {
-	values = make([][]byte, len(keys))
-	for i := 0; i < len(keys) && err == nil; i++ {
-		values[i], err = r.get(keys[i])
+func (r *reader) Get(keys []string) ([][]byte, error) {
+	values, lookups := make([][]byte, len(keys)), make([]lookup, 0, len(keys))
+	for i, key := range keys {
+		var found bool
+		if values[i], found = r.changed(key); !found {
+			lookups = append(lookups, lookup{[]byte(key), &values[i]})
+		}
 	}
-	return values, err
+	return values, lookUp(r.rows, lookups)
 }
 
-func (r *reader) get(key string) ([]byte, error) {
+// changed finds a row that the database may not show yet.
+func (r *reader) changed(key string) (value []byte, found bool) {
 	for _, p := range slices.Backward(r.pending) {
 		if at, found := p.find(key); found {
-			return p.rows[at].Value, nil
+			return p.rows[at].Value, true
 		}
 	}
 	r.sought = append(r.sought[:0], key...)
-	if value, found := r.held.get(r.sought); found {
-		return value, nil
-	}
-	if r.rows.SeekPrefixGE(r.sought) {
-		return bytes.Clone(r.rows.Value()), r.rows.Error()
-	}
-	return nil, r.rows.Error()
+	return r.held.get(r.sought)
 }
 
 func (p *proposal) find(key string) (int, bool) {
