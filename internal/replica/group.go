@@ -133,7 +133,7 @@ func (g *Group) newCore(stored consensus.Stored) *consensus.Core {
 	return consensus.New(consensus.Config{
 		Address: g.config.Address, Incarnation: newID(),
 		KeepLog: g.config.LogBytes, MaxLog: catchUpLogFactor * g.config.LogBytes,
-		Pipeline: cmp.Or(g.config.pipeline, defaultPipeline),
+		Pipeline: cmp.Or(g.config.pipeline, defaultPipeline), PacedProposals: g.config.PacedProposals,
 	}, stored)
 }
 
@@ -146,11 +146,11 @@ func (g *Group) with(input func(*consensus.Core)) error {
 		return outcome.Refused("%w", context.Cause(g.ctx))
 	}
 	now := time.Now()
-	g.core.Hold(g.pace.wait(now) > 0)
+	g.core.Hold(g.pace.Wait(now) > 0)
 	input(g.core)
 	work := g.core.Take()
 	if work.Round {
-		g.pace.spend(now)
+		g.pace.Spend(now)
 	}
 	if g.core.Holding() {
 		g.pace.arm(now)

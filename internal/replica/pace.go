@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"github.com/placewell/placewell/internal/pace"
 	"github.com/placewell/placewell/internal/replica/consensus"
 )
 
@@ -16,8 +17,7 @@ const (
 
 // pacer is a token bucket for quorum rounds. It is guarded by Group.mu.
 type pacer struct {
-	every time.Duration
-	full  time.Time // when the bucket will be full again
+	pace.Bucket
 	timer *time.Timer
 	armed bool
 }
@@ -25,31 +25,19 @@ type pacer struct {
 func newPacer(every time.Duration, resume func()) pacer {
 	timer := time.AfterFunc(time.Hour, resume)
 	timer.Stop()
-	return pacer{every: every, timer: timer}
-}
-
-// wait returns how long it is until the next round may start.
-func (p *pacer) wait(now time.Time) time.Duration {
-	return p.full.Add(-(roundBurst - 1) * p.every).Sub(now)
-}
-
-func (p *pacer) spend(now time.Time) {
-	if p.full.Before(now) {
-		p.full = now
-	}
-	p.full = p.full.Add(p.every)
+	return pacer{Bucket: pace.Bucket{Every: every, Burst: roundBurst}, timer: timer}
 }
 
 func (p *pacer) arm(now time.Time) {
 	if !p.armed {
 		p.armed = true
-		p.timer.Reset(p.wait(now))
+		p.timer.Reset(p.Wait(now))
 	}
 }
 
 func (g *Group) resume() {
 	_ = g.with(func(c *consensus.Core) {
-		if g.pace.armed = false; g.pace.wait(time.Now()) <= 0 {
+		if g.pace.armed = false; g.pace.Wait(time.Now()) <= 0 {
 			c.Resume()
 		}
 	})

@@ -70,8 +70,11 @@ type Config struct {
 	// LogBytes is how much of the applied log stays in memory, and the size of
 	// a log file. The default is 16 MiB.
 	LogBytes int
-	Logger   *slog.Logger // default slog.Default()
-	FS       vfs.FS       // default the operating system's
+	// PacedProposals says that the proposer spaces its commands itself. They then
+	// start at once, and only rounds for reads wait their turn.
+	PacedProposals bool
+	Logger         *slog.Logger // default slog.Default()
+	FS             vfs.FS       // default the operating system's
 
 	// Benchmarks override these defaults.
 	pipeline   int

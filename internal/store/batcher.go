@@ -8,6 +8,7 @@ import (
 
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/pace"
 	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/shard"
@@ -18,9 +19,10 @@ const (
 	maxQueued = 1 << 16
 	// maxBatch is the most requests in one transaction.
 	maxBatch = 2048
-	// pace is the least time from a batch of several requests to the next. A batch
-	// costs as much as dozens of requests, most of it in packets and wake-ups.
-	pace = time.Millisecond
+	// In the long run, batches of writes are batchEvery apart, and so are each
+	// reader's. After a quiet spell, batchBurst need not wait.
+	batchEvery = time.Millisecond
+	batchBurst = 8
 	// stallAfter is how long a transaction may take before its clients are told to
 	// try another server.
 	stallAfter = 2 * time.Second
@@ -103,10 +105,10 @@ func requestsOf(jobs []*job) []*kv.Request {
 	return requests
 }
 
-func keepPace(began time.Time, batch []*job) {
-	if len(batch) > 1 {
-		time.Sleep(pace - time.Since(began))
-	}
+// keepPace waits until another batch may start.
+func keepPace(bucket *pace.Bucket) {
+	time.Sleep(bucket.Wait(time.Now()))
+	bucket.Spend(time.Now())
 }
 
 // refusal says that err, whatever its own outcome, kept a job from starting.
@@ -130,11 +132,12 @@ func (s *server) view(ctx context.Context, requests []*kv.Request, read func(*sh
 
 // runReads answers reads until ctx ends. They do not wait for the disk, or for writes.
 func (s *server) runReads(ctx context.Context) {
-	for {
+	for bucket := (pace.Bucket{Every: batchEvery, Burst: batchBurst}); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case first := <-s.reads:
+			keepPace(&bucket)
 			began, jobs := time.Now(), s.reads.take([]*job{first})
 			err := s.view(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
@@ -143,7 +146,6 @@ func (s *server) runReads(ctx context.Context) {
 			})
 			s.read.add(jobs, began, err)
 			endAll(jobs, err)
-			keepPace(began, jobs)
 		}
 	}
 }
@@ -153,6 +155,7 @@ func (s *server) runWrites(ctx context.Context) {
 	tick := time.NewTicker(shard.TickEvery)
 	defer tick.Stop()
 	var left []*job
+	bucket := pace.Bucket{Every: batchEvery, Burst: batchBurst}
 	for backlog := false; ctx.Err() == nil; left, backlog = s.runBatch(ctx, left) {
 		if len(left) == 0 && !backlog {
 			select {
@@ -162,6 +165,7 @@ func (s *server) runWrites(ctx context.Context) {
 			case <-ctx.Done():
 			}
 		}
+		keepPace(&bucket)
 	}
 	endAll(left, errClosing)
 }
@@ -210,7 +214,6 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 			s.wakeMover()
 		}
 	})
-	keepPace(began, taken)
 	return left, batch.Backlog()
 }
 

@@ -33,6 +33,8 @@ type Config struct {
 	KeepLog, MaxLog int
 	// Pipeline is how many batches of proposals may be uncommitted at once.
 	Pipeline int
+	// PacedProposals exempts proposals from Hold.
+	PacedProposals bool
 
 	flaws flaws
 }

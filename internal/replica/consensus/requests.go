@@ -145,7 +145,7 @@ func isMove(p proposed) bool { return hasKind(p.entry, entryMove) }
 func (c *Core) startBatch() {
 	r := &c.requests
 	r.batches = slices.DeleteFunc(r.batches, func(last uint64) bool { return last <= c.hard.Commit })
-	if len(r.queued) == 0 || c.held || len(c.disk.writes) > 0 || len(r.batches) >= c.config.Pipeline || c.now < c.election.yieldUntil {
+	if len(r.queued) == 0 || c.holdsProposals() || len(c.disk.writes) > 0 || len(r.batches) >= c.config.Pipeline || c.now < c.election.yieldUntil {
 		return
 	}
 	entries := make([]*pb.Entry, len(r.queued))
@@ -200,7 +200,11 @@ func (c *Core) Idle() bool {
 func (c *Core) Hold(held bool) { c.held = held }
 
 // Holding reports whether requests wait for a hold to be lifted.
-func (c *Core) Holding() bool { return c.held && len(c.requests.queued)+len(c.requests.readers) > 0 }
+func (c *Core) Holding() bool {
+	return c.held && len(c.requests.readers) > 0 || c.holdsProposals() && len(c.requests.queued) > 0
+}
+
+func (c *Core) holdsProposals() bool { return c.held && !c.config.PacedProposals }
 
 // Resume lifts a hold, and starts what waited.
 func (c *Core) Resume() {

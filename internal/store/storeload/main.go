@@ -14,18 +14,21 @@ import (
 	"os/signal"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 type options struct {
-	workload, engine, fault, cpus, profile string
-	rate, clients, size, cache             int
-	duration, every, trim, keep            time.Duration
-	fair                                   bool
+	workload, beside, engine, fault, cpus, profile string
+	rate, clients, size, cache                     int
+	duration, every, trim, keep                    time.Duration
+	fair                                           bool
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.workload, "workload", "ledger", "ledger (a claim, then its answer), insert, overwrite, read, or hot (each client swaps one key, as fast as it can)")
+	flag.StringVar(&o.beside, "beside", "", "a second workload, at the same rate, of which only the CPU is counted")
 	flag.StringVar(&o.engine, "engine", "embedded", "embedded (three replicas) or postgres (two servers, a primary and a synchronous standby)")
 	flag.StringVar(&o.fault, "fault", "", "kill or pause the serving server half-way")
 	flag.StringVar(&o.cpus, "cpus", "", "CPUs for the whole shard, as for taskset")
@@ -82,7 +85,15 @@ func measure(ctx context.Context, o options) (err error) {
 		defer time.AfterFunc(o.duration/2, func() { s.signalServing(ctx, fault) }).Stop()
 	}
 	ended := make(chan error, 1)
-	go func() { ended <- l.run(ctx) }()
+	go func() {
+		var both errgroup.Group
+		if o.beside != "" {
+			other := &load{options: o, stores: l.stores}
+			other.workload = o.beside
+			both.Go(func() error { return other.run(ctx) })
+		}
+		ended <- errors.Join(l.run(ctx), both.Wait())
+	}()
 
 	fmt.Println("    time      ops/s   p50 ms   p99 ms p99.9 ms   max ms errors  cores µs CPU/op switches/op max RSS MiB disk MiB")
 	first := s.usage()

@@ -1,0 +1,26 @@
+// Package pace spaces batches of work. A batch costs as much as dozens of its
+// items, most of it in packets, syncs and wake-ups, so under load it pays to wait
+// for more. A quiet system should not wait at all.
+package pace
+
+import "time"
+
+// A Bucket allows one batch for each interval in the long run, and Burst at once
+// after a quiet spell, so that a lone request's steps do not wait.
+type Bucket struct {
+	Every time.Duration
+	Burst int
+
+	full time.Time // when the whole burst will be allowed again
+}
+
+// Wait returns how long it is until the next batch may start, or else at most 0.
+func (b *Bucket) Wait(now time.Time) time.Duration {
+	return max(b.full.Sub(now), 0) - time.Duration(b.Burst-1)*b.Every
+}
+
+// Spend counts a batch. Those that did not wait never make the next wait for
+// longer than one interval.
+func (b *Bucket) Spend(now time.Time) {
+	b.full = now.Add(min(max(b.full.Sub(now), 0)+b.Every, time.Duration(b.Burst)*b.Every))
+}
