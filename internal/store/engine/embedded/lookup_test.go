@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/placewell/placewell/internal/must"
 )
 
 func TestLookupsOnASlowDiskOverlap(t *testing.T) {
@@ -30,23 +32,23 @@ func TestLookupsOnASlowDiskOverlap(t *testing.T) {
 	options := &pebble.Options{FS: errorfs.Wrap(vfs.NewMem(), disk), CacheSize: 1, DisableTableStats: true, Logger: silent{pebble.DefaultLogger}}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	db, err := pebble.Open("", options)
-	check(t, err)
+	must.Pass(t, err)
 	defer db.Close()
 	values := make([][]byte, 200)
 	var lookups []lookup
 	for i := range values {
 		lookups = append(lookups, lookup{fmt.Appendf(nil, "%03d", i), &values[i]})
 		if i%3 > 0 {
-			check(t, db.Set(lookups[i].key, fmt.Appendf(nil, "%05000d", i), pebble.NoSync))
+			must.Pass(t, db.Set(lookups[i].key, fmt.Appendf(nil, "%05000d", i), pebble.NoSync))
 		}
 	}
-	check(t, db.Flush())
+	must.Pass(t, db.Flush())
 	rows, err := db.NewIter(nil)
-	check(t, err)
+	must.Pass(t, err)
 	defer rows.Close()
-	check(t, db.Set(lookups[198].key, []byte("too late"), pebble.NoSync))
+	must.Pass(t, db.Set(lookups[198].key, []byte("too late"), pebble.NoSync))
 
-	check(t, lookUp(rows, lookups))
+	must.Pass(t, lookUp(rows, lookups))
 	for i, value := range values {
 		if want := fmt.Sprintf("%05000d", i); i%3 > 0 && string(value) != want || i%3 == 0 && value != nil {
 			t.Errorf("key %d has a wrong value, of %d bytes", i, len(value))
