@@ -56,7 +56,7 @@ type Group struct {
 	core     *consensus.Core
 	pace     pacer
 	outline  consensus.Outline
-	changed  chan struct{}
+	changed  sleep.Bell
 	links    map[string]*link
 	sending  map[string]bool // addresses to which a snapshot is under way
 	offered  *offer
@@ -79,7 +79,7 @@ func Open(config Config, machine Machine) (*Group, error) {
 	g := &Group{
 		config: config, machine: machine,
 		writes: make(chan *consensus.Write, 1), applies: make(chan *consensus.Apply, 1),
-		changed: make(chan struct{}), links: map[string]*link{}, sending: map[string]bool{},
+		links: map[string]*link{}, sending: map[string]bool{},
 	}
 	g.holding.buffer, _ = machine.(Buffer)
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
@@ -166,8 +166,7 @@ func (g *Group) with(input func(*consensus.Core)) error {
 	}
 	if outline := g.core.Outline(); outline != g.outline {
 		g.outline = outline
-		close(g.changed)
-		g.changed = make(chan struct{})
+		g.changed.Ring()
 	}
 	for _, a := range work.Answers {
 		a.Tag.(*Pending).finish(a.Term, nil, a.Err)
@@ -227,7 +226,7 @@ func (g *Group) Status() (Status, <-chan struct{}) {
 	defer g.mu.Unlock()
 	status := g.core.Status()
 	status.Leading = status.Leading && g.ctx.Err() == nil
-	return status, g.changed
+	return status, g.changed.Next()
 }
 
 // Done is closed when the replica has stopped; Close then gives the reason.

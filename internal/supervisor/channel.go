@@ -11,6 +11,7 @@ import (
 
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // A process asks for more orders as soon as it has the last, and gets some with
@@ -29,14 +30,14 @@ type channel struct {
 
 	mu           sync.Mutex
 	orders, sent control.ProcessOrders
-	fresh        chan struct{} // closed and replaced when orders change
+	fresh        sleep.Bell // rings when orders change
 	told         control.ProcessStatus
 	stalled      bool
 	stall, kill  *time.Timer // they run while no watch is waiting
 }
 
 func (s *Supervisor) openChannel(conn net.Conn, p *process, version control.Version) *channel {
-	c := &channel{server: &rpc.Server{}, process: p, changed: s.config.Changed, fresh: make(chan struct{})}
+	c := &channel{server: &rpc.Server{}, process: p, changed: s.config.Changed}
 	c.stall = time.AfterFunc(stalledAfter, func() { c.set(func() { c.stalled = true }) })
 	c.kill = time.AfterFunc(killedAfter, func() {
 		slog.Error("killing a process that has stopped answering", "version", version, "pid", p.cmd.Process.Pid)
@@ -80,8 +81,7 @@ func (c *channel) order(orders control.ProcessOrders) {
 	}
 	orders.Sequence++
 	c.orders = orders
-	close(c.fresh)
-	c.fresh = make(chan struct{})
+	c.fresh.Ring()
 }
 
 func (c *channel) watch(ctx context.Context, have uint64) (control.ProcessOrders, error) {
@@ -94,7 +94,7 @@ func (c *channel) watch(ctx context.Context, have uint64) (control.ProcessOrders
 		c.changed()
 	}
 	for c.orders.Sequence <= have {
-		fresh := c.fresh
+		fresh := c.fresh.Next()
 		c.mu.Unlock()
 		select {
 		case <-fresh:

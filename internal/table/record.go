@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/schema"
@@ -54,13 +55,13 @@ func parseRecord(data []byte) ([]form, error) {
 		if len(data) < 8 || len(forms) == maxForms {
 			return nil, errCorrupt
 		}
-		length, width := binary.Uvarint(data[8:])
-		if width <= 0 || length == 0 || length > uint64(len(data)-8-width) {
+		in := field.Read(data[8:])
+		value := in.Bytes()
+		if value == nil {
 			return nil, errCorrupt
 		}
-		end := 8 + width + int(length)
-		forms = append(forms, form{schema.ID(binary.BigEndian.Uint64(data)), len(forms) < current, data[8+width : end]})
-		data = data[end:]
+		forms = append(forms, form{schema.ID(binary.BigEndian.Uint64(data)), len(forms) < current, value})
+		data = in.Rest()
 	}
 	if current == 0 || current > len(forms) {
 		return nil, errCorrupt
@@ -79,7 +80,7 @@ func encodeRecord(forms []form) ([]byte, error) {
 			data[1]++
 		}
 		data = binary.BigEndian.AppendUint64(data, uint64(f.id))
-		data = append(binary.AppendUvarint(data, uint64(len(f.data))), f.data...)
+		data = field.AppendBytes(data, f.data)
 	}
 	if len(data) > kv.MaxValue {
 		return nil, fmt.Errorf("the record would have %d bytes in %d forms, and the limit is %d", len(data), len(forms), kv.MaxValue)
