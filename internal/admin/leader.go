@@ -67,9 +67,6 @@ func (f Finder) find(ctx context.Context, hint, avoid string) (answer, error) {
 			if foreign(managers, latest) {
 				return answer{}, fmt.Errorf("%w: %s", ErrOtherCluster, strings.Join(managers, ", "))
 			}
-			if f.Target.Service == Service && turnedAway(managers, latest) {
-				return answer{}, fmt.Errorf("no manager accepts this credential: %s", strings.TrimPrefix(a.err.Error(), "refused: "))
-			}
 			if ask(a.leader); first && a.broken && !named(latest) {
 				ask(managers...)
 			}
@@ -95,10 +92,6 @@ func foreign(managers []string, latest map[string]answer) bool {
 		_, unknown := errors.AsType[x509.UnknownAuthorityError](latest[address].err)
 		return !unknown
 	})
-}
-
-func turnedAway(managers []string, latest map[string]answer) bool {
-	return !slices.ContainsFunc(managers, func(address string) bool { return !errors.Is(latest[address].err, rpc.ErrTurnedAway) })
 }
 
 // named reports whether some manager knows of a leader.

@@ -16,9 +16,6 @@ import (
 // protocol is the version of the frames and the greeting.
 const protocol = 1
 
-// ErrTurnedAway marks a dial whose greeting the server rejected.
-var ErrTurnedAway = errors.New("turned away")
-
 // hello is the client's first frame.
 type hello struct {
 	Protocol             int
@@ -109,7 +106,7 @@ func (d *Dialer) greet(s *socket, target Target) (*frameReader, error) {
 	case h.kind != kindReply:
 		return nil, fmt.Errorf("the greeting was answered by a frame of kind %d", h.kind)
 	case h.op != statusOK:
-		return nil, fmt.Errorf("%w: %s", ErrTurnedAway, payload)
+		return nil, &Error{Text: string(payload), status: statusFailed}
 	}
 	return frames, s.SetDeadline(time.Time{})
 }
