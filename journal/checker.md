@@ -54,6 +54,6 @@ clients make only in a fault: that is why an audit races and replays a sample.
 ## Limits
 
 - A failure is excused by any fault from its start until 30 s after it heals, whichever machine it struck. The report's `faults[]`
-  shows how many requests each fault cost, but no verdict depends on that.
+  shows how many requests each fault cost. `--strict` narrows this; see [fault-check.md](fault-check.md).
 - An audit proves that no (ID, path) ran twice and that the count of runs is right. It does not compare each path with the expected one; the digest does.
 - `old_disk` copies a stopped process's files, so it has everything that was written, synced or not. Losing unsynced writes needs real machines.
