@@ -127,11 +127,14 @@ func BenchmarkPlan(b *testing.B) {
 	})
 }
 
+const restless = "restless"
+
 var strategies = []struct {
 	name string
 	use  func(c *simulate.Cluster)
 }{
 	{"frozen", func(c *simulate.Cluster) { c.Controls.Frozen = true }},
+	{restless, func(c *simulate.Cluster) { c.Planner.UseRestless() }},
 	{"eager", func(c *simulate.Cluster) { c.Planner.UseEager() }},
 	{"threshold and dwell", func(c *simulate.Cluster) { c.Planner.UseDwell(0.05, 20) }},
 	{"plain rent or buy", func(c *simulate.Cluster) { c.Planner.UsePlainRentOrBuy() }},
@@ -179,7 +182,7 @@ func BenchmarkStrategies(b *testing.B) {
 				c.Rate *= each.load
 				serve(b, c, 90*time.Second).Planner.ScaleEffort(0.1)
 				strategy.use(c)
-				p99, starts := follow(c, patterns[i], each.phase)
+				p99, starts := follow(c, patterns[i], each.phase, strategy.name == restless)
 				row += fmt.Sprintf(" | %.1f / %d", p99, starts)
 			}
 			return row
@@ -187,14 +190,16 @@ func BenchmarkStrategies(b *testing.B) {
 	}
 }
 
-func follow(c *simulate.Cluster, p pattern, phase int) (p99 float64, starts uint64) {
+func follow(c *simulate.Cluster, p pattern, phase int, replace bool) (p99 float64, starts uint64) {
 	c.Latencies, starts = nil, c.Planner.Summary().Starts.Move
 	moves, moving := 0, false
 	for second := range 600 {
 		if c.SetPhase(0); p.other(second, moves) {
 			c.SetPhase(phase)
 		}
-		c.Run(time.Second)
+		if c.Run(time.Second); replace && second%2 == 0 {
+			c.Planner.Replace()
+		}
 		if moving && !c.Planner.Moving() {
 			moves++
 		}

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"github.com/placewell/placewell/internal/planner/layout"
+	"github.com/placewell/placewell/internal/planner/move"
 	"github.com/placewell/placewell/internal/planner/profile"
 	"github.com/placewell/placewell/internal/planner/search"
 )
@@ -10,8 +11,11 @@ import (
 func (p *Planner) Instance() (*layout.Model, layout.Layout) { return p.model(), p.wanted() }
 
 // UseEager makes p search afresh for the latest traffic in every period, and move
-// for any gain at once, whatever the move costs.
+// for any gain, whatever the move costs. Each move runs to its end at the usual pace.
 func (p *Planner) UseEager() { p.review.strategy = eager{p: p} }
+
+// UseRestless leaves every move to Replace, which plans for the latest traffic.
+func (p *Planner) UseRestless() { p.review.strategy = never{} }
 
 // UseDwell makes p plan for the latest traffic, and move once a gain above the
 // threshold has lasted for the given seconds.
@@ -25,6 +29,22 @@ func (p *Planner) UsePlainRentOrBuy() { p.review.strategy = &plainRentOrBuy{} }
 type latest struct{}
 
 func (latest) traffic(p *profile.Profile) *layout.Traffic { return p.Traffic().Under(p.Latest()) }
+
+// never leaves every move to Replace.
+type never struct{ latest }
+
+func (never) accepts(offer, int, float64) bool { return false }
+
+// Replace searches afresh for the latest traffic, and moves for any gain at once and
+// at full pace, whatever that costs, even if the last move has not ended.
+func (p *Planner) Replace() {
+	model, current := p.model(), p.wanted()
+	best := search.Improve(model, search.Goal{Current: current, Effort: p.review.effort}, p.random)
+	if model.Score(best) < model.Score(current) {
+		p.adopt(move.Assign(&p.rules, movable(p.members), best), regroup, hurriedShare)
+		p.journey.staggered = false
+	}
+}
 
 type eager struct {
 	latest

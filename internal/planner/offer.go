@@ -26,7 +26,9 @@ type offer struct {
 // seek searches for a better layout, and makes it the offer.
 func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool) {
 	horizon := float64(usualHorizon)
-	if first {
+	if slices.ContainsFunc(p.present, p.saturated) && (first || p.overload() > 0) {
+		horizon = longHorizon
+	} else if first {
 		horizon = firstHorizon
 	}
 	r := &p.review
@@ -53,6 +55,8 @@ const (
 	// gentleShare is the part of the fleet that changes at once when the usual pace
 	// would overload the rest.
 	gentleShare = 0.05
+	// hurriedShare is the part that changes at once when the layout is itself the trouble.
+	hurriedShare = 0.5
 	// overloadCost is the part of the fleet's time that counts as lost for each unit
 	// by which the busiest machine is overloaded.
 	overloadCost = 4

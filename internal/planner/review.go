@@ -21,8 +21,10 @@ const (
 	// earn its price.
 	quickPayback = 12
 	// A search weighs the cost of a change against its saving over a horizon, in
-	// seconds. A first layout is expected to last.
-	usualHorizon, firstHorizon = 240, 3000
+	// seconds. They are short, so that a few changed counts are preferred to new shapes
+	// that save a little more. A new version has to start every module anyway, and
+	// an overloaded fleet needs all that can be saved.
+	usualHorizon, firstHorizon, longHorizon = 40, 100, 3000
 	// Searches follow each other at minPause while things change, and at up to
 	// maxPause while they do not.
 	minPause, maxPause = 4 * time.Second, 10 * time.Minute
@@ -122,7 +124,7 @@ func (p *Planner) occasion() occasion {
 		return ""
 	case !p.review.provisional:
 		return lasting
-	case p.now.Sub(p.journey.endedAt) >= settleTime:
+	case p.now.Sub(p.journey.endedAt) >= settleTime, p.overload() > 0 && p.calm():
 		return secondLook
 	}
 	return ""

@@ -109,11 +109,11 @@ func (p *Planner) atEase() bool { return p.informed && p.overload() == 0 }
 // affordableShare returns the part of the machines that may change at once: a third
 // of an idle or lopsided fleet's, falling to a tenth of one that is half busy.
 func (p *Planner) affordableShare() float64 {
-	const hurried, most, least = 0.5, 0.34, 0.1
+	const most, least = 0.34, 0.1
 	const lopsided = 1.5
 	total, ok := p.usageOf(everyMachine)
 	if !ok || !p.atEase() {
-		return hurried
+		return hurriedShare
 	}
 	if p.busiest(p.wanted()) > lopsided {
 		return most
