@@ -76,4 +76,6 @@ A killed machine cost 28 to 196 requests from run to run. Few were bookings (5 t
 
 In the first benchmark of a cut without a machine, Larkspur took longer to start than I had allowed, and one cut of three came after the
 partition had healed. The benchmark now fails if that happens. Those runs had 815 to 1,939 requests not done in the 12 s in which clients kept
-reaching the cut-off gateway, with 5, 10 and 258 bookings among them. I did not find why one run lost so many bookings.
+reaching the cut-off gateway, with 5, 10 and 258 bookings among them. Three more runs at 800 requests/s, with histories, showed the same spread
+(3, 3 and 64 bookings, by which machine was drawn). At the other gateways nothing failed that was due more than 0.7 s after the partition: calls sent
+before the silence is noticed end as unknown. The cut-off gateway itself failed unkeyed requests for up to 4.5 s. The longest holds were 2.4, 4.8 and 6.2 ms.
