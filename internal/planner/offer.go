@@ -55,6 +55,8 @@ const (
 	// gentleShare is the part of the fleet that changes at once when the usual pace
 	// would overload the rest.
 	gentleShare = 0.05
+	// briskShare is the part that changes at once on an idle fleet, or for a largeGain.
+	briskShare, largeGain = 0.34, 0.25
 	// hurriedShare is the part that changes at once when the layout is itself the trouble.
 	hurriedShare = 0.5
 	// overloadCost is the part of the fleet's time that counts as lost for each unit
@@ -67,10 +69,13 @@ const (
 func (p *Planner) quote(model *layout.Model, current, target layout.Layout) (o offer, reachable bool) {
 	members := movable(p.members)
 	o = offer{target: target, wants: move.Assign(&p.rules, members, target), share: p.affordableShare()}
+	gain := (model.Score(current) - model.Score(target)) / model.RequestCPU()
+	if gain > largeGain {
+		o.share = max(o.share, briskShare)
+	}
 	trip := p.rehearse(model, current, o.wants, o.share)
 	if trip.overloads && p.informed {
 		// A slower move also puts off the gain.
-		gain := (model.Score(current) - model.Score(target)) / model.RequestCPU()
 		total := func(r rehearsal) float64 { return r.price + gain*r.seconds*float64(len(members)) }
 		if gentle := p.rehearse(model, current, o.wants, gentleShare); total(gentle) < total(trip) {
 			trip, o.share = gentle, gentleShare

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
@@ -28,7 +27,7 @@ const (
 	// Searches follow each other at minPause while things change, and at up to
 	// maxPause while they do not.
 	minPause, maxPause = 4 * time.Second, 10 * time.Minute
-	settleTime         = 9 * time.Second
+	settleTime         = 6 * time.Second
 )
 
 // review looks for a better layout, and decides when to move to it.
@@ -86,9 +85,6 @@ func (p *Planner) reviewPeriodically() {
 	r.closedAt = p.now
 	p.profile.Close(elapsed.Seconds())
 	p.calibrate()
-	if !p.informed && slices.ContainsFunc(p.present, p.saturated) {
-		p.profile.Hurry()
-	}
 	if p.informed && !p.profile.Informed() {
 		p.informed, r.provisional = false, false
 	}

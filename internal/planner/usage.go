@@ -107,18 +107,14 @@ func (p *Planner) strained() (modules layout.Set) {
 func (p *Planner) atEase() bool { return p.informed && p.overload() == 0 }
 
 // affordableShare returns the part of the machines that may change at once: a third
-// of an idle or lopsided fleet's, falling to a tenth of one that is half busy.
+// of an idle fleet's, falling to a tenth of one that is half busy.
 func (p *Planner) affordableShare() float64 {
-	const most, least = 0.34, 0.1
-	const lopsided = 1.5
+	const least = 0.1
 	total, ok := p.usageOf(everyMachine)
 	if !ok || !p.atEase() {
 		return hurriedShare
 	}
-	if p.busiest(p.wanted()) > lopsided {
-		return most
-	}
-	return min(max(least+0.8*(0.5-total.Used/total.Available), least), most)
+	return min(max(least+0.8*(0.5-total.Used/total.Available), least), briskShare)
 }
 
 // busiest returns how the CPU that the busiest kind reported compares with the mean.

@@ -34,7 +34,6 @@ type mixHistory struct {
 	regimes  []regime
 	requests float64
 	seconds  float64
-	hurried  bool
 }
 
 // regime is a mix that lasted.
@@ -123,14 +122,10 @@ func (h *mixHistory) planned(routes int) []layout.Mix {
 	return mixes
 }
 
-// Hurry makes a single busy period enough to plan from.
-func (p *Profile) Hurry() { p.mixes.hurried = true }
-
 // Informed reports whether enough requests have been seen to plan from.
 func (p *Profile) Informed() bool {
 	h := &p.mixes
-	return h.hurried && h.requests >= 1000 ||
-		len(h.periods) > 1 && (h.requests >= 3000 || h.seconds >= 5 && h.requests >= 300 || h.seconds >= 12 && h.requests >= 100 || h.seconds >= patientSeconds)
+	return len(h.periods) > 1 && (h.requests >= 3000 || h.seconds >= 5 && h.requests >= 300 || h.seconds >= 12 && h.requests >= 100 || h.seconds >= patientSeconds)
 }
 
 // Latest returns the mix of the last few seconds that had requests.
