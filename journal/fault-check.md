@@ -79,3 +79,9 @@ partition had healed. The benchmark now fails if that happens. Those runs had 81
 reaching the cut-off gateway, with 5, 10 and 258 bookings among them. Three more runs at 800 requests/s, with histories, showed the same spread
 (3, 3 and 64 bookings, by which machine was drawn). At the other gateways nothing failed that was due more than 0.7 s after the partition: calls sent
 before the silence is noticed end as unknown. The cut-off gateway itself failed unkeyed requests for up to 4.5 s. The longest holds were 2.4, 4.8 and 6.2 ms.
+
+## The whole check
+
+`.ci/faults` at d25973d took 12 minutes. Every workload and scenario passed. The 200 rollouts failed: the three managers' disks held 672, 721, 778 and 865 MiB
+by quarter, with log files counted whole, which is 11% more in the last. The run of 480 suggests a bound, and I suspect the log, which is trimmed only after
+several 16 MiB files. I did not break the figure down by directory. Smaller log files for the managers would be the first thing to try. The test was left failing.
