@@ -18,11 +18,27 @@ At normal priority green takes half of the core, blue needs 62%, and its queue g
 tell. An unprivileged thread cannot leave that class again, so `open` runs on a locked thread that ends with it.
 
 - **Priority inversion.** A starved thread can hold the process's only P, or hold up a collection. So only a process whose version has not been
-  cut to uses it. A process that serves opens modules at normal priority, and its requests feel that.
+  cut to uses it.
 - **Starvation.** A blue that spins leaves green about 0.3% of the core, and could keep its own fix out. So priority is restored after 20 s, or
   at the cut. That needs `CAP_SYS_NICE` or an `RLIMIT_NICE` of 20; without one, such a rollout is only delayed. This case was not measured.
 - **Not covered:** goroutines that `open` starts, and the collector, run at normal priority. A module with many pointers will cost blue more
   than this benchmark shows.
+
+## A module that opens in a process that serves
+
+**Problem.** On real one-core machines a re-placement took p99 to 0.9 s for 4 s. Go gives each `open` turns of 10 ms or more with the
+requests, and several open at once.
+
+We had ruled out a low priority here, since the thread would hold the only P. The way round is to add a P for as long as the `open` lasts, so
+that the kernel shares out the core. It runs at nice 10 and not `SCHED_IDLE`, since a collection must still wait for it.
+`BenchmarkMove`, pinned to one core of a loaded host, opens four modules of 200 MiB beside requests that take 40% of the core. Three runs:
+
+| `open` runs | p50, ms | p99, ms | a move, s |
+| --- | --- | --- | --- |
+| as any goroutine | 180, 182, 183 | 335, 332, 366 | 1.06, 1.05, 1.10 |
+| **on its own P, at nice 10** | 1.5, 2.0, 2.5 | 16, 18, 21 | 0.98, 1.01, 1.08 |
+
+This was not repeated on real machines, where the host's page faults stop the whole core, whatever the priority.
 
 ## Memory
 
