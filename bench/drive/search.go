@@ -26,7 +26,7 @@ const (
 	hopeless   = 0.1
 	maxBacklog = 5000
 	// The search climbs by stride, and then halves its interval down to precision.
-	stride    = 1.2
+	stride    = 1.4
 	precision = 1.03
 	leastRate = 20
 	// Warming up aims for warmShare of the cores, and the search starts at firstShare.
@@ -76,7 +76,7 @@ func (d *Driver) Best(ctx context.Context, s Search) (best Point, err error) {
 		}
 		switch {
 		case best.Rate == 0:
-			rate /= stride * stride
+			rate /= stride
 		case math.IsInf(tooHigh, 1):
 			rate *= stride
 		default:

@@ -64,7 +64,8 @@ func (s *Store) put(r io.Reader, want string) (string, error) {
 		return "", err
 	}
 	defer os.Remove(file.Name())
-	hash, err := Hash(io.TeeReader(r, file))
+	others, _ := os.ReadDir(s.dir) // without any, no version is serving here yet
+	hash, err := Hash(io.TeeReader(r, &trickle{file: file, gentle: len(others) > 0}))
 	if err := errors.Join(err, file.Chmod(0o500), file.Sync(), file.Close()); err != nil {
 		return "", err
 	}

@@ -19,7 +19,7 @@ const (
 // A yield that takes maxYield costs more than the writes that it saves, and the
 // next yieldPause batches go without.
 const (
-	maxYield   = 500 * time.Microsecond
+	maxYield   = 3 * time.Millisecond
 	yieldPause = 8
 )
 
