@@ -23,9 +23,50 @@ shown it, because it had no failures and calls a third as dear. Reading the plan
 5. A move could take replicas from a saturated module. It no longer does while any other step is possible.
 
 The simulator now sheds load and hides calls. With calls at 330 µs, the same 20 machines fail about 70% of requests at first, none
-after 12 s, and make 1.54 remote calls after 17 s. The first seconds cannot be saved: a layout that knows no call graph makes
+after 12 s, and make 1.54 remote calls after 17 s. That first layout made
 about 13 remote calls a request. Putting the smallest modules on every machine gave 9 to 14, with more shapes and fewer replicas
 of each, and was dropped.
+
+## A better blind layout
+
+I had accepted 13 remote calls as the price of knowing no call graph. But one thing is known: the order in which the program lists
+its modules. Four designs ran on 4 Larkspur fleets and 12 generated ones, at half load with calls at 220 µs
+(`patches/placement-first-layout.patch`). "Lost" is the seconds' worth of requests shed in the first minute. Figures are means.
+
+| first layout | remote calls at first | lost | at 60 s | starts |
+| --- | --- | --- | --- | --- |
+| largest first, spare memory filled | 17.4 | 3.7 | 2.67 | 259 |
+| spare memory left empty, for the regrouping | 21.1 | 3.9 | 2.61 | 284 |
+| regroup 80% of the fleet at once | 17.4 | 4.2 | 2.61 | 256 |
+| regroup after one period, not two | 17.4 | 2.7 | 2.69 | 250 |
+| in the program's order (kept) | 13.1 | 2.0 | 2.67 | 211 |
+
+Larkspur went from 12.9 to 7.2, and lost nothing. Both it and the generator list related modules together, as people tend to. With
+the lists shuffled (`BenchmarkSmallFleets -shuffle`) the mean is 17.3, so the guess costs nothing when it is wrong.
+
+Regrouping after one period, when machines were saturated, was kept for a while. It lost less (1.5 against 1.7), but failing requests
+hid so much of the graph that 150 modules got 3.1 remote calls and had to be moved all over again. It was taken out.
+
+## "A call costs 5000 µs"
+
+That was logged on real machines at 10% load, where the truth was 300 to 400. The simulator showed it once it had idle CPU, dear
+starts (6 s a GiB) and a trickle of 2 requests a second before the traffic (`BenchmarkRamp`). The trickle was charged with the whole fleet's
+idle CPU, the modules' corrections then chased that error, and 600 machines regrouped six times, the last with 7% of requests failing.
+
+- Idle CPU is now measured while there is no traffic, and each period counts by its number of calls.
+- A report counts only if all of it came after the last move.
+- The modules' corrections no longer feed back into the cost of a call. A real trial had logged 28 µs, probably for that reason.
+- A trickle is not planned for until 40 s have passed, and is forgotten when real traffic comes.
+
+On four seeds the estimate is now 340 to 450 µs, and nothing starts as the load goes from 10% to 100%.
+
+## Programs that just fit
+
+A module as large as its machine, and nine modules that fill three machines exactly, were both refused: "holds 64.0 MiB, but no machine
+gives more than 64.0 MiB". The first module in each process measured 40 to 100 KiB too large, and later ones mostly 0 or 1. I put
+about 45 of that down to `runtime/metrics` building its tables after the first reading, and now read once beforehand. The planner takes the
+least of sizes that differ by noise, and forgives a little more only when that makes the program fit. When first-fit fails, a
+backtracking packer follows. `workloads/exact-fit.json` passes at memory scales of 1 and 0.01.
 
 ## What is still poor
 
@@ -33,21 +74,22 @@ A first deploy at full load, in the simulator (`BenchmarkColdStart`). "Busiest" 
 
 | workload | machines | ready | first remote calls | at 60 s | hops | busiest | at 180 s | busiest | starts after 60 s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| larkspur | 12 | 12 s | 12.8 | 1.48 | 0.81 | 1.14 | 1.47 | 1.14 | 0 |
-| larkspur | 60 | 9 s | 12.9 | 1.55 | 0.46 | 1.08 | 1.54 | 1.08 | 0 |
-| larkspur | 600 | 9 s | 12.9 | 1.61 | 0.40 | 1.11 | 1.61 | 1.11 | 0 |
-| generated_10_5000 | 12 | 9 s | 23.4 | 6.07 | 0.59 | 1.08 | 6.08 | 1.08 | 0 |
-| generated_20_5001 | 20 | 9 s | 25.4 | 8.07 | 0.69 | 1.08 | 8.07 | 1.08 | 0 |
-| generated_30_5002 | 30 | 9 s | 13.1 | 1.18 | 0.80 | 1.15 | 1.19 | 1.14 | 0 |
-| generated_45_5003 | 60 | 9 s | 20.4 | 5.27 | 0.58 | 1.24 | 5.12 | 1.11 | 108 |
-| generated_70_5004 | 60 | 9 s | 14.1 | 5.23 | 0.51 | 1.13 | 5.22 | 1.15 | 13 |
-| generated_100_5005 | 100 | 9 s | 18.2 | 1.31 | 0.81 | 1.31 | 1.31 | 1.11 | 544 |
-| generated_150_5006 | 300 | 8 s | 22.4 | 1.48 | 0.79 | 1.18 | 1.48 | 1.17 | 0 |
-| generated_200_5007 | 100 | 10 s | 20.4 | 4.72 | 0.67 | 1.32 | 4.68 | 1.09 | 50 |
-| generated_200_5008 | 1000 | 9 s | 28.3 | 4.49 | 0.89 | 1.60 | 4.41 | 1.16 | 11157 |
+| larkspur | 12 | 15 s | 7.2 | 1.45 | 0.62 | 1.24 | 1.45 | 1.25 | 0 |
+| larkspur | 60 | 10 s | 7.2 | 1.57 | 0.47 | 1.08 | 1.56 | 1.09 | 0 |
+| larkspur | 600 | 10 s | 7.2 | 1.77 | 0.50 | 1.12 | 1.77 | 1.12 | 0 |
+| generated_10_5000 | 12 | 10 s | 7.4 | 5.99 | 0.65 | 1.21 | 5.99 | 1.21 | 0 |
+| generated_20_5001 | 20 | 10 s | 15.5 | 6.45 | 0.67 | 1.22 | 6.44 | 1.23 | 0 |
+| generated_30_5002 | 30 | 10 s | 10.5 | 1.18 | 0.79 | 1.18 | 1.18 | 1.18 | 0 |
+| generated_45_5003 | 60 | 10 s | 29.2 | 5.23 | 0.61 | 1.20 | 5.23 | 1.21 | 0 |
+| generated_70_5004 | 60 | 10 s | 8.7 | 5.24 | 0.46 | 1.12 | 5.24 | 1.14 | 0 |
+| generated_100_5005 | 100 | 10 s | 19.9 | 1.43 | 0.80 | 1.15 | 1.44 | 1.20 | 0 |
+| generated_150_5006 | 300 | 10 s | 23.9 | 1.60 | 0.79 | 1.19 | 1.59 | 1.18 | 0 |
+| generated_200_5007 | 100 | 10 s | 20.4 | 4.70 | 0.61 | 1.06 | 4.67 | 1.05 | 0 |
+| generated_200_5008 | 1000 | 10 s | 31.5 | 4.35 | 0.91 | 1.53 | 4.37 | 1.16 | 2974 |
 
-Three of the large programs are still above 1.25 after a minute, and go on moving. At 15% of the load only the largest is, at 4.85 with 74 starts
-still to come, and all are within 1.14 after three minutes. Hence the advice to warm a new cluster up.
+Three of the large programs used to be above 1.25 after a minute. One was moving a tenth of its machines at a time for a gain of 126%; a large
+gain now moves a third. The largest still is: it sheds most requests for 25 s and needs three regroupings, since each sees more of the
+graph. Generated programs still shed some requests at first. Hence the advice to warm a new cluster up.
 
 ## Real processes on one host
 

@@ -60,6 +60,12 @@ What this shows:
   where touching a GiB costs about 6 s of CPU, a doubling of load with the same mix was followed by 280 starts, and everything behind the
   keyed shape stalled for 10 s. The likely cause is that the fitted costs change with load. An unchanged mix now needs a 12% gain unless
   machines report imbalance, and only a part of each kind changes at once. This has not been run on those machines again.
+- **The search hardly priced change.** It weighed a move against 240 s of saving (3,000 s for the first), and on 60 real nodes restarted
+  357 modules to gain 7%. With 40 s and 100 s, mean starts in `BenchmarkSmallFleets` fell from 195 to 168, and after a shift from 50 to 39, for the same
+  remote calls. With 15 s and 30 s they fell little more and balance suffered. The short horizon left 3 of 8 overloaded cold starts
+  with a poor layout, so an overloaded fleet keeps the long one.
+- **The second regrouping** took any 2%. Asking 6% in calls alone left 600 machines at up to 1.24, and one seed then moved them all at full load. It now has
+  to pay for itself in 12 s, which passes the small changes of counts and stops the reshuffles.
 
 ## Nearly full fleets
 

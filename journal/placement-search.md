@@ -38,8 +38,21 @@ tries every layout (`BenchmarkOptimum`: 6 to 9 modules on 3 to 5 machines):
 | with a least effort of about 0.3 s (kept) | 59 | 59 | +7.3% |
 | the same, on fresh seeds from 6000 | 59 | 59 | +21.9% |
 
-So the goal of 5% is missed on about one small instance in 60. Later searches start from the best so far, which this
-table leaves out.
+That missed the goal of 5% on about one small instance in 60. I then wrote a last step that tries every two sets of modules on each
+pair of machines (`patches/placement-polish.patch`). By then small fleets had been given slack in their balance (below), and the misses had
+gone without it: of 480 instances 476 were optimal and the worst was 3.2% off, against 479 and 0.3% with it. It was left out. So
+the goal is met partly because the score changed: the misses were probably layouts that only exact balance told apart.
+
+## Slack on small fleets
+
+A real trial of Larkspur on 12 machines ended at 3.8 remote calls a booking, after a second regrouping that restarted 60 modules. There one
+machine is 8% of the fleet, and the planner would pay about 0.7 remote calls a request to bring the busiest from 1.2 times the mean to
+1.1. The bounds now rise by 1.5/machines − 0.025, at most 0.2. Means over 16 fleets of 6 to 60 machines (`BenchmarkSmallFleets`):
+
+| | remote calls at 60 s | busiest | starts | 60 s after a shift | busiest |
+| --- | --- | --- | --- | --- | --- |
+| one bound for all | 2.98 | 1.23 | 234 | 2.39 | 1.12 |
+| with slack (kept) | 2.64 | 1.18 | 215 | 2.15 | 1.20 |
 
 ## Against disjoint groups
 
