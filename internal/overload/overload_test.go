@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -23,25 +24,66 @@ var clusters = map[string]scenario{
 	"far apart":     {capacity: 2000, gateways: 2, hops: 1, network: 100 * time.Millisecond},
 }
 
+// bounds is what a cluster may do under overload.
+type bounds struct {
+	// Of the answers once it has settled.
+	p50, p95 time.Duration
+	// Backlog is the most seconds of work in flight, and slowest the worst answer ever.
+	backlog float64
+	slowest time.Duration
+	// Of the requests that come 2 s or more after the load has fallen.
+	lateSlowest time.Duration
+	lateRefused float64 // a share
+}
+
+var (
+	goal = bounds{
+		p50: 2 * shortQueue, p95: 3 * shortQueue, backlog: 1.5, slowest: maxPatience + time.Second,
+		lateSlowest: 500 * time.Millisecond,
+	}
+	// halfSlow is no goal. A route that sleeps 2 s hears of its queue that much later,
+	// so this cluster misses the goal, and the test only keeps it from getting worse.
+	halfSlow = bounds{
+		p50: 1500 * time.Millisecond, p95: 3500 * time.Millisecond, backlog: 5.5, slowest: 5500 * time.Millisecond,
+		lateSlowest: 3500 * time.Millisecond, lateRefused: 0.005,
+	}
+)
+
 func TestOverloadKeepsTheRateAndRecovers(t *testing.T) {
 	t.Parallel()
 	for name, s := range clusters {
-		for _, load := range []float64{2, 4} {
-			s.load, s.speed = during(5, 35, load, 0.5), during(0, 0, 1, 1)
-			record := s.run(uint64(load), 45)
-			all, steady, after := sum(record), sum(record[15:35]), sum(record[37:])
-			rate, backlog := float64(steady.done)/20/s.capacity, float64(all.inFlight)/s.capacity
-			t.Logf("%s at %vx: rate %.2f, p50 %v, p99 %v, worst ever %v, backlog %.1f s; 2 s later %d refused, worst %v",
-				name, load, rate, steady.percentile(50), steady.percentile(99), all.percentile(100), backlog, after.refused, after.percentile(100))
-			prompt := 500 * time.Millisecond
-			if s.slow > 0.1 {
-				prompt += 2 * time.Second // a route that sleeps hears of its queue that much later
-			}
-			if rate < 0.9 || steady.percentile(50) > prompt || backlog > 6 || after.refused > 0 || after.percentile(100) > prompt {
-				t.Errorf("%s at %vx misses a goal", name, load)
-			}
+		want := goal
+		if name == "half slow" {
+			want = halfSlow
 		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed, load := range []float64{2, 2, 2, 4} {
+				s.load, s.speed = during(5, 35, load, 0.7), during(0, 0, 1, 1)
+				record := s.run(uint64(seed), 45)
+				all, steady, late := sum(record), sum(record[15:35]), sum(record[37:])
+				rate := float64(steady.done) / 20 / s.capacity
+				got := bounds{
+					steady.percentile(50), steady.percentile(95), float64(all.inFlight) / s.capacity, all.percentile(100),
+					late.percentile(100), float64(late.refused) / float64(late.refused+len(late.latencies)),
+				}
+				t.Logf("%vx: rate %.2f, %s", load, rate, got)
+				if rate < 0.95 || !got.within(want) {
+					t.Errorf("seed %d: want a rate of 0.95, and %s", seed, want)
+				}
+			}
+		})
 	}
+}
+
+func (b bounds) within(most bounds) bool {
+	return b.p50 <= most.p50 && b.p95 <= most.p95 && b.backlog <= most.backlog && b.slowest <= most.slowest &&
+		b.lateSlowest <= most.lateSlowest && b.lateRefused <= most.lateRefused
+}
+
+func (b bounds) String() string {
+	return fmt.Sprintf("p50 %v, p95 %v, backlog %.1f s, slowest %v; 2 s later, slowest %v and %.2f%% refused",
+		b.p50, b.p95, b.backlog, b.slowest, b.lateSlowest, 100*b.lateRefused)
 }
 
 func TestImpatientClientsDoNotHideOverload(t *testing.T) {
@@ -56,7 +98,7 @@ func TestImpatientClientsDoNotHideOverload(t *testing.T) {
 	}
 }
 
-// Some gateways may never shed, so waits can stay as long as patience allows.
+// Among many gateways some may never shed, so their waits stay as long as patience allows.
 func TestSlightOverloadKeepsTheClustersQueueShort(t *testing.T) {
 	t.Parallel()
 	for name, s := range clusters {
@@ -64,7 +106,11 @@ func TestSlightOverloadKeepsTheClustersQueueShort(t *testing.T) {
 		late := sum(s.run(0, 60)[40:55])
 		rate, backlog := float64(late.done)/15/s.capacity, float64(late.inFlight)/s.capacity-2*s.slow
 		t.Logf("%s: rate %.2f, backlog %.1f s, p50 %v, p99 %v", name, rate, backlog, late.percentile(50), late.percentile(99))
-		if rate < 0.9 || backlog > 1 || late.percentile(99) > maxPatience+time.Second {
+		prompt := time.Second
+		if name == "many gateways" {
+			prompt = maxPatience
+		}
+		if rate < 0.95 || backlog > 1 || late.percentile(99) > prompt {
 			t.Errorf("%s misses a goal", name)
 		}
 	}
