@@ -139,7 +139,9 @@ func (c *Client) connect(ctx context.Context, patience time.Duration) (*rpc.Conn
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		target := rpc.Target{Role: pki.Manager, Service: Service}
-		found, err := Finder{c.Dialer, target, func() []string { return c.Managers }}.find(ctx, c.leader, "")
+		managers := newLinks(Finder{c.Dialer, target, func() []string { return c.Managers }})
+		found, err := managers.find(ctx, c.leader, "")
+		managers.close(found.conn)
 		if err != nil {
 			return nil, "", err
 		}

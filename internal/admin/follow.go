@@ -18,43 +18,44 @@ const (
 )
 
 // Follow runs session on a connection to whichever manager leads, again and
-// again until ctx ends. It tells lost why each session or search ended.
+// again until ctx ends. It tells lost why each session or search ended. A
+// connection may carry one session after another, with an OpLeader before each.
 func (f Finder) Follow(ctx context.Context, session func(context.Context, *rpc.Conn) error, lost func(error)) {
+	managers := newLinks(f)
+	defer managers.close(nil)
+	go managers.standBy(ctx)
 	var link answer
 	for ctx.Err() == nil {
 		var err error
 		if link.conn == nil {
 			search, cancel := context.WithTimeout(ctx, searchTime)
-			link, err = f.find(search, link.address, "")
+			link, err = managers.find(search, link.address, "")
 			cancel()
 		}
 		if err == nil {
-			link, err = f.stay(ctx, link, session)
+			link, err = managers.stay(ctx, link, session)
 		}
 		if ctx.Err() == nil {
 			lost(err)
 			time.Sleep(rand.N(50 * time.Millisecond))
 		}
 	}
-	if link.conn != nil {
-		link.conn.Close()
-	}
 }
 
 // stay runs one session. It returns a connection to the leader's successor if
 // one was found meanwhile, and otherwise the address that is likeliest to lead.
-func (f Finder) stay(ctx context.Context, link answer, session func(context.Context, *rpc.Conn) error) (answer, error) {
-	defer link.conn.Close()
+func (l *links) stay(ctx context.Context, link answer, session func(context.Context, *rpc.Conn) error) (answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	successor := make(chan answer)
 	go func() {
-		next := f.awaitSuccessor(ctx, link)
+		next := l.awaitSuccessor(ctx, link)
 		cancel()
 		successor <- next
 	}()
 	err := session(ctx, link.conn)
 	cancel()
 	if next := <-successor; next.conn != nil {
+		link.conn.Close() // the silent manager may still think that the session is on
 		return next, fmt.Errorf("the leader is now %s", next.address)
 	}
 	return answer{address: link.address}, err
@@ -63,7 +64,7 @@ func (f Finder) stay(ctx context.Context, link answer, session func(context.Cont
 // awaitSuccessor looks for another leader for as long as this one is silent. The
 // connection stays open meanwhile, since a leader that is only busy would be
 // finished off by a whole fleet reconnecting.
-func (f Finder) awaitSuccessor(ctx context.Context, link answer) answer {
+func (l *links) awaitSuccessor(ctx context.Context, link answer) answer {
 	for sleep.For(ctx, watchEvery) {
 		if link.conn.Responsive() {
 			continue
@@ -75,7 +76,7 @@ func (f Finder) awaitSuccessor(ctx context.Context, link answer) answer {
 				continue
 			}
 		}()
-		next, err := f.find(search, "", link.address)
+		next, err := l.find(search, "", link.address)
 		if cancel(); err == nil {
 			return next
 		}

@@ -36,8 +36,8 @@ type Finder struct {
 
 // find asks hint or a random manager, and whomever that names, until one leads or
 // ctx ends. It never asks avoid. Another manager is asked only while nobody names
-// a leader, because a fleet's handshakes are most of the cost of a failover.
-func (f Finder) find(ctx context.Context, hint, avoid string) (answer, error) {
+// a leader, so that a fleet's questions do not hold up the election.
+func (l *links) find(ctx context.Context, hint, avoid string) (answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers, latest := make(chan answer), map[string]answer{}
@@ -46,12 +46,12 @@ func (f Finder) find(ctx context.Context, hint, avoid string) (answer, error) {
 		for _, address := range addresses {
 			if _, asked := latest[address]; !asked && address != "" && address != avoid {
 				latest[address] = answer{err: errors.New("no answer")}
-				go f.probe(ctx, address, answers)
+				go l.probe(ctx, address, answers)
 				return
 			}
 		}
 	}
-	managers := slices.Clone(f.Managers())
+	managers := slices.Clone(l.Managers())
 	rand.Shuffle(len(managers), func(i, j int) { managers[i], managers[j] = managers[j], managers[i] })
 	ask(append([]string{hint}, managers...)...)
 	widen := time.NewTicker(widenEvery)
@@ -114,32 +114,24 @@ type answer struct {
 }
 
 // probe asks one manager again and again whether it leads.
-func (f Finder) probe(ctx context.Context, address string, answers chan<- answer) {
-	var conn *rpc.Conn
+func (l *links) probe(ctx context.Context, address string, answers chan<- answer) {
 	said := Leadership{Leading: true} // so that the first answer comes at once
-	hangUp := func() {
-		if conn != nil {
-			conn.Close()
-			conn = nil
-		}
-	}
-	defer hangUp()
 	for {
 		a := answer{address: address}
 		limited, cancel := context.WithTimeout(ctx, probeTimeout)
-		if conn == nil {
-			conn, a.err = f.Dialer.Dial(limited, address, f.Target)
-		}
-		if a.err == nil {
-			said, a.err = OpLeader.Call(limited, conn, said)
+		conn, err := l.get(limited, address)
+		if err == nil {
+			said, err = OpLeader.Call(limited, conn, said)
 		}
 		cancel()
 		switch {
 		case ctx.Err() != nil:
 			return
-		case a.err != nil:
-			a.broken = true
-			hangUp()
+		case err != nil:
+			a.err, a.broken = err, true
+			if conn != nil {
+				conn.Close()
+			}
 		case said.Leading:
 			a.conn = conn
 		default:
@@ -150,11 +142,7 @@ func (f Finder) probe(ctx context.Context, address string, answers chan<- answer
 		case <-ctx.Done():
 			return
 		}
-		if a.conn != nil {
-			conn = nil // the receiver owns it now
-			return
-		}
-		if !sleep.For(ctx, probeEvery) {
+		if a.conn != nil || !sleep.For(ctx, probeEvery) {
 			return
 		}
 	}

@@ -16,7 +16,8 @@ const Service = "admin"
 // unknown outcome a client finds the leader again and repeats it.
 const (
 	// OpLeader is answered by every manager, also on the service for nodes. It
-	// waits a moment for an answer that differs from the one given.
+	// waits a moment for an answer that differs from the one given. From a node,
+	// it also ends the session that the connection has carried so far.
 	OpLeader = rpc.Op[Leadership, Leadership](101)
 
 	OpDeploy   = rpc.Op[Deploy, Rollout](1)

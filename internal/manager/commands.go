@@ -48,7 +48,8 @@ func (m *manager) commands() *rpc.Mux {
 
 // command serves op after a quorum round, so that a deposed leader answers nothing.
 func command[Req, Resp any](m *manager, mux *rpc.Mux, op rpc.Op[Req, Resp], method func(*reign, context.Context, Req) (Resp, error)) {
-	op.Handle(mux, within(m.leading, func(r *reign, ctx context.Context, request Req) (reply Resp, err error) {
+	leading := func(context.Context) (*reign, error) { return m.leading() }
+	op.Handle(mux, within(leading, func(r *reign, ctx context.Context, request Req) (reply Resp, err error) {
 		if err := r.confirm(ctx); err != nil {
 			return reply, err
 		}

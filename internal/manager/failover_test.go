@@ -168,3 +168,19 @@ func TestOneSurvivorCanBeSalvaged(t *testing.T) {
 	c.eventually("the build is deployed again", func() bool { return c.status().Serving > deployed.Version })
 	c.equal(c.reaches(admin.Done).Binary, deployed.Binary)
 }
+
+func TestAskingWhoLeadsBeginsANewSession(t *testing.T) {
+	c := startCluster(t, 1, 1, lease.DefaultLength)
+	c.deploy("b1", build(3, ""))
+	conn := must(c.nodeDialer.Dial(t.Context(), c.addresses[0], rpc.Target{Role: pki.Manager, Service: control.FleetService}))(t)
+	defer conn.Close()
+	for _, name := range []string{"first", "second"} { // one session cannot change its name
+		must(admin.OpLeader.Call(t.Context(), conn, admin.Leadership{}))(t)
+		must(control.TellStatus.Call(t.Context(), conn, newPuppet(name, c.memory).status()))(t)
+		if orders := must(control.WatchOrders.Call(t.Context(), conn, 0))(t); orders.Find(1).Release == nil {
+			t.Errorf("the %s session's orders are not whole: %+v", name, orders)
+		}
+	}
+	c.eventually("the first session has ended", func() bool { return c.machine("first").State != admin.MachineUp })
+	c.equal(c.machine("second").State, admin.MachineUp)
+}

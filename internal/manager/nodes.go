@@ -17,8 +17,8 @@ import (
 	"github.com/placewell/placewell/internal/rpc"
 )
 
-// A session is a node's connection to one reign. When the reign ends, every call
-// on it is refused, and the node must connect again.
+// A session is a node's dealings with one reign. When the reign ends, every call
+// in it is refused, and the node must ask again who leads.
 type session struct {
 	*reign
 	link *fleet.Link
@@ -27,38 +27,82 @@ type session struct {
 	toldOnce sync.Once
 }
 
-// acceptNode serves a node's connection, which may have opened before this
-// manager was elected. A session begins with a quorum round: the node may have
-// come from a later leader, whose orders this one's would undo.
+// acceptNode serves a node's connection, which may have opened long before this
+// manager was elected, and may outlast its reign.
 func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
-	join := sync.OnceValues(func() (*session, error) {
-		r, err := m.leading()
-		if err == nil {
-			err = r.confirm(conn)
-		}
-		if err != nil {
-			return nil, err
-		}
-		s := &session{reign: r, link: r.fleet.Connect(), told: make(chan struct{})}
-		context.AfterFunc(conn, s.link.Close)
-		return s, nil
-	})
+	c := &nodeConn{manager: m, ctx: conn}
+	c.restart(conn)
 	mux := rpc.NewMux()
-	admin.OpLeader.Handle(mux, m.whoLeads)
-	control.TellStatus.Handle(mux, within(join, (*session).tell))
-	rpc.Op[uint64, cbor.RawMessage](control.WatchOrders).Handle(mux, within(join, (*session).watch))
-	control.SendReport.Handle(mux, within(join, (*session).report))
-	lease.Renew.Handle(mux, within(join, (*session).renew))
+	admin.OpLeader.Handle(mux, func(ctx context.Context, known admin.Leadership) (admin.Leadership, error) {
+		c.restart(ctx)
+		return m.whoLeads(ctx, known)
+	})
+	control.TellStatus.Handle(mux, within(c.session, (*session).tell))
+	rpc.Op[uint64, cbor.RawMessage](control.WatchOrders).Handle(mux, within(c.session, (*session).watch))
+	control.SendReport.Handle(mux, within(c.session, (*session).report))
+	lease.Renew.Handle(mux, within(c.session, (*session).renew))
 	return mux.Serve
+}
+
+// A nodeConn carries one session after another, so that an election costs no
+// handshakes. A node cancels the calls of one before it asks who leads, so a call
+// that is still wanted belongs to the latest.
+type nodeConn struct {
+	manager *manager
+	ctx     context.Context
+
+	mu   sync.Mutex
+	join func() (*session, error)
+	end  context.CancelFunc
+}
+
+// restart ends the present session, unless the call that asks has been given up.
+func (c *nodeConn) restart(call context.Context) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.end != nil {
+		if call.Err() != nil {
+			return
+		}
+		c.end()
+	}
+	life, end := context.WithCancel(c.ctx)
+	c.join, c.end = sync.OnceValues(func() (*session, error) { return c.manager.begin(life) }), end
+}
+
+// session returns the session of a call, which the first call begins.
+func (c *nodeConn) session(call context.Context) (*session, error) {
+	c.mu.Lock()
+	join := c.join
+	c.mu.Unlock()
+	if err := call.Err(); err != nil {
+		return nil, outcome.Refused("%w", err)
+	}
+	return join()
+}
+
+// begin starts a session that lasts as long as life. It takes a quorum round: the
+// node may have come from a later leader, whose orders this one's would undo.
+func (m *manager) begin(life context.Context) (*session, error) {
+	r, err := m.leading()
+	if err == nil {
+		err = r.confirm(life)
+	}
+	if err != nil {
+		return nil, err
+	}
+	s := &session{reign: r, link: r.fleet.Connect(), told: make(chan struct{})}
+	context.AfterFunc(life, s.link.Close)
+	return s, nil
 }
 
 // within makes a handler of a method whose receiver belongs to a reign. The
 // method's context ends with the reign.
 func within[T interface{ context() context.Context }, Req, Resp any](
-	find func() (T, error), method func(T, context.Context, Req) (Resp, error),
+	find func(context.Context) (T, error), method func(T, context.Context, Req) (Resp, error),
 ) func(context.Context, Req) (Resp, error) {
 	return func(ctx context.Context, request Req) (reply Resp, err error) {
-		receiver, err := find()
+		receiver, err := find(ctx)
 		if err != nil {
 			return reply, err
 		}

@@ -45,17 +45,23 @@ type puppet struct {
 	blind int
 }
 
-func (c *cluster) addPuppet(name string) *puppet {
+func newPuppet(name string, memory int64) *puppet {
 	p := &puppet{changed: make(chan struct{}, 1), slack: time.Hour}
-	p.machine = control.Machine{Name: name, Incarnation: rand.Uint64(), Address: name + ":1", Cores: 1, ModuleMemory: c.memory}
+	p.machine = control.Machine{Name: name, Incarnation: rand.Uint64(), Address: name + ":1", Cores: 1, ModuleMemory: memory}
 	p.holder = lease.NewHolder(p.machine.Incarnation)
-	managers := c.addresses
-	p.stop = c.start(func(ctx context.Context) {
-		target := rpc.Target{Role: pki.Manager, Service: control.FleetService, Patience: rpc.Patience{Suspect: time.Second}}
-		admin.Finder{Dialer: c.nodeDialer, Target: target, Managers: func() []string { return managers }}.Follow(ctx, p.follow, func(error) {})
-	})
+	return p
+}
+
+func (c *cluster) addPuppet(name string) *puppet {
+	p, managers := newPuppet(name, c.memory), c.addresses
+	p.stop = c.start(func(ctx context.Context) { p.run(ctx, c.nodeDialer, managers) })
 	c.puppets = append(c.puppets, p)
 	return p
+}
+
+func (p *puppet) run(ctx context.Context, dialer *rpc.Dialer, managers []string) {
+	target := rpc.Target{Role: pki.Manager, Service: control.FleetService, Patience: rpc.Patience{Suspect: time.Second}}
+	admin.Finder{Dialer: dialer, Target: target, Managers: func() []string { return managers }}.Follow(ctx, p.follow, func(error) {})
 }
 
 // with runs use under the puppet's lock, and then has its status looked at.

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/manager"
 	"github.com/placewell/placewell/internal/pki"
@@ -34,19 +35,25 @@ var (
 	rollouts      = flag.Int("rollouts", 0, "make TestManyRollouts compare the manager after this many and twice as many")
 )
 
-// childEnv makes the test binary run one manager, whose cost can then be measured.
+// childEnv makes the test binary run one manager, whose cost can then be measured, or a crowd.
 const childEnv = "PLACEWELL_TEST_MANAGER"
 
 type child struct {
 	Dir, Address, Profile string
 	Managers              []string
 	Credential            []byte
+	// A crowd has Puppets, which are numbered from First.
+	First, Puppets int
+	Memory         int64
 }
 
 func TestMain(m *testing.M) {
 	if text := os.Getenv(childEnv); text != "" {
-		fmt.Fprintln(os.Stderr, runChild(text))
-		os.Exit(1)
+		if err := runChild(text); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+			os.Exit(1)
+		}
+		os.Exit(0)
 	}
 	os.Exit(m.Run())
 }
@@ -60,6 +67,9 @@ func runChild(text string) error {
 	credential, err := pki.Decode(c.Credential)
 	if err != nil {
 		return err
+	}
+	if c.Puppets > 0 {
+		return runCrowd(c, credential)
 	}
 	listener, err := net.Listen("tcp", c.Address)
 	if err != nil {
@@ -85,17 +95,22 @@ func (c *cluster) spawnManager(address string) *os.Process {
 	if *fleetProfiles != "" {
 		config.Profile = filepath.Join(*fleetProfiles, address+".pprof")
 	}
+	process, _, _ := c.spawn(config)
+	return process
+}
+
+func (c *cluster) spawn(config child) (*os.Process, io.Writer, io.Reader) {
 	cmd := exec.Command(os.Args[0])
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", childEnv+"="+string(must(json.Marshal(config))(c.T)))
 	cmd.Stderr = c.Output()
-	stdin := must(cmd.StdinPipe())(c.T)
+	stdin, stdout := must(cmd.StdinPipe())(c.T), must(cmd.StdoutPipe())(c.T)
 	c.ok(cmd.Start())
 	c.Cleanup(func() {
 		stdin.Close()
 		_ = cmd.Process.Signal(syscall.SIGCONT) // it may be stopped, or dead already
 		_ = cmd.Wait()
 	})
-	return cmd.Process
+	return cmd.Process, stdin, stdout
 }
 
 // TestScale runs five real managers against many puppets and 200 modules, and
@@ -113,6 +128,8 @@ func TestScale(t *testing.T) {
 	c.ok(c.Bootstrap(t.Context()))
 	leader := func() *os.Process { return processes[must(c.Status(t.Context()))(t).Leader] }
 
+	var crowds []crowd
+	var admits control.Version
 	phase := func(name string, run func()) {
 		before, began := map[int]usage{}, time.Now()
 		for _, p := range processes {
@@ -120,32 +137,35 @@ func TestScale(t *testing.T) {
 		}
 		run()
 		seconds, p := time.Since(began).Seconds(), leader()
-		now, slack := c.usage(p), time.Hour
-		for _, n := range c.puppets {
-			n.with(func() { slack = min(slack, n.slack) })
-		}
-		t.Logf("%5d machines, %-13s %5.1f s, leader %.2f cores, %4d MiB, %4d sockets, %6.0f B/s a machine; least lease left so far %v",
+		now, h := c.usage(p), c.health(crowds)
+		t.Logf("%5d machines, %-13s %5.1f s, leader %.2f cores, %4d MiB, %4d sockets, %6.0f B/s a machine; least lease left %v",
 			*fleetSize, name, seconds, (now.cpu-before[p.Pid].cpu)/seconds, now.memory>>20, now.sockets,
-			float64(now.bytes-before[p.Pid].bytes)/seconds/float64(*fleetSize), min(slack, lease.DefaultLength).Round(time.Millisecond))
+			float64(now.bytes-before[p.Pid].bytes)/seconds/float64(*fleetSize), min(h.Slack, lease.DefaultLength).Round(time.Millisecond))
+		if h.Slack <= 0 || h.Blind > 0 {
+			t.Errorf("%s: a lease had %v left, and %d orders left a module with no peer", name, h.Slack, h.Blind)
+		}
+		admits = h.Admits
 	}
 	deploy := func(binary string) func() {
 		return func() { c.equal(c.deploy(binary, build(200, "")).State, admin.Done) }
 	}
-	outlast := func(signal os.Signal) func() {
-		return func() {
-			c.ok(leader().Signal(signal))
+	// A lease that has not been renewed since the fault has ended by the time this looks.
+	outlast := func(name string, fault func(*os.Process)) {
+		phase(name, func() {
+			fault(leader())
 			time.Sleep(lease.DefaultLength + time.Second)
-			c.allAdmit(2)
+		})
+		if admits != 2 {
+			t.Errorf("%s: some gateway admits to version %d", name, admits)
 		}
 	}
-	phase("join", func() { c.join(*fleetSize) })
+	phase("join", func() { crowds = c.spawnCrowds(*fleetSize) })
 	phase("first deploy", deploy("b1"))
 	phase("learning", func() { time.Sleep(30 * time.Second) })
 	phase("rollout", deploy("b2"))
 	phase("steady", func() { time.Sleep(20 * time.Second) })
-	phase("leader killed", outlast(syscall.SIGKILL))
-	phase("leader frozen", outlast(syscall.SIGSTOP))
-	c.servedThroughout()
+	outlast("leader killed", func(p *os.Process) { c.ok(p.Kill()) })
+	outlast("leader frozen", func(p *os.Process) { c.ok(p.Signal(syscall.SIGSTOP)) })
 }
 
 type usage struct {

@@ -16,7 +16,7 @@ import (
 // maxName is the length of the longest machine name.
 const maxName = 253
 
-// Link is one connection from a node. The Fleet's lock guards it.
+// Link is one session of a node. The Fleet's lock guards it.
 type Link struct {
 	fleet  *Fleet
 	node   *node // nil until the first status
@@ -26,10 +26,10 @@ type Link struct {
 	wake         chan struct{}
 }
 
-// Connect returns the link for a new connection.
+// Connect returns the link for a new session.
 func (f *Fleet) Connect() *Link { return &Link{fleet: f, wake: make(chan struct{}, 1)} }
 
-// Close says that the connection has ended.
+// Close says that the session has ended.
 func (l *Link) Close() {
 	l.fleet.mu.Lock()
 	defer l.fleet.mu.Unlock()

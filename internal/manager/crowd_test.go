@@ -1,0 +1,89 @@
+package manager_test
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// crowdSize is how many puppets share a process. Each needs a descriptor for every manager.
+const crowdSize = 1250
+
+// A crowd is a process of puppets.
+type crowd struct {
+	ask     io.Writer
+	answers *json.Decoder
+}
+
+// health sums up some puppets.
+type health struct {
+	// Slack is the least lease that any had left since the last question.
+	Slack time.Duration
+	Blind int
+	// Admits is the oldest version that any admits to.
+	Admits control.Version
+}
+
+var perfect = health{Slack: time.Hour, Admits: ^control.Version(0)}
+
+func (h health) and(other health) health {
+	return health{min(h.Slack, other.Slack), h.Blind + other.Blind, min(h.Admits, other.Admits)}
+}
+
+// spawnCrowds starts puppets in other processes, and waits for them to join.
+func (c *cluster) spawnCrowds(machines int) (crowds []crowd) {
+	for first := 0; first < machines; first += crowdSize {
+		_, in, out := c.spawn(child{
+			Managers: c.addresses, Credential: c.nodeDialer.Credential.Encode(),
+			First: first, Puppets: min(crowdSize, machines-first), Memory: c.memory,
+		})
+		crowds = append(crowds, crowd{in, json.NewDecoder(out)})
+	}
+	c.eventually("the machines join", func() bool {
+		time.Sleep(time.Duration(machines) * 200 * time.Microsecond) // a status is costly
+		return len(c.status().Machines) == machines
+	})
+	return crowds
+}
+
+func (c *cluster) health(crowds []crowd) health {
+	all := perfect
+	for _, crowd := range crowds {
+		var h health
+		must(fmt.Fprintln(crowd.ask))(c.T)
+		c.ok(crowd.answers.Decode(&h))
+		all = all.and(h)
+	}
+	return all
+}
+
+// runCrowd answers each line of its standard input with its puppets' health.
+func runCrowd(c child, credential *pki.Credential) error {
+	puppets := make([]*puppet, c.Puppets)
+	for i := range puppets {
+		puppets[i] = newPuppet(fmt.Sprint("n", c.First+i), c.Memory)
+		go puppets[i].run(context.Background(), &rpc.Dialer{Credential: credential}, c.Managers)
+	}
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		all := perfect
+		for _, p := range puppets {
+			admits := p.admits()
+			p.with(func() {
+				all = all.and(health{p.slack, p.blind, admits})
+				p.slack, p.blind = time.Hour, 0
+			})
+		}
+		if err := json.NewEncoder(os.Stdout).Encode(all); err != nil {
+			return err
+		}
+	}
+	return nil
+}
