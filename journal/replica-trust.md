@@ -51,7 +51,8 @@ settles a move is now written at once. After that, seeds 850,000 to 999,999 all 
 A crash before that write still leaves the same wait.
 
 At f4743c2, a fresh million, seeds 1,000,000 to 1,999,999, ran in 615 s on 6 cores of a busy host: 59.4 million entries
-committed, 3.7 million leaders, 53.9 million reads. **None failed**, in safety or in healing.
+committed, 3.7 million leaders, 53.9 million reads. **None failed**, in safety or in healing. At d25973d, with the same core, the first million
+was run again in full, and all of it passed too.
 
     go test ./internal/replica/consensus -run 'TestSimulation$' -v -timeout 0 -first-seed 1000000 -seeds 1000000
 
