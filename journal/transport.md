@@ -34,7 +34,7 @@ With handlers that use a millisecond of CPU, at twice the capacity, a real clust
 time, declared its own processes silent, and lost thousands of requests. A goroutine that yields goes to the back of Go's run
 queue, which held seconds of work, and every reply and pong waited behind it. No echo benchmark shows this.
 
-Two changes. Any sender takes over from one that has yielded for 500 µs, and yields then pause for eight batches. And
+Two changes. Any sender takes over from one that has yielded for 500 µs (now 3 ms: see [speed.md](speed.md)), and yields then pause for eight batches. And
 only 32 new calls for each core are handed to the scheduler, while the rest wait in a list, so that readers get their
 turn. After the first change answers still came in waves (in successive seconds 438, 89, 0 and 2,912); after the second they
 did not (390, 245, 327, 1,070). The one-core figure for 64 callers was 2.3 µs afterwards, in one run.

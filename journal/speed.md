@@ -1,0 +1,84 @@
+# Speed against the peers
+
+Current figures are in [docs/performance.md](../docs/performance.md). Unless a line says otherwise, these runs are Larkspur's first mix
+without state, on eight one-core machines that share 8 cores of a 32-core AMD EPYC virtual machine.
+
+## Making the comparison fair
+
+- **Weaver's groups** come from annealing, and have 2.40 remote calls a request.
+- **Weaver's processes** get all 8 cores as `GOMAXPROCS`. We guessed that 2 would spare it the spinning of 14 processes, but it then served
+  10,600 requests/s against 14,100, in one run each.
+- **Cycles.** Weaver hangs on a cycle of components, and a workload's modules may form one. Its methods may not, so a component is one method.
+- **The first harness broke under overload.** A backlog's connections used up its 20,000 descriptors, so it could not read `/proc`, and
+  reported a CPU time of 0. A try is now cut short at a backlog of 5,000.
+- **CPU a request is no measure of capacity** on this host. Weaver took 1,757 µs at 800 requests/s and 568 at 14,100, since waking an idle
+  virtual core costs more than a call does. So the search tries each rate.
+
+## Where the time goes
+
+We had expected the transport's lead, 10 µs of CPU a call against Weaver's 33, to carry over. It did not. The first comparison gave
+12,500 requests/s, against Weaver's 7,900 through its proxy and 14,100 without, and the floor's 25,300. That lead comes from
+64 callers sharing each write, and under Larkspur a connection rarely has two messages ready. `perf` at 11,000 requests/s and 628 µs:
+
+| | share of all CPU |
+| --- | --- |
+| the workload's own work and hashing | 39% |
+| the nodes: system calls 9, the gateway and relay 5, net/http's server 5, the rest 3 | 22% |
+| the processes' system calls | 11% |
+| allocation in the processes, the workload's payloads included | 4% |
+| copies of local arguments | 2% |
+| contexts for calls that enter a process | about 2% |
+| managers and the idle store | 3% |
+
+No function in the rest takes 1%.
+
+## Experiments
+
+| idea | result |
+| --- | --- |
+| Cancel served calls through links that are part of their structs (`internal/lifetime`), and look up no type to copy a slice | **Kept.** At 11,000/s, 679, 688 and 708 µs before; 652, 658 and 881 after. The last was still overloaded from its cold start, with 6.6 remote calls a request |
+| Let a write wait 3 ms for others, not 0.5 | **Kept.** See below |
+| Poll sockets at most once in 1 or 2 ms, as a network card moderates interrupts | Not kept. See below |
+| Shared memory for the gateway's hop ([patch](patches/shared-memory-hop.patch)) | Not kept. On one core a round trip took 20.7, 20.0 and 19.9 µs of CPU by socket, and 17.6, 15.5 and 15.1 by memory and an eventfd. The cost is the two wake-ups, which stay. That is under 1% of a request |
+| A bare HTTP/1 loop in place of net/http's server ([patch](patches/lean-http.patch)) | Not kept. With no limits, timeouts or streams at all, four nodes used 51 to 56 ticks of CPU, and four beside them with net/http 57 to 61. That is 1.5% of a request, for a parser of our own on the public port |
+| Hand a client's connection to the version's process | Not built. A connection carries requests of every route, and 45 to 80% of them enter on another machine. Each process would also need the ledger and the cut |
+| Flush once 8, 16 or 32 KiB are queued, so that encryption and reading overlap | Not kept. An echo of 2 KiB with 64 callers on 8 cores took 9.0 to 10.2 µs as it is, and 11.1 to 13.1, 9.7 to 11.0 and 9.2 to 10.2 |
+| Clone common maps without hashing their keys again | **Kept.** A local call with a `map[string]int64` of 64 KiB each way went from 643 to 178 µs. Maps were the worst of all shapes |
+| Start a call's buffers at the size of the method's last message | **Kept.** A remote call with 64 KiB allocated 292 KB, and now 136 |
+
+### Coalescing
+
+[This patch](patches/coalescing.patch) switches a running cluster between settings every 4 s, so that all have the same placement. Another cluster
+ran beside it and slowed the host, so all three runs were overloaded, and only their CPU means much. In µs a request:
+
+| | 11,750/s | 12,250/s | 12,750/s |
+| --- | --- | --- | --- |
+| as it was (three turns) | 883, 833, 849 | 794, 733, 702 | 747, 683, 729 |
+| writes wait 3 ms | 814 | 701 | 677 |
+| the node polls each 1 ms | 867 | 751 | 732 |
+| both, and processes poll each 1 ms | 859 | 702 | 675 |
+| both, and all poll each 2 ms | 792 | 690 | 644 |
+| each machine pinned to a core | | 695 | 727 |
+| `GOMAXPROCS=2` | 757 | 695 | 761 |
+
+The longer wait was below the turns on both sides of it in each run, by about 5%, and changes nothing until a process has a queue. Polling at 2 ms saves
+little more, adds that much to each hop, and needs a goroutine that sleeps on the only P. With `GOMAXPROCS=2`, p50 fell from 343, 549 and 304 ms
+to 73, 89 and 99: what limits the rate is the busiest one-core process, while the peers' processes may each use all 8 cores. The benchmark
+keeps one core, since Larkspur's machines have one.
+
+## The rollout
+
+On one host, with state, 12 machines and 5,000 requests/s, two seconds made the whole of a rollout's p99. Steady p99 was 20 ms; the second of
+the deploy command had 135 to 186, and the one 5 s later 56 to 87. The cut did not show. In that first second, 17 members wrote and synced a
+14 MB binary on the disk that held the store's log. Members that already hold a binary now take one in at 16 MiB/s, and sync each 512 KiB. On
+[real machines](real-machines.md), each with a disk of its own, pacing had made no difference that could be told from the noise.
+
+Real machines also showed a slow second or two after the cut, while green first walked through its room for garbage. Go sizes that room by the live heap,
+though a collection costs only what has pointers. Now the room is 32 MiB a core, or twice what must be scanned, and green touches it before the cut,
+at idle priority. With 6 machines of 400 MiB at 1,200 requests/s, green's processes took 358,000 page faults in the 10 s after the cut before the change, and
+3,200 after. One run each; the latency was not measured again on real machines.
+
+## A wrong guess about a test
+
+`TestMovesLeakNothing` failed once, by about the size of one replica, so we took it for one that was still closing. It failed by as much
+with small replicas. On one processor it passed 25 times of 25, which points to the dead goroutines that each of 32 processors keeps.
