@@ -43,26 +43,30 @@ type DB struct {
 	*pebble.DB
 	options *pebble.Options
 	staging string
+	gentle  *gentleFS
 }
 
 // Open opens or creates a database, and returns its checkpoint.
 func Open(o Options) (*DB, consensus.Checkpoint, error) {
 	const memtables = 4
+	gentle := &gentleFS{FS: o.FS}
 	options := &pebble.Options{
-		FS:                          o.FS,
+		FS:                          gentle,
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatColumnarBlocks,
 		MemTableSize:                uint64(o.MemtableBytes),
 		MemTableStopWritesThreshold: memtables,
 		// Pebble takes its memtables out of the cache's size.
 		CacheSize:                  o.CacheBytes + 2*o.MemtableBytes,
+		L0CompactionThreshold:      2 * startDepth, // Pebble counts each layer twice
 		L0StopWritesThreshold:      64,
 		LBaseMaxBytes:              max(64<<20, 4*o.MemtableBytes),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		Logger:                     logger{o.Logger},
 	}
 	options.TargetFileSizes[0] = max(2<<20, o.MemtableBytes/8)
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // lower levels inherit it
+	options.Levels[0].BlockSize = 16 << 10                  // each is a system call
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // lower levels inherit both
 	// An ingestion that waits among the memtables is durable only through the log that is off.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.EnsureDefaults()
@@ -70,7 +74,8 @@ func Open(o Options) (*DB, consensus.Checkpoint, error) {
 	if err != nil {
 		return nil, consensus.Checkpoint{}, err
 	}
-	db := &DB{pdb, options, o.Staging}
+	gentle.db.Store(pdb)
+	db := &DB{pdb, options, o.Staging, gentle}
 	view, err := db.View()
 	if err == nil {
 		err = errors.Join(view.Close(), o.FS.RemoveAll(o.Staging))
@@ -79,6 +84,12 @@ func Open(o Options) (*DB, consensus.Checkpoint, error) {
 		return nil, consensus.Checkpoint{}, errors.Join(err, db.Close())
 	}
 	return db, view.Checkpoint, nil
+}
+
+// Close lets the running compactions finish at full speed, and closes the database.
+func (db *DB) Close() error {
+	db.gentle.db.Store(nil)
+	return db.DB.Close()
 }
 
 // Commit commits batch, without waiting for the disk, as the state at a checkpoint.
