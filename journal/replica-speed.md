@@ -84,3 +84,4 @@ could also use, 60 s gave p50 2.5 ms, p99 42 ms and 2.1 cores; 40 s gave p99 52 
 In the second run we logged every wait of over 15 ms: 48 log syncs (991 ms in all, over three replicas), 6 applies on the
 leader (138 ms), and 13 times that a sleeping goroutine woke late (259 ms). The last garbage collections marked for 18 to 51 ms.
 Slow syncs are the largest part. Three replicas, their flushes and other work shared one disk, and we did not separate them.
+For the store, [they were separated later](store-speed.md). Its shards no longer apply commands as this benchmark does.

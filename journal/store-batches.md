@@ -48,6 +48,7 @@ That part is reasoning, not measurement. The other rows are the constants `depth
 
 The leader also remembers the rows that it has just read or written, since an answer rereads its claim and every batch
 rereads the head. At 50,000 writes/s offered that gave 36.9 µs a write against 43.3 without, one overloaded run each.
+Both that and the pacing have [since been replaced](store-speed.md).
 
 ## Ten minutes at 50,000 writes a second
 
@@ -57,7 +58,7 @@ ran, because other jobs (load 75 to 110) had the rest of those cores.
 
 On a quieter machine it held, with no error, at 3.2 cores and p99 44 ms (`runs/store-ten-minutes.txt`). The goal is 25 ms,
 and only the first half minute met it. I guessed that three replicas compacting in step crowd out the leader. Allowing each
-one compaction instead of two did not help: p99 45 ms over 90 s. The cause of the tail is not known.
+one compaction instead of two did not help: p99 45 ms over 90 s. The cause was [found later](store-speed.md): too few cores for the bursts.
 
 Afterwards I raised the batches under way from two to four, for real networks, where a commit outlasts two intervals. On
 loopback it cost no CPU (233 µs a write at 5,000/s, 55 at 50,000/s). Its p99 over 90 s was 62 ms, run at the same time as
