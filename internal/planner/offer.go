@@ -23,6 +23,12 @@ type offer struct {
 	overload float64
 }
 
+// paysWithin reports whether a gain that is more than noise earns the price on that
+// many machines within the given seconds.
+func (o offer) paysWithin(seconds float64, machines int) bool {
+	return o.gain >= leastGain && o.gain*float64(machines)*seconds >= o.price
+}
+
 // seek searches for a better layout, and makes it the offer.
 func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool) {
 	horizon := float64(usualHorizon)

@@ -16,8 +16,8 @@ const (
 	// steadyGain replaces minGain while the mix is unchanged and no kind reports more
 	// than unbalanced times the mean CPU.
 	steadyGain, unbalanced = 0.12, 1.22
-	// quickPayback is the seconds within which a second look at a steady layout must
-	// earn its price.
+	// quickPayback is the seconds within which a move must earn its price if it gains
+	// less than minGain, or is a second look at a steady layout.
 	quickPayback = 12
 	// A search weighs the cost of a change against its saving over a horizon, in
 	// seconds. They are short, so that a few changed counts are preferred to new shapes
@@ -144,8 +144,10 @@ func (p *Planner) consider(why occasion, seconds float64) {
 	case firstTraffic:
 		accept = o.gain > 0
 	case secondLook:
-		payback := o.price / (o.gain * float64(len(p.members)))
-		accept = o.gain >= leastGain && (payback <= quickPayback || !p.steady(model, current) && (payback <= lossSeconds || p.overload() > 0))
+		accept = o.paysWithin(quickPayback, len(p.members))
+		if !p.steady(model, current) {
+			accept = o.paysWithin(lossSeconds, len(p.members)) || o.gain >= leastGain && p.overload() > 0
+		}
 	default:
 		if !p.profile.InBurst() {
 			o.overload = p.overload()
