@@ -103,3 +103,16 @@ graph. Generated programs still shed some requests at first. Hence the advice to
 
 The last failed its trial: the gateways shed load while the first layout made 20 remote calls a request on a starved host. In other Larkspur
 runs a 10 s burst started no module on 60 machines, and 16 on 12 machines, before the threshold was raised to 4%.
+
+Again with the new first layout, at a host load of 25 to 70:
+
+| workload | machines | remote calls at first | by 20 s | busiest machine, over 30 s | not done |
+| --- | --- | --- | --- | --- | --- |
+| Larkspur, 1,500 requests/s | 60 | 5.0 | 1.58, and 3.0 a booking; the same through a cut | 1.15 to 1.20; 1.33 while a version starts; 1.21 to 1.26 after a shift | 0 |
+| generated, 25 modules (seed 7002), 1,000 requests/s | 12 | not recorded | not recorded; 8.3 at the end, on its second mix | not recorded | 0 |
+
+The second is the trial that had failed, at half the length. The host was less busy and the gateway had learned to queue, so the layout may not deserve the credit.
+
+Some twenty more trials used awkward files: 1 to 12 machines, 200 modules, 20 isolated modules, modules of no size, a 50 s start, a 40 s wait, 2,000 parallel calls,
+8 MiB replies, and three rollouts in the first second. Only the two exact fits failed. A rollout in the first seconds froze the blind layout for
+as long as rollouts followed each other, 40 s in one trial, so the first regrouping now goes ahead.

@@ -21,6 +21,8 @@ type offer struct {
 	gain, price float64
 	// overload is the part of requests that fail for lack of CPU meanwhile.
 	overload float64
+	// strained is set if some machine has lately had no CPU to spare for a start.
+	strained bool
 }
 
 // paysWithin reports whether a gain that is more than noise earns the price on that

@@ -75,6 +75,8 @@ type Planner struct {
 	repairAt               clock.Time
 	// disturbedAt is when CPU last went to starting modules, or perhaps to another version.
 	disturbedAt clock.Time
+	// saturatedAt is when a machine last reported that requests took all its CPU.
+	saturatedAt clock.Time
 	journey     journey
 	review      review
 	routing     routing
@@ -128,6 +130,9 @@ func (p *Planner) Observe(now clock.Time, machine string, report control.Report)
 	if m := p.byName[machine]; m != nil && report.Elapsed > 0 {
 		m.usage, m.usageAt = report.CPU.Seconds()/report.Elapsed.Seconds(), now
 		m.calm = now.Add(-report.Elapsed) > p.disturbedAt
+		if m.calm && p.saturated(m) {
+			p.saturatedAt = now
+		}
 	}
 }
 

@@ -33,7 +33,7 @@ func (*rentOrBuy) traffic(p *profile.Profile) *layout.Traffic { return p.Traffic
 
 func (r *rentOrBuy) accepts(o offer, machines int, seconds float64) bool {
 	r.recentMoves *= math.Exp(-seconds / moveMemorySeconds)
-	if o.gain < minGain && !o.paysWithin(quickPayback, machines) {
+	if o.gain < minGain && (o.strained || !o.paysWithin(quickPayback, machines)) {
 		r.loss /= 2
 		return false
 	}

@@ -139,6 +139,7 @@ func (p *Planner) consider(why occasion, seconds float64) {
 		r.chosenFor = model.Shares()
 	}
 	o.gain, o.overload = p.gain(model, current, why), 0
+	o.strained = p.saturatedAt != 0 && p.now.Sub(p.saturatedAt) < usageLasts
 	var accept bool
 	switch why {
 	case firstTraffic:
