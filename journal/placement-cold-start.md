@@ -66,7 +66,8 @@ A module as large as its machine, and nine modules that fill three machines exac
 gives more than 64.0 MiB". The first module in each process measured 40 to 100 KiB too large, and later ones mostly 0 or 1. I put
 about 45 of that down to `runtime/metrics` building its tables after the first reading, and now read once beforehand. The planner takes the
 least of sizes that differ by noise, and forgives a little more only when that makes the program fit. When first-fit fails, a
-backtracking packer follows. `workloads/exact-fit.json` passes at memory scales of 1 and 0.01.
+backtracking packer follows. `workloads/exact-fit.json` passes at memory scales of 1, 0.05 and 0.01. A first cap on what is forgiven, a twentieth of a
+machine, failed it at 0.05: the noise does not shrink with the scale.
 
 ## What is still poor
 

@@ -62,7 +62,9 @@ func (p *Planner) placeFirst() {
 	for _, m := range p.members {
 		m.former = p.earlier[m.Name]
 	}
-	p.doubtUntil(func() bool { return p.rules.Memory(p.rules.Everything()) <= p.rules.Classes[0].Memory })
+	// Noise must not split a program that fits one process, but little is forgiven for that.
+	room := p.rules.Classes[0].Memory
+	p.doubtUntil(min(room/20, mostDoubt), func() bool { return p.rules.Memory(p.rules.Everything()) <= room })
 	packed, misfit := p.pack()
 	if slices.ContainsFunc(p.members, func(m *machine) bool { return !m.former.Empty() }) {
 		p.admitJoiners()
@@ -93,7 +95,7 @@ func (p *Planner) pack() (packed layout.Layout, err error) {
 		packed, err = search.Pack(&p.rules, p.entries(), p.random)
 		return err == nil
 	}
-	if !p.doubtUntil(fits) {
+	if !p.doubtUntil(mostDoubt, fits) {
 		// The reason quotes the sizes as they were measured.
 		defer p.setDoubt(p.doubt)
 		p.setDoubt(0)

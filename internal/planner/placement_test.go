@@ -174,6 +174,7 @@ func TestAFleetThatIsExactlyFullIsPacked(t *testing.T) {
 				left -= module.MemoryMiB
 			}
 		}
+		w.ScaleMemory([]float64{1, 1.0 / 128}[seed%2])
 		c := newCluster(w, machines, seed)
 		c.Overcount = 40 << 10
 		serve(t, c, 10*time.Second)

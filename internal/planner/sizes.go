@@ -6,7 +6,8 @@ const (
 	rounding = 10 << 10
 	// noise is the most that the rest of its process is taken to have allocated
 	// meanwhile, as for a new connection.
-	noise     = 160 << 10
+	noise = 160 << 10
+	// mostDoubt is the bytes that a whole program is forgiven rather than be refused.
 	mostDoubt = 2 << 20
 	// regrowth is how much larger a module must measure for its size to be revised.
 	regrowth = 1.1
@@ -47,9 +48,9 @@ func (p *Planner) setDoubt(doubt int64) {
 }
 
 // doubtUntil raises the doubt, if some amount within noise makes fits true. All the
-// modules together are forgiven at most a twentieth of a machine, and mostDoubt.
-func (p *Planner) doubtUntil(fits func() bool) bool {
-	before, most := p.doubt, min(p.rules.Classes[0].Memory/20, mostDoubt)
+// modules together are forgiven at most that many bytes.
+func (p *Planner) doubtUntil(most int64, fits func() bool) bool {
+	before := p.doubt
 	for !fits() {
 		if p.doubt >= noise || (2*p.doubt-rounding)*int64(len(p.measured)) > most {
 			p.setDoubt(before)
