@@ -74,6 +74,21 @@ func TestKeep(t *testing.T) {
 	}
 }
 
+func TestGraceEndsOnceListed(t *testing.T) {
+	store := must.Get(Open(t.TempDir()))
+	used, again := must.Get(store.Put(strings.NewReader("a"))), must.Get(store.Put(strings.NewReader("b")))
+	must.Pass(t, store.Keep([]string{used, again}))
+	must.Pass(t, store.Renew(again))
+	must.Pass(t, store.Keep([]string{used, again}))
+	must.Pass(t, store.Keep(nil))
+	if store.Has(used) || !store.Has(again) {
+		t.Errorf("kept the used one: %v; kept the renewed one: %v", store.Has(used), store.Has(again))
+	}
+	if store.Renew(used) == nil {
+		t.Error("an absent executable was renewed")
+	}
+}
+
 func FuzzPath(f *testing.F) {
 	store := must.Get(Open(f.TempDir()))
 	hash := must.Get(store.Put(strings.NewReader("a binary")))

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"sync"
 	"time"
 )
 
@@ -26,7 +27,13 @@ const (
 var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
 // Store is a directory of executables.
-type Store struct{ dir, incoming string }
+type Store struct {
+	dir, incoming string
+
+	mu sync.Mutex // held while files are deleted or renewed
+	// listed has the arrival time that each file had when it was first listed.
+	listed map[string]time.Time
+}
 
 // Open opens or creates the store in dir, and discards unfinished transfers.
 func Open(dir string) (*Store, error) {
@@ -92,19 +99,47 @@ func Hash(r io.Reader) (string, error) {
 	return hex.EncodeToString(sum.Sum(nil)), err
 }
 
-// Keep deletes every executable that is neither listed nor newly arrived.
+// Renew makes an executable count as newly arrived, or fails if it is absent.
+func (s *Store) Renew(hash string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	path, err := s.Path(hash)
+	if err != nil {
+		return err
+	}
+	return os.Chtimes(path, time.Time{}, time.Now())
+}
+
+// Keep deletes every executable that is neither listed nor newly arrived. One
+// that has been listed no longer waits for an order, unless it arrives again.
 func (s *Store) Keep(hashes []string) error { return s.keep(hashes, grace) }
 
 // KeepOnly deletes every executable that is not listed.
 func (s *Store) KeepOnly(hashes []string) error { return s.keep(hashes, 0) }
 
 func (s *Store) keep(hashes []string, grace time.Duration) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
 	entries, err := os.ReadDir(s.dir)
+	listed := map[string]time.Time{}
 	for _, entry := range entries {
 		info, gone := entry.Info()
-		if gone == nil && !slices.Contains(hashes, entry.Name()) && (grace == 0 || time.Since(info.ModTime()) > grace) {
-			err = errors.Join(err, os.Remove(filepath.Join(s.dir, entry.Name())))
+		if gone != nil {
+			continue
+		}
+		hash, arrived := entry.Name(), info.ModTime()
+		first, known := s.listed[hash]
+		switch {
+		case !slices.Contains(hashes, hash):
+			if grace == 0 || time.Since(arrived) > grace || first.Equal(arrived) {
+				err = errors.Join(err, os.Remove(filepath.Join(s.dir, hash)))
+			}
+		case known:
+			listed[hash] = first
+		default:
+			listed[hash] = arrived
 		}
 	}
+	s.listed = listed
 	return err
 }

@@ -27,6 +27,9 @@ const keepEvery = 2 * time.Second
 func (m *manager) binaryHolder() *rpc.Mux {
 	mux := rpc.NewMux()
 	opHold.Handle(mux, func(ctx context.Context, h holding) (struct{}, error) {
+		if m.blobs.Renew(h.Hash) == nil {
+			return struct{}{}, nil
+		}
 		return struct{}{}, m.blobs.Fetch(ctx, m.Dialer, pki.Manager, h.Hash, []string{h.Source})
 	})
 	opHas.Handle(mux, func(_ context.Context, hash string) (bool, error) { return m.blobs.Has(hash), nil })
@@ -36,7 +39,7 @@ func (m *manager) binaryHolder() *rpc.Mux {
 // replicate returns once a majority of the managers hold a binary that this one
 // has. The rest fetch it when they see it in the log.
 func (m *manager) replicate(ctx context.Context, hash string) error {
-	if !m.blobs.Has(hash) {
+	if m.blobs.Renew(hash) != nil {
 		return outcome.Refused("the binary %q has not been uploaded to %s", hash, m.Address)
 	}
 	ctx, cancel := context.WithCancel(ctx)
