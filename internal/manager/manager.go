@@ -41,6 +41,10 @@ import (
 	"github.com/placewell/placewell/internal/sleep"
 )
 
+// logBytes sizes the log, in memory and on disk. Entries replace whole records,
+// so a snapshot is as cheap as a long log for a manager that is behind.
+const logBytes = 1 << 20
+
 // Config describes one manager.
 type Config struct {
 	Dir      string
@@ -84,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 	opened := make(chan struct{})
 	m.group, err = replica.Open(replica.Config{
 		Dir: filepath.Join(m.Dir, "log"), Address: m.Address, Members: m.Managers,
-		Role: pki.Manager, Dialer: m.Dialer, Server: server, Logger: m.Logger,
+		Role: pki.Manager, Dialer: m.Dialer, Server: server, Logger: m.Logger, LogBytes: logBytes,
 		CatchUp: func(ctx context.Context, others []string) error {
 			<-opened
 			return m.catchUp(ctx, others)

@@ -63,6 +63,9 @@ func Open(o Options) (*DB, consensus.Checkpoint, error) {
 		LBaseMaxBytes:              max(64<<20, 4*o.MemtableBytes),
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 		Logger:                     logger{o.Logger},
+		// The manifest grows with each flush. Past this size Pebble rewrites it, but
+		// only once its edits outnumber the files that it lists.
+		MaxManifestFileSize: 2 << 10,
 	}
 	options.TargetFileSizes[0] = max(2<<20, o.MemtableBytes/8)
 	options.Levels[0].BlockSize = 16 << 10                  // each is a system call

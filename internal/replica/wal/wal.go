@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -24,6 +25,10 @@ const (
 	keep      = 2 // segments that a trim leaves, for followers that lag
 	maxSpares = trimAbove - keep + 1
 	category  = vfs.WriteCategoryUnspecified
+	// A log that is hardly written is trimmed too: a segment that is not a spare
+	// ends after quietAge, if it has got fewer than quietRate bytes a second.
+	quietAge  = 5 * time.Second
+	quietRate = 256
 )
 
 // Log is an open log. Its methods for trimming and spares may run beside Append.
@@ -38,6 +43,7 @@ type Log struct {
 	hard   consensus.Hard
 	buf    []byte
 	grows  bool // the last segment was not a spare
+	begun  time.Time
 
 	wantsSpare chan struct{}
 	prepared   int
@@ -122,7 +128,9 @@ func (l *Log) Append(r Record) error {
 	if !spare && l.length >= l.segmentSize/256 {
 		sleep.Wake(l.wantsSpare)
 	}
-	if l.length >= l.segmentSize || l.grows && spare {
+	age := time.Since(l.begun)
+	quiet := age >= quietAge && float64(l.length) < quietRate*age.Seconds()
+	if l.length >= l.segmentSize || l.grows && (spare || quiet) {
 		if err := l.roll(); err != nil {
 			return err
 		}
@@ -173,7 +181,7 @@ func (l *Log) roll() error {
 		return err
 	}
 	l.buf = appendHeader(nil, l.number+1, l.length)
-	l.file, l.number, l.length = file, l.number+1, 0
+	l.file, l.number, l.length, l.begun = file, l.number+1, 0, time.Now()
 	if err := l.write(Record{Hard: l.hard}); err != nil {
 		return err
 	}

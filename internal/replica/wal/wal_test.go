@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -84,6 +86,34 @@ func TestPowerCuts(t *testing.T) {
 			}
 			disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: random.IntN(101), RNG: random})
 		}
+	}
+}
+
+func TestOnlyAQuietLogIsTrimmedEarly(t *testing.T) {
+	for gap, quiet := range map[time.Duration]bool{3 * time.Second: true, 100 * time.Millisecond: false} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := newDisk(t)
+			log, _, err := Open(disk, "/log", 16<<20)
+			must.Pass(t, err)
+			const count = 300
+			var trimmed uint64
+			for i := range uint64(count) {
+				time.Sleep(gap)
+				must.Pass(t, log.Append(Record{Entries: entries(i+1, 1, 1, 100)}))
+				if log.Long() {
+					trimmed = i
+					must.Pass(t, log.Trim(trimmed))
+				}
+			}
+			if !quiet && log.number != 1 {
+				t.Errorf("a busy log went through %d files", log.number)
+			}
+			_, got, err := Open(disk, "/log", 16<<20)
+			must.Pass(t, err)
+			if !holds(got, Record{Entries: entries(1, count, 1, 100)}, trimmed) || quiet && len(got.Entries) > 12 {
+				t.Errorf("with an entry every %v, the log holds %d, trimmed through %d", gap, len(got.Entries), trimmed)
+			}
+		})
 	}
 }
 
