@@ -18,10 +18,6 @@ import (
 
 var rollouts = flag.Int("rollouts", 0, "run TestManyRollouts with this many; 200 take 12 minutes")
 
-// logFile is the room that each file of a replica's log may take. A file fills
-// however little each rollout writes, so it is their number that must not grow.
-const logFile = 16 << 20
-
 // usage is what each kind of member holds, by "kind what".
 type usage map[string]float64
 
@@ -40,11 +36,11 @@ func (r *rig) usage() usage {
 			}
 			_ = filepath.WalkDir(m.Dir, func(path string, _ fs.DirEntry, _ error) error {
 				if info, err := os.Stat(path); err == nil {
-					size := info.Size()
-					if filepath.Base(filepath.Dir(path)) == "log" {
-						size = max(size, logFile)
+					u[kind+" disk MiB"] += float64(info.Size()) / (1 << 20)
+					// The binaries are so large that a tenth of them would hide the rest.
+					if filepath.Base(filepath.Dir(path)) != "sha256" {
+						u[kind+" other files KiB"] += float64(info.Size()) / (1 << 10)
 					}
-					u[kind+" disk MiB"] += float64(size) / (1 << 20)
 				}
 				return nil
 			})
@@ -82,7 +78,7 @@ func TestManyRollouts(t *testing.T) {
 		for quarter := range slices.Chunk(values[len(values)%4:], len(values)/4) {
 			medians = append(medians, slices.Sorted(slices.Values(quarter))[len(quarter)/2])
 		}
-		t.Logf("%-24s medians by quarter %.1f", name, medians)
+		t.Logf("%-26s medians by quarter %.1f", name, medians)
 		if medians[3] > 1.1*medians[2] {
 			t.Errorf("%s grew by over a tenth in the last quarter", name)
 		}
