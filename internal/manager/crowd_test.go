@@ -65,7 +65,10 @@ func (c *cluster) health(crowds []crowd) health {
 	return all
 }
 
-// runCrowd answers each line of its standard input with its puppets' health.
+// hangUp is the line that makes every puppet of a crowd lose its connection to the leader.
+const hangUp = "hang up"
+
+// runCrowd answers any other line of its standard input with its puppets' health.
 func runCrowd(c child, credential *pki.Credential) error {
 	puppets := make([]*puppet, c.Puppets)
 	for i := range puppets {
@@ -73,6 +76,12 @@ func runCrowd(c child, credential *pki.Credential) error {
 		go puppets[i].run(context.Background(), &rpc.Dialer{Credential: credential}, c.Managers)
 	}
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		if lines.Text() == hangUp {
+			for _, p := range puppets {
+				p.with(func() { go p.conn.Close() })
+			}
+			continue
+		}
 		all := perfect
 		for _, p := range puppets {
 			admits := p.admits()

@@ -32,6 +32,7 @@ type puppet struct {
 	changed chan struct{}
 
 	mu     sync.Mutex
+	conn   *rpc.Conn // of the latest session
 	holder *lease.Holder
 	orders control.Orders
 	oldest control.Version
@@ -76,6 +77,7 @@ func (p *puppet) with(use func()) {
 }
 
 func (p *puppet) follow(ctx context.Context, conn *rpc.Conn) error {
+	p.with(func() { p.conn = conn })
 	told := p.status()
 	if _, err := control.TellStatus.Call(ctx, conn, told); err != nil {
 		return err

@@ -164,6 +164,11 @@ func TestScale(t *testing.T) {
 	phase("learning", func() { time.Sleep(30 * time.Second) })
 	phase("rollout", deploy("b2"))
 	phase("steady", func() { time.Sleep(20 * time.Second) })
+	outlast("all reconnect", func(*os.Process) {
+		for _, crowd := range crowds {
+			must(fmt.Fprintln(crowd.ask, hangUp))(t)
+		}
+	})
 	outlast("leader killed", func(p *os.Process) { c.ok(p.Kill()) })
 	outlast("leader frozen", func(p *os.Process) { c.ok(p.Signal(syscall.SIGSTOP)) })
 }
