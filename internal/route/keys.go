@@ -26,7 +26,7 @@ const (
 // is by rendezvous hashing, so callers agree without talking, and a replica that
 // comes or goes moves only its own keys.
 func (r *Router) owners(t *table, module int, key string, tried, into []*link) []*link {
-	holders, hash := t.holders[module], xxhash.Sum64String(key)
+	holders, hash := t.holders[module].links, xxhash.Sum64String(key)
 	want := 1
 	if heat := r.heat[module]; heat != nil {
 		want = heat.spread(hash, len(holders), t.fleet)
@@ -38,7 +38,11 @@ func (r *Router) owners(t *table, module int, key string, tried, into []*link) [
 		for at > 0 && scores[at-1] < score {
 			at--
 		}
-		if at == want || l.usable() == nil || slices.Contains(tried, l) {
+		if at == want || slices.Contains(tried, l) {
+			continue
+		}
+		if l.usable() == nil {
+			l.openInTurn()
 			continue
 		}
 		if len(into) < want {

@@ -15,14 +15,12 @@ import (
 )
 
 const (
-	// dialGap spaces out new connections, since a burst of handshakes on a small
-	// machine delays the requests that it is serving.
-	dialGap     = 15 * time.Millisecond
 	dialTimeout = 3 * time.Second
 	longestWait = time.Second
 )
 
-// link keeps one connection to a peer open, from one goroutine, until it is retired.
+// link keeps one connection to a peer open, from one goroutine, from when it is
+// opened until it is retired.
 type link struct {
 	router      *Router
 	peer        control.Peer
@@ -33,21 +31,32 @@ type link struct {
 	conn   atomic.Pointer[rpc.Conn]
 	silent atomic.Bool
 	urgent chan struct{}
+	opened atomic.Bool
+	life   context.Context
 	retire context.CancelFunc
+	// lingers is when it is retired, if it is among the router's dropped.
+	lingers time.Time
 }
 
-func (r *Router) newLink(peer control.Peer, delay time.Duration) *link {
+func (r *Router) newLink(peer control.Peer) *link {
 	ctx, cancel := context.WithCancel(context.Background())
-	l := &link{
+	return &link{
 		router: r, peer: peer, sameMachine: peer.Machine == r.config.Machine,
-		rank: xxhash.Sum64String(peer.Machine), urgent: make(chan struct{}, 1), retire: cancel,
+		rank: xxhash.Sum64String(peer.Machine), urgent: make(chan struct{}, 1), life: ctx, retire: cancel,
 	}
-	if l.sameMachine {
-		delay = 0
-	}
-	go l.keep(ctx, delay)
-	return l
 }
+
+// open dials after delay, and reports true, unless the link was opened before.
+func (l *link) open(delay time.Duration) bool {
+	first := !l.opened.Swap(true)
+	if first {
+		go l.keep(l.life, delay)
+	}
+	return first
+}
+
+// openInTurn is open after the router's earlier dials.
+func (l *link) openInTurn() bool { return !l.opened.Load() && l.open(l.router.turn()) }
 
 // usable returns the connection if the peer is answering, or else nil.
 func (l *link) usable() *rpc.Conn {
@@ -57,6 +66,9 @@ func (l *link) usable() *rpc.Conn {
 	}
 	responsive := conn.Responsive()
 	if l.silent.Load() == responsive && l.silent.CompareAndSwap(responsive, !responsive) {
+		if !responsive {
+			go l.router.standIn() // the caller may hold the router's lock
+		}
 		l.router.tellOwner()
 	}
 	if !responsive {
@@ -67,7 +79,9 @@ func (l *link) usable() *rpc.Conn {
 
 // hurry makes a first dial that is waiting for its turn start now.
 func (l *link) hurry() {
-	sleep.Wake(l.urgent)
+	if l.opened.Load() {
+		sleep.Wake(l.urgent)
+	}
 }
 
 func (l *link) keep(ctx context.Context, delay time.Duration) {
@@ -83,6 +97,7 @@ func (l *link) keep(ctx context.Context, delay time.Duration) {
 			l.hold(ctx, conn)
 			delay = 0
 		} else if ctx.Err() == nil && !l.silent.Swap(true) {
+			l.router.standIn()
 			l.router.tellOwner()
 		}
 		delay = min(2*delay+10*time.Millisecond+rand.N(10*time.Millisecond), longestWait)
@@ -111,5 +126,6 @@ func (l *link) hold(ctx context.Context, conn *rpc.Conn) {
 	}
 	l.conn.Store(nil)
 	conn.Retire()
+	l.router.forget(l, time.Now().Add(lingerTime)) // a dropped peer is not dialled again
 	l.router.tellOwner()
 }

@@ -1,12 +1,13 @@
 // Package route decides which process gets a call. In the manager, a Directory
 // gives each machine a small, stable set of peers. In each gateway and process, a
-// Router keeps connections to those peers warm and picks one for each call.
+// Router keeps warm the connections that it will need, and picks one for each call.
 //
 // A Router belongs to one version, and every connection that it opens proves
 // that version, so a call has no way to reach another.
 package route
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,14 +65,19 @@ type Router struct {
 	heat   []*heat    // by module; nil unless it is keyed
 	news   sleep.Bell // rings when a waiting call should look again
 
-	mu     sync.Mutex
-	links  map[control.Incarnation]*link
-	closed bool
+	mu    sync.Mutex
+	links map[control.Incarnation]*link
+	// dropped holds the links that have lately left the peers.
+	dropped map[control.Incarnation]*link
+	closed  bool
+
+	turns    sync.Mutex
+	nextTurn time.Time
 }
 
 // New returns a router that has no peers until Update.
 func New(config Config) *Router {
-	r := &Router{config: config, links: map[control.Incarnation]*link{}}
+	r := &Router{config: config, links: map[control.Incarnation]*link{}, dropped: map[control.Incarnation]*link{}}
 	r.heat = make([]*heat, len(config.Program.Modules))
 	for i, m := range config.Program.Modules {
 		if m.Keyed {
@@ -89,35 +95,37 @@ func (r *Router) Update(routes *control.Routes, peers *control.Peers) {
 	}
 	r.mu.Lock()
 	if !r.closed {
-		r.table.Store(r.newTable(routes, peers, r.relink(routes, peers)))
+		t := r.newTable(routes, peers, r.relink(routes, peers))
+		r.table.Store(t)
+		r.cover(t)
+		time.AfterFunc(settleTime, func() { r.settle(t, routes) })
 	}
 	r.mu.Unlock()
 	r.announce()
 }
 
 // relink makes r.links match peers, and returns them by shape.
-func (r *Router) relink(routes *control.Routes, peers *control.Peers) [][]*link {
+func (r *Router) relink(routes *control.Routes, peers *control.Peers) []pool {
 	old := r.links
 	r.links = map[control.Incarnation]*link{}
-	byShape := make([][]*link, len(peers.ByShape))
-	var dials int
+	byShape := make([]pool, len(peers.ByShape))
 	for shape, list := range peers.ByShape {
 		if !slices.ContainsFunc(routes.Shapes[shape].Modules, r.needs) {
 			continue
 		}
-		for i, peer := range list {
-			l := old[peer.Incarnation]
+		for _, peer := range list {
+			l := cmp.Or(old[peer.Incarnation], r.dropped[peer.Incarnation])
 			delete(old, peer.Incarnation)
+			delete(r.dropped, peer.Incarnation)
 			if l == nil {
-				dials++
-				l = r.newLink(peer, time.Duration(min(i, 1)*dials)*dialGap)
+				l = r.newLink(peer)
 			}
 			r.links[peer.Incarnation] = l
-			byShape[shape] = append(byShape[shape], l)
+			byShape[shape].links = append(byShape[shape].links, l)
 		}
 	}
 	for _, l := range old {
-		l.retire()
+		r.drop(l)
 	}
 	return byShape
 }
@@ -133,12 +141,17 @@ func (r *Router) Close() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.closed = true
+	for _, l := range r.dropped {
+		l.retire()
+	}
+	clear(r.dropped)
 }
 
 // Connected reports whether every module that the owner may need can be reached.
 func (r *Router) Connected() bool {
-	for module, holders := range r.table.Load().holders {
-		if r.needs(module) && !slices.ContainsFunc(holders, func(l *link) bool { return l.usable() != nil }) {
+	holders := r.table.Load().holders
+	for module := range holders {
+		if r.needs(module) && !slices.ContainsFunc(holders[module].links, func(l *link) bool { return l.usable() != nil }) {
 			return false
 		}
 	}
@@ -177,7 +190,7 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn *rpc.Conn
 	giveUp := time.Now().Add(patience)
 	for pause := time.Millisecond; time.Now().Before(giveUp); pause = min(2*pause, 250*time.Millisecond) {
 		news := r.news.Next()
-		for _, l := range r.table.Load().holders[target.Module] {
+		for _, l := range r.table.Load().holders[target.Module].links {
 			l.hurry()
 		}
 		began := time.Now()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"sync/atomic"
@@ -58,7 +59,9 @@ func eventually(t *testing.T, what string, holds func() bool) {
 
 func awaitLinks(t *testing.T, r *Router) {
 	eventually(t, "every peer is connected", func() bool {
-		return !slices.ContainsFunc(slices.Concat(r.table.Load().byShape...), func(l *link) bool { return l.usable() == nil })
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return !slices.ContainsFunc(slices.Collect(maps.Values(r.links)), func(l *link) bool { l.open(0); return l.usable() == nil })
 	})
 }
 

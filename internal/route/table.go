@@ -7,27 +7,27 @@ import (
 	"github.com/placewell/placewell/internal/control"
 )
 
-// table is an immutable view of routes and peers, arranged for picking.
+// table is a fixed view of routes and peers, arranged for picking.
 type table struct {
-	byShape [][]*link
+	byShape []pool
 	// holders lists, for each module, the peers that run it.
-	holders [][]*link
+	holders []pool
 	// entries is by route, and calls by route and then method.
 	entries [][]control.Share
 	calls   [][][]control.Share
 	fleet   int
 }
 
-func (r *Router) newTable(routes *control.Routes, peers *control.Peers, byShape [][]*link) *table {
+func (r *Router) newTable(routes *control.Routes, peers *control.Peers, byShape []pool) *table {
 	program := r.config.Program
 	t := &table{
 		byShape: byShape, fleet: peers.Fleet,
-		holders: make([][]*link, len(program.Modules)),
+		holders: make([]pool, len(program.Modules)),
 		calls:   make([][][]control.Share, len(program.Routes)),
 	}
-	for shape, links := range byShape {
+	for shape := range byShape {
 		for _, module := range routes.Shapes[shape].Modules {
-			t.holders[module] = append(t.holders[module], links...)
+			t.holders[module].links = append(t.holders[module].links, byShape[shape].links...)
 		}
 	}
 	if len(routes.Shapes) > 0 {
@@ -69,12 +69,12 @@ func (r *Router) pick(target Target, tried []*link) *link {
 	if shares := t.shares(target); len(shares) > 0 {
 		first := draw(shares)
 		for i := range shares {
-			if l := leastLoaded(t.byShape[shares[(first+i)%len(shares)].Shape], tried); l != nil {
+			if l := t.byShape[shares[(first+i)%len(shares)].Shape].pick(tried); l != nil {
 				return l
 			}
 		}
 	}
-	return leastLoaded(t.holders[target.Module], tried)
+	return t.holders[target.Module].pick(tried)
 }
 
 // draw returns the index of a share, chosen by weight.

@@ -1,0 +1,162 @@
+package route
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/placewell/placewell/internal/control"
+)
+
+// Handshakes are the largest cost of a move or a rollout, during which peers change
+// many times a second. So a router dials at once only enough to reach every module.
+// Calls open more, and the rest of what the plan will use waits until it has settled.
+const (
+	// settleTime is how long routes and peers must stay the same to have settled.
+	settleTime = time.Second
+	// lingerTime is how long a dropped peer's connection is kept, in case it comes back.
+	lingerTime = 10 * time.Second
+	// dialGap spaces out dials, since a burst of them delays a small machine's requests.
+	dialGap = 15 * time.Millisecond
+)
+
+// A pool is a set of peers that can take the same call.
+type pool struct {
+	links []*link
+	whole atomic.Bool // all have been opened
+}
+
+// pick is leastLoaded. Each call that leaves this machine also opens one more link.
+func (p *pool) pick(tried []*link) *link {
+	l := leastLoaded(p.links, tried)
+	if !p.whole.Load() && (l == nil || !l.sameMachine) && !slices.ContainsFunc(p.links, (*link).openInTurn) {
+		p.whole.Store(true)
+	}
+	return l
+}
+
+func (p *pool) openAll() {
+	for _, l := range p.links {
+		l.openInTurn()
+	}
+}
+
+// turn returns how long the next dial must wait.
+func (r *Router) turn() time.Duration {
+	r.turns.Lock()
+	defer r.turns.Unlock()
+	now := time.Now()
+	wait := max(r.nextTurn.Sub(now), 0)
+	r.nextTurn = now.Add(wait + dialGap)
+	return wait
+}
+
+// cover opens the links on this machine, and one to each module that has no other.
+func (r *Router) cover(t *table) {
+	for _, l := range r.links {
+		if l.sameMachine {
+			l.open(0)
+		}
+	}
+	self := xxhash.Sum64String(r.config.Machine)
+	for module := range t.holders {
+		links := t.holders[module].links
+		if !r.needs(module) || slices.ContainsFunc(links, func(l *link) bool { return l.opened.Load() && !l.silent.Load() }) {
+			continue
+		}
+		var best *link
+		for _, l := range links {
+			if !l.opened.Load() && (best == nil || mix(self^l.rank) > mix(self^best.rank)) {
+				best = l
+			}
+		}
+		if best != nil {
+			best.open(0)
+		}
+	}
+}
+
+// standIn covers the modules of a peer that has been found silent.
+func (r *Router) standIn() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.cover(r.table.Load())
+}
+
+// settle opens every link that the plan will use, unless t has been replaced.
+func (r *Router) settle(t *table, routes *control.Routes) {
+	if r.table.Load() != t {
+		return
+	}
+	for shape, expected := range r.expected(t, routes) {
+		if expected {
+			t.byShape[shape].openAll()
+		}
+	}
+}
+
+// drop retires a link that has left the peers, unless it returns soon. The caller holds mu.
+func (r *Router) drop(l *link) {
+	if conn := l.conn.Load(); conn == nil || !conn.Responsive() {
+		l.retire()
+		return
+	}
+	until := time.Now().Add(lingerTime)
+	r.dropped[l.peer.Incarnation], l.lingers = l, until
+	time.AfterFunc(lingerTime, func() { r.forget(l, until) })
+}
+
+// forget retires l if it is dropped, and was to linger no later than by.
+func (r *Router) forget(l *link, by time.Time) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.dropped[l.peer.Incarnation] == l && !l.lingers.After(by) {
+		delete(r.dropped, l.peer.Incarnation)
+		l.retire()
+	}
+}
+
+// expected reports, for each shape, whether the plan sends this router's calls to
+// its replicas on other machines.
+func (r *Router) expected(t *table, routes *control.Routes) []bool {
+	program, expected := r.config.Program, make([]bool, len(routes.Shapes))
+	expect := func(shares []control.Share) {
+		for _, share := range shares {
+			if !slices.ContainsFunc(t.byShape[share.Shape].links, func(l *link) bool { return l.sameMachine }) {
+				expected[share.Shape] = true
+			}
+		}
+	}
+	for shape, s := range routes.Shapes {
+		expected[shape] = slices.ContainsFunc(s.Modules, r.alwaysExpects)
+	}
+	if r.config.Self == 0 {
+		for _, shares := range t.entries {
+			expect(shares)
+		}
+		return expected
+	}
+	for shape, s := range routes.Shapes {
+		if !slices.ContainsFunc(t.byShape[shape].links, func(l *link) bool { return l.peer.Incarnation == r.config.Self }) {
+			continue
+		}
+		for _, call := range routes.Calls {
+			if !slices.Contains(s.Modules, program.Methods[call.Method].Module) {
+				expect(call.Shares)
+			}
+		}
+	}
+	return expected
+}
+
+// alwaysExpects reports whether calls to a module leave this router whatever the
+// plan's shares are. Callers agree on a key's owner only if each can reach them all.
+func (r *Router) alwaysExpects(module int) bool {
+	program := r.config.Program
+	if r.config.Self != 0 {
+		return program.Modules[module].Keyed || program.Modules[module].Isolated
+	}
+	return slices.ContainsFunc(program.Routes, func(route control.Route) bool { return route.Module == module && route.KeyParam != "" })
+}
