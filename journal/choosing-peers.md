@@ -32,7 +32,33 @@ keys are hot by the manager, but that takes seconds and needs keys in reports. I
 calls in a small table, and spreads a key over its best `n` owners, so that none gets over half a fair share from it. A key must
 also be busy in absolute terms (500 calls/s for the fleet, for each owner), or a quiet program with one key would lose its affinity.
 
-## Dials are spaced out
+## When to dial them
 
-A new version opens about a hundred TLS connections on a core that is serving. They are 15 ms apart, except the first to each
-shape, and any for which a call is waiting.
+At first every router dialled all its peers as soon as it had them, 15 ms apart. 300 machines on one host then
+[failed](manager-at-scale.md#300-whole-machines-on-one-host) in their first regrouping. The suspects were handshakes, forced collections and the fan-out of orders.
+
+    perf record -e cpu-clock -c 2000000 -g -- trial workloads/larkspur.json --machines 100 --rate 30 --memory-scale 0.005 --time-scale 0.2
+
+Of 213 core-seconds, TLS handshakes took 34%, and opening sockets 4% more. All garbage collection took 10%, CBOR 4%, binaries 4% and module
+starts 2%. A first profile at 49 Hz caught only a sixth of the CPU time, and was thrown away.
+
+The first guess was that routers dial shapes to which the plan sends nothing, so they dialled one spare in each of those, and all of the rest
+([patch](patches/dial-planned-shapes.patch)). Handshakes stayed at 33%. Logging every dial and update showed why. One regrouping was 67 updates in about 7 s, with up to 28
+shapes at once, most of them of 1 to 5 machines and gone in seconds. A window of 6 covers such a shape whole, so nearly everyone dialled nearly everyone.
+56% of the dials were to a peer that the same router had dialled before. And each update began its own 15 ms series, so the spacing bounded nothing.
+
+Now a router dials at once only enough to reach every module. Each call that leaves the machine opens one more link of its shape, so dials follow traffic. Whatever else the plan
+will use is dialled once routes and peers have stood for 1 s, which for green is normally long before its cut. A dropped peer's connection is kept for 10 s, and all dials but the first kind share one line.
+
+| dials between machines, 100 machines, one run each | regrouping | starting green | whole run |
+| --- | --- | --- | --- |
+| everything at once | 14,400 | 19,100 | 80,800 |
+| planned shapes, and a spare in the others | 15,800 | 15,300 | cut short |
+| by need, then once settled | 3,400 | 7,700 | 36,900 |
+
+In one run between the last two, kept links went on dialling processes that had exited, 8,400 times; now they end with their connection. That run and the old code, side by side,
+cost the machines 77 and 96 ms of CPU for each request, idle time included. So halving the dials took off only a fifth.
+
+The price is that a call may meet a handshake when its only peer fails, and that for a second or so after a change callers may disagree about a key's owner. At
+full traffic, calls will open most of what a regrouping's plans name, so that column's saving will be smaller; this was not measured. Every process still dials every owner of
+a keyed module, and the first layout put Larkspur's on a sixth to a half of the machines. That is the part that grows with the square of the fleet.

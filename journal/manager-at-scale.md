@@ -24,9 +24,38 @@ test's nodes too: they now share that code with real nodes, where before they hu
 Queueing for the one encoder has a second use: a node's orders are read when its turn comes, so a backlog merges changes
 instead of growing.
 
-**What is left.** 0.65 s is a thin margin, from one run on an overloaded host; at 600 nodes it is 6.7 s. The new leader
-still makes 5,000 handshakes, over a third of each in the hybrid key exchange. Idle standby connections to every manager
-would remove them. That was not tried: the test's one process would need 25,000 descriptors, and had 20,000.
+0.65 s was a thin margin, and in [a later series](runs/manager-scale-one-connection.txt) on a busier host leases lapsed: by 2.8 s at 2,500 nodes when
+the leader was killed, and by 6.3 s at 5,000 in the rollout.
+
+## No handshakes in an election
+
+The new leader still made 5,000 handshakes, which cost a manager about 3 core-seconds, before the last lease could be renewed. The options:
+
+| option | verdict |
+| --- | --- |
+| X25519 alone, without the post-quantum half | not built. It saves about a third, and weakens every link |
+| session resumption | not built. TLS 1.3 still does the key exchange, and managers would have to share ticket keys |
+| renew before the first status | not built. The handshake comes before both |
+| an idle connection to every manager, opened at random within about 10 s of starting | kept |
+
+Idle connections alone would miss a leader that loses its term and wins the next, since a connection was tied to one reign. So a
+connection now carries one session after another, and asking who leads is what ends the last.
+
+5,000 nodes now need 25,000 descriptors, more than the test's process may have, so they run in four processes. That alone changed the result, and the
+old code was measured both ways ([the lines](runs/manager-standby.txt)). Least lease left, where 7.5 s is undisturbed:
+
+| code | the nodes | leader killed | leader frozen |
+| --- | --- | --- | --- |
+| one connection | one process | **-1.5 s** | not told apart |
+| one connection | four processes | 5.2 s | 4.4 s |
+| standby connections, at the same time as the row above | four processes | 6.7 s | 7.0 s |
+| standby connections, again | four processes | 7.1 s | 6.6 s |
+
+So much of the old lapse seems to have been the test's own: one process making 5,000 machines' half of the handshakes. The first row is also from another minute on a
+noisy host. What the design gains is the rest: a failover takes 0.4 to 0.9 s of the margin, where it took 2.3 to 3.1.
+
+**What is left.** If every node loses its connection to a leader that stays, all shake hands again. The test now does that too, and it left 4.1 s.
+Followers hold a socket for each node, and their memory was not measured.
 
 ## Acting on a partial picture
 

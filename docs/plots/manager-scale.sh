@@ -1,7 +1,7 @@
 #!/bin/sh
 # Plots the leading manager's cost against the size of the fleet. It needs gnuplot.
 #
-#   for n in 100 300 1000 2500 5000; do go test ./internal/manager -run 'Scale$' -v -fleet $n; done > scale.txt
+#   for n in 100 600 1000 2500 5000; do go test ./internal/manager -run 'Scale$' -v -fleet $n; done > scale.txt
 #   docs/plots/manager-scale.sh scale.txt > manager-scale.svg
 set -eu
 {
@@ -9,6 +9,12 @@ set -eu
     echo "\$$phase << END"
     # machines, cores, MiB, sockets, bytes/s a machine
     sed -nE "s|.* ([0-9]+) machines, $phase .*leader ([0-9.]+) cores, +([0-9]+) MiB, +([0-9]+) sockets, +([0-9]+) B/s.*|\1 \2 \3 \4 \5|p" "$1" | sort -n
+    echo END
+  done
+  for phase in reconnect killed frozen; do
+    echo "\$$phase << END"
+    # machines, seconds of lease
+    sed -nE "s|.* ([0-9]+) machines, [a-z]+ $phase .*lease left (-?[0-9.]+)s|\1 \2|p" "$1" | sort -n
     echo END
   done
   cat <<'END'
@@ -30,9 +36,12 @@ plot $rollout using 1:2 title "in a rollout", $steady using 1:2 title "steady"
 unset key
 set title "leader's memory, MiB"
 plot $rollout using 1:3, $steady using 1:3
-set title "leader's sockets for each machine"
-plot $steady using 1:($4/$1) lt 2
 set title "leader's traffic for each machine, kB/s"
 plot $rollout using 1:($5/1000), $steady using 1:($5/1000)
+set linetype 3 lw 2 pt 7 ps 0.6 lc "#2471a3"
+set key bottom left
+set yrange [0:10]
+set title "least lease left, s (7.5 is undisturbed)"
+plot $reconnect title "all reconnect", $killed title "leader killed", $frozen title "leader frozen"
 END
 } | gnuplot
