@@ -84,7 +84,17 @@ finished, in 66 and 69 s. Between moves a booking's p50 was about 11 ms. The hos
 The trouble came whenever many machines changed at once. The first regrouping, 7 s into the traffic, changed half the machines at a time with 2,684
 module starts, and bookings took about 5 s for the next 20 s; 39 of the 54 were lost there. Starting green did the same more mildly, and the leader lost its term
 four times. The cluster used 2,000 core-seconds, or 6.7 for each machine, on almost no traffic. Separate machines would each pay that from their own
-core, so this shows a cost, but not that they would fail. Where it goes was not profiled.
+core, so this shows a cost, but not that they would fail.
 
 At this memory scale, each version's first placement was also followed by repairs on about a third of the machines, because a shape was found not to fit.
 An earlier try at 300 requests/s, beside a scale test, lost 2,819 of 29,067 requests, let leases lapse, and was stopped before any cut.
+
+A profile at 100 machines put a third of the CPU in TLS handshakes, and routers now [dial by need](choosing-peers.md#when-to-dial-them). The same command was then run once more, at c55ad2c:
+
+| | not done, of 7,876 | core-seconds | booking p50 | p99 | the two rollouts | terms lost |
+| --- | --- | --- | --- | --- | --- | --- |
+| [first](runs/300-machines-one-host.json), failed | 54 | 2,030 | 233 ms | 9.2 s | 66 and 69 s | 4 |
+| [second](runs/300-machines-one-host-second.json), passed | 0 | 790 | 8 ms | 0.96 s | 25 and 25 s | 0 |
+
+Not all of that is the change's. The host had less other work (a load average of 41 at the start, and 142 at the peak), and the planner and the transport had
+changed too. Starting green on 300 machines at once is still too much for 32 cores: bookings took up to 1.6 s meanwhile.
