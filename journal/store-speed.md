@@ -9,7 +9,7 @@ At 50,000 writes a second on four cores, p99 was 44 ms against a goal of 25, for
 [a patch](patches/store-knobs.patch) adds to the latter. All figures are from `storeload` on 32-core AMD EPYC virtual
 machines. *Quiet* means one that ran nothing but these loads; the other had a load average of 40 to 500.
 
-## The tail was a shortage of cores
+## In short runs, the tail was a shortage of cores
 
 The suspects were syncs behind compactions, the collector, and CPU. Taking away the disk and adding cores tells them apart.
 
@@ -39,6 +39,19 @@ what was left.
 
 These are single short runs, so only the step from "before" is beyond doubt. A rarer collector did not help. Batches 2 ms
 apart save a sixth of the CPU and add 1 ms to the median, which a booking would pay four times.
+
+### Ten minutes: worse, and not explained
+
+The quiet machine was not free for that long. On the busy one (load 31 to 108) the kept code held the rate with no error, at
+p50 4.0 ms and 51 µs a write, against 6.1 ms and 64 µs in the earlier ten minutes. But **p99 was 365 ms against 44**, from stalls of
+up to 1.2 s in some half minutes ([output](runs/store-ten-minutes-buffered.txt)). The runs were not made side by side. In 20 s
+side by side on that machine, with files in memory, p99 was 290 ms before and 52 after.
+
+We could not put all of it down to other jobs. Level 0 was 3 to 5 deep when we looked, so compactions kept up. A probe beside
+the last minutes saw single syncs of up to 171 ms, but none of a second. One suspect is ours: Pebble counts an empty memtable
+for each large batch, so a few slow flushes could stop its writes. We doubled that limit and now log such stops, but did not
+run the ten minutes again. The leader's memory also doubled, to 773 MiB; the followers had about 400. Its cache probably fills
+sooner with larger blocks.
 
 ## Rows that never reach the skip list
 

@@ -48,7 +48,8 @@ type DB struct {
 
 // Open opens or creates a database, and returns its checkpoint.
 func Open(o Options) (*DB, consensus.Checkpoint, error) {
-	const memtables = 4
+	// Writes wait beyond this many. A large batch that awaits its flush takes about two.
+	const memtables = 8
 	gentle := &gentleFS{FS: o.FS}
 	options := &pebble.Options{
 		FS:                          gentle,
@@ -72,6 +73,9 @@ func Open(o Options) (*DB, consensus.Checkpoint, error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // lower levels inherit both
 	// An ingestion that waits among the memtables is durable only through the log that is off.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	options.EventListener = &pebble.EventListener{WriteStallBegin: func(stall pebble.WriteStallBeginInfo) {
+		o.Logger.Warn("the state's writes wait for the disk", "reason", stall.Reason)
+	}}
 	options.EnsureDefaults()
 	pdb, err := pebble.Open(o.Dir, options)
 	if err != nil {
