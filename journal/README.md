@@ -1,0 +1,62 @@
+# Journal
+
+One entry for each design decision: the problem, the options that were tried, and why one was kept. Figures are as they were
+measured then, often on a busy host. The current ones are in [docs/](../README.md#documentation).
+
+| entry | about |
+| --- | --- |
+| **The whole** | |
+| [baseline](baseline.md) | The first commit at which the whole path ran, and its figures |
+| [speed](speed.md) | Closing the gap to other frameworks, and the experiments that lost |
+| [real-machines](real-machines.md) | What separate one-core machines showed that one host had hidden |
+| **Calls** | |
+| [local-call](local-call.md) | Checking the lease and counting a call with no allocation |
+| [codec](codec.md) | Encoding and copying values with no generator |
+| [errors-across-processes](errors-across-processes.md) | `errors.Is` and `errors.As` with nothing to register |
+| [transport](transport.md) | Which goroutine writes, and which runs a call |
+| [monitor-thread](monitor-thread.md) | Sockets that do not wake Go's monitor thread |
+| [choosing-peers](choosing-peers.md) | Subsets of replicas, owners of keys, and when to dial |
+| **The gateway** | |
+| [ledger](ledger.md) | Running an idempotency key once, in two writes |
+| [resending](resending.md) | Proxies and clients that resend by themselves |
+| [overload](overload.md) | Waiting first, and refusing late |
+| **Rollouts and control** | |
+| [scheduled-cut](scheduled-cut.md) | A cut at a set instant, against a barrier |
+| [rollout-simulation](rollout-simulation.md) | Testing leases and cuts under drifting clocks |
+| [starting-modules](starting-modules.md) | Starting and measuring modules beside a version that serves |
+| [schema-changes](schema-changes.md) | Records that two versions share |
+| [manager-at-scale](manager-at-scale.md) | One leader and 5,000 nodes |
+| **Placement** | |
+| [placement-search](placement-search.md) | Finding overlapping shapes |
+| [placement-moves](placement-moves.md) | When and how to move |
+| [placement-cold-start](placement-cold-start.md) | Placing a program that has never run |
+| **Replication and the store** | |
+| [replica-trust](replica-trust.md) | Replicas that return with an empty or old disk |
+| [replica-speed](replica-speed.md) | What a commit costs |
+| [store-batches](store-batches.md) | Where writes are decided, for two engines |
+| [store-speed](store-speed.md) | What an operation costs, and where its tail came from |
+| [store-expiry](store-expiry.md) | Expiring the ledger without scans |
+| [store-failover](store-failover.md) | Sending a write again, and applying it once |
+| [store-turns](store-turns.md) | Taking turns on a hot key |
+| [hot-keys](hot-keys.md) | Guessing and combining a table's updates |
+| **Operations** | |
+| [certificates](certificates.md) | Roles in certificates, and joining with a token |
+| [stopping-a-node](stopping-a-node.md) | Stopping without breaking a request |
+| [lost-binaries](lost-binaries.md) | A recovery that left no manager with the binary |
+| [observing](observing.md) | Traces, metrics and a dashboard at little cost |
+| **Checking** | |
+| [checker](checker.md) | Judging a run from many hosts, and sabotage that proves it can fail |
+| [load-generator](load-generator.md) | An open-loop client that never resends unseen |
+| [fault-trials](fault-trials.md) | The first fault workloads on one host |
+| [fault-check](fault-check.md) | A model-labelled second look at the promises |
+| [seams](seams.md) | A model-labelled review of the wiring between the parts |
+
+## Patches and runs
+
+[patches/](patches) holds options that were built and lost, and [patches/sabotage/](patches/sabotage) breaks the runtime on purpose. Each names its
+base commit at its top, and need not apply to any other. From the repository's root:
+
+    git worktree add --detach ../try 41d5b27
+    git -C ../try apply "$PWD/journal/patches/barrier.patch"
+
+[runs/](runs) holds the reports and output that entries and docs cite.
