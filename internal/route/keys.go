@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -11,10 +12,10 @@ import (
 )
 
 const (
-	// mostOwners bounds how many replicas share a hot key.
-	mostOwners = 8
+	// mostOwners bounds how many replicas share a hot key. Half are only stand-ins.
+	mostOwners = 16
 	// hotRate is the fleet's calls a second that earn a key one more owner.
-	hotRate = 500
+	hotRate = 400
 
 	heatCells  = 1024
 	heatPeriod = 256
@@ -25,12 +26,30 @@ const (
 // owners appends to into the usable peers that own a key, best first. Ownership
 // is by rendezvous hashing, so callers agree without talking, and a replica that
 // comes or goes moves only its own keys.
+//
+// An owner that lags gives way to the next in rank. No estimate of heat sees a slow
+// machine, or several warm keys on one. At most twice as many are ever used, since
+// each one more is another writer of the key's records.
 func (r *Router) owners(t *table, module int, key string, tried, into []*link) []*link {
-	holders, hash := t.holders[module].links, xxhash.Sum64String(key)
+	// With the module in the hash, one hot key does not fall on one machine twice.
+	holders, hash := t.holders[module].links, mix(xxhash.Sum64String(key)+uint64(module))
 	want := 1
 	if heat := r.heat[module]; heat != nil {
 		want = heat.spread(hash, len(holders), t.fleet)
 	}
+	best := ranked(holders, hash, want, tried, into)
+	if !slices.ContainsFunc(best, (*link).lagging) {
+		return best
+	}
+	best = slices.DeleteFunc(ranked(holders, hash, 2*want, tried, into), (*link).lagging)
+	if len(best) == 0 {
+		return ranked(holders, hash, want, tried, into)
+	}
+	return best[:min(want, len(best))]
+}
+
+// ranked appends to into, which is empty, the first want usable links for a hash.
+func ranked(holders []*link, hash uint64, want int, tried, into []*link) []*link {
 	var scores [mostOwners + 1]uint64
 	for _, l := range holders {
 		score := mix(hash ^ l.rank)
@@ -79,19 +98,26 @@ func (h *heat) spread(hash uint64, replicas, fleet int) int {
 	calls := h.calls.Add(1) % heatPeriod
 	if calls == 0 {
 		h.halve()
+	} else if h.halved.Load() == 0 {
+		h.halved.Store(int64(clock.Now()))
 	}
 	if count <= heatNoise {
 		return 1
 	}
 	share := float64(count) / float64(heatPeriod+calls)
-	fleetRate := share * float64(h.rate.Load()) * float64(fleet)
-	return max(1, int(math.Ceil(min(2*share*float64(replicas), fleetRate/hotRate, mostOwners))))
+	rate := float64(h.rate.Load())
+	if rate == 0 { // a new version meets the hot keys at once, and cannot wait for a whole period
+		share = float64(count) / float64(max(calls, heatPeriod/4))
+		rate = float64(calls) / max(clock.Now().Sub(clock.Time(h.halved.Load())), time.Second).Seconds()
+	}
+	fleetRate := share * rate * float64(fleet)
+	return max(1, int(math.Ceil(min(2*share*float64(replicas), fleetRate/hotRate, mostOwners/2))))
 }
 
 func (h *heat) halve() {
 	now := clock.Now()
 	if before := clock.Time(h.halved.Swap(int64(now))); before != 0 && before < now {
-		h.rate.Store(int64(heatPeriod / now.Sub(before).Seconds()))
+		h.rate.Store(max(1, int64(heatPeriod/now.Sub(before).Seconds())))
 	}
 	for i := range h.cells {
 		if count := h.cells[i].Load(); count > 0 {

@@ -77,6 +77,12 @@ func (l *link) usable() *rpc.Conn {
 	return conn
 }
 
+// lagging reports whether the peer answers, but only after a long queue.
+func (l *link) lagging() bool {
+	conn := l.conn.Load()
+	return conn != nil && conn.Lagging()
+}
+
 // hurry makes a first dial that is waiting for its turn start now.
 func (l *link) hurry() {
 	if l.opened.Load() {

@@ -93,7 +93,8 @@ func draw(shares []control.Share) int {
 }
 
 // leastLoaded returns the usable link on this machine if there is one, and
-// otherwise the less loaded of two. It skips those in tried.
+// otherwise the better of two: the one that does not lag, or has fewer calls under
+// way. It skips those in tried.
 func leastLoaded(links, tried []*link) *link {
 	for _, l := range links {
 		if l.sameMachine && l.usable() != nil && !slices.Contains(tried, l) {
@@ -113,6 +114,11 @@ func leastLoaded(links, tried []*link) *link {
 		case conn == nil || slices.Contains(tried, l):
 		case first == nil:
 			first, load = l, conn.InFlight()
+		case first.lagging() != conn.Lagging():
+			if conn.Lagging() {
+				return first
+			}
+			return l
 		case conn.InFlight() < load:
 			return l
 		default:

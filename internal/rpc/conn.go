@@ -22,13 +22,14 @@ var (
 // Conn is the calling end of a connection. It is safe for concurrent use, and
 // once it has failed it stays so.
 type Conn struct {
-	out      *sender
-	done     chan struct{}
-	idle     sync.Pool // of *call
-	inFlight atomic.Int32
-	heard    atomic.Bool // a frame has come since the watch last looked
-	suspect  atomic.Bool // the server is silent
-	closing  atomic.Bool // err is set
+	out       *sender
+	done      chan struct{}
+	idle      sync.Pool // of *call
+	inFlight  atomic.Int32
+	lagsUntil atomic.Int64 // a time.Duration since epoch, or 0
+	heard     atomic.Bool  // a frame has come since the watch last looked
+	suspect   atomic.Bool  // the server is silent
+	closing   atomic.Bool  // err is set
 
 	mu      sync.Mutex
 	calls   map[uint32]*call
@@ -121,7 +122,9 @@ func (c *Conn) Call(ctx context.Context, op uint16, request, reply []byte) ([]by
 		<-k.done
 	}
 	if k.err == nil {
-		NoteQueued(ctx, k.queued())
+		queued := k.queued()
+		NoteQueued(ctx, queued)
+		c.noteLag(queued)
 	}
 	return c.result(k)
 }

@@ -15,6 +15,31 @@ var epoch = time.Now()
 
 func (k *call) queued() time.Duration { return max(time.Since(epoch)-k.sent-k.ran, 0) }
 
+// A call that queued for longer than lagThreshold marks its connection as lagging,
+// for lagFactor times that long. One caller among hundreds makes few calls to any
+// one server, so a single slow reply has to count for a while.
+const (
+	lagThreshold = 50 * time.Millisecond
+	lagFactor    = 20
+	longestLag   = 5 * time.Second
+)
+
+func (c *Conn) noteLag(queued time.Duration) {
+	if queued > lagThreshold {
+		c.lagsUntil.Store(int64(time.Since(epoch) + min(lagFactor*queued, longestLag)))
+	}
+}
+
+// Lagging reports whether a call has lately waited long in queues, at the server
+// or beyond it. A handler that is merely slow does not count.
+func (c *Conn) Lagging() bool {
+	until := c.lagsUntil.Load()
+	if until == 0 {
+		return false
+	}
+	return time.Since(epoch) < time.Duration(until) || !c.lagsUntil.CompareAndSwap(until, 0)
+}
+
 // NoteQueued tells the handler, if ctx is one's, that it has just waited for d in
 // a queue. Call does so for its own waits.
 func NoteQueued(ctx context.Context, d time.Duration) {

@@ -1,0 +1,54 @@
+package route
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
+)
+
+// queueingReplica answers with its name, after a wait in a queue if slow holds that name.
+func queueingReplica(t *testing.T, machine string, slow *atomic.Value) control.Peer {
+	server := &rpc.Server{Credential: credential, Version: 1, Incarnation: serial.Add(1)}
+	server.Handle(Service, []pki.Role{pki.Process}, func(context.Context, rpc.Peer) rpc.Handler {
+		return func(ctx context.Context, _ uint16, _, _ []byte) ([]byte, error) {
+			if began := time.Now(); slow.Load() == machine {
+				time.Sleep(300 * time.Millisecond)
+				rpc.NoteQueuedSince(ctx, began)
+			}
+			return []byte(machine), nil
+		}
+	})
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { server.Close() })
+	return control.Peer{Machine: machine, Address: listener.Addr().String(), Incarnation: server.Incarnation}
+}
+
+func TestALaggingOwnerGivesWayAndReturns(t *testing.T) {
+	var slow atomic.Value
+	var owners []control.Peer
+	for i := range 6 {
+		owners = append(owners, queueingReplica(t, fmt.Sprint("owner", i), &slow))
+	}
+	r := routerFor(t, testRoutes, nil, nil, owners)
+	r.heat[2] = nil // so that only lag can move the key
+	awaitLinks(t, r)
+	target := Target{Method: 1, Module: 2, Keyed: true, Key: "k"}
+	owner := r.pick(target, nil).peer.Machine
+	slow.Store(owner)
+	if got := must.Get(call(t.Context(), r, target)); got != owner {
+		t.Fatalf("the first call went to %s, not %s", got, owner)
+	}
+	if got := r.pick(target, nil).peer.Machine; got == owner {
+		t.Errorf("%s queued a call for 300 ms, and is still chosen", got)
+	}
+	eventually(t, "the key returns to its owner", func() bool { return r.pick(target, nil).peer.Machine == owner })
+}
