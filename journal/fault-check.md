@@ -42,7 +42,7 @@ hook: `strace` holds a process's syncs, and a full disk is a tmpfs remounted at 
   has no profile. The benchmarks now begin at a quarter of the load, much as the workload does. The cold start was not changed.
 - **The shard's disk was not flat** over 200 rollouts: about 0.1 MiB, growing by over a tenth in the last quarter. Each rollout logs one entry. I changed the
   test to count each log file at its full 16 MiB, which is blind to slow growth inside one. At 480 rollouts it failed again, when
-  each replica wrote its spare file ahead. I left that as it is: the log does grow, up to its documented bound of about 110 MiB.
+  each replica wrote its spare file ahead. I left that as it was; [Flat rollouts](#flat-rollouts) has the later fix, and the test counts real bytes again.
 
 The managers' memory also looked like a leak at 200 rollouts, though it passed. The longer run shows where it stops. Medians by quarter, for three members together:
 
@@ -85,3 +85,40 @@ before the silence is noticed end as unknown. The cut-off gateway itself failed 
 `.ci/faults` at d25973d took 12 minutes. Every workload and scenario passed. The 200 rollouts failed: the three managers' disks held 672, 721, 778 and 865 MiB
 by quarter, with log files counted whole, which is 11% more in the last. The run of 480 suggests a bound, and I suspect the log, which is trimmed only after
 several 16 MiB files. I did not break the figure down by directory. Smaller log files for the managers would be the first thing to try. The test was left failing.
+
+## Flat rollouts
+
+I repeated the 200 rollouts on the unchanged code, and sampled one manager's and one store replica's directories every 6 s. There were three causes.
+
+| directory | before | cause | change | after |
+| --- | --- | --- | --- | --- |
+| manager's binaries | 115 to 134 MiB | Every file got a minute of grace, even one that the log had named and dropped. So the size followed the rate of deploys | Grace ends once the log names a file. A deploy renews it | 86 MiB: nine files, and part of a tenth for a moment |
+| manager's log | 32, then 48 MiB | Sized for a shard: 16 MiB files, never trimmed in 200 rollouts, and 16 MiB kept in memory | 1 MiB for both | 6 MiB from about the 90th rollout on |
+| shard's log | 7 to 37 KiB, in a straight line | An entry for each rollout, and no trim before 80 MiB | A file that gets under 256 bytes a second ends after 5 s, so the usual trim happens | 5 or 6 KiB |
+
+The log was only part of it: the binaries were about three quarters of a manager's disk. Pebble stayed under 100 KiB. Its manifest grows with each flush, which a quiet
+shard now makes, so it is rewritten from 2 KiB on. My first rule for a quiet file was a size, under 1 KiB. I dropped it before a full run, because one burst would have exempted a file.
+
+**Counting each log file as 16 MiB was too lax.** It showed the stores' disks as 48.1 MiB in every quarter while their logs grew fivefold. It also took
+the two directories inside a manager's `log` for files of 16 MiB. The test counts real bytes again. It also holds everything but the binaries to the same limit,
+since a tenth of them is more than the managers' whole log. A file that is written ahead still has its full size from the start, but a manager
+goes round all of its files within the run, and these shards write none ahead.
+
+Medians by quarter, for three members together. One run each, side by side on a busy host, at 4.7 s a rollout:
+
+| | before | after |
+| --- | --- | --- |
+| managers' disk, MiB | 615, 586, 615, 663 (log files counted whole) | 265, 275, 278, 278 |
+| the same without binaries, MiB | | 6.1, 15.3, 18.5, 18.4 |
+| managers' memory, MiB | 48, 102, 163, 176 | 48, 57, 62, 65 |
+| managers' history and status, KiB | 25, 64, 82, 83 | 25, 64, 82, 83 |
+| stores' disk, KiB | | 73, 76, 77, 78 |
+| stores' memory, MiB | 78, 82, 84, 84 | 75, 139, 144, 153 |
+| machines' memory, MiB | 63, 64, 64, 65 | 63, 64, 64, 65 |
+| descriptors, all nine members | 398, 397, 403, 400 | 399, 402, 406, 401 |
+
+Both runs passed, and no request failed. The unchanged code passed with 8% where it had failed with 11%, so the pass alone proves little; the directories' sizes are the evidence.
+
+**The stores' memory is higher, and still rose 6% in the last quarter.** I suspect my change: each trim stores the held commands through a batch of 16 MiB, which a quiet shard
+did not do before. But an earlier run without it reached 159 MiB too. I did not profile it or run longer. Sizing that batch by its contents would be the first thing to try.
+Also unmeasured: the two more syncs of a write that ends a quiet file, and the managers' smaller log in a large cluster.
