@@ -26,11 +26,12 @@ const (
 	hopeless   = 0.1
 	maxBacklog = 5000
 	// The search climbs by stride, and then halves its interval down to precision.
-	stride    = 1.4
+	stride    = 1.25
 	precision = 1.03
 	leastRate = 20
-	// Warming up aims for warmShare of the cores, and the search starts at firstShare.
-	warmShare, firstShare = 0.5, 0.7
+	// Warming up aims for warmShare of the cores, and the search starts there: a
+	// planner balances machines for the load that it has seen.
+	warmShare = 0.85
 )
 
 // Point is a stretch of traffic at one rate. Its latencies are the first route's.
@@ -94,7 +95,7 @@ func (d *Driver) warmUp(ctx context.Context, s Search) (float64, error) {
 		p, err := d.Try(ctx, rate, eachSeconds)
 		full := min(rate*float64(s.Cores)/float64(p.Cores), 8*rate)
 		if err != nil || time.Since(began) >= s.WarmUp {
-			return firstShare * full, err
+			return warmShare * full, err
 		}
 		if rate = max(leastRate, warmShare*full); s.Fixed > 0 && (rate > s.Fixed || time.Since(began) > s.WarmUp/2) {
 			rate = s.Fixed
