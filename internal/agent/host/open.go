@@ -11,8 +11,9 @@ import (
 )
 
 // gentleFor bounds how long an open makes do with spare CPU. An old version that
-// leaves none must not keep its own fix from being deployed.
-const gentleFor = 20 * time.Second
+// leaves none must not keep its own fix from being deployed. It is long, because
+// the machines that reach it are the busiest, which can least afford full priority.
+const gentleFor = 2 * time.Minute
 
 // cost is what starting a replica took.
 type cost struct {
