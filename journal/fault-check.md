@@ -122,3 +122,44 @@ Both runs passed, and no request failed. The unchanged code passed with 8% where
 **The stores' memory is higher, and still rose 6% in the last quarter.** I suspect my change: each trim stores the held commands through a batch of 16 MiB, which a quiet shard
 did not do before. But an earlier run without it reached 159 MiB too. I did not profile it or run longer. Sizing that batch by its contents would be the first thing to try.
 Also unmeasured: the two more syncs of a write that ends a quiet file, and the managers' smaller log in a large cluster.
+
+## The repeat
+
+The check was repeated at 729adf1, which changed how callers choose peers and key owners. The review is model-labelled. Each run was made once, side by side on the
+32-core host, at a load average of about 20 or less. **No promise was broken, but `.ci/faults` failed, on the stores' memory in 200 rollouts.**
+
+| run | result |
+| --- | --- |
+| `.ci/faults` from a clean clone, 15.5 minutes: nine workloads and 15 scenarios | Passed |
+| …and its `TestManyRollouts` | **Failed.** The three store replicas held 76.8, 140.0, 137.8 and 152.3 MiB by quarter: 10.5% more in the last. The managers' disks stayed at 278 MiB, and all else was within the limit |
+| [A new workload](runs/faults-hot-owners-workload.json) on 8 machines | Passed. 267,405 requests, 1,708 not done, 1.28 million audited method runs |
+| `workloads/hot-key.json` on 4 machines | Passed. 53,884 requests, all done, with 1,344,510 adds to one key. It makes no remote calls, so it says nothing of the choice of owners |
+
+    go run ./cmd/trial journal/runs/faults-hot-owners-workload.json --machines 8 --seed 70419 --audit --strict --history history.jsonl
+    go run ./cmd/trial workloads/hot-key.json --machines 4 --seed 70419 --audit --strict --history hot.jsonl
+
+The failure is the growth suspected above, which was 6% in the run before. I did not profile it, change the test or run it again, so whether it has a bound is unknown.
+
+The new workload sends 1,200 requests/s to two keyed modules, one of them an entry, with a third of the requests on one key that moves midway. It has a convertible rollout,
+its rollback and a plain rollout, and the leader is killed in the first, cut off in the second and frozen in the third. Machines are killed, frozen and cut off, and the store and the managers
+each get an empty and an old disk. The short pauses are meant to make owners lag, but I did not count how often one gave way.
+
+I checked both histories with a script that shares no code with the trial. It found no violation:
+
+| promise | what the script checked |
+| --- | --- |
+| One version | Every digest (265,729 in the new workload) against a separate implementation, and each version's build |
+| No going back | No attempt ran on a version after any response from a newer one |
+| At most once | No request ran in two attempts, every replay equals the first answer, and no count was given twice |
+| Control survives | Versions went on in order through the loss of leaders and disks. The two cut-off gateways admitted their last requests 6.5 s after the partition |
+| Never wrong | Each answer's operations. Each record's counts agree with real time (718,606 operations), and each gap has an unanswered add that had begun |
+| No failure without a fault; service comes back | Every request not done met a struck machine or module. None failed in the last 58 s, and every gateway served at the end |
+
+Six errors planted in the history were all reported: a digest, an old version, a stale read, a count from nowhere, a count given twice and a second run.
+A history does not show a module call that ran twice without a write, or the final read of the records; only the trial checked those.
+
+Faults of managers and stores alone failed no request. Killing a module failed 54, freezing a machine for 16 s failed 680, and cutting one off while another was killed failed 974.
+At the other gateways, the last request to fail was due 0.62 s after a machine fell silent.
+
+Up to 4f6446e, two later commits changed code other than tests. 3e051d0 changed only the benchmark driver. a9451e1 lets a starting version stay at idle priority for 2 minutes, not 20 s.
+At 4f6446e I ran only `faults-short.json` and `faults-processes.json`, with `--machines 6 --audit --strict`. Both passed, but neither keeps a machine busy enough to reach that limit.
