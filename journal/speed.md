@@ -13,6 +13,11 @@ without state, on eight one-core machines that share 8 cores of a 32-core AMD EP
   reported a CPU time of 0. A try is now cut short at a backlog of 5,000.
 - **CPU a request is no measure of capacity** on this host. Weaver took 1,757 µs at 800 requests/s and 568 at 14,100, since waking an idle
   virtual core costs more than a call does. So the search tries each rate.
+- **The first full run was not kept as the result** ([its figures](runs/bench-busy-host.json)). Its virtual cores waited 306 s for the host, against 14 s in the
+  second. Placewell also stopped at 8,350 requests/s with only 6.1 cores busy: the warm-up had used half of the cores, and the planner had
+  made a layout for that load. Every system now warms up at 85%, and Placewell reached 11,100 with 7.3 cores. The two changes were not told apart.
+- **Our first comparison with the baseline was unfair to it.** An overloaded cluster ran beside each of its runs, and only light work beside ours. It
+  was repeated with nothing else running.
 
 ## Where the time goes
 
@@ -72,6 +77,9 @@ On one host, with state, 12 machines and 5,000 requests/s, two seconds made the 
 the deploy command had 135 to 186, and the one 5 s later 56 to 87. The cut did not show. In that first second, 17 members wrote and synced a
 14 MB binary on the disk that held the store's log. Members that already hold a binary now take one in at 16 MiB/s, and sync each 512 KiB. On
 [real machines](real-machines.md), each with a disk of its own, pacing had made no difference that could be told from the noise.
+
+Afterwards the worst second was 22 to 25 ms, and the ratio to steady p99 0.98 to 1.09. Those runs had all 32 cores and the earlier ones 16, but the
+baseline still showed 125 to 199 ms in that second with all 32. It did not cure the benchmark's rollout, on 8 busy cores, where the ratio is 5.5. That is open.
 
 Real machines also showed a slow second or two after the cut, while green first walked through its room for garbage. Go sizes that room by the live heap,
 though a collection costs only what has pointers. Now the room is 32 MiB a core, or twice what must be scanned, and green touches it before the cut,
