@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -19,7 +20,16 @@ import (
 
 // ownBlock returns the first three parts of loopback addresses that nothing else uses.
 // The third part of a small local cluster's is even.
-func ownBlock() string { return fmt.Sprintf("127.%d.%d.", 1+rand.N(254), 1+2*rand.N(128)) }
+func ownBlock() string {
+	n := firstBlock + blocksTaken.Add(1)
+	return fmt.Sprintf("127.%d.%d.", 1+n/128%254, 1+2*(n%128))
+}
+
+// Blocks are taken in turn from a random start, so no two tests get the same.
+var (
+	firstBlock  = rand.N[int32](254 * 128)
+	blocksTaken atomic.Int32
+)
 
 // background starts a command in a process group, as a shell does, with its output in
 // a file. It returns functions that read the output, and that wait for the end.
