@@ -32,6 +32,8 @@ keys are hot by the manager, but that takes seconds and needs keys in reports. I
 calls in a small table, and spreads a key over its best `n` owners, so that none gets over half a fair share from it. A key must
 also be busy in absolute terms (500 calls/s for the fleet, for each owner), or a quiet program with one key would lose its affinity.
 
+This was not enough on 600 machines. [real-machines.md](real-machines.md) has what was changed.
+
 ## When to dial them
 
 At first every router dialled all its peers as soon as it had them, 15 ms apart. 300 machines on one host then

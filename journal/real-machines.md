@@ -81,3 +81,35 @@ The plan was good (3.0 remote calls a booking, 1.58 a request), and no request f
 mix, the planner started 280 modules, and everything behind the keyed modules stalled for 10 s. It had priced a move as on one host, and
 here starting a module spoils a machine for seconds. Now a change of load alone needs a 12% gain, and a tenth of a shape moves at a time.
 We could not tell which decision had done it, so each is now logged.
+
+## 200, 600 and 913 machines
+
+| commit | machines | what ran | kept |
+| --- | --- | --- | --- |
+| dab4781 | 200 | rollouts at 20,850 and 41,700 requests/s | [report](runs/200-machines.json) |
+| c55ad2c | 600 | rollouts at 62,500 and 125,000 | [report](runs/600-machines-hot-owners.json) |
+| c55ad2c | 600 | faults in a rollout at 100,000 | [summary](runs/large-fleets.txt) |
+| 729adf1 | 600 | a rollout at 125,000, and then steps up to 250,000 | the same |
+| 729adf1, with the program of a9451e1 | 913 | rollouts at 150,000 and 250,000 | the same |
+
+The full reports of the last four runs were lost, because the hosts were released before we saw that the copy had failed. Their printed summaries remain.
+
+**The owners of hot keys.** In the first 600-machine run at 125,000, p99 was 259 ms before the rollout, and 27,504 requests were not done in it.
+Samples from every machine showed the median half idle, and the same eight to ten machines with no idle time and up to three times the packets. All owned keys. The
+callers' estimate of heat had three faults. Both keyed modules hashed a key to the same machine. A key under 1.2% of the calls looked like noise, though at
+this size it doubles an owner's load. And a new version spread nothing until it had made 512 calls, which takes one caller of 600 over ten seconds.
+
+More owners for every hot key was the obvious cure, but each is another writer that takes its turn at the store, about 5 ms each. So the module went into the hash, a
+new version estimates from its first calls, and an owner whose calls have queued over 50 ms gives way to the next in rank for a while. Steady p99
+at 125,000 fell from 259 to 88 ms, and the rollout's failures from 27,504 to 10,242.
+
+**A guess that did not hold up.** In both runs the failures began about 30 s after the deploy command, which is 20 s after green starts, when a module that is still
+opening got full priority back. We raised that to two minutes. The next run, on 913 machines, still failed 140 to 590 requests a second from 24 to 40 s
+after the command. That run also had broken links, so it does not settle the matter, but the timer is not the whole cause. The change stays, since the
+machines that reach that timer are the busiest.
+
+The next suspect is untested: that is also when green's processes and gateways all dial every owner, 1,200 to 1,800 handshakes on each of the
+busiest machines, at normal priority. Things to try are fewer callers for each owner (one connection a machine, or a relay within each zone), handshakes at idle priority, and
+owners kept well under the mean load.
+
+At 250,000 on 913 machines the steady state held for 25 s, and failures began within 3 s of the deploy command, as the binary spread.

@@ -19,7 +19,7 @@ tell. An unprivileged thread cannot leave that class again, so `open` runs on a 
 
 - **Priority inversion.** A starved thread can hold the process's only P, or hold up a collection. So only a process whose version has not been
   cut to uses it.
-- **Starvation.** A blue that spins leaves green about 0.3% of the core, and could keep its own fix out. So priority is restored after 20 s, or
+- **Starvation.** A blue that spins leaves green about 0.3% of the core, and could keep its own fix out. So priority is restored after two minutes ([at first 20 s](real-machines.md)), or
   at the cut. That needs `CAP_SYS_NICE` or an `RLIMIT_NICE` of 20; without one, such a rollout is only delayed. This case was not measured.
 - **Not covered:** goroutines that `open` starts, and the collector, run at normal priority. A module with many pointers will cost blue more
   than this benchmark shows.
