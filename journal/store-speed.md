@@ -109,3 +109,8 @@ state's files from the page cache every 0.2 s or so. One run each, before the bl
 | **kept:** side by side | 9,998 | 5.7 | 116 | 195 |
 
 A ledger whose filters do not fit in the cache needs tens of millions of keys, and was not measured.
+
+## Ten minutes again
+
+At 376dcb9, with the stall limit doubled, on a host that ran only small clusters beside it, the ten minutes had p50 3.0 ms and p99 13.6 ms
+([output](runs/store-ten-minutes-quiet.txt)). So the 365 ms was the busy host's, or the old stall limit's; this one run does not say which.
