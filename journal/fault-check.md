@@ -163,3 +163,9 @@ At the other gateways, the last request to fail was due 0.62 s after a machine f
 
 Up to 4f6446e, two later commits changed code other than tests. 3e051d0 changed only the benchmark driver. a9451e1 lets a starting version stay at idle priority for 2 minutes, not 20 s.
 At 4f6446e I ran only `faults-short.json` and `faults-processes.json`, with `--machines 6 --audit --strict`. Both passed, but neither keeps a machine busy enough to reach that limit.
+
+## After the repeat
+
+376dcb9 sizes the batch that a trim stores by the one before it, in place of 16 MiB. With it the 200 rollouts passed, but the three store replicas' memory
+was 75, 141, 162 and 156 MiB by quarter, which is no lower. So that batch was a wrong guess, and the pass says only that the memory levelled off sooner in this
+run. It has still not been profiled. On that code `faults-stores.json` passed with `--audit --strict`, and so did all of `.ci/run`; the rest of `.ci/faults` was not run again.
