@@ -63,7 +63,7 @@ func main() {
 	f := cmd.Flags()
 	f.StringVar(&b.output, "json", "", "write the figures to this `file`")
 	f.StringSliceVar(&b.only, "only", parts, "the `parts` to run")
-	f.IntVar(&b.Cores, "cores", 8, "cores for all of a system's processes; at most half of the host's")
+	f.IntVar(&b.Cores, "cores", 8, "cores for all of a system's processes; at most two thirds of the host's")
 	f.IntVar(&b.Machines, "machines", 8, "Placewell's machines, which share those cores")
 	f.Float64Var(&b.MemoryScale, "memory-scale", 0.05, "multiplies the memory of modules and machines")
 	f.IntVar(&b.GOGC, "gogc", 400, "GOGC of every server process, in runs without state")

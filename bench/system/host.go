@@ -25,7 +25,7 @@ type Host struct {
 	Servers, Clients []int
 }
 
-// Divide gives the servers up to that many cores, but at most half of the host,
+// Divide gives the servers up to that many cores, but at most two thirds of the host,
 // and confines this process, which makes the load, to others.
 func (h *Host) Divide(ctx context.Context, cores int) error {
 	var allowed unix.CPUSet
@@ -38,7 +38,7 @@ func (h *Host) Divide(ctx context.Context, cores int) error {
 			all = append(all, core)
 		}
 	}
-	cores = max(1, min(cores, len(all)/2))
+	cores = max(1, min(cores, len(all)*2/3))
 	// The two ends of the list are the least likely to share a cache.
 	h.Servers, h.Clients = all[:cores], all[len(all)-max(1, min(2*cores, len(all)-cores)):]
 	runtime.GOMAXPROCS(len(h.Clients))
