@@ -74,3 +74,19 @@ asks only the addresses in its own log, so that check guards against little more
 
 The simulation runs the core, not the files or sockets. The log and the snapshot's installation have power-cut tests of
 their own on a simulated file system. A full disk is tested by injected errors, not on a real file system.
+
+## A recovery that forgets a cut
+
+`recover --accept-data-loss` let the managers go on from a disk that might lack the latest cut. They then leased the old version again, and
+a gateway that had restarted would serve it. A restore was already safe: it skips version numbers, admits nothing until one more cut, and waits out
+every earlier lease. So a recovery is now finished as a restore. The question was how a leader knows that there has been one.
+
+| the mark | why not |
+| --- | --- |
+| The newest version that nodes or the store's floor know | After a power cut no node remembers one, and the floor rises only when blue is gone. The one node that knows may be unreachable |
+| A command from the operator, once there is a leader | That leader has granted leases by then, and the operator's command may be interrupted |
+| An entry that the ballot's winner logs first | Raft sends its own empty entry before it. In a group of five, the others can be trusted on that alone, and elect a leader without the mark |
+| **Kept:** the term. An excused ballot jumps to the next billion, and the managers store the billion that they last dealt with | |
+
+Only the last was built. Terms never fall, so no crash can lose the mark, and no message or file changed its format. The price is one more rollout
+before service returns, even if nothing was lost. `TestRecoveryThatForgetsACutDoesNotGoBack` fails without it: version 1 serves after version 2.

@@ -117,7 +117,10 @@ func recoverCommand() *cobra.Command {
 Name every replica whose disk is lost. Only a minority may be absent: start the
 others again, empty, at their old addresses. The group goes on from the best disk
 that is left. If the lost replicas can come back with their disks, start them
-instead, and nothing is lost.`,
+instead, and nothing is lost.
+
+The managers may have forgotten a rollout. So they deploy the last build that they
+know again, under a number above any before, and service returns with that cut.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	accepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that they will never return; writes that only they held are lost")

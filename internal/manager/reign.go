@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/clock"
@@ -35,11 +34,6 @@ const (
 	planKeys    = records.Family[*planner.State]("plan")
 	holderKeys  = records.Family[string]("holder")
 )
-
-// versionsSkipped is how many version numbers a restore skips, besides one for
-// each second of the backup's age. A cut takes more than a second, so no
-// sequence of rollouts and restores can have reached the numbers that follow.
-const versionsSkipped = 1000
 
 // A reign is the soft state of one leader.
 type reign struct {
@@ -81,7 +75,7 @@ func (r *reign) load() error {
 	state, err1 := rolloutsKey.Get(log)
 	controls, err2 := controlsKey.Get(log)
 	shards, err3 := storesKey.Get(log)
-	restore, err4 := records.Restored.Get(log)
+	restore, err4 := r.unfinishedRestore(state)
 	holders, err5 := holderKeys.All(log)
 	releases, err6 := releaseKeys.All(log)
 	plans, err7 := planKeys.All(log)
@@ -110,19 +104,6 @@ func (r *reign) load() error {
 	delete(holders, lease.Stranger)
 	r.fleet = fleet.New(state.Lease, slices.Collect(maps.Values(holders)), r.changed.Ring)
 	return nil
-}
-
-func (r *reign) finishRestore(state *rollout.State, restore *records.Restore) error {
-	highest := state.Last + versionsSkipped + control.Version(max(restore.Age, 0)/time.Second)
-	writes := []records.Write{
-		rolloutsKey.Set(state.Restore(highest, time.Now())),
-		holderKeys.Key(lease.Stranger).Set("machines from before the restore"),
-		records.Restored.Delete(),
-	}
-	if restore.ForgetStores {
-		writes = append(writes, storesKey.Delete())
-	}
-	return r.commit(writes...)
 }
 
 // run returns when the reign has ended and its jobs have stopped.

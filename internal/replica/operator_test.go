@@ -66,6 +66,9 @@ func TestRecoverAndReplaceDeadMember(t *testing.T) {
 	wantError(t, o.Recover(c.ctx, []string{c.newMember().close()}), "not one of the members")
 	must.Pass(t, o.Recover(c.ctx, []string{dead.address}))
 	c.expect(1000)
+	if status, _ := c.leader().Status(); Era(status.Term) == 0 {
+		t.Errorf("after a recovery, term %d is still of the first era", status.Term)
+	}
 
 	c.members[2] = c.newMember()
 	c.start(c.members[2])

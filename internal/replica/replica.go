@@ -91,5 +91,8 @@ type (
 	NotLeader = consensus.NotLeader
 )
 
+// Era is the same for two terms only if no Operator.Recover came between them.
+func Era(term uint64) uint64 { return consensus.Era(term) }
+
 // ErrDiskFull is the cause of a refusal for lack of space.
 var ErrDiskFull = consensus.ErrDiskFull

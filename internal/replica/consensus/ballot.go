@@ -11,6 +11,14 @@ import (
 // excuseTicks is how long an operator's Recover stays in force.
 const excuseTicks = 600
 
+// eraTerms is more terms than ordinary elections ever use.
+const eraTerms = 1_000_000_000
+
+// Era is the same for two terms only if no Recover came between them, and so no
+// commit can have been lost. Since it is part of the term, every later leader has
+// it, whenever the ballot's winner crashes.
+func Era(term uint64) uint64 { return term / eraTerms }
+
 // A ballot is the election that needs no trust, because it needs everyone.
 // First each member votes, in a term above its own and with Raft's log check.
 // Then each confirms, in the same incarnation. Between the rounds, all members
@@ -88,6 +96,9 @@ func (c *Core) ballotObstacle() (obstacle, uint64) {
 
 // startBallot campaigns in a term above the given one.
 func (c *Core) startBallot(term uint64) {
+	if c.now < c.election.excusedUntil {
+		term = (Era(term) + 1) * eraTerms
+	}
 	b := &c.election.ballot
 	*b = ballot{term: term + 2}
 	b.needed[c.seat] = true
@@ -177,7 +188,8 @@ func (c *Core) countConfirmation(seat, incarnation, term uint64) {
 
 // Recover lets a ballot go ahead, for a short while, without the given members
 // and even if most disks are empty. A commit is lost if no member that takes
-// part still holds it. A member that is heard from is not left out.
+// part still holds it. A member that is heard from is not left out. The ballot
+// begins a new Era.
 func (c *Core) Recover(dead []string) error {
 	if c.addresses == nil {
 		return nil // an empty replica is never the candidate

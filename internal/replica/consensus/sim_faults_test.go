@@ -215,6 +215,7 @@ func (m *nemesis) recover() {
 				}
 			}
 			if dead != nil || m.majorityLoss {
+				m.recovered = true
 				_ = n.core.Recover(dead) // one that has not heard of a move may count too many dead
 			}
 		})

@@ -28,6 +28,7 @@ type oracle struct {
 	commits   []commit
 	leaders   map[uint64]*Core // by term
 	proposals []*proposal      // by id
+	recovered bool             // the operator has called Recover
 
 	// The highest index and the latest read that a client has seen succeed.
 	acknowledged, confirmed uint64
@@ -126,6 +127,9 @@ func (o *oracle) checkLeader(n *node) {
 		fail(errTwoLeaders, "%s and %s in term %d", known.config.Address, n.address, c.hard.Term)
 	}
 	o.leaders[c.hard.Term] = c
+	if Era(c.hard.Term) > 0 && !o.recovered {
+		fail(errWrongAnswer, "term %d is of a new era, with no recovery", c.hard.Term)
+	}
 	n.log("%s leads in term %d", n.address, c.hard.Term)
 	for _, want := range slices.Backward(o.commits) {
 		if want.byTerm >= c.hard.Term {
