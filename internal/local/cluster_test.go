@@ -10,21 +10,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/placewell/placewell/internal/must"
 )
 
 const binaryEnv = "LOCAL_TEST_BINARY"
-
-func eventually(t *testing.T, what string, ok func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !ok(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("still waiting until " + what)
-		}
-	}
-}
 
 // stateOf is a process's state letter. One that has gone counts as a zombie.
 func stateOf(pid int) string {
@@ -67,9 +59,9 @@ func TestNothingOutlivesAKilledParent(t *testing.T) {
 		t.Fatalf("no cluster in %q (%v), with processes %v", dir, err, tree)
 	}
 	for _, pid := range tree {
-		eventually(t, fmt.Sprint("process ", pid, " has gone"), func() bool { return stateOf(pid) == "Z" })
+		must.Eventually(t, fmt.Sprint("process ", pid, " has gone"), func() bool { return stateOf(pid) == "Z" })
 	}
-	eventually(t, dir+" has gone", func() bool { _, err := os.Stat(dir); return err != nil })
+	must.Eventually(t, dir+" has gone", func() bool { _, err := os.Stat(dir); return err != nil })
 }
 
 func TestSignalsReachTheWholeMachine(t *testing.T) {
@@ -79,7 +71,7 @@ func TestSignalsReachTheWholeMachine(t *testing.T) {
 	}
 	defer m.Kill()
 	var tree []int
-	eventually(t, "it has a child", func() bool { tree = readProcesses().tree(m.PID()); return len(tree) == 2 })
+	must.Eventually(t, "it has a child", func() bool { tree = readProcesses().tree(m.PID()); return len(tree) == 2 })
 	if _, ok := m.Child(os.Getpid()); ok {
 		t.Error("a stranger was taken for its child")
 	}
@@ -88,7 +80,7 @@ func TestSignalsReachTheWholeMachine(t *testing.T) {
 		state string
 	}{{m.Pause, "T"}, {m.Resume, "S"}, {m.Kill, "Z"}} {
 		step.do()
-		eventually(t, "both are in state "+step.state, func() bool { return stateOf(tree[0]) == step.state && stateOf(tree[1]) == step.state })
+		must.Eventually(t, "both are in state "+step.state, func() bool { return stateOf(tree[0]) == step.state && stateOf(tree[1]) == step.state })
 	}
 	if m.Err() != nil {
 		t.Error("a kill was taken for a crash")
@@ -97,7 +89,7 @@ func TestSignalsReachTheWholeMachine(t *testing.T) {
 	if err := m.Start(); err != nil {
 		t.Fatal(err)
 	}
-	eventually(t, "the crash is reported", func() bool { return strings.Contains(fmt.Sprint(m.Err()), "last words") })
+	must.Eventually(t, "the crash is reported", func() bool { return strings.Contains(fmt.Sprint(m.Err()), "last words") })
 }
 
 func TestMembersHaveAddressesOfTheirOwn(t *testing.T) {

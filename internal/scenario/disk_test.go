@@ -15,6 +15,7 @@ import (
 
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/trial"
 	"github.com/placewell/placewell/internal/trial/check"
 	"github.com/placewell/placewell/internal/trial/fault"
@@ -32,8 +33,8 @@ func ownDisks(t *testing.T, l *trial.Local) *trial.Local {
 	}
 	for _, name := range names {
 		dir := filepath.Join(filepath.Dir(l.Logs()), name)
-		noError(t, errors.Join(os.MkdirAll(dir, 0o700), unix.Mount("disk", dir, "tmpfs", 0, roomy)))
-		t.Cleanup(func() { noError(t, unix.Unmount(dir, unix.MNT_DETACH)) })
+		must.Pass(t, errors.Join(os.MkdirAll(dir, 0o700), unix.Mount("disk", dir, "tmpfs", 0, roomy)))
+		t.Cleanup(func() { must.Pass(t, unix.Unmount(dir, unix.MNT_DETACH)) })
 	}
 	return l
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/trial"
 	"github.com/placewell/placewell/internal/trial/check"
 	"github.com/placewell/placewell/internal/trial/fault"
@@ -80,7 +81,7 @@ func measure(b *testing.B, when timing, blows ...blow) {
 	traffic := w["traffic"].(object)
 	peak := traffic["phases"].([]object)[0]
 	traffic["phases"] = []object{{"seconds": ramp, "load": 0.25, "mix": peak["mix"]}, peak}
-	file := must(json.Marshal(w))(b)
+	file := must.Have(json.Marshal(w))(b)
 	l := onCluster(b, trial.Settings{File: file, Machines: 12, MemoryScale: 0.05})
 	l.History, l.Out = filepath.Join(l.Dir, "history"), os.Stdout
 	var gateways []string
@@ -114,11 +115,11 @@ func measure(b *testing.B, when timing, blows ...blow) {
 }
 
 func readHistory(t testing.TB, path string) (lines []history.Line) {
-	file := must(os.Open(path))(t)
+	file := must.Have(os.Open(path))(t)
 	defer file.Close()
 	for decoder := json.NewDecoder(file); decoder.More(); {
 		var line history.Line
-		noError(t, decoder.Decode(&line))
+		must.Pass(t, decoder.Decode(&line))
 		lines = append(lines, line)
 	}
 	return lines

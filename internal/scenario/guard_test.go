@@ -16,13 +16,14 @@ import (
 	"github.com/placewell/placewell/internal/enrol"
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/rpc"
 )
 
 func (r *rig) authority() *pki.Authority {
-	return must(must(enrol.Load(r.file("manager.json"), pki.Manager))(r.t).Authority())(r.t)
+	return must.Have(must.Have(enrol.Load(r.file("manager.json"), pki.Manager))(r.t).Authority())(r.t)
 }
 
 func TestEachServiceTakesOnlyItsRoles(t *testing.T) {
@@ -52,7 +53,7 @@ func TestEachServiceTakesOnlyItsRoles(t *testing.T) {
 		for _, role := range []pki.Role{c.allowed[0], "", pki.Process, pki.Node, pki.Admin} {
 			credential := authority.Anonymous()
 			if role != "" {
-				credential = must(authority.Issue(role, "guest"))(t)
+				credential = must.Have(authority.Issue(role, "guest"))(t)
 			}
 			conn, err := (&rpc.Dialer{Credential: credential}).Dial(t.Context(), c.address, rpc.Target{Role: c.server, Service: c.service})
 			if (err == nil) != slices.Contains(c.allowed, role) {
@@ -65,7 +66,7 @@ func TestEachServiceTakesOnlyItsRoles(t *testing.T) {
 	}
 
 	// A module may use the store, but not fence a version out of it.
-	shards := kv.NewClient(&rpc.Dialer{Credential: must(authority.Issue(pki.Process, "guest"))(t)}, 1)
+	shards := kv.NewClient(&rpc.Dialer{Credential: must.Have(authority.Issue(pki.Process, "guest"))(t)}, 1)
 	defer shards.Close()
 	shards.SetMap(r.status().Stores)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
@@ -79,17 +80,17 @@ func TestDeployNeedsTheOperatorsCredential(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, local.Options{})
 	managers := []string{r.Managers[0].Address}
-	files := map[string]enrol.File{"another cluster's": must(enrol.NewFile(must(pki.NewAuthority())(t), pki.Admin, managers, 0))(t)}
+	files := map[string]enrol.File{"another cluster's": must.Have(enrol.NewFile(must.Have(pki.NewAuthority())(t), pki.Admin, managers, 0))(t)}
 	for name, credential := range map[string]*pki.Credential{
 		"no certificate": r.authority().Anonymous(),
-		"a node's":       must(r.authority().Issue(pki.Node, "guest"))(t),
-		"a module's":     must(r.authority().Issue(pki.Process, "guest"))(t),
+		"a node's":       must.Have(r.authority().Issue(pki.Node, "guest"))(t),
+		"a module's":     must.Have(r.authority().Issue(pki.Process, "guest"))(t),
 	} {
 		files[name] = enrol.File{Format: 1, Role: pki.Admin, Managers: managers, PEM: string(credential.Encode())}
 	}
 	for name, file := range files {
 		t.Run(name, func(t *testing.T) {
-			noError(t, file.Save(r.file(name)))
+			must.Pass(t, file.Save(r.file(name)))
 			ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
 			defer cancel()
 			_, err := local.Operate(ctx, r.binary("placewell"), r.file(name), "deploy", r.binary("old"))
@@ -109,21 +110,21 @@ func TestModuleCannotPassForTheManager(t *testing.T) {
 	r := newRig(t, local.Options{Lease: shortLease})
 	manager := r.Managers[0]
 	manager.Kill()
-	impostor := &rpc.Server{Credential: must(r.authority().Issue(pki.Process, manager.Address))(t)}
+	impostor := &rpc.Server{Credential: must.Have(r.authority().Issue(pki.Process, manager.Address))(t)}
 	for _, service := range []string{control.FleetService, "enrol"} {
 		impostor.Handle(service, []pki.Role{"", pki.Node, pki.Store}, func(_ context.Context, peer rpc.Peer) rpc.Handler {
 			t.Errorf("%+v took it for the manager", peer)
 			return nil
 		})
 	}
-	listener := must(net.Listen("tcp", manager.Address))(t)
+	listener := must.Have(net.Listen("tcp", manager.Address))(t)
 	for range 5 {
-		noError(t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(time.Minute)))
-		impostor.ServeConn(must(listener.Accept())(t))
+		must.Pass(t, listener.(*net.TCPListener).SetDeadline(time.Now().Add(time.Minute)))
+		impostor.ServeConn(must.Have(listener.Accept())(t))
 	}
-	eventually(t, "the node's lease ends", func() bool { return r.send("/forge").outcome == "refused" })
-	noError(t, listener.Close())
-	noError(t, manager.Start())
+	must.Eventually(t, "the node's lease ends", func() bool { return r.send("/forge").outcome == "refused" })
+	must.Pass(t, listener.Close())
+	must.Pass(t, manager.Start())
 	r.awaitService()
 }
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 )
 
 const key = "Idempotency-Key"
@@ -53,15 +54,15 @@ func TestRolloutPastAHungModule(t *testing.T) {
 	}
 	wg.Wait()
 	defer r.keepAsking()()
-	noError(t, r.deploy(r.binary("old")))
+	must.Pass(t, r.deploy(r.binary("old")))
 }
 
 func TestModuleThatCrashesInALoop(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, local.Options{Machines: 2, Lease: shortLease})
-	noError(t, os.WriteFile(r.file("crash"), nil, 0o600))
+	must.Pass(t, os.WriteFile(r.file("crash"), nil, 0o600))
 	outcomes := map[string]string{}
-	eventually(t, "the status shows five crashes and their cause", func() bool {
+	must.Eventually(t, "the status shows five crashes and their cause", func() bool {
 		id := fmt.Sprint(len(outcomes))
 		outcomes[id] = r.send("/do/dawdle/"+id, key, id).outcome
 		if got := r.send("/forge"); got.outcome != "done" {
@@ -78,8 +79,8 @@ func TestModuleThatCrashesInALoop(t *testing.T) {
 	})
 
 	// The way out is a build that works.
-	noError(t, os.WriteFile(r.file("config"), fmt.Appendf(nil, "[worker]\nDir = %q\n", t.TempDir()), 0o600))
-	noError(t, r.deploy(r.binary("old")))
+	must.Pass(t, os.WriteFile(r.file("config"), fmt.Appendf(nil, "[worker]\nDir = %q\n", t.TempDir()), 0o600))
+	must.Pass(t, r.deploy(r.binary("old")))
 	r.awaitService()
 	runs := r.runs()
 	for id, outcome := range outcomes {

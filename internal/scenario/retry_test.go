@@ -19,6 +19,7 @@ import (
 
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 )
 
 // forgetful is a proxy's transport that never gets the reply to its first try,
@@ -42,8 +43,8 @@ func (f forgetful) RoundTrip(request *http.Request) (*http.Response, error) {
 func TestRepliesDroppedBehindAProxyThatRetries(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, local.Options{Machines: 2, Lease: shortLease})
-	reverse := httputil.NewSingleHostReverseProxy(must(url.Parse(r.Machines[0].Gateway))(t))
-	reverse.Transport = forgetful{must(url.Parse(r.Machines[1].Gateway))(t)}
+	reverse := httputil.NewSingleHostReverseProxy(must.Have(url.Parse(r.Machines[0].Gateway))(t))
+	reverse.Transport = forgetful{must.Have(url.Parse(r.Machines[1].Gateway))(t)}
 	proxy := httptest.NewServer(reverse)
 	defer proxy.Close()
 
@@ -67,7 +68,7 @@ func TestRepliesDroppedBehindAProxyThatRetries(t *testing.T) {
 		})
 	}
 	wg.Wait()
-	noError(t, <-deployed)
+	must.Pass(t, <-deployed)
 	runs := r.runs()
 	for _, id := range ids {
 		if runs[id] != 1 {
@@ -83,8 +84,8 @@ func TestProcessRestartedOnAnotherVersionsPort(t *testing.T) {
 	r := newRig(t, local.Options{Machines: 3})
 	deployed := make(chan error, 1)
 	go func() { deployed <- r.deploy(r.binary("old")) }()
-	eventually(t, "both versions run", func() bool { s := r.status(); return s.Rollouts[len(s.Rollouts)-1].State == admin.Scheduled })
-	heal := must(network.Cut([]netip.Addr{r.Machines[1].IP, r.Machines[2].IP}, []netip.Addr{r.Managers[0].IP}))(t)
+	must.Eventually(t, "both versions run", func() bool { s := r.status(); return s.Rollouts[len(s.Rollouts)-1].State == admin.Scheduled })
+	heal := must.Have(network.Cut([]netip.Addr{r.Machines[1].IP, r.Machines[2].IP}, []netip.Addr{r.Managers[0].IP}))(t)
 	processes := func() []admin.Process {
 		machines := r.status().Machines
 		return machines[slices.IndexFunc(machines, func(m admin.Machine) bool { return m.Name == r.Machines[0].Name })].Processes
@@ -94,13 +95,13 @@ func TestProcessRestartedOnAnotherVersionsPort(t *testing.T) {
 		return slices.ContainsFunc(before, func(old admin.Process) bool { return old.Address == p.Address && old.Version < p.Version })
 	}
 	// A process takes the lowest free port, and they all restart in no set order.
-	eventually(t, "the new version has a port of the old", func() bool {
+	must.Eventually(t, "the new version has a port of the old", func() bool {
 		if slices.ContainsFunc(processes(), swapped) {
 			return true
 		}
 		r.Machines[0].Pause()
 		for _, pid := range local.Tree(r.Machines[0].PID())[1:] {
-			noError(t, syscall.Kill(pid, syscall.SIGKILL))
+			must.Pass(t, syscall.Kill(pid, syscall.SIGKILL))
 		}
 		r.Machines[0].Resume()
 		time.Sleep(700 * time.Millisecond)
@@ -108,7 +109,7 @@ func TestProcessRestartedOnAnotherVersionsPort(t *testing.T) {
 	})
 	stop := r.keepAsking()
 	time.Sleep(2 * time.Second)
-	noError(t, heal())
-	noError(t, <-deployed)
+	must.Pass(t, heal())
+	must.Pass(t, <-deployed)
 	stop()
 }

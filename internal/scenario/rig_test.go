@@ -19,34 +19,11 @@ import (
 
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 )
 
 // shortLease makes a rollout take 3 s. It is for tests that are not about leases.
 const shortLease = 2 * time.Second
-
-func must[T any](v T, err error) func(testing.TB) T {
-	return func(t testing.TB) T {
-		t.Helper()
-		noError(t, err)
-		return v
-	}
-}
-
-func noError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func eventually(t *testing.T, what string, ok func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !ok(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("still waiting until " + what)
-		}
-	}
-}
 
 // keepIfFailed moves the members' logs out of a directory that is about to go.
 func keepIfFailed(t testing.TB, logs, dir string) {
@@ -65,7 +42,7 @@ type rig struct {
 func newRig(t *testing.T, o local.Options) *rig {
 	r := &rig{t: t}
 	o.Binary, o.Cores = r.binary("placewell"), 1
-	r.Cluster = must(local.Start(t.Context(), o))(t)
+	r.Cluster = must.Have(local.Start(t.Context(), o))(t)
 	t.Cleanup(func() {
 		for _, m := range r.Members() {
 			if err := m.Err(); err != nil {
@@ -75,9 +52,9 @@ func newRig(t *testing.T, o local.Options) *rig {
 		keepIfFailed(t, r.file("logs"), r.Dir)
 		r.Close()
 	})
-	noError(t, os.WriteFile(r.file("config"), fmt.Appendf(nil, "[worker]\nDir = %q\n", r.Dir), 0o600))
-	eventually(t, "every machine is up", func() bool { return len(r.status().Machines) == len(r.Machines) })
-	noError(t, r.deploy(r.binary("old")))
+	must.Pass(t, os.WriteFile(r.file("config"), fmt.Appendf(nil, "[worker]\nDir = %q\n", r.Dir), 0o600))
+	must.Eventually(t, "every machine is up", func() bool { return len(r.status().Machines) == len(r.Machines) })
+	must.Pass(t, r.deploy(r.binary("old")))
 	r.awaitService()
 	return r
 }
@@ -97,21 +74,21 @@ func (r *rig) deploy(binary string, flags ...string) error {
 }
 
 func (r *rig) status() (s admin.Status) {
-	noError(r.t, json.Unmarshal(must(r.run("status", "--json"))(r.t), &s))
+	must.Pass(r.t, json.Unmarshal(must.Have(r.run("status", "--json"))(r.t), &s))
 	return s
 }
 
 func (r *rig) awaitService() {
 	r.t.Helper()
 	for _, gateway := range r.Gateways() {
-		eventually(r.t, gateway+" serves", func() bool { return send(gateway+"/do/nothing/probe").outcome == "done" })
+		must.Eventually(r.t, gateway+" serves", func() bool { return send(gateway+"/do/nothing/probe").outcome == "done" })
 	}
 }
 
 // runs counts the worker's executions of each request.
 func (r *rig) runs() map[string]int {
 	counts := map[string]int{}
-	for id := range strings.FieldsSeq(string(must(os.ReadFile(r.file("runs")))(r.t))) {
+	for id := range strings.FieldsSeq(string(must.Have(os.ReadFile(r.file("runs")))(r.t))) {
 		counts[id]++
 	}
 	return counts

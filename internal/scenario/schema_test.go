@@ -12,6 +12,7 @@ import (
 
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/store/localpg"
 	"github.com/placewell/placewell/internal/trial/check"
 	"github.com/placewell/placewell/internal/trial/fault"
@@ -20,8 +21,8 @@ import (
 )
 
 func postgres(t *testing.T) *localpg.Server {
-	server := must(localpg.New())(t)
-	t.Cleanup(func() { noError(t, server.Close()) })
+	server := must.Have(localpg.New())(t)
+	t.Cleanup(func() { must.Pass(t, server.Close()) })
 	return server
 }
 
@@ -57,8 +58,8 @@ func TestPostgresFaultsInSchemaChanges(t *testing.T) {
 	var primary, standby *localpg.Server
 	schemaChanges(t, func() []string {
 		primary = postgres(t)
-		standby = must(primary.NewStandby())(t)
-		t.Cleanup(func() { noError(t, standby.Close()) })
+		standby = must.Have(primary.NewStandby())(t)
+		t.Cleanup(func() { must.Pass(t, standby.Close()) })
 		return []string{primary.URL(primary.Address, standby.Address)}
 	}, func(ctx context.Context, in *fault.Injector, n int) error {
 		restart := func(s *localpg.Server) error {
@@ -103,24 +104,24 @@ func TestWindowClosesAndSweepFinishes(t *testing.T) {
 			}
 			rejected := func(err error) bool { return err != nil && strings.Contains(err.Error(), "counters") }
 			add(1)
-			noError(t, r.deploy(r.binary("both")))
+			must.Pass(t, r.deploy(r.binary("both")))
 			add(30)
-			must(r.run("rollback"))(t)
+			must.Have(r.run("rollback"))(t)
 			add(20)
-			noError(t, r.deploy(r.binary("both")))
+			must.Pass(t, r.deploy(r.binary("both")))
 			if err := r.deploy(r.binary("new")); !rejected(err) {
 				t.Fatal("a build that cannot read the old records got", err)
 			}
-			eventually(t, "the window closes", func() bool { _, err := r.run("rollback", "--dry-run"); return rejected(err) })
+			must.Eventually(t, "the window closes", func() bool { _, err := r.run("rollback", "--dry-run"); return rejected(err) })
 			for _, m := range r.Members() {
 				m.Kill()
 			}
 			for _, m := range r.Members() {
-				noError(t, m.Start())
+				must.Pass(t, m.Start())
 			}
-			eventually(t, "the sweep ends", func() bool { return r.deploy(r.binary("new"), "--dry-run") == nil })
+			must.Eventually(t, "the sweep ends", func() bool { return r.deploy(r.binary("new"), "--dry-run") == nil })
 			r.awaitService()
-			noError(t, r.deploy(r.binary("new")))
+			must.Pass(t, r.deploy(r.binary("new")))
 			add(1)
 		})
 	}

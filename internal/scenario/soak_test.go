@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 )
 
 var rollouts = flag.Int("rollouts", 0, "run TestManyRollouts with this many; 200 take 12 minutes")
@@ -51,7 +52,7 @@ func (r *rig) usage() usage {
 
 // historyKiB is the size of all that the managers tell of their state.
 func (r *rig) historyKiB() float64 {
-	return float64(len(must(r.run("history", "--json"))(r.t))+len(must(r.run("status", "--json"))(r.t))) / 1024
+	return float64(len(must.Have(r.run("history", "--json"))(r.t))+len(must.Have(r.run("status", "--json"))(r.t))) / 1024
 }
 
 // Each rollout has a binary of its own. The managers keep the last 100 rollouts
@@ -63,10 +64,10 @@ func TestManyRollouts(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, local.Options{Managers: 3, Machines: 3, Lease: shortLease})
 	defer r.keepAsking()()
-	program, series := must(os.ReadFile(r.binary("old")))(t), map[string][]float64{}
+	program, series := must.Have(os.ReadFile(r.binary("old")))(t), map[string][]float64{}
 	for i := range *rollouts {
-		noError(t, os.WriteFile(r.file("next"), fmt.Append(program, i), 0o700))
-		noError(t, r.deploy(r.file("next")))
+		must.Pass(t, os.WriteFile(r.file("next"), fmt.Append(program, i), 0o700))
+		must.Pass(t, r.deploy(r.file("next")))
 		u := r.usage()
 		u["managers history KiB"] = r.historyKiB()
 		for name, value := range u {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/trial"
 	"github.com/placewell/placewell/internal/trial/fault"
 	"github.com/placewell/placewell/internal/trial/operator"
@@ -31,7 +32,7 @@ func rolloutAt(seconds float64, schema string) object {
 
 // edited returns a committed workload with other events, and one phase at load 1.
 func edited(t testing.TB, name string, seconds float64, events []object) (w object) {
-	noError(t, json.Unmarshal(must(os.ReadFile("../../workloads/"+name+".json"))(t), &w))
+	must.Pass(t, json.Unmarshal(must.Have(os.ReadFile("../../workloads/"+name+".json"))(t), &w))
 	traffic := w["traffic"].(object)
 	mix := traffic["phases"].([]any)[0].(object)["mix"]
 	traffic["phases"], w["events"] = []object{{"seconds": seconds, "load": 1, "mix": mix}}, events
@@ -46,13 +47,13 @@ func newTrial(t *testing.T, seconds float64, events ...object) *trial.Local {
 	t.Parallel()
 	w := edited(t, "faults-short", seconds, events)
 	w["modules"].([]any)[0].(object)["start_ms"] = 2000 // so that a script can strike while green starts
-	return onCluster(t, trial.Settings{File: must(json.Marshal(w))(t), Machines: 6, MemoryScale: 1, Audit: true})
+	return onCluster(t, trial.Settings{File: must.Have(json.Marshal(w))(t), Machines: 6, MemoryScale: 1, Audit: true})
 }
 
 func onCluster(t testing.TB, s trial.Settings) *trial.Local {
 	s.TimeScale, s.Seed, s.Strict = 1, 1, true
 	dir, release, err := local.TempDir("placewell-trial-")
-	noError(t, err)
+	must.Pass(t, err)
 	l := &trial.Local{Settings: s, Managers: 5, Shards: 1, Dir: dir, Network: network, Out: t.Output()}
 	t.Cleanup(func() { keepIfFailed(t, l.Logs(), dir); release() })
 	return l
@@ -60,8 +61,8 @@ func onCluster(t testing.TB, s trial.Settings) *trial.Local {
 
 func judge(t testing.TB, l *trial.Local, script func(context.Context, *fault.Injector) error) *report.Report {
 	l.Script = script
-	noError(t, l.Compile(t.Context()))
-	r := must(l.Run(t.Context()))(t)
+	must.Pass(t, l.Compile(t.Context()))
+	r := must.Have(l.Run(t.Context()))(t)
 	if r.Print(l.Out); r.Violations > 0 || r.Behind != "" {
 		t.Fail()
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/store"
@@ -23,31 +24,7 @@ import (
 // clientHost is where every client dials from.
 const clientHost = "127.0.0.1"
 
-func must[T any](value T, err error) func(testing.TB) T {
-	return func(t testing.TB) T {
-		t.Helper()
-		check(t, err)
-		return value
-	}
-}
-
-func check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // eventually waits until holds, for much longer than any test should need.
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("still waiting until %s", what)
-		}
-	}
-}
-
 // A cluster is some shards, whose servers run in this process, and their manager.
 type cluster struct {
 	t         *testing.T
@@ -60,13 +37,13 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, authority: must(pki.NewAuthority())(t), network: newNetwork(t), dir: t.TempDir()}
+	c := &cluster{t: t, authority: must.Have(pki.NewAuthority())(t), network: newNetwork(t), dir: t.TempDir()}
 	c.manager = c.client(pki.Manager)
 	return c
 }
 
 func (c *cluster) dialer(role pki.Role, host string) *rpc.Dialer {
-	return &rpc.Dialer{Credential: must(c.authority.Issue(role, host))(c.t), From: host}
+	return &rpc.Dialer{Credential: must.Have(c.authority.Issue(role, host))(c.t), From: host}
 }
 
 // client returns a client with the present map, which is not sent later ones.
@@ -90,7 +67,7 @@ type server struct {
 func (s *server) host() string { return hostOf(s.config.Address) }
 
 func (s *server) start() {
-	s.config.Listener = must(net.Listen("tcp", s.host()+":0"))(s.t)
+	s.config.Listener = must.Have(net.Listen("tcp", s.host()+":0"))(s.t)
 	s.backend.Store(s.config.Listener.Addr().String())
 	ctx, cancel := context.WithCancel(context.Background())
 	ended, config := make(chan struct{}), s.config
@@ -131,9 +108,9 @@ func (c *cluster) startServers(count int, database string) (servers []*server, a
 func (c *cluster) addShard(count int, database string) []*server {
 	c.t.Helper()
 	servers, addresses := c.startServers(count, database)
-	check(c.t, c.manager.Probe(c.t.Context(), addresses))
-	next := must(c.shards.Add(addresses))(c.t)
-	check(c.t, c.manager.Install(c.t.Context(), next))
+	must.Pass(c.t, c.manager.Probe(c.t.Context(), addresses))
+	next := must.Have(c.shards.Add(addresses))(c.t)
+	must.Pass(c.t, c.manager.Install(c.t.Context(), next))
 	c.shards = next.Settled()
 	return servers
 }
@@ -142,7 +119,7 @@ func (c *cluster) addShard(count int, database string) []*server {
 func (c *cluster) serving(servers []*server) (found *server) {
 	pool := rpc.NewPool(c.dialer(pki.Admin, clientHost), rpc.Target{Role: pki.Store, Service: kv.Service})
 	defer pool.Close()
-	eventually(c.t, "a server serves", func() bool {
+	must.Eventually(c.t, "a server serves", func() bool {
 		for _, found = range servers {
 			ctx, cancel := context.WithTimeout(c.t.Context(), 300*time.Millisecond)
 			conn, err := pool.Get(ctx, found.config.Address)
@@ -165,14 +142,14 @@ func startPostgres(t *testing.T) *localpg.Server {
 	if errors.Is(err, localpg.ErrNotInstalled) && os.Getenv("CI") != "true" {
 		t.Skip(err)
 	}
-	check(t, err)
-	t.Cleanup(func() { check(t, primary.Close()) })
+	must.Pass(t, err)
+	t.Cleanup(func() { must.Pass(t, primary.Close()) })
 	return primary
 }
 
 func startStandby(t *testing.T, primary *localpg.Server) *localpg.Server {
 	t.Helper()
-	standby := must(primary.NewStandby())(t)
-	t.Cleanup(func() { check(t, standby.Close()) })
+	standby := must.Have(primary.NewStandby())(t)
+	t.Cleanup(func() { must.Pass(t, standby.Close()) })
 	return standby
 }

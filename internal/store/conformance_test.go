@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 )
 
@@ -86,12 +87,12 @@ func wantRefusal(t *testing.T, err, cause error) {
 
 func (s subject) testSwap(t *testing.T) {
 	key := kv.Key{Space: "swap", Name: "\x00\xff"}
-	get := func() kv.Record { return must(s.Get(t.Context(), key))(t) }
+	get := func() kv.Record { return must.Have(s.Get(t.Context(), key))(t) }
 	wantRecord(t, get(), 0, "")
 	wantRecord(t, swap(t, s, kv.Write{Key: key, If: 7}, false), 0, "")
 	first := swap(t, s, kv.Write{Key: key, Value: []byte("a")}, true).Revision
 	wantRecord(t, swap(t, s, kv.Write{Key: key, Value: []byte("b")}, false), first, "a")
-	wantRecord(t, must(s.Get(t.Context(), kv.Key{Space: "swa", Name: key.Name}))(t), 0, "")
+	wantRecord(t, must.Have(s.Get(t.Context(), kv.Key{Space: "swa", Name: key.Name}))(t), 0, "")
 
 	empty := swap(t, s, kv.Write{Key: key, If: first}, true).Revision
 	wantRecord(t, get(), empty, "")
@@ -121,8 +122,8 @@ func (s subject) testLimits(t *testing.T) {
 			return err
 		})
 	}
-	check(t, writers.Wait())
-	if r := must(s.Get(t.Context(), key))(t); !bytes.Equal(r.Value, value) {
+	must.Pass(t, writers.Wait())
+	if r := must.Have(s.Get(t.Context(), key))(t); !bytes.Equal(r.Value, value) {
 		t.Errorf("the largest record came back with %d bytes", len(r.Value))
 	}
 	for _, w := range []kv.Write{
@@ -138,8 +139,8 @@ func (s subject) testLimits(t *testing.T) {
 }
 
 func (s subject) testFloor(t *testing.T) {
-	check(t, s.raiseFloor(t.Context(), 5))
-	check(t, s.raiseFloor(t.Context(), 3))
+	must.Pass(t, s.raiseFloor(t.Context(), 5))
+	must.Pass(t, s.raiseFloor(t.Context(), 3))
 	for i := range 8 {
 		key := kv.Key{Space: "floor", Name: fmt.Sprint(i)}
 		_, _, err := s.Swap(t.Context(), kv.Write{Key: key, Version: 4})
@@ -159,8 +160,8 @@ func (s subject) testExpiry(t *testing.T) {
 	swap(t, s, kv.Write{Key: deleted, Value: []byte(long), Expiry: kv.Expiry{DeleteAfter: life}}, true)
 	written := swap(t, s, kv.Write{Key: trimmed, Value: []byte(long), Expiry: kv.Expiry{TrimAfter: life, TrimTo: 4, DeleteAfter: time.Hour}}, true)
 
-	eventually(t, "the record is trimmed", func() bool {
-		r := must(s.Get(t.Context(), trimmed))(t)
+	must.Eventually(t, "the record is trimmed", func() bool {
+		r := must.Have(s.Get(t.Context(), trimmed))(t)
 		if r.Age > time.Since(start) {
 			t.Fatalf("the record is %v old after %v", r.Age, time.Since(start))
 		}
@@ -170,7 +171,7 @@ func (s subject) testExpiry(t *testing.T) {
 		return r.Age >= life
 	})
 	wantRecord(t, swap(t, s, kv.Write{Key: trimmed}, false), written.Revision, "kept")
-	eventually(t, "the record is deleted", func() bool { return must(s.Get(t.Context(), deleted))(t).Revision == 0 })
+	must.Eventually(t, "the record is deleted", func() bool { return must.Have(s.Get(t.Context(), deleted))(t).Revision == 0 })
 	wantRecord(t, swap(t, s, kv.Write{Key: saved, If: brief.Revision}, false), forever.Revision, long)
 	if found := contents(t, s, "expiry"); len(found) != 2 {
 		t.Errorf("a scan found %d records, want 2", len(found))
@@ -194,7 +195,7 @@ func fill(t *testing.T, s kv.Store, space string, count int) map[string]string {
 			return err
 		})
 	}
-	check(t, writers.Wait())
+	must.Pass(t, writers.Wait())
 	want := map[string]string{}
 	for i, result := range results {
 		want[fmt.Sprint(i)] = result
@@ -206,7 +207,7 @@ func fill(t *testing.T, s kv.Store, space string, count int) map[string]string {
 func contents(t *testing.T, s kv.Store, space string) map[string]string {
 	t.Helper()
 	found := map[string]string{}
-	check(t, s.Scan(t.Context(), space, func(name string, r kv.Record) error {
+	must.Pass(t, s.Scan(t.Context(), space, func(name string, r kv.Record) error {
 		if _, twice := found[name]; twice {
 			return fmt.Errorf("the scan met %q twice", name)
 		}

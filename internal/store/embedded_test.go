@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 )
 
@@ -45,7 +46,7 @@ func TestRestartsLoseNothing(t *testing.T) {
 	leader := c.serving(servers)
 	leader.stop()
 	tr.advance(30)
-	check(t, os.RemoveAll(leader.config.Dir))
+	must.Pass(t, os.RemoveAll(leader.config.Dir))
 	leader.start()
 	tr.advance(100)
 

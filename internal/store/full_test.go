@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/must"
 )
 
 // testFullDisk fills the disk under a shard, and then frees it.
@@ -16,7 +17,7 @@ func testFullDisk(t *testing.T, s kv.Store, fillDisk, freeDisk func()) {
 	want := fill(t, s, "kept", 100)
 	fillDisk()
 	var refused kv.Write
-	eventually(t, "a write is refused", func() bool {
+	must.Eventually(t, "a write is refused", func() bool {
 		refused = kv.Write{Key: kv.Key{Space: "kept", Name: fmt.Sprint(len(want))}}
 		r, _, err := s.Swap(t.Context(), refused)
 		if err != nil {
@@ -31,7 +32,7 @@ func testFullDisk(t *testing.T, s kv.Store, fillDisk, freeDisk func()) {
 	wantContents(t, s, "kept", want)
 
 	freeDisk()
-	eventually(t, "writes succeed again", func() bool {
+	must.Eventually(t, "writes succeed again", func() bool {
 		_, won, err := s.Swap(t.Context(), refused)
 		if err != nil && !errors.Is(err, kv.ErrFull) {
 			t.Fatal(err)
@@ -47,16 +48,16 @@ func TestEmbeddedFullDisk(t *testing.T) {
 	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprint("size=", size)); err != nil {
 		t.Skip("this test needs the right to mount a small file system:", err)
 	}
-	t.Cleanup(func() { check(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
+	t.Cleanup(func() { must.Pass(t, syscall.Unmount(dir, syscall.MNT_DETACH)) })
 	c := newCluster(t)
 	c.dir = dir
 	c.addShard(1, "")
 	filler := filepath.Join(dir, "filler")
 	testFullDisk(t, c.store(), func() {
 		var disk syscall.Statfs_t
-		check(t, syscall.Statfs(dir, &disk))
-		check(t, os.WriteFile(filler, make([]byte, int64(disk.Bavail)*disk.Bsize-size/20), 0o600))
-	}, func() { check(t, os.Remove(filler)) })
+		must.Pass(t, syscall.Statfs(dir, &disk))
+		must.Pass(t, os.WriteFile(filler, make([]byte, int64(disk.Bavail)*disk.Bsize-size/20), 0o600))
+	}, func() { must.Pass(t, os.Remove(filler)) })
 }
 
 // A trigger stands in for the disk. It gives PostgreSQL's own error to each new record.
@@ -65,8 +66,8 @@ func TestPostgresFullDisk(t *testing.T) {
 	primary, c := startPostgres(t), newCluster(t)
 	c.addShard(1, primary.URL(primary.Address))
 	testFullDisk(t, c.store(), func() {
-		check(t, primary.Exec(`CREATE FUNCTION full_disk() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';
+		must.Pass(t, primary.Exec(`CREATE FUNCTION full_disk() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE disk_full; END';
 			CREATE TRIGGER full_disk BEFORE INSERT ON placewell_rows FOR EACH ROW
 			WHEN (substr(NEW.key, 1, 1) = 'r') EXECUTE FUNCTION full_disk()`))
-	}, func() { check(t, primary.Exec("DROP FUNCTION full_disk CASCADE")) })
+	}, func() { must.Pass(t, primary.Exec("DROP FUNCTION full_disk CASCADE")) })
 }

@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"testing"
+
+	"github.com/placewell/placewell/internal/must"
 )
 
 // A network carries connections through proxies, and can hold back what passes
@@ -43,7 +45,7 @@ func hostOf(address string) string {
 
 func listen(t *testing.T, host string) net.Listener {
 	t.Helper()
-	listener := must(net.Listen("tcp", host+":0"))(t)
+	listener := must.Have(net.Listen("tcp", host+":0"))(t)
 	t.Cleanup(func() { listener.Close() })
 	return listener
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/must"
 )
 
 func TestPostgresCrashAndPromotion(t *testing.T) {
@@ -21,11 +22,11 @@ func TestPostgresCrashAndPromotion(t *testing.T) {
 	tr.advance(30)
 
 	primary.Crash()
-	check(t, primary.Start())
+	must.Pass(t, primary.Start())
 	tr.advance(30)
 
 	primary.Crash()
-	check(t, standby.Exec("SELECT pg_promote()"))
+	must.Pass(t, standby.Exec("SELECT pg_promote()"))
 	tr.verify()
 	wantContents(t, c.store(), "kept", want)
 }
@@ -53,7 +54,7 @@ func TestPostgresLostCommitReply(t *testing.T) {
 	// Applied twice, the write would lose against itself.
 	s, key := c.store(), kv.Key{Space: "s", Name: "k"}
 	written := swap(t, s, kv.Write{Key: key, Value: marker}, true)
-	wantRecord(t, must(s.Get(t.Context(), key))(t), written.Revision, string(marker))
+	wantRecord(t, must.Have(s.Get(t.Context(), key))(t), written.Revision, string(marker))
 	if lost.Load() != 1 {
 		t.Errorf("%d commits of the value lost their replies, want 1", lost.Load())
 	}
@@ -78,14 +79,14 @@ func TestPostgresCancelledWaitIsNotSuccess(t *testing.T) {
 		wrote <- err
 	}()
 	const cancelWaits = "SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
-	check(t, primary.Await("SELECT ("+cancelWaits+") IS NOT NULL AND EXISTS (SELECT FROM placewell_rows WHERE position('primary alone' IN value) > 0)"))
+	must.Pass(t, primary.Await("SELECT ("+cancelWaits+") IS NOT NULL AND EXISTS (SELECT FROM placewell_rows WHERE position('primary alone' IN value) > 0)"))
 	ctx, stopReading := context.WithCancel(t.Context())
 	go func() {
 		r, _ := s.Get(ctx, key)
 		read <- r
 	}()
 	for range 6 {
-		check(t, primary.Await(cancelWaits))
+		must.Pass(t, primary.Await(cancelWaits))
 	}
 	stopReading()
 	if r := <-read; r.Revision != 0 || len(wrote) > 0 {
@@ -93,12 +94,12 @@ func TestPostgresCancelledWaitIsNotSuccess(t *testing.T) {
 	}
 
 	primary.Crash()
-	check(t, standby.Start())
-	check(t, standby.Exec("SELECT pg_promote()"))
+	must.Pass(t, standby.Start())
+	must.Pass(t, standby.Exec("SELECT pg_promote()"))
 	if err := <-wrote; err != nil || !won {
 		t.Fatalf("won = %v, error = %v", won, err)
 	}
-	wantRecord(t, must(s.Get(t.Context(), key))(t), written.Revision, string(value))
+	wantRecord(t, must.Have(s.Get(t.Context(), key))(t), written.Revision, string(value))
 }
 
 func TestPostgresWithSeveralServersAtOnce(t *testing.T) {
@@ -141,12 +142,12 @@ func TestPostgresServerThatStallsWithTheLock(t *testing.T) {
 	}
 
 	// A session that stops in the middle of a pipeline is not idle, and never times out.
-	conn := must(pgconn.Connect(t.Context(), primary.URL(primary.Address)))(t)
+	conn := must.Have(pgconn.Connect(t.Context(), primary.URL(primary.Address)))(t)
 	defer conn.Close(t.Context())
 	pipeline := conn.StartPipeline(t.Context())
 	pipeline.SendQueryParams("SELECT pg_advisory_xact_lock('placewell_rows'::regclass::oid::bigint)", nil, nil, nil, nil)
 	pipeline.SendFlushRequest()
-	check(t, pipeline.Flush())
-	must(must(pipeline.GetResults())(t).(*pgconn.ResultReader).Close())(t)
+	must.Pass(t, pipeline.Flush())
+	must.Have(must.Have(pipeline.GetResults())(t).(*pgconn.ResultReader).Close())(t)
 	swap(t, c.store(), kv.Write{Key: kv.Key{Space: "s", Name: "within a pipeline"}}, true)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/pki"
 )
 
@@ -19,12 +20,12 @@ func TestAddingShardsWhileServing(t *testing.T) {
 	first := c.addShard(3, "")
 	stale := c.store()
 	want := fill(t, stale, "kept", 2000)
-	check(t, c.manager.RaiseFloor(t.Context(), 9))
+	must.Pass(t, c.manager.RaiseFloor(t.Context(), 9))
 	tr := startTraffic(t, c.store) // These clients are never sent another map.
 
 	// The manager dies once the move has begun, and so do both shards' leaders.
 	second, addresses := c.startServers(3, "")
-	next := must(c.shards.Add(addresses))(t)
+	next := must.Have(c.shards.Add(addresses))(t)
 	ctx, die := context.WithCancel(t.Context())
 	died := make(chan error)
 	go func() { died <- c.manager.Install(ctx, next) }()
@@ -41,7 +42,7 @@ func TestAddingShardsWhileServing(t *testing.T) {
 		leader.start()
 		wantContents(t, stale, "kept", want)
 	}
-	check(t, <-installed)
+	must.Pass(t, <-installed)
 
 	c.shards = next.Settled()
 	c.addShard(1, "")
@@ -95,7 +96,7 @@ func TestBackupAndRestore(t *testing.T) {
 			old.addShard(1, "")
 			want := map[string]map[string]string{"a": fill(t, old.store(), "a", 1200), "\xff": fill(t, old.store(), "\xff", 3)}
 			var backup bytes.Buffer
-			check(t, old.client(pki.Admin).Backup(t.Context(), &backup))
+			must.Pass(t, old.client(pki.Admin).Backup(t.Context(), &backup))
 			key := kv.Key{Space: "a", Name: "0"}
 			later := swap(t, old.store(), kv.Write{Key: key, Always: true}, true)
 
@@ -107,7 +108,7 @@ func TestBackupAndRestore(t *testing.T) {
 			}
 			wantContents(t, admin, "a", nil)
 			for range 2 {
-				check(t, admin.Restore(t.Context(), bytes.NewReader(backup.Bytes())))
+				must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup.Bytes())))
 			}
 			for space, records := range want {
 				wantContents(t, admin, space, records)

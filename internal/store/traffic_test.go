@@ -12,6 +12,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/must"
 )
 
 // A step is one operation with its result. Every written value is unique.
@@ -107,7 +108,7 @@ func (tr *traffic) advance(operations int64) {
 		targets[id] = tr.counts[id].Load() + operations
 	}
 	for id, target := range targets {
-		eventually(tr.t, "every client has made progress", func() bool { return tr.counts[id].Load() >= target || tr.t.Failed() })
+		must.Eventually(tr.t, "every client has made progress", func() bool { return tr.counts[id].Load() >= target || tr.t.Failed() })
 	}
 }
 
