@@ -25,7 +25,7 @@ const (
 	// shortLease is for tests with several rollouts. Those that allow no request to
 	// fail keep the default.
 	shortLease = 3 * time.Second
-	// patience bounds each command and each wait, on a machine that may be busy.
+	// patience bounds each command, on a machine that may be busy.
 	patience = 90 * time.Second
 )
 
@@ -56,15 +56,6 @@ func contains(t *testing.T, text string, wanted ...string) {
 	for _, part := range wanted {
 		if !strings.Contains(text, part) {
 			t.Fatalf("%q is missing from:\n%s", part, text)
-		}
-	}
-}
-
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for giveUp := time.Now().Add(patience); !holds(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(giveUp) {
-			t.Fatalf("after %v, still waiting until %s", patience, what)
 		}
 	}
 }
@@ -180,7 +171,7 @@ func showLogs(t *testing.T, dir string) {
 // start starts a cluster on which the probe serves as version 1, and greets with "one".
 func start(t *testing.T, options local.Options) cluster {
 	c := startEmpty(t, options)
-	eventually(t, "every machine is up", func() bool { return len(c.status().Machines) == len(c.Machines) })
+	must.Eventually(t, "every machine is up", func() bool { return len(c.status().Machines) == len(c.Machines) })
 	c.ok(c.deployment(`greeting = "one"`)...)
 	return c
 }
@@ -195,9 +186,7 @@ func (c cluster) add(m *local.Member, flags ...string) *local.Member {
 
 // addNode starts another node, with a name that need not be its own.
 func (c cluster) addNode(member, name string, flags ...string) *local.Member {
-	m := c.NewMember("node", member)
-	m.Gateway = fmt.Sprintf("http://%s:8080", m.IP)
-	return c.add(m, append(flags, "--name", name, "--cores", "1", "--http", hostOf(m.Gateway))...)
+	return c.add(c.NewMember("node", member), append(flags, "--name", name, "--cores", "1")...)
 }
 
 func hostOf(url string) string { return url[strings.Index(url, "//")+2:] }

@@ -41,7 +41,7 @@ func TestGuide(t *testing.T) {
 	t.Parallel()
 	home, nodes := t.TempDir(), ownBlock()
 	must.Pass(t, os.Symlink(probe, filepath.Join(home, "app")))
-	guide := strings.NewReplacer("10.0.0.", ownBlock(), "10.0.1.", nodes).Replace(string(must.Get(os.ReadFile("../docs/operations.md"))))
+	guide := strings.NewReplacer("10.0.0.", ownBlock(), "10.0.1.", nodes, ":8080", gatewayPort).Replace(string(must.Get(os.ReadFile("../docs/operations.md"))))
 	shell := func(script string, env ...string) string {
 		cmd := exec.CommandContext(t.Context(), "sh", "-ec", script)
 		cmd.Dir, cmd.Env = home, append(env, "PATH="+filepath.Dir(placewell)+":"+os.Getenv("PATH"))
@@ -69,7 +69,7 @@ func TestGuide(t *testing.T) {
 	}
 	contains(t, printed, "serving   version 1")
 	for _, node := range []string{"1", "2", "3"} {
-		expect(t, "http://"+nodes+node+":8080/count/a", "0")
+		expect(t, "http://"+nodes+node+gatewayPort+"/count/a", "0")
 	}
 }
 

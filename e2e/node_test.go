@@ -52,7 +52,7 @@ func TestStoppingNodeBreaksNoRequest(t *testing.T) {
 			}
 		})
 	}
-	eventually(t, "requests flow", func() bool { return answered.Load() > 100 })
+	must.Eventually(t, "requests flow", func() bool { return answered.Load() > 100 })
 	must.Pass(t, c.Machines[0].Stop())
 	senders.Wait()
 	if broken.Load() > 0 {
@@ -68,7 +68,7 @@ func TestTwoNodesWithOneName(t *testing.T) {
 	contains(t, c.fails("drain", first.Name), "no other machine")
 	finish := load(t, fresh, always(first.Gateway))
 	twin := c.addNode("twin", first.Name)
-	eventually(t, "the second says why it waits", func() bool { return strings.Contains(logOf(twin), "another node, at "+first.Address) })
+	must.Eventually(t, "the second says why it waits", func() bool { return strings.Contains(logOf(twin), "another node, at "+first.Address) })
 	finish()
 	if healthy(twin.Gateway) || strings.Count(logOf(twin), "another node") > 2 {
 		t.Errorf("the second serves, or floods its log:\n%s", logOf(twin))
@@ -97,7 +97,7 @@ func TestCertificatesRenewThemselves(t *testing.T) {
 	must.Pass(t, node.Start())
 	must.Pass(t, store.Start())
 	for path := range left {
-		eventually(t, path+" is renewed", func() bool {
+		must.Eventually(t, path+" is renewed", func() bool {
 			return time.Until(must.Get(pki.Decode(must.Get(os.ReadFile(path)))).Expires()) > pki.Life-time.Hour
 		})
 	}
@@ -105,7 +105,7 @@ func TestCertificatesRenewThemselves(t *testing.T) {
 	c.awaitSettled()
 
 	late := c.addNode("late", "late", "--credential", filepath.Join(c.dir, "stale.json"))
-	eventually(t, "a node with an old token gives up", func() bool { return late.Err() != nil })
+	must.Eventually(t, "a node with an old token gives up", func() bool { return late.Err() != nil })
 	contains(t, logOf(late), "expired")
 }
 

@@ -24,7 +24,7 @@ var proxies = map[string]proxy{"nginx": startNginx, "haproxy": startHAProxy}
 
 // configure copies a file from deploy/ with its example addresses replaced.
 func configure(t *testing.T, name string, gateways []string) (path, address string) {
-	path, address = filepath.Join(t.TempDir(), name), ownBlock()+"100:8080"
+	path, address = filepath.Join(t.TempDir(), name), ownBlock()+"100"+gatewayPort
 	text := strings.NewReplacer("10.0.0.100:80", address, "10.0.1.1:8080", hostOf(gateways[0]),
 		"10.0.1.2:8080", hostOf(gateways[1]), "10.0.1.3:8080", hostOf(gateways[2]),
 	).Replace(string(must.Get(os.ReadFile("../deploy/" + name))))
@@ -38,7 +38,7 @@ func configure(t *testing.T, name string, gateways []string) (path, address stri
 func startHAProxy(t *testing.T, gateways ...string) string {
 	path, address := configure(t, "haproxy.cfg", gateways)
 	background(t, exec.Command(needProgram(t, "haproxy"), "-db", "-n", "200", "-f", path))
-	eventually(t, "HAProxy listens", func() bool { return listening(address) })
+	must.Eventually(t, "HAProxy listens", func() bool { return listening(address) })
 	return "http://" + address
 }
 
@@ -51,7 +51,7 @@ func startNginx(t *testing.T, gateways ...string) string {
 	}
 	must.Pass(t, os.WriteFile(filepath.Join(dir, "main.conf"), []byte(text+"}"), 0o600))
 	background(t, exec.Command(needProgram(t, "nginx"), "-e", "stderr", "-p", dir, "-c", "main.conf"))
-	eventually(t, "nginx listens", func() bool { return listening(address) })
+	must.Eventually(t, "nginx listens", func() bool { return listening(address) })
 	return "http://" + address
 }
 
@@ -106,7 +106,7 @@ func TestProxiesResendOnlyWhatNeverRan(t *testing.T) {
 	c := start(t, local.Options{})
 	good := c.Machines[0].Gateway
 	unleased := c.addNode("unleased", c.Machines[0].Name).Gateway
-	eventually(t, "the second gateway listens", func() bool { return listening(hostOf(unleased)) })
+	must.Eventually(t, "the second gateway listens", func() bool { return listening(hostOf(unleased)) })
 
 	for name, start := range proxies {
 		t.Run(name+" resends a refusal and a failed connect", func(t *testing.T) {
@@ -158,7 +158,7 @@ func TestProxiesResendOnlyWhatNeverRan(t *testing.T) {
 			expect(t, good+"/count/hung-"+name, "1")
 		})
 		t.Run(name+" refuses when no gateway can be reached", func(t *testing.T) {
-			nowhere := "http://" + ownBlock() + "1:8080"
+			nowhere := "http://" + ownBlock() + "1" + gatewayPort
 			if a := send(fresh, http.MethodPost, start(t, nowhere, nowhere, nowhere)); a.status != http.StatusServiceUnavailable {
 				t.Errorf("got %v", a)
 			}

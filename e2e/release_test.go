@@ -61,7 +61,7 @@ func TestBadBuildsLeaveTheOldVersionServing(t *testing.T) {
 		_, stderr, _ := c.try(args...)
 		stuck <- stderr
 	}(c.deployment(`stuck = true`))
-	eventually(t, "the rollout says what it waits for", func() bool { return strings.Contains(c.ok("history"), "the database is away") })
+	must.Eventually(t, "the rollout says what it waits for", func() bool { return strings.Contains(c.ok("history"), "the database is away") })
 	contains(t, c.ok("abort"), "version 4 is dropped")
 	contains(t, <-stuck, "aborted")
 	if version := expect(t, c.Machines[0].Gateway+"/greet", "one"); version != 1 {

@@ -93,7 +93,7 @@ func load(t *testing.T, c *http.Client, gateway func() string) (finish func()) {
 	// Every counter is touched before the test goes on, and again before it ends.
 	round := func() {
 		goal := sent.Load() + 2*senders*counters
-		eventually(t, "the load has made its round", func() bool { return sent.Load() >= goal || t.Failed() })
+		must.Eventually(t, "the load has made its round", func() bool { return sent.Load() >= goal || t.Failed() })
 	}
 	round()
 	return func() {

@@ -18,6 +18,9 @@ import (
 	"github.com/placewell/placewell/internal/must"
 )
 
+// gatewayPort stands in for 8080, which another program may hold on every address.
+const gatewayPort = ":7480"
+
 // ownBlock returns the first three parts of loopback addresses that nothing else uses.
 // The third part of a small local cluster's is even.
 func ownBlock() string {
@@ -65,11 +68,11 @@ func TestUpLeavesNothingBehind(t *testing.T) {
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGKILL} {
 		t.Run(signal.String(), func(t *testing.T) {
 			t.Parallel()
-			o, scratch, address := operator{t: t, dir: t.TempDir()}, t.TempDir(), ownBlock()+"1:8080"
+			o, scratch, address := operator{t: t, dir: t.TempDir()}, t.TempDir(), ownBlock()+"1"+gatewayPort
 			up := o.command(t.Context(), "up", probe, "--http", address, "--machines", "2", "--managers", "1")
 			up.Env = append(up.Env, "TMPDIR="+scratch)
 			output, wait := background(t, up)
-			eventually(t, "the cluster is up", func() bool { return strings.Contains(output(), "Ctrl-C") })
+			must.Eventually(t, "the cluster is up", func() bool { return strings.Contains(output(), "Ctrl-C") })
 			expect(t, "http://"+address+"/count/a", "0")
 			contains(t, o.ok("status"), "version 1", "2 up")
 			contains(t, o.fails("up", "--http", address), "already running")
@@ -82,7 +85,7 @@ func TestUpLeavesNothingBehind(t *testing.T) {
 			if err := wait(); signal == syscall.SIGINT && (err != nil || len(must.Get(os.ReadDir(o.dir))) > 0) {
 				t.Errorf("it ended with %v, and left %v", err, must.Get(os.ReadDir(o.dir)))
 			}
-			eventually(t, "its processes and files are gone", func() bool {
+			must.Eventually(t, "its processes and files are gone", func() bool {
 				return processesWith("TMPDIR="+scratch) == 0 && len(must.Get(os.ReadDir(scratch))) == 0
 			})
 			contains(t, o.fails("status"), "no cluster is named")

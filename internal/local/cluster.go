@@ -27,11 +27,12 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// Every port is below the range from which Linux picks source ports.
+// Every port is below the range from which Linux picks source ports, and is one that
+// other programs seldom take: a listener on every address shuts all members out of its port.
 const (
 	listenPort  = 7400
+	gatewayPort = 7480
 	metricsPort = 7490
-	gatewayPort = 8080
 	// MaxMembers is the size of a cluster's block of addresses.
 	MaxMembers = 4000
 	// ShardReplicas is the number of replicas of an embedded shard.
@@ -159,12 +160,10 @@ func (c *Cluster) layOut(o Options) {
 	}
 	for i := range o.Machines {
 		m := c.NewMember("node", fmt.Sprintf("machine%d", i+1))
-		http := netip.AddrPortFrom(m.IP, gatewayPort).String()
-		if i == 0 {
-			http = cmp.Or(o.FirstGateway, http)
+		if i == 0 && o.FirstGateway != "" {
+			m.Gateway = "http://" + o.FirstGateway
+			m.AddFlags("--http", o.FirstGateway)
 		}
-		m.Gateway = "http://" + http
-		m.AddFlags("--name", m.Name, "--http", http)
 		m.AddFlags(o.NodeFlags...)
 		if o.Cores > 0 {
 			m.AddFlags("--cores", strconv.Itoa(o.Cores))
@@ -190,7 +189,13 @@ func (c *Cluster) NewMember(role, name string, extra ...string) *Member {
 		binary:  c.binary,
 	}
 	credential := filepath.Join(c.Dir, role+".json")
-	m.args = append([]string{role, "--credential", credential, "--dir", m.Dir, "--listen", m.Address, "--metrics", m.Metrics}, extra...)
+	m.args = []string{role, "--credential", credential, "--dir", m.Dir, "--listen", m.Address, "--metrics", m.Metrics}
+	if role == "node" {
+		gateway := netip.AddrPortFrom(m.IP, gatewayPort).String()
+		m.Gateway = "http://" + gateway
+		m.AddFlags("--name", name, "--http", gateway)
+	}
+	m.AddFlags(extra...)
 	return m
 }
 
