@@ -24,7 +24,7 @@ func settled(group []admin.Replica) bool {
 }
 
 func (c cluster) awaitSettled() {
-	eventually(c.t, "every replica has caught up", func() bool {
+	must.Eventually(c.t, "every replica has caught up", func() bool {
 		s := c.status()
 		return !slices.ContainsFunc(append(s.Shards, s.Managers), func(g []admin.Replica) bool { return !settled(g) })
 	})
@@ -85,6 +85,7 @@ func TestBackUpAndRestore(t *testing.T) {
 
 	t.Log("the managers alone are lost")
 	c.wipe(c.Managers...)
+	contains(t, c.fails("status"), "those that answer are empty")
 	contains(t, c.fails("restore", "managers", "store.backup"), "not a whole backup")
 	c.ok("restore", "managers", "managers.zip")
 	first := expect(t, gateway+"/greet", awaitGreeting(t, gateway, "one"))
@@ -110,7 +111,7 @@ func TestBackUpAndRestore(t *testing.T) {
 
 func awaitGreeting(t *testing.T, gateway, greeting string) string {
 	t.Helper()
-	eventually(t, "the program says "+greeting, func() bool { return send(fresh, http.MethodGet, gateway+"/greet").body == greeting })
+	must.Eventually(t, "the program says "+greeting, func() bool { return send(fresh, http.MethodGet, gateway+"/greet").body == greeting })
 	return greeting
 }
 
@@ -132,16 +133,16 @@ func TestRecoverFromLostMajority(t *testing.T) {
 		t.Errorf("without a leader, status gave %v: %s", err, stdout)
 	}
 	contains(t, stderr, "no manager leads", "recover")
-	eventually(t, "the lease has ended", func() bool { return !healthy(gateway) })
+	must.Eventually(t, "the lease has ended", func() bool { return !healthy(gateway) })
 
 	contains(t, c.fails("recover", dead.Address, emptied.Address), "--accept-data-loss")
 	c.wipe(emptied)
-	eventually(t, "the empty manager runs", func() bool { return listening(emptied.Address) })
+	must.Eventually(t, "the empty manager runs", func() bool { return listening(emptied.Address) })
 	c.ok("recover", dead.Address, emptied.Address, "--accept-data-loss")
 	expect(t, gateway+"/greet", "one")
 	c.wipe(dead)
 	c.awaitSettled()
-	eventually(t, "the binary is back from the node", func() bool {
+	must.Eventually(t, "the binary is back from the node", func() bool {
 		_, _, err := c.try("backup", "managers", "managers.zip")
 		return err == nil
 	})
@@ -161,7 +162,7 @@ func TestRecoverAfterPowerCutKillsOneOfEachGroup(t *testing.T) {
 	}
 	for _, m := range slices.Concat(c.Managers[1:], c.Shards[0][1:], c.Machines) {
 		must.Pass(t, m.Start())
-		eventually(t, m.Name+" runs", func() bool { return listening(m.Address) })
+		must.Eventually(t, m.Name+" runs", func() bool { return listening(m.Address) })
 	}
 	contains(t, c.fails("status"), "waiting for "+c.Managers[0].Address)
 	c.ok("recover", c.Managers[0].Address, "--accept-data-loss")

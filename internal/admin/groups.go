@@ -29,7 +29,7 @@ func Describe(statuses []replica.Status) []Replica {
 		switch {
 		case s.Leading:
 			r.State = "leader"
-		case len(s.Members) == 0 && !s.Bootstrapped:
+		case s.Unreachable:
 			r.State = "unreachable"
 		case !s.Bootstrapped:
 			r.State = "empty"

@@ -55,7 +55,7 @@ func (o Operator) describe(ctx context.Context, address string) (d description) 
 		d, err = opDescribe.Call(ctx, conn, struct{}{})
 		return err
 	}); err != nil {
-		return description{Status: Status{Address: address, Waiting: "no answer: " + err.Error()}}
+		return description{Status: Status{Address: address, Unreachable: true, Waiting: "no answer: " + err.Error()}}
 	}
 	return d
 }

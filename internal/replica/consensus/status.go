@@ -10,6 +10,7 @@ import (
 // Status is a replica's view of its group.
 type Status struct {
 	Address      string
+	Unreachable  bool // it did not answer, so only Waiting is known
 	Bootstrapped bool // it holds state, or has heard from a group that does
 	Trusted      bool // false from a start until it has been admitted again
 	// Leading means that this replica won Term and has applied an entry of
