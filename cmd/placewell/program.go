@@ -39,7 +39,7 @@ type program struct {
 
 // prepare builds source into scratch if it is a directory, and has the binary
 // describe itself and check its configuration. The platform is the cluster's.
-func prepare(ctx context.Context, source, config, scratch, platform string) (p program, err error) {
+func prepare(ctx context.Context, out io.Writer, source, config, scratch, platform string) (p program, err error) {
 	info, err := os.Stat(source)
 	if err != nil {
 		return p, fmt.Errorf("the program must be a binary or the directory of a main package: %w", err)
@@ -55,6 +55,7 @@ func prepare(ctx context.Context, source, config, scratch, platform string) (p p
 		config = beside
 	}
 	if p.config = config; info.IsDir() {
+		fmt.Fprintln(out, "building", source)
 		if native, err = build(ctx, source, scratch, hostPlatform); err != nil {
 			return p, err
 		}

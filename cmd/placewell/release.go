@@ -3,15 +3,18 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/rollout"
 )
 
 func deployCommand() *cobra.Command {
@@ -45,7 +48,13 @@ this host, since it is run here to list its modules.`,
 		if err != nil {
 			return err
 		}
-		p, err := prepare(ctx, o.args[0], *config, scratch, platform)
+		if d.DryRun && !slices.ContainsFunc(status.Machines, func(m admin.Machine) bool { return m.State == admin.MachineUp }) {
+			return errors.New("no machine is up, so the modules have nowhere to start")
+		}
+		if status.Stores == nil {
+			fmt.Fprintln(o.out, "warning: tables and idempotency keys are refused until the store has a shard; see `placewell shard add`")
+		}
+		p, err := prepare(ctx, o.out, o.args[0], *config, scratch, platform)
 		if err != nil {
 			return err
 		}
@@ -56,7 +65,7 @@ this host, since it is run here to list its modules.`,
 				return err
 			}
 		}
-		return follow(ctx, o.out, *d, func(progress func(admin.Rollout)) (admin.Rollout, error) {
+		return follow(ctx, o.out, d.DryRun, func(progress func(admin.Rollout)) (admin.Rollout, error) {
 			return o.Deploy(ctx, p.binary, *d, progress)
 		})
 	})
@@ -100,7 +109,7 @@ func rollbackCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "rollback", Short: "Roll out the build before the present one, as a new version", Args: cobra.NoArgs}
 	d := rolloutFlags(cmd)
 	return operate(cmd, func(ctx context.Context, o operator) error {
-		return follow(ctx, o.out, *d, func(progress func(admin.Rollout)) (admin.Rollout, error) {
+		return follow(ctx, o.out, d.DryRun, func(progress func(admin.Rollout)) (admin.Rollout, error) {
 			return o.Rollback(ctx, *d, progress)
 		})
 	})
@@ -112,29 +121,14 @@ func rolloutFlags(cmd *cobra.Command) *admin.Deploy {
 	flags.BoolVar(&d.AllowBreaking, "allow-breaking", false, "allow a change of schema that cannot be converted back")
 	flags.BoolVar(&d.DryRun, "dry-run", false, "make every check, and start nothing")
 	flags.StringVar(&d.ID, "id", "", "a `name` for this rollout; giving it again follows the first instead of starting another")
-	flags.DurationVar(&d.Patience, "patience", 5*time.Minute, "how long the new version may take to be ready")
-	return d
-}
-
-// follow prints a line for each step of a rollout, and for what it waits for.
-func follow(ctx context.Context, out io.Writer, d admin.Deploy, roll func(progress func(admin.Rollout)) (admin.Rollout, error)) error {
-	began := time.Now()
-	var shown admin.Rollout
-	var shownAt time.Time
-	r, err := roll(func(r admin.Rollout) {
-		if r.State == shown.State && time.Since(shownAt) < time.Second {
-			return
+	flags.DurationVar(&d.Patience, "patience", rollout.DefaultPatience, "how long the new version may take to be ready")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if d.Patience < 0 {
+			return errors.New("--patience cannot be negative")
 		}
-		shown, shownAt = r, time.Now()
-		fmt.Fprintf(out, "%5.1fs  version %d  %-9s  %s\n", time.Since(began).Seconds(), r.Version, r.State, printable(r.Reason))
-	})
-	switch {
-	case err != nil && ctx.Err() != nil && r.Version != 0:
-		return fmt.Errorf("interrupted, but the rollout of version %d goes on; `placewell abort` drops it before its cut", r.Version)
-	case err == nil && d.DryRun:
-		fmt.Fprintf(out, "every check passed; it would be version %d\n%s\n", r.Version, printable(r.Reason))
+		return nil
 	}
-	return err
+	return d
 }
 
 func abortCommand() *cobra.Command {

@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/admin"
+)
+
+// quietFor is the least time between two lines about one state of a rollout.
+const quietFor = time.Second
+
+// follow prints a line for each step of a rollout, and for what it waits for.
+func follow(ctx context.Context, out io.Writer, dryRun bool, roll func(progress func(admin.Rollout)) (admin.Rollout, error)) error {
+	lines := &progress{out: out, began: time.Now()}
+	r, err := roll(lines.update)
+	lines.end()
+	switch {
+	case err != nil && ctx.Err() != nil && r.Version != 0:
+		return fmt.Errorf("interrupted, but the rollout of version %d goes on; `placewell abort` drops it before its cut", r.Version)
+	case err == nil && dryRun:
+		fmt.Fprintf(out, "every check passed; it would be version %d\n%s\n", r.Version, printable(r.Reason))
+	}
+	return err
+}
+
+// progress prints a new state at once. A new reason within a state may wait, and be
+// overtaken, but the one that lasts is always printed.
+type progress struct {
+	out   io.Writer
+	began time.Time
+
+	mu            sync.Mutex
+	latest, shown admin.Rollout
+	shownAt       time.Time
+}
+
+func (p *progress) update(r admin.Rollout) {
+	p.mu.Lock()
+	p.latest = r
+	p.mu.Unlock()
+	if !p.print() {
+		time.AfterFunc(quietFor, func() { p.print() })
+	}
+}
+
+// print reports whether the latest news has been printed.
+func (p *progress) print() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	r := p.latest
+	if r.State == p.shown.State && (r.Reason == p.shown.Reason || time.Since(p.shownAt) < quietFor) {
+		return r.Reason == p.shown.Reason
+	}
+	p.shown, p.shownAt = r, time.Now()
+	fmt.Fprintf(p.out, "%5.1fs  version %d  %-9s  %s\n", time.Since(p.began).Seconds(), r.Version, r.State, printable(r.Reason))
+	return true
+}
+
+// end drops what has not been printed.
+func (p *progress) end() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.latest = p.shown
+}

@@ -1,0 +1,34 @@
+package main
+
+import (
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/must"
+)
+
+func TestProgressPrintsTheReasonThatLasts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var out strings.Builder
+		must.Pass(t, follow(t.Context(), &out, false, func(progress func(admin.Rollout)) (admin.Rollout, error) {
+			for _, reason := range []string{"planning", "overtaken", "no machine has joined"} {
+				progress(admin.Rollout{Version: 1, State: admin.Starting, Reason: reason})
+			}
+			time.Sleep(time.Minute)
+			for _, reason := range []string{"the cut is logged", "cut short"} {
+				progress(admin.Rollout{Version: 1, State: admin.Draining, Reason: reason})
+			}
+			return admin.Rollout{}, nil
+		}))
+		time.Sleep(time.Minute)
+		want := "  0.0s  version 1  starting   planning\n" +
+			"  1.0s  version 1  starting   no machine has joined\n" +
+			" 60.0s  version 1  draining   the cut is logged\n"
+		if out.String() != want {
+			t.Errorf("got:\n%swant:\n%s", &out, want)
+		}
+	})
+}
