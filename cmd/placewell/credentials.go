@@ -71,6 +71,9 @@ func credentialCommand() *cobra.Command {
 	managers := cmd.Flags().StringSlice("managers", nil, "the managers' `addresses`, if they have changed")
 	life := cmd.Flags().Duration("token-life", enrol.TokenLife, "how long a join token lasts")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if *life <= 0 {
+			return errors.New("--token-life must be above 0")
+		}
 		from, err := enrol.Load(*source, pki.Manager)
 		if err != nil {
 			return err

@@ -44,6 +44,9 @@ func rootCommand() *cobra.Command {
 	group("Look", statusCommand(), dashboardCommand(), explainCommand(), logsCommand(), lookupCommand(), profileCommand())
 	group("Steer placement", freezeCommand(), drainCommand(), apartCommand())
 	group("Maintain", awaitCommand(), shardCommand(), replaceCommand(), recoverCommand(), backupCommand(), restoreCommand(), credentialCommand())
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
+	})
 	explainArguments(root)
 	return root
 }

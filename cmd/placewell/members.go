@@ -59,7 +59,7 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 		defer lock.Close()
 		listener, err := net.Listen("tcp", *listen)
 		if err != nil {
-			return err
+			return fmt.Errorf("--listen: %w", err)
 		}
 		defer listener.Close()
 		m := member{Member: enrol.Member{File: file, Dir: *dir}, listener: listener}
@@ -131,7 +131,7 @@ func lockDir(dir string) (*os.File, error) {
 	}
 	if err := unix.Flock(int(lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
 		lock.Close()
-		return nil, fmt.Errorf("another server is using %s: %w", dir, err)
+		return nil, fmt.Errorf("cannot lock %s; is another server using it? (%w)", dir, err)
 	}
 	return lock, nil
 }

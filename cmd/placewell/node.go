@@ -70,7 +70,7 @@ requests before it exits. A second signal ends it at once.`,
 			}
 		}
 		if config.Clients, err = net.Listen("tcp", *address); err != nil {
-			return err
+			return fmt.Errorf("--http: %w", err)
 		}
 		defer config.Clients.Close()
 		gateway := config.Clients.Addr().(*net.TCPAddr)

@@ -111,3 +111,22 @@ func FuzzAnonymousRequest(f *testing.F) {
 		}
 	})
 }
+
+func TestCheckAddresses(t *testing.T) {
+	for list, valid := range map[string]bool{
+		"a:7400,10.0.0.2:1,[::1]:65535": true,
+		"a:7400, b:7400":                false,
+		"a:7400,a:7400":                 false,
+		"a:7400,":                       false,
+		"a":                             false,
+		"a:":                            false,
+		"a:0":                           false,
+		"a:74000":                       false,
+		":7400":                         false,
+		"https://a:7400":                false,
+	} {
+		if err := CheckAddresses(strings.Split(list, ",")); (err == nil) != valid {
+			t.Errorf("%q gave %v", list, err)
+		}
+	}
+}

@@ -13,7 +13,9 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"time"
+	"unicode"
 
 	"github.com/placewell/placewell/internal/pki"
 )
@@ -61,8 +63,12 @@ func CheckAddresses(addresses []string) error {
 		return errors.New("no address is listed")
 	}
 	for i, address := range addresses {
-		if host, port, err := net.SplitHostPort(address); err != nil || host == "" || port == "" {
+		host, port, err := net.SplitHostPort(address)
+		if err != nil || host == "" || strings.ContainsFunc(address, unicode.IsSpace) {
 			return fmt.Errorf("address %q is not HOST:PORT", address)
+		}
+		if number, _ := net.LookupPort("tcp", port); number == 0 {
+			return fmt.Errorf("address %q needs a port from 1 to 65535", address)
 		}
 		if slices.Contains(addresses[:i], address) {
 			return fmt.Errorf("address %s is listed twice", address)
