@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -72,7 +73,7 @@ func (v *Values) read(module int, value any) (err error) {
 		if !ok {
 			return fmt.Errorf("they must be in a table, under [%s]", v.modules[module].Name)
 		}
-		if err := errors.Join(unknown(table, reflect.TypeOf(newConfig()), "")...); err != nil {
+		if err := errors.Join(fit(&value, reflect.TypeOf(newConfig()), "")...); err != nil {
 			return err
 		}
 		if v.tables[module], err = toml.Marshal(table); err != nil {
@@ -94,6 +95,9 @@ func (v *Values) For(module int) (any, error) {
 		c.Defaults()
 	}
 	if err := toml.NewDecoder(bytes.NewReader(v.tables[module])).DisallowUnknownFields().Decode(config); err != nil {
+		if bad, ok := errors.AsType[*toml.DecodeError](err); ok && len(bad.Key()) > 0 {
+			err = fmt.Errorf("%s: %w", strings.Join(bad.Key(), "."), err)
+		}
 		return nil, err
 	}
 	if c, ok := config.(interface{ Validate() error }); ok {
@@ -102,31 +106,46 @@ func (v *Values) For(module int) (any, error) {
 	return config, nil
 }
 
-// unknown returns an error for each key in value that t has no field for.
-func unknown(value any, t reflect.Type, path string) (problems []error) {
+// fit returns an error for each key in a value that t has no field for. TOML has no
+// durations, so it replaces text such as "5s" that is meant for one with nanoseconds.
+func fit(value *any, t reflect.Type, path string) (problems []error) {
 	for t.Kind() == reflect.Pointer || t.Kind() == reflect.Slice || t.Kind() == reflect.Array {
 		t = t.Elem()
 	}
-	switch value := value.(type) {
+	switch v := (*value).(type) {
+	case string:
+		if t == reflect.TypeFor[time.Duration]() {
+			d, err := time.ParseDuration(v)
+			if err != nil {
+				return []error{fmt.Errorf(`%s must be a duration, such as "1m30s"`, strings.TrimSuffix(path, "."))}
+			}
+			*value = int64(d)
+		}
 	case []any:
-		for _, each := range value {
-			problems = append(problems, unknown(each, t, path)...)
+		for i := range v {
+			problems = append(problems, fit(&v[i], t, path)...)
 		}
 	case map[string]any:
-		for _, key := range slices.Sorted(maps.Keys(value)) {
-			switch t.Kind() {
-			case reflect.Map:
-				problems = append(problems, unknown(value[key], t.Elem(), path+key+".")...)
-			case reflect.Struct:
-				known := fields(t)
-				if field, ok := known[strings.ToLower(key)]; ok {
-					problems = append(problems, unknown(value[key], field, path+key+".")...)
-				} else {
-					hint := suggest(key, slices.Sorted(maps.Keys(known)))
-					problems = append(problems, fmt.Errorf("no setting is named %q%s", path+key, hint))
-				}
-			}
+		if t.Kind() == reflect.Map || t.Kind() == reflect.Struct {
+			problems = fitTable(v, t, path)
 		}
+	}
+	return problems
+}
+
+func fitTable(table map[string]any, t reflect.Type, path string) (problems []error) {
+	for _, key := range slices.Sorted(maps.Keys(table)) {
+		var inner reflect.Type
+		if t.Kind() == reflect.Map {
+			inner = t.Elem()
+		} else if inner = fields(t)[strings.ToLower(key)]; inner == nil {
+			hint := suggest(key, slices.Sorted(maps.Keys(fields(t))))
+			problems = append(problems, fmt.Errorf("no setting is named %q%s", path+key, hint))
+			continue
+		}
+		value := table[key]
+		problems = append(problems, fit(&value, inner, path+key+".")...)
+		table[key] = value
 	}
 	return problems
 }

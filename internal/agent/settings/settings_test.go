@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/control"
@@ -14,6 +15,8 @@ type database struct {
 	Password string
 	PoolSize int `toml:"pool_size"`
 	Replicas []struct{ Host string }
+	Timeout  time.Duration
+	Pauses   map[string][]time.Duration
 }
 
 func (d *database) Defaults() { d.PoolSize = 4 }
@@ -35,6 +38,9 @@ func TestGoodFiles(t *testing.T) {
 		"":                                      {PoolSize: 4},
 		"\ufeff[billing]\r\npassword = 'x'\r\n": {Password: "x", PoolSize: 4},
 		"billing.pool_size = 9\n[[billing.replicas]]\nhost = 'h'": {PoolSize: 9, Replicas: []struct{ Host string }{{"h"}}},
+		"[billing]\ntimeout = '1m30s'\npauses.read = ['5ms', 7]": {
+			PoolSize: 4, Timeout: 90 * time.Second, Pauses: map[string][]time.Duration{"read": {5 * time.Millisecond, 7}},
+		},
 	} {
 		values, err := Parse([]byte(text), modules)
 		if err != nil {
@@ -53,7 +59,8 @@ var badFiles = map[string]string{
 	"[billing]\npoolsize = 1":               `did you mean "pool_size"?`,
 	"[[billing.replicas]]\nhots = 'h'":      `no setting is named "replicas.hots"; did you mean "host"?`,
 	"[billing]\npool_size = 0":              `pool_size must be positive`,
-	"[billing]\npool_size = 'hunter2'":      `PoolSize`,
+	"[billing]\npool_size = 'hunter2'":      `"billing": pool_size: `,
+	"[billing]\ntimeout = 'hunter2'":        `timeout must be a duration`,
 	"billing = 'hunter2'":                   `under [billing]`,
 	"[front]\nport = 1":                     `module "front": it takes none`,
 	"[billing]\n\npassword = 'hunter2\nx=1": `line 3`,
