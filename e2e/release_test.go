@@ -35,9 +35,13 @@ func TestDeployRepeatAndRollBack(t *testing.T) {
 		t.Errorf("the rollback is version %d", version)
 	}
 	c.ok(c.deployment(`greeting = "two"`)...)
+	for range 2 {
+		c.ok(c.deployment(`greeting = "two"`, "--id", "restart")...)
+	}
+	contains(t, c.fails(c.deployment(`greeting = "three"`, "--id", "restart")...), "was used for version 5")
 	c.ok(c.deployment(`greeting = "two"`, "--again")...)
 	history := asJSON[[]admin.Rollout](c.operator, "history")
-	if len(history) != 5 || !history[2].Rollback || slices.ContainsFunc(history, func(r admin.Rollout) bool { return r.State != admin.Done }) {
+	if len(history) != 6 || !history[2].Rollback || slices.ContainsFunc(history, func(r admin.Rollout) bool { return r.State != admin.Done }) {
 		t.Errorf("the history is %+v", history)
 	}
 	contains(t, c.ok("history"), "rollback")

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,7 @@ func (r *reign) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, erro
 	defer r.deciding.Unlock()
 	state := r.state()
 	if known := state.Find(d.ID); known.Version != 0 {
-		if known.Rollback != d.Rollback || !d.Rollback && known.Build.Binary != d.Release.Binary {
+		if known.Rollback != d.Rollback || !d.Rollback && !r.sameBuild(known.Build, d.Release) {
 			return admin.Rollout{}, fmt.Errorf("the id %q was used for version %d, which is something else", d.ID, known.Version)
 		}
 		return r.describe(known.Version)
@@ -65,6 +66,14 @@ func (r *reign) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, erro
 		return admin.Rollout{}, err
 	}
 	return r.describe(next.Last)
+}
+
+// sameBuild compares settings too, for as long as the build may run again.
+func (r *reign) sameBuild(build rollout.Build, release control.Release) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	kept := r.releases[build.Origin]
+	return build.Binary == release.Binary && (kept == nil || bytes.Equal(kept.Config, release.Config))
 }
 
 // buildOf checks a release, on which the planner and every gateway will rely.
