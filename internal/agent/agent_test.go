@@ -18,6 +18,7 @@ import (
 	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/rpc"
@@ -75,7 +76,7 @@ func (p *process) run(orders control.VersionOrders, modules ...int) {
 	p.t.Helper()
 	orders.Slots = []control.Slot{{Modules: modules, Sizes: slices.Repeat([]int64{1}, len(modules))}}
 	p.Apply(orders)
-	eventually(p.t, func() bool { s := p.Status(); return len(s.Running) == len(modules) && len(s.Busy) == 0 })
+	must.Eventually(p.t, "the modules run", func() bool { s := p.Status(); return len(s.Running) == len(modules) && len(s.Busy) == 0 })
 }
 
 func (p *process) connect(to *process) {
@@ -94,15 +95,6 @@ func (p *process) connect(to *process) {
 	}
 	if err != nil {
 		p.t.Fatal(err)
-	}
-}
-
-func eventually(t testing.TB, holds func() bool) {
-	t.Helper()
-	for giveUp := time.Now().Add(30 * time.Second); !holds(); time.Sleep(time.Millisecond) {
-		if time.Now().After(giveUp) {
-			t.Fatal("the condition never held")
-		}
 	}
 }
 
@@ -250,9 +242,11 @@ func TestChecks(t *testing.T) {
 		module(inner, write, check(func(context.Context) error { return errors.New("prices are negative") })))
 	orders := control.VersionOrders{Stage: control.Starting, Check: true}
 	p.run(orders, 0)
-	eventually(t, func() bool { return p.Status().Checked })
+	must.Eventually(t, "the checks pass", func() bool { return p.Status().Checked })
 	p.run(orders, 0, 1)
-	eventually(t, func() bool { return p.Status().Problem == "a check of module inner failed: prices are negative" })
+	must.Eventually(t, "a check fails", func() bool {
+		return p.Status().Problem == "a check of module inner failed: prices are negative"
+	})
 	if p.Status().Checked {
 		t.Error("checked, though a check failed")
 	}
