@@ -8,27 +8,20 @@ import (
 	"io"
 	"net/http"
 	"slices"
+
+	"github.com/placewell/placewell/internal/field"
 )
 
-func flag(set bool) byte {
-	if set {
-		return 1
-	}
-	return 0
-}
-
 func appendNumber(b []byte, n int) []byte { return binary.AppendUvarint(b, uint64(n)) }
-
-func appendText(b []byte, s string) []byte { return append(appendNumber(b, len(s)), s...) }
 
 // appendHeader keeps names without values, with which a handler tells net/http
 // to leave a header out.
 func appendHeader(b []byte, h http.Header) []byte {
 	b = appendNumber(b, len(h))
 	for name, values := range h {
-		b = appendNumber(appendText(b, name), len(values))
+		b = appendNumber(field.AppendBytes(b, name), len(values))
 		for _, value := range values {
-			b = appendText(b, value)
+			b = field.AppendBytes(b, value)
 		}
 	}
 	return b
@@ -38,55 +31,32 @@ func appendHead(b []byte, status int, h http.Header) []byte {
 	return appendHeader(appendNumber(b, status), h)
 }
 
-// decoder reads what the append functions wrote. After an error it returns zeros.
+// checkFormat returns nil if b starts as this build's requests and answers do.
+func checkFormat(b []byte) error {
+	if len(b) == 0 || b[0] != format {
+		return fmt.Errorf("it is not in format %d, which this build reads", format)
+	}
+	return nil
+}
+
+// decoder reads what the append functions wrote.
 type decoder struct {
-	rest []byte
-	// copied, if set, is a copy of all the input. Texts are then cut from it, at
-	// no allocation each.
+	field.Reader
+	// copied, if set, is a copy of the input. Texts are then cut from it, at no
+	// allocation each.
 	copied string
-	err    error
-}
-
-func (d *decoder) fail(err error) {
-	if d.err == nil {
-		d.rest, d.err = nil, err
-	}
-}
-
-func (d *decoder) number(limit int) int {
-	n, size := binary.Uvarint(d.rest)
-	if size <= 0 || n > uint64(limit) {
-		d.fail(errors.New("a number is missing or too large"))
-		return 0
-	}
-	d.rest = d.rest[size:]
-	return int(n)
 }
 
 // count reads the number of things that follow, each of at least one byte.
-func (d *decoder) count() int {
-	n := d.number(len(d.rest))
-	if n > len(d.rest) {
-		d.fail(io.ErrUnexpectedEOF)
-		return 0
-	}
-	return n
-}
-
-func (d *decoder) format() {
-	if got := d.number(255); got != format {
-		d.fail(fmt.Errorf("this build reads format %d, not %d", format, got))
-	}
-}
+func (d *decoder) count() int { return d.Int(d.Left()) }
 
 func (d *decoder) text() string {
-	n := d.count()
-	b, at := d.rest[:n], len(d.copied)-len(d.rest)
-	d.rest = d.rest[n:]
+	b := d.Bytes()
 	if d.copied == "" {
 		return string(b)
 	}
-	return d.copied[at : at+n]
+	end := len(d.copied) - d.Left()
+	return d.copied[end-len(b) : end]
 }
 
 // header returns nil for an empty header.
@@ -97,9 +67,9 @@ func (d *decoder) header() http.Header {
 		return nil
 	}
 	h, all := make(http.Header, min(names, usual)), make([]string, 0, min(names, usual))
-	for ; names > 0 && d.err == nil; names-- {
+	for ; names > 0 && !d.Failed(); names-- {
 		name, first := d.text(), len(all)
-		for n := d.count(); n > 0 && d.err == nil; n-- {
+		for n := d.count(); n > 0 && !d.Failed(); n-- {
 			all = append(all, d.text())
 		}
 		if h[name] = nil; len(all) > first {
@@ -109,12 +79,10 @@ func (d *decoder) header() http.Header {
 	return h
 }
 
-func (d *decoder) head() (int, http.Header) {
-	status := d.number(999)
-	if status != 0 && status < 100 {
-		d.fail(fmt.Errorf("%d is not a status", status))
-	}
-	return status, d.header()
+// head returns a status, which may be 0, and a header.
+func (d *decoder) head() (status int, header http.Header, ok bool) {
+	status, header = d.Int(999), d.header()
+	return status, header, !d.Failed() && (status == 0 || status >= 100)
 }
 
 // A stream is a series of chunks: a kind, a length and that many bytes.
@@ -132,7 +100,7 @@ const (
 )
 
 func appendChunk(b []byte, kind byte, payload []byte) []byte {
-	return append(appendNumber(append(b, kind), len(payload)), payload...)
+	return field.AppendBytes(append(b, kind), payload)
 }
 
 // chunkReader returns io.EOF only between chunks.

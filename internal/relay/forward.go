@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/rpc"
 )
@@ -105,10 +106,10 @@ func (f *forwarder) handle(kind byte, payload []byte) error {
 		f.upload(f.client.Body())
 		return nil
 	case kind == chunkHead && !f.started, kind == chunkUpgrade && !f.started && f.read == nil:
-		d := decoder{rest: payload}
-		status, header := d.head()
-		if d.err != nil || status == 0 {
-			return errors.Join(errors.New("malformed head"), d.err)
+		d := decoder{Reader: field.Read(payload)}
+		status, header, ok := d.head()
+		if !ok || status == 0 {
+			return errors.New("malformed head")
 		}
 		if f.started = true; kind == chunkHead {
 			return f.client.Head(status, header)

@@ -10,6 +10,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
+
+	"github.com/placewell/placewell/internal/field"
 )
 
 // receive copies what the client sends to w, and returns the trailer.
@@ -21,9 +23,9 @@ func (x *Exchange) receive(w io.Writer) (http.Header, error) {
 		case err != nil:
 			return nil, fmt.Errorf("%w: %s", io.ErrUnexpectedEOF, err.Error())
 		case kind == chunkEnd:
-			d := decoder{rest: payload}
+			d := decoder{Reader: field.Read(payload)}
 			trailer := d.header()
-			return trailer, d.err
+			return trailer, d.End()
 		case kind != chunkData:
 			return nil, fmt.Errorf("%w: %s", io.ErrUnexpectedEOF, payload)
 		}

@@ -10,7 +10,10 @@ package relay
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+
+	"github.com/placewell/placewell/internal/field"
 )
 
 // Op is the rpc operation that Serve answers. Those below 16 are kept for relay.
@@ -61,7 +64,7 @@ func (a *Answer) Append(b []byte) []byte {
 }
 
 func appendResult(b []byte, r Result) []byte {
-	return append(b, format, byte(r.Outcome), flag(r.Retryable))
+	return append(b, format, byte(r.Outcome), byte(field.Flags(r.Retryable)))
 }
 
 func (a *Answer) appendTail(b []byte) []byte {
@@ -70,15 +73,16 @@ func (a *Answer) appendTail(b []byte) []byte {
 
 // DecodeAnswer reverses Append. The body is a part of b.
 func DecodeAnswer(b []byte) (Answer, error) {
-	d := decoder{rest: b}
-	d.format()
+	if err := checkFormat(b); err != nil {
+		return Answer{}, fmt.Errorf("malformed answer: %w", err)
+	}
+	d := decoder{Reader: field.Read(b[1:])}
 	var a Answer
-	a.Outcome, a.Retryable = Outcome(d.number(int(Unknown))), d.number(1) == 1
-	a.Status, a.Header = d.head()
-	a.Trailer = d.header()
-	a.Body = d.rest
-	if d.err != nil {
-		return Answer{}, errors.Join(errors.New("malformed answer"), d.err)
+	var ok bool
+	a.Outcome, a.Retryable = Outcome(d.Int(int(Unknown))), d.Int(1) == 1
+	a.Status, a.Header, ok = d.head()
+	if a.Trailer, a.Body = d.header(), d.Rest(); !ok || d.Failed() {
+		return Answer{}, errors.New("malformed answer")
 	}
 	return a, nil
 }

@@ -2,12 +2,15 @@ package relay
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"math"
 	"net/http"
 	"net/url"
 	"strings"
+
+	"github.com/placewell/placewell/internal/field"
 )
 
 // Request is a request at the gateway, matched to a route.
@@ -24,18 +27,18 @@ type Request struct {
 // Append encodes the request for Forward.
 func (r *Request) Append(b []byte) []byte {
 	h := r.HTTP
-	b = appendNumber(append(b, format, flag(r.Streamed)), r.Route)
+	b = appendNumber(append(b, format, byte(field.Flags(r.Streamed))), r.Route)
 	for _, text := range [...]string{h.Method, h.RequestURI, h.Proto, h.Host, h.RemoteAddr, h.Pattern} {
-		b = appendText(b, text)
+		b = field.AppendBytes(b, text)
 	}
 	b = appendNumber(b, int(h.ContentLength+1))
-	if b = append(b, flag(h.TLS != nil)); h.TLS != nil {
-		b = appendText(appendNumber(b, int(h.TLS.Version)), h.TLS.ServerName)
+	if b = append(b, byte(field.Flags(h.TLS != nil))); h.TLS != nil {
+		b = field.AppendBytes(appendNumber(b, int(h.TLS.Version)), h.TLS.ServerName)
 	}
 	b = appendHeader(appendHeader(b, h.Header), h.Trailer)
 	b = appendNumber(b, len(r.Wildcards))
 	for _, name := range r.Wildcards {
-		b = appendText(appendText(b, name), h.PathValue(name))
+		b = field.AppendBytes(field.AppendBytes(b, name), h.PathValue(name))
 	}
 	return append(b, r.Body...)
 }
@@ -43,28 +46,30 @@ func (r *Request) Append(b []byte) []byte {
 // decodeRequest fills in h, which then shares no memory with b: a handler may
 // keep its request after it returns.
 func decodeRequest(b []byte, h *http.Request) (route int, streamed bool, err error) {
-	d := decoder{rest: b, copied: string(b)}
-	d.format()
-	streamed, route = d.number(1) == 1, d.number(math.MaxInt32)
+	if err := checkFormat(b); err != nil {
+		return 0, false, fmt.Errorf("malformed request: %w", err)
+	}
+	d := decoder{Reader: field.Read(b[1:]), copied: string(b)}
+	streamed, route = d.Int(1) == 1, d.Int(math.MaxInt32)
 	for _, text := range [...]*string{&h.Method, &h.RequestURI, &h.Proto, &h.Host, &h.RemoteAddr, &h.Pattern} {
 		*text = d.text()
 	}
 	h.ProtoMajor, h.ProtoMinor, _ = http.ParseHTTPVersion(h.Proto)
-	h.ContentLength = int64(d.number(math.MaxInt)) - 1
-	if d.number(1) == 1 {
-		h.TLS = &tls.ConnectionState{HandshakeComplete: true, Version: uint16(d.number(math.MaxUint16)), ServerName: d.text()}
+	h.ContentLength = int64(d.Int(math.MaxInt)) - 1
+	if d.Int(1) == 1 {
+		h.TLS = &tls.ConnectionState{HandshakeComplete: true, Version: uint16(d.Int(math.MaxUint16)), ServerName: d.text()}
 	}
 	if h.Header, h.Trailer = d.header(), d.header(); h.Header == nil {
 		h.Header = http.Header{}
 	}
-	for n := d.count(); n > 0 && d.err == nil; n-- {
+	for n := d.count(); n > 0 && !d.Failed(); n-- {
 		h.SetPathValue(d.text(), d.text())
 	}
-	if d.err != nil {
-		return 0, false, fmt.Errorf("malformed request: %w", d.err)
+	if d.Failed() {
+		return 0, false, errors.New("malformed request")
 	}
-	if h.Body = http.NoBody; len(d.rest) > 0 {
-		h.Body = io.NopCloser(strings.NewReader(d.copied[len(b)-len(d.rest):]))
+	if h.Body = http.NoBody; d.More() {
+		h.Body = io.NopCloser(strings.NewReader(d.copied[len(b)-d.Left():]))
 	}
 	if h.Method == http.MethodConnect && !strings.HasPrefix(h.RequestURI, "/") {
 		h.URL = &url.URL{Host: h.RequestURI}
