@@ -113,7 +113,7 @@ func TestLookAndSteer(t *testing.T) {
 	contains(t, line.Machine+" "+line.Text, "machine", "module=front")
 
 	send(fresh, http.MethodPost, gateway+"/count/a", client.KeyHeader, "first")
-	for key, want := range map[string]string{"first": "done 1", "never": "unused "} {
+	for key, want := range map[string]string{"first": "done 1", `"first"`: "done 1", "never": "unused "} {
 		if story := asJSON[struct{ Outcome, Body string }](c.operator, "lookup", key); story.Outcome+" "+story.Body != want {
 			t.Errorf("the key %q: %+v", key, story)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/ledger"
 	"github.com/placewell/placewell/internal/relay"
 )
@@ -25,12 +26,16 @@ func lookupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "lookup KEY", Short: "Say what became of the request with an Idempotency-Key", Args: cobra.ExactArgs(1)}
 	caller := cmd.Flags().String("caller", "", "the caller's `identity`, if the program scopes keys by one")
 	return query(cmd, func(ctx context.Context, o operator) (keyStory, error) {
+		key, err := gateway.ParseKey(o.args)
+		if err != nil {
+			return keyStory{}, fmt.Errorf("no gateway accepts this key: %w", err)
+		}
 		store, err := o.store(ctx)
 		if err != nil {
 			return keyStory{}, err
 		}
 		defer store.Close()
-		verdict, err := ledger.Inspect(ctx, store, ledger.Key(*caller, o.args[0]))
+		verdict, err := ledger.Inspect(ctx, store, ledger.Key(*caller, key))
 		return storyOf(verdict), err
 	}, func(out io.Writer, s keyStory) {
 		fmt.Fprintf(out, "%s: %s\n", s.Outcome, s.Meaning)
@@ -45,18 +50,21 @@ func lookupCommand() *cobra.Command {
 }
 
 func storyOf(v ledger.Verdict) keyStory {
-	answer, err := relay.DecodeAnswer(v.Answer)
-	switch {
+	s := keyStory{Outcome: "unknown", Version: v.Version}
+	switch answer, err := relay.DecodeAnswer(v.Answer); {
 	case v.Standing == ledger.Free:
-		return keyStory{Outcome: "unused", Meaning: "nothing has run under this key, unless it was so long ago that the key has expired"}
+		s.Outcome, s.Meaning = "unused", "nothing has run under this key, unless it has expired or belongs to another --caller"
 	case v.Standing == ledger.Running:
-		return keyStory{Outcome: "running", Meaning: "its first attempt is within its deadline"}
+		s.Outcome, s.Meaning = "running", "its first attempt is within its deadline"
 	case v.Version == 0:
-		return keyStory{Outcome: "unknown", Meaning: "it was claimed and its gateway never recorded an end; it may have run, once, and will not run again"}
+		s.Meaning = "it was claimed and its gateway never recorded an end; it may have run, once, and will not run again"
 	case err == nil && answer.Outcome == relay.Done:
-		return keyStory{Outcome: "done", Meaning: "it ran, and a retry gets this answer", Version: v.Version, Status: answer.Status, Body: string(answer.Body)}
+		s.Outcome, s.Meaning = "done", "it ran, and a retry gets this answer"
+		s.Status, s.Body = answer.Status, string(answer.Body)
 	case err == nil && answer.Outcome == relay.Failed:
-		return keyStory{Outcome: "failed", Meaning: "it ran in part and has stopped", Version: v.Version}
+		s.Outcome, s.Meaning = "failed", "it ran in part and has stopped"
+	default:
+		s.Meaning = "it reached the program, and no answer is kept; it will not run again"
 	}
-	return keyStory{Outcome: "unknown", Meaning: "it reached the program, and no answer is kept; it will not run again", Version: v.Version}
+	return s
 }

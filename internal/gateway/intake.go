@@ -29,8 +29,9 @@ const (
 	clientPatience = 30 * time.Second
 )
 
-// parseKey returns the idempotency key, which may be quoted or bare, or "".
-func parseKey(values []string) (string, error) {
+// ParseKey returns the key in the values of an Idempotency-Key header, which may be
+// quoted or bare, or "" if there are none.
+func ParseKey(values []string) (string, error) {
 	if len(values) == 0 {
 		return "", nil
 	}
@@ -77,7 +78,7 @@ func (q *request) takeIn() (problem notice, ok bool) {
 	dropOwnHeaders(q.r.Header)
 	dropOwnHeaders(q.r.Trailer)
 	var err error
-	if q.key, err = parseKey(q.r.Header["Idempotency-Key"]); err != nil {
+	if q.key, err = ParseKey(q.r.Header["Idempotency-Key"]); err != nil {
 		return rejection(http.StatusBadRequest, "bad Idempotency-Key: "+err.Error()), false
 	}
 	switch size := q.r.ContentLength; {

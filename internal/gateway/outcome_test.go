@@ -215,11 +215,11 @@ func FuzzParseKey(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		key, err := parseKey([]string{text})
+		key, err := ParseKey([]string{text})
 		if err != nil {
 			return
 		}
-		if again, err := parseKey([]string{strconv.Quote(key)}); again != key || key == "" || len(key) > maxKey {
+		if again, err := ParseKey([]string{strconv.Quote(key)}); again != key || key == "" || len(key) > maxKey {
 			t.Fatalf("%q gave %q, which quoted gave %q, %v", text, key, again, err)
 		}
 	})
