@@ -91,7 +91,7 @@ func (n *node) tellChanges(ctx context.Context, conn *rpc.Conn, told control.Sta
 }
 
 func (n *node) report(ctx context.Context, conn *rpc.Conn) error {
-	since, used := time.Now(), n.cpu()
+	since, used := time.Now(), n.supervisor.CPU()
 	// The first wait is random, so that a fleet that reconnects together reports apart.
 	for part := 0.5 + rand.Float64(); ; part = 1 {
 		n.mu.Lock()
@@ -100,7 +100,7 @@ func (n *node) report(ctx context.Context, conn *rpc.Conn) error {
 		if !sleep.For(ctx, time.Duration(part*float64(every))) {
 			return ctx.Err()
 		}
-		now, cpu := time.Now(), n.cpu()
+		now, cpu := time.Now(), n.supervisor.CPU()
 		report := control.Report{Elapsed: now.Sub(since), CPU: cpu - used, Profiles: append(n.supervisor.TakeProfiles(), n.gateway.TakeProfiles()...)}
 		since, used = now, cpu
 		if _, err := control.SendReport.Call(ctx, conn, report); err != nil {

@@ -58,7 +58,6 @@ type node struct {
 	gateway    *gateway.Gateway
 	supervisor *supervisor.Supervisor
 	lease      *leaseKeeper
-	cpu        func() time.Duration
 	// changed holds a token while the status may differ from the last one sent.
 	changed            chan struct{}
 	leaving, connected atomic.Bool
@@ -96,7 +95,6 @@ func Run(ctx context.Context, config Config) error {
 		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer,
 		Blobs: blobs, Logs: config.Logs, Credential: forProcesses, Changed: n.notify,
 	})
-	n.cpu = cpuMeter(config.Machine.Cores, n.supervisor.CPU)
 	n.lease = newLeaseKeeper(config.Machine.Incarnation, func(rights lease.Rights) {
 		// Processes hear first, so that they are leased by the time a request arrives.
 		n.supervisor.SetRights(rights)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,6 +12,9 @@ import (
 
 // yieldFor is how long an exit may take on spare CPU alone.
 const yieldFor = 10 * time.Second
+
+// continueIfOrphaned lets a process that the throttle has stopped see that its node has died.
+func continueIfOrphaned(attributes *syscall.SysProcAttr) { attributes.Pdeathsig = syscall.SIGCONT }
 
 // setExpendable makes the process the kernel's first choice to kill for memory, or not.
 func (p *process) setExpendable(expendable bool) {

@@ -71,6 +71,7 @@ func (s *Supervisor) start(ctx context.Context, version control.Version, binary 
 	p.cmd.Stderr = p.cmd.Stdout
 	// Its own group keeps a terminal's Ctrl-C from it, so that the node can drain first.
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	continueIfOrphaned(p.cmd.SysProcAttr)
 	p.cmd.Cancel = func() error {
 		if errors.Is(context.Cause(ctx), errRetired) {
 			p.yield()

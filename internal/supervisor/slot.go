@@ -69,6 +69,12 @@ func (s *Supervisor) runOnce(ctx context.Context, sl *slot, version control.Vers
 	return err
 }
 
+// ready reports whether the slot's process runs all its modules, and is not changing any.
+func (sl *slot) ready() bool {
+	status := sl.process.reported()
+	return len(sl.orders.Versions) > 0 && len(status.Running) >= len(sl.orders.Versions[0].Slots[0].Modules) && len(status.Busy) == 0
+}
+
 func (sl *slot) status() control.ProcessStatus {
 	status := control.ProcessStatus{Problem: sl.problem}
 	if sl.process != nil {

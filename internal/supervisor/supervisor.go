@@ -3,8 +3,8 @@
 // and passes orders and the lease down and statuses up.
 //
 // One mutex guards all of its state. Each version has a goroutine that fetches
-// its binary, and each slot one that runs its process; neither does I/O while it
-// holds the mutex.
+// its binary, and each slot one that runs its process. One more throttles a version
+// while it starts or exits. None does I/O while it holds the mutex.
 package supervisor
 
 import (
@@ -43,6 +43,7 @@ type Config struct {
 type Supervisor struct {
 	config  Config
 	running sync.WaitGroup
+	meter   func() time.Duration
 
 	mu       sync.Mutex
 	orders   control.Orders
@@ -50,8 +51,9 @@ type Supervisor struct {
 	versions map[control.Version]*version
 	profiles map[control.Version]*control.Profile
 	// exitedCPU is what the processes that have exited used.
-	exitedCPU time.Duration
-	closed    bool
+	exitedCPU  time.Duration
+	throttling bool
+	closed     bool
 }
 
 type version struct {
@@ -68,7 +70,9 @@ type version struct {
 
 // New returns a supervisor with no orders.
 func New(config Config) *Supervisor {
-	return &Supervisor{config: config, versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{}}
+	s := &Supervisor{config: config, versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{}}
+	s.meter = cpuMeter(config.Machine.Cores, s.ownCPU)
+	return s
 }
 
 // Apply replaces the orders, which must be whole.
@@ -95,6 +99,10 @@ func (s *Supervisor) change(edit func()) {
 		s.orders.Versions = nil
 	}
 	s.reconcile()
+	if processes, _ := s.background(); len(processes) > 0 && !s.throttling {
+		s.throttling = true
+		s.running.Go(s.throttle)
+	}
 	s.mu.Unlock()
 	s.config.Changed()
 }
@@ -213,19 +221,4 @@ func (s *Supervisor) addProfile(version control.Version, p control.Profile) {
 	}
 	p.Version = version
 	s.profiles[version] = &p
-}
-
-// CPU returns the time that the node and all its processes have used so far.
-func (s *Supervisor) CPU() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	total := s.exitedCPU + cpuOf(0)
-	for _, v := range s.versions {
-		for _, sl := range v.slots {
-			if sl.process != nil {
-				total += sl.process.cpu()
-			}
-		}
-	}
-	return total
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -25,6 +26,7 @@ import (
 const (
 	crasher  = 13
 	lingerer = 14
+	spinner  = 15 // it never finishes starting
 )
 
 func TestMain(m *testing.M) {
@@ -43,6 +45,13 @@ func TestMain(m *testing.M) {
 				panic("unlucky")
 			case lingerer:
 				signal.Ignore(syscall.SIGTERM)
+			case spinner:
+				go func() {
+					for {
+						runtime.Gosched()
+					}
+				}()
+				continue
 			}
 			status.Running = append(status.Running, control.ModuleStatus{Module: module, Memory: int64(have.Versions[0].Release.Version)})
 		}

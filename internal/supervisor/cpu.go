@@ -1,4 +1,4 @@
-package node
+package supervisor
 
 import (
 	"sync/atomic"
@@ -6,6 +6,24 @@ import (
 
 	"github.com/prometheus/procfs"
 )
+
+// CPU returns the time that the machine has been busy so far.
+func (s *Supervisor) CPU() time.Duration { return s.meter() }
+
+// ownCPU returns the time that the node and all its processes have used so far.
+func (s *Supervisor) ownCPU() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	total := s.exitedCPU + cpuOf(0)
+	for _, v := range s.versions {
+		for _, sl := range v.slots {
+			if sl.process != nil {
+				total += sl.process.cpu()
+			}
+		}
+	}
+	return total
+}
 
 // cpuMeter returns a function that gives the CPU time used so far.
 //
