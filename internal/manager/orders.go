@@ -90,7 +90,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		}
 		v.plan, v.sweeps = placement.Plan, state.Data.Sweeps(staged.Version)
 		v.common.Stage, v.common.Routes = staged.Stage, v.plan.Routes
-		v.directory.Update(v.plan, reachable(release, snapshot.Nodes))
+		v.directory.Update(v.plan, staged.Stage, reachable(release, snapshot.Nodes))
 		v.spread.update(time.Now(), staged.Version, snapshot.Nodes, managers)
 		versions[staged.Version], ready = v, append(ready, v)
 	}

@@ -43,6 +43,9 @@ type ring struct {
 	// keyed is set if callers need every replica. All then share the list ready.
 	keyed bool
 	ready []control.Peer
+	// filling is set while most of a new version's replicas have yet to start. A window
+	// then waits for its own, since the first to be ready would get the whole fleet's dials.
+	filling bool
 }
 
 // seat is a machine's rank among the machines with its home shape.
@@ -62,7 +65,7 @@ func NewDirectory(program *control.Program) *Directory {
 }
 
 // Update replaces the plan and the state of the machines.
-func (d *Directory) Update(plan control.Plan, machines []Machine) {
+func (d *Directory) Update(plan control.Plan, stage control.Stage, machines []Machine) {
 	if plan.Routes == nil {
 		return
 	}
@@ -98,6 +101,7 @@ func (d *Directory) Update(plan control.Plan, machines []Machine) {
 	}
 	for i := range rings {
 		rings[i].keyed = slices.ContainsFunc(plan.Routes.Shapes[i].Modules, func(m int) bool { return d.program.Modules[m].Keyed })
+		rings[i].filling = stage == control.Starting && 2*len(rings[i].ready) < len(rings[i].replicas)
 		if i < len(d.rings) && slices.Equal(rings[i].ready, d.rings[i].ready) {
 			rings[i].ready = d.rings[i].ready // lets samePeers answer without reading it
 		}
@@ -137,11 +141,15 @@ func (d *Directory) Peers(machine string) *control.Peers {
 func (r ring) window(s seat) []control.Peer {
 	n := len(r.replicas)
 	width := min(max(window, (2*n+s.of-1)/s.of), widestWindow)
-	if r.keyed || len(r.ready) <= width {
+	reach := n
+	if r.filling {
+		reach = min(width, n)
+	}
+	if r.keyed || len(r.ready) <= width && reach == n {
 		return r.ready
 	}
 	peers := make([]control.Peer, 0, width)
-	for i := s.rank * n / s.of; len(peers) < width; i++ {
+	for i, first := s.rank*n/s.of, s.rank*n/s.of; len(peers) < width && i < first+reach; i++ {
 		if peer := r.replicas[i%n]; peer.Incarnation != 0 {
 			peers = append(peers, peer)
 		}

@@ -42,7 +42,7 @@ func TestWindowsAreSmallAndEven(t *testing.T) {
 		fronts, backs := rapid.IntRange(20, 400).Draw(t, "fronts"), rapid.IntRange(1, 300).Draw(t, "backs")
 		plan, machines := fleetOf(fronts, backs, 9)
 		d := NewDirectory(testProgram)
-		d.Update(plan, machines)
+		d.Update(plan, control.Alone, machines)
 		callers := map[string]int{}
 		for _, m := range machines[:fronts] {
 			peers := d.Peers(m.Name)
@@ -66,14 +66,14 @@ func TestWindowsAreSmallAndEven(t *testing.T) {
 func TestAFailureChangesOnlyTheWindowsThatHeldIt(t *testing.T) {
 	plan, machines := fleetOf(200, 100, 4)
 	d := NewDirectory(testProgram)
-	d.Update(plan, machines)
+	d.Update(plan, control.Alone, machines)
 	before := map[string]*control.Peers{}
 	for _, m := range machines {
 		before[m.Name] = d.Peers(m.Name)
 	}
 	failed := machines[250].Name
 	machines[250].Processes = []control.ProcessStatus{{Slot: "main", Incarnation: 999}} // restarted, with nothing running
-	d.Update(plan, machines)
+	d.Update(plan, control.Alone, machines)
 	holds := func(p *control.Peers) bool {
 		return slices.ContainsFunc(p.ByShape[1], func(p control.Peer) bool { return p.Machine == failed })
 	}
@@ -82,5 +82,20 @@ func TestAFailureChangesOnlyTheWindowsThatHeldIt(t *testing.T) {
 		if holds(after) || (after != before[m.Name]) != holds(before[m.Name]) {
 			t.Errorf("%s went from %v to %v", m.Name, before[m.Name].ByShape[1], after.ByShape[1])
 		}
+	}
+}
+
+func TestTheFirstReplicasOfANewVersionGetOnlyTheirOwnCallers(t *testing.T) {
+	plan, machines := fleetOf(400, 100, 4)
+	callers := func(stage control.Stage) (count int) {
+		d := NewDirectory(testProgram)
+		d.Update(plan, stage, machines[:401])
+		for _, m := range machines[:400] {
+			count += len(d.Peers(m.Name).ByShape[1])
+		}
+		return count
+	}
+	if starting, serving := callers(control.Starting), callers(control.Alone); starting != 400*window/100 || serving != 400 {
+		t.Errorf("the one ready replica of 100 has %d callers before the cut, and %d after", starting, serving)
 	}
 }

@@ -61,7 +61,6 @@ func ranked(holders []*link, hash uint64, want int, tried, into []*link) []*link
 			continue
 		}
 		if l.usable() == nil {
-			l.openInTurn()
 			continue
 		}
 		if len(into) < want {

@@ -97,6 +97,7 @@ func (r *Router) Update(routes *control.Routes, peers *control.Peers) {
 	if !r.closed {
 		t := r.newTable(routes, peers, r.relink(routes, peers))
 		r.table.Store(t)
+		r.meetOwners(t)
 		r.cover(t)
 		time.AfterFunc(settleTime, func() { r.settle(t, routes) })
 	}
@@ -113,7 +114,7 @@ func (r *Router) relink(routes *control.Routes, peers *control.Peers) []pool {
 		if !slices.ContainsFunc(routes.Shapes[shape].Modules, r.needs) {
 			continue
 		}
-		for _, peer := range list {
+		for _, peer := range r.narrowed(list, routes.Shapes[shape]) {
 			l := cmp.Or(old[peer.Incarnation], r.dropped[peer.Incarnation])
 			delete(old, peer.Incarnation)
 			delete(r.dropped, peer.Incarnation)

@@ -1,6 +1,8 @@
 package route
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -20,6 +22,12 @@ const (
 	lingerTime = 10 * time.Second
 	// dialGap spaces out dials, since a burst of them delays a small machine's requests.
 	dialGap = 15 * time.Millisecond
+	// warmTime is how long the dials that no call waits for are spread over.
+	warmTime = 3 * time.Second
+	// Every machine hears of a key's new owner at once. So each waits for a random part
+	// of crowdGap for each machine, but of no more than crowdTime, which is less than a
+	// new version waits between being ready and its cut.
+	crowdGap, crowdTime = 20 * time.Millisecond, 10 * time.Second
 )
 
 // A pool is a set of peers that can take the same call.
@@ -37,9 +45,11 @@ func (p *pool) pick(tried []*link) *link {
 	return l
 }
 
-func (p *pool) openAll() {
+func (p *pool) warm() {
 	for _, l := range p.links {
-		l.openInTurn()
+		if !l.opened.Load() {
+			time.AfterFunc(rand.N(warmTime), func() { l.open(0) })
+		}
 	}
 }
 
@@ -51,6 +61,34 @@ func (r *Router) turn() time.Duration {
 	wait := max(r.nextTurn.Sub(now), 0)
 	r.nextTurn = now.Add(wait + dialGap)
 	return wait
+}
+
+// meetOwners opens a link to every owner of keys, since callers agree on a key's
+// owner only if each can reach them all. Until then its keys go to the next in rank.
+func (r *Router) meetOwners(t *table) {
+	for module := range t.holders {
+		if !r.picksOwners(module) {
+			continue
+		}
+		for _, l := range t.holders[module].links {
+			if !l.sameMachine {
+				l.open(rand.N(min(crowdGap*time.Duration(t.fleet+1), crowdTime)))
+			}
+		}
+	}
+}
+
+// narrowed returns the peers of a shape that the router may use. A shape with a keyed
+// module is listed whole, but a gateway that picks none of its owners needs only some.
+func (r *Router) narrowed(peers []control.Peer, shape control.Shape) []control.Peer {
+	const most = widestWindow + 1 // with the machine's own
+	if r.config.Self != 0 || len(peers) <= most || slices.ContainsFunc(shape.Modules, r.picksOwners) {
+		return peers
+	}
+	self := xxhash.Sum64String(r.config.Machine)
+	// Its own comes first, since mix leaves 0 as it is.
+	distance := func(p control.Peer) uint64 { return mix(self ^ xxhash.Sum64String(p.Machine)) }
+	return slices.SortedFunc(slices.Values(peers), func(a, b control.Peer) int { return cmp.Compare(distance(a), distance(b)) })[:2*window]
 }
 
 // cover opens the links on this machine, and one to each module that has no other.
@@ -92,7 +130,7 @@ func (r *Router) settle(t *table, routes *control.Routes) {
 	}
 	for shape, expected := range r.expected(t, routes) {
 		if expected {
-			t.byShape[shape].openAll()
+			t.byShape[shape].warm()
 		}
 	}
 }
@@ -130,7 +168,7 @@ func (r *Router) expected(t *table, routes *control.Routes) []bool {
 		}
 	}
 	for shape, s := range routes.Shapes {
-		expected[shape] = slices.ContainsFunc(s.Modules, r.alwaysExpects)
+		expected[shape] = r.config.Self != 0 && slices.ContainsFunc(s.Modules, func(m int) bool { return program.Modules[m].Isolated })
 	}
 	if r.config.Self == 0 {
 		for _, shares := range t.entries {
@@ -151,12 +189,11 @@ func (r *Router) expected(t *table, routes *control.Routes) []bool {
 	return expected
 }
 
-// alwaysExpects reports whether calls to a module leave this router whatever the
-// plan's shares are. Callers agree on a key's owner only if each can reach them all.
-func (r *Router) alwaysExpects(module int) bool {
+// picksOwners reports whether the router sends calls to a module by their keys.
+func (r *Router) picksOwners(module int) bool {
 	program := r.config.Program
 	if r.config.Self != 0 {
-		return program.Modules[module].Keyed || program.Modules[module].Isolated
+		return program.Modules[module].Keyed
 	}
 	return slices.ContainsFunc(program.Routes, func(route control.Route) bool { return route.Module == module && route.KeyParam != "" })
 }

@@ -98,3 +98,18 @@ func TestAPeerThatComesBackKeepsItsConnection(t *testing.T) {
 	r.Close()
 	<-first.Done()
 }
+
+func TestAGatewayUsesFewOwnersForRoutesWithoutKeys(t *testing.T) {
+	var owners []control.Peer
+	for i := range 100 {
+		owners = append(owners, control.Peer{Machine: fmt.Sprint("m", i)})
+	}
+	for keyParam, want := range map[string]int{"": 2 * window, "key": len(owners)} {
+		program := *testProgram
+		program.Routes = []control.Route{{Pattern: "/", Module: 2, KeyParam: keyParam}}
+		got := New(Config{Program: &program, Machine: "m70"}).narrowed(owners, testRoutes.Shapes[2])
+		if len(got) != want || !slices.Contains(got, owners[70]) {
+			t.Errorf("with the key parameter %q, it uses %v", keyParam, got)
+		}
+	}
+}
