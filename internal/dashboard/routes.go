@@ -3,6 +3,7 @@ package dashboard
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -26,7 +27,12 @@ type routeTable struct {
 type band struct {
 	Version       uint64
 	X, Width, Cut float64
+	// Crowded is set if the next cut is too near to leave room for this one's label.
+	Crowded bool
 }
+
+// labelWidth is the part of the time axis that a version's label takes.
+const labelWidth = 12
 
 type routeRow struct {
 	admin.Route
@@ -68,7 +74,13 @@ func newRouteTable(v View) routeTable {
 	x := func(at time.Time) float64 { return 100 - 100*float64(v.Now.Sub(at))/float64(t.Window) }
 	for _, r := range v.Rollouts {
 		if began, ended := max(0, x(r.Started)), x(orNow(r.Ended, v.Now)); !r.Started.IsZero() && ended > 0 {
-			t.Rollouts = append(t.Rollouts, band{r.Version, began, ended - began, max(-1, x(r.Cut))})
+			t.Rollouts = append(t.Rollouts, band{Version: r.Version, X: began, Width: ended - began, Cut: max(-1, x(r.Cut))})
+		}
+	}
+	labelled := math.Inf(1)
+	for i, b := range slices.Backward(t.Rollouts) {
+		if t.Rollouts[i].Crowded = labelled-b.Cut < labelWidth; b.Cut >= 0 && !t.Rollouts[i].Crowded {
+			labelled = b.Cut
 		}
 	}
 	for _, r := range v.Routes {

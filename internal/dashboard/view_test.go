@@ -137,3 +137,14 @@ func FuzzRender(f *testing.F) {
 		}
 	})
 }
+
+func TestOnlyTheLatestOfCloseCutsIsLabelled(t *testing.T) {
+	v := View{Now: time.Date(2027, 1, 5, 3, 0, 0, 0, time.UTC)}
+	for _, ago := range []time.Duration{50, 12, 10} {
+		cut := v.Now.Add(-ago * time.Second)
+		v.Rollouts = append(v.Rollouts, admin.Rollout{Started: cut, Cut: cut, Ended: cut})
+	}
+	if bands := newRouteTable(v).Rollouts; bands[0].Crowded || !bands[1].Crowded || bands[2].Crowded {
+		t.Errorf("got %+v", bands)
+	}
+}
