@@ -74,6 +74,9 @@ func Run(t *testing.T, config Config, body func(*testing.T, *Program)) {
 // modules open and pass their checks before they may write shared data.
 func Start(t testing.TB, layout Layout, config Config) *Program {
 	t.Helper()
+	if !(min(config.Refusals, config.LostReplies) >= 0 && config.Refusals+config.LostReplies <= 1) {
+		t.Fatal("placewelltest: Refusals and LostReplies are shares, from 0 to 1 together")
+	}
 	program, err := decl.Compile(withFakes(config.Modules, config.Fakes))
 	if err != nil {
 		t.Fatal(err)
