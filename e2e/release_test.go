@@ -112,6 +112,8 @@ func TestLookAndSteer(t *testing.T) {
 	must.Pass(t, json.Unmarshal([]byte(c.ok("logs", "--json", "--contains", "front is open", "-n", "1")), &line))
 	contains(t, line.Machine+" "+line.Text, "machine", "module=front")
 
+	followed, _ := background(t, c.command(t.Context(), "logs", "-f", "-n", "0"))
+
 	send(fresh, http.MethodPost, gateway+"/count/a", client.KeyHeader, "first")
 	for key, want := range map[string]string{"first": "done 1", `"first"`: "done 1", "never": "unused "} {
 		if story := asJSON[struct{ Outcome, Body string }](c.operator, "lookup", key); story.Outcome+" "+story.Body != want {
@@ -133,5 +135,11 @@ func TestLookAndSteer(t *testing.T) {
 	c.Shards[0][2].Kill()
 	if replica := c.status().Shards[0][2]; replica.State != "unreachable" {
 		t.Errorf("a dead replica is %+v", replica)
+	}
+
+	must.Pass(t, c.Managers[0].Stop())
+	must.Eventually(t, "a new line is followed", func() bool { return strings.Contains(followed(), "no link to a leading manager") })
+	if strings.Contains(followed(), "node is up") {
+		t.Errorf("logs -f -n 0 printed old lines:\n%s", followed())
 	}
 }

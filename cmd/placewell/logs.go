@@ -53,10 +53,7 @@ func logsCommand() *cobra.Command {
 					return err
 				}
 			}
-			if !*following {
-				return nil
-			}
-			if !sleep.For(ctx, time.Second) {
+			if !*following || !sleep.For(ctx, time.Second) {
 				return nil
 			}
 		}
@@ -93,7 +90,8 @@ func (f *fleetLogs) next(ctx context.Context, machines []admin.Machine, q logboo
 	group.SetLimit(128)
 	for _, m := range machines {
 		f.mu.Lock()
-		own := logbook.Query{After: f.read[m.Name], Contains: q.Contains, Limit: q.Limit}
+		// Even when no line is wanted, the last one says where to go on from.
+		own := logbook.Query{After: f.read[m.Name], Contains: q.Contains, Limit: max(q.Limit, 1)}
 		f.mu.Unlock()
 		group.Go(func() error {
 			limited, cancel := context.WithTimeout(ctx, logsTimeout)

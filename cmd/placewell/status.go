@@ -60,13 +60,13 @@ func showSummary(out io.Writer, s admin.Status) {
 }
 
 func showMachines(out io.Writer, machines []admin.Machine, all bool) {
-	t := newTable(out, "MACHINE", "STATE", "CPU", "GATEWAY", "PROCESSES", "PROBLEM")
+	t := newTable(out, "MACHINE", "STATE", "CPU", "GATEWAY", "MODULES BY PROCESS", "PROBLEM")
 	defer t.end()
 	for _, m := range machines {
 		var processes []string
 		problem := m.Problem
 		for _, p := range m.Processes {
-			processes = append(processes, fmt.Sprintf("v%d with %d modules", p.Version, len(p.Modules)))
+			processes = append(processes, fmt.Sprintf("v%d: %d", p.Version, len(p.Modules)))
 			if p.Crashes > 0 {
 				problem += fmt.Sprintf(" v%d has crashed %d times", p.Version, p.Crashes)
 			}
