@@ -171,7 +171,8 @@ func TestErrorSaysWhetherAnythingRan(t *testing.T) {
 			}
 			_, _, err := r.post("/", "x")
 			failure, ok := errors.AsType[*client.Error](err)
-			if !ok || failure.Key == "" || !errors.Is(err, c.want) || errors.Is(err, client.ErrRefused) == errors.Is(err, client.ErrUnknown) {
+			if !ok || failure.Key == "" || !errors.Is(err, c.want) ||
+				errors.Is(err, client.ErrRefused) == errors.Is(err, client.ErrUnknown) {
 				t.Errorf("got %v, want only %v, with a key", err, c.want)
 			}
 			if r.ran("x") != c.runs {

@@ -26,11 +26,12 @@ func TestUnitsAreValid(t *testing.T) {
 		args = append(args, path)
 	}
 	// An unknown setting is only a warning, so any word about these files is a failure.
-	if out, err := exec.Command(needProgram(t, "systemd-analyze"), args...).CombinedOutput(); err != nil || strings.Contains(string(out), "placewell") {
+	out, err := exec.Command(needProgram(t, "systemd-analyze"), args...).CombinedOutput()
+	if err != nil || strings.Contains(string(out), "placewell") {
 		t.Errorf("%v: %s", err, out)
 	}
 	users := must.Get(filepath.Abs("../deploy/systemd/placewell.sysusers"))
-	out, err := exec.Command(needProgram(t, "systemd-sysusers"), "--dry-run", "--root", t.TempDir(), users).CombinedOutput()
+	out, err = exec.Command(needProgram(t, "systemd-sysusers"), "--dry-run", "--root", t.TempDir(), users).CombinedOutput()
 	must.Pass(t, err)
 	contains(t, string(out), "placewell-manager", "placewell-store", "placewell-node")
 }
@@ -41,7 +42,8 @@ func TestGuide(t *testing.T) {
 	t.Parallel()
 	home, nodes := t.TempDir(), ownBlock()
 	must.Pass(t, os.Symlink(probe, filepath.Join(home, "app")))
-	guide := strings.NewReplacer("10.0.0.", ownBlock(), "10.0.1.", nodes, ":8080", gatewayPort).Replace(string(must.Get(os.ReadFile("../docs/operations.md"))))
+	loopback := strings.NewReplacer("10.0.0.", ownBlock(), "10.0.1.", nodes, ":8080", gatewayPort)
+	guide := loopback.Replace(string(must.Get(os.ReadFile("../docs/operations.md"))))
 	shell := func(script string, env ...string) string {
 		cmd := exec.CommandContext(t.Context(), "sh", "-ec", script)
 		cmd.Dir, cmd.Env = home, append(env, "PATH="+filepath.Dir(placewell)+":"+os.Getenv("PATH"))

@@ -68,7 +68,9 @@ func TestTwoNodesWithOneName(t *testing.T) {
 	contains(t, c.fails("drain", first.Name), "no other machine")
 	finish := load(t, fresh, always(first.Gateway))
 	twin := c.addNode("twin", first.Name)
-	must.Eventually(t, "the second says why it waits", func() bool { return strings.Contains(logOf(twin), "another node, at "+first.Address) })
+	must.Eventually(t, "the second says why it waits", func() bool {
+		return strings.Contains(logOf(twin), "another node, at "+first.Address)
+	})
 	finish()
 	if healthy(twin.Gateway) || strings.Count(logOf(twin), "another node") > 2 {
 		t.Errorf("the second serves, or floods its log:\n%s", logOf(twin))

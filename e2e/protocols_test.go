@@ -81,7 +81,8 @@ func openEvents(t *testing.T, client *http.Client, url string) (http.Header, io.
 }
 
 func checkWebSocket(t *testing.T, client *http.Client, url string) {
-	socket, _, err := websocket.Dial(t.Context(), url+"/socket", &websocket.DialOptions{HTTPClient: client}) //nolint:bodyclose // the socket owns it
+	options := &websocket.DialOptions{HTTPClient: client}
+	socket, _, err := websocket.Dial(t.Context(), url+"/socket", options) //nolint:bodyclose // the socket owns it
 	must.Pass(t, err)
 	for _, size := range []int{1, 30_000} {
 		message := bytes.Repeat([]byte{7}, size)

@@ -41,7 +41,8 @@ func TestDeployRepeatAndRollBack(t *testing.T) {
 	contains(t, c.fails(c.deployment(`greeting = "three"`, "--id", "restart")...), "was used for version 5")
 	c.ok(c.deployment(`greeting = "two"`, "--again")...)
 	history := asJSON[[]admin.Rollout](c.operator, "history")
-	if len(history) != 6 || !history[2].Rollback || slices.ContainsFunc(history, func(r admin.Rollout) bool { return r.State != admin.Done }) {
+	if len(history) != 6 || !history[2].Rollback ||
+		slices.ContainsFunc(history, func(r admin.Rollout) bool { return r.State != admin.Done }) {
 		t.Errorf("the history is %+v", history)
 	}
 	contains(t, c.ok("history"), "rollback")
@@ -65,7 +66,9 @@ func TestBadBuildsLeaveTheOldVersionServing(t *testing.T) {
 		_, stderr, _ := c.try(args...)
 		stuck <- stderr
 	}(c.deployment(`stuck = true`))
-	must.Eventually(t, "the rollout says what it waits for", func() bool { return strings.Contains(c.ok("history"), "the database is away") })
+	must.Eventually(t, "the rollout says what it waits for", func() bool {
+		return strings.Contains(c.ok("history"), "the database is away")
+	})
 	contains(t, c.ok("abort"), "version 4 is dropped")
 	contains(t, <-stuck, "aborted")
 	if version := expect(t, c.Machines[0].Gateway+"/greet", "one"); version != 1 {

@@ -16,12 +16,13 @@ var repeat = placewell.Method[int, int]("loop.Repeat")
 
 // BenchmarkCall times an empty call from one method to another.
 func BenchmarkCall(b *testing.B) {
-	loop := placewell.Define("loop", placewell.New[struct{}], placewell.Bind(repeat, func(_ *struct{}, ctx context.Context, n int) (_ int, err error) {
-		for ; n > 0 && err == nil; n-- {
-			_, err = empty.Call(ctx, n)
-		}
-		return n, err
-	}))
+	loop := placewell.Define("loop", placewell.New[struct{}],
+		placewell.Bind(repeat, func(_ *struct{}, ctx context.Context, n int) (_ int, err error) {
+			for ; n > 0 && err == nil; n-- {
+				_, err = empty.Call(ctx, n)
+			}
+			return n, err
+		}))
 	for _, layout := range []placewelltest.Layout{placewelltest.Together, placewelltest.Apart} {
 		for _, mode := range []string{"off", "unsampled", "sampled"} {
 			b.Run(string(layout)+"/"+mode, func(b *testing.B) {
@@ -34,7 +35,8 @@ func BenchmarkCall(b *testing.B) {
 				if mode != "off" {
 					modules = placewellotel.Trace(provider, modules...)
 				}
-				ctx, _ := provider.Tracer("test").Start(placewelltest.Start(b, layout, placewelltest.Config{Modules: modules}).Context(), "root")
+				p := placewelltest.Start(b, layout, placewelltest.Config{Modules: modules})
+				ctx, _ := provider.Tracer("test").Start(p.Context(), "root")
 				b.ReportAllocs()
 				b.ResetTimer()
 				// One long run would be the first, whose calls are all metered for the planner.

@@ -66,7 +66,8 @@ func program(provider trace.TracerProvider) []placewell.Module {
 	return []placewell.Module{
 		placewell.Define("front", placewell.New[struct{}], front),
 		placewell.Define("pricing", placewell.New[struct{}], middle),
-		placewell.Define("rates", placewell.New[struct{}], back, placewell.Bind(empty, func(*struct{}, context.Context, int) (int, error) { return 0, nil })),
+		placewell.Define("rates", placewell.New[struct{}], back,
+			placewell.Bind(empty, func(*struct{}, context.Context, int) (int, error) { return 0, nil })),
 	}
 }
 
@@ -151,7 +152,8 @@ func TestATraceIsTheSameWhereverModulesRun(t *testing.T) {
 			if !strings.HasPrefix(answer, "00-"+traceID) || !strings.HasSuffix(answer, "-01 vendor=x") {
 				p.Fatalf("the innermost method would send %q", answer)
 			}
-			if want, fixed := map[placewelltest.Layout]int{placewelltest.Together: 6, placewelltest.Apart: 8}[p.layout]; fixed && len(spans) != want {
+			want, fixed := map[placewelltest.Layout]int{placewelltest.Together: 6, placewelltest.Apart: 8}[p.layout]
+			if fixed && len(spans) != want {
 				p.Fatalf("%d spans, want %d", len(spans), want)
 			}
 			if waited := spans[0].EndTime.Sub(spans[0].StartTime); spans[0].Name != "gateway" || waited <= 0 || waited >= time.Hour {
@@ -164,14 +166,16 @@ func TestATraceIsTheSameWhereverModulesRun(t *testing.T) {
 func TestFailuresMarkTheirSpans(t *testing.T) {
 	underEachLayout(t, func(p traced) {
 		p.get("/quote/panic", "", "")
-		p.expect(noParent, "GET /quote/{item}:front:failed!(gateway, pricing.Quote:pricing:failed!(think(rates.Rate:rates:failed!(query))))")
+		p.expect(noParent,
+			"GET /quote/{item}:front:failed!(gateway, pricing.Quote:pricing:failed!(think(rates.Rate:rates:failed!(query))))")
 	})
 }
 
 func TestAnUnsampledTraceTravelsAndRecordsNothing(t *testing.T) {
 	underEachLayout(t, func(p traced) {
 		answer := p.get("/quote/tea", "00-"+traceID+"-"+clientSpan+"-00", "vendor=x")
-		if spans := p.exporter.GetSpans(); len(spans) > 0 || !strings.HasPrefix(answer, "00-"+traceID) || !strings.HasSuffix(answer, "-00 vendor=x") {
+		if spans := p.exporter.GetSpans(); len(spans) > 0 || !strings.HasPrefix(answer, "00-"+traceID) ||
+			!strings.HasSuffix(answer, "-00 vendor=x") {
 			p.Errorf("%d spans, and the innermost method would send %q", len(spans), answer)
 		}
 	})
@@ -209,7 +213,9 @@ func TestStoppingExportsTheLastSpans(t *testing.T) {
 	provider := sdktrace.NewTracerProvider(sdktrace.WithBatcher(exporter, sdktrace.WithBatchTimeout(time.Hour)))
 	p := traced{T: t, exporter: exporter}
 	t.Run("running", func(t *testing.T) {
-		p.Program = placewelltest.Start(t, placewelltest.Apart, placewelltest.Config{Modules: placewellotel.Trace(provider, program(provider)...)})
+		p.Program = placewelltest.Start(t, placewelltest.Apart, placewelltest.Config{
+			Modules: placewellotel.Trace(provider, program(provider)...),
+		})
 		p.get("/quote/tea", "", "")
 	})
 	p.expect(noParent, whole)

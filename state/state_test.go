@@ -100,7 +100,8 @@ func TestUpdateCreatesKeepsAndDeletes(t *testing.T) {
 			return step.returns
 		})
 		stored, exists, _ := lists.Get(ctx, "k")
-		if !errors.Is(err, step.wantErr) || existed != step.existed || exists != (stored != nil) || !reflect.DeepEqual(stored, step.stored) {
+		if !errors.Is(err, step.wantErr) || existed != step.existed || exists != (stored != nil) ||
+			!reflect.DeepEqual(stored, step.stored) {
 			t.Fatalf("step %d: got %v, existed %v, stored %v", i, err, existed, stored)
 		}
 	}

@@ -12,7 +12,8 @@ import (
 func backupCommand() *cobra.Command {
 	backup := &cobra.Command{Use: "backup", Short: "Copy the managers' state, or the store's data, to a file while they serve"}
 	managers := &cobra.Command{Use: "managers FILE", Short: "Back up versions, binaries, settings and placement", Args: cobra.ExactArgs(1)}
-	survivor := managers.Flags().String("from", "", "copy the one manager at this `address`, which needs no leader and may lack the latest deploys")
+	survivor := managers.Flags().String("from", "",
+		"copy the one manager at this `address`, which needs no leader and may lack the latest deploys")
 	backup.AddCommand(operate(managers, func(ctx context.Context, o operator) error {
 		write := o.Backup
 		if *survivor != "" {
@@ -52,7 +53,8 @@ func restoreCommand() *cobra.Command {
 	forgetStores := managers.Flags().Bool("forget-shards", false, "start with no shards, because they were lost too")
 	restore := &cobra.Command{Use: "restore", Short: "Load a backup into empty managers, or an empty store"}
 	restore.AddCommand(operate(managers, func(ctx context.Context, o operator) error {
-		return o.report(o.Restore(ctx, o.args[0], *forgetStores), "the managers are restored, and roll out the build that served; see `placewell status`")
+		return o.report(o.Restore(ctx, o.args[0], *forgetStores),
+			"the managers are restored, and roll out the build that served; see `placewell status`")
 	}), operate(&cobra.Command{
 		Use: "store FILE", Short: "Load a backup into shards that nothing has written to", Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operator) error {

@@ -42,7 +42,8 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 	dir := flags.String("dir", "", "the `directory` for this server's data (required)")
 	listen := flags.String("listen", ":"+port, "the `address` on which to listen for other members")
 	advertise := flags.String("advertise", "", "the `address` that they should dial (default: --listen, or this host's name)")
-	metricsAddress := flags.String("metrics", "", "serve Prometheus metrics on this `address`, to anyone who can reach it (default: nowhere)")
+	metricsAddress := flags.String("metrics", "",
+		"serve Prometheus metrics on this `address`, to anyone who can reach it (default: nowhere)")
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := needLinux(cmd); err != nil {
@@ -90,7 +91,8 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 
 func needLinux(cmd *cobra.Command) error {
 	if runtime.GOOS != "linux" {
-		return fmt.Errorf("`placewell %s` needs Linux; here, `go run .` serves a program by itself, and the operator's commands work", cmd.Name())
+		return fmt.Errorf("`placewell %s` needs Linux; here, `go run .` serves a program by itself, and the operator's commands work",
+			cmd.Name())
 	}
 	return nil
 }
@@ -98,7 +100,8 @@ func needLinux(cmd *cobra.Command) error {
 // checkSeat explains the usual reason for a replica not finding itself in its group.
 func (m member) checkSeat(group []string, flag string) error {
 	if len(group) > 0 && !slices.Contains(group, m.address) {
-		return fmt.Errorf("this server is known as %s, which is not one of %s; pass --advertise with its address as listed, or %s with a list that has it",
+		return fmt.Errorf("this server is known as %s, which is not one of %s; "+
+			"pass --advertise with its address as listed, or %s with a list that has it",
 			m.address, strings.Join(group, ","), flag)
 	}
 	return nil
@@ -138,10 +141,12 @@ func lockDir(dir string) (*os.File, error) {
 
 func managerCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "manager --dir DIR", Short: "Run one replica of the manager"}
-	managers := cmd.Flags().StringSlice("managers", nil, "the `addresses` of all the managers, if this one is to replace one in --credential")
+	managers := cmd.Flags().StringSlice("managers", nil,
+		"the `addresses` of all the managers, if this one is to replace one in --credential")
 	length := cmd.Flags().Duration("lease", lease.DefaultLength,
 		"how long a node serves without a manager; a rollout takes a little longer. It is fixed at bootstrap")
-	window := cmd.Flags().Duration("rollback-window", schema.RollbackWindow, "how long a change of schema can be rolled back; give every manager the same")
+	window := cmd.Flags().Duration("rollback-window", schema.RollbackWindow,
+		"how long a change of schema can be rolled back; give every manager the same")
 	return serve(cmd, pki.Manager, "7400", func(cmd *cobra.Command, m member) error {
 		if *window <= 0 {
 			return errors.New("--rollback-window must be above 0")

@@ -39,14 +39,18 @@ requests before it exits. A second signal ends it at once.`,
 	flags.StringVar(&machine.Zone, "zone", "", "the zone that fails with it; replicas are spread over zones")
 	flags.StringSliceVar(&machine.Labels, "label", nil, "a `label` that modules may require")
 	flags.Float64Var(&machine.Cores, "cores", float64(runtime.GOMAXPROCS(0)), "the cores that each of its processes may use")
-	memory := flags.Float64("module-memory-mib", 0, "the live heap that one version's modules may hold (default: what lets two versions fit)")
+	memory := flags.Float64("module-memory-mib", 0,
+		"the live heap that one version's modules may hold (default: what lets two versions fit)")
 	address := flags.String("http", ":8080", "the `address` on which to serve clients")
 	certificate := flags.String("tls-cert", "", "serve clients over TLS, with this PEM `file`; it is read again when it changes")
 	key := flags.String("tls-key", "", "the PEM `file` with the key of --tls-cert")
-	notice := flags.Duration("stop-notice", node.DefaultNotice, "how long it serves on after SIGTERM, for load balancers to see its health check fail")
+	notice := flags.Duration("stop-notice", node.DefaultNotice,
+		"how long it serves on after SIGTERM, for load balancers to see its health check fail")
 	var retention ledger.Retention
-	flags.DurationVar(&retention.Answers, "keep-answers", ledger.DefaultRetention.Answers, "how long a retry with the same Idempotency-Key gets the stored answer")
-	flags.DurationVar(&retention.Keys, "keep-keys", ledger.DefaultRetention.Keys, "how long it is told that there is none, rather than run again")
+	flags.DurationVar(&retention.Answers, "keep-answers", ledger.DefaultRetention.Answers,
+		"how long a retry with the same Idempotency-Key gets the stored answer")
+	flags.DurationVar(&retention.Keys, "keep-keys", ledger.DefaultRetention.Keys,
+		"how long it is told that there is none, rather than run again")
 	return serve(cmd, pki.Node, "7420", func(cmd *cobra.Command, m member) (err error) {
 		if !(machine.Cores > 0 && *memory >= 0) {
 			return errors.New("--cores and --module-memory-mib must be positive")

@@ -49,7 +49,8 @@ func operate(cmd *cobra.Command, run func(context.Context, operator) error) *cob
 func connect(path string) (*admin.Client, error) {
 	file, err := enrol.Load(path, pki.Admin)
 	if path == localCredential && errors.Is(err, fs.ErrNotExist) {
-		return nil, errors.New("no cluster is named: pass --credential admin.json, set $" + credentialEnv + ", or run `placewell up` in this directory")
+		return nil, errors.New("no cluster is named: pass --credential admin.json, set $" + credentialEnv +
+			", or run `placewell up` in this directory")
 	}
 	if err != nil {
 		return nil, err

@@ -98,7 +98,8 @@ func (c processChoice) on(machine admin.Machine) (address string, err error) {
 	case len(found) > 1:
 		return "", fmt.Errorf("%s has %d processes of version %d; choose one with --module", machine.Name, len(found), c.version)
 	case c.module != "":
-		return "", fmt.Errorf("%s does not run module %q of version %d; `placewell explain` says where a module runs", machine.Name, c.module, c.version)
+		return "", fmt.Errorf("%s does not run module %q of version %d; `placewell explain` says where a module runs",
+			machine.Name, c.module, c.version)
 	}
 	return "", fmt.Errorf("%s has no process of version %d", machine.Name, c.version)
 }

@@ -120,7 +120,8 @@ func checkBinary(binary, source, platform string, twin bool) error {
 	case !twin && built != platform:
 		return fmt.Errorf("%s is built for %s, and the cluster's machines are %s; %s", source, built, platform, advice)
 	case built != hostPlatform:
-		return fmt.Errorf("%s must run here once, to list its modules, but it is built for %s and this is %s; %s", source, built, hostPlatform, advice)
+		return fmt.Errorf("%s must run here once, to list its modules, but it is built for %s and this is %s; %s",
+			source, built, hostPlatform, advice)
 	}
 	return nil
 }

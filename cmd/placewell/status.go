@@ -109,7 +109,8 @@ func explainCommand() *cobra.Command {
 			if len(e.Machines) > shortList {
 				machines += fmt.Sprintf(" and %d more", len(e.Machines)-shortList)
 			}
-			fmt.Fprintf(out, "%s holds %s and starts in %s\nruns on: %s\n", e.Module, mebibytes(e.Memory), e.StartTime.Round(time.Millisecond), printable(machines))
+			fmt.Fprintf(out, "%s holds %s and starts in %s\nruns on: %s\n",
+				e.Module, mebibytes(e.Memory), e.StartTime.Round(time.Millisecond), printable(machines))
 			for _, reason := range e.Reasons {
 				fmt.Fprintln(out, "-", printable(reason))
 			}

@@ -52,38 +52,43 @@ func apartCommand() *cobra.Command {
 }
 
 func drainCommand() *cobra.Command {
-	return steer(&cobra.Command{Use: "drain MACHINE", Short: "Move every module off a machine, and wait until it is empty", Args: cobra.ExactArgs(1)},
-		func(ctx context.Context, o operator, on bool) (admin.Controls, error) {
-			if on {
-				if err := checkRefuge(ctx, o, o.args[0]); err != nil {
-					return admin.Controls{}, err
-				}
-			}
-			controls, err := o.Drain(ctx, o.args[0], on)
-			if err == nil && on {
-				err = awaitDrained(ctx, o, o.args[0])
-			}
+	cmd := &cobra.Command{
+		Use:   "drain MACHINE",
+		Short: "Move every module off a machine, and wait until it is empty",
+		Args:  cobra.ExactArgs(1),
+	}
+	return steer(cmd, func(ctx context.Context, o operator, on bool) (admin.Controls, error) {
+		machine := o.args[0]
+		if !on {
+			return o.Drain(ctx, machine, false)
+		}
+		if err := o.checkRefuge(ctx, machine); err != nil {
+			return admin.Controls{}, err
+		}
+		controls, err := o.Drain(ctx, machine, true)
+		if err != nil {
 			return controls, err
-		})
+		}
+		return controls, o.awaitDrained(ctx, machine)
+	})
 }
 
 // checkRefuge returns nil if some other machine could take a machine's modules.
-func checkRefuge(ctx context.Context, o operator, machine string) error {
+func (o operator) checkRefuge(ctx context.Context, machine string) error {
 	status, err := o.Status(ctx)
-	if err == nil && !slices.ContainsFunc(status.Machines, func(m admin.Machine) bool { return m.Name != machine && m.State == admin.MachineUp }) {
+	refuge := func(m admin.Machine) bool { return m.Name != machine && m.State == admin.MachineUp }
+	if err == nil && !slices.ContainsFunc(status.Machines, refuge) {
 		err = fmt.Errorf("no other machine is up to take the modules of %s", machine)
 	}
 	return err
 }
 
-func awaitDrained(ctx context.Context, o operator, machine string) error {
+func (o operator) awaitDrained(ctx context.Context, machine string) error {
+	draining := func(m admin.Machine) bool { return m.Name == machine && m.State == admin.MachineDraining }
 	for shown := ""; ; time.Sleep(250 * time.Millisecond) {
 		status, err := o.Status(ctx)
-		if err != nil {
+		if err != nil || !slices.ContainsFunc(status.Machines, draining) {
 			return err
-		}
-		if !slices.ContainsFunc(status.Machines, func(m admin.Machine) bool { return m.Name == machine && m.State == admin.MachineDraining }) {
-			return nil
 		}
 		if waiting := strings.TrimSpace(status.Pending + " " + status.Problem); waiting != shown && waiting != "" {
 			shown = waiting

@@ -32,7 +32,8 @@ given in this directory meanwhile go to this cluster. Its data ends with it.`,
 	flags.IntVar(&options.Machines, "machines", 3, "the number of nodes")
 	flags.IntVar(&options.Managers, "managers", 3, "the number of managers")
 	flags.IntVar(&options.Shards, "shards", 1, "the number of store shards, of three replicas each")
-	flags.Float64Var(&options.ModuleMemoryMiB, "module-memory-mib", 0, "what one version's modules may hold on each node (default: a share of this host)")
+	flags.Float64Var(&options.ModuleMemoryMiB, "module-memory-mib", 0,
+		"what one version's modules may hold on each node (default: a share of this host)")
 	flags.DurationVar(&options.Lease, "lease", 2*time.Second, "the managers' --lease, which is short here so that rollouts are quick")
 	flags.StringVar(&options.FirstGateway, "http", "127.0.0.1:8080", "the `address` of the first machine's gateway")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
@@ -70,7 +71,8 @@ given in this directory meanwhile go to this cluster. Its data ends with it.`,
 			}
 		}
 		fmt.Fprintln(out, "gateways:", strings.Join(cluster.Gateways(), " "))
-		fmt.Fprintln(out, "Try `placewell status`, `placewell dashboard` or `placewell deploy` in this directory. Ctrl-C stops the cluster.")
+		fmt.Fprintln(out,
+			"Try `placewell status`, `placewell dashboard` or `placewell deploy` in this directory. Ctrl-C stops the cluster.")
 		for {
 			if !sleep.For(cmd.Context(), time.Second) {
 				return nil

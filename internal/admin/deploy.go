@@ -55,7 +55,9 @@ func (c *Client) Abort(ctx context.Context, version uint64) (Rollout, error) {
 	return Rollout{}, errors.New("no rollout is waiting for its cut")
 }
 
-func (c *Client) roll(ctx context.Context, d Deploy, progress func(Rollout), upload func(leader string) (string, error)) (r Rollout, err error) {
+func (c *Client) roll(
+	ctx context.Context, d Deploy, progress func(Rollout), upload func(leader string) (string, error),
+) (r Rollout, err error) {
 	d.ID = cmp.Or(d.ID, rand.Text())
 	err = c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
 		if d.Release.Binary, err = upload(leader); err == nil {

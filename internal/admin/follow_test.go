@@ -40,7 +40,10 @@ func TestAnElectionOpensNoConnection(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	finder := Finder{&rpc.Dialer{Credential: credential}, rpc.Target{Role: pki.Manager, Service: "fleet"}, func() []string { return addresses }}
+	finder := Finder{
+		&rpc.Dialer{Credential: credential},
+		rpc.Target{Role: pki.Manager, Service: "fleet"}, func() []string { return addresses },
+	}
 	successors := []int32{1, 1, 2, 0} // one is elected twice running
 	var before int32
 	finder.Follow(ctx, func(ctx context.Context, conn *rpc.Conn) error {

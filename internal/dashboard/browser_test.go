@@ -48,8 +48,10 @@ func openTab(t *testing.T, view View) *tab {
 	})
 	b.ok(err)
 	t.Cleanup(func() { opened.Close() })
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(browser), chromedp.DisableGPU, chromedp.StartTimeout(patience),
-		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
+	options := append(chromedp.DefaultExecAllocatorOptions[:],
+		chromedp.ExecPath(browser), chromedp.DisableGPU, chromedp.StartTimeout(patience),
+		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
+		chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	ctx, stop := context.WithTimeout(context.Background(), patience)
 	ctx, stopBrowser := chromedp.NewExecAllocator(ctx, options...)
 	b.ctx, _ = chromedp.NewContext(ctx)
@@ -79,7 +81,8 @@ const helpers = `var all = (selector) => [...document.querySelectorAll(selector)
 
 func (b *tab) eval(expression string) string {
 	b.Helper()
-	text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](helpers+"Promise.resolve("+expression+").then(String)", chromedp.EvalAwaitPromise))
+	text, err := chromedp.Run(b.ctx,
+		chromedp.Evaluate[string](helpers+"Promise.resolve("+expression+").then(String)", chromedp.EvalAwaitPromise))
 	b.ok(err)
 	return text
 }
@@ -128,7 +131,8 @@ func TestALargeClusterIsReadableAndStaysCurrent(t *testing.T) {
 	b.screenshot("large")
 	b.expectReadable()
 	b.expect(`all(".node .name").filter(t => t.scrollWidth > t.clientWidth).length`, 0)
-	b.expect(`[count(".node"), count(".edge"), count(".zone a"), count(".zone .bad"), count("#routes td.name"), count("article")]`, fmt.Sprint("45,", len(view.Edges), ",600,3,6,3"))
+	b.expect(`[count(".node"), count(".edge"), count(".zone a"), count(".zone .bad"), count("#routes td.name"), count("article")]`,
+		fmt.Sprint("45,", len(view.Edges), ",600,3,6,3"))
 	b.expect(`document.documentElement.scrollHeight < 2*innerHeight`, true)
 	b.expect(`performance.getEntriesByType("resource").filter(r => !r.name.startsWith(location.origin)).length`, 0)
 
@@ -171,7 +175,9 @@ func TestAnotherOriginGetsNothingEvenWithTheURL(t *testing.T) {
 	other := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<html></html>") }))
 	defer other.Close()
 	read := fmt.Sprintf(`fetch(%q).then(r => r.status, () => "nothing")`, b.url)
-	load := fmt.Sprintf(`new Promise(end => Object.assign(new Image(), {onload: () => end("loaded"), onerror: () => end("nothing"), src: %q}))`, b.url+"icon.svg")
+	load := fmt.Sprintf(`new Promise(end => Object.assign(new Image(),
+		{onload: () => end("loaded"), onerror: () => end("nothing"), src: %q}))`,
+		b.url+"icon.svg")
 	b.expect(read, 200)
 	b.expect(load, "loaded")
 	b.do(chromedp.Navigate(other.URL))

@@ -94,7 +94,8 @@ func figures(v View) []figure {
 	}
 	return []figure{
 		serving, {"Requests a second", amount(rate), ""}, missed,
-		share("Machines up", int(up), len(v.Machines)), healthy("Managers", v.Managers), healthy("Store servers", slices.Concat(v.Shards...)),
+		share("Machines up", int(up), len(v.Machines)), healthy("Managers", v.Managers),
+		healthy("Store servers", slices.Concat(v.Shards...)),
 	}
 }
 

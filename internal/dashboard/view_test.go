@@ -20,12 +20,27 @@ func troubledView(modules, machines int, text func(string) string) View {
 	ago := func(seconds int) time.Time { return now.Add(-time.Duration(seconds) * time.Second) }
 	v := View{Now: now, History: map[string][]traffic.Point{}}
 	v.Serving, v.Stores, v.Pending = 41, &kv.Map{}, text("12 machines are changing: starting module7")
-	v.Managers = []admin.Replica{{Address: "10.0.0.1:7400", State: "leader"}, {Address: "10.0.0.2:7400", State: "follower"}, {Address: "10.0.0.3:7400", State: "catching up"}}
-	v.Shards = [][]admin.Replica{{{Address: "10.0.0.4:7410", State: "leader"}, {Address: "10.0.0.5:7410", State: "follower"}, {Address: text("10.0.0.6:7410"), State: "unreachable", Waiting: text("connection refused")}}}
+	v.Managers = []admin.Replica{
+		{Address: "10.0.0.1:7400", State: "leader"}, {Address: "10.0.0.2:7400", State: "follower"},
+		{Address: "10.0.0.3:7400", State: "catching up"},
+	}
+	v.Shards = [][]admin.Replica{{
+		{Address: "10.0.0.4:7410", State: "leader"}, {Address: "10.0.0.5:7410", State: "follower"},
+		{Address: text("10.0.0.6:7410"), State: "unreachable", Waiting: text("connection refused")},
+	}}
 	v.Rollouts = []admin.Rollout{
-		{Version: 40, Binary: "5d41402abc4b", State: admin.Dropped, Reason: text("a check of module3 failed"), Requested: ago(900), Started: ago(900), Ended: ago(880)},
-		{Version: 41, Binary: "7d793037a076", State: admin.Done, Requested: ago(400), Started: ago(395), Cut: ago(350), Ended: ago(340), MaxHoldMS: 3.2},
-		{Version: 42, Binary: "9e107d9d372b", State: admin.Starting, Reason: text("module9 has too few replicas"), Requested: ago(30), Started: ago(30)},
+		{
+			Version: 40, Binary: "5d41402abc4b", State: admin.Dropped,
+			Reason: text("a check of module3 failed"), Requested: ago(900), Started: ago(900), Ended: ago(880),
+		},
+		{
+			Version: 41, Binary: "7d793037a076", State: admin.Done, Requested: ago(400),
+			Started: ago(395), Cut: ago(350), Ended: ago(340), MaxHoldMS: 3.2,
+		},
+		{
+			Version: 42, Binary: "9e107d9d372b", State: admin.Starting,
+			Reason: text("module9 has too few replicas"), Requested: ago(30), Started: ago(30),
+		},
 	}
 	name := func(i int) string { return text(fmt.Sprint("module", i)) }
 	v.Shapes = make([]admin.Shape, 8)
@@ -36,12 +51,17 @@ func troubledView(modules, machines int, text func(string) string) View {
 		}
 		for _, caller := range random.Perm(i/2 + 1)[:min(1+random.IntN(3), i/3)] {
 			calls := 100_000 * random.Float64()
-			v.Edges = append(v.Edges, planner.EdgeSummary{From: name(caller), To: name(i), PerSecond: calls, RemotePerSecond: calls * max(0, 4*random.Float64()-3)})
+			v.Edges = append(v.Edges, planner.EdgeSummary{
+				From: name(caller), To: name(i), PerSecond: calls, RemotePerSecond: calls * max(0, 4*random.Float64()-3),
+			})
 		}
 	}
 	for i := range 6 {
 		outcomes := map[string]uint64{"done": 800_000}
-		r := admin.Route{Pattern: text(fmt.Sprint("POST /route", i, "/{id}")), Outcomes: outcomes, Recent: admin.Recent{PerSecond: 41_000, P50MS: 8, P99MS: 32, RemoteCalls: 2.4, Outcomes: outcomes}}
+		r := admin.Route{
+			Pattern: text(fmt.Sprint("POST /route", i, "/{id}")), Outcomes: outcomes,
+			Recent: admin.Recent{PerSecond: 41_000, P50MS: 8, P99MS: 32, RemoteCalls: 2.4, Outcomes: outcomes},
+		}
 		for age := 595; age >= 0; age -= 5 {
 			p := traffic.Point{End: ago(age), Requests: 200_000 + random.Uint64N(9000), P50MS: 8, P99MS: 25 + 9*random.Float64()}
 			if i == 0 && age < 20 {
@@ -52,7 +72,10 @@ func troubledView(modules, machines int, text func(string) string) View {
 		v.Routes = append(v.Routes, r)
 	}
 	for i := range machines {
-		m := admin.Machine{Name: text(fmt.Sprint("web-", i)), Zone: text(fmt.Sprint("zone-", i%3)), Gateway: text(fmt.Sprintf("http://10.1.%d.%d:8080", i/250, i%250)), State: admin.MachineUp, CPU: 0.3 + 0.55*random.Float64()}
+		m := admin.Machine{
+			Name: text(fmt.Sprint("web-", i)), Zone: text(fmt.Sprint("zone-", i%3)),
+			Gateway: text(fmt.Sprintf("http://10.1.%d.%d:8080", i/250, i%250)), State: admin.MachineUp, CPU: 0.3 + 0.55*random.Float64(),
+		}
 		m.Processes = []admin.Process{{Version: 41, Modules: v.Shapes[i%8].Modules}, {Version: 42}}
 		switch i % 199 {
 		case 3:
@@ -71,7 +94,8 @@ func (v View) look() (View, error) { return v, nil }
 
 func TestOnlyThePageAndItsAssetsAreServed(t *testing.T) {
 	for reference, kind := range map[string]string{
-		"": "text/html", "?module=none&group=99": "text/html", "style.css": "text/css", "refresh.js": "text/javascript", "icon.svg": "image/svg+xml",
+		"": "text/html", "?module=none&group=99": "text/html", "style.css": "text/css",
+		"refresh.js": "text/javascript", "icon.svg": "image/svg+xml",
 		"page.html": "", "../dashboard.go": "", "/style.css": "", "%zz": "", "missing.css": "",
 	} {
 		document, err := Render(reference, View{}.look)

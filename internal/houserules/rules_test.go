@@ -72,7 +72,8 @@ func within(path string, trees ...string) bool {
 
 func TestAUsersBinaryLinksNoServer(t *testing.T) {
 	sources(t, ".") // the test cache sees what this process reads, and not what go list does
-	list := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", ".", "./state/...", "./client", "./placewelltest")
+	list := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}",
+		".", "./state/...", "./client", "./placewelltest")
 	list.Dir, list.Stderr = root, t.Output()
 	out, err := list.Output()
 	linked := strings.Fields(string(out))
@@ -94,7 +95,8 @@ func TestAUsersBinaryLinksNoServer(t *testing.T) {
 func TestDecisionsArePure(t *testing.T) {
 	// These files join a pure package to the world, and decide nothing.
 	edges := []string{"internal/ledger/ledger.go", "internal/lease/op.go", "internal/planner/simulate/generate"}
-	impure := regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|clock\.(Now|Before)|rand\.(Int|Uint|Float|N|Norm|Exp|Perm|Shuffle|Read|Text)(\d+)?(N|Float64)?)$`)
+	impure := regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|clock\.(Now|Before)|` +
+		`rand\.(Int|Uint|Float|N|Norm|Exp|Perm|Shuffle|Read|Text)(\d+)?(N|Float64)?)$`)
 	for _, s := range sources(t, "internal/schema", "internal/ledger", "internal/overload", "internal/lease",
 		"internal/rollout", "internal/planner", "internal/replica/consensus") {
 		if s.isTest() || within(s.path, edges...) {

@@ -80,7 +80,9 @@ func TestSignalsReachTheWholeMachine(t *testing.T) {
 		state string
 	}{{m.Pause, "T"}, {m.Resume, "S"}, {m.Kill, "Z"}} {
 		step.do()
-		must.Eventually(t, "both are in state "+step.state, func() bool { return stateOf(tree[0]) == step.state && stateOf(tree[1]) == step.state })
+		must.Eventually(t, "both are in state "+step.state, func() bool {
+			return stateOf(tree[0]) == step.state && stateOf(tree[1]) == step.state
+		})
 	}
 	if m.Err() != nil {
 		t.Error("a kill was taken for a crash")

@@ -132,12 +132,14 @@ func TestAnOperatorSeesTrafficAndFailures(t *testing.T) {
 	c.await("serving_version", 1, c.Managers...)
 	c.await("replica_leading", 1, shard...)
 	c.await("store_engine_up", 3, shard...)
-	if writes, left := c.sum(`store_operations_total{kind="write"}`, shard...), c.sum("lease_remaining_seconds", node); writes < 3*orders || left <= 0 || left > 10 {
+	writes, left := c.sum(`store_operations_total{kind="write"}`, shard...), c.sum("lease_remaining_seconds", node)
+	if writes < 3*orders || left <= 0 || left > 10 {
 		t.Errorf("%v writes, and a lease of %v s", writes, left)
 	}
 	c.expectPage(dashboard, http.StatusOK, "version 1", "POST /orders/{item}", "1 mismatch", "?module=inventory", "2 of 2", "3 of 3")
 	for target, function := range map[string]string{
-		"program " + node.Name: "process.serveNode", "node " + node.Name: "node.Run", "manager": "manager.Run", "store " + shard[0].Address: "store.Run",
+		"program " + node.Name: "process.serveNode", "node " + node.Name: "node.Run",
+		"manager": "manager.Run", "store " + shard[0].Address: "store.Run",
 	} {
 		if stacks := c.run(strings.Fields("profile --kind stacks -o - " + target)...); !bytes.Contains(stacks, []byte(function)) {
 			t.Errorf("the stacks of %s lack %s", target, function)

@@ -59,7 +59,10 @@ func (r *Registry) Serve(listener net.Listener) error {
 	all.MustRegister(r, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(all, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes, Timeout: scrapeTimeout}))
-	server := http.Server{Handler: mux, MaxHeaderBytes: maxHeader, ReadTimeout: scrapeTimeout, WriteTimeout: 2 * scrapeTimeout, IdleTimeout: 5 * time.Minute}
+	server := http.Server{
+		Handler: mux, MaxHeaderBytes: maxHeader, ReadTimeout: scrapeTimeout,
+		WriteTimeout: 2 * scrapeTimeout, IdleTimeout: 5 * time.Minute,
+	}
 	defer server.Close()
 	if err := server.Serve(listener); !errors.Is(err, net.ErrClosed) {
 		return err

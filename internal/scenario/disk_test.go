@@ -81,10 +81,11 @@ func TestOneFullDiskOfEachKind(t *testing.T) {
 
 // Requests and the first deploy may fail, but all must heal without a restart.
 func TestEveryDiskFull(t *testing.T) {
-	r := judge(t, ownDisks(t, newTrial(t, 70, rolloutAt(3, workload.Same), rolloutAt(25, workload.Convertible))), func(ctx context.Context, in *fault.Injector) error {
-		err := fill(in, func() error { return synth.Sleep(ctx, 15*time.Second) }, in.Cluster.Members()...)
-		return errors.Join(err, in.AwaitReplicas(ctx, check.Recovery))
-	})
+	r := judge(t, ownDisks(t, newTrial(t, 70, rolloutAt(3, workload.Same), rolloutAt(25, workload.Convertible))),
+		func(ctx context.Context, in *fault.Injector) error {
+			err := fill(in, func() error { return synth.Sleep(ctx, 15*time.Second) }, in.Cluster.Members()...)
+			return errors.Join(err, in.AwaitReplicas(ctx, check.Recovery))
+		})
 	r.Rollouts = r.Rollouts[1:]
 	allDone(t, r)
 }

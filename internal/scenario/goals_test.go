@@ -132,7 +132,8 @@ func cost(attempts []history.Line, at, hold time.Duration, struck string) string
 	before, after, leftOut := check.Histogram{}, check.Histogram{}, map[string]bool{}
 	for _, a := range attempts {
 		since, took := time.Duration(a.Due)-at, time.Duration(a.Ended-a.Due)
-		if leftOut[a.ID] = leftOut[a.ID] || a.Gateway == struck; leftOut[a.ID] || a.Route != "book" || since < -3*time.Second || since >= hold {
+		leftOut[a.ID] = leftOut[a.ID] || a.Gateway == struck
+		if leftOut[a.ID] || a.Route != "book" || since < -3*time.Second || since >= hold {
 			continue
 		}
 		if slowest = max(slowest, took); took > hurt || a.Outcome != history.Done {

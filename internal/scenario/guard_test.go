@@ -80,7 +80,9 @@ func TestDeployNeedsTheOperatorsCredential(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, local.Options{})
 	managers := []string{r.Managers[0].Address}
-	files := map[string]enrol.File{"another cluster's": must.Have(enrol.NewFile(must.Have(pki.NewAuthority())(t), pki.Admin, managers, 0))(t)}
+	files := map[string]enrol.File{
+		"another cluster's": must.Have(enrol.NewFile(must.Have(pki.NewAuthority())(t), pki.Admin, managers, 0))(t),
+	}
 	for name, credential := range map[string]*pki.Credential{
 		"no certificate": r.authority().Anonymous(),
 		"a node's":       must.Have(r.authority().Issue(pki.Node, "guest"))(t),
@@ -131,7 +133,10 @@ func TestModuleCannotPassForTheManager(t *testing.T) {
 func TestForgedHeadersAndOversizedRequests(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, local.Options{})
-	forged := []string{"Placewell-Version", "99", "placewell-outcome", "refused", "PLACEWELL-ORIGINAL-VERSION", "99", "Placewell-Other", "x"}
+	forged := []string{
+		"Placewell-Version", "99", "placewell-outcome", "refused",
+		"PLACEWELL-ORIGINAL-VERSION", "99", "Placewell-Other", "x",
+	}
 	for _, c := range []struct {
 		more              []string
 		version, original string

@@ -45,7 +45,8 @@ func buildAndEnter() error {
 	defer release()
 	const unruly = "./testdata/unruly"
 	for name, pkg := range map[string]string{"placewell": "../../cmd/placewell", "old": unruly, "both": unruly, "new": unruly} {
-		if out, err := exec.Command("go", "build", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name), pkg).CombinedOutput(); err != nil {
+		build := exec.Command("go", "build", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name), pkg)
+		if out, err := build.CombinedOutput(); err != nil {
 			return fmt.Errorf("%w\n%s", err, out)
 		}
 	}

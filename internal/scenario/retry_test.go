@@ -62,7 +62,8 @@ func TestRepliesDroppedBehindAProxyThatRetries(t *testing.T) {
 				time.Sleep(100 * time.Millisecond)
 				got = try()
 			}
-			if again := try(); got.outcome != "done" || again.body != got.body || again.header.Get("Placewell-Original-Version") != got.body[:1] {
+			if again := try(); got.outcome != "done" || again.body != got.body ||
+				again.header.Get("Placewell-Original-Version") != got.body[:1] {
 				t.Errorf("request %s, given up after %s: %+v, then %+v", id, patience, got, again)
 			}
 		})

@@ -28,7 +28,9 @@ func postgres(t *testing.T) *localpg.Server {
 
 // schemaChanges runs a convertible change and then a breaking one, and strikes
 // the store as each is cut and as it ends. The breaking one ends with a sweep.
-func schemaChanges(t *testing.T, prepare func() (postgresURLs []string), strike func(ctx context.Context, in *fault.Injector, n int) error) {
+func schemaChanges(
+	t *testing.T, prepare func() (postgresURLs []string), strike func(ctx context.Context, in *fault.Injector, n int) error,
+) {
 	l := newTrial(t, 70, rolloutAt(1, workload.Convertible), rolloutAt(28, workload.Breaking))
 	l.Postgres = prepare()
 	allDone(t, judge(t, l, func(ctx context.Context, in *fault.Injector) error {

@@ -38,7 +38,8 @@ func OpenCatalog(ctx context.Context, source string) (*SQLCatalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	if _, err := db.ExecContext(ctx, `create table if not exists books (isbn text primary key, subtitle text, added timestamp)`); err != nil {
+	const create = `create table if not exists books (isbn text primary key, subtitle text, added timestamp)`
+	if _, err := db.ExecContext(ctx, create); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
 	return &SQLCatalog{db}, nil

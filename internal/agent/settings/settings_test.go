@@ -68,7 +68,8 @@ var badFiles = map[string]string{
 
 func TestBadFilesAreExplainedWithoutTheirSecrets(t *testing.T) {
 	for text, want := range badFiles {
-		if _, err := Parse([]byte(text), modules); err == nil || !strings.Contains(err.Error(), want) || strings.Contains(err.Error(), "hunter2") {
+		if _, err := Parse([]byte(text), modules); err == nil || !strings.Contains(err.Error(), want) ||
+			strings.Contains(err.Error(), "hunter2") {
 			t.Errorf("%q: got %v, want %s", text, err, want)
 		}
 	}

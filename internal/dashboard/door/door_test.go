@@ -59,7 +59,8 @@ func TestOnlyTheOperatorsBrowserIsAnswered(t *testing.T) {
 		body, _ := io.ReadAll(response.Body)
 		response.Body.Close()
 		text := string(body)
-		if response.StatusCode != c.status || !strings.Contains(text, c.body) || c.status != 200 && strings.Contains(text, "private") || strings.Contains(text, d.secret) {
+		if response.StatusCode != c.status || !strings.Contains(text, c.body) ||
+			c.status != 200 && strings.Contains(text, "private") || strings.Contains(text, d.secret) {
 			t.Errorf("%+v: got %d %q", c, response.StatusCode, text)
 		}
 	}
