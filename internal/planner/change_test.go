@@ -3,6 +3,7 @@ package planner_test
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/planner"
+	"github.com/placewell/placewell/internal/planner/layout"
 	"github.com/placewell/placewell/internal/planner/simulate"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
@@ -52,6 +54,31 @@ func TestAChangeOfLoadAloneChangesNoShape(t *testing.T) {
 	c.Rate, c.Network = 2*c.Rate, 0.7
 	if c.Run(3 * time.Minute); c.Planner.Summary().Starts != before {
 		t.Errorf("starts went from %+v to %+v: %q", before, c.Planner.Summary().Starts, c.Planner.TakeNotes())
+	}
+}
+
+func TestALoadThatComesInPulsesSkewsNoCost(t *testing.T) {
+	t.Parallel()
+	costs := func(offset time.Duration, pause float64) []layout.Node {
+		c := newCluster(larkspur(t), 8, 1)
+		c.Rate, c.Network, c.Staggered = 8000, 0.5, true
+		serve(t, c, time.Minute+offset)
+		for range 30 {
+			c.Rate = pause
+			c.Run(2 * time.Second)
+			c.Rate = 8000
+			c.Run(4 * time.Second)
+		}
+		model, _ := c.Planner.Instance()
+		return model.Traffic.Nodes
+	}
+	even := costs(0, 8000)
+	for _, offset := range []time.Duration{0, time.Second} {
+		for i, node := range costs(offset, 1) {
+			if want := even[i].CPU; math.Abs(node.CPU-want) > 5+want/5 {
+				t.Errorf("a run in module %d costs %.0f µs, and %.0f under an even load", node.Module, node.CPU, want)
+			}
+		}
 	}
 }
 

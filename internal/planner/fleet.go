@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/planner/layout"
 	"github.com/placewell/placewell/internal/planner/move"
+	"github.com/placewell/placewell/internal/planner/profile"
 )
 
 const (
@@ -43,6 +44,7 @@ type machine struct {
 	usage   float64
 	calm    bool
 	usageAt clock.Time
+	lately  profile.Mean // of usage, since the last disturbance
 	// published is what its slots in the plan were made from.
 	published slotSource
 }

@@ -31,6 +31,12 @@ func (o offer) paysWithin(seconds float64, machines int) bool {
 	return o.gain >= leastGain && o.gain*float64(machines)*seconds >= o.price
 }
 
+// savesCalls reports whether the offer has clearly fewer remote calls and hops. Those
+// are counted, so no error in the fitted costs can make it seem so.
+func (o offer) savesCalls(model *layout.Model, current layout.Layout) bool {
+	return model.Cost(o.reached)+model.Overhead() < (1-steadyGain)*(model.Cost(current)+model.Overhead())
+}
+
 // seek searches for a better layout, and makes it the offer.
 func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool) {
 	horizon := float64(usualHorizon)
@@ -41,7 +47,7 @@ func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool) {
 	}
 	r := &p.review
 	price := changePrice(model, current, horizon) * math.Exp2(float64(r.deadEnds))
-	goal := search.Goal{Current: current, Earlier: r.offer.target, ChangePrice: price, Effort: r.effort}
+	goal := search.Goal{Current: current, Earlier: r.offer.target, ChangePrice: price, Effort: r.effort, Thorough: first}
 	found, reachable := p.quote(model, current, search.Improve(model, goal, p.random))
 	if reachable {
 		r.offer, r.deadEnds = found, 0

@@ -128,11 +128,7 @@ func (p *Planner) Observe(now clock.Time, machine string, report control.Report)
 		}
 	}
 	if m := p.byName[machine]; m != nil && report.Elapsed > 0 {
-		m.usage, m.usageAt = report.CPU.Seconds()/report.Elapsed.Seconds(), now
-		m.calm = now.Add(-report.Elapsed) > p.disturbedAt
-		if m.calm && p.saturated(m) {
-			p.saturatedAt = now
-		}
+		p.noteUsage(now, m, report)
 	}
 }
 

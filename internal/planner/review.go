@@ -13,9 +13,9 @@ const (
 	// minGain is the least saving, as a part of a request's CPU, for which a settled
 	// layout is disturbed. leastGain is the least that is told from noise.
 	minGain, leastGain = 0.04, 0.02
-	// steadyGain replaces minGain while the mix is unchanged and no kind reports more
-	// than unbalanced times the mean CPU.
-	steadyGain, unbalanced = 0.12, 1.22
+	// While the mix is unchanged and no kind reports more than unbalanced times the mean
+	// CPU, a layout must also save steadyGain of what the calls and hops cost.
+	steadyGain, unbalanced = 0.15, 1.22
 	// quickPayback is the seconds within which a move must earn its price if it gains
 	// less than minGain, or is a second look at a steady layout.
 	quickPayback = 12
@@ -146,7 +146,7 @@ func (p *Planner) consider(why occasion, seconds float64) {
 		accept = o.gain > 0
 	case secondLook:
 		accept = o.paysWithin(quickPayback, len(p.members))
-		if !p.steady(model, current) {
+		if !p.steady(model, current) || o.savesCalls(model, current) {
 			accept = o.paysWithin(lossSeconds, len(p.members)) || o.gain >= leastGain && p.overload() > 0
 		}
 	default:
@@ -180,7 +180,7 @@ func (p *Planner) gain(model *layout.Model, current layout.Layout, why occasion)
 	switch {
 	case why != lasting:
 		return saving(layout.Balanced)
-	case p.steady(model, current) && saving(math.Inf(1)) < steadyGain:
+	case p.steady(model, current) && !p.review.offer.savesCalls(model, current):
 		return 0
 	}
 	return saving(layout.Tolerable)

@@ -107,6 +107,9 @@ func (p *Planner) weigh() *control.Routes {
 	rules.Classes[0].Machines = len(p.present)
 	r.traffic = p.profile.Traffic().Under(p.profile.Latest())
 	model := layout.NewModel(&rules, r.traffic)
+	if total, ok := p.usageOf(everyMachine); ok {
+		model.Use(max(total.Used, total.Lately) / total.Available)
+	}
 	r.flows = model.Balance(r.serving, layout.FineRounds)
 
 	routes := &control.Routes{}

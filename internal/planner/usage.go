@@ -4,12 +4,26 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/planner/layout"
 	"github.com/placewell/placewell/internal/planner/profile"
 )
 
 // usageLasts is how long a machine's last report stands for its CPU use.
 const usageLasts = 15 * time.Second
+
+func (p *Planner) noteUsage(now clock.Time, m *machine, report control.Report) {
+	calm := now.Add(-report.Elapsed) > p.disturbedAt
+	if !calm || !m.calm {
+		m.lately = profile.Mean{}
+	}
+	m.usage, m.usageAt, m.calm = report.CPU.Seconds()/report.Elapsed.Seconds(), now, calm
+	m.lately.Add(m.usage, report.Elapsed.Seconds())
+	if m.calm && p.saturated(m) {
+		p.saturatedAt = now
+	}
+}
 
 // usageOf returns the CPU of the present machines that match. Those that have not
 // reported lately are taken to be like the rest; if none has, it returns false.
@@ -23,13 +37,15 @@ func (p *Planner) usageOf(matches func(*machine) bool) (profile.Usage, bool) {
 		available += cores(m.info) * 1e6
 		if m.usage > 0 && p.now.Sub(m.usageAt) < usageLasts {
 			reported.Used += m.usage * 1e6
+			reported.Lately += m.lately.Value * 1e6
 			reported.Available += cores(m.info) * 1e6
 		}
 	}
 	if reported.Available == 0 {
 		return reported, false
 	}
-	return profile.Usage{Used: reported.Used * available / reported.Available, Available: available}, true
+	scale := available / reported.Available
+	return profile.Usage{Used: reported.Used * scale, Lately: reported.Lately * scale, Available: available}, true
 }
 
 func everyMachine(*machine) bool { return true }
@@ -51,18 +67,18 @@ func (p *Planner) calibrate() {
 	r := &p.routing
 	total, ok := p.usageOf(everyMachine)
 	if !ok || r.flows == nil || !p.calm() {
+		p.profile.Disturb()
 		return
 	}
-	if p.profile.CalibrateCall(total); p.profile.Quiet(total) {
-		return
-	}
+	p.profile.CalibrateCall(total)
 	usage := make([]profile.Usage, len(r.serving))
 	for k, kind := range r.serving {
 		if usage[k], ok = p.usageOf(func(m *machine) bool { return routingClass(m) == kind.Class && m.Routed() == kind.Modules }); !ok {
+			p.profile.Disturb()
 			return
 		}
 	}
-	p.profile.CalibrateModules(r.traffic, r.flows, usage)
+	p.profile.CalibrateModules(r.traffic, r.flows, usage, total)
 }
 
 func (p *Planner) saturated(m *machine) bool {
@@ -117,12 +133,12 @@ func (p *Planner) affordableShare() float64 {
 	return min(max(least+0.8*(0.5-total.Used/total.Available), least), briskShare)
 }
 
-// busiest returns how the CPU that the busiest kind reported compares with the mean.
+// busiest returns how the CPU that the busiest kind has lately used compares with the mean.
 func (p *Planner) busiest(l layout.Layout) (ratio float64) {
 	total, _ := p.usageOf(everyMachine)
 	for _, kind := range l {
 		if usage, ok := p.usageOf(func(m *machine) bool { return m.Class == kind.Class && m.Want == kind.Modules }); ok {
-			ratio = max(ratio, usage.Used/usage.Available*total.Available/total.Used)
+			ratio = max(ratio, usage.Lately/usage.Available*total.Available/total.Lately)
 		}
 	}
 	return ratio

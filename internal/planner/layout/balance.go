@@ -15,6 +15,13 @@ const (
 	overshoot = 0.02
 )
 
+// Use tells the model what part of the fleet's CPU is in use. A small fleet keeps its
+// slack only as far as that leaves the busiest kind without a queue.
+func (m *Model) Use(part float64) {
+	const queueless = 0.75
+	m.slack = min(max(0, queueless/part-shedAbove), m.Rules.Slack())
+}
+
 // Balance returns the routing for l that costs least while it keeps every kind
 // near the mean CPU. It is the Frank-Wolfe method: each round routes everything
 // by the prices that the rounds so far imply, and is averaged in.

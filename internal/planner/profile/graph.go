@@ -62,13 +62,18 @@ func (p *Profile) node(r, method int) layout.Node {
 	module := p.moduleOf(r, method)
 	node := layout.Node{Route: r, Method: method, Module: module, Keyed: p.program.Modules[module].Keyed}
 	if method == control.Handler {
-		node.CPU = p.routes[r].handler.mean()
 		node.Keyed = node.Keyed && p.program.Routes[r].KeyParam != ""
-	} else {
-		node.CPU = p.methods[method].mean()
 	}
-	node.CPU = max(0, node.CPU+p.costs.extra[module])
+	node.CPU = max(0, p.sampled(r, method)+p.costs.extra[module])
 	return node
+}
+
+// sampled returns the CPU of one run, as its samples have it.
+func (p *Profile) sampled(r, method int) float64 {
+	if method == control.Handler {
+		return p.routes[r].handler.mean()
+	}
+	return p.methods[method].mean()
 }
 
 // callersFirst lists what the handler reaches, in reverse postorder.

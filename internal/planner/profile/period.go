@@ -22,8 +22,8 @@ const (
 // periodTotals is what happened in one period, for each second of it.
 type periodTotals struct {
 	// rates is the requests that arrived, by route.
-	rates []float64
-	done  float64
+	rates         []float64
+	done, seconds float64
 	// work is the CPU of methods, and overhead that of all else, in remote calls.
 	work, overhead float64
 	// steady is set if about as many requests came in the period before.
@@ -33,7 +33,7 @@ type periodTotals struct {
 // Close ends a period of the given length, which should be about Period.
 func (p *Profile) Close(seconds float64) {
 	const steady = 0.2
-	totals := periodTotals{rates: make([]float64, len(p.routes))}
+	totals := periodTotals{rates: make([]float64, len(p.routes)), seconds: seconds}
 	for r := range p.routes {
 		p.closeRoute(r, &totals, seconds)
 	}

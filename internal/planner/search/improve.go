@@ -7,11 +7,12 @@ import (
 	"github.com/placewell/placewell/internal/planner/layout"
 )
 
-// Effort grows with the program up to a cap, which keeps a search under a second.
+// Effort grows with the program up to a cap, which keeps a usual search under a second.
 const (
 	effortForModule      = 3
 	minEffort, maxEffort = 60, 110
 	smallProgram         = 16
+	smallFleet, thorough = 24, 3
 )
 
 // Goal says what Improve starts from.
@@ -23,6 +24,8 @@ type Goal struct {
 	ChangePrice float64
 	// Effort multiplies the usual effort.
 	Effort float64
+	// Thorough asks for more of it where that pays, since the result will stand for long.
+	Thorough bool
 }
 
 // Improve returns the best layout that it finds, the price of change included. It
@@ -41,6 +44,11 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 			return goal.Current
 		}
 		effort /= 10
+	}
+	// Counts cannot even out a fleet whose kinds have a machine or two each, so few
+	// layouts are good there, and they lie far apart.
+	if goal.Thorough && rules.Machines() <= smallFleet && len(rules.Modules) > smallProgram {
+		effort *= thorough
 	}
 	near := Options{Effort: effort / 16, Heat: 0.01, Current: goal.Current, ChangePrice: goal.ChangePrice}
 	judge := newAnnealer(model, near, random)

@@ -43,6 +43,8 @@ type Cluster struct {
 	Idle, Touch float64
 	// Overcount is the bytes by which every module measures too large.
 	Overcount int64
+	// Staggered makes the machines report at different instants of a second.
+	Staggered bool
 	// MayLose excuses modules that nothing serves, as after a fault.
 	MayLose bool
 
@@ -72,6 +74,8 @@ type Machine struct {
 	// startCPU is the seconds spent starting modules in this second, and backlog
 	// those of work that it has not kept up with.
 	startCPU, backlog, busy float64
+	// unreported is the CPU that it used after its last report.
+	unreported float64
 }
 
 type replica struct {

@@ -154,7 +154,12 @@ func (c *Cluster) serve() {
 		used, cores, second.Busiest = used+m.busy, cores+m.Cores, max(second.Busiest, m.busy/m.Cores)
 		// A gateway refuses what would queue for more than a second.
 		m.backlog = min(max(0, m.backlog+m.busy/m.Cores-1), 1)
-		report := control.Report{Elapsed: time.Second, CPU: workload.Seconds(min(m.Cores, m.busy*(1+0.03*c.random.NormFloat64())))}
+		cpu := min(m.Cores, m.busy*(1+0.03*c.random.NormFloat64()))
+		if c.Staggered {
+			late := cpu * float64(i) / float64(len(f.up))
+			cpu, m.unreported = cpu-late+m.unreported, late
+		}
+		report := control.Report{Elapsed: time.Second, CPU: workload.Seconds(cpu)}
 		if i == 0 {
 			report.Profiles = []control.Profile{f.profile}
 		}

@@ -1,0 +1,116 @@
+package profile
+
+import "github.com/placewell/placewell/internal/planner/layout"
+
+// meanSeconds is about how far back a Mean looks.
+const meanSeconds = 12
+
+// Mean is a mean over time, in which old values fade.
+//
+// Machines report at different instants. So while the load swings, their last
+// reports differ by more than their work does, and only means can be compared.
+type Mean struct{ Value, seconds float64 }
+
+// Add takes in a value that held for that long.
+func (m *Mean) Add(value, seconds float64) {
+	m.seconds = min(m.seconds+seconds, max(meanSeconds, seconds))
+	m.Value += (value - m.Value) * seconds / m.seconds
+}
+
+func (m *Mean) settled() bool { return m.seconds >= meanSeconds }
+
+// expectation is the work that went to one kind, in each second. Its parts are
+// kept apart from their prices, so that a corrected price holds for the past too.
+type expectation struct {
+	// sampled is in microseconds, and overhead in remote calls.
+	sampled, overhead Mean
+	runs              []Mean // by module
+}
+
+func (e *expectation) cpu(costs *calibration) float64 {
+	cpu := e.sampled.Value + e.overhead.Value*costs.call
+	for m, runs := range e.runs {
+		cpu += runs.Value * costs.extra[m]
+	}
+	return max(cpu, 0)
+}
+
+// Disturb says that the last period's CPU cannot be compared with that before it.
+func (p *Profile) Disturb() { p.costs.work, p.costs.overhead, p.costs.expected = Mean{}, Mean{}, nil }
+
+// expect adds the last period to each kind's expectation.
+func (p *Profile) expect(traffic *layout.Traffic, flows *layout.Flows, kinds int) {
+	c, seconds := &p.costs, p.last.seconds
+	if len(c.expected) != kinds {
+		c.expected = make([]expectation, kinds)
+		for k := range c.expected {
+			c.expected[k].runs = make([]Mean, len(c.extra))
+		}
+	}
+	runs := make([]float64, len(c.extra))
+	for k := range c.expected {
+		var sampled, overhead float64
+		clear(runs)
+		for r, rate := range p.last.rates {
+			overhead += rate * flows.Load[r*kinds+k]
+		}
+		for i, node := range traffic.Nodes {
+			perSecond := p.last.rates[node.Route] * flows.Runs[i*kinds+k]
+			runs[node.Module] += perSecond
+			sampled += perSecond * p.sampled(node.Route, node.Method)
+			overhead -= perSecond * node.CPU / traffic.Call
+		}
+		e := &c.expected[k]
+		e.sampled.Add(sampled, seconds)
+		e.overhead.Add(overhead, seconds)
+		for m := range runs {
+			e.runs[m].Add(runs[m], seconds)
+		}
+	}
+}
+
+// CalibrateModules compares what each kind has lately used with what the given flows
+// should have cost it. The error is laid on the modules that ran there, so that
+// weights, counts and shapes all take it into account.
+func (p *Profile) CalibrateModules(traffic *layout.Traffic, flows *layout.Flows, usage []Usage, fleet Usage) {
+	c, failing := &p.costs, p.Failing() > 0
+	if failing {
+		// Only the present counts, and it says nothing of what follows.
+		p.Disturb()
+		defer p.Disturb()
+	}
+	p.expect(traffic, flows, len(usage))
+	if p.quiet(fleet) || !p.last.steady && !c.work.settled() {
+		return
+	}
+	used, predicted := make([]float64, len(usage)), make([]float64, len(usage))
+	for k, kind := range usage {
+		used[k], predicted[k] = max(kind.Lately-c.idle*kind.Available, kind.Lately/2), c.expected[k].cpu(c)
+	}
+	for m := range c.extra {
+		c.extra[m] *= 0.99
+	}
+	for k, kind := range usage {
+		// An error that all kinds share is CalibrateCall's to correct.
+		miss := used[k]*sum(predicted)/sum(used) - predicted[k]
+		if failing {
+			// Work was shed, so all that is known is that a saturated kind had too much.
+			if miss = 0; kind.Used-c.idle*kind.Available > Saturated*kind.Available {
+				miss = max(0, unmetDemand*kind.Available-predicted[k])
+			}
+		}
+		// One period is believed only so far, since a pause or a stray report skews it.
+		c.blame(c.expected[k].runs, min(max(miss, -predicted[k]/4), predicted[k]/4))
+	}
+}
+
+// blame lays a part of one kind's error on its modules, by how often each ran.
+func (c *calibration) blame(runs []Mean, miss float64) {
+	var norm float64
+	for _, each := range runs {
+		norm += each.Value * each.Value
+	}
+	for m := 0; norm > 0 && m < len(runs); m++ {
+		c.extra[m] = min(max(c.extra[m]+learningRate*miss*runs[m].Value/norm, -c.call/2), 4*c.call)
+	}
+}
