@@ -22,17 +22,16 @@ func (m *Mean) settled() bool { return m.seconds >= meanSeconds }
 // expectation is the work that went to one kind, in each second. Its parts are
 // kept apart from their prices, so that a corrected price holds for the past too.
 type expectation struct {
-	// sampled is in microseconds, and overhead in remote calls.
-	sampled, overhead Mean
-	runs              []Mean // by module
+	overhead      Mean   // in remote calls
+	runs, sampled []Mean // by module; sampled is in microseconds
 }
 
 func (e *expectation) cpu(costs *calibration) float64 {
-	cpu := e.sampled.Value + e.overhead.Value*costs.call
+	cpu := e.overhead.Value * costs.call
 	for m, runs := range e.runs {
-		cpu += runs.Value * costs.extra[m]
+		cpu += max(0, e.sampled[m].Value+runs.Value*costs.extra[m])
 	}
-	return max(cpu, 0)
+	return cpu
 }
 
 // Disturb says that the last period's CPU cannot be compared with that before it.
@@ -44,12 +43,13 @@ func (p *Profile) expect(traffic *layout.Traffic, flows *layout.Flows, kinds int
 	if len(c.expected) != kinds {
 		c.expected = make([]expectation, kinds)
 		for k := range c.expected {
-			c.expected[k].runs = make([]Mean, len(c.extra))
+			c.expected[k] = expectation{runs: make([]Mean, len(c.extra)), sampled: make([]Mean, len(c.extra))}
 		}
 	}
-	runs := make([]float64, len(c.extra))
+	runs, sampled := make([]float64, len(c.extra)), make([]float64, len(c.extra))
 	for k := range c.expected {
-		var sampled, overhead float64
+		var overhead float64
+		clear(sampled)
 		clear(runs)
 		for r, rate := range p.last.rates {
 			overhead += rate * flows.Load[r*kinds+k]
@@ -57,14 +57,14 @@ func (p *Profile) expect(traffic *layout.Traffic, flows *layout.Flows, kinds int
 		for i, node := range traffic.Nodes {
 			perSecond := p.last.rates[node.Route] * flows.Runs[i*kinds+k]
 			runs[node.Module] += perSecond
-			sampled += perSecond * p.sampled(node.Route, node.Method)
+			sampled[node.Module] += perSecond * p.sampled(node.Route, node.Method)
 			overhead -= perSecond * node.CPU / traffic.Call
 		}
 		e := &c.expected[k]
-		e.sampled.Add(sampled, seconds)
 		e.overhead.Add(overhead, seconds)
 		for m := range runs {
 			e.runs[m].Add(runs[m], seconds)
+			e.sampled[m].Add(sampled[m], seconds)
 		}
 	}
 }
@@ -90,9 +90,14 @@ func (p *Profile) CalibrateModules(traffic *layout.Traffic, flows *layout.Flows,
 	for m := range c.extra {
 		c.extra[m] *= 0.99
 	}
+	// An error that all kinds share is CalibrateCall's to correct. What it has left
+	// by the time the means have settled is the modules'.
+	scale := sum(predicted) / sum(used)
+	if c.work.settled() {
+		scale = 1
+	}
 	for k, kind := range usage {
-		// An error that all kinds share is CalibrateCall's to correct.
-		miss := used[k]*sum(predicted)/sum(used) - predicted[k]
+		miss := used[k]*scale - predicted[k]
 		if failing {
 			// Work was shed, so all that is known is that a saturated kind had too much.
 			if miss = 0; kind.Used-c.idle*kind.Available > Saturated*kind.Available {
