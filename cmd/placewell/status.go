@@ -64,15 +64,10 @@ func showMachines(out io.Writer, machines []admin.Machine, all bool) {
 	defer t.end()
 	for _, m := range machines {
 		var processes []string
-		problem := m.Problem
 		for _, p := range m.Processes {
 			processes = append(processes, fmt.Sprintf("v%d: %d", p.Version, len(p.Modules)))
-			if p.Crashes > 0 {
-				problem += fmt.Sprintf(" v%d has crashed %d times", p.Version, p.Crashes)
-			}
-			problem = strings.TrimSpace(problem + " " + p.Problem)
 		}
-		if all || m.State != admin.MachineUp || problem != "" {
+		if problem := m.Trouble(); all || m.State != admin.MachineUp || problem != "" {
 			t.row(m.Name, m.State, fmt.Sprintf("%.0f%%", 100*m.CPU), m.Gateway, strings.Join(processes, ", "), problem)
 		}
 	}

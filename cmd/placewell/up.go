@@ -40,17 +40,20 @@ given in this directory meanwhile go to this cluster. Its data ends with it.`,
 		if err := cmp.Or(needLinux(cmd), checkAlone(), checkFree(options.FirstGateway)); err != nil {
 			return err
 		}
+		if min(options.Machines, options.Managers, options.Shards) < 1 || !(options.ModuleMemoryMiB >= 0) {
+			return errors.New("--machines, --managers, --shards and --module-memory-mib must be positive")
+		}
 		if options.Binary, err = os.Executable(); err != nil {
 			return err
 		}
 		if options.ModuleMemoryMiB == 0 {
-			bytes, err := moduleMemory(max(options.Machines, 1))
+			bytes, err := moduleMemory(options.Machines)
 			if err != nil {
 				return err
 			}
 			options.ModuleMemoryMiB = float64(bytes / mib)
 		}
-		options.Cores = max(1, runtime.GOMAXPROCS(0)/max(options.Machines, 1))
+		options.Cores = max(1, runtime.GOMAXPROCS(0)/options.Machines)
 		cluster, err := local.Start(cmd.Context(), options)
 		if err != nil {
 			return err

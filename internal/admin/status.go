@@ -3,6 +3,9 @@
 package admin
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/kv"
@@ -93,6 +96,18 @@ type Machine struct {
 	CPU       float64   `json:"cpu"`
 	Problem   string    `json:"problem,omitempty"`
 	Processes []Process `json:"processes"`
+}
+
+// Trouble says what is wrong with the machine and its processes, if anything.
+func (m Machine) Trouble() string {
+	troubles := []string{m.Problem}
+	for _, p := range m.Processes {
+		if p.Crashes > 0 {
+			troubles = append(troubles, fmt.Sprintf("crashes of version %d: %d", p.Version, p.Crashes))
+		}
+		troubles = append(troubles, p.Problem)
+	}
+	return strings.Join(slices.DeleteFunc(troubles, func(s string) bool { return s == "" }), "; ")
 }
 
 // Process is one process of a user's binary.

@@ -2,9 +2,7 @@ package dashboard
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/placewell/placewell/internal/admin"
 )
@@ -33,13 +31,12 @@ type machine struct {
 	admin.Machine
 	// Heat is its CPU, from 0 to heatLevels-1.
 	Heat          int
-	Trouble       string
 	Faded, Chosen bool
 }
 
 // urgency puts the machine in focus first, and then the worst.
 func (m machine) urgency() int {
-	return slices.Index([]bool{m.Chosen, tone(m.State) == "bad", m.Trouble != "", m.State != admin.MachineUp, true}, true)
+	return slices.Index([]bool{m.Chosen, tone(m.State) == "bad", m.Trouble() != "", m.State != admin.MachineUp, true}, true)
 }
 
 const untroubled = 4
@@ -73,13 +70,5 @@ func newFleet(machines []admin.Machine, f focus) (all fleet) {
 func newMachine(m admin.Machine, f focus) machine {
 	described := machine{Machine: m, Heat: min(int(m.CPU*heatLevels), heatLevels-1), Chosen: m.Name == f.Machine}
 	described.Faded = f.modules != nil && !slices.ContainsFunc(m.Processes, func(p admin.Process) bool { return !f.fades(p.Modules) })
-	troubles := []string{m.Problem}
-	for _, p := range m.Processes {
-		if p.Crashes > 0 {
-			troubles = append(troubles, fmt.Sprintf("crashes of version %d: %d", p.Version, p.Crashes))
-		}
-		troubles = append(troubles, p.Problem)
-	}
-	described.Trouble = strings.Join(slices.DeleteFunc(troubles, func(s string) bool { return s == "" }), "; ")
 	return described
 }

@@ -109,7 +109,7 @@ func TestALargeFleetListsItsTroubleFirst(t *testing.T) {
 	v := troubledView(45, 600, plain)
 	var listed []string
 	for _, m := range newFleet(v.Machines, focus{Machine: "web-7"}).Listed {
-		listed = append(listed, m.State+"/"+fmt.Sprint(m.Trouble != ""))
+		listed = append(listed, m.State+"/"+fmt.Sprint(m.Trouble() != ""))
 	}
 	if got, want := strings.Join(listed, " "), "up/false silent/false silent/false silent/false up/true up/true up/true"; got != want {
 		t.Errorf("listed %s, want %s", got, want)

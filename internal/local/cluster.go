@@ -88,8 +88,9 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 	}
 	defer func() {
 		if err != nil {
-			for _, m := range c.Members() {
-				err = errors.Join(err, m.Err())
+			// A member's exit says more than the failure that it caused.
+			for _, m := range slices.Backward(c.Members()) {
+				err = cmp.Or(m.Err(), err)
 			}
 			c.Close()
 		}
