@@ -43,6 +43,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [certificates](certificates.md) | Roles in certificates, and joining with a token |
 | [stopping-a-node](stopping-a-node.md) | Stopping without breaking a request |
 | [lost-binaries](lost-binaries.md) | A recovery that left no manager with the binary |
+| [first-use](first-use.md) | A model-labelled walk through the guides, with wrong input |
 | [observing](observing.md) | Traces, metrics and a dashboard at little cost |
 | **Checking** | |
 | [checker](checker.md) | Judging a run from many hosts, and sabotage that proves it can fail |

@@ -74,8 +74,7 @@ given in this directory meanwhile go to this cluster. Its data ends with it.`,
 			}
 		}
 		fmt.Fprintln(out, "gateways:", strings.Join(cluster.Gateways(), " "))
-		fmt.Fprintln(out,
-			"Try `placewell status`, `placewell dashboard` or `placewell deploy` in this directory. Ctrl-C stops the cluster.")
+		fmt.Fprintln(out, "In this directory, try `placewell status`, `logs -f`, `dashboard` or `deploy`. Ctrl-C stops the cluster.")
 		for {
 			if !sleep.For(cmd.Context(), time.Second) {
 				return nil
