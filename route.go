@@ -56,6 +56,13 @@ func CallerHeader(name string) Option {
 	return Option{func(m *decl.Module) { m.CallerHeader = http.CanonicalHeaderKey(name) }}
 }
 
+// TellCauses makes a response that is not done say why, on every route of the
+// program, and makes an error that leaves a process name its machine. Causes hold
+// addresses and the text of the program's errors, so use it only for clients that you trust.
+func TellCauses() Option {
+	return Option{func(m *decl.Module) { m.TellCauses = true }}
+}
+
 // CredentialHeader names a request header that holds credentials, besides
 // Authorization, Cookie and X-Api-Key. On every route of the program, a stored
 // answer is replayed only to a retry with the same credentials.

@@ -37,6 +37,7 @@ type Config struct {
 	Program  *decl.Program
 	Settings *settings.Values
 	Version  control.Version
+	Machine  string
 	Store    kv.Store
 	Router   Router
 	// Divert, if set, is asked whether a call that could stay in the process

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -43,16 +44,24 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 	}
 	switch {
 	case err != nil:
-		return relay.Result{}, err
+		return relay.Result{}, a.locate(err)
 	case end.lapsed || ctx.Err() != nil:
 		// The handler was cancelled, so what it wrote may be only a part.
-		return relay.Result{Outcome: relay.Unknown}, nil
+		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(cmp.Or(end.err, ctx.Err(), errNoLease))}, nil
 	case end.err == nil && (!end.unknown || w.status < http.StatusInternalServerError):
 		return relay.Result{Outcome: relay.Done}, nil
 	case end.unknown || errors.Is(end.err, outcome.ErrUnknown):
-		return relay.Result{Outcome: relay.Unknown}, nil
+		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(cmp.Or(end.err, outcome.ErrUnknown))}, nil
 	}
-	return relay.Result{Outcome: relay.Failed, Retryable: outcome.Retryable(end.err)}, nil
+	return relay.Result{Outcome: relay.Failed, Retryable: outcome.Retryable(end.err), Cause: a.cause(end.err)}, nil
+}
+
+// cause is what a client may be told of err.
+func (a *Agent) cause(err error) string {
+	if !a.config.Program.Description.TellCauses {
+		return ""
+	}
+	return a.locate(err).Error()
 }
 
 // Fail marks the request as failed. Outside the runtime, it writes a plain 500.

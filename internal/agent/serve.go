@@ -3,6 +3,7 @@ package agent
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/spans"
@@ -51,18 +52,27 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	var flags byte
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, a.locate(err)
 	case !ran:
 		return nil, end.err
 	case end.lapsed:
-		return nil, outcome.Unknown("the process lost its lease while it ran %s", b.Contract().Name)
+		return nil, a.locate(outcome.Unknown("the process lost its lease while it ran %s", b.Contract().Name))
 	case end.err != nil:
-		result, flags = travel.Append(reply, end.err), replyError
+		result, flags = travel.Append(reply, a.locate(end.err)), replyError
 	}
 	if end.unknown {
 		flags |= replySawUnknown
 	}
 	return append(result, flags), nil
+}
+
+// locate makes an error that leaves the process name its machine, if the program
+// tells causes. A cause then lists every machine that its failure passed through.
+func (a *Agent) locate(err error) error {
+	if !a.config.Program.Description.TellCauses || a.config.Machine == "" {
+		return err
+	}
+	return fmt.Errorf("on %s: %w", a.config.Machine, err)
 }
 
 // ending is how admitted work ended.

@@ -58,6 +58,8 @@ type Program struct {
 	CredentialHeaders []string
 	// Traced asks gateways to say how long each request waited in them.
 	Traced bool
+	// TellCauses lets clients read why their requests were not done.
+	TellCauses bool
 }
 
 // Module holds a module's constraints.

@@ -49,6 +49,12 @@ type notice struct {
 	status    int
 	text      string
 	retryable string // the value of RetryableHeader, if any
+	cause     string // follows the text, if the program tells causes
+}
+
+func (n notice) because(cause string) notice {
+	n.cause = cause
+	return n
 }
 
 func refusal(why string) notice {
@@ -94,11 +100,17 @@ func tell(w http.ResponseWriter, asked http.Header, n notice) {
 	}
 	h.Set("Content-Type", "text/plain; charset=utf-8")
 	w.WriteHeader(n.status)
+	if n.cause != "" {
+		n.text += "\ncause: " + n.cause
+	}
 	_, _ = io.WriteString(w, n.text+"\n") // fails only if the client has gone
 }
 
 func (q *request) tell(n notice) {
 	q.outcome = n.outcome
+	if q.version == nil || !q.version.tellsCauses {
+		n.cause = ""
+	}
 	// A read that was interrupted cancels the context of an HTTP/1 connection for
 	// good, and so would fail every later request on it.
 	if q.r.ProtoMajor == 1 && q.r.Context().Err() != nil {
@@ -111,7 +123,7 @@ func (q *request) fail(n notice, cause error) {
 	if q.r.Context().Err() == nil {
 		q.gateway.warn(q.r, n.outcome, cause)
 	}
-	q.tell(n)
+	q.tell(n.because(cause.Error()))
 }
 
 // deliver ends a request that was given to its version.
@@ -162,13 +174,13 @@ func (q *request) setVersion(header string, number uint64) {
 func (q *request) write(answer *relay.Answer) {
 	switch {
 	case answer.Outcome == relay.Failed:
-		n := errFailed
+		n := errFailed.because(answer.Cause)
 		if answer.Retryable {
 			n.retryable = "true"
 		}
 		q.tell(n)
 	case answer.Outcome != relay.Done || answer.Status == 0:
-		q.tell(errUnknown)
+		q.tell(errUnknown.because(answer.Cause))
 	default:
 		q.outcome = done
 		// A small response fits the socket's buffer, and is spared the timer.

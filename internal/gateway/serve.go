@@ -172,6 +172,8 @@ func (q *request) serveKeyed() {
 // toStore returns what a retry should get, or nil if it cannot be given anything.
 func (q *request) toStore(reply *relay.Reply, err error) []byte {
 	switch {
+	case err != nil && q.version.tellsCauses:
+		return (&relay.Answer{Result: relay.Result{Outcome: relay.Unknown, Cause: err.Error()}}).Append(nil)
 	case err != nil:
 		return nil
 	case q.stream == nil || reply.Outcome != relay.Done:

@@ -21,6 +21,8 @@ type version struct {
 	mux     *http.ServeMux
 	entries []*entry
 	traced  bool
+	// tellsCauses is as in control.Program.
+	tellsCauses bool
 	// callerHeader and credentialHeaders are canonical.
 	callerHeader      string
 	credentialHeaders []string
@@ -51,7 +53,7 @@ var wildcard = regexp.MustCompile(`\{([^$.{}]+)(?:\.\.\.)?\}`)
 func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 	program := &release.Program
 	v := &version{
-		number: release.Version, router: router, mux: http.NewServeMux(), traced: program.Traced,
+		number: release.Version, router: router, mux: http.NewServeMux(), traced: program.Traced, tellsCauses: program.TellCauses,
 		callerHeader:      http.CanonicalHeaderKey(program.CallerHeader),
 		credentialHeaders: []string{"Authorization", "Cookie", "X-Api-Key"},
 	}

@@ -46,6 +46,8 @@ type Result struct {
 	Outcome Outcome
 	// Retryable says that the cause of a failure was a refused call.
 	Retryable bool
+	// Cause may say why the outcome is not Done. It travels in place of a body.
+	Cause string
 }
 
 // Answer is the end of an exchange.
@@ -60,7 +62,7 @@ type Answer struct {
 
 // Append encodes the answer.
 func (a *Answer) Append(b []byte) []byte {
-	return a.appendTail(appendHead(appendResult(b, a.Result), a.Status, a.Header))
+	return append(a.appendTail(appendHead(appendResult(b, a.Result), a.Status, a.Header)), a.Cause...)
 }
 
 func appendResult(b []byte, r Result) []byte {
@@ -83,6 +85,9 @@ func DecodeAnswer(b []byte) (Answer, error) {
 	a.Status, a.Header, ok = d.head()
 	if a.Trailer, a.Body = d.header(), d.Rest(); !ok || d.Failed() {
 		return Answer{}, errors.New("malformed answer")
+	}
+	if a.Outcome != Done {
+		a.Cause, a.Body = string(a.Body), nil
 	}
 	return a, nil
 }

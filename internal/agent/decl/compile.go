@@ -102,6 +102,7 @@ func (c *compiler) add(m *Module) {
 		c.Description.CallerHeader = name
 	}
 	c.Description.CredentialHeaders = append(c.Description.CredentialHeaders, m.CredentialHeaders...)
+	c.Description.TellCauses = c.Description.TellCauses || m.TellCauses
 	if m.Tracer != nil && m.Tracer != c.Tracer {
 		problems = append(problems, c.claim("the tracer", m))
 		c.Tracer, c.Description.Traced = m.Tracer, true

@@ -139,7 +139,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program) (*member, 
 		Machine: setup.Machine, Self: setup.Incarnation, Changed: m.touch,
 	})
 	m.agent = agent.New(agent.Config{
-		Program: program, Settings: values, Version: release.Version,
+		Program: program, Settings: values, Version: release.Version, Machine: setup.Machine,
 		Store: m.store, Router: m.router, Yield: true, Changed: m.touch,
 	})
 	m.server = &rpc.Server{Credential: m.credential, Version: release.Version, Incarnation: setup.Incarnation}
