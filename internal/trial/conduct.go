@@ -109,6 +109,8 @@ func (c *Conductor) prepare(ctx context.Context, w *workload.Workload) (_ *stage
 	if s.client, s.timeline.FirstVersion, err = deployFirst(ctx, s.console, s.operator, w, c.Machines, nil); err != nil {
 		return nil, err
 	}
+	status := s.operator.Latest()
+	s.timeline.Machines = status.Identify(ctx)
 	ctx, cancel := context.WithTimeout(ctx, check.Recovery)
 	defer cancel()
 	hottest := strconv.FormatInt(c.KeyBase+load.HottestKey(w, 0), 10)

@@ -112,6 +112,9 @@ type OutsideFault struct {
 	// Start and End are Unix times by the conductor's clock. Without End it never healed.
 	Start float64 `json:"start"`
 	End   float64 `json:"end"`
+	// Machines lists the machines that it struck, if it struck nothing else, each by
+	// its name, its IP address or its gateway's URL.
+	Machines []string `json:"machines"`
 	// CutOff lists the gateways' URLs of machines that could not reach the managers.
 	CutOff []string `json:"cut_off"`
 	// Tolerated is as in history.Fault.
@@ -152,7 +155,15 @@ func (r Recheck) Run() (*report.Report, error) {
 		if f.End != 0 {
 			healed, until = since(f.End), since(f.End)
 		}
-		t.Faults = append(t.Faults, history.Fault{Do: f.Do, Target: f.Target, Start: start, End: healed, Tolerated: f.Tolerated})
+		fault := history.Fault{Do: f.Do, Target: f.Target, Start: start, End: healed, Tolerated: f.Tolerated, Confined: len(f.Machines) > 0}
+		for _, place := range f.Machines {
+			at := slices.IndexFunc(t.Machines, func(m history.Machine) bool { return m.Is(place) })
+			if at < 0 {
+				return nil, fmt.Errorf("fault %d struck %q, which is no machine's name, IP address or gateway in %s", i, place, runFile)
+			}
+			fault.Members, fault.Machines = append(fault.Members, t.Machines[at].Name), append(fault.Machines, t.Machines[at])
+		}
+		t.Faults = append(t.Faults, fault)
 		for _, gateway := range f.CutOff {
 			t.CutOffs = append(t.CutOffs, history.CutOff{Gateway: gateway, Start: start, End: until})
 		}

@@ -20,28 +20,37 @@ type Collector struct {
 	mu        sync.Mutex
 	evidence  *Evidence
 	host      Host
-	explained map[int]int // failures with a Why, by second
+	explained map[kind]int // failures with a Why
 	recent    Histogram
+}
+
+// kind is the failures of one cause in one second.
+type kind struct {
+	second int
+	cause  string
 }
 
 // NewCollector keeps, for reading back, that share of the records by ID that
 // were answered, and all others. With audit it keeps each request's fate.
 func NewCollector(audit bool, keepByID float64) *Collector {
 	return &Collector{
-		audit: audit, keepByID: keepByID, evidence: NewEvidence(), explained: map[int]int{}, recent: Histogram{},
+		audit: audit, keepByID: keepByID, evidence: NewEvidence(), explained: map[kind]int{}, recent: Histogram{},
 		host: Host{Versions: map[uint64]Span{}, Lag: Histogram{}},
 	}
 }
 
 // Add takes a request that has ended.
 func (c *Collector) Add(r *history.Request) {
-	f := examine(r)
+	f, failure := examine(r), failureOf(r)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i := range r.Attempts {
 		c.addAttempt(&f, &r.Attempts[i])
 	}
 	c.addFigures(r)
+	if failure != nil {
+		c.addFailure(r, *failure)
+	}
 	c.addOperations(&f)
 	c.evidence.Violations.merge(f.violations)
 	if c.audit {
@@ -97,9 +106,12 @@ func (c *Collector) addFigures(r *history.Request) {
 	if r.Route.Index == 0 {
 		c.recent[notDone]++
 	}
-	failure := Failure{Due: r.Due, Ended: last.Ended}
-	if c.explained[second(r.Due)]++; c.explained[second(r.Due)] <= 3 {
-		failure.Why = fmt.Sprintf("%s id=%s, attempt %d: %v", r.Route.Name, r.ID, len(r.Attempts), last)
+}
+
+func (c *Collector) addFailure(r *history.Request, failure Failure) {
+	k := kind{second(r.Due), failure.Cause}
+	if c.explained[k]++; c.explained[k] <= 3 {
+		failure.Why = fmt.Sprintf("%s id=%s, attempt %d: %v", r.Route.Name, r.ID, len(r.Attempts), r.Last())
 	}
 	c.evidence.Failures = append(c.evidence.Failures, failure)
 }

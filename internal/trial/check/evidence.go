@@ -26,6 +26,7 @@ const (
 	NoFlip       = "outcomes never flip"
 	Linearizable = "records are linearizable and complete"
 	NoFailure    = "no failure without a fault"
+	OnlyTouched  = "a machine fails only what touches it"
 	ComesBack    = "service comes back"
 )
 
@@ -120,7 +121,12 @@ type Span struct {
 // Failure is a request that was not done.
 type Failure struct {
 	Due, Ended time.Duration
-	// Why is given for only a few in each second.
+	// Cause is how it ended, without the names and numbers that vary.
+	Cause string
+	// Places are the gateways that it reached, and the machines and IP addresses
+	// that their responses named.
+	Places []string
+	// Why is given for only a few of each cause in each second.
 	Why string
 }
 
@@ -162,7 +168,8 @@ func (e *Evidence) Merge(part *Evidence) {
 		e.latency(slot).Merge(h)
 	}
 	for _, f := range part.Failures {
-		e.Failures = append(e.Failures, Failure{f.Due - slack, f.Ended + slack, f.Why})
+		f.Due, f.Ended = f.Due-slack, f.Ended+slack
+		e.Failures = append(e.Failures, f)
 	}
 	for gateway, seconds := range part.Served {
 		for second, ended := range seconds {

@@ -132,14 +132,14 @@ func (v Violations) checkRollouts(t *history.Timeline) {
 // DuringFault reports whether any fault, or the recovery from it, excuses a
 // failure in a time.
 func DuringFault(t *history.Timeline, from, to time.Duration) bool {
-	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool {
-		return Overlaps(f, from, to) && (!t.Strict || !f.Tolerated && from <= f.End+strictRecovery)
-	})
+	return slices.ContainsFunc(t.Faults, func(f history.Fault) bool { return excuses(t, f, from, to) })
 }
 
-// Overlaps reports whether a fault, or the longest recovery from it, overlaps a time.
-func Overlaps(f history.Fault, from, to time.Duration) bool {
-	return to >= f.Start && from <= f.End+Recovery
+func excuses(t *history.Timeline, f history.Fault, from, to time.Duration) bool {
+	if t.Strict {
+		return !f.Tolerated && overlaps(f, from, to, strictRecovery)
+	}
+	return Overlaps(f, from, to)
 }
 
 func (v Violations) checkFailures(failures []Failure, t *history.Timeline) {
@@ -147,17 +147,19 @@ func (v Violations) checkFailures(failures []Failure, t *history.Timeline) {
 		breaking := func(r history.Rollout) bool {
 			return r.Schema == workload.Breaking && r.Cut != 0 && f.Ended >= r.Cut-cutSlack && f.Due <= r.Returned
 		}
-		if DuringFault(t, f.Due, f.Ended) || slices.ContainsFunc(t.Rollouts, breaking) {
-			continue
-		}
 		check := NoFailure
-		if DuringFault(t, 0, f.Ended) {
+		switch during := DuringFault(t, f.Due, f.Ended); {
+		case slices.ContainsFunc(t.Rollouts, breaking), during && (!t.Strict || f.traced(t)):
+			continue
+		case during:
+			check = OnlyTouched
+		case DuringFault(t, 0, f.Ended):
 			check = ComesBack
 		}
-		if f.Why == "" {
-			v.of(check).Count++
+		if f.Why == "" && v[check] != nil {
+			v[check].Count++
 		} else {
-			v.add(check, "due at %.3fs: %s", f.Due.Seconds(), f.Why)
+			v.add(check, "%s", f.Example())
 		}
 	}
 }

@@ -131,8 +131,11 @@ func (in *Injector) strike(e workload.Event, members []*local.Member, processes 
 	defer in.mu.Unlock()
 	f := history.Fault{Do: e.Do, Target: e.Target, Start: time.Since(in.origin)}
 	for _, m := range members {
-		f.Members = append(f.Members, m.Name)
+		if f.Members = append(f.Members, m.Name); m.Gateway != "" {
+			f.Machines = append(f.Machines, history.Machine{Name: m.Name, Gateway: m.Gateway, IPs: []string{m.IP.String()}})
+		}
 	}
+	f.Confined = e.Who.Kind != workload.OneModule && len(f.Machines) == len(members)
 	what := fmt.Sprintf("%s %s (%s)", e.Do, e.Target, strings.Join(f.Members, " "))
 	in.Operator.Say("%s", what)
 	var undo func() error

@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -14,6 +15,7 @@ type Timeline struct {
 	Origin time.Time
 	// FirstVersion runs the first build.
 	FirstVersion uint64
+	Machines     []Machine
 	Rollouts     []Rollout
 	Faults       []Fault
 	CutOffs      []CutOff
@@ -30,6 +32,18 @@ type Timeline struct {
 	Crashes []string
 	// Unrecovered lists what still failed long after the faults had healed.
 	Unrecovered []string
+}
+
+// Machine holds the names by which a request's attempts may mention a machine.
+type Machine struct {
+	Name, Gateway string
+	// IPs are those at which other members reach it.
+	IPs []string
+}
+
+// Is reports whether a name, a gateway's URL or an IP address is the machine's.
+func (m Machine) Is(place string) bool {
+	return place == m.Name || place == m.Gateway || slices.Contains(m.IPs, place)
 }
 
 // Rollout is one command to deploy or go back.
@@ -56,6 +70,11 @@ type Fault struct {
 	// Tolerated is set if it left a working majority of the managers or of a
 	// shard, and struck nothing else, so that no client need notice.
 	Tolerated bool
+	// Machines are those that it struck, or on which it struck a module.
+	Machines []Machine
+	// Confined is set if it struck whole machines and nothing else, so that it
+	// should fail only the requests that touch them.
+	Confined bool
 }
 
 // CutOff is a time in which a machine could not renew its lease.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -35,9 +36,9 @@ type Replica struct{ Address, State, Waiting string }
 
 // Machine is one node.
 type Machine struct {
-	Name, Gateway, State string
-	CPU                  float64
-	Processes            []struct {
+	Name, Address, Gateway, State string
+	CPU                           float64
+	Processes                     []struct {
 		PID     int
 		Modules []string
 	}
@@ -53,14 +54,26 @@ type rollout struct {
 // Gateways lists the URLs of the machines that are up, and of the others.
 func (s *Status) Gateways() (up, down []string) {
 	for _, m := range s.Machines {
-		url := "http://" + strings.TrimPrefix(m.Gateway, "http://")
 		if m.State == "up" {
-			up = append(up, url)
+			up = append(up, m.url())
 		} else {
-			down = append(down, url)
+			down = append(down, m.url())
 		}
 	}
 	return up, down
+}
+
+func (m *Machine) url() string { return "http://" + strings.TrimPrefix(m.Gateway, "http://") }
+
+// Identify looks up the machines' addresses, since a failed call names its peer by IP.
+func (s *Status) Identify(ctx context.Context) (machines []history.Machine) {
+	for _, m := range s.Machines {
+		// Without its IPs a machine is still known by its name and its gateway.
+		host, _, _ := net.SplitHostPort(m.Address)
+		ips, _ := net.DefaultResolver.LookupHost(ctx, host)
+		machines = append(machines, history.Machine{Name: m.Name, Gateway: m.url(), IPs: ips})
+	}
+	return machines
 }
 
 // Operator gives commands to one cluster.

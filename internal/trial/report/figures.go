@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"iter"
 	"math"
-	"slices"
-	"sort"
 	"time"
 
 	"github.com/placewell/placewell/internal/trial/check"
@@ -28,8 +26,9 @@ func New(w *workload.Workload, e *check.Evidence, t *history.Timeline, broken ch
 	r := &Report{
 		Workload: w.Name, Violations: broken.Total(), Broken: broken, Behind: e.Behind(), Beyond: t.Beyond,
 		Routes: map[string]Route{}, Groups: t.Groups, Attempts: e.Attempts, Probes: e.Probes, Records: len(e.Records),
-		Rollouts: []Rollout{}, Faults: x.faults(), Seconds: x.seconds(), CPUByRole: map[string]Figure{}, CPUPerRequest: unknown,
+		Rollouts: []Rollout{}, Seconds: x.seconds(), CPUByRole: map[string]Figure{}, CPUPerRequest: unknown,
 	}
+	r.Faults, r.NoFault = x.faults()
 	var all history.RouteCounts
 	for _, route := range w.Routes {
 		h, c := x.latency(route.Index, 0, end), x.counts(route.Name, end-window, end)
@@ -147,44 +146,6 @@ func (x run) rollout(c history.Rollout) Rollout {
 		}
 	}
 	return r
-}
-
-// culprit is the likeliest cause of a failure, or -1: the latest fault in force
-// when it was due, or the first that struck in its life, or the latest before it.
-func culprit(faults []history.Fault, failure check.Failure) int {
-	for i, f := range slices.Backward(faults) {
-		if f.Start <= failure.Due && failure.Due <= f.End {
-			return i
-		}
-	}
-	next := sort.Search(len(faults), func(i int) bool { return faults[i].Start > failure.Due })
-	for _, i := range []int{next, next - 1} {
-		if i >= 0 && i < len(faults) && check.Overlaps(faults[i], failure.Due, failure.Ended) {
-			return i
-		}
-	}
-	return -1
-}
-
-func (x run) faults() []Fault {
-	all, faults := x.timeline.Faults, []Fault{}
-	for i, f := range all {
-		until := f.End + check.Recovery
-		if i+1 < len(all) {
-			until = min(until, max(f.End, all[i+1].Start.Truncate(time.Second), f.Start+1))
-		}
-		faults = append(faults, Fault{
-			Do: f.Do, Target: f.Target, Members: f.Members, At: seconds(f.Start), Healed: seconds(f.End),
-			WorstSecondP99: x.worstSecond(f.Start, until),
-		})
-	}
-	for _, failure := range x.Failures {
-		if i := culprit(all, failure); i >= 0 {
-			faults[i].NotDone++
-			faults[i].LastNotDone = max(faults[i].LastNotDone, seconds(failure.Due-all[i].Start))
-		}
-	}
-	return faults
 }
 
 func (x run) seconds() []Second {

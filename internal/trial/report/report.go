@@ -45,8 +45,10 @@ type Report struct {
 	CPUByRole     map[string]Figure `json:"cpu_us_per_request_by_role"`
 	Rollouts      []Rollout         `json:"rollouts"`
 	Faults        []Fault           `json:"faults"`
-	ModuleStarts  []uint64          `json:"module_starts"`
-	Groups        []history.Group   `json:"groups"`
+	// NoFault holds the causes of the requests not done with no fault near.
+	NoFault      []Cause         `json:"causes_without_a_fault"`
+	ModuleStarts []uint64        `json:"module_starts"`
+	Groups       []history.Group `json:"groups"`
 
 	Attempts     map[string]int64 `json:"attempts"`
 	Probes       int64            `json:"probes"`
@@ -96,6 +98,11 @@ type Fault struct {
 	At      Figure   `json:"at_s"`
 	Healed  Figure   `json:"healed_s"`
 	NotDone int64    `json:"not_done"`
+	// Touched counts those of them that reached a struck machine, or named one as their cause.
+	Touched         int64   `json:"touched"`
+	Untouched       int64   `json:"untouched"`
+	TouchedCauses   []Cause `json:"touched_causes"`
+	UntouchedCauses []Cause `json:"untouched_causes"`
 	// LastNotDone is how long after the fault the last of those was due.
 	LastNotDone    Figure `json:"last_not_done_s"`
 	WorstSecondP99 Figure `json:"worst_second_p99_ms"`

@@ -6,15 +6,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/trial/check"
 	"github.com/placewell/placewell/internal/trial/history"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
+const file = `{"machine": {"module_memory_mib": 1}, "modules": [{"name": "m", "methods": [{"name": "f"}]}],
+	"routes": [{"name": "r", "entry": "m.f"}], "traffic": {"keys": 1, "phases": [{"seconds": 30}, {"seconds": 30}]}}`
+
 func TestFiguresComeFromTheirWindows(t *testing.T) {
 	const s = time.Second
-	w, err := workload.Parse([]byte(`{"machine": {"module_memory_mib": 1}, "modules": [{"name": "m", "methods": [{"name": "f"}]}],
-		"routes": [{"name": "r", "entry": "m.f"}], "traffic": {"keys": 1, "phases": [{"seconds": 30}, {"seconds": 30}]}}`))
+	w, err := workload.Parse([]byte(file))
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -53,6 +56,34 @@ func TestFiguresComeFromTheirWindows(t *testing.T) {
 	} {
 		if !strings.Contains(string(text), want) {
 			t.Errorf("no %s in %.900s", want, text)
+		}
+	}
+}
+
+func TestFailuresAreCountedByFaultAndCause(t *testing.T) {
+	const s = time.Second
+	w := must.Get(workload.Parse([]byte(file)))
+	machine := func(name string) []history.Machine { return []history.Machine{{Name: name}} }
+	timeline := &history.Timeline{Faults: []history.Fault{
+		{Start: 10 * s, End: 20 * s, Machines: machine("m1")}, {Start: 11 * s, End: 20 * s, Machines: machine("m2")},
+	}}
+	c := check.NewCollector(false, 1)
+	for due, cause := range map[time.Duration]string{
+		s: "on m1: busy", 12 * s: "on m1: call 10.0.0.5:1: lost", 13 * s: "on m1: call 10.0.0.6:2: lost", 14 * s: "on m1: busy", 15 * s: "on m3: busy",
+	} {
+		a := history.Attempt{Sent: due, Ended: due, Status: 500, Outcome: history.Failed, Body: []byte("it failed\ncause: " + cause)}
+		c.Add(&history.Request{Route: w.Routes[0], Due: due, Attempts: []history.Attempt{a}})
+	}
+	var text strings.Builder
+	New(w, c.Finish(0, nil), timeline, check.Violations{}).Print(&text)
+	for _, want := range []string{
+		"with no fault: 1 failed: busy (due from 1.00 to 1.00 s) due at 1.000s: r id=",
+		"10.00 20.00 3 3 0 4.00", "11.00 20.00 1 0 1 4.00",
+		"at 10.00 s: touched a struck machine: 2 failed: call ADDRESS: lost (due from 12.00 to 13.00 s)",
+		"at 11.00 s: touched no struck machine: 1 failed: busy", "cause: on m3: busy",
+	} {
+		if !strings.Contains(strings.Join(strings.Fields(text.String()), " "), want) {
+			t.Errorf("no %q in %s", want, &text)
 		}
 	}
 }

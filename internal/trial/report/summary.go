@@ -39,6 +39,12 @@ func (r *Report) Print(out io.Writer) {
 	fmt.Fprintln(out, "\nGroups at the end:")
 	PrintGroups(out, r.Groups)
 	r.printTables(out)
+	printCauses(out, "Not done, with no fault", r.NoFault)
+	for _, x := range r.Faults {
+		fault := fmt.Sprintf("%s %s at %v s: ", x.Do, x.Target, x.At)
+		printCauses(out, fault+"touched a struck machine", x.TouchedCauses)
+		printCauses(out, fault+"touched no struck machine", x.UntouchedCauses)
+	}
 	fmt.Fprintf(out, "\n%d requests, %d not done. For each: %v µs of CPU, %v remote calls.\n", r.Requests, r.NotDone, r.CPUPerRequest, r.RemoteCalls)
 	fmt.Fprintf(out, "Module starts by phase: %v. Attempts: %s.\n", r.ModuleStarts, strings.Trim(fmt.Sprint(r.Attempts)[3:], "[]"))
 	fmt.Fprintf(out, "Checked every answer and %d records, of which %d were read back", r.Records, r.RecordsRead)
@@ -65,6 +71,15 @@ func (r *Report) Print(out io.Writer) {
 	}
 }
 
+func printCauses(out io.Writer, title string, causes []Cause) {
+	if len(causes) > 0 {
+		fmt.Fprintf(out, "\n%s:\n", title)
+	}
+	for _, c := range causes {
+		fmt.Fprintf(out, "%7d  %s (due from %v to %v s)\n         %s\n", c.Count, c.Cause, c.First, c.Last, c.Example)
+	}
+}
+
 func (r *Report) printTables(out io.Writer) {
 	t := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer t.Flush()
@@ -80,9 +95,9 @@ func (r *Report) printTables(out io.Writer) {
 		fmt.Fprintf(t, "%s %s\t%v\t%v\t%v\t%v\t%d\t%v\t%v\t%v\n", x.Do, x.Build, x.At, x.ToCut, x.ToExit, x.MaxHold, x.NotDone, x.P99, x.WorstSecondP99, x.BeforeP99)
 	}
 	if len(r.Faults) > 0 {
-		fmt.Fprintf(t, "\nfault\tat s\tended s\tnot done\tthe last after s\t%s p99 ms, worst second\n", r.routeNames[0])
+		fmt.Fprintf(t, "\nfault\tat s\tended s\tnot done\ttouched it\tdid not\tthe last after s\t%s p99 ms, worst second\n", r.routeNames[0])
 	}
 	for _, x := range r.Faults {
-		fmt.Fprintf(t, "%s %s\t%v\t%v\t%d\t%v\t%v\n", x.Do, x.Target, x.At, x.Healed, x.NotDone, x.LastNotDone, x.WorstSecondP99)
+		fmt.Fprintf(t, "%s %s\t%v\t%v\t%d\t%d\t%d\t%v\t%v\n", x.Do, x.Target, x.At, x.Healed, x.NotDone, x.Touched, x.Untouched, x.LastNotDone, x.WorstSecondP99)
 	}
 }
