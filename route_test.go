@@ -71,6 +71,37 @@ func TestOutcomes(t *testing.T) {
 	}, front, hide, module(inner, func(context.Context, int) (int, error) { return 0, nil }))
 }
 
+func TestAHandlerThatFailsDuringACallIsUnknown(t *testing.T) {
+	started, release := make(chan struct{}), make(chan struct{})
+	front := placewell.Define("front", placewell.New[empty], placewell.Route("GET /{when}", func(_ *empty, w http.ResponseWriter, r *http.Request) {
+		returned := make(chan struct{})
+		go func() {
+			defer close(returned)
+			_, _ = outer.Call(r.Context(), 0)
+		}()
+		if <-started; r.PathValue("when") == "after" {
+			release <- struct{}{}
+			<-returned
+		}
+		placewell.Fail(w, r, errors.New("another part went wrong"))
+	}))
+	everywhere(t, func(t *testing.T, p *program) {
+		for range 2 { // the first call is sampled, and takes another path
+			if got, want := fetch(t, p.URL+"/during"), (answer{504, "unknown", ""}); got != want {
+				t.Errorf("during the call: got %v, want %v", got, want)
+			}
+			release <- struct{}{}
+			if got, want := fetch(t, p.URL+"/after"), (answer{500, "failed", ""}); got != want {
+				t.Errorf("after the call: got %v, want %v", got, want)
+			}
+		}
+	}, front, module(outer, func(context.Context, int) (int, error) {
+		started <- struct{}{}
+		<-release
+		return 0, nil
+	}))
+}
+
 func TestStreamsEndCleanlyWhenTheirModuleMoves(t *testing.T) {
 	serve := func(_ *empty, w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "text/"+r.PathValue("type"))

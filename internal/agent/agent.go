@@ -94,7 +94,8 @@ func New(config Config) *Agent {
 	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate})
 	a.host = host.New(host.Config{
 		Modules: program.Description.Modules, Draining: a.draining,
-		Open: a.open, Started: a.startTasks, Close: a.close, OwnsProcess: config.Yield, Changed: config.Changed,
+		Open: a.open, Started: a.startTasks, Drain: a.awaitLocalCalls, Close: a.close,
+		OwnsProcess: config.Yield, Changed: config.Changed,
 	})
 	return a
 }

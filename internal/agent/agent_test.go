@@ -5,9 +5,11 @@ import (
 	"errors"
 	"math"
 	"net"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -138,6 +140,41 @@ func TestAKeyedCallLeavesForTheKeysOwner(t *testing.T) {
 	if keyed, err := inner.Call(here.ctx, []byte("k")); plain != 1 || keyed != 2 {
 		t.Errorf("a plain call ran in replica %d, and a keyed one in %d: %v", plain, keyed, err)
 	}
+}
+
+// closer is a module that knows whether it has been closed.
+type closer struct{ closed atomic.Bool }
+
+func (c *closer) Close() { c.closed.Store(true) }
+
+func TestNoLocalCallRunsInAClosedReplica(t *testing.T) {
+	var runs atomic.Int64
+	p := start(t, kv.NewMemory(), placewell.Define("inner", placewell.New[closer], placewell.Bind(inner, func(c *closer, _ context.Context, _ []byte) (int, error) {
+		if runs.Add(1)%10 == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		if c.closed.Load() {
+			t.Error("a method ran after Close")
+		}
+		return 0, nil
+	})))
+	ctx, stop := context.WithCancel(p.ctx)
+	var callers sync.WaitGroup
+	for _, from := range []context.Context{p.ctx, p.ctx, ctx} {
+		callers.Go(func() {
+			for ; ctx.Err() == nil; runtime.Gosched() {
+				_, _ = inner.Call(from, nil) // refused while the module is away
+			}
+		})
+	}
+	for range 20 {
+		before := runs.Load()
+		p.run(stage(control.Alone), 0)
+		must.Eventually(t, "a run", func() bool { return runs.Load() > before })
+		p.run(stage(control.Alone))
+	}
+	stop()
+	callers.Wait()
 }
 
 func TestWorkStopsWithTheLease(t *testing.T) {

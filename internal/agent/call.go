@@ -1,14 +1,13 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"runtime/debug"
 
 	"github.com/placewell/placewell/internal/agent/decl"
-	"github.com/placewell/placewell/internal/agent/host"
-	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/buffer"
 	"github.com/placewell/placewell/internal/outcome"
@@ -48,80 +47,63 @@ func callDerived[A, R any](ctx context.Context, m *decl.Method, arg A) (zero R, 
 	if inherited {
 		s.lease = outer.lease
 		s.watched.Store(outer.watched.Load()) // Done has set it
+		s.bare.Store(outer.bare.Load())
 		return call[A, R](from, s, m, arg, false)
 	}
 	defer s.end()
 	return call[A, R](from, s, m, arg, done != nil)
 }
 
-// call makes a call from a frame, in scope s. If apart is set, s can end before
-// the caller's own work does, so the caller must not have to wait for the method.
+// call makes a call from a frame, in scope s. See course for apart.
 func call[A, R any](from *frame, s *scope, m *decl.Method, arg A, apart bool) (result R, err error) {
-	a := s.agent
-	if m == nil || m.ID >= len(a.methods) || a.methods[m.ID].binding == nil {
-		return result, decl.NotBound(m)
+	c := course{scope: s, apart: apart}
+	if err := c.begin(from, m); err != nil {
+		return result, err
 	}
-	to := &a.methods[m.ID]
-	b := to.binding.(*decl.Bound[A, R])
-	live := s.context()
-	if !a.lease.valid() {
-		return result, errNoLease
-	}
-	if err := live.Err(); err != nil {
-		return result, outcome.Refused("%s was not started: %w", m.Name, err)
-	}
-
-	edge := from.node.Edge(to.index)
-	sampled := edge.Count()
+	b := c.to.binding.(*decl.Bound[A, R])
 	if from.meter != nil {
-		defer from.meter.EndCall(from.meter.BeginCall(edge))
+		defer from.meter.EndCall(from.meter.BeginCall(c.edge))
 	}
 	var key string
 	if b.Key != nil {
-		key = b.Key(arg)
+		if key = b.Key(arg); c.replica != nil && !s.agent.config.Router.Owns(c.to.module, key) {
+			c.replica = nil
+		}
 	}
-	replica := a.host.Replica(to.module)
-	if replica == nil || b.Key != nil && !a.config.Router.Owns(to.module, key) || a.config.Divert != nil && a.config.Divert(to.index) {
-		return callRemote(s, to, b, edge, key, arg)
-	}
-	if !b.FlatArg {
+	if !b.FlatArg && c.replica != nil {
 		if arg, err = b.Arg.Copy(arg); err != nil {
 			return result, b.BadArg(err)
 		}
 	}
-	if !replica.Enter() {
-		return callRemote(s, to, b, edge, key, arg)
-	}
-
 	switch {
+	case !c.enter():
+		return callRemote(s, c.to, b, c.edge, key, arg)
 	case apart:
-		result, err = runApart(s, replica, b, edge, sampled, arg)
-	case sampled:
-		result, err = runSampled(s, replica, b, edge, arg)
+		return runApart(c, b, arg)
+	case c.sampled:
+		result, err = runSampled(&c, b, arg)
 	default:
-		result, err = run(s.frame(edge.To), replica, b, arg)
+		result, err = run(&c, s.frame(c.edge.To), b, arg)
 	}
-	// The caller of another process would have stopped waiting.
-	if late := live.Err(); late != nil {
-		err = outcome.Unknown("%s was abandoned: %w", m.Name, late)
-	}
-	if err != nil {
-		var zero R
-		return zero, s.note(err)
+	if err != nil || !s.lasts() {
+		if err = c.failure(err, s.context().Err()); err != nil {
+			var zero R
+			return zero, err
+		}
 	}
 	return result, nil
 }
 
-// run runs a method in a replica that the call has entered.
-func run[A, R any](f *frame, replica *host.Replica, b *decl.Bound[A, R], arg A) (result R, err error) {
+// run runs a method in the replica that the call has entered.
+func run[A, R any](c *course, f *frame, b *decl.Bound[A, R], arg A) (result R, err error) {
 	var returned bool
 	defer func() {
-		replica.Leave()
+		c.leave()
 		if !returned {
 			err = travel.Copy(f.panicked(b.Contract().Name, recover()))
 		}
 	}()
-	if result, err = b.Run(f, replica.Value, arg); err == nil && !b.FlatResult {
+	if result, err = b.Run(f, c.replica.Value, arg); err == nil && !b.FlatResult {
 		if result, err = b.Result.Copy(result); err != nil {
 			err = b.BadResult(err)
 		}
@@ -133,44 +115,56 @@ func run[A, R any](f *frame, replica *host.Replica, b *decl.Bound[A, R], arg A) 
 	return result, err
 }
 
-func runSampled[A, R any](s *scope, replica *host.Replica, b *decl.Bound[A, R], edge *traffic.Edge, arg A) (R, error) {
+func runSampled[A, R any](c *course, b *decl.Bound[A, R], arg A) (R, error) {
 	buf := buffer.Get(0)
 	defer buf.Free()
 	// What does not encode is reported by the copies.
 	buf.B, _ = b.Arg.Append(buf.B, &arg)
 	result, err := func() (R, error) {
-		f := s.metered(edge.To)
+		f := c.scope.metered(c.edge.To)
 		defer f.meter.Stop()
-		return run(f, replica, b, arg)
+		return run(c, f, b, arg)
 	}()
 	if err == nil {
 		buf.B, _ = b.Result.Append(buf.B, &result)
 	}
-	edge.SampleBytes(len(buf.B))
+	c.edge.SampleBytes(len(buf.B))
 	return result, err
 }
 
-// runApart runs a method on another goroutine, and returns early if s ends.
-func runApart[A, R any](s *scope, replica *host.Replica, b *decl.Bound[A, R], edge *traffic.Edge, sampled bool, arg A) (zero R, _ error) {
-	var result R
-	err := errExited
-	done := make(chan struct{})
-	s.request.away.Add(1)
+// runApart runs a method on another goroutine, and returns early if its scope ends.
+// The caller has to wait anyway, so it is what ends the scope with its parent.
+func runApart[A, R any](c course, b *decl.Bound[A, R], arg A) (zero R, _ error) {
+	s := c.scope
+	away := &struct { // one allocation for all
+		course
+		frame  frame
+		result R
+		err    error
+	}{course: c, frame: frame{scope: s, node: c.edge.To}, err: errExited}
+	s.followCaller()
+	over := s.own.Done()
 	go func() {
-		defer close(done)
-		defer s.request.away.Add(-1)
-		if sampled {
-			result, err = runSampled(s, replica, b, edge, arg)
+		defer s.own.Cancel()
+		if away.sampled {
+			away.result, away.err = runSampled(&away.course, b, arg)
 		} else {
-			result, err = run(s.frame(edge.To), replica, b, arg)
+			away.result, away.err = run(&away.course, &away.frame, b, arg)
 		}
 	}()
 	select {
-	case <-done:
-		return result, err
-	case <-s.context().Done():
-		return zero, nil
+	case <-over:
+	case <-s.parent.Done():
+		s.own.EndAs(s.parent)
 	}
+	// If neither of these ended s, the method's return did.
+	if late := cmp.Or(s.parent.Err(), s.lease.Err()); late != nil {
+		return zero, c.failure(nil, late)
+	}
+	if away.err != nil {
+		return zero, s.note(away.err)
+	}
+	return away.result, nil
 }
 
 var errExited = fmt.Errorf("%w: runtime.Goexit was called", outcome.ErrPanicked)

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/outcome"
@@ -17,8 +18,10 @@ import (
 type request struct {
 	// unknown is set once anything in it has had an unknown outcome.
 	unknown atomic.Bool
-	// away counts its calls that run apart from the goroutine that made them.
-	away atomic.Int32
+	// entrant is the goroutine on which it entered the process, and away counts the
+	// calls that may outlast that goroutine's work: all but its own local ones.
+	entrant goroutine.ID
+	away    atomic.Int32
 	// failure is set by Fail.
 	failure atomic.Pointer[error]
 }
@@ -41,11 +44,14 @@ type scope struct {
 	// watched is set once, to &live or to that of an outer scope. Work that makes
 	// no call and never looks at its context does not pay for a real one.
 	watched atomic.Pointer[context.Context]
-	mu      sync.Mutex
-	live    context.Context
-	ended   bool
+	// bare is set, with watched, to the whole of a real context that is bare.
+	bare  atomic.Pointer[lifetime.Context]
+	mu    sync.Mutex
+	live  context.Context
+	ended bool
 	// own follows the lease. It is live itself if the parent is a call from another
-	// process, and otherwise it cancels a standard child of the parent.
+	// process or a caller that waits apart, and otherwise it cancels a standard child
+	// of the parent.
 	own               lifetime.Context
 	toLease, toParent lifetime.Link
 }
@@ -71,6 +77,7 @@ type arrival struct {
 func (a *Agent) arrive(parent context.Context, node *traffic.Node, md *metadata) *frame {
 	n := &arrival{scope: scope{agent: a, parent: parent, lease: a.lease.term.Load().ctx, metadata: md}}
 	n.request, n.first = &n.shared, frame{scope: &n.scope, node: node}
+	n.shared.entrant = goroutine.Current()
 	if node.Calls() {
 		nodes := node.Route.Nodes()
 		n.frames = make([]frame, len(nodes))
@@ -97,6 +104,12 @@ func (s *scope) context() context.Context {
 	return s.watch()
 }
 
+// lasts is a short cut. If it reports true, the real context has not ended.
+func (s *scope) lasts() bool {
+	own := s.bare.Load()
+	return own != nil && own.Lasts()
+}
+
 func (s *scope) watch() context.Context {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -107,8 +120,9 @@ func (s *scope) watch() context.Context {
 		s.own.Follow(s.lease, &s.toLease)
 	}
 	if call := rpc.LifetimeOf(s.parent); call != nil {
-		s.live = (*served)(s)
+		s.live = (*bare)(s)
 		s.own.Follow(call, &s.toParent)
+		s.bare.Store(&s.own)
 	} else {
 		var cancel context.CancelFunc
 		if s.live, cancel = context.WithCancel(s.parent); s.own.Err() != nil {
@@ -120,6 +134,14 @@ func (s *scope) watch() context.Context {
 	return s.live
 }
 
+// followCaller is watch for a new scope whose caller passes on the parent's end.
+func (s *scope) followCaller() {
+	s.own.Follow(s.lease, &s.toLease)
+	s.live = (*bare)(s)
+	s.bare.Store(&s.own)
+	s.watched.Store(&s.live)
+}
+
 func (s *scope) end() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -128,15 +150,15 @@ func (s *scope) end() {
 	s.own.Cancel()
 }
 
-// served is the real context of a scope whose parent is a call from another process.
-type served scope
+// bare is the real context of a scope that needs no standard one.
+type bare scope
 
-func (s *served) Deadline() (time.Time, bool) { return s.parent.Deadline() }
-func (s *served) Done() <-chan struct{}       { return s.own.Done() }
-func (s *served) Err() error                  { return s.own.Err() }
-func (s *served) Value(key any) any           { return s.parent.Value(key) }
+func (s *bare) Deadline() (time.Time, bool) { return s.parent.Deadline() }
+func (s *bare) Done() <-chan struct{}       { return s.own.Done() }
+func (s *bare) Err() error                  { return s.own.Err() }
+func (s *bare) Value(key any) any           { return s.parent.Value(key) }
 
-func (s *served) AfterFunc(run func()) (stop func() bool) { return s.own.AfterFunc(run) }
+func (s *bare) AfterFunc(run func()) (stop func() bool) { return s.own.AfterFunc(run) }
 
 func (f *frame) Deadline() (time.Time, bool) { return f.scope.parent.Deadline() }
 func (f *frame) Done() <-chan struct{}       { return f.scope.context().Done() }
@@ -144,7 +166,11 @@ func (f *frame) Err() error                  { return f.scope.context().Err() }
 
 // AfterFunc lets package context attach children without a goroutine for each.
 func (f *frame) AfterFunc(run func()) (stop func() bool) {
-	return context.AfterFunc(f.scope.context(), run)
+	live := f.scope.context()
+	if bare, ok := live.(*bare); ok {
+		return bare.AfterFunc(run)
+	}
+	return context.AfterFunc(live, run)
 }
 
 // Value never asks the parent, whose values another process would not have.

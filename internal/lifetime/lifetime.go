@@ -6,6 +6,7 @@ package lifetime
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,8 @@ type Context struct {
 	Until time.Time
 
 	state atomic.Int32
+	// awaited is set once done is, which then never changes.
+	awaited atomic.Bool
 
 	mu    sync.Mutex
 	done  chan struct{}
@@ -52,6 +55,9 @@ func (c *Context) Value(any) any { return nil }
 
 // Done implements context.Context.
 func (c *Context) Done() <-chan struct{} {
+	if c.awaited.Load() {
+		return c.done
+	}
 	c.watch()
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -59,6 +65,7 @@ func (c *Context) Done() <-chan struct{} {
 		if c.done = make(chan struct{}); c.state.Load() > watched {
 			close(c.done)
 		}
+		c.awaited.Store(true)
 	}
 	return c.done
 }
@@ -69,7 +76,10 @@ func (c *Context) Err() error {
 	if state == watched {
 		return nil
 	}
-	if state == unwatched && !c.Until.IsZero() && time.Until(c.Until) <= 0 {
+	if state == unwatched {
+		if c.Until.IsZero() || time.Until(c.Until) > 0 {
+			return nil
+		}
 		c.end(expired)
 	}
 	c.mu.Lock() // so that no error is seen before done is closed
@@ -79,6 +89,18 @@ func (c *Context) Err() error {
 
 // Cancel ends c, and all that follows it, before it returns.
 func (c *Context) Cancel() { c.end(cancelled) }
+
+// EndAs is Cancel for the reason of another context, which has ended.
+func (c *Context) EndAs(other context.Context) {
+	if errors.Is(other.Err(), context.DeadlineExceeded) {
+		c.end(expired)
+	} else {
+		c.end(cancelled)
+	}
+}
+
+// Lasts is a part of Err that is inlined. If it reports true, Err is nil.
+func (c *Context) Lasts() bool { return c.state.Load() == watched }
 
 // Follow makes c end when parent does, and for the same reason, until l is broken.
 func (c *Context) Follow(parent *Context, l *Link) {

@@ -39,6 +39,9 @@ type Config struct {
 	Open func(ctx context.Context, module int, r *Replica) error
 	// Started is told when a replica takes calls, and Close when it has drained.
 	Started, Close func(module int, r *Replica)
+	// Drain, if set, waits for the calls that did not Enter a replica, once
+	// Host.Replica no longer returns it.
+	Drain func(module int)
 	// OwnsProcess lets the host change GOMAXPROCS while a module opens.
 	OwnsProcess bool
 	// Changed is called, without the lock, when Status may have changed.
@@ -253,7 +256,9 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 		<-wanted.Done()
 		h.serving[index].Store(nil)
 	}
-	r.drain()
+	if r.drain(); h.config.Drain != nil {
+		h.config.Drain(index)
+	}
 	h.scales.RLock()
 	defer h.scales.RUnlock()
 	end()

@@ -53,7 +53,8 @@ type link struct {
 type Edge struct {
 	To *Node
 
-	calls, remote atomic.Uint64
+	// ended counts the calls that have returned, or have left the process.
+	calls, ended, remote atomic.Uint64
 	// sampleAt is the count of calls at which the next sample is due.
 	sampleAt       atomic.Uint64
 	bytes, overlap ratio
@@ -131,6 +132,25 @@ func (r *Route) node(method, module int) *Node {
 func (e *Edge) Count() bool {
 	at := e.sampleAt.Load()
 	return e.calls.Add(1) >= at && e.To.metering.Load() == 0 && e.sampleAt.CompareAndSwap(at, math.MaxUint64)
+}
+
+// End records that a counted call does not run in this process, or no longer does.
+func (e *Edge) End() { e.ended.Add(1) }
+
+// Running reports whether a call from within the process, that was counted earlier,
+// may still be running in a module.
+func (g *Graph) Running(module int) bool {
+	for i := range g.routes {
+		for _, n := range g.routes[i].Nodes() {
+			for _, l := range n.edges.load() {
+				// In this order, a later call cannot make up for one that runs.
+				if e := l.edge; e.To.Module == module && e.ended.Load() != e.calls.Load() {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }
 
 // CountRemote records that a counted call left the process.
