@@ -1,12 +1,16 @@
 package clock
 
-import "os"
+import (
+	"os"
+	"slices"
+	"strings"
+)
 
-// The kernel picks the time-stamp counter as its clock only if the counter is
-// steady and agrees across cores.
+// The kernel offers the time-stamp counter as a clock only while the counter is
+// steady and agrees across cores. A virtual machine may prefer another all the same.
 var steadyCounter = func() bool {
-	source, _ := os.ReadFile("/sys/devices/system/clocksource/clocksource0/current_clocksource")
-	return string(source) == "tsc\n"
+	sources, _ := os.ReadFile("/sys/devices/system/clocksource/clocksource0/available_clocksource")
+	return slices.Contains(strings.Fields(string(sources)), "tsc")
 }()
 
 func ticks() uint64 {
