@@ -6,13 +6,15 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"unicode/utf8"
 
 	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/table"
 )
 
-var moduleName = regexp.MustCompile(`^[\pL\pN_-]{1,64}$`)
+// A counted repeat of so large a class would take milliseconds to compile.
+var moduleName = regexp.MustCompile(`^[\pL\pN_-]+$`)
 
 // Program is a checked program. Its slices have the indexes of Description's.
 type Program struct {
@@ -82,7 +84,7 @@ func (c *compiler) add(m *Module) {
 	c.Description.Modules = append(c.Description.Modules, m.Module)
 
 	problems := slices.Clone(m.Problems)
-	if !moduleName.MatchString(m.Name) {
+	if !moduleName.MatchString(m.Name) || utf8.RuneCountInString(m.Name) > 64 {
 		problems = append(problems, errors.New("a name is 1 to 64 letters, digits, '_' and '-'"))
 	}
 	for _, b := range m.Bindings {
