@@ -108,6 +108,27 @@ func TestStringsOfEverySizeArrive(t *testing.T) {
 	}
 }
 
+func TestMapsOfEverySizeArrive(t *testing.T) {
+	type kinds struct {
+		Common map[string]int64
+		Deep   map[uint16][]*int
+		Wide   map[int][3000]byte
+	}
+	for size := range 140 {
+		sent := kinds{map[string]int64{}, map[uint16][]*int{}, map[int][3000]byte{}}
+		for i := range size {
+			sent.Common[strings.Repeat("k", i)] = int64(i)
+			sent.Deep[uint16(i)] = [][]*int{nil, {}, {nil, new(i)}}[i%3]
+			sent.Wide[i%8] = [3000]byte{2999: byte(i)}
+		}
+		for way, got := range bothWays(t, sent) {
+			if !reflect.DeepEqual(got, sent) || size > 2 && got.Deep[2][1] == sent.Deep[2][1] {
+				t.Fatalf("way %d: maps of %d entries differ, or share memory", way, size)
+			}
+		}
+	}
+}
+
 func TestLimits(t *testing.T) {
 	type node struct{ Left, Right *node }
 	type loop map[string]loop

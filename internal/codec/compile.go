@@ -86,7 +86,7 @@ func (c *compiler) emitStructure(p *program, t reflect.Type, offset uintptr, pat
 		o.code = opPointer
 		o.elem, err = c.program(t.Elem(), path)
 	case reflect.Map:
-		o.code, o.clone = opMap, cloners[[2]reflect.Type{t.Key(), t.Elem()}]
+		o.code, o.mover = opMap, moverOf(t)
 		if o.key, err = c.program(t.Key(), path+"[key]"); err == nil {
 			o.elem, err = c.program(t.Elem(), path+"[]")
 		}

@@ -2,36 +2,9 @@ package codec
 
 import (
 	"fmt"
-	"maps"
 	"reflect"
 	"unsafe"
 )
-
-// cloners copy the commonest maps without hashing their keys again, which package
-// reflect cannot do. They are found by the types of key and element.
-var cloners = map[[2]reflect.Type]func(m unsafe.Pointer) unsafe.Pointer{}
-
-func init() {
-	addCloners[string]()
-	addCloners[int]()
-	addCloners[int64]()
-}
-
-func addCloners[K comparable]() {
-	addCloner[K, string]()
-	addCloner[K, int]()
-	addCloner[K, int64]()
-	addCloner[K, float64]()
-	addCloner[K, bool]()
-	addCloner[K, struct{}]()
-}
-
-func addCloner[K comparable, E any]() {
-	cloners[[2]reflect.Type{reflect.TypeFor[K](), reflect.TypeFor[E]()}] = func(m unsafe.Pointer) unsafe.Pointer {
-		fresh := maps.Clone(*(*map[K]E)(unsafe.Pointer(&m)))
-		return *(*unsafe.Pointer)(unsafe.Pointer(&fresh))
-	}
-}
 
 // A copier turns a shallow copy into a deep one in place, by replacing each
 // thing that it shares with the original.
@@ -81,11 +54,8 @@ func (c *copier) slice(o *op, at unsafe.Pointer) {
 	if s.data == nil || !c.enter(s.len, o.elem.size) {
 		return
 	}
-	if n := s.len; o.elem.raw {
-		cloneSlice(at, n, unsafe.Slice((*byte)(s.data), n*int(o.elem.size)))
-	} else {
-		c.values(o.elem, o.copySlice(at), n)
-	}
+	*s = sliceHeader{o.elem.clone(s.data, s.len), s.len, s.len}
+	c.values(o.elem, s.data, s.len)
 	c.leave()
 }
 
@@ -93,9 +63,7 @@ func (c *copier) pointer(o *op, at *unsafe.Pointer) {
 	if *at == nil || !c.enter(1, o.elem.size) {
 		return
 	}
-	fresh := reflect.New(o.elem.typ)
-	fresh.Elem().Set(reflect.NewAt(o.elem.typ, *at).Elem())
-	*at = fresh.UnsafePointer()
+	*at = o.elem.clone(*at, 1)
 	c.values(o.elem, *at, 1)
 	c.leave()
 }
@@ -106,18 +74,19 @@ func (c *copier) entries(o *op, at unsafe.Pointer) {
 		return
 	}
 	defer c.leave()
-	if o.clone != nil {
-		*(*unsafe.Pointer)(at) = o.clone(*(*unsafe.Pointer)(at))
+	if common, ok := o.mover.(cloner); ok {
+		common.clone(at)
 		return
 	}
-	m, entry := reflect.MakeMapWithSize(o.typ, old.Len()), o.entry()
-	for it := old.MapRange(); c.err == nil && it.Next(); {
-		entry.load(it)
-		c.values(o.key, entry.keyAt, 1)
-		c.values(o.elem, entry.elemAt, 1)
-		m.SetMapIndex(entry.key, entry.elem)
-	}
-	*(*unsafe.Pointer)(at) = m.UnsafePointer()
+	// A copy of c goes to the heap, so that c does not for types without maps.
+	inner, b, fresh := *c, o.newBlock(old.Len()), reflect.MakeMapWithSize(o.typ, old.Len()).UnsafePointer()
+	o.mover.load(b, old.UnsafePointer(), func(n int) bool {
+		inner.values(o.key, b.keys, n)
+		inner.values(o.elem, b.elems, n)
+		o.mover.store(b, fresh, n)
+		return inner.err == nil
+	})
+	*c, *(*unsafe.Pointer)(at) = inner, fresh
 }
 
 func (c *copier) variant(o *op, union reflect.Value) {

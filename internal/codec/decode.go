@@ -97,7 +97,8 @@ func (d *decoder) carve(text []byte) string {
 		return ""
 	}
 	room := d.chunk[d.used:]
-	d.used += copy(room, text)
+	move(unsafe.Pointer(&room[0]), unsafe.Pointer(&text[0]), len(text))
+	d.used += len(text)
 	return unsafe.String(&room[0], len(text))
 }
 
@@ -164,9 +165,11 @@ func (d *decoder) slice(o *op, at unsafe.Pointer) {
 		return
 	}
 	if !o.elem.raw {
-		d.values(o.elem, o.makeSlice(at, n), n)
+		first := o.elem.allocate(n)
+		*(*sliceHeader)(at) = sliceHeader{first, n, n}
+		d.values(o.elem, first, n)
 	} else if memory, ok := d.take(n * int(o.elem.size)); ok {
-		cloneSlice(at, n, memory)
+		*(*sliceHeader)(at) = sliceHeader{cloneBytes(memory), n, n}
 	}
 	d.leave()
 }
@@ -177,7 +180,7 @@ func (d *decoder) pointer(o *op, at unsafe.Pointer) {
 		return
 	}
 	if n == 1 {
-		fresh := reflect.New(o.elem.typ).UnsafePointer()
+		fresh := o.elem.allocate(1)
 		*(*unsafe.Pointer)(at) = fresh
 		d.values(o.elem, fresh, 1)
 	} else {
@@ -195,15 +198,14 @@ func (d *decoder) entries(o *op, at unsafe.Pointer) {
 		d.corrupt("more entries than there are keys")
 		n = 0
 	}
-	m, entry := reflect.MakeMapWithSize(o.typ, n), o.entry()
-	for ; n > 0 && d.err == nil; n-- {
-		entry.key.SetZero()
-		entry.elem.SetZero()
-		d.values(o.key, entry.keyAt, 1)
-		d.values(o.elem, entry.elemAt, 1)
-		m.SetMapIndex(entry.key, entry.elem)
+	m := reflect.MakeMapWithSize(o.typ, n).UnsafePointer()
+	for b := o.newBlock(n); n > 0 && d.err == nil; n -= b.room {
+		part := min(n, b.room)
+		d.values(o.key, b.keys, part)
+		d.values(o.elem, b.elems, part)
+		o.mover.store(b, m, part)
 	}
-	*(*unsafe.Pointer)(at) = m.UnsafePointer()
+	*(*unsafe.Pointer)(at) = m
 	d.leave()
 }
 

@@ -116,15 +116,23 @@ func (e *encoder) entries(buf []byte, o *op, m reflect.Value) []byte {
 	if !e.enter(m.Len(), o.key.size+o.elem.size) {
 		return buf
 	}
-	buf = binary.AppendUvarint(buf, uint64(m.Len())+1)
-	entry := o.entry()
-	for it := m.MapRange(); e.err == nil && it.Next(); {
-		entry.load(it)
-		buf = e.values(buf, o.key, entry.keyAt, 1)
-		buf = e.values(buf, o.elem, entry.elemAt, 1)
+	defer e.leave()
+	if buf = binary.AppendUvarint(buf, uint64(m.Len())+1); m.Len() == 0 {
+		return buf
 	}
-	e.leave()
-	return buf
+	// A copy of e goes to the heap, so that e does not for types without maps.
+	inner := struct {
+		encoder
+		buf []byte
+	}{*e, slices.Grow(buf, m.Len()*(o.key.minWire+o.elem.minWire))}
+	b := o.newBlock(m.Len())
+	o.mover.load(b, m.UnsafePointer(), func(n int) bool {
+		inner.buf = inner.values(inner.buf, o.key, b.keys, n)
+		inner.buf = inner.values(inner.buf, o.elem, b.elems, n)
+		return inner.err == nil
+	})
+	*e = inner.encoder
+	return inner.buf
 }
 
 func (e *encoder) variant(buf []byte, o *op, union reflect.Value) []byte {
@@ -153,20 +161,4 @@ func (e *encoder) custom(buf []byte, o *op, at unsafe.Pointer) []byte {
 	}
 	var length [binary.MaxVarintLen64]byte
 	return slices.Replace(out, start, start+1, binary.AppendUvarint(length[:0], uint64(len(out)-start-1))...)
-}
-
-// An entry is addressable room for one key and element of a map.
-type entry struct {
-	key, elem     reflect.Value
-	keyAt, elemAt unsafe.Pointer
-}
-
-func (o *op) entry() entry {
-	key, elem := reflect.New(o.key.typ), reflect.New(o.elem.typ)
-	return entry{key.Elem(), elem.Elem(), key.UnsafePointer(), elem.UnsafePointer()}
-}
-
-func (e *entry) load(it *reflect.MapIter) {
-	e.key.SetIterKey(it)
-	e.elem.SetIterValue(it)
 }

@@ -3,7 +3,6 @@ package codec
 import (
 	"reflect"
 	"slices"
-	"unsafe"
 )
 
 // The wire format. A count is a uvarint: 0 for nil, else the length plus one.
@@ -14,7 +13,7 @@ import (
 //	string    uvarint length, bytes
 //	slice     count, elements
 //	pointer   count (0 or 2), element
-//	map       count, (key, element)...
+//	map       count, then for each block its keys and then its elements
 //	union     uvarint 0 for nil or the variant's index plus one, variant
 //	custom    uvarint length, bytes
 
@@ -56,10 +55,9 @@ type op struct {
 	// length counts bytes for opBytes and opBool, and elements for opArray.
 	length int
 	typ    reflect.Type
-	// pointer is a nil pointer to typ, in an interface.
-	pointer   face
+	view
 	key, elem *program
-	clone     func(m unsafe.Pointer) unsafe.Pointer // for some maps
+	mover     mover // for a map
 	variants  []*program
 	custom    *custom
 }
@@ -75,7 +73,7 @@ func (p *program) add(o op) {
 		}
 	}
 	if o.typ != nil {
-		*(*any)(unsafe.Pointer(&o.pointer)) = reflect.Zero(reflect.PointerTo(o.typ)).Interface()
+		o.view = viewOf(o.typ)
 	}
 	p.ops = append(p.ops, o)
 }
@@ -109,69 +107,6 @@ func (p *program) reachesString(seen map[*program]bool) bool {
 	return slices.ContainsFunc(p.ops, func(o op) bool {
 		return o.code == opString || reaches(o.key) || reaches(o.elem) || slices.ContainsFunc(o.variants, reaches)
 	})
-}
-
-// value returns the leaf at p, which can be set even if its field is unexported.
-// It is reflect.NewAt without the search for the pointer's type in a shared map.
-func (o *op) value(p unsafe.Pointer) reflect.Value {
-	pointer := face{o.pointer.typ, p}
-	return reflect.ValueOf(*(*any)(unsafe.Pointer(&pointer))).Elem()
-}
-
-// face is the layout of an empty interface.
-type face struct{ typ, data unsafe.Pointer }
-
-// move copies n bytes. It is inlined, so the commonest sizes make no call.
-func move(to, from unsafe.Pointer, n int) {
-	switch n {
-	case 16:
-		*(*[16]byte)(to) = *(*[16]byte)(from)
-	case 8:
-		*(*[8]byte)(to) = *(*[8]byte)(from)
-	default:
-		copy(unsafe.Slice((*byte)(to), n), unsafe.Slice((*byte)(from), n))
-	}
-}
-
-// sliceHeader is the layout of every slice.
-type sliceHeader struct {
-	data     unsafe.Pointer
-	len, cap int
-}
-
-// nothing is what empty slices point to.
-var nothing struct{}
-
-// makeSlice replaces the slice at p with one of n zero elements.
-func (o *op) makeSlice(p unsafe.Pointer, n int) unsafe.Pointer {
-	s := (*sliceHeader)(p)
-	*s = sliceHeader{data: unsafe.Pointer(&nothing)}
-	if n > 0 && o.elem.size > 0 {
-		o.value(p).Grow(n)
-	}
-	s.len, s.cap = n, n
-	return s.data
-}
-
-// copySlice replaces the slice at p with a shallow copy.
-func (o *op) copySlice(p unsafe.Pointer) unsafe.Pointer {
-	old := *(*sliceHeader)(p)
-	fresh := o.makeSlice(p, old.len)
-	reflect.Copy(o.value(p), o.value(unsafe.Pointer(&old)))
-	return fresh
-}
-
-// cloneSlice replaces the slice at p with n raw elements copied from memory,
-// which saves clearing them first. Go aligns an allocation whose size is a
-// multiple of an alignment to that alignment.
-func cloneSlice(p unsafe.Pointer, n int, memory []byte) {
-	data := unsafe.Pointer(&nothing)
-	if len(memory) > 0 {
-		fresh := make([]byte, len(memory))
-		copy(fresh, memory)
-		data = unsafe.Pointer(&fresh[0])
-	}
-	*(*sliceHeader)(p) = sliceHeader{data, n, n}
 }
 
 // A budget holds one walk to the limits. Encoding, decoding and copying charge
