@@ -118,7 +118,8 @@ func (l *link) dial(ctx context.Context) (*rpc.Conn, error) {
 		address = LocalAddress(l.peer.Incarnation)
 	}
 	config := l.router.config
-	return config.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Process, Service: Service, Version: config.Version, Incarnation: l.peer.Incarnation})
+	target := rpc.Target{Role: pki.Process, Service: Service, Version: config.Version, Incarnation: l.peer.Incarnation, Lanes: true}
+	return config.Dialer.Dial(ctx, address, target)
 }
 
 // hold offers conn to callers until it breaks or the link is retired.

@@ -23,6 +23,7 @@ var (
 // once it has failed it stays so.
 type Conn struct {
 	out       *sender
+	lanes     *lanes // nil if it may have none
 	done      chan struct{}
 	idle      sync.Pool // of *call
 	inFlight  atomic.Int32
@@ -62,7 +63,13 @@ func newConn(s *socket, frames *frameReader, patience Patience) *Conn {
 }
 
 // InFlight returns how many calls are under way.
-func (c *Conn) InFlight() int { return int(c.inFlight.Load()) }
+func (c *Conn) InFlight() int {
+	calls := c.inFlight.Load()
+	for _, lane := range c.lanes.list() {
+		calls += lane.inFlight.Load()
+	}
+	return int(calls)
+}
 
 // Responsive reports whether the connection is a good one for a new call: it is
 // open, and the server has not left a ping unanswered.
@@ -83,6 +90,9 @@ func (c *Conn) Err() error {
 func (c *Conn) Close() error {
 	c.refuseNew(net.ErrClosed)
 	c.out.socket.Close()
+	if c.lanes != nil {
+		c.lanes.close()
+	}
 	<-c.done
 	return nil
 }
@@ -112,13 +122,14 @@ func (c *Conn) Call(ctx context.Context, op uint16, request, reply []byte) ([]by
 		*k = call{done: k.done}
 		c.idle.Put(k)
 	}()
-	if err := c.start(ctx, k, header{kind: kindCall, op: op}, request); err != nil {
+	lane := c.lane()
+	if err := lane.start(ctx, k, header{kind: kindCall, op: op}, request); err != nil {
 		return nil, err
 	}
 	select {
 	case <-k.done:
 	case <-ctx.Done():
-		c.abandon(k, ctx.Err())
+		lane.abandon(k, ctx.Err())
 		<-k.done
 	}
 	if k.err == nil {
@@ -126,7 +137,8 @@ func (c *Conn) Call(ctx context.Context, op uint16, request, reply []byte) ([]by
 		NoteQueued(ctx, queued)
 		c.noteLag(queued)
 	}
-	return c.result(k)
+	c.lanes.count(len(request) + k.size)
+	return lane.result(k)
 }
 
 // start registers k and sends its request. After an error nobody refers to k.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"runtime"
 	"strings"
 	"time"
 
@@ -32,6 +33,10 @@ type Target struct {
 	Version, Incarnation uint64
 	// Patience overrides the dialer's.
 	Patience Patience
+	// Lanes lets Dial's Conn use several connections while it is busy. It is for a
+	// service that keeps nothing for each connection, and needs an Incarnation, so
+	// that all reach one server.
+	Lanes bool
 }
 
 // Dialer opens connections. The zero value can open only local ones.
@@ -59,20 +64,25 @@ func (d *Dialer) Dial(ctx context.Context, address string, target Target) (*Conn
 	if err != nil {
 		return nil, outcome.Refused("%w", err)
 	}
-	return d.Connect(ctx, conn, target)
+	c, err := d.Connect(ctx, conn, target)
+	if most := min(runtime.GOMAXPROCS(0), mostLanes); err == nil && target.Lanes && most > 1 {
+		target.Lanes = false
+		c.lanes = newLanes(most, func(ctx context.Context) (*Conn, error) { return d.Dial(ctx, address, target) })
+	}
+	return c, err
 }
 
 // Connect is Dial on a connection that exists already, and which it takes over.
 func (d *Dialer) Connect(ctx context.Context, conn net.Conn, target Target) (*Conn, error) {
 	s := newSocket(conn)
-	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	stop := context.AfterFunc(ctx, func() { s.Close() })
 	frames, err := d.greet(s, target)
 	if !stop() {
 		err = ctx.Err()
 	}
 	if err != nil {
-		conn.Close()
-		return nil, outcome.Refused("connect to %s at %s: %w", target.Service, conn.RemoteAddr(), err)
+		s.Close()
+		return nil, outcome.Refused("connect to %s at %s: %w", target.Service, s.RemoteAddr(), err)
 	}
 	return newConn(s, frames, target.Patience.or(d.Patience).or(defaultPatience)), nil
 }

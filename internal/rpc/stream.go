@@ -21,6 +21,8 @@ type Stream struct {
 // server, so a refusal may come later. Every error of its own is a refusal. The
 // call is bound to ctx, and the caller must Close it.
 func (c *Conn) Open(ctx context.Context, op uint16, request []byte) (*Stream, error) {
+	c.lanes.count(len(request))
+	c = c.lane()
 	s := &Stream{ctx: ctx, conn: c}
 	s.pipe.init(c.out, 0)
 	s.call.pipe = &s.pipe
