@@ -17,13 +17,19 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 )
 
-// socket is what TCP and Unix connections have in common.
+// socket is what TCP and Unix connections have in common, apart from Read and Write.
 type socket interface {
-	net.Conn
+	io.Closer
 	syscall.Conn
 	CloseWrite() error
+	LocalAddr() net.Addr
+	RemoteAddr() net.Addr
+	SetDeadline(time.Time) error
+	SetReadDeadline(time.Time) error
+	SetWriteDeadline(time.Time) error
 }
 
 // Conn is a connection with quiet reads and writes.
@@ -43,12 +49,14 @@ type transfer struct {
 	errno syscall.Errno
 }
 
-// Wrap returns conn as a *Conn if it is a socket, and otherwise as it is.
+// Wrap returns conn as a *Conn if it is a socket, and otherwise as it is. Only
+// the result may be used or closed afterwards.
 func Wrap(conn net.Conn) net.Conn {
 	s, ok := conn.(socket)
 	if !ok {
 		return conn
 	}
+	s = unpolled(s)
 	raw, err := s.SyscallConn()
 	if err != nil {
 		return conn
@@ -76,7 +84,7 @@ func (t *transfer) writeStep(fd uintptr) bool {
 
 func (c *Conn) Read(p []byte) (int, error) {
 	if len(p) == 0 {
-		return c.socket.Read(p)
+		return 0, nil
 	}
 	t := &c.in
 	t.mu.Lock()

@@ -90,8 +90,8 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // ServeConn serves one connection, and returns when it and its calls have ended.
 func (s *Server) ServeConn(conn net.Conn) {
-	defer conn.Close()
 	sock := newSocket(conn)
+	defer sock.Close()
 	if !s.track(sock, nil) {
 		return
 	}

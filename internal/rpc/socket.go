@@ -27,9 +27,10 @@ type socket struct {
 	records    []byte
 }
 
+// newSocket takes conn over.
 func newSocket(conn net.Conn) *socket {
 	s := &socket{Conn: quiet.Wrap(conn)}
-	if c, ok := conn.(syscall.Conn); ok {
+	if c, ok := s.Conn.(syscall.Conn); ok {
 		if raw, err := c.SyscallConn(); err == nil {
 			s.raw = raw
 		}

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package quiet
+
+func unpolled(s socket) socket { return s }
