@@ -246,6 +246,19 @@ func TestTheNextVersionInherits(t *testing.T) {
 	}
 }
 
+func TestAVersionOfTheSameSizeKeepsTheLayout(t *testing.T) {
+	t.Parallel()
+	c := settled(t, 12)
+	c.Controls.Frozen = true
+	c.SetPhase(burstMix) // for which a search would find a better one
+	c.Run(2 * time.Minute)
+	before := placement(c)
+	c.Deploy(larkspur(t), throughLog(t, c.Planner.State()))
+	if serve(t, c, time.Second); !reflect.DeepEqual(before, placement(c)) {
+		t.Errorf("the placement went from %v to %v", before, placement(c))
+	}
+}
+
 func TestNonsenseInReportsIsIgnored(t *testing.T) {
 	t.Parallel()
 	c := serve(t, newCluster(generate(t, simulate.Spec{Seed: 1, Modules: 12, Machines: 2}), 6, 1), 0)

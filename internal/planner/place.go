@@ -55,8 +55,9 @@ func (p *Planner) takeOver() bool {
 	return true
 }
 
-// placeFirst makes the version's first layout. Nothing has requests yet, so it
-// takes the best that it can find, starting from the last version's.
+// placeFirst makes the version's first layout. It keeps the last version's if that
+// was chosen for traffic and is still legal: it is known to carry the load, and its
+// modules have mostly started. Otherwise it takes the best that it can find.
 func (p *Planner) placeFirst() {
 	var start layout.Layout
 	for _, m := range p.members {
@@ -79,11 +80,13 @@ func (p *Planner) placeFirst() {
 		}
 		return
 	}
-	model := p.model()
-	best := search.Improve(model, search.Goal{Current: start, ChangePrice: changePrice(model, start, longHorizon), Effort: p.review.effort}, p.random)
-	model.Allowance = layout.Tolerable
-	if score := model.Score(start); !p.informed || score-model.Score(best) > leastGain*model.RequestCPU() {
-		start = best
+	if !p.informed || p.rules.Check(p.wanted()) != nil {
+		model := p.model()
+		best := search.Improve(model, search.Goal{Current: start, ChangePrice: changePrice(model, start, longHorizon), Effort: p.review.effort}, p.random)
+		model.Allowance = layout.Tolerable
+		if score := model.Score(start); !p.informed || score-model.Score(best) > leastGain*model.RequestCPU() {
+			start = best
+		}
 	}
 	p.placed, p.informed, p.earlier = true, p.profile.Informed(), nil
 	p.adopt(move.Assign(&p.rules, movable(p.members), start), initial, 1)
