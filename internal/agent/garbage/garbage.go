@@ -7,10 +7,14 @@
 package garbage
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"time"
+
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
@@ -19,6 +23,8 @@ const (
 	// mostTouched bounds Touch where the operator has allowed very much garbage.
 	mostTouched    = 256 << 20
 	defaultPercent = 100
+	// Touch takes up to about touchTime. A step under leastStep might stay on the stack.
+	touchTime, touchSteps, leastStep = 6 * time.Second, 300, 64 << 10
 )
 
 func read(name string) uint64 {
@@ -56,13 +62,17 @@ func percent(live, scanned uint64, cores int) uint64 {
 }
 
 // Touch makes garbage until it has been collected once, so that the first requests
-// find pages that the kernel, and any hypervisor, have already supplied.
-func Touch() {
-	const cycles, chunk = "/gc/cycles/total:gc-cycles", 256 << 10
+// find pages that the kernel, and any hypervisor, have already supplied. It takes
+// small steps, since no priority hides a page fault from the requests of others.
+func Touch(ctx context.Context) {
+	const cycles = "/gc/cycles/total:gc-cycles"
 	runtime.GC()
-	for made, before := 0, read(cycles); made < mostTouched && read(cycles) == before; made += chunk {
-		memory := make([]byte, chunk)
-		for i := 0; i < chunk; i += os.Getpagesize() {
+	goal := read("/gc/heap/goal:bytes")
+	room := min(goal-min(read("/gc/heap/live:bytes"), goal), mostTouched)
+	step, before := max(room/touchSteps, leastStep), read(cycles)
+	for made := uint64(0); made < mostTouched && sleep.For(ctx, touchTime/touchSteps) && read(cycles) == before; made += step {
+		memory := make([]byte, step)
+		for i := 0; i < len(memory); i += os.Getpagesize() {
 			memory[i] = 1
 		}
 	}

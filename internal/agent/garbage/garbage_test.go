@@ -44,7 +44,7 @@ func TestLimitFollowsTheHeapUntilTheProgramChooses(t *testing.T) {
 	table := make([]byte, 512<<20)
 	collectUntil(func(percent uint64) bool { return percent < 10 })
 	before := read("/gc/heap/allocs:bytes")
-	if Touch(); read("/gc/heap/allocs:bytes")-before < roomPerCore/2 || read("/gc/heap/allocs:bytes")-before >= mostTouched {
+	if Touch(t.Context()); read("/gc/heap/allocs:bytes")-before < roomPerCore/2 || read("/gc/heap/allocs:bytes")-before >= mostTouched {
 		t.Errorf("Touch made %d bytes", read("/gc/heap/allocs:bytes")-before)
 	}
 	runtime.KeepAlive(table)

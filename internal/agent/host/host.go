@@ -20,6 +20,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/garbage"
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // The pause before a module that failed to open is tried again doubles between
@@ -28,6 +29,10 @@ const (
 	firstRetry = time.Second
 	lastRetry  = 30 * time.Second
 )
+
+// settleTime is how long a starting version's modules stay the same before they are
+// taken to be its last. With garbage.Touch, it is within the wait for a cut.
+const settleTime = 2 * time.Second
 
 // Config is what a Host needs from its agent.
 type Config struct {
@@ -59,7 +64,11 @@ type Host struct {
 	// gentle is done once the process may be serving.
 	gentle context.Context
 	hurry  context.CancelFunc
-	lives  sync.WaitGroup
+	// stopTouching is set while every wanted module runs, and no other.
+	stopTouching context.CancelFunc
+	lives        sync.WaitGroup
+	// stopped is set by Stop, which frees the memory of all modules together.
+	stopped atomic.Bool
 	// scales is held while a module is measured, and shared while one is closed.
 	scales sync.RWMutex
 }
@@ -82,7 +91,6 @@ type module struct {
 	// size is 0 until it is measured or told.
 	size      int64
 	measuring bool
-	opened    bool // in this life
 	startTime time.Duration
 
 	problem error
@@ -143,10 +151,13 @@ func (h *Host) Want(slot control.Slot, gentle bool) {
 	})
 }
 
-// Stop stops every module, and waits until they have closed.
+// Stop stops every module, and waits until they have closed and their memory is free.
 func (h *Host) Stop() {
+	h.stopped.Store(true)
 	h.Want(control.Slot{}, false)
 	h.lives.Wait()
+	// An exit would free it too, but in one burst that the node cannot slow down.
+	debug.FreeOSMemory()
 }
 
 // Status fills in what runs, what is busy, and why a module did not start.
@@ -171,6 +182,7 @@ func (h *Host) change(edit func()) {
 	h.mu.Lock()
 	edit()
 	h.reconcile()
+	h.prepare()
 	h.mu.Unlock()
 	h.config.Changed()
 }
@@ -203,23 +215,39 @@ func (h *Host) start(index int) {
 	h.lives.Go(func() {
 		defer dismiss()
 		err := h.live(wanted, index, measure)
-		debug.FreeOSMemory()
+		if !h.stopped.Load() {
+			debug.FreeOSMemory()
+		}
 		h.change(func() {
 			if err != nil && m.phase != stopping {
 				m.problem, m.retry = err, min(max(2*m.retry, firstRetry), lastRetry)
 				m.resting = time.AfterFunc(m.retry, func() { h.change(func() { m.resting = nil }) })
 			}
-			m.phase, m.measuring, m.opened = absent, false, false
+			m.phase, m.measuring = absent, false
 		})
 	})
 }
 
-// openedLast notes that a module has opened, and reports whether all have.
-func (h *Host) openedLast(index int) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.modules[index].opened = true
-	return !slices.ContainsFunc(h.modules, func(m module) bool { return m.wanted && !m.opened })
+// prepare touches the room for garbage once a version that awaits its cut has all
+// its modules. Modules come in several rounds, each of which moves that room, so it
+// waits until the last seems to be over, and gives up if another begins.
+func (h *Host) prepare() {
+	whole := len(h.order) > 0 && !slices.ContainsFunc(h.modules, func(m module) bool {
+		return m.wanted != (m.phase == running) || m.phase == stopping
+	})
+	switch {
+	case !whole && h.stopTouching != nil:
+		h.stopTouching()
+		h.stopTouching = nil
+	case whole && h.stopTouching == nil:
+		var ctx context.Context
+		ctx, h.stopTouching = context.WithCancel(h.gentle)
+		h.lives.Go(func() {
+			if sleep.For(ctx, settleTime) {
+				garbage.Touch(ctx)
+			}
+		})
+	}
 }
 
 // live runs one replica until it is no longer wanted. Once it has returned,
@@ -236,9 +264,6 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 	cost, err := h.open(measure, func() error { return h.config.Open(life, index, r) })
 	if err != nil {
 		return err
-	}
-	if h.openedLast(index) && h.gentle.Err() == nil {
-		_ = runAside(h.gentle, func() error { garbage.Touch(); return nil })
 	}
 	if abandon() {
 		h.serving[index].Store(r)

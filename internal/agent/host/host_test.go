@@ -224,3 +224,29 @@ func TestNoCallMeetsAClosedReplica(t *testing.T) {
 	done.Store(true)
 	callers.Wait()
 }
+
+func TestGarbageIsTouchedOnceTheModulesHaveSettled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHost(t, func(context.Context, int, *Replica) error { return nil }, nil)
+		// Touching begins with the only collection that is forced while no module stops.
+		touches := func(slot control.Slot, gentle bool, wait time.Duration) uint64 {
+			sample := []metrics.Sample{{Name: "/gc/cycles/forced:gc-cycles"}}
+			metrics.Read(sample)
+			before := sample[0].Value.Uint64()
+			h.Want(slot, gentle)
+			time.Sleep(wait)
+			metrics.Read(sample)
+			return sample[0].Value.Uint64() - before
+		}
+		got := []uint64{
+			touches(sized(0), true, settleTime*2/3),
+			touches(sized(0, 1), true, settleTime*2/3),
+			touches(sized(0, 1), true, time.Minute),
+			touches(sized(0, 1), true, time.Minute),
+			touches(sized(0, 1, 2), false, time.Minute),
+		}
+		if want := []uint64{0, 0, 1, 0, 0}; !slices.Equal(got, want) {
+			t.Errorf("touches after each step: %v, want %v", got, want)
+		}
+	})
+}
