@@ -28,6 +28,9 @@ var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
 // Store is a directory of executables.
 type Store struct {
+	// BesideRequests makes executables arrive more slowly. Set it before the first use.
+	BesideRequests bool
+
 	dir, incoming string
 
 	mu sync.Mutex // held while files are deleted or renewed
@@ -71,8 +74,7 @@ func (s *Store) put(r io.Reader, want string) (string, error) {
 		return "", err
 	}
 	defer os.Remove(file.Name())
-	others, _ := os.ReadDir(s.dir) // without any, no version is serving here yet
-	hash, err := Hash(io.TeeReader(r, &trickle{file: file, gentle: len(others) > 0}))
+	hash, err := Hash(io.TeeReader(r, s.newTrickle(file)))
 	if err := errors.Join(err, file.Chmod(0o500), file.Sync(), file.Close()); err != nil {
 		return "", err
 	}

@@ -21,8 +21,13 @@ const opHold = rpc.Op[holding, struct{}](1)
 
 type holding struct{ Hash, Source string }
 
-// keepEvery is how often a manager matches its binaries to its copy of the log.
-const keepEvery = 2 * time.Second
+const (
+	// keepEvery is how often a manager matches its binaries to its copy of the log.
+	keepEvery = 2 * time.Second
+	// lastCopies is how long the other managers may go on copying a binary once a
+	// majority has it. They are mostly close behind, and would have to start again.
+	lastCopies = time.Second
+)
 
 func (m *manager) binaryHolder() *rpc.Mux {
 	mux := rpc.NewMux()
@@ -37,27 +42,32 @@ func (m *manager) binaryHolder() *rpc.Mux {
 }
 
 // replicate returns once a majority of the managers hold a binary that this one
-// has. The rest fetch it when they see it in the log.
+// has. Any that fall behind fetch it when they see it in the log.
 func (m *manager) replicate(ctx context.Context, hash string) error {
 	if m.blobs.Renew(hash) != nil {
 		return outcome.Refused("the binary %q has not been uploaded to %s", hash, m.Address)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	asking, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer time.AfterFunc(lastCopies, cancel)
 	members := m.members()
 	results := make(chan error, len(members))
 	for _, address := range members {
-		go func() { results <- m.askToHold(ctx, address, hash) }()
+		go func() { results <- m.askToHold(asking, address, hash) }()
 	}
 	var problems []error
 	for held, answered := 0, 0; held <= len(members)/2; answered++ {
 		if answered == len(members) {
 			return outcome.Refused("only %d of %d managers hold the binary: %w", held, len(members), errors.Join(problems...))
 		}
-		if err := <-results; err != nil {
-			problems = append(problems, err)
-		} else {
-			held++
+		select {
+		case <-ctx.Done():
+			return outcome.Refused("copying the binary to the managers: %w", ctx.Err())
+		case err := <-results:
+			if err != nil {
+				problems = append(problems, err)
+			} else {
+				held++
+			}
 		}
 	}
 	return nil

@@ -83,6 +83,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	blobs.BesideRequests = true
 	n := &node{
 		config: config, dialer: &rpc.Dialer{Credential: credential, From: config.Member.From},
 		changed: make(chan struct{}, 1), routers: map[control.Version]*route.Router{},
