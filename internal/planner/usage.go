@@ -35,7 +35,7 @@ func (p *Planner) usageOf(matches func(*machine) bool) (profile.Usage, bool) {
 			continue
 		}
 		available += cores(m.info) * 1e6
-		if m.usage > 0 && p.now.Sub(m.usageAt) < usageLasts {
+		if p.reporting(m) {
 			reported.Used += m.usage * 1e6
 			reported.Lately += m.lately.Value * 1e6
 			reported.Available += cores(m.info) * 1e6
@@ -47,6 +47,29 @@ func (p *Planner) usageOf(matches func(*machine) bool) (profile.Usage, bool) {
 	scale := available / reported.Available
 	return profile.Usage{Used: reported.Used * scale, Lately: reported.Lately * scale, Available: available}, true
 }
+
+// usageOfKind is usageOf for the machines of one kind. Keys load their owners unevenly,
+// and callers cannot go elsewhere, so owners count as being as busy as the busiest but
+// a twentieth of them. The bound is for one hot key, which more owners do not help.
+func (p *Planner) usageOfKind(kind layout.Kind, matches func(*machine) bool) (profile.Usage, bool) {
+	const mostSkew = 1.5
+	usage, ok := p.usageOf(matches)
+	if !ok || !slices.ContainsFunc(kind.Modules.List(), func(m int) bool { return p.rules.Modules[m].Keyed }) {
+		return usage, ok
+	}
+	var busy []float64
+	for _, m := range p.present {
+		if matches(m) && p.reporting(m) {
+			busy = append(busy, m.lately.Value/cores(m.info))
+		}
+	}
+	slices.Sort(busy)
+	skew := min(max(busy[(len(busy)-1)*19/20]*usage.Available/usage.Lately, 1), mostSkew)
+	usage.Used, usage.Lately = skew*usage.Used, skew*usage.Lately
+	return usage, true
+}
+
+func (p *Planner) reporting(m *machine) bool { return m.usage > 0 && p.now.Sub(m.usageAt) < usageLasts }
 
 func everyMachine(*machine) bool { return true }
 
@@ -73,7 +96,7 @@ func (p *Planner) calibrate() {
 	p.profile.CalibrateCall(total)
 	usage := make([]profile.Usage, len(r.serving))
 	for k, kind := range r.serving {
-		if usage[k], ok = p.usageOf(func(m *machine) bool { return routingClass(m) == kind.Class && m.Routed() == kind.Modules }); !ok {
+		if usage[k], ok = p.usageOfKind(kind, func(m *machine) bool { return routingClass(m) == kind.Class && m.Routed() == kind.Modules }); !ok {
 			p.profile.Disturb()
 			return
 		}
@@ -137,7 +160,7 @@ func (p *Planner) affordableShare() float64 {
 func (p *Planner) busiest(l layout.Layout) (ratio float64) {
 	total, _ := p.usageOf(everyMachine)
 	for _, kind := range l {
-		if usage, ok := p.usageOf(func(m *machine) bool { return m.Class == kind.Class && m.Want == kind.Modules }); ok {
+		if usage, ok := p.usageOfKind(kind, func(m *machine) bool { return m.Class == kind.Class && m.Want == kind.Modules }); ok {
 			ratio = max(ratio, usage.Lately/usage.Available*total.Available/total.Lately)
 		}
 	}

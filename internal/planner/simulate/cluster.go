@@ -41,6 +41,8 @@ type Cluster struct {
 	// Idle is the cores that a machine uses with no requests, and Touch the seconds of
 	// CPU that each MiB of a module takes to start.
 	Idle, Touch float64
+	// KeySkew is how much more than their share a tenth of the owners of keys get.
+	KeySkew float64
 	// Overcount is the bytes by which every module measures too large.
 	Overcount int64
 	// Staggered makes the machines report at different instants of a second.

@@ -49,6 +49,19 @@ type fabric struct {
 	profile control.Profile
 }
 
+// skew returns the work of a shape's ith member over the mean of them all.
+func (f *fabric) skew(shape, i int) float64 {
+	all := len(f.members[shape])
+	switch hot := all / 10; {
+	case !slices.ContainsFunc(f.Plan.Routes.Shapes[shape].Modules, func(m int) bool { return f.Release.Program.Modules[m].Keyed }):
+		return 1
+	case i < hot:
+		return 1 + f.KeySkew
+	default:
+		return 1 - f.KeySkew*float64(hot)/float64(all-hot)
+	}
+}
+
 func (c *Cluster) newFabric() *fabric {
 	shapes := c.Plan.Routes.Shapes
 	f := &fabric{Cluster: c, members: make([][]*Machine, len(shapes)), cpu: make([]float64, len(shapes)), calls: map[[2]int][]control.Share{}}
@@ -144,8 +157,8 @@ func (c *Cluster) serve() {
 		m.busy, m.startCPU = gateways[i]/1e6+starting+c.Idle, m.startCPU-starting
 	}
 	for s, members := range f.members {
-		for _, m := range members {
-			m.busy += f.cpu[s] / 1e6 / float64(len(members))
+		for i, m := range members {
+			m.busy += f.cpu[s] / 1e6 / float64(len(members)) * f.skew(s, i)
 		}
 	}
 	failed := f.censor()
