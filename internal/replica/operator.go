@@ -70,7 +70,7 @@ func (o Operator) describeAll(ctx context.Context) []description {
 	return all
 }
 
-// Statuses asks every member; one that does not answer has only Address and Waiting.
+// Statuses asks every member; one that does not answer is Unreachable.
 func (o Operator) Statuses(ctx context.Context) (statuses []Status) {
 	for _, d := range o.describeAll(ctx) {
 		statuses = append(statuses, d.Status)
