@@ -29,7 +29,14 @@ var (
 	carryKeyed = placewell.Method[cargo, cargo]("keyed.Carry")
 )
 
-func (*empty) carry(_ context.Context, c cargo) (cargo, error) { return c, nil }
+var stock = cargoOf("strings", 64<<10)
+
+func (*empty) carry(_ context.Context, c cargo) (cargo, error) {
+	if c.Key == "stock" {
+		return stock, nil
+	}
+	return c, nil
+}
 
 // cargoOf has about that many bytes, in parts of 32.
 func cargoOf(kind string, size int) (c cargo) {
@@ -82,6 +89,14 @@ func BenchmarkPayload(b *testing.B) {
 	}
 }
 
+// BenchmarkFetch gets a large result for a small argument.
+func BenchmarkFetch(b *testing.B) {
+	bothWays(b, "strings", func(ctx context.Context) error {
+		_, err := carry.Call(ctx, cargo{Key: "stock"})
+		return err
+	})
+}
+
 func BenchmarkKeyed(b *testing.B) {
 	var n int
 	bothWays(b, "many", func(ctx context.Context) error {
@@ -104,6 +119,15 @@ func BenchmarkFanOut(b *testing.B) {
 			}
 			wg.Wait()
 			return nil
+		})
+		b.Run(fmt.Sprint(width, "/goroutines-alone"), func(b *testing.B) {
+			for b.Loop() {
+				var wg sync.WaitGroup
+				for range width {
+					wg.Go(func() {})
+				}
+				wg.Wait()
+			}
 		})
 	}
 }

@@ -20,10 +20,14 @@ type room struct{ size atomic.Int32 }
 func (r *room) get() *buffer.Buffer { return buffer.Get(max(4<<10, int(r.size.Load()))) }
 
 func (r *room) free(b *buffer.Buffer) {
-	if size := int32(len(b.B) + len(b.B)/16); size != r.size.Load() {
+	r.note(b.B)
+	b.Free()
+}
+
+func (r *room) note(message []byte) {
+	if size := int32(len(message) + len(message)/16); size != r.size.Load() {
 		r.size.Store(size)
 	}
-	b.Free()
 }
 
 func callRemote[A, R any](s *scope, to *method, b *decl.Bound[A, R], edge *traffic.Edge, key string, arg A) (zero R, _ error) {

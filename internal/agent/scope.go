@@ -66,11 +66,12 @@ type frame struct {
 
 type frameKey struct{}
 
-// arrival is the memory for work that enters the process.
+// arrival is the memory for work that enters the process. Calls side by side write to
+// shared, so it lies far from what they read.
 type arrival struct {
+	first frame
 	scope
 	shared request
-	first  frame
 }
 
 // arrive returns the frame of work that enters at node. The caller must end its scope.

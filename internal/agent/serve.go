@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/rpc"
 )
 
 // Serve is the rpc.Handler of a process's service. It returns a refusal only for
@@ -40,6 +41,8 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 		span = program.Tracer.Serve(a.work(b.Contract().Name, program.Description.Methods[h.method].Module), h.span)
 		h.metadata = h.metadata.in(span)
 	}
+	room := &a.methods[b.Contract().ID].reply
+	reply = rpc.RoomFor(ctx, reply, int(room.size.Load()))
 	var result []byte
 	ran := true // a panic leaves it so
 	end, err := a.admit(ctx, a.graph.Route(h.route).Entry(h.method), h.metadata, b.Contract().Name, func(f *frame, replica *host.Replica) (err error) {
@@ -63,6 +66,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	if end.unknown {
 		flags |= replySawUnknown
 	}
+	room.note(result)
 	return append(result, flags), nil
 }
 

@@ -38,6 +38,21 @@ func TestEveryCallerGetsItsOwnReply(t *testing.T) {
 	})
 }
 
+func TestAHandlerMayAskForRoom(t *testing.T) {
+	conn, _ := connect(t, "unix", func(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
+		size := int(op) * len(request)
+		if reply = RoomFor(ctx, reply, size); len(reply) != 0 || cap(reply) < size {
+			t.Errorf("for %d bytes it has %d, and room for %d", size, len(reply), cap(reply))
+		}
+		return append(reply, bytes.Repeat(request, int(op))...), nil
+	})
+	for _, times := range []int{1, 5000, 0, 60_000} {
+		if got := must.Get(conn.Call(t.Context(), uint16(times), []byte("abc"), nil)); !bytes.Equal(got, bytes.Repeat([]byte("abc"), times)) {
+			t.Errorf("a reply of %d bytes is wrong", len(got))
+		}
+	}
+}
+
 func TestAConnectionGivesLargeBuffersBack(t *testing.T) {
 	conn, _ := connect(t, "tcp", echo)
 	for _, size := range []int{1 << 20, 1} {

@@ -19,6 +19,7 @@ type served struct {
 	op       uint16
 	streamed bool
 	request  *buffer.Buffer
+	scratch  *buffer.Buffer // behind the handler's reply
 	began    time.Duration
 
 	mu   sync.Mutex
@@ -34,6 +35,19 @@ func LifetimeOf(ctx context.Context) *lifetime.Context {
 		return &k.Context
 	}
 	return nil
+}
+
+// RoomFor returns what a handler should use in place of its reply, while that is
+// still empty, if it expects to answer with so many bytes. A reply that has to grow
+// leaves garbage, and this one does not.
+func RoomFor(ctx context.Context, reply []byte, size int) []byte {
+	k, ok := ctx.(*served)
+	if !ok || size <= cap(reply) {
+		return reply
+	}
+	k.scratch.Free()
+	k.scratch = buffer.Get(size)
+	return k.scratch.B
 }
 
 func (k *served) Value(key any) any {

@@ -147,17 +147,17 @@ func (s *session) admit(k *served) (bool, error) {
 
 // serve runs a call on a worker.
 func (s *session) serve(k *served) {
-	scratch := buffer.Get(len(k.request.B))
+	k.scratch = buffer.Get(len(k.request.B))
 	k.began = time.Since(epoch)
 	var reply []byte
 	err := k.Err()
 	if err != nil {
 		err = outcome.Refused("%w", err)
 	} else {
-		reply, err = s.handler(k, k.op, k.request.B, scratch.B)
+		reply, err = s.handler(k, k.op, k.request.B, k.scratch.B)
 	}
 	s.reply(k.answer(reply, err))
-	scratch.Free()
+	k.scratch.Free()
 	s.finish(k)
 }
 
