@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -27,11 +26,8 @@ import (
 	"github.com/placewell/placewell/internal/store/engine/postgres"
 )
 
-const (
-	// readers is how many batches of reads may be under way.
-	readers      = 2
-	ballastBytes = 64 << 20
-)
+// readers is how many batches of reads may be under way.
+const readers = 2
 
 // Config describes one shard server. Either Replicas or Postgres must be set.
 type Config struct {
@@ -98,11 +94,6 @@ func open(config Config, listener *rpc.Server) (engine.Engine, error) {
 }
 
 func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Listener) (err error) {
-	// The live heap is tiny, since an engine's caches are outside it. Untouched
-	// ballast costs no memory, and makes the collector run that much less often.
-	ballast := make([]byte, ballastBytes)
-	defer runtime.KeepAlive(ballast)
-
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
 	var loops, others sync.WaitGroup
 	loops.Go(func() { s.runWrites(work) })

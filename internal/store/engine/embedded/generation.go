@@ -9,8 +9,12 @@ import (
 	"github.com/placewell/placewell/internal/field"
 )
 
-// buckets is about as many as the rows of a full generation of small records.
-const buckets = 1 << 18
+// An index starts small, since a quiet shard seals a few rows at a time. Once
+// that fills, it takes about as many buckets as a full generation has small rows.
+const (
+	fewBuckets  = 1 << 10
+	manyBuckets = 1 << 18
+)
 
 var seed = maphash.MakeSeed()
 
@@ -36,7 +40,27 @@ type version struct {
 type keyRange struct{ from, to string }
 
 func newGeneration() *generation {
-	return &generation{versions: make([]version, 1, buckets), newest: make([]int32, buckets)}
+	g := &generation{versions: make([]version, 1)}
+	g.index(fewBuckets)
+	return g
+}
+
+// index builds the index afresh. The old versions stay as they are, for scans.
+func (g *generation) index(buckets int) {
+	old := g.versions[1:]
+	g.versions, g.newest = make([]version, 1, buckets), make([]int32, buckets)
+	for _, v := range old {
+		g.link(v)
+	}
+}
+
+func (g *generation) bucket(hash uint32) *int32 { return &g.newest[int(hash)&(len(g.newest)-1)] }
+
+// link makes v the newest version.
+func (g *generation) link(v version) {
+	newest := g.bucket(v.hash)
+	v.older, *newest = *newest, int32(len(g.versions))
+	g.versions = append(g.versions, v)
 }
 
 // add takes the rows of a command, and keeps them.
@@ -49,9 +73,11 @@ func (g *generation) add(rows []byte, drop keyRange) error {
 		if len(key) == 0 {
 			return field.ErrMalformed
 		}
-		hash, number := uint32(maphash.Bytes(seed, key)), int32(len(g.versions))
-		g.versions = append(g.versions, version{int32(len(g.commands) - 1), int32(offset), g.newest[hash%buckets], hash})
-		g.newest[hash%buckets], g.lanes[key[0]] = number, append(g.lanes[key[0]], number)
+		if len(g.versions) == fewBuckets {
+			g.index(manyBuckets)
+		}
+		g.lanes[key[0]] = append(g.lanes[key[0]], int32(len(g.versions)))
+		g.link(version{command: int32(len(g.commands) - 1), offset: int32(offset), hash: uint32(maphash.Bytes(seed, key))})
 	}
 	switch last := len(g.drops) - 1; {
 	case drop.from >= drop.to:
@@ -73,7 +99,7 @@ func (g *generation) row(number int32) (key, value []byte) {
 // find returns the last version of key below limit, or 0.
 func (g *generation) find(key []byte, limit int32) int32 {
 	hash := uint32(maphash.Bytes(seed, key))
-	for number := g.newest[hash%buckets]; number != 0; number = g.versions[number].older {
+	for number := *g.bucket(hash); number != 0; number = g.versions[number].older {
 		if number < limit && g.versions[number].hash == hash {
 			if found, _ := g.row(number); slices.Equal(found, key) {
 				return number
