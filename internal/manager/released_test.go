@@ -1,0 +1,69 @@
+package manager_test
+
+import (
+	"io"
+	"net"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/released"
+)
+
+func TestWhatAReleaseStoredOpensWhole(t *testing.T) {
+	t.Parallel()
+	released.Test(t, writeManager, checkManager)
+}
+
+// writeManager leaves one rollout in Pebble's files, and one only in the log.
+func writeManager(t *testing.T) (dir, addresses string) {
+	c := newCluster(t, 1, shortLease)
+	address := c.addresses[0]
+	c.startManager(address)
+	c.ok(c.Bootstrap(t.Context()))
+	c.join(2)
+	shard := c.startShard()
+	c.ok(c.AddShard(t.Context(), shard))
+	c.deploy("b1", build(3, "one"))
+	for range 5 { // each start begins a log file, and a long log is flushed
+		c.stops[address]()
+		c.startManager(address)
+		c.status()
+	}
+	c.eventually("the log is trimmed", func() bool { return len(must(filepath.Glob(c.dirs[address]+"/log/log/0*"))(t)) < 5 })
+	c.deploy("b2", build(3, "two"))
+	must(c.KeepApart(t.Context(), "m0", "m1", true))(t)
+	c.stops[address]()
+	return c.dirs[address], address + " " + shard[0]
+}
+
+func checkManager(t *testing.T, dir, addresses string) {
+	c := newCluster(t, 1, shortLease)
+	address, shard, _ := strings.Cut(addresses, " ")
+	// The manager will dial its shard. Holding that address also keeps out another run of this test.
+	c.eventually("the shard's address is free", func() bool {
+		listener, err := net.Listen("tcp", shard)
+		if err == nil {
+			t.Cleanup(func() { listener.Close() })
+		}
+		return err == nil
+	})
+	c.addresses[0], c.dirs[address] = address, dir
+	c.startManager(address)
+	history := must(c.History(t.Context()))(t)
+	c.equal(len(history), 2)
+	for i, r := range history {
+		c.equal([]any{r.Version, r.State}, []any{i + 1, admin.Done})
+	}
+	c.equal(c.status().Controls.Apart, [][2]string{{"m0", "m1"}})
+	c.equal(must(c.Stores(t.Context()))(t).Shards, [][]string{{shard}})
+	c.ok(c.Backup(t.Context(), io.Discard)) // it needs every binary
+	c.join(2)
+	c.allAdmit(2)
+	c.eventually("the nodes run the stored release", func() (running bool) {
+		p := c.puppets[0]
+		p.with(func() { running = p.orders.Find(2).Release != nil && string(p.orders.Find(2).Release.Config) == "two" })
+		return running
+	})
+}
