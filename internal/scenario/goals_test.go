@@ -155,10 +155,10 @@ func cost(attempts []history.Line, at, hold time.Duration, struck string) string
 	before, after, leftOut := check.Histogram{}, check.Histogram{}, map[string]bool{}
 	for i, a := range attempts {
 		since, took := time.Duration(a.Due)-at, time.Duration(a.Ended-a.Due)
-		if a.Route == "charter" || since < -2*time.Second || since >= hold {
+		if a.Probe || a.Route == "charter" || since < -2*time.Second || since >= hold {
 			continue
 		}
-		retried := i+1 < len(attempts) && attempts[i+1].ID == a.ID // a request's attempts are together
+		retried := i+1 < len(attempts) && attempts[i+1].ID == a.ID && !attempts[i+1].Probe // a request's attempts are together
 		if leftOut[a.ID] = leftOut[a.ID] || a.Gateway == struck && a.Outcome != history.Running && a.Original == 0; leftOut[a.ID] || retried {
 			continue
 		}

@@ -74,7 +74,7 @@ func (s *Settings) collector(w *workload.Workload) *check.Collector {
 }
 
 func (s *Settings) traffic(run string) load.Traffic {
-	return load.Traffic{Rate: s.Rate, Seed: s.Seed, Run: run, Probe: s.Audit}
+	return load.Traffic{Rate: s.Rate, Seed: s.Seed, Run: run, Probe: s.Audit, Inquire: true}
 }
 
 // console prints progress. Once the traffic has a start, lines carry its clock.

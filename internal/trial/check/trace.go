@@ -35,8 +35,12 @@ func failureOf(r *history.Request) *Failure {
 		_, cause, told := strings.Cut(string(a.Body), causeLine)
 		// Retries meet many gateways, so those that only turned it away do not count,
 		// and nor do those that only read out its key's record.
-		if a.Sent > last.Ended || a != last && a.RanNothing() && !told {
+		later := a.Sent > last.Ended
+		if later && a.Original == 0 || a != last && a.RanNothing() && !told {
 			continue
+		}
+		if later && last.Version+last.Original == 0 {
+			f.Cause = shared("given up, then " + causeOf(a))
 		}
 		if a.Outcome != history.Running && a.Original == 0 {
 			f.add(a.Gateway)
@@ -61,6 +65,9 @@ func (f *Failure) add(place string) {
 }
 
 func causeOf(a *history.Attempt) string {
+	if a.Answered() {
+		return history.Done
+	}
 	text := string(a.Body)
 	if _, cause, told := strings.Cut(text, causeLine); told {
 		text = cause

@@ -14,6 +14,8 @@ func TestAStruckMachineExcusesOnlyWhatTouchedIt(t *testing.T) {
 	}
 	elsewhere, replay := unknown(other, "call 10.0.0.2:7401: lost"), unknown(struck, "call 10.0.0.2:7401: lost")
 	replay.Version, replay.Original = 0, 1
+	inquiry := unknown(other, "call 10.0.0.1:7401: lost")
+	inquiry.Version, inquiry.Original, inquiry.Probe = 0, 1, true
 	running := history.Attempt{Gateway: other, Status: 409, Outcome: history.Running}
 	for name, c := range map[string]struct {
 		attempts []history.Attempt
@@ -24,6 +26,8 @@ func TestAStruckMachineExcusesOnlyWhatTouchedIt(t *testing.T) {
 		"a call to it":              {[]history.Attempt{unknown(other, "on m3: call 10.0.0.1:7401: lost")}, ""},
 		"a call to it by IPv6":      {[]history.Attempt{unknown(other, "call [fd00::1]:7401: lost")}, ""},
 		"a failure on it":           {[]history.Attempt{unknown(other, "on m3: on m1: no lease")}, ""},
+		"a cause found later":       {[]history.Attempt{running, inquiry}, ""},
+		"no cause ever found":       {[]history.Attempt{running}, OnlyTouched},
 		"a call to another":         {[]history.Attempt{elsewhere}, OnlyTouched},
 		"a longer name and address": {[]history.Attempt{unknown(other, "on m11: call 10.0.0.11:7401: lost")}, OnlyTouched},
 		"no cause":                  {[]history.Attempt{{Gateway: other, Lost: history.Silent}}, OnlyTouched},

@@ -160,3 +160,22 @@ func TestTrafficDoesNotWaitForAnswers(t *testing.T) {
 		t.Errorf("%d of %d were answered: %v", answered.Load(), due, err)
 	}
 }
+
+func TestARequestLeftRunningIsProbedUntilItEnds(t *testing.T) {
+	var served atomic.Int32
+	client, _ := clientOf(t, 2, func(w http.ResponseWriter, _ *http.Request) {
+		if served.Add(1) > 2 {
+			respond(w, history.Unknown)
+			return
+		}
+		w.Header().Set("Placewell-Outcome", history.Running)
+		w.WriteHeader(http.StatusConflict)
+	})
+	r := &history.Request{ID: "x", Route: parse(t, `{"seconds": 1, "load": 0}`).Route("keyed")}
+	client.Once = true
+	client.do(t.Context(), r, client.pick(nil))
+	client.inquire(t.Context(), r)
+	if len(r.Attempts) != 3 || r.Attempts[2].Outcome != history.Unknown || r.Last().Outcome != history.Running {
+		t.Error(r.Attempts)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -21,6 +22,7 @@ const (
 	replayOneIn  = 20
 	replayWithin = 15 * time.Second
 	hopEvery     = 10 * time.Millisecond
+	inquireEvery = time.Second
 )
 
 // Traffic is one client host's part of a workload's traffic.
@@ -36,6 +38,8 @@ type Traffic struct {
 	KeyBase int64
 	// Probe races and replays a sample of the keyed requests.
 	Probe bool
+	// Inquire finds out how a request ends that was still running when its client gave up.
+	Inquire bool
 	// Hoppers is the number of extra clients that send one request after another,
 	// each to a different gateway. Their order needs no clock.
 	Hoppers int
@@ -65,6 +69,9 @@ func (c *Client) Send(ctx context.Context, w *workload.Workload, t Traffic, reco
 				c.doAndProbe(ctx, scheduled, r)
 			} else {
 				c.do(ctx, r, c.pick(nil))
+			}
+			if t.Inquire {
+				c.inquire(ctx, r)
 			}
 			record(r)
 			<-slots
@@ -99,6 +106,21 @@ func (c *Client) doAndProbe(ctx, scheduled context.Context, r *history.Request) 
 			sleep(scheduled, rand.N(replayWithin))
 		}
 		r.Attempts = append(r.Attempts, c.probe(r, c.pick(first)))
+	}
+}
+
+// inquire probes a request that was left running, until a replay gives its cause
+// or its route's deadline has surely passed. It stays not done, whatever is found.
+func (c *Client) inquire(ctx context.Context, r *history.Request) {
+	first := slices.IndexFunc(r.Attempts, func(a history.Attempt) bool { return a.Outcome == history.Running })
+	if last := r.Last(); first < 0 || last.Status != 0 && last.Outcome != history.Running && last.Outcome != history.Refused {
+		return
+	}
+	for deadline := r.Attempts[first].Ended + r.Route.Wait + RetryFor; c.now() < deadline && sleep(ctx, inquireEvery); {
+		a := c.probe(r, c.pick(nil))
+		if r.Attempts = append(r.Attempts, a); a.Version != 0 || a.Original != 0 {
+			return
+		}
 	}
 }
 
