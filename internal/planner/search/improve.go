@@ -45,10 +45,16 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 		}
 		effort /= 10
 	}
-	// Counts cannot even out a fleet whose kinds have a machine or two each, so few
-	// layouts are good there, and they lie far apart.
-	if goal.Thorough && rules.Machines() <= smallFleet && len(rules.Modules) > smallProgram {
-		effort *= thorough
+	heats := []float64{0.6, 0.2, 0.05}
+	switch {
+	case len(rules.Modules) <= smallProgram:
+		// A small program's search settles quickly, but in one of many deep valleys, so
+		// it gets many short runs, some of them hot enough to forget where they began.
+		heats = slices.Repeat([]float64{20, 4, 1, 0.2}, 6)
+	case goal.Thorough && rules.Machines() <= smallFleet:
+		// Counts cannot even out a fleet whose kinds have a machine or two each, so few
+		// layouts are good there, and they lie far apart.
+		effort, heats = thorough*effort, []float64{1, 1, 1, 1, 1, 1, 0.3, 0.3, 0.1, 0.1}
 	}
 	near := Options{Effort: effort / 16, Heat: 0.01, Current: goal.Current, ChangePrice: goal.ChangePrice}
 	judge := newAnnealer(model, near, random)
@@ -66,12 +72,6 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 		keep(goal.Earlier)
 	}
 	keep(Anneal(model, best, near, random))
-	// A small program's search settles quickly, but in one of many deep valleys, so
-	// it gets many short runs, some of them hot enough to forget where they began.
-	heats := []float64{0.6, 0.2, 0.05}
-	if len(rules.Modules) <= smallProgram {
-		heats = slices.Repeat([]float64{20, 4, 1, 0.2}, 6)
-	}
 	for _, heat := range heats {
 		share := effort / float64(len(heats))
 		far := Anneal(model, best, Options{Effort: share * 3 / 4, Heat: heat}, random)
