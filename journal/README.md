@@ -30,6 +30,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [placement-search](placement-search.md) | Finding overlapping shapes |
 | [placement-moves](placement-moves.md) | When and how to move |
 | [placement-cold-start](placement-cold-start.md) | Placing a program that has never run |
+| [placement-pulses](placement-pulses.md) | A load in pulses, and eight nearly full machines |
 | **Replication and the store** | |
 | [replica-trust](replica-trust.md) | Replicas that return with an empty or old disk |
 | [replica-speed](replica-speed.md) | What a commit costs |
