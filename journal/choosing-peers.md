@@ -64,3 +64,30 @@ cost the machines 77 and 96 ms of CPU for each request, idle time included. So h
 The price is that a call may meet a handshake when its only peer fails, and that for a second or so after a change callers may disagree about a key's owner. At
 full traffic, calls will open most of what a regrouping's plans name, so that column's saving will be smaller; this was not measured. Every process still dials every owner of
 a keyed module, and the first layout put Larkspur's on a sixth to a half of the machines. That is the part that grows with the square of the fleet.
+
+## The crowd at an owner
+
+On 600 machines, requests failed some 30 s into each rollout, on the machines that own keys. Reading the code for where handshakes come from gave three faults,
+none of which shows on a small fleet:
+
+- Every router settled at the same instant, and then dialled the owners in the same order. The 15 ms gap spaced out each *caller's* dials, so each
+  *owner* got the whole fleet's 1,200 or so handshakes together: about 2 s of a core that was already the busiest. Now each link to an owner waits
+  for a random part of 20 ms a machine, up to 10 s, which fits in the wait before the cut. Until then the key goes to the next in rank.
+- While a new version started, windows stepped over the replicas that were not ready, so the whole fleet dialled the first one that was. Now a window
+  waits for its own replicas until half of the shape is ready.
+- A gateway dialled every owner if any route entered at their shape, with or without a key. Now it takes 12 of them.
+
+One connection between each pair of nodes, shared by versions, would remove the handshakes altogether. It was not built, since it adds two local hops to every keyed call.
+
+## Room for the busiest owner
+
+The planner balanced each shape's mean. In a model of Zipf keys over two keyed modules, the busiest owner has this many times the owners' mean:
+
+| owners | 4 | 14 | 65 | 130 |
+| --- | --- | --- | --- | --- |
+| as callers spread keys now | 1.13 | 1.37 | 1.72 | 2.19 |
+| if they saw keys of 0.2%, and spread twice as finely | 1.11 | 1.27 | 1.55 | 1.93 |
+
+So a finer estimate of heat, which we had meant to build, gains only a tenth. Instead the planner takes a keyed shape to be as busy as its busiest owners but
+a twentieth. That also sees slow machines. In the simulator, with 600 machines and a tenth of the owners at 1.5 times their share, the busiest machine
+went from 1.42 times the fleet's mean (one seed) to 1.21, 1.22 and 1.30 (three).

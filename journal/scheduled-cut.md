@@ -52,3 +52,22 @@ make rights revocable, and the proof now rests on a holder being able to use the
   in the first 49 s of a term (1.22 times a 10 s lease and a 30 s deadline). So holders are logged before their first
   grant. With that, rollouts whose leader was killed, paused or cut off just after the cut ended 2.1 to 2.8 s after it,
   as they do with no fault (`workloads/faults-leader.json`, 6 machines, none of 61,475 requests failed).
+
+## A leader that is slow at packets
+
+On 600 real machines the longest hold was 44 ms, not the simulation's 7. The simulated leader had answered in no time, and a real one
+spends tens of microseconds on each packet. We guessed that the halving requests swamp it, and that holders should back off. With a cost for
+each packet in the simulation (`TestHoldsWithASlowLeader`), the median of six cuts, in ms:
+
+| time between a holder's requests | no cost, 1% delayed | 10 µs a packet | 25 µs | 50 µs |
+| --- | --- | --- | --- | --- |
+| at least 6 ms (kept) | 8 | 14 | 31 | 58 |
+| at least 15 ms | 14 | 9 | 31 | 57 |
+| at least 30 ms | 27 | 14 | 21 | 55 |
+| 2 round trips | 7 | 11 | 30 | 56 |
+| 4 round trips ([patch](patches/lease-backoff.patch)) | 21 | 10 | 26 | 54 |
+
+The guess was wrong. The hold is about the time that the leader needs to answer each gateway once, whatever the schedule: a bound loosens by
+0.4 of its age, so all 600 need an answer in the last 40 ms. Backing off gains a fifth at best, and costs more than that when a message
+is late. So 20 ms at 600 machines needs a leader that moves a packet in under 15 µs. Letting the four followers pass bounds on would divide the
+work by five for one more round trip; that was not built, since the hold touches under 0.1% of a rollout's requests.

@@ -52,7 +52,7 @@ func (n *node) ask() {
 	}
 	request, sent := n.holder.Ask(n.clock()), n.now
 	if l := n.leader; l != nil {
-		n.send(n.host, l.host, func() { l.renew(n, request, sent) })
+		n.send(n.host, l.host, func() { l.inTurn(func() { l.renew(n, request, sent) }) })
 	}
 	n.due.reset(n.host, n.holder.Due(), n.ask)
 }

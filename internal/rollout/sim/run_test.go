@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -90,7 +89,8 @@ func (s *storm) strike() {
 	case 3, 4:
 		s.changeLeader(d)
 	case 5:
-		s.weather = weather{time.Microsecond + s.upTo(50*time.Millisecond>>s.IntN(12)), d, s.Float64() / 3, s.Float64() / 5, s.Float64() / 3}
+		s.weather = weather{latency: time.Microsecond + s.upTo(50*time.Millisecond>>s.IntN(12)), slowest: d,
+			loss: s.Float64() / 3, repeat: s.Float64() / 5, slow: s.Float64() / 3}
 		s.note("the network is %+v", s.weather)
 	case 6:
 		s.backUpOrRestore()
@@ -214,36 +214,5 @@ func TestSeedReplays(t *testing.T) {
 	}
 	if traces[0].Len() == 0 || traces[0].String() != traces[1].String() {
 		t.Fatalf("one seed gave\n%s\nand then\n%s", &traces[0], &traces[1])
-	}
-}
-
-// TestHolds measures, in simulated time, how long the worst of 600 gateways holds
-// requests at a cut. One message in a hundred is delayed by up to 200 ms.
-func TestHolds(t *testing.T) {
-	const machines, goal = 600, 20 * time.Millisecond
-	for _, unreachable := range []int{0, machines / 100} {
-		var worst []time.Duration
-		for seed := range *holdRuns {
-			w := newWorld(seed, lease.DefaultLength, machines)
-			w.runFor(time.Minute, w.deploy(false))
-			w.weather = weather{latency: time.Millisecond / 2, slow: 0.01, slowest: 200 * time.Millisecond}
-			w.runFor(lease.DefaultLength, nil)
-			for _, n := range w.nodes[:unreachable] {
-				n.cutOff = true
-			}
-			if w.runFor(2*time.Minute, w.deploy(false)); w.failure != nil {
-				t.Fatal(w.failure)
-			}
-			var hold time.Duration
-			for _, n := range w.nodes[unreachable:] {
-				hold = max(hold, n.admitted[2].first-n.admitted[1].last)
-			}
-			worst = append(worst, hold.Round(100*time.Microsecond))
-		}
-		slices.Sort(worst)
-		t.Logf("%d unreachable: the worst hold of each run was %v", unreachable, worst)
-		if worst[len(worst)/2] > goal {
-			t.Errorf("the median is over %v", goal)
-		}
 	}
 }

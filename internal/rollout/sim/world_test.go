@@ -28,6 +28,8 @@ type world struct {
 // weather is the state of the network and of the managers' disks.
 type weather struct {
 	latency, slowest time.Duration
+	// packet is how long the leader takes over each request or grant, one at a time.
+	packet time.Duration
 	// The shares of messages that are lost, repeated, and delayed by up to slowest.
 	loss, repeat, slow float64
 }
@@ -114,6 +116,7 @@ type host struct {
 	rate         int64
 	dead, cutOff bool
 	pausedUntil  time.Duration
+	busyUntil    time.Duration
 }
 
 // newHost favours the extreme rates, where a missing margin shows.
@@ -127,6 +130,16 @@ func (h *host) clock() clock.Time { return h.boot + clock.Time(int64(h.now)*h.ra
 // until returns the true time left until the host's clock first reads t or more.
 func (h *host) until(t clock.Time) time.Duration {
 	return time.Duration((int64(max(t-h.boot, 0))*1000+h.rate-1)/h.rate) - h.now
+}
+
+// inTurn does work on a packet after the host has finished with earlier ones.
+func (h *host) inTurn(do func()) {
+	if h.weather.packet == 0 {
+		do()
+		return
+	}
+	h.busyUntil = max(h.busyUntil, h.now) + h.weather.packet
+	h.after(h.busyUntil-h.now, h.runs(do))
 }
 
 // runs wraps work that waits out a pause and is lost in a crash.
