@@ -9,7 +9,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [baseline](baseline.md) | The first commit at which the whole path ran, and its figures |
 | [speed](speed.md) | Closing the gap to other frameworks, and the experiments that lost |
 | [real-machines](real-machines.md) | What separate one-core machines showed that one host had hidden |
-| [cpu-quota](cpu-quota.md) | why idle priority did not hide green, and the throttle that does |
+| [cpu-quota](cpu-quota.md) | Why idle priority did not hide green, and the throttle that does |
 | **Calls** | |
 | [local-call](local-call.md) | Checking the lease and counting a call with no allocation |
 | [codec](codec.md) | Encoding and copying values with no generator |

@@ -70,4 +70,4 @@ each packet in the simulation (`TestHoldsWithASlowLeader`), the median of six cu
 The guess was wrong. The hold is about the time that the leader needs to answer each gateway once, whatever the schedule: a bound loosens by
 0.4 of its age, so all 600 need an answer in the last 40 ms. Backing off gains a fifth at best, and costs more than that when a message
 is late. So 20 ms at 600 machines needs a leader that moves a packet in under 15 µs. Letting the four followers pass bounds on would divide the
-work by five for one more round trip; that was not built, since the hold touches under 0.1% of a rollout's requests.
+work by five for one more round trip; that was not built, since the hold touches about 0.1% of a rollout's requests.
