@@ -134,7 +134,7 @@ func (p *Planner) pending(modules layout.Set) string {
 	if p.paused() {
 		parts = append(parts, "paused while placement is frozen")
 	}
-	return fmt.Sprintf("%d machines are changing: %s", machines, strings.Join(parts, "; "))
+	return fmt.Sprintf("%d of %d machines are changing: %s", machines, len(p.present), strings.Join(parts, "; "))
 }
 
 // list names a few of the modules.
