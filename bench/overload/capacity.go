@@ -13,15 +13,18 @@ import (
 )
 
 const (
-	// callers are enough to keep the cluster busy, with queues too short to be limited.
-	callers = 64
 	warmUp  = 2 * time.Second
 	measure = 4 * time.Second
 )
 
-// bestRate is the answers in a second to callers who each send one request after
-// another, in the first phase's mix. A caller does not wait for a route that sleeps.
+// bestRate tries few callers and many, since longer queues make larger batches.
 func bestRate(ctx context.Context, gateways []string, w *workload.Workload) float64 {
+	return max(closedRate(ctx, gateways, w, 64), closedRate(ctx, gateways, w, 256))
+}
+
+// closedRate is the answers in a second to callers who each send one request after
+// another, in the first phase's mix. A caller does not wait for a route that sleeps.
+func closedRate(ctx context.Context, gateways []string, w *workload.Workload, callers int) float64 {
 	var deck []*workload.Route
 	for _, r := range w.Routes {
 		for range int(w.Traffic.Phases[0].Mix[r.Name]) {
@@ -39,7 +42,7 @@ func bestRate(ctx context.Context, gateways []string, w *workload.Workload) floa
 				n := sent.Add(1)
 				route := deck[n*7919%int64(len(deck))] // a prime stride spreads the routes out
 				call := func() {
-					ok := send(ctx, client, gateways[caller%len(gateways)], route, n)
+					ok := send(ctx, client, gateways[caller%len(gateways)], route, fmt.Sprintf("best%d-%d", callers, n), n)
 					if at := time.Since(began) - warmUp; ok && at >= 0 && at < measure {
 						done.Add(1)
 					}
@@ -56,9 +59,8 @@ func bestRate(ctx context.Context, gateways []string, w *workload.Workload) floa
 	return float64(done.Load()) / measure.Seconds()
 }
 
-func send(ctx context.Context, client *http.Client, gateway string, route *workload.Route, n int64) bool {
-	id := fmt.Sprint("best-", n)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s/r/%s?key=%d&id=%s", gateway, route.Name, n, id), nil)
+func send(ctx context.Context, client *http.Client, gateway string, route *workload.Route, id string, key int64) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprintf("%s/r/%s?key=%d&id=%s", gateway, route.Name, key, id), nil)
 	if err != nil {
 		return false
 	}

@@ -80,6 +80,9 @@ func run(ctx context.Context) error {
 	if best == 0 {
 		return errors.New("no request was answered")
 	}
+	if *verbose {
+		fmt.Printf("load 1 is %.0f requests/s\n", best)
+	}
 	result := newResult(w, best)
 	stopWatching := result.watch(ctx, s.Gateways[0])
 	client.Origin, client.Once = time.Now(), !*retry

@@ -20,21 +20,26 @@ import (
 // prompt is the latency, less the route's own sleep, of a cluster that has recovered.
 const prompt = 500 * time.Millisecond
 
+// grace is how long after the load falls the cluster should have recovered.
+const grace = 2 * time.Second
+
 // result sums up a run. The overload lasts from one time until another.
 type result struct {
 	best        float64
 	from, until time.Duration
 
-	mu       sync.Mutex
-	seconds  map[int]*second
-	lastBad  time.Duration // when the last request was due that was not answered promptly
-	peakRSS  int
-	unleased int // health checks that said so
+	mu      sync.Mutex
+	seconds map[int]*second
+	lastBad time.Duration // when the last request was due that was not answered promptly
+	// Of the requests that were due once the cluster should have recovered.
+	after, promptAfter int
+	peakRSS            int
+	unleased           int // health checks that said so
 }
 
 // second counts attempts by when they ended. Latencies are of the answered ones.
 type second struct {
-	refused, lost int
+	refused, lost int // lost are neither answered nor refused
 	latencies     []time.Duration
 }
 
@@ -60,8 +65,15 @@ func (r *result) add(request *history.Request) {
 			s.lost++
 		}
 	}
-	if a := request.Last(); !a.Answered() || a.Ended-request.Due-request.Route.Wait > prompt {
+	last := request.Last()
+	good := last.Answered() && last.Ended-request.Due-request.Route.Wait <= prompt
+	if !good {
 		r.lastBad = max(r.lastBad, request.Due)
+	}
+	if request.Due >= r.until+grace {
+		if r.after++; good {
+			r.promptAfter++
+		}
 	}
 }
 
@@ -135,7 +147,8 @@ func (r *result) printSeconds() {
 // String gives the rate over the whole overload, and latencies in its second half.
 func (r *result) String() string {
 	all, over, late := r.sum(0, history.Never), r.sum(r.from, r.until), r.sum((r.from+r.until)/2, r.until)
-	return fmt.Sprintf("best %.0f/s, kept %.0f%%, p50 %d p90 %d p99 %d ms, worst %d ms, refused %d, lost %d, RSS %d MiB, unleased %d, recovery %.1f s",
+	return fmt.Sprintf("best %.0f/s, kept %.0f%%, p50 %d p90 %d p99 %d ms, worst %d ms, refused %d, lost %d, RSS %d MiB, unleased %d, recovery %.1f s, prompt after 2 s %.0f%%",
 		r.best, 100*float64(len(over.latencies))/(r.until-r.from).Seconds()/r.best, late.percentile(50), late.percentile(90), late.percentile(99),
-		all.percentile(100), all.refused, all.lost, r.peakRSS>>20, r.unleased, max(r.lastBad-r.until, 0).Seconds())
+		all.percentile(100), all.refused, all.lost, r.peakRSS>>20, r.unleased, max(r.lastBad-r.until, 0).Seconds(),
+		100*float64(r.promptAfter)/float64(r.after))
 }
