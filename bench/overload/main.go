@@ -84,8 +84,8 @@ func run(ctx context.Context) error {
 		fmt.Printf("load 1 is %.0f requests/s\n", best)
 	}
 	result := newResult(w, best)
-	stopWatching := result.watch(ctx, s.Gateways[0])
 	client.Origin, client.Once = time.Now(), !*retry
+	stopWatching := result.watch(ctx, client.Origin, s.Gateways[0])
 	err = client.Send(ctx, w, load.Traffic{Rate: best, Seed: 1, Run: "phases"}, result.add)
 	stopWatching()
 	if *verbose {

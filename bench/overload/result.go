@@ -1,18 +1,11 @@
 package main
 
 import (
-	"context"
 	"fmt"
-	"net/http"
-	"os"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/prometheus/procfs"
-
-	"github.com/placewell/placewell/internal/gateway"
-	"github.com/placewell/placewell/internal/local"
 	"github.com/placewell/placewell/internal/trial/history"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
@@ -41,6 +34,8 @@ type result struct {
 type second struct {
 	refused, lost int // lost are neither answered nor refused
 	latencies     []time.Duration
+	keyed         int // of the answered ones
+	cpu           usage
 }
 
 func newResult(w *workload.Workload, best float64) *result {
@@ -48,16 +43,24 @@ func newResult(w *workload.Workload, best float64) *result {
 	return &result{best: best, from: from, until: from + workload.Seconds(w.Traffic.Phases[1].Seconds), seconds: map[int]*second{}}
 }
 
+// second is called with mu held.
+func (r *result) second(t time.Duration) *second {
+	at := int(t / time.Second)
+	if r.seconds[at] == nil {
+		r.seconds[at] = new(second)
+	}
+	return r.seconds[at]
+}
+
 func (r *result) add(request *history.Request) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, a := range request.Attempts {
-		at := int(a.Ended / time.Second)
-		if r.seconds[at] == nil {
-			r.seconds[at] = new(second)
-		}
-		switch s := r.seconds[at]; {
+		switch s := r.second(a.Ended); {
 		case a.Answered():
+			if request.Route.Keyed {
+				s.keyed++
+			}
 			s.latencies = append(s.latencies, a.Ended-a.Sent-request.Route.Wait)
 		case a.Outcome == history.Refused:
 			s.refused++
@@ -77,52 +80,10 @@ func (r *result) add(request *history.Request) {
 	}
 }
 
-// watch samples the cluster's memory and the gateways' health, until stop is called.
-func (r *result) watch(ctx context.Context, gateways []string) (stop func()) {
-	ctx, cancel := context.WithCancel(ctx)
-	var wg sync.WaitGroup
-	wg.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(250 * time.Millisecond) {
-			r.peakRSS = max(r.peakRSS, clusterRSS())
-			for _, url := range gateways {
-				if unleased(ctx, url) {
-					r.unleased++
-				}
-			}
-		}
-	})
-	return func() { cancel(); wg.Wait() }
-}
-
-func clusterRSS() (bytes int) {
-	for _, pid := range local.Tree(os.Getpid())[1:] {
-		if process, err := procfs.NewProc(pid); err == nil {
-			if stat, err := process.Stat(); err == nil {
-				bytes += stat.ResidentMemory()
-			}
-		}
-	}
-	return bytes
-}
-
-// unleased reports whether a gateway says that it admits nothing.
-func unleased(ctx context.Context, url string) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+gateway.HealthPath, nil)
-	if err != nil {
-		return false
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return false
-	}
-	defer response.Body.Close()
-	return response.StatusCode == http.StatusServiceUnavailable
-}
-
 func (r *result) sum(from, until time.Duration) (all second) {
 	for at, s := range r.seconds {
 		if t := time.Duration(at) * time.Second; t >= from && t < until {
-			all = second{all.refused + s.refused, all.lost + s.lost, append(all.latencies, s.latencies...)}
+			all = second{all.refused + s.refused, all.lost + s.lost, append(all.latencies, s.latencies...), all.keyed + s.keyed, all.cpu.plus(s.cpu, 1)}
 		}
 	}
 	slices.Sort(all.latencies)
@@ -139,16 +100,16 @@ func (s second) percentile(p int) int64 {
 func (r *result) printSeconds() {
 	for at := range len(r.seconds) {
 		s := r.sum(time.Duration(at)*time.Second, time.Duration(at+1)*time.Second)
-		fmt.Printf("%2d s: %5d done, %5d refused, %5d lost, p50 %5d ms, p99 %5d ms\n",
-			at, len(s.latencies), s.refused, s.lost, s.percentile(50), s.percentile(99))
+		fmt.Printf("%2d s: %5d done (%4d keyed), %5d refused, %5d lost, p50 %4d ms, p99 %4d ms; CPU %v\n",
+			at, len(s.latencies), s.keyed, s.refused, s.lost, s.percentile(50), s.percentile(99), s.cpu)
 	}
 }
 
 // String gives the rate over the whole overload, and latencies in its second half.
 func (r *result) String() string {
 	all, over, late := r.sum(0, history.Never), r.sum(r.from, r.until), r.sum((r.from+r.until)/2, r.until)
-	return fmt.Sprintf("best %.0f/s, kept %.0f%%, p50 %d p90 %d p99 %d ms, worst %d ms, refused %d, lost %d, RSS %d MiB, unleased %d, recovery %.1f s, prompt after 2 s %.0f%%",
+	return fmt.Sprintf("best %.0f/s, kept %.0f%%, p50 %d p90 %d p99 %d ms, worst %d ms, refused %d, lost %d, RSS %d MiB, unleased %d, recovery %.1f s, prompt after 2 s %.0f%%, CPU %v",
 		r.best, 100*float64(len(over.latencies))/(r.until-r.from).Seconds()/r.best, late.percentile(50), late.percentile(90), late.percentile(99),
 		all.percentile(100), all.refused, all.lost, r.peakRSS>>20, r.unleased, max(r.lastBad-r.until, 0).Seconds(),
-		100*float64(r.promptAfter)/float64(r.after))
+		100*float64(r.promptAfter)/float64(r.after), over.cpu)
 }
