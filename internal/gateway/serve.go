@@ -104,7 +104,7 @@ func (q *request) end() {
 	}
 	if q.limiter != nil {
 		if gone {
-			q.limiter.Abandoned()
+			q.limiter.Abandoned(now, &q.ticket)
 		}
 		q.limiter.Leave(now, &q.ticket)
 	}

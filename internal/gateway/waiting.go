@@ -1,6 +1,9 @@
 package gateway
 
 import (
+	"time"
+
+	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/overload"
 	"github.com/placewell/placewell/internal/sleep"
 )
@@ -23,33 +26,42 @@ func (q *request) takeTurn() (waited bool) {
 	q.limiter = q.match.entry.limiter
 	g.mu.Lock()
 	began := g.config.Now()
-	if q.limiter.Enter(began, &q.ticket) {
+	if q.limiter.Enter(began, &q.ticket, q.r.URL) {
 		g.mu.Unlock()
 		return false
 	}
+	patience := overload.Patience(q.match.entry.Timeout, time.Now())
+	defer g.waiting.Add(-1)
+	if g.waiting.Add(1) > int64(g.config.MaxRequests) {
+		patience = 0
+	}
 	turn := make(chan struct{})
-	q.limiter.Wait(began, &q.ticket, func() { close(turn) })
+	pause := q.limiter.Wait(began, &q.ticket, patience, func() { close(turn) })
 	drained := g.unpin(q.version, began)
 	q.version = nil
 	g.mu.Unlock()
 	if drained {
 		g.config.Changed()
 	}
-
-	patience := overload.Patience(q.match.entry.Timeout)
-	defer g.waiting.Add(-1)
-	if g.waiting.Add(1) > int64(g.config.MaxRequests) {
-		patience = 0
+	for {
+		sleep.AtMost(q.r.Context(), pause, turn)
+		if pause = q.review(began); pause == 0 {
+			return true
+		}
 	}
-	sleep.AtMost(q.r.Context(), patience, turn)
+}
+
+// review returns how much longer to wait before the next, or 0 if the wait is over.
+func (q *request) review(began clock.Time) (pause time.Duration) {
+	g := q.gateway
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.config.Now()
-	if q.waited = now.Sub(began); q.r.Context().Err() != nil {
+	if q.r.Context().Err() != nil {
 		q.limiter.Leave(now, &q.ticket)
 	} else {
-		q.limiter.Expire(now, &q.ticket)
+		pause = q.limiter.Review(now, &q.ticket)
 	}
-	q.turnedAway = !q.ticket.InFlight()
-	return true
+	q.waited, q.turnedAway = now.Sub(began), !q.ticket.InFlight()
+	return pause
 }

@@ -45,12 +45,13 @@ func TestAWaiterIsRefusedLateAndClaimsNoKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		waiter := r.crowd(10 * time.Second)
+		time.Sleep(100 * time.Millisecond)
 		began, runs := time.Now(), r.runs.Load()
 		keyed := r.start("/app/0s/", "Idempotency-Key", "k")
 		r.expect(<-r.start("/only"), http.StatusOK, "done") // other routes go on
 		r.expect(<-waiter, http.StatusServiceUnavailable, "refused")
 		r.expect(<-keyed, http.StatusServiceUnavailable, "refused")
-		if waited := time.Since(began); waited != 3*time.Second {
+		if waited := time.Since(began); waited != 3400*time.Millisecond { // on the next half second
 			t.Errorf("refused after %v", waited)
 		}
 		r.expectRuns(runs + 1)
@@ -90,5 +91,33 @@ func TestWaitersCannotFillTheGateway(t *testing.T) {
 		if left := r.Totals().InFlight; left != 0 {
 			t.Errorf("%d requests are left", left)
 		}
+	})
+}
+
+func TestOnlyRequestsLikeThoseThatMetAQueueWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, napping)
+		r.store.swap = func(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
+			time.Sleep(time.Second)
+			return r.store.Store.Swap(ctx, w)
+		}
+		for i := range 300 {
+			if r.post("/app/0s/?hotel="+strconv.Itoa(100+i), ""); i%60 == 0 {
+				r.start("/app/0s/?hotel=7", "Idempotency-Key", strconv.Itoa(i))
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		started := func(hotel string) int32 {
+			before := r.runs.Load()
+			for range 50 {
+				r.start("/app/1s/?hotel=" + hotel)
+			}
+			synctest.Wait()
+			return r.runs.Load() - before
+		}
+		if hot, other := started("7"), started("8"); hot > 10 || other != 50 {
+			t.Errorf("of 50 each, %d started for the slow key, and %d for another", hot, other)
+		}
+		time.Sleep(time.Minute)
 	})
 }

@@ -2,141 +2,91 @@
 // can carry. It is pure: it is handed the time.
 //
 // While a route's requests meet queues inside the cluster, only so many may be in
-// flight (window.go). The rest wait at the gateway, where nothing of them has run.
-// They would have waited as long inside, so a false alarm costs nothing, and the
-// limit can act at once. Only a request that has waited out its patience is refused,
-// which also slows the clients that retry.
+// flight (window.go). The rest wait at the gateway, where nothing of them has run
+// (line.go). Only a request that has waited out its patience is refused, which also
+// slows the clients that retry. If only the requests for one key meet a queue, only
+// they are limited (hotspots.go).
 package overload
 
 import (
 	"container/list"
+	"net/url"
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
 )
 
-// maxPatience outlasts a stall of two seconds, or the election of a store's leader.
-const maxPatience = 3 * time.Second
+const (
+	// basePatience outlasts a stall of two seconds, or the election of a store's leader.
+	basePatience = 3 * time.Second
+	// beat divides a second, so that a client which honours Retry-After is back on it.
+	beat = 500 * time.Millisecond
+)
 
 // Patience is how long a request may wait, on a route with the given timeout.
-func Patience(timeout time.Duration) time.Duration { return min(timeout, maxPatience) }
+//
+// It ends on a beat of the wall clock, so all gateways refuse at about the same
+// instants. Retries then come back together, and are soon behind newer requests.
+// That tells them from first attempts, which nothing in a request does. Clocks
+// that disagree cost only this advantage.
+func Patience(timeout time.Duration, wall time.Time) time.Duration {
+	return min(timeout, wall.Add(basePatience+beat-1).Truncate(beat).Sub(wall))
+}
 
 // Limiter guards one route. The zero value is ready, and limits nothing.
-//
-// The oldest waiter goes first, which keeps the longest wait short, so a backlog
-// that can be cleared is cleared without a refusal. Once one cannot, the limiter is
-// shedding until nobody waits. Then the newest goes first, so that those who are
-// served are served promptly, as is everyone who comes after the load has fallen.
 type Limiter struct {
-	window   window
-	inFlight int
-	waiting  list.List // of *Ticket, oldest first; empty unless the window is full
-	shedding bool
-	left     int // clients that have left, since nobody last waited
+	common   line
+	hotspots hotspots
 }
 
 // Ticket is one request's place in a Limiter.
 type Ticket struct {
-	since    clock.Time // when it began to wait, and then when it was admitted
-	ahead    int        // in flight when it was admitted, itself included; 0 unless it is in flight
+	url   *url.URL
+	line  *line
+	since clock.Time // when it began to wait, and then when it was admitted
+
+	// While it waits.
 	place    *list.Element
+	expires  clock.Time
 	admitted func()
+
+	// While it is in flight. See sample.
+	ahead, rate float64
 }
 
 // InFlight reports whether the request has been admitted, and has not left.
 func (t *Ticket) InFlight() bool { return t.ahead > 0 }
 
-// Enter reports whether a request may start now. If not, it may Wait.
-func (l *Limiter) Enter(now clock.Time, t *Ticket) bool {
-	if l.admitWaiters(now); !l.open(now) {
-		return false
+// Enter reports whether a request for u may start now. If not, it may Wait.
+func (l *Limiter) Enter(now clock.Time, t *Ticket, u *url.URL) bool {
+	if t.url, t.line = u, l.hotspots.find(now, u); t.line == nil {
+		t.line = &l.common
 	}
-	l.admit(now, t)
-	return true
+	return t.line.enter(now, t)
 }
 
-// Wait puts in line a request that could not Enter. A later call of any method
-// may admit it, and then calls admitted.
-func (l *Limiter) Wait(now clock.Time, t *Ticket, admitted func()) {
-	t.since, t.admitted, t.place = now, admitted, l.waiting.PushBack(t)
+// Wait puts in line a request that could not Enter, and says how soon to Review it.
+// A later call of any method may admit it, and then calls admitted.
+func (l *Limiter) Wait(now clock.Time, t *Ticket, patience time.Duration, admitted func()) time.Duration {
+	t.since, t.expires, t.admitted = now, now.Add(patience), admitted
+	return t.line.join(now, t)
 }
 
-// Expire ends the wait of a request that may wait no longer. It is either in flight
-// after all, or must be refused.
-func (l *Limiter) Expire(now clock.Time, t *Ticket) {
-	if l.admitWaiters(now); t.place != nil {
-		l.shedding = true
-		l.remove(t)
-	}
-}
+// Review says how soon to review a waiting request again, or 0 if its wait is over.
+// It is then either in flight, or must be refused.
+func (l *Limiter) Review(now clock.Time, t *Ticket) time.Duration { return t.line.review(now, t) }
 
 // Observe learns from a request in flight, whose work has ended after it spent
 // queued in queues. Timeout is its route's.
 func (l *Limiter) Observe(now clock.Time, t *Ticket, queued, timeout time.Duration) {
-	s := sample{ahead: t.ahead, queued: queued, work: max(now.Sub(t.since)-queued, 0)}
-	l.window.observe(now, s, min(shortQueue, timeout/4)+l.leeway(now), l.shedding)
-}
-
-// Abandoned counts a request whose client has left. Impatient clients never let a
-// wait expire, but they leave in numbers.
-func (l *Limiter) Abandoned() {
-	if waiting := l.waiting.Len(); waiting > 0 {
-		l.left++
-		l.shedding = l.shedding || l.left > spare+waiting/4
+	t.line.observe(now, sample{ahead: t.ahead, rate: t.rate, queued: queued, work: max(now.Sub(t.since)-queued, 0)}, timeout)
+	if t.line == &l.common {
+		l.hotspots.observe(now, visit{t.url, t.since, queued}, timeout, &l.common.window)
 	}
 }
+
+// Abandoned counts a request whose client has left.
+func (l *Limiter) Abandoned(now clock.Time, t *Ticket) { t.line.abandoned(now) }
 
 // Leave gives up whatever place a request has, in flight or in line.
-func (l *Limiter) Leave(now clock.Time, t *Ticket) {
-	switch {
-	case t.InFlight():
-		t.ahead = 0
-		l.inFlight--
-	case t.place != nil:
-		l.remove(t)
-	}
-	l.admitWaiters(now)
-}
-
-// leeway is how much delay is borne beyond a short queue. Some delays are not cured
-// by admitting less: a slow disk, a busy neighbour. So it grows with the wait, until
-// that has proved useless, and it comes back if the route is starved.
-func (l *Limiter) leeway(now clock.Time) time.Duration {
-	oldest := l.waiting.Front()
-	if oldest == nil || l.shedding && l.window.limit > l.window.carrying(shortQueue)/2 {
-		return 0
-	}
-	return min(now.Sub(oldest.Value.(*Ticket).since), maxPatience) / 4
-}
-
-func (l *Limiter) open(now clock.Time) bool {
-	w, inFlight := &l.window, float64(l.inFlight)
-	// The limit grows back only step by step, so until there is a reason to shed,
-	// the usual rate is kept up whatever it says.
-	return now >= w.until || inFlight < w.limit || !l.shedding && inFlight < w.carrying(shortQueue+l.leeway(now))
-}
-
-func (l *Limiter) admit(now clock.Time, t *Ticket) {
-	l.inFlight++
-	t.since, t.ahead = now, l.inFlight
-}
-
-func (l *Limiter) admitWaiters(now clock.Time) {
-	for l.waiting.Len() > 0 && l.open(now) {
-		next := l.waiting.Front()
-		if l.shedding {
-			next = l.waiting.Back()
-		}
-		t := next.Value.(*Ticket)
-		l.remove(t)
-		l.admit(now, t)
-		t.admitted()
-	}
-}
-
-func (l *Limiter) remove(t *Ticket) {
-	l.waiting.Remove(t.place)
-	if t.place = nil; l.waiting.Len() == 0 {
-		l.shedding, l.left = false, 0
-	}
-}
+func (l *Limiter) Leave(now clock.Time, t *Ticket) { t.line.leave(now, t) }

@@ -1,9 +1,10 @@
 package overload
 
 import (
-	"cmp"
 	"math/rand/v2"
+	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
@@ -16,33 +17,60 @@ type scenario struct {
 	gateways int
 	hops     int
 	slow     float64       // the share of requests, on their own route, that also sleep 2 s
+	other    float64       // the share on a third route, which is like the first
 	network  time.Duration // looks like a queue, but is none
 	patience time.Duration // after which a client gives up; 0 for never
+	retries  time.Duration // for how long a client sends a refused request again at once, to any gateway
 	load     func(at time.Duration) float64
 	speed    func(at time.Duration) float64
 	disk     func(at time.Duration) float64 // if set, whole milliseconds of delay at any load
+	// hot has the share of requests for each hot key. Their last hop is at one owner,
+	// which carries a share of the capacity. If there are any, only they meet the disk.
+	hot   []float64
+	owner func(at time.Duration) float64
 }
+
+const (
+	quickRoute = iota
+	slowRoute
+	otherRoute
+	routes
+)
 
 type job struct {
 	limiter                       *Limiter
 	ticket                        Ticket
-	admitted                      bool
-	hop                           int
+	url                           url.URL
+	hot, admitted                 bool
+	route, hop                    int
 	began, entered                clock.Time
 	work, queued, asleep, delayed time.Duration
 }
 
-// second sums up one second. Refused and latencies are of the requests that came
-// in it, and latencies leave out sleep.
-type second struct {
-	done, refused, inFlight int
-	latencies               []time.Duration
+// processor serves its queue in order.
+type processor struct {
+	queue  []*job
+	credit time.Duration
 }
 
-// sum adds up seconds. Its inFlight is the most of any.
+// second sums up one second. The counts of attempts, and latencies, are of the
+// requests that came in it. Latencies leave out sleep.
+type second struct {
+	done, ownerDone, otherDone int
+	// Waited and refused count attempts. Bystanders are the refused that had no hot key.
+	waited, refused, bystanders int
+	latencies                   []time.Duration
+	// These two are the most at any time.
+	inFlight, atOwner int
+}
+
 func sum(seconds []second) (all second) {
 	for _, s := range seconds {
-		all = second{all.done + s.done, all.refused + s.refused, max(all.inFlight, s.inFlight), append(all.latencies, s.latencies...)}
+		all = second{
+			all.done + s.done, all.ownerDone + s.ownerDone, all.otherDone + s.otherDone,
+			all.waited + s.waited, all.refused + s.refused, all.bystanders + s.bystanders,
+			append(all.latencies, s.latencies...), max(all.inFlight, s.inFlight), max(all.atOwner, s.atOwner),
+		}
 	}
 	slices.Sort(all.latencies)
 	return all
@@ -61,86 +89,160 @@ const (
 	timeout = 30 * time.Second
 )
 
+// model is a scenario under way.
+type model struct {
+	scenario
+	random        *rand.Rand
+	limiters      [][routes]Limiter // by gateway
+	common, keyed processor
+	now           clock.Time
+	later         map[clock.Time][]func()
+	inFlight      int
+	record        []second
+}
+
 func (s scenario) run(seed uint64, seconds int) []second {
-	random := rand.New(rand.NewPCG(seed, 0))
-	limiters := make([][2]Limiter, s.gateways)
-	record := make([]second, seconds)
-	ending := map[clock.Time][]*job{}
-	var queue []*job
+	m := &model{
+		scenario: s, random: rand.New(rand.NewPCG(seed, 0)), limiters: make([][routes]Limiter, s.gateways),
+		later: map[clock.Time][]func(){}, record: make([]second, seconds),
+	}
 	var arrivals float64
-	var credit time.Duration
-	var now clock.Time
-	expiring := map[clock.Time][]*job{}
-	inFlight := 0
-	enter := func(j *job, now clock.Time) {
-		j.entered, j.work = now, time.Duration(random.ExpFloat64()*float64(time.Second)/s.capacity/float64(s.hops))
-		queue = append(queue, j)
-	}
 	for at := time.Duration(0); at < time.Duration(seconds)*time.Second; at += step {
-		now = origin.Add(at)
-		tally := &record[at/time.Second]
-		for arrivals += s.load(at) * s.capacity * step.Seconds(); arrivals > 0; arrivals -= random.ExpFloat64() {
-			routes := &limiters[random.IntN(s.gateways)]
-			j := &job{limiter: &routes[0], began: now}
-			if random.Float64() < s.slow {
-				j.limiter, j.asleep = &routes[1], 2*time.Second
-			}
-			start := func() {
-				inFlight, j.admitted = inFlight+1, true
-				enter(j, now)
-			}
-			if j.limiter.Enter(now, &j.ticket) {
-				start()
-				continue
-			}
-			j.limiter.Wait(now, &j.ticket, start)
-			end := now.Add(cmp.Or(s.patience, Patience(timeout)))
-			expiring[end] = append(expiring[end], j)
+		m.now = origin.Add(at)
+		for arrivals += s.load(at) * s.capacity * step.Seconds(); arrivals > 0; arrivals -= m.random.ExpFloat64() {
+			m.attempt(m.newJob())
 		}
-		for _, j := range expiring[now] {
-			if s.patience == 0 {
-				j.limiter.Expire(now, &j.ticket)
-			} else if !j.admitted {
-				j.limiter.Abandoned()
-				j.limiter.Leave(now, &j.ticket)
-			}
-			if !j.admitted {
-				record[j.began.Sub(origin)/time.Second].refused++
-			}
+		m.serve(&m.common, s.speed(at))
+		if s.owner != nil {
+			m.serve(&m.keyed, s.owner(at)/float64(s.hops))
 		}
-		delete(expiring, now)
-		for credit += time.Duration(s.speed(at) * float64(step)); len(queue) > 0 && queue[0].work <= credit; {
-			j := queue[0]
-			if s.patience != 0 && now.Sub(j.began) > s.patience {
-				j.limiter.Abandoned()
-				j.limiter.Leave(now, &j.ticket)
-				queue, inFlight = queue[1:], inFlight-1
-				continue
-			}
-			queue, credit, j.queued = queue[1:], credit-j.work, j.queued+max(now.Sub(j.entered)-j.work, 0)
-			if j.hop++; j.hop < s.hops {
-				enter(j, now)
-			} else {
-				if j.delayed = s.network; s.disk != nil {
-					j.delayed += time.Duration(s.disk(at)) * time.Millisecond
-				}
-				end := now.Add(j.asleep + j.delayed)
-				ending[end] = append(ending[end], j)
-			}
+		for _, f := range m.later[m.now] {
+			f()
 		}
-		if len(queue) == 0 {
-			credit = 0
-		}
-		for _, j := range ending[now] {
-			j.limiter.Observe(now, &j.ticket, j.queued+j.delayed, timeout)
-			j.limiter.Leave(now, &j.ticket)
-			inFlight--
-			tally.done++
-			first := &record[j.began.Sub(origin)/time.Second]
-			first.latencies = append(first.latencies, now.Sub(j.began)-j.asleep-j.delayed)
-		}
-		delete(ending, now)
-		tally.inFlight = max(tally.inFlight, inFlight)
+		delete(m.later, m.now)
+		tally := m.second(m.now)
+		tally.inFlight, tally.atOwner = max(tally.inFlight, m.inFlight), max(tally.atOwner, len(m.keyed.queue))
 	}
-	return record
+	return m.record
+}
+
+func (m *model) second(t clock.Time) *second { return &m.record[t.Sub(origin)/time.Second] }
+
+func (m *model) after(d time.Duration, f func()) {
+	t := m.now.Add(d.Truncate(step))
+	m.later[t] = append(m.later[t], f)
+}
+
+func (m *model) newJob() *job {
+	j := &job{began: m.now}
+	if draw := m.random.Float64(); draw < m.slow {
+		j.route, j.asleep = slowRoute, 2*time.Second
+	} else if draw < m.slow+m.other {
+		j.route = otherRoute
+	}
+	key, draw := m.random.Int(), m.random.Float64()
+	for i, share := range m.hot {
+		if draw -= share; draw < 0 {
+			key, j.hot = i, true
+			break
+		}
+	}
+	j.url = url.URL{Path: "/price", RawQuery: "lang=en&key=" + strconv.Itoa(key)}
+	return j
+}
+
+func (m *model) attempt(j *job) {
+	j.limiter, j.ticket = &m.limiters[m.random.IntN(m.gateways)][j.route], Ticket{}
+	start := func() {
+		m.inFlight, j.admitted = m.inFlight+1, true
+		m.enqueue(j)
+	}
+	if j.limiter.Enter(m.now, &j.ticket, &j.url) {
+		start()
+		return
+	}
+	m.second(j.began).waited++
+	m.after(j.limiter.Wait(m.now, &j.ticket, Patience(timeout, time.Unix(0, int64(m.now))), start), func() { m.review(j) })
+	if m.patience > 0 {
+		m.after(m.patience, func() {
+			if !j.admitted {
+				m.abandon(j)
+			}
+		})
+	}
+}
+
+func (m *model) review(j *job) {
+	if j.admitted {
+		return
+	}
+	if d := j.limiter.Review(m.now, &j.ticket); d > 0 {
+		m.after(d, func() { m.review(j) })
+	} else if !j.admitted {
+		m.refuse(j)
+	}
+}
+
+func (m *model) refuse(j *job) {
+	first := m.second(j.began)
+	if first.refused++; !j.hot {
+		first.bystanders++
+	}
+	if m.now.Sub(j.began) < m.retries {
+		m.after(time.Millisecond+time.Duration(m.random.Int64N(int64(retryWithin))), func() { m.attempt(j) })
+	}
+}
+
+// retryWithin stands for the network, and for the time that it takes to refuse many.
+const retryWithin = 50 * time.Millisecond
+
+func (m *model) abandon(j *job) {
+	j.limiter.Abandoned(m.now, &j.ticket)
+	j.limiter.Leave(m.now, &j.ticket)
+}
+
+func (m *model) enqueue(j *job) {
+	j.entered, j.work = m.now, time.Duration(m.random.ExpFloat64()*float64(time.Second)/m.capacity/float64(m.hops))
+	p := &m.common
+	if j.hot && j.hop == m.hops-1 {
+		p = &m.keyed
+	}
+	p.queue = append(p.queue, j)
+}
+
+func (m *model) serve(p *processor, speed float64) {
+	for p.credit += time.Duration(speed * float64(step)); len(p.queue) > 0 && p.queue[0].work <= p.credit; {
+		j := p.queue[0]
+		if p.queue = p.queue[1:]; m.patience != 0 && m.now.Sub(j.began) > m.patience {
+			m.abandon(j)
+			m.inFlight--
+			continue
+		}
+		p.credit, j.queued = p.credit-j.work, j.queued+max(m.now.Sub(j.entered)-j.work, 0)
+		if j.hop++; j.hop < m.hops {
+			m.enqueue(j)
+			continue
+		}
+		if j.delayed = m.network; m.disk != nil && (j.hot || m.hot == nil) {
+			j.delayed += time.Duration(m.disk(m.now.Sub(origin))) * time.Millisecond
+		}
+		m.after(j.asleep+j.delayed, func() { m.finish(j) })
+	}
+	if len(p.queue) == 0 {
+		p.credit = 0
+	}
+}
+
+func (m *model) finish(j *job) {
+	j.limiter.Observe(m.now, &j.ticket, j.queued+j.delayed, timeout)
+	j.limiter.Leave(m.now, &j.ticket)
+	m.inFlight--
+	tally, first := m.second(m.now), m.second(j.began)
+	if tally.done++; j.hot {
+		tally.ownerDone++
+	}
+	if j.route == otherRoute {
+		tally.otherDone++
+	}
+	first.latencies = append(first.latencies, m.now.Sub(j.began)-j.asleep-j.delayed)
 }

@@ -2,6 +2,7 @@ package overload
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -15,6 +16,8 @@ func during(from, to time.Duration, inside, outside float64) func(time.Duration)
 		return outside
 	}
 }
+
+func always(v float64) func(time.Duration) float64 { return during(0, 0, 0, v) }
 
 var clusters = map[string]scenario{
 	"one core":      {capacity: 600, gateways: 1, hops: 1},
@@ -38,14 +41,14 @@ type bounds struct {
 
 var (
 	goal = bounds{
-		p50: 2 * shortQueue, p95: 3 * shortQueue, backlog: 1.5, slowest: maxPatience + time.Second,
+		p50: 2 * shortQueue, p95: 3 * shortQueue, backlog: 1.5, slowest: basePatience + time.Second,
 		lateSlowest: 500 * time.Millisecond,
 	}
 	// halfSlow is no goal. A route that sleeps 2 s hears of its queue that much later,
 	// so this cluster misses the goal, and the test only keeps it from getting worse.
 	halfSlow = bounds{
-		p50: 1500 * time.Millisecond, p95: 3500 * time.Millisecond, backlog: 5.5, slowest: 5500 * time.Millisecond,
-		lateSlowest: 3500 * time.Millisecond, lateRefused: 0.005,
+		p50: 500 * time.Millisecond, p95: 1500 * time.Millisecond, backlog: 5.5, slowest: 5500 * time.Millisecond,
+		lateSlowest: 3500 * time.Millisecond,
 	}
 )
 
@@ -59,10 +62,11 @@ func TestOverloadKeepsTheRateAndRecovers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			for seed, load := range []float64{2, 2, 2, 4} {
-				s.load, s.speed = during(5, 35, load, 0.7), during(0, 0, 1, 1)
+				s.load, s.speed = during(5, 35, load, 0.7), always(1)
 				record := s.run(uint64(seed), 45)
-				all, steady, late := sum(record), sum(record[15:35]), sum(record[37:])
-				rate := float64(steady.done) / 20 / s.capacity
+				// Those that come in the last seconds of the overload are served after it.
+				all, steady, late := sum(record), sum(record[15:31]), sum(record[37:])
+				rate := float64(sum(record[15:35]).done) / 20 / s.capacity
 				got := bounds{
 					steady.percentile(50), steady.percentile(95), float64(all.inFlight) / s.capacity, all.percentile(100),
 					late.percentile(100), float64(late.refused) / float64(late.refused+len(late.latencies)),
@@ -88,7 +92,7 @@ func (b bounds) String() string {
 
 func TestImpatientClientsDoNotHideOverload(t *testing.T) {
 	t.Parallel()
-	s := scenario{capacity: 600, gateways: 1, hops: 4, patience: time.Second, load: during(5, 99, 2, 0.7), speed: during(0, 0, 1, 1)}
+	s := scenario{capacity: 600, gateways: 1, hops: 4, patience: time.Second, load: during(5, 99, 2, 0.7), speed: always(1)}
 	done := 0
 	for _, r := range s.run(0, 35)[15:] {
 		done += r.done
@@ -98,19 +102,14 @@ func TestImpatientClientsDoNotHideOverload(t *testing.T) {
 	}
 }
 
-// Among many gateways some may never shed, so their waits stay as long as patience allows.
 func TestSlightOverloadKeepsTheClustersQueueShort(t *testing.T) {
 	t.Parallel()
 	for name, s := range clusters {
-		s.load, s.speed = during(0, 0, 0, 1.15), during(0, 0, 1, 1)
+		s.load, s.speed = always(1.15), always(1)
 		late := sum(s.run(0, 60)[40:55])
 		rate, backlog := float64(late.done)/15/s.capacity, float64(late.inFlight)/s.capacity-2*s.slow
 		t.Logf("%s: rate %.2f, backlog %.1f s, p50 %v, p99 %v", name, rate, backlog, late.percentile(50), late.percentile(99))
-		prompt := time.Second
-		if name == "many gateways" {
-			prompt = maxPatience
-		}
-		if rate < 0.95 || backlog > 1 || late.percentile(99) > prompt {
+		if rate < 0.95 || backlog > 1 || late.percentile(99) > time.Second {
 			t.Errorf("%s misses a goal", name)
 		}
 	}
@@ -119,7 +118,7 @@ func TestSlightOverloadKeepsTheClustersQueueShort(t *testing.T) {
 func TestServiceReturnsAfterAHang(t *testing.T) {
 	t.Parallel()
 	for name, s := range clusters {
-		s.load, s.speed = during(0, 0, 0, 0.1), during(5, 20, 0, 1)
+		s.load, s.speed = always(0.1), during(5, 20, 0, 1)
 		if after := sum(s.run(0, 35)[20:]); after.refused > 0 {
 			t.Errorf("%s refused %d that came after it", name, after.refused)
 		}
@@ -129,7 +128,7 @@ func TestServiceReturnsAfterAHang(t *testing.T) {
 func TestADelayThatLoadDoesNotCauseIsBorne(t *testing.T) {
 	t.Parallel()
 	for name, s := range clusters {
-		s.load, s.speed, s.disk = during(0, 0, 0, 0.7), during(0, 0, 1, 1), during(5, 25, 500, 0)
+		s.load, s.speed, s.disk = always(0.7), always(1), during(5, 25, 500, 0)
 		if all := sum(s.run(0, 30)); all.refused > 0 {
 			t.Errorf("%s refused %d", name, all.refused)
 		}
@@ -143,14 +142,17 @@ func TestADelayThatLoadDoesNotCauseIsBorne(t *testing.T) {
 
 func TestNothingIsRefusedWithoutLastingOverload(t *testing.T) {
 	t.Parallel()
-	steady := during(0, 0, 1, 1)
+	steady := always(1)
 	for name, s := range clusters {
 		for trouble, c := range map[string][2]func(time.Duration) float64{
-			"nearly full":       {during(0, 0, 0, 0.95), steady},
-			"a stall":           {during(0, 0, 0, 0.7), during(5, 7, 0, 1)},
-			"a stall when busy": {during(0, 0, 0, 0.9), during(5, 7, 0, 1)},
+			"nearly full":       {always(0.95), steady},
+			"a stall":           {always(0.7), during(5, 7, 0, 1)},
+			"a stall when busy": {always(0.9), during(5, 7, 0, 1)},
 			"a burst":           {during(5, 6, 3, 0.7), steady},
-			"a busy neighbour":  {during(0, 0, 0, 0.7), during(5, 8, 0.5, 1)},
+			"a cold start":      {always(0.9), during(0, 1, 0, 1)},
+			"a poor first plan": {always(0.8), during(0, 8, 0.6, 1)},
+			"a step, and a jam": {during(0, 5, 0.05, 0.8), during(5, 6, 0.3, 1)},
+			"a busy neighbour":  {always(0.7), during(5, 8, 0.5, 1)},
 		} {
 			s.load, s.speed = c[0], c[1]
 			for seed := range uint64(3) {
@@ -162,5 +164,67 @@ func TestNothingIsRefusedWithoutLastingOverload(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestABriefStallMakesFewWait(t *testing.T) {
+	t.Parallel()
+	for name, s := range clusters {
+		s.load, s.speed = always(0.7), func(at time.Duration) float64 {
+			if at > 5*time.Second && at%(2*time.Second) < 300*time.Millisecond {
+				return 0
+			}
+			return 1
+		}
+		if all := sum(s.run(0, 20)); all.waited > all.done/1000 {
+			t.Errorf("%s: %d of %d waited", name, all.waited, all.done)
+		}
+	}
+}
+
+func TestRoutesShareAnOverloadByTheirDemand(t *testing.T) {
+	t.Parallel()
+	for _, load := range []float64{1.2, 2} {
+		s := scenario{capacity: 1000, gateways: 2, hops: 2, other: 0.2, load: during(0, 5, 0.7, load), speed: always(1)}
+		late := sum(s.run(0, 45)[25:])
+		if share := float64(late.otherDone) / float64(late.done); share < 0.15 || share > 0.25 {
+			t.Errorf("at %vx, a fifth of the requests got %.2f of the answers", load, share)
+		}
+	}
+}
+
+func TestRetriesYieldToNewRequests(t *testing.T) {
+	t.Parallel()
+	s := clusters["many gateways"]
+	s.retries, s.load, s.speed = 10*time.Second, during(5, 25, 2, 0.5), always(1)
+	late := sum(s.run(0, 32)[27:31])
+	prompt, _ := slices.BinarySearch(late.latencies, 500*time.Millisecond)
+	if share := float64(prompt) / (4 * 0.5 * s.capacity); share < 0.85 || late.refused == 0 {
+		t.Errorf("while %d were still refused, %.2f of the new requests were prompt", late.refused, share)
+	}
+}
+
+func TestPatienceEndsOnABeat(t *testing.T) {
+	for _, offset := range []time.Duration{0, 1, 499 * time.Millisecond, 750 * time.Millisecond} {
+		wall := time.Unix(1e9, 0).Add(offset)
+		patience := Patience(timeout, wall)
+		if patience < basePatience || patience >= basePatience+beat || (offset+patience)%beat != 0 {
+			t.Errorf("%v after a second, patience is %v", offset, patience)
+		}
+		if patience := Patience(time.Second, wall); patience != time.Second {
+			t.Errorf("with a timeout of a second, patience is %v", patience)
+		}
+	}
+}
+
+// Each gateway sees so few requests that most periods have one or none.
+func TestHundredsOfGatewaysKeepTheQueueShort(t *testing.T) {
+	t.Parallel()
+	s := scenario{capacity: 12000, gateways: 600, hops: 1, load: during(5, 30, 1.5, 0.7), speed: always(1)}
+	record := s.run(0, 35)
+	steady, late := sum(record[22:26]), sum(record[32:])
+	rate, backlog := float64(steady.done)/4/s.capacity, float64(steady.inFlight)/s.capacity
+	if rate < 0.95 || backlog > 0.3 || steady.percentile(50) > 3*shortQueue || late.refused > 0 {
+		t.Errorf("rate %.2f, backlog %.1f s, p50 %v, %d refused late", rate, backlog, steady.percentile(50), late.refused)
 	}
 }

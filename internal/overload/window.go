@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"math"
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
@@ -9,35 +10,49 @@ import (
 const (
 	// shortQueue is the time in queues, over the usual, at which the limit aims.
 	shortQueue = 100 * time.Millisecond
+	// share is the part of shortQueue that is given out by demand: each line may have
+	// that long of its own arrivals in flight. So lines that meet the same queue admit the
+	// same fraction of their requests, and each further multiple of the capacity that is
+	// offered makes the queue this much longer.
+	share = 30 * time.Millisecond
+	// longQueue is the longest delay that is borne for the sake of the usual rate. Some
+	// are not cured by admitting less: a stall, a slow disk, a busy neighbour.
+	longQueue = 850 * time.Millisecond
 	// period is how often the limit is set, from the requests that have ended.
 	period = 50 * time.Millisecond
 	// maxGrowth bounds what one request can say for a higher limit. So a route is
 	// limited once a third of its requests are stuck, and not for one slow replica.
 	maxGrowth = 1.5
-	// spare is added to every limit. It is the least limit, and it draws routes and
-	// gateways that share a bottleneck toward equal shares.
-	spare = 4
 	// calm is how long a limit outlasts the last sign of a queue. It is shorter than
-	// maxPatience, so that a false alarm refuses nobody.
+	// basePatience, so that a false alarm refuses nobody.
 	calm = 2 * time.Second
+	// Demand is the rate of arrivals over about this many seconds.
+	demandSeconds = 2
 )
 
-// window is how many of a route's requests may be in flight. Its signal is the time
-// that they spent in queues, never their latency, since some rightly take seconds.
+// window is how many requests may be in flight. Its signal is the time that they
+// spent in queues, never their latency, since some rightly take seconds.
 type window struct {
-	limit float64
-	until clock.Time // there is no limit from then on
-	ended tally
+	since, until clock.Time // there is a limit between them
+	wanted       float64    // in flight, before the share by demand
+	ended        tally
+	// The means of the last period.
+	queued, latency time.Duration
+	congested       bool // they were over the aim
 
-	// What the route is like without a limit: requests a second, the time that they
-	// work or sleep, and the delay that is not a queue's, such as the network's.
+	lastArrival clock.Time
+	demandThen  float64
+
+	// What the requests are like without a queue: how many come in a second, the time
+	// that they work or sleep, and the delay that is not a queue's, such as the network's.
 	rate        float64
 	work, usual time.Duration
 }
 
 // sample is what one request met.
 type sample struct {
-	ahead        int // in flight when it began
+	ahead        float64 // in flight when it began, itself included
+	rate         float64 // the demand then, if all of that was being admitted
 	queued, work time.Duration
 }
 
@@ -49,56 +64,95 @@ type tally struct {
 	scale, wanted float64
 }
 
-// carrying is how many in flight keep up the usual rate, through a queue that long.
-func (w *window) carrying(queue time.Duration) float64 {
-	return w.rate * (w.work + w.usual + queue).Seconds()
+// demand is the requests that come in a second, admitted or not.
+func (w *window) demand(now clock.Time) float64 {
+	return w.demandThen * math.Exp(-now.Sub(w.lastArrival).Seconds()/demandSeconds)
 }
 
-// observe applies Little's law: at the same rate, the number in flight scales with
-// the latency. It scales the number that the request met, not the present limit, so
-// news that comes late or in waves is not acted on twice.
-func (w *window) observe(now clock.Time, s sample, bearable time.Duration, shedding bool) {
+// arrive counts a request, and returns the demand.
+func (w *window) arrive(now clock.Time) float64 {
+	w.lastArrival, w.demandThen = now, w.demand(now)+1.0/demandSeconds
+	return w.demandThen
+}
+
+func (w *window) limited(now clock.Time) bool { return now < w.until }
+
+// carrying is how many in flight keep up a rate, through a queue that long.
+func (w *window) carrying(rate float64, queue time.Duration) float64 {
+	return rate * (w.work + w.usual + queue).Seconds()
+}
+
+// byChance is how far above its mean a count of random arrivals often is.
+func byChance(mean float64) float64 { return 2 * math.Sqrt(mean) }
+
+// limit is above 0, and infinite unless the window is limited. It is the line's fair
+// part of a short queue, but never less than keeps up the usual rate through a delay,
+// or half of that rate once the line sheds.
+func (w *window) limit(now clock.Time, shedding bool) float64 {
+	if !w.limited(now) {
+		return math.Inf(1)
+	}
+	demand, queue := w.demand(now), w.queued-w.usual
+	fair := w.wanted + demand*share.Seconds() + min(byChance(demand*w.work.Seconds()), few)
+	// A slow route would take long to regrow, so good news makes room for all its demand at once.
+	if queue < shortQueue/2 || !shedding && !w.congested {
+		fair = max(fair, w.carrying(demand, w.work/8))
+	}
+	switch {
+	case shedding:
+		return max(fair, w.carrying(w.rate/2, min(queue, longQueue)))
+	case now.Sub(w.since) > basePatience:
+		return max(fair, w.carrying(w.rate, min(queue*5/4, longQueue)))
+	}
+	usual := w.carrying(w.rate, longQueue) // it may be only a stall
+	return max(fair, usual+byChance(usual))
+}
+
+// add applies Little's law: at the same rate, the number in flight scales with the
+// latency. It scales the number that the request met, not the present limit, so news
+// that comes late or in waves is not acted on twice. It reports whether a period is over.
+func (w *window) add(now clock.Time, s sample, bearable, leeway time.Duration) bool {
 	t := &w.ended
 	if t.start == 0 {
-		t.start, w.usual = now, min(s.queued, maxPatience/4)
+		t.start, w.work, w.usual = now, s.work, min(s.queued, basePatience/4)
+	}
+	if s.rate > 0 && s.queued < w.usual+shortQueue {
+		w.rate = s.rate
 	}
 	// A slow route learns late, so it has more room to grow, and quick ones give way first.
-	aim := (s.work+w.usual)*9/8 + bearable
+	unqueued := s.work + w.usual
+	aim := unqueued + bearable + max(unqueued/16, leeway)
 	scale := min(float64(aim)/float64(max(s.work+s.queued, 1)), maxGrowth)
 	t.count, t.queued, t.work = t.count+1, t.queued+s.queued, t.work+s.work
-	t.scale, t.wanted = t.scale+scale, t.wanted+scale*float64(s.ahead)
-	if now.Sub(t.start) >= period {
-		w.adjust(now, shedding)
-		*t = tally{start: now}
-	}
+	t.scale, t.wanted = t.scale+scale, t.wanted+scale*s.ahead
+	return now.Sub(t.start) >= period
 }
 
-func (w *window) adjust(now clock.Time, shedding bool) {
-	t, limited := w.ended, now < w.until
+// adjust ends a period.
+func (w *window) adjust(now clock.Time, shedding, anyWaiting bool) {
+	t, limited := w.ended, w.limited(now)
 	queued, work := t.queued/time.Duration(t.count), t.work/time.Duration(t.count)
-	wanted, congested := t.wanted/float64(t.count)+spare, t.scale < float64(t.count)
-	w.usual = min(w.usual, queued)
+	wanted, congested := t.wanted/float64(t.count), t.scale < float64(t.count)
+	if limited && !congested {
+		wanted = max(wanted, w.wanted)
+	}
+	w.ended, w.wanted, w.congested = tally{start: now}, wanted, congested
+	w.queued, w.latency, w.usual = queued, queued+work, min(w.usual, queued)
 	switch {
-	case congested:
-		if w.limit = wanted; shedding && wanted < 4*spare {
-			// With so few in flight the delay is not this route's doing. Bear just that much.
-			w.usual = max(w.usual, queued-maxPatience/4)
-		}
-	case !limited:
-		w.rate += (float64(t.count)/now.Sub(t.start).Seconds() - w.rate) / 32 // a stall is one period of many
+	case !limited && !congested:
 		w.work, w.usual = work, min(w.usual+time.Millisecond/4, queued)
 		return
-	case queued < w.usual+shortQueue/2: // whatever held the route back has gone
-		if w.limit = max(w.limit, wanted, w.carrying(shortQueue)); !shedding {
-			w.until = min(w.until, now.Add(calm))
-			return
+	case !limited:
+		w.since = now
+	case !congested && !shedding && queued < w.usual+shortQueue/2:
+		if w.until = min(w.until, now.Add(calm)); !anyWaiting {
+			w.since = now // the next queue is a new one
 		}
-	default:
-		w.limit = max(w.limit, wanted)
+		return
 	}
 	// Lifting the limit lets the whole line in, so a gap in the news must not do it.
 	// Gaps are as long as the queue, or as the work of a slow route.
 	if w.until = now.Add(calm + 2*queued); shedding {
-		w.until = w.until.Add(2 * min(work, maxPatience))
+		w.until = w.until.Add(2 * min(work, basePatience))
 	}
 }
