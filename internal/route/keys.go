@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// mostOwners bounds how many replicas share a hot key. Half are only stand-ins.
+	// mostOwners bounds how many replicas share a hot key. Half or more are only stand-ins.
 	mostOwners = 16
 	// hotRate is the fleet's calls a second that earn a key one more owner.
 	hotRate = 400
@@ -28,8 +28,8 @@ const (
 // comes or goes moves only its own keys.
 //
 // An owner that lags gives way to the next in rank. No estimate of heat sees a slow
-// machine, or several warm keys on one. At most twice as many are ever used, since
-// each one more is another writer of the key's records.
+// machine, or several warm keys on one. At most four times as many are ever used,
+// since each one more is another writer of the key's records.
 func (r *Router) owners(t *table, module int, key string, tried, into []*link) []*link {
 	// With the module in the hash, one hot key does not fall on one machine twice.
 	holders, hash := t.holders[module].links, mix(xxhash.Sum64String(key)+uint64(module))
@@ -41,10 +41,11 @@ func (r *Router) owners(t *table, module int, key string, tried, into []*link) [
 	if !slices.ContainsFunc(best, (*link).lagging) {
 		return best
 	}
-	best = slices.DeleteFunc(ranked(holders, hash, 2*want, tried, into), (*link).lagging)
-	if len(best) == 0 {
-		return ranked(holders, hash, want, tried, into)
+	best = ranked(holders, hash, min(4*want, mostOwners), tried, into)
+	if !slices.ContainsFunc(best, func(l *link) bool { return !l.lagging() }) {
+		return best
 	}
+	best = slices.DeleteFunc(best, (*link).lagging)
 	return best[:min(want, len(best))]
 }
 

@@ -52,3 +52,21 @@ func TestALaggingOwnerGivesWayAndReturns(t *testing.T) {
 	}
 	eventually(t, "the key returns to its owner", func() bool { return r.pick(target, nil).peer.Machine == owner })
 }
+
+func TestAKeyWhoseOwnersAllLagUsesFourOfThem(t *testing.T) {
+	var slow atomic.Value
+	var owners []control.Peer
+	for i := range 6 {
+		owners = append(owners, queueingReplica(t, fmt.Sprint("owner", i), &slow))
+	}
+	r := routerFor(t, testRoutes, nil, nil, owners)
+	r.heat[2] = nil
+	awaitLinks(t, r)
+	for _, l := range r.table.Load().holders[2].links {
+		slow.Store(l.peer.Machine)
+		must.Get(l.usable().Call(t.Context(), 1, nil, nil))
+	}
+	if got := r.owners(r.table.Load(), 2, "k", nil, nil); len(got) != 4 {
+		t.Errorf("it has %d owners", len(got))
+	}
+}
