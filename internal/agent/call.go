@@ -14,59 +14,18 @@ import (
 )
 
 // Call runs a method at most once, here or in another process.
-func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (R, error) {
-	if from, ok := ctx.(*frame); ok && !from.scope.metadata.traced() {
-		return call[A, R](from, from.scope, m, arg, false)
+func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (result R, err error) {
+	var c course
+	if err = c.begin(ctx, m); c.ties.any {
+		defer c.ties.release(&err)
 	}
-	return callDerived[A, R](ctx, m, arg)
-}
-
-// callDerived is Call with a context that the program has wrapped, or in a trace.
-func callDerived[A, R any](ctx context.Context, m *decl.Method, arg A) (zero R, err error) {
-	from := frameOf(ctx)
-	if m == nil {
-		return zero, decl.NotBound(m)
-	}
-	if from == nil {
-		return zero, fmt.Errorf("calling %s needs a context from the runtime: that of a request, method, task or test", m.Name)
-	}
-	outer, md, done := from.scope, metadataOf(ctx), ctx.Done()
-	if span := outer.agent.traceCall(ctx, m); span != nil {
-		md = md.in(span)
-		defer func() { endCall(span, err) }()
-	}
-	inherited := done == from.Done()
-	if inherited && md == outer.metadata {
-		return call[A, R](from, outer, m, arg, false)
-	}
-	if md.size() > maxMetadata {
-		return zero, fmt.Errorf("calling %s: its metadata is over the limit of %d bytes", m.Name, maxMetadata)
-	}
-	a := outer.agent
-	s := &scope{agent: a, request: outer.request, parent: ctx, lease: a.lease.term.Load().ctx, metadata: md}
-	if inherited {
-		s.lease = outer.lease
-		s.watched.Store(outer.watched.Load()) // Done has set it
-		s.bare.Store(outer.bare.Load())
-		return call[A, R](from, s, m, arg, false)
-	}
-	defer s.end()
-	return call[A, R](from, s, m, arg, done != nil)
-}
-
-// call makes a call from a frame, in scope s. See course for apart.
-func call[A, R any](from *frame, s *scope, m *decl.Method, arg A, apart bool) (result R, err error) {
-	c := course{scope: s, apart: apart}
-	if err := c.begin(from, m); err != nil {
+	if err != nil {
 		return result, err
 	}
 	b := c.to.binding.(*decl.Bound[A, R])
-	if from.meter != nil {
-		defer from.meter.EndCall(from.meter.BeginCall(c.edge))
-	}
 	var key string
 	if b.Key != nil {
-		if key = b.Key(arg); c.replica != nil && !s.agent.config.Router.Owns(c.to.module, key) {
+		if key = b.Key(arg); c.replica != nil && !c.scope.agent.config.Router.Owns(c.to.module, key) {
 			c.replica = nil
 		}
 	}
@@ -75,18 +34,18 @@ func call[A, R any](from *frame, s *scope, m *decl.Method, arg A, apart bool) (r
 			return result, b.BadArg(err)
 		}
 	}
-	switch {
-	case !c.enter():
-		return callRemote(s, c.to, b, c.edge, key, arg)
-	case apart:
+	switch f := c.enter(); {
+	case f != nil:
+		result, err = run(&c, f, b, arg)
+	case c.replica == nil:
+		return callRemote(c.scope, c.to, b, c.edge, key, arg)
+	case c.apart:
 		return runApart(c, b, arg)
-	case c.sampled:
-		result, err = runSampled(&c, b, arg)
 	default:
-		result, err = run(&c, s.frame(c.edge.To), b, arg)
+		result, err = runSampled(&c, b, arg)
 	}
-	if err != nil || !s.lasts() {
-		if err = c.failure(err, s.context().Err()); err != nil {
+	if err != nil || !c.lasted {
+		if err = c.failure(err, c.scope.context().Err()); err != nil {
 			var zero R
 			return zero, err
 		}

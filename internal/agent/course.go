@@ -1,40 +1,74 @@
 package agent
 
 import (
+	"context"
+	"fmt"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/host"
+	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/agent/traffic"
+	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/outcome"
 )
 
 // course is the part of a call that does not depend on its types. It is kept out of
 // the generic functions, because those are compiled in the caller's package, where
-// nothing from this package's imports is inlined.
+// nothing of this one is inlined. A plain call's time is mostly that of the functions
+// that it passes through, so they are few.
 type course struct {
 	scope *scope
-	// apart is set if scope is the call's own, and can end before the caller's work
-	// does. The caller must then not have to wait for the method.
-	apart bool
-
-	to   *method
-	edge *traffic.Edge
+	to    *method
+	edge  *traffic.Edge
 	// replica is nil unless the call may stay in the process.
 	replica *host.Replica
+	ties    ties
+	// apart is set if scope is the call's own, and can end before the caller's work
+	// does. The caller must then not have to wait for the method.
+	apart   bool
 	sampled bool
 	// away is set if the call is counted in request.away.
 	away bool
+	// lasted is set if scope is known to have outlasted the method.
+	lasted bool
 }
 
-// begin looks for a replica here, or else says why it is not made.
-func (c *course) begin(from *frame, m *decl.Method) error {
+// ties is what a call must release, however it ends. A plain call has none.
+type ties struct {
+	any    bool
+	paused bool // the meter is
+	meter  *traffic.Meter
+	scope  *scope
+	span   spans.Span
+}
+
+func (t *ties) release(err *error) {
+	if t.meter != nil {
+		t.meter.EndCall(t.paused)
+	}
+	if t.scope != nil {
+		t.scope.end()
+	}
+	if t.span != nil {
+		endCall(t.span, *err)
+	}
+}
+
+// begin looks for a replica here, or else says why the call is not made.
+func (c *course) begin(ctx context.Context, m *decl.Method) (err error) {
+	from, ok := ctx.(*frame)
+	if ok && !from.scope.metadata.traced() {
+		c.scope = from.scope
+	} else if from, err = c.derive(ctx, m); err != nil {
+		return err
+	}
 	s := c.scope
 	a := s.agent
 	if m == nil || m.ID >= len(a.methods) || a.methods[m.ID].binding == nil {
 		return decl.NotBound(m)
 	}
-	if !a.lease.valid() {
+	if !clock.Before(a.lease.end()) && !a.lease.valid() {
 		return errNoLease
 	}
 	if !s.lasts() {
@@ -47,30 +81,77 @@ func (c *course) begin(from *frame, m *decl.Method) error {
 		}
 	}
 	to := &a.methods[m.ID]
-	c.to, c.edge = to, from.node.Edge(to.index)
+	if c.to, c.edge = to, from.node.Known(to.index); c.edge == nil {
+		c.edge = from.node.Edge(to.index)
+	}
 	if a.config.Divert == nil || !a.config.Divert(to.index) {
 		c.replica = a.host.Replica(to.module)
+	}
+	if from.meter != nil {
+		c.ties.any, c.ties.meter, c.ties.paused = true, from.meter, from.meter.BeginCall(c.edge)
 	}
 	return nil
 }
 
-// enter counts the call, and reports whether it stays in the process. If so, it must
-// leave. The count is also what holds the replica open: a replica is withdrawn before
-// its drain reads the counts, so either the call sees that, or the drain sees the call.
-func (c *course) enter() bool {
+// derive finds the caller's frame and the call's scope, for a context that the program
+// has wrapped, or that is in a trace.
+func (c *course) derive(ctx context.Context, m *decl.Method) (*frame, error) {
+	from := frameOf(ctx)
+	if m == nil {
+		return nil, decl.NotBound(m)
+	}
+	if from == nil {
+		return nil, fmt.Errorf("calling %s needs a context from the runtime: that of a request, method, task or test", m.Name)
+	}
+	outer, md, done := from.scope, metadataOf(ctx), ctx.Done()
+	if span := outer.agent.traceCall(ctx, m); span != nil {
+		md, c.ties.any, c.ties.span = md.in(span), true, span
+	}
+	inherited := done == from.Done()
+	if inherited && md == outer.metadata {
+		c.scope = outer
+		return from, nil
+	}
+	if md.size() > maxMetadata {
+		return nil, fmt.Errorf("calling %s: its metadata is over the limit of %d bytes", m.Name, maxMetadata)
+	}
+	a := outer.agent
+	s := &scope{agent: a, request: outer.request, parent: ctx, lease: a.lease.term.Load().ctx, metadata: md}
+	if c.scope = s; inherited {
+		s.lease = outer.lease
+		s.watched.Store(outer.watched.Load()) // Done has set it
+		s.bare.Store(outer.bare.Load())
+	} else {
+		c.apart, c.ties.any, c.ties.scope = done != nil, true, s
+	}
+	return from, nil
+}
+
+// enter counts the call. If replica is then still set, the call stays in the process,
+// and must leave; and unless it is apart or sampled, enter returns its frame.
+//
+// The count is also what holds the replica open: a replica is withdrawn before its
+// drain reads the counts, so either the call sees that, or the drain sees the call.
+func (c *course) enter() *frame {
+	s := c.scope
 	c.sampled = c.edge.Count()
-	if c.replica == nil || c.replica != c.scope.agent.host.Replica(c.to.module) {
+	if c.replica == nil || c.replica != s.agent.host.Replica(c.to.module) {
+		c.replica = nil
 		c.edge.End()
-		return false
+		return nil
 	}
-	if r := c.scope.request; c.apart || !r.entrant.IsCurrent() {
+	if c.apart || !s.request.entrant.IsCurrent() {
 		c.away = true
-		r.away.Add(1)
+		s.request.away.Add(1)
 	}
-	return true
+	if c.apart || c.sampled {
+		return nil
+	}
+	return s.frame(c.edge.To)
 }
 
 func (c *course) leave() {
+	c.lasted = c.scope.lasts()
 	c.edge.End()
 	if c.away {
 		c.scope.request.away.Add(-1)

@@ -56,8 +56,10 @@ func (a *Agent) Lease(until clock.Time) {
 	l.check()
 }
 
+func (l *processLease) end() clock.Time { return clock.Time(l.until.Load()) }
+
 func (l *processLease) valid() bool {
-	if clock.Before(clock.Time(l.until.Load())) {
+	if clock.Before(l.end()) {
 		return true
 	}
 	l.expire()
@@ -72,7 +74,7 @@ func (l *processLease) expire() {
 
 // check ends the term, or sets the timer for its end.
 func (l *processLease) check() {
-	if left := clock.Time(l.until.Load()).Sub(clock.Now()); left > 0 {
+	if left := l.end().Sub(clock.Now()); left > 0 {
 		l.timer.Reset(left)
 		return
 	}

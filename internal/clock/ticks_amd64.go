@@ -13,11 +13,7 @@ var steadyCounter = func() bool {
 	return slices.Contains(strings.Fields(string(sources)), "tsc")
 }()
 
-func ticks() uint64 {
-	if steadyCounter {
-		return rdtsc()
-	}
-	return uint64(nanotime())
-}
+// ticks reads the counter if it is steady, and otherwise is monotonic.
+func ticks() uint64
 
-func rdtsc() uint64
+func monotonic() uint64 { return uint64(nanotime()) }

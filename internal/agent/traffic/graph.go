@@ -87,25 +87,26 @@ func (r *Route) HandlerEntry(module int) *Edge { return r.outside.Edge(^module) 
 // Calls reports whether the node has ever made a call.
 func (n *Node) Calls() bool { return len(n.edges.load()) > 0 }
 
-// Edge returns the edge to a method.
-func (n *Node) Edge(method int) *Edge {
+// Known returns the edge to a method, or nil if there is none yet. It is inlined.
+func (n *Node) Known(method int) *Edge {
 	for _, l := range n.edges.load() {
 		if l.to == method {
 			return l.edge
 		}
 	}
-	return n.addEdge(method)
+	return nil
 }
 
-// addEdge takes a method, or the complement of a module for its handler.
-func (n *Node) addEdge(to int) *Edge {
+// Edge returns the edge to a method, or to the handler of a module given its complement.
+func (n *Node) Edge(to int) *Edge {
+	if e := n.Known(to); e != nil {
+		return e
+	}
 	g := n.Route.graph
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, l := range n.edges.load() {
-		if l.to == to {
-			return l.edge
-		}
+	if e := n.Known(to); e != nil {
+		return e
 	}
 	e := new(Edge)
 	if to < 0 {
