@@ -13,9 +13,10 @@ import (
 	"github.com/placewell/placewell/internal/rpc"
 )
 
-// room is the size with which a method's buffers start: that of its last message,
-// since a buffer that has to grow is not taken from the pool.
-type room struct{ size atomic.Int32 }
+// room is the size with which a method's buffers start, since a buffer that has to
+// grow is not taken from the pool. It is that of the smaller of the last two messages,
+// so that one large one does not make each call of a burst hold as much.
+type room struct{ last, size atomic.Int32 }
 
 func (r *room) get() *buffer.Buffer { return buffer.Get(max(4<<10, int(r.size.Load()))) }
 
@@ -25,8 +26,10 @@ func (r *room) free(b *buffer.Buffer) {
 }
 
 func (r *room) note(message []byte) {
-	if size := int32(len(message) + len(message)/16); size != r.size.Load() {
-		r.size.Store(size)
+	size := int32(len(message) + len(message)/16)
+	if last := r.last.Load(); size != last || size != r.size.Load() {
+		r.last.Store(size)
+		r.size.Store(min(size, last))
 	}
 }
 

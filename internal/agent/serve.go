@@ -14,6 +14,9 @@ import (
 	"github.com/placewell/placewell/internal/rpc"
 )
 
+// mostReplyRoom bounds what a method holds for its reply while it runs, or waits.
+const mostReplyRoom = 256 << 10
+
 // Serve is the rpc.Handler of a process's service. It returns a refusal only for
 // work that it did not start: a method's own error goes inside the reply.
 func (a *Agent) Serve(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
@@ -42,7 +45,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 		h.metadata = h.metadata.in(span)
 	}
 	room := &a.methods[b.Contract().ID].reply
-	reply = rpc.RoomFor(ctx, reply, int(room.size.Load()))
+	reply = rpc.RoomFor(ctx, reply, min(int(room.size.Load()), mostReplyRoom))
 	var result []byte
 	ran := true // a panic leaves it so
 	end, err := a.admit(ctx, a.graph.Route(h.route).Entry(h.method), h.metadata, b.Contract().Name, func(f *frame, replica *host.Replica) (err error) {
