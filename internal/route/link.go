@@ -30,6 +30,9 @@ type link struct {
 	rank   uint64
 	conn   atomic.Pointer[rpc.Conn]
 	silent atomic.Bool
+	// busy counts the calls under way, by route + 1. Only calls of one route can be
+	// compared: a few slow requests of another would outnumber any queue.
+	busy   []atomic.Int32
 	urgent chan struct{}
 	opened atomic.Bool
 	life   context.Context
@@ -43,6 +46,7 @@ func (r *Router) newLink(peer control.Peer) *link {
 	return &link{
 		router: r, peer: peer, sameMachine: peer.Machine == r.config.Machine,
 		rank: xxhash.Sum64String(peer.Machine), urgent: make(chan struct{}, 1), life: ctx, retire: cancel,
+		busy: make([]atomic.Int32, len(r.config.Program.Routes)+1),
 	}
 }
 
@@ -75,6 +79,15 @@ func (l *link) usable() *rpc.Conn {
 		return nil
 	}
 	return conn
+}
+
+func (l *link) calls(route int) *atomic.Int32 { return &l.busy[route+1] }
+
+// carry counts a call for as long as send takes.
+func (l *link) carry(route int, conn *rpc.Conn, send func(*rpc.Conn, bool) error) error {
+	l.calls(route).Add(1)
+	defer l.calls(route).Add(-1)
+	return send(conn, l.sameMachine)
 }
 
 // lagging reports whether the peer answers, but only after a long queue.

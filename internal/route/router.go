@@ -217,7 +217,7 @@ func (r *Router) try(target Target, send func(*rpc.Conn, bool) error) error {
 		}
 		tried = append(tried, l)
 		if conn := l.usable(); conn != nil {
-			if err = send(conn, l.sameMachine); !errors.Is(err, outcome.ErrRefused) {
+			if err = l.carry(target.Route, conn, send); !errors.Is(err, outcome.ErrRefused) {
 				return err
 			}
 		}

@@ -146,6 +146,35 @@ func TestSharesAreFollowed(t *testing.T) {
 	}
 }
 
+func TestAQueueOfTheSameRouteSendsCallsToAnotherShare(t *testing.T) {
+	routes := &control.Routes{
+		Shapes: []control.Shape{{Modules: []int{1}}, {Modules: []int{0, 1}}},
+		Calls:  []control.CallRoute{{Shares: []control.Share{{Shape: 0, Weight: 1}, {Shape: 1, Weight: 3}}}},
+	}
+	light, _ := replica(t, 1, "light", nil)
+	heavy, _ := replica(t, 1, "heavy", nil)
+	r := routerFor(t, routes, []control.Peer{light}, []control.Peer{heavy})
+	awaitLinks(t, r)
+	for _, each := range []struct {
+		route        int
+		light, heavy int32
+		least, most  int // of 1,000 calls, to light
+	}{{0, 0, 1, 150, 350}, {0, 4, 12, 150, 350}, {0, 0, 12, 1000, 1000}, {0, 12, 12, 0, 0}, {control.NoRoute, 0, 500, 150, 350}} {
+		busy := func(sign int32) {
+			r.links[light.Incarnation].calls(each.route).Add(sign * each.light)
+			r.links[heavy.Incarnation].calls(each.route).Add(sign * each.heavy)
+		}
+		busy(1)
+		picks := map[string]int{}
+		for range 1000 {
+			picks[r.pick(toBack, nil).peer.Machine]++
+		}
+		if busy(-1); picks["light"] < each.least || picks["light"] > each.most {
+			t.Errorf("with %+v, calls went to %v", each, picks)
+		}
+	}
+}
+
 func TestKeysHaveOneOwnerUntilTheyAreHot(t *testing.T) {
 	var owners []control.Peer
 	for i := range 12 {

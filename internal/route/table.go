@@ -64,27 +64,52 @@ func (r *Router) pick(target Target, tried []*link) *link {
 	t := r.table.Load()
 	if target.Keyed {
 		var buffer [mostOwners]*link
-		return leastLoaded(r.owners(t, target.Module, target.Key, tried, buffer[:0]), nil)
+		return leastLoaded(r.owners(t, target.Module, target.Key, tried, buffer[:0]), target.Route, nil)
 	}
 	if shares := t.shares(target); len(shares) > 0 {
-		first := draw(shares)
+		first := draw(shares, -1)
 		for i := range shares {
-			if l := t.byShape[shares[(first+i)%len(shares)].Shape].pick(tried); l != nil {
-				return l
+			at := (first + i) % len(shares)
+			if l := t.byShape[shares[at].Shape].pick(target.Route, tried); l != nil {
+				return t.relieve(l, shares, at, target.Route, tried)
 			}
 		}
 	}
-	return t.holders[target.Module].pick(tried)
+	return t.holders[target.Module].pick(target.Route, tried)
 }
 
-// draw returns the index of a share, chosen by weight.
-func draw(shares []control.Share) int {
+// relieve returns l, which was drawn for shares[at], unless it has a queue and a peer
+// of another share has fewer calls under way for its weight. On a small fleet most
+// shapes have one process, so this is the only choice that sees their load.
+func (t *table) relieve(l *link, shares []control.Share, at, route int, tried []*link) *link {
+	queue := l.calls(route).Load() - 1
+	if queue <= 0 || len(shares) == 1 {
+		return l
+	}
+	load := func(calls int32, share control.Share) float32 {
+		return float32(calls) * float32(len(t.byShape[share.Shape].links)) / share.Weight
+	}
+	share := shares[draw(shares, at)]
+	other := t.byShape[share.Shape].pick(route, tried)
+	if other != nil && !other.lagging() && load(other.calls(route).Load()+1, share) < load(queue, shares[at]) {
+		return other
+	}
+	return l
+}
+
+// draw returns the index of a share other than not, chosen by weight.
+func draw(shares []control.Share, not int) int {
 	var total float32
-	for _, share := range shares {
-		total += share.Weight
+	for i, share := range shares {
+		if i != not {
+			total += share.Weight
+		}
 	}
 	left := rand.Float32() * total
 	for i, share := range shares {
+		if i == not {
+			continue
+		}
 		if left -= share.Weight; left < 0 {
 			return i
 		}
@@ -93,9 +118,9 @@ func draw(shares []control.Share) int {
 }
 
 // leastLoaded returns the usable link on this machine if there is one, and
-// otherwise the better of two: the one that does not lag, or has fewer calls under
-// way. It skips those in tried.
-func leastLoaded(links, tried []*link) *link {
+// otherwise the better of two: the one that does not lag, or has fewer of the route's
+// calls under way. It skips those in tried.
+func leastLoaded(links []*link, route int, tried []*link) *link {
 	for _, l := range links {
 		if l.sameMachine && l.usable() != nil && !slices.Contains(tried, l) {
 			return l
@@ -105,7 +130,6 @@ func leastLoaded(links, tried []*link) *link {
 		return nil
 	}
 	var first *link
-	var load int
 	start := rand.IntN(len(links))
 	for i := range links {
 		l := links[(start+i)%len(links)]
@@ -113,13 +137,13 @@ func leastLoaded(links, tried []*link) *link {
 		switch {
 		case conn == nil || slices.Contains(tried, l):
 		case first == nil:
-			first, load = l, conn.InFlight()
+			first = l
 		case first.lagging() != conn.Lagging():
 			if conn.Lagging() {
 				return first
 			}
 			return l
-		case conn.InFlight() < load:
+		case l.calls(route).Load() < first.calls(route).Load():
 			return l
 		default:
 			return first

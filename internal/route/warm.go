@@ -37,8 +37,8 @@ type pool struct {
 }
 
 // pick is leastLoaded. Each call that leaves this machine also opens one more link.
-func (p *pool) pick(tried []*link) *link {
-	l := leastLoaded(p.links, tried)
+func (p *pool) pick(route int, tried []*link) *link {
+	l := leastLoaded(p.links, route, tried)
 	if !p.whole.Load() && (l == nil || !l.sameMachine) && !slices.ContainsFunc(p.links, (*link).openInTurn) {
 		p.whole.Store(true)
 	}
