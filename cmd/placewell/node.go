@@ -19,6 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/logbook"
 	"github.com/placewell/placewell/internal/node"
 	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rounds"
 )
 
 const mib = 1 << 20
@@ -87,6 +88,7 @@ requests before it exits. A second signal ends it at once.`,
 		machine.Address, machine.Gateway = m.address, scheme+net.JoinHostPort(host, fmt.Sprint(gateway.Port))
 		m.Name = machine.Name
 		config.Machine, config.Member = machine, m.Member
+		go rounds.Run(cmd.Context())
 		return node.Run(cmd.Context(), config)
 	})
 }

@@ -18,6 +18,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/placewell/placewell/internal/rounds"
 )
 
 // socket is what TCP and Unix connections have in common, apart from Read and Write.
@@ -96,6 +98,9 @@ func (c *Conn) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	stayPreemptible()
+	if t.done > 0 {
+		rounds.NoteRead()
+	}
 	return t.done, c.explain("read", err, t.errno)
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/profiling"
+	"github.com/placewell/placewell/internal/rounds"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/sleep"
@@ -77,6 +78,7 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 	go func() { failed <- m.follow(orders) }()
 	go m.tell()
 	go m.report()
+	go rounds.Run(ctx)
 
 	select {
 	case <-ctx.Done():
