@@ -26,7 +26,7 @@ const (
 	manyReads, fewReads = 240, 150
 	// Rounds grow while less than scarce of the CPU is idle, and shrink above ample.
 	// Below spent a backlog is building, and they take their full length at once.
-	spent, scarce, ample = 0.15, 0.25, 0.3
+	spent, scarce, ample = 0.08, 0.15, 0.2
 )
 
 var (

@@ -11,7 +11,7 @@ func TestRoundsFollowTheIdleCPU(t *testing.T) {
 		idle    float64
 		reviews int
 		want    time.Duration
-	}{{0.9, 9, 0}, {0.27, 9, 0}, {0.2, 1, step}, {0.27, 9, step}, {0.1, 1, longest}, {0.2, 9, longest}, {0.5, 1, longest - step}, {1, 9, 0}} {
+	}{{0.9, 9, 0}, {0.17, 9, 0}, {0.1, 1, step}, {0.17, 9, step}, {0, 1, longest}, {0.1, 9, longest}, {0.5, 1, longest - step}, {1, 9, 0}} {
 		for range each.reviews {
 			length = adjust(length, each.idle)
 		}
