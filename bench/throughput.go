@@ -61,7 +61,7 @@ func (b *bench) throughput(ctx context.Context, name string) error {
 		if best.Rate == 0 {
 			return errors.New("no rate kept the limits")
 		}
-		if b.results.Systems[name] = (served{best, layout(ctx, s)}); name != "state" {
+		if b.results.Systems[name] = best; name != "state" {
 			return nil
 		}
 		rate := b.Rate
@@ -73,25 +73,40 @@ func (b *bench) throughput(ctx context.Context, name string) error {
 	})
 }
 
-func (b *bench) best(ctx context.Context, s *system.System, d *drive.Driver) (drive.Point, error) {
+func (b *bench) best(ctx context.Context, s *system.System, d *drive.Driver) (served, error) {
 	search := drive.Search{Cores: b.Cores, WarmUp: b.warmUp, Seconds: b.Seconds, Fixed: b.Rate}
 	if s.Operator == nil {
 		search.WarmUp /= 5
+		point, err := d.Best(ctx, search)
+		return served{point, s.Layout}, err
 	}
-	return d.Best(ctx, search)
+	var before counts
+	var uncounted error
+	search.Warm = func() { before, uncounted = count(ctx, s) }
+	point, err := d.Best(ctx, search)
+	after, uncountedAfter := count(ctx, s)
+	if uncounted = errors.Join(uncounted, uncountedAfter); uncounted != nil {
+		return served{point, uncounted.Error()}, err
+	}
+	requests := after.requests - before.requests
+	return served{point, fmt.Sprintf("%d groups, %.2f remote calls and %.2f gateway hops a request",
+		after.shapes, (after.calls-before.calls)/requests, (after.hops-before.hops)/requests)}, err
 }
 
-func layout(ctx context.Context, s *system.System) string {
-	if s.Operator == nil {
-		return s.Layout
-	}
+// counts is a cluster's shapes, and its traffic since it started.
+type counts struct {
+	shapes                int
+	requests, calls, hops float64
+}
+
+func count(ctx context.Context, s *system.System) (c counts, err error) {
 	status, err := s.Operator.Status(ctx)
 	if err != nil {
-		return err.Error()
+		return c, err
 	}
-	var requests, calls, hops float64
+	c.shapes = len(status.Shapes)
 	for _, r := range status.Routes {
-		requests, calls, hops = requests+float64(r.Requests), calls+float64(r.RemoteCalls), hops+float64(r.GatewayHops)
+		c.requests, c.calls, c.hops = c.requests+float64(r.Requests), c.calls+float64(r.RemoteCalls), c.hops+float64(r.GatewayHops)
 	}
-	return fmt.Sprintf("%d groups, %.2f remote calls and %.2f gateway hops a request", len(status.Shapes), calls/requests, hops/requests)
+	return c, nil
 }

@@ -56,11 +56,16 @@ type Search struct {
 	Seconds int
 	// Fixed, unless it is 0, is the only rate to try, whatever comes of it.
 	Fixed float64
+	// Warm, if set, is called when the warm-up has ended.
+	Warm func()
 }
 
 // Best returns the highest rate that kept the limits. Its Rate is 0 if none did.
 func (d *Driver) Best(ctx context.Context, s Search) (best Point, err error) {
 	rate, err := d.warmUp(ctx, s)
+	if s.Warm != nil {
+		s.Warm()
+	}
 	if err == nil && s.Fixed > 0 {
 		return d.Try(ctx, s.Fixed, s.Seconds)
 	}
