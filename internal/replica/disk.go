@@ -67,7 +67,9 @@ func (g *Group) apply(a *consensus.Apply) error {
 	}
 	for _, command := range a.Commands {
 		if p, ok := command.Tag.(*Pending); ok {
-			close(p.done)
+			if then := p.end(); then != nil {
+				(*then)()
+			}
 		}
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/pace"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/nospace"
 	"github.com/placewell/placewell/internal/replica/statedb"
@@ -55,6 +56,7 @@ type Group struct {
 	mu       sync.Mutex
 	core     *consensus.Core
 	pace     pacer
+	deferral alarm
 	outline  consensus.Outline
 	changed  sleep.Bell
 	links    map[string]*link
@@ -91,7 +93,8 @@ func Open(config Config, machine Machine) (*Group, error) {
 		return nil, fmt.Errorf("replica in %s: %w", config.Dir, errors.Join(err, g.closeFiles()))
 	}
 	g.core = g.newCore(stored)
-	g.pace = newPacer(cmp.Or(config.roundEvery, defaultRoundEvery), g.resume)
+	g.pace = pacer{pace.Bucket{Every: cmp.Or(config.roundEvery, defaultRoundEvery), Burst: roundBurst}, newAlarm(g.resume)}
+	g.deferral = newAlarm(g.sendDeferred)
 	_ = g.with(func(*consensus.Core) {
 		for _, run := range []func() error{g.runLog, g.runApplier, g.runTicker, g.runHousekeeping, g.runPreparer} {
 			g.users.Go(func() { g.stop(run()) })
@@ -134,6 +137,7 @@ func (g *Group) newCore(stored consensus.Stored) *consensus.Core {
 		Address: g.config.Address, Incarnation: newID(),
 		KeepLog: g.config.LogBytes, MaxLog: catchUpLogFactor * g.config.LogBytes,
 		Pipeline: cmp.Or(g.config.pipeline, defaultPipeline), PacedProposals: g.config.PacedProposals,
+		Thrifty: g.config.Thrifty,
 	}, stored)
 }
 
@@ -153,7 +157,10 @@ func (g *Group) with(input func(*consensus.Core)) error {
 		g.pace.Spend(now)
 	}
 	if g.core.Holding() {
-		g.pace.arm(now)
+		g.pace.alarm.arm(g.pace.Wait(now))
+	}
+	if g.core.Deferring() {
+		g.deferral.arm(deferFor)
 	}
 	if work.Write != nil {
 		g.writes <- work.Write
@@ -169,7 +176,7 @@ func (g *Group) with(input func(*consensus.Core)) error {
 		g.changed.Ring()
 	}
 	for _, a := range work.Answers {
-		a.Tag.(*Pending).finish(a.Term, nil, a.Err)
+		a.Tag.(*Pending).finish(a.Term, a.Err)
 	}
 	if work.CatchUp {
 		g.users.Go(g.catchUp)

@@ -49,6 +49,34 @@ func TestSubmitKeepsOrder(t *testing.T) {
 	}
 }
 
+func TestThenRunsOnceHoweverTheProposalEnds(t *testing.T) {
+	t.Parallel()
+	c := newGroup(t, 3, func(config *Config) { config.Thrifty = true })
+	leader, ended := c.leader(), make(chan error, 10)
+	submit := func() *Pending { return must.Get(leader.Submit(Proposal{Command: command(0)})) }
+	report := func(_ any, err error) { ended <- err }
+	ctx, cancel := context.WithCancel(c.ctx)
+	submit().Then(ctx, report)
+	must.Pass(t, <-ended)
+	early := submit()
+	must.Get(early.Wait(ctx))
+	early.Then(ctx, report)
+	must.Pass(t, <-ended)
+
+	c.crash(c.others(leader)...)
+	submit().Then(ctx, report)   // is given up
+	submit().Then(c.ctx, report) // lasts until the leader steps down
+	cancel()
+	for range 2 {
+		if err := <-ended; !errors.Is(err, outcome.ErrUnknown) {
+			t.Errorf("without a majority, a proposal gave %v", err)
+		}
+	}
+	if c.stop(leader); len(ended) > 0 {
+		t.Errorf("a function ran again, with %v", <-ended)
+	}
+}
+
 func TestRefusals(t *testing.T) {
 	t.Parallel()
 	c := newGroup(t, 3, nil)

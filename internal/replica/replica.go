@@ -73,8 +73,11 @@ type Config struct {
 	// PacedProposals says that the proposer spaces its commands itself. They then
 	// start at once, and only rounds for reads wait their turn.
 	PacedProposals bool
-	Logger         *slog.Logger // default slog.Default()
-	FS             vfs.FS       // default the operating system's
+	// Thrifty spares the followers that a commit does not need: they get the log
+	// in bulk, a few milliseconds late. It suits a group that commits all the time.
+	Thrifty bool
+	Logger  *slog.Logger // default slog.Default()
+	FS      vfs.FS       // default the operating system's
 
 	// Benchmarks override these defaults.
 	pipeline   int

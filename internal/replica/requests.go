@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/replica/consensus"
@@ -21,13 +22,41 @@ type Pending struct {
 	term   uint64
 	result any
 	err    error
+	then   atomic.Pointer[func()] // set by Then, or else by end
 }
 
 func (g *Group) newPending() *Pending { return &Pending{group: g, done: make(chan struct{})} }
 
-func (p *Pending) finish(term uint64, result any, err error) {
-	p.term, p.result, p.err = term, result, err
+// finish is called with Group.mu held.
+func (p *Pending) finish(term uint64, err error) {
+	p.term, p.err = term, err
+	if then := p.end(); then != nil {
+		go (*then)()
+	}
+}
+
+var tooLate = new(func())
+
+// end returns what must run next, if anything.
+func (p *Pending) end() *func() {
 	close(p.done)
+	return p.then.Swap(tooLate)
+}
+
+// Then calls f once, with what Wait would return, and spares a goroutine the wait.
+// F must be quick, since it usually runs where commands are applied. If the
+// replica stops, it runs only when ctx ends.
+func (p *Pending) Then(ctx context.Context, f func(any, error)) {
+	run := func() { f(p.Wait(ctx)) }
+	stop := context.AfterFunc(ctx, run)
+	then := func() {
+		if stop() {
+			run()
+		}
+	}
+	if !p.then.CompareAndSwap(nil, &then) {
+		then()
+	}
 }
 
 // wait returns why it gave up, or nil once the request has ended.

@@ -20,6 +20,7 @@ const (
 	beatTicks   = 2  // between heartbeats, and between hellos
 	leaseTicks  = 14 // a follower stands by a silent leader for this long
 	quorumTicks = 20 // a leader goes on without a majority for this long
+	turnTicks   = 2  // between the campaigns of two seats
 	stallTicks  = 10 // a leader whose disk takes this long gives way
 	never       = -1 << 40
 )
@@ -35,6 +36,8 @@ type Config struct {
 	Pipeline int
 	// PacedProposals exempts proposals from Hold.
 	PacedProposals bool
+	// Thrifty defers the appends that no commit needs, until SendDeferred.
+	Thrifty bool
 
 	flaws flaws
 }
@@ -72,6 +75,7 @@ type Core struct {
 	election election
 	requests requests
 	held     bool
+	acks     uint64 // how many have advanced a pursuit
 }
 
 // New starts an incarnation from what its disk holds.

@@ -43,7 +43,7 @@ func (c *Core) wait(ticks int64) {
 	if !c.fit() {
 		turn += size
 	}
-	c.election.next = c.now + ticks + 1 + 2*int64(turn)
+	c.election.next = c.now + ticks + 1 + turnTicks*int64(turn)
 }
 
 // patience is how long an election is given. It grows, for slow disks and links.
@@ -115,6 +115,9 @@ func (c *Core) askedToVote(m *pb.Message) {
 	case !c.standing.trusted || !c.leaderless() && string(m.Context) != handOverContext:
 	case m.GetTerm() > c.standing.votesAfter:
 		c.step(m)
+		if m.GetType() == pb.MsgPreVote && c.last.Compare(Position{m.GetLogTerm(), m.GetIndex()}) > 0 {
+			c.election.next -= turnTicks // a candidate that lags gives up its turn
+		}
 	case m.GetType() == pb.MsgPreVote:
 		// Told this term, the candidate will try a later one.
 		c.sendRaft(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), To: m.From, Term: new(c.hard.Term), Reject: new(true)})

@@ -50,6 +50,7 @@ func (c *Core) stepDown() {
 func (c *Core) deposed() {
 	for seat, p := range c.others() {
 		c.dropLearner(seat, p)
+		p.pursuit = pursuit{}
 	}
 	e := &c.election
 	e.yieldUntil, e.excusedUntil, e.lastLeader = 0, 0, c.seat

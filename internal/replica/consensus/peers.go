@@ -27,6 +27,7 @@ type peer struct {
 	// Kept by a leader.
 	learner   uint64 // the incarnation that is fed as a learner, if any
 	sentEmpty bool   // an append without entries went out since the last heartbeat
+	pursuit
 }
 
 func (p *peer) is(c condition) bool { return p.condition&c == c }
@@ -162,6 +163,7 @@ func (c *Core) countResponse(seat uint64, p *peer, m *pb.Message) {
 	case c.isBallotVote(m):
 		c.countVote(seat, p.incarnation, m)
 	case p.is(isTrusted):
+		c.noteAck(p, m)
 		c.step(m)
 	case p.learner == p.incarnation:
 		m.From = new(learnerID(seat))
@@ -190,6 +192,10 @@ func (c *Core) sendRaft(m *pb.Message) {
 	}
 	if m.GetType() == pb.MsgVote && m.GetTerm() == c.election.ballot.term {
 		e.kind = kindCanvass
+	}
+	if c.config.Thrifty && m.GetType() == pb.MsgApp && p.is(isTrusted) {
+		c.sendAppend(e)
+		return
 	}
 	c.work.Send = append(c.work.Send, e)
 }

@@ -45,6 +45,7 @@ type node struct {
 	state, staged machine
 	disk          image
 	writing       *Write
+	deferring     *Core // whose SendDeferred is due
 
 	pausedUntil, stalledUntil int
 
@@ -68,7 +69,8 @@ func (n *node) start() {
 	n.state, n.pausedUntil = n.disk.state, 0
 	n.core = New(Config{
 		Address: n.address, Incarnation: n.random.Uint64() | 1,
-		KeepLog: keep, MaxLog: 32 * keep, Pipeline: 1 + n.random.IntN(3), PacedProposals: n.random.IntN(2) == 0, flaws: n.flaws,
+		KeepLog: keep, MaxLog: 32 * keep, Pipeline: 1 + n.random.IntN(3), PacedProposals: n.random.IntN(2) == 0,
+		Thrifty: n.random.IntN(2) == 0, flaws: n.flaws,
 	}, n.disk.stored())
 	n.log("%s starts at %v, term %d", n.address, n.core.last, n.core.hard.Term)
 	period := tick - 5 + n.random.IntN(11) // clocks are off by up to 10%
@@ -120,6 +122,10 @@ func (n *node) input(core *Core, f func()) {
 	if work.Round && n.chance(0.3) {
 		core.Hold(true)
 		n.later(n.random.IntN(5), core.Resume)
+	}
+	if core.Deferring() && n.deferring != core {
+		n.deferring = core
+		n.later(deferFor, func() { n.deferring = nil; core.SendDeferred() })
 	}
 	if work.CatchUp {
 		n.later(pick(n.world, 0, 0, 30, 300), core.CaughtUp)

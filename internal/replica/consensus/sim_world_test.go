@@ -9,8 +9,9 @@ import (
 
 // Simulated time is in milliseconds.
 const (
-	second = 1000
-	tick   = 50
+	second   = 1000
+	tick     = 50
+	deferFor = 10
 )
 
 const maxEvents = 200_000

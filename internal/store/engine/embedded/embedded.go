@@ -70,7 +70,8 @@ func Open(config Config) (*Engine, error) {
 	group, err := replica.Open(replica.Config{
 		Dir: config.Dir, Address: config.Address, Members: config.Replicas, Role: pki.Store,
 		Dialer: config.Dialer, Server: config.Server, Logger: config.Logger,
-		CacheBytes: cmp.Or(config.CacheBytes, defaultCache), MemtableBytes: generationBytes, PacedProposals: true,
+		CacheBytes: cmp.Or(config.CacheBytes, defaultCache), MemtableBytes: generationBytes,
+		PacedProposals: true, Thrifty: true,
 	}, machine)
 	if err != nil {
 		return nil, err

@@ -87,8 +87,7 @@ func (t *txn) Commit(changes engine.Changes, done func(error)) {
 		return
 	}
 	p := t.chain.extend(&next)
-	go func() {
-		result, err := submitted.Wait(t.ctx)
+	submitted.Then(t.ctx, func(result any, err error) {
 		if rejected, ok := result.(error); ok {
 			err = rejected
 		}
@@ -96,5 +95,5 @@ func (t *txn) Commit(changes engine.Changes, done func(error)) {
 		p.failed.Store(err != nil)
 		<-e.places
 		done(err)
-	}()
+	})
 }

@@ -1,0 +1,89 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// A commit needs only a majority. So a thrifty leader sends each append at once
+// to the followers that are furthest on, just enough of them, and defers those of
+// the rest. They get many appends as one, for one packet and one fsync. To Raft
+// that is a slow network, so safety is not involved.
+//
+// If a prompt follower falls behind, the deferred appends commit in its place,
+// and whoever acknowledged them is prompt from then on.
+
+// deferBytes of entries are worth a message of their own.
+const deferBytes = 256 << 10
+
+// pursuit is what a thrifty leader knows of a follower's progress.
+type pursuit struct {
+	acked    uint64 // the highest index
+	ackOrder uint64 // when it was acknowledged, among all acknowledgements
+	deferred Envelope
+	bytes    int // in deferred
+}
+
+func (c *Core) noteAck(p *peer, m *pb.Message) {
+	if isAck(m) && m.GetIndex() > p.acked {
+		c.acks++
+		p.acked, p.ackOrder = m.GetIndex(), c.acks
+	}
+}
+
+// spare reports whether a majority is ahead of the follower in seat.
+func (c *Core) spare(seat uint64) bool {
+	p, ahead := &c.peers[seat], 1
+	for other, q := range c.others() {
+		order := cmp.Or(cmp.Compare(q.acked, p.acked), cmp.Compare(p.ackOrder, q.ackOrder))
+		if order > 0 && q.is(isTrusted) && c.present(other, recentTicks) {
+			ahead++
+		}
+	}
+	return ahead >= c.majority()
+}
+
+// sendAppend sends or defers e, behind whatever was deferred before it.
+func (c *Core) sendAppend(e Envelope) {
+	p, m := &c.peers[e.To], e.Raft
+	size := 0
+	for _, entry := range m.Entries {
+		size += weight(entry)
+	}
+	if before := p.deferred; before.Raft != nil && e.continues(before) {
+		m.Index, m.LogTerm = before.Raft.Index, before.Raft.LogTerm
+		m.Entries = slices.Concat(before.Raft.Entries, m.Entries)
+	} else {
+		c.sendDeferred(p)
+	}
+	if p.deferred, p.bytes = e, p.bytes+size; p.bytes >= deferBytes || !c.spare(uint64(e.To)) {
+		c.sendDeferred(p)
+	}
+}
+
+// continues reports whether two appends say what one could.
+func (e Envelope) continues(before Envelope) bool {
+	return e.Address == before.Address && e.ToIncarnation == before.ToIncarnation && e.Raft.GetTerm() == before.Raft.GetTerm() &&
+		e.Raft.GetIndex() == before.Raft.GetIndex()+uint64(len(before.Raft.Entries))
+}
+
+func (c *Core) sendDeferred(p *peer) {
+	if p.deferred.Raft != nil {
+		c.work.Send = append(c.work.Send, p.deferred)
+		p.deferred, p.bytes = Envelope{}, 0
+	}
+}
+
+// Deferring reports whether appends wait for SendDeferred. A commit may be waiting too.
+func (c *Core) Deferring() bool {
+	return slices.ContainsFunc(c.peers, func(p peer) bool { return p.deferred.Raft != nil })
+}
+
+// SendDeferred sends every append that was deferred.
+func (c *Core) SendDeferred() {
+	for _, p := range c.others() {
+		c.sendDeferred(p)
+	}
+}
