@@ -59,6 +59,8 @@ type Write struct {
 	// loser is back, or for a few milliseconds if it does not come. Turns give
 	// fairness only. A loser must still expect to lose again.
 	Queue bool
+	// Guess lets a loser be answered sooner, with a Record that is Guessed.
+	Guess bool
 }
 
 // Expiry limits how long a record is kept. The zero value keeps it for ever.
@@ -75,9 +77,9 @@ type Store interface {
 	// Get reads a record.
 	Get(ctx context.Context, key Key) (Record, error)
 	// Swap applies w at most once. It returns the new revision and true, or the
-	// record that is there instead and false; that is as good as a Get. A winner
-	// gets no Value back, and revision 0 after a delete. Swap keeps no reference
-	// to w.Value, and a returned Value is the caller's own.
+	// record that is there instead and false; unless it is Guessed, that is as good
+	// as a Get. A winner gets no Value back, and revision 0 after a delete. Swap keeps
+	// no reference to w.Value, and a returned Value is the caller's own.
 	Swap(ctx context.Context, w Write) (Record, bool, error)
 	// Scan visits every record that is in space for the whole scan, once.
 	// An error from visit ends it and is returned as it is.
@@ -109,9 +111,6 @@ func (w *Write) Validate() error {
 
 // Fenced reports whether a shard with the given version floor refuses w.
 func (w *Write) Fenced(floor uint64) bool { return w.Version != 0 && w.Version < floor }
-
-// Matches reports whether w may replace a record of the given revision.
-func (w *Write) Matches(revision uint64) bool { return w.Always || w.If == revision }
 
 // At returns what is left of r at the given age.
 func (e Expiry) At(r Record, age time.Duration) Record {

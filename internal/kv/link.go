@@ -29,8 +29,10 @@ type link struct {
 	client *Client
 	shard  int
 	conn   atomic.Pointer[rpc.Conn] // to the serving member, or nil
-	writes window
-	places chan struct{} // holds a value for each more operation that may be sent
+	// guesser is the latest conn whose server takes Write.Guess.
+	guesser atomic.Pointer[rpc.Conn]
+	writes  window
+	places  chan struct{} // holds a value for each more operation that may be sent
 
 	// watching is set while timer runs, and answered by each reply since it began.
 	watching, answered atomic.Bool
@@ -133,6 +135,7 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 	}
 	defer l.writes.settle(r.Sequence)
 	err = l.do(a, func(conn *rpc.Conn) (err error) {
+		r.Guess = r.Guess && l.guesser.Load() == conn
 		answer, err = exchange(a.ctx, conn, OpSwap, r.Append)
 		if err != nil && !errors.Is(err, outcome.ErrRefused) {
 			r.Try++

@@ -42,6 +42,8 @@ type Description struct {
 	Database string
 	// Used means that it is, or was, a shard of some cluster.
 	Used bool
+	// Guesses, in the reply to OpAwait, means that it can parse Write.Guess.
+	Guesses bool
 }
 
 // Spaces is the reply to OpSpaces. Names need not be text.
@@ -125,7 +127,7 @@ type Answer struct {
 func (r *Request) Append(buf []byte) []byte {
 	buf = field.AppendBytes(field.AppendBytes(buf, r.Key.Space), r.Key.Name)
 	buf = field.AppendUints(buf, r.Epoch, r.Client, r.Sequence, r.Sequence-r.Settled, r.Try,
-		field.Flags(r.Always, r.Delete, r.Queue), r.If, r.Version)
+		field.Flags(r.Always, r.Delete, r.Queue, r.Guess), r.If, r.Version)
 	return field.AppendBytes(r.Expiry.append(buf), r.Value)
 }
 
@@ -135,7 +137,7 @@ func (r *Request) Parse(b []byte) error {
 	r.Key = Key{string(in.Bytes()), string(in.Bytes())}
 	r.Epoch, r.Client, r.Sequence = in.Uint(), in.Uint(), in.Uint()
 	r.Settled, r.Try = r.Sequence-min(r.Sequence, uint64(in.Int(MaxUnsettled))), in.Uint()
-	in.Flags(&r.Always, &r.Delete, &r.Queue)
+	in.Flags(&r.Always, &r.Delete, &r.Queue, &r.Guess)
 	r.If, r.Version, r.Expiry, r.Value = in.Uint(), in.Uint(), readExpiry(&in), in.Bytes()
 	return cmp.Or(in.End(), r.Validate())
 }

@@ -79,6 +79,9 @@ func (l *link) await(ctx context.Context, found func(), rank int, address string
 				_, err = a.wait(nil, time.Duration(rank)*precedence, errClosed)
 			}
 			if err == nil {
+				if d.Guesses {
+					l.guesser.Store(conn)
+				}
 				if old := l.conn.Swap(conn); old != nil && old != conn {
 					old.Close() // What waits on it is sent again, to conn.
 				}

@@ -130,7 +130,7 @@ func (w *world) deliver(m *message) {
 	case w.chance(10):
 		err = outcome.ErrUnknown
 	default:
-		if won = m.write.Matches(found.Revision); won {
+		if won = m.write.Matches(found); won {
 			w.record = kv.Record{Revision: w.record.Revision + 1, Value: m.write.Value}
 			w.written, w.expiry, found = w.now, m.write.Expiry, kv.Record{Revision: w.record.Revision}
 		}

@@ -184,7 +184,7 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 		return nil, false
 	}
 	batch := shard.NewBatch(txn, requestsOf(jobs))
-	taken := jobs[:0:0]
+	var taken, guessed []*job
 	for left = jobs; len(left) > 0 && batch.Room(); left = left[1:] {
 		switch j := left[0]; {
 		case j.ctx.Err() != nil:
@@ -193,10 +193,16 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 			j.change(batch)
 			taken = append(taken, j)
 		default:
-			j.answer, taken = batch.Swap(&j.request), append(taken, j)
+			if j.answer = batch.Swap(&j.request); j.answer.Guessed() {
+				guessed = append(guessed, j)
+			} else {
+				taken = append(taken, j)
+			}
 		}
 	}
 	changes, idle, err := batch.Finish()
+	s.guessed.Add(int64(len(guessed)))
+	endAll(guessed, refusal(err))
 	if err != nil || idle && len(taken) == 0 {
 		txn.Abort()
 		cancel()

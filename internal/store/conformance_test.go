@@ -52,6 +52,7 @@ func TestConformance(t *testing.T) {
 			t.Parallel()
 			s := start(t)
 			t.Run("swap", s.testSwap)
+			t.Run("guess", s.testGuess)
 			t.Run("limits", s.testLimits)
 			t.Run("floor", s.testFloor)
 			t.Run("expiry", s.testExpiry)
@@ -110,6 +111,22 @@ func (s subject) testSwap(t *testing.T) {
 	if r := get(); len(r.Value) > 0 {
 		t.Errorf("a refused write left %q", r.Value)
 	}
+}
+
+func (s subject) testGuess(t *testing.T) {
+	value := strings.Repeat("has a tail ", 10)
+	w := kv.Write{Key: kv.Key{Space: "guess"}, Value: []byte(value), Guess: true, Expiry: kv.Expiry{DeleteAfter: time.Hour}}
+	stored := kv.Record{Revision: swap(t, s, w, true).Revision, Value: w.Value}
+	// As from a leader whose batch was lost: the same revision, with another value.
+	w.If = kv.Record{Revision: stored.Revision, Value: []byte("never committed")}.Guess().Revision
+	lost := swap(t, s, w, false)
+	if _, inMemory := s.Store.(*kv.Memory); !inMemory {
+		stored = stored.Guess()
+	}
+	wantRecord(t, lost, stored.Revision, value)
+	w.If = lost.Revision
+	swap(t, s, w, true)
+	swap(t, s, w, false) // the same value, with another revision
 }
 
 func (s subject) testLimits(t *testing.T) {

@@ -81,6 +81,7 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 	if err != nil {
 		return d, outcome.Refused("not serving: %s", err.Error())
 	}
+	d.Guesses = true
 	return d, nil
 }
 

@@ -34,6 +34,7 @@ func (b *batches) measure(p metrics.Page, kind string, waiting queue) {
 func (s *server) measure(p metrics.Page) {
 	s.read.measure(p, "read", s.reads)
 	s.written.measure(p, "write", s.writes)
+	p.Counter("store_guesses_total", "Writes that lost, and were answered without waiting for a commit.", float64(s.guessed.Load()))
 	ctx, cancel := context.WithTimeout(context.Background(), stallAfter)
 	defer cancel()
 	_, err := s.engine.Describe(ctx)

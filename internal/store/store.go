@@ -54,6 +54,7 @@ type server struct {
 	log           *slog.Logger
 	reads, writes queue
 	read, written batches
+	guessed       atomic.Int64
 	turns         turns
 	giving        chan struct{} // wakes the mover
 	failing       atomic.Bool

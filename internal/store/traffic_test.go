@@ -33,7 +33,9 @@ var registers = porcupine.Model{
 	Step: func(state, input, _ any) (bool, any) {
 		r, s := state.(register), input.(*step)
 		switch {
-		case s.read || !s.Matches(r.revision):
+		case s.got.Guessed():
+			return s.Guess && !s.won, r
+		case s.read || !s.Matches(kv.Record{Revision: r.revision, Value: []byte(r.value)}):
 			return !s.won && s.got.Revision == r.revision && string(s.got.Value) == r.value, r
 		case s.Delete:
 			return s.won, register{highest: r.highest}
@@ -77,7 +79,7 @@ func (tr *traffic) work(ctx context.Context, client kv.Store, id int, start time
 		key := kv.Key{Space: "traffic", Name: fmt.Sprint(random.IntN(trafficKeys))}
 		s := &step{read: random.IntN(4) == 0, Write: kv.Write{
 			Key: key, If: seen[key], Value: fmt.Appendf(nil, "%d/%-70d", id, n),
-			Always: random.IntN(4) == 0, Delete: random.IntN(5) == 0, Queue: random.IntN(20) == 0,
+			Always: random.IntN(4) == 0, Delete: random.IntN(5) == 0, Queue: random.IntN(20) == 0, Guess: random.IntN(2) == 0,
 			Expiry: kv.Expiry{DeleteAfter: time.Duration(random.IntN(2)) * time.Hour},
 		}}
 		var err error

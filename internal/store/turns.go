@@ -14,9 +14,9 @@ const turnLength = 25 * time.Millisecond
 // last winner keeps winning: it knows the new revision first.
 //
 // While one write is being committed, the next in line is sent right behind it.
-// That one loses, and so learns the new record in the same commit. Then the turn
-// is its client's, and all others wait until it has written again. Turns are
-// soft state, and every answer still comes from a batch.
+// That one loses, and so learns the new record: as a guess at once, or else in the
+// same commit. Then the turn is its client's, and all others wait until it has
+// written again. Turns are soft state, and every answer still comes from a batch.
 type turns struct {
 	submit func(*job)
 

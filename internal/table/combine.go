@@ -13,8 +13,8 @@ import (
 // Each key that is being updated has one writer in the process. In each round it
 // runs every waiting edit, in order, on the record that it believes is stored,
 // and makes one conditional write. A write that wins proves the belief, so all
-// the edits take effect at that instant. One that loses returns the truth, and
-// the next round starts from there.
+// the edits take effect at that instant. One that loses returns a better
+// belief, and the next round starts from there.
 //
 // A caller that finds no writer is the writer, for as long as it is alone. A
 // write for several callers is made by a goroutine, under no caller's context.
@@ -123,7 +123,7 @@ func (w *writer) round(ctx context.Context) {
 		w.endIf(func(*update) bool { return true }, err)
 	}
 	for _, u := range w.batch {
-		u.seen = true
+		u.seen = !w.record.Guessed()
 	}
 }
 
@@ -145,7 +145,7 @@ func (w *writer) runEdits() (value []byte, changed bool) {
 // store returns the stored record, and whether the edits ran on the right one.
 func (w *writer) store(ctx context.Context, value []byte, changed bool) (kv.Record, bool, error) {
 	if changed {
-		return w.session.swap(ctx, kv.Write{Key: w.key, If: w.record.Revision, Value: value, Delete: value == nil, Queue: true})
+		return w.session.swap(ctx, kv.Write{Key: w.key, If: w.record.Revision, Value: value, Delete: value == nil, Queue: true, Guess: true})
 	}
 	record, err := w.session.get(ctx, w.key)
 	return record, record.Revision == w.record.Revision, err

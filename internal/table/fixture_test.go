@@ -41,6 +41,8 @@ type network struct {
 	oneWay, jitter time.Duration
 	// faults is the share of operations that are refused, lost or held back.
 	faults float64
+	// guess, if set, turns the record that beat a write into a guess at it.
+	guess func(kv.Record) kv.Record
 
 	mu          sync.Mutex
 	random      *rand.Rand
@@ -88,6 +90,9 @@ func (n *network) Swap(ctx context.Context, w kv.Write) (record kv.Record, won b
 	}
 	if time.Sleep(back); fault != 0 || ctx.Err() != nil {
 		return kv.Record{}, false, outcome.Unknown("injected")
+	}
+	if w.Guess && !won && record.Revision != 0 && n.guess != nil {
+		record = n.guess(record).Guess()
 	}
 	return record, won, err
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/table"
 	"github.com/placewell/placewell/state"
@@ -148,12 +149,29 @@ func (h *history) client(ctx context.Context, t *testing.T, r *rand.Rand, isGree
 	}
 }
 
+// sometimesWrong guesses the right revision, but often the last guess's value.
+func (n *network) sometimesWrong() func(kv.Record) kv.Record {
+	var last []byte
+	return func(r kv.Record) kv.Record {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if last != nil && n.random.IntN(2) == 0 {
+			r.Value = last
+		}
+		last = r.Value
+		return r
+	}
+}
+
 func TestTwoVersionsAreLinearizableUnderFaults(t *testing.T) {
 	for seed := range uint64(400) {
 		var h history
 		synctest.Test(t, func(t *testing.T) {
 			store := newNetwork(seed)
 			store.oneWay, store.jitter, store.faults = 100*time.Microsecond, 2*time.Millisecond, float64(seed%3)*0.06
+			if seed%4 > 0 {
+				store.guess = store.sometimesWrong()
+			}
 			var clients sync.WaitGroup
 			for p := range uint64(3) {
 				ctx := process(t, table.Config{Store: store})

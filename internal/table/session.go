@@ -103,6 +103,8 @@ func (s *Session) learn(key kv.Key, record kv.Record) kv.Record {
 	} else if record.Value == nil {
 		record.Value = []byte{}
 	}
-	s.guesses.put(key, record)
+	if !record.Guessed() { // its revision does not say how new it is
+		s.guesses.put(key, record)
+	}
 	return record
 }

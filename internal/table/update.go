@@ -22,8 +22,8 @@ type update struct {
 	edit edit
 	// done is closed when err is final. It is nil while the caller is the writer.
 	done chan struct{}
-	// seen is set once the record that the writer holds comes from a store
-	// operation that began after the caller arrived.
+	// seen is set once the record that the writer holds is no guess, and comes
+	// from a store operation that began after the caller arrived.
 	seen bool
 
 	// mu is held while edit runs, so that it never runs after the caller has left.

@@ -23,7 +23,7 @@ const (
 )
 
 // A Batch applies requests in order within one transaction. What it returns
-// counts only once the Changes from Finish have been committed.
+// counts only once the Changes from Finish have been committed, unless it is a guess.
 type Batch struct {
 	*View
 	full     bool
@@ -83,9 +83,13 @@ func (b *Batch) swap(r *kv.Request) kv.Answer {
 	}
 	key := recordKey(r.Key)
 	old := b.stored(key)
+	current := b.visible(old)
+	if r.OnGuess() {
+		current = b.record(old)
+	}
 	switch {
-	case !r.Matches(b.visible(old).Revision):
-		return kv.Answer{Status: kv.Lost, Record: b.record(old)}
+	case !r.Matches(current):
+		return lost(r, b.record(old))
 	case b.full && !r.Delete:
 		return kv.Answer{Status: kv.Full}
 	}
@@ -98,6 +102,14 @@ func (b *Batch) swap(r *kv.Request) kv.Answer {
 	revision := b.nextID()
 	b.put(key, old, kv.Record{Revision: revision, Value: r.Value}, r.Expiry)
 	return kv.Answer{Record: kv.Record{Revision: revision}}
+}
+
+// lost gives a guess if it may. A later try needs a commit, to bar the earlier ones.
+func lost(r *kv.Request, to kv.Record) kv.Answer {
+	if r.Guess && r.Try == 0 && to.Revision != 0 {
+		to = to.Guess()
+	}
+	return kv.Answer{Status: kv.Lost, Record: to}
 }
 
 // put replaces old by a record. The part of its value that expires first goes

@@ -144,7 +144,7 @@ func (l *load) contend(ctx context.Context) error {
 	var clients sync.WaitGroup
 	for _, s := range l.stores {
 		clients.Go(func() {
-			w := kv.Write{Key: kv.Key{Space: "load", Name: "hot"}, Value: noise(l.size), Queue: l.fair}
+			w := kv.Write{Key: kv.Key{Space: "load", Name: "hot"}, Value: noise(l.size), Queue: l.fair, Guess: true}
 			for began := time.Now(); began.Before(end) && ctx.Err() == nil; {
 				r, won, err := s.Swap(ctx, w)
 				if w.If = r.Revision; won || err != nil {

@@ -1,0 +1,33 @@
+package kv
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// A writer that loses wants only something to write on next. So a shard can
+// answer it without waiting for a commit, with a record that may never be committed.
+// Another leader may then give that revision to another value. So a guess names
+// the value too, by a digest that stands in for the revision.
+//
+// No revision reaches guessBit, so to a server that knows nothing of guesses, a
+// write on one simply loses.
+const guessBit = 1 << 63
+
+// Guess returns r as a guess. A write on its Revision wins only over r itself.
+func (r Record) Guess() Record {
+	digest := sha256.Sum256(r.Value)
+	r.Revision = guessBit | (binary.BigEndian.Uint64(digest[:]) ^ r.Revision)
+	return r
+}
+
+// Guessed reports whether r may never have been stored.
+func (r Record) Guessed() bool { return r.Revision&guessBit != 0 }
+
+// OnGuess reports whether Matches needs the record's Value.
+func (w *Write) OnGuess() bool { return w.If&guessBit != 0 }
+
+// Matches reports whether w may replace r.
+func (w *Write) Matches(r Record) bool {
+	return w.Always || w.If == r.Revision || w.OnGuess() && r.Revision != 0 && w.If == r.Guess().Revision
+}
