@@ -75,7 +75,7 @@ func Open(config Config, machine Machine) (*Group, error) {
 		return nil, fmt.Errorf("this replica's address %s is not one of the members %v", config.Address, config.Members)
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, 8<<20)
-	config.MemtableBytes = cmp.Or(config.MemtableBytes, 4<<20)
+	config.MemtableBytes = cmp.Or(config.MemtableBytes, 1<<20)
 	config.LogBytes = cmp.Or(config.LogBytes, 16<<20)
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("replica", config.Address)
 	g := &Group{
