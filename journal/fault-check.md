@@ -169,3 +169,24 @@ At 4f6446e I ran only `faults-short.json` and `faults-processes.json`, with `--m
 376dcb9 sizes the batch that a trim stores by the one before it, in place of 16 MiB. With it the 200 rollouts passed, but the three store replicas' memory
 was 75, 141, 162 and 156 MiB by quarter, which is no lower. So that batch was a wrong guess, and the pass says only that the memory levelled off sooner in this
 run. It has still not been profiled. On that code `faults-stores.json` passed with `--audit --strict`, and so did all of `.ci/run`; the rest of `.ci/faults` was not run again.
+
+## The store's memory, profiled
+
+Heap profiles of a store replica in the 200 rollouts showed two things alive: 64 MiB of ballast, never touched, and a 5 MiB index of held rows. Pebble's metrics, logged at
+each trim, cleared it: its memtable stayed at 256 KiB and its cache at a few KiB, and all memory outside Go's heap at 3 MiB. Our first guess had been the memtable, which doubles.
+
+Every trim of the quiet log, about 38 s apart, sealed the held rows and made a new index. The ballast put the collector's goal at 142 MiB, so only the forced collection
+every two minutes ran. Resident memory was thus the most garbage that any two minutes had made. It went from 36 to 41 and then 46 MiB of heap, one index at a time, and Go kept it.
+
+The index now starts at 20 KiB and grows when it fills, and the ballast is gone.
+
+That run of the old code failed too, but on the *managers'* memory, which nobody had suspected. Half of it was Pebble's: a memtable of 4 MiB that is touched as the
+history grows. It is now 1 MiB. Medians by quarter, in MiB for three members, one run each:
+
+| | stores | managers | |
+| --- | --- | --- | --- |
+| 0c8e8ea | 73, 145, 148, 153 | 41, 52, 57, 62 | failed |
+| a small index, and no ballast | 28, 29, 30, 31 | 43, 51, 57, 59 | passed |
+| and the managers' memtable | 28, 29, 30, 30 | 42, 50, 52, 54 | passed |
+
+Both still creep, the stores by 2% a quarter and the managers by 5%. We did not find what that is.
