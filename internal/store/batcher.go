@@ -20,7 +20,8 @@ const (
 	// maxBatch is the most requests in one transaction.
 	maxBatch = 2048
 	// In the long run, batches of writes are batchEvery apart, and so are each
-	// reader's. After a quiet spell, batchBurst need not wait.
+	// reader's, or further while the server is short of cores. After a quiet
+	// spell, batchBurst need not wait.
 	batchEvery = time.Millisecond
 	batchBurst = 8
 	// stallAfter is how long a transaction may take before its clients are told to
@@ -106,8 +107,11 @@ func requestsOf(jobs []*job) []*kv.Request {
 }
 
 // keepPace waits until another batch may start.
-func keepPace(bucket *pace.Bucket) {
-	time.Sleep(bucket.Wait(time.Now()))
+func (s *server) keepPace(bucket *pace.Bucket) {
+	if wait := bucket.Wait(time.Now()); wait > 0 {
+		bucket.Extra = s.strain.Extra(batchEvery)
+		time.Sleep(wait)
+	}
 	bucket.Spend(time.Now())
 }
 
@@ -137,7 +141,7 @@ func (s *server) runReads(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case first := <-s.reads:
-			keepPace(&bucket)
+			s.keepPace(&bucket)
 			began, jobs := time.Now(), s.reads.take([]*job{first})
 			err := s.view(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
@@ -165,7 +169,7 @@ func (s *server) runWrites(ctx context.Context) {
 			case <-ctx.Done():
 			}
 		}
-		keepPace(&bucket)
+		s.keepPace(&bucket)
 	}
 	endAll(left, errClosing)
 }

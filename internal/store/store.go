@@ -18,6 +18,7 @@ import (
 
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/metrics"
+	"github.com/placewell/placewell/internal/pace"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/profiling"
 	"github.com/placewell/placewell/internal/rpc"
@@ -56,6 +57,7 @@ type server struct {
 	read, written batches
 	guessed       atomic.Int64
 	turns         turns
+	strain        pace.Strain
 	giving        chan struct{} // wakes the mover
 	failing       atomic.Bool
 }

@@ -15,8 +15,9 @@ import (
 // If a prompt follower falls behind, the deferred appends commit in its place,
 // and whoever acknowledged them is prompt from then on.
 
-// deferBytes of entries are worth a message of their own.
-const deferBytes = 256 << 10
+// deferBytes of entries are worth a message of their own. So a leader with large
+// batches, which has little to save, keeps every follower close.
+const deferBytes = 16 << 10
 
 // pursuit is what a thrifty leader knows of a follower's progress.
 type pursuit struct {
