@@ -16,6 +16,8 @@ type election struct {
 	lastLeader  uint64 // a seat
 	next        int64  // when to campaign
 	failures    int    // elections in a row that gave no leader
+	// Until then, the answers to its own pre-vote are ignored.
+	givesWayUntil int64
 
 	strangers    []stranger
 	ballot       ballot
@@ -115,11 +117,23 @@ func (c *Core) askedToVote(m *pb.Message) {
 	case !c.standing.trusted || !c.leaderless() && string(m.Context) != handOverContext:
 	case m.GetTerm() > c.standing.votesAfter:
 		c.step(m)
-		if m.GetType() == pb.MsgPreVote && c.last.Compare(Position{m.GetLogTerm(), m.GetIndex()}) > 0 {
-			c.election.next -= turnTicks // a candidate that lags gives up its turn
+		if m.GetType() == pb.MsgPreVote {
+			c.weighRival(m)
 		}
 	case m.GetType() == pb.MsgPreVote:
 		// Told this term, the candidate will try a later one.
 		c.sendRaft(&pb.Message{Type: pb.MsgPreVoteResp.Enum(), To: m.From, Term: new(c.hard.Term), Reject: new(true)})
+	}
+}
+
+// weighRival takes the turn of a candidate whose log is behind. To any other it
+// gives way, so that the two do not split the vote. If both have begun with equal
+// logs, the lower seat goes on.
+func (c *Core) weighRival(m *pb.Message) {
+	switch order := c.last.Compare(Position{m.GetLogTerm(), m.GetIndex()}); {
+	case order > 0:
+		c.election.next -= turnTicks
+	case order < 0 || c.role != raft.StatePreCandidate || m.GetFrom() < c.seat:
+		c.election.givesWayUntil = c.now + turnTicks
 	}
 }

@@ -160,6 +160,7 @@ func (c *Core) countResponse(seat uint64, p *peer, m *pb.Message) {
 		p.sentEmpty = false
 	}
 	switch {
+	case m.GetType() == pb.MsgPreVoteResp && !m.GetReject() && c.now < c.election.givesWayUntil:
 	case c.isBallotVote(m):
 		c.countVote(seat, p.incarnation, m)
 	case p.is(isTrusted):
