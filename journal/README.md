@@ -37,6 +37,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [replica-speed](replica-speed.md) | What a commit costs |
 | [store-batches](store-batches.md) | Where writes are decided, for two engines |
 | [store-speed](store-speed.md) | What an operation costs, and where its tail came from |
+| [store-cost](store-cost.md) | What state costs a request: spare followers, and batches that follow a shortage of cores |
 | [store-expiry](store-expiry.md) | Expiring the ledger without scans |
 | [store-failover](store-failover.md) | Sending a write again, and applying it once |
 | [store-turns](store-turns.md) | Taking turns on a hot key |

@@ -1,0 +1,62 @@
+# What state costs a request
+
+## The problem
+
+On 8 cores Larkspur ran at 11,100 requests/s and 656 µs each without state, and at 5,900 and 1,125 µs with it. A request has only 1.1 store operations.
+The search also ended with 6.6 cores busy, which looked like a serial bottleneck: a hot key, the fsync, or the leader's one goroutine.
+
+All runs are `bench/run --only state` or `storeload` on 32-core AMD EPYC virtual machines. *Shared* means one on which other jobs ran on other cores, and moved
+a request's CPU by a tenth from one try to the next. Variants were switched inside one running cluster, by [a patch](patches/store-thrift-knobs.patch).
+
+## Where it goes
+
+About half of the 470 µs was not state. At the same 5,000 requests/s, and with the default `GOGC`, a request without state took 830 to 940 µs, on a quiet machine.
+A busier system shares more wake-ups, and that benchmark also gives it `GOGC=400`. With state, on the shared machine, it took 1,070 to 1,110, of which:
+
+| | µs a request | of that |
+| --- | --- | --- |
+| the shard's leader | 165 | Go's scheduler 29%, deciding and sending a batch 22%, reading sockets 18%, its log 16%, replies 9% |
+| its two followers | 130 | their logs 31%, Go's monitor thread, which polls while an fsync runs, 22%, reading 15%, the scheduler 14% |
+| the ledger, in the gateways | 19 | mostly the write to the socket |
+| tables, in the processes | 21 | the same; encoding and combining are 4 |
+
+Pebble's lookups took 6 µs. Storing held rows, compactions and the collector were smaller still. A batch holds about five writes, and costs three fsyncs, four packets and
+some thirty context switches, whatever it holds.
+
+None of the three suspects was the limit. The busiest process ran for half of each second, and at the limit the processes spent as long waiting for a core as running. A process
+with `GOMAXPROCS=1` is then full. The store made as many context switches as everything else together, and went on at its full pace however long requests queued elsewhere.
+
+## Options
+
+Shared; 6,000 requests/s, which overloaded it; four tries of 3 s each, in turn.
+
+| | the store's µs a request | booking p99, ms |
+| --- | --- | --- |
+| as it was | 286, 320, 307, 318 | 205, 137, 270, 109 |
+| **kept:** appends at once only to the follower that a commit needs | 258, 272, 258, 242 | 136, 116, 169, 60 |
+| and reads go in the batch of writes, which is applied by whoever commits it | 226, 234, 249, 255 | 185, 267, 120, 119 |
+| all that, and a batch every 2 ms | 169, 215, 217, 268 | 51, 132, 96, 90 |
+| every 4 ms | 160, 132, 215, 196 | 71, 47, 88, 118 |
+| **kept, without the third row:** 1 to 4 ms, by how long the server's threads wait for a core | 170, 185, 186, 224 | 58, 85, 67, 93 |
+
+- **A spare follower** gets 10 ms of the log as one packet and one fsync. Whoever is furthest on is the prompt one, so a follower that stalls costs one wait of 10 ms, and no detector
+  is needed. Deferring for 4 ms could not be told from 10. At first up to 256 KiB could wait, and at 50,000 writes/s p99 was 12 and 14 ms against 8 to 10, with no CPU saved.
+  So 16 KiB now go at once. Later runs were too noisy to show whether that was the cause.
+- **The third row** saves under 2% of a request. It would run a state machine on a socket's reader, and make reads wait for the disk. Not kept.
+- **A fixed 2 ms** added about 2.5 ms to a booking's median when there were cores to spare.
+- **We expected the time of a commit to show a shortage of cores**, so that fewer batches under way, or an interval as long as a commit, would adapt by themselves. At 5,500 requests/s
+  neither changed the store's CPU (230 to 287 µs against 237 to 260). Its threads sleep often, so they get a core soon. The commit's time would also stretch batches for a slow network, where that is wrong.
+  The scheduler's own count of waiting works: it is about 0.35 of the running time at a p99 of 17 ms, 0.6 at 30 ms, and over 1 in overload.
+- **`GOMAXPROCS=2`** took 198 to 230 µs in those runs, and leaves nothing for a burst. Not kept, [as before](store-speed.md).
+- **`O_DIRECT`** for the log: an append took 53 to 56 µs of CPU against 60 to 66, in about the same time. Not built.
+
+## Fewer round trips
+
+A booking's four operations depend on each other, and each must be durable before the next may act, so we found none to remove. A [loser's commit](store-turns.md#guesses) could go.
+Reads under a leader's lease were not built: they are a twentieth of Larkspur's operations and on no booking's path, and would make the group's safety depend on clocks.
+
+## A failover that got slower
+
+A spare follower's log is behind, so it cannot win an election, and the next seat now takes its turn. Even so `TestFailoverTime` failed, at 1,995 ms. The trace showed two
+candidates that began in the same millisecond and split the vote. The old code did that too, in seeds beyond the test's. Now the one with the worse log, or the higher seat, gives way.
+In 2,000 simulated losses of a silent leader the worst went from 2,332 ms to 1,053, and the median from 764 to 771.
