@@ -12,8 +12,16 @@ import (
 	"github.com/placewell/placewell/internal/sleep"
 )
 
+// stagger is the most that a fetch waits beside another version. The fleet's machines
+// would otherwise connect, and later start the process, in the same few milliseconds,
+// and a request would meet that at each of its hops.
+const stagger = 500 * time.Millisecond
+
 // fetch gets a version's binary, trying again for as long as the version is wanted.
-func (s *Supervisor) fetch(v *version, hash string) {
+func (s *Supervisor) fetch(v *version, hash string, beside bool) {
+	if beside && !sleep.For(v.ctx, rand.N(stagger)) {
+		return
+	}
 	s.prune()
 	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
 		err := s.fetchOnce(v, hash)

@@ -64,6 +64,7 @@ type version struct {
 	// newSources holds a token when the fetch should try again at once.
 	newSources chan struct{}
 	slots      map[string]*slot
+	budget     *budget         // nil until it is throttled
 	ctx        context.Context // ends when the version is no longer wanted
 	drop       context.CancelCauseFunc
 }
@@ -143,7 +144,8 @@ func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
 	v := &version{orders: orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1)}
 	v.ctx, v.drop = context.WithCancelCause(context.Background())
 	s.versions[orders.Version] = v
-	s.running.Go(func() { s.fetch(v, orders.Release.Binary) })
+	beside := len(s.versions) > 1
+	s.running.Go(func() { s.fetch(v, orders.Release.Binary, beside) })
 	return v
 }
 

@@ -17,28 +17,36 @@ const (
 	slice = 4 * time.Millisecond
 	// longestStop is well under the time in which a peer takes silence for a failure.
 	longestStop = 100 * time.Millisecond
-	// spareShare is the part of the spare CPU that they get, and leastShare the part
+	// spareShare is the most of the spare CPU that they get, and leastShare the part
 	// of all of it that they get on a full machine.
-	spareShare, leastShare = 1.0 / 3, 0.05
-	// spareEvery is how often the spare CPU is measured. The kernel counts it in 10 ms.
+	spareShare, leastShare = 0.5, 0.05
+	// They work up to that, with as much again as they have used so far in each rampTime.
+	// So a little work is spread thin, and a lot takes only a few seconds longer.
+	rampTime = 1500 * time.Millisecond
+	// spareEvery is how often the spare CPU is measured.
 	spareEvery = 250 * time.Millisecond
 	// Their share also grows with time, and is the whole machine after these.
-	startsWithin, exitsWithin = 2 * time.Minute, yieldFor
+	startsWithin, exitsWithin = 90 * time.Second, yieldFor
 )
 
-// budget shares out the CPU of background processes. It is pure.
+// budget shares out the CPU of one start or one exit of a version. It is pure.
 type budget struct {
 	cores float64
+	// began is when they were first throttled, and within how long they may take from then.
+	began  time.Time
+	within time.Duration
 	// spare is the cores that the rest of the machine lately left.
 	spare float64
-	// owed is the CPU that they have used beyond their share.
-	owed time.Duration
+	// spent is the CPU that they have used, and owed the part that was beyond their share.
+	spent, owed time.Duration
 }
 
 // charge returns how long to stop processes that have used some CPU in the time
-// elapsed, when they have had the part overdue of the time that they may take.
-func (b *budget) charge(used, elapsed time.Duration, overdue float64) time.Duration {
-	share := max(spareShare*b.spare, b.cores*max(leastShare, overdue))
+// elapsed until now.
+func (b *budget) charge(used, elapsed time.Duration, now time.Time) time.Duration {
+	b.spent += used
+	overdue := now.Sub(b.began).Seconds() / b.within.Seconds()
+	share := max(min(spareShare*b.spare, b.spent.Seconds()/rampTime.Seconds()), b.cores*max(leastShare, overdue))
 	b.owed = max(b.owed+used-time.Duration(share*float64(elapsed)), 0)
 	if overdue >= 1 {
 		b.owed = 0
@@ -47,35 +55,40 @@ func (b *budget) charge(used, elapsed time.Duration, overdue float64) time.Durat
 }
 
 // background returns the processes that serve nobody while another version does, and
-// how long they may take. One that runs all its modules may be sent a request before
-// the node hears of the cut, so it is never among them. The caller holds mu.
-func (s *Supervisor) background() (processes []*process, within time.Duration) {
-	within = startsWithin
+// their budget, which lasts through all the rounds in which modules are started. One
+// that runs all its modules may be sent a request before the node hears of the cut, so
+// it is never among them. The caller holds mu.
+func (s *Supervisor) background() (processes []*process, b *budget) {
 	for _, v := range s.versions {
 		retired := errors.Is(context.Cause(v.ctx), errRetired)
 		starting := v.orders.Stage == control.Starting && len(s.orders.Versions) > 1 && v.ctx.Err() == nil
 		for _, sl := range v.slots {
-			switch {
-			case sl.process == nil:
-			case retired:
-				processes, within = append(processes, sl.process), exitsWithin
-			case starting && !sl.ready():
-				processes = append(processes, sl.process)
+			if sl.process == nil || !retired && (!starting || sl.ready()) {
+				continue
+			}
+			within := startsWithin
+			if retired {
+				within = exitsWithin
+			}
+			if v.budget == nil || v.budget.within != within {
+				v.budget = &budget{cores: s.config.Machine.Cores, began: time.Now(), within: within}
+			}
+			if processes = append(processes, sl.process); b == nil || retired {
+				b = v.budget
 			}
 		}
 	}
-	return processes, within
+	return processes, b
 }
 
 // throttle holds the background processes to their budget, until there are none.
+// No other goroutine charges a budget.
 func (s *Supervisor) throttle() {
-	b := budget{cores: s.config.Machine.Cores}
 	seen := map[*process]time.Duration{}
-	began := time.Now()
-	charged, measured, busy := began, began, s.CPU()
+	charged, measured, busy := time.Now(), time.Now(), s.CPU()
 	for {
 		s.mu.Lock()
-		processes, within := s.background()
+		processes, b := s.background()
 		s.throttling = len(processes) > 0
 		s.mu.Unlock()
 		if len(processes) == 0 {
@@ -95,7 +108,7 @@ func (s *Supervisor) throttle() {
 			b.spare = b.cores - (total-busy).Seconds()/now.Sub(measured).Seconds()
 			measured, busy = now, total
 		}
-		stop := b.charge(used, now.Sub(charged), now.Sub(began).Seconds()/within.Seconds())
+		stop := b.charge(used, now.Sub(charged), now)
 		if charged = now; stop > slice/4 {
 			signalAll(processes, syscall.SIGSTOP)
 			time.Sleep(stop)

@@ -14,32 +14,54 @@ import (
 	"github.com/placewell/placewell/internal/must"
 )
 
+// spin returns how long a process that never rests takes to do some work.
+func spin(b *budget, from time.Time, work time.Duration) (elapsed time.Duration) {
+	for stop := time.Duration(0); work > 0; work -= slice {
+		elapsed += stop + slice
+		stop = b.charge(slice, stop+slice, from.Add(elapsed))
+	}
+	return elapsed
+}
+
 func TestABusyProcessGetsItsShare(t *testing.T) {
+	const work, within = 4 * time.Second, 1000 * time.Hour
 	rapid.Check(t, func(t *rapid.T) {
-		b := budget{cores: 1, spare: rapid.Float64Range(-0.2, 1).Draw(t, "spare")}
+		b := &budget{cores: 1, within: within, spent: rampTime, spare: rapid.Float64Range(-0.2, 1).Draw(t, "spare")}
 		overdue := rapid.Float64Range(0, 1.2).Draw(t, "overdue")
-		var used, elapsed, stop time.Duration
-		for range 1000 {
-			used, elapsed = used+slice, elapsed+stop+slice
-			stop = b.charge(slice, stop+slice, overdue)
-		}
-		want := min(max(b.spare/3, 0.05, overdue), 1)
-		if got := used.Seconds() / elapsed.Seconds(); math.Abs(got-want) > 0.01 {
+		elapsed := spin(b, b.began.Add(time.Duration(overdue*float64(within))), work)
+		want := min(max(b.spare/2, 0.05, overdue), 1)
+		if got := work.Seconds() / elapsed.Seconds(); math.Abs(got-want) > 0.01 {
 			t.Fatalf("it got %.3f of the core, not %.3f", got, want)
 		}
 	})
 }
 
+func TestLittleWorkIsSpreadThinAndMuchEndsInTime(t *testing.T) {
+	for _, c := range []struct {
+		spare             float64
+		work, least, most time.Duration
+	}{
+		{0.6, 100 * time.Millisecond, 1500 * time.Millisecond, 2 * time.Second},
+		{0.6, 3 * time.Second, 10 * time.Second, 13 * time.Second},
+		{0, 3 * time.Second, 20 * time.Second, 25 * time.Second},
+	} {
+		b := &budget{cores: 1, within: startsWithin, spare: c.spare}
+		if took := spin(b, b.began, c.work); took < c.least || took > c.most {
+			t.Errorf("%+v: it took %v", c, took)
+		}
+	}
+}
+
 func TestOnlyAVersionThatStartsBesideAnotherIsStopped(t *testing.T) {
 	f := newFixture(t)
-	throttled := func() int {
+	budgetNow := func() *budget {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		processes, _ := f.background()
-		return len(processes)
+		_, b := f.background()
+		return b
 	}
 	f.order(f.version(1, control.Starting, 0, spinner))
-	if f.await(1, running(1)); throttled() != 0 {
+	if f.await(1, running(1)); budgetNow() != nil {
 		t.Error("the only version is throttled")
 	}
 	blue := f.version(1, control.Alone, 0)
@@ -50,10 +72,14 @@ func TestOnlyAVersionThatStartsBesideAnotherIsStopped(t *testing.T) {
 	}
 	must.Eventually(t, "green is stopped", stopped)
 	must.Eventually(t, "green is continued", func() bool { return !stopped() })
-	if f.order(blue, f.version(2, control.Starting, 0)); throttled() != 0 {
+	first := budgetNow()
+	if f.order(blue, f.version(2, control.Starting, 0)); budgetNow() != nil {
 		t.Error("green is throttled once it is ready")
 	}
-	if f.order(blue, f.version(2, control.Serving, 0, spinner)); throttled() != 0 {
+	if f.order(blue, f.version(2, control.Starting, 0, spinner)); first == nil || budgetNow() != first {
+		t.Error("another round of modules begins another budget")
+	}
+	if f.order(blue, f.version(2, control.Serving, 0, spinner)); budgetNow() != nil {
 		t.Error("green is throttled after its cut")
 	}
 }
