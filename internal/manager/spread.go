@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// fanOut is how many machines fetch from one source at a time.
-	fanOut = 4
+	// fanOut is how many machines fetch from one machine at a time. A manager serves no
+	// requests, and so takes managerWeight times as many: each wave lasts some seconds.
+	fanOut, managerWeight = 4, 5
 	// turnTime is how long a slow fetch keeps its source from the next machine.
-	turnTime = 5 * time.Second
+	turnTime = 10 * time.Second
 )
 
 // A spread says where each machine fetches one version's binary. Every machine
@@ -51,15 +52,19 @@ func (s *spread) update(now time.Time, version control.Version, nodes []fleet.No
 	if s.turns == nil {
 		s.turns = map[string]turn{}
 	}
-	// One fetch from every machine comes before a second from any.
-	for level := range fanOut {
-		for _, source := range slices.Concat(holders, managers) {
-			if len(waiting) > 0 && busy[source] == level {
-				busy[source]++
-				first := rand.N(len(managers))
-				s.turns[waiting[0]] = turn{now, slices.Concat([]string{source}, managers[first:], managers[:first])}
-				waiting = waiting[1:]
+	// One fetch from each of the sources comes before a second from any.
+	assign := func(sources []string, most int) {
+		for level := range most {
+			for _, source := range sources {
+				if len(waiting) > 0 && busy[source] == level {
+					busy[source]++
+					first := rand.N(len(managers))
+					s.turns[waiting[0]] = turn{now, slices.Concat([]string{source}, managers[first:], managers[:first])}
+					waiting = waiting[1:]
+				}
 			}
 		}
 	}
+	assign(managers, managerWeight*fanOut)
+	assign(holders, fanOut)
 }

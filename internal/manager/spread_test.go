@@ -2,6 +2,7 @@ package manager
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -27,7 +28,11 @@ func TestBinariesSpreadInWaves(t *testing.T) {
 		var fetched []string
 		for _, n := range nodes {
 			if sources := s.sources(n.Machine.Name); len(sources) > 0 && !has[n.Machine.Name] {
-				if load[sources[0]]++; !has[sources[0]] || load[sources[0]] > fanOut {
+				most := fanOut
+				if slices.Contains(managers, sources[0]) {
+					most *= managerWeight
+				}
+				if load[sources[0]]++; !has[sources[0]] || load[sources[0]] > most {
 					t.Fatalf("wave %d: %s has %d takers, and has the binary: %v", waves, sources[0], load[sources[0]], has[sources[0]])
 				}
 				n.Versions[0].HasBinary, fetched = true, append(fetched, n.Machine.Name)
@@ -36,8 +41,8 @@ func TestBinariesSpreadInWaves(t *testing.T) {
 		for _, name := range fetched {
 			has[name] = true
 		}
-		if waves == 5 {
-			t.Fatalf("only %d hold it after 5 waves", len(has))
+		if waves == 1 && len(has) < len(managers)+600 || waves == 4 {
+			t.Fatalf("only %d hold it after %d waves", len(has), waves+1)
 		}
 	}
 }
