@@ -43,7 +43,7 @@ No function in the rest takes 1%.
 | --- | --- |
 | Cancel served calls through links that are part of their structs (`internal/lifetime`), and look up no type to copy a slice | **Kept.** At 11,000/s, 679, 688 and 708 µs before; 652, 658 and 881 after. The last was still overloaded from its cold start, with 6.6 remote calls a request |
 | Let a write wait 3 ms for others, not 0.5 | **Kept.** See below |
-| Poll sockets at most once in 1 or 2 ms, as a network card moderates interrupts | Not kept. See below |
+| Poll sockets at most once in 1 or 2 ms, as a network card moderates interrupts | Not kept at first; [later it was](#the-last-tenth-of-the-cores) |
 | Shared memory for the gateway's hop ([patch](patches/shared-memory-hop.patch)) | Not kept. On one core a round trip took 20.7, 20.0 and 19.9 µs of CPU by socket, and 17.6, 15.5 and 15.1 by memory and an eventfd. The cost is the two wake-ups, which stay. That is under 1% of a request |
 | A bare HTTP/1 loop in place of net/http's server ([patch](patches/lean-http.patch)) | Not kept. With no limits, timeouts or streams at all, four nodes used 51 to 56 ticks of CPU, and four beside them with net/http 57 to 61. That is 1.5% of a request, for a parser of our own on the public port |
 | Hand a client's connection to the version's process | Not built. A connection carries requests of every route, and 45 to 80% of them enter on another machine. Each process would also need the ledger and the cut |
@@ -70,6 +70,55 @@ The longer wait was below the turns on both sides of it in each run, by about 5%
 little more, adds that much to each hop, and needs a goroutine that sleeps on the only P. With `GOMAXPROCS=2`, p50 fell from 343, 549 and 304 ms
 to 73, 89 and 99: what limits the rate is the busiest one-core process, while the peers' processes may each use all 8 cores. The benchmark
 keeps one core, since Larkspur's machines have one.
+
+## The last tenth of the cores
+
+The floor reaches its best rate with 7.75 of 8 cores busy, and we stopped near 7. The first cause was the planner, which a pulsed load
+[misled](placement-pulses.md). With that cured, `schedstat` at 12,500 requests/s showed the next. Four processes ran 76% of the time, and all threads together waited
+306 µs for a core for each 503 that they ran. So the busiest were full while 1.7 cores stood idle. A request took 2.2 context switches.
+
+The host's speed drifts by a quarter within minutes, which had hidden small effects before. So a running cluster now changed its setting
+[every 0.7 s](patches/rounds-and-bounds.patch), 18 times each. Latencies are a booking's, in the gateway, and a backlog can spill into the next setting's turn.
+
+| 12,500 requests/s | nodes, µs a request | processes | waiting for a core | switches | p50, ms | p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| as it was | 111 | 393 | 298 | 2.4 | 9.3 | 74 |
+| nodes poll each 0.5 ms | 112 | 386 | 231 | 2.1 | 8.0 | 116 |
+| nodes poll each 1 ms | 98 | 392 | 176 | 1.8 | 4.8 | 123 |
+| all poll each 1 ms | 101 | 379 | 111 | 1.3 | 9.9 | 37 |
+| all poll each 2 ms | 91 | 365 | 48 | 0.8 | 16.7 | 32 |
+| the gateway has no timeout, and does not see a client leave | 106 | 387 | 296 | 2.4 | 9.2 | 51 |
+| no read deadlines on clients' connections | 110 | 385 | 288 | 2.4 | 7.5 | 100 |
+| every write yields first | 111 | 387 | 287 | 2.5 | 7.3 | 69 |
+
+So we had been wrong to drop polling at intervals, [above](#coalescing). We had judged it by CPU in overloaded runs, and its larger effect is on the tail.
+The last three rows are within about 1% in the part that they touch, and the first two of them are only bounds. None was built.
+
+Then each try of 3 s had one setting, in turn. These are the p99s, in ms, on a slow host:
+
+| | 13,000 requests/s | 14,000, in another run |
+| --- | --- | --- |
+| as it was | 460, 76, 92, 137, 154 | 491, 434, 479, 245 |
+| a second choice of shape | 551, 271, 130, 61, 83, 138 | 298, 229, 336 |
+| that, and rounds of 2 ms in the busy processes only | | 124, 300, 348, 182 |
+| that, and rounds of 2 ms everywhere | 74, 58, 45, 47, 47 | 75, 100, 85, 109 |
+| that, and rounds of 3 ms everywhere | 143, 48, 42, 52, 49 | |
+| that, and rounds when the CPU is short, with a slow start | | 631, 141, 165 |
+| the same, with a quick start (**kept**) | 118, 60, 39, 64, 34 | |
+
+- **The second choice.** Most of 8 machines have a shape to themselves, so calls were split by weight alone. And the choice within a shape counted all calls under way, among which
+  the 2 s charters can outnumber any queue. Both now count calls of the same route. It shortened the backlog at 14,000, and cannot be told from the noise at 13,000.
+- **Rounds** (`internal/rounds`) must be everywhere: it is the others' wake-ups that keep a busy process from its core. So they go by the idle time of the cores, not by the process's own use.
+- **Their start** was first too slow, and needed more reads than a node makes once it works in rounds. Then it was too eager: from 75% busy, rounds took a booking's p50 at
+  9,300 requests/s from 3.5 to 11 ms, and its p99 from 14 to 25. This host is two thirds busy at half of its best rate, since wake-ups are so dear. They now start at 85%.
+- **Not tried on separate machines.** At Larkspur's peak, a real one-core machine should have too few reads and too much idle time for rounds.
+
+| also tried | result |
+| --- | --- |
+| `SCHED_BATCH`, so that a wake-up preempts nobody | Nothing. For nodes, processes and both, CPU was 1.004, 0.993 and 0.995 of the usual, and waiting for a core rose |
+| Profile-guided optimisation of the gateway | Not kept. `BenchmarkRequest` took 9.5, 10.2 and 12.6 µs without it, and 12.1, 9.2 and 12.0 with it, on busy cores. A node's own Go code is an eighth of all CPU, and the build took a minute of CPU more |
+| The collector | Not touched: its background work was under 1% of the CPU |
+| The generated program | Read, and left. It is plain `Bind` and `Call` around the bodies that the peers run |
 
 ## The rollout
 
