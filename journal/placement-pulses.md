@@ -46,6 +46,10 @@ of 16 seeds on two instances taken from real runs; lower is better. The variants
 
 We had expected the tight packing to be the wall, and neither way through it helped. Runs settle early, so more of them beat longer ones.
 
+A real run then chose a layout of 3.82, with `spot` apart from `forecast`, on an instance where these searches average 3.30. They had left out the price of change, which the first
+search weighed against only 100 s of saving. With that price, the second instance above and this one scored 3.69 and 3.47; against 1,000 s, 3.67 and 3.29. So a small fleet's first search
+now takes the long horizon. Runs that keep machines in pairs, so that both replicas of a module move at once, gave 3.56 and 3.28, which was too little for one more kind of run.
+
 ## Balance
 
 The busiest machines stay at about 1.2 times the mean. `routing` and what it calls take over a third of the work and 960 MiB, and a third copy would fill the fleet to 96%.

@@ -40,14 +40,17 @@ func (o offer) savesCalls(model *layout.Model, current layout.Layout) bool {
 // seek searches for a better layout, and makes it the offer.
 func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool) {
 	horizon := float64(usualHorizon)
-	if slices.ContainsFunc(p.present, p.saturated) && (first || p.overload() > 0) {
+	// Counts cannot even out a fleet whose kinds have a machine or two each, so few
+	// layouts are good there. The first is worth a longer search, and more starts.
+	thorough := first && len(p.members) <= smallFleet
+	if thorough || slices.ContainsFunc(p.present, p.saturated) && (first || p.overload() > 0) {
 		horizon = longHorizon
 	} else if first {
 		horizon = firstHorizon
 	}
 	r := &p.review
 	price := changePrice(model, current, horizon) * math.Exp2(float64(r.deadEnds))
-	goal := search.Goal{Current: current, Earlier: r.offer.target, ChangePrice: price, Effort: r.effort, Thorough: first}
+	goal := search.Goal{Current: current, Earlier: r.offer.target, ChangePrice: price, Effort: r.effort, Thorough: thorough}
 	found, reachable := p.quote(model, current, search.Improve(model, goal, p.random))
 	if reachable {
 		r.offer, r.deadEnds = found, 0

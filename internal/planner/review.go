@@ -28,6 +28,7 @@ const (
 	// maxPause while they do not.
 	minPause, maxPause = 4 * time.Second, 10 * time.Minute
 	settleTime         = 6 * time.Second
+	smallFleet         = 24
 )
 
 // review looks for a better layout, and decides when to move to it.

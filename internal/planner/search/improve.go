@@ -12,7 +12,7 @@ const (
 	effortForModule      = 3
 	minEffort, maxEffort = 60, 110
 	smallProgram         = 16
-	smallFleet, thorough = 24, 3
+	thorough             = 3
 )
 
 // Goal says what Improve starts from.
@@ -24,7 +24,7 @@ type Goal struct {
 	ChangePrice float64
 	// Effort multiplies the usual effort.
 	Effort float64
-	// Thorough asks for more of it where that pays, since the result will stand for long.
+	// Thorough asks for more runs, where good layouts are few and lie far apart.
 	Thorough bool
 }
 
@@ -51,9 +51,7 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 		// A small program's search settles quickly, but in one of many deep valleys, so
 		// it gets many short runs, some of them hot enough to forget where they began.
 		heats = slices.Repeat([]float64{20, 4, 1, 0.2}, 6)
-	case goal.Thorough && rules.Machines() <= smallFleet:
-		// Counts cannot even out a fleet whose kinds have a machine or two each, so few
-		// layouts are good there, and they lie far apart.
+	case goal.Thorough:
 		effort, heats = thorough*effort, []float64{1, 1, 1, 1, 1, 1, 0.3, 0.3, 0.1, 0.1}
 	}
 	near := Options{Effort: effort / 16, Heat: 0.01, Current: goal.Current, ChangePrice: goal.ChangePrice}
