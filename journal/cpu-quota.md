@@ -41,6 +41,10 @@ While modules opened, p50 and p99 were about 60 and 125 ms with no limit, and 33
 
 ## What did not help
 
+- **Other slices.** We suspected the signals themselves, so [a second run](runs/16-machines-slices.json), on slower hosts, tried 4 and 16 ms
+  ([patch](patches/throttle-slices.patch)). The throttle cost the node 1 to 4% of its core, and green 6 to 8 core-seconds either way, most of it the host's first touch of its memory.
+  With 4 ms, p99 went from 79 to 122 and from 105 to 129 ms, and with 16 ms from 69 to 111 and from 71 to 116. A third of the spare CPU and a later deadline
+  gave 66 to 125 and 75 to 84, with the cut at 74 and 66 s. The hosts' noise is larger than any of these differences.
 - **Huge pages.** They halved the CPU of touching memory in the probe, but each fault then took several milliseconds that nothing can
   interrupt. The second run of each share above had them on for the whole machine, and was no better.
 - **Giving blue's memory back slowly.** The worst second of most rollouts is one or two after blue has exited, with echoes 2 and 4 s later. The exit

@@ -10,9 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// yieldFor is how long an exit may take on spare CPU alone.
-const yieldFor = 10 * time.Second
-
 // continueIfOrphaned lets a process that the throttle has stopped see that its node has died.
 func continueIfOrphaned(attributes *syscall.SysProcAttr) { attributes.Pdeathsig = syscall.SIGCONT }
 
@@ -29,7 +26,7 @@ func (p *process) setExpendable(expendable bool) {
 // large heap takes a core for long enough that the new version would feel it.
 func (p *process) yield() {
 	p.schedule(unix.SCHED_IDLE)
-	time.AfterFunc(yieldFor, func() { p.schedule(unix.SCHED_NORMAL) })
+	time.AfterFunc(exitsWithin, func() { p.schedule(unix.SCHED_NORMAL) })
 }
 
 // schedule does what it can: leaving SCHED_IDLE needs CAP_SYS_NICE or an RLIMIT_NICE of 20.

@@ -26,7 +26,7 @@ const (
 	// spareEvery is how often the spare CPU is measured.
 	spareEvery = 250 * time.Millisecond
 	// Their share also grows with time, and is the whole machine after these.
-	startsWithin, exitsWithin = 90 * time.Second, yieldFor
+	startsWithin, exitsWithin = 90 * time.Second, 10 * time.Second
 )
 
 // budget shares out the CPU of one start or one exit of a version. It is pure.
