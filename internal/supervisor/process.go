@@ -29,7 +29,7 @@ const (
 	leastHeadroom = 192 << 20
 )
 
-// errRetired is why a version stops when another goes on serving.
+// errRetired is why a process stops when another version goes on serving.
 var errRetired = errors.New("the version has been retired")
 
 // process is one run of a user's binary.

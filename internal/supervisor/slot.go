@@ -3,6 +3,7 @@ package supervisor
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/control"
@@ -23,12 +24,13 @@ type slot struct {
 	process *process // nil between runs
 	crashes int
 	problem string
-	drop    context.CancelFunc
+	ctx     context.Context // ends when it is dropped
+	drop    context.CancelCauseFunc
 }
 
 func (s *Supervisor) addSlot(v *version, name string) *slot {
-	ctx, drop := context.WithCancel(v.ctx)
-	sl := &slot{name: name, drop: drop}
+	ctx, drop := context.WithCancelCause(v.ctx)
+	sl := &slot{name: name, ctx: ctx, drop: drop}
 	v.slots[name] = sl
 	number, binary := v.orders.Version, v.binary
 	s.running.Go(func() {
@@ -69,10 +71,16 @@ func (s *Supervisor) runOnce(ctx context.Context, sl *slot, version control.Vers
 	return err
 }
 
-// ready reports whether the slot's process runs all its modules, and is not changing any.
+// ready reports whether the slot's process runs its modules and no others. It goes by
+// the orders, since a process that is freeing memory may not get to say that it is busy.
 func (sl *slot) ready() bool {
 	status := sl.process.reported()
-	return len(sl.orders.Versions) > 0 && len(status.Running) >= len(sl.orders.Versions[0].Slots[0].Modules) && len(status.Busy) == 0
+	if sl.ctx.Err() != nil || len(sl.orders.Versions) == 0 || len(status.Busy) > 0 {
+		return false
+	}
+	wanted := sl.orders.Versions[0].Slots[0].Modules
+	unwanted := func(m control.ModuleStatus) bool { return !slices.Contains(wanted, m.Module) }
+	return len(status.Running) == len(wanted) && !slices.ContainsFunc(status.Running, unwanted)
 }
 
 func (sl *slot) status() control.ProcessStatus {

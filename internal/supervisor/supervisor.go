@@ -150,9 +150,13 @@ func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
 }
 
 func (s *Supervisor) reconcileSlots(v *version) {
+	var why error
+	if s.startsBesideAnother(v) {
+		why = errRetired
+	}
 	for name, sl := range v.slots {
 		if !slices.ContainsFunc(v.orders.Slots, func(wanted control.Slot) bool { return wanted.Name == name }) {
-			sl.drop()
+			sl.drop(why)
 		}
 	}
 	if v.binary == "" {

@@ -54,6 +54,10 @@ func (b *budget) charge(used, elapsed time.Duration, now time.Time) time.Duratio
 	return min(time.Duration(float64(b.owed)/share), longestStop)
 }
 
+func (s *Supervisor) startsBesideAnother(v *version) bool {
+	return v.orders.Stage == control.Starting && len(s.orders.Versions) > 1 && v.ctx.Err() == nil
+}
+
 // background returns the processes that serve nobody while another version does, and
 // their budget, which lasts through all the rounds in which modules are started. One
 // that runs all its modules may be sent a request before the node hears of the cut, so
@@ -61,7 +65,7 @@ func (b *budget) charge(used, elapsed time.Duration, now time.Time) time.Duratio
 func (s *Supervisor) background() (processes []*process, b *budget) {
 	for _, v := range s.versions {
 		retired := errors.Is(context.Cause(v.ctx), errRetired)
-		starting := v.orders.Stage == control.Starting && len(s.orders.Versions) > 1 && v.ctx.Err() == nil
+		starting := s.startsBesideAnother(v)
 		for _, sl := range v.slots {
 			if sl.process == nil || !retired && (!starting || sl.ready()) {
 				continue

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"os"
@@ -81,5 +82,21 @@ func TestOnlyAVersionThatStartsBesideAnotherIsStopped(t *testing.T) {
 	}
 	if f.order(blue, f.version(2, control.Serving, 0, spinner)); budgetNow() != nil {
 		t.Error("green is throttled after its cut")
+	}
+}
+
+func TestAProcessWithSomethingToStopIsNotReady(t *testing.T) {
+	ctx, drop := context.WithCancel(t.Context())
+	told := control.ProcessStatus{Running: []control.ModuleStatus{{Module: 1}, {Module: 2}}}
+	sl := &slot{ctx: ctx, process: &process{channel: &channel{told: told}}}
+	readyFor := func(modules ...int) bool {
+		sl.orders.Versions = []control.VersionOrders{{Slots: []control.Slot{{Modules: modules}}}}
+		return sl.ready()
+	}
+	if same, fewer, others := readyFor(2, 1), readyFor(1), readyFor(1, 3); !same || fewer || others {
+		t.Errorf("it is ready for the same modules: %v, for fewer: %v, for others: %v", same, fewer, others)
+	}
+	if drop(); readyFor(1, 2) {
+		t.Error("it is ready while it exits")
 	}
 }
