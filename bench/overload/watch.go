@@ -23,6 +23,9 @@ func (r *result) watch(ctx context.Context, origin time.Time, gateways []string)
 	wg.Go(func() {
 		for _, before := sampleCluster(); sleep.For(ctx, 250*time.Millisecond); {
 			rss, used := sampleCluster()
+			if rss == 0 {
+				continue // the clients have used up this process's descriptors
+			}
 			r.mu.Lock()
 			s := r.second(time.Since(origin))
 			r.peakRSS, s.cpu, before = max(r.peakRSS, rss), s.cpu.plus(used, 1).plus(before, -1), used

@@ -3,7 +3,6 @@ package overload
 import (
 	"iter"
 	"maps"
-	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -40,7 +39,7 @@ type hotspots struct {
 
 // visit is a request that has ended.
 type visit struct {
-	url    *url.URL
+	url    URL
 	began  clock.Time
 	queued time.Duration
 }
@@ -51,9 +50,9 @@ type suspect struct {
 	line        *line      // nil during probation
 }
 
-func traits(u *url.URL) iter.Seq[uint64] {
+func traits(u URL) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		trait, rest := u.Path, u.RawQuery
+		trait, rest := u.Path, u.Query
 		for range maxTraits {
 			if !yield(xxhash.Sum64String(trait)) || rest == "" {
 				return
@@ -72,7 +71,7 @@ func (s *suspect) forgotten() clock.Time {
 
 // find returns the line of the request's hot spot, if it has one. A line that is
 // forgotten goes on serving the requests that it has.
-func (h *hotspots) find(now clock.Time, u *url.URL) *line {
+func (h *hotspots) find(now clock.Time, u URL) *line {
 	if now >= h.until {
 		h.suspects = nil
 		return nil

@@ -1,7 +1,6 @@
 package overload
 
 import (
-	"net/url"
 	"strconv"
 	"testing"
 	"time"
@@ -46,20 +45,20 @@ func TestKeysOnASlowDiskAreNotLimited(t *testing.T) {
 
 func TestSuspectsAreBoundedAndForgotten(t *testing.T) {
 	var h hotspots
-	now, hot := origin, &url.URL{Path: "/price", RawQuery: "key=7"}
+	now, hot := origin, URL{Path: "/price", Query: "key=7"}
 	for i := range 20 * maxSuspects {
 		now = now.Add(time.Millisecond)
-		h.observe(now, visit{url: &url.URL{Path: "/price"}, began: now}, timeout, new(window))
+		h.observe(now, visit{url: URL{Path: "/price"}, began: now}, timeout, new(window))
 		// Each ID is seen once, and each batch twice.
 		query := "id=" + strconv.Itoa(i)
 		if i > 10*maxSuspects {
 			query += "&batch=" + strconv.Itoa(i/2)
 		}
-		h.observe(now, visit{&url.URL{Path: "/price", RawQuery: query + "&key=7"}, now.Add(-2 * time.Second), 2 * time.Second}, timeout, new(window))
+		h.observe(now, visit{URL{Path: "/price", Query: query + "&key=7"}, now.Add(-2 * time.Second), 2 * time.Second}, timeout, new(window))
 		if len(h.suspects) > maxSuspects {
 			t.Fatalf("there are %d suspects", len(h.suspects))
 		}
-		if i == 10*maxSuspects && (h.find(now, hot) == nil || h.find(now, &url.URL{Path: "/price", RawQuery: "key=8"}) != nil) {
+		if i == 10*maxSuspects && (h.find(now, hot) == nil || h.find(now, URL{Path: "/price", Query: "key=8"}) != nil) {
 			t.Fatal("the hot key alone should have a line")
 		}
 	}

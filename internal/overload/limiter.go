@@ -10,7 +10,6 @@ package overload
 
 import (
 	"container/list"
-	"net/url"
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
@@ -39,9 +38,12 @@ type Limiter struct {
 	hotspots hotspots
 }
 
+// URL is the part of a request by which hot spots are found. Query is not decoded.
+type URL struct{ Path, Query string }
+
 // Ticket is one request's place in a Limiter.
 type Ticket struct {
-	url   *url.URL
+	url   URL
 	line  *line
 	since clock.Time // when it began to wait, and then when it was admitted
 
@@ -58,7 +60,7 @@ type Ticket struct {
 func (t *Ticket) InFlight() bool { return t.ahead > 0 }
 
 // Enter reports whether a request for u may start now. If not, it may Wait.
-func (l *Limiter) Enter(now clock.Time, t *Ticket, u *url.URL) bool {
+func (l *Limiter) Enter(now clock.Time, t *Ticket, u URL) bool {
 	if t.url, t.line = u, l.hotspots.find(now, u); t.line == nil {
 		t.line = &l.common
 	}

@@ -158,6 +158,9 @@ func (l *line) advance(now clock.Time, urgent bool) {
 	if late || now.Sub(l.lastShort) > standing {
 		l.shed(now)
 	}
+	if l.shedding && !l.window.limited(now) {
+		l.window.probe(now, l.inFlight)
+	}
 	limit := l.limit(now)
 	if !urgent && now/clock.Time(period) == l.lastBatch/clock.Time(period) && float64(l.inFlight) > limit/4 {
 		return

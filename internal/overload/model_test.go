@@ -2,7 +2,6 @@ package overload
 
 import (
 	"math/rand/v2"
-	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -40,7 +39,7 @@ const (
 type job struct {
 	limiter                       *Limiter
 	ticket                        Ticket
-	url                           url.URL
+	url                           URL
 	hot, admitted                 bool
 	route, hop                    int
 	began, entered                clock.Time
@@ -147,7 +146,9 @@ func (m *model) newJob() *job {
 			break
 		}
 	}
-	j.url = url.URL{Path: "/price", RawQuery: "lang=en&key=" + strconv.Itoa(key)}
+	if m.hot != nil {
+		j.url = URL{Path: "/price", Query: "lang=en&key=" + strconv.Itoa(key)}
+	}
 	return j
 }
 
@@ -157,7 +158,7 @@ func (m *model) attempt(j *job) {
 		m.inFlight, j.admitted = m.inFlight+1, true
 		m.enqueue(j)
 	}
-	if j.limiter.Enter(m.now, &j.ticket, &j.url) {
+	if j.limiter.Enter(m.now, &j.ticket, j.url) {
 		start()
 		return
 	}

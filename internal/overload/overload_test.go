@@ -149,9 +149,6 @@ func TestNothingIsRefusedWithoutLastingOverload(t *testing.T) {
 			"a stall":           {always(0.7), during(5, 7, 0, 1)},
 			"a stall when busy": {always(0.9), during(5, 7, 0, 1)},
 			"a burst":           {during(5, 6, 3, 0.7), steady},
-			"a cold start":      {always(0.9), during(0, 1, 0, 1)},
-			"a poor first plan": {always(0.8), during(0, 8, 0.6, 1)},
-			"a step, and a jam": {during(0, 5, 0.05, 0.8), during(5, 6, 0.3, 1)},
 			"a busy neighbour":  {always(0.7), during(5, 8, 0.5, 1)},
 		} {
 			s.load, s.speed = c[0], c[1]
@@ -162,6 +159,22 @@ func TestNothingIsRefusedWithoutLastingOverload(t *testing.T) {
 						break
 					}
 				}
+			}
+		}
+	}
+}
+
+func TestNothingIsRefusedAtAStart(t *testing.T) {
+	t.Parallel()
+	for name, s := range clusters {
+		for trouble, c := range map[string][2]func(time.Duration) float64{
+			"a cold start":      {always(0.9), during(0, 1, 0, 1)},
+			"a poor first plan": {always(0.8), during(0, 8, 0.6, 1)},
+			"a step, and a jam": {during(0, 5, 0.05, 0.8), during(5, 6, 0.3, 1)},
+		} {
+			s.load, s.speed = c[0], c[1]
+			if refused := sum(s.run(0, 16)).refused; refused > 0 {
+				t.Errorf("%s, %s: %d refused", name, trouble, refused)
 			}
 		}
 	}
@@ -226,5 +239,25 @@ func TestHundredsOfGatewaysKeepTheQueueShort(t *testing.T) {
 	rate, backlog := float64(steady.done)/4/s.capacity, float64(steady.inFlight)/s.capacity
 	if rate < 0.95 || backlog > 0.3 || steady.percentile(50) > 3*shortQueue || late.refused > 0 {
 		t.Errorf("rate %.2f, backlog %.1f s, p50 %v, %d refused late", rate, backlog, steady.percentile(50), late.refused)
+	}
+}
+
+func TestSilenceDoesNotLetAnOverloadIn(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"one core", "many gateways"} {
+		s := clusters[name]
+		s.slow, s.load, s.speed = 0, during(0, 5, 0.7, 2), during(20, 24, 0, 1)
+		if backlog := float64(sum(s.run(0, 30)).inFlight) / s.capacity; backlog > goal.backlog {
+			t.Errorf("%s let in %.1f s of work", name, backlog)
+		}
+	}
+}
+
+func TestServiceReturnsAfterAHangInAnOverload(t *testing.T) {
+	t.Parallel()
+	s := clusters["one core"]
+	s.load, s.speed = during(5, 20, 2, 0.1), during(15, 30, 0, 1)
+	if after := sum(s.run(0, 40)[32:]); after.refused > 0 {
+		t.Errorf("it refused %d that came 2 s after it", after.refused)
 	}
 }

@@ -156,3 +156,10 @@ func (w *window) adjust(now clock.Time, shedding, anyWaiting bool) {
 		w.until = w.until.Add(2 * min(work, basePatience))
 	}
 }
+
+// probe renews a limit that has run out for lack of news, in place of letting in a
+// line that is known to be too much. It doubles, since those in flight may be stuck
+// for a reason that does not hold up others.
+func (w *window) probe(now clock.Time, inFlight int) {
+	w.wanted, w.until = max(w.wanted, 2*float64(inFlight)), now.Add(calm)
+}
