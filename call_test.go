@@ -87,7 +87,8 @@ func TestErrorsKeepTheirMeaning(t *testing.T) {
 func TestAPanicIsAnError(t *testing.T) {
 	everywhere(t, func(t *testing.T, p *program) {
 		for range 2 {
-			if _, err := inner.Call(p.Context(), 0); !errors.Is(err, placewell.ErrPanicked) || !strings.HasPrefix(err.Error(), "inner.Run panicked: runtime error") {
+			if _, err := inner.Call(p.Context(), 0); !errors.Is(err, placewell.ErrPanicked) ||
+				!strings.HasPrefix(err.Error(), "inner.Run panicked: runtime error") {
 				t.Errorf("got %v", err)
 			}
 		}
@@ -133,7 +134,8 @@ func TestOnlyMetadataAndTheDeadlineTravel(t *testing.T) {
 		}
 	}, module(outer, inner.Call), module(inner, func(ctx context.Context, _ int) (int, error) {
 		deadline, _ := ctx.Deadline()
-		if user, left := placewell.Metadata(ctx, "user"), time.Until(deadline); user != "ada" || ctx.Value(key{}) != nil || left < 59*time.Minute || left > 2*time.Hour {
+		if user, left := placewell.Metadata(ctx, "user"), time.Until(deadline); user != "ada" || ctx.Value(key{}) != nil ||
+			left < 59*time.Minute || left > 2*time.Hour {
 			return 0, fmt.Errorf("saw user %q, value %v, %v left", user, ctx.Value(key{}), left)
 		}
 		return 0, nil

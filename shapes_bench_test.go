@@ -71,7 +71,8 @@ func bothWays(b *testing.B, name string, work func(context.Context) error) {
 				}
 			},
 				placewell.Define("carrier", placewell.New[empty], placewell.Bind(carry, (*empty).carry)),
-				placewell.Define("keyed", placewell.New[empty], placewell.BindKeyed(carryKeyed, (*empty).carry, func(c cargo) string { return c.Key })))
+				placewell.Define("keyed", placewell.New[empty],
+					placewell.BindKeyed(carryKeyed, (*empty).carry, func(c cargo) string { return c.Key })))
 		})
 	}
 }

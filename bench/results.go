@@ -54,7 +54,10 @@ type idleCost struct {
 }
 
 func newResults() results {
-	return results{Systems: map[string]served{}, Local: map[string]localCall{}, Remote: map[string]remoteCall{}, Idle: map[string]idleCost{}}
+	return results{
+		Systems: map[string]served{}, Local: map[string]localCall{},
+		Remote: map[string]remoteCall{}, Idle: map[string]idleCost{},
+	}
 }
 
 func ratio(a, b report.Figure) report.Figure {
@@ -80,7 +83,8 @@ func (r *results) derive() {
 func (r *results) print(to io.Writer) {
 	s, out := r.Setup, tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
 	defer out.Flush()
-	fmt.Fprintf(out, "\n%s on %d cores of %s; %d machines, memory scale %v, GOGC=%d\n", s.Workload, s.Cores, s.CPU, s.Machines, s.MemoryScale, s.GOGC)
+	fmt.Fprintf(out, "\n%s on %d cores of %s; %d machines, memory scale %v, GOGC=%d\n",
+		s.Workload, s.Cores, s.CPU, s.Machines, s.MemoryScale, s.GOGC)
 	table(out, "system\trequests/s\tp50 ms\tp99\tp99.9\tCPU us\tlayout", r.Systems, func(p served) []any {
 		return []any{p.Rate, p.P50, p.P99, p.P999, p.CPU, p.Layout}
 	})
@@ -89,7 +93,9 @@ func (r *results) print(to io.Writer) {
 			o.Rate, o.Seconds, o.P99, o.Before, o.P999, o.WorstSecond, o.NotDone)
 	}
 	table(out, "local call\tns\tallocations", r.Local, func(c localCall) []any { return []any{c.Nanos, c.Allocations} })
-	table(out, "remote call\tus, 1 caller\tcalls/s, 64\tCPU us", r.Remote, func(c remoteCall) []any { return []any{c.Latency, c.Rate, c.CPU} })
+	table(out, "remote call\tus, 1 caller\tcalls/s, 64\tCPU us", r.Remote, func(c remoteCall) []any {
+		return []any{c.Latency, c.Rate, c.CPU}
+	})
 	table(out, "idle\tMiB\t% of a core", r.Idle, func(c idleCost) []any { return []any{c.MiB, c.Percent} })
 	ratios := map[string]report.Figure{
 		"vs_weaver": r.VsWeaver, "vs_weaver_direct": r.VsWeaverDirect, "vs_grpc": r.VsGRPC, "vs_monolith": r.VsMonolith,

@@ -54,7 +54,9 @@ func (d *Driver) Close() {
 
 // send sends Poisson arrivals from origin, until length has passed or ctx ends,
 // and waits for them. It shows each to see, if that is set.
-func (d *Driver) send(ctx context.Context, origin time.Time, rate float64, length time.Duration, see func(*history.Request)) *check.Evidence {
+func (d *Driver) send(
+	ctx context.Context, origin time.Time, rate float64, length time.Duration, see func(*history.Request),
+) *check.Evidence {
 	d.stretches++
 	w, collector := d.system.Workload, check.NewCollector(false, 0)
 	record := func(r *history.Request) {

@@ -142,7 +142,9 @@ func (d *Driver) Try(ctx context.Context, rate float64, seconds int) (Point, err
 }
 
 // sendWhileHopeful also returns for how long it sent.
-func (d *Driver) sendWhileHopeful(ctx context.Context, origin time.Time, rate float64, length time.Duration) (*check.Evidence, time.Duration) {
+func (d *Driver) sendWhileHopeful(
+	ctx context.Context, origin time.Time, rate float64, length time.Duration,
+) (*check.Evidence, time.Duration) {
 	w := d.system.Workload
 	ctx, giveUp := context.WithCancel(ctx)
 	var late, ended atomic.Int64

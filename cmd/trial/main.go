@@ -57,7 +57,8 @@ func trafficFlags(f *pflag.FlagSet, s *trial.Settings) {
 	f.IntVar(&s.Machines, "machines", 12, "machines that run modules")
 	f.Float64Var(&s.Rate, "rate", 0, "total requests a second at load 1 (default: machines x peak_per_machine)")
 	f.Float64Var(&s.TimeScale, "time-scale", 1, "multiplies phases, at_s and for_s")
-	f.BoolVar(&s.Strict, "strict", false, "excuse no failure by the loss of a minority of replicas, by a machine that it did not touch, or by a fault that healed over 5 s ago")
+	f.BoolVar(&s.Strict, "strict", false,
+		"excuse no failure by the loss of a minority of replicas, by a machine that it did not touch, or by a fault that healed over 5 s ago")
 	f.Uint64Var(&s.Seed, "seed", 1, "the seed of traffic and targets")
 }
 

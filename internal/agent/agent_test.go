@@ -131,7 +131,8 @@ func TestAKeyedCallLeavesForTheKeysOwner(t *testing.T) {
 	var replicas int
 	open := func(context.Context) (int, error) { replicas++; return replicas, nil }
 	who := func(replica int, _ context.Context, _ []byte) (int, error) { return replica, nil }
-	m := placewell.Define("both", open, placewell.Bind(outer, who), placewell.BindKeyed(inner, who, func(key []byte) string { return string(key) }))
+	m := placewell.Define("both", open, placewell.Bind(outer, who),
+		placewell.BindKeyed(inner, who, func(key []byte) string { return string(key) }))
 	here, owner := start(t, kv.NewMemory(), m), start(t, kv.NewMemory(), m)
 	here.connect(owner)
 	here.run(stage(control.Alone), 0)
@@ -149,15 +150,16 @@ func (c *closer) Close() { c.closed.Store(true) }
 
 func TestNoLocalCallRunsInAClosedReplica(t *testing.T) {
 	var runs atomic.Int64
-	p := start(t, kv.NewMemory(), placewell.Define("inner", placewell.New[closer], placewell.Bind(inner, func(c *closer, _ context.Context, _ []byte) (int, error) {
-		if runs.Add(1)%10 == 0 {
-			time.Sleep(time.Millisecond)
-		}
-		if c.closed.Load() {
-			t.Error("a method ran after Close")
-		}
-		return 0, nil
-	})))
+	p := start(t, kv.NewMemory(),
+		placewell.Define("inner", placewell.New[closer], placewell.Bind(inner, func(c *closer, _ context.Context, _ []byte) (int, error) {
+			if runs.Add(1)%10 == 0 {
+				time.Sleep(time.Millisecond)
+			}
+			if c.closed.Load() {
+				t.Error("a method ran after Close")
+			}
+			return 0, nil
+		})))
 	ctx, stop := context.WithCancel(p.ctx)
 	var callers sync.WaitGroup
 	for _, from := range []context.Context{p.ctx, p.ctx, ctx} {
@@ -328,7 +330,8 @@ func TestProfile(t *testing.T) {
 		edge := profile.Edges[len(profile.Edges)-1]
 		bytes := edge.Bytes
 		edge.Bytes = 0
-		if want := (control.Edge{Route: control.NoRoute, From: 0, To: 1, Calls: 3, Remote: remote, Overlapped: 1}); edge != want || bytes < 3000 || bytes > 3100 {
+		if want := (control.Edge{Route: control.NoRoute, From: 0, To: 1, Calls: 3, Remote: remote, Overlapped: 1}); edge != want ||
+			bytes < 3000 || bytes > 3100 {
 			t.Errorf("got %+v and %d bytes, want %+v", edge, bytes, want)
 		}
 		cpu := map[int]time.Duration{}

@@ -11,7 +11,10 @@ import (
 func FuzzHeader(f *testing.F) {
 	program := &control.Program{Routes: make([]control.Route, 3), Methods: make([]control.Method, 200)}
 	f.Add(header{route: control.NoRoute}.append(nil))
-	f.Add(append(header{route: 2, method: 199, cut: true, span: "00-", metadata: &metadata{values: map[string]string{"k": "v", "": ""}}}.append(nil), "argument"...))
+	f.Add(append(header{
+		route: 2, method: 199, cut: true, span: "00-",
+		metadata: &metadata{values: map[string]string{"k": "v", "": ""}},
+	}.append(nil), "argument"...))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		h, arg, err := parseHeader(data, program)
 		if err != nil {

@@ -49,7 +49,8 @@ func TestABinaryTravelsOnlyIntact(t *testing.T) {
 	}
 
 	store := must.Get(Open(t.TempDir()))
-	if store.Fetch(t.Context(), as(pki.Node), pki.Manager, hash, []string{empty, rottenAddress}) == nil || len(must.Get(os.ReadDir(store.dir))) > 0 {
+	if store.Fetch(t.Context(), as(pki.Node), pki.Manager, hash, []string{empty, rottenAddress}) == nil ||
+		len(must.Get(os.ReadDir(store.dir))) > 0 {
 		t.Fatal("a damaged binary was kept")
 	}
 	if err := store.Fetch(t.Context(), as(pki.Node), pki.Manager, hash, []string{empty, rottenAddress, good}); err != nil {

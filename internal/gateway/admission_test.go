@@ -50,7 +50,10 @@ func TestAnIdleGatewayReportsItsDrain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
 		cut := r.now().Add(time.Second)
-		r.SetRights(lease.Rights{Until: forever, Older: lease.Window{Version: 1, Until: cut}, Newer: lease.Window{Version: 2, From: cut, Until: forever}})
+		r.SetRights(lease.Rights{
+			Until: forever, Older: lease.Window{Version: 1, Until: cut},
+			Newer: lease.Window{Version: 2, From: cut, Until: forever},
+		})
 		changes, before := r.changes.Load(), r.Drained(1)
 		time.Sleep(time.Second)
 		synctest.Wait()

@@ -85,7 +85,10 @@ func TestOnlyTheSameRequestGetsAReplay(t *testing.T) {
 
 func TestAKeyIsTiedToItsHostOnlyIfTheRouteIs(t *testing.T) {
 	r := newRig(t, echo)
-	r.program.Routes = []control.Route{{Pattern: "POST a.test/", Timeout: routeTimeout}, {Pattern: "b.test/", Timeout: routeTimeout}, {Pattern: "POST /", Timeout: routeTimeout}}
+	r.program.Routes = []control.Route{
+		{Pattern: "POST a.test/", Timeout: routeTimeout},
+		{Pattern: "b.test/", Timeout: routeTimeout}, {Pattern: "POST /", Timeout: routeTimeout},
+	}
 	r.add(2, echo)
 	r.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: 2, Until: forever}})
 	r.expect(r.post("http://a.test/", "", keyHeader, "k"), 200, "done")
@@ -163,7 +166,9 @@ func TestAClaimInDoubtIsReleasedWhenTheStoreReturns(t *testing.T) {
 
 func TestLargeAnswersAreGivenOnceAndKeptIfTheyFit(t *testing.T) {
 	r := newRig(t, echo)
-	for size, kept := range map[int]bool{relay.MaxBuffered: true, relay.MaxBuffered + 1: true, ledger.MaxAnswer: false, 3 * ledger.MaxAnswer: false} {
+	for size, kept := range map[int]bool{
+		relay.MaxBuffered: true, relay.MaxBuffered + 1: true, ledger.MaxAnswer: false, 3 * ledger.MaxAnswer: false,
+	} {
 		body, key := strings.Repeat("x", size), strconv.Itoa(size)
 		first, again := r.post("/only", body, keyHeader, key), r.post("/only", body, keyHeader, key)
 		r.expect(first, 200, "done")

@@ -73,9 +73,15 @@ var (
 	errNoProcess  = refusal("no process could take the request")
 	errFailed     = notice{outcome: failed, status: http.StatusInternalServerError, text: "the request ran in part and has stopped"}
 	errUnknown    = notice{outcome: unknown, status: http.StatusGatewayTimeout, text: "the request may have run"}
-	errNoAnswer   = notice{outcome: unknown, status: http.StatusGatewayTimeout, text: "a request with this key may have run, and no answer is kept"}
-	errRunning    = notice{outcome: running, status: http.StatusConflict, text: "the first request with this key is still running"}
-	errMismatch   = notice{outcome: mismatch, status: http.StatusUnprocessableEntity, text: "this key was used for another request, or with other credentials"}
+	errNoAnswer   = notice{
+		outcome: unknown, status: http.StatusGatewayTimeout,
+		text: "a request with this key may have run, and no answer is kept",
+	}
+	errRunning  = notice{outcome: running, status: http.StatusConflict, text: "the first request with this key is still running"}
+	errMismatch = notice{
+		outcome: mismatch, status: http.StatusUnprocessableEntity,
+		text: "this key was used for another request, or with other credentials",
+	}
 )
 
 // tell writes a notice in answer to a request with the given header.

@@ -59,7 +59,9 @@ func newRig(t testing.TB, handler http.HandlerFunc) *rig {
 	r := &rig{t: t, store: &flakyStore{Store: kv.NewMemory()}}
 	r.now = func() clock.Time { return clock.Time(time.Hour).Add(time.Since(start)) }
 	r.program = control.Program{
-		Routes:       []control.Route{{Pattern: "/app/{name}/{rest...}", Timeout: routeTimeout}, {Pattern: "POST /only", Timeout: routeTimeout}},
+		Routes: []control.Route{
+			{Pattern: "/app/{name}/{rest...}", Timeout: routeTimeout}, {Pattern: "POST /only", Timeout: routeTimeout},
+		},
 		CallerHeader: "x-tenant", CredentialHeaders: []string{"x-token"},
 	}
 	r.Gateway = New(Config{Store: r.store, Now: r.now, Changed: func() { r.changes.Add(1) }, Logger: slog.New(slog.DiscardHandler)})

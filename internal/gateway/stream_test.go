@@ -46,7 +46,8 @@ func TestBodiesAndTrailersOfEverySizeArrive(t *testing.T) {
 	handler := func(w http.ResponseWriter, r *http.Request) {
 		body, err := io.ReadAll(r.Body)
 		w.Header().Set("Trailer", "Declared")
-		w.Header().Set("Saw", fmt.Sprintf("%s %s %s %s %s %v", r.Pattern, r.PathValue("name"), r.PathValue("rest"), r.URL.RawQuery, r.Trailer.Get("Sum"), err))
+		w.Header().Set("Saw", fmt.Sprintf("%s %s %s %s %s %v",
+			r.Pattern, r.PathValue("name"), r.PathValue("rest"), r.URL.RawQuery, r.Trailer.Get("Sum"), err))
 		_, _ = w.Write(body)
 		w.Header().Set("Declared", "1")
 		w.Header().Set(http.TrailerPrefix+"Late", "2")
@@ -64,7 +65,8 @@ func TestBodiesAndTrailersOfEverySizeArrive(t *testing.T) {
 				header, body, trailer := send(t, client, request)
 				got, err := io.ReadAll(body)
 				want := "/app/{name}/{rest...} a/b c/d q=1 " + sum + " <nil>"
-				if err != nil || !bytes.Equal(got, sent) || header.Get("Saw") != want || fmt.Sprint(*trailer) != "map[Declared:[1] Late:[2]]" {
+				if err != nil || !bytes.Equal(got, sent) || header.Get("Saw") != want ||
+					fmt.Sprint(*trailer) != "map[Declared:[1] Late:[2]]" {
 					t.Errorf("got %d of %d bytes, %v, %v, %v", len(got), size, err, header, *trailer)
 				}
 			}

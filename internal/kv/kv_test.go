@@ -25,7 +25,8 @@ func TestSlotsMoveOnlyToTheNewShardAndStayEven(t *testing.T) {
 			}
 		}
 		for _, span := range (&Map{Shards: make([][]string, n)}).Spans(n - 1) {
-			if owners(n)[span.From] != uint8(n-1) || owners(n)[span.To-1] != uint8(n-1) || span.To < Slots && owners(n)[span.To] == uint8(n-1) {
+			if owners(n)[span.From] != uint8(n-1) || owners(n)[span.To-1] != uint8(n-1) ||
+				span.To < Slots && owners(n)[span.To] == uint8(n-1) {
 				t.Fatalf("with %d shards, %v is not a span of the last", n, span)
 			}
 		}
@@ -63,7 +64,8 @@ func TestMapEdits(t *testing.T) {
 		}
 	}
 	next, err := settled.Replace("a", "c")
-	if want := (&Map{Epoch: 3, Shards: [][]string{{"c", "b"}}}); err != nil || !reflect.DeepEqual(next, want) || settled.Shards[0][0] != "a" {
+	if want := (&Map{Epoch: 3, Shards: [][]string{{"c", "b"}}}); err != nil ||
+		!reflect.DeepEqual(next, want) || settled.Shards[0][0] != "a" {
 		t.Errorf("got %+v and %v from %+v", next, err, settled)
 	}
 }
@@ -94,7 +96,8 @@ func TestAClientWithoutAShardRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := NewClient(new(rpc.Dialer), 1)
 		defer c.Close()
-		if _, _, err := c.Swap(t.Context(), Write{Key: Key{Space: "s"}}); !errors.Is(err, errNoShards) || !errors.Is(err, outcome.ErrRefused) {
+		if _, _, err := c.Swap(t.Context(), Write{Key: Key{Space: "s"}}); !errors.Is(err, errNoShards) ||
+			!errors.Is(err, outcome.ErrRefused) {
 			t.Errorf("got %v", err)
 		}
 	})

@@ -50,7 +50,8 @@ func (m *manager) salvage(ctx context.Context, hash string) bool {
 	}
 	var sources []string
 	for _, n := range r.fleet.Snapshot().Nodes {
-		if n.Up && len(sources) < salvageFrom && slices.ContainsFunc(versions, func(v control.Version) bool { return n.Find(v).HasBinary }) {
+		if n.Up && len(sources) < salvageFrom &&
+			slices.ContainsFunc(versions, func(v control.Version) bool { return n.Find(v).HasBinary }) {
 			sources = append(sources, n.Machine.Address)
 		}
 	}

@@ -21,10 +21,13 @@ func (m *manager) measure(p metrics.Page) {
 	measurePlacement(p, s)
 	for _, route := range s.Routes {
 		for outcome, n := range route.Outcomes {
-			p.Counter("fleet_requests_total", "Requests that nodes have reported to this leader.", float64(n), "route", route.Pattern, "outcome", outcome)
+			p.Counter("fleet_requests_total", "Requests that nodes have reported to this leader.",
+				float64(n), "route", route.Pattern, "outcome", outcome)
 		}
-		p.Counter("fleet_remote_calls_total", "The calls in them that left their process.", float64(route.RemoteCalls), "route", route.Pattern)
-		p.Gauge("fleet_p99_seconds", "The 99th percentile of latency over the last 10 to 20 seconds, up to 26% high.", route.Recent.P99MS/1000, "route", route.Pattern)
+		p.Counter("fleet_remote_calls_total", "The calls in them that left their process.",
+			float64(route.RemoteCalls), "route", route.Pattern)
+		p.Gauge("fleet_p99_seconds", "The 99th percentile of latency over the last 10 to 20 seconds, up to 26% high.",
+			route.Recent.P99MS/1000, "route", route.Pattern)
 	}
 }
 
@@ -48,7 +51,9 @@ func measurePlacement(p metrics.Page, s admin.Status) {
 	for _, m := range s.Machines {
 		states[m.State]++
 	}
-	for _, state := range []string{admin.MachineUp, admin.MachineSilent, admin.MachineExpired, admin.MachineDraining, admin.MachineDrained} {
+	for _, state := range []string{
+		admin.MachineUp, admin.MachineSilent, admin.MachineExpired, admin.MachineDraining, admin.MachineDrained,
+	} {
 		p.Gauge("machines", "Machines by their state.", states[state], "state", state)
 	}
 	p.Flag("placement_stuck", "Whether the program's constraints cannot be met.", s.Problem != "")

@@ -16,7 +16,9 @@ func (c *cluster) startManagers(addresses ...string) {
 
 func (c *cluster) awaitTrust() {
 	c.eventually("every manager is trusted", func() bool {
-		return !slices.ContainsFunc(c.Replicas(c.Context()), func(r admin.Replica) bool { return r.State != "leader" && r.State != "follower" })
+		return !slices.ContainsFunc(c.Replicas(c.Context()), func(r admin.Replica) bool {
+			return r.State != "leader" && r.State != "follower"
+		})
 	})
 }
 

@@ -101,7 +101,10 @@ func (n *node) report(ctx context.Context, conn *rpc.Conn) error {
 			return ctx.Err()
 		}
 		now, cpu := time.Now(), n.supervisor.CPU()
-		report := control.Report{Elapsed: now.Sub(since), CPU: cpu - used, Profiles: append(n.supervisor.TakeProfiles(), n.gateway.TakeProfiles()...)}
+		report := control.Report{
+			Elapsed: now.Sub(since), CPU: cpu - used,
+			Profiles: append(n.supervisor.TakeProfiles(), n.gateway.TakeProfiles()...),
+		}
 		since, used = now, cpu
 		if _, err := control.SendReport.Call(ctx, conn, report); err != nil {
 			return err

@@ -25,8 +25,10 @@ func (n *node) measure(p metrics.Page) {
 	for pattern, route := range totals.Routes {
 		measureRoute(p, pattern, route)
 	}
-	p.Counter("machine_cpu_seconds_total", "CPU of the machine or, if it is shared, of the node and its processes.", n.supervisor.CPU().Seconds())
-	p.Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate ends, unless it is renewed.", float64(n.dialer.Credential.Expires().Unix()))
+	p.Counter("machine_cpu_seconds_total",
+		"CPU of the machine or, if it is shared, of the node and its processes.", n.supervisor.CPU().Seconds())
+	p.Gauge("certificate_expiry_timestamp_seconds", "When the node's certificate ends, unless it is renewed.",
+		float64(n.dialer.Credential.Expires().Unix()))
 	status := n.status()
 	p.Gauge("silent_peers", "Machines that have stopped answering this one.", float64(len(status.Silent)))
 	for _, v := range status.Versions {

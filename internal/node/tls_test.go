@@ -17,7 +17,9 @@ import (
 func certificate(serial int64) []byte {
 	key, template := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), &x509.Certificate{SerialNumber: big.NewInt(serial)}
 	return append(
-		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: must.Get(x509.CreateCertificate(nil, template, template, key.Public(), key))}),
+		pem.EncodeToMemory(&pem.Block{
+			Type: "CERTIFICATE", Bytes: must.Get(x509.CreateCertificate(nil, template, template, key.Public(), key)),
+		}),
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must.Get(x509.MarshalPKCS8PrivateKey(key))})...)
 }
 

@@ -34,7 +34,8 @@ func (a *Authority) CheckToken(token string, role Role) error {
 		return fmt.Errorf("the join token is not one of this cluster's for a %s", role)
 	}
 	if time.Now().After(until) {
-		return fmt.Errorf("the join token expired on %s; make another with `placewell credential %s`", until.UTC().Format(time.DateOnly), role)
+		return fmt.Errorf("the join token expired on %s; make another with `placewell credential %s`",
+			until.UTC().Format(time.DateOnly), role)
 	}
 	return nil
 }

@@ -200,8 +200,10 @@ func TestANewLeaderCarriesOn(t *testing.T) {
 	for _, state := range []*planner.State{throughLog(t, c.Planner.State()), nil} {
 		replan(c, state)
 		c.Run(2 * time.Second)
-		if ready, reason := c.Planner.Ready(); !ready || !reflect.DeepEqual(before, placement(c)) || state != nil && c.Last.Remote[0] > remote+0.5 {
-			t.Errorf("with state %v: ready %v %q, %+v, and the placement went from %v to %v", state != nil, ready, reason, c.Last, before, placement(c))
+		if ready, reason := c.Planner.Ready(); !ready || !reflect.DeepEqual(before, placement(c)) ||
+			state != nil && c.Last.Remote[0] > remote+0.5 {
+			t.Errorf("with state %v: ready %v %q, %+v, and the placement went from %v to %v",
+				state != nil, ready, reason, c.Last, before, placement(c))
 		}
 	}
 }
@@ -268,8 +270,12 @@ func TestNonsenseInReportsIsIgnored(t *testing.T) {
 		profile := control.Profile{Version: c.Release.Version}
 		for range 40 {
 			profile.Routes = append(profile.Routes, control.RouteTraffic{Route: index(), Requests: random.Uint64N(3)})
-			profile.Edges = append(profile.Edges, control.Edge{Route: index(), From: index(), To: index(), Calls: random.Uint64N(300), Overlapped: random.Uint64N(300)})
-			profile.Costs = append(profile.Costs, control.Cost{Route: index(), Method: index(), Samples: random.Uint64N(2), CPU: time.Duration(index())})
+			profile.Edges = append(profile.Edges, control.Edge{
+				Route: index(), From: index(), To: index(), Calls: random.Uint64N(300), Overlapped: random.Uint64N(300),
+			})
+			profile.Costs = append(profile.Costs, control.Cost{
+				Route: index(), Method: index(), Samples: random.Uint64N(2), CPU: time.Duration(index()),
+			})
 		}
 		c.Planner.Observe(c.Now, "stranger", control.Report{Profiles: []control.Profile{profile}})
 		c.Run(time.Second)

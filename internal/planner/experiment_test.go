@@ -72,7 +72,10 @@ func scenarios(b *testing.B) []scenario {
 		fill     float64
 		machines int
 	}{{10, 2, 12}, {20, 2.5, 20}, {30, 3, 30}, {45, 4, 60}, {70, 4, 60}, {100, 6, 100}, {150, 8, 300}, {200, 6, 100}, {200, 12, 1000}} {
-		list = append(list, scenario{generate(b, simulate.Spec{Seed: *firstSeed + uint64(i), Modules: size.modules, Machines: size.fill}), size.machines})
+		list = append(list, scenario{
+			generate(b, simulate.Spec{Seed: *firstSeed + uint64(i), Modules: size.modules, Machines: size.fill}),
+			size.machines,
+		})
 	}
 	return list
 }
@@ -95,17 +98,20 @@ func BenchmarkDisjoint(b *testing.B) {
 // BenchmarkColdStart shows each workload a minute after its first deploy, and later.
 func BenchmarkColdStart(b *testing.B) {
 	list := scenarios(b)
-	table("workload | machines | ready | first remote calls | at 60 s | hops | busiest | at 180 s | busiest | starts after 60 s", len(list), func(i int) string {
-		c := simulate.New(list[i].workload, list[i].machines, 1)
-		c.Rate *= *load
-		start := c.Now
-		blind := serve(b, c, time.Second).Last
-		c.Run(time.Minute - c.Now.Sub(start))
-		minute, starts := c.Last, c.Planner.Summary().Starts.Move
-		c.Run(2 * time.Minute)
-		return fmt.Sprintf("%s | %d | %.0f s | %.1f | %.2f | %.2f | %.2f | %.2f | %.2f | %d", c.Workload.Name, len(c.Machines), c.ReadyAt.Sub(start).Seconds(),
-			blind.MeanRemote, minute.MeanRemote, minute.Hops, minute.Busiest, c.Last.MeanRemote, c.Last.Busiest, c.Planner.Summary().Starts.Move-starts)
-	})
+	table("workload | machines | ready | first remote calls | at 60 s | hops | busiest | at 180 s | busiest | starts after 60 s",
+		len(list), func(i int) string {
+			c := simulate.New(list[i].workload, list[i].machines, 1)
+			c.Rate *= *load
+			start := c.Now
+			blind := serve(b, c, time.Second).Last
+			c.Run(time.Minute - c.Now.Sub(start))
+			minute, starts := c.Last, c.Planner.Summary().Starts.Move
+			c.Run(2 * time.Minute)
+			return fmt.Sprintf("%s | %d | %.0f s | %.1f | %.2f | %.2f | %.2f | %.2f | %.2f | %d",
+				c.Workload.Name, len(c.Machines), c.ReadyAt.Sub(start).Seconds(),
+				blind.MeanRemote, minute.MeanRemote, minute.Hops, minute.Busiest,
+				c.Last.MeanRemote, c.Last.Busiest, c.Planner.Summary().Starts.Move-starts)
+		})
 }
 
 // BenchmarkPlan times the search and the assignment for 200 modules on 1,000 machines.

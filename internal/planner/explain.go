@@ -58,7 +58,8 @@ func (p *Planner) constraintReasons(module int) (reasons []string) {
 		reasons = append(reasons, "It is isolated, so it has a process to itself and every call to it is remote.")
 	}
 	if declared.Keyed {
-		reasons = append(reasons, "It is keyed: a call goes to its key's owner, and it has few owners because every caller connects to them all.")
+		reasons = append(reasons,
+			"It is keyed: a call goes to its key's owner, and it has few owners because every caller connects to them all.")
 	}
 	if declared.MaxReplicas > 0 || declared.MaxShare > 0 && declared.MaxShare < 1 {
 		reasons = append(reasons, fmt.Sprintf("It may run on at most %d machines.", spec.Limit))
@@ -80,13 +81,17 @@ func (p *Planner) trafficReasons(module int) (reasons []string) {
 	}
 	for r, route := range p.program.Routes {
 		if figures := p.profile.Route(r); route.Module == module && figures.PerSecond > 0 {
-			reasons = append(reasons, fmt.Sprintf("It serves %s: %.0f requests/s, of which %.0f%% hop to another machine.", route.Pattern, figures.PerSecond, 100*figures.Hops))
+			reasons = append(reasons, fmt.Sprintf("It serves %s: %.0f requests/s, of which %.0f%% hop to another machine.",
+				route.Pattern, figures.PerSecond, 100*figures.Hops))
 		}
 	}
-	links := slices.DeleteFunc(p.profile.Links(), func(l profile.Link) bool { return l.Calls == 0 || l.From == l.To || l.From != module && l.To != module })
+	links := slices.DeleteFunc(p.profile.Links(), func(l profile.Link) bool {
+		return l.Calls == 0 || l.From == l.To || l.From != module && l.To != module
+	})
 	slices.SortStableFunc(links, func(a, b profile.Link) int { return cmp.Compare(b.Calls, a.Calls) })
 	for _, link := range links[:min(len(links), busiest)] {
-		text := fmt.Sprintf("%s calls %s %.0f times a second", p.program.Modules[link.From].Name, p.program.Modules[link.To].Name, link.Calls)
+		text := fmt.Sprintf("%s calls %s %.0f times a second",
+			p.program.Modules[link.From].Name, p.program.Modules[link.To].Name, link.Calls)
 		if remote := link.Remote / link.Calls; remote < 0.05 {
 			text += ", so they share a process."
 		} else {
@@ -114,7 +119,8 @@ func (p *Planner) whyRemote(link profile.Link) string {
 	}
 	for _, m := range p.members {
 		if need := p.rules.Memory(m.Want) + to.Memory; m.Want.Has(link.From) && !m.Want.Has(link.To) && need > m.Memory {
-			return fmt.Sprintf("adding %s would take a process of %s to %.0f MiB, and it may hold %.0f", to.Name, from.Name, float64(need)/(1<<20), float64(m.Memory)/(1<<20))
+			return fmt.Sprintf("adding %s would take a process of %s to %.0f MiB, and it may hold %.0f",
+				to.Name, from.Name, float64(need)/(1<<20), float64(m.Memory)/(1<<20))
 		}
 	}
 	return "joining them would not yet save enough, or would leave some machines too busy"

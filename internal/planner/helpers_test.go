@@ -166,7 +166,9 @@ func bestDisjoint(model *layout.Model, searches int, effort float64) layout.Layo
 	start[len(start)-1].Count += rules.Machines() - 2*len(start)
 	best := start
 	for i := range searches {
-		found := search.Anneal(model, best, search.Options{Effort: effort, Heat: []float64{1, 0.3, 0.1}[i%3], Disjoint: true}, seeded(uint64(i)))
+		found := search.Anneal(model, best, search.Options{
+			Effort: effort, Heat: []float64{1, 0.3, 0.1}[i%3], Disjoint: true,
+		}, seeded(uint64(i)))
 		if model.Score(found) < model.Score(best) {
 			best = found
 		}

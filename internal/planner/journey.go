@@ -41,7 +41,10 @@ type journey struct {
 
 // adopt sends each member toward a new set of modules.
 func (p *Planner) adopt(wants []layout.Set, why cause, share float64) {
-	p.journey = journey{cause: why, urgent: why != regroup, first: !p.informed, staggered: why == regroup && p.atEase(), before: p.servingReplicas(), share: share, progressAt: p.now}
+	p.journey = journey{
+		cause: why, urgent: why != regroup, first: !p.informed, staggered: why == regroup && p.atEase(),
+		before: p.servingReplicas(), share: share, progressAt: p.now,
+	}
 	changing, starts := 0, 0
 	for i, m := range p.members {
 		if m.Want != wants[i] {
@@ -52,7 +55,8 @@ func (p *Planner) adopt(wants []layout.Set, why cause, share float64) {
 		m.joined = true
 	}
 	if p.journey.noted = changing > 0; p.journey.noted {
-		p.note("%s: %d of %d machines change, %.0f%% at a time, with %d module starts, to %d kinds", why, changing, len(p.members), 100*share, starts, len(p.wanted()))
+		p.note("%s: %d of %d machines change, %.0f%% at a time, with %d module starts, to %d kinds",
+			why, changing, len(p.members), 100*share, starts, len(p.wanted()))
 	}
 	p.review.forget()
 }
@@ -88,7 +92,10 @@ func (p *Planner) advance() {
 		j.progressAt = p.now
 		j.urgent = slices.Contains(p.servingReplicas(), 0) || len(p.members) < len(p.present)
 	}
-	pace := move.Pace{Live: p.live, Paused: p.paused(), Staggered: j.staggered, Share: cmp.Or(j.share, gentleShare), Before: j.before, Elsewhere: elsewhere, Strained: p.strained()}
+	pace := move.Pace{
+		Live: p.live, Paused: p.paused(), Staggered: j.staggered, Share: cmp.Or(j.share, gentleShare),
+		Before: j.before, Elsewhere: elsewhere, Strained: p.strained(),
+	}
 	result := move.Advance(&p.rules, movable(p.present), pace, p.now)
 	switch {
 	case !p.live || j.cause == initial:

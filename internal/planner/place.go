@@ -82,7 +82,9 @@ func (p *Planner) placeFirst() {
 	}
 	if !p.informed || p.rules.Check(p.wanted()) != nil {
 		model := p.model()
-		best := search.Improve(model, search.Goal{Current: start, ChangePrice: changePrice(model, start, longHorizon), Effort: p.review.effort}, p.random)
+		best := search.Improve(model, search.Goal{
+			Current: start, ChangePrice: changePrice(model, start, longHorizon), Effort: p.review.effort,
+		}, p.random)
 		model.Allowance = layout.Tolerable
 		if score := model.Score(start); !p.informed || score-model.Score(best) > leastGain*model.RequestCPU() {
 			start = best

@@ -110,7 +110,9 @@ func TestImpossibleConstraintsAreExplainedUntilMachinesJoin(t *testing.T) {
 	for want, spoil := range map[string]func(c *simulate.Cluster){
 		"the modules hold 5665.0 MiB in all, but the 3 machines": func(c *simulate.Cluster) { c.Machines = c.Machines[:3] },
 		"but the only machine gives":                             func(c *simulate.Cluster) { c.Machines = c.Machines[:1] },
-		`no machine has the label "gpu" that module auth`:        func(c *simulate.Cluster) { c.Release.Program.Modules[moduleIndex(c, "auth")].Label = "gpu" },
+		`no machine has the label "gpu" that module auth`: func(c *simulate.Cluster) {
+			c.Release.Program.Modules[moduleIndex(c, "auth")].Label = "gpu"
+		},
 		"module network holds 620.0 MiB": func(c *simulate.Cluster) {
 			for _, m := range c.Machines {
 				m.ModuleMemory = 600 << 20
@@ -136,7 +138,9 @@ func TestAPairIsKeptApartUntilToldOtherwise(t *testing.T) {
 	t.Parallel()
 	c := serve(t, newCluster(larkspur(t), 30, 1), time.Minute)
 	together := func() bool {
-		return slices.ContainsFunc(holders(c, "pricing"), func(m *simulate.Machine) bool { return slices.Contains(holders(c, "tariffs"), m) })
+		return slices.ContainsFunc(holders(c, "pricing"), func(m *simulate.Machine) bool {
+			return slices.Contains(holders(c, "tariffs"), m)
+		})
 	}
 	if !together() {
 		t.Fatal("pricing and tariffs do not share a process")
@@ -144,7 +148,8 @@ func TestAPairIsKeptApartUntilToldOtherwise(t *testing.T) {
 	c.Controls.Apart = [][2]string{{"pricing", "tariffs"}}
 	c.Run(time.Minute)
 	explanation, err := c.Planner.Explain("tariffs")
-	if together() || err != nil || !strings.Contains(strings.Join(explanation.Reasons, " "), "100% of them remotely: an operator keeps them apart") {
+	if together() || err != nil ||
+		!strings.Contains(strings.Join(explanation.Reasons, " "), "100% of them remotely: an operator keeps them apart") {
 		t.Fatalf("together is %v, explained by %+v, %v", together(), explanation, err)
 	}
 	if hot := c.Planner.Summary().HotEdges[0]; hot.From != "pricing" || hot.To != "tariffs" {

@@ -115,7 +115,8 @@ func (p *Planner) probeAlone(m *machine) {
 	sized := p.rules.Everything().Minus(p.unsized)
 	if !p.doubtUntil(mostDoubt, func() bool { return p.rules.Memory(sized) < m.Memory }) {
 		need := p.rules.Memory(sized)
-		p.problem = fmt.Errorf("the modules measured so far hold %.1f MiB, but the only machine gives a version %.1f MiB; add machines or memory", float64(need)/(1<<20), float64(m.Memory)/(1<<20))
+		p.problem = fmt.Errorf("the modules measured so far hold %.1f MiB, but the only machine gives a version %.1f MiB; add machines or memory",
+			float64(need)/(1<<20), float64(m.Memory)/(1<<20))
 		m.Aim(layout.Set{})
 		return
 	}

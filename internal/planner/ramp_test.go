@@ -36,8 +36,10 @@ func BenchmarkRamp(b *testing.B) {
 			for _, note := range c.Planner.TakeNotes() {
 				fmt.Println("     ", note)
 			}
-			fmt.Printf("%4.0f s, load %3.0f%%: %.2f remote calls, %.2f a booking, %.2f hops, busiest %.2f, %.0f µs, %.1f%% fail, %d starts\n", c.Now.Sub(start).Seconds(), 100*load,
-				c.Last.MeanRemote, c.Last.Remote[0], c.Last.Hops, c.Last.Busiest, c.Last.CPU, 100*c.Last.Failed, c.Planner.Summary().Starts.Move)
+			fmt.Printf("%4.0f s, load %3.0f%%: %.2f remote calls, %.2f a booking, %.2f hops, busiest %.2f, %.0f µs, %.1f%% fail, %d starts\n",
+				c.Now.Sub(start).Seconds(), 100*load,
+				c.Last.MeanRemote, c.Last.Remote[0], c.Last.Hops, c.Last.Busiest,
+				c.Last.CPU, 100*c.Last.Failed, c.Planner.Summary().Starts.Move)
 		}
 	}
 	watch(0.1, 90)
@@ -55,7 +57,10 @@ func BenchmarkRamp(b *testing.B) {
 func BenchmarkSmallFleets(b *testing.B) {
 	list := []scenario{{larkspur(b), 6}, {larkspur(b), 12}, {larkspur(b), 24}, {larkspur(b), 60}}
 	for i := range 12 {
-		list = append(list, scenario{generate(b, simulate.Spec{Seed: *firstSeed + uint64(i), Modules: 15 + 8*i, Machines: 2 + float64(i)/4}), 8 + 4*(i%4)})
+		list = append(list, scenario{
+			generate(b, simulate.Spec{Seed: *firstSeed + uint64(i), Modules: 15 + 8*i, Machines: 2 + float64(i)/4}),
+			8 + 4*(i%4),
+		})
 	}
 	const header = "workload | machines | first remote calls | seconds of requests lost | at 60 s: remote calls | busiest | starts by 120 s" +
 		" | 60 s after a shift: remote calls | busiest | starts by 120 s"

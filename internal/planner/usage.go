@@ -96,7 +96,9 @@ func (p *Planner) calibrate() {
 	p.profile.CalibrateCall(total)
 	usage := make([]profile.Usage, len(r.serving))
 	for k, kind := range r.serving {
-		if usage[k], ok = p.usageOfKind(kind, func(m *machine) bool { return routingClass(m) == kind.Class && m.Routed() == kind.Modules }); !ok {
+		if usage[k], ok = p.usageOfKind(kind, func(m *machine) bool {
+			return routingClass(m) == kind.Class && m.Routed() == kind.Modules
+		}); !ok {
 			p.profile.Disturb()
 			return
 		}

@@ -27,7 +27,10 @@ func TestARequestSurvivesItsBuffer(t *testing.T) {
 	got.Header.Add("One", "must not spill into Two")
 	sent.Header.Add("One", "must not spill into Two")
 	summary := func(r *http.Request) []any {
-		return []any{r.Method, *r.URL, r.Proto, r.ProtoMinor, r.Host, r.RemoteAddr, r.Pattern, r.Header, r.ContentLength, *r.TLS, r.PathValue("id")}
+		return []any{
+			r.Method, *r.URL, r.Proto, r.ProtoMinor, r.Host, r.RemoteAddr,
+			r.Pattern, r.Header, r.ContentLength, *r.TLS, r.PathValue("id"),
+		}
 	}
 	if body, _ := io.ReadAll(got.Body); string(body) != "body" || !reflect.DeepEqual(summary(&got), summary(sent)) {
 		t.Errorf("got %v with %q, want %v", summary(&got), body, summary(sent))
@@ -51,7 +54,10 @@ func FuzzRequest(f *testing.F) {
 }
 
 func FuzzAnswer(f *testing.F) {
-	f.Add((&Answer{Status: 200, Header: http.Header{"A": {"1", "2"}, "Date": nil}, Trailer: http.Header{"B": {""}}, Body: []byte("body")}).Append(nil))
+	f.Add((&Answer{
+		Status: 200, Header: http.Header{"A": {"1", "2"}, "Date": nil},
+		Trailer: http.Header{"B": {""}}, Body: []byte("body"),
+	}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		first, err := DecodeAnswer(b)
 		if err != nil {

@@ -131,7 +131,8 @@ func (d *Directory) Peers(machine string) *control.Peers {
 			peers.ByShape[own.shape] = append(slices.Clip(list), own.peer)
 		}
 	}
-	if old := d.given[machine]; old != nil && old.Home == peers.Home && old.Fleet == peers.Fleet && slices.EqualFunc(old.ByShape, peers.ByShape, samePeers) {
+	if old := d.given[machine]; old != nil && old.Home == peers.Home && old.Fleet == peers.Fleet &&
+		slices.EqualFunc(old.ByShape, peers.ByShape, samePeers) {
 		return old
 	}
 	d.given[machine] = peers

@@ -133,7 +133,8 @@ func (r *Router) relink(routes *control.Routes, peers *control.Peers) []pool {
 
 // needs reports whether the router's owner may ever send to a module.
 func (r *Router) needs(module int) bool {
-	return r.config.Self != 0 || slices.ContainsFunc(r.config.Program.Routes, func(route control.Route) bool { return route.Module == module })
+	return r.config.Self != 0 ||
+		slices.ContainsFunc(r.config.Program.Routes, func(route control.Route) bool { return route.Module == module })
 }
 
 // Close drops every peer. Calls under way finish.
@@ -223,7 +224,8 @@ func (r *Router) try(target Target, send func(*rpc.Conn, bool) error) error {
 		}
 	}
 	if err == nil {
-		err = outcome.Refused("version %d has no reachable replica of module %s", r.config.Version, r.config.Program.Modules[target.Module].Name)
+		err = outcome.Refused("version %d has no reachable replica of module %s",
+			r.config.Version, r.config.Program.Modules[target.Module].Name)
 	}
 	return err
 }

@@ -61,7 +61,11 @@ func awaitLinks(t *testing.T, r *Router) {
 	eventually(t, "every peer is connected", func() bool {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		return !slices.ContainsFunc(slices.Collect(maps.Values(r.links)), func(l *link) bool { l.open(0); l.hurry(); return l.usable() == nil })
+		return !slices.ContainsFunc(slices.Collect(maps.Values(r.links)), func(l *link) bool {
+			l.open(0)
+			l.hurry()
+			return l.usable() == nil
+		})
 	})
 }
 

@@ -93,8 +93,10 @@ func frames(headers ...header) (b []byte) {
 
 func FuzzServer(f *testing.F) {
 	greeting := appendFrame(nil, header{kind: kindHello}, must.Get(encoding.Marshal(hello{Protocol: protocol, Service: "test"})))
-	f.Add(greeting, frames(header{kind: kindCall, id: 1, flags: flagMore, number: 6}, header{kind: kindCall, id: 1}, header{kind: kindPing}))
-	f.Add(greeting, frames(header{kind: kindCall, flags: flagStream}, header{kind: kindData}, header{kind: kindWindow, number: 3}, header{kind: kindEnd}, header{kind: kindCancel}))
+	f.Add(greeting,
+		frames(header{kind: kindCall, id: 1, flags: flagMore, number: 6}, header{kind: kindCall, id: 1}, header{kind: kindPing}))
+	f.Add(greeting, frames(header{kind: kindCall, flags: flagStream}, header{kind: kindData},
+		header{kind: kindWindow, number: 3}, header{kind: kindEnd}, header{kind: kindCancel}))
 	f.Fuzz(func(t *testing.T, greeting, rest []byte) {
 		server := newServer(t, func(ctx context.Context, _ uint16, request, _ []byte) ([]byte, error) {
 			if stream := StreamOf(ctx); stream != nil {

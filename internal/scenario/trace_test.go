@@ -32,7 +32,8 @@ func TestAFailureAwayFromTheStruckMachineIsCaught(t *testing.T) {
 	must.Pass(t, l.Compile(t.Context()))
 	r := must.Have(l.Run(t.Context()))(t)
 	r.Print(l.Out)
-	if caught := r.Broken[check.OnlyTouched]; caught == nil || int64(caught.Count) != r.Faults[0].Untouched || caught.Count != r.Violations {
+	if caught := r.Broken[check.OnlyTouched]; caught == nil || int64(caught.Count) != r.Faults[0].Untouched ||
+		caught.Count != r.Violations {
 		t.Error("the requests that touched only the second machine should be all the violations, and there should be some")
 	}
 }

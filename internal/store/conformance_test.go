@@ -175,7 +175,9 @@ func (s subject) testExpiry(t *testing.T) {
 	brief := swap(t, s, kv.Write{Key: saved, Expiry: kv.Expiry{DeleteAfter: life}}, true)
 	forever := swap(t, s, kv.Write{Key: saved, Always: true, Value: []byte(long)}, true)
 	swap(t, s, kv.Write{Key: deleted, Value: []byte(long), Expiry: kv.Expiry{DeleteAfter: life}}, true)
-	written := swap(t, s, kv.Write{Key: trimmed, Value: []byte(long), Expiry: kv.Expiry{TrimAfter: life, TrimTo: 4, DeleteAfter: time.Hour}}, true)
+	written := swap(t, s, kv.Write{
+		Key: trimmed, Value: []byte(long), Expiry: kv.Expiry{TrimAfter: life, TrimTo: 4, DeleteAfter: time.Hour},
+	}, true)
 
 	must.Eventually(t, "the record is trimmed", func() bool {
 		r := must.Have(s.Get(t.Context(), trimmed))(t)

@@ -25,9 +25,11 @@ func (b *batches) add(jobs []*job, began time.Time, err error) {
 
 func (b *batches) measure(p metrics.Page, kind string, waiting queue) {
 	p.Counter("store_operations_total", "Operations that reached a batch.", float64(b.operations.Load()), "kind", kind)
-	p.Counter("store_failed_operations_total", "Those whose batch was refused, or had an unknown outcome.", float64(b.failed.Load()), "kind", kind)
+	p.Counter("store_failed_operations_total",
+		"Those whose batch was refused, or had an unknown outcome.", float64(b.failed.Load()), "kind", kind)
 	p.Counter("store_batches_total", "Batches of operations.", float64(b.count.Load()), "kind", kind)
-	p.Counter("store_batch_seconds_total", "The time that they took, replication included.", time.Duration(b.nanoseconds.Load()).Seconds(), "kind", kind)
+	p.Counter("store_batch_seconds_total", "The time that they took, replication included.",
+		time.Duration(b.nanoseconds.Load()).Seconds(), "kind", kind)
 	p.Gauge("store_queued_operations", "Operations that wait for a batch.", float64(len(waiting)), "kind", kind)
 }
 

@@ -79,7 +79,8 @@ func TestPostgresCancelledWaitIsNotSuccess(t *testing.T) {
 		wrote <- err
 	}()
 	const cancelWaits = "SELECT count(pg_cancel_backend(pid)) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
-	must.Pass(t, primary.Await("SELECT ("+cancelWaits+") IS NOT NULL AND EXISTS (SELECT FROM placewell_rows WHERE position('primary alone' IN value) > 0)"))
+	must.Pass(t, primary.Await(
+		"SELECT ("+cancelWaits+") IS NOT NULL AND EXISTS (SELECT FROM placewell_rows WHERE position('primary alone' IN value) > 0)"))
 	ctx, stopReading := context.WithCancel(t.Context())
 	go func() {
 		r, _ := s.Get(ctx, key)

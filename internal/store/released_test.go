@@ -67,7 +67,10 @@ func writeShard(t *testing.T) (dir, address string) {
 func checkShard(t *testing.T, dir, address string) {
 	c := newCluster(t)
 	dialer := c.dialer(pki.Store, hostOf(address))
-	only := &server{t: t, config: store.Config{Dir: dir, Address: address, Replicas: []string{address}, Dialer: dialer, Credential: dialer.Credential}}
+	only := &server{
+		t:      t,
+		config: store.Config{Dir: dir, Address: address, Replicas: []string{address}, Dialer: dialer, Credential: dialer.Credential},
+	}
 	only.start()
 	defer only.stop()
 	c.shards = must.Get(c.shards.Add([]string{only.config.Listener.Addr().String()})).Settled()

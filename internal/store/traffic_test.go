@@ -95,7 +95,9 @@ func (tr *traffic) work(ctx context.Context, client kv.Store, id int, start time
 		}
 		seen[key] = s.got.Revision
 		tr.mu.Lock()
-		tr.history[key] = append(tr.history[key], porcupine.Operation{ClientId: id, Input: s, Call: int64(called), Return: int64(time.Since(start))})
+		tr.history[key] = append(tr.history[key], porcupine.Operation{
+			ClientId: id, Input: s, Call: int64(called), Return: int64(time.Since(start)),
+		})
 		tr.mu.Unlock()
 		tr.counts[id].Add(1)
 		time.Sleep(time.Duration(random.IntN(1000)) * time.Microsecond)

@@ -98,7 +98,8 @@ func TestATurnLapses(t *testing.T) {
 		}
 		c.swap(2, 0) // It loses, and never comes back.
 		start = time.Now()
-		if answer, took := c.swap(1, 3), time.Since(start); answer.Status != kv.OK || took < turnLength || took > turnLength+2*time.Millisecond {
+		if answer, took := c.swap(1, 3), time.Since(start); answer.Status != kv.OK || took < turnLength ||
+			took > turnLength+2*time.Millisecond {
 			t.Errorf("got %+v after %v", answer, took)
 		}
 		c.stop(t)

@@ -35,7 +35,8 @@ func TestMain(m *testing.M) {
 		return
 	}
 	ctx := context.Background()
-	conn := must.Get(new(rpc.Dialer).Connect(ctx, must.Get(net.FileConn(os.NewFile(control.ControlFD, ""))), rpc.Target{Service: control.NodeService}))
+	conn := must.Get(new(rpc.Dialer).Connect(ctx,
+		must.Get(net.FileConn(os.NewFile(control.ControlFD, ""))), rpc.Target{Service: control.NodeService}))
 	for have := (control.Orders{}); ; {
 		have = must.Get(control.WatchProcess.Call(ctx, conn, have.Sequence)).Over(have)
 		var status control.ProcessStatus

@@ -145,7 +145,9 @@ func (w *writer) runEdits() (value []byte, changed bool) {
 // store returns the stored record, and whether the edits ran on the right one.
 func (w *writer) store(ctx context.Context, value []byte, changed bool) (kv.Record, bool, error) {
 	if changed {
-		return w.session.swap(ctx, kv.Write{Key: w.key, If: w.record.Revision, Value: value, Delete: value == nil, Queue: true, Guess: true})
+		return w.session.swap(ctx, kv.Write{
+			Key: w.key, If: w.record.Revision, Value: value, Delete: value == nil, Queue: true, Guess: true,
+		})
 	}
 	record, err := w.session.get(ctx, w.key)
 	return record, record.Revision == w.record.Revision, err

@@ -162,7 +162,8 @@ func TestASweepLosesNoConcurrentUpdateAndSurvivesFaults(t *testing.T) {
 		group.Wait()
 		store.late.Wait()
 		bare := statetest.NewTable[tenths]("counters")
-		ctx := context.WithValue(t.Context(), table.SessionKey{}, table.NewSession(table.Config{Store: store.Store, Tables: []table.Any{bare}}))
+		ctx := context.WithValue(t.Context(), table.SessionKey{},
+			table.NewSession(table.Config{Store: store.Store, Tables: []table.Any{bare}}))
 		for i := range keys {
 			if got, _, err := bare.Get(ctx, fmt.Sprint(i)); err != nil || got.Tenths != 10*(i+1-i%2) || failures == 0 {
 				t.Fatalf("record %d after %d failed sweeps: got %v and %v", i, failures, got, err)

@@ -129,7 +129,8 @@ func (h *history) client(ctx context.Context, t *testing.T, r *rand.Rand, isGree
 		var output reply
 		var err error
 		if isGreen {
-			output, err = perform(ctx, green, input, func(n int) tenths { return tenths{n * 10} }, func(t tenths) int { return t.Tenths / 10 })
+			output, err = perform(ctx, green, input,
+				func(n int) tenths { return tenths{n * 10} }, func(t tenths) int { return t.Tenths / 10 })
 		} else {
 			output, err = perform(ctx, blue, input, func(n int) int { return n }, func(n int) int { return n })
 		}

@@ -84,7 +84,8 @@ func (c *Conductor) Run(ctx context.Context) (*report.Report, error) {
 	t.Origin = time.Now().Add(leadTime)
 	s.client.Origin = t.Origin
 	meeting.Begin(plan{c.Settings, s.traffic, s.client.Gateways()}, t.Origin)
-	s.say("Sending %.0f requests/s at load 1, for %.0fs from Unix time %.3f", c.Rate, w.Duration().Seconds(), float64(t.Origin.UnixMilli())/1000)
+	s.say("Sending %.0f requests/s at load 1, for %.0fs from Unix time %.3f",
+		c.Rate, w.Duration().Seconds(), float64(t.Origin.UnixMilli())/1000)
 	s.startClock(t.Origin)
 	if err := s.follow(ctx, meeting); err != nil {
 		return nil, err
@@ -118,7 +119,8 @@ func (c *Conductor) prepare(ctx context.Context, w *workload.Workload) (_ *stage
 		if counts, _, err := s.client.Read(ctx, table, []string{hottest}); err != nil {
 			return nil, fmt.Errorf("reading table %s: %w", table, err)
 		} else if counts[0] != 0 {
-			return nil, fmt.Errorf("counters must start at 0, but %s/%s is %d; use a new store, or another --key-base", table, hottest, counts[0])
+			return nil, fmt.Errorf("counters must start at 0, but %s/%s is %d; use a new store, or another --key-base",
+				table, hottest, counts[0])
 		}
 	}
 	return s, nil
@@ -158,7 +160,8 @@ func (c *Conductor) conclude(ctx context.Context, s *stage) (*report.Report, err
 	s.say("reading records back")
 	reads := readBack(ctx, s.client, evidence, t)
 	k := kept{Settings: c.Settings, Hosts: c.Hosts + 1, Timeline: *t}
-	if err := errors.Join(context.Cause(ctx), saveEvidence(reads, filepath.Join(c.Dir, readsFile)), k.save(filepath.Join(c.Dir, runFile))); err != nil {
+	if err := errors.Join(context.Cause(ctx), saveEvidence(reads, filepath.Join(c.Dir, readsFile)),
+		k.save(filepath.Join(c.Dir, runFile))); err != nil {
 		return nil, err
 	}
 	return c.judge(s.workload, evidence, reads, t, "")

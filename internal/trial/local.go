@@ -84,7 +84,10 @@ func (l *Local) start(ctx context.Context) (_ *stage, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &stage{sender: &sender{console: &console{out: l.Out}, workload: w, traffic: l.traffic(fmt.Sprintf("s%d", l.Seed)), collector: l.collector(w)}}
+	s := &stage{sender: &sender{
+		console: &console{out: l.Out}, workload: w,
+		traffic: l.traffic(fmt.Sprintf("s%d", l.Seed)), collector: l.collector(w),
+	}}
 	s.say("Starting %d managers, the store and %d machines", l.Managers, l.Machines)
 	if s.cluster, err = local.Start(ctx, l.options(w)); err != nil {
 		return nil, err
@@ -102,7 +105,9 @@ func (l *Local) start(ctx context.Context) (_ *stage, err error) {
 
 // deployFirst returns a client once all its gateways serve the first build. If
 // none are given, it uses those of the machines that are up.
-func deployFirst(ctx context.Context, c *console, o *operator.Operator, w *workload.Workload, machines int, gateways []string) (*load.Client, uint64, error) {
+func deployFirst(
+	ctx context.Context, c *console, o *operator.Operator, w *workload.Workload, machines int, gateways []string,
+) (*load.Client, uint64, error) {
 	c.say("Deploying b1")
 	began := time.Now()
 	status, err := o.DeployFirst(ctx, w, machines)
@@ -196,7 +201,9 @@ func (l *Local) Run(ctx context.Context) (_ *report.Report, err error) {
 }
 
 // play sends the traffic, gives the commands and causes the faults, all at once.
-func (s *stage) play(ctx context.Context, injector *fault.Injector, script func(context.Context, *fault.Injector) error) (trouble, err error) {
+func (s *stage) play(
+	ctx context.Context, injector *fault.Injector, script func(context.Context, *fault.Injector) error,
+) (trouble, err error) {
 	t, before := &s.timeline, s.cluster.CPUByMember()
 	t.Origin = time.Now().Add(100 * time.Millisecond)
 	s.client.Origin = t.Origin
@@ -218,7 +225,9 @@ func (s *stage) play(ctx context.Context, injector *fault.Injector, script func(
 }
 
 // judge adds the final reads to the evidence, and checks it all.
-func (s *Settings) judge(w *workload.Workload, e, reads *check.Evidence, t *history.Timeline, auditDir string) (_ *report.Report, err error) {
+func (s *Settings) judge(
+	w *workload.Workload, e, reads *check.Evidence, t *history.Timeline, auditDir string,
+) (_ *report.Report, err error) {
 	e.Merge(reads)
 	t.Strict = s.Strict
 	broken := check.Judge(e, t)

@@ -70,7 +70,9 @@ func readBack(ctx context.Context, client *load.Client, e *check.Evidence, t *hi
 				mu.Lock()
 				defer mu.Unlock()
 				for i, key := range keys {
-					reads.Records[check.Record{Table: table, Key: key}] = []counter.Op{{Kind: counter.Read, Count: counts[i], Start: a.Sent, End: a.Ended}}
+					reads.Records[check.Record{Table: table, Key: key}] = []counter.Op{
+						{Kind: counter.Read, Count: counts[i], Start: a.Sent, End: a.Ended},
+					}
 				}
 				return nil
 			})

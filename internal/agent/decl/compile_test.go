@@ -41,11 +41,13 @@ func TestMistakesAreNamed(t *testing.T) {
 		"Done":                                       {define("a", placewell.Bind(place, (*shop).Place))},
 		"bound to shop.Count takes a *decl_test.oth": {define("a", placewell.Bind(count, (*other).Count))},
 		`route "GET": parsing`:                       {define("a", placewell.Route("GET", (*shop).Serve))},
-		`"/x" conflicts with pattern "/x"`:           {define("a", placewell.Route("/x", (*shop).Serve)), define("b", placewell.Route("/x", (*shop).Serve))},
-		"its timeout must be positive":               {define("a", placewell.Route("/", (*shop).Serve, placewell.Timeout(0)))},
-		"MaxShare(2)":                                {define("a", placewell.MaxShare(2))},
-		"MaxReplicas(0)":                             {define("a", placewell.MaxReplicas(0))},
-		"the caller header already belongs":          {define("a", placewell.CallerHeader("X")), define("b", placewell.CallerHeader("Y"))},
+		`"/x" conflicts with pattern "/x"`: {
+			define("a", placewell.Route("/x", (*shop).Serve)), define("b", placewell.Route("/x", (*shop).Serve)),
+		},
+		"its timeout must be positive":      {define("a", placewell.Route("/", (*shop).Serve, placewell.Timeout(0)))},
+		"MaxShare(2)":                       {define("a", placewell.MaxShare(2))},
+		"MaxReplicas(0)":                    {define("a", placewell.MaxReplicas(0))},
+		"the caller header already belongs": {define("a", placewell.CallerHeader("X")), define("b", placewell.CallerHeader("Y"))},
 	} {
 		if _, err := decl.Compile(modules); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)
@@ -58,7 +60,8 @@ func TestAnUnboundMethodIsNamed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := program.Unbound(); err == nil || !strings.HasPrefix(err.Error(), "method shop.Place is not bound") || strings.Contains(err.Error(), "Count") {
+	if err := program.Unbound(); err == nil || !strings.HasPrefix(err.Error(), "method shop.Place is not bound") ||
+		strings.Contains(err.Error(), "Count") {
 		t.Errorf("got %v", err)
 	}
 }

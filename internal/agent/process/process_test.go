@@ -114,7 +114,8 @@ func TestItDescribesItself(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	var got control.Program
-	if err := json.NewDecoder(r).Decode(&got); err != nil || got.Modules[0].Name != "greeter" || got.Routes[0].Timeout != placewell.DefaultTimeout {
+	if err := json.NewDecoder(r).Decode(&got); err != nil || got.Modules[0].Name != "greeter" ||
+		got.Routes[0].Timeout != placewell.DefaultTimeout {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }
@@ -122,10 +123,11 @@ func TestItDescribesItself(t *testing.T) {
 func TestMistakesStopItWithAReason(t *testing.T) {
 	for want, cmd := range map[string]*exec.Cmd{
 		"greeter.Forgotten is not bound": program(t, "", programEnv+"=unbound"),
-		`did you mean "greeting"?`:       program(t, "greeter.greting = 1", control.RoleEnv+"="+control.RoleDescribe, control.ConfigEnv+"=placewell.toml"),
-		"missing.toml: no such file":     program(t, "", control.ConfigEnv+"=missing.toml"),
-		"set PLACEWELL_HTTP to another":  program(t, "", "PLACEWELL_HTTP=127.0.0.1"),
-		"is not a role":                  program(t, "", control.RoleEnv+"=manager"),
+		`did you mean "greeting"?`: program(t, "greeter.greting = 1",
+			control.RoleEnv+"="+control.RoleDescribe, control.ConfigEnv+"=placewell.toml"),
+		"missing.toml: no such file":    program(t, "", control.ConfigEnv+"=missing.toml"),
+		"set PLACEWELL_HTTP to another": program(t, "", "PLACEWELL_HTTP=127.0.0.1"),
+		"is not a role":                 program(t, "", control.RoleEnv+"=manager"),
 	} {
 		if output, _ := cmd.CombinedOutput(); cmd.ProcessState.ExitCode() != 1 || !strings.Contains(string(output), want) {
 			t.Errorf("got %v, %q, want %q", cmd.ProcessState, output, want)

@@ -90,7 +90,9 @@ func BenchmarkMeter(b *testing.B) {
 			x ^= x >> 7
 		}
 	}
-	for name, run := range map[string]func(){"empty": func() {}, "work": work, "work+wait": func() { work(); time.Sleep(time.Millisecond) }} {
+	for name, run := range map[string]func(){
+		"empty": func() {}, "work": work, "work+wait": func() { work(); time.Sleep(time.Millisecond) },
+	} {
 		b.Run(name, func(b *testing.B) {
 			_, e := newEdge()
 			for b.Loop() {

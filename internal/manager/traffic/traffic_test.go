@@ -13,8 +13,10 @@ func TestRecentTrafficFadesAndTotalsStay(t *testing.T) {
 	latency := make([]uint64, control.LatencyBuckets+5)
 	latency[control.LatencyBucket(time.Millisecond)], latency[control.LatencyBucket(time.Second)] = 98, 2
 	profile := control.Profile{
-		Routes: []control.RouteTraffic{{Requests: 100, Latency: latency, Outcomes: map[string]uint64{"done": 100}}, {Route: 7, Requests: 1}},
-		Edges:  []control.Edge{{Remote: 300}, {Route: control.NoRoute, Remote: 1}},
+		Routes: []control.RouteTraffic{
+			{Requests: 100, Latency: latency, Outcomes: map[string]uint64{"done": 100}}, {Route: 7, Requests: 1},
+		},
+		Edges: []control.Edge{{Remote: 300}, {Route: control.NoRoute, Remote: 1}},
 	}
 	var m Meter
 	now := time.Now()
@@ -37,7 +39,9 @@ func TestRecentTrafficFadesAndTotalsStay(t *testing.T) {
 
 func TestHistoryHasAPointForEachStepWithTraffic(t *testing.T) {
 	program := &control.Program{Routes: []control.Route{{Pattern: "/a"}}}
-	profile := control.Profile{Routes: []control.RouteTraffic{{Requests: 3, Latency: []uint64{3}, Outcomes: map[string]uint64{"done": 2, "refused": 1}}}}
+	profile := control.Profile{
+		Routes: []control.RouteTraffic{{Requests: 3, Latency: []uint64{3}, Outcomes: map[string]uint64{"done": 2, "refused": 1}}},
+	}
 	var m Meter
 	began := time.Unix(1000, 0)
 	for _, second := range []time.Duration{0, 1, 4, 61} {

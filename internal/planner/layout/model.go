@@ -66,7 +66,10 @@ func NewModel(rules *Rules, traffic *Traffic) *Model {
 	}
 	for i, node := range traffic.Nodes {
 		isolated := rules.Modules[node.Module].Isolated
-		n := modelNode{route: node.Route, module: node.Module, cpu: node.CPU / traffic.Call, keyed: node.Keyed, even: node.Keyed || isolated}
+		n := modelNode{
+			route: node.Route, module: node.Module, cpu: node.CPU / traffic.Call,
+			keyed: node.Keyed, even: node.Keyed || isolated,
+		}
 		for _, edge := range node.Edges {
 			to := traffic.Nodes[edge.To]
 			cpu := 1 + edge.Bytes*PerByte

@@ -27,12 +27,25 @@ func TestRemoteCallsAndHops(t *testing.T) {
 		change       func(*Rules, *Traffic)
 		remote, hops float64
 	}{
-		"together":                        {layout: Layout{{Count: 4, Modules: SetOf(0, 1, 2)}}},
-		"apart":                           {layout: Layout{{Count: 1, Modules: SetOf(0)}, {Count: 1, Modules: SetOf(1)}, {Count: 2, Modules: SetOf(2)}}, remote: 4, hops: 0.75},
-		"to the holder of what is called": {layout: Layout{{Count: 2, Modules: SetOf(0)}, {Count: 1, Modules: SetOf(1)}, {Count: 1, Modules: SetOf(1, 2)}}, remote: 1, hops: 0.5},
-		"a hop beats three calls":         {layout: Layout{{Count: 3, Modules: SetOf(0, 1)}, {Count: 1, Modules: SetOf(0, 1, 2)}}, hops: 0.75},
-		"keyed":                           {Layout{{Count: 4, Modules: SetOf(0, 1, 2)}}, func(_ *Rules, t *Traffic) { t.Nodes[2].Keyed = true }, 2.25, 0},
-		"isolated":                        {Layout{{Count: 4, Modules: SetOf(0, 1, 2)}}, func(r *Rules, _ *Traffic) { r.Modules[1].Isolated = true }, 4, 0},
+		"together": {layout: Layout{{Count: 4, Modules: SetOf(0, 1, 2)}}},
+		"apart": {
+			layout: Layout{{Count: 1, Modules: SetOf(0)}, {Count: 1, Modules: SetOf(1)}, {Count: 2, Modules: SetOf(2)}},
+			remote: 4, hops: 0.75,
+		},
+		"to the holder of what is called": {
+			layout: Layout{{Count: 2, Modules: SetOf(0)}, {Count: 1, Modules: SetOf(1)}, {Count: 1, Modules: SetOf(1, 2)}},
+			remote: 1, hops: 0.5,
+		},
+		"a hop beats three calls": {
+			layout: Layout{{Count: 3, Modules: SetOf(0, 1)}, {Count: 1, Modules: SetOf(0, 1, 2)}}, hops: 0.75,
+		},
+		"keyed": {
+			Layout{{Count: 4, Modules: SetOf(0, 1, 2)}}, func(_ *Rules, t *Traffic) { t.Nodes[2].Keyed = true }, 2.25, 0,
+		},
+		"isolated": {
+			Layout{{Count: 4, Modules: SetOf(0, 1, 2)}},
+			func(r *Rules, _ *Traffic) { r.Modules[1].Isolated = true }, 4, 0,
+		},
 	} {
 		rules, traffic := chain(4)
 		if c.change != nil {

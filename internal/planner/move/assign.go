@@ -79,7 +79,8 @@ func spreadZones(rules *layout.Rules, machines []*Machine, wants []layout.Set) {
 			continue
 		}
 		for j := range machines {
-			if machines[j].Zone == machines[i].Zone || machines[j].Class != machines[i].Class || pinned(rules, machines[i], wants[i]) || pinned(rules, machines[j], wants[j]) {
+			if machines[j].Zone == machines[i].Zone || machines[j].Class != machines[i].Class ||
+				pinned(rules, machines[i], wants[i]) || pinned(rules, machines[j], wants[j]) {
 				continue
 			}
 			if trials++; trials > maxTrials {

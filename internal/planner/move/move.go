@@ -71,7 +71,10 @@ type mover struct {
 // Advance takes every step that is safe now.
 func Advance(rules *layout.Rules, machines []*Machine, pace Pace, now clock.Time) Result {
 	n := len(rules.Modules)
-	v := &mover{Pace: pace, rules: rules, now: now, machines: machines, copies: make([]int, n), serving: make([]int, n), wanted: make([]int, n)}
+	v := &mover{
+		Pace: pace, rules: rules, now: now, machines: machines,
+		copies: make([]int, n), serving: make([]int, n), wanted: make([]int, n),
+	}
 	copy(v.copies, pace.Elsewhere)
 	for _, m := range machines {
 		count(v.copies, m.Held.Or(m.Occupied), 1)

@@ -19,7 +19,8 @@ func (v *mover) detour() bool {
 	}
 	for _, module := range v.rules.LargestFirst(missing.Minus(v.postponed)) {
 		for _, m := range v.machines {
-			if m.Want.Has(module) && !m.Held.Has(module) && m.detours < maxDetours && v.copies[module] < v.rules.Modules[module].Limit && v.makeRoom(m, module) {
+			if m.Want.Has(module) && !m.Held.Has(module) && m.detours < maxDetours &&
+				v.copies[module] < v.rules.Modules[module].Limit && v.makeRoom(m, module) {
 				return true
 			}
 		}
@@ -94,7 +95,10 @@ func Rehearse(rules *layout.Rules, machines []*Machine, wants []layout.Set, pace
 	const maxRounds = 500
 	copies := make([]*Machine, len(machines))
 	for i, m := range machines {
-		copies[i] = &Machine{Class: m.Class, Memory: m.Memory, Want: wants[i], Held: m.Want, Serving: m.Want, Running: m.Want, Occupied: m.Want, origin: m.Want}
+		copies[i] = &Machine{
+			Class: m.Class, Memory: m.Memory, Want: wants[i], Held: m.Want,
+			Serving: m.Want, Running: m.Want, Occupied: m.Want, origin: m.Want,
+		}
 	}
 	for now, moving := clock.Time(0), true; moving && now < clock.Time(maxRounds*Linger); now = now.Add(Linger) {
 		stuck := Advance(rules, copies, pace, now).Stuck

@@ -125,7 +125,8 @@ func (h *mixHistory) planned(routes int) []layout.Mix {
 // Informed reports whether enough requests have been seen to plan from.
 func (p *Profile) Informed() bool {
 	h := &p.mixes
-	return len(h.periods) > 1 && (h.requests >= 3000 || h.seconds >= 5 && h.requests >= 300 || h.seconds >= 12 && h.requests >= 100 || h.seconds >= patientSeconds)
+	return len(h.periods) > 1 &&
+		(h.requests >= 3000 || h.seconds >= 5 && h.requests >= 300 || h.seconds >= 12 && h.requests >= 100 || h.seconds >= patientSeconds)
 }
 
 // Latest returns the mix of the last few seconds that had requests.
@@ -139,7 +140,9 @@ func (p *Profile) Latest() []float64 {
 // InBurst reports whether the latest mix is unlike every one that has lasted.
 func (p *Profile) InBurst() bool {
 	latest := p.Latest()
-	return len(p.mixes.regimes) > 0 && !slices.ContainsFunc(p.mixes.regimes, func(r regime) bool { return Distance(r.Shares, latest) < 1.5*sameMix })
+	return len(p.mixes.regimes) > 0 && !slices.ContainsFunc(p.mixes.regimes, func(r regime) bool {
+		return Distance(r.Shares, latest) < 1.5*sameMix
+	})
 }
 
 // Distance returns the part of the requests in which two mixes differ.

@@ -151,7 +151,10 @@ func (p *Profile) Links() []Link {
 		for _, key := range route.sortedEdges() {
 			pair := edgeKey{p.moduleOf(r, key.From), p.moduleOf(r, key.To)}
 			scale, sum := rate/route.recent.requests, sums[pair]
-			sums[pair] = Link{pair.From, pair.To, sum.Calls + scale*route.edges[key].recentCalls, sum.Remote + scale*route.edges[key].recentRemote}
+			sums[pair] = Link{
+				pair.From, pair.To,
+				sum.Calls + scale*route.edges[key].recentCalls, sum.Remote + scale*route.edges[key].recentRemote,
+			}
 		}
 	}
 	return slices.SortedFunc(maps.Values(sums), func(a, b Link) int {

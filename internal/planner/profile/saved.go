@@ -48,7 +48,9 @@ func (p *Profile) Save() Saved {
 		saved := SavedRoute{Pattern: p.program.Routes[r].Pattern, Requests: route.requests, Done: route.done, CPU: route.handler.mean()}
 		for _, key := range route.sortedEdges() {
 			c := route.edges[key]
-			saved.Edges = append(saved.Edges, [5]float32{float32(key.From), float32(key.To), float32(c.Calls), float32(c.Overlapped), float32(c.Bytes)})
+			saved.Edges = append(saved.Edges, [5]float32{
+				float32(key.From), float32(key.To), float32(c.Calls), float32(c.Overlapped), float32(c.Bytes),
+			})
 		}
 		s.Routes = append(s.Routes, saved)
 	}
@@ -71,7 +73,8 @@ func (p *Profile) Load(s Saved) {
 	}
 	methods := map[int]int{control.Handler: control.Handler}
 	for old, name := range s.Methods {
-		if i := slices.IndexFunc(p.program.Methods, func(m control.Method) bool { return m.Name == name }); i >= 0 && within(s.MethodCPU, old) {
+		if i := slices.IndexFunc(p.program.Methods, func(m control.Method) bool { return m.Name == name }); i >= 0 &&
+			within(s.MethodCPU, old) {
 			methods[old] = i
 			p.methods[i] = cpuSample{weight, weight * s.MethodCPU[old]}
 		}

@@ -74,11 +74,13 @@ func diagnose(rules *layout.Rules) error {
 			return fmt.Errorf("no machine has the label that module %s requires", module.Name)
 		}
 		if module.Memory > largest {
-			return fmt.Errorf("module %s holds %s, but no machine that may run it gives a version more than %s", module.Name, mib(module.Memory), mib(largest))
+			return fmt.Errorf("module %s holds %s, but no machine that may run it gives a version more than %s",
+				module.Name, mib(module.Memory), mib(largest))
 		}
 	}
 	if need := rules.Memory(rules.Everything()); need > rules.Capacity() {
-		return fmt.Errorf("the modules hold %s in all, but the %d machines give a version only %s; add machines or memory", mib(need), rules.Machines(), mib(rules.Capacity()))
+		return fmt.Errorf("the modules hold %s in all, but the %d machines give a version only %s; add machines or memory",
+			mib(need), rules.Machines(), mib(rules.Capacity()))
 	}
 	return nil
 }

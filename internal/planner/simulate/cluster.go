@@ -88,7 +88,10 @@ type replica struct {
 
 // New returns a cluster of that many machines, about to deploy w for the first time.
 func New(w *workload.Workload, machines int, seed uint64) *Cluster {
-	c := &Cluster{Workload: w, Network: 1, Touch: 0.0003, random: rand.New(rand.NewPCG(seed, 2)), Now: clock.Time(time.Hour), Rate: w.Traffic.PeakPerMachine * float64(machines)}
+	c := &Cluster{
+		Workload: w, Network: 1, Touch: 0.0003, random: rand.New(rand.NewPCG(seed, 2)),
+		Now: clock.Time(time.Hour), Rate: w.Traffic.PeakPerMachine * float64(machines),
+	}
 	for range machines {
 		c.AddMachine()
 	}
@@ -100,7 +103,8 @@ func New(w *workload.Workload, machines int, seed uint64) *Cluster {
 // AddMachine adds an empty machine.
 func (c *Cluster) AddMachine() *Machine {
 	m := &Machine{replicas: map[int]*replica{}}
-	m.Name, m.Cores, m.ModuleMemory = fmt.Sprintf("m%04d", len(c.Machines)), float64(c.Workload.Machine.Cores), bytes(c.Workload.Machine.ModuleMemoryMiB)
+	m.Name, m.Cores, m.ModuleMemory =
+		fmt.Sprintf("m%04d", len(c.Machines)), float64(c.Workload.Machine.Cores), bytes(c.Workload.Machine.ModuleMemoryMiB)
 	c.Machines = append(c.Machines, m)
 	return m
 }
@@ -124,7 +128,9 @@ func (c *Cluster) Deploy(w *workload.Workload, inherited *planner.State) {
 		}
 	}
 	for _, route := range w.Routes {
-		release.Program.Routes = append(release.Program.Routes, control.Route{Pattern: route.Name, Module: c.moduleOf[route.Method.Index], KeyParam: "key"})
+		release.Program.Routes = append(release.Program.Routes, control.Route{
+			Pattern: route.Name, Module: c.moduleOf[route.Method.Index], KeyParam: "key",
+		})
 	}
 	c.Workload, c.Release, c.Planner, c.ReadyAt, c.Plan = w, release, planner.New(release, inherited), 0, control.Plan{}
 	for _, m := range c.Machines {
@@ -244,7 +250,9 @@ func (c *Cluster) obey(m *Machine) {
 		if process := &m.Processes[at]; r.goneAt != 0 || c.Now < r.readyAt || m.Stalled {
 			process.Busy = append(process.Busy, module)
 		} else {
-			process.Running = append(process.Running, control.ModuleStatus{Module: module, Memory: bytes(spec.MemoryMiB) + c.Overcount, StartTime: workload.Millis(spec.StartMS)})
+			process.Running = append(process.Running, control.ModuleStatus{
+				Module: module, Memory: bytes(spec.MemoryMiB) + c.Overcount, StartTime: workload.Millis(spec.StartMS),
+			})
 		}
 	}
 }

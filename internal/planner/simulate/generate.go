@@ -91,7 +91,9 @@ func (g *generator) addModules() {
 	}
 	for m, size := range sizes {
 		mib := min(max(1, math.Floor(size/total*g.Machines*machineMiB)), 0.45*machineMiB)
-		g.modules = append(g.modules, object{"name": fmt.Sprintf("m%d", m), "memory_mib": mib, "start_ms": min(4000, 6*mib), "methods": []object{}})
+		g.modules = append(g.modules, object{
+			"name": fmt.Sprintf("m%d", m), "memory_mib": mib, "start_ms": min(4000, 6*mib), "methods": []object{},
+		})
 	}
 }
 

@@ -64,7 +64,10 @@ func (f *fabric) skew(shape, i int) float64 {
 
 func (c *Cluster) newFabric() *fabric {
 	shapes := c.Plan.Routes.Shapes
-	f := &fabric{Cluster: c, members: make([][]*Machine, len(shapes)), cpu: make([]float64, len(shapes)), calls: map[[2]int][]control.Share{}}
+	f := &fabric{
+		Cluster: c, members: make([][]*Machine, len(shapes)),
+		cpu: make([]float64, len(shapes)), calls: map[[2]int][]control.Share{},
+	}
 	f.visits = map[int][]float64{}
 	f.profile.Version = c.Release.Version
 	for _, m := range c.Machines {
@@ -179,7 +182,10 @@ func (c *Cluster) serve() {
 		c.Planner.Observe(c.Now, m.Name, report)
 	}
 	if requests > 0 {
-		c.Last = Second{second.Remote, second.MeanRemote / requests, second.Hops / requests, second.Busiest * cores / used, used * 1e6 / requests, failed / requests}
+		c.Last = Second{
+			second.Remote, second.MeanRemote / requests, second.Hops / requests,
+			second.Busiest * cores / used, used * 1e6 / requests, failed / requests,
+		}
 		for range samples {
 			c.Latencies = append(c.Latencies, f.sample()/1000)
 		}
@@ -225,7 +231,10 @@ func (f *fabric) follow(route int, entered []float64) (remote float64) {
 		if method == entry {
 			from = control.Handler
 		}
-		f.profile.Costs = append(f.profile.Costs, control.Cost{Route: route, Method: from, Samples: 1, CPU: workload.Millis(method.CPUMicros * (0.5 + f.random.Float64()) / 1000)})
+		f.profile.Costs = append(f.profile.Costs, control.Cost{
+			Route: route, Method: from, Samples: 1,
+			CPU: workload.Millis(method.CPUMicros * (0.5 + f.random.Float64()) / 1000),
+		})
 		for s, n := range runs[method] {
 			f.cpu[s] += n * f.work(method)
 			f.visits[route][s] = max(f.visits[route][s], n/total(entered))
@@ -248,7 +257,10 @@ func (f *fabric) follow(route int, entered []float64) (remote float64) {
 				f.cpu[s] += left * part * f.halfCall(call.Method)
 			}
 			remote += left
-			edge := control.Edge{Route: route, From: from, To: call.Method.Index, Calls: uint64(made + f.random.Float64()), Remote: uint64(left + f.random.Float64())}
+			edge := control.Edge{
+				Route: route, From: from, To: call.Method.Index,
+				Calls: uint64(made + f.random.Float64()), Remote: uint64(left + f.random.Float64()),
+			}
 			if edge.Bytes = edge.Calls * uint64(call.Method.RequestBytes+call.Method.ResponseBytes); call.Parallel {
 				edge.Overlapped = edge.Calls * uint64(call.Times-1) / uint64(call.Times)
 			}

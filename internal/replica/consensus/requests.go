@@ -145,7 +145,8 @@ func isMove(p proposed) bool { return hasKind(p.entry, entryMove) }
 func (c *Core) startBatch() {
 	r := &c.requests
 	r.batches = slices.DeleteFunc(r.batches, func(last uint64) bool { return last <= c.hard.Commit })
-	if len(r.queued) == 0 || c.holdsProposals() || len(c.disk.writes) > 0 || len(r.batches) >= c.config.Pipeline || c.now < c.election.yieldUntil {
+	if len(r.queued) == 0 || c.holdsProposals() || len(c.disk.writes) > 0 ||
+		len(r.batches) >= c.config.Pipeline || c.now < c.election.yieldUntil {
 		return
 	}
 	entries := make([]*pb.Entry, len(r.queued))

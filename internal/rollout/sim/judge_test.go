@@ -66,7 +66,8 @@ func (w *world) judgeCommit(next *rollout.State) {
 			continue
 		}
 		w.note("version %d is %v %s", r.Version, r.Phase, r.Reason)
-		w.require(r.Phase > was.Phase && (r.Phase != rollout.Dropped || was.Phase < rollout.Draining), "control: %v became %v", was.Phase, r.Phase)
+		w.require(r.Phase > was.Phase && (r.Phase != rollout.Dropped || was.Phase < rollout.Draining),
+			"control: %v became %v", was.Phase, r.Phase)
 		switch r.Phase {
 		case rollout.Draining:
 			j.timeouts[r.Version] = r.Build.Timeout
@@ -75,7 +76,8 @@ func (w *world) judgeCommit(next *rollout.State) {
 			blue := j.admitted[state.Blue.Version]
 			w.require(blue == nil || blue.busyUntil <= w.now, "drain: %d is retired with a request in flight", state.Blue.Version)
 		case rollout.Done:
-			w.require(state.Blue.Version == 0 || w.log.storeFloor >= r.Version, "gone: the store still takes the writes of %d", state.Blue.Version)
+			w.require(state.Blue.Version == 0 || w.log.storeFloor >= r.Version,
+				"gone: the store still takes the writes of %d", state.Blue.Version)
 			j.gone = state.Blue.Version + 1
 			for _, n := range slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.dead }) {
 				w.judgeLease(n)

@@ -62,7 +62,8 @@ func TestMutantsAreCaught(t *testing.T) {
 			must.Pass(t, err)
 			must.Pass(t, os.WriteFile(overlay, replace, 0o600))
 
-			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay, "-run", "TestPromises", ".", "-seeds", "20000").CombinedOutput()
+			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay,
+				"-run", "TestPromises", ".", "-seeds", "20000").CombinedOutput()
 			caught := regexp.MustCompile(`-seed (\d+) at .*`).FindSubmatch(output)
 			if caught == nil {
 				t.Fatalf("not caught:\n%s", output)

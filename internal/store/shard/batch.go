@@ -118,7 +118,10 @@ func lost(r *kv.Request, to kv.Record) kv.Answer {
 func (b *Batch) put(key string, old stored, r kv.Record, e kv.Expiry) {
 	s := stored{revision: r.Revision, value: r.Value}
 	if e.TrimAfter > 0 || e.DeleteAfter > 0 {
-		s.expiry = kv.Expiry{TrimAfter: duration(ceil(e.TrimAfter)), TrimTo: min(e.TrimTo, kv.MaxValue), DeleteAfter: duration(ceil(e.DeleteAfter))}
+		s.expiry = kv.Expiry{
+			TrimAfter: duration(ceil(e.TrimAfter)), TrimTo: min(e.TrimTo, kv.MaxValue),
+			DeleteAfter: duration(ceil(e.DeleteAfter)),
+		}
 		s.written = ceil(b.head.now) - millis(r.Age/time.Millisecond)
 		kept := 0
 		if e.TrimAfter > 0 {

@@ -53,7 +53,10 @@ func TestMovesSurviveRivalsAndCrashes(t *testing.T) {
 		highest := map[kv.Key]uint64{}
 		write := func(name int, deletes bool) {
 			sequence++
-			w := kv.Write{Key: kv.Key{Space: "s", Name: fmt.Sprint(name)}, Always: true, Delete: deletes, Expiry: kv.Expiry{DeleteAfter: time.Hour}}
+			w := kv.Write{
+				Key: kv.Key{Space: "s", Name: fmt.Sprint(name)}, Always: true,
+				Delete: deletes, Expiry: kv.Expiry{DeleteAfter: time.Hour},
+			}
 			if !deletes {
 				w.Value = fmt.Appendf(nil, "%70d", sequence)
 			}
@@ -62,7 +65,8 @@ func TestMovesSurviveRivalsAndCrashes(t *testing.T) {
 					if !deletes && answer.Revision <= highest[w.Key] {
 						t.Fatalf("revision %d follows %d", answer.Revision, highest[w.Key])
 					}
-					model[w.Key], highest[w.Key] = kv.Record{Revision: answer.Revision, Value: w.Value}, max(highest[w.Key], answer.Revision)
+					model[w.Key], highest[w.Key] =
+						kv.Record{Revision: answer.Revision, Value: w.Value}, max(highest[w.Key], answer.Revision)
 				}
 			}
 		}

@@ -91,7 +91,8 @@ func (b *Batch) Configure(want kv.Settings) error {
 			return fmt.Errorf("%w: its shard %d is shard %d", kv.ErrBadMap, want.Index, s.index)
 		case !want.Map.Newer(s.shards.Epoch):
 		case n < len(s.shards.Shards) || n > len(s.shards.Shards) && !s.settled:
-			return fmt.Errorf("%w: shard %d has a map of %d shards that it cannot leave for one of %d", kv.ErrBadMap, s.index, len(s.shards.Shards), n)
+			return fmt.Errorf("%w: shard %d has a map of %d shards that it cannot leave for one of %d",
+				kv.ErrBadMap, s.index, len(s.shards.Shards), n)
 		default:
 			s.shards = want.Map
 		}

@@ -49,7 +49,8 @@ func TestExpiryMatchesAModelAndLeavesNothing(t *testing.T) {
 				sequence++
 				w := kv.Write{
 					Key: kv.Key{Space: "s", Name: fmt.Sprint(rapid.IntRange(0, 5).Draw(t, "key"))}, Always: true, Expiry: drawExpiry(t),
-					Value: fmt.Appendf(nil, "%*d", rapid.IntRange(1, 120).Draw(t, "size"), sequence), Delete: rapid.IntRange(0, 5).Draw(t, "deletes") == 0,
+					Value:  fmt.Appendf(nil, "%*d", rapid.IntRange(1, 120).Draw(t, "size"), sequence),
+					Delete: rapid.IntRange(0, 5).Draw(t, "deletes") == 0,
 				}
 				answer := tb.swap(kv.Request{Ticket: kv.Ticket{Client: 1, Sequence: sequence, Settled: sequence}, Write: w})
 				if model[w.Key] = (&held{kv.Record{Revision: answer.Revision, Value: w.Value}, w.Expiry}); w.Delete {
@@ -107,7 +108,9 @@ func TestCopiesOfAWriteAgreeWithTheLastAnswer(t *testing.T) {
 			tb.swap(kv.Request{Ticket: kv.Ticket{Client: 2, Sequence: uint64(i)}, Write: rival})
 			tb.full = rapid.IntRange(0, 3).Draw(t, "full") == 0
 			before := tb.get(key).Revision
-			answer := tb.swap(kv.Request{Ticket: kv.Ticket{Client: 1, Sequence: 7, Settled: 5, Try: try}, Write: kv.Write{Key: key, Always: always}})
+			answer := tb.swap(kv.Request{
+				Ticket: kv.Ticket{Client: 1, Sequence: 7, Settled: 5, Try: try}, Write: kv.Write{Key: key, Always: always},
+			})
 			if after := tb.get(key).Revision; after != before {
 				applied = append(applied, after)
 			}
@@ -130,7 +133,10 @@ func TestCopiesOfAWriteAgreeWithTheLastAnswer(t *testing.T) {
 func TestSessionsStaySmallAndEnd(t *testing.T) {
 	tb := newTable(t, oneShard)
 	for sequence := range uint64(1000) {
-		tb.swap(kv.Request{Ticket: kv.Ticket{Client: 1, Sequence: sequence + 3, Settled: sequence}, Write: kv.Write{Key: kv.Key{Space: "s"}, Always: true}})
+		tb.swap(kv.Request{
+			Ticket: kv.Ticket{Client: 1, Sequence: sequence + 3, Settled: sequence},
+			Write:  kv.Write{Key: kv.Key{Space: "s"}, Always: true},
+		})
 	}
 	if size := len(tb.rows[numberedKey(sessionTag, 1)]); size == 0 || size > 64 {
 		t.Errorf("the session has %d bytes", size)
@@ -172,7 +178,10 @@ func TestTimeNeverRunsAhead(t *testing.T) {
 	for _, step := range []struct {
 		clock     uint64
 		jump, age time.Duration
-	}{{2, time.Minute, 0}, {2, -time.Minute, 0}, {2, 220 * time.Millisecond, 200 * time.Millisecond}, {2, time.Hour, 1109 * time.Millisecond}} {
+	}{
+		{2, time.Minute, 0}, {2, -time.Minute, 0},
+		{2, 220 * time.Millisecond, 200 * time.Millisecond}, {2, time.Hour, 1109 * time.Millisecond},
+	} {
 		tb.reading.Clock, tb.reading.Time = step.clock, tb.reading.Time+step.jump
 		if tb.run(func(*Batch) {}); tb.get(key).Age != step.age {
 			t.Errorf("after %+v the age is %v", step, tb.get(key).Age)

@@ -27,9 +27,11 @@ type options struct {
 
 func main() {
 	var o options
-	flag.StringVar(&o.workload, "workload", "ledger", "ledger (a claim, then its answer), insert, overwrite, read, or hot (each client swaps one key, as fast as it can)")
+	flag.StringVar(&o.workload, "workload", "ledger",
+		"ledger (a claim, then its answer), insert, overwrite, read, or hot (each client swaps one key, as fast as it can)")
 	flag.StringVar(&o.beside, "beside", "", "a second workload, at the same rate, of which only the CPU is counted")
-	flag.StringVar(&o.engine, "engine", "embedded", "embedded (three replicas) or postgres (two servers, a primary and a synchronous standby)")
+	flag.StringVar(&o.engine, "engine", "embedded",
+		"embedded (three replicas) or postgres (two servers, a primary and a synchronous standby)")
 	flag.StringVar(&o.fault, "fault", "", "kill or pause the serving server half-way")
 	flag.StringVar(&o.cpus, "cpus", "", "CPUs for the whole shard, as for taskset")
 	flag.StringVar(&o.profile, "profile", "", "directory for the servers' CPU profiles")

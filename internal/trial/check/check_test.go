@@ -44,9 +44,12 @@ func newScene(t testing.TB) *scene {
 	}
 	x := &scene{route: w.Routes[0], requests: map[string]*history.Request{}, Timeline: history.Timeline{
 		Origin: time.Unix(0, 0), FirstVersion: 1,
-		Rollouts: []history.Rollout{{Do: workload.Rollout, Schema: workload.Same, Build: "b2", Version: 2, Given: s, Cut: 70 * s, Exit: 72 * s, Returned: 72 * s}},
-		Faults:   []history.Fault{{Start: 5 * s, End: 25 * s}},
-		CutOffs:  []history.CutOff{{Gateway: "cut", PID: 77, Start: 5 * s, End: 25 * s}},
+		Rollouts: []history.Rollout{{
+			Do: workload.Rollout, Schema: workload.Same, Build: "b2",
+			Version: 2, Given: s, Cut: 70 * s, Exit: 72 * s, Returned: 72 * s,
+		}},
+		Faults:  []history.Fault{{Start: 5 * s, End: 25 * s}},
+		CutOffs: []history.CutOff{{Gateway: "cut", PID: 77, Start: 5 * s, End: 25 * s}},
 	}}
 	x.done("a", 2*s, 1, 1)
 	x.add("r", history.Attempt{Sent: 6 * s, Status: 503, Outcome: history.Refused})
@@ -119,7 +122,8 @@ func (x *scene) judge(t *testing.T, pid int) Violations {
 	for record, count := range x.final {
 		e.Records[record] = append(e.Records[record], counter.Op{Kind: counter.Read, Count: count, Start: 200 * s, End: 201 * s})
 	}
-	if err := os.WriteFile(filepath.Join(dir, "log"), fmt.Appendf(nil, "audit 1 %d\n%sa torn li", pid, strings.Join(x.log, "")), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(dir, "log"),
+		fmt.Appendf(nil, "audit 1 %d\n%sa torn li", pid, strings.Join(x.log, "")), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	v := Judge(e, &x.Timeline)
@@ -159,9 +163,11 @@ func TestEachCheckCanFail(t *testing.T) {
 			x.done("e", 82*s, 1, 6)
 			x.first("e").Version, x.final[Record{"stock", "0"}] = 3, 6
 		}, ""},
-		"a version never cut to":   {func(x *scene) { x.Rollouts = nil }, NeverWrong},
-		"a call run twice":         {func(x *scene) { x.ran("a", "b1", 2*s, "0.0.0") }, AtMostOnce},
-		"a key run twice":          {func(x *scene) { x.replay(func(a *history.Attempt) { a.Version, a.Original, a.Sent = 1, 0, 2*s }) }, AtMostOnce},
+		"a version never cut to": {func(x *scene) { x.Rollouts = nil }, NeverWrong},
+		"a call run twice":       {func(x *scene) { x.ran("a", "b1", 2*s, "0.0.0") }, AtMostOnce},
+		"a key run twice": {func(x *scene) {
+			x.replay(func(a *history.Attempt) { a.Version, a.Original, a.Sent = 1, 0, 2*s })
+		}, AtMostOnce},
 		"its own record twice":     {func(x *scene) { x.edit("c", `"count":1`, `"count":2`) }, AtMostOnce + "; " + Linearizable},
 		"a call that never ran":    {func(x *scene) { x.log = x.log[1:] }, NeverWrong},
 		"a request nobody sent":    {func(x *scene) { x.ran("z", "b1", s, "0") }, NeverWrong},
@@ -169,11 +175,18 @@ func TestEachCheckCanFail(t *testing.T) {
 		"a 503 that is no refusal": {func(x *scene) { x.first("u").Status = 503 }, NeverWrong},
 		"refused, but ran":         {func(x *scene) { x.ran("r", "b1", 6*s, "0") }, NoEffect},
 		"refused, but wrote":       {func(x *scene) { x.final[Record{"own", "r"}] = 1 }, Linearizable},
-		"done, then unknown":       {func(x *scene) { x.replay(func(a *history.Attempt) { a.Outcome, a.Status = history.Unknown, 504 }) }, NoFlip},
-		"a replay that differs":    {func(x *scene) { x.replay(func(a *history.Attempt) { a.Body = append([]byte(" "), a.Body...) }) }, NoFlip},
-		"a lost update":            {func(x *scene) { x.final[Record{"stock", "0"}] = 4 }, Linearizable},
-		"an update too many":       {func(x *scene) { x.final[Record{"stock", "0"}] = 6 }, Linearizable},
-		"counts out of order":      {func(x *scene) { x.edit("c", `"count":4`, `"count":5`); x.edit("d", `"count":5`, `"count":4`) }, Linearizable},
+		"done, then unknown": {func(x *scene) {
+			x.replay(func(a *history.Attempt) { a.Outcome, a.Status = history.Unknown, 504 })
+		}, NoFlip},
+		"a replay that differs": {func(x *scene) {
+			x.replay(func(a *history.Attempt) { a.Body = append([]byte(" "), a.Body...) })
+		}, NoFlip},
+		"a lost update":      {func(x *scene) { x.final[Record{"stock", "0"}] = 4 }, Linearizable},
+		"an update too many": {func(x *scene) { x.final[Record{"stock", "0"}] = 6 }, Linearizable},
+		"counts out of order": {func(x *scene) {
+			x.edit("c", `"count":4`, `"count":5`)
+			x.edit("d", `"count":5`, `"count":4`)
+		}, Linearizable},
 		"serving with no lease":    {func(x *scene) { x.first("b").Gateway = "cut" }, LeaseEnds},
 		"a failure before a fault": {failAt(4 * s), NoFailure},
 		"a failure long after one": {failAt(56 * s), ComesBack},
@@ -203,7 +216,9 @@ func TestClockErrorExcusesOnlyWhatItCanExplain(t *testing.T) {
 	x := newScene(t)
 	x.done("new", 3*s, 2, 2)
 	x.done("old", 3*s+10*time.Millisecond, 1, 1)
-	for clockError, want := range map[time.Duration]string{4 * time.Millisecond: NoGoingBack + "; " + Linearizable, 5 * time.Millisecond: ""} {
+	for clockError, want := range map[time.Duration]string{
+		4 * time.Millisecond: NoGoingBack + "; " + Linearizable, 5 * time.Millisecond: "",
+	} {
 		e := NewEvidence()
 		e.Merge(x.evidence(t, clockError, "new"))
 		e.Merge(x.evidence(t, clockError, "old"))
@@ -229,7 +244,8 @@ func TestQuantiles(t *testing.T) {
 	for ms := range 998 {
 		h.Add(time.Duration(ms+1) * time.Millisecond)
 	}
-	if p50, p99 := h.Quantile(0.5), h.Quantile(0.99); math.Abs(p50/500-1) > 0.003 || math.Abs(p99/990-1) > 0.003 || !math.IsInf(h.Quantile(0.999), 1) {
+	if p50, p99 := h.Quantile(0.5), h.Quantile(0.99); math.Abs(p50/500-1) > 0.003 || math.Abs(p99/990-1) > 0.003 ||
+		!math.IsInf(h.Quantile(0.999), 1) {
 		t.Error(p50, p99, h.Quantile(0.999))
 	}
 }

@@ -10,7 +10,10 @@ import (
 func TestAStruckMachineExcusesOnlyWhatTouchedIt(t *testing.T) {
 	const struck, other = "http://m1:80", "http://m2:80"
 	unknown := func(gateway, cause string) history.Attempt {
-		return history.Attempt{Gateway: gateway, Status: 504, Outcome: history.Unknown, Version: 1, Body: []byte("it may have run\ncause: " + cause)}
+		return history.Attempt{
+			Gateway: gateway, Status: 504, Outcome: history.Unknown,
+			Version: 1, Body: []byte("it may have run\ncause: " + cause),
+		}
 	}
 	elsewhere, replay := unknown(other, "call 10.0.0.2:7401: lost"), unknown(struck, "call 10.0.0.2:7401: lost")
 	replay.Version, replay.Original = 0, 1

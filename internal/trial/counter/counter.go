@@ -34,7 +34,8 @@ type Op struct {
 }
 
 func (o Op) String() string {
-	return fmt.Sprintf("the %s that gave %d (%.6f-%.6fs)", map[Kind]string{Add: "add", Read: "read", Maybe: "unseen add"}[o.Kind], o.Count, o.Start.Seconds(), o.End.Seconds())
+	return fmt.Sprintf("the %s that gave %d (%.6f-%.6fs)",
+		map[Kind]string{Add: "add", Read: "read", Maybe: "unseen add"}[o.Kind], o.Count, o.Start.Seconds(), o.End.Seconds())
 }
 
 // Check returns an error that names the first contradiction. It reorders ops.

@@ -23,7 +23,10 @@ func unstarted(t *testing.T) *Injector {
 	}
 	in := &Injector{
 		Workload: &workload.Workload{Machine: workload.Machine{ModuleMemoryMiB: 1}, Modules: []*workload.Module{{MemoryMiB: 1.5}}},
-		Cluster:  &local.Cluster{Managers: members("manager", 5), Shards: [][]*local.Member{members("store", 3)}, Machines: members("machine", 2)},
+		Cluster: &local.Cluster{
+			Managers: members("manager", 5),
+			Shards:   [][]*local.Member{members("store", 3)}, Machines: members("machine", 2),
+		},
 		Operator: &operator.Operator{Say: t.Logf},
 		origin:   time.Now(),
 	}

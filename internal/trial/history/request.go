@@ -80,5 +80,6 @@ func (a Attempt) String() string {
 	if a.Original != 0 {
 		what += fmt.Sprintf(" replay of v%d", a.Original)
 	}
-	return fmt.Sprintf("%s %.4f-%.4fs %s: %.400s", a.Gateway, a.Sent.Seconds(), a.Ended.Seconds(), what, strings.Join(strings.Fields(string(a.Body)), " "))
+	return fmt.Sprintf("%s %.4f-%.4fs %s: %.400s",
+		a.Gateway, a.Sent.Seconds(), a.Ended.Seconds(), what, strings.Join(strings.Fields(string(a.Body)), " "))
 }

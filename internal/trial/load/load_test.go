@@ -72,7 +72,9 @@ func respond(w http.ResponseWriter, outcome string) {
 	}
 	w.Header().Set("Placewell-Outcome", outcome)
 	w.Header().Set("Placewell-Version", "3")
-	w.WriteHeader(map[string]int{history.Done: 200, history.Refused: 503, history.Running: 409, history.Failed: 500, history.Unknown: 504}[outcome])
+	w.WriteHeader(map[string]int{
+		history.Done: 200, history.Refused: 503, history.Running: 409, history.Failed: 500, history.Unknown: 504,
+	}[outcome])
 }
 
 func clientOf(t testing.TB, gateways int, handler http.HandlerFunc) (*Client, []*httptest.Server) {

@@ -62,7 +62,9 @@ func (c *Client) AwaitRecovery(ctx context.Context, w *workload.Workload, t Traf
 		for _, route := range w.Routes {
 			_, err := persist(ctx, func() history.Attempt {
 				n := count.Add(1)
-				r := &history.Request{ID: fmt.Sprintf("%s-back-%d", t.Run, n), Route: route, Key: t.KeyBase + n%w.Traffic.Keys, Due: c.now()}
+				r := &history.Request{
+					ID: fmt.Sprintf("%s-back-%d", t.Run, n), Route: route, Key: t.KeyBase + n%w.Traffic.Keys, Due: c.now(),
+				}
 				r.Attempts = append(r.Attempts, c.probe(r, g))
 				record(r)
 				return r.Attempts[0]

@@ -65,7 +65,8 @@ func TestCommandsKeepTheirOrderAndLearnTheirVersions(t *testing.T) {
 		o.Record(&timeline)
 		var got []string
 		for _, r := range timeline.Rollouts {
-			got = append(got, fmt.Sprintf("%s v%d cut=%.0f exit=%.0f hung=%v %s", r.Build, r.Version, r.Cut.Seconds(), r.Exit.Seconds(), r.Returned == history.Never, r.Err))
+			got = append(got, fmt.Sprintf("%s v%d cut=%.0f exit=%.0f hung=%v %s",
+				r.Build, r.Version, r.Cut.Seconds(), r.Exit.Seconds(), r.Returned == history.Never, r.Err))
 		}
 		want := []string{
 			"b2 v10 cut=12 exit=14 hung=false ", "b3 v11 cut=12 exit=14 hung=false ",

@@ -92,7 +92,8 @@ func (v view) Table(name string) int { return slices.Index(v.Tables, name) }
 func Source(w *workload.Workload, b Build, auditDir string) ([]byte, error) {
 	v := view{Workload: w, Build: b, AuditDir: auditDir, RecordsPath: load.RecordsPath, Front: w.Routes[0].Method.Module}
 	for n := len(b.Changes); n > 0; n-- {
-		v.Shapes = append(v.Shapes, shape{Number: n, Previous: n - 1, Unit: 1 + 1000*n, Convertible: b.Changes[n-1] == workload.Convertible})
+		v.Shapes = append(v.Shapes,
+			shape{Number: n, Previous: n - 1, Unit: 1 + 1000*n, Convertible: b.Changes[n-1] == workload.Convertible})
 	}
 	v.Shapes = append(v.Shapes, shape{Unit: 1})
 	var text bytes.Buffer

@@ -69,7 +69,8 @@ func TestFailuresAreCountedByFaultAndCause(t *testing.T) {
 	}}
 	c := check.NewCollector(false, 1)
 	for due, cause := range map[time.Duration]string{
-		s: "on m1: busy", 12 * s: "on m1: call 10.0.0.5:1: lost", 13 * s: "on m1: call 10.0.0.6:2: lost", 14 * s: "on m1: busy", 15 * s: "on m3: busy",
+		s: "on m1: busy", 12 * s: "on m1: call 10.0.0.5:1: lost",
+		13 * s: "on m1: call 10.0.0.6:2: lost", 14 * s: "on m1: busy", 15 * s: "on m3: busy",
 	} {
 		a := history.Attempt{Sent: due, Ended: due, Status: 500, Outcome: history.Failed, Body: []byte("it failed\ncause: " + cause)}
 		c.Add(&history.Request{Route: w.Routes[0], Due: due, Attempts: []history.Attempt{a}})

@@ -45,7 +45,8 @@ func (r *Report) Print(out io.Writer) {
 		printCauses(out, fault+"touched a struck machine", x.TouchedCauses)
 		printCauses(out, fault+"touched no struck machine", x.UntouchedCauses)
 	}
-	fmt.Fprintf(out, "\n%d requests, %d not done. For each: %v µs of CPU, %v remote calls.\n", r.Requests, r.NotDone, r.CPUPerRequest, r.RemoteCalls)
+	fmt.Fprintf(out, "\n%d requests, %d not done. For each: %v µs of CPU, %v remote calls.\n",
+		r.Requests, r.NotDone, r.CPUPerRequest, r.RemoteCalls)
 	fmt.Fprintf(out, "Module starts by phase: %v. Attempts: %s.\n", r.ModuleStarts, strings.Trim(fmt.Sprint(r.Attempts)[3:], "[]"))
 	fmt.Fprintf(out, "Checked every answer and %d records, of which %d were read back", r.Records, r.RecordsRead)
 	if r.AuditedRuns > 0 {
@@ -92,12 +93,15 @@ func (r *Report) printTables(out io.Writer) {
 		fmt.Fprintf(t, "\ncommand\tat s\tto cut s\tto exit s\theld ms\tnot done\t%s p99 ms\tworst second\tbefore\n", r.routeNames[0])
 	}
 	for _, x := range r.Rollouts {
-		fmt.Fprintf(t, "%s %s\t%v\t%v\t%v\t%v\t%d\t%v\t%v\t%v\n", x.Do, x.Build, x.At, x.ToCut, x.ToExit, x.MaxHold, x.NotDone, x.P99, x.WorstSecondP99, x.BeforeP99)
+		fmt.Fprintf(t, "%s %s\t%v\t%v\t%v\t%v\t%d\t%v\t%v\t%v\n",
+			x.Do, x.Build, x.At, x.ToCut, x.ToExit, x.MaxHold, x.NotDone, x.P99, x.WorstSecondP99, x.BeforeP99)
 	}
 	if len(r.Faults) > 0 {
-		fmt.Fprintf(t, "\nfault\tat s\tended s\tnot done\ttouched it\tdid not\tthe last after s\t%s p99 ms, worst second\n", r.routeNames[0])
+		fmt.Fprintf(t, "\nfault\tat s\tended s\tnot done\ttouched it\tdid not\tthe last after s\t%s p99 ms, worst second\n",
+			r.routeNames[0])
 	}
 	for _, x := range r.Faults {
-		fmt.Fprintf(t, "%s %s\t%v\t%v\t%d\t%d\t%d\t%v\t%v\n", x.Do, x.Target, x.At, x.Healed, x.NotDone, x.Touched, x.Untouched, x.LastNotDone, x.WorstSecondP99)
+		fmt.Fprintf(t, "%s %s\t%v\t%v\t%d\t%d\t%d\t%v\t%v\n",
+			x.Do, x.Target, x.At, x.Healed, x.NotDone, x.Touched, x.Untouched, x.LastNotDone, x.WorstSecondP99)
 	}
 }

@@ -24,7 +24,10 @@ func openAlone(t *testing.T) *Engine {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must.Pass(t, err)
 	address, server := listener.Addr().String(), &rpc.Server{Credential: credential}
-	e, err := Open(Config{Dir: t.TempDir(), Address: address, Replicas: []string{address}, Dialer: &rpc.Dialer{Credential: credential}, Server: server})
+	e, err := Open(Config{
+		Dir: t.TempDir(), Address: address, Replicas: []string{address},
+		Dialer: &rpc.Dialer{Credential: credential}, Server: server,
+	})
 	must.Pass(t, err)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { must.Pass(t, errors.Join(e.Close(), server.Close())) })
@@ -42,7 +45,8 @@ func TestATransactionSeesAllBeforeIt(t *testing.T) {
 		for range 4 {
 			txn, err := e.Begin(t.Context())
 			must.Pass(rt, err)
-			from, to, limit := rapid.SampledFrom(keys).Draw(rt, "from"), rapid.SampledFrom(keys).Draw(rt, "to"), rapid.IntRange(1, 6).Draw(rt, "limit")
+			from, to, limit :=
+				rapid.SampledFrom(keys).Draw(rt, "from"), rapid.SampledFrom(keys).Draw(rt, "to"), rapid.IntRange(1, 6).Draw(rt, "limit")
 			rows, rangeErr := txn.Range(from, to, limit, 100)
 			values, getErr := txn.Get(keys)
 			before := maps.Clone(model)
@@ -79,7 +83,10 @@ func TestATransactionSeesAllBeforeIt(t *testing.T) {
 }
 
 func FuzzApply(f *testing.F) {
-	first := command{stamp: []byte{1}, Changes: engine.Changes{Rows: []engine.Row{{Key: "a", Value: []byte{1}}, {Key: "b"}}, DropFrom: "c", DropTo: "d"}}
+	first := command{
+		stamp:   []byte{1},
+		Changes: engine.Changes{Rows: []engine.Row{{Key: "a", Value: []byte{1}}, {Key: "b"}}, DropFrom: "c", DropTo: "d"},
+	}
 	f.Add(first.encode())
 	f.Add((&command{base: []byte{1}, stamp: []byte{2}}).encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
@@ -87,7 +94,8 @@ func FuzzApply(f *testing.F) {
 		_, err := m.Apply(nil, 1, first.encode())
 		must.Pass(t, err)
 		before := m.whole
-		if result, err := m.Apply(nil, 2, encoded); (err != nil || result != nil) && (m.whole != before || !slices.Equal(m.stamp, first.stamp)) {
+		if result, err := m.Apply(nil, 2, encoded); (err != nil || result != nil) &&
+			(m.whole != before || !slices.Equal(m.stamp, first.stamp)) {
 			t.Errorf("a command that gave %v, %v changed the state", result, err)
 		} else if slices.Equal(encoded, first.encode()) && result == nil {
 			t.Error("a command was applied to another state than its own")

@@ -29,7 +29,10 @@ func TestLookupsOnASlowDiskOverlap(t *testing.T) {
 		}
 		return nil
 	})
-	options := &pebble.Options{FS: errorfs.Wrap(vfs.NewMem(), disk), CacheSize: 1, DisableTableStats: true, Logger: silent{pebble.DefaultLogger}}
+	options := &pebble.Options{
+		FS: errorfs.Wrap(vfs.NewMem(), disk), CacheSize: 1,
+		DisableTableStats: true, Logger: silent{pebble.DefaultLogger},
+	}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	db, err := pebble.Open("", options)
 	must.Pass(t, err)
