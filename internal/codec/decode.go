@@ -97,8 +97,7 @@ func (d *decoder) carve(text []byte) string {
 		return ""
 	}
 	room := d.chunk[d.used:]
-	move(unsafe.Pointer(&room[0]), unsafe.Pointer(&text[0]), len(text))
-	d.used += len(text)
+	d.used += copy(room, text)
 	return unsafe.String(&room[0], len(text))
 }
 
