@@ -77,9 +77,6 @@ func (f *faults) setShares(refusals, lostReplies float64) {
 
 // divert sends a call that may meet a fault through intercept, local or not.
 func (f *faults) divert(method int) bool {
-	if !f.armed.Load() {
-		return false
-	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return len(f.queued[method]) > 0 || f.refusals+f.lostReplies > 0

@@ -18,6 +18,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/onebox"
 	"github.com/placewell/placewell/internal/agent/settings"
@@ -93,7 +94,8 @@ func Start(t testing.TB, layout Layout, config Config) *Program {
 	}
 	p := &Program{t: t, faults: newFaults(program.Description.Methods, config.Seed)}
 	box, err := onebox.Start(t.Context(), onebox.Config{
-		Program: program, Settings: values, Intercept: p.faults.intercept, Divert: p.faults.divert,
+		Program: program, Settings: values, Intercept: p.faults.intercept,
+		Divert: &agent.Diversion{Armed: &p.faults.armed, Wants: p.faults.divert},
 	}, first)
 	if err != nil {
 		t.Fatal(err)

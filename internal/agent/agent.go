@@ -40,14 +40,20 @@ type Config struct {
 	Machine  string
 	Store    kv.Store
 	Router   Router
-	// Divert, if set, is asked whether a call that could stay in the process
-	// should go to the Router all the same.
-	Divert func(method int) bool
+	// Divert is for tests, and may be nil.
+	Divert *Diversion
 	// Yield makes modules that start before the cut use only spare CPU, and later
 	// ones give way to requests. It is for an agent that has its process to itself.
 	Yield bool
 	// Changed is called when Status may have changed. It must not block.
 	Changed func()
+}
+
+// A Diversion sends calls to the Router that could have stayed in the process.
+type Diversion struct {
+	// Wants is asked about each such call, while Armed is set.
+	Armed *atomic.Bool
+	Wants func(method int) bool
 }
 
 // Agent runs the modules of one process.
@@ -186,6 +192,16 @@ func (a *Agent) proveCut() {
 	if !a.cut.Load() {
 		a.cut.Store(true)
 	}
+}
+
+// bound returns nil unless a module of the program binds m.
+func (a *Agent) bound(m *decl.Method) *method {
+	if m != nil && uint(m.ID) < uint(len(a.methods)) {
+		if to := &a.methods[m.ID]; to.binding != nil {
+			return to
+		}
+	}
+	return nil
 }
 
 func (a *Agent) moduleName(module int) string { return a.config.Program.Modules[module].Name }

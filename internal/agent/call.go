@@ -55,13 +55,7 @@ func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (result R, err e
 
 // run runs a method in the replica that the call has entered.
 func run[A, R any](c *course, f *frame, b *decl.Bound[A, R], arg A) (result R, err error) {
-	var returned bool
-	defer func() {
-		c.leave()
-		if !returned {
-			err = travel.Copy(f.panicked(b.Contract().Name, recover()))
-		}
-	}()
+	defer c.leave(&err)
 	if result, err = b.Run(f, c.replica.Value, arg); err == nil && !b.FlatResult {
 		if result, err = b.Result.Copy(result); err != nil {
 			err = b.BadResult(err)
@@ -70,7 +64,7 @@ func run[A, R any](c *course, f *frame, b *decl.Bound[A, R], arg A) (result R, e
 	if err != nil {
 		err = travel.Copy(err)
 	}
-	returned = true
+	c.returned = true
 	return result, err
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/agent/traffic"
+	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/outcome"
 )
@@ -30,8 +31,8 @@ type course struct {
 	sampled bool
 	// away is set if the call is counted in request.away.
 	away bool
-	// lasted is set if scope is known to have outlasted the method.
-	lasted bool
+	// returned is set if the method did, and lasted if scope is known to have outlasted it.
+	returned, lasted bool
 }
 
 // ties is what a call must release, however it ends. A plain call has none.
@@ -65,7 +66,8 @@ func (c *course) begin(ctx context.Context, m *decl.Method) (err error) {
 	}
 	s := c.scope
 	a := s.agent
-	if m == nil || m.ID >= len(a.methods) || a.methods[m.ID].binding == nil {
+	to := a.bound(m)
+	if to == nil {
 		return decl.NotBound(m)
 	}
 	if !clock.Before(a.lease.end()) && !a.lease.valid() {
@@ -80,12 +82,12 @@ func (c *course) begin(ctx context.Context, m *decl.Method) (err error) {
 			return outcome.Refused("%s was not started: %w", m.Name, err)
 		}
 	}
-	to := &a.methods[m.ID]
-	if c.to, c.edge = to, from.node.Known(to.index); c.edge == nil {
+	c.to, c.edge, c.replica = to, from.node.Known(to.index), a.host.Replica(to.module)
+	if c.edge == nil {
 		c.edge = from.node.Edge(to.index)
 	}
-	if a.config.Divert == nil || !a.config.Divert(to.index) {
-		c.replica = a.host.Replica(to.module)
+	if d := a.config.Divert; d != nil && d.Armed.Load() && d.Wants(to.index) {
+		c.replica = nil
 	}
 	if from.meter != nil {
 		c.ties.any, c.ties.meter, c.ties.paused = true, from.meter, from.meter.BeginCall(c.edge)
@@ -150,12 +152,20 @@ func (c *course) enter() *frame {
 	return s.frame(c.edge.To)
 }
 
-func (c *course) leave() {
+// leave is deferred. It turns a method's panic into its error.
+func (c *course) leave(err *error) {
 	c.lasted = c.scope.lasts()
 	c.edge.End()
 	if c.away {
 		c.scope.request.away.Add(-1)
 	}
+	if !c.returned {
+		c.panicked(err, recover())
+	}
+}
+
+func (c *course) panicked(err *error, value any) {
+	*err = travel.Copy(c.scope.frame(c.edge.To).panicked(c.to.binding.Contract().Name, value))
 }
 
 // awaitLocalCalls returns once none runs in a module whose replica is withdrawn.

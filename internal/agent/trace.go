@@ -37,7 +37,7 @@ func (a *Agent) work(name string, module int) spans.Work {
 // traceCall returns nil if the call is in no trace.
 func (a *Agent) traceCall(ctx context.Context, m *decl.Method) spans.Span {
 	tracer := a.config.Program.Tracer
-	if tracer == nil || m.ID >= len(a.methods) || a.methods[m.ID].binding == nil {
+	if tracer == nil || a.bound(m) == nil {
 		return nil
 	}
 	return tracer.Call(ctx, a.work(m.Name, a.methods[m.ID].module))

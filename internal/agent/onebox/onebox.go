@@ -48,7 +48,7 @@ type Config struct {
 	// Intercept, if set, stands between a process and each call that leaves it.
 	// Divert can make a call leave that would have stayed.
 	Intercept func(method int, send func() error) error
-	Divert    func(method int) bool
+	Divert    *agent.Diversion
 }
 
 // Box is a running program.
