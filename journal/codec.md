@@ -26,10 +26,9 @@ remote call costs 40 ns more and a copy 70 ns more.
 - **Wrong guess.** I took the copy's fixed cost to be `reflect.NewAt` looking up the pointer type, and built the
   `reflect.Value` from a cached interface word instead. It went from 121 to 140 ns: the trick made a slice header escape,
   which was a second allocation. Reverted.
-- **`map[string]string`** is cloned by the runtime without rehashing: a 2 KiB copy went from 5.8 to 1.0 µs. Other maps, and
-  the encoding of all maps, still go through `reflect`.
+- **`map[string]string`** is cloned by the runtime without rehashing: a 2 KiB copy went from 5.8 to 1.0 µs.
 - **Pointers are the largest gap left**, at about 50 ns each to decode or copy. Allocating a slice's pointees together
-  should close much of it. Not tried.
+  should close much of it. See the last section.
 
 ## Choices made by argument
 
@@ -46,3 +45,23 @@ remote call costs 40 ns more and a copy 70 ns more.
 
 Fuzzing (2.1 million inputs) found nothing. The first run reached only 8 new inputs in 30 s, because it spent its time
 minimising large seeds; with `-fuzzminimizetime 1x` it reached 76 in 20 s.
+
+## Large maps, and pointers
+
+A local call with 10 MiB of map or of pointers had been reported as 330 ms. That was of a call or two, with the sampled first one. Over ten calls it was
+35 to 41 ms and 65 to 68. Each figure below is three runs of ten calls, old and new alternately, with the payload going both ways.
+
+| ms | before | after |
+| --- | --- | --- |
+| `map[string]int64`, remote | 318, 379, 319 | 149, 164, 152 |
+| the same, local (unchanged code) | 39, 41, 35 | 38, 35, 28 |
+| a slice of pointers, local | 68, 68, 65 | 40, 43, 36 |
+| the same, remote | 57, 72, 65 | 67, 69, 55 |
+
+- **Maps go in blocks of 64 entries.** We expected `reflect` to be the cost, but the profile had the reading of each key's bytes and the probe of each
+  insertion: one miss of the cache after another. Short loops over a block let the misses overlap. Encoding 10 MiB went from 53 to 13 ms, and decoding from
+  122 to 68. Encoding a small map costs two more allocations, and at 128 B and 2 KiB it was 12 to 16% slower, in one run.
+- **Slices and pointers are allocated by the runtime's functions beneath `reflect`**, which looked a type up and checked it for each pointer.
+- **A slice's pointees still get an allocation each.** Sharing one was not built: `runtime.SetFinalizer` on such a pointer ends the process, and one that is
+  kept would keep all that its neighbours point to.
+- **Copying decoded strings of 8 and 16 bytes inline** gave no gain that could be measured, and was taken out again.

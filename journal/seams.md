@@ -34,8 +34,5 @@ Two fixes were weighed, and only the first was built.
 ## Left as they are
 
 - A handler that answers below 500 after an unknown call is `done`. The call's caller was told, and the answer is its own.
-- A handler that fails while a goroutine of its own is still in a call is `unknown` if the call is remote, and `failed` if it is
-  local and has the request's own context. Counting local calls would put an atomic on the fastest path, and the goroutine
-  could be doing anything else as well.
 - `recover --accept-data-loss` can forget a cut. Gateways that heard of it never go back, but one that restarts would. Unlike a
   restore, it skips no version numbers. `backup managers --from` and a restore are the way that does.
