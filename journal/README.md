@@ -25,6 +25,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [scheduled-cut](scheduled-cut.md) | A cut at a set instant, against a barrier |
 | [rollout-simulation](rollout-simulation.md) | Testing leases and cuts under drifting clocks |
 | [starting-modules](starting-modules.md) | Starting and measuring modules beside a version that serves |
+| [quiet-rollout](quiet-rollout.md) | What made each slow second of a rollout, and how it was removed |
 | [schema-changes](schema-changes.md) | Records that two versions share |
 | [manager-at-scale](manager-at-scale.md) | One leader and 5,000 nodes |
 | **Placement** | |

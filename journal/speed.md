@@ -128,7 +128,7 @@ the deploy command had 135 to 186, and the one 5 s later 56 to 87. The cut did n
 [real machines](real-machines.md), each with a disk of its own, pacing had made no difference that could be told from the noise.
 
 Afterwards the worst second was 22 to 25 ms, and the ratio to steady p99 0.98 to 1.09. Those runs had all 32 cores and the earlier ones 16, but the
-baseline still showed 125 to 199 ms in that second with all 32. It did not cure the benchmark's rollout, on 8 busy cores, where the ratio is 5.5. That is open.
+baseline still showed 125 to 199 ms in that second with all 32. It did not cure the benchmark's rollout, on 8 busy cores, where the ratio was 5.5. [That took more](quiet-rollout.md).
 
 Real machines also showed a slow second or two after the cut, while green first walked through its room for garbage. Go sizes that room by the live heap,
 though a collection costs only what has pointers. Now the room is 32 MiB a core, or twice what must be scanned, and green touches it before the cut,

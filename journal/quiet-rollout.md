@@ -1,0 +1,80 @@
+# A rollout that requests do not feel
+
+**Problem.** In the benchmark, 8 one-core machines, 5 managers and a store share 8 cores at 4,100 requests/s. Booking p99 from the deploy command
+to blue's exit was 5.5 times the steady p99, against a goal of 1.1. Three stretches were slow, and nobody knew why.
+
+## Finding the causes
+
+[A harness](patches/rollout-series.patch) ran several rollouts under one load. It recorded every request, each thread's CPU and run-queue wait, page faults
+and a probe's fsync time every 100 ms, with `perf` beside it. The host was a 32-core AMD EPYC virtual machine, on Linux 7.3. Steady p50 and p99 were 9 and 14 ms.
+
+| when | worst p50 and p99, ms | what ran, on all 8 machines together |
+| --- | --- | --- |
+| 1.8 s, for 100 ms | 21, 52 | Every node began its fetch in the same instant. Two managers also copied the binary a second time, since their first copies were cancelled once a majority had it |
+| 2.7 s, for 100 ms | 53, 92 | Green's processes started, and opened their first modules: 300 ms of CPU |
+| 6 to 7.6 s | 16, 56 | Touching the room for garbage, 710 ms. It ran after each round of measuring, and Go's scavenger spent 170 ms undoing it |
+| 7.6 to 8.2 s | 21, 98 | The planner's search, 380 ms. It changed the layout, so modules were closed and 51 started again, beside 100 ms of handshakes |
+| the last 200 ms | 42, 77 | Blue gave its memory back, module by module: 450 ms, all at idle priority |
+
+Each was a short burst that took about the cores that were free. A rollout of 25 s has room for only a quarter of a second of slow requests.
+
+Wrong guesses:
+
+- **The disk.** The probe's fsync took 1 ms or less in nearly all those bursts. It reached 14 to 30 ms, with a p99 of 50 to 90, only while something else wrote over 150 MB/s.
+  Later tries therefore ran on tmpfs, and the final comparison on a disk.
+- **Idle priority hides work.** It hid neither the touching nor the exit, most of which is in the kernel. This one does not preempt its own code. [Real machines](cpu-quota.md)
+  had another reason.
+- **The cut, and green's cold caches.** The two seconds after the cut had a p99 of 10 to 30 ms.
+- **The harness.** It compiles everything before the traffic starts.
+
+## Options
+
+Other work shared the host, and with no rollout at all a second's p99 ranged from 15 to 37 ms. So an option was kept where the profile showed work gone, or a burst flattened.
+
+| option | result |
+| --- | --- |
+| [Throttle](cpu-quota.md) green's start and blue's exit | **Kept.** With the next five rows, on tmpfs: a ratio of 1.05, and a worst second of 2.2 |
+| Touch once, 2 s after the last module has opened, in 300 steps | **Kept.** It takes about 1% of a core for 6 s, and readiness no longer waits for it |
+| Free blue's memory once, just before it exits | **Kept.** Leaving it to the exit is one burst that no signal can stop: that second had 21 and 89 ms. Freed first and throttled, it had 11 to 21 in nine rollouts, and 69 in one with an early throttle |
+| Keep blue's layout, with no search | **Kept.** It gives up a regrouping that looked free, of 2% or more, which one rollout in three had taken. The usual review still finds the large gains |
+| A machine takes the binary in at 4 MiB/s, not 16, and starts its writes without waiting for them | **Kept.** The nodes' extra CPU fell from about 40% of a core to 15. It adds 2.7 s to each wave, so a manager now sends to 20 machines, not 4 |
+| Let the last managers finish their copies | **Kept.** It saves two copies of five |
+| Work up to the throttle's share, and stagger the fetches over 500 ms | **Kept**, though neither could be told from the noise alone. A first ramp began again with each round of modules, and put the cut at 58 s, not 42, at full memory |
+| The binary at 16 MiB/s in steps of 32 KiB, and the old one deleted bit by bit ([patch](patches/rollout-first-tries.patch)) | Not kept. The wake-ups took the managers from 40% of a core to 70, and p99 in those seconds was no better |
+| A throttle that polls each millisecond (the same patch) | Not kept. It cost each node 4% of a core |
+| All of green at idle priority ([patch](patches/rollout-idle-and-slices.patch)) | Not kept. See below. Coming back needs a privilege, and on a full machine green could not even answer its node |
+| Slices of 1 ms, not 4 (the same patch) | Not kept. See below. The cut came 2 to 7 s later |
+| Schedule the cut while green still starts | Not built. It would win back up to 12 s, but shortens blue's rights while a leader may be lost |
+
+Booking p99 in the 2 s in which green's processes start, in ms, with the variants taken in turn on a busy host:
+
+| as kept | idle priority | 1 ms slices | both |
+| --- | --- | --- | --- |
+| 17, 57, 32, 56, 23 | 27, 25, 29, 33, 25 | 32, 33, 28, 32, 30 | 27, 50, 41, 23, 27 |
+
+## Result
+
+`bench/run --only state --rate 4100 --warm-up 30s --seconds 2`, alternately, on a machine of the same kind that ran nothing else. Old is `c7ba71d`, and new has
+the changes up to `8a50af8`. No request failed.
+
+| | old | new |
+| --- | --- | --- |
+| p99 through the rollout, ms | 224, 41.4, 40.3 | 19.9, 23.3, 26.5 |
+| p99 in the 20 s before | 38.6, 23.0, 17.8 | 19.2, 16.6, 22.1 |
+| their ratio (goal 1.1) | 5.81, 1.79, 2.27 | **1.04, 1.40, 1.20** |
+| the worst second, over the same (goal 2) | 8.9, 3.7, 5.0 | **2.3, 3.1, 2.1** |
+| command to exit, s | 28.3, 24.3, 24.4 | 29.7, 29.9, 29.7 |
+
+Both goals are still missed. In the steady 20 s of these six runs, the worst second was 1.2 to 2.0 times their p99, so the second goal is at the edge of the noise.
+The new runs' worst seconds were 45, 51 and 47 ms, each at another time: green's last modules, blue's exit, and the wait for the cut. They were not traced. The second
+in which green's processes start is still slow in most runs, at 18 to 37 ms. A longer rollout also flatters the first ratio a little, but not the second.
+
+## A core for each machine
+
+Five machines, each pinned to a core, had full module memory, 5,400 requests/s and a mean of 70% busy. The store had other cores. The cut came after 42 s,
+with a ratio of 1.54 and a worst second of 3.4. That second showed a hole in the throttle. A module too large to measure beside others is measured alone, and its process is then
+dropped. That process still counted as ready, and freed its memory at full speed. Readiness now goes by the orders.
+
+Two rollouts after that had ratios of 1.21 and 1.68, worst seconds of 1.7 and 2.7, and cuts after 45 and 42 s. So the goal is missed there too, with no
+one burst to blame: in the second, p50 rose from 8 to between 12 and 26 ms for its whole length. The host was busy. One suspect is untested: green's half of the spare
+CPU takes such a machine over 85% busy, where a serving process begins to poll its sockets in rounds.
