@@ -114,7 +114,7 @@ func BenchmarkLosses(b *testing.B) {
 // BenchmarkCutWithoutAMachine cuts off one machine of 100 through each of two
 // rollouts: from before its cut is scheduled, and from just before that cut.
 func BenchmarkCutWithoutAMachine(b *testing.B) {
-	l := larkspur(b, trial.Settings{Machines: 100, Rate: 1500, MemoryScale: 0.02}, 110, rolloutAt(20, workload.Same), rolloutAt(70, workload.Same))
+	l := larkspur(b, trial.Settings{Machines: 100, Rate: 1500, MemoryScale: 0.02}, 120, rolloutAt(20, workload.Same), rolloutAt(70, workload.Same))
 	r := judge(b, l, func(ctx context.Context, in *fault.Injector) error {
 		for i, step := range []string{admin.Starting, atCut} {
 			version := uint64(2 + i)
