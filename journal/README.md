@@ -54,6 +54,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [load-generator](load-generator.md) | An open-loop client that never resends unseen |
 | [fault-trials](fault-trials.md) | The first fault workloads on one host |
 | [fault-check](fault-check.md) | A model-labelled second look at the promises |
+| [fault-tracing](fault-tracing.md) | Tying each failed request to a machine, and the fault goals at peak load |
 | [seams](seams.md) | A model-labelled review of the wiring between the parts |
 
 ## Patches and runs

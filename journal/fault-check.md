@@ -12,8 +12,8 @@ Current figures are in [docs/guarantees.md](../docs/guarantees.md). Local runs s
 | A breaking rollout excused failures from its command on | About 11 s in which only blue serves | From 1 s before its cut |
 
 `--strict` is not the default, because it tests goals, and the trial's exit status is about promises. All nine fault and rollout workloads
-passed with it and `--audit` at fc811e7, so the loose rule was hiding nothing then. Still loose: while a machine is struck, a failure
-anywhere is excused. The goal benchmarks measure that instead.
+passed with it and `--audit` at fc811e7, so the loose rule was hiding nothing then. Still loose then: while a machine was struck, a failure
+anywhere was excused. [Tracing](fault-tracing.md) closed that.
 
 ## Faults that a workload cannot express
 
