@@ -10,11 +10,14 @@ import (
 )
 
 const (
-	// A process is at ease while its threads wait for a core for less than half as
-	// long as they run. Once they wait as long as they run, a batch's own cost delays
-	// more than waiting for the next one does, and mostExtra intervals are added.
-	atEase, strained = 0.5, 1.0
-	mostExtra        = 3
+	// A process is short of cores if two signs agree. Its threads wait for a core for
+	// a good part of the time that they run; but waking an idle virtual core counts as
+	// waiting too. And its cores are busy; but that may be work that gives way to it.
+	// Each sign begins at its first figure, and is full at its second.
+	someWait, muchWait = 0.5, 1.0
+	someBusy, muchBusy = 0.8, 0.9
+	// At full strain a batch's own cost delays more than this many more intervals do.
+	mostExtra = 3
 	// A process that uses less of a core than this has nothing to save.
 	leastUse     = 0.1
 	measureEvery = 250 * time.Millisecond
@@ -28,42 +31,64 @@ type Strain struct {
 	due   atomic.Int64 // the next measurement, as a time since start
 
 	mu   sync.Mutex
-	last threadTimes
+	last usage
 }
 
 var start = time.Now()
 
-// threadTimes are sums over a process's threads, at a time since start.
-type threadTimes struct{ at, ran, waited time.Duration }
+// usage holds running totals, in seconds.
+type usage struct {
+	at          float64 // since start
+	ran, waited float64 // over the process's threads
+	busy, idle  float64 // over the cores that it may use
+}
 
 // Extra returns what to add to an interval.
 func (s *Strain) Extra(every time.Duration) time.Duration {
 	now := time.Since(start)
 	if due := s.due.Load(); int64(now) >= due && s.due.CompareAndSwap(due, int64(now+measureEvery)) {
-		go func() { s.note(readThreadTimes()) }()
+		go func() { s.note(readUsage()) }()
 	}
 	return every * time.Duration(s.extra.Load()) / 100
 }
 
-func (s *Strain) note(now threadTimes) {
+func (s *Strain) note(now usage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	share := 0.0
-	if ran := float64(now.ran - s.last.ran); ran > leastUse*float64(now.at-s.last.at) {
-		ratio := float64(now.waited-s.last.waited) / ran
-		share = min(max((ratio-atEase)/(strained-atEase), 0), 1)
+	strain, last := 0.0, s.last
+	if ran, busy := now.ran-last.ran, now.busy-last.busy; ran > leastUse*(now.at-last.at) && busy > 0 {
+		strain = min(ramp((now.waited-last.waited)/ran, someWait, muchWait), ramp(busy/(busy+now.idle-last.idle), someBusy, muchBusy))
 	}
 	s.last = now
-	s.extra.Store(int64(100 * mostExtra * share))
+	s.extra.Store(int64(100*mostExtra*strain + 0.5))
 }
 
-func readThreadTimes() (sum threadTimes) {
-	sum.at = time.Since(start)
-	threads, _ := procfs.AllThreads(os.Getpid()) // none, where the system does not tell
-	for _, thread := range threads {
-		stat, _ := thread.Schedstat() // one that has just ended counts for nothing
-		sum.ran += time.Duration(stat.RunningNanoseconds)
-		sum.waited += time.Duration(stat.WaitingNanoseconds)
+// ramp goes from 0 to 1 as x goes from low to high.
+func ramp(x, low, high float64) float64 { return min(max((x-low)/(high-low), 0), 1) }
+
+// readUsage leaves at zero whatever the system does not tell.
+func readUsage() usage {
+	u := usage{at: time.Since(start).Seconds()}
+	system, err := procfs.NewDefaultFS()
+	if err != nil {
+		return u
 	}
-	return sum
+	threads, _ := system.AllThreads(os.Getpid())
+	for _, thread := range threads {
+		stat, _ := thread.Schedstat()
+		u.ran += time.Duration(stat.RunningNanoseconds).Seconds()
+		u.waited += time.Duration(stat.WaitingNanoseconds).Seconds()
+	}
+	self, err := system.Self()
+	if err != nil {
+		return u
+	}
+	status, _ := self.NewStatus()
+	stat, _ := system.Stat()
+	for _, core := range status.CpusAllowedList {
+		c := stat.CPU[int64(core)]
+		u.busy += c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
+		u.idle += c.Idle + c.Iowait
+	}
+	return u
 }
