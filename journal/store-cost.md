@@ -37,7 +37,7 @@ Shared; 6,000 requests/s, which overloaded it; four tries of 3 s each, in turn.
 | and reads go in the batch of writes, which is applied by whoever commits it | 226, 234, 249, 255 | 185, 267, 120, 119 |
 | all that, and a batch every 2 ms | 169, 215, 217, 268 | 51, 132, 96, 90 |
 | every 4 ms | 160, 132, 215, 196 | 71, 47, 88, 118 |
-| **kept, without the third row:** 1 to 4 ms, by how long the server's threads wait for a core | 170, 185, 186, 224 | 58, 85, 67, 93 |
+| **kept, without the third row and with [a second condition](#the-first-pacing-was-too-eager):** 1 to 4 ms, by how long the server's threads wait for a core | 170, 185, 186, 224 | 58, 85, 67, 93 |
 
 - **A spare follower** gets 10 ms of the log as one packet and one fsync. Whoever is furthest on is the prompt one, so a follower that stalls costs one wait of 10 ms, and no detector
   is needed. Deferring for 4 ms could not be told from 10. At first up to 256 KiB could wait, and at 50,000 writes/s p99 was 12 and 14 ms against 8 to 10, with no CPU saved.
@@ -46,9 +46,28 @@ Shared; 6,000 requests/s, which overloaded it; four tries of 3 s each, in turn.
 - **A fixed 2 ms** added about 2.5 ms to a booking's median when there were cores to spare.
 - **We expected the time of a commit to show a shortage of cores**, so that fewer batches under way, or an interval as long as a commit, would adapt by themselves. At 5,500 requests/s
   neither changed the store's CPU (230 to 287 µs against 237 to 260). Its threads sleep often, so they get a core soon. The commit's time would also stretch batches for a slow network, where that is wrong.
-  The scheduler's own count of waiting works: it is about 0.35 of the running time at a p99 of 17 ms, 0.6 at 30 ms, and over 1 in overload.
+  The scheduler's own count of waiting did better: here it was about 0.35 of the running time at a p99 of 17 ms, 0.6 at 30 ms, and over 1 in overload.
 - **`GOMAXPROCS=2`** took 198 to 230 µs in those runs, and leaves nothing for a burst. Not kept, [as before](store-speed.md).
 - **`O_DIRECT`** for the log: an append took 53 to 56 µs of CPU against 60 to 66, in about the same time. Not built.
+
+## The first pacing was too eager
+
+On a quiet machine, f753d06 against the same with the kept changes, in turn, three times each. A search (`--warm-up 24s --seconds 4`) and a fixed rate ran side by side, on separate
+cores and one disk.
+
+| | before | spare follower, guesses, and pacing by the threads' wait alone |
+| --- | --- | --- |
+| best rate, requests/s | 5,792, 5,295, 5,879 | 7,661, 8,173, 7,111 |
+| µs a request at that rate | 1,091, 1,202, 1,120 | 897, 835, 956 |
+| at 5,000/s: µs a request | 1,209, 1,226, 1,249 | 1,016, 1,023, 1,121 |
+| at 5,000/s: booking p50, ms | 12.2, 12.3, 13.2 | **16.5, 17.2, 18.7** |
+| at 5,000/s: booking p99, ms | 33.9, 29.3, 27.9 | 27.2, 29.0, 30.6 |
+| at 2,000 to 2,700/s: booking p99, ms | 18.3, 14.5, 15.1 | **23.4, 21.6, 22.1** |
+
+The rate rose by a third, but bookings were slower with half of the cores idle. We had fitted the threshold on one machine. On this one the threads waited about as long as they ran
+even at light load, probably because waking an idle virtual core counts as waiting. On the shared machine, 400 s at 50,000 writes/s on four cores, 70% busy, also had p50 5.2 ms and p99 25.9.
+
+So batches now spread only when the process's cores are also over 80% busy, and fully at 90%. Busy cores alone would not do, since a starting version fills them at idle priority.
 
 ## Fewer round trips
 
