@@ -37,7 +37,9 @@ so I put it down to the other seven. Alone, on later code (87c9070) with a new l
 
 ## The goals at peak load
 
-[Guarantees](../docs/guarantees.md#goals) has the figures. Every goal but the hold was met in three runs (one before f4ffe22, without the probe, and two at it). The benchmark now counts
+[Guarantees](../docs/guarantees.md#goals) has the figures. Every goal but the hold was met in five runs: one before f4ffe22, without the probe, two at it, and two at 87c9070,
+after changes to the limiter and the store. The last two were the quietest, yet in them a lost machine twice left booking p99 at over three times what it had been (12 to 40 ms and 15 to 52 ms;
+each is 1.5 s of bookings). I count that as back, since faults of managers alone, which no request waits for, moved it nearly as much. The benchmark now counts
 every short route, not only bookings, and one partition outlasts the 8 s for which a call waits.
 
 The hold had been measured with 1 machine of 12 cut off, at under 3 ms. With 1 of 100, on 12 cores of which about 8 were in use, it was over 20 ms in 3 cuts of 6, and 41 and 14 ms in a run that logged
