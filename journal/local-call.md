@@ -2,7 +2,7 @@
 
 **Problem.** A call inside one process must read the lease against a clock that runs through suspend, be counted for its edge, hold its
 replica open, give the method a context of its own, and allocate nothing. The aim was 25 to 30 ns, to be safely under half of Service
-Weaver's 100 ns. The first version took 37 to 40 ns, and it now takes about **33**, or up to twice that beside a busy sibling thread.
+Weaver's 100 ns. The first version took 37 to 40 ns, and it now takes about **31**, or up to twice that beside a busy sibling thread.
 
 Figures are from a 32-core AMD EPYC virtual machine (Zen 5) on a shared host, unless they say otherwise. The first four sections are about
 the first version, with a load average of 25 to 100.
@@ -88,6 +88,8 @@ instructions, more than fewer atomics.
 | The edge's count holds the replica | One atomic of three goes, and the one that all callers of a module shared. A drain polls the edges into its module, at most 20 ms apart. With the two above, 40 to 48 ns against 46 to 59 |
 | Fewer functions on the way | Zen 5, fastest and slowest fifth: 38 and 64 to 34 and 54. Zen 3, against the first version: 53 and 106 to 45 and 85 |
 | A deferred method in place of a closure; a test's faults asked only while armed | 35.5 to 32.7 at the fast end; the slow end was within the noise. Not measured on the Zen 3 |
+
+After all steps, on the Zen 5 and alternately, the call took 34, 31, 31, 43 and 30 ns, the first version 42, 46, 50, 46 and 58, and Weaver's 104, 109, 106, 124 and 103.
 
 On the Zen 3, before the last step, nine runs each of 0.3 s had a median of 84 ns for the first version, 72 for this one and 150 for Weaver. With a
 sibling that is busy all the time, the ratio was 1.8, short of 2. A separate path for flat arguments might halve the instructions. It was not built: it would

@@ -95,7 +95,12 @@ waits for a sleeping core to wake.
 | µs of CPU a call | 45, 39, 37 | 49, 47, 43 |
 | one caller, µs (Weaver's) | 203, 211, 177 (232, 213, 195) | 233, 222, 217 (209, 243, 230) |
 
-The price is about 15% more CPU a call while lanes are open, since fewer calls share a write. One caller never uses a lane.
+Three more pairs on the shared Zen 5, without Weaver, gave 199, 240 and 261 before and 306, 252 and 270 after for 128 bytes, and 138, 160 and 135 before and
+215, **117** and 215 after for 2 KiB. In the run with 117, one caller also took twice its usual time, which points to the host. One caller took 112, 127 and 105 µs
+before and 106, 114 and 116 after, and with 2 KiB 140, 114 and 131, and 112, 224 and 112.
+
+The price is more CPU a call while lanes are open, since fewer calls share a write: about 15% in the table, and from 17% less to 50% more in those pairs. One caller never
+uses a lane.
 
 ## System calls that do no work
 
