@@ -49,24 +49,39 @@ func (p *Planner) usageOf(matches func(*machine) bool) (profile.Usage, bool) {
 }
 
 // usageOfKind is usageOf for the machines of one kind. Keys load their owners unevenly,
-// and callers cannot go elsewhere, so owners count as being as busy as the busiest but
-// a twentieth of them. The bound is for one hot key, which more owners do not help.
+// and callers cannot go elsewhere, so owners count as busier by as much as they are more
+// uneven than other machines. The bound is for one hot key, which more owners do not help.
 func (p *Planner) usageOfKind(kind layout.Kind, matches func(*machine) bool) (profile.Usage, bool) {
 	const mostSkew = 1.5
-	usage, ok := p.usageOf(matches)
-	if !ok || !slices.ContainsFunc(kind.Modules.List(), func(m int) bool { return p.rules.Modules[m].Keyed }) {
-		return usage, ok
+	var keyed layout.Set
+	for i, module := range p.rules.Modules {
+		if module.Keyed {
+			keyed.Add(i)
+		}
 	}
+	usage, ok := p.usageOf(matches)
+	if ok && !kind.Modules.And(keyed).Empty() {
+		usual := p.unevenness(func(m *machine) bool { return m.Routed().And(keyed).Empty() })
+		skew := min(max(p.unevenness(matches)/usual, 1), mostSkew)
+		usage.Used, usage.Lately = skew*usage.Used, skew*usage.Lately
+	}
+	return usage, ok
+}
+
+// unevenness compares the busiest of the machines that match, but for a twentieth of
+// them, with their mean. It is at least 1.
+func (p *Planner) unevenness(matches func(*machine) bool) float64 {
 	var busy []float64
 	for _, m := range p.present {
 		if matches(m) && p.reporting(m) {
 			busy = append(busy, m.lately.Value/cores(m.info))
 		}
 	}
+	if sum(busy) == 0 {
+		return 1
+	}
 	slices.Sort(busy)
-	skew := min(max(busy[(len(busy)-1)*19/20]*usage.Available/usage.Lately, 1), mostSkew)
-	usage.Used, usage.Lately = skew*usage.Used, skew*usage.Lately
-	return usage, true
+	return max(busy[(len(busy)-1)*19/20]*float64(len(busy))/sum(busy), 1)
 }
 
 func (p *Planner) reporting(m *machine) bool { return m.usage > 0 && p.now.Sub(m.usageAt) < usageLasts }

@@ -43,6 +43,8 @@ type Cluster struct {
 	Idle, Touch float64
 	// KeySkew is how much more than their share a tenth of the owners of keys get.
 	KeySkew float64
+	// Slowness is how much more CPU one machine in seven takes for the same work.
+	Slowness float64
 	// Overcount is the bytes by which every module measures too large.
 	Overcount int64
 	// Staggered makes the machines report at different instants of a second.

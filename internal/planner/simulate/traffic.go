@@ -164,6 +164,9 @@ func (c *Cluster) serve() {
 			m.busy += f.cpu[s] / 1e6 / float64(len(members)) * f.skew(s, i)
 		}
 	}
+	for i := 0; i < len(f.up); i += 7 {
+		f.up[i].busy *= 1 + c.Slowness
+	}
 	failed := f.censor()
 	var used, cores float64
 	for i, m := range f.up {
