@@ -20,7 +20,7 @@ Each was a short burst that took about the cores that were free. A rollout of 25
 
 Wrong guesses:
 
-- **The disk.** The probe's fsync took 1 ms or less in nearly all those bursts. It reached 14 to 30 ms, with a p99 of 50 to 90, only while something else wrote over 150 MB/s.
+- **The disk.** The probe's fsync took 1 ms or less in nearly all those bursts. It reached 14 to 30 ms, with a p99 of 50 to 90, only while something else wrote over 100 MB/s.
   Later tries therefore ran on tmpfs, and the final comparison on a disk.
 - **Idle priority hides work.** It hid neither the touching nor the exit, most of which is in the kernel. This one does not preempt its own code. [Real machines](cpu-quota.md)
   had another reason.
@@ -78,3 +78,15 @@ dropped. That process still counted as ready, and freed its memory at full speed
 Two rollouts after that had ratios of 1.21 and 1.68, worst seconds of 1.7 and 2.7, and cuts after 45 and 42 s. So the goal is missed there too, with no
 one burst to blame: in the second, p50 rose from 8 to between 12 and 26 ms for its whole length. The host was busy. One suspect is untested: green's half of the spare
 CPU takes such a machine over 85% busy, where a serving process begins to poll its sockets in rounds.
+
+## Other workloads
+
+One `cmd/trial` run each, at a twentieth of the memory, with the clients on the same 12 cores of the busy host. Every request was done. Latencies are the first route's, in ms.
+
+| | p99 before | through the rollout | worst second | to the cut, s |
+| --- | --- | --- | --- | --- |
+| Larkspur, 12 machines, 5,000 requests/s | 51.3 | 61.7 | 137 | 26 |
+| the same run, with a convertible change of schema | 37.4 | 54.2 | 82.5 | 26 |
+| generated (seed 7003, 30 modules, no state), 8 machines, 2,000 requests/s, on tmpfs | 5.3 | 6.2 | 11.6 | 27 |
+
+Larkspur's p50 swung between 11 and 33 ms outside the rollouts too, so its rows say little. Three convertible rollouts under the benchmark's load had a p99 of 14 to 20 ms.
