@@ -91,3 +91,6 @@ The planner balanced each shape's mean. In a model of Zipf keys over two keyed m
 So a finer estimate of heat, which we had meant to build, gains only a tenth. Instead the planner takes a keyed shape to be as busy as its busiest owners but
 a twentieth. That also sees slow machines. In the simulator, with 600 machines and a tenth of the owners at 1.5 times their share, the busiest machine
 went from 1.42 times the fleet's mean (one seed) to 1.21, 1.22 and 1.30 (three).
+
+Seeing slow machines turned out to be [a fault](real-machines.md#600-machines-again), since other shapes have them too and were judged by their mean. Now owners count as
+busier only by as much as they are more uneven than the other machines. The same simulation gives 1.25.

@@ -113,3 +113,29 @@ busiest machines, at normal priority. Things to try are fewer callers for each o
 owners kept well under the mean load.
 
 At 250,000 on 913 machines the steady state held for 25 s, and failures began within 3 s of the deploy command, as the binary spread.
+
+## 600 machines again
+
+Three things had changed by commit 172b22b: green was [throttled](cpu-quota.md), [dials to one process were spread out](choosing-peers.md#the-crowd-at-an-owner), and
+the gateway [limited a hot key by itself](overload.md). There was budget for one run, so they were not told apart ([report](runs/600-machines-throttled.json)).
+
+| a rollout at 125,000 requests/s | 729adf1 | 172b22b |
+| --- | --- | --- |
+| not done | 10,242 | 0 |
+| booking p99, command to exit, ms | 585 | 451 |
+| longest hold, ms | 415 | 86 |
+| to the cut, s | 52 | 98 |
+| booking p50 and p99 before it, ms | 25, 88 | 55, 165 |
+
+The failures went, but the steady state was worse, and we had probably caused that. A fourth change planned the owners of keys by their busiest machines, and
+the planner regrouped four times, until 183 machines owned keys where its simulator gives 65 to 75. The two shapes that do most of the work were left with 269 machines in place of about 390,
+and quotes had a p99 of 410 ms where tracking, which calls an owner, had 81. The busiest owners were simply the slow machines, which every shape has. The simulator had had none; with one
+machine in seven 60% slower it gave 105 owners in place of 60. Owners are now compared with the other machines' unevenness, which gives 62. A rehearsal on 20 machines could not
+have shown it, since their few owners have no twentieth; one on 100 would have, and we skipped that to save the budget.
+
+The second rollout of that run had the faults. Its report calls their 4,825 failures violations, since the conductor is not told of faults, and the check that is told
+ran out of time before the hosts had to be released. They were due from 246 to 257 s, but for six at 270 and 271 s; the partition took hold at about 248 s, the kills were at 250, and the leader's at 265.
+In the [rehearsal](runs/20-machines-faults-traced.json), at 4092aee, the same check traced every failure. That rehearsal's hosts were slow, and its rollouts took 90 to 133 s to the cut, with a p99 of 124
+and 170 ms at load 0.5, and 582 at load 0.6.
+
+Nine more requests failed 4 to 7 s after the first traffic, as the first regrouping began. The report keeps only the commonest causes, and theirs is not among them.
