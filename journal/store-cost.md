@@ -68,6 +68,8 @@ The rate rose by a third, but bookings were slower with half of the cores idle. 
 even at light load, probably because waking an idle virtual core counts as waiting. On the shared machine, 400 s at 50,000 writes/s on four cores, 70% busy, also had p50 5.2 ms and p99 25.9.
 
 So batches now spread only when the process's cores are also over 80% busy, and fully at 90%. Busy cores alone would not do, since a starting version fills them at idle priority.
+With that, one search on the shared machine reached 6,586 requests/s at 872 µs, with p50 9.5 ms. Ten seconds at 50,000 writes/s had p50 2.6 and 2.3 ms and p99 13.3 and 11.3, against
+2.4 and 2.3, and 7.7 and 11.6, for 0c8e8ea. The ten minutes were not run again.
 
 ## Fewer round trips
 
