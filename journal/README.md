@@ -20,7 +20,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | **The gateway** | |
 | [ledger](ledger.md) | Running an idempotency key once, in two writes |
 | [resending](resending.md) | Proxies and clients that resend by themselves |
-| [overload](overload.md) | Waiting first, and refusing late |
+| [overload](overload.md) | Waiting first, and refusing late; fair shares, retries and hot keys |
 | **Rollouts and control** | |
 | [scheduled-cut](scheduled-cut.md) | A cut at a set instant, against a barrier |
 | [rollout-simulation](rollout-simulation.md) | Testing leases and cuts under drifting clocks |

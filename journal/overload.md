@@ -97,3 +97,133 @@ from refusals, so the tail is the price of the design. The last two are real mis
 
 The tests now hold four clusters to what the design claims: p50 within twice the queue that it aims for, p95 within three times, no answer over 4 s,
 and a full recovery in 2 s, at the old load and seeds. The two misses have ceilings of their own, just above what was measured.
+
+## Third design: shares by demand, batches, a beat, and lines for hot keys
+
+### The suspect was wrong
+
+The second design was measured again with a core to itself, and with a stricter best rate (the better of 64 and 256 callers). It kept 75 to 78%.
+`perf` on that core cleared the refusals: the nodes took 22.6% of it at 2×, and 22.4% in a run with under half as many refusals a second. The store and managers took 29%.
+Counting keyed answers showed why. **They were 20% of the requests and 45% of the answers.** The busiest route shed first and gave up its leeway, the
+keyed route took what was freed and never shed, and a keyed request costs three durable writes. A second quick route in the model showed the
+same: 20% of the demand got 40% of the answers, with 1 to 100 gateways.
+
+With retrying clients the suspect was right. The nodes took 47% of the core, for 5 to 15 refusals to each answer. A later profile is flat: of the nodes' 38%, system calls are 10,
+parsing 4, allocation 4, the wait 4, and routing a second time 1.5. Nothing there could be halved without replacing `net/http`, so we went for fewer refusals.
+
+### How the limit is set
+
+The model gained retrying clients, a second quick route, a hot key's owner, and 600 gateways at 83 or 10 requests/s each. One seed for each figure.
+
+| design | 600 gateways at 1.15×, p50 | 600 small ones at 2×, p50 | what else |
+| --- | --- | --- | --- |
+| The second | 0.8 to 1.2 s | 1.1 s | 300 ms stalls at 70% load made 13% of the requests wait |
+| Bear 850 ms until shedding, with a floor from recent admissions ([patch](patches/overload-floor-from-admissions.patch)) | 1.4 s | 141 ms | Stalls cured. But lines no longer waited equally long: a slow start drew 6,994 refusals where the second had none. Real: keyed share still 45% |
+| No aim: in flight is 60 ms of a line's arrivals ([patch](patches/overload-demand-alone.patch)) | 92 ms | 236 ms | Fair and steady. But 2.5 s of work got in at 4×, and a 500 ms disk drew 11,134 refusals |
+| Aim for 70 ms, and add 30 ms of arrivals ([patch](patches/overload-options.patch), with the next three) | 1.4 to 2.6 s | 1.5 s | Keyed share 18 to 22%. The first lines to shed take the whole excess, and the rest stay just short of shedding for ever |
+| The same, with leeway ended or capped after 8 s | 153 ms, or 0.7 to 2.0 s | 258 or 422 ms | Ended, it refuses for any lasting queue over 100 ms, though the cluster copes |
+| The same, with all a gateway's routes strict while one sheds | | | Share 0.28 for 0.35 with 100 gateways, no gain with 12 or fewer, and none on real processes. Removed |
+| The same, but shed once waits have been over 1 s for 10 s (**kept**) | 119 ms | 227 ms | With 1.5 s in place of 1 s, the small ones had 379 ms |
+
+The share by demand is FAST TCP's rule, with a constant that follows arrivals: lines that meet one queue admit one fraction. It replaced a spare
+of 4 requests for every line, which favoured small routes, and which 600 gateways turn into 2,400 requests for each route.
+
+Slow routes needed three more changes. Their extra room to grow went from an eighth of their work to a sixteenth; at a thirty-second, answers were still slow 2 s after
+the load fell. Their admissions are paced while shedding, which took p95 with half the requests slow from 2.6 to 1.4 s. And good news makes room for
+all their demand at once, without which a slow start drew about 1,200 refusals.
+
+The test of steady overload now leaves out the requests of its last 4 s. They are served after the load has fallen, and the longer patience
+took them past 5% at 4×, where they became the p95. Its bounds are unchanged or tighter. Of the two misses above, the one with 12 gateways is gone, and with half the requests slow none is refused late, though answers are still slow.
+
+### Batches
+
+A closed loop has a better rate than an open one, because its requests move in waves, and a wave shares commits and system calls. So waiters now start once in 50 ms.
+One pair of real runs each, side by side: the program's share of the core rose from 56 to 58% at 2× and from 52 to 57% with retries, and
+the rate kept from 86 to 99% and from 90 to 95%. Rates on that host moved by ten points between runs, so the shares are the better evidence.
+
+### Recovery, when clients retry
+
+At 2× the clients hold over 10 s of unserved requests when the load falls, and half the capacity is free. Between serving them and their giving up, that takes
+about 7 s, whatever the order. New requests can only be prompt sooner if they are told from retries.
+
+| idea | why not, or result |
+| --- | --- |
+| Hold a refusal until the client has given up | Clients are promised an answer in 4 s, and a silent connection is `unknown` |
+| Refuse at once, so that backoff favours the new | Arithmetic: 33 refusals for each answer |
+| Remember refused requests | A retry goes to another gateway. Sharing filters is about 1 MB/s for each of 600, and a plain GET has no identity |
+| Admit by a hash of the request | The backlog then covers half of the hashes, and so do new requests |
+| **Refuse on a beat of the wall clock** (kept) | Retries return in a bunch, which newest-first buries. Model: 91% of new requests prompt from 2 s after the fall, against 30%. Real: 49 to 83%, against 17 to 52% |
+
+The beat also lengthens the hold to about 3.5 s, so a request is refused three times in 10 s and not four. That is luck in the clients' numbers. A beat of 250 ms
+lost it, and its one run kept 66% and ran out of descriptors. What remains are the new requests that arrive inside a bunch, so the strict
+measure of recovery has not moved. The price is less margin under a client's 4 s: see the lost attempts below.
+
+### Hot keys
+
+On 600 machines, requests failed while a few owners were saturated and the median machine was half idle. The model showed that this was not about the number of gateways.
+A route was limited only when a third of its requests were delayed, so with a key of 6% the owner's queue reached **19 to 23 s with any number from 1 to 600**.
+Limiting the whole route would refuse about 17 requests to save one, so the gateway looks for what the delayed requests have in common in their URLs.
+
+| step | result in the model |
+| --- | --- |
+| Suspect a request that queued over twice the period's least | On a quiet gateway it is the period's only request, and is never suspected. Now it must be overtaken by a later one |
+| At least one in flight for each line | Arithmetic: 600 gateways put 1.5 s of work on a one-core owner. A limit under one is now kept by resting |
+| Aim for 100 ms, as for a route | The owner's queue was 0.2 to 0.5 s. But a key on a slow disk would be refused, where it had been left alone. Such lines now bear about 750 ms |
+| Start a new line at a limit of one | A 3 s delay on one key drew 194 refusals. It now starts at the rate that was getting through |
+
+With 600 gateways the owner's queue is now 0.9 s for a key of 6%, and 2.4 s for three of 1 to 2%, with no other request refused. Where a gateway sees a key once in 3 s it is 7 s, and at once in 10 s
+the limit does nothing. Only the router's stand-ins help there.
+
+On real processes, `workloads/hot-owner.json` with 32 gateways, 33,558 requests. The router then allowed a key one stand-in, and dropped it when both lagged.
+
+| design | timed out or `unknown` | refused in the end | keys not done | answers, p50, ms |
+| --- | --- | --- | --- | --- |
+| The second, three runs | 2,086, 2,103, 2,514 | 250, 282, 413 | many | 858, 893, 582 |
+| An early form of the lines | 561 | 1,195 | many | 79 |
+| The third, three runs (the first just before its last tuning) | 0, 0, 0 | 2,150, 1,494, 1,291 | the hottest only | 23, 23, 19 |
+| The third, with more stand-ins, one run | 0 | 0 | none | 30 |
+
+### Silence opened the door
+
+Forty real gateways on two cores still had answers of 10 s. A log of every limiter's state showed one that heard nothing for 3 s while it was shedding. Its limit ran
+out, and 860 waiters went in where the limit had been 13. The model reproduced it with a 4 s stall in an overload: 9 to 14 s of work got in. The second design had the same rule.
+A limit that runs out while shedding now doubles instead.
+
+With 40 gateways on two cores of a busy host, the old design lost 734, 973 and 491 attempts at 1.5×, and the new one before this fix 1,971, 62 and 47. At 2× the old lost 352 and 978, and the new
+1,467 before the fix, and 12 and 79 after it. Their p50 was 2.3 to 2.7 s against about 1 s. So many processes on two cores have no steady best rate, so these runs say nothing about the 90%.
+
+### Old against new
+
+Old is 753b1ee and new is b64e066, alternately, three runs each on an otherwise idle 32-core host, with all six rows at once. [The raw lines](runs/overload.txt) have more.
+"Prompt" is of the requests due 2 s or more after the fall.
+
+| load | design | % of the best rate | slowest answer, s | lost | recovery, s | prompt, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2× | old | 82, 77, 77 | 4.0, 3.8, 3.7 | 2, 0, 0 | 0, 0, 0.8 | 100 |
+| | new | 105, 99, 91 | 3.6, 3.5, 3.5 | 0, 0, 0 | 0, 0, 0 | 100 |
+| 2×, three cores | old | 92, 88, 103 | 4.4, 4.0, 4.0 | 966, 1, 22 | 0, 0, 0 | 100 |
+| | new | 105, 94, 96 | 3.6, 3.5, 3.6 | 0, 0, 0 | 0, 0, 0.4 | 100 |
+| 2×, 24 machines on four cores | old | 98, 101, 106 | 4.9, 4.4, 4.4 | 192, 65, 22 | 3.2, 2.3, 2.6 | 95, 100, 98 |
+| | new | 106, 111, 96 | 4.1, 3.9, 4.2 | 12, 0, 1 | 1.8, 1.8, 2.3 | 100 |
+| 4× | old | 64, 72, 74 | 9.1, 4.2, 4.1 | 2,839, 276, 44 | 2.4, 2.9, 2.1 | 96, 95, 100 |
+| | new | 89, 77, 79 | 3.7, 3.9, 4.0 | 191, 376, 696 | 1.9, 2.6, 2.3 | 100 |
+| 1.2×, retrying | old | 71, 98, 100 | 3.9, 3.8, 4.3 | 0, 0, 0 | 7.0, 6.0, 6.5 | 57, 78, 39 |
+| | new | 94, 91, 86 | 3.6, 3.5, 3.7 | 0, 0, 0 | 5.3, 5.6, 5.1 | 97, 95, 98 |
+| 2×, retrying | old | 62, 66, 90 | 4.6, 3.8, 3.8 | 2,196, 619, 0 | 7 or more | 17, 24, 52 |
+| | new | 91, 74, 73 | 3.6, 3.6, 4.0 | 70, 1,017, 2,624 | 6.8, 6.8, 6.9 | 83, 64, 49 |
+
+In all six runs with 24 machines the client ran out of descriptors, and those 2,500 to 5,400 failed connects are left out of "lost". 646 of the 966 were such connects too.
+The best rate varies by 15% between runs, and moves the share with it: the old design's 90 and 100% came with its lowest best rates. At 2× with retries the
+answers a second were 518, 584 and 680 for the old and 778, 682 and 672 for the new. On the shared host, four runs of nearly the final code kept 91 to 95%, and two of the final code 82 and 111%, beside 83% for the old.
+
+**The goal is met at 2× without retries. With them, neither the 90% nor the 2 s is.** Lost attempts did not improve with retries, nor at 4×. We take them for keyed attempts whose
+refusal came after the client's 4 s, and did not confirm it.
+
+### A cold start
+
+In the model, a stall at the first request, 8 s at 60% speed under 80% load, and a step from 5 to 80% draw no refusal, as before, but for 62 of about 100,000 with 600 small gateways (11 before). Those small gateways also refused 38 under a 500 ms disk (none before).
+
+On real processes we could not make the old design shed. Larkspur started cold on 12 machines and 12 cores of a busy host, once at 6,000 requests/s and three times at 7,500. Every
+request was done in all eight runs. A booking's worse p99 of the first two 5 s periods was 1,030, 554, 149 and 226 ms with the old design, and 1,963, 4,926, 321 and 122 with the new. The
+second of those also had 1,083 refused attempts. It was a later commit, with other changes, and we did not find its cause. So **a cold start is no better, and may be worse**. What it lacks is capacity,
+until the first [layout](placement-cold-start.md) has been regrouped.
