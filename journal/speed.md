@@ -111,7 +111,9 @@ Then each try of 3 s had one setting, in turn. These are the p99s, in ms, on a s
 - **Rounds** (`internal/rounds`) must be everywhere: it is the others' wake-ups that keep a busy process from its core. So they go by the idle time of the cores, not by the process's own use.
 - **Their start** was first too slow, and needed more reads than a node makes once it works in rounds. Then it was too eager: from 75% busy, rounds took a booking's p50 at
   9,300 requests/s from 3.5 to 11 ms, and its p99 from 14 to 25. This host is two thirds busy at half of its best rate, since wake-ups are so dear. They now start at 85%.
-- **Not tried on separate machines.** At Larkspur's peak, a real one-core machine should have too few reads and too much idle time for rounds.
+- **Not on a single core.** We pinned each machine to a core, as a real one-core machine is. At 10,000 requests/s, the median try's p50 was 3.6 ms without rounds and 8.6 with them,
+  and its p99 29 and 30. At 12,000 they were 3.8 and 10.9, and 25 and 28. CPU fell by 3 to 5%. Probably no wake-up there can take a busy process's core while another is idle. So a process
+  that can run on only one core has no rounds. Nothing here was tried on separate machines.
 
 | also tried | result |
 | --- | --- |
@@ -119,6 +121,23 @@ Then each try of 3 s had one setting, in turn. These are the p99s, in ms, on a s
 | Profile-guided optimisation of the gateway | Not kept. `BenchmarkRequest` took 9.5, 10.2 and 12.6 µs without it, and 12.1, 9.2 and 12.0 with it, on busy cores. A node's own Go code is an eighth of all CPU, and the build took a minute of CPU more |
 | The collector | Not touched: its background work was under 1% of the CPU |
 | The generated program | Read, and left. It is plain `Bind` and `Call` around the bodies that the peers run |
+
+### What it came to
+
+`bench/run --only placewell --seconds 3`, with a warm-up of 40 or 34 s, ran at `0c8e8ea` and with these changes alternately, on two otherwise idle hosts. The new code also has cheaper calls.
+
+| best rate, requests/s | before | after |
+| --- | --- | --- |
+| Larkspur, first host, rounds from 75% busy | 12,020, 13,520, 12,530 | 14,270, 12,550, 13,700 |
+| Larkspur, second host, at `5ddef36` | 11,620, 8,080, 10,630 | 11,870, 10,900, 9,470 |
+| a generated program of 20 modules (seed 7004), on a busy host | 7,990, 7,480, 8,990 | 9,970, 9,120, 8,490 |
+
+The medians rose by 9, 3 and 14%, and every pair of ranges overlaps. The second host's speed swung by a third between runs. Just after the last run there, Weaver served 5,540 requests/s
+through its listener and 10,550 without. So the goals are still missed. The tries near the limit show rounds more clearly than the best rate does: on the first host, at 13,150 to 13,700 requests/s,
+p99 was 141, 26, 28 and 176 ms before, and 36, 94, 40 and 34 after. At 3,000 to 5,500 requests/s, a booking's p50 was 2.1 to 2.6 ms before, and 2.0 to 3.4 after.
+
+So short a warm-up may end before a pulsed load has misled the old planner. After the warm-up, the new layouts made 1.95, 1.52 and 1.81 remote calls a request. The benchmark used to
+count from the start, so its earlier figures include the first, blind layout, and cannot be compared. What is left is the gateway, at a fifth of the CPU, and the two processes that run `routing`, since a third hardly fits.
 
 ## The rollout
 

@@ -40,10 +40,11 @@ func (m *machine) close() {
 	m.stat.Close()
 }
 
-// ticks returns those of the cores that this process may run on, or none.
+// ticks returns those of the cores that this process may run on. It returns none if
+// that is a single core, where rounds would add their wait and shorten no tail.
 func (m *machine) ticks() ticks {
 	var ours unix.CPUSet
-	if unix.SchedGetaffinity(0, &ours) != nil {
+	if unix.SchedGetaffinity(0, &ours) != nil || ours.Count() == 1 {
 		return ticks{}
 	}
 	if m.text == nil {

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/placewell/placewell/internal/must"
 )
 
@@ -55,5 +57,25 @@ func TestRoundsEndWhenReadsAreFew(t *testing.T) {
 	defer cancel()
 	if whileBusy(ctx, oneCoreMachine(t)); ctx.Err() != nil {
 		t.Error("a process with no reads is still taken to be busy")
+	}
+}
+
+func TestASingleCoreIsNeverShort(t *testing.T) {
+	m := oneCoreMachine(t)
+	runtime.LockOSThread() // the thread ends with the test, and so does its affinity
+	var all, one unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &all); err != nil {
+		t.Fatal(err)
+	}
+	for core := 0; one.Count() == 0; core++ {
+		if all.IsSet(core) {
+			one.Set(core)
+		}
+	}
+	if err := unix.SchedSetaffinity(0, &one); err != nil {
+		t.Skip(err)
+	}
+	if got := m.ticks(); got != (ticks{}) {
+		t.Errorf("one core has the ticks %+v", got)
 	}
 }

@@ -1,7 +1,7 @@
 // Package rounds makes a one-core process look at its sockets at intervals, and not
-// wake for each message, whenever messages are many and the CPU is nearly used up. A
-// network card moderates its interrupts for the same reasons: a round costs one context
-// switch, finds the caches warm, and shares its writes.
+// wake for each message, whenever messages are many and the cores that it shares with
+// others are nearly used up. A network card moderates its interrupts for the same reasons:
+// a round costs one context switch, finds the caches warm, and shares its writes.
 //
 // A message then waits for half a round, which is little beside the queues of so busy
 // a machine. Callers that wait for each answer cannot be starved, since rounds end
