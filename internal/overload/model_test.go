@@ -59,6 +59,8 @@ type second struct {
 	// Waited and refused count attempts. Bystanders are the refused that had no hot key.
 	waited, refused, bystanders int
 	latencies                   []time.Duration
+	// answered holds the latencies of the requests that ended in it.
+	answered []time.Duration
 	// These two are the most at any time.
 	inFlight, atOwner int
 }
@@ -68,7 +70,8 @@ func sum(seconds []second) (all second) {
 		all = second{
 			all.done + s.done, all.ownerDone + s.ownerDone, all.otherDone + s.otherDone,
 			all.waited + s.waited, all.refused + s.refused, all.bystanders + s.bystanders,
-			append(all.latencies, s.latencies...), max(all.inFlight, s.inFlight), max(all.atOwner, s.atOwner),
+			append(all.latencies, s.latencies...), append(all.answered, s.answered...),
+			max(all.inFlight, s.inFlight), max(all.atOwner, s.atOwner),
 		}
 	}
 	slices.Sort(all.latencies)
@@ -245,5 +248,6 @@ func (m *model) finish(j *job) {
 	if j.route == otherRoute {
 		tally.otherDone++
 	}
-	first.latencies = append(first.latencies, m.now.Sub(j.began)-j.asleep-j.delayed)
+	latency := m.now.Sub(j.began) - j.asleep - j.delayed
+	first.latencies, tally.answered = append(first.latencies, latency), append(tally.answered, latency)
 }

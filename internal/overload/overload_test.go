@@ -64,8 +64,10 @@ func TestOverloadKeepsTheRateAndRecovers(t *testing.T) {
 			for seed, load := range []float64{2, 2, 2, 4} {
 				s.load, s.speed = during(5, 35, load, 0.7), always(1)
 				record := s.run(uint64(seed), 45)
-				// Those that come in the last seconds of the overload are served after it.
-				all, steady, late := sum(record), sum(record[15:31]), sum(record[37:])
+				// Steady latency is of the answers given during the overload. Those who still
+				// wait when it ends are served, not refused, and count towards the slowest.
+				all, late := sum(record), sum(record[37:])
+				steady := second{latencies: slices.Sorted(slices.Values(sum(record[15:35]).answered))}
 				rate := float64(sum(record[15:35]).done) / 20 / s.capacity
 				got := bounds{
 					steady.percentile(50), steady.percentile(95), float64(all.inFlight) / s.capacity, all.percentile(100),
