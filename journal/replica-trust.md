@@ -90,3 +90,10 @@ every earlier lease. So a recovery is now finished as a restore. The question wa
 
 Only the last was built. Terms never fall, so no crash can lose the mark, and no message or file changed its format. The price is one more rollout
 before service returns, even if nothing was lost. `TestRecoveryThatForgetsACutDoesNotGoBack` fails without it: version 1 serves after version 2.
+
+## Two restores that went back
+
+`TestBackUpAndRestore` had failed once on a loaded host, and its message had been lost. It passed 24 times more, and then failed with eight copies on two cores:
+version 1062 was followed by 1048. A restore skipped 1,000 numbers and one for each second of its *backup's* age. So restoring an old backup, and then a newer one,
+gave a lower number the second time, or the same one. An operator who first restores the wrong file would meet that, and the store's floor would then refuse every write.
+The number now comes from the age of the cluster's root certificate, which is the same for every backup. The price is long numbers after a restore.

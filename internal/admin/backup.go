@@ -158,7 +158,7 @@ func (c *Client) Restore(ctx context.Context, path string, forgetStores bool) er
 	if err != nil {
 		return err
 	}
-	first, err := records.Command(records.Restored.Set(&records.Restore{Age: time.Since(m.Made), ForgetStores: forgetStores}))
+	first, err := records.Command(records.Restored.Set(&records.Restore{ForgetStores: forgetStores}))
 	if err != nil {
 		return err
 	}

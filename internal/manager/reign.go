@@ -75,7 +75,7 @@ func (r *reign) load() error {
 	state, err1 := rolloutsKey.Get(log)
 	controls, err2 := controlsKey.Get(log)
 	shards, err3 := storesKey.Get(log)
-	restore, err4 := r.unfinishedRestore(state)
+	restore, err4 := r.unfinishedRestore()
 	holders, err5 := holderKeys.All(log)
 	releases, err6 := releaseKeys.All(log)
 	plans, err7 := planKeys.All(log)

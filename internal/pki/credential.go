@@ -84,6 +84,9 @@ func (c *Credential) Identity() Identity {
 	return Identity{}
 }
 
+// Founded returns a time shortly before the cluster was made, which never changes.
+func (c *Credential) Founded() time.Time { return c.root.NotBefore }
+
 // Expires returns when the certificate ends: long ago, if there is none.
 func (c *Credential) Expires() time.Time {
 	if leaf := c.own.Load().Leaf; leaf != nil {

@@ -53,7 +53,7 @@ func TestLaterFormatStopsTheReplica(t *testing.T) {
 }
 
 func FuzzApply(f *testing.F) {
-	f.Add(command(f, names.Key(1).Set("one"), Restored.Set(&Restore{Age: 1})))
+	f.Add(command(f, names.Key(1).Set("one"), Restored.Set(&Restore{ForgetStores: true})))
 	f.Add(command(f, names.Key(1).Set("one"), Write{Key: "\xffraft"}))
 	db := open(f)
 	f.Fuzz(func(t *testing.T, command []byte) {

@@ -1,15 +1,11 @@
 package records
 
-import "time"
-
 // Restored is set by the first command after a restore. The first leader acts on
 // it and deletes it, in one step.
 const Restored = Key[*Restore]("restored")
 
 // Restore describes a restore from a backup.
 type Restore struct {
-	// Age is the time from the backup to the restore.
-	Age time.Duration
 	// ForgetStores drops the shard map, because the shards were lost too.
 	ForgetStores bool
 }
