@@ -199,7 +199,7 @@ func addresses(members ...*local.Member) string {
 	return strings.Join(list, ",")
 }
 
-// wipe kills members, and starts them again with empty disks.
+// wipe kills members, and returns when they are listening again with empty disks.
 func (c cluster) wipe(members ...*local.Member) {
 	for _, m := range members {
 		m.Kill()
@@ -207,6 +207,9 @@ func (c cluster) wipe(members ...*local.Member) {
 	}
 	for _, m := range members {
 		must.Pass(c.t, m.Start())
+	}
+	for _, m := range members {
+		must.Eventually(c.t, m.Address+" listens", func() bool { return listening(m.Address) })
 	}
 }
 

@@ -137,7 +137,6 @@ func TestRecoverFromLostMajority(t *testing.T) {
 
 	contains(t, c.fails("recover", dead.Address, emptied.Address), "--accept-data-loss")
 	c.wipe(emptied)
-	must.Eventually(t, "the empty manager runs", func() bool { return listening(emptied.Address) })
 	c.ok("recover", dead.Address, emptied.Address, "--accept-data-loss")
 	expect(t, gateway+"/greet", "one")
 	c.wipe(dead)

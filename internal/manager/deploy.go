@@ -10,6 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/planner/layout"
 	"github.com/placewell/placewell/internal/rollout"
 	"github.com/placewell/placewell/internal/sleep"
 )
@@ -18,7 +19,7 @@ import (
 const (
 	maxID      = 128
 	maxConfig  = 1 << 20
-	maxModules = 2000
+	maxModules = layout.MaxModules
 	maxTimeout = 24 * time.Hour
 )
 
