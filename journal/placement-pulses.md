@@ -63,3 +63,18 @@ A charge for the peak within a small fleet's slack gave, over 12 seeds in the si
 
 The last buys 4% of capacity with 3% of CPU and a fifth more calls, which real networks would charge more for. Routing weights cost nothing to change back, so they alone give up the slack,
 as the busiest machine nears 75%. On the first instance, weights with no slack at all took 2.4% off the peak for 0.02 calls.
+
+## What it did to the strategies
+
+`BenchmarkStrategies` was run again afterwards, at 0c8e8ea and f936777. Each cell is the first route's p99 in ms, and the module starts in ten minutes.
+
+| | Larkspur, before | after | a generated program, before | after |
+| --- | --- | --- | --- | --- |
+| 10 s bursts in each 30 | 11.5 / 0 | 10.1 / 0 | 708 / 0 | 13.1 / **224** |
+| period 2 s | 11.9 / 0 | 10.4 / 0 | 109 / 0 | 3.7 / 153 |
+| period 60 s | 10.2 / 49 | 10.5 / 0 | 5.3 / 413 | 5.4 / 475 |
+| flips after each move | 9.5 / 49 | 10.8 / 0 | 4.5 / 548 | 5.4 / 451 |
+| a lasting shift | 10.4 / 49 | 10.8 / 0 | 3.6 / 293 | 5.2 / 368 |
+
+Larkspur's first layout now suits the second mix nearly as well as a move did. On the generated program, bursts now change shapes, which they were meant never to do. They saturate
+machines for a third of the time, so we kept that. A lasting shift is followed less well there; which change caused either was not established.
