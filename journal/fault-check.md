@@ -190,3 +190,56 @@ history grows. It is now 1 MiB. Medians by quarter, in MiB for three members, on
 | and the managers' memtable | 28, 29, 30, 30 | 42, 50, 52, 54 | passed |
 
 Both still creep, the stores by 2% a quarter and the managers by 5%. We did not find what that is.
+
+## The latest check
+
+At 2563f70, after changes to the supervisor, the shard's leader, elections, recovery, links, rounds, overload and local calls. The review is model-labelled.
+Each run was made once on that commit, on 24 cores of the 32-core host, whose other cores and disk were busy. **No promise was broken, and nothing failed.**
+
+`.ci/faults` ran whole, from a clean clone, for the first time since [tracing](fault-tracing.md) made it stricter: ten workloads, 20 scenarios and the 200 rollouts,
+with 6.0 million audited method runs. These were new, and are in it unless marked. They had also passed at 7a7311f, all but the hot key and Larkspur, which ran only here.
+
+| what changed, and the worry | the run | result |
+| --- | --- | --- |
+| A node stops and continues a process. If it is lost in between, is the process left stopped, and the cut held up? | `TestNodeLostWhileItHasAProcessStopped` freezes the node alone, confirms that a child is still stopped, and then kills the node or leaves it for 20 s. Both while green starts and while blue exits | No process outlived its node by a lease, or stayed stopped. Every rollout finished |
+| One follower lags, and losers are told what is not committed | `TestShardLeaderLostWithEachFollower`: the leader is wiped, frozen or cut off 0, 5 or 500 ms after a follower. Which follower is prompt cannot be seen from outside, so each is struck in turn | No write lost, and every record linearizable |
+| The same, on one key (apart) | [30,000 updates a second](runs/faults-hot-key-workload.json), with an old disk, an empty one, and a majority frozen, killed and cut off | 2.7 million adds in order. 24 of 108,041 requests not done, all on a killed machine |
+| Recovery by eras | `TestRecoveryFromADiskThatLacksTheLastCut`, with every machine restarted too | Nothing served before `recover`, and only a higher version after |
+| The limiter holds requests across a cut | `TestCutAndLostMachineInAnOverload`, at about three times the capacity | None went back, ran twice, or ran after a refusal |
+| Several connections for a link | `faults-busy-links.json`. In the earlier run we counted 2 or 3 from one process to one peer | 139 of 3,857 not done, all during faults |
+| Rounds (apart) | `faults-short.json` at 4,200 requests/s, with a spinner at idle priority on each core, so that none looks idle. The eventfds counted up to 23,000 rounds a process | 2,562 of 315,392 not done, all during faults |
+| New protocol beside old (apart) | `TestUpgradeUnderLoad`, from the servers and program of 0c8e8ea | 0 of 39,034 not done |
+| Local calls while a module drains (apart) | Larkspur on 8 machines, audited, with 64 module starts by re-placement. A trial cannot see a call that runs after `Close`; only `TestNoLocalCallRunsInAClosedReplica` checks that | 0 of 158,140 not done |
+| All at once (apart) | The workload of [the repeat](#the-repeat), with a new seed | 1,738 of 267,478 not done, all during faults |
+
+    go run ./cmd/trial journal/runs/faults-hot-key-workload.json --machines 4 --seed 50916 --audit --strict
+    go run ./cmd/trial workloads/faults-short.json --machines 6 --rate 4200 --time-scale 1.5 --seed 50914 --audit --strict
+    go run ./cmd/trial workloads/larkspur.json --machines 8 --rate 800 --memory-scale 0.05 --time-scale 0.6 --seed 50917 --audit --strict
+    go run ./cmd/trial journal/runs/faults-hot-owners-workload.json --machines 8 --seed 50915 --audit --strict
+
+A new script that shares no code with the trial read the histories of the first, second and last of these: 813,130 attempts and 4.1 million operations on records. It checked digests,
+versions, second runs, replays, and counts against real time, and found nothing. It reported all five errors that we planted in the last.
+We did not break the product to see the new scenarios fail, and nothing ran on real machines.
+
+What the runs did show:
+
+- **A machine that restarts in an overload is swamped.** In two runs, 2,289 and 2,613 requests that touched it timed out, where they should have been refused. We take the cause to be
+  that its new gateway has no limit yet, but did not confirm it. It was not changed.
+- **The 200 rollouts take 24 minutes, not 15.** We suspect the pacing of the copy and the start. That is near the script's timeout of 30 minutes, which we raised to 45 after the run.
+- **Memory still creeps**, within the test's tenth. By quarter, three managers held 43, 50, 53 and 56 MiB, and three store replicas 29, 31, 32 and 32.
+- **A cut on 100 machines held requests for 24 ms** once, against the goal of 20. The other fault goals were met again.
+
+### Tests that changed
+
+We compared the tests with those of 0c8e8ea, for changed numbers and deleted code.
+
+| test | change | as strict? |
+| --- | --- | --- |
+| `TestOverloadKeepsTheRateAndRecovers` | Its percentiles were of requests that *came* in seconds 15 to 35. b64e066 cut that to 15 to 31, with a comment but no word in the commit. After we reported it, they became those of the answers *given* in 15 to 35 | **Not quite.** With the first window one case fails: four hops at 4×, with a p95 of 558 ms against 300. Requests that still wait when the overload ends are now served, and only the bound of 4 s on the slowest holds for them |
+| The same test's "half slow", and `TestSlightOverloadKeepsTheClustersQueueShort` | Lower bounds, and an exception removed | Stricter |
+| `TestAWaiterIsRefusedLateAndClaimsNoKey`, `TestBinariesSpreadInWaves` | A refusal comes on the next half second after 3 s. A manager may have 20 takers, and there must be fewer waves | They follow the design, and are as exact |
+| The store's linearizability model | Half the writes ask for a guess, which may say anything | A write on a guess must still match, and the rest are checked as before |
+| Waits in the tests of `agent` and `local` | 60 s, where they were 30, since the helpers became one | Looser, but they test no speed |
+| The trial's check | A failure must be traced to a struck machine | Stricter. No older workload changed |
+
+After 2563f70, f936777 changed the limit on the modules of a deploy. At 42325c6 we ran only `faults-short.json` again, with a new seed, and it passed.
