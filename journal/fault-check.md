@@ -206,11 +206,11 @@ with 6.0 million audited method runs. These were new, and are in it unless marke
 | The same, on one key (apart) | [30,000 updates a second](runs/faults-hot-key-workload.json), with an old disk, an empty one, and a majority frozen, killed and cut off | 2.7 million adds in order. 24 of 108,041 requests not done, all on a killed machine |
 | Recovery by eras | `TestRecoveryFromADiskThatLacksTheLastCut`, with every machine restarted too | Nothing served before `recover`, and only a higher version after |
 | The limiter holds requests across a cut | `TestCutAndLostMachineInAnOverload`, at about three times the capacity | None went back, ran twice, or ran after a refusal |
-| Several connections for a link | `faults-busy-links.json`. In the earlier run we counted 2 or 3 from one process to one peer | 139 of 3,857 not done, all during faults |
-| Rounds (apart) | `faults-short.json` at 4,200 requests/s, with a spinner at idle priority on each core, so that none looks idle. The eventfds counted up to 23,000 rounds a process | 2,562 of 315,392 not done, all during faults |
+| Several connections for a link | `faults-busy-links.json`. In the earlier run we counted 2 or 3 from one process to one peer | 139 of 3,857 not done, all due during a fault or within 2.4 s of its end |
+| Rounds (apart) | `faults-short.json` at 4,200 requests/s, with a spinner at idle priority on each core, so that none looks idle. The eventfds counted up to 23,000 rounds a process | 2,562 of 315,392 not done, each traced to a fault |
 | New protocol beside old (apart) | `TestUpgradeUnderLoad`, from the servers and program of 0c8e8ea | 0 of 39,034 not done |
 | Local calls while a module drains (apart) | Larkspur on 8 machines, audited, with 64 module starts by re-placement. A trial cannot see a call that runs after `Close`; only `TestNoLocalCallRunsInAClosedReplica` checks that | 0 of 158,140 not done |
-| All at once (apart) | The workload of [the repeat](#the-repeat), with a new seed | 1,738 of 267,478 not done, all during faults |
+| All at once (apart) | The workload of [the repeat](#the-repeat), with a new seed | 1,738 of 267,478 not done, each traced to a fault |
 
     go run ./cmd/trial journal/runs/faults-hot-key-workload.json --machines 4 --seed 50916 --audit --strict
     go run ./cmd/trial workloads/faults-short.json --machines 6 --rate 4200 --time-scale 1.5 --seed 50914 --audit --strict
@@ -225,6 +225,8 @@ What the runs did show:
 
 - **A machine that restarts in an overload is swamped.** In two runs, 2,289 and 2,613 requests that touched it timed out, where they should have been refused. We take the cause to be
   that its new gateway has no limit yet, but did not confirm it. It was not changed.
+- **Shedding outlasts an outage.** In `faults-busy-links.json` every replica of a module was cut off for 4 s. Gateways refused retries as overload for 11 s after that healed
+  (6 s in the earlier run). The strict check goes by when a request was due, so it passed. We did not separate the limiter's part from that of the clients' retries.
 - **The 200 rollouts take 24 minutes, not 15.** We suspect the pacing of the copy and the start. That is near the script's timeout of 30 minutes, which we raised to 45 after the run.
 - **Memory still creeps**, within the test's tenth. By quarter, three managers held 43, 50, 53 and 56 MiB, and three store replicas 29, 31, 32 and 32.
 - **A cut on 100 machines held requests for 24 ms** once, against the goal of 20. The other fault goals were met again.
