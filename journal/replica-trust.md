@@ -54,6 +54,8 @@ At f4743c2, a fresh million, seeds 1,000,000 to 1,999,999, ran in 615 s on 6 cor
 committed, 3.7 million leaders, 53.9 million reads. **None failed**, in safety or in healing. At d25973d, with the same core, the first million
 was run again in full, and all of it passed too.
 
+Another million, from seed 2,000,000, passed at f936777, with eras and thrifty leaders.
+
     go test ./internal/replica/consensus -run 'TestSimulation$' -v -timeout 0 -first-seed 1000000 -seeds 1000000
 
 ## Showing that each rule is needed
