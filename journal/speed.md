@@ -158,3 +158,22 @@ at idle priority. With 6 machines of 400 MiB at 1,200 requests/s, green's proces
 
 `TestMovesLeakNothing` failed once, by about the size of one replica, so we took it for one that was still closing. It failed by as much
 with small replicas. On one processor it passed 25 times of 25, which points to the dead goroutines that each of 32 processors keeps.
+
+## The whole benchmark again
+
+[Three runs](runs/bench.json) at `1a00a96`, on an otherwise idle machine, against one at `3e051d0`. That one had tries of 5 s and a warm-up of 60, and these 4 and 40. It was also
+on another machine, so the peers' rows show how much of the change is not ours.
+
+| best rate, requests/s | `3e051d0` | `1a00a96` |
+| --- | --- | --- |
+| Placewell | 11,070 | 14,930, 13,980, 13,920 |
+| with state | 5,880 | 8,770, 7,340, 7,660 |
+| Weaver, through its listener | 6,530 | 7,880, 7,510, 7,550 |
+| Weaver, listener bypassed | 11,910 | 13,210, 12,780, 13,830 |
+| the floor | 23,730 | 24,610, 23,540, 26,570 |
+
+Our median rose by 26%, Weaver's by 11 and 16%, and the floor's by 4%. The ratios to them went from 1.70, 0.93 and 0.47 to 1.86, 1.09 and 0.59, so all three goals are still missed.
+A booking's p50 at the best rate rose from 9 ms to between 21 and 24.
+
+The rollout's ratio went from 5.5 to 1.93, 1.02 and 1.01. It runs at 70% of whatever the search found, so the best search gave the hardest rollout, and that one missed. Whether
+the rate was the cause was not tested. In [the comparison with the baseline](runs/bench-baseline.json), the host disturbed the baseline's first run. It is kept, and the other two show the gain without it.
