@@ -212,14 +212,7 @@ func TestANewLeaderCarriesOn(t *testing.T) {
 func edited(t *testing.T, edit func(w *workload.Workload)) *workload.Workload {
 	w := larkspur(t)
 	edit(w)
-	file, err := json.Marshal(w)
-	if err == nil {
-		w, err = workload.Parse(file)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	return w
+	return reparsed(t, w)
 }
 
 func TestTheNextVersionInherits(t *testing.T) {

@@ -28,6 +28,11 @@ func larkspur(t testing.TB) *workload.Workload {
 func shuffled(t testing.TB, w *workload.Workload) *workload.Workload {
 	t.Helper()
 	seeded(1).Shuffle(len(w.Modules), func(i, j int) { w.Modules[i], w.Modules[j] = w.Modules[j], w.Modules[i] })
+	return reparsed(t, w)
+}
+
+// reparsed checks a workload that has been edited, and works out its derived fields again.
+func reparsed(t testing.TB, w *workload.Workload) *workload.Workload {
 	file, err := json.Marshal(w)
 	if err == nil {
 		w, err = workload.Parse(file)

@@ -61,6 +61,7 @@ type Planner struct {
 	rules    layout.Rules
 	unsized  layout.Set
 	isolated layout.Set
+	keyed    layout.Set
 	sizes
 	// probedAt is when the last module was measured.
 	probedAt clock.Time
@@ -110,6 +111,9 @@ func New(release *control.Release, from *State) *Planner {
 		p.rules.Modules = append(p.rules.Modules, layout.Module{Name: module.Name, Keyed: module.Keyed, Isolated: module.Isolated})
 		if module.Isolated {
 			p.isolated.Add(m)
+		}
+		if module.Keyed {
+			p.keyed.Add(m)
 		}
 	}
 	p.unsized = p.rules.Everything()

@@ -53,15 +53,9 @@ func (p *Planner) usageOf(matches func(*machine) bool) (profile.Usage, bool) {
 // uneven than other machines. The bound is for one hot key, which more owners do not help.
 func (p *Planner) usageOfKind(kind layout.Kind, matches func(*machine) bool) (profile.Usage, bool) {
 	const mostSkew = 1.5
-	var keyed layout.Set
-	for i, module := range p.rules.Modules {
-		if module.Keyed {
-			keyed.Add(i)
-		}
-	}
 	usage, ok := p.usageOf(matches)
-	if ok && !kind.Modules.And(keyed).Empty() {
-		usual := p.unevenness(func(m *machine) bool { return m.Routed().And(keyed).Empty() })
+	if ok && !kind.Modules.And(p.keyed).Empty() {
+		usual := p.unevenness(func(m *machine) bool { return m.Routed().And(p.keyed).Empty() })
 		skew := min(max(p.unevenness(matches)/usual, 1), mostSkew)
 		usage.Used, usage.Lately = skew*usage.Used, skew*usage.Lately
 	}

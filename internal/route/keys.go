@@ -58,10 +58,7 @@ func ranked(holders []*link, hash uint64, want int, tried, into []*link) []*link
 		for at > 0 && scores[at-1] < score {
 			at--
 		}
-		if at == want || slices.Contains(tried, l) {
-			continue
-		}
-		if l.usable() == nil {
+		if at == want || slices.Contains(tried, l) || l.usable() == nil {
 			continue
 		}
 		if len(into) < want {

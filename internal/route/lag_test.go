@@ -32,15 +32,21 @@ func queueingReplica(t *testing.T, machine string, slow *atomic.Value) control.P
 	return control.Peer{Machine: machine, Address: listener.Addr().String(), Incarnation: server.Incarnation}
 }
 
-func TestALaggingOwnerGivesWayAndReturns(t *testing.T) {
-	var slow atomic.Value
+// queueingOwners returns a router that is connected to six of them.
+func queueingOwners(t *testing.T) (r *Router, slow *atomic.Value) {
+	slow = new(atomic.Value)
 	var owners []control.Peer
 	for i := range 6 {
-		owners = append(owners, queueingReplica(t, fmt.Sprint("owner", i), &slow))
+		owners = append(owners, queueingReplica(t, fmt.Sprint("owner", i), slow))
 	}
-	r := routerFor(t, testRoutes, nil, nil, owners)
-	r.heat[2] = nil // so that only lag can move the key
+	r = routerFor(t, testRoutes, nil, nil, owners)
+	r.heat[2] = nil // so that only lag can move a key
 	awaitLinks(t, r)
+	return r, slow
+}
+
+func TestALaggingOwnerGivesWayAndReturns(t *testing.T) {
+	r, slow := queueingOwners(t)
 	target := Target{Method: 1, Module: 2, Keyed: true, Key: "k"}
 	owner := r.pick(target, nil).peer.Machine
 	slow.Store(owner)
@@ -54,14 +60,7 @@ func TestALaggingOwnerGivesWayAndReturns(t *testing.T) {
 }
 
 func TestAKeyWhoseOwnersAllLagUsesFourOfThem(t *testing.T) {
-	var slow atomic.Value
-	var owners []control.Peer
-	for i := range 6 {
-		owners = append(owners, queueingReplica(t, fmt.Sprint("owner", i), &slow))
-	}
-	r := routerFor(t, testRoutes, nil, nil, owners)
-	r.heat[2] = nil
-	awaitLinks(t, r)
+	r, slow := queueingOwners(t)
 	for _, l := range r.table.Load().holders[2].links {
 		slow.Store(l.peer.Machine)
 		must.Get(l.usable().Call(t.Context(), 1, nil, nil))
