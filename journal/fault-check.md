@@ -245,3 +245,10 @@ We compared the tests with those of 0c8e8ea, for changed numbers and deleted cod
 | The trial's check | A failure must be traced to a struck machine | Stricter. No older workload changed |
 
 After 2563f70, f936777 changed the limit on the modules of a deploy. At 42325c6 we ran only `faults-short.json` again, with a new seed, and it passed.
+
+## A repeat at 29534ba
+
+The ten workloads passed, and 18 of the 20 scenarios; the 200 rollouts were left out. `TestCutAndLostMachineInAnOverload` and `TestPostgresFaultsInSchemaChanges`
+failed as runs that do not count, since 415 and 5,843 of their clients' connects lacked a descriptor or a port. Neither reported a broken promise. All scenarios run in one
+process, so the likely cause is that the first one's retrying clients used up the descriptors of both. Six parts ran side by side, not the usual four. They were not run again,
+and the overload scenario probably needs a process of its own.
