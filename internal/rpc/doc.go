@@ -24,8 +24,9 @@ package rpc
 import "time"
 
 const (
-	// MaxMessage is the size limit of a request or a reply.
-	MaxMessage = 64 << 20
+	// MaxMessage is the size limit of a request or a reply: the largest value that
+	// the codec takes, and room for what a call sends with it.
+	MaxMessage = 64<<20 + 128<<10
 	// MaxCalls is how many calls one connection may have under way.
 	MaxCalls = 1 << 14
 
