@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/client"
@@ -58,6 +59,34 @@ func TestReplaceReplicasAndAddShardUnderLoad(t *testing.T) {
 	must.Pass(t, shard[1].Stop())
 	c.ok("freeze")
 	finish()
+}
+
+// Each key's record can be read while only the shard that "locate" names is running.
+func TestLocateNamesTheShardWithTheRecord(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 2})
+	url, keys := c.Machines[0].Gateway+"/count/", map[string][]string{}
+	for key := range strings.FieldsSeq("one two three four five six seven eight") {
+		send(retrying, http.MethodPost, url+key)
+		servers := c.ok("shard", "locate", key)
+		contains(t, c.ok("shard", "locate", "table", key), servers)
+		keys[strings.TrimSpace(servers)] = append(keys[strings.TrimSpace(servers)], key)
+	}
+	for i, shard := range c.Shards {
+		held, other := keys[addresses(shard...)], c.Shards[1-i]
+		if len(held) == 0 {
+			t.Errorf("shard %d has none of %v", i+1, keys)
+		}
+		for _, m := range other {
+			m.Pause()
+		}
+		for _, key := range held {
+			expect(t, url+key, "1")
+		}
+		for _, m := range other {
+			m.Resume()
+		}
+	}
 }
 
 func TestUpgradeManagersAndStoresUnderLoad(t *testing.T) {

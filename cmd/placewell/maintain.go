@@ -32,17 +32,28 @@ func shardCommand() *cobra.Command {
 		}
 		return o.report(o.AddShard(ctx, servers), "the shard serves its share of the data")
 	}), query(&cobra.Command{
-		Use:   "locate TABLE KEY",
-		Short: "Print the servers of the shard that holds a key",
-		Args:  cobra.ExactArgs(2),
+		Use:   "locate KEY",
+		Short: "Print the servers of the shard that holds a key's records, in every table",
+		Args:  cobra.RangeArgs(1, 2), // earlier releases wanted a table's name first
 	}, func(ctx context.Context, o operator) ([]string, error) {
 		stores, err := o.stores(ctx)
 		if err != nil {
 			return nil, err
 		}
-		return stores.Shards[stores.Owner(kv.Slot(o.args[1]))], nil
+		return locate(stores, o.args[len(o.args)-1])
 	}, func(out io.Writer, servers []string) { fmt.Fprintln(out, strings.Join(servers, ",")) }))
 	return shard
+}
+
+// locate has no answer for a key that is due to move, since only the shards know whether it has.
+func locate(stores *kv.Map, key string) ([]string, error) {
+	slot, last := kv.Slot(key), len(stores.Shards)-1
+	if owner := stores.Owner(slot); !stores.Moving || owner < last || last == 0 {
+		return stores.Shards[owner], nil
+	}
+	from := (&kv.Map{Shards: stores.Shards[:last]}).Owner(slot)
+	return nil, fmt.Errorf("the key is moving from %s to %s; ask again once that shard has been added",
+		strings.Join(stores.Shards[from], ","), strings.Join(stores.Shards[last], ","))
 }
 
 // awaitStores waits for servers that may have been started only a moment ago.

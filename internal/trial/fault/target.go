@@ -76,12 +76,12 @@ func (in *Injector) draw(from []*local.Member, t workload.Target) []*local.Membe
 
 func (in *Injector) hottestShard(ctx context.Context, e workload.Event) ([]*local.Member, error) {
 	shards := in.Cluster.Shards
-	i := slices.IndexFunc(in.Workload.Methods, func(m *workload.Method) bool { return m.State != nil && m.State.By == "key" })
-	if len(shards) == 1 || i < 0 {
+	keyed := slices.ContainsFunc(in.Workload.Methods, func(m *workload.Method) bool { return m.State != nil && m.State.By == "key" })
+	if len(shards) == 1 || !keyed {
 		return shards[0], nil
 	}
 	key := load.HottestKey(in.Workload, workload.Seconds(e.AtS))
-	out, err := in.Operator.Run(ctx, "shard", "locate", in.Workload.Methods[i].State.Table, strconv.FormatInt(key, 10))
+	out, err := in.Operator.Run(ctx, "shard", "locate", strconv.FormatInt(key, 10))
 	if err != nil {
 		return nil, err
 	}
