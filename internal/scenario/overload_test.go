@@ -17,9 +17,10 @@ import (
 
 // Requests wait at the gateways through a cut and the loss of a machine. Any may be
 // refused, but none may run twice, on the old version too late, or after its refusal.
+// Their connections take most of the process's descriptors, so it runs alone.
 func TestCutAndLostMachineInAnOverload(t *testing.T) {
 	const calm, burst, retries = 8, 35, 12 // seconds
-	l := newTrial(t, 0, rolloutAt(calm+2, workload.Convertible))
+	l := newLoneTrial(t, 0, rolloutAt(calm+2, workload.Convertible))
 	var w object
 	must.Pass(t, json.Unmarshal(l.File, &w))
 	w["modules"].([]any)[1].(object)["methods"].([]any)[0].(object)["cpu_us"] = 8000 // every request calls it

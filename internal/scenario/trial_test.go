@@ -41,10 +41,15 @@ func edited(t testing.TB, name string, seconds float64, events []object) (w obje
 
 // newTrial returns a strict, audited trial of the fault workloads' program.
 func newTrial(t *testing.T, seconds float64, events ...object) *trial.Local {
+	t.Parallel()
+	return newLoneTrial(t, seconds, events...)
+}
+
+// newLoneTrial is newTrial for a test that no other may run beside.
+func newLoneTrial(t *testing.T, seconds float64, events ...object) *trial.Local {
 	if testing.Short() {
 		t.Skip("it takes minutes")
 	}
-	t.Parallel()
 	w := edited(t, "faults-short", seconds, events)
 	w["modules"].([]any)[0].(object)["start_ms"] = 2000 // so that a script can strike while green starts
 	return onCluster(t, trial.Settings{File: must.Have(json.Marshal(w))(t), Machines: 6, MemoryScale: 1, Audit: true})

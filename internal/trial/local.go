@@ -166,6 +166,7 @@ func (l *Local) Run(ctx context.Context) (_ *report.Report, err error) {
 		return nil, err
 	}
 	defer s.cluster.Close()
+	defer s.client.Close()
 	s.history = writer
 	injector := &fault.Injector{Workload: s.workload, Cluster: s.cluster, Operator: s.operator, Network: l.Network, Seed: l.Seed}
 	if err := injector.Prepare(); err != nil {

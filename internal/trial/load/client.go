@@ -5,6 +5,7 @@ package load
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"strconv"
@@ -34,6 +35,8 @@ type Client struct {
 
 	gateways []*gateway
 	starved  atomic.Int64 // connects that failed for lack of this host's own resources
+	// plenty is the number of sockets beyond which idle ones make way for new ones.
+	plenty int
 }
 
 // NewClient takes the gateways' URLs. Its Origin is now.
@@ -41,7 +44,12 @@ func NewClient(urls []string) (*Client, error) {
 	if len(urls) == 0 {
 		return nil, errors.New("there are no gateways")
 	}
-	c, dials := &Client{Origin: time.Now()}, make(chan struct{}, dialsPerCore*runtime.GOMAXPROCS(0))
+	var descriptors syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors); err != nil {
+		return nil, err
+	}
+	c := &Client{Origin: time.Now(), plenty: int(min(descriptors.Cur, math.MaxInt32) / 4 * 3)}
+	dials := make(chan struct{}, dialsPerCore*runtime.GOMAXPROCS(0))
 	for _, url := range urls {
 		g, err := newGateway(url, dials)
 		if err != nil {
@@ -77,7 +85,19 @@ func (c *Client) Connect() {
 // Close closes the idle connections.
 func (c *Client) Close() {
 	for _, g := range c.gateways {
-		g.closeIdle()
+		g.closeIdle(math.MaxInt)
+	}
+}
+
+// makeRoom closes idle connections if descriptors run short. Clients that are refused
+// move on together, so each gateway's pool would otherwise grow to hold them all.
+func (c *Client) makeRoom() {
+	excess := 1 - c.plenty
+	for _, g := range c.gateways {
+		excess += int(g.sockets.Load())
+	}
+	for i, first := 0, rand.N(len(c.gateways)); excess > 0 && i < len(c.gateways); i++ {
+		excess -= c.gateways[(first+i)%len(c.gateways)].closeIdle(excess)
 	}
 }
 
@@ -134,6 +154,7 @@ func (c *Client) exchange(g *gateway, request []byte, patience time.Duration) hi
 	a := history.Attempt{Gateway: g.url, Sent: c.now()}
 	var err error
 	if conn == nil {
+		c.makeRoom()
 		conn, err = g.dial()
 	}
 	if err != nil {

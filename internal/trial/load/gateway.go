@@ -43,6 +43,8 @@ type gateway struct {
 	dials chan struct{}
 	// handOver passes a connection to a request that waits to dial.
 	handOver chan *conn
+	// sockets counts its connections, those being made included.
+	sockets atomic.Int64
 
 	mu   sync.Mutex
 	idle []*conn // the most recently used last
@@ -76,8 +78,13 @@ func (g *gateway) exchange(c *conn, request []byte, patience time.Duration, a *h
 	if reusable {
 		g.release(c)
 	} else {
-		c.Close()
+		g.close(c)
 	}
+}
+
+func (g *gateway) close(c *conn) {
+	c.Close()
+	g.sockets.Add(-1)
 }
 
 func (g *gateway) release(c *conn) {
@@ -90,7 +97,7 @@ func (g *gateway) release(c *conn) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.idle = append(g.idle, c); c.idleSince.Sub(g.idle[0].idleSince) > maxIdle {
-		g.idle[0].Close() // left over from a burst
+		g.close(g.idle[0]) // left over from a burst
 		g.idle = g.idle[1:]
 	}
 }
@@ -144,7 +151,7 @@ func (g *gateway) take() *conn {
 		if idle := time.Since(c.idleSince); idle < checkIdle || idle < maxIdle && c.open() {
 			return c
 		}
-		c.Close()
+		g.close(c)
 	}
 	select {
 	case c := <-g.handOver:
@@ -156,8 +163,10 @@ func (g *gateway) take() *conn {
 
 func (g *gateway) dial() (*conn, error) {
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
+	g.sockets.Add(1)
 	c, err := dialer.DialContext(context.Background(), "tcp", g.host)
 	if err != nil {
+		g.sockets.Add(-1)
 		<-g.dials
 		return nil, err
 	}
@@ -177,11 +186,14 @@ func (c *conn) open() (open bool) {
 	return open
 }
 
-func (g *gateway) closeIdle() {
+// closeIdle closes up to most of the connections that have been idle longest, and counts them.
+func (g *gateway) closeIdle(most int) int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for _, c := range g.idle {
-		c.Close()
+	n := min(most, len(g.idle))
+	for _, c := range g.idle[:n] {
+		g.close(c)
 	}
-	g.idle = nil
+	g.idle = g.idle[n:]
+	return n
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/trial/history"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
@@ -179,5 +180,37 @@ func TestARequestLeftRunningIsProbedUntilItEnds(t *testing.T) {
 	client.inquire(t.Context(), r)
 	if len(r.Attempts) != 3 || r.Attempts[2].Outcome != history.Unknown || r.Last().Outcome != history.Running {
 		t.Error(r.Attempts)
+	}
+}
+
+func TestIdleConnectionsMakeWayForNewOnes(t *testing.T) {
+	const crowd = 20
+	var together sync.WaitGroup
+	client, _ := clientOf(t, 3, func(w http.ResponseWriter, _ *http.Request) {
+		together.Done()
+		together.Wait()
+		respond(w, history.Done)
+	})
+	client.plenty = crowd * 3 / 2
+	r := &history.Request{Route: parse(t, `{"seconds": 1, "load": 0}`).Route("plain")}
+	for _, g := range client.gateways { // a crowd that moves from one to the next
+		var requests sync.WaitGroup
+		together.Add(crowd)
+		for i := range crowd {
+			requests.Go(func() {
+				if a := client.attempt(r, g); a.Outcome != history.Done {
+					t.Error(a)
+				}
+			})
+			must.Eventually(t, "it dials", func() bool { return g.sockets.Load() > int64(i) })
+		}
+		requests.Wait()
+	}
+	idle := 0
+	for _, g := range client.gateways {
+		idle += len(g.idle)
+	}
+	if idle != client.plenty {
+		t.Errorf("%d connections are left, want %d", idle, client.plenty)
 	}
 }
