@@ -28,6 +28,7 @@ import (
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/ledger"
+	"github.com/placewell/placewell/internal/overload"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/sleep"
@@ -74,6 +75,7 @@ type Gateway struct {
 	holds    uint64
 	held     time.Duration
 	closing  *time.Timer // runs when the older version is closed for good
+	ramp     overload.Ramp
 }
 
 // New returns a gateway without versions.

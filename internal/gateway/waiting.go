@@ -26,7 +26,7 @@ func (q *request) takeTurn() (waited bool) {
 	q.limiter = q.match.entry.limiter
 	g.mu.Lock()
 	began := g.config.Now()
-	if q.limiter.Enter(began, &q.ticket, overload.URL{Path: q.r.URL.Path, Query: q.r.URL.RawQuery}) {
+	if q.limiter.Enter(began, &q.ticket, overload.URL{Path: q.r.URL.Path, Query: q.r.URL.RawQuery}, &g.ramp) {
 		g.mu.Unlock()
 		return false
 	}

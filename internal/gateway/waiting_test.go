@@ -121,3 +121,23 @@ func TestOnlyRequestsLikeThoseThatMetAQueueWait(t *testing.T) {
 		time.Sleep(time.Minute)
 	})
 }
+
+// Until the first answers, a slow route looks like a swamped one.
+func TestANewGatewayDelaysAFloodButRefusesNoneOnAGuess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, napping)
+		var answers []<-chan *httptest.ResponseRecorder
+		for range 500 {
+			answers = append(answers, r.start("/app/5s/"))
+		}
+		if synctest.Wait(); r.runs.Load() > 150 {
+			t.Errorf("%d started at once", r.runs.Load())
+		}
+		time.Sleep(2 * time.Second)
+		synctest.Wait()
+		r.expectRuns(500)
+		for _, answer := range answers {
+			r.expect(<-answer, http.StatusOK, "done")
+		}
+	})
+}

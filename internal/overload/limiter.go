@@ -5,7 +5,8 @@
 // flight (window.go). The rest wait at the gateway, where nothing of them has run
 // (line.go). Only a request that has waited out its patience is refused, which also
 // slows the clients that retry. If only the requests for one key meet a queue, only
-// they are limited (hotspots.go).
+// they are limited (hotspots.go). A gateway that has just started is wary (ramp.go),
+// and what an outage swallowed is forgotten when that ends (flight.go).
 package overload
 
 import (
@@ -45,6 +46,7 @@ type URL struct{ Path, Query string }
 type Ticket struct {
 	url   URL
 	line  *line
+	ramp  *Ramp
 	since clock.Time // when it began to wait, and then when it was admitted
 
 	// While it waits.
@@ -54,14 +56,15 @@ type Ticket struct {
 
 	// While it is in flight. See sample.
 	ahead, rate float64
+	number      int // see flight
 }
 
 // InFlight reports whether the request has been admitted, and has not left.
 func (t *Ticket) InFlight() bool { return t.ahead > 0 }
 
-// Enter reports whether a request for u may start now. If not, it may Wait.
-func (l *Limiter) Enter(now clock.Time, t *Ticket, u URL) bool {
-	if t.url, t.line = u, l.hotspots.find(now, u); t.line == nil {
+// Enter reports whether a request for u may start now. If not, it may Wait. Ramp is its gateway's.
+func (l *Limiter) Enter(now clock.Time, t *Ticket, u URL, ramp *Ramp) bool {
+	if t.url, t.ramp, t.line = u, ramp, l.hotspots.find(now, u); t.line == nil {
 		t.line = &l.common
 	}
 	return t.line.enter(now, t)
@@ -81,7 +84,10 @@ func (l *Limiter) Review(now clock.Time, t *Ticket) time.Duration { return t.lin
 // Observe learns from a request in flight, whose work has ended after it spent
 // queued in queues. Timeout is its route's.
 func (l *Limiter) Observe(now clock.Time, t *Ticket, queued, timeout time.Duration) {
-	t.line.observe(now, sample{ahead: t.ahead, rate: t.rate, queued: queued, work: max(now.Sub(t.since)-queued, 0)}, timeout)
+	if queued > longQueue && !t.line.flight.counts(t) {
+		return // news of an outage that is over
+	}
+	t.line.observe(now, t, queued, timeout)
 	if t.line == &l.common {
 		l.hotspots.observe(now, visit{t.url, t.since, queued}, timeout, &l.common.window)
 	}

@@ -15,6 +15,8 @@ const (
 	few = 4
 	// longestRest bounds the pause between requests, under a limit of less than one.
 	longestRest = 5 * time.Second
+	// scoutEvery is the shortest pause between requests that go over the limit in an outage.
+	scoutEvery = 250 * time.Millisecond
 )
 
 // line limits one class of requests, and holds those that must wait.
@@ -28,10 +30,10 @@ type line struct {
 	// fail to keep that up through a delay that no limit cures.
 	leastLeeway time.Duration
 
-	window   window
-	inFlight int
-	waiting  list.List // of *Ticket, oldest first
-	left     int       // clients that have left, since nobody last waited
+	window  window
+	flight  flight
+	waiting list.List // of *Ticket, oldest first
+	left    int       // clients that have left, since nobody last waited
 	// Shedding lasts while anyone waits, and at least until shedsUntil, since in a
 	// slight overload the line often empties by chance.
 	shedding   bool
@@ -44,6 +46,9 @@ type line struct {
 
 func (l *line) enter(now clock.Time, t *Ticket) bool {
 	demand := l.window.arrive(now)
+	if t.ramp.exceeded() {
+		l.window.takeGuess(now, l.flight.count)
+	}
 	if l.advance(now, false); l.waiting.Len() > 0 || !l.open(now) {
 		return false
 	}
@@ -54,12 +59,17 @@ func (l *line) enter(now clock.Time, t *Ticket) bool {
 }
 
 func (l *line) join(now clock.Time, t *Ticket) time.Duration {
-	t.place = l.waiting.PushBack(t)
+	if t.place = l.waiting.PushBack(t); l.window.blind(now) {
+		l.window.until = min(l.window.until, t.expires) // a guess refuses nobody
+	}
 	return l.untilReview(now, t)
 }
 
 // untilReview spares a long line its timers: others come and go often enough to move it.
 func (l *line) untilReview(now clock.Time, t *Ticket) time.Duration {
+	if l.window.blind(now) {
+		return l.window.until.Sub(now)
+	}
 	if l.waiting.Len() > few {
 		return t.expires.Sub(now)
 	}
@@ -93,7 +103,11 @@ func (l *line) shed(now clock.Time) { l.shedding, l.shedsUntil = true, now.Add(b
 
 // observe gives leeway for a longer queue until the line sheds. That grows with the wait,
 // so lines that share a bottleneck come to wait equally long, and none sheds early.
-func (l *line) observe(now clock.Time, s sample, timeout time.Duration) {
+func (l *line) observe(now clock.Time, t *Ticket, queued, timeout time.Duration) {
+	if l.flight.hear(t, queued-l.window.usual) {
+		l.window.ended = tally{start: now.Add(-period)} // only this news counts, and at once
+	}
+	s := sample{ahead: t.ahead, rate: t.rate, queued: queued, work: max(now.Sub(t.since)-queued, 0)}
 	leeway := min(l.leastLeeway, timeout/4)
 	if !l.shedding {
 		leeway = max(leeway, l.waited(now)/4)
@@ -107,7 +121,7 @@ func (l *line) leave(now clock.Time, t *Ticket) {
 	switch {
 	case t.InFlight():
 		t.ahead = 0
-		l.inFlight--
+		l.flight.end(t)
 		// A limit under one is kept by resting between requests. Hundreds of gateways
 		// with one request each can be too many for the owner of a key.
 		if limit := l.limit(now); limit < 1 {
@@ -123,7 +137,14 @@ func (l *line) leave(now clock.Time, t *Ticket) {
 func (l *line) limit(now clock.Time) float64 { return l.window.limit(now, l.shedding) }
 
 func (l *line) open(now clock.Time) bool {
-	return !l.window.limited(now) || now >= l.restsUntil && float64(l.inFlight) < l.limit(now)
+	return !l.window.limited(now) || now >= l.restsUntil && float64(l.flight.count) < l.limit(now) || l.scouts(now)
+}
+
+// scouts reports whether a request should go over the limit. If all in flight are stuck, nothing else
+// would bring the news that an outage is over. Scouts come to at most a quarter of the usual rate.
+func (l *line) scouts(now clock.Time) bool {
+	idle, w := now.Sub(l.flight.lastStart), &l.window
+	return now.Sub(l.flight.lastSound) > outage+2*w.work && idle > scoutEvery && idle.Seconds()*w.rate > 4
 }
 
 // waited is the longest wait so far.
@@ -135,8 +156,8 @@ func (l *line) waited(now clock.Time) time.Duration {
 }
 
 func (l *line) admit(now clock.Time, t *Ticket) {
-	l.inFlight++
-	t.since, t.ahead = now, min(float64(l.inFlight), l.limit(now))
+	l.flight.start(now, t)
+	t.ahead = min(float64(l.flight.count), l.limit(now))
 }
 
 // advance admits the waiters whose turn has come.
@@ -159,10 +180,10 @@ func (l *line) advance(now clock.Time, urgent bool) {
 		l.shed(now)
 	}
 	if l.shedding && !l.window.limited(now) {
-		l.window.probe(now, l.inFlight)
+		l.window.probe(now, l.flight.count)
 	}
 	limit := l.limit(now)
-	if !urgent && now/clock.Time(period) == l.lastBatch/clock.Time(period) && float64(l.inFlight) > limit/4 {
+	if !urgent && now/clock.Time(period) == l.lastBatch/clock.Time(period) && float64(l.flight.count) > limit/4 {
 		return
 	}
 	batch := math.Inf(1)

@@ -20,9 +20,13 @@ type scenario struct {
 	network  time.Duration // looks like a queue, but is none
 	patience time.Duration // after which a client gives up; 0 for never
 	retries  time.Duration // for how long a client sends a refused request again at once, to any gateway
+	wary     bool          // clients avoid a gateway for a second after it has refused, as load balancers do
+	restart  time.Duration // if set, when the first gateway returns with new limiters. It was down for 3 s
 	load     func(at time.Duration) float64
 	speed    func(at time.Duration) float64
 	disk     func(at time.Duration) float64 // if set, whole milliseconds of delay at any load
+	// lost, if set, is in seconds. A request that is admitted then is held up on its way, for between half of that and all.
+	lost func(at time.Duration) float64
 	// hot has the share of requests for each hot key. Their last hop is at one owner,
 	// which carries a share of the capacity. If there are any, only they meet the disk.
 	hot   []float64
@@ -37,6 +41,7 @@ const (
 )
 
 type job struct {
+	gateway                       *gateway
 	limiter                       *Limiter
 	ticket                        Ticket
 	url                           URL
@@ -44,6 +49,12 @@ type job struct {
 	route, hop                    int
 	began, entered                clock.Time
 	work, queued, asleep, delayed time.Duration
+}
+
+type gateway struct {
+	limiters     [routes]Limiter
+	ramp         Ramp
+	avoidedUntil clock.Time
 }
 
 // processor serves its queue in order.
@@ -95,7 +106,7 @@ const (
 type model struct {
 	scenario
 	random        *rand.Rand
-	limiters      [][routes]Limiter // by gateway
+	front         []*gateway
 	common, keyed processor
 	now           clock.Time
 	later         map[clock.Time][]func()
@@ -105,8 +116,15 @@ type model struct {
 
 func (s scenario) run(seed uint64, seconds int) []second {
 	m := &model{
-		scenario: s, random: rand.New(rand.NewPCG(seed, 0)), limiters: make([][routes]Limiter, s.gateways),
-		later: map[clock.Time][]func(){}, record: make([]second, seconds),
+		scenario: s, random: rand.New(rand.NewPCG(seed, 0)), later: map[clock.Time][]func(){}, record: make([]second, seconds),
+	}
+	for range s.gateways {
+		m.front = append(m.front, new(gateway))
+	}
+	if s.restart > 0 {
+		m.now = origin
+		m.after(s.restart-3*time.Second, func() { m.front = m.front[1:] })
+		m.after(s.restart, func() { m.front = append(m.front, new(gateway)) })
 	}
 	var arrivals float64
 	for at := time.Duration(0); at < time.Duration(seconds)*time.Second; at += step {
@@ -155,13 +173,29 @@ func (m *model) newJob() *job {
 	return j
 }
 
+func (m *model) pick() *gateway {
+	first := m.random.IntN(len(m.front))
+	for i := 0; m.wary && i < len(m.front); i++ {
+		if g := m.front[(first+i)%len(m.front)]; m.now >= g.avoidedUntil {
+			return g
+		}
+	}
+	return m.front[first]
+}
+
 func (m *model) attempt(j *job) {
-	j.limiter, j.ticket = &m.limiters[m.random.IntN(m.gateways)][j.route], Ticket{}
+	j.gateway = m.pick()
+	j.limiter, j.ticket = &j.gateway.limiters[j.route], Ticket{}
 	start := func() {
 		m.inFlight, j.admitted = m.inFlight+1, true
-		m.enqueue(j)
+		if m.lost == nil || m.lost(m.now.Sub(origin)) == 0 {
+			m.enqueue(j)
+			return
+		}
+		j.queued = step + time.Duration((1+m.random.Float64())/2*m.lost(m.now.Sub(origin))*float64(time.Second))
+		m.after(j.queued, func() { m.enqueue(j) })
 	}
-	if j.limiter.Enter(m.now, &j.ticket, j.url) {
+	if j.limiter.Enter(m.now, &j.ticket, j.url, &j.gateway.ramp) {
 		start()
 		return
 	}
@@ -188,6 +222,7 @@ func (m *model) review(j *job) {
 }
 
 func (m *model) refuse(j *job) {
+	j.gateway.avoidedUntil = m.now.Add(time.Second)
 	first := m.second(j.began)
 	if first.refused++; !j.hot {
 		first.bystanders++

@@ -35,6 +35,7 @@ const (
 type window struct {
 	since, until clock.Time // there is a limit between them
 	wanted       float64    // in flight, before the share by demand
+	guess        guess
 	ended        tally
 	// The means of the last period.
 	queued, latency time.Duration
@@ -95,8 +96,9 @@ func (w *window) limit(now clock.Time, shedding bool) float64 {
 	demand, queue := w.demand(now), w.queued-w.usual
 	fair := w.wanted + demand*share.Seconds() + min(byChance(demand*w.work.Seconds()), few)
 	// A slow route would take long to regrow, so good news makes room for all its demand at once.
+	// A long usual delay gets no such room: a line that began in an overload takes that for usual.
 	if queue < shortQueue/2 || !shedding && !w.congested {
-		fair = max(fair, w.carrying(demand, w.work/8))
+		fair = max(fair, w.carrying(demand, w.work/8-max(w.usual-shortQueue, 0)))
 	}
 	switch {
 	case shedding:
@@ -115,6 +117,9 @@ func (w *window) add(now clock.Time, s sample, bearable, leeway time.Duration) b
 	t := &w.ended
 	if t.start == 0 {
 		t.start, w.work, w.usual = now, s.work, min(s.queued, basePatience/4)
+	}
+	if w.blind(now) && s.queued > shortQueue {
+		w.hold(now, s.queued)
 	}
 	if s.rate > 0 && s.queued < w.usual+shortQueue {
 		w.rate = s.rate
@@ -143,17 +148,28 @@ func (w *window) adjust(now clock.Time, shedding, anyWaiting bool) {
 		w.work, w.usual = work, min(w.usual+time.Millisecond/4, queued)
 		return
 	case !limited:
-		w.since = now
+		if w.since = now; w.guess != notMade {
+			w.guess = over
+		}
 	case !congested && !shedding && queued < w.usual+shortQueue/2:
 		if w.until = min(w.until, now.Add(calm)); !anyWaiting {
 			w.since = now // the next queue is a new one
+		} else if w.guess == borneOut {
+			w.hold(now, 0) // what it takes for the usual delay may be the queue of an overload
 		}
 		return
 	}
-	// Lifting the limit lets the whole line in, so a gap in the news must not do it.
-	// Gaps are as long as the queue, or as the work of a slow route.
-	if w.until = now.Add(calm + 2*queued); shedding {
-		w.until = w.until.Add(2 * min(work, basePatience))
+	if shedding {
+		queued += min(work, basePatience)
+	}
+	w.hold(now, queued)
+}
+
+// hold keeps the limit after a sign of a queue. Lifting it lets the whole line in, so a gap
+// in the news must not do it. Gaps are as long as the queue, or as the work of a slow route.
+func (w *window) hold(now clock.Time, gap time.Duration) {
+	if w.until = now.Add(calm + 2*gap); w.guess == made {
+		w.guess = borneOut
 	}
 }
 
@@ -161,5 +177,6 @@ func (w *window) adjust(now clock.Time, shedding, anyWaiting bool) {
 // line that is known to be too much. It doubles, since those in flight may be stuck
 // for a reason that does not hold up others.
 func (w *window) probe(now clock.Time, inFlight int) {
-	w.wanted, w.until = max(w.wanted, 2*float64(inFlight)), now.Add(calm)
+	w.wanted = max(w.wanted, 2*float64(inFlight))
+	w.hold(now, 0)
 }
