@@ -7,6 +7,8 @@ import (
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/durable"
 )
 
 func backupCommand() *cobra.Command {
@@ -43,7 +45,10 @@ func writeWhole(ctx context.Context, path string, write func(context.Context, io
 	if err := write(ctx, file); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return durable.Names(path)
 }
 
 func restoreCommand() *cobra.Command {

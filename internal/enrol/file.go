@@ -17,6 +17,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/placewell/placewell/internal/durable"
 	"github.com/placewell/placewell/internal/pki"
 )
 
@@ -115,7 +116,7 @@ func (f File) Save(path string) error {
 	}
 	encoder := json.NewEncoder(out)
 	encoder.SetIndent("", "  ")
-	return errors.Join(encoder.Encode(f), out.Sync(), out.Close())
+	return errors.Join(encoder.Encode(f), out.Sync(), out.Close(), durable.Names(path))
 }
 
 // Authority returns the signing key in a manager's file.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/placewell/placewell/internal/durable"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
@@ -63,7 +64,14 @@ func (m Member) Managers() []string {
 
 // RememberManagers saves the present managers, which may all differ from the file's.
 func (m Member) RememberManagers(managers []string) error {
-	return renameio.WriteFile(filepath.Join(m.Dir, "managers"), []byte(strings.Join(managers, "\n")+"\n"), 0o600)
+	return replaceFile(filepath.Join(m.Dir, "managers"), []byte(strings.Join(managers, "\n")+"\n"))
+}
+
+func replaceFile(path string, data []byte) error {
+	if err := renameio.WriteFile(path, data, 0o600); err != nil {
+		return err
+	}
+	return durable.Names(path)
 }
 
 // keep obtains and renews a credential for role. The sponsor vouches for it; if
@@ -82,7 +90,7 @@ func (m Member) keep(ctx context.Context, role pki.Role, sponsor *pki.Credential
 		if err != nil {
 			return err
 		}
-		if err := renameio.WriteFile(path, fresh.Encode(), 0o600); err != nil {
+		if err := replaceFile(path, fresh.Encode()); err != nil {
 			return err
 		}
 		return credential.Replace(fresh.Encode())
