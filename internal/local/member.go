@@ -134,12 +134,13 @@ func (m *Member) kill(all processes) {
 }
 
 // Pause sends SIGSTOP.
-func (m *Member) Pause() { m.signal(syscall.SIGSTOP) }
+func (m *Member) Pause() { m.Signal(syscall.SIGSTOP) }
 
 // Resume sends SIGCONT.
-func (m *Member) Resume() { m.signal(syscall.SIGCONT) }
+func (m *Member) Resume() { m.Signal(syscall.SIGCONT) }
 
-func (m *Member) signal(s syscall.Signal) {
+// Signal sends any signal, and does not wait.
+func (m *Member) Signal(s syscall.Signal) {
 	if pid := m.PID(); pid != 0 {
 		readProcesses().signal(pid, s)
 	}

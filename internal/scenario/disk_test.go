@@ -25,14 +25,21 @@ import (
 
 const roomy = "size=2g"
 
-// ownDisks gives each member of a trial a file system to itself.
-func ownDisks(t *testing.T, l *trial.Local) *trial.Local {
+// diskDirs lists where the members of a trial will keep their files.
+func diskDirs(l *trial.Local) (dirs []string) {
 	names := []string{"store1a", "store1b", "store1c"}
 	for i := range max(l.Managers, l.Machines) {
 		names = append(names, fmt.Sprint("manager", i+1), fmt.Sprint("machine", i+1))
 	}
 	for _, name := range names {
-		dir := filepath.Join(filepath.Dir(l.Logs()), name)
+		dirs = append(dirs, filepath.Join(filepath.Dir(l.Logs()), name))
+	}
+	return dirs
+}
+
+// ownDisks gives each member of a trial a file system to itself.
+func ownDisks(t *testing.T, l *trial.Local) *trial.Local {
+	for _, dir := range diskDirs(l) {
 		must.Pass(t, errors.Join(os.MkdirAll(dir, 0o700), unix.Mount("disk", dir, "tmpfs", 0, roomy)))
 		t.Cleanup(func() { must.Pass(t, unix.Unmount(dir, unix.MNT_DETACH)) })
 	}

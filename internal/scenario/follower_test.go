@@ -17,6 +17,10 @@ import (
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
+func without(group []*local.Member, one *local.Member) []*local.Member {
+	return slices.DeleteFunc(slices.Clone(group), func(m *local.Member) bool { return m == one })
+}
+
 // A shard's leader keeps one follower a little behind, and tells writers of hot keys
 // what it has not committed. Here it is lost together with each follower in turn, so
 // that the replica which is left may be the one that lacks the last commits.
@@ -35,7 +39,7 @@ func TestShardLeaderLostWithEachFollower(t *testing.T) {
 					if err != nil {
 						return err
 					}
-					follower := slices.DeleteFunc(slices.Clone(shard), func(m *local.Member) bool { return m == leader })[round%2]
+					follower := without(shard, leader)[round%2]
 					var both errgroup.Group
 					both.Go(func() error { return strike(ctx, in, c.follower, 2500*time.Millisecond, follower) })
 					// The leader goes before the other follower has caught up, or after.
