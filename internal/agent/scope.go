@@ -10,7 +10,6 @@ import (
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/table"
 )
 
@@ -120,9 +119,9 @@ func (s *scope) watch() context.Context {
 	if !s.ended {
 		s.own.Follow(s.lease, &s.toLease)
 	}
-	if call := rpc.LifetimeOf(s.parent); call != nil {
+	if _, ok := s.parent.(lifetime.Holder); ok {
 		s.live = (*bare)(s)
-		s.own.Follow(call, &s.toParent)
+		s.own.Follow(s.parent, &s.toParent)
 		s.bare.Store(&s.own)
 	} else {
 		var cancel context.CancelFunc
@@ -157,6 +156,7 @@ type bare scope
 func (s *bare) Deadline() (time.Time, bool) { return s.parent.Deadline() }
 func (s *bare) Done() <-chan struct{}       { return s.own.Done() }
 func (s *bare) Err() error                  { return s.own.Err() }
+func (s *bare) Lifetime() *lifetime.Context { return &s.own }
 func (s *bare) Value(key any) any           { return s.parent.Value(key) }
 
 func (s *bare) AfterFunc(run func()) (stop func() bool) { return s.own.AfterFunc(run) }

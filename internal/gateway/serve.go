@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/buffer"
 	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/ledger"
+	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/overload"
 	"github.com/placewell/placewell/internal/relay"
@@ -36,6 +37,9 @@ type request struct {
 	ticket     overload.Ticket   // in flight until it ends or starts to stream
 	waited     time.Duration     // for its turn
 	turnedAway bool              // its turn never came
+
+	life     lifetime.Context // of its run
+	toClient lifetime.Link
 
 	hopped   bool
 	measured bool // queued is known
@@ -134,19 +138,21 @@ func (q *request) serveUnrouted() {
 }
 
 func (q *request) servePlain() {
-	ctx, cancel := context.WithTimeout(q.r.Context(), q.match.entry.Timeout)
-	defer cancel()
-	reply, err := q.forward(ctx)
+	q.life.Until = time.Now().Add(q.match.entry.Timeout)
+	q.life.Follow(q.r.Context(), &q.toClient)
+	defer q.life.Cancel()
+	defer q.toClient.Break()
+	reply, err := q.forward(&q.life)
 	q.deliver(&reply.Answer, err)
 }
 
 // serveKeyed goes on if the client leaves, so that its retry finds the answer.
 func (q *request) serveKeyed() {
 	book, timeout := q.gateway.ledger, q.match.entry.Timeout
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
 	key, fingerprint := q.identify()
-	began := time.Now()
+	ctx, began := &q.life, time.Now()
+	ctx.Until = began.Add(timeout)
+	defer ctx.Cancel()
 	attempt, verdict, err := book.Claim(ctx, key, fingerprint, timeout)
 	claiming := time.Since(began)
 	if err != nil {

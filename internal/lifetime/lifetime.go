@@ -45,7 +45,15 @@ type Link struct {
 	run          func()
 	older, newer *Link // guarded by parent.mu, until the parent ends
 	attached     bool
+	// stop is set in place of all these if the parent is no Holder.
+	stop func() bool
 }
+
+// A Holder is a context that ends exactly when its Context does.
+type Holder interface{ Lifetime() *Context }
+
+// Lifetime implements Holder, also for a type that embeds c.
+func (c *Context) Lifetime() *Context { return c }
 
 // Deadline implements context.Context.
 func (c *Context) Deadline() (time.Time, bool) { return c.Until, !c.Until.IsZero() }
@@ -103,10 +111,26 @@ func (c *Context) EndAs(other context.Context) {
 func (c *Context) Lasts() bool { return c.state.Load() == watched }
 
 // Follow makes c end when parent does, and for the same reason, until l is broken.
-func (c *Context) Follow(parent *Context, l *Link) {
+func (c *Context) Follow(parent context.Context, l *Link) {
 	c.watch()
-	l.child = c
-	parent.attach(l)
+	if h, ok := parent.(Holder); ok {
+		l.child = c
+		h.Lifetime().attach(l)
+	} else if parent.Err() != nil {
+		c.EndAs(parent)
+	} else {
+		l.stop = context.AfterFunc(parent, func() { c.EndAs(parent) })
+	}
+}
+
+// OnEnd has run called when parent ends, unless l is broken first. Run must not block.
+func (l *Link) OnEnd(parent context.Context, run func()) {
+	if h, ok := parent.(Holder); ok {
+		l.run = run
+		h.Lifetime().attach(l)
+	} else {
+		l.stop = context.AfterFunc(parent, run)
+	}
 }
 
 // AfterFunc lets package context attach children without a goroutine for each.
@@ -121,7 +145,7 @@ func (c *Context) AfterFunc(run func()) (stop func() bool) {
 func (l *Link) Break() bool {
 	c := l.parent
 	if c == nil {
-		return false
+		return l.stop != nil && l.stop()
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()

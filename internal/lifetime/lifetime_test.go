@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -80,4 +81,28 @@ func TestNobodyMissesAnEndThatRacesWithIt(t *testing.T) {
 			t.Fatal(child.Err())
 		}
 	}
+}
+
+func TestAStandardParentIsFollowedUntilTheLinkIsBroken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		parent, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		var follower, parted, late Context
+		var links [4]Link
+		var ran atomic.Bool
+		follower.Follow(parent, &links[0])
+		parted.Follow(parent, &links[1])
+		links[2].OnEnd(parent, func() { ran.Store(true) })
+		if !links[1].Break() {
+			t.Error("a link could not be broken in time")
+		}
+		time.Sleep(2 * time.Second)
+		late.Follow(parent, &links[3])
+		if !errors.Is(follower.Err(), context.DeadlineExceeded) || !errors.Is(late.Err(), context.DeadlineExceeded) || parted.Err() != nil {
+			t.Errorf("they ended with %v, %v and %v", follower.Err(), late.Err(), parted.Err())
+		}
+		if !ran.Load() || links[2].Break() {
+			t.Error("the function did not run, or could still be stopped")
+		}
+	})
 }

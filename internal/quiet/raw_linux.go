@@ -5,14 +5,18 @@ package quiet
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
-func read(fd uintptr, p []byte) (int, syscall.Errno) { return raw(syscall.SYS_READ, fd, p) }
+// These calls skip the file layer, through which read and write go to reach a socket.
 
-func write(fd uintptr, p []byte) (int, syscall.Errno) { return raw(syscall.SYS_WRITE, fd, p) }
+func read(fd uintptr, p []byte) (int, syscall.Errno) { return raw(unix.SYS_RECVFROM, fd, p) }
+
+func write(fd uintptr, p []byte) (int, syscall.Errno) { return raw(unix.SYS_SENDTO, fd, p) }
 
 func raw(call, fd uintptr, p []byte) (int, syscall.Errno) {
-	n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)))
+	n, _, errno := syscall.RawSyscall6(call, fd, uintptr(unsafe.Pointer(&p[0])), uintptr(len(p)), 0, 0, 0)
 	if errno != 0 {
 		return 0, errno
 	}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/outcome"
 )
 
@@ -33,7 +34,7 @@ type Conn struct {
 	closing   atomic.Bool  // err is set
 
 	mu      sync.Mutex
-	calls   map[uint32]*call
+	calls   table[call]
 	lastID  uint32
 	err     error // why no new call is made
 	retired bool
@@ -52,11 +53,23 @@ type call struct {
 	lost  bool          // the connection ended, for the reason in err
 	done  chan struct{} // for Call
 	pipe  *pipe         // for Open
+
+	// If link is used, it runs giveUp when ctx ends.
+	conn   *Conn
+	ctx    context.Context
+	link   lifetime.Link
+	giveUp func()
+}
+
+func newCall() any {
+	k := &call{done: make(chan struct{}, 1)}
+	k.giveUp = func() { k.conn.abandon(k, k.ctx.Err()) }
+	return k
 }
 
 func newConn(s *socket, frames *frameReader, patience Patience) *Conn {
-	c := &Conn{out: newSender(s), done: make(chan struct{}), calls: map[uint32]*call{}}
-	c.idle.New = func() any { return &call{done: make(chan struct{}, 1)} }
+	c := &Conn{out: newSender(s), done: make(chan struct{})}
+	c.idle.New = newCall
 	c.watch.Patience = patience
 	go c.read(frames)
 	return c
@@ -108,7 +121,7 @@ func (c *Conn) Retire() {
 
 // closeIfRetired is called with mu held.
 func (c *Conn) closeIfRetired() {
-	if c.retired && len(c.calls) == 0 {
+	if c.retired && c.calls.size == 0 {
 		c.out.socket.Close()
 	}
 }
@@ -118,19 +131,15 @@ func (c *Conn) closeIfRetired() {
 func (c *Conn) Call(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
 	k := c.idle.Get().(*call)
 	k.reply = reply
-	defer func() {
-		*k = call{done: k.done}
-		c.idle.Put(k)
-	}()
 	lane := c.lane()
 	if err := lane.start(ctx, k, header{kind: kindCall, op: op}, request); err != nil {
 		return nil, err
 	}
-	select {
-	case <-k.done:
-	case <-ctx.Done():
-		lane.abandon(k, ctx.Err())
-		<-k.done
+	if lane.await(ctx, k) {
+		defer func() {
+			*k = call{done: k.done, giveUp: k.giveUp}
+			c.idle.Put(k)
+		}()
 	}
 	if k.err == nil {
 		queued := k.queued()
@@ -139,6 +148,24 @@ func (c *Conn) Call(ctx context.Context, op uint16, request, reply []byte) ([]by
 	}
 	c.lanes.count(len(request) + k.size)
 	return lane.result(k)
+}
+
+// await returns once k is settled, which the end of ctx brings about. It reports
+// whether nothing else refers to k.
+func (c *Conn) await(ctx context.Context, k *call) bool {
+	if _, ok := ctx.(lifetime.Holder); ok { // which spares a select, and the channel of ctx
+		k.conn, k.ctx = c, ctx
+		k.link.OnEnd(ctx, k.giveUp)
+		<-k.done
+		return k.link.Break()
+	}
+	select {
+	case <-k.done:
+	case <-ctx.Done():
+		c.abandon(k, ctx.Err())
+		<-k.done
+	}
+	return true
 }
 
 // start registers k and sends its request. After an error nobody refers to k.
@@ -175,24 +202,24 @@ func (c *Conn) register(k *call) (others bool, err error) {
 	if c.err != nil {
 		return false, c.err
 	}
-	if len(c.calls) >= MaxCalls {
+	if c.calls.size >= MaxCalls {
 		return false, fmt.Errorf("the limit of %d calls on one connection is reached", MaxCalls)
 	}
-	for c.lastID++; c.calls[c.lastID] != nil; {
+	for c.lastID++; c.calls.get(c.lastID) != nil; {
 		c.lastID++
 	}
 	k.id = c.lastID
 	if k.pipe != nil {
 		k.pipe.id = k.id
 	}
-	c.calls[k.id] = k
+	c.calls.add(k.id, k)
 	c.startWatch()
 	return c.inFlight.Add(1) > 1, nil
 }
 
 // settle ends a call. The caller holds mu.
 func (c *Conn) settle(k *call, err error) {
-	delete(c.calls, k.id)
+	c.calls.remove(k.id)
 	c.inFlight.Add(-1)
 	k.err = err
 	if k.pipe != nil {
@@ -206,7 +233,7 @@ func (c *Conn) settle(k *call, err error) {
 // abandon gives up on k, unless it has ended.
 func (c *Conn) abandon(k *call, cause error) {
 	c.mu.Lock()
-	id, waiting := k.id, c.calls[k.id] == k
+	id, waiting := k.id, c.calls.get(k.id) == k
 	if waiting {
 		c.settle(k, outcome.Unknown("call %s: %w", c.out.socket.RemoteAddr(), cause))
 	}

@@ -27,7 +27,7 @@ func (c *Conn) read(frames *frameReader) {
 	if !errors.Is(err, errGoodbye) {
 		err = c.err
 	}
-	for _, k := range c.calls {
+	for k := range c.calls.all() {
 		k.lost = true
 		c.settle(k, err)
 	}
@@ -52,7 +52,7 @@ func (c *Conn) receive(h header, payload []byte) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch k := c.calls[h.id]; {
+	switch k := c.calls.get(h.id); {
 	case k == nil:
 		return nil // abandoned
 	case h.kind == kindReply:

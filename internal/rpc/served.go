@@ -29,14 +29,6 @@ type served struct {
 	queued, queuedFrom, queuedUntil time.Duration
 }
 
-// LifetimeOf returns the lifetime of a handler's own context, and nil for any other.
-func LifetimeOf(ctx context.Context) *lifetime.Context {
-	if k, ok := ctx.(*served); ok {
-		return &k.Context
-	}
-	return nil
-}
-
 // RoomFor returns what a handler should use in place of its reply, while that is
 // still empty, if it expects to answer with so many bytes. A reply that has to grow
 // leaves garbage, and this one does not.

@@ -105,7 +105,7 @@ func (s *Server) ServeConn(conn net.Conn) {
 	serving := &session{
 		out: newSender(sock), binding: bound, workers: &s.workers,
 		anonymous: !peer.Local && peer.Role == "",
-		parts:     map[uint32]*buffer.Buffer{}, calls: map[uint32]*served{},
+		parts:     map[uint32]*buffer.Buffer{},
 	}
 	serving.out.control(header{kind: kindReply}, nil)
 	if !s.track(sock, serving) {

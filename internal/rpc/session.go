@@ -23,7 +23,7 @@ type session struct {
 	assembling int                       // their capacity
 
 	mu       sync.Mutex
-	calls    map[uint32]*served // until the reply is queued
+	calls    table[served] // until the reply is queued
 	draining bool
 	running  sync.WaitGroup
 }
@@ -39,7 +39,7 @@ func (s *session) read(frames *frameReader) {
 	s.out.stop()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, k := range s.calls {
+	for k := range s.calls.all() {
 		k.Cancel()
 	}
 }
@@ -68,7 +68,7 @@ func (s *session) receive(h header, payload []byte) error {
 func (s *session) find(id uint32) *served {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.calls[id]
+	return s.calls.get(id)
 }
 
 func (s *session) takeParts(id uint32) (request *buffer.Buffer, begun bool) {
@@ -131,14 +131,14 @@ func (s *session) admit(k *served) (bool, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case s.calls[k.id] != nil:
+	case s.calls.get(k.id) != nil:
 		return false, fmt.Errorf("call %d is already under way", k.id)
 	case s.draining:
 		s.out.control(errorFrame(k.id, outcome.Refused("%w", errClosing)))
-	case len(s.calls) >= limit:
+	case s.calls.size >= limit:
 		s.out.control(errorFrame(k.id, outcome.Refused("the limit of %d calls on one connection is reached", limit)))
 	default:
-		s.calls[k.id] = k
+		s.calls.add(k.id, k)
 		s.running.Add(1)
 		return true, nil
 	}
@@ -175,7 +175,7 @@ func (k *served) answer(reply []byte, err error) (header, []byte) {
 
 func (s *session) reply(h header, payload []byte) {
 	s.mu.Lock()
-	others := len(s.calls) > 1
+	others := s.calls.size > 1
 	s.mu.Unlock()
 	// If this fails the connection is lost, which the caller will find out.
 	_, _ = s.out.message(context.Background(), h, payload, others)
@@ -185,7 +185,7 @@ func (s *session) reply(h header, payload []byte) {
 func (s *session) finish(k *served) {
 	k.request.Free()
 	s.mu.Lock()
-	delete(s.calls, k.id)
+	s.calls.remove(k.id)
 	s.leaveIfDrained()
 	s.mu.Unlock()
 	s.running.Done()
@@ -205,7 +205,7 @@ func (s *session) drain() {
 // leaveIfDrained lets the client close first: closing a socket with unread bytes
 // resets it, and the goodbye could be lost. The caller holds mu.
 func (s *session) leaveIfDrained() {
-	if s.draining && len(s.calls) == 0 {
+	if s.draining && s.calls.size == 0 {
 		s.out.control(header{kind: kindGoodbye}, nil)
 		_ = s.out.socket.SetReadDeadline(time.Now().Add(linger)) // fails only if closed
 	}

@@ -13,7 +13,6 @@ type Stream struct {
 	conn      *Conn
 	call      call
 	pipe      pipe
-	stop      func() bool
 	writeDone bool
 }
 
@@ -29,7 +28,7 @@ func (c *Conn) Open(ctx context.Context, op uint16, request []byte) (*Stream, er
 	if err := c.start(ctx, &s.call, header{kind: kindCall, flags: flagStream, op: op}, request); err != nil {
 		return nil, err
 	}
-	s.stop = context.AfterFunc(ctx, func() { c.abandon(&s.call, ctx.Err()) })
+	s.call.link.OnEnd(ctx, func() { c.abandon(&s.call, ctx.Err()) })
 	return s, nil
 }
 
@@ -87,7 +86,7 @@ func (s *Stream) Result() ([]byte, error) {
 
 // Close cancels the call, unless it has ended.
 func (s *Stream) Close() error {
-	s.stop()
+	s.call.link.Break()
 	s.conn.abandon(&s.call, context.Canceled)
 	return nil
 }

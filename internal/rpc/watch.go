@@ -83,7 +83,7 @@ func (c *Conn) countSilence() (ping, giveUp bool) {
 	c.suspect.Store(w.quiet >= ticksToSuspect)
 	// Silence goes on being counted after its calls have given up: otherwise calls
 	// with short deadlines would never find out that the server is gone.
-	if !w.running || len(c.calls) == 0 && heard {
+	if !w.running || c.calls.size == 0 && heard {
 		w.running = false
 		return false, false
 	}
