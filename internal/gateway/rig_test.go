@@ -14,6 +14,7 @@ import (
 
 	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/express"
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/must"
@@ -163,7 +164,7 @@ func (r *rig) expectRuns(want int32) {
 // listen serves on loopback, and returns the address and a client that speaks
 // the given major version of HTTP.
 func (r *rig) listen(major int) (string, *http.Client) {
-	listener, server := must.Get(net.Listen("tcp", "127.0.0.1:0")), r.Server()
+	listener, server := must.Get(net.Listen("tcp", "127.0.0.1:0")), express.New(r.Server())
 	go func() { _ = server.Serve(listener) }()
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetHTTP1(major == 1)

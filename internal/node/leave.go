@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/express"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // leave stops serving clients without failing a request. A client cannot tell
 // whether a request ran if its connection breaks, so each step makes sure that
 // nothing is on its way before the next closes anything.
-func (n *node) leave(clients *http.Server) {
+func (n *node) leave(clients *express.Server) {
 	slog.Info("failing the health check, and moving work to other machines", "notice", n.config.Notice)
 	n.leaving.Store(true)
 	n.gateway.SetLeaving()

@@ -6,11 +6,9 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"net/http"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -21,6 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/blob"
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/enrol"
+	"github.com/placewell/placewell/internal/express"
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/lease"
@@ -110,13 +109,14 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (n *node) serve(ctx context.Context, members *rpc.Server) error {
-	clients := n.gateway.Server()
-	clients.TLSConfig, clients.Handler = n.config.TLS, n.lastOnConnection(clients.Handler)
+	full := n.gateway.Server()
+	full.Handler = n.lastOnConnection(full.Handler)
+	clients := express.New(full)
 	// The link outlives ctx, since draining needs both orders and the lease.
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return members.Serve(n.config.Members) })
-	group.Go(func() error { return n.serveClients(clients) })
+	group.Go(func() error { return clients.Serve(n.clientListener()) })
 	group.Go(func() error { n.followManager(linked); return nil })
 	group.Go(func() error {
 		<-ctx.Done()
@@ -129,17 +129,12 @@ func (n *node) serve(ctx context.Context, members *rpc.Server) error {
 	return group.Wait()
 }
 
-func (n *node) serveClients(server *http.Server) (err error) {
+func (n *node) clientListener() net.Listener {
 	listener := quiet.Listener{Listener: n.config.Clients}
-	if server.TLSConfig != nil {
-		err = server.ServeTLS(listener, "", "")
-	} else {
-		err = server.Serve(listener)
+	if n.config.TLS == nil {
+		return listener
 	}
-	if errors.Is(err, net.ErrClosed) || errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
-	return err
+	return tls.NewListener(listener, n.config.TLS)
 }
 
 func (n *node) notify() {

@@ -19,7 +19,7 @@ func ClientTLS(certFile, keyFile string) (*tls.Config, error) {
 	}
 	var mu sync.Mutex
 	current, read := &first, time.Now()
-	return &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	return &tls.Config{NextProtos: []string{"h2", "http/1.1"}, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		if time.Since(read) > rereadEvery {
