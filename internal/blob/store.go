@@ -15,6 +15,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/placewell/placewell/internal/processor"
 )
 
 const (
@@ -28,7 +30,8 @@ var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
 // Store is a directory of executables.
 type Store struct {
-	// BesideRequests makes executables arrive more slowly. Set it before the first use.
+	// BesideRequests is for a process that serves them: executables arrive more slowly, and
+	// waits for the disk get a processor of their own. Set it before the first use.
 	BesideRequests bool
 
 	dir, incoming string
@@ -75,20 +78,36 @@ func (s *Store) put(r io.Reader, want string) (string, error) {
 	}
 	defer os.Remove(file.Name())
 	hash, err := Hash(io.TeeReader(r, s.newTrickle(file)))
-	if err := errors.Join(err, file.Chmod(0o500), file.Sync(), file.Close()); err != nil {
-		return "", err
+	if err == nil && want != "" && hash != want {
+		err = fmt.Errorf("received %.12s instead of %.12s", hash, want)
 	}
-	if want != "" && hash != want {
-		return "", fmt.Errorf("received %.12s instead of %.12s", hash, want)
+	if err != nil {
+		return "", errors.Join(err, file.Close())
+	}
+	return hash, s.onDisk(func() error { return s.install(file, hash) })
+}
+
+// install closes a whole file, and gives it its name.
+func (s *Store) install(file *os.File, hash string) error {
+	if err := errors.Join(file.Chmod(0o500), file.Sync(), file.Close()); err != nil {
+		return err
 	}
 	if err := os.Rename(file.Name(), filepath.Join(s.dir, hash)); err != nil {
-		return "", err
+		return err
 	}
 	dir, err := os.Open(s.dir)
 	if err != nil {
-		return "", err
+		return err
 	}
-	return hash, errors.Join(dir.Sync(), dir.Close())
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// onDisk runs work that waits for the disk, without making requests wait too.
+func (s *Store) onDisk(work func() error) error {
+	if s.BesideRequests {
+		return processor.Lend(work)
+	}
+	return work()
 }
 
 // Hash returns the name that the bytes of r would have in a store.
@@ -117,7 +136,9 @@ func (s *Store) Renew(hash string) error {
 func (s *Store) Keep(hashes []string) error { return s.keep(hashes, grace) }
 
 // KeepOnly deletes every executable that is not listed.
-func (s *Store) KeepOnly(hashes []string) error { return s.keep(hashes, 0) }
+func (s *Store) KeepOnly(hashes []string) error {
+	return s.onDisk(func() error { return s.keep(hashes, 0) })
+}
 
 func (s *Store) keep(hashes []string, grace time.Duration) error {
 	s.mu.Lock()

@@ -2,7 +2,10 @@
 
 package supervisor
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // A node runs only on Linux. These let the command be built for an operator's Mac.
 
@@ -11,3 +14,7 @@ func continueIfOrphaned(*syscall.SysProcAttr) {}
 func (*process) setExpendable(bool) {}
 
 func (*process) yield() {}
+
+func awaitExit(int) {}
+
+func cpuOf(int) time.Duration { return 0 }

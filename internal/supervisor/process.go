@@ -14,9 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/processor"
 	"github.com/placewell/placewell/internal/route"
 )
 
@@ -80,7 +79,7 @@ func (s *Supervisor) start(ctx context.Context, version control.Version, binary 
 	}
 	p.cmd.WaitDelay = stopTimeout
 	if err = errors.Join(peersErr, localErr); err == nil {
-		err = p.cmd.Start()
+		err = processor.Lend(p.cmd.Start)
 	}
 	if err != nil {
 		ours.Close()
@@ -101,6 +100,7 @@ func (s *Supervisor) limits() []string {
 
 // wait returns why the process exited.
 func (p *process) wait() error {
+	awaitExit(p.cmd.Process.Pid)
 	_ = p.cmd.Wait() // ProcessState says more
 	p.close()
 	if p.lastWords.line == "" {
@@ -119,12 +119,4 @@ func (p *process) status() control.ProcessStatus {
 func (p *process) cpu() time.Duration {
 	p.usedCPU = max(p.usedCPU, cpuOf(p.cmd.Process.Pid))
 	return p.usedCPU
-}
-
-// cpuOf returns the CPU time of a process, or of this one for 0.
-func cpuOf(pid int) time.Duration {
-	const scheduledTime = 2 // see clock_getcpuclockid(3)
-	var used unix.Timespec
-	_ = unix.ClockGettime(int32(^pid<<3|scheduledTime), &used) // it may have exited
-	return time.Duration(used.Nano())
 }

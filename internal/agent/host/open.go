@@ -6,8 +6,9 @@ import (
 	"math"
 	"runtime"
 	"runtime/metrics"
-	"sync"
 	"time"
+
+	"github.com/placewell/placewell/internal/processor"
 )
 
 // gentleFor bounds how long an open makes do with spare CPU. An old version that
@@ -71,24 +72,15 @@ func runAside(gentle context.Context, open func() error) (err error) {
 	return err
 }
 
-// processors guards changes of GOMAXPROCS.
-var processors sync.Mutex
-
-func addProcessors(n int) {
-	processors.Lock()
-	defer processors.Unlock()
-	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + n)
-}
-
 // besideRequests runs open in a process that serves. Go would give it turns of
 // 10 ms or more with the requests; on a processor of its own, the kernel decides,
 // and prefers them. It keeps some share, since a collection must wait for it.
 func besideRequests(open func() error) error {
 	runtime.LockOSThread() // for good, as in runAside
-	addProcessors(1)
-	defer addProcessors(-1)
-	lowerPriority()
-	return open()
+	return processor.Lend(func() error {
+		lowerPriority()
+		return open()
+	})
 }
 
 // liveHeap returns the least of a few readings. The first collection only ages
