@@ -110,14 +110,19 @@ func (g *generation) find(key []byte, limit int32) int32 {
 }
 
 // write puts the generation's net effect into batch. It must have stopped growing.
-func (g *generation) write(batch *pebble.Batch) error {
+// Now and then it calls pause.
+func (g *generation) write(batch *pebble.Batch, pause func()) error {
+	const pauseEvery = 256 // versions
 	for _, drop := range g.drops {
 		if err := batch.DeleteRange([]byte(drop.from), []byte(drop.to), nil); err != nil {
 			return err
 		}
 	}
 	for _, lane := range &g.lanes {
-		for _, number := range lane {
+		for i, number := range lane {
+			if i%pauseEvery == pauseEvery-1 {
+				pause()
+			}
 			var err error
 			switch key, value := g.row(number); {
 			case g.find(key, int32(len(g.versions))) != number || g.dropped(key):

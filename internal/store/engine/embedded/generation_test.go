@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/must"
 )
@@ -24,5 +26,22 @@ func TestIndexGrowsOnlyWhenItMustAndKeepsEveryMoment(t *testing.T) {
 		if _, value := g.row(g.find(key(i), int32(i+2))); string(value) != fmt.Sprint(i) {
 			t.Fatalf("just after write %d, its key had %q", i, value)
 		}
+	}
+}
+
+func TestStoringRestsOnlyWhileTheNextGenerationIsFarFromFull(t *testing.T) {
+	m := newMachine(1 << 20)
+	var rests []float64
+	for !m.Full() {
+		rests = append(rests, m.leisure())
+		must.Pass(t, m.young.add(field.AppendBytes(field.AppendBytes(nil, "k"), make([]byte, 1<<10)), keyRange{}))
+	}
+	if early, half := rests[len(rests)/10], rests[len(rests)/2]; rests[0] != longestRest || early <= 0 || early >= longestRest || half != 0 {
+		t.Errorf("it rests for %v at first, %v at a tenth and %v at half", rests[0], early, half)
+	}
+	pauses := 0
+	must.Pass(t, m.young.write(new(pebble.Batch), func() { pauses++ }))
+	if pauses == 0 {
+		t.Errorf("%d rows were written without a pause", len(rests))
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/pace"
 	"github.com/placewell/placewell/internal/store/engine"
 )
 
@@ -23,6 +24,9 @@ const (
 	// longLane is how many versions a scan may pass before their generation is
 	// sealed early. Scans come in long runs: a backup, a sweep or a move.
 	longLane = 1 << 15
+	// longestRest is the most that storing a generation rests for each unit of work. A
+	// collection that meets it at full speed is drawn out, and stops every batch meanwhile.
+	longestRest = 4
 )
 
 var errOvertaken = outcome.Refused("the shard changed while the batch was being prepared")
@@ -111,6 +115,14 @@ func (m *machine) Full() bool {
 	return m.young.bytes >= m.capacity || m.sealed == nil && m.scanned.Load() == m.young
 }
 
+// leisure is how long storing the sealed generation may rest for each unit of work. It
+// falls to nothing well before the young one is full, when commands would have to wait.
+func (m *machine) leisure() float64 {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return longestRest * max(1-4*float64(m.young.bytes)/float64(m.capacity), 0)
+}
+
 // Seal implements replica.Buffer.
 func (m *machine) Seal() (write func(*pebble.Batch) error, stored func()) {
 	next := newGeneration()
@@ -119,7 +131,8 @@ func (m *machine) Seal() (write func(*pebble.Batch) error, stored func()) {
 	sealed, stamp := m.young, m.stamp
 	m.young, m.sealed, m.whole = next, sealed, 0
 	write = func(batch *pebble.Batch) error {
-		return errors.Join(batch.Set([]byte(stampKey), stamp, nil), sealed.write(batch))
+		var rester pace.Rester
+		return errors.Join(batch.Set([]byte(stampKey), stamp, nil), sealed.write(batch, func() { rester.Rest(m.leisure()) }))
 	}
 	return write, func() {
 		m.mu.Lock()
