@@ -197,11 +197,21 @@ func (l *line) advance(now clock.Time, urgent bool) {
 			next = l.waiting.Back()
 		}
 		t := next.Value.(*Ticket)
+		if l.shedding && l.yields(now, t) {
+			return
+		}
 		l.remove(t)
 		l.admit(now, t)
 		l.lastBatch = now
 		t.admitted()
 	}
+}
+
+// yields reports whether a waiter must leave room for requests that have yet to come. When the
+// load falls, the backlog would otherwise keep every limit full, and the queue as long as before.
+func (l *line) yields(now clock.Time, t *Ticket) bool {
+	w := &l.window
+	return now.Sub(t.since) > longWait && float64(l.flight.count) > l.limit(now)/2 && w.queued-w.usual > shortQueue/4
 }
 
 func (l *line) remove(t *Ticket) {

@@ -47,10 +47,14 @@ var (
 	// halfSlow is no goal. A route that sleeps 2 s hears of its queue that much later,
 	// so this cluster misses the goal, and the test only keeps it from getting worse.
 	halfSlow = bounds{
-		p50: 500 * time.Millisecond, p95: 1500 * time.Millisecond, backlog: 5.5, slowest: 5500 * time.Millisecond,
-		lateSlowest: 3500 * time.Millisecond,
+		p50: 500 * time.Millisecond, p95: time.Second, backlog: 5.5, slowest: 5500 * time.Millisecond,
+		lateSlowest: 1500 * time.Millisecond,
 	}
 )
+
+// fourHopsP95 is no goal either. At 4x, the waiters that are served after the fall are nearly a twentieth of
+// all that are, and the slow route's late answers make up the rest.
+const fourHopsP95 = 500 * time.Millisecond
 
 func TestOverloadKeepsTheRateAndRecovers(t *testing.T) {
 	t.Parallel()
@@ -64,8 +68,8 @@ func TestOverloadKeepsTheRateAndRecovers(t *testing.T) {
 			for seed, load := range []float64{2, 2, 2, 4} {
 				s.load, s.speed = during(5, 35, load, 0.7), always(1)
 				record := s.run(uint64(seed), 45)
-				// Steady latency is of the answers given during the overload. Those who still
-				// wait when it ends are served, not refused, and count towards the slowest.
+				// Steady latency is counted twice: of the answers given during the overload, and of
+				// the requests that came in it. Some of those still wait when it ends, and are served then.
 				all, late := sum(record), sum(record[37:])
 				steady := second{latencies: slices.Sorted(slices.Values(sum(record[15:35]).answered))}
 				rate := float64(sum(record[15:35]).done) / 20 / s.capacity
@@ -76,6 +80,14 @@ func TestOverloadKeepsTheRateAndRecovers(t *testing.T) {
 				t.Logf("%vx: rate %.2f, %s", load, rate, got)
 				if rate < 0.95 || !got.within(want) {
 					t.Errorf("seed %d: want a rate of 0.95, and %s", seed, want)
+				}
+				came, p95 := sum(record[15:35]), want.p95
+				if name == "four hops" && load == 4 {
+					p95 = fourHopsP95
+				}
+				t.Logf("of those that came, p50 %v, p95 %v", came.percentile(50), came.percentile(95))
+				if came.percentile(50) > want.p50 || came.percentile(95) > p95 {
+					t.Errorf("seed %d: want p50 %v, p95 %v", seed, want.p50, p95)
 				}
 			}
 		})
