@@ -109,6 +109,15 @@ func (g *generation) find(key []byte, limit int32) int32 {
 	return 0
 }
 
+// batchSize is the most that write adds to a batch, with room for a stamp and a checkpoint.
+func (g *generation) batchSize() int {
+	size := 4<<10 + g.bytes + len(g.versions)
+	for _, drop := range g.drops {
+		size += len(drop.from) + len(drop.to) + 8
+	}
+	return size
+}
+
 // write puts the generation's net effect into batch. It must have stopped growing.
 // Now and then it calls pause.
 func (g *generation) write(batch *pebble.Batch, pause func()) error {

@@ -45,3 +45,17 @@ func TestStoringRestsOnlyWhileTheNextGenerationIsFarFromFull(t *testing.T) {
 		t.Errorf("%d rows were written without a pause", len(rests))
 	}
 }
+
+func TestABatchNeverOutgrowsItsFirstBuffer(t *testing.T) {
+	m := newMachine(1 << 20)
+	for i := 0; !m.Full(); i++ {
+		rows := field.AppendBytes(field.AppendBytes(nil, fmt.Sprint("k", i)), make([]byte, i%200))
+		must.Pass(t, m.young.add(rows, keyRange{fmt.Sprintf("t%06d", 2*i), fmt.Sprintf("t%06d", 2*i+1)}))
+	}
+	size, batch := m.young.batchSize(), new(pebble.Batch)
+	write, _ := m.Seal()
+	must.Pass(t, write(batch))
+	if got := batch.Repr(); cap(got) != size || len(got) < size*9/10 {
+		t.Errorf("a buffer of %d bytes became %d of %d", size, len(got), cap(got))
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/batchrepr"
 
 	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/outcome"
@@ -132,7 +133,12 @@ func (m *machine) Seal() (write func(*pebble.Batch) error, stored func()) {
 	m.young, m.sealed, m.whole = next, sealed, 0
 	write = func(batch *pebble.Batch) error {
 		var rester pace.Rester
-		return errors.Join(batch.Set([]byte(stampKey), stamp, nil), sealed.write(batch, func() { rester.Rest(m.leisure()) }))
+		return errors.Join(
+			// A batch that grows is copied. That can start a collection and then hold it up, and with it every command.
+			batch.SetRepr(make([]byte, batchrepr.HeaderLen, sealed.batchSize())),
+			batch.Set([]byte(stampKey), stamp, nil),
+			sealed.write(batch, func() { rester.Rest(m.leisure()) }),
+		)
 	}
 	return write, func() {
 		m.mu.Lock()
