@@ -10,8 +10,11 @@ import (
 const (
 	// renewals is how many times a lease is renewed within its length.
 	renewals = 4
-	// retryEvery is the longest wait for a reply before asking again.
-	retryEvery = 500 * time.Millisecond
+	// A lease moves on by at least one of this many parts of its length. Each move is
+	// passed to every process, which must not happen for each grant just before a cut.
+	parts = 20
+	// The least and the longest wait for a reply before asking again.
+	retryAfter, retryEvery = 6 * time.Millisecond, 500 * time.Millisecond
 	// idlePaces slows the requests of a holder that has no version to admit to.
 	idlePaces = 50
 	// minPace is the least time between two requests.
@@ -57,7 +60,9 @@ func (h *Holder) Take(now clock.Time, g Grant) {
 	if g.Floor > r.Floor {
 		r.Floor, r.OldFloor, r.OldUntil = g.Floor, r.Floor, r.Until
 	}
-	r.Until = max(r.Until, sent.Add(g.Length))
+	if until := sent.Add(g.Length); until.Sub(r.Until) >= g.Length/parts {
+		r.Until = until
+	}
 	for _, right := range []Right{g.Older, g.Newer} {
 		r.widen(Window{right.Version, now.Add(right.After), sent.Add(right.For)})
 	}
@@ -68,15 +73,24 @@ func (h *Holder) Due() clock.Time {
 	if h.asked == 0 {
 		return 0
 	}
-	wait := h.length / renewals
+	least, wait := h.pace, h.length/renewals
 	if h.answered < h.asked {
+		least = max(least, retryAfter)
 		wait = retryEvery
 	}
-	return h.asked.Add(max(min(wait, h.toNextBound()/2), h.pace))
+	return h.asked.Add(max(min(wait, h.partOf(h.toNextBound())), least))
+}
+
+// partOf returns between a half and three quarters of d. It differs between holders,
+// which all aim at one instant and would otherwise ask in bursts.
+func (h *Holder) partOf(d time.Duration) time.Duration {
+	const bits = 10
+	draw := (h.self ^ uint64(h.asked)) * 0x9e3779b97f4a7c15 >> (64 - bits)
+	return d/2 + d/4>>bits*time.Duration(draw)
 }
 
 // toNextBound returns the time between the last request and the bound that
-// matters next. Asking at half of it tightens the bounds of a cut step by step,
+// matters next. Asking partway there tightens the bounds of a cut step by step,
 // and backs off again if the bound passes with no news.
 func (h *Holder) toNextBound() time.Duration {
 	r := h.rights

@@ -68,6 +68,35 @@ func TestRetiredVersionKeepsOnlyTheLeaseThatItHad(t *testing.T) {
 	}
 }
 
+// Holders hear of a cut at the same moment, and each reply takes 1 ms.
+func TestHoldersCloseInOnACutApartAndWithoutMovingTheirLeases(t *testing.T) {
+	const holders, start = 100, clock.Time(time.Hour)
+	cut, askers := start.Add(Lead), map[time.Duration]int{}
+	for id := range control.Incarnation(holders) {
+		h := NewHolder(id + 1)
+		for now := start; now < cut; now = h.Due() {
+			if now > start {
+				askers[cut.Sub(now).Truncate(time.Millisecond)]++
+			}
+			left, request := cut.Sub(now), h.Ask(now)
+			if h.Due() < now.Add(retryAfter) {
+				t.Fatal("it does not wait for the reply")
+			}
+			h.Take(now.Add(time.Millisecond), Grant{
+				Request: request, Length: DefaultLength, Older: Right{1, 0, Shrink(left)}, Newer: Right{2, Stretch(left), DefaultLength},
+			})
+		}
+		if r := h.Rights(); r.Until != start.Add(DefaultLength) || r.Newer.From.Sub(r.Older.Until) > 2*time.Millisecond {
+			t.Fatalf("with the cut at %d, it has %+v", cut, r)
+		}
+	}
+	for before, n := range askers {
+		if before > 10*time.Millisecond && n > holders/5 {
+			t.Errorf("%d holders ask %v before the cut", n, before)
+		}
+	}
+}
+
 func TestDroppedGreenSaysNothingOfBlue(t *testing.T) {
 	status := control.Status{Oldest: 4, Versions: []control.VersionStatus{{Version: 5, Drained: true}, {Version: 4}}}
 	if drained, exited := finished(status); drained != 3 || exited != 3 {
