@@ -3,8 +3,11 @@ package supervisor
 import (
 	"os/exec"
 	"runtime"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -54,4 +57,42 @@ func TestAnEarlierExitIsSeenAndLeftToReap(t *testing.T) {
 	if err := child.Wait(); child.ProcessState.ExitCode() != 3 {
 		t.Errorf("reaping it gave %v", err)
 	}
+}
+
+func TestAProcessThatStartsDuringAStopIsStoppedAtOnce(t *testing.T) {
+	var children [2]*process
+	for i := range children {
+		children[i] = &process{channel: new(channel), cmd: exec.Command("sleep", "600")}
+		must.Pass(t, children[i].cmd.Start())
+		defer func() { _, _ = children[i].cmd.Process.Kill(), children[i].cmd.Wait() }()
+	}
+	synctest.Test(t, func(t *testing.T) { // its time stands still, so no stop ends by itself
+		expect := func(p *process, change int) {
+			t.Helper()
+			synctest.Wait()
+			for range 5000 {
+				var info unix.Siginfo
+				if unix.Waitid(unix.P_PID, p.cmd.Process.Pid, &info, change|unix.WNOHANG, nil) == nil && info.Signo != 0 {
+					return
+				}
+				_, _ = unix.Poll(nil, 2) // in real milliseconds
+			}
+			t.Errorf("process %d has not had the change %#x", slices.Index(children[:], p), change)
+		}
+		s := New(Config{Machine: control.Machine{Cores: 1}, Changed: func() {}})
+		green := &version{
+			orders: control.VersionOrders{Version: 2, Stage: control.Starting, Slots: []control.Slot{{Name: "0"}, {Name: "1"}}},
+			slots:  map[string]*slot{}, ctx: t.Context(),
+			budget: &budget{cores: 1, began: time.Now(), within: startsWithin, owed: time.Second},
+		}
+		s.versions[2], s.orders.Versions = green, []control.VersionOrders{{Version: 1}, green.orders}
+		for i, p := range children {
+			s.change(func() { green.slots[strconv.Itoa(i)] = &slot{process: p, ctx: t.Context()} })
+			expect(p, unix.WSTOPPED)
+		}
+		s.change(func() { s.orders.Versions[1].Stage = control.Serving })
+		for _, p := range children {
+			expect(p, unix.WCONTINUED)
+		}
+	})
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/placewell/placewell/internal/logbook"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // mostVersions is how many versions may have processes on a machine at once.
@@ -44,6 +45,8 @@ type Supervisor struct {
 	config  Config
 	running sync.WaitGroup
 	meter   func() time.Duration
+	// changed wakes the throttle, so that no process works unseen while it stops others.
+	changed chan struct{}
 
 	mu       sync.Mutex
 	orders   control.Orders
@@ -71,7 +74,10 @@ type version struct {
 
 // New returns a supervisor with no orders.
 func New(config Config) *Supervisor {
-	s := &Supervisor{config: config, versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{}}
+	s := &Supervisor{
+		config: config, changed: make(chan struct{}, 1),
+		versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{},
+	}
 	s.meter = cpuMeter(config.Machine.Cores, s.ownCPU)
 	return s
 }
@@ -105,6 +111,7 @@ func (s *Supervisor) change(edit func()) {
 		s.running.Go(s.throttle)
 	}
 	s.mu.Unlock()
+	sleep.Wake(s.changed)
 	s.config.Changed()
 }
 

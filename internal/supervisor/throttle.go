@@ -3,10 +3,13 @@ package supervisor
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // Idle priority does not hide a version that is starting or exiting. A container's
@@ -88,7 +91,11 @@ func (s *Supervisor) background() (processes []*process, b *budget) {
 // throttle holds the background processes to their budget, until there are none.
 // No other goroutine charges a budget.
 func (s *Supervisor) throttle() {
-	seen := map[*process]time.Duration{}
+	var (
+		seen    map[*process]time.Duration
+		stopped []*process
+		until   time.Time // when they go on
+	)
 	charged, measured, busy := time.Now(), time.Now(), s.CPU()
 	for {
 		s.mu.Lock()
@@ -96,16 +103,12 @@ func (s *Supervisor) throttle() {
 		s.throttling = len(processes) > 0
 		s.mu.Unlock()
 		if len(processes) == 0 {
+			stopOnly(nil, stopped)
 			return
 		}
 		var used time.Duration
-		for _, p := range processes {
-			total := cpuOf(p.cmd.Process.Pid)
-			if before, known := seen[p]; known {
-				used += max(total-before, 0)
-			}
-			seen[p] = total
-		}
+		var joined bool
+		seen, used, joined = usedSince(seen, processes)
 		now := time.Now()
 		if busy += used; now.Sub(measured) >= spareEvery {
 			total := s.CPU()
@@ -113,17 +116,47 @@ func (s *Supervisor) throttle() {
 			measured, busy = now, total
 		}
 		stop := b.charge(used, now.Sub(charged), now)
-		if charged = now; stop > slice/4 {
-			signalAll(processes, syscall.SIGSTOP)
-			time.Sleep(stop)
-			signalAll(processes, syscall.SIGCONT)
+		if charged = now; joined {
+			// Orders reach all machines at once, and their slices should not coincide.
+			stop = max(stop, rand.N(longestStop))
 		}
-		time.Sleep(slice)
+		if stopped == nil && stop > slice/4 {
+			until = now.Add(stop)
+		}
+		wait := until.Sub(now)
+		if wait <= 0 {
+			processes, wait = nil, slice
+		}
+		stopped = stopOnly(processes, stopped)
+		sleep.AtMost(context.Background(), wait, s.changed)
 	}
 }
 
-func signalAll(processes []*process, signal syscall.Signal) {
+// usedSince reads the CPU time of processes. It returns what they have used since the
+// readings before, and whether any is not among those.
+func usedSince(before map[*process]time.Duration, processes []*process) (now map[*process]time.Duration, used time.Duration, joined bool) {
+	now = map[*process]time.Duration{}
 	for _, p := range processes {
-		_ = p.cmd.Process.Signal(signal) // it may have exited
+		now[p] = cpuOf(p.cmd.Process.Pid)
+		if was, known := before[p]; known {
+			used += max(now[p]-was, 0)
+		} else {
+			joined = true
+		}
 	}
+	return now, used, joined
+}
+
+// stopOnly stops processes, and returns them. Any others that were stopped go on.
+func stopOnly(processes, stopped []*process) []*process {
+	signal := func(all, but []*process, signal syscall.Signal) {
+		for _, p := range all {
+			if !slices.Contains(but, p) {
+				_ = p.cmd.Process.Signal(signal) // it may have exited
+			}
+		}
+	}
+	signal(processes, stopped, syscall.SIGSTOP)
+	signal(stopped, processes, syscall.SIGCONT)
+	return processes
 }
