@@ -46,6 +46,8 @@ Each patch in `patches/sabotage/` was applied alone, and run once with `workload
 | `lost-swap` | One lost compare-and-swap in ten is taken as won | records 86 |
 | `answer-not-kept` | One answer in a hundred is not stored | outcomes never flip 7 |
 
+`.ci/sabotage` now repeats this. When we wrote it, four patches no longer applied. Brought up to date, all eight were caught again, and so was [`no-sync`](power-loss.md#can-it-fail).
+
 My first `late-cut` passed. It delayed only the grants that arrive before the cut. Reading the holder again, a grant that arrives
 after the cut opens the new version at once, so that patch probably broke nothing; I did not keep its history to confirm it.
 The committed one delays every grant. `keys-per-gateway` and `answer-not-kept` need a second attempt at a key, which ordinary
@@ -56,4 +58,4 @@ clients make only in a fault: that is why an audit races and replays a sample.
 - A failure is excused by any fault from its start until 30 s after it heals, whichever machine it struck. The report's `faults[]`
   shows how many requests each fault cost. `--strict` narrows this; see [fault-check.md](fault-check.md).
 - An audit proves that no (ID, path) ran twice and that the count of runs is right. It does not compare each path with the expected one; the digest does.
-- `old_disk` copies a stopped process's files, so it has everything that was written, synced or not. Losing unsynced writes needs real machines.
+- `old_disk` copies a stopped process's files, so it has everything that was written, synced or not. [Other scenarios](power-loss.md) lose unsynced writes.

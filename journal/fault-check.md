@@ -189,7 +189,7 @@ history grows. It is now 1 MiB. Medians by quarter, in MiB for three members, on
 | a small index, and no ballast | 28, 29, 30, 31 | 43, 51, 57, 59 | passed |
 | and the managers' memtable | 28, 29, 30, 30 | 42, 50, 52, 54 | passed |
 
-Both still creep, the stores by 2% a quarter and the managers by 5%. We did not find what that is.
+Both still creep, the stores by 2% a quarter and the managers by 5%. [Why the managers' memory creeps](#why-the-managers-memory-creeps) has the cause.
 
 ## The latest check
 
@@ -249,6 +249,31 @@ After 2563f70, f936777 changed the limit on the modules of a deploy. At 42325c6 
 ## A repeat at 29534ba
 
 The ten workloads passed, and 18 of the 20 scenarios; the 200 rollouts were left out. `TestCutAndLostMachineInAnOverload` and `TestPostgresFaultsInSchemaChanges`
-failed as runs that do not count, since 415 and 5,843 of their clients' connects lacked a descriptor or a port. Neither reported a broken promise. All scenarios run in one
-process, so the likely cause is that the first one's retrying clients used up the descriptors of both. Six parts ran side by side, not the usual four. They were not run again,
-and the overload scenario probably needs a process of its own.
+failed as runs that do not count, since 415 and 5,843 of their clients' connects lacked a descriptor or a port. Neither reported a broken promise. Six parts ran side by side, not the usual four.
+
+All scenarios share one process, and its 20,000 descriptors. We ran those two together and counted: the peak was 17,126, and both passed. With the limit lowered to 14,000 both failed as before,
+with "too many open files". So it was descriptors, not ports.
+
+A process of its own would have left the overload scenario near the limit by itself. The count rose by 5,800 in 2 s in which 2,000 requests fell due, so most of those sockets carried no new request.
+Clients avoid a gateway that has refused them, so they move on together, and each gateway's pool kept the whole crowd's connections for 20 s. Past three quarters of the limit, an idle connection now
+makes way for each new one. Below that nothing changes. A finished trial closes its connections, and the overload scenario runs with no other beside it. No limit, timing, workload or seed changed.
+Under the limit of 14,000 both then passed, with a peak of 10,529.
+
+## Why the managers' memory creeps
+
+It is not a leak. Three managers in one process, with scripted nodes and a forced collection, held 7.8 MiB of live heap after 100 rollouts and 7.7 MiB after 1,250, and never over 8.2. Heap profiles of those two moments differ by
+under 50 KiB at every site. Before that the heap grows by the log that each keeps in memory, up to its 1 MiB.
+
+`TestManyRollouts` counts resident memory, so we ran 400 rollouts on real processes and split each manager's `smaps` at every tenth. Medians in MiB, for the three together:
+
+| rollouts | to 50 | 100 | 150 | 200 | 250 | 300 | 350 | 400 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| in all | 41.7 | 46.4 | 49.1 | 51.7 | 54.4 | 54.9 | 55.8 | 54.6 |
+| Go's heap and stacks | 29.1 | 30.6 | 30.2 | 30.1 | 31.7 | 31.4 | 32.0 | 30.4 |
+| the C allocator's arenas | 0.2 | 0.7 | 2.6 | 4.7 | 5.8 | 6.3 | 6.5 | 6.6 |
+| the rest: memtables, the runtime's tables | 11.2 | 15.8 | 16.3 | 16.8 | 17.0 | 17.2 | 17.4 | 17.5 |
+
+Most of the creep from 100 to 250 is glibc's. It gives each thread an arena, and they step up one at a time to between 260 and 390 KiB, and stay there. Pebble is what allocates in C, so we take a step to be the first
+flush or compaction on that thread. The count of threads stayed at 11 or 12. Most of the rest is one mapping that has the size of the hash table of Go's memory profiler, 1.4 MiB, which is touched a page at a time. It was 92% resident at the end.
+
+Nothing was changed. One arena for the whole process would save about 2 MiB a manager, at the price of a lock that a shard's threads share. A store replica went from 9.6 to 11.4 MiB in the same run, and was not split further.

@@ -71,3 +71,38 @@ The guess was wrong. The hold is about the time that the leader needs to answer 
 0.4 of its age, so all 600 need an answer in the last 40 ms. Backing off gains a fifth at best, and costs more than that when a message
 is late. So 20 ms at 600 machines needs a leader that moves a packet in under 15 µs. Letting the four followers pass bounds on would divide the
 work by five for one more round trip; that was not built, since the hold touches about 0.1% of a rollout's requests.
+
+## Bursts before the cut
+
+With 100 machines on 12 shared cores, the hold was over 20 ms in 4 cuts of 8. We had put that down to scheduling, and expected to find held requests that woke late.
+So each node logged its grants and holds around the cut ([patch](patches/lease-asking.patch)). One host has one clock, which splits a grant's delay into its parts.
+A gateway's *closed time* is how long it had a right to neither version. It bounds a hold, and is known even if no request arrives.
+
+Larkspur on 100 machines and **4** cores, at 500 requests/s: the median hold was 22 ms, and the median request woke only 1 ms late. So the hold was the protocol's bound.
+The bound was loose because grants were slow: in the last 80 ms their medians were 4 ms on the way to the leader, 8 ms in it and 5 ms on the way back. There were three causes.
+
+- Every gateway halves the time to the same instant, so all 100 asked at once, about ten times over.
+- Each grant moved the node's lease, and so sent new orders to each of its processes. The simulation has no such cost.
+- A gateway asked again 2 ms after a request that was still in the queue.
+
+The longest closed time of 100 idle machines on 4 cores, in ms, for each of four cuts in a run. The variants ran in turn. Beside it, the simulation's 600 gateways, over 10 cuts:
+
+| variant | real processes | simulated, 1% delayed | simulated, 40 µs a packet |
+| --- | --- | --- | --- |
+| as it was | 53, 47, 34, 37; 51, 36, 40, 38 | 5 to 11 | 45 to 51 |
+| ask at a random ¼ to ¾ of the time left | 32, 24, 25, 37 | | |
+| the lease moves in steps | 24, 17, 17, 25 | | |
+| steps, and ¼ to ¾ | 16, 12, 15, 18 | 5 to 7 | 55 to 59 |
+| steps, and 10 ms for a reply | 23, 12, 18, 13; 11, 15, 15, 16 | 6 to 11 | 45 to 51 |
+| steps, ¼ to ¾, and 10 ms | 10, 14, 8, 9; 15, 19, 12, 13 | 8 to 14 | 55 to 58 |
+| steps, ½ to ¾, and 10 ms | 10, 9, 13, 10 | 8 to 19; to 27 with other draws | 43 to 46 |
+| **steps, ½ to ¾, and 6 ms** (kept) | 16, 11, 12, 8 | 5 to 10 | 42 to 45 |
+
+Asking as early as a quarter makes more requests, which a saturated leader pays for. A wait of 10 ms costs too much when a message is late.
+The step was 400 ms in these runs, a tenth of their short lease. It is now a twentieth, 500 ms by default.
+
+Under the load above, the closed time at a run's first cut went from a median of 32 ms and a longest of 48 to 13 and 21, and the longest hold from 41 to 12 ms. That is one run each.
+On 4 cores the second cut came after the load had ended, so the benchmark failed its own check both times. There the longest went from 44 to 9 ms.
+
+Safety rests on no schedule, and a lease that moves in steps is only ever shorter. A renewal gains a quarter of the length, so it always counts. Just after a cut,
+a lease may have up to 500 ms less left than it had before this change.
