@@ -47,6 +47,8 @@ Each patch in `patches/sabotage/` was applied alone, and run once with `workload
 | `answer-not-kept` | One answer in a hundred is not stored | outcomes never flip 7 |
 
 `.ci/sabotage` now repeats this. When we wrote it, four patches no longer applied. Brought up to date, all eight were caught again, and so was [`no-sync`](power-loss.md#can-it-fail).
+A second run of `late-cut` passed. Its delays are random, and that workload has one cut, with four gateways up; no history was kept, so we do not know that any request went back.
+It now runs `rollouts.json`, and was caught 5 times.
 
 My first `late-cut` passed. It delayed only the grants that arrive before the cut. Reading the holder again, a grant that arrives
 after the cut opens the new version at once, so that patch probably broke nothing; I did not keep its history to confirm it.

@@ -106,3 +106,5 @@ On 4 cores the second cut came after the load had ended, so the benchmark failed
 
 Safety rests on no schedule, and a lease that moves in steps is only ever shorter. A renewal gains a quarter of the length, so it always counts. Just after a cut,
 a lease may have up to 500 ms less left than it had before this change.
+
+With it, at `b9d8910`, seeds 1 to 1,000,000 of the [simulation](rollout-simulation.md) passed, in ten parts and with its quiet gateways: 6,644,812 cuts and 7,927,929 leaders. Every mutant is still caught.
