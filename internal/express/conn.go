@@ -65,7 +65,7 @@ func (c *conn) serve() {
 	c.request.init(&c.life, c.RemoteAddr().String(), c.tls)
 	for c.arrived() {
 		if !c.takeRequest() {
-			c.handOver("", nil)
+			c.passOn()
 			return
 		}
 		keep := c.exchange()

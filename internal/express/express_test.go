@@ -192,10 +192,26 @@ func TestShutdownLetsARequestFinishEvenInNetHTTP(t *testing.T) {
 			}
 			var shut sync.WaitGroup
 			shut.Go(func() { must.Pass(t, s.Shutdown(t.Context())) })
-			if got := c.answer(); !strings.Contains(got, `"whole"`) || !c.closed() {
+			if got := c.answer(); !strings.Contains(got, `close=true "whole"`) || !c.closed() {
 				t.Errorf("got %s", got)
 			}
 			shut.Wait()
+		})
+	}
+}
+
+func TestShutdownLetsALateBodyArrive(t *testing.T) {
+	for range 100 { // a lost race would show only now and then
+		synctest.Test(t, func(t *testing.T) {
+			s := New(standard(describe))
+			c := connect(t, s)
+			must.Get(io.WriteString(c, strings.TrimSuffix(post, "body")))
+			synctest.Wait()
+			go func() { _ = s.Shutdown(t.Context()) }()
+			time.Sleep(2 * passPatience)
+			if c.send("body"); !strings.Contains(c.answer(), "close=true") {
+				t.Fatal("the request was dropped, or its connection was promised another")
+			}
 		})
 	}
 }

@@ -8,7 +8,12 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"github.com/placewell/placewell/internal/sleep"
 )
+
+// passPatience is how long Shutdown waits for the rest of a head, as net/http does on a new connection.
+const passPatience = 5 * time.Second
 
 // handedOver is the listener from which net/http gets its connections.
 type handedOver struct {
@@ -50,15 +55,11 @@ func (*handedOver) Addr() net.Addr { return &net.TCPAddr{} }
 type handover struct {
 	net.Conn
 	again []byte
-	debt  *debt // nil unless the lane is running the first request
-}
-
-// debt is a request's writer, which net/http owes to the lane until the connection closes.
-type debt struct {
-	writer chan *loan
-	paid   bool
-	closed context.Context
-	close  context.CancelFunc
+	// first gets net/http's writer for the first request, if the lane is running that.
+	first chan *loan
+	// taken ends once a request has reached the handler, or the connection is closed.
+	taken context.Context
+	take  context.CancelFunc
 }
 
 // secureHandover is how net/http learns that a handover has TLS.
@@ -79,9 +80,7 @@ func (h *handover) Read(p []byte) (int, error) {
 }
 
 func (h *handover) Close() error {
-	if h.debt != nil {
-		h.debt.close()
-	}
+	h.take()
 	return h.Conn.Close()
 }
 
@@ -94,18 +93,23 @@ func (h *handover) CloseWrite() error {
 }
 
 // handOver gives net/http the connection, with read in front of what is unread.
-func (c *conn) handOver(read string, d *debt) {
+func (c *conn) handOver(read string, first chan *loan) *handover {
 	c.stopLookout()
 	_ = c.SetReadDeadline(time.Now())
 	_ = c.lookout.join() // any other error comes again
 	_ = c.SetReadDeadline(time.Time{})
-	h := &handover{Conn: c.Conn, again: append([]byte(read), c.unread...), debt: d}
+	h := &handover{Conn: c.Conn, again: append([]byte(read), c.unread...), first: first}
+	h.taken, h.take = context.WithCancel(context.Background())
 	if c.tls != nil {
 		c.server.handed.give(secureHandover{h, c.tls})
 	} else {
 		c.server.handed.give(h)
 	}
+	return h
 }
+
+// passOn leaves a request to net/http. It waits for that to begin, since Shutdown drops one that has not.
+func (c *conn) passOn() { sleep.For(c.handOver("", nil).taken, passPatience) }
 
 // loan is net/http's writer for a request that the lane runs.
 type loan struct {
@@ -117,45 +121,50 @@ type loan struct {
 
 // borrowWriter has net/http read the running request again, only to lend its writer.
 func (c *conn) borrowWriter() *loan {
-	d := &debt{writer: make(chan *loan)}
-	d.closed, d.close = context.WithCancel(context.Background())
-	c.handOver(c.request.head+c.request.content, d)
+	first := make(chan *loan, 1)
+	h := c.handOver(c.request.head+c.request.content, first)
+	<-h.taken.Done()
 	select {
-	case l := <-d.writer:
-		return l
-	case <-d.closed.Done():
-		return &loan{ResponseWriter: nowhere{}, ctx: d.closed, ended: make(chan bool, 1)}
+	case first <- nil: // the connection has closed, and no writer may come after this
+		return &loan{ResponseWriter: nowhere{}, ctx: h.taken, ended: make(chan bool, 1)}
+	default:
+		return <-first
 	}
 }
 
-type debtKey struct{}
+type handoverKey struct{}
 
-func withDebt(ctx context.Context, conn net.Conn) context.Context {
+func withHandover(ctx context.Context, conn net.Conn) context.Context {
 	if secure, ok := conn.(secureHandover); ok {
 		conn = secure.handover
 	}
-	if h, ok := conn.(*handover); ok && h.debt != nil {
-		return context.WithValue(ctx, debtKey{}, h.debt)
-	}
-	return ctx
+	return context.WithValue(ctx, handoverKey{}, conn)
 }
 
 // serveInFull is net/http's handler. A request that the lane runs must never run here too.
 func (s *Server) serveInFull(w http.ResponseWriter, r *http.Request) {
-	d, _ := r.Context().Value(debtKey{}).(*debt)
-	if d == nil || d.paid {
-		s.handler.ServeHTTP(w, r)
+	h, ok := r.Context().Value(handoverKey{}).(*handover)
+	if ok && h.first != nil {
+		h.lend(w, r)
 		return
 	}
-	d.paid = true
+	if ok {
+		h.take()
+	}
+	s.handler.ServeHTTP(w, r)
+}
+
+func (h *handover) lend(w http.ResponseWriter, r *http.Request) {
+	first := h.first
+	h.first = nil
 	_, _ = io.Copy(io.Discard, r.Body) // from memory; net/http sees a client leave only after the body
 	l := &loan{ResponseWriter: w, ctx: r.Context(), ended: make(chan bool, 1)}
 	select {
-	case d.writer <- l:
-		if <-l.ended {
+	case first <- l:
+		if h.take(); <-l.ended {
 			return
 		}
-	case <-d.closed.Done():
+	default:
 	}
 	panic(http.ErrAbortHandler)
 }

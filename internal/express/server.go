@@ -42,7 +42,7 @@ type Server struct {
 // and both must be.
 func New(full *http.Server) *Server {
 	s := &Server{full: full, handler: full.Handler, handed: newHandedOver(), conns: map[*conn]struct{}{}}
-	full.Handler, full.ConnContext = http.HandlerFunc(s.serveInFull), withDebt
+	full.Handler, full.ConnContext = http.HandlerFunc(s.serveInFull), withHandover
 	return s
 }
 
@@ -89,6 +89,7 @@ func (s *Server) start(socket net.Conn) {
 
 // Shutdown is as http.Server's.
 func (s *Server) Shutdown(ctx context.Context) error {
+	s.full.SetKeepAlivesEnabled(false)
 	s.stop(func(c *conn) {
 		if c.busy.CompareAndSwap(false, true) {
 			c.Close()

@@ -115,6 +115,9 @@ func (w *writer) finish(returned bool, now time.Time) (keep bool) {
 func (w *writer) send(now time.Time) (keep bool) {
 	out := buffer.Get(len(w.held()) + 512)
 	defer out.Free()
+	if w.conn.server.closing.Load() {
+		w.header.Set("Connection", "close")
+	}
 	var plain bool
 	if out.B, plain = appendResponse(out.B, cmp.Or(w.status, http.StatusOK), w.header, w.held(), now); !plain {
 		w.inFull()
