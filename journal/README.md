@@ -19,6 +19,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [choosing-peers](choosing-peers.md) | Subsets of replicas, owners of keys, and when to dial |
 | **The gateway** | |
 | [ledger](ledger.md) | Running an idempotency key once, in two writes |
+| [express-lane](express-lane.md) | Plain HTTP/1.1 without net/http, and handing it the rest |
 | [resending](resending.md) | Proxies and clients that resend by themselves |
 | [overload](overload.md) | Waiting first, and refusing late; fair shares, retries and hot keys |
 | **Rollouts and control** | |
@@ -53,6 +54,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [checker](checker.md) | Judging a run from many hosts, and sabotage that proves it can fail |
 | [load-generator](load-generator.md) | An open-loop client that never resends unseen |
 | [fault-trials](fault-trials.md) | The first fault workloads on one host |
+| [power-loss](power-loss.md) | Losing unsynced writes on one host |
 | [fault-check](fault-check.md) | A model-labelled second look at the promises |
 | [fault-tracing](fault-tracing.md) | Tying each failed request to a machine, and the fault goals at peak load |
 | [seams](seams.md) | A model-labelled review of the wiring between the parts |

@@ -45,7 +45,7 @@ No function in the rest takes 1%.
 | Let a write wait 3 ms for others, not 0.5 | **Kept.** See below |
 | Poll sockets at most once in 1 or 2 ms, as a network card moderates interrupts | Not kept at first; [later it was](#the-last-tenth-of-the-cores) |
 | Shared memory for the gateway's hop ([patch](patches/shared-memory-hop.patch)) | Not kept. On one core a round trip took 20.7, 20.0 and 19.9 µs of CPU by socket, and 17.6, 15.5 and 15.1 by memory and an eventfd. The cost is the two wake-ups, which stay. That is under 1% of a request |
-| A bare HTTP/1 loop in place of net/http's server ([patch](patches/lean-http.patch)) | Not kept. With no limits, timeouts or streams at all, four nodes used 51 to 56 ticks of CPU, and four beside them with net/http 57 to 61. That is 1.5% of a request, for a parser of our own on the public port |
+| A bare HTTP/1 loop in place of net/http's server ([patch](patches/lean-http.patch)) | Not kept. With no limits, timeouts or streams at all, four nodes used 51 to 56 ticks of CPU, and four beside them with net/http 57 to 61. That is 1.5% of a request, for a parser of our own on the public port. [A later design](express-lane.md) was kept |
 | Hand a client's connection to the version's process | Not built. A connection carries requests of every route, and 45 to 80% of them enter on another machine. Each process would also need the ledger and the cut |
 | Flush once 8, 16 or 32 KiB are queued, so that encryption and reading overlap | Not kept. An echo of 2 KiB with 64 callers on 8 cores took 9.0 to 10.2 µs as it is, and 11.1 to 13.1, 9.7 to 11.0 and 9.2 to 10.2 |
 | Clone common maps without hashing their keys again | **Kept.** A local call with a `map[string]int64` of 64 KiB each way went from 643 to 178 µs. Maps were the worst of all shapes |
@@ -177,3 +177,38 @@ A booking's p50 at the best rate rose from 9 ms to between 21 and 24.
 
 The rollout's ratio went from 5.5 to 1.93, 1.02 and 1.01. It runs at 70% of whatever the search found, so the best search gave the hardest rollout, and that one missed. Whether
 the rate was the cause was not tested. In [the comparison with the baseline](runs/bench-baseline.json), the host disturbed the baseline's first run. It is kept, and the other two show the gain without it.
+
+## What is left after the lane
+
+With [the gateway's lane](express-lane.md), at 18,500 requests/s on a fast day, a request took 374 µs: 217 of fixed work, 99 more in the processes and 58 in the nodes. The floor took 252.
+Three quarters of the floor's rate needs about 355, *and* all cores busy. But four processes ran at 90 to 96% of their one core while 13% of the cores stood idle, and three quarters
+of what those four did was the fixed work. So we tried to even them out, and to make the rest cheaper. Nothing here was kept.
+
+| idea | result |
+| --- | --- |
+| Huge pages for every heap, and then for the code, collapsed in a running cluster | Nothing. With the fixed work as 220, processes took 133 to 146 before, 131 to 146 and 137 to 141 after; nodes 92 to 105, 88 to 101 and 90 to 94 |
+| Longer rounds ([patch](patches/rounds-lengths.patch)), four tries each at about 19,000/s | 3 ms took 329 to 346 µs and 2 ms 327 to 385, with p99 37 to 45 ms against 31 to 33. 4 ms for nodes alone: 329 to 359, and 34 to 39 ms |
+| Rounds that end at 30% idle, not 20, or start at full length | Six tries each. The median p99 was 38 to 44 ms, as before. The busiest process was full either way |
+| No read that finds nothing, by one poller for all sockets | Not built. The profile bounds it at 2.5%, and a light load would pay for a second `epoll_wait` |
+| Let the planner fit a call's cost down to 15 µs, not 50 | Worse. The fit slid to the bound, and searches from it bought 1.6 to 2.0 remote calls for no lower peak |
+
+### A third copy of `routing`
+
+Two copies of `routing` and its callees set a floor under the busiest machine. We searched with less slack ([patch](patches/placement-worst-kind.patch)), twelve seeds a row, and judged each layout by one
+model, in which a call costs 45 µs. The peak is the busiest machine's µs a request, times 8.
+
+| search | remote calls | CPU | peak |
+| --- | --- | --- | --- |
+| as it is, believing that a call costs 250 µs | 1.45 | 429 | 616 |
+| …120 | 1.44 | 428 | 583 |
+| …45 | 1.52 | 434 | 550 |
+| as it is, from the profiles of two real first regroupings | 1.74, 1.64 | 442, 437 | 570, 571 |
+| the same, charging only the worst kind in full | 1.84, 1.54 | 447, 433 | 563, 579 |
+| no slack above 1.15 | 1.94 | 453 | 535: three seeds found 494 to 502, and the rest 547 or more |
+| that, with four times the effort | | 449 | 531: six seeds found 511 to 522 |
+
+Layouts with a third copy exist, and fill 98 to 99% of the memory. They take a tenth off the peak for 4% more CPU, after which the total would bind: about 6% more rate, by arithmetic. But the search
+finds them half of the time at best, and otherwise pays the CPU for nothing. And 0.4 more calls cost more on a real network than here. It is also a problem of 8 machines that just hold two copies.
+
+We had suspected that the charge for imbalance rewards waste, since it goes by the layout's own mean and adds up over kinds. Charging the worst kind alone changed nothing. The real runs'
+extra calls come from the first seconds' samples, in which a method of 8 µs reads as 8 or as 23.
