@@ -28,6 +28,7 @@ var (
 	cores    = flag.Int("cores", 2, "cores for the whole cluster")
 	machines = flag.Int("machines", 2, "machines, which share those cores")
 	times    = flag.Float64("load", 0, "the load of the second phase, in place of the file's")
+	cpu      = flag.Float64("cpu", 1, "multiplies the methods' CPU time; retrying clients need descriptors for 11 s of the best rate")
 	retry    = flag.Bool("retry", false, "retry a refusal for 10 s, as the trial's clients do")
 	verbose  = flag.Bool("v", false, "print each second")
 )
@@ -51,6 +52,11 @@ func run(ctx context.Context) error {
 	}
 	if *times > 0 {
 		w.Traffic.Phases[1].Load = *times
+	}
+	for _, module := range w.Modules {
+		for _, method := range module.Methods {
+			method.CPUMicros *= *cpu
+		}
 	}
 	host := system.Host{GOGC: 100}
 	if host.Source, err = filepath.Abs(*source); err != nil {
