@@ -228,3 +228,88 @@ On real processes we could not make the old design shed. Larkspur started cold o
 request was done in all eight runs. A booking's worse p99 of the first two 5 s periods was 1,030, 554, 149 and 226 ms with the old design, and 1,963, 4,926, 321 and 122 with the new. The
 second of those also had 1,083 refused attempts. It was a later commit, with other changes, and we did not find its cause. So **a cold start is no better, and may be worse**. What it lacks is capacity,
 until the first [layout](placement-cold-start.md) has been regrouped.
+
+## Restarts, outages and backlogs
+
+All real runs here had four cores of a busy host. Old is the third design.
+
+### A gateway that restarts
+
+The guess was that its limiters have no limit yet. A log of their state confirmed that, and showed a second cause. Clients avoid a gateway that has refused,
+so the new one got the whole cluster's traffic. It let in 4,900 requests, 16 s of work, before two routes had a first period of news, and the other gateways served almost nothing for 8 s.
+It then took 750 ms for its usual delay, and the flood, 733 requests/s, for its usual rate. That held its limit at 685 for the rest of the overload.
+
+| design | in the model |
+| --- | --- |
+| Old | 4 to 29 s of work got in, and with four hops the rate fell to 0.3 |
+| A first limit of 64 for each route | 1.3 to 1.7 s. But a healthy start made 2,428 requests of a slow route wait. This form also held every limit while anyone waited, and a burst drew 540 refusals |
+| One ramp for the gateway, so that quick answers vouch for slow routes (**kept**) | 1.9 s at most, at the full rate. The tests of a healthy start pass unchanged |
+
+In `TestCutAndLostMachineInAnOverload`, 6,864, 330 and 4,855 attempts timed out with the old design, and 181, 570 and 103 with the ramp. The first of each had the log on.
+The newcomer still takes the queue for usual, and served about twice what each other gateway did. We left that: from one gateway, a standing queue and a slow network look the same,
+and taking a slow network for a queue would refuse for ever.
+
+### After an outage
+
+Gateways refused for 6 to 11 s after a 4 s partition of `faults-busy-links.json` had healed. **We blamed the limiter, and it was the least of three causes.**
+
+1. The links come back about 3 s after the heal, when TCP next retransmits. With payloads of 1 KiB, that was all: no refusal, old or new, and every request prompt from 2.5 to 2.9 s.
+2. The requests that got in meanwhile hold 4 to 8 MiB each. Their processes used all four cores, 37% of that collecting garbage, and the backlog was a real overload. With the limiter
+   switched off, requests still timed out until 7 s after the heal.
+3. Stuck requests filled the limit, and then reported a queue that was gone. One gateway kept 40 waiting for 4.6 s behind three of them.
+
+The third is fixed, by scouts and the write-off. In the model, where stuck requests return 5 to 10 s late, an outage of 4 or 7 s drew 42 to 4,643 refusals of requests that came after it, and now draws none.
+A 2 s route still draws about 80 after 15 s. Writing off at any prompt answer after a gap also fired in a plain overload of a slow route, so the answer must have passed a quarter of those in flight.
+
+**On this workload the fix cannot be told from noise.** The table has the seconds from the heal to the last refusal.
+
+| design | 48 requests/s | 24 requests/s |
+| --- | --- | --- |
+| Old | 7.3, 9.2, 6.9, 8.7, 7.9, 6.8 | 4.2, 5.3, none |
+| The write-off (**kept**) | 6.5, 8.4, 6.4 | none, none, 6.6 |
+| `TCP_RTO_MAX_MS` of 1 s, old and new | 6.5, 7.2, 10.1 and 8.4, 8.5, 7.4 | |
+| That, and a limit after 850 ms of silence ([patch](patches/overload-limit-in-silence.patch)) | 3.3, 5.8, 7.0 | |
+| A guess after such a silence, which refuses nobody without a sign of a queue ([patch](patches/overload-guess-in-silence.patch)) | 9.2, 7.5, 7.5 | |
+
+In one run of the whole workload with the kept design, the last refusal came 9 s after the heal.
+The first patch is the only one that helped. But it refuses for a route whose handler has merely become slow, and it failed the model's test of a hang. The second about halved the requests not done,
+since they waited at the gateway and did not fail inside. But it shortened nothing, and drew about 30 refusals with small payloads.
+
+### The backlog after a fall in load
+
+Waiters that were seconds old kept every limit full, so new requests met the whole queue, and a slow route's waited for a slot. Twelve seeds each ([patch](patches/overload-stale-waiters.patch));
+the figures are medians of the slowest answer from 2 s after a fall from 2×, in ms.
+
+| waiters of over 1 s | four hops | half slow | 24 gateways, wary clients | |
+| --- | --- | --- | --- | --- |
+| Go as before | 233 | 1,460 | 221 | |
+| Aim for a shorter queue | 275 | 1,442 | 213 | |
+| Go only while the queue is under 50 ms | 258 | 133 | 132 | After 4×, half slow refused 539 new requests |
+| Never go | 28 | 79 | 31 | Refuses while the cluster is idle |
+| Take half the limit, while there is a queue (**kept**) | 121 | 147 | 118 | After 4×, half slow refused 23, all within 2 s |
+
+The test of steady overload again judges the requests that came in it, as well as the answers given. Nineteen cases of twenty meet the old bounds. Four hops at 4× has a p95 of 394 ms, where it had 558,
+against 300, and has a ceiling of its own. Even if stale waiters never go, its median over the seeds is 392 ms, so serving them was not the whole cause. The bounds for half slow were tightened.
+
+### Retries, again
+
+The backlog of retries is larger than 2 s of spare capacity, so new requests can be prompt only if they are told apart. We let the client say so, in a header ([patch](patches/overload-marked-retries.patch)).
+On real processes that cut recovery from over 6 s to 0.6 and 0 s, and kept 84 and 82% of the rate. But it helps only clients that set it, and it would be a wrong default for ours. The model had 1,000 requests/s of capacity,
+and clients that retry for a minute with pauses of 2 to 3 s. One seed:
+
+| retries | after 40 s at 2×: recovery | prompt, 2 to 12 s after the fall | 6,000 callers in a closed loop: gave up, beside 150,000 done |
+| --- | --- | --- | --- |
+| Spread out, as the Go client's are (**kept**) | 64 s | 15% | 245 |
+| On the beat | 54 s | 87% | 3,106 |
+| Marked | 0 s | 100% | 11,568 |
+
+In a closed loop the callers who are served come straight back as new, and starve the others. **So the 2 s is still missed when clients retry, and the 90% is met only in some runs.**
+
+| load | % of the best rate, old | new | recovery, s, old | new |
+| --- | --- | --- | --- | --- |
+| 2× | 103, 95, 99 | 104, 89, 102 | 0, 0, 0 | 0, 0, 0 |
+| 4×, `-cpu 2` | 86, 87, 90 | 84, 94, 95 | 0, 1.4, 0 | 0, 0, 0 |
+| 2×, retrying, `-cpu 2` | 73, 86, 92 | 77, 89, 104 | 6.7, 6.6, 6.5 | 6.8, 6.3, 6.4 |
+
+The rates do not differ beyond the noise. `-cpu 2` restores the earlier best rate on a faster host. Without it, 17,000 retrying clients overflow two lines of 8,192 and their own descriptors, and two runs kept 79 and 70%.
+With 24 machines on two cores, one run each, recovery took 5.5 s with the old design and 3.1 s with the new, and 3,460 and 2,713 attempts were lost.

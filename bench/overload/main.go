@@ -53,10 +53,8 @@ func run(ctx context.Context) error {
 	if *times > 0 {
 		w.Traffic.Phases[1].Load = *times
 	}
-	for _, module := range w.Modules {
-		for _, method := range module.Methods {
-			method.CPUMicros *= *cpu
-		}
+	for _, method := range w.Methods {
+		method.CPUMicros *= *cpu
 	}
 	host := system.Host{GOGC: 100}
 	if host.Source, err = filepath.Abs(*source); err != nil {
