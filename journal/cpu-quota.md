@@ -26,7 +26,7 @@ stopped for the last quarter. We could not look at the host. A container with a 
 
 So the supervisor stops and continues a starting process in slices of 4 ms, and gives it a part of the CPU that the machine has spare. Signals
 were chosen since a module's `open` is the user's code and cannot be paced from inside, and a cgroup needs a delegation that a node may lack.
-The share also grows with time, so that a full machine is ready in the end.
+The share also grows with time, so that a full machine is ready in the end. [Two flaws in it](quiet-rollout.md#the-stalls-that-were-left) were found later.
 
 Six rollouts in one run, on 16 machines at full module memory and 3,336 requests/s, with the share chosen by the version's number
 ([patch](patches/throttle-shares.patch), [report](runs/16-machines-throttle.json)). No request failed.

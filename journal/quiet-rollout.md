@@ -76,8 +76,7 @@ with a ratio of 1.54 and a worst second of 3.4. That second showed a hole in the
 dropped. That process still counted as ready, and freed its memory at full speed. Readiness now goes by the orders.
 
 Two rollouts after that had ratios of 1.21 and 1.68, worst seconds of 1.7 and 2.7, and cuts after 45 and 42 s. So the goal is missed there too, with no
-one burst to blame: in the second, p50 rose from 8 to between 12 and 26 ms for its whole length. The host was busy. One suspect is untested: green's half of the spare
-CPU takes such a machine over 85% busy, where a serving process begins to poll its sockets in rounds.
+one burst to blame: in the second, p50 rose from 8 to between 12 and 26 ms for its whole length. The host was busy. These runs came before the changes [below](#the-stalls-that-were-left), and were not repeated.
 
 ## Other workloads
 
@@ -90,3 +89,50 @@ One `cmd/trial` run each, at a twentieth of the memory, with the clients on the 
 | generated (seed 7003, 30 modules, no state), 8 machines, 2,000 requests/s, on tmpfs | 5.3 | 6.2 | 11.6 | 27 |
 
 Larkspur's p50 swung between 11 and 33 ms outside the rollouts too, so its rows say little. Three convertible rollouts under the benchmark's load had a p99 of 14 to 20 ms.
+
+## The stalls that were left
+
+At 6,000 to 7,500 requests/s the ratio still ranged from 1.0 to 1.9, with slow seconds at about the 5th and the 10th. [The harness](patches/rollout-knobs.patch) got probes for
+stalls, and variants that switch in a running cluster. Other work kept the host at a load of 12 to 140, and 20 s with no rollout once had a ratio of 1.18 and a worst second of 3.4.
+So each cause was confirmed by a probe or a profile, and not by the ratio.
+
+| when | cause | change | evidence |
+| --- | --- | --- | --- |
+| 5 s | The node waited for its new child in the kernel. That keeps Go's only processor until the monitor thread has looked twice, and it looks every 10 ms | It waits for a pidfd in Go's poller. The exec, the binary's sync and the deletion of the old one borrow a second processor | The gateway stalled for 9 to 18 ms at 39 starts of 40, and now for at most 3. That second's p99 was 22 to 28 ms in five rollouts, and 11 to 16 in five between them |
+| 6 to 15 s | The throttle read a CPU clock every 4 ms, by an ordinary system call. Each [set the monitor polling](monitor-thread.md) | A raw call | The nodes used 12% more CPU while it ran, a quarter of that in the monitor itself. The saving was not profiled again |
+| 10 s | The second round of modules starts a process on nearly every machine. If the throttle was in a stop it did not see that process for up to 100 ms, and never charged that time | A change wakes the throttle. A newcomer brings a stop of random length, which puts machines out of step | Green took 1.3 to 1.5 cores for 100 ms. That second's p99 was 39, 14, 22, 43, 11 and 16 ms, and in a later run 11, 11, 11, 11, 14 and 13 |
+| any | A store replica turns 16 MiB of rows into a batch about every 12 s. The batch grew, that began a collection, and the collection waited for this goroutine while batches of writes waited for the collection | The batch gets its size at once, and is filled in stints | An execution trace showed 14 ms with no commit. Most seals stall for only 4 or 5 ms, and the gain is within the noise: see the table below |
+
+Wrong guesses:
+
+- **Rounds and the store's spacing.** In six rollouts of Larkspur at 7,500 requests/s the store never spaced its batches, and processes chose rounds in 22 reviews, all within the burst at 10 s.
+  They may matter where the steady load is already at their thresholds, as in the generated workload below. That was not traced.
+- **The hot key.** In steady traffic its bookings had a p50 of 6.9 ms and a p99 of 13.0, against 6.8 and 12.5 for a key never seen before. Most of the slowest 1% come eight or more
+  together within 20 ms, so they share a stall.
+- **The disk.** The probe's sync was slow only while other work wrote hundreds of megabytes a second. That gave seconds with a p99 of 50 to 100 ms, in rollouts or not.
+
+| also tried | result |
+| --- | --- |
+| Green begins at 2.5% of a machine, and ramps half as fast | Not kept. On tmpfs the ratios were 1.08, 1.07 and 1.20, against 1.06, 1.14 and 1.03 in turn with them. It would slow a large start by seconds |
+| No idle priority, or slices of 2 ms | Not kept. At a load of 73 nothing could be told apart |
+| Answer a write that will lose when it arrives, from memory | Not built. Green has seen no records, which is probably why p50 is 4 to 16% higher in the 3 s after the cut. That is about 1% of the ratio |
+
+### Result
+
+`bench/run --only state --rate 7000 --seconds 2 --warm-up 20s`, alternately, on a disk that other work shared, at a load of 16 to 30. New is `59ffe3b`, and old is that without
+these four changes. No request failed.
+
+| Larkspur | old | new |
+| --- | --- | --- |
+| p99 through the rollout, ms | 17.9, 15.4, 13.5 | 21.7, 16.8, 12.2 |
+| p99 in the 20 s before | 19.2, 14.0, 11.2 | 15.0, 14.8, 11.3 |
+| their ratio (goal 1.1) | 0.93, 1.10, 1.20 | **1.45, 1.14, 1.08** |
+| the worst second, over the same (goal 2) | 1.5, 3.0, 1.7 | **2.7, 1.4, 1.6** |
+| command to exit, s | 28.4, 30.7, 31.0 | 28.4, 30.6, 28.5 |
+
+So the ratio is still missed, and these runs cannot tell the two builds apart. The new one's worst seconds were not traced. On tmpfs at 7,500 requests/s, with 5 s before each rollout,
+it had ratios of 1.06, 1.14 and 1.03, and worst seconds of 1.3, 1.6 and 1.3. There the managers' copying, the cut and blue's exit each still raised one second's p99 by about a fifth.
+
+A generated program (seed 7003, 30 modules, keyed routes and no tables) had a best rate of 11,100. At 70% of that its cores were about 80% busy, its steady p99 was 37 ms, and the ratios were
+1.40 and 2.4. Six more runs at 7,800 requests/s had a warm-up of only 14 s, and were still overloaded or recovering: the p99 before was 20 to 417 ms, and the ratios 1.09, 0.81 and 0.13 for new
+and 1.13, 0.11 and 2.14 for old. They say nothing.

@@ -81,3 +81,28 @@ Reads under a leader's lease were not built: they are a twentieth of Larkspur's 
 A spare follower's log is behind, so it cannot win an election, and the next seat now takes its turn. Even so `TestFailoverTime` failed, at 1,995 ms. The trace showed two
 candidates that began in the same millisecond and split the vote. The old code did that too, in seeds beyond the test's. Now the one with the worse log, or the higher seat, gives way.
 In 2,000 simulated losses of a silent leader the worst went from 2,332 ms to 1,053, and the median from 764 to 771.
+
+## A booking's latency
+
+At 6,500 requests/s a booking's four operations take about one batch interval each: p10 was 5.0 ms, and p50 6.6. A commit takes about 0.5 ms. We looked for a setting that lowers the p99,
+and found none. [Variants](patches/rollout-knobs.patch) took turns of 1.5 s in one cluster, six each, on the shared machine.
+
+| | booking p50, ms | the median turn's p99 | the store's share of a core, % |
+| --- | --- | --- | --- |
+| **as it is** | 6.6 | 11.4 | 98 |
+| a batch every 0.5 ms | 5.6 | 12.5 | 144 |
+| every 1.5 ms | 8.1 | 15.8 | 83 |
+| `GOMAXPROCS` of 3, 2 and 1, not 8 | 6.6, 6.6, 7.0 | 11.3, 11.8, 12.6 | 93, 89, 81 |
+
+Half of the store's CPU is in the kernel, and no function of ours takes 1% of a core by itself. Reading clients' sockets once a batch, and not at each arrival, could save about
+what one processor does, which is 2 to 3% of a request. It needs a poller of our own, and was not built.
+
+The tail has stalls, one of which was [the storing of sealed rows](quiet-rollout.md#the-stalls-that-were-left). Two turns of 40 s each:
+
+| | booking p99 of each turn, ms | p99.9 |
+| --- | --- | --- |
+| as it was | 14, 15 | 27.5 |
+| **kept:** a batch of the right size, filled in stints | 14, 12 | 23.9 |
+| and flushes rest too, compactions rest 8 times as long as they work, and trimming the log forces no seal | 12, 15 | 29.9 |
+
+The last row was meant to stop all three replicas from sealing together when their logs grow long. It did, but the latency did not show it, so it was not kept.
