@@ -136,3 +136,13 @@ it had ratios of 1.06, 1.14 and 1.03, and worst seconds of 1.3, 1.6 and 1.3. The
 A generated program (seed 7003, 30 modules, keyed routes and no tables) had a best rate of 11,100. At 70% of that its cores were about 80% busy, its steady p99 was 37 ms, and the ratios were
 1.40 and 2.4. Six more runs at 7,800 requests/s had a warm-up of only 14 s, and were still overloaded or recovering: the p99 before was 20 to 417 ms, and the ratios 1.09, 0.81 and 0.13 for new
 and 1.13, 0.11 and 2.14 for old. They say nothing.
+At 5,000 requests/s, with a warm-up of 18 s and the host at a load of 8 to 13, the worst second was better and the ratio was not:
+
+| seed 7003 | old | new |
+| --- | --- | --- |
+| p99 through the rollout, ms | 10.0, 11.9, 11.9 | 11.4, 12.5, 12.1 |
+| p99 in the 20 s before | 9.8, 11.5, 11.0 | 11.7, 11.1, 9.4 |
+| their ratio | 1.03, 1.04, 1.08 | **0.98, 1.12, 1.29** |
+| the worst second, over the same | 1.9, 1.9, 4.1 | **1.7, 1.5, 1.8** |
+
+In the new build's last two runs most seconds of the rollout were 1 to 4 ms slower, the wait for the cut included. We do not know whether that was the host or the change.
