@@ -212,3 +212,6 @@ finds them half of the time at best, and otherwise pays the CPU for nothing. And
 
 We had suspected that the charge for imbalance rewards waste, since it goes by the layout's own mean and adds up over kinds. Charging the worst kind alone changed nothing. The real runs'
 extra calls come from the first seconds' samples, in which a method of 8 µs reads as 8 or as 23.
+
+So we gave a small fleet's second look, which has five times the samples, a thorough search and a long time to pay ([patch](patches/placement-second-look.patch)). In six pairs of runs side by side, remote calls
+went from a mean of 1.67 to 1.57. The best rate went from 13,927, 13,446, 13,398, 7,973, 13,612 and 14,047 to 13,613, 13,566, 12,289, 7,982, 14,346 and 14,415; the host disturbed the fourth pair. That does not pay for a second move.
