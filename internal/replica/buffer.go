@@ -27,11 +27,10 @@ type Buffer interface {
 type holding struct {
 	buffer Buffer // nil for any other Machine
 
-	storing  sync.Mutex // held from a Seal until its effects are stored
-	lastSize int        // of the batch last stored; storing guards it
-	mu       sync.Mutex // held to call the buffer, and taken second
-	at       consensus.Checkpoint
-	any      bool // at is not sealed yet
+	storing sync.Mutex // held from a Seal until its effects are stored
+	mu      sync.Mutex // held to call the buffer, and taken second
+	at      consensus.Checkpoint
+	any     bool // at is not sealed yet
 }
 
 // applyHeld applies commands to the buffer. It waits for the database only if the
@@ -75,10 +74,9 @@ func (g *Group) seal() (store func() error) {
 	return func() error {
 		defer h.storing.Unlock()
 		// The last batch foretells this one's size. A quiet group seals often, and little.
-		batch := g.db.NewBatchWithSize(h.lastSize + h.lastSize/8)
+		batch := g.db.NewBatch()
 		defer batch.Close()
 		err := write(batch)
-		h.lastSize = batch.Len()
 		if err == nil {
 			err = statedb.Commit(batch, at)
 		}

@@ -2,17 +2,16 @@ package statedb
 
 import (
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/placewell/placewell/internal/pace"
 )
 
 const (
 	// compacting is the category of the files that Pebble's compactions write.
 	compacting = "pebble-compaction"
-	// stint is how long a compaction works between rests.
-	stint = 500 * time.Microsecond
 	// Compactions begin when level 0 has startDepth layers, and rest for longestRest
 	// times as long as they work. That falls to nothing at restlessDepth.
 	longestRest   = 3
@@ -34,7 +33,7 @@ func (fs *gentleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil || db == nil || category != compacting {
 		return file, err
 	}
-	return &gentleFile{File: file, fs: fs, rest: restAt(db.Metrics().Levels[0].Sublevels), rested: time.Now()}, nil
+	return &gentleFile{File: file, fs: fs, rest: restAt(db.Metrics().Levels[0].Sublevels)}, nil
 }
 
 func restAt(depth int32) float64 {
@@ -48,13 +47,12 @@ type gentleFile struct {
 	vfs.File
 	fs     *gentleFS
 	rest   float64 // for each unit of work
-	rested time.Time
+	rester pace.Rester
 }
 
 func (f *gentleFile) Write(p []byte) (int, error) {
-	if worked := time.Since(f.rested); worked >= stint && f.fs.db.Load() != nil {
-		time.Sleep(time.Duration(f.rest * float64(min(worked, 2*stint))))
-		f.rested = time.Now()
+	if f.fs.db.Load() != nil {
+		f.rester.Rest(f.rest)
 	}
 	return f.File.Write(p)
 }
