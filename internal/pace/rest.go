@@ -9,6 +9,9 @@ const stint = 500 * time.Microsecond
 // nor Go's collector waiting. The zero value begins with a rest.
 type Rester struct{ rested time.Time }
 
+// Rested returns a Rester that begins with a stint.
+func Rested() Rester { return Rester{time.Now()} }
+
 // Rest sleeps if a stint is over, for that many times its length.
 func (r *Rester) Rest(times float64) {
 	if worked := time.Since(r.rested); worked >= stint {

@@ -73,7 +73,6 @@ func (g *Group) seal() (store func() error) {
 	h.any = false
 	return func() error {
 		defer h.storing.Unlock()
-		// The last batch foretells this one's size. A quiet group seals often, and little.
 		batch := g.db.NewBatch()
 		defer batch.Close()
 		err := write(batch)

@@ -33,7 +33,7 @@ func (fs *gentleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil || db == nil || category != compacting {
 		return file, err
 	}
-	return &gentleFile{File: file, fs: fs, rest: restAt(db.Metrics().Levels[0].Sublevels)}, nil
+	return &gentleFile{File: file, fs: fs, rest: restAt(db.Metrics().Levels[0].Sublevels), rester: pace.Rested()}, nil
 }
 
 func restAt(depth int32) float64 {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/pace"
 )
 
 type watchedFS struct {
@@ -37,6 +38,7 @@ func TestPebbleNamesItsCompactions(t *testing.T) {
 }
 
 func TestCompactionsRestOnlyWhileTheyKeepUp(t *testing.T) {
+	const stint = 500 * time.Microsecond
 	db := open(t, vfs.NewMem())
 	synctest.Test(t, func(t *testing.T) {
 		for _, c := range []struct {
@@ -48,7 +50,7 @@ func TestCompactionsRestOnlyWhileTheyKeepUp(t *testing.T) {
 			if !c.closing {
 				fs.db.Store(db.DB)
 			}
-			file := &gentleFile{must.Get(fs.FS.Create("table", compacting)), fs, restAt(c.depth), time.Now()}
+			file := &gentleFile{must.Get(fs.FS.Create("table", compacting)), fs, restAt(c.depth), pace.Rested()}
 			time.Sleep(stint)
 			began := time.Now()
 			must.Get(file.Write([]byte{1}))
