@@ -74,7 +74,7 @@ requests before it exits. A second signal ends it at once.`,
 				return err
 			}
 		}
-		if config.Clients, err = net.Listen("tcp", *address); err != nil {
+		if config.Clients, err = node.ListenForClients(cmd.Context(), *address); err != nil {
 			return fmt.Errorf("--http: %w", err)
 		}
 		defer config.Clients.Close()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -21,6 +22,14 @@ const (
 	// transit is how long a packet that a client has sent may take to be read.
 	transit = 250 * time.Millisecond
 )
+
+// ListenForClients opens a port that leave can close gently. Go would choose
+// Multipath TCP where the kernel has it, and such a socket takes no filter.
+func ListenForClients(ctx context.Context, address string) (net.Listener, error) {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false)
+	return config.Listen(ctx, "tcp", address)
+}
 
 // leave stops serving clients without failing a request. A client cannot tell
 // whether a request ran if its connection breaks, so each step makes sure that
