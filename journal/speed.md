@@ -161,7 +161,7 @@ with small replicas. On one processor it passed 25 times of 25, which points to 
 
 ## The whole benchmark again
 
-[Three runs](runs/bench.json) at `1a00a96`, on an otherwise idle machine, against one at `3e051d0`. That one had tries of 5 s and a warm-up of 60, and these 4 and 40. It was also
+Three runs at `1a00a96`, on an otherwise idle machine, against one at `3e051d0`. That one had tries of 5 s and a warm-up of 60, and these 4 and 40. It was also
 on another machine, so the peers' rows show how much of the change is not ours.
 
 | best rate, requests/s | `3e051d0` | `1a00a96` |
@@ -176,7 +176,7 @@ Our median rose by 26%, Weaver's by 11 and 16%, and the floor's by 4%. The ratio
 A booking's p50 at the best rate rose from 9 ms to between 21 and 24.
 
 The rollout's ratio went from 5.5 to 1.93, 1.02 and 1.01. It runs at 70% of whatever the search found, so the best search gave the hardest rollout, and that one missed. Whether
-the rate was the cause was not tested. In [the comparison with the baseline](runs/bench-baseline.json), the host disturbed the baseline's first run. It is kept, and the other two show the gain without it.
+the rate was the cause was not tested. In the comparison with the baseline, the host disturbed the baseline's first run, and the other two showed the gain without it.
 
 ## What is left after the lane
 
@@ -215,3 +215,10 @@ extra calls come from the first seconds' samples, in which a method of 8 µs rea
 
 So we gave a small fleet's second look, which has five times the samples, a thorough search and a long time to pay ([patch](patches/placement-second-look.patch)). In six pairs of runs side by side, remote calls
 went from a mean of 1.67 to 1.57. The best rate went from 13,927, 13,446, 13,398, 7,973, 13,612 and 14,047 to 13,613, 13,566, 12,289, 7,982, 14,346 and 14,415; the host disturbed the fourth pair. That does not pay for a second move.
+
+## The whole benchmark, with the lane
+
+[Three runs](runs/bench.json) at `a3c1156`, on another idle machine than those at `1a00a96`. Our median rose by 4%, which is about what [the lane](express-lane.md) saves. But Weaver's through its listener rose by 13%
+with no change, so `vs_weaver` *fell*, from 1.86 to 1.67. The other two went from 1.09 and 0.59 to 1.14 and 0.58. So a ratio from three runs is good to about a tenth.
+
+The best rate with state went from 7,660 to 10,000, on different machines and disks, so we do not claim it all. That made the rollouts harder, and their ratios were 1.59, 2.25 and 0.89.
