@@ -287,10 +287,10 @@ No workload or scenario showed any of them. They came from 12 tests written as a
 | --- | --- | --- | --- |
 | First, at b9d8910 and a4c3571 | A request that outlasted the notice was answered without `Connection: close`, and its socket was then closed | The next request broke on 100 of 100 connections; none at fa1d1ef | 4b511bb; then 0 of 100 |
 | First | A head came just before `Shutdown`, and its body over 250 ms later. `net/http` dropped the request | 2 of 26; none at fa1d1ef | 4b511bb; then 0 of 26 |
-| Second, at a3c1156 | Go listens with Multipath TCP where the kernel has it, and that refuses the [filter for new handshakes](stopping-a-node.md). The node only warned, and closing its port reset the accept queue | 4 of 12,366 requests in the test of short requests, which the first pass had passed by luck | Listen for clients with plain TCP |
+| Second, at a3c1156 | Go listens with Multipath TCP where the kernel has it, and that refuses the [filter for new handshakes](stopping-a-node.md). The node only warned, and closing its port reset the accept queue | 4 of 12,366 requests in the test of short requests, which the first pass had passed by luck | ccf69e0, which listens for clients with plain TCP; then 0 of 9,216 |
 
 For the third we stopped two nodes under 100 clients, 12 times for each build, alternately. At a3c1156, 8 stops broke 43 of 116,057 requests. At fa1d1ef, 8 broke 46, so it is not the lane's.
-With plain TCP none broke any of 116,011. That change was also run through the 12 tests, `e2e` and `faults-short.json`, which passed. Every other run here was made without it, once.
+With plain TCP none broke any of 116,011. That change was also run through the 12 tests, `e2e` and `faults-short.json`, which passed. The runs in the next table were made before it, once each.
 
 | run | result |
 | --- | --- |
@@ -323,3 +323,7 @@ Since fa1d1ef no test is gone, and no older workload has changed.
 | `.ci/sabotage` | No: `late-cut` moved to a workload with more cuts after [one miss](checker.md), which is an easier case |
 
 Neither pass checked separate hosts, real clock error or WebSocket framing, or measured the goals again. The separate checker's histories have one shard, and no loss of power, PostgreSQL or breaking schema.
+
+**The check was repeated at ccf69e0, the last fix, and nothing failed**; this review is model-labelled too, and each part ran once.
+`.ci/faults` passed from a clean clone in 25 minutes: ten workloads, 24 scenarios and the 200 rollouts, with 7.1 million audited method runs.
+Faults across cuts passed both checkers with seed 640219 (2,970 of 476,075 requests not done, all in a machine's fault), the separate one named all 20 planted errors, and the 12 tests passed on a `-race` build.
