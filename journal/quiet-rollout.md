@@ -146,3 +146,17 @@ At 5,000 requests/s, with a warm-up of 18 s and the host at a load of 8 to 13, t
 | the worst second, over the same | 1.9, 1.9, 4.1 | **1.7, 1.5, 1.8** |
 
 In the new build's last two runs most seconds of the rollout were 1 to 4 ms slower, the wait for the cut included. We do not know whether that was the host or the change.
+
+### On an idle machine
+
+Those medians could have meant that the changes did harm. So `fa1d1ef` and `ccf69e0` ran alternately with nothing else on the machine, by `bench/run --only state --rate 6000 --seconds 2 --warm-up 30s`. No request failed.
+
+| | `fa1d1ef` | `ccf69e0` |
+| --- | --- | --- |
+| p99 through the rollout, ms | 44.1, 33.7, 80.4 | 29.1, 51.0, 28.4 |
+| p99 in the 20 s before | 21.5, 27.3, 114 | 24.3, 46.4, 20.3 |
+| their ratio | 2.05, 1.23, 0.70 | 1.20, 1.10, 1.40 |
+| the worst second, over the same | 3.2, 1.7, 1.0 | 2.0, 1.5, 1.8 |
+
+They show no harm, and the ranges overlap too much to show a gain. Each side had a run that was slow throughout. In both quiet runs of the new code, the second of the deploy command is the worst or
+as bad as any, at 50 and 37 ms. That is when five managers take in the binary on the store's disk and cores, and it is the first thing to trace next.
