@@ -1,11 +1,8 @@
 package relay
 
 import (
-	"bufio"
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
 
@@ -83,47 +80,4 @@ func (d *decoder) header() http.Header {
 func (d *decoder) head() (status int, header http.Header, ok bool) {
 	status, header = d.Int(999), d.header()
 	return status, header, !d.Failed() && (status == 0 || status >= 100)
-}
-
-// A stream is a series of chunks: a kind, a length and that many bytes.
-const (
-	chunkData     = iota + 1 // of a body or an upgraded connection
-	chunkEnd                 // to the process: the body is whole; holds its trailer
-	chunkBroken              // to the process: the body cannot be read; holds why
-	chunkWantBody            // to the gateway: the handler has begun to read
-	chunkHead                // to the gateway: status and header
-	chunkUpgrade             // to the gateway: a head, after which the connection is raw
-
-	maxChunk = 2 << 20
-	// copySize is how much of a stream is read at a time.
-	copySize = 32 << 10
-)
-
-func appendChunk(b []byte, kind byte, payload []byte) []byte {
-	return field.AppendBytes(append(b, kind), payload)
-}
-
-// chunkReader returns io.EOF only between chunks.
-type chunkReader struct {
-	from    *bufio.Reader
-	payload []byte
-}
-
-// next returns a chunk, whose payload is valid until the following call.
-func (r *chunkReader) next() (kind byte, payload []byte, err error) {
-	if kind, err = r.from.ReadByte(); err != nil {
-		return 0, nil, err
-	}
-	size, err := binary.ReadUvarint(r.from)
-	if err == nil && size > maxChunk {
-		err = fmt.Errorf("a chunk of %d bytes is over the limit of %d", size, maxChunk)
-	}
-	if err == nil {
-		r.payload = slices.Grow(r.payload[:0], int(size))[:size]
-		_, err = io.ReadFull(r.from, r.payload)
-	}
-	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
-	}
-	return kind, r.payload, err
 }

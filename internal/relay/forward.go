@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +78,8 @@ type forwarder struct {
 
 func (f *forwarder) run() error {
 	defer f.stopUpload()
-	chunks := chunkReader{from: bufio.NewReader(f.stream)}
+	chunks := chunkReader{from: f.stream}
+	defer chunks.free()
 	for {
 		kind, payload, err := chunks.next()
 		if errors.Is(err, io.EOF) {
@@ -88,7 +88,7 @@ func (f *forwarder) run() error {
 		if err == nil {
 			err = f.handle(kind, payload)
 		}
-		if err == nil && f.started && chunks.from.Buffered() == 0 {
+		if err == nil && f.started && !chunks.atHand() {
 			err = f.client.Flush()
 		}
 		if err != nil {

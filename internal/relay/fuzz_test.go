@@ -74,7 +74,7 @@ func FuzzChunks(f *testing.F) {
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var got bytes.Buffer
 		x := Exchange{stream: bufio.NewReadWriter(bufio.NewReader(bytes.NewReader(b)), nil)}
-		if _, err := x.receive(&got); got.Len() > len(b) || err == nil && !bytes.Contains(b, []byte{chunkEnd}) {
+		if _, err := x.receive(got.Write); got.Len() > len(b) || err == nil && !bytes.Contains(b, []byte{chunkEnd}) {
 			t.Fatalf("%x gave %x, %v", b, got.Bytes(), err)
 		}
 	})

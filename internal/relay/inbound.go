@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,9 +15,10 @@ import (
 	"github.com/placewell/placewell/internal/field"
 )
 
-// receive copies what the client sends to w, and returns the trailer.
-func (x *Exchange) receive(w io.Writer) (http.Header, error) {
-	chunks := chunkReader{from: bufio.NewReader(x.stream)}
+// receive passes what the client sends to write, and returns the trailer.
+func (x *Exchange) receive(write func([]byte) (int, error)) (http.Header, error) {
+	chunks := chunkReader{from: x.stream}
+	defer chunks.free()
 	for {
 		kind, payload, err := chunks.next()
 		switch {
@@ -29,47 +31,87 @@ func (x *Exchange) receive(w io.Writer) (http.Header, error) {
 		case kind != chunkData:
 			return nil, fmt.Errorf("%w: %s", io.ErrUnexpectedEOF, payload)
 		}
-		if _, err := w.Write(payload); err != nil {
+		if _, err := write(payload); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// body is a streamed request body. It goes through a pipe, so that Close and the
-// end of the handler's context interrupt a Read.
+// body is a streamed request body. Another goroutine receives it, so that Close and the
+// end of the handler's context interrupt a Read. An io.Pipe would wake that for each Read.
 type body struct {
-	*io.PipeReader
 	start   func()
 	request *http.Request
-	trailer http.Header // set before the pipe reports io.EOF
+	trailer http.Header // set before err is io.EOF
+
+	mu      sync.Mutex
+	changed sync.Cond
+	unread  []byte // of an offer that is waiting
+	err     error
 }
 
 func newBody(ctx context.Context, x *Exchange, r *http.Request) *body {
-	reader, writer := io.Pipe()
-	b := &body{PipeReader: reader, request: r}
+	b := &body{request: r}
+	b.changed.L = &b.mu
 	b.start = sync.OnceFunc(func() {
 		go func() {
-			defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
+			defer context.AfterFunc(ctx, func() { b.end(ctx.Err()) })()
 			err := x.send(appendChunk(nil, chunkWantBody, nil))
 			if err == nil {
-				b.trailer, err = x.receive(writer)
+				b.trailer, err = x.receive(b.offer)
 			}
-			writer.CloseWithError(err)
+			b.end(cmp.Or(err, io.EOF))
 		}()
 	})
 	return b
 }
 
+// offer returns once the handler has read all of p, or the body has ended.
+func (b *body) offer(p []byte) (int, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.changed.Broadcast()
+	for b.unread = p; len(b.unread) > 0 && b.err == nil; {
+		b.changed.Wait()
+	}
+	n := len(p) - len(b.unread)
+	b.unread = nil
+	return n, b.err
+}
+
+func (b *body) end(err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.err = cmp.Or(b.err, err)
+	b.changed.Broadcast()
+}
+
+func (b *body) Close() error {
+	b.end(io.ErrClosedPipe)
+	return nil
+}
+
 func (b *body) Read(p []byte) (int, error) {
 	b.start()
-	n, err := b.PipeReader.Read(p)
-	if errors.Is(err, io.EOF) && len(b.trailer) > 0 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for len(b.unread) == 0 && b.err == nil {
+		b.changed.Wait()
+	}
+	if b.err == nil {
+		n := copy(p, b.unread)
+		if b.unread = b.unread[n:]; len(b.unread) == 0 {
+			b.changed.Broadcast()
+		}
+		return n, nil
+	}
+	if errors.Is(b.err, io.EOF) && len(b.trailer) > 0 {
 		if b.request.Trailer == nil {
 			b.request.Trailer = http.Header{}
 		}
 		maps.Copy(b.request.Trailer, b.trailer)
 	}
-	return n, err
+	return 0, b.err
 }
 
 // tunnel is a hijacked connection. The handler has one end of a pipe, which gives
@@ -124,26 +166,7 @@ func (x *Exchange) splice(near net.Conn, head []byte) {
 	}
 	go func() {
 		defer near.Close()
-		_, _ = x.receive(near) // the handler sees any failure as the end
+		_, _ = x.receive(near.Write) // the handler sees any failure as the end
 	}()
 	_ = sendData(from, x.send) // and so does the client
-}
-
-// sendData sends all that it reads as data chunks. It returns nil at io.EOF.
-func sendData(from io.Reader, send func([]byte) error) error {
-	data, chunk := make([]byte, copySize), []byte(nil)
-	for {
-		n, err := from.Read(data)
-		if n > 0 {
-			chunk = appendChunk(chunk[:0], chunkData, data[:n])
-			if err := send(chunk); err != nil {
-				return err
-			}
-		}
-		if err == io.EOF {
-			return nil
-		} else if err != nil {
-			return err
-		}
-	}
 }
