@@ -18,7 +18,7 @@ type point struct {
 var move = placewell.Method[point, point]("point.Move")
 
 // inRequest runs work in the handler of a real request. It sends two, since the
-// first is sampled and teaches the process which methods the route calls.
+// first teaches the process which methods the route calls.
 func inRequest(t testing.TB, layout placewelltest.Layout, work func(context.Context), others ...placewell.Module) {
 	warm := false
 	front := placewell.Define("front", placewell.New[empty], placewell.Route("/", func(_ *empty, _ http.ResponseWriter, r *http.Request) {

@@ -320,6 +320,8 @@ func TestProfile(t *testing.T) {
 	})
 	for _, remote := range []uint64{0, 3} {
 		here, there := start(t, kv.NewMemory(), fanOut, busy), start(t, kv.NewMemory(), fanOut, busy)
+		here.SampleFirstRuns()
+		there.SampleFirstRuns()
 		here.connect(there)
 		there.run(stage(control.Alone), 1)
 		here.run(stage(control.Alone), []int{0, 1}[:2-remote/3]...)

@@ -6,6 +6,7 @@ package traffic
 
 import (
 	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,10 @@ import (
 
 // Graph is the call graph that a process has seen.
 type Graph struct {
+	// FirstWithin is how many of a node's runs its first sample is drawn from. The harm of
+	// metering it is unknown until then, and a rare job may run only once in a process.
+	FirstWithin int64
+
 	program *control.Program
 	// routes is indexed by route + 1, so that NoRoute comes first.
 	routes []Route
@@ -42,6 +47,8 @@ type Node struct {
 	samples, cpu atomic.Int64
 	// metering counts its metered runs. Each holds a thread, however long it waits.
 	metering atomic.Int32
+	// excused counts the runs that are still to go unmetered, though a sample is due.
+	excused atomic.Int64
 }
 
 type link struct {
@@ -64,7 +71,7 @@ type Edge struct {
 
 // New returns an empty graph.
 func New(program *control.Program) *Graph {
-	g := &Graph{program: program, routes: make([]Route, len(program.Routes)+1)}
+	g := &Graph{FirstWithin: 32, program: program, routes: make([]Route, len(program.Routes)+1)}
 	for i := range g.routes {
 		r := &g.routes[i]
 		r.Index, r.graph, r.outside.Route = i-1, g, r
@@ -125,6 +132,7 @@ func (r *Route) node(method, module int) *Node {
 		}
 	}
 	n := &Node{Route: r, Method: method, Module: module, Slot: len(r.Nodes())}
+	n.excused.Store(rand.Int64N(r.graph.FirstWithin))
 	r.nodes.add(n)
 	return n
 }
@@ -132,7 +140,12 @@ func (r *Route) node(method, module int) *Node {
 // Count counts a call, and reports whether it should be sampled.
 func (e *Edge) Count() bool {
 	at := e.sampleAt.Load()
-	return e.calls.Add(1) >= at && e.To.metering.Load() == 0 && e.sampleAt.CompareAndSwap(at, math.MaxUint64)
+	return e.calls.Add(1) >= at && e.claim(at)
+}
+
+// claim takes the sample that was due at that count, if the node can bear one.
+func (e *Edge) claim(at uint64) bool {
+	return e.To.metering.Load() == 0 && e.To.excused.Add(-1) < 0 && e.sampleAt.CompareAndSwap(at, math.MaxUint64)
 }
 
 // End records that a counted call does not run in this process, or no longer does.

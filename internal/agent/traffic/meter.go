@@ -8,6 +8,15 @@ import (
 	"github.com/placewell/placewell/internal/clock"
 )
 
+// A run is slower for being metered: by about waitCost each time that its goroutine waits,
+// as for a channel, and by callCost for each call. Enough runs then go unmetered to
+// bring the mean down to allowance.
+const (
+	waitCost  = 40 * time.Microsecond
+	callCost  = time.Microsecond
+	allowance = 100 * time.Microsecond
+)
+
 // Meter watches one sampled run of a method. It locks the run's goroutine to a
 // thread and reads that thread's CPU clock, so waiting adds nothing. Goroutines
 // that the method starts are not counted.
@@ -18,7 +27,8 @@ type Meter struct {
 	// calls counts the run's calls that are under way.
 	calls atomic.Int32
 	// Only the run's goroutine uses these.
-	since, used time.Duration
+	since, used, harm time.Duration
+	waits             int64
 }
 
 // Start begins to meter the calling goroutine, which must later call Stop.
@@ -33,6 +43,7 @@ func (n *Node) Start() *Meter {
 func (m *Meter) Stop() {
 	m.pause()
 	m.node.sampleCPU(m.used)
+	m.node.excused.Store(int64(m.harm / allowance))
 	m.node.metering.Add(-1)
 }
 
@@ -63,11 +74,12 @@ func (m *Meter) EndCall(paused bool) {
 func (m *Meter) resume() {
 	runtime.LockOSThread()
 	m.thread.Store(threadID())
-	m.since = clock.ThreadCPU()
+	m.waits, m.since = threadWaits(), clock.ThreadCPU()
 }
 
 func (m *Meter) pause() {
 	m.used += clock.ThreadCPU() - m.since
+	m.harm += callCost + time.Duration(threadWaits()-m.waits)*waitCost
 	m.thread.Store(0)
 	runtime.UnlockOSThread()
 }

@@ -10,6 +10,7 @@ import (
 
 func newEdge() (*Graph, *Edge) {
 	g := New(&control.Program{Routes: make([]control.Route, 1), Methods: make([]control.Method, 2)})
+	g.FirstWithin = 1
 	return g, g.Route(0).HandlerEntry(0).To.Edge(1)
 }
 
@@ -54,6 +55,24 @@ func TestSamplesDoNotGrowWithTheLoad(t *testing.T) {
 		if samples != 50 {
 			t.Errorf("%d samples in 50 reports of %d calls", samples, calls)
 		}
+	}
+}
+
+func TestTheFirstSampleIsSeldomOfTheFirstRun(t *testing.T) {
+	first := 0
+	for range 1000 {
+		e, runs := New(&control.Program{}).Route(control.NoRoute).HandlerEntry(0), 1
+		for !e.Count() && runs <= 32 {
+			runs++
+		}
+		if runs > 32 {
+			t.Fatal("none of 32 runs was sampled")
+		} else if runs == 1 {
+			first++
+		}
+	}
+	if first > 200 {
+		t.Errorf("the first run was sampled %d times in 1000", first)
 	}
 }
 
