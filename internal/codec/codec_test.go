@@ -8,12 +8,14 @@ import (
 	"net/netip"
 	"reflect"
 	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
 	"unique"
 
 	"github.com/placewell/placewell/internal/codec"
+	"github.com/placewell/placewell/internal/must"
 )
 
 func mustCodec[T any](t testing.TB) *codec.Codec[T] {
@@ -281,4 +283,34 @@ func FuzzDecode(f *testing.F) {
 			t.Fatalf("a value that was accepted cannot be sent on: %v", err)
 		}
 	})
+}
+
+func TestACopiedMapOfStructsIsItsOwn(t *testing.T) {
+	type key struct {
+		Name string
+		N    int16
+	}
+	type large [200]int // which a map holds by a pointer
+	type both struct {
+		small map[key]key
+		large map[large]large
+	}
+	c := mustCodec[both](t)
+	for _, size := range []int{0, 1, 9, 3000} {
+		build := func() both {
+			b := both{map[key]key{}, map[large]large{}}
+			for i := range size {
+				b.small[key{strconv.Itoa(i), 1}], b.large[large{i}] = key{"value", int16(i)}, large{1: i}
+			}
+			return b
+		}
+		sent := build()
+		got := must.Have(c.Copy(sent))(t)
+		for i := range size + 1 {
+			sent.small[key{strconv.Itoa(i), 1}], sent.large[large{i}] = key{}, large{2: 1}
+		}
+		if runtime.GC(); !reflect.DeepEqual(got, build()) {
+			t.Errorf("a copy of %d entries is wrong, or changed with its original", size)
+		}
+	}
 }

@@ -74,8 +74,8 @@ func (c *copier) entries(o *op, at unsafe.Pointer) {
 		return
 	}
 	defer c.leave()
-	if common, ok := o.mover.(cloner); ok {
-		common.clone(at)
+	if whole, ok := o.mover.(cloner); ok && o.key.flat() && o.elem.flat() {
+		whole.clone(at)
 		return
 	}
 	// A copy of c goes to the heap, so that c does not for types without maps.

@@ -69,10 +69,10 @@ func (a *anyMap) store(b block, m unsafe.Pointer, n int) {
 	}
 }
 
-// commonMap is the mover of one of the commonest types, whose keys and elements are
-// flat. It can also copy a map without hashing its keys again, which reflect cannot.
+// commonMap is the mover of one of the commonest types, whose keys and elements are flat.
 type commonMap[K comparable, E any] struct{}
 
+// A cloner makes a shallow copy of a map without hashing its keys again, which reflect cannot.
 type cloner interface{ clone(at unsafe.Pointer) }
 
 func (commonMap[K, E]) clone(at unsafe.Pointer) { *(*map[K]E)(at) = maps.Clone(*(*map[K]E)(at)) }
