@@ -9,7 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -168,5 +170,29 @@ func TestProxiesResendOnlyWhatNeverRan(t *testing.T) {
 			checkWebSocket(t, new(http.Client), url)
 			openEvents(t, fresh, url)
 		})
+	}
+}
+
+// Other requests turn nginx's round robin between one request's attempts.
+func TestNginxFindsTheLastGatewayForEveryRequest(t *testing.T) {
+	t.Parallel()
+	good := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer good.Close()
+	for place := range 3 {
+		gateways := slices.Repeat([]string{"http://" + ownBlock() + "1" + gatewayPort}, 3)
+		gateways[place] = good.URL
+		url := startNginx(t, gateways...)
+		var clients sync.WaitGroup
+		for range 32 {
+			clients.Go(func() {
+				for range 50 {
+					if a := send(fresh, http.MethodPost, url); a.status != http.StatusOK {
+						t.Errorf("got %v", a)
+						return
+					}
+				}
+			})
+		}
+		clients.Wait()
 	}
 }
