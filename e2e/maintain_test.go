@@ -69,7 +69,6 @@ func TestLocateNamesTheShardWithTheRecord(t *testing.T) {
 	for key := range strings.FieldsSeq("one two three four five six seven eight") {
 		send(retrying, http.MethodPost, url+key)
 		servers := c.ok("shard", "locate", key)
-		contains(t, c.ok("shard", "locate", "table", key), servers)
 		keys[strings.TrimSpace(servers)] = append(keys[strings.TrimSpace(servers)], key)
 	}
 	for i, shard := range c.Shards {

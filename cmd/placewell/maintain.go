@@ -34,13 +34,13 @@ func shardCommand() *cobra.Command {
 	}), query(&cobra.Command{
 		Use:   "locate KEY",
 		Short: "Print the servers of the shard that holds a key's records, in every table",
-		Args:  cobra.RangeArgs(1, 2), // earlier releases wanted a table's name first
+		Args:  cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operator) ([]string, error) {
 		stores, err := o.stores(ctx)
 		if err != nil {
 			return nil, err
 		}
-		return locate(stores, o.args[len(o.args)-1])
+		return locate(stores, o.args[0])
 	}, func(out io.Writer, servers []string) { fmt.Fprintln(out, strings.Join(servers, ",")) }))
 	return shard
 }
