@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/placewell/placewell/internal/durable"
 	"github.com/placewell/placewell/internal/processor"
 )
 
@@ -48,7 +49,7 @@ func Open(dir string) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{dir: filepath.Join(dir, "sha256"), incoming: filepath.Join(dir, "incoming")}
-	return s, errors.Join(os.RemoveAll(s.incoming), os.MkdirAll(s.dir, 0o700), os.MkdirAll(s.incoming, 0o700))
+	return s, errors.Join(os.RemoveAll(s.incoming), os.MkdirAll(s.dir, 0o700), os.MkdirAll(s.incoming, 0o700), durable.Names(dir))
 }
 
 // Path returns where the executable with a hash is, or an error if it is absent.
@@ -95,11 +96,7 @@ func (s *Store) install(file *os.File, hash string) error {
 	if err := os.Rename(file.Name(), filepath.Join(s.dir, hash)); err != nil {
 		return err
 	}
-	dir, err := os.Open(s.dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	return durable.SyncDir(s.dir)
 }
 
 // onDisk runs work that waits for the disk, without making requests wait too.

@@ -17,20 +17,21 @@ func Names(path string) error {
 	}
 	parent := filepath.Dir(path)
 	for dir := parent; dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-		_ = sync(filepath.Dir(dir)) // one that is closed to this process, or read-only, has no name that it made
+		_ = SyncDir(filepath.Dir(dir)) // one that is closed to this process, or read-only, has no name that it made
 	}
-	if err := sync(parent); err != nil && !errors.Is(err, fs.ErrPermission) {
+	if err := SyncDir(parent); err != nil && !errors.Is(err, fs.ErrPermission) {
 		return err
 	}
 	return filepath.WalkDir(path, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || !entry.IsDir() {
 			return err
 		}
-		return sync(path)
+		return SyncDir(path)
 	})
 }
 
-func sync(dir string) error {
+// SyncDir makes the names in one directory durable.
+func SyncDir(dir string) error {
 	file, err := os.Open(dir)
 	if err != nil {
 		return err

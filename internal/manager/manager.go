@@ -30,7 +30,6 @@ import (
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/blob"
 	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/durable"
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/metrics"
@@ -82,11 +81,7 @@ func Run(ctx context.Context, config Config) error {
 	m := &manager{Config: config}
 	m.Lease, m.Logger = cmp.Or(m.Lease, lease.DefaultLength), cmp.Or(m.Logger, slog.Default())
 	var err error
-	binaries := filepath.Join(m.Dir, "binaries")
-	if m.blobs, err = blob.Open(binaries); err != nil {
-		return err
-	}
-	if err := durable.Names(binaries); err != nil { // a node can fetch its own again
+	if m.blobs, err = blob.Open(filepath.Join(m.Dir, "binaries")); err != nil {
 		return err
 	}
 	server := &rpc.Server{Credential: m.Credential}
