@@ -10,17 +10,20 @@ import (
 )
 
 const (
-	// compacting is the category of the files that Pebble's compactions write.
-	compacting = "pebble-compaction"
-	// Compactions begin when level 0 has startDepth layers, and rest for longestRest
-	// times as long as they work. That falls to nothing at restlessDepth.
-	longestRest   = 3
-	startDepth    = 4
-	restlessDepth = 12
+	// The categories of the files that Pebble's compactions and flushes write.
+	compacting, flushing = "pebble-compaction", "pebble-memtable-flush"
+	// Both rest for up to longestRest times as long as they work.
+	longestRest = 12
+	// Compactions begin when level 0 has startDepth layers. Their rest falls with each
+	// further one, steeply at first, and to nothing at restlessDepth.
+	startDepth, restlessDepth = 4, 12
+	// A flush rests unless another waits. One large batch makes calmMemtables: itself,
+	// the memtable that it ended, and the next.
+	calmMemtables = 3
 )
 
-// gentleFS slows compactions down while they keep up. At full speed each takes a
-// core for a second or so, and on a busy machine every step of a commit waits for one.
+// gentleFS slows flushes and compactions down while they keep up. At full speed each takes
+// a core for up to a second, and on a busy machine every step of a commit waits for one.
 type gentleFS struct {
 	vfs.FS
 	db atomic.Pointer[pebble.DB] // nil while it is being opened or closed
@@ -30,14 +33,21 @@ type gentleFS struct {
 func (fs *gentleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	db := fs.db.Load()
-	if err != nil || db == nil || category != compacting {
+	if err != nil || db == nil || category != compacting && category != flushing {
 		return file, err
 	}
-	return &gentleFile{File: file, fs: fs, rest: restAt(db.Metrics().Levels[0].Sublevels), rester: pace.Rested()}, nil
+	return &gentleFile{File: file, fs: fs, rest: restFor(category, db.Metrics()), rester: pace.Rested()}, nil
 }
 
-func restAt(depth int32) float64 {
-	return longestRest * float64(restlessDepth-min(max(depth, startDepth), restlessDepth)) / (restlessDepth - startDepth)
+func restFor(category vfs.DiskWriteCategory, m *pebble.Metrics) float64 {
+	switch {
+	case category == compacting:
+		room := float64(restlessDepth-min(max(m.Levels[0].Sublevels, startDepth), restlessDepth)) / (restlessDepth - startDepth)
+		return longestRest * room * room * room
+	case m.MemTable.Count <= calmMemtables:
+		return longestRest
+	}
+	return 0
 }
 
 // Unwrap implements vfs.FS.

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/placewell/placewell/internal/must"
@@ -14,43 +15,51 @@ import (
 
 type watchedFS struct {
 	vfs.FS
-	compacted atomic.Bool
+	compacted, flushed atomic.Bool
 }
 
 func (fs *watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	fs.compacted.CompareAndSwap(false, category == compacting)
+	fs.flushed.CompareAndSwap(false, category == flushing)
 	return fs.FS.Create(name, category)
 }
 
-func TestPebbleNamesItsCompactions(t *testing.T) {
+func TestPebbleNamesItsFlushesAndCompactions(t *testing.T) {
 	fs := &watchedFS{FS: vfs.NewMem()}
 	db := open(t, fs)
 	for index := range uint64(2) {
 		fill(t, db, "a", 100, index+1)
 		must.Pass(t, db.Flush())
 	}
-	if fs.compacted.Load() {
-		t.Error("a flush was taken for a compaction")
+	if fs.compacted.Load() || !fs.flushed.Load() {
+		t.Error("a flush was not taken for one")
 	}
 	if must.Pass(t, db.Compact(t.Context(), everyKey.Start, everyKey.End, false)); !fs.compacted.Load() {
 		t.Error("no file was written by a compaction")
 	}
 }
 
-func TestCompactionsRestOnlyWhileTheyKeepUp(t *testing.T) {
+func TestFlushesAndCompactionsRestOnlyWhileTheyKeepUp(t *testing.T) {
 	const stint = 500 * time.Microsecond
 	db := open(t, vfs.NewMem())
 	synctest.Test(t, func(t *testing.T) {
 		for _, c := range []struct {
-			depth   int32
-			closing bool
-			want    time.Duration
-		}{{0, false, 3 * stint}, {8, false, 3 * stint / 2}, {50, false, 0}, {0, true, 0}} {
+			category  vfs.DiskWriteCategory
+			depth     int32
+			memtables int64
+			closing   bool
+			want      time.Duration
+		}{
+			{compacting, 0, 5, false, 12 * stint}, {compacting, 8, 1, false, 3 * stint / 2}, {compacting, 50, 1, false, 0},
+			{flushing, 50, 3, false, 12 * stint}, {flushing, 0, 4, false, 0}, {compacting, 0, 1, true, 0},
+		} {
+			var m pebble.Metrics
+			m.Levels[0].Sublevels, m.MemTable.Count = c.depth, c.memtables
 			fs := &gentleFS{FS: vfs.NewMem()}
 			if !c.closing {
 				fs.db.Store(db.DB)
 			}
-			file := &gentleFile{must.Get(fs.FS.Create("table", compacting)), fs, restAt(c.depth), pace.Rested()}
+			file := &gentleFile{must.Get(fs.FS.Create("table", c.category)), fs, restFor(c.category, &m), pace.Rested()}
 			time.Sleep(stint)
 			began := time.Now()
 			must.Get(file.Write([]byte{1}))

@@ -3,6 +3,8 @@ package wal
 import (
 	"errors"
 	"fmt"
+
+	"github.com/placewell/placewell/internal/pace"
 )
 
 // Long reports whether it is time to make the state durable and call Trim.
@@ -58,9 +60,12 @@ func (l *Log) Prepare() error {
 	if err != nil {
 		return err
 	}
-	// Small syncs let the log's own in between.
-	zeros := make([]byte, min(l.segmentSize, 512<<10))
+	// Small syncs let the log's own in between. All of a group's replicas do this at once,
+	// so they rest too, for up to a second in all.
+	const piece, rest = 256 << 10, 16
+	zeros, rester := make([]byte, min(l.segmentSize, piece)), pace.Rested()
 	for size := int64(0); size < l.segmentSize && err == nil; size += int64(len(zeros)) {
+		rester.Rest(rest)
 		if _, err = file.Write(zeros); err == nil {
 			err = file.SyncData()
 		}

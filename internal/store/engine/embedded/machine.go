@@ -27,7 +27,7 @@ const (
 	longLane = 1 << 15
 	// longestRest is the most that storing a generation rests for each unit of work. A
 	// collection that meets it at full speed is drawn out, and stops every batch meanwhile.
-	longestRest = 4
+	longestRest = 12
 )
 
 var errOvertaken = outcome.Refused("the shard changed while the batch was being prepared")
