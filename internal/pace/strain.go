@@ -15,12 +15,17 @@ const (
 	// waiting too. And its cores are busy; but that may be work that gives way to it.
 	// Each sign begins at its first figure, and is full at its second.
 	someWait, muchWait = 0.5, 1.0
-	someBusy, muchBusy = 0.8, 0.9
+	someBusy, muchBusy = 0.6, 0.85
 	// At full strain a batch's own cost delays more than this many more intervals do.
 	mostExtra = 3
+	// A batch of this many items costs little beside them, so more are not waited for.
+	plenty = 56
 	// A process that uses less of a core than this has nothing to save.
 	leastUse     = 0.1
 	measureEvery = 250 * time.Millisecond
+	// The signs are means over about this long. A burst of other work is over before longer
+	// intervals could help, and they would add their own wait to it.
+	memory = 3 * time.Second
 )
 
 // Strain lengthens intervals while this process is short of cores, as far as the
@@ -28,10 +33,14 @@ const (
 // it is not asked. It is safe for concurrent use.
 type Strain struct {
 	extra atomic.Int64 // percent
+	fills atomic.Int64 // the time in which plenty of items arrive
+	items atomic.Int64 // since the last measurement
 	due   atomic.Int64 // the next measurement, as a time since start
 
 	mu   sync.Mutex
 	last usage
+	// wait is its threads' waiting over their running, and busy the part of its cores in use.
+	wait, busy float64
 }
 
 var start = time.Now()
@@ -43,24 +52,31 @@ type usage struct {
 	busy, idle  float64 // over the cores that it may use
 }
 
+// Count notes the items of a batch.
+func (s *Strain) Count(items int) { s.items.Add(int64(items)) }
+
 // Extra returns what to add to an interval.
 func (s *Strain) Extra(every time.Duration) time.Duration {
 	now := time.Since(start)
 	if due := s.due.Load(); int64(now) >= due && s.due.CompareAndSwap(due, int64(now+measureEvery)) {
 		go func() { s.note(readUsage()) }()
 	}
-	return every * time.Duration(s.extra.Load()) / 100
+	return min(every*time.Duration(s.extra.Load())/100, max(time.Duration(s.fills.Load())-every, 0))
 }
 
 func (s *Strain) note(now usage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	strain, last := 0.0, s.last
-	if ran, busy := now.ran-last.ran, now.busy-last.busy; ran > leastUse*(now.at-last.at) && busy > 0 {
-		strain = min(ramp((now.waited-last.waited)/ran, someWait, muchWait), ramp(busy/(busy+now.idle-last.idle), someBusy, muchBusy))
+	var wait, busy float64
+	last := s.last
+	if ran, used := now.ran-last.ran, now.busy-last.busy; ran > leastUse*(now.at-last.at) && used > 0 {
+		wait, busy = (now.waited-last.waited)/ran, used/(used+now.idle-last.idle)
 	}
-	s.last = now
+	weight := min((now.at-last.at)/memory.Seconds(), 1)
+	s.last, s.wait, s.busy = now, s.wait+weight*(wait-s.wait), s.busy+weight*(busy-s.busy)
+	strain := min(ramp(s.wait, someWait, muchWait), ramp(s.busy, someBusy, muchBusy))
 	s.extra.Store(int64(100*mostExtra*strain + 0.5))
+	s.fills.Store(int64(plenty * (now.at - last.at) * float64(time.Second) / float64(max(s.items.Swap(0), 1))))
 }
 
 // ramp goes from 0 to 1 as x goes from low to high.

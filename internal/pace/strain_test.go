@@ -7,28 +7,55 @@ import (
 	"time"
 )
 
-func TestExtraNeedsBothWaitingThreadsAndBusyCores(t *testing.T) {
-	var s Strain
+// spell is what a process and its one core do in each second.
+type spell struct {
+	ran, waited, busy float64
+	items             int
+}
+
+var overload, ease = spell{0.4, 2, 1, 5000}, spell{0.4, 0.1, 0.5, 5000}
+
+// after returns what is added to a millisecond after some more time.
+func after(s *Strain, length time.Duration, c spell) time.Duration {
 	s.due.Store(math.MaxInt64) // the test takes the measurements
-	var total usage
+	for range length / measureEvery {
+		u, t := s.last, measureEvery.Seconds()
+		s.Count(int(t * float64(c.items)))
+		s.note(usage{u.at + t, u.ran + t*c.ran, u.waited + t*c.waited, u.busy + t*c.busy, u.idle + t*(1-c.busy)})
+	}
+	return s.Extra(time.Millisecond)
+}
+
+func TestExtraNeedsWaitingThreadsBusyCoresAndSmallBatches(t *testing.T) {
+	var s Strain
 	for _, c := range []struct {
-		what              string
-		ran, waited, busy float64 // in one second, on one core
-		want              time.Duration
+		what string
+		spell
+		want time.Duration // µs
 	}{
-		{"the system does not tell", 0, 0, 0, 0},
-		{"overload", 0.4, 2, 1, 3000},
-		{"idle cores are slow to wake", 0.4, 2, 0.5, 0},
-		{"some waiting", 0.4, 0.3, 1, 1500},
-		{"the other work gives way", 0.4, 0.1, 1, 0},
-		{"fairly busy cores", 0.4, 2, 0.85, 1500},
-		{"the process is nearly idle", 0.02, 0.2, 1, 0},
-		{"a thread has ended", -0.2, -2, 1, 0},
+		{"the system does not tell", spell{}, 0},
+		{"overload", overload, 3000},
+		{"idle cores are slow to wake", spell{0.4, 2, 0.5, 5000}, 0},
+		{"some waiting", spell{0.4, 0.3, 1, 5000}, 1500},
+		{"the other work gives way", spell{0.4, 0.1, 1, 5000}, 0},
+		{"fairly busy cores", spell{0.4, 2, 0.725, 5000}, 1500},
+		{"batches fill in 2 ms", spell{0.4, 2, 1, plenty * 500}, 1000},
+		{"batches are large anyway", spell{0.4, 2, 1, 100_000}, 0},
+		{"the process is nearly idle", spell{0.02, 0.2, 1, 5000}, 0},
+		{"a thread has ended", spell{-0.2, -2, 1, 5000}, 0},
 	} {
-		total = usage{total.at + 1, total.ran + c.ran, total.waited + c.waited, total.busy + c.busy, total.idle + 1 - c.busy}
-		if s.note(total); s.Extra(1000) != c.want {
-			t.Errorf("%s: it adds %d to 1000, want %d", c.what, s.Extra(1000), c.want)
+		if got := after(&s, time.Minute, c.spell); got != c.want*time.Microsecond {
+			t.Errorf("%s: it adds %v, want %d µs", c.what, got, c.want)
 		}
+	}
+}
+
+func TestExtraIgnoresABurstAndFollowsAnOverload(t *testing.T) {
+	var s Strain
+	after(&s, time.Minute, ease)
+	burst, lasting, over := after(&s, time.Second/2, overload), after(&s, 3*time.Second, overload), after(&s, 5*time.Second, ease)
+	if burst != 0 || lasting < 2900*time.Microsecond || over != 0 {
+		t.Errorf("it adds %v in a burst, %v if that lasts, and %v when it is over", burst, lasting, over)
 	}
 }
 

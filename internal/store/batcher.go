@@ -143,6 +143,7 @@ func (s *server) runReads(ctx context.Context) {
 		case first := <-s.reads:
 			s.keepPace(&bucket)
 			began, jobs := time.Now(), s.reads.take([]*job{first})
+			s.strain.Count(len(jobs))
 			err := s.view(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
 					j.answer = v.Get(&j.request)
@@ -181,6 +182,7 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 	txn, err := s.engine.Begin(ctx)
 	began := time.Now()
 	jobs = s.writes.take(jobs)
+	s.strain.Count(len(jobs))
 	if err != nil {
 		cancel()
 		s.written.add(jobs, began, err)
