@@ -81,7 +81,7 @@ func runSampled[A, R any](c *course, b *decl.Bound[A, R], arg A) (R, error) {
 	if err == nil {
 		buf.B, _ = b.Result.Append(buf.B, &result)
 	}
-	c.edge.SampleBytes(len(buf.B))
+	c.edge.SampleLocalBytes(len(buf.B))
 	return result, err
 }
 

@@ -173,6 +173,12 @@ func (e *Edge) CountRemote() { e.remote.Add(1) }
 // SampleBytes records the encoded size of one call's argument and result.
 func (e *Edge) SampleBytes(n int) { e.bytes.add(uint64(n)) }
 
+// SampleLocalBytes is SampleBytes for a metered call that needed no encoding, and has stopped.
+func (e *Edge) SampleLocalBytes(n int) {
+	e.SampleBytes(n)
+	e.To.excused.Add(int64(time.Duration(n) * byteCost / allowance))
+}
+
 func (n *Node) sampleCPU(d time.Duration) {
 	n.cpu.Add(int64(d))
 	n.samples.Add(1)

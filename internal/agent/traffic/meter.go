@@ -9,11 +9,12 @@ import (
 )
 
 // A run is slower for being metered: by about waitCost each time that its goroutine waits,
-// as for a channel, and by callCost for each call. Enough runs then go unmetered to
-// bring the mean down to allowance.
+// as for a channel, by callCost for each call, and by byteCost for each byte that is encoded
+// only to be counted. Enough runs then go unmetered to bring the mean down to allowance.
 const (
 	waitCost  = 40 * time.Microsecond
 	callCost  = time.Microsecond
+	byteCost  = 2 * time.Nanosecond
 	allowance = 100 * time.Microsecond
 )
 

@@ -76,6 +76,17 @@ func TestTheFirstSampleIsSeldomOfTheFirstRun(t *testing.T) {
 	}
 }
 
+func TestALargeLocalCallIsSeldomEncoded(t *testing.T) {
+	g, e := newEdge()
+	e.To.Start().Stop()
+	e.SampleLocalBytes(10 << 20)
+	for range 100 {
+		if g.Take(1); e.Count() {
+			t.Fatal("it was sampled again")
+		}
+	}
+}
+
 func TestALongRunHoldsOneThread(t *testing.T) {
 	g, e := newEdge()
 	meter := e.To.Start()
