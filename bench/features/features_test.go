@@ -167,7 +167,7 @@ func BenchmarkStart(b *testing.B) {
 	check(b, os.WriteFile(large, append(must.Get(os.ReadFile(large)), randomBytes(200<<20)...), 0o700))
 	for _, p := range []struct{ name, program string }{
 		{"small", small}, {"200MiB", large},
-		{"200modules", build(b, ".", "-ldflags=-X main.extraModules=197")}, {"500modules", build(b, ".", "-ldflags=-X main.extraModules=497")},
+		{"200modules", build(b, ".", "-ldflags=-X main.extraModules=196")}, {"500modules", build(b, ".", "-ldflags=-X main.extraModules=496")},
 	} {
 		b.Run(p.name, func(b *testing.B) {
 			totals := map[string]time.Duration{}

@@ -34,7 +34,8 @@ func main() {
 			placewell.Route("GET /time/{name...}", (*module).time, long),
 			placewell.Mount("/", func(*module) http.Handler { return plain() }, long)),
 		define(remote, placewell.RequireLabel(remote)),
-		define(keyed),
+		define(keyed+local, placewell.RequireLabel(local)),
+		define(keyed+remote, placewell.RequireLabel(remote)),
 	}
 	for i := range number(extraModules) {
 		name := fmt.Sprint("extra", i)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"reflect"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -61,11 +62,19 @@ func addEcho[T any](name string, value func() T, call func(context.Context, T) (
 
 func addPayload[T any](kind string, value func(size int) T, clone func(T) T) {
 	here, there := echoer[T](local, kind, nil), echoer[T](remote, kind, nil)
+	fetch, stock, stocked := placewell.Method[int, T](remote+".fetch"+kind), *new(T), -1
+	bindings[remote] = append(bindings[remote], placewell.Bind(fetch, func(_ *module, _ context.Context, size int) (T, error) {
+		if size != stocked {
+			stock, stocked = value(size), size
+		}
+		return stock, nil
+	}))
 	for _, size := range sizes {
 		name, value := fmt.Sprint("payload/", kind, "/", size), func() T { return value(size) }
 		addEcho(name+"/copies", value, func(_ context.Context, v T) (T, error) { return clone(clone(v)), nil })
 		addEcho(name+"/local", value, here)
 		addEcho(name+"/remote", value, there)
+		addEcho(name+"/fetch", value, func(ctx context.Context, _ T) (T, error) { return fetch.Call(ctx, size) })
 	}
 }
 
@@ -114,15 +123,15 @@ func init() {
 		addFanOut("fan/timeout/"+where, widths, timed)
 		addEcho("timeout/"+where, func() int { return 1 }, timed)
 	}
-	byKey := echoer(keyed, "int", word)
-	addFanOut("fan/keyed", widths, byKey)
-	addEcho("keyed/one", func() int { return 1 }, byKey)
-	var fresh atomic.Int64
-	addEcho("keyed/fresh", func() int { return 1 }, func(ctx context.Context, one int) (int, error) {
-		n := int(fresh.Add(1))
-		got, err := byKey(ctx, n)
-		return got - n + one, err
-	})
+	for _, where := range []string{local, remote} {
+		byKey, fresh := echoer(keyed+where, "int", strconv.Itoa), 0
+		addFanOut("fan/keyed/"+where, widths, byKey)
+		addEcho("keyed/"+where, func() int { return 0 }, func(ctx context.Context, _ int) (int, error) {
+			fresh++
+			got, err := byKey(ctx, fresh)
+			return got - fresh, err
+		})
+	}
 	carry, megabyte := echoer[[]byte](remote, "carry", nil), sync.OnceValue(func() []byte { return randomBytes(1_000_000) })
 	addFanOut("fan/megabytes", []int{1, 30, 500}, func(ctx context.Context, i int) (int, error) {
 		got, err := carry(ctx, megabyte())
