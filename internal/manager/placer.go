@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/readiness"
 	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/pace"
 	"github.com/placewell/placewell/internal/planner"
 	"github.com/placewell/placewell/internal/rollout"
 )
@@ -36,6 +37,8 @@ type placer struct {
 	reports chan report
 	// placement is nil until the first step.
 	placement atomic.Pointer[readiness.Placement]
+	// asking counts those who wait for the planner.
+	asking atomic.Int32
 
 	// mu guards planner, and is held for a whole step.
 	mu       sync.Mutex
@@ -104,8 +107,10 @@ func (r *reign) startPlacer(release *control.Release, blue *placer) *placer {
 
 // ask runs question between two steps.
 func (p *placer) ask(question func(*planner.Planner)) {
+	p.asking.Add(1)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.asking.Add(-1)
 	question(p.planner)
 }
 
@@ -140,8 +145,24 @@ func (p *placer) learn() {
 	}
 }
 
+// restUntil returns what spreads a routine search thin, since requests may share the
+// manager's cores. It rests no more once anything has changed, or waits for the planner.
+func (p *placer) restUntil(changed <-chan struct{}) func() {
+	rester := pace.Rested()
+	return func() {
+		select {
+		case <-changed:
+		default:
+			if p.asking.Load() == 0 && len(p.reports) < reportQueue/2 {
+				rester.Rest(restPerWork)
+			}
+		}
+	}
+}
+
 func (p *placer) step() time.Duration {
 	r := p.reign
+	rest := p.restUntil(r.changed.Next())
 	p.learn()
 	p.mu.Lock()
 	for range len(p.reports) {
@@ -156,6 +177,7 @@ func (p *placer) step() time.Duration {
 	controls, rollouts := r.controls.Load(), r.state()
 	asked := planner.Controls{
 		Frozen: controls.Frozen, Rollout: rollouts.Active().Phase != 0, Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease),
+		Rest: rest,
 	}
 	machines := placeable(p.release, snapshot, controls.Drained)
 	plan, changed := p.planner.Step(clock.Now(), machines, asked)

@@ -89,7 +89,7 @@ func (r *plainRentOrBuy) accepts(o offer, machines int, seconds float64) bool {
 func (p *Planner) ScaleEffort(by float64) { p.review.effort = by }
 
 // Seek searches for a better layout and prices the move to it.
-func (p *Planner) Seek() { p.seek(p.model(), p.wanted(), true) }
+func (p *Planner) Seek() { p.seek(p.model(), p.wanted(), true, nil) }
 
 // Moving reports whether a move is under way.
 func (p *Planner) Moving() bool { return p.journey.cause != none }

@@ -37,8 +37,8 @@ func (o offer) savesCalls(model *layout.Model, current layout.Layout) bool {
 	return model.Cost(o.reached)+model.Overhead() < (1-steadyGain)*(model.Cost(current)+model.Overhead())
 }
 
-// seek searches for a better layout, and makes it the offer.
-func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool) {
+// seek searches for a better layout, and makes it the offer. rest may be nil.
+func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool, rest func()) {
 	horizon := float64(usualHorizon)
 	// Counts cannot even out a fleet whose kinds have a machine or two each, so few
 	// layouts are good there. The first is worth a longer search, and more starts.
@@ -50,7 +50,7 @@ func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool) {
 	}
 	r := &p.review
 	price := changePrice(model, current, horizon) * math.Exp2(float64(r.deadEnds))
-	goal := search.Goal{Current: current, Earlier: r.offer.target, ChangePrice: price, Effort: r.effort, Thorough: thorough}
+	goal := search.Goal{Current: current, Earlier: r.offer.target, ChangePrice: price, Effort: r.effort, Thorough: thorough, Rest: rest}
 	found, reachable := p.quote(model, current, search.Improve(model, goal, p.random))
 	if reachable {
 		r.offer, r.deadEnds = found, 0

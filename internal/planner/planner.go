@@ -44,6 +44,9 @@ type Controls struct {
 	// Lease is how long a machine that is left out may go on running modules, which
 	// count against replica limits meanwhile. Zero means 13 seconds.
 	Lease time.Duration
+	// Rest, if set, is called between the steps of a routine search, which no overload
+	// or change of traffic has prompted. It may sleep, and changes no result.
+	Rest func()
 }
 
 // Planner places one version. It is not safe for concurrent use, and a Step may

@@ -132,9 +132,13 @@ func (p *Planner) consider(why occasion, seconds float64) {
 	model, current := p.model(), p.wanted()
 	score := model.Score(current) / model.RequestCPU()
 	if why != lasting || r.searchDue(p.now, model.Shares(), score) {
+		var rest func()
+		if why == lasting && p.overload() == 0 && (r.shares == nil || !differ(model.Shares(), r.shares)) {
+			rest = p.controls.Rest
+		}
 		r.searchedAt, r.shares, r.score = p.now, model.Shares(), score
 		r.pause = min(max(3*r.pause, minPause), maxPause)
-		p.seek(model, current, why == firstTraffic)
+		p.seek(model, current, why == firstTraffic, rest)
 	}
 	if r.chosenFor == nil || why == firstTraffic {
 		r.chosenFor = model.Shares()

@@ -23,6 +23,8 @@ type Options struct {
 	ChangePrice float64
 	// Disjoint allows each module in one kind only. start must be such a layout.
 	Disjoint bool
+	// Rest, if set, is called between steps.
+	Rest func()
 }
 
 // finalHeat is the loss of score that the search accepts at the end.
@@ -39,6 +41,9 @@ func Anneal(model *layout.Model, start layout.Layout, options Options, random *r
 
 	budget := options.Effort * 1e6
 	for a.work < budget {
+		if options.Rest != nil {
+			options.Rest()
+		}
 		heat := options.Heat * math.Pow(finalHeat/options.Heat, a.work/budget)
 		bar := score - heat*math.Log(random.Float64())
 		next, ok := a.try(bar)

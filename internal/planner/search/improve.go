@@ -26,6 +26,8 @@ type Goal struct {
 	Effort float64
 	// Thorough asks for more runs, where good layouts are few and lie far apart.
 	Thorough bool
+	// Rest, if set, is called between steps.
+	Rest func()
 }
 
 // Improve returns the best layout that it finds, the price of change included. It
@@ -54,7 +56,7 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 	case goal.Thorough:
 		effort, heats = thorough*effort, []float64{1, 1, 1, 1, 1, 1, 0.3, 0.3, 0.1, 0.1}
 	}
-	near := Options{Effort: effort / 16, Heat: 0.01, Current: goal.Current, ChangePrice: goal.ChangePrice}
+	near := Options{Effort: effort / 16, Heat: 0.01, Current: goal.Current, ChangePrice: goal.ChangePrice, Rest: goal.Rest}
 	judge := newAnnealer(model, near, random)
 	total := func(l layout.Layout) float64 {
 		judge.draft = l
@@ -72,7 +74,7 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 	keep(Anneal(model, best, near, random))
 	for _, heat := range heats {
 		share := effort / float64(len(heats))
-		far := Anneal(model, best, Options{Effort: share * 3 / 4, Heat: heat}, random)
+		far := Anneal(model, best, Options{Effort: share * 3 / 4, Heat: heat, Rest: goal.Rest}, random)
 		near.Effort = share / 5
 		keep(Anneal(model, far, near, random))
 	}
