@@ -25,8 +25,9 @@ func (p *process) setExpendable(expendable bool) {
 // yield leaves the process only the CPU that nothing else wants. Giving back a
 // large heap takes a core for long enough that the new version would feel it.
 func (p *process) yield() {
+	const longest = 10 * time.Second
 	p.schedule(unix.SCHED_IDLE)
-	time.AfterFunc(exitsWithin, func() { p.schedule(unix.SCHED_NORMAL) })
+	time.AfterFunc(longest, func() { p.schedule(unix.SCHED_NORMAL) })
 }
 
 // schedule does what it can: leaving SCHED_IDLE needs CAP_SYS_NICE or an RLIMIT_NICE of 20.

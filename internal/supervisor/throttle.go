@@ -17,39 +17,39 @@ import (
 // tens of milliseconds. So such processes are stopped and continued in short slices,
 // which leaves most of the spare CPU unused.
 const (
-	slice = 4 * time.Millisecond
+	slice = 3 * time.Millisecond
 	// longestStop is well under the time in which a peer takes silence for a failure.
 	longestStop = 100 * time.Millisecond
 	// spareShare is the most of the spare CPU that they get, and leastShare the part
 	// of all of it that they get on a full machine.
-	spareShare, leastShare = 0.5, 0.05
+	spareShare, leastShare = 0.5, 0.03
 	// They work up to that, with as much again as they have used so far in each rampTime.
 	// So a little work is spread thin, and a lot takes only a few seconds longer.
-	rampTime = 1500 * time.Millisecond
+	rampTime = 3 * time.Second
 	// spareEvery is how often the spare CPU is measured.
 	spareEvery = 250 * time.Millisecond
-	// Their share also grows with time, and is the whole machine after these.
-	startsWithin, exitsWithin = 90 * time.Second, 10 * time.Second
+	// Their share also grows with the time for which they have been held to it, and is the
+	// whole machine after these. Time in which they wait for something else earns no burst.
+	startsWithin, exitsWithin = 90 * time.Second, 30 * time.Second
 )
 
 // budget shares out the CPU of one start or one exit of a version. It is pure.
 type budget struct {
 	cores float64
-	// began is when they were first throttled, and within how long they may take from then.
-	began  time.Time
-	within time.Duration
+	// held is how long their work has taken at its share, and within how long it may take.
+	held, within time.Duration
 	// spare is the cores that the rest of the machine lately left.
 	spare float64
 	// spent is the CPU that they have used, and owed the part that was beyond their share.
 	spent, owed time.Duration
 }
 
-// charge returns how long to stop processes that have used some CPU in the time
-// elapsed until now.
-func (b *budget) charge(used, elapsed time.Duration, now time.Time) time.Duration {
+// charge returns how long to stop processes that have used some CPU in the time elapsed.
+func (b *budget) charge(used, elapsed time.Duration) time.Duration {
 	b.spent += used
-	overdue := now.Sub(b.began).Seconds() / b.within.Seconds()
+	overdue := b.held.Seconds() / b.within.Seconds()
 	share := max(min(spareShare*b.spare, b.spent.Seconds()/rampTime.Seconds()), b.cores*max(leastShare, overdue))
+	b.held += time.Duration(float64(used) / share)
 	b.owed = max(b.owed+used-time.Duration(share*float64(elapsed)), 0)
 	if overdue >= 1 {
 		b.owed = 0
@@ -78,7 +78,7 @@ func (s *Supervisor) background() (processes []*process, b *budget) {
 				within = exitsWithin
 			}
 			if v.budget == nil || v.budget.within != within {
-				v.budget = &budget{cores: s.config.Machine.Cores, began: time.Now(), within: within}
+				v.budget = &budget{cores: s.config.Machine.Cores, within: within}
 			}
 			if processes = append(processes, sl.process); b == nil || retired {
 				b = v.budget
@@ -115,7 +115,7 @@ func (s *Supervisor) throttle() {
 			b.spare = b.cores - (total-busy).Seconds()/now.Sub(measured).Seconds()
 			measured, busy = now, total
 		}
-		stop := b.charge(used, now.Sub(charged), now)
+		stop := b.charge(used, now.Sub(charged))
 		if charged = now; joined {
 			// Orders reach all machines at once, and their slices should not coincide.
 			stop = max(stop, rand.N(longestStop))

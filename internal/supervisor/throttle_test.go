@@ -16,10 +16,10 @@ import (
 )
 
 // spin returns how long a process that never rests takes to do some work.
-func spin(b *budget, from time.Time, work time.Duration) (elapsed time.Duration) {
+func spin(b *budget, work time.Duration) (elapsed time.Duration) {
 	for stop := time.Duration(0); work > 0; work -= slice {
 		elapsed += stop + slice
-		stop = b.charge(slice, stop+slice, from.Add(elapsed))
+		stop = b.charge(slice, stop+slice)
 	}
 	return elapsed
 }
@@ -29,8 +29,9 @@ func TestABusyProcessGetsItsShare(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		b := &budget{cores: 1, within: within, spent: rampTime, spare: rapid.Float64Range(-0.2, 1).Draw(t, "spare")}
 		overdue := rapid.Float64Range(0, 1.2).Draw(t, "overdue")
-		elapsed := spin(b, b.began.Add(time.Duration(overdue*float64(within))), work)
-		want := min(max(b.spare/2, 0.05, overdue), 1)
+		b.held = time.Duration(overdue * float64(within))
+		elapsed := spin(b, work)
+		want := min(max(b.spare/2, 0.03, overdue), 1)
 		if got := work.Seconds() / elapsed.Seconds(); math.Abs(got-want) > 0.01 {
 			t.Fatalf("it got %.3f of the core, not %.3f", got, want)
 		}
@@ -42,14 +43,22 @@ func TestLittleWorkIsSpreadThinAndMuchEndsInTime(t *testing.T) {
 		spare             float64
 		work, least, most time.Duration
 	}{
-		{0.6, 100 * time.Millisecond, 1500 * time.Millisecond, 2 * time.Second},
-		{0.6, 3 * time.Second, 10 * time.Second, 13 * time.Second},
+		{0.6, 100 * time.Millisecond, 3 * time.Second, 3500 * time.Millisecond},
+		{0.6, 3 * time.Second, 15 * time.Second, 18 * time.Second},
 		{0, 3 * time.Second, 20 * time.Second, 25 * time.Second},
 	} {
 		b := &budget{cores: 1, within: startsWithin, spare: c.spare}
-		if took := spin(b, b.began, c.work); took < c.least || took > c.most {
+		if took := spin(b, c.work); took < c.least || took > c.most {
 			t.Errorf("%+v: it took %v", c, took)
 		}
+	}
+}
+
+func TestWaitingEarnsNoBurst(t *testing.T) {
+	const work = 100 * time.Millisecond
+	fresh, waited := &budget{cores: 1, within: startsWithin}, &budget{cores: 1, within: startsWithin}
+	if waited.charge(0, time.Minute); spin(waited, work) != spin(fresh, work) {
+		t.Error("a process that has slept for a minute gets another share")
 	}
 }
 
