@@ -25,3 +25,6 @@ func Now() Time { return Time(system(sinceBoot)) }
 
 // ThreadCPU returns the CPU time that the calling thread has used.
 func ThreadCPU() time.Duration { return time.Duration(system(unix.CLOCK_THREAD_CPUTIME_ID)) }
+
+// ProcessCPU returns the CPU time that all of the process's threads have used.
+func ProcessCPU() time.Duration { return time.Duration(system(unix.CLOCK_PROCESS_CPUTIME_ID)) }

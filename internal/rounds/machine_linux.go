@@ -1,7 +1,6 @@
 package rounds
 
 import (
-	"errors"
 	"os"
 	"syscall"
 	"time"
@@ -12,23 +11,19 @@ import (
 
 // machine is what rounds need of the kernel.
 type machine struct {
-	stat *os.File
-	text []byte
-	// bell is an eventfd in Go's poller. Each write to it is a new event.
-	bell    *os.File
-	rawBell syscall.RawConn
+	stat  *os.File
+	text  []byte
+	bells []*bell // one for each processor
 }
 
 func openMachine() (*machine, error) {
-	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
-	if err != nil {
-		return nil, err
+	stat, err := os.Open("/proc/stat")
+	m := &machine{stat: stat}
+	for err == nil && len(m.bells) < mostProcessors {
+		b := new(bell)
+		m.bells, err = append(m.bells, b), b.open()
 	}
-	m := &machine{bell: os.NewFile(uintptr(fd), "rounds")}
-	var noPoller, noStat error
-	m.rawBell, noPoller = m.bell.SyscallConn()
-	m.stat, noStat = os.Open("/proc/stat")
-	if err := errors.Join(noPoller, noStat); err != nil {
+	if err != nil {
 		m.close()
 		return nil, err
 	}
@@ -36,15 +31,16 @@ func openMachine() (*machine, error) {
 }
 
 func (m *machine) close() {
-	m.bell.Close()
 	m.stat.Close()
+	for _, b := range m.bells {
+		b.file.Close()
+	}
 }
 
-// ticks returns those of the cores that this process may run on. It returns none if
-// that is a single core, where rounds would add their wait and shorten no tail.
+// ticks returns those of the cores that this process may run on.
 func (m *machine) ticks() ticks {
 	var ours unix.CPUSet
-	if unix.SchedGetaffinity(0, &ours) != nil || ours.Count() == 1 {
+	if unix.SchedGetaffinity(0, &ours) != nil {
 		return ticks{}
 	}
 	if m.text == nil {
@@ -54,21 +50,42 @@ func (m *machine) ticks() ticks {
 	return parseTicks(m.text[:n], ours.IsSet)
 }
 
+// bell is an eventfd in Go's poller. Each write to it is a new event.
+type bell struct {
+	file *os.File
+	raw  syscall.RawConn
+	rung bool
+	step func(fd uintptr) bool // ring, made once
+}
+
+func (b *bell) open() error {
+	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err == nil {
+		b.file, b.step = os.NewFile(uintptr(fd), "rounds"), b.ring
+		b.raw, err = b.file.SyscallConn()
+	}
+	return err
+}
+
 // awaitPoll returns once Go has polled the sockets, which it does when nothing can run.
-func (m *machine) awaitPoll() {
-	one, rung := uint64(1), false
-	_ = m.rawBell.Read(func(fd uintptr) bool { // it fails only once closed
-		if rung = !rung; !rung {
-			return true
-		}
-		_, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one))
-		return errno != 0
-	})
+func (b *bell) awaitPoll() {
+	b.rung = false
+	_ = b.raw.Read(b.step) // it fails only once closed
+}
+
+func (b *bell) ring(fd uintptr) (heard bool) {
+	if b.rung {
+		return true
+	}
+	one := uint64(1)
+	_, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&one)), unsafe.Sizeof(one))
+	b.rung = true
+	return errno != 0
 }
 
 // hold sleeps without telling Go's scheduler, which would give the processor to a
 // thread that polls. A signal only makes the round shorter.
-func (*machine) hold(d time.Duration) {
+func hold(d time.Duration) {
 	left := unix.NsecToTimespec(int64(d))
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&left)), 0, 0)
 }

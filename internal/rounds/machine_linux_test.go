@@ -5,16 +5,15 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"strconv"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/placewell/placewell/internal/must"
 )
 
-func oneCoreMachine(t *testing.T) *machine {
-	before, m := runtime.GOMAXPROCS(1), must.Get(openMachine())
+func machineWith(t *testing.T, processors int) *machine {
+	before, m := runtime.GOMAXPROCS(processors), must.Get(openMachine())
 	t.Cleanup(func() {
 		m.close()
 		runtime.GOMAXPROCS(before)
@@ -23,8 +22,14 @@ func oneCoreMachine(t *testing.T) *machine {
 }
 
 func TestRoundsLastAndPassEveryMessage(t *testing.T) {
+	for _, processors := range []int{1, mostProcessors} {
+		t.Run(strconv.Itoa(processors), func(t *testing.T) { passMessages(t, cadence{longest, processors}) })
+	}
+}
+
+func passMessages(t *testing.T, c cadence) {
 	const messages = 50
-	m := oneCoreMachine(t)
+	m := machineWith(t, c.processors)
 	from, to, err := os.Pipe()
 	if err != nil {
 		t.Fatal(err)
@@ -35,17 +40,16 @@ func TestRoundsLastAndPassEveryMessage(t *testing.T) {
 		n, _ := io.Copy(io.Discard, from)
 		received <- n
 	}()
-	began := time.Now()
+	var rested time.Duration
 	for range messages {
 		must.Get(to.Write([]byte{1}))
-		round(m, longest)
+		rested += c.keep(m, time.Now().Add(longest))
 	}
-	// Signals cut some short.
-	if took := time.Since(began); took < messages*longest/4 {
-		t.Errorf("%d rounds of %v took %v", messages, longest, took)
+	if rested == 0 {
+		t.Errorf("no processor rested in %d rounds", messages)
 	}
 	for to.Close(); len(received) == 0; {
-		round(m, longest)
+		c.keep(m, time.Now().Add(longest))
 	}
 	if n := <-received; n != messages {
 		t.Errorf("%d of %d messages came through", n, messages)
@@ -55,27 +59,7 @@ func TestRoundsLastAndPassEveryMessage(t *testing.T) {
 func TestRoundsEndWhenReadsAreFew(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	if whileBusy(ctx, oneCoreMachine(t)); ctx.Err() != nil {
+	if whileBusy(ctx, machineWith(t, 1)); ctx.Err() != nil {
 		t.Error("a process with no reads is still taken to be busy")
-	}
-}
-
-func TestASingleCoreIsNeverShort(t *testing.T) {
-	m := oneCoreMachine(t)
-	runtime.LockOSThread() // the thread ends with the test, and so does its affinity
-	var all, one unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &all); err != nil {
-		t.Fatal(err)
-	}
-	for core := 0; one.Count() == 0; core++ {
-		if all.IsSet(core) {
-			one.Set(core)
-		}
-	}
-	if err := unix.SchedSetaffinity(0, &one); err != nil {
-		t.Skip(err)
-	}
-	if got := m.ticks(); got != (ticks{}) {
-		t.Errorf("one core has the ticks %+v", got)
 	}
 }

@@ -7,11 +7,13 @@ import (
 	"time"
 )
 
-type machine struct{}
+type machine struct{ bells []*bell }
+
+type bell struct{}
 
 func openMachine() (*machine, error) { return nil, errors.ErrUnsupported }
 
-func (*machine) close()             {}
-func (*machine) ticks() ticks       { return ticks{} }
-func (*machine) awaitPoll()         {}
-func (*machine) hold(time.Duration) {}
+func (*machine) close()       {}
+func (*machine) ticks() ticks { return ticks{} }
+func (*bell) awaitPoll()      {}
+func hold(time.Duration)      {}

@@ -1,7 +1,8 @@
-// Package rounds makes a one-core process look at its sockets at intervals, and not
-// wake for each message, whenever messages are many and the cores that it shares with
-// others are nearly used up. A network card moderates its interrupts for the same reasons:
-// a round costs one context switch, finds the caches warm, and shares its writes.
+// Package rounds makes a process look at its sockets at intervals, and not wake for each
+// message, whenever messages are many and the cores that it shares with others are nearly
+// used up. A network card moderates its interrupts for the same reasons: a round costs one
+// context switch, finds the caches warm, and shares its writes. Meanwhile the process keeps
+// only the processors that it needs, since Go wakes a spare one for every message.
 //
 // A message then waits for half a round, which is little beside the queues of so busy
 // a machine. Callers that wait for each answer cannot be starved, since rounds end
@@ -11,22 +12,20 @@ package rounds
 import (
 	"context"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/processor"
 	"github.com/placewell/placewell/internal/sleep"
 )
 
 const (
-	// A round's length changes by step at each review, up to longest.
-	longest, step = 2 * time.Millisecond, 500 * time.Microsecond
-	reviewEvery   = 100 * time.Millisecond
+	reviewEvery = 100 * time.Millisecond
 	// Reviews begin at manyReads in that time, and end below fewReads, with which a round
 	// gathers too few to pay. Rounds themselves make reads fewer.
-	manyReads, fewReads = 240, 150
-	// Rounds grow while less than scarce of the CPU is idle, and shrink above ample.
-	// Below spent a backlog is building, and they take their full length at once.
-	spent, scarce, ample = 0.08, 0.15, 0.2
+	manyReads, fewReads = 240, 100
 )
 
 var (
@@ -55,54 +54,59 @@ func Run(ctx context.Context) {
 			return
 		case <-enough:
 		}
-		if time.Since(last) < reviewEvery && oneCore() {
+		if time.Since(last) < reviewEvery {
 			whileBusy(ctx, m)
 		}
 	}
 }
 
-// oneCore reports whether holding one processor stops all polling. That can change.
-func oneCore() bool { return runtime.GOMAXPROCS(0) == 1 }
-
-// whileBusy reviews the length of a round until reads have become few.
+// whileBusy reviews the cadence until reads have become few.
 func whileBusy(ctx context.Context, m *machine) {
-	var length time.Duration
-	for ticks := m.ticks(); ctx.Err() == nil && oneCore(); {
-		began, before := time.Now(), reads.Load()
-		if length == 0 {
+	defer processor.Confine(0)
+	var c cadence
+	for ticks := m.ticks(); ctx.Err() == nil; {
+		began, readsBefore, usedBefore := time.Now(), reads.Load(), clock.ProcessCPU()
+		var rested time.Duration
+		if processor.Confine(c.processors) {
+			rested = c.keep(m, began.Add(reviewEvery))
+		} else {
+			c.processors = 0
 			sleep.For(ctx, reviewEvery)
 		}
-		for length > 0 && time.Since(began) < reviewEvery {
-			round(m, length)
-		}
-		if float64(reads.Load()-before) < fewReads*float64(time.Since(began))/float64(reviewEvery) {
+		took, now := float64(time.Since(began)), m.ticks()
+		if float64(reads.Load()-readsBefore) < fewReads*took/float64(reviewEvery) {
 			return
 		}
-		now := m.ticks()
-		length, ticks = adjust(length, now.idleSince(ticks)), now
+		c, ticks = c.next(review{
+			cores: now.cores, idle: now.idleSince(ticks), allowed: processor.Allowed(),
+			used: float64(clock.ProcessCPU()-usedBefore) / took, rested: float64(rested) / took,
+		}), now
 	}
 }
 
-// adjust returns the next length, given the part of the CPU that was idle.
-func adjust(length time.Duration, idle float64) time.Duration {
-	switch {
-	case idle > ample:
-		return max(length-step, 0)
-	case idle < spent:
-		return longest
-	case idle < scarce:
-		return min(length+step, longest)
+// keep makes rounds on every processor, and returns how long they rested in all.
+func (c cadence) keep(m *machine, until time.Time) time.Duration {
+	var rested atomic.Int64
+	var wg sync.WaitGroup
+	for _, b := range m.bells[:c.processors] {
+		wg.Go(func() {
+			for time.Now().Before(until) {
+				rested.Add(int64(round(b, c.length)))
+			}
+		})
 	}
-	return length
+	wg.Wait()
+	return time.Duration(rested.Load())
 }
 
-// round lets all that has arrived run, and holds the processor for the time that is left.
-func round(m *machine, length time.Duration) {
+// round lets all that has arrived run, and holds the processor for the time that is
+// left, which it returns.
+func round(b *bell, length time.Duration) time.Duration {
 	// A yield that is this quick ran nothing else. The scheduler now and then returns
 	// from one early, so it takes two.
 	const quick = 5 * time.Microsecond
 	began := time.Now()
-	m.awaitPoll()
+	b.awaitPoll()
 	used := time.Since(began)
 	for empty := 0; empty < 2 && used < length; empty++ {
 		before := used
@@ -111,7 +115,9 @@ func round(m *machine, length time.Duration) {
 			empty = -1
 		}
 	}
-	if used < length {
-		m.hold(length - used)
+	if used >= length {
+		return 0
 	}
+	hold(length - used)
+	return time.Since(began) - used
 }

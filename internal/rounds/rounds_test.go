@@ -6,17 +6,40 @@ import (
 )
 
 func TestRoundsFollowTheIdleCPU(t *testing.T) {
-	var length time.Duration
+	var c cadence
 	for _, each := range []struct {
 		idle    float64
 		reviews int
 		want    time.Duration
 	}{{0.9, 9, 0}, {0.17, 9, 0}, {0.1, 1, step}, {0.17, 9, step}, {0, 1, longest}, {0.1, 9, longest}, {0.5, 1, longest - step}, {1, 9, 0}} {
 		for range each.reviews {
-			length = adjust(length, each.idle)
+			c = c.next(review{cores: 8, idle: each.idle, allowed: 1})
 		}
-		if length != each.want {
-			t.Fatalf("after %+v a round takes %v", each, length)
+		if c.length != each.want {
+			t.Fatalf("after %+v a round takes %v", each, c.length)
+		}
+	}
+}
+
+func TestAProcessKeepsTheProcessorsThatItNeeds(t *testing.T) {
+	for name, each := range map[string]struct {
+		had, want int
+		review
+	}{
+		"a light one starts with one":       {0, 1, review{cores: 8, allowed: 8, used: 0.3}},
+		"a busier one with more":            {0, 3, review{cores: 8, allowed: 8, used: 2.2}},
+		"one that never rests takes more":   {1, 2, review{cores: 8, allowed: 8, used: 0.7}},
+		"but not more than it is allowed":   {1, 1, review{cores: 8, allowed: 1, used: 1}},
+		"it keeps what it nearly needs":     {2, 2, review{cores: 8, allowed: 8, rested: 1.02}},
+		"and gives up the rest":             {2, 1, review{cores: 8, allowed: 8, rested: 1.2}},
+		"its last is never given up":        {1, 1, review{cores: 8, allowed: 8, rested: 1.2}},
+		"with cores to spare it has all":    {1, 0, review{cores: 8, allowed: 8, idle: 0.5}},
+		"so has the main user of the cores": {0, 0, review{cores: 4, allowed: 4, used: 2.5}},
+		"and a large one on a large host":   {mostProcessors, 0, review{cores: 64, allowed: 64}},
+		"a single core has no rounds":       {0, 0, review{cores: 1, allowed: 1, used: 0.3}},
+	} {
+		if got := (cadence{step, each.had}).next(each.review); got.processors != each.want || (got.length == 0) != (each.want == 0) {
+			t.Errorf("%s: got %+v", name, got)
 		}
 	}
 }
@@ -30,7 +53,7 @@ intr 1 2 3 4 5 6 7 8
 
 func TestOnlyOurCoresCount(t *testing.T) {
 	got := parseTicks([]byte(stat), func(core int) bool { return core != 0 })
-	if want := (ticks{idle: 990, all: 1440}); got != want {
+	if want := (ticks{cores: 2, idle: 990, all: 1440}); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 	if idle := got.idleSince(ticks{idle: 980, all: 1400}); idle != 0.25 {

@@ -6,7 +6,10 @@ import (
 )
 
 // ticks is the time that some cores have had, and how much of it they were idle.
-type ticks struct{ idle, all uint64 }
+type ticks struct {
+	cores     int
+	idle, all uint64
+}
 
 // idleSince returns the idle part of the time since before, or 1 if that is not known.
 func (t ticks) idleSince(before ticks) float64 {
@@ -29,6 +32,7 @@ func parseTicks(stat []byte, ours func(core int) bool) (t ticks) {
 		if core, err := strconv.ParseUint(string(name), 10, 16); err != nil || !ours(int(core)) {
 			continue
 		}
+		t.cores++
 		column := 0
 		for field := range bytes.FieldsSeq(line) {
 			if n, err := strconv.ParseUint(string(field), 10, 48); err == nil && column <= steal {

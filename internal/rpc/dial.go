@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"runtime"
 	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/processor"
 )
 
 // protocol is the version of the frames and the greeting.
@@ -65,7 +65,7 @@ func (d *Dialer) Dial(ctx context.Context, address string, target Target) (*Conn
 		return nil, outcome.Refused("%w", err)
 	}
 	c, err := d.Connect(ctx, conn, target)
-	if most := min(runtime.GOMAXPROCS(0), mostLanes); err == nil && target.Lanes && most > 1 {
+	if most := min(processor.Allowed(), mostLanes); err == nil && target.Lanes && most > 1 {
 		target.Lanes = false
 		c.lanes = newLanes(most, func(ctx context.Context) (*Conn, error) { return d.Dial(ctx, address, target) })
 	}

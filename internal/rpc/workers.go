@@ -3,6 +3,8 @@ package rpc
 import (
 	"runtime"
 	"sync"
+
+	"github.com/placewell/placewell/internal/processor"
 )
 
 const (
@@ -93,7 +95,7 @@ func (w *workers) rest(next chan *served) bool {
 func (w *workers) use(delta int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.maxReady = readyPerCore * runtime.GOMAXPROCS(0)
+	w.maxReady = readyPerCore * processor.Allowed()
 	if w.users += delta; w.users == 0 {
 		for _, next := range w.idle {
 			close(next)

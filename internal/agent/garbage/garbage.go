@@ -14,6 +14,7 @@ import (
 	"runtime/metrics"
 	"time"
 
+	"github.com/placewell/placewell/internal/processor"
 	"github.com/placewell/placewell/internal/sleep"
 )
 
@@ -45,7 +46,7 @@ func adjust(current uint64) {
 		return
 	}
 	// A change stops the world, so small ones are not made.
-	wanted := percent(read("/gc/heap/live:bytes"), read("/gc/scan/total:bytes"), runtime.GOMAXPROCS(0))
+	wanted := percent(read("/gc/heap/live:bytes"), read("/gc/scan/total:bytes"), processor.Allowed())
 	if wanted > current || 3*wanted < 2*current {
 		current = min(wanted+wanted/4, defaultPercent)
 		debug.SetGCPercent(int(current))
