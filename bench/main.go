@@ -23,7 +23,7 @@ import (
 )
 
 // The parts of a run, in order.
-var parts = []string{"placewell", "state", "weaver", "weaver-direct", "grpc", "monolith", "local", "remote", "idle"}
+var parts = []string{"placewell", "confined", "state", "weaver", "weaver-direct", "grpc", "monolith", "local", "remote", "idle"}
 
 // setup is everything that a run's figures depend on, apart from the code.
 type setup struct {

@@ -49,8 +49,11 @@ func (b *bench) throughput(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	if name == "placewell" { // the other two keep to the cores that the workload gives a machine
+		w.Machine.Cores = b.Cores
+	}
 	start := map[string]system.Starter{
-		"placewell": system.Placewell(b.Machines), "state": system.Placewell(b.Machines),
+		"placewell": system.Placewell(b.Machines), "confined": system.Placewell(b.Machines), "state": system.Placewell(b.Machines),
 		"weaver": system.Weaver(false), "weaver-direct": system.Weaver(true), "grpc": system.GRPC, "monolith": system.Monolith,
 	}[name]
 	return b.with(ctx, w, start, func(s *system.System, d *drive.Driver) error {
