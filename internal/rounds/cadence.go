@@ -3,11 +3,15 @@ package rounds
 import "time"
 
 const (
-	// A round's length changes by step at each review, up to longest.
-	longest, step = 2 * time.Millisecond, 500 * time.Microsecond
-	// Rounds grow while less than scarce of the CPU is idle, and shrink above ample.
-	// Below spent a backlog is building, and they take their full length at once.
-	spent, scarce, ample = 0.08, 0.15, 0.2
+	// Rounds grow from nothing to longest as the idle part of the CPU falls from ample to scarce.
+	// One under shortest gathers too little to pay.
+	shortest, longest = 400 * time.Microsecond, 2 * time.Millisecond
+	scarce, ample     = 0.09, 0.19
+	// A review moves the mean of that part by slowly, since a burst of other work is over before
+	// rounds could help, and they would add their wait to it. But below spent a backlog is building,
+	// and above plenty rounds may be what holds the load back.
+	slowly, quickly = 0.05, 0.5
+	spent, plenty   = 0.03, 0.35
 	// A process takes another processor when those that it has rest for less than full
 	// of one's time, and gives one up when the others would still rest for roomy.
 	full, roomy = 0.03, 0.05
@@ -16,10 +20,12 @@ const (
 	mostProcessors = 4
 )
 
-// cadence is how a process polls. The zero value is Go's own way, on all its processors.
+// cadence is how a process polls. With no processors it is Go's own way, on all of them.
 type cadence struct {
 	length     time.Duration
 	processors int
+	// busy is the mean part of the cores in use, or 0 before the first review.
+	busy float64
 }
 
 // review is what was seen under a cadence.
@@ -43,16 +49,16 @@ func (c cadence) next(r review) cadence {
 		c.processors--
 	}
 	c.processors = min(max(c.processors, 1), r.allowed)
-	switch {
-	case r.idle > ample:
-		c.length -= step
-	case r.idle < spent:
-		c.length = longest
-	case r.idle < scarce:
-		c.length = min(c.length+step, longest)
+	weight := slowly
+	if c.busy == 0 {
+		weight = 1
+	} else if r.idle < spent || r.idle > plenty {
+		weight = quickly
 	}
-	if c.length <= 0 || c.processors > min(r.cores/2, mostProcessors) {
-		return cadence{}
+	c.busy += weight * (1 - r.idle - c.busy)
+	c.length = min(time.Duration(float64(longest)*(ample-(1-c.busy))/(ample-scarce)), longest)
+	if c.length < shortest || c.processors > min(r.cores/2, mostProcessors) {
+		return cadence{busy: c.busy}
 	}
 	return c
 }

@@ -23,7 +23,7 @@ func machineWith(t *testing.T, processors int) *machine {
 
 func TestRoundsLastAndPassEveryMessage(t *testing.T) {
 	for _, processors := range []int{1, mostProcessors} {
-		t.Run(strconv.Itoa(processors), func(t *testing.T) { passMessages(t, cadence{longest, processors}) })
+		t.Run(strconv.Itoa(processors), func(t *testing.T) { passMessages(t, cadence{length: longest, processors: processors}) })
 	}
 }
 

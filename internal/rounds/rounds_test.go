@@ -8,15 +8,25 @@ import (
 func TestRoundsFollowTheIdleCPU(t *testing.T) {
 	var c cadence
 	for _, each := range []struct {
+		why     string
 		idle    float64
 		reviews int
 		want    time.Duration
-	}{{0.9, 9, 0}, {0.17, 9, 0}, {0.1, 1, step}, {0.17, 9, step}, {0, 1, longest}, {0.1, 9, longest}, {0.5, 1, longest - step}, {1, 9, 0}} {
+	}{
+		{"a busy start", 0.05, 1, longest},
+		{"plenty", 0.5, 1, 0},
+		{"enough", 0.22, 200, 0},
+		{"a burst", 0.06, 5, 0},
+		{"enough again", 0.22, 200, 0},
+		{"a backlog", 0.01, 2, longest},
+		{"a lasting shortage", 0.14, 300, longest / 2},
+		{"a slight one", 0.18, 300, 0},
+	} {
 		for range each.reviews {
 			c = c.next(review{cores: 8, idle: each.idle, allowed: 1})
 		}
-		if c.length != each.want {
-			t.Fatalf("after %+v a round takes %v", each, c.length)
+		if (c.length - each.want).Abs() > time.Microsecond {
+			t.Fatalf("after %s a round takes %v", each.why, c.length)
 		}
 	}
 }
@@ -38,7 +48,7 @@ func TestAProcessKeepsTheProcessorsThatItNeeds(t *testing.T) {
 		"and a large one on a large host":   {mostProcessors, 0, review{cores: 64, allowed: 64}},
 		"a single core has no rounds":       {0, 0, review{cores: 1, allowed: 1, used: 0.3}},
 	} {
-		if got := (cadence{step, each.had}).next(each.review); got.processors != each.want || (got.length == 0) != (each.want == 0) {
+		if got := (cadence{processors: each.had}).next(each.review); got.processors != each.want || (got.length == 0) != (each.want == 0) {
 			t.Errorf("%s: got %+v", name, got)
 		}
 	}
