@@ -25,7 +25,7 @@ const (
 	reviewEvery = 100 * time.Millisecond
 	// Reviews begin at manyReads in that time, and end below fewReads, with which a round
 	// gathers too few to pay. Rounds themselves make reads fewer.
-	manyReads, fewReads = 240, 100
+	manyReads, fewReads = 100, 50
 )
 
 var (
@@ -43,6 +43,9 @@ func NoteRead() {
 
 // Run decides on rounds until ctx ends, or returns at once on a system that cannot have them.
 func Run(ctx context.Context) {
+	if runtime.NumCPU() == 1 {
+		return
+	}
 	m, err := openMachine()
 	if err != nil {
 		return
