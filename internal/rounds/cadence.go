@@ -12,10 +12,13 @@ const (
 	// and above plenty rounds may be what holds the load back.
 	slowly, quickly = 0.05, 0.5
 	spent, plenty   = 0.03, 0.35
+	// Rounds that leave plenty within trial reviews of their start are slowing callers who wait
+	// for each answer, and are not tried again for shunned reviews.
+	trial, shunned = 3, 100
 	// A process takes another processor when those that it has rest for less than full
 	// of one's time, and gives one up when the others would still rest for roomy.
 	full, roomy = 0.03, 0.05
-	// A process that needs more than mostProcessors, or than half of the cores, has no rounds.
+	// A process that needs more than mostProcessors, or than a quarter of the cores, has no rounds.
 	// Others hardly keep it waiting, so rounds would add their own wait and shorten no tail.
 	mostProcessors = 4
 )
@@ -26,6 +29,8 @@ type cadence struct {
 	processors int
 	// busy is the mean part of the cores in use, or 0 before the first review.
 	busy float64
+	// age counts the reviews since rounds began, or is minus those for which they are shunned.
+	age int
 }
 
 // review is what was seen under a cadence.
@@ -40,8 +45,12 @@ type review struct {
 }
 
 func (c cadence) next(r review) cadence {
+	if c.age++; c.processors > 0 && c.age <= trial && r.idle > plenty {
+		c.age = -shunned
+	}
+	began := c.processors == 0
 	switch {
-	case c.processors == 0:
+	case began:
 		c.processors = 1 + int(r.used)
 	case r.rested < full:
 		c.processors++
@@ -57,8 +66,11 @@ func (c cadence) next(r review) cadence {
 	}
 	c.busy += weight * (1 - r.idle - c.busy)
 	c.length = min(time.Duration(float64(longest)*(ample-(1-c.busy))/(ample-scarce)), longest)
-	if c.length < shortest || c.processors > min(r.cores/2, mostProcessors) {
-		return cadence{busy: c.busy}
+	if began {
+		c.age = min(c.age, 0)
+	}
+	if c.age < 0 || c.length < shortest || c.processors > min(max(r.cores/4, 1), mostProcessors) {
+		c.length, c.processors = 0, 0
 	}
 	return c
 }
