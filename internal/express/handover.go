@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"net/http"
 	"time"
@@ -111,27 +110,6 @@ func (c *conn) handOver(read string, first chan *loan) *handover {
 // passOn leaves a request to net/http. It waits for that to begin, since Shutdown drops one that has not.
 func (c *conn) passOn() { sleep.For(c.handOver("", nil).taken, passPatience) }
 
-// loan is net/http's writer for a request that the lane runs.
-type loan struct {
-	http.ResponseWriter
-	ctx context.Context
-	// ended is told whether the handler returned, or else panicked.
-	ended chan bool
-}
-
-// borrowWriter has net/http read the running request again, only to lend its writer.
-func (c *conn) borrowWriter() *loan {
-	first := make(chan *loan, 1)
-	h := c.handOver(c.request.head+c.request.content, first)
-	<-h.taken.Done()
-	select {
-	case first <- nil: // the connection has closed, and no writer may come after this
-		return &loan{ResponseWriter: nowhere{}, ctx: h.taken, ended: make(chan bool, 1)}
-	default:
-		return <-first
-	}
-}
-
 type handoverKey struct{}
 
 func withHandover(ctx context.Context, conn net.Conn) context.Context {
@@ -153,25 +131,3 @@ func (s *Server) serveInFull(w http.ResponseWriter, r *http.Request) {
 	}
 	s.handler.ServeHTTP(w, r)
 }
-
-func (h *handover) lend(w http.ResponseWriter, r *http.Request) {
-	first := h.first
-	h.first = nil
-	_, _ = io.Copy(io.Discard, r.Body) // from memory; net/http sees a client leave only after the body
-	l := &loan{ResponseWriter: w, ctx: r.Context(), ended: make(chan bool, 1)}
-	select {
-	case first <- l:
-		if h.take(); <-l.ended {
-			return
-		}
-	default:
-	}
-	panic(http.ErrAbortHandler)
-}
-
-// nowhere is the writer of a connection that has closed.
-type nowhere struct{}
-
-func (nowhere) Header() http.Header       { return http.Header{} }
-func (nowhere) WriteHeader(int)           {}
-func (nowhere) Write([]byte) (int, error) { return 0, net.ErrClosed }
