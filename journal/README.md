@@ -8,6 +8,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | **The whole** | |
 | [baseline](baseline.md) | The first commit at which the whole path ran, and its figures |
 | [speed](speed.md) | Closing the gap to other frameworks, and the experiments that lost |
+| [spare-processors](spare-processors.md) | Filling shared cores with rounds on only the processors that a process needs |
 | [real-machines](real-machines.md) | What separate one-core machines showed that one host had hidden |
 | [cpu-quota](cpu-quota.md) | Why idle priority did not hide green, and the throttle that does |
 | **Calls** | |

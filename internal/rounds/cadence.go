@@ -18,8 +18,8 @@ const (
 	// A process takes another processor when those that it has rest for less than full
 	// of one's time, and gives one up when the others would still rest for roomy.
 	full, roomy = 0.03, 0.05
-	// A process that needs more than mostProcessors, or than a quarter of the cores, has no rounds.
-	// Others hardly keep it waiting, so rounds would add their own wait and shorten no tail.
+	// A process that needs more than mostProcessors, or than about a quarter of the cores, has no
+	// rounds. Others hardly keep it waiting, so rounds would add their own wait and shorten no tail.
 	mostProcessors = 4
 )
 
@@ -69,7 +69,7 @@ func (c cadence) next(r review) cadence {
 	if began {
 		c.age = min(c.age, 0)
 	}
-	if c.age < 0 || c.length < shortest || c.processors > min(max(r.cores/4, 1), mostProcessors) {
+	if c.age < 0 || c.length < shortest || c.processors > min((r.cores+2)/4, mostProcessors) {
 		c.length, c.processors = 0, 0
 	}
 	return c

@@ -43,7 +43,7 @@ func NoteRead() {
 
 // Run decides on rounds until ctx ends, or returns at once on a system that cannot have them.
 func Run(ctx context.Context) {
-	if runtime.NumCPU() == 1 { // no wake-up there takes a busy core while another is idle
+	if runtime.NumCPU() == 1 {
 		return
 	}
 	m, err := openMachine()

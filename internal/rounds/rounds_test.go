@@ -49,6 +49,7 @@ func TestAProcessKeepsTheProcessorsThatItNeeds(t *testing.T) {
 		"its last is never given up":      {1, 1, review{cores: 8, allowed: 8, rested: 1.2}},
 		"with cores to spare it has all":  {1, 0, review{cores: 8, allowed: 8, idle: 0.5}},
 		"so has a main user of the cores": {0, 0, review{cores: 4, allowed: 4, used: 1.5}},
+		"and any on a single core":        {0, 0, review{cores: 1, allowed: 1, used: 0.3}},
 		"and a large one on a large host": {mostProcessors, 0, review{cores: 64, allowed: 64}},
 	} {
 		if got := (cadence{processors: each.had}).next(each.review); got.processors != each.want || (got.length == 0) != (each.want == 0) {
