@@ -66,4 +66,4 @@ calls. `go test -bench Meter ./internal/agent/traffic`:
 So a wait adds about 25 µs, for parking and waking a locked thread, and methods that wait look that much dearer than they are. Goroutines that a method
 starts are not counted. Each edge is sampled about once a report, at a random call, so a rare route is seen as well as a busy one and the cost does not
 grow with load. Reading the code again showed that hour-long streams would gather one locked thread each report, up to Go's limit of 10,000; now a
-method has one metered run at a time.
+method has one metered run at a time. Metering every run of a rare route proved [too dear](other-calls.md#the-meter-made-rare-requests-slow).

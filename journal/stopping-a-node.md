@@ -38,3 +38,12 @@ The node could guess from its list of peers, but that is wrong when another mach
 manager knows, so it says so in the node's orders. A module that merely has no room elsewhere still costs the full minute.
 
 The node also used to stop waiting when its link to the leader broke, which an election does. It now waits while its lease lasts.
+
+## nginx drew the stopped gateway nine times
+
+Behind the shipped `nginx.conf`, 1 request of 18,522 got nginx's own 503 while one of two gateways stopped. Nothing had run, and the gateway was not at fault. nginx cannot
+safely pass a request on after an `error`, so the file starts a fresh round for each failed connect. That forgets which servers were tried, and other requests turn the round robin meanwhile.
+With two of three gateways down, `TestNginxFindsTheLastGatewayForEveryRequest` showed it within a second.
+
+Letting nginx mark a failed server would also mark those that refuse, and a second list of servers for retries would have to be kept in step. So the last three rounds are hashed,
+by keys that choose three servers in a row. An empty key leaves the others to round robin. The test then passed three times in three.
