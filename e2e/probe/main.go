@@ -84,5 +84,6 @@ func main() {
 			placewell.Route("GET /count/{key}", (*front).count, timeout),
 			placewell.Route("POST /count/{key}", (*front).increment, timeout),
 			placewell.Route("/hang/{key}", (*front).hang, placewell.Timeout(3*time.Second)),
-			placewell.Mount("/", (*front).protocols, timeout)))
+			// A stream must outlast a rollout and the grace after its cut, to show that the drain ends it.
+			placewell.Mount("/", (*front).protocols, placewell.Timeout(20*time.Second))))
 }
