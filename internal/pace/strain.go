@@ -15,7 +15,10 @@ const (
 	// waiting too. And its cores are busy; but that may be work that gives way to it.
 	// Each sign begins at its first figure, and is full at its second.
 	someWait, muchWait = 0.5, 1.0
-	someBusy, muchBusy = 0.6, 0.85
+	someBusy, muchBusy = 0.8, 0.9
+	// One more interval pays well before that: it begins and is whole at these figures. Then
+	// it stays the same over a wide range, so that a little more work adds no wait.
+	firstBusy, fairlyBusy = 0.6, 0.7
 	// At full strain a batch's own cost delays more than this many more intervals do.
 	mostExtra = 3
 	// A batch of this many items costs little beside them, so more are not waited for.
@@ -24,8 +27,9 @@ const (
 	leastUse     = 0.1
 	measureEvery = 250 * time.Millisecond
 	// The signs are means over about this long. A burst of other work is over before longer
-	// intervals could help, and they would add their own wait to it.
-	memory = 3 * time.Second
+	// intervals could help, and they would add their own wait to it. But above muchBusy
+	// a backlog is building, and each measurement counts for at least alarmed.
+	memory, alarmed = 3 * time.Second, 0.5
 )
 
 // Strain lengthens intervals while this process is short of cores, as far as the
@@ -73,8 +77,12 @@ func (s *Strain) note(now usage) {
 		wait, busy = (now.waited-last.waited)/ran, used/(used+now.idle-last.idle)
 	}
 	weight := min((now.at-last.at)/memory.Seconds(), 1)
+	if busy > muchBusy {
+		weight = max(weight, alarmed)
+	}
 	s.last, s.wait, s.busy = now, s.wait+weight*(wait-s.wait), s.busy+weight*(busy-s.busy)
-	strain := min(ramp(s.wait, someWait, muchWait), ramp(s.busy, someBusy, muchBusy))
+	crowded := max(ramp(s.busy, firstBusy, fairlyBusy)/mostExtra, ramp(s.busy, someBusy, muchBusy))
+	strain := min(ramp(s.wait, someWait, muchWait), crowded)
 	s.extra.Store(int64(100*mostExtra*strain + 0.5))
 	s.fills.Store(int64(plenty * (now.at - last.at) * float64(time.Second) / float64(max(s.items.Swap(0), 1))))
 }

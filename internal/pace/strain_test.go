@@ -38,7 +38,9 @@ func TestExtraNeedsWaitingThreadsBusyCoresAndSmallBatches(t *testing.T) {
 		{"idle cores are slow to wake", spell{0.4, 2, 0.5, 5000}, 0},
 		{"some waiting", spell{0.4, 0.3, 1, 5000}, 1500},
 		{"the other work gives way", spell{0.4, 0.1, 1, 5000}, 0},
-		{"fairly busy cores", spell{0.4, 2, 0.725, 5000}, 1500},
+		{"fairly busy cores", spell{0.4, 2, 0.7, 5000}, 1000},
+		{"a little more work", spell{0.4, 2, 0.82, 5000}, 1000},
+		{"busy cores", spell{0.4, 2, 0.85, 5000}, 1500},
 		{"batches fill in 2 ms", spell{0.4, 2, 1, plenty * 500}, 1000},
 		{"batches are large anyway", spell{0.4, 2, 1, 100_000}, 0},
 		{"the process is nearly idle", spell{0.02, 0.2, 1, 5000}, 0},
@@ -53,9 +55,10 @@ func TestExtraNeedsWaitingThreadsBusyCoresAndSmallBatches(t *testing.T) {
 func TestExtraIgnoresABurstAndFollowsAnOverload(t *testing.T) {
 	var s Strain
 	after(&s, time.Minute, ease)
-	burst, lasting, over := after(&s, time.Second/2, overload), after(&s, 3*time.Second, overload), after(&s, 5*time.Second, ease)
+	burst := after(&s, time.Second/2, spell{0.4, 2, 0.89, 5000})
+	lasting, over := after(&s, time.Second, overload), after(&s, 6*time.Second, ease)
 	if burst != 0 || lasting < 2900*time.Microsecond || over != 0 {
-		t.Errorf("it adds %v in a burst, %v if that lasts, and %v when it is over", burst, lasting, over)
+		t.Errorf("it adds %v in a burst, %v in an overload, and %v when it is over", burst, lasting, over)
 	}
 }
 
