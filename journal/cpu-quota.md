@@ -24,7 +24,7 @@ stopped for the last quarter. We could not look at the host. A container with a 
 
 ## The throttle
 
-So the supervisor stops and continues a starting process in slices of 4 ms, and gives it a part of the CPU that the machine has spare. Signals
+So the supervisor stops and continues a starting process in slices of 4 ms ([now 3](quiet-rollout.md#what-makes-a-small-burst-large)), and gives it a part of the CPU that the machine has spare. Signals
 were chosen since a module's `open` is the user's code and cannot be paced from inside, and a cgroup needs a delegation that a node may lack.
 The share also grows with time, so that a full machine is ready in the end. [Two flaws in it](quiet-rollout.md#the-stalls-that-were-left) were found later.
 

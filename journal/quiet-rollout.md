@@ -160,3 +160,37 @@ Those medians could have meant that the changes did harm. So `fa1d1ef` and `ccf6
 
 They show no harm, and the ranges overlap too much to show a gain. Each side had a run that was slow throughout. In both quiet runs of the new code, the second of the deploy command is the worst or
 as bad as any, at 50 and 37 ms. That is when five managers take in the binary on the store's disk and cores, and it is the first thing to trace next.
+
+## What makes a small burst large
+
+[The harness](patches/rollout-lift.patch) now logs the store's seals, flushes, compactions and slow syncs. Its `lift.py` compares the stacks that run beside the slowest 1% of bookings with those at other times.
+The rate was 6,300 to 7,000 requests/s. Other work on the host's other cores moved booking p50 between 13 and 29 ms from one minute to the next, so CPU is the firmer evidence.
+
+| when | extra CPU, % of a core | what ran |
+| --- | --- | --- |
+| 0.5 to 2 s | 25 to 50 | The managers' copies. In four rollouts these seconds had the p50 and p99 of those before them |
+| 5 to 6 s | 40 | Green's processes, and its first modules |
+| a second between 10 and 12 s | 40 to 65 | The second round of modules: page faults were half of it, and handshakes a quarter. It runs in the same processes. The throttle's share had grown while the first round slept |
+| 15 to 24 s | 10 to 35 | Touching the room for garbage |
+| 2 s after the cut | 40 to 60 | Blue's exit, nearly half of it in `madvise` |
+| just after that, and at other times | 100 | The planner's search, for half a second. Booking p99 went from 25 to between 31 and 35 ms |
+| each 12 s, in each replica | 30 to 70 | A seal and its flush, or a compaction. Beside the slowest bookings they ran 2.5 to 5 times as much as otherwise |
+
+Most of these are about 6% of the machine. What made them large was that a booking is several store batches and many hops, and two rules answered each burst by waiting longer: the store's spacing, which followed
+the last 250 ms, and rounds, which followed the last 100. When both acted, p50 went from about 20 ms to between 35 and 58. Both now follow a mean.
+
+Wrong guesses:
+
+- **A journal commit at blue's exit.** This file system has no journal, nothing is deleted then, and the probe's sync took 1 to 3 ms. The log's files are already written ahead and reused.
+  Syncs of over 10 ms came only with tens or hundreds of megabytes of writes or discards, which were other work's. The exit of 186 ms did not come again.
+- **A second process.** Only an isolated module gets one.
+- **The hot key**, again: its p99 was 30 ms, and a new key's 29.
+
+| option | result |
+| --- | --- |
+| [Space the store's batches sooner, and by a mean](store-cost.md#the-second-pacing-came-too-late) | **Kept** |
+| Seals, flushes and compactions rest up to 12 times as long as they work, not 4, 0 and 3. Writing a log file ahead rests too | **Kept** on the evidence of the stacks. Its latency was not measured alone |
+| A routine search rests four times as long as it works, until anything changes or waits for it | **Kept**, and not measured alone. A lower priority was not built: on full cores it would hold up repairs |
+| The throttle begins at 3%, not 5, ramps half as fast, and counts only the time spent at its limit | **Kept.** Over four rollouts each, p50 rose by about 12% in the second round and 14% at the exit, against 25% in both. That variant ramped a little more slowly still. A rollout takes 1 to 4 s longer, and by the budget's arithmetic a large start up to 5 s |
+| Upload at 32 MiB/s, and copy to the other managers at 8 | Not kept. There was nothing to gain |
+| Ask the kernel for short slices for the store's threads | Not tried |

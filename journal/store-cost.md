@@ -67,7 +67,7 @@ cores and one disk.
 The rate rose by a third, but bookings were slower with half of the cores idle. We had fitted the threshold on one machine. On this one the threads waited about as long as they ran
 even at light load, probably because waking an idle virtual core counts as waiting. On the shared machine, 400 s at 50,000 writes/s on four cores, 70% busy, also had p50 5.2 ms and p99 25.9.
 
-So batches now spread only when the process's cores are also over 80% busy, and fully at 90%. Busy cores alone would not do, since a starting version fills them at idle priority.
+So batches then spread only when the process's cores were also over 80% busy, and fully at 90%; [that was too late](#the-second-pacing-came-too-late). Busy cores alone would not do, since a starting version fills them at idle priority.
 With that, one search on the shared machine reached 6,586 requests/s at 872 µs, with p50 9.5 ms. Ten seconds at 50,000 writes/s had p50 2.6 and 2.3 ms and p99 13.3 and 11.3, against
 2.4 and 2.3, and 7.7 and 11.6, for 0c8e8ea. The ten minutes were not run again.
 
@@ -105,4 +105,47 @@ The tail has stalls, one of which was [the storing of sealed rows](quiet-rollout
 | **kept:** a batch of the right size, filled in stints | 14, 12 | 23.9 |
 | and flushes rest too, compactions rest 8 times as long as they work, and trimming the log forces no seal | 12, 15 | 29.9 |
 
-The last row was meant to stop all three replicas from sealing together when their logs grow long. It did, but the latency did not show it, so it was not kept.
+The last row was meant to stop all three replicas from sealing together when their logs grow long. It did, but the latency did not show it, so it was not kept. Longer rests [came later](quiet-rollout.md#what-makes-a-small-burst-large).
+
+## The second pacing came too late
+
+At 6,300 to 9,000 requests/s, with other work on the host's other cores, the 8 cores were only 75 to 80% busy even in overload, while the store's threads waited 1.3 to 2.2 times as long as
+they ran. So the spacing, which began at 80%, hardly ever acted. When it did, it followed the last 250 ms, and turned a burst of other work into longer waits.
+[Variants](patches/rollout-lift.patch) took turns of 1 to 2 s in one cluster. Each cell is booking p50 and p99 in ms, over 3 to 14 turns.
+
+| a batch every | 3,000/s, 44% busy | 5,000/s, 66% | 7,000/s, 75% | the same on tmpfs | 9,000/s, 79% |
+| --- | --- | --- | --- | --- | --- |
+| 1 ms | 8.4, about 11 | 9.9, 20 | 16.4, 47 | 9.8, 23 | |
+| 1.5 ms | 9.8, 15 | 12.2, 25 | 15.2, 36 | | |
+| 2 ms | | | 15.7, 33 | 11.8, 24 | 31, 108 |
+| 2.5 ms | 12.8, 19 | 13.2, 20 | 15.5, 28 | 13.1, 27 | |
+| 3 ms | | | 16.5, 30 | | 33, 107 |
+| 4 ms | | | | | 20, 54 |
+
+The last column has three turns each, and three more at 3 ms, without rounds, gave 18 and 36. So no fixed interval will do, and the best one begins to grow at about two thirds busy. A first rule started at 60% and was full at 85%, by means over 3 s. In 14 turns each at 6,300 requests/s:
+
+| | booking p50 | p99 | the median turn's p99 | p99 of quotes, which use no store | the store's share of a core, % |
+| --- | --- | --- | --- | --- | --- |
+| as it was | 20.5 | 84.5 | 48.2 | 37.4 | 142 |
+| that rule | 20.4 | 42.5 | 33.9 | 16.2 | 112 |
+| a fixed 2 ms | 19.3 | 42.5 | 38.6 | 20.2 | 127 |
+| the same with `GOMAXPROCS=2` | 19.9 | 42.9 | 35.6 | 19.6 | 114 |
+
+The host's load was 20 to 36 in that run, so it shows the gain where cores are shortest. On tmpfs, spacing saved CPU and no latency.
+
+But whole runs at 7,000 requests/s, which then overloaded the cores, had a steady p99 of 83 and 71 ms with that rule, against 62, 49 and 64 without. So 12 more turns each were taken there, at 81% busy:
+
+| | booking p50 | p99 | the median turn's p99 | p99 of quotes |
+| --- | --- | --- | --- | --- |
+| as it was | 25.1 | 52.5 | 45.6 | 27.1 |
+| the first rule, which gave 3.4 ms | 27.0 | 55.2 | 44.8 | 20.5 |
+| full only at 100%, which gave 2.6 ms | 24.4 | 61.6 | 43.2 | 26.3 |
+| **2 ms from 70% to 85%** | 23.0 | 49.4 | 40.4 | 24.1 |
+
+The last was kept, joined to the old rule from 83% up. A reading over 90% counts for half of the mean, so an overload is still followed within a second. Those two parts were not tried in turns.
+
+- **One processor** for the store took a fifth off its CPU, but background work then held up batches: p99 was 77 ms against 36. Two saved a tenth, and had some such turns. Not kept.
+- **Large batches gain nothing.** At 50,000 writes/s the new rule raised p50 from 2.8 and 2.7 ms to 3.8 and 3.3, and saved no CPU. So a batch waits no longer than 56 operations take to arrive.
+  Side by side for 20 s, p50 was then 3.3 and 2.8 ms against the old 3.4 and 2.7, and p99 11.4 and 7.5 against 13.7 and 8.9. CPU was the same in one pair and 9% higher in the other.
+  [Resting flushes](quiet-rollout.md#what-makes-a-small-burst-large) cost about 5% at that rate. The ten minutes were not run again.
+- **Most of the leader's cost is for each message**, not each batch: with 2.5 times fewer batches the store still took four fifths of its CPU. Reading its sockets once a batch is the next thing to try.
