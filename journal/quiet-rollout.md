@@ -194,3 +194,21 @@ Wrong guesses:
 | The throttle begins at 3%, not 5, ramps half as fast, and counts only the time spent at its limit | **Kept.** Over four rollouts each, p50 rose by about 12% in the second round and 14% at the exit, against 25% in both. That variant ramped a little more slowly still. A rollout takes 1 to 4 s longer, and by the budget's arithmetic a large start up to 5 s |
 | Upload at 32 MiB/s, and copy to the other managers at 8 | Not kept. There was nothing to gain |
 | Ask the kernel for short slices for the store's threads | Not tried |
+
+### Result
+
+`bench/run --only state --rate 5500 --seconds 2 --warm-up 24s`, alternately, on a disk, at a load of 10 to 13. New is `62982b6` with the 2 ms rule of `165a2d2`. Old is `62982b6` without the four kept changes, so both have the
+new rounds. There was time for only two pairs. No request failed.
+
+| | old | new |
+| --- | --- | --- |
+| p99 through the rollout, ms | 50.5, 47.6 | 36.1, 50.3 |
+| p99 in the 20 s before | 23.5, 33.0 | 32.4, 34.2 |
+| their ratio (goal 1.1) | 2.15, 1.44 | **1.12, 1.47** |
+| the worst second, over the same (goal 2) | 3.2, 2.5 | **1.8, 2.4** |
+| command to exit, s | 31.1, 31.1 | 34.0, 33.7 |
+
+The ratio is still missed, and the second pair shows no gain. The new steady p99 was the higher in both pairs, which flatters the ratios; whether that was the host or the longer interval is not known.
+The new worst second was the 30th in both runs, at about the cut, and was not traced.
+
+At 7,000 requests/s and a load of 18 to 37, the cores were overloaded. Old had a p99 of 83, 69 and 94 ms after 62, 49 and 64. With the first rule for spacing, new had 85 and 82 after 83 and 71. That is no gain, and it led to the milder rule.
