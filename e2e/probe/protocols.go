@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/coder/websocket"
@@ -13,6 +14,8 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/protobuf/types/known/wrapperspb"
+
+	"github.com/placewell/placewell"
 )
 
 type text = wrapperspb.StringValue
@@ -59,8 +62,10 @@ func (f *front) events(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Content-Type", "text/event-stream")
 	fmt.Fprintf(w, "data: %s\n\n", f.Greeting)
 	if http.NewResponseController(w).Flush() == nil {
+		<-placewell.Draining(r.Context())
+		began := time.Now()
 		<-r.Context().Done()
-		fmt.Fprint(w, "data: goodbye\n\n")
+		fmt.Fprintf(w, "data: goodbye after %v\n\n", time.Since(began).Round(time.Second))
 	}
 }
 

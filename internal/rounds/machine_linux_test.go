@@ -45,8 +45,9 @@ func passMessages(t *testing.T, c cadence) {
 		must.Get(to.Write([]byte{1}))
 		rested += c.keep(m, time.Now().Add(longest))
 	}
-	if rested == 0 {
-		t.Errorf("no processor rested in %d rounds", messages)
+	// Signals cut some rests short.
+	if rested < messages*longest/4 {
+		t.Errorf("in %d rounds of %v the processors rested for %v", messages, longest, rested)
 	}
 	for to.Close(); len(received) == 0; {
 		c.keep(m, time.Now().Add(longest))
