@@ -15,6 +15,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [local-call](local-call.md) | Checking the lease and counting a call with no allocation |
 | [codec](codec.md) | Encoding and copying values with no generator |
 | [errors-across-processes](errors-across-processes.md) | `errors.Is` and `errors.As` with nothing to register |
+| [other-calls](other-calls.md) | Timing every feature on a real cluster; what sampling cost; streamed bodies |
 | [transport](transport.md) | Which goroutine writes, lanes for a busy link, and system calls that do no work |
 | [monitor-thread](monitor-thread.md) | Sockets that do not wake Go's monitor thread |
 | [choosing-peers](choosing-peers.md) | Subsets of replicas, owners of keys, and when to dial |

@@ -212,3 +212,29 @@ The ratio is still missed, and the second pair shows no gain. The new steady p99
 The new worst second was the 30th in both runs, at about the cut, and was not traced.
 
 At 7,000 requests/s and a load of 18 to 37, the cores were overloaded. Old had a p99 of 83, 69 and 94 ms after 62, 49 and 64. With the first rule for spacing, new had 85 and 82 after 83 and 71. That is no gain, and it led to the milder rule.
+
+### With nothing else on the machine
+
+Two questions were left: whether the new spacing raises the steady p99, and whether rounds and spacing still enlarge the bursts. No request failed in any of these runs.
+
+`744004d` ran alternately with the same code and the old spacing, at 5,800 requests/s:
+
+| | old spacing | new |
+| --- | --- | --- |
+| p99 in the 20 s before, ms | 39.5, 39.7, 17.3 | 25.6, 18.3, 18.3 |
+| p99 through the rollout | 92.5, 43.7, 34.4 | 49.8, 30.0, 31.4 |
+| their ratio | 2.34, 1.10, 1.98 | 1.94, 1.64, 1.72 |
+
+So it does not flatter the ratio: both figures are lower, and the goal is still missed. Then it ran side by side, on one disk, with [a variant](patches/rounds-later.patch) whose rounds begin at 88% busy, not 83, and whose longer spacing begins at 87, not 80:
+
+| 6,000 requests/s | as it is | later |
+| --- | --- | --- |
+| p99 before, ms | 28.9, 23.4, 25.1 | 28.6, 22.3, 23.6 |
+| p99 through the rollout | 51.8, 32.2, 36.3 | 47.8, 30.2, 43.0 |
+| best rate without state, one core a process | 14,865, 14,355, 14,491 | 16,228, 14,958, 13,365 |
+
+They cannot be told apart, and the variant was not kept. In most of these runs the 13th or 14th second was the worst. We guessed at green's handshakes, which come once it is ready and no longer throttled. `perf` showed otherwise: those come
+3 s later, and are 2% of the CPU. The slow seconds are the second round of modules, at 7 to 8% of the CPU for 2 s, which is the throttle's share by then.
+
+What is left has no one cause. At 70% of the best rate these cores are already about 80% busy, because a lighter load shares fewer wake-ups, and a booking waits some fourteen times for one of them. A rollout adds 2 to 8% of the CPU for most of its
+length. A smaller share would make it longer, which flatters the ratio and helps nobody.
