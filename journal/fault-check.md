@@ -327,3 +327,38 @@ Neither pass checked separate hosts, real clock error or WebSocket framing, or m
 **The check was repeated at ccf69e0, the last fix, and nothing failed**; this review is model-labelled too, and each part ran once.
 `.ci/faults` passed from a clean clone in 25 minutes: ten workloads, 24 scenarios and the 200 rollouts, with 7.1 million audited method runs.
 Faults across cuts passed both checkers with seed 640219 (2,970 of 476,075 requests not done, all in a machine's fault), the separate one named all 20 planted errors, and the 12 tests passed on a `-race` build.
+
+## After rounds on several processors
+
+The check was repeated at 1c3f53d, for the changes since cf662b4. The review is model-labelled, and its author wrote none of the product's code. Each run was made once, side by side on 22 cores.
+**No promise was broken. Two tests had become weaker**, and 1c3f53d mends them.
+
+| run | result |
+| --- | --- |
+| `.ci/faults` from a clean clone, on 12 cores | Ten workloads and 24 scenarios passed, with 7.0 million audited method runs |
+| …and its 200 rollouts | Passed, in 28 minutes, where they took about 25. By quarter, three managers held 44, 51, 54 and 56 MiB, and three store replicas 29, 30, 32 and 33 |
+| [Faults across cuts](runs/faults-across-cuts-workload.json), on 4 cores | Both checkers passed. 3,234 of 476,697 requests not done, all in a machine's fault |
+| The same with `"cores": 4` for each machine, at 4,500 requests/s on 6 cores in all | Both passed. 6,237 of 1,193,328 not done; 2.8 million operations on records. By their eventfds, 58 of 81 processes made rounds, 16 of them on several processors, and rounds were on in 56% of our looks |
+| Errors planted in each of those histories | The separate checker named 20 of 20 |
+| `TestUpgradeUnderLoad`, from cf662b4 | 0 of 39,034 not done |
+| The 12 tests written as a user, on a `-race` build | Passed. With one gateway stopped, nginx and HAProxy broke none of 9,599 and 10,287 requests |
+| A new one: three nodes with `--cores 8` on 6 cores, through two rollouts, pauses and kills. Bodies of 0 to 4 MiB go both ways in odd pieces, with trailers, and callees spoil the maps that they are given | No wrong byte in 14,826 streams on HTTP/1.1 and 2, 1,982 upgrades and 12.6 GiB. No broken upload was taken for whole. 2,429 exchanges failed, all between the first fault and 10 s after the last restart. `GOMAXPROCS` was 1 or 2 for 91% of the small requests, and 8 again at rest. A lighter run with `-race` found no race |
+| A new one: keyed answers of 60 KB for 20 s, to keep the store flushing | All 29,854 answers and replays were right. At 744004d, in three runs each, the slowest took 50 to 56 ms, against 49 to 55 with the servers of cf662b4 |
+
+    go run ./cmd/trial journal/runs/faults-across-cuts-workload.json --machines 6 --seed 113201 --audit --strict --history history.jsonl
+    taskset -c 0-5 go run ./cmd/trial COPY --machines 6 --rate 4500 --seed 113202 --audit --strict --history history.jsonl   # COPY has "cores": 4
+    go test -tags scenarios ./internal/scenario -run Upgrade -earlier DIR   # DIR is a checkout of cf662b4
+
+At 744004d, which differs only in those two tests, the copy also passed both checkers on 3 cores (seed 111401, 1,800 requests/s) and on 6 (seed 111402, 4,500).
+
+| changed test | as strict? |
+| --- | --- |
+| `TestRoundsLastAndPassEveryMessage` | **It was not.** With `hold` made to do nothing it passed, where that of cf662b4 failed. It now wants a quarter of the time at rest, and fails again |
+| `TestProtocolsOverTLS`, whose route went from 10 to 20 s | **It was not.** It still failed if the drain never ended a stream, but its slack grew from 0.6 to 10.6 s, and a grace of 9 s passed. The handler now reports its grace, and 4 s fails |
+| The throttle's, the store's rests, `pace.Strain`'s, and the cadence of rounds | Yes. The figures follow the new design, with the same tolerances and more cases. So they now accept slower starts: 15 to 18 s for 3 s of work, where it was 10 to 13 |
+| `TestASingleCoreIsNeverShort` | Nearly. It became a row in a table, and no longer sets a real affinity |
+| `TestProfile` | Yes, with sampling set to begin at the first run. A new test covers the default |
+| `TestLocateNamesTheShardWithTheRecord` | It lost one assertion, with the form `shard locate TABLE KEY` |
+
+No workload changed. We did not check separate hosts, real clock error, WebSocket framing or the goals, or run `.ci/sabotage`, whose patches still apply, or the fuzzers.
+The separate checker and the tests written as a user are not in this repository.
