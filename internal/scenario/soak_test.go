@@ -17,7 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/must"
 )
 
-var rollouts = flag.Int("rollouts", 0, "run TestManyRollouts with this many; 200 take 25 minutes")
+var rollouts = flag.Int("rollouts", 0, "run TestManyRollouts with this many; 200 take 30 minutes")
 
 // usage is what each kind of member holds, by "kind what".
 type usage map[string]float64
