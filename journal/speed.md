@@ -218,7 +218,12 @@ went from a mean of 1.67 to 1.57. The best rate went from 13,927, 13,446, 13,398
 
 ## The whole benchmark, with the lane
 
-[Three runs](runs/bench.json) at `a3c1156`, on another idle machine than those at `1a00a96`. Our median rose by 4%, which is about what [the lane](express-lane.md) saves. But Weaver's through its listener rose by 13%
+Three runs at `a3c1156`, on another idle machine than those at `1a00a96`. Our median rose by 4%, which is about what [the lane](express-lane.md) saves. But Weaver's through its listener rose by 13%
 with no change, so `vs_weaver` *fell*, from 1.86 to 1.67. The other two went from 1.09 and 0.59 to 1.14 and 0.58. So a ratio from three runs is good to about a tenth.
 
 The best rate with state went from 7,660 to 10,000, on different machines and disks, so we do not claim it all. That made the rollouts harder, and their ratios were 1.59, 2.25 and 0.89.
+
+## The whole benchmark, with the same cores for all
+
+[Three runs](runs/bench.json) at `1c3f53d` gave 2.16, 1.24 and 0.64, where those at `a3c1156` gave 1.67, 1.14 and 0.58. **Only a part of that is ours.** The same runs had the earlier set-up too, at 1.85, 1.13 and 0.55.
+So [using the spare cores](spare-processors.md) gave 4, 18 and 18%, and the rest of the first ratio's rise is that Weaver's listener was 15% slower on this host. On the earlier host it would probably be about 1.9.
