@@ -82,10 +82,17 @@ func (c *Codec[T]) Copy(v T) (T, error) {
 	if c.flat {
 		return v, nil
 	}
-	return c.copyDeep(v)
+	if !c.program.linked {
+		return c.copyPooled(v)
+	}
+	if err := detachLinked(c.program, unsafe.Pointer(&v)); err != nil {
+		var zero T
+		return zero, err
+	}
+	return v, nil
 }
 
-func (c *Codec[T]) copyDeep(v T) (result T, err error) {
+func (c *Codec[T]) copyPooled(v T) (result T, err error) {
 	// Working in pooled memory keeps v from escaping to the heap.
 	var zero T
 	work := c.scratch.Get().(*T)

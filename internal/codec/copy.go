@@ -16,6 +16,19 @@ func detach(p *program, v unsafe.Pointer) error {
 	return c.err
 }
 
+// detachLinked is detach for a linked program. It does not make v escape to the heap.
+func detachLinked(p *program, v unsafe.Pointer) error {
+	var c copier
+	for i := range p.shared {
+		if o := &p.shared[i]; o.code == opSlice {
+			c.slice(o, unsafe.Add(v, o.offset))
+		} else {
+			c.pointer(o, (*unsafe.Pointer)(unsafe.Add(v, o.offset)))
+		}
+	}
+	return c.err
+}
+
 func (c *copier) values(p *program, first unsafe.Pointer, n int) {
 	if p.flat() {
 		return

@@ -25,6 +25,8 @@ type program struct {
 	ops  []op
 	// shared holds the ops whose memory an assignment does not copy.
 	shared []op
+	// linked is set if those are all slices and pointers.
+	linked bool
 	// minWire is the least that a value takes on the wire.
 	minWire int
 	// raw is set if a value's memory is its encoding.
@@ -95,6 +97,7 @@ func (p *program) finish() {
 			p.shared = append(p.shared, o)
 		}
 	}
+	p.linked = !slices.ContainsFunc(p.shared, func(o op) bool { return o.code != opSlice && o.code != opPointer })
 	p.raw = p.size == 0 || len(p.ops) == 1 && p.ops[0].code == opBytes && uintptr(p.ops[0].length) == p.size
 }
 
