@@ -3,9 +3,19 @@ package placewell
 import (
 	"fmt"
 	"os"
+	"runtime"
 
 	"github.com/placewell/placewell/internal/agent/process"
 )
+
+// Each sample for the heap profile walks a deep stack, and local calls double what a request
+// allocates. The rate is set this early since a profile is scaled by only its last value.
+func init() {
+	const goDefault, rate = 512 << 10, 2 << 20
+	if runtime.MemProfileRate == goDefault {
+		runtime.MemProfileRate = rate
+	}
+}
 
 // Main runs the program, and exits when it ends. Under a node, it runs the
 // modules that the manager assigns. Started by hand, as with "go run .", it
