@@ -27,6 +27,8 @@ var reasons = [...]error{cancelled: context.Canceled, expired: context.DeadlineE
 type Context struct {
 	// Until is its deadline, if it has one. It is set before any other use.
 	Until time.Time
+	// far is set by ExpireAt.
+	far *Postponement
 
 	state atomic.Int32
 	// awaited is set once done is, which then never changes.
@@ -42,12 +44,20 @@ type Context struct {
 type Link struct {
 	parent       *Context
 	child        *Context
-	run          func()
+	runner       Runner
 	older, newer *Link // guarded by parent.mu, until the parent ends
 	attached     bool
 	// stop is set in place of all these if the parent is no Holder.
 	stop func() bool
 }
+
+// A Runner is a function that is part of another struct, and so needs no allocation.
+// Run must not block.
+type Runner interface{ Run() }
+
+type runnerFunc func()
+
+func (f runnerFunc) Run() { f() }
 
 // A Holder is a context that ends exactly when its Context does.
 type Holder interface{ Lifetime() *Context }
@@ -123,20 +133,20 @@ func (c *Context) Follow(parent context.Context, l *Link) {
 	}
 }
 
-// OnEnd has run called when parent ends, unless l is broken first. Run must not block.
-func (l *Link) OnEnd(parent context.Context, run func()) {
+// OnEnd has r run when parent ends, unless l is broken first.
+func (l *Link) OnEnd(parent context.Context, r Runner) {
 	if h, ok := parent.(Holder); ok {
-		l.run = run
+		l.runner = r
 		h.Lifetime().attach(l)
 	} else {
-		l.stop = context.AfterFunc(parent, run)
+		l.stop = context.AfterFunc(parent, r.Run)
 	}
 }
 
 // AfterFunc lets package context attach children without a goroutine for each.
 // Unless c has already ended, run is called by whoever ends it, and must not block.
 func (c *Context) AfterFunc(run func()) (stop func() bool) {
-	l := &Link{run: run}
+	l := &Link{runner: runnerFunc(run)}
 	c.attach(l)
 	return l.Break
 }
@@ -177,7 +187,7 @@ func (c *Context) attach(l *Link) {
 	case l.child != nil:
 		l.child.end(state)
 	default:
-		go l.run() // package context holds the child's lock
+		go l.runner.Run() // package context holds the child's lock
 	}
 }
 
@@ -194,9 +204,17 @@ func (c *Context) watch() {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.state.CompareAndSwap(unwatched, watched) && left > 0 {
-		c.timer = time.AfterFunc(left, func() { c.end(expired) })
+	switch {
+	case !c.state.CompareAndSwap(unwatched, watched) || left <= 0:
+	case c.far != nil && left > 2*longestPostponement:
+		c.postpone()
+	default:
+		c.startTimer(left)
 	}
+}
+
+func (c *Context) startTimer(left time.Duration) {
+	c.timer = time.AfterFunc(left, func() { c.end(expired) })
 }
 
 func (c *Context) end(reason int32) {
@@ -211,15 +229,20 @@ func (c *Context) end(reason int32) {
 	}
 	if c.timer != nil {
 		c.timer.Stop()
+	} else if c.far != nil {
+		c.far.link.Break()
 	}
 	l := c.links
 	c.links = nil
 	c.mu.Unlock()
-	for ; l != nil; l = l.older {
+	for l != nil {
+		older := l.older
+		l.older, l.newer = nil, nil // a follower that lives on must not keep the others
 		if l.child != nil {
 			l.child.end(reason)
 		} else {
-			l.run()
+			l.runner.Run()
 		}
+		l = older
 	}
 }

@@ -92,7 +92,7 @@ func TestAStandardParentIsFollowedUntilTheLinkIsBroken(t *testing.T) {
 		var ran atomic.Bool
 		follower.Follow(parent, &links[0])
 		parted.Follow(parent, &links[1])
-		links[2].OnEnd(parent, func() { ran.Store(true) })
+		links[2].OnEnd(parent, runnerFunc(func() { ran.Store(true) }))
 		if !links[1].Break() {
 			t.Error("a link could not be broken in time")
 		}

@@ -54,18 +54,22 @@ type call struct {
 	done  chan struct{} // for Call
 	pipe  *pipe         // for Open
 
-	// If link is used, it runs giveUp when ctx ends.
-	conn   *Conn
-	ctx    context.Context
-	link   lifetime.Link
-	giveUp func()
+	// These are set by follow.
+	conn *Conn
+	ctx  context.Context
+	link lifetime.Link
 }
 
-func newCall() any {
-	k := &call{done: make(chan struct{}, 1)}
-	k.giveUp = func() { k.conn.abandon(k, k.ctx.Err()) }
-	return k
+func newCall() any { return &call{done: make(chan struct{}, 1)} }
+
+// follow has k abandoned when ctx ends, until its link is broken.
+func (k *call) follow(ctx context.Context, c *Conn) {
+	k.conn, k.ctx = c, ctx
+	k.link.OnEnd(ctx, k)
 }
+
+// Run implements lifetime.Runner.
+func (k *call) Run() { k.conn.abandon(k, k.ctx.Err()) }
 
 func newConn(s *socket, frames *frameReader, patience Patience) *Conn {
 	c := &Conn{out: newSender(s), done: make(chan struct{})}
@@ -137,7 +141,7 @@ func (c *Conn) Call(ctx context.Context, op uint16, request, reply []byte) ([]by
 	}
 	if lane.await(ctx, k) {
 		defer func() {
-			*k = call{done: k.done, giveUp: k.giveUp}
+			*k = call{done: k.done}
 			c.idle.Put(k)
 		}()
 	}
@@ -154,8 +158,7 @@ func (c *Conn) Call(ctx context.Context, op uint16, request, reply []byte) ([]by
 // whether nothing else refers to k.
 func (c *Conn) await(ctx context.Context, k *call) bool {
 	if _, ok := ctx.(lifetime.Holder); ok { // which spares a select, and the channel of ctx
-		k.conn, k.ctx = c, ctx
-		k.link.OnEnd(ctx, k.giveUp)
+		k.follow(ctx, c)
 		<-k.done
 		return k.link.Break()
 	}

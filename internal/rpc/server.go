@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/buffer"
+	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/pki"
 )
 
@@ -33,7 +34,8 @@ type Server struct {
 	// Version and Incarnation are what a Target may demand.
 	Version, Incarnation uint64
 
-	workers workers
+	workers   workers
+	deadlines lifetime.FarDeadlines
 
 	mu        sync.Mutex
 	services  map[string]service
@@ -103,7 +105,7 @@ func (s *Server) ServeConn(conn net.Conn) {
 		return
 	}
 	serving := &session{
-		out: newSender(sock), binding: bound, workers: &s.workers,
+		out: newSender(sock), binding: bound, workers: &s.workers, deadlines: &s.deadlines,
 		anonymous: !peer.Local && peer.Role == "",
 		parts:     map[uint32]*buffer.Buffer{},
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/buffer"
+	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/outcome"
 )
 
@@ -16,6 +17,7 @@ type session struct {
 	binding
 	out       *sender
 	workers   *workers
+	deadlines *lifetime.FarDeadlines
 	anonymous bool
 
 	// Only the reader uses these.
@@ -113,7 +115,7 @@ func (s *session) receiveCall(h header, payload []byte) error {
 func (s *session) start(h header, request *buffer.Buffer) error {
 	k := &served{session: s, id: h.id, op: h.op, streamed: h.flags&flagStream != 0, request: request}
 	if h.number > 0 {
-		k.Until = time.Now().Add(time.Duration(h.number))
+		k.ExpireAt(time.Now().Add(time.Duration(h.number)), s.deadlines, &k.far)
 	}
 	admitted, err := s.admit(k)
 	if admitted && !s.intercepted(k) {

@@ -9,8 +9,6 @@ import (
 // while the other end has 256 KiB unread, and other calls go on meanwhile. One
 // goroutine may read while another writes.
 type Stream struct {
-	ctx       context.Context
-	conn      *Conn
 	call      call
 	pipe      pipe
 	writeDone bool
@@ -22,13 +20,13 @@ type Stream struct {
 func (c *Conn) Open(ctx context.Context, op uint16, request []byte) (*Stream, error) {
 	c.lanes.count(len(request))
 	c = c.lane()
-	s := &Stream{ctx: ctx, conn: c}
+	s := new(Stream)
 	s.pipe.init(c.out, 0)
 	s.call.pipe = &s.pipe
 	if err := c.start(ctx, &s.call, header{kind: kindCall, flags: flagStream, op: op}, request); err != nil {
 		return nil, err
 	}
-	s.call.link.OnEnd(ctx, func() { c.abandon(&s.call, ctx.Err()) })
+	s.call.follow(ctx, c)
 	return s, nil
 }
 
@@ -58,7 +56,7 @@ func (s *Stream) Write(b []byte) (int, error) {
 	if s.writeDone {
 		return 0, errWriteEnd
 	}
-	n, err := s.pipe.write(s.ctx, b)
+	n, err := s.pipe.write(s.call.ctx, b)
 	if err == nil {
 		return n, nil
 	}
@@ -73,7 +71,7 @@ func (s *Stream) Write(b []byte) (int, error) {
 func (s *Stream) CloseWrite() error {
 	if !s.writeDone {
 		s.writeDone = true
-		s.conn.out.control(header{kind: kindEnd, id: s.call.id}, nil)
+		s.call.conn.out.control(header{kind: kindEnd, id: s.call.id}, nil)
 	}
 	return nil
 }
@@ -81,13 +79,13 @@ func (s *Stream) CloseWrite() error {
 // Result waits for the call to end, and returns what Call would have.
 func (s *Stream) Result() ([]byte, error) {
 	s.pipe.awaitEnd()
-	return s.conn.result(&s.call)
+	return s.call.conn.result(&s.call)
 }
 
 // Close cancels the call, unless it has ended.
 func (s *Stream) Close() error {
 	s.call.link.Break()
-	s.conn.abandon(&s.call, context.Canceled)
+	s.call.conn.abandon(&s.call, context.Canceled)
 	return nil
 }
 
