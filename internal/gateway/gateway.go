@@ -28,6 +28,7 @@ import (
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/ledger"
+	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/overload"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/rpc"
@@ -66,6 +67,7 @@ type Gateway struct {
 	waiting   atomic.Int64 // of them, for their turn
 	leaving   atomic.Bool
 	lastLog   atomic.Int64
+	deadlines lifetime.FarDeadlines
 	unrouted  [len(outcomeNames)]atomic.Uint64
 
 	mu       sync.Mutex

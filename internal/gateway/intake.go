@@ -154,12 +154,16 @@ func (q *request) identify() (kv.Key, ledger.Fingerprint) {
 	return ledger.Key(caller, q.key), ledger.NewFingerprint(q.bodyRead(), parts...)
 }
 
-// dropOwnHeaders removes the headers that only the gateway may set. A handler can
+// isOwnHeader reports whether only the gateway may set a header. A handler can
 // spell a name in any case, or as a trailer.
+func isOwnHeader(name string) bool {
+	name = strings.TrimPrefix(name, http.TrailerPrefix)
+	return len(name) >= len(headerPrefix) && strings.EqualFold(name[:len(headerPrefix)], headerPrefix)
+}
+
 func dropOwnHeaders(h http.Header) {
 	for name := range h {
-		bare := strings.TrimPrefix(name, http.TrailerPrefix)
-		if len(bare) >= len(headerPrefix) && strings.EqualFold(bare[:len(headerPrefix)], headerPrefix) {
+		if isOwnHeader(name) {
 			delete(h, name)
 		}
 	}

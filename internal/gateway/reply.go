@@ -3,7 +3,6 @@ package gateway
 import (
 	"errors"
 	"io"
-	"maps"
 	"net/http"
 	"strconv"
 	"strings"
@@ -143,10 +142,10 @@ func (q *request) deliver(answer *relay.Answer, err error) {
 	case errors.Is(err, outcome.ErrRefused):
 		q.fail(errNoProcess, err)
 	case err != nil:
-		q.setVersion(VersionHeader, q.version.number)
+		q.setVersion()
 		q.fail(errUnknown, err)
 	default:
-		q.setVersion(VersionHeader, q.version.number)
+		q.setVersion()
 		q.write(answer)
 	}
 }
@@ -158,7 +157,7 @@ func (q *request) replay(verdict ledger.Verdict) {
 		return
 	}
 	if verdict.Version != 0 {
-		q.setVersion(OriginalVersionHeader, verdict.Version)
+		q.w.Header().Set(OriginalVersionHeader, strconv.FormatUint(verdict.Version, 10))
 	}
 	switch answer, err := relay.DecodeAnswer(verdict.Answer); {
 	case verdict.Standing == ledger.Running:
@@ -172,9 +171,7 @@ func (q *request) replay(verdict ledger.Verdict) {
 	}
 }
 
-func (q *request) setVersion(header string, number uint64) {
-	q.w.Header()[header] = []string{strconv.FormatUint(number, 10)}
-}
+func (q *request) setVersion() { q.w.Header()[VersionHeader] = q.version.inHeader }
 
 // write sends a whole answer.
 func (q *request) write(answer *relay.Answer) {
@@ -201,10 +198,13 @@ func (q *request) write(answer *relay.Answer) {
 
 // setHead adopts a handler's header, and returns the status to send. Proxies send
 // a request again after a 503, so a handler's own is never passed on.
-func (q *request) setHead(status int, header http.Header) int {
-	dropOwnHeaders(header)
+func (q *request) setHead(status int, header relay.Fields) int {
 	h := q.w.Header()
-	maps.Copy(h, header)
+	for name, values := range header.All {
+		if !isOwnHeader(name) {
+			h[name] = values
+		}
+	}
 	h[OutcomeHeader] = outcomeNames[done : done+1 : done+1]
 	if status == http.StatusServiceUnavailable {
 		h.Set(HandlerStatusHeader, strconv.Itoa(status))

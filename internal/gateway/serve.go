@@ -23,7 +23,7 @@ type request struct {
 	gateway *Gateway
 	w       http.ResponseWriter
 	r       *http.Request
-	arrived clock.Time
+	arrived time.Time
 
 	key          string
 	body         *buffer.Buffer // nil if there is none, or it is streamed
@@ -39,7 +39,12 @@ type request struct {
 	turnedAway bool              // its turn never came
 
 	life     lifetime.Context // of its run
+	far      lifetime.Postponement
 	toClient lifetime.Link
+
+	encoded []byte    // while it is forwarded
+	sent    time.Time // to the last process that was tried
+	reply   relay.Reply
 
 	hopped   bool
 	measured bool // queued is known
@@ -54,7 +59,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		g.health(w)
 		return
 	}
-	q := &request{gateway: g, w: w, r: r, outcome: unknown, arrived: g.config.Now()}
+	q := &request{gateway: g, w: w, r: r, outcome: unknown, arrived: time.Now()}
 	defer q.end()
 	q.limitReading(clientPatience)
 	if g.requests.Add(1)-g.waiting.Load() > int64(g.config.MaxRequests) {
@@ -134,16 +139,16 @@ func (q *request) serveUnrouted() {
 			return
 		}
 	}
-	q.deliver(&q.match.answer, nil)
+	q.deliver(q.match.answer(), nil)
 }
 
 func (q *request) servePlain() {
-	q.life.Until = time.Now().Add(q.match.entry.Timeout)
+	q.life.ExpireAt(time.Now().Add(q.match.entry.Timeout), &q.gateway.deadlines, &q.far)
 	q.life.Follow(q.r.Context(), &q.toClient)
 	defer q.life.Cancel()
 	defer q.toClient.Break()
-	reply, err := q.forward(&q.life)
-	q.deliver(&reply.Answer, err)
+	err := q.forward()
+	q.deliver(&q.reply.Answer, err)
 }
 
 // serveKeyed goes on if the client leaves, so that its retry finds the answer.
@@ -151,7 +156,7 @@ func (q *request) serveKeyed() {
 	book, timeout := q.gateway.ledger, q.match.entry.Timeout
 	key, fingerprint := q.identify()
 	ctx, began := &q.life, time.Now()
-	ctx.Until = began.Add(timeout)
+	ctx.ExpireAt(began.Add(timeout), &q.gateway.deadlines, &q.far)
 	defer ctx.Cancel()
 	attempt, verdict, err := book.Claim(ctx, key, fingerprint, timeout)
 	claiming := time.Since(began)
@@ -164,57 +169,60 @@ func (q *request) serveKeyed() {
 		q.replay(verdict)
 		return
 	}
-	reply, err := q.forward(ctx)
+	err = q.forward()
 	began = time.Now()
 	if errors.Is(err, outcome.ErrRefused) {
 		book.Release(attempt)
-	} else if storeErr := book.Settle(attempt, q.version.number, q.toStore(&reply, err)); err == nil {
+	} else if storeErr := book.Settle(attempt, q.version.number, q.toStore(err)); err == nil {
 		err = storeErr
 	}
 	q.queued += claiming + time.Since(began) // the store is a queue like any other
-	q.deliver(&reply.Answer, err)
+	q.deliver(&q.reply.Answer, err)
 }
 
 // toStore returns what a retry should get, or nil if it cannot be given anything.
-func (q *request) toStore(reply *relay.Reply, err error) []byte {
+func (q *request) toStore(err error) []byte {
 	switch {
 	case err != nil && q.version.tellsCauses:
 		return (&relay.Answer{Result: relay.Result{Outcome: relay.Unknown, Cause: err.Error()}}).Append(nil)
 	case err != nil:
 		return nil
-	case q.stream == nil || reply.Outcome != relay.Done:
-		return reply.Encoded
+	case q.stream == nil || q.reply.Outcome != relay.Done:
+		return q.reply.Encoded
 	}
-	return q.stream.whole(&reply.Answer)
+	return q.stream.whole(&q.reply.Answer)
 }
 
-// forward runs the request in a process of its version. An error matches
+// forward runs the request in a process of its version, and sets reply. An error matches
 // outcome.ErrRefused only if nothing ran.
-func (q *request) forward(ctx context.Context) (reply relay.Reply, err error) {
+func (q *request) forward() error {
 	e := q.match.entry
 	if q.bodyStreamed {
 		q.limitReading(e.Timeout)
 	}
 	if q.version.traced {
-		q.r.Header.Set(relay.WaitedHeader, q.gateway.config.Now().Sub(q.arrived).String())
+		q.r.Header.Set(relay.WaitedHeader, time.Since(q.arrived).String())
 	}
 	encoded := buffer.Get(len(q.bodyRead()) + 512)
 	defer encoded.Free()
 	relayed := relay.Request{Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead(), Streamed: q.bodyStreamed}
 	encoded.B = relayed.Append(encoded.B)
-	began, sent := time.Now(), time.Duration(0)
-	err = q.version.router.Do(ctx, e.target(q.r), func(conn *rpc.Conn, sameMachine bool) (err error) {
-		q.hopped, sent = !sameMachine, time.Since(began)
-		reply, err = relay.Forward(ctx, conn, encoded.B, (*client)(q))
-		return err
-	})
+	q.encoded = encoded.B
+	began := time.Now()
+	err := q.version.router.Do(&q.life, e.target(q.r), q.send)
 	switch {
 	case q.stream != nil:
 	case err == nil:
-		q.queued, q.measured = sent+reply.Queued, true
-	case errors.Is(err, outcome.ErrRefused), errors.Is(ctx.Err(), context.DeadlineExceeded):
+		q.queued, q.measured = q.sent.Sub(began)+q.reply.Queued, true
+	case errors.Is(err, outcome.ErrRefused), errors.Is(q.life.Err(), context.DeadlineExceeded):
 		// When nothing comes back at all, these are the only sign of a queue.
 		q.queued, q.measured = time.Since(began), true
 	}
-	return reply, err
+	return err
+}
+
+func (q *request) send(conn *rpc.Conn, sameMachine bool) (err error) {
+	q.hopped, q.sent = !sameMachine, time.Now()
+	q.reply, err = relay.Forward(&q.life, conn, q.encoded, (*client)(q))
+	return err
 }

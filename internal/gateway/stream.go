@@ -54,7 +54,7 @@ func (c *client) Body() (io.Reader, func() http.Header) {
 	}
 }
 
-func (c *client) begin(status int, header http.Header) (int, error) {
+func (c *client) begin(status int, header relay.Fields) (int, error) {
 	if !c.gateway.leased(c.version) {
 		return 0, errLeaseLost
 	}
@@ -62,12 +62,12 @@ func (c *client) begin(status int, header http.Header) (int, error) {
 	c.gateway.mu.Lock()
 	q.limiter.Leave(c.gateway.config.Now(), &q.ticket) // however long it stays open, it is in no queue
 	c.gateway.mu.Unlock()
-	q.setVersion(VersionHeader, c.version.number)
+	q.setVersion()
 	c.stream = &stream{to: c.w}
 	return q.setHead(status, header), nil
 }
 
-func (c *client) Head(status int, header http.Header) error {
+func (c *client) Head(status int, header relay.Fields) error {
 	sent, err := c.begin(status, header)
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func (c *client) Head(status int, header http.Header) error {
 	return nil
 }
 
-func (c *client) Upgrade(status int, header http.Header) (io.Reader, error) {
+func (c *client) Upgrade(status int, header relay.Fields) (io.Reader, error) {
 	status, err := c.begin(status, header)
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -16,11 +17,12 @@ import (
 
 // version is a release as the gateway serves it.
 type version struct {
-	number  control.Version
-	router  Router
-	mux     *http.ServeMux
-	entries []*entry
-	traced  bool
+	number   control.Version
+	inHeader []string // number, as the values of VersionHeader
+	router   Router
+	mux      *http.ServeMux
+	entries  []*entry
+	traced   bool
 	// tellsCauses is as in control.Program.
 	tellsCauses bool
 	// callerHeader and credentialHeaders are canonical.
@@ -54,6 +56,7 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 	program := &release.Program
 	v := &version{
 		number: release.Version, router: router, mux: http.NewServeMux(), traced: program.Traced, tellsCauses: program.TellCauses,
+		inHeader:          []string{strconv.FormatUint(release.Version, 10)},
 		callerHeader:      http.CanonicalHeaderKey(program.CallerHeader),
 		credentialHeaders: []string{"Authorization", "Cookie", "X-Api-Key"},
 	}
@@ -134,19 +137,25 @@ func (e *entry) target(r *http.Request) route.Target {
 // the mux's own answer: not found, method not allowed, or a redirect.
 type match struct {
 	entry  *entry
-	answer relay.Answer
+	status int
+	header http.Header
+	body   []byte
+}
+
+func (m *match) answer() *relay.Answer {
+	return &relay.Answer{Status: m.status, Header: relay.FieldsOf(m.header), Body: m.body}
 }
 
 func (m *match) Header() http.Header {
-	if m.answer.Header == nil {
-		m.answer.Header = http.Header{}
+	if m.header == nil {
+		m.header = http.Header{}
 	}
-	return m.answer.Header
+	return m.header
 }
 
-func (m *match) WriteHeader(status int) { m.answer.Status = status }
+func (m *match) WriteHeader(status int) { m.status = status }
 
 func (m *match) Write(p []byte) (int, error) {
-	m.answer.Body = append(m.answer.Body, p...)
+	m.body = append(m.body, p...)
 	return len(p), nil
 }

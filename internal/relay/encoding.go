@@ -9,6 +9,9 @@ import (
 	"github.com/placewell/placewell/internal/field"
 )
 
+// usualNames bounds the room that is made for a header before it has been read.
+const usualNames = 32
+
 func appendNumber(b []byte, n int) []byte { return binary.AppendUvarint(b, uint64(n)) }
 
 // appendHeader keeps names without values, with which a handler tells net/http
@@ -28,6 +31,26 @@ func appendHead(b []byte, status int, h http.Header) []byte {
 	return appendHeader(appendNumber(b, status), h)
 }
 
+// Fields is a response's header, still encoded, so that it needs no map before its writer's.
+// The zero value is empty.
+type Fields struct{ encoded []byte }
+
+// FieldsOf encodes h.
+func FieldsOf(h http.Header) Fields { return Fields{appendHeader(nil, h)} }
+
+// All yields the names and their values, which share no memory with f.
+func (f Fields) All(yield func(string, []string) bool) {
+	d := decoder{Reader: field.Read(f.encoded), copied: string(f.encoded)}
+	d.each(d.count(), yield)
+}
+
+func (f Fields) append(b []byte) []byte {
+	if len(f.encoded) == 0 {
+		return appendNumber(b, 0)
+	}
+	return append(b, f.encoded...)
+}
+
 // checkFormat returns nil if b starts as this build's requests and answers do.
 func checkFormat(b []byte) error {
 	if len(b) == 0 || b[0] != format {
@@ -42,6 +65,8 @@ type decoder struct {
 	// copied, if set, is a copy of the input. Texts are then cut from it, at no
 	// allocation each.
 	copied string
+	// room, if set, is for the values of the next header.
+	room []string
 }
 
 // count reads the number of things that follow, each of at least one byte.
@@ -58,26 +83,51 @@ func (d *decoder) text() string {
 
 // header returns nil for an empty header.
 func (d *decoder) header() http.Header {
-	const usual = 32
 	names := d.count()
 	if names == 0 {
 		return nil
 	}
-	h, all := make(http.Header, min(names, usual)), make([]string, 0, min(names, usual))
-	for ; names > 0 && !d.Failed(); names-- {
+	h := make(http.Header, min(names, usualNames))
+	d.each(names, func(name string, values []string) bool {
+		h[name] = values
+		return true
+	})
+	return h
+}
+
+// each reads so many names and their values.
+func (d *decoder) each(names int, yield func(string, []string) bool) {
+	all := slices.Grow(d.room, min(names, usualNames))
+	for d.room = nil; names > 0 && !d.Failed(); names-- {
 		name, first := d.text(), len(all)
 		for n := d.count(); n > 0 && !d.Failed(); n-- {
 			all = append(all, d.text())
 		}
-		if h[name] = nil; len(all) > first {
-			h[name] = slices.Clip(all[first:])
+		var values []string
+		if len(all) > first {
+			values = slices.Clip(all[first:])
+		}
+		if !yield(name, values) {
+			return
 		}
 	}
-	return h
+}
+
+// fields reads a header without taking it apart.
+func (d *decoder) fields() Fields {
+	from := d.Reader
+	for names := d.count(); names > 0 && !d.Failed(); names-- {
+		d.Bytes()
+		for n := d.count(); n > 0 && !d.Failed(); n-- {
+			d.Bytes()
+		}
+	}
+	rest := from.Rest()
+	return Fields{rest[:len(rest)-d.Left()]}
 }
 
 // head returns a status, which may be 0, and a header.
-func (d *decoder) head() (status int, header http.Header, ok bool) {
-	status, header = d.Int(999), d.header()
+func (d *decoder) head() (status int, header Fields, ok bool) {
+	status, header = d.Int(999), d.fields()
 	return status, header, !d.Failed() && (status == 0 || status >= 100)
 }

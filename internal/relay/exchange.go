@@ -26,10 +26,10 @@ type Runner = func(ctx context.Context, x *Exchange) (Result, error)
 func Serve(ctx context.Context, request, reply []byte, run Runner) ([]byte, error) {
 	x := &Exchange{call: ctx}
 	var err error
-	if x.Route, x.bodyStreamed, err = decodeRequest(request, &x.request); err != nil {
+	if x.Route, x.bodyStreamed, err = x.request.decode(request); err != nil {
 		return nil, outcome.Refused("%w", err)
 	}
-	x.pending = buffer.Get(0)
+	x.pending, x.http1 = buffer.Get(0), x.request.ProtoMajor == 1
 	result, err := run(ctx, x)
 	if err != nil {
 		return nil, err
@@ -44,7 +44,8 @@ type Exchange struct {
 	Route int
 
 	call         context.Context
-	request      http.Request
+	request      received // the handler may change it
+	http1        bool
 	bodyStreamed bool
 	header       http.Header
 	streaming    atomic.Bool
@@ -68,7 +69,8 @@ type Exchange struct {
 // recover from a panic.
 func (x *Exchange) Run(ctx context.Context, handler http.Handler) {
 	x.ctx = ctx
-	r := x.request.WithContext(ctx)
+	r := &x.request.Request
+	*r = *r.WithContext(ctx) // which allocates nothing
 	if x.bodyStreamed {
 		body := newBody(ctx, x, r)
 		defer body.Close()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/field"
@@ -20,9 +21,9 @@ type Client interface {
 	// it has been read.
 	Body() (io.Reader, func() http.Header)
 	// Head starts the response.
-	Head(status int, header http.Header) error
+	Head(status int, header Fields) error
 	// Upgrade starts the response, and returns what the client sends after it.
-	Upgrade(status int, header http.Header) (io.Reader, error)
+	Upgrade(status int, header Fields) (io.Reader, error)
 	// Data continues the response.
 	Data(p []byte) error
 	// Flush is called when no more of the response is at hand.
@@ -106,7 +107,7 @@ func (f *forwarder) handle(kind byte, payload []byte) error {
 		f.upload(f.client.Body())
 		return nil
 	case kind == chunkHead && !f.started, kind == chunkUpgrade && !f.started && f.read == nil:
-		d := decoder{Reader: field.Read(payload)}
+		d := decoder{Reader: field.Read(slices.Clone(payload))}
 		status, header, ok := d.head()
 		if !ok || status == 0 {
 			return errors.New("malformed head")

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -18,8 +19,8 @@ func TestARequestSurvivesItsBuffer(t *testing.T) {
 	sent.Pattern, sent.ContentLength = "/{id}", 4
 	sent.SetPathValue("id", "a/b")
 	b := (&Request{Route: 3, HTTP: sent, Wildcards: []string{"id"}, Body: []byte("body")}).Append(nil)
-	var got http.Request
-	route, streamed, err := decodeRequest(b, &got)
+	var got received
+	route, streamed, err := got.decode(b)
 	if route != 3 || streamed || err != nil {
 		t.Fatal(route, streamed, err)
 	}
@@ -32,8 +33,8 @@ func TestARequestSurvivesItsBuffer(t *testing.T) {
 			r.Pattern, r.Header, r.ContentLength, *r.TLS, r.PathValue("id"),
 		}
 	}
-	if body, _ := io.ReadAll(got.Body); string(body) != "body" || !reflect.DeepEqual(summary(&got), summary(sent)) {
-		t.Errorf("got %v with %q, want %v", summary(&got), body, summary(sent))
+	if body, _ := io.ReadAll(got.Body); string(body) != "body" || !reflect.DeepEqual(summary(&got.Request), summary(sent)) {
+		t.Errorf("got %v with %q, want %v", summary(&got.Request), body, summary(sent))
 	}
 }
 
@@ -42,20 +43,31 @@ func FuzzRequest(f *testing.F) {
 	seed.Header.Set("Name", "value")
 	f.Add((&Request{HTTP: seed, Wildcards: []string{"id"}, Body: []byte("body")}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		var first, second http.Request
-		if _, _, err := decodeRequest(b, &first); err != nil {
+		var first, second received
+		if _, _, err := first.decode(b); err != nil {
 			return
 		}
-		_, _, err := decodeRequest((&Request{HTTP: &first}).Append(nil), &second)
+		_, _, err := second.decode((&Request{HTTP: &first.Request}).Append(nil))
 		if err != nil || !reflect.DeepEqual(first.Header, second.Header) || first.URL.String() != second.URL.String() {
-			t.Fatalf("%v became %v, %v", first, second, err)
+			t.Fatalf("%v became %v, %v", first.Request, second.Request, err)
 		}
 	})
 }
 
+func TestAnAnswersHeaderSurvivesItsBuffer(t *testing.T) {
+	for _, sent := range []http.Header{{}, {"One": {"1"}, "Two": {"2", ""}, "Date": nil}} {
+		b := (&Answer{Status: 200, Header: FieldsOf(sent), Body: []byte("body")}).Append(nil)
+		answer, err := DecodeAnswer(b)
+		got, body := http.Header(maps.Collect(answer.Header.All)), string(answer.Body)
+		if clear(b); err != nil || body != "body" || !reflect.DeepEqual(got, sent) {
+			t.Errorf("%v became %v with %q, %v", sent, got, body, err)
+		}
+	}
+}
+
 func FuzzAnswer(f *testing.F) {
 	f.Add((&Answer{
-		Status: 200, Header: http.Header{"A": {"1", "2"}, "Date": nil},
+		Status: 200, Header: FieldsOf(http.Header{"A": {"1", "2"}, "Date": nil}),
 		Trailer: http.Header{"B": {""}}, Body: []byte("body"),
 	}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {

@@ -129,7 +129,7 @@ func (x *Exchange) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	switch {
 	case x.err != nil:
 		return nil, nil, x.err
-	case x.request.ProtoMajor != 1 || x.bodyStreamed || x.Streaming():
+	case !x.http1 || x.bodyStreamed || x.Streaming():
 		return nil, nil, fmt.Errorf("%w: only HTTP/1 with nothing streamed yet can be hijacked", http.ErrNotSupported)
 	}
 	near, far := net.Pipe()

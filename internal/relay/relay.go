@@ -55,14 +55,16 @@ type Answer struct {
 	Result
 	// Status is 0 if the outcome is not Done, or if the head was streamed. In that
 	// case Body is only the part that was not.
-	Status          int
-	Header, Trailer http.Header
-	Body            []byte
+	Status  int
+	Header  Fields
+	Trailer http.Header
+	Body    []byte
 }
 
 // Append encodes the answer.
 func (a *Answer) Append(b []byte) []byte {
-	return append(a.appendTail(appendHead(appendResult(b, a.Result), a.Status, a.Header)), a.Cause...)
+	b = a.Header.append(appendNumber(appendResult(b, a.Result), a.Status))
+	return append(a.appendTail(b), a.Cause...)
 }
 
 func appendResult(b []byte, r Result) []byte {
@@ -73,7 +75,7 @@ func (a *Answer) appendTail(b []byte) []byte {
 	return append(appendHeader(b, a.Trailer), a.Body...)
 }
 
-// DecodeAnswer reverses Append. The body is a part of b.
+// DecodeAnswer reverses Append. The header and the body are parts of b.
 func DecodeAnswer(b []byte) (Answer, error) {
 	if err := checkFormat(b); err != nil {
 		return Answer{}, fmt.Errorf("malformed answer: %w", err)

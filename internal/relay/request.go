@@ -4,13 +4,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"net/http"
 	"net/url"
 	"strings"
 
 	"github.com/placewell/placewell/internal/field"
+	"github.com/placewell/placewell/internal/uri"
 )
 
 // Request is a request at the gateway, matched to a route.
@@ -43,13 +43,25 @@ func (r *Request) Append(b []byte) []byte {
 	return append(b, r.Body...)
 }
 
-// decodeRequest fills in h, which then shares no memory with b: a handler may
-// keep its request after it returns.
-func decodeRequest(b []byte, h *http.Request) (route int, streamed bool, err error) {
+// received is a request in its process, with room for the parts of a usual one.
+type received struct {
+	http.Request
+	target url.URL
+	body   wholeBody
+	values [4]string
+}
+
+type wholeBody struct{ strings.Reader }
+
+func (*wholeBody) Close() error { return nil }
+
+// decode fills in h, which then shares no memory with b: a handler may keep its
+// request after it returns.
+func (h *received) decode(b []byte) (route int, streamed bool, err error) {
 	if err := checkFormat(b); err != nil {
 		return 0, false, fmt.Errorf("malformed request: %w", err)
 	}
-	d := decoder{Reader: field.Read(b[1:]), copied: string(b)}
+	d := decoder{Reader: field.Read(b[1:]), copied: string(b), room: h.values[:0]}
 	streamed, route = d.Int(1) == 1, d.Int(math.MaxInt32)
 	for _, text := range [...]*string{&h.Method, &h.RequestURI, &h.Proto, &h.Host, &h.RemoteAddr, &h.Pattern} {
 		*text = d.text()
@@ -69,12 +81,13 @@ func decodeRequest(b []byte, h *http.Request) (route int, streamed bool, err err
 		return 0, false, errors.New("malformed request")
 	}
 	if h.Body = http.NoBody; d.More() {
-		h.Body = io.NopCloser(strings.NewReader(d.copied[len(b)-d.Left():]))
+		h.body.Reset(d.copied[len(b)-d.Left():])
+		h.Body = &h.body
 	}
-	if h.Method == http.MethodConnect && !strings.HasPrefix(h.RequestURI, "/") {
-		h.URL = &url.URL{Host: h.RequestURI}
+	if h.URL = &h.target; h.Method == http.MethodConnect && !strings.HasPrefix(h.RequestURI, "/") {
+		h.URL.Host = h.RequestURI
 	} else {
-		h.URL, err = url.ParseRequestURI(h.RequestURI)
+		err = uri.Parse(h.RequestURI, h.URL)
 	}
 	return route, streamed, err
 }
