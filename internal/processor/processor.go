@@ -1,5 +1,5 @@
-// Package processor is the one place that changes how many processors Go has.
-// Each change stops the world, so they are rare.
+// Package processor changes how many processors Go has, so that a loan and a confinement
+// do not undo each other. Each change stops the world, so they are rare.
 package processor
 
 import (

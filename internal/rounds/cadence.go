@@ -29,8 +29,8 @@ type cadence struct {
 	processors int
 	// busy is the mean part of the cores in use, or 0 before the first review.
 	busy float64
-	// age counts the reviews since rounds began, or is minus those for which they are shunned.
-	age int
+	// age counts the reviews since rounds began, and pause those for which they are still shunned.
+	age, pause int
 }
 
 // review is what was seen under a cadence.
@@ -45,13 +45,12 @@ type review struct {
 }
 
 func (c cadence) next(r review) cadence {
-	if c.age++; c.processors > 0 && c.age <= trial && r.idle > plenty {
-		c.age = -shunned
-	}
-	began := c.processors == 0
+	c.age, c.pause = c.age+1, max(c.pause-1, 0)
 	switch {
-	case began:
-		c.processors = 1 + int(r.used)
+	case c.processors == 0:
+		c.age, c.processors = 0, 1+int(r.used)
+	case c.age <= trial && r.idle > plenty:
+		c.pause = shunned
 	case r.rested < full:
 		c.processors++
 	case r.rested > 1+roomy:
@@ -66,10 +65,7 @@ func (c cadence) next(r review) cadence {
 	}
 	c.busy += weight * (1 - r.idle - c.busy)
 	c.length = min(time.Duration(float64(longest)*(ample-(1-c.busy))/(ample-scarce)), longest)
-	if began {
-		c.age = min(c.age, 0)
-	}
-	if c.age < 0 || c.length < shortest || c.processors > min((r.cores+2)/4, mostProcessors) {
+	if c.pause > 0 || c.length < shortest || c.processors > min((r.cores+2)/4, mostProcessors) {
 		c.length, c.processors = 0, 0
 	}
 	return c

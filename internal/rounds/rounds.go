@@ -1,8 +1,8 @@
 // Package rounds makes a process look at its sockets at intervals, and not wake for each
 // message, whenever messages are many and the cores that it shares with others are nearly
 // used up. A network card moderates its interrupts for the same reasons: a round costs one
-// context switch, finds the caches warm, and shares its writes. Meanwhile the process keeps
-// only the processors that it needs, since Go wakes a spare one for every message.
+// context switch, and some of its messages share a write. Meanwhile the process keeps only
+// the processors that it needs, since Go wakes a spare one for every message.
 //
 // A message then waits for half a round, which is little beside the queues of so busy
 // a machine. Callers that wait for each answer cannot be starved, since rounds end
@@ -41,9 +41,9 @@ func NoteRead() {
 	}
 }
 
-// Run decides on rounds until ctx ends, or returns at once on a system that cannot have them.
+// Run decides on rounds until ctx ends, or it finds that the system cannot have them.
 func Run(ctx context.Context) {
-	if runtime.NumCPU() == 1 {
+	if runtime.NumCPU() == 1 || !awaitBusy(ctx) {
 		return
 	}
 	m, err := openMachine()
@@ -51,14 +51,21 @@ func Run(ctx context.Context) {
 		return
 	}
 	defer m.close()
+	for whileBusy(ctx, m); awaitBusy(ctx); {
+		whileBusy(ctx, m)
+	}
+}
+
+// awaitBusy returns once reads are many, or false if ctx ends first.
+func awaitBusy(ctx context.Context) bool {
 	for last := time.Now(); ; last = time.Now() {
 		select {
 		case <-ctx.Done():
-			return
+			return false
 		case <-enough:
 		}
 		if time.Since(last) < reviewEvery {
-			whileBusy(ctx, m)
+			return true
 		}
 	}
 }
