@@ -51,9 +51,11 @@ type received struct {
 	values [4]string
 }
 
-type wholeBody struct{ strings.Reader }
+// wholeBody has no Seek, on which a handler might come to rely until a body is streamed.
+type wholeBody struct{ text strings.Reader }
 
-func (*wholeBody) Close() error { return nil }
+func (b *wholeBody) Read(p []byte) (int, error) { return b.text.Read(p) }
+func (*wholeBody) Close() error                 { return nil }
 
 // decode fills in h, which then shares no memory with b: a handler may keep its
 // request after it returns.
@@ -81,7 +83,7 @@ func (h *received) decode(b []byte) (route int, streamed bool, err error) {
 		return 0, false, errors.New("malformed request")
 	}
 	if h.Body = http.NoBody; d.More() {
-		h.body.Reset(d.copied[len(b)-d.Left():])
+		h.body.text.Reset(d.copied[len(b)-d.Left():])
 		h.Body = &h.body
 	}
 	if h.URL = &h.target; h.Method == http.MethodConnect && !strings.HasPrefix(h.RequestURI, "/") {
