@@ -190,6 +190,9 @@ func TestAllocations(t *testing.T) {
 		t.Errorf("a flat copy allocates %v times; Flat gives %v and %v", n, flat.Flat(), c.Flat())
 	}
 	sent, got := items(64), new([]item)
+	if n := testing.AllocsPerRun(100, func() { _, _ = c.Copy(sent) }); n != 1 {
+		t.Errorf("a copy of one slice allocates %v times", n)
+	}
 	data, _ := c.Append(nil, &sent)
 	if n := testing.AllocsPerRun(100, func() { _, _ = c.Append(data[:0], &sent) }); n != 0 {
 		t.Errorf("encoding allocates %v times", n)
