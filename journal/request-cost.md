@@ -1,7 +1,7 @@
 # What a request without state costs
 
 **Problem.** At its best rate Larkspur takes about 500 µs a request, of which 250 is fixed work, and two goals on that rate were missed. The cores are full,
-so only less CPU helps. **We removed about 9 µs, or 2%.** That is less than one run's noise, and settles neither goal.
+so only less CPU helps. **We removed about 9 µs, or 2%.** That is less than one run's noise, and both goals are still missed.
 
 All runs are `bench/run --only placewell`, on 8 cores of a 32-core AMD EPYC virtual machine, with other benchmarks on its other cores. Unless a line says otherwise,
 figures are µs a request from `perf record -C`, scaled so that the fixed work is 250. Variants that could be switched took turns of 0.3 s in one cluster, for 22 s.
@@ -48,6 +48,7 @@ Three runs of each at 13,000 requests/s, alternately. The first four rows overla
 | an idle node, on 5 cores: MiB, and % of a core | 29.8, 0.45 | 29.4, 0.45 |
 
 The median best rate rose by 5%, but the profile explains only 2. Two more runs of an early form of the new code, at 14,000 and 13,500 requests/s, were overloaded; so was the old code's next.
+One later run beside the peers, with `--seconds 4 --warm-up 40s`, gave only 13,468: 1.10 of Weaver's without its listener, and 0.54 of the floor's. The old code did not run beside it.
 
 The prices: a heap profile has a quarter of the samples. A served call is 80 bytes larger. A handler that keeps its request's URL keeps the exchange too.
 
