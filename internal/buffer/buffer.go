@@ -37,3 +37,20 @@ func (b *Buffer) Free() {
 		pools[class-smallest].Put(b)
 	}
 }
+
+// Grow returns b with room for n more bytes. If that takes a larger slice, b is given
+// back, so nothing else may refer to its bytes.
+func Grow(b []byte, n int) []byte {
+	if n <= cap(b)-len(b) {
+		return b
+	}
+	larger := append(Get(len(b)+n).B, b...)
+	Recycle(b)
+	return larger
+}
+
+// Append is append, with room from Grow.
+func Append(b, more []byte) []byte { return append(Grow(b, len(more)), more...) }
+
+// Recycle is Free, for a slice that has left its Buffer.
+func Recycle(b []byte) { (&Buffer{B: b}).Free() }

@@ -48,7 +48,7 @@ func (w *writer) Write(p []byte) (int, error) {
 	if w.WriteHeader(http.StatusOK); w.body == nil {
 		w.body = buffer.Get(len(p))
 	}
-	w.body.B = append(w.body.B, p...)
+	w.body.B = buffer.Append(w.body.B, p)
 	return len(p), nil
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -109,7 +108,8 @@ func (q *request) limitReading(d time.Duration) {
 func (q *request) readBody() (problem notice, ok bool) {
 	q.body = buffer.Get(0)
 	for {
-		b := slices.Grow(q.body.B, 512)
+		q.body.B = buffer.Grow(q.body.B, 512)
+		b := q.body.B
 		n, err := q.r.Body.Read(b[len(b):cap(b)])
 		q.body.B = b[:len(b)+n]
 		switch total := q.gateway.bodyBytes.Add(int64(n)); {

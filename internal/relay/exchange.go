@@ -129,7 +129,7 @@ func (x *Exchange) Write(p []byte) (int, error) {
 			limit = copySize
 		}
 		n := min(len(p)-written, limit-(len(x.pending.B)-x.headSize))
-		x.pending.B = append(x.pending.B, p[written:written+n]...)
+		x.pending.B = buffer.Append(x.pending.B, p[written:written+n])
 		if written += n; written == len(p) {
 			break
 		}
@@ -197,6 +197,7 @@ func (x *Exchange) finish(result Result, reply []byte) []byte {
 		return (&Answer{Result: result}).Append(reply)
 	}
 	x.fixHead(http.StatusOK)
+	reply = rpc.RoomFor(x.call, reply, len(x.pending.B)+16)
 	reply = append(appendResult(reply, result), x.pending.B[:x.headSize]...)
 	if x.headSize == 0 {
 		reply = appendHead(reply, 0, nil)

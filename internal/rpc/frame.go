@@ -51,7 +51,7 @@ type header struct {
 }
 
 func appendFrame(b []byte, h header, payload []byte) []byte {
-	b = binary.LittleEndian.AppendUint32(grown(b, headerSize+len(payload)), uint32(len(payload)))
+	b = binary.LittleEndian.AppendUint32(buffer.Grow(b, headerSize+len(payload)), uint32(len(payload)))
 	b = append(b, byte(h.kind), h.flags)
 	b = binary.LittleEndian.AppendUint16(b, h.op)
 	b = binary.LittleEndian.AppendUint32(b, h.id)
@@ -110,7 +110,7 @@ func (r *frameReader) fill(size int) error {
 	}
 	r.start, r.end = 0, copy(r.buf, waiting)
 	if room != len(old) {
-		recycle(old)
+		buffer.Recycle(old)
 	}
 	n, err := io.ReadAtLeast(r.from, r.buf[r.end:], size-r.end)
 	r.end += n

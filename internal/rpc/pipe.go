@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"sync"
+
+	"github.com/placewell/placewell/internal/buffer"
 )
 
 // window is how many unread bytes each direction of a stream may hold.
@@ -54,6 +56,7 @@ func (p *pipe) read(b []byte) (int, error) {
 	p.awaitData()
 	n := copy(b, p.unread[p.offset:])
 	p.offset += n
+	p.freeIfSpent()
 	var credit int
 	if p.owed += n; p.owed >= window/4 && !p.eof && p.err == nil {
 		credit, p.owed = p.owed, 0
@@ -114,7 +117,7 @@ func (p *pipe) receive(h header, payload []byte) error {
 		if p.offset >= len(p.unread)/2 {
 			p.unread, p.offset = p.unread[:copy(p.unread, p.unread[p.offset:])], 0
 		}
-		p.unread = append(p.unread, payload...)
+		p.unread = buffer.Append(p.unread, payload)
 	case h.kind == kindWindow && h.number > 0 && h.number <= int64(p.spent):
 		p.spent -= int(h.number)
 	case h.kind == kindEnd:
@@ -131,7 +134,15 @@ func (p *pipe) end(err error) {
 	defer p.mu.Unlock()
 	if p.err == nil {
 		p.err = err
+		p.freeIfSpent()
 		p.changed.Broadcast()
+	}
+}
+
+// freeIfSpent gives back the buffer of a call that has ended and been read. The caller holds mu.
+func (p *pipe) freeIfSpent() {
+	if p.err != nil && p.offset == len(p.unread) {
+		p.unread, p.offset = trimmed(p.unread), 0
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/placewell/placewell/internal/buffer"
 	"github.com/placewell/placewell/internal/quiet"
 
 	"golang.org/x/sys/unix"
@@ -91,7 +92,7 @@ func (s *socket) Write(p []byte) (int, error) {
 	if !s.collecting {
 		return s.Conn.Write(p)
 	}
-	s.records = append(grown(s.records, len(p)), p...)
+	s.records = buffer.Append(s.records, p)
 	return len(p), nil
 }
 
