@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/placewell/placewell/internal/cores"
 )
 
 const (
@@ -49,11 +51,11 @@ type Strain struct {
 
 var start = time.Now()
 
-// usage holds running totals, in seconds.
+// usage holds running totals.
 type usage struct {
-	at          float64 // since start
-	ran, waited float64 // over the process's threads
-	busy, idle  float64 // over the cores that it may use
+	at          float64 // seconds since start
+	ran, waited float64 // seconds, over the process's threads
+	busy, idle  float64 // ticks, over the cores that it may use
 }
 
 // Count notes the items of a batch.
@@ -103,16 +105,7 @@ func readUsage() usage {
 		u.ran += time.Duration(stat.RunningNanoseconds).Seconds()
 		u.waited += time.Duration(stat.WaitingNanoseconds).Seconds()
 	}
-	self, err := system.Self()
-	if err != nil {
-		return u
-	}
-	status, _ := self.NewStatus()
-	stat, _ := system.Stat()
-	for _, core := range status.CpusAllowedList {
-		c := stat.CPU[int64(core)]
-		u.busy += c.User + c.Nice + c.System + c.IRQ + c.SoftIRQ + c.Steal
-		u.idle += c.Idle + c.Iowait
-	}
+	ticks := cores.Read()
+	u.busy, u.idle = float64(ticks.All-ticks.Idle), float64(ticks.Idle)
 	return u
 }

@@ -11,14 +11,12 @@ import (
 
 // machine is what rounds need of the kernel.
 type machine struct {
-	stat  *os.File
-	text  []byte
 	bells []*bell // one for each processor
 }
 
 func openMachine() (*machine, error) {
-	stat, err := os.Open("/proc/stat")
-	m := &machine{stat: stat}
+	var err error
+	m := new(machine)
 	for err == nil && len(m.bells) < mostProcessors {
 		b := new(bell)
 		m.bells, err = append(m.bells, b), b.open()
@@ -31,23 +29,9 @@ func openMachine() (*machine, error) {
 }
 
 func (m *machine) close() {
-	m.stat.Close()
 	for _, b := range m.bells {
 		b.file.Close()
 	}
-}
-
-// ticks returns those of the cores that this process may run on.
-func (m *machine) ticks() ticks {
-	var ours unix.CPUSet
-	if unix.SchedGetaffinity(0, &ours) != nil {
-		return ticks{}
-	}
-	if m.text == nil {
-		m.text = make([]byte, 64<<10)
-	}
-	n, _ := m.stat.ReadAt(m.text, 0) // it ends in io.EOF
-	return parseTicks(m.text[:n], ours.IsSet)
 }
 
 // bell is an eventfd in Go's poller. Each write to it is a new event.

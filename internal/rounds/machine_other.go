@@ -13,7 +13,6 @@ type bell struct{}
 
 func openMachine() (*machine, error) { return nil, errors.ErrUnsupported }
 
-func (*machine) close()       {}
-func (*machine) ticks() ticks { return ticks{} }
-func (*bell) awaitPoll()      {}
-func hold(time.Duration)      {}
+func (*machine) close()  {}
+func (*bell) awaitPoll() {}
+func hold(time.Duration) {}

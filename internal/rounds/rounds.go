@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/cores"
 	"github.com/placewell/placewell/internal/processor"
 	"github.com/placewell/placewell/internal/sleep"
 )
@@ -74,7 +75,7 @@ func awaitBusy(ctx context.Context) bool {
 func whileBusy(ctx context.Context, m *machine) {
 	defer processor.Confine(0)
 	var c cadence
-	for ticks := m.ticks(); ctx.Err() == nil; {
+	for ticks := cores.Read(); ctx.Err() == nil; {
 		began, readsBefore, usedBefore := time.Now(), reads.Load(), clock.ProcessCPU()
 		var rested time.Duration
 		if processor.Confine(c.processors) {
@@ -83,12 +84,12 @@ func whileBusy(ctx context.Context, m *machine) {
 			c.processors = 0
 			sleep.For(ctx, reviewEvery)
 		}
-		took, now := float64(time.Since(began)), m.ticks()
+		took, now := float64(time.Since(began)), cores.Read()
 		if float64(reads.Load()-readsBefore) < fewReads*took/float64(reviewEvery) {
 			return
 		}
 		c, ticks = c.next(review{
-			cores: now.cores, idle: now.idleSince(ticks), allowed: processor.Allowed(),
+			cores: now.Cores, idle: now.IdleSince(ticks), allowed: processor.Allowed(),
 			used: float64(clock.ProcessCPU()-usedBefore) / took, rested: float64(rested) / took,
 		}), now
 	}

@@ -57,38 +57,3 @@ func TestAProcessKeepsTheProcessorsThatItNeeds(t *testing.T) {
 		}
 	}
 }
-
-const stat = `cpu  900 0 90 900 90 0 0 0 0 0
-cpu0 500 0 50 0 0 0 0 0 0 0
-cpu1 100 1 10 400 40 2 3 4 77 77
-cpu12 300 0 30 500 50 0 0 0 0 0
-intr 1 2 3 4 5 6 7 8
-`
-
-func TestOnlyOurCoresCount(t *testing.T) {
-	got := parseTicks([]byte(stat), func(core int) bool { return core != 0 })
-	if want := (ticks{cores: 2, idle: 990, all: 1440}); got != want {
-		t.Errorf("got %+v, want %+v", got, want)
-	}
-	if idle := got.idleSince(ticks{idle: 980, all: 1400}); idle != 0.25 {
-		t.Errorf("10 ticks of 40 were idle, not %v", idle)
-	}
-}
-
-func TestACPUThatCannotBeReadCountsAsIdle(t *testing.T) {
-	some := ticks{idle: 5, all: 100}
-	for _, pair := range [][2]ticks{{{}, {}}, {some, some}, {{}, some}, {some, {}}, {some, {idle: 4, all: 200}}} {
-		if idle := pair[1].idleSince(pair[0]); idle != 1 {
-			t.Errorf("from %+v to %+v, %v was idle", pair[0], pair[1], idle)
-		}
-	}
-}
-
-func FuzzParseTicks(f *testing.F) {
-	f.Add([]byte(stat))
-	f.Fuzz(func(t *testing.T, text []byte) {
-		if got := parseTicks(text, func(int) bool { return true }); got.idle > got.all {
-			t.Errorf("%+v is idle for more than all its time", got)
-		}
-	})
-}
