@@ -9,6 +9,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [baseline](baseline.md) | The first commit at which the whole path ran, and its figures |
 | [speed](speed.md) | Closing the gap to other frameworks, and the experiments that lost |
 | [spare-processors](spare-processors.md) | Filling shared cores with rounds on only the processors that a process needs |
+| [request-cost](request-cost.md) | Timers, allocations and system calls in a request without state |
 | [real-machines](real-machines.md) | What separate one-core machines showed that one host had hidden |
 | [cpu-quota](cpu-quota.md) | Why idle priority did not hide green, and the throttle that does |
 | **Calls** | |
@@ -29,6 +30,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [rollout-simulation](rollout-simulation.md) | Testing leases and cuts under drifting clocks |
 | [starting-modules](starting-modules.md) | Starting and measuring modules beside a version that serves |
 | [quiet-rollout](quiet-rollout.md) | What made each slow second of a rollout, and how it was removed |
+| [rollout-noise](rollout-noise.md) | Five more designs for a quieter rollout, and the ratio with no rollout at all |
 | [schema-changes](schema-changes.md) | Records that two versions share |
 | [manager-at-scale](manager-at-scale.md) | One leader and 5,000 nodes |
 | **Placement** | |

@@ -53,6 +53,24 @@ Much of the upload's gain is the meter's, since an upload is a rare request.
 
 An upload is still 3.4 times `net/http`, and twice a reverse proxy. It crosses two sockets and is copied several times in each process.
 
+### A body of a megabyte
+
+That was the next worst gap, at four times `net/http`. A quarter of the process's samples were page faults and `madvise`, so we looked for garbage. Four buffers began at 1 KiB or at nothing and grew by `append`.
+Those from the pool then went back to a size that no request asked for. Now they grow from the pool. Old is `2c6a19c`, run alternately with the new, in ms:
+
+| one client, through the handler's own machine | before | after |
+| --- | --- | --- |
+| 30 KB each way | 0.79, 0.75, 0.84 | 0.51, 0.65, 0.64 |
+| 1 MB each way | 6.1, 7.0, 7.0 | 4.8, 5.4, 5.0 |
+| the same with a key | 10.0, 11.8, 11.7 | 7.3, 8.0, 8.0 |
+| 256 MiB up, just after those, once or twice | 278, 335, 313 | **352, 356, 358** |
+| 256 MiB down, likewise | 185, 231, 206 | **204, 328, 245** |
+| 256 MiB up, eight times in a fresh cluster | 335, 349, 338 | 329, 343, 305 |
+| 256 MiB down, likewise | 238, 261, 256 | 235, 242, 239 |
+
+So long streams showed a loss in the short runs and none in the longer ones. We do not know why. A first form gave a stream's buffer back whenever it was empty, and took 369, 382 and 350 ms up
+against 344, 341 and 344 in short runs. The buffer is now kept until the call ends.
+
 ## Maps
 
 Only 18 common types of map were cloned without hashing their keys again. Now any map of flat keys and elements is, by the runtime's function beneath `maps.Clone`. Go has not promised
