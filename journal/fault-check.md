@@ -362,3 +362,35 @@ At 744004d, which differs only in those two tests, the copy also passed both che
 
 No workload changed. We did not check separate hosts, real clock error, WebSocket framing or the goals, or run `.ci/sabotage`, whose patches still apply, or the fuzzers.
 The separate checker and the tests written as a user are not in this repository.
+
+## After the cheaper request
+
+The check was repeated at 63d4e17, for the changes since 2327041. The review is model-labelled, and its author wrote none of the product's code. Each fault run was made once, side by side on 32 cores.
+**No promise was broken, and no test became less strict.** The [new workload](runs/faults-unseen-records-workload.json) has 24 faults, 12 of them in the store, across six cuts.
+Several processes write its hot key, and each keyed request writes a new record from two processes.
+
+| run | result |
+| --- | --- |
+| `.ci/faults` from a clean clone, on 20 cores | Ten workloads and 24 scenarios passed, with 7.1 million audited method runs |
+| …and its 200 rollouts | Passed, in 26 minutes. By quarter, three managers held 51, 58, 61 and 64 MiB, which is 7 or 8 more than in the last check; we did not find out why |
+| The new workload, on 12 cores | The trial and a newly written checker both passed. 2,744 of 640,684 requests not done, all in a machine's or a module's fault; 1.9 million operations on records |
+| The same with two shards, at 3,600 requests/s on 6 cores | Both passed. 4,673 of 1,096,959 not done, likewise; 3.3 million operations, and 2,156 attempts at a gateway whose lease had ended |
+| Errors planted in each of those histories | The separate checker named 21 of 21 |
+| `Get`, `Put`, `Delete` and `Update`, with errors and no-ops, from four processes through 38 kills and pauses of store replicas | Porcupine found all 130,402 records linearizable: 535,699 operations, 48 of them unknown. It caught 100 of 100 planted guesses |
+| `TestUpgradeUnderLoad`, from 2327041 | 0 of 39,034 not done |
+
+    go run ./cmd/trial journal/runs/faults-unseen-records-workload.json --machines 6 --seed 501441 --audit --strict --history history.jsonl
+    go run ./cmd/trial journal/runs/faults-unseen-records-workload.json --machines 6 --seed 501442 --shards 2 --rate 3600 --audit --strict --history history.jsonl
+
+Four tests written as a user ran against four real nodes, and again on a `-race` build, which found no race. Each failed when we broke the code that it covers.
+
+| test | result |
+| --- | --- |
+| 48,000 requests with odd targets, headers and bodies, also sent to `net/http` | No difference in what the handler saw or the client got, nor in 7,338 replays |
+| 137,286 exchanges of up to 1 MiB each way, on HTTP/1.1 and 2, of which 9,539 were broken off on purpose | No wrong byte in 21.6 GiB |
+| 2,683 requests that reach a timeout of 0.3 to 3 s | No context ended over 5 ms late, local or remote, and no answer came over 45 ms late. Each route was used for only 200 ms: one that keeps timing out is limited as overloaded, as at 2327041 |
+| Local calls with 12 types of slices, pointers, maps and arrays, and a cycle | Caller and callee shared no memory, and the cycle was an error |
+
+We did not check separate hosts, real clock error, TLS to clients, WebSocket framing or the goals, or run the fuzzers or `.ci/sabotage`, whose patches still apply.
+The separate checker's histories have no loss of power, PostgreSQL or breaking schema. Only the trial checked the final read of the records, and that a struck machine fails only what touches it.
+The separate checker and the tests written as a user are not in this repository.
