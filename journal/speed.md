@@ -225,7 +225,7 @@ The best rate with state went from 7,660 to 10,000, on different machines and di
 
 ## The whole benchmark, with the same cores for all
 
-[Three runs](runs/bench.json) at `1c3f53d` gave 2.16, 1.24 and 0.64, where those at `a3c1156` gave 1.67, 1.14 and 0.58. **Only a part of that is ours.** The same runs had the earlier set-up too, at 1.85, 1.13 and 0.55.
+[Three runs](runs/bench-earlier.json) at `1c3f53d` gave 2.16, 1.24 and 0.64, where those at `a3c1156` gave 1.67, 1.14 and 0.58. **Only a part of that is ours.** The same runs had the earlier set-up too, at 1.85, 1.13 and 0.55.
 So [using the spare cores](spare-processors.md) gave 4, 18 and 18%, and the rest of the first ratio's rise is that Weaver's listener was 15% slower on this host. On the earlier host it would probably be about 1.9.
 
 The best rate with state was lower than before, 8,150 against 10,000, so `cf662b4` and the new code ran side by side: 6,293, 8,821 and 8,778 against 6,417, 7,868 and 10,039. That shows neither a loss nor a gain.
