@@ -229,3 +229,16 @@ The best rate with state went from 7,660 to 10,000, on different machines and di
 So [using the spare cores](spare-processors.md) gave 4, 18 and 18%, and the rest of the first ratio's rise is that Weaver's listener was 15% slower on this host. On the earlier host it would probably be about 1.9.
 
 The best rate with state was lower than before, 8,150 against 10,000, so `cf662b4` and the new code ran side by side: 6,293, 8,821 and 8,778 against 6,417, 7,868 and 10,039. That shows neither a loss nor a gain.
+
+## The whole benchmark, with the cheaper request
+
+[Three runs](runs/bench.json) at `63d4e17`, on another machine, gave 1.74, 1.02 and 0.56. **All three medians fell**, and `vs_weaver` went from met to missed. Weaver was 8 or 9% faster there, and we were 11% slower,
+though confined we were 9% faster. To see whether [the changes](request-cost.md) had done harm, old and new ran side by side, on two halves of an idle machine that were swapped each time:
+
+| best rate, requests/s | | | | |
+| --- | --- | --- | --- | --- |
+| `2327041` | 11,201 | 15,156 | 13,217 | 14,091 |
+| `63d4e17` | 15,792 | 15,933 | 15,069 | 16,094 |
+
+The new code won each pair, and by more than the 2% that its profile explains. So the fall is probably the host's. Over all six runs `vs_weaver` is 1.72 to 2.24, so that goal is not reliably met.
+The rollout's ratios were 1.66, 1.38 and 1.15; see [what is left of it](rollout-noise.md).
