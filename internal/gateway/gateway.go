@@ -6,7 +6,7 @@
 //     cut passes (admission.go).
 //  3. It is matched to a route of that version (version.go). If the route is
 //     overloaded, it is unpinned, waits its turn, and goes back to step 2 (waiting.go).
-//  4. Its key is claimed in the ledger, and it is relayed to a process (serve.go).
+//  4. Its key is claimed in the ledger (keyed.go), and it is relayed to a process (serve.go).
 //  5. Its answer is stored, the lease is read again, and the client is told (reply.go).
 //
 // One mutex guards the rights, the versions and their counts. It is never held

@@ -8,7 +8,6 @@ import (
 
 	"github.com/placewell/placewell/internal/buffer"
 	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/ledger"
 	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/overload"
@@ -124,24 +123,6 @@ func (q *request) end() {
 	}
 }
 
-// serveUnrouted answers for the version's mux. An older version may have had the
-// route, so a key is looked up first.
-func (q *request) serveUnrouted() {
-	if q.key != "" {
-		key, fingerprint := q.identify()
-		verdict, err := q.gateway.ledger.Look(q.r.Context(), key, fingerprint)
-		if err != nil {
-			q.fail(errNoLedger, err)
-			return
-		}
-		if verdict.Standing != ledger.Free {
-			q.replay(verdict)
-			return
-		}
-	}
-	q.deliver(q.match.answer(), nil)
-}
-
 func (q *request) servePlain() {
 	q.life.ExpireAt(time.Now().Add(q.match.entry.Timeout), &q.gateway.deadlines, &q.far)
 	q.life.Follow(q.r.Context(), &q.toClient)
@@ -149,48 +130,6 @@ func (q *request) servePlain() {
 	defer q.toClient.Break()
 	err := q.forward()
 	q.deliver(&q.reply.Answer, err)
-}
-
-// serveKeyed goes on if the client leaves, so that its retry finds the answer.
-func (q *request) serveKeyed() {
-	book, timeout := q.gateway.ledger, q.match.entry.Timeout
-	key, fingerprint := q.identify()
-	ctx, began := &q.life, time.Now()
-	ctx.ExpireAt(began.Add(timeout), &q.gateway.deadlines, &q.far)
-	defer ctx.Cancel()
-	attempt, verdict, err := book.Claim(ctx, key, fingerprint, timeout)
-	claiming := time.Since(began)
-	if err != nil {
-		q.queued, q.measured = claiming, true
-		q.fail(errNoLedger, err)
-		return
-	}
-	if verdict.Standing != ledger.Claimed {
-		q.replay(verdict)
-		return
-	}
-	err = q.forward()
-	began = time.Now()
-	if errors.Is(err, outcome.ErrRefused) {
-		book.Release(attempt)
-	} else if storeErr := book.Settle(attempt, q.version.number, q.toStore(err)); err == nil {
-		err = storeErr
-	}
-	q.queued += claiming + time.Since(began) // the store is a queue like any other
-	q.deliver(&q.reply.Answer, err)
-}
-
-// toStore returns what a retry should get, or nil if it cannot be given anything.
-func (q *request) toStore(err error) []byte {
-	switch {
-	case err != nil && q.version.tellsCauses:
-		return (&relay.Answer{Result: relay.Result{Outcome: relay.Unknown, Cause: err.Error()}}).Append(nil)
-	case err != nil:
-		return nil
-	case q.stream == nil || q.reply.Outcome != relay.Done:
-		return q.reply.Encoded
-	}
-	return q.stream.whole(&q.reply.Answer)
 }
 
 // forward runs the request in a process of its version, and sets reply. An error matches

@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"io"
+	"net/http"
+	"strings"
+)
+
+// The headers that the gateway sets. No client or handler can.
+const (
+	headerPrefix          = "Placewell-"
+	OutcomeHeader         = headerPrefix + "Outcome"
+	VersionHeader         = headerPrefix + "Version"
+	OriginalVersionHeader = headerPrefix + "Original-Version"
+	RetryableHeader       = headerPrefix + "Retryable"
+	HandlerStatusHeader   = headerPrefix + "Handler-Status"
+)
+
+type outcomeName uint8
+
+const (
+	done outcomeName = iota
+	refused
+	failed
+	unknown
+	running
+	mismatch
+)
+
+var outcomeNames = [...]string{"done", "refused", "failed", "unknown", "running", "mismatch"}
+
+func (o outcomeName) String() string { return outcomeNames[o] }
+
+// grpcCodes are the outcomes as gRPC has them. Its clients would read both 503
+// and 504 as UNAVAILABLE, which they may send again.
+var grpcCodes = [...]string{refused: "14", failed: "13", unknown: "2", running: "10", mismatch: "3"}
+
+// notice is a response that the gateway words itself.
+type notice struct {
+	outcome   outcomeName
+	status    int
+	text      string
+	retryable string // the value of RetryableHeader, if any
+	cause     string // follows the text, if the program tells causes
+}
+
+func (n notice) because(cause string) notice {
+	n.cause = cause
+	return n
+}
+
+func refusal(why string) notice {
+	return notice{outcome: refused, status: http.StatusServiceUnavailable, text: why + "; nothing ran, so try again"}
+}
+
+// rejection is a refusal that trying again will not cure.
+func rejection(status int, why string) notice {
+	return notice{outcome: refused, status: status, text: why, retryable: "false"}
+}
+
+var (
+	errNoRight    = refusal("this machine has no lease, or no version to serve")
+	errOverloaded = refusal("the service is overloaded")
+	errNoLedger   = refusal("the store of idempotency keys cannot be used")
+	errNoProcess  = refusal("no process could take the request")
+	errFailed     = notice{outcome: failed, status: http.StatusInternalServerError, text: "the request ran in part and has stopped"}
+	errUnknown    = notice{outcome: unknown, status: http.StatusGatewayTimeout, text: "the request may have run"}
+	errNoAnswer   = notice{
+		outcome: unknown, status: http.StatusGatewayTimeout,
+		text: "a request with this key may have run, and no answer is kept",
+	}
+	errRunning  = notice{outcome: running, status: http.StatusConflict, text: "the first request with this key is still running"}
+	errMismatch = notice{
+		outcome: mismatch, status: http.StatusUnprocessableEntity,
+		text: "this key was used for another request, or with other credentials",
+	}
+)
+
+// tell writes a notice in answer to a request with the given header.
+func tell(w http.ResponseWriter, asked http.Header, n notice) {
+	h := w.Header()
+	h.Set(OutcomeHeader, n.outcome.String())
+	if n.retryable != "" {
+		h.Set(RetryableHeader, n.retryable)
+	}
+	if n.status == http.StatusServiceUnavailable || n.outcome == running {
+		h.Set("Retry-After", "1")
+	}
+	if kind := asked.Get("Content-Type"); strings.HasPrefix(kind, "application/grpc") {
+		code := grpcCodes[n.outcome]
+		if n.retryable == "false" {
+			code = grpcCodes[mismatch]
+		}
+		h.Set("Content-Type", kind)
+		h.Set("Grpc-Status", code)
+		h.Set("Grpc-Message", n.text)
+		return
+	}
+	h.Set("Content-Type", "text/plain; charset=utf-8")
+	w.WriteHeader(n.status)
+	if n.cause != "" {
+		n.text += "\ncause: " + n.cause
+	}
+	_, _ = io.WriteString(w, n.text+"\n") // fails only if the client has gone
+}
+
+func (q *request) tell(n notice) {
+	q.outcome = n.outcome
+	if q.version == nil || !q.version.tellsCauses {
+		n.cause = ""
+	}
+	// A read that was interrupted cancels the context of an HTTP/1 connection for
+	// good, and so would fail every later request on it.
+	if q.r.ProtoMajor == 1 && q.r.Context().Err() != nil {
+		q.w.Header().Set("Connection", "close")
+	}
+	tell(q.w, q.r.Header, n)
+}
+
+func (q *request) fail(n notice, cause error) {
+	if q.r.Context().Err() == nil {
+		q.gateway.warn(q.r, n.outcome, cause)
+	}
+	q.tell(n.because(cause.Error()))
+}
