@@ -48,6 +48,34 @@ func TestDeployRepeatAndRollBack(t *testing.T) {
 	contains(t, c.ok("history"), "rollback")
 }
 
+func TestDeployKeepsSettingsUnlessToldOtherwise(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Lease: shortLease})
+	greet := c.Machines[0].Gateway + "/greet"
+	said := c.ok(c.deployment(`greeting = "secret"`)...)
+	contains(t, said, "against version 1: changes front.greeting")
+	contains(t, c.ok("deploy", probe), "kept from version 2", "nothing to do")
+	for _, flags := range [][]string{{"--again", "--dry-run"}, {"--again"}, {"--id", "named"}, {"--id", "named"}} {
+		output := c.ok(append([]string{"deploy", probe}, flags...)...)
+		contains(t, output, "settings: kept from version")
+		said += output
+		expect(t, greet, "secret")
+	}
+	refusal := c.fails("deploy", filepath.Join(must.Get(os.Getwd()), "picky"), "--dry-run")
+	contains(t, refusal, "with the settings of version 4", `no module is named "front"`, "--no-config")
+	contains(t, c.fails("deploy", probe, "--config", ""), "--config needs a file")
+
+	cleared := c.ok("deploy", probe, "--no-config")
+	contains(t, cleared, "removes front.greeting")
+	expect(t, greet, "")
+	c.ok("rollback")
+	c.ok("deploy", probe, "--again")
+	expect(t, greet, "secret")
+	if said += refusal + cleared; strings.Contains(said, "secret") {
+		t.Errorf("a value was printed:\n%s", said)
+	}
+}
+
 func TestBadBuildsLeaveTheOldVersionServing(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Lease: shortLease})

@@ -25,7 +25,6 @@ import (
 
 const (
 	libraryPath     = "github.com/placewell/placewell"
-	defaultConfig   = "placewell.toml"
 	describeTimeout = time.Minute
 	hostPlatform    = runtime.GOOS + "/" + runtime.GOARCH
 )
@@ -33,13 +32,12 @@ const (
 // program is a binary that is ready to deploy.
 type program struct {
 	binary  string
-	config  string // the path of its settings, if it has any
 	release control.Release
 }
 
 // prepare builds source into scratch if it is a directory, and has the binary
-// describe itself and check its configuration. The platform is the cluster's.
-func prepare(ctx context.Context, out io.Writer, source, config, scratch, platform string) (p program, err error) {
+// describe itself and check its settings. The platform is the cluster's.
+func prepare(ctx context.Context, out io.Writer, source string, chosen settings, scratch, platform string) (p program, err error) {
 	info, err := os.Stat(source)
 	if err != nil {
 		return p, fmt.Errorf("the program must be a binary or the directory of a main package: %w", err)
@@ -47,14 +45,8 @@ func prepare(ctx context.Context, out io.Writer, source, config, scratch, platfo
 	if p.binary, err = filepath.Abs(source); err != nil {
 		return p, err
 	}
-	native, beside := p.binary, filepath.Join(filepath.Dir(source), defaultConfig)
+	native := p.binary
 	if info.IsDir() {
-		beside = filepath.Join(source, defaultConfig)
-	}
-	if _, err := os.Stat(beside); err == nil && config == "" {
-		config = beside
-	}
-	if p.config = config; info.IsDir() {
 		fmt.Fprintln(out, "building", source)
 		if native, err = build(ctx, source, scratch, hostPlatform); err != nil {
 			return p, err
@@ -66,13 +58,21 @@ func prepare(ctx context.Context, out io.Writer, source, config, scratch, platfo
 	if err == nil {
 		err = checkBinary(native, source, platform, info.IsDir())
 	}
-	if err == nil && config != "" {
-		p.release.Config, err = os.ReadFile(config)
-	}
 	if err != nil {
 		return p, err
 	}
-	if p.release.Program, err = describe(ctx, native, config); err != nil {
+	// The binary checks the very bytes that will be deployed. Only this user can read scratch.
+	config := filepath.Join(scratch, defaultConfig)
+	if err := os.WriteFile(config, chosen.text, 0o600); err != nil {
+		return p, err
+	}
+	defer os.Remove(config)
+	p.release.Config = chosen.text
+	switch p.release.Program, err = describe(ctx, native, config); {
+	case err != nil && chosen.keep && len(chosen.text) > 0:
+		return p, fmt.Errorf("%s, with the settings of version %d: %w\ngive it others with --config FILE, or none with --no-config",
+			source, chosen.before.Version, err)
+	case err != nil:
 		return p, fmt.Errorf("%s: %w", source, err)
 	}
 	return p, nil

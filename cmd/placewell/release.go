@@ -1,7 +1,7 @@
 package main
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -27,11 +27,16 @@ It returns when the old version is gone, or with status 1 and the reason if the
 new one is dropped. One given during another rollout follows it. One that repeats
 the latest, with the same binary and settings, starts nothing and waits for that.
 
+The settings are those of --config, or else of placewell.toml in the program's
+directory. With neither, the serving version's settings are kept.
+
 A directory is built for the machines' platform. A binary must suit both them and
 this host, since it is run here to list its modules.`,
 		Args: cobra.ExactArgs(1),
 	}
-	config := cmd.Flags().String("config", "", "the program's settings `file` (default: "+defaultConfig+" in its directory)")
+	config := cmd.Flags().String("config", "", "the program's settings `file` (default: "+defaultConfig+" in its directory, or else those that serve)")
+	noConfig := cmd.Flags().Bool("no-config", false, "clear the settings, so that every module has its defaults")
+	cmd.MarkFlagsMutuallyExclusive("config", "no-config")
 	again := cmd.Flags().Bool("again", false, "make a new version, and so restart every module, even if nothing has changed")
 	d := rolloutFlags(cmd)
 	return operate(cmd, func(ctx context.Context, o operator) error {
@@ -54,14 +59,25 @@ this host, since it is run here to list its modules.`,
 		if status.Stores == nil {
 			fmt.Fprintln(o.out, "warning: tables and idempotency keys are refused until the store has a shard; see `placewell shard add`")
 		}
-		p, err := prepare(ctx, o.out, o.args[0], *config, scratch, platform)
+		if cmd.Flags().Changed("config") && *config == "" {
+			return errors.New("--config needs a file; --no-config clears the settings")
+		}
+		before, err := o.Settings(ctx)
+		if err != nil {
+			return fmt.Errorf("reading the cluster's settings: %w", err)
+		}
+		chosen, err := chooseSettings(o.args[0], *config, *noConfig, before)
 		if err != nil {
 			return err
 		}
-		fmt.Fprintln(o.out, "settings:", cmp.Or(p.config, "the defaults; there is no --config or "+defaultConfig))
-		d.Release = p.release
+		p, err := prepare(ctx, o.out, o.args[0], chosen, scratch, platform)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(o.out, "settings:", chosen)
+		d.Release, d.KeepSettings = p.release, chosen.keep
 		if d.ID == "" {
-			if done, err := o.nameRollout(ctx, d, p, *again); done || err != nil {
+			if done, err := o.nameRollout(ctx, d, p, before, *again); done || err != nil {
 				return err
 			}
 		}
@@ -74,7 +90,7 @@ this host, since it is run here to list its modules.`,
 // nameRollout gives a deploy an id made of its content and the latest version, so
 // that two which race are one. If it repeats the latest rollout that was not dropped,
 // it takes that one's id: a copy would take the place of the build to roll back to.
-func (o operator) nameRollout(ctx context.Context, d *admin.Deploy, p program, again bool) (done bool, err error) {
+func (o operator) nameRollout(ctx context.Context, d *admin.Deploy, p program, before admin.Settings, again bool) (done bool, err error) {
 	fingerprint, err := p.fingerprint()
 	if err != nil {
 		return false, err
@@ -92,7 +108,9 @@ func (o operator) nameRollout(ctx context.Context, d *admin.Deploy, p program, a
 	}
 	prefix := fmt.Sprintf("%.24s-after-", fingerprint)
 	superseded := latest.State == admin.Done && latest.Version != status.Serving // as by a restore
-	if again || superseded || !strings.HasPrefix(latest.ID, prefix) {
+	// A rollout that kept settings may have been given others than its id tells.
+	differs := latest.Version == before.Version && !bytes.Equal(p.release.Config, before.Text)
+	if again || superseded || differs || !strings.HasPrefix(latest.ID, prefix) {
 		d.ID = fmt.Sprint(prefix, last)
 		return false, nil
 	}

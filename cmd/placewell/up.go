@@ -36,12 +36,16 @@ given in this directory meanwhile go to this cluster. Its data ends with it.`,
 		"what one version's modules may hold on each node (default: a share of this host)")
 	flags.DurationVar(&options.Lease, "lease", 2*time.Second, "the managers' --lease, which is short here so that rollouts are quick")
 	flags.StringVar(&options.FirstGateway, "http", "127.0.0.1:8080", "the `address` of the first machine's gateway")
+	config := flags.String("config", "", "the program's settings `file` (default: "+defaultConfig+" in its directory)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if err := cmp.Or(needLinux(cmd), checkAlone(), checkFree(options.FirstGateway)); err != nil {
 			return err
 		}
 		if min(options.Machines, options.Managers, options.Shards) < 1 || !(options.ModuleMemoryMiB >= 0) {
 			return errors.New("--machines, --managers, --shards and --module-memory-mib must be positive")
+		}
+		if *config != "" && len(args) == 0 {
+			return errors.New("--config needs a PROGRAM")
 		}
 		if options.Binary, err = os.Executable(); err != nil {
 			return err
@@ -68,7 +72,11 @@ given in this directory meanwhile go to this cluster. Its data ends with it.`,
 		fmt.Fprintln(out, "logs:", filepath.Join(cluster.Dir, "logs"))
 		if len(args) == 1 {
 			deploy := rootCommand()
-			deploy.SetArgs([]string{"deploy", "--credential", cluster.Credential(), "--", args[0]})
+			words := []string{"deploy", "--credential", cluster.Credential()}
+			if *config != "" {
+				words = append(words, "--config", *config)
+			}
+			deploy.SetArgs(append(words, "--", args[0]))
 			if err := deploy.ExecuteContext(cmd.Context()); err != nil {
 				return err
 			}

@@ -60,6 +60,9 @@ type Deploy struct {
 	// Release is what to run. Its Version is ignored, and all of it in a rollback.
 	Release  control.Release
 	Rollback bool
+	// KeepSettings replaces Release.Config with the settings that serve when the
+	// deploy's turn comes.
+	KeepSettings bool
 	// AllowBreaking consents to a change of schema that cannot be converted back.
 	AllowBreaking bool
 	// DryRun makes every check, and starts nothing.

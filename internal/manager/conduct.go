@@ -49,7 +49,10 @@ func (c *conductor) pass() time.Duration {
 
 	waiting := action.Waiting + c.nameBlockers(action.Blockers)
 	if action.Commit != nil {
-		err := c.advance(action.Commit, nil)
+		err := c.keepSettings()
+		if err == nil {
+			err = c.advance(action.Commit, nil)
+		}
 		if err == nil || c.ctx.Err() != nil {
 			return 0
 		}

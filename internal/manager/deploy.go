@@ -30,7 +30,9 @@ func (r *reign) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, erro
 	if d.ID == "" || len(d.ID) > maxID {
 		return admin.Rollout{}, fmt.Errorf("a deploy's id must have 1 to %d bytes", maxID)
 	}
-	request := rollout.Request{ID: d.ID, Rollback: d.Rollback, AllowBreaking: d.AllowBreaking, Patience: d.Patience}
+	request := rollout.Request{
+		ID: d.ID, Rollback: d.Rollback, AllowBreaking: d.AllowBreaking, KeepSettings: d.KeepSettings && !d.Rollback, Patience: d.Patience,
+	}
 	var err error
 	if !d.Rollback {
 		if request.Build, err = buildOf(d.Release); err != nil {
@@ -50,7 +52,7 @@ func (r *reign) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, erro
 	defer r.deciding.Unlock()
 	state := r.state()
 	if known := state.Find(d.ID); known.Version != 0 {
-		if known.Rollback != d.Rollback || !d.Rollback && !r.sameBuild(known.Build, d.Release) {
+		if known.Rollback != d.Rollback || !d.Rollback && !r.sameBuild(known.Build, d) {
 			return admin.Rollout{}, fmt.Errorf("the id %q was used for version %d, which is something else", d.ID, known.Version)
 		}
 		return r.describe(known.Version)
@@ -69,12 +71,13 @@ func (r *reign) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, erro
 	return r.describe(next.Last)
 }
 
-// sameBuild compares settings too, for as long as the build may run again.
-func (r *reign) sameBuild(build rollout.Build, release control.Release) bool {
+// sameBuild compares settings too, if the deploy brings its own, for as long as the
+// build may run again.
+func (r *reign) sameBuild(build rollout.Build, d admin.Deploy) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	kept := r.releases[build.Origin]
-	return build.Binary == release.Binary && (kept == nil || bytes.Equal(kept.Config, release.Config))
+	return build.Binary == d.Release.Binary && (d.KeepSettings || kept == nil || bytes.Equal(kept.Config, d.Release.Config))
 }
 
 // buildOf checks a release, on which the planner and every gateway will rely.

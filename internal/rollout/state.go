@@ -55,6 +55,8 @@ type Request struct {
 	Build         Build
 	Rollback      bool
 	AllowBreaking bool
+	// KeepSettings gives the build the settings that serve when its turn comes.
+	KeepSettings bool
 	// Patience is how long green may take to become ready under one leader.
 	Patience time.Duration
 }
@@ -131,6 +133,33 @@ func (s *State) Versions() []Staged {
 		versions = append(versions, Staged{Running{active.Version, active.Build}, control.Starting})
 	}
 	return versions
+}
+
+// NextSettings returns the version that will serve if no rollout is dropped, and the
+// origin of the build whose settings it will have. The origin is 0 if there is none.
+func (s *State) NextSettings() (version, origin control.Version) {
+	var earlier []control.Version
+	for _, build := range s.Earlier {
+		earlier = append(earlier, build.Origin)
+	}
+	version, origin = s.Serving.Version, s.Serving.Build.Origin
+	for _, r := range s.Rollouts {
+		switch {
+		case r.Phase > Starting || r.Rollback && len(earlier) == 0:
+			continue
+		case r.Rollback:
+			origin, earlier = earlier[len(earlier)-1], earlier[:len(earlier)-1]
+		case r.Build.Origin != origin:
+			if origin != 0 {
+				earlier = append(earlier, origin)
+			}
+			if !r.KeepSettings {
+				origin = r.Build.Origin
+			}
+		}
+		version = r.Version
+	}
+	return version, origin
 }
 
 // Builds returns every build that runs or may yet run. Some may be listed twice.

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/placewell/placewell/internal/admin"
+)
+
+const defaultConfig = "placewell.toml"
+
+// settings is what a deploy will give its version, and where that comes from.
+type settings struct {
+	text []byte
+	// file is the path that they were read from, if any.
+	file string
+	// keep says that they are the cluster's own.
+	keep bool
+	// before is what the cluster would have without this deploy.
+	before admin.Settings
+}
+
+// chooseSettings takes, in this order: none if the operator said so, the named file,
+// the default file in the program's directory, and those that the cluster has.
+func chooseSettings(source, file string, none bool, before admin.Settings) (s settings, err error) {
+	s = settings{file: file, before: before}
+	if none {
+		return s, nil
+	}
+	if file == "" {
+		if info, err := os.Stat(source); err != nil || !info.IsDir() {
+			source = filepath.Dir(source)
+		}
+		s.file = filepath.Join(source, defaultConfig)
+		if _, err := os.Lstat(s.file); os.IsNotExist(err) {
+			return settings{text: before.Text, keep: true, before: before}, nil
+		}
+	}
+	if s.text, err = os.ReadFile(s.file); err != nil {
+		return s, fmt.Errorf("settings: %w", err)
+	}
+	return s, nil
+}
+
+// String says where the settings come from and which ones change. It holds no value,
+// since values may be secrets.
+func (s settings) String() string {
+	switch {
+	case s.keep && s.before.Pending:
+		return fmt.Sprintf("kept from version %d, or if that is dropped, from the version that serves then", s.before.Version)
+	case s.keep && len(s.text) > 0:
+		return fmt.Sprintf("kept from version %d (--config replaces them, and --no-config clears them)", s.before.Version)
+	case s.keep:
+		return "the defaults; the cluster has none to keep, and there is no --config or " + defaultConfig
+	}
+	source := cmp.Or(s.file, "the defaults")
+	if s.before.Version == 0 {
+		return source
+	}
+	changes := cmp.Or(changedSettings(s.before.Text, s.text), "no change")
+	return fmt.Sprintf("%s; against version %d: %s", source, s.before.Version, printable(changes))
+}
+
+// changedSettings names the settings that differ between two files.
+func changedSettings(before, after []byte) string {
+	was, is := flatten(before), flatten(after)
+	names := map[string][]string{}
+	for name, value := range is {
+		if old, had := was[name]; !had {
+			names["adds"] = append(names["adds"], name)
+		} else if !reflect.DeepEqual(old, value) {
+			names["changes"] = append(names["changes"], name)
+		}
+		delete(was, name)
+	}
+	names["removes"] = slices.Collect(maps.Keys(was))
+	var parts []string
+	for _, verb := range []string{"removes", "changes", "adds"} {
+		if slices.Sort(names[verb]); len(names[verb]) > 0 {
+			parts = append(parts, verb+" "+strings.Join(names[verb], ", "))
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+// flatten returns a file's values by MODULE.SETTING. It goes no deeper, since the keys
+// of a map may be secrets too.
+func flatten(text []byte) map[string]any {
+	var modules map[string]map[string]any
+	_ = toml.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &modules) // a program has accepted the file
+	values := map[string]any{}
+	for module, table := range modules {
+		for name, value := range table {
+			values[module+"."+strings.ToLower(name)] = value
+		}
+	}
+	return values
+}
