@@ -182,11 +182,16 @@ func storeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "store --dir DIR (--replicas A,B,C | --postgres URL)", Short: "Run one server of a store shard"}
 	replicas := cmd.Flags().StringSlice("replicas", nil, "the `addresses` of all the shard's replicas, this one included")
 	postgres := cmd.Flags().String("postgres", "", "keep the shard in PostgreSQL, at this connection `string` (default $"+postgresEnv+")")
+	noFailover := cmd.Flags().Bool("postgres-no-failover", false,
+		"promise that no standby is ever promoted in the database's place, so that it may run without a synchronous one")
 	cache := cmd.Flags().Uint32("cache-mib", 256, "the memory for caching an embedded shard's data")
 	return serve(cmd, pki.Store, "7410", func(cmd *cobra.Command, m member) error {
 		database := cmp.Or(*postgres, os.Getenv(postgresEnv))
 		if (database == "") == (len(*replicas) == 0) {
 			return errors.New("give either --replicas or --postgres")
+		}
+		if *noFailover && database == "" {
+			return errors.New("--postgres-no-failover goes with --postgres, not with --replicas")
 		}
 		if err := m.checkSeat(*replicas, "--replicas"); err != nil {
 			return err
@@ -197,7 +202,7 @@ func storeCommand() *cobra.Command {
 		}
 		return store.Run(cmd.Context(), store.Config{
 			Dir: filepath.Join(m.Dir, "shard"), Listener: m.listener, Address: m.address, Replicas: *replicas, Postgres: database,
-			CacheBytes: int64(*cache) * mib, Metrics: m.metrics,
+			PostgresNoFailover: *noFailover, CacheBytes: int64(*cache) * mib, Metrics: m.metrics,
 			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From},
 		})
 	})

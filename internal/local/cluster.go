@@ -49,6 +49,8 @@ type Options struct {
 	Managers, Shards, Machines int
 	// Postgres holds a connection string for each shard, in place of Shards.
 	Postgres []string
+	// PostgresNoFailover lets those databases run without a synchronous standby.
+	PostgresNoFailover bool
 	// Cores and ModuleMemoryMiB go to each node, unless they are 0.
 	Cores           int
 	ModuleMemoryMiB float64
@@ -147,7 +149,11 @@ func (c *Cluster) layOut(o Options) {
 		c.Managers = append(c.Managers, m)
 	}
 	for i, url := range o.Postgres {
-		c.Shards = append(c.Shards, []*Member{c.NewMember("store", fmt.Sprintf("store%d", i+1), "--postgres", url)})
+		m := c.NewMember("store", fmt.Sprintf("store%d", i+1), "--postgres", url)
+		if o.PostgresNoFailover {
+			m.AddFlags("--postgres-no-failover")
+		}
+		c.Shards = append(c.Shards, []*Member{m})
 	}
 	for i := 0; i < o.Shards && len(o.Postgres) == 0; i++ {
 		var shard []*Member

@@ -74,7 +74,14 @@ func TestPostgresFaultsInSchemaChanges(t *testing.T) {
 		case 1:
 			return in.Blame("standby crashes", shard, func() error { return restart(standby) })
 		case 2:
-			return in.Blame("failover", shard, func() error { primary.Crash(); return standby.Exec("SELECT pg_promote()") })
+			return in.Blame("failover", shard, func() error {
+				primary.Crash()
+				next, err := standby.Promote()
+				if err == nil {
+					t.Cleanup(func() { must.Pass(t, next.Close()) })
+				}
+				return err
+			})
 		default:
 			return in.Hold(ctx, workload.Kill, 2*time.Second, shard...)
 		}
@@ -91,7 +98,7 @@ func TestWindowClosesAndSweepFinishes(t *testing.T) {
 			o := local.Options{Machines: 2, Lease: shortLease, ManagerFlags: []string{"--rollback-window=8s"}}
 			if engine == "postgres" {
 				server := postgres(t)
-				o.Postgres = []string{server.URL(server.Address)}
+				o.Postgres, o.PostgresNoFailover = []string{server.URL(server.Address)}, true
 			}
 			r := newRig(t, o)
 			var counts [300]int

@@ -34,6 +34,8 @@ type cluster struct {
 	shards    *kv.Map
 	hosts     int
 	dir       string
+	// failsOver is set by a test that promotes a standby. Other databases may run alone.
+	failsOver bool
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -90,7 +92,8 @@ func (c *cluster) startServers(count int, database string) (servers []*server, a
 		s.config = store.Config{
 			Address: c.network.proxy(c.t, host, func() string { return s.backend.Load().(string) }),
 			Dir:     filepath.Join(c.dir, host), Dialer: dialer, Credential: dialer.Credential, Postgres: database, CacheBytes: 8 << 20,
-			Logger: slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("host", host),
+			PostgresNoFailover: !c.failsOver,
+			Logger:             slog.New(slog.NewTextHandler(c.t.Output(), nil)).With("host", host),
 		}
 		servers, addresses = append(servers, s), append(addresses, s.config.Address)
 	}
@@ -145,6 +148,12 @@ func startPostgres(t *testing.T) *localpg.Server {
 	must.Pass(t, err)
 	t.Cleanup(func() { must.Pass(t, primary.Close()) })
 	return primary
+}
+
+func promote(t *testing.T, standby *localpg.Server) {
+	t.Helper()
+	next := must.Have(standby.Promote())(t)
+	t.Cleanup(func() { must.Pass(t, next.Close()) })
 }
 
 func startStandby(t *testing.T, primary *localpg.Server) *localpg.Server {

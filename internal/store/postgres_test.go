@@ -3,6 +3,9 @@ package store_test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -10,12 +13,14 @@ import (
 
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/store/localpg"
 )
 
 func TestPostgresCrashAndPromotion(t *testing.T) {
 	t.Parallel()
 	primary, c := startPostgres(t), newCluster(t)
 	standby := startStandby(t, primary)
+	c.failsOver = true
 	c.addShard(2, primary.URL(primary.Address, standby.Address))
 	want := fill(t, c.store(), "kept", 600)
 	tr := startTraffic(t, c.store)
@@ -26,9 +31,39 @@ func TestPostgresCrashAndPromotion(t *testing.T) {
 	tr.advance(30)
 
 	primary.Crash()
-	must.Pass(t, standby.Exec("SELECT pg_promote()"))
+	promote(t, standby)
 	tr.verify()
 	wantContents(t, c.store(), "kept", want)
+}
+
+func TestPostgresCrashBehindPgBouncer(t *testing.T) {
+	t.Parallel()
+	primary, c := startPostgres(t), newCluster(t)
+	pooler, err := primary.NewPooler("server_login_retry = 1") // The default pauses for 15 s after a crash.
+	if errors.Is(err, localpg.ErrNotInstalled) && os.Getenv("CI") != "true" {
+		t.Skip(err)
+	}
+	must.Pass(t, err)
+	t.Cleanup(func() { must.Pass(t, pooler.Close()) })
+	startStandby(t, primary)
+	c.failsOver = true
+	c.addShard(2, pooler.URL(pooler.Address))
+	tr := startTraffic(t, c.store)
+	tr.advance(30)
+	primary.Crash()
+	must.Pass(t, primary.Start())
+	tr.advance(30)
+	tr.verify()
+}
+
+func TestPostgresWithoutAStandbyCannotBeAdded(t *testing.T) {
+	t.Parallel()
+	primary, c := startPostgres(t), newCluster(t)
+	c.failsOver = true
+	_, addresses := c.startServers(1, primary.URL(primary.Address))
+	if err := c.manager.Probe(t.Context(), addresses); err == nil || !strings.Contains(err.Error(), "--postgres-no-failover") {
+		t.Errorf("probing gave %v", err)
+	}
 }
 
 func TestPostgresLostCommitReply(t *testing.T) {
@@ -66,6 +101,7 @@ func TestPostgresCancelledWaitIsNotSuccess(t *testing.T) {
 	t.Parallel()
 	primary, c := startPostgres(t), newCluster(t)
 	standby := startStandby(t, primary)
+	c.failsOver = true
 	c.addShard(1, primary.URL(primary.Address, standby.Address))
 	s, key, value := c.store(), kv.Key{Space: "s", Name: "k"}, []byte("on the primary alone")
 	standby.Crash()
@@ -96,7 +132,7 @@ func TestPostgresCancelledWaitIsNotSuccess(t *testing.T) {
 
 	primary.Crash()
 	must.Pass(t, standby.Start())
-	must.Pass(t, standby.Exec("SELECT pg_promote()"))
+	promote(t, standby)
 	if err := <-wrote; err != nil || !won {
 		t.Fatalf("won = %v, error = %v", won, err)
 	}

@@ -47,6 +47,8 @@ type Config struct {
 
 	// Postgres is the connection string of the shard's database.
 	Postgres string
+	// PostgresNoFailover lets it run without a synchronous standby.
+	PostgresNoFailover bool
 }
 
 type server struct {
@@ -88,7 +90,7 @@ func open(config Config, listener *rpc.Server) (engine.Engine, error) {
 	case (config.Postgres == "") == (len(config.Replicas) == 0):
 		return nil, errors.New("a store server needs either replicas or a PostgreSQL connection string")
 	case config.Postgres != "":
-		return postgres.Open(config.Postgres, config.Logger)
+		return postgres.Open(postgres.Config{Connection: config.Postgres, NoFailover: config.PostgresNoFailover, Logger: config.Logger})
 	}
 	return embedded.Open(embedded.Config{
 		Dir: config.Dir, Address: config.Address, Replicas: config.Replicas, CacheBytes: config.CacheBytes,

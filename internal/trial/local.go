@@ -25,8 +25,9 @@ import (
 // Local is a trial on one host. Call Compile, and then Run or Serve.
 type Local struct {
 	Settings
-	Managers, Shards int
-	Postgres         []string
+	Managers, Shards   int
+	Postgres           []string
+	PostgresNoFailover bool
 	// Dir takes the binaries, the cluster's files and the execution logs.
 	Dir string
 	// History, if set, is the path of the history file.
@@ -53,7 +54,7 @@ func (l *Local) auditDir() string {
 func (l *Local) options(w *workload.Workload) local.Options {
 	return local.Options{
 		Binary: filepath.Join(l.binaries(), program.Command), Dir: filepath.Dir(l.Logs()),
-		Managers: l.Managers, Shards: l.Shards, Machines: l.Machines, Postgres: l.Postgres,
+		Managers: l.Managers, Shards: l.Shards, Machines: l.Machines, Postgres: l.Postgres, PostgresNoFailover: l.PostgresNoFailover,
 		Cores: w.Machine.Cores, ModuleMemoryMiB: w.Machine.ModuleMemoryMiB,
 	}
 }

@@ -1,5 +1,5 @@
-// Package localpg runs throwaway PostgreSQL servers on loopback, for tests and
-// benchmarks, from the binaries on this machine. They keep fsync on.
+// Package localpg runs throwaway PostgreSQL servers and poolers on loopback, for tests
+// and benchmarks, from the binaries on this machine. They keep fsync on.
 package localpg
 
 import (
@@ -20,8 +20,8 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// ErrNotInstalled means that no server binaries were found.
-var ErrNotInstalled = errors.New("PostgreSQL is not installed: there is no initdb on PATH or in /usr/lib/postgresql (try apt-get install postgresql)")
+// ErrNotInstalled means that a server's binaries were not found.
+var ErrNotInstalled = errors.New("not installed")
 
 // startTimeout is how long a server may take to answer, recovery included.
 const startTimeout = time.Minute
@@ -33,6 +33,7 @@ type Server struct {
 	bin, dir, password string
 	owner              *syscall.Credential // PostgreSQL refuses to run as root
 	process            *exec.Cmd
+	pooler             bool
 }
 
 // New creates and starts a primary. Settings are lines of its configuration.
@@ -41,7 +42,7 @@ func New(settings ...string) (*Server, error) {
 	if err != nil {
 		found, _ := filepath.Glob("/usr/lib/postgresql/*/bin/initdb") // The pattern is valid.
 		if len(found) == 0 {
-			return nil, ErrNotInstalled
+			return nil, fmt.Errorf("PostgreSQL is %w: there is no initdb on PATH or in /usr/lib/postgresql (try apt-get install postgresql)", ErrNotInstalled)
 		}
 		initdb = found[len(found)-1]
 	}
@@ -68,9 +69,17 @@ func (s *Server) NewStandby() (*Server, error) {
 		return standby.run("pg_basebackup", "--dbname="+s.URL(s.Address), "--pgdata="+standby.data(),
 			"--write-recovery-conf", "--checkpoint=fast", "--no-sync")
 	}, func() error {
-		return errors.Join(s.Exec("ALTER SYSTEM SET synchronous_standby_names = '*'"), s.Exec("SELECT pg_reload_conf()"),
+		return errors.Join(s.Set("synchronous_standby_names", "*"),
 			s.Await("SELECT count(*) = 1 FROM pg_stat_replication WHERE sync_state = 'sync'"))
 	})
+}
+
+// Promote makes a standby the primary, and returns a new standby of it.
+func (s *Server) Promote() (*Server, error) {
+	if err := s.Exec("SELECT pg_promote()"); err != nil {
+		return nil, err
+	}
+	return s.NewStandby()
 }
 
 // create makes a directory, fills it, starts the server and runs the other steps.
@@ -141,6 +150,9 @@ func (s *Server) Start() error {
 	defer log.Close()
 	host, port, _ := strings.Cut(s.Address, ":")
 	cmd := s.command("postgres", "-h", host, "-p", port)
+	if s.pooler {
+		cmd = s.command("pgbouncer", poolerConfig)
+	}
 	cmd.Stderr = log
 	if err := cmd.Start(); err != nil {
 		return err
@@ -174,7 +186,11 @@ func (s *Server) Close() error {
 func (s *Server) connected(use func(context.Context, *pgx.Conn) error) error {
 	ctx, cancel := context.WithTimeout(context.Background(), startTimeout)
 	defer cancel()
-	conn, err := pgx.Connect(ctx, s.URL(s.Address)+"&synchronous_commit=local")
+	options := "&synchronous_commit=local"
+	if s.pooler { // It refuses that parameter, and may not keep a prepared statement.
+		options = "&default_query_exec_mode=exec"
+	}
+	conn, err := pgx.Connect(ctx, s.URL(s.Address)+options)
 	if err != nil {
 		return err
 	}
@@ -188,6 +204,14 @@ func (s *Server) Exec(statement string) error {
 		_, err := conn.Exec(ctx, statement)
 		return err
 	})
+}
+
+// Set changes a setting of the running server, and returns once new sessions have it.
+func (s *Server) Set(name, value string) error {
+	if err := errors.Join(s.Exec(fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", name, value)), s.Exec("SELECT pg_reload_conf()")); err != nil {
+		return err
+	}
+	return s.Await(fmt.Sprintf("SELECT current_setting('%s') = '%s'", name, value))
 }
 
 // Await repeats a query until it gives true.

@@ -4,14 +4,16 @@
 // in order. A row can be visible on a primary before its standby has it, after a
 // restart or a cancelled wait. So every transaction, a read too, writes to the
 // log and waits for the standby, which then has all that the transaction saw.
+//
+// Nothing rests on a session's state. Each transaction makes its own settings,
+// reads them back, and checks that the database still waits for a standby.
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"maps"
 	"sync/atomic"
 	"time"
 
@@ -36,50 +38,59 @@ const (
 
 // Codes of PostgreSQL's errors.
 const (
-	undefinedTable = "42P01"
-	diskFull       = "53100"
-	lockTimeout    = "55P03"
+	diskFull    = "53100"
+	lockTimeout = "55P03"
 )
 
-// sessionSettings override the database's own.
-var sessionSettings = map[string]string{
-	"synchronous_commit":  "on",
-	"client_min_messages": "warning", // A cancelled wait for the standby is only a warning.
-	// A server that stalls inside a transaction loses the lock.
-	"idle_in_transaction_session_timeout": "1s",
-	"lock_timeout":                        "1200ms",
-	// A plan made while the table was small must suit it when large.
-	"enable_seqscan": "off",
-	"jit":            "off",
-}
-
 // create runs as one transaction. Its lock is against other servers doing the same.
-const create = `
+const create = configure + `;
 SELECT pg_advisory_xact_lock(hashtext('placewell_shard'), 0);
 CREATE TABLE IF NOT EXISTS placewell_rows (key bytea PRIMARY KEY, value bytea NOT NULL)
 	WITH (fillfactor = 80, autovacuum_vacuum_scale_factor = 0.05, vacuum_truncate = off);
 CREATE TABLE IF NOT EXISTS placewell_shard AS SELECT gen_random_uuid()::text AS id, 1 AS format`
 
+// Config describes a shard's database.
+type Config struct {
+	// Connection is a connection string.
+	Connection string
+	// NoFailover is the operator's word that no standby is ever promoted in the
+	// database's place. Only then may it run without a synchronous standby.
+	NoFailover bool
+	Logger     *slog.Logger
+}
+
 // Engine implements engine.Engine.
 type Engine struct {
-	pool *pgxpool.Pool
-	log  *slog.Logger
-	id   atomic.Pointer[string] // of the database, once it has been reached
+	pool       *pgxpool.Pool
+	log        *slog.Logger
+	noFailover bool
+	id         atomic.Pointer[string] // of the database, once it has been reached
 	// These are clock.Times.
 	provenUntil, fullUntil atomic.Int64
-	alone                  atomic.Bool // the last connection found no synchronous standby
+	refusing               atomic.Bool // the last check found the database unfit
+	pooled                 atomic.Bool // some connection has led to a pooler
 }
 
 // Open checks the connection string. The database need not be up yet.
-func Open(connection string, log *slog.Logger) (*Engine, error) {
-	config, err := pgxpool.ParseConfig(connection)
+func Open(c Config) (*Engine, error) {
+	config, err := pgxpool.ParseConfig(c.Connection)
 	if err != nil {
 		return nil, err
 	}
-	e := &Engine{log: log}
+	e := &Engine{log: c.Logger, noFailover: c.NoFailover}
 	config.MaxConns, config.AfterConnect = connections, e.prepare
+	// A pooler may change sessions between transactions, so behind one no statement
+	// is prepared by name. A connection made before that was known is replaced.
+	config.BeforeConnect = func(_ context.Context, each *pgx.ConnConfig) error {
+		if e.pooled.Load() && each.DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
+			each.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+		}
+		return nil
+	}
+	config.PrepareConn = func(_ context.Context, conn *pgx.Conn) (bool, error) {
+		return conn.PgConn().CustomData()[replaceKey] == nil, nil
+	}
 	each := config.ConnConfig
-	maps.Copy(each.RuntimeParams, sessionSettings)
 	each.ValidateConnect, each.OnNotice = pgconn.ValidateConnectTargetSessionAttrsReadWrite, noteWarning
 	if each.ConnectTimeout == 0 {
 		each.ConnectTimeout = connectTimeout
@@ -88,37 +99,32 @@ func Open(connection string, log *slog.Logger) (*Engine, error) {
 	return e, err
 }
 
-// prepare checks a new connection's database, and makes the tables if need be.
+// replaceKey marks a connection that must not be used.
+const replaceKey = "replace"
+
+// prepare finds out whether a new connection leads to a pooler, and makes the
+// tables if need be.
 func (e *Engine) prepare(ctx context.Context, conn *pgx.Conn) error {
 	var (
-		id, standbys string
-		found        int
-		fsync        bool
+		pid    uint32
+		exists bool
 	)
-	check := func() error {
-		return conn.QueryRow(ctx, `SELECT id, format, current_setting('fsync')::bool,
-			current_setting('synchronous_standby_names') FROM placewell_shard`).Scan(&id, &found, &fsync, &standbys)
+	err := conn.QueryRow(ctx, `SELECT pg_backend_pid()::oid, to_regclass('placewell_shard') IS NOT NULL`,
+		pgx.QueryExecModeExec).Scan(&pid, &exists)
+	if err != nil {
+		return err
 	}
-	err := check()
-	if hasCode(err, undefinedTable) && e.id.Load() == nil {
-		if _, err = conn.Exec(ctx, create); err == nil {
-			err = check()
+	// A pooler greets its client with a process id of its own making.
+	if pid != conn.PgConn().PID() {
+		e.pooled.Store(true)
+		if conn.Config().DefaultQueryExecMode == pgx.QueryExecModeCacheStatement {
+			conn.PgConn().CustomData()[replaceKey] = true
 		}
 	}
-	switch {
-	case err != nil:
-		return err
-	case found != format:
-		return fmt.Errorf("the database has format %d, and this program knows only %d", found, format)
-	case !fsync:
-		return errors.New("the database runs with fsync off, and could lose acknowledged writes")
-	case !e.id.CompareAndSwap(nil, &id) && *e.id.Load() != id:
-		return errors.New("the connection string now leads to the database of another shard")
+	if !exists && e.id.Load() == nil {
+		_, err = conn.Exec(ctx, create)
 	}
-	if was := e.alone.Swap(standbys == ""); standbys == "" && !was {
-		e.log.Warn("the database has no synchronous standby, so its writes are on one machine only")
-	}
-	return nil
+	return err
 }
 
 func hasCode(err error, code string) bool {
@@ -126,14 +132,28 @@ func hasCode(err error, code string) bool {
 	return ok && failure.Code == code
 }
 
-// Describe implements engine.Engine.
+// Describe implements engine.Engine. It gives the reason if the database is unfit,
+// or lies behind a pooler in statement mode, which ends an open transaction. It
+// does not wait for the standby.
 func (e *Engine) Describe(ctx context.Context) (d kv.Description, err error) {
-	err = e.pool.QueryRow(ctx, `SELECT id, EXISTS (SELECT FROM placewell_rows) FROM placewell_shard`).Scan(&d.Database, &d.Used)
-	return d, err
+	t, err := e.begin(ctx, "READ COMMITTED")
+	if err != nil {
+		return d, err
+	}
+	defer t.conn.Release()
+	t.unsent.Queue(`SELECT id, EXISTS (SELECT FROM placewell_rows) FROM placewell_shard`).QueryRow(func(row pgx.Row) error {
+		return row.Scan(&d.Database, &d.Used)
+	})
+	err = t.send()
+	_, ended := t.conn.Exec(ctx, "ROLLBACK")
+	return d, cmp.Or(err, ended)
 }
 
 // Found implements engine.Engine. The first connection makes the tables.
-func (e *Engine) Found(ctx context.Context) error { return e.pool.Ping(ctx) }
+func (e *Engine) Found(ctx context.Context) error {
+	_, err := e.Describe(ctx)
+	return err
+}
 
 // Await implements engine.Engine.
 func (e *Engine) Await(ctx context.Context) (kv.Description, error) {

@@ -56,6 +56,9 @@ func (e *Engine) begin(ctx context.Context, isolation string) (*txn, error) {
 	}
 	t := &txn{engine: e, ctx: ctx, conn: conn, unsent: new(pgx.Batch)}
 	t.unsent.Queue("BEGIN ISOLATION LEVEL " + isolation)
+	t.unsent.Queue(configure)
+	t.unsent.Queue(readShard).QueryRow(e.checkShard)
+	t.unsent.Queue(readDurability).QueryRow(e.checkDurability)
 	return t, nil
 }
 
@@ -177,11 +180,14 @@ func noteWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
 
 // commit ends the transaction. If its wait for the standby is cancelled,
 // PostgreSQL reports success with a warning, though the commit can still be lost.
+// If the standby is taken out of the settings, the wait ends with no warning at
+// all, so the settings are read once more after it.
 func (t *txn) commit() error {
 	defer t.conn.Release()
 	notes := t.conn.Conn().PgConn().CustomData()
 	delete(notes, warningKey)
 	t.unsent.Queue("COMMIT")
+	t.unsent.Queue(readDurability).QueryRow(t.engine.checkDurability)
 	switch err := t.send(); {
 	case hasCode(err, diskFull) && t.conn.Conn().PgConn().TxStatus() == 'E':
 		return outcome.Refused("%w", err)

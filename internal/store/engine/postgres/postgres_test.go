@@ -1,0 +1,253 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/localpg"
+)
+
+// started takes a server that is starting. Outside CI, a missing program skips the test.
+func started(s *localpg.Server, err error) func(*testing.T) *localpg.Server {
+	return func(t *testing.T) *localpg.Server {
+		t.Helper()
+		if errors.Is(err, localpg.ErrNotInstalled) && os.Getenv("CI") != "true" {
+			t.Skip(err)
+		}
+		must.Pass(t, err)
+		t.Cleanup(func() { must.Pass(t, s.Close()) })
+		return s
+	}
+}
+
+func newPrimary(t *testing.T, settings ...string) *localpg.Server {
+	return started(localpg.New(append(settings, "shared_buffers = 16MB")...))(t)
+}
+
+func open(t *testing.T, url string, noFailover bool) *Engine {
+	e := must.Have(Open(Config{Connection: url, NoFailover: noFailover, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}))(t)
+	t.Cleanup(func() { must.Pass(t, e.Close()) })
+	return e
+}
+
+// increment adds one to a counter, as a shard would: it reads, and then commits.
+func increment(ctx context.Context, e *Engine) (err error) {
+	txn, err := e.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	n, err := counterIn(txn)
+	if err != nil {
+		txn.Abort()
+		return err
+	}
+	txn.Commit(engine.Changes{Rows: []engine.Row{{Key: "n", Value: fmt.Append(nil, n+1)}}}, func(result error) { err = result })
+	return err
+}
+
+func counterIn(r engine.Reader) (int, error) {
+	values, err := r.Get([]string{"n"})
+	if err != nil || values[0] == nil {
+		return 0, err
+	}
+	return strconv.Atoi(string(values[0]))
+}
+
+func counter(ctx context.Context, e *Engine) (n int, err error) {
+	err = e.View(ctx, func(r engine.Reader) (err error) {
+		n, err = counterIn(r)
+		return err
+	})
+	return n, err
+}
+
+func wantCounter(t *testing.T, e *Engine, want int) {
+	t.Helper()
+	if got := must.Have(counter(t.Context(), e))(t); got != want {
+		t.Fatalf("the counter is %d, want %d", got, want)
+	}
+}
+
+// wantRefusal checks that nothing is served, and that each failure gives the reason.
+func wantRefusal(t *testing.T, e *Engine, reason string) {
+	t.Helper()
+	_, described := e.Describe(t.Context())
+	_, awaited := e.Await(t.Context())
+	_, read := counter(t.Context(), e)
+	for what, err := range map[string]error{
+		"describe": described, "found": e.Found(t.Context()), "await": awaited, "read": read, "write": increment(t.Context(), e),
+	} {
+		if err == nil || !strings.Contains(err.Error(), reason) {
+			t.Errorf("%s gave %v, want an error about %q", what, err, reason)
+		}
+	}
+}
+
+// onEachPath runs test for each way to reach a database.
+func onEachPath(t *testing.T, test func(t *testing.T, reach func(*localpg.Server) (url string))) {
+	const ignore = "ignore_startup_parameters = synchronous_commit, client_min_messages, " +
+		"idle_in_transaction_session_timeout, lock_timeout, enable_seqscan, jit, options"
+	t.Parallel()
+	for name, settings := range map[string][]string{
+		"direct":              nil,
+		"default pooler":      {},
+		"ignoring parameters": {ignore},
+		"transaction pooling": {ignore, "pool_mode = transaction", "server_round_robin = 1"},
+		"resetting sessions":  {"pool_mode = transaction", "server_reset_query_always = 1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, func(s *localpg.Server) string {
+				if settings != nil {
+					s = started(s.NewPooler(settings...))(t)
+				}
+				return s.URL(s.Address)
+			})
+		})
+	}
+}
+
+const waiting = "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+
+// stuckWrite starts a write, and returns once it waits for a standby that is down.
+func stuckWrite(t *testing.T, e *Engine, primary *localpg.Server) <-chan error {
+	ended := make(chan error, 1)
+	go func() { ended <- increment(t.Context(), e) }()
+	must.Pass(t, primary.Await(waiting))
+	return ended
+}
+
+func TestNoWriteIsDoneWithoutTheStandby(t *testing.T) {
+	onEachPath(t, func(t *testing.T, reach func(*localpg.Server) string) {
+		primary := newPrimary(t, "synchronous_commit = off")
+		must.Pass(t, primary.Exec(`ALTER ROLE placewell SET synchronous_commit = local;
+			ALTER DATABASE postgres SET synchronous_commit = off; ALTER ROLE placewell SET client_min_messages = error`))
+		standby := started(primary.NewStandby())(t)
+		e := open(t, reach(primary), false)
+		must.Pass(t, increment(t.Context(), e))
+		standby.Crash()
+
+		ended := stuckWrite(t, e, primary)
+		must.Pass(t, primary.Exec("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"))
+		if err := <-ended; !errors.Is(err, outcome.ErrUnknown) {
+			t.Fatalf("a write whose wait was cancelled gave %v", err)
+		}
+
+		ended = stuckWrite(t, e, primary)
+		must.Pass(t, primary.Set("synchronous_standby_names", ""))
+		if err := <-ended; !errors.Is(err, outcome.ErrUnknown) {
+			t.Fatalf("a write whose standby was taken out of the settings gave %v", err)
+		}
+		wantRefusal(t, e, "no synchronous standby")
+
+		must.Pass(t, errors.Join(standby.Start(), primary.Set("synchronous_standby_names", "*")))
+		wantCounter(t, e, 3) // The unknown writes were applied, and the refused one was not.
+	})
+}
+
+func TestServersTakeTurns(t *testing.T) {
+	onEachPath(t, func(t *testing.T, reach func(*localpg.Server) string) {
+		const servers, each = 3, 30
+		url := reach(newPrimary(t))
+		var running sync.WaitGroup
+		for range servers {
+			e := open(t, url, true)
+			running.Go(func() {
+				for range each {
+					_, read := counter(t.Context(), e)
+					if err := errors.Join(read, increment(t.Context(), e)); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+		running.Wait()
+		e := open(t, url, true)
+		wantCounter(t, e, servers*each)
+
+		stalled := must.Have(open(t, url, true).Begin(t.Context()))(t)
+		defer stalled.Abort()
+		must.Have(counterIn(stalled))(t)
+		must.Eventually(t, "a stalled server loses the lock", func() bool { return increment(t.Context(), e) == nil })
+	})
+}
+
+func TestFsyncOffIsRefused(t *testing.T) {
+	onEachPath(t, func(t *testing.T, reach func(*localpg.Server) string) {
+		primary := newPrimary(t)
+		url := reach(primary)
+		e := open(t, url, true)
+		must.Pass(t, increment(t.Context(), e))
+		must.Pass(t, primary.Set("fsync", "off"))
+		wantRefusal(t, e, "fsync off")
+		wantRefusal(t, open(t, url, true), "fsync off")
+		must.Pass(t, primary.Set("fsync", "on"))
+		wantCounter(t, e, 1)
+	})
+}
+
+func TestAnotherShardsDatabaseIsRefused(t *testing.T) {
+	onEachPath(t, func(t *testing.T, reach func(*localpg.Server) string) {
+		primary := newPrimary(t)
+		e := open(t, reach(primary), true)
+		must.Pass(t, increment(t.Context(), e))
+		must.Pass(t, primary.Exec("UPDATE placewell_shard SET id = 'another'"))
+		wantRefusal(t, e, "another shard")
+	})
+}
+
+func TestStatementPoolingIsRefused(t *testing.T) {
+	t.Parallel()
+	pooler := started(newPrimary(t).NewPooler("pool_mode = statement"))(t)
+	e := open(t, pooler.URL(pooler.Address), true)
+	if _, err := e.Describe(t.Context()); err == nil || !strings.Contains(err.Error(), "statement pooling") {
+		t.Errorf("describing gave %v", err)
+	}
+	if increment(t.Context(), e) == nil {
+		t.Error("a write was done")
+	}
+}
+
+func TestADatabaseAloneNeedsTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	for name, settings := range map[string][]string{
+		"no standby named": nil,
+		"no WAL senders":   {"synchronous_standby_names = '*'", "max_wal_senders = 0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			primary := newPrimary(t, settings...)
+			url := primary.URL(primary.Address)
+			wantRefusal(t, open(t, url, false), "--postgres-no-failover")
+			e := open(t, url, true)
+			must.Pass(t, increment(t.Context(), e))
+			wantCounter(t, e, 1)
+		})
+	}
+}
+
+func TestAPromotedStandbyNeedsOneOfItsOwn(t *testing.T) {
+	t.Parallel()
+	primary := newPrimary(t)
+	standby := started(primary.NewStandby())(t)
+	e := open(t, primary.URL(primary.Address, standby.Address), false)
+	must.Pass(t, increment(t.Context(), e))
+	primary.Crash()
+	must.Pass(t, standby.Exec("SELECT pg_promote()"))
+	if increment(t.Context(), e) == nil { // This also finds that the old connections are dead.
+		t.Fatal("a write was done")
+	}
+	wantRefusal(t, e, "no synchronous standby")
+	started(standby.NewStandby())(t)
+	wantCounter(t, e, 1)
+}
