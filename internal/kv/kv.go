@@ -35,7 +35,8 @@ type Key struct{ Space, Name string }
 
 // Record is what the store holds for a key.
 type Record struct {
-	// Revision is 0 if there is no record. A key's revisions are never reused.
+	// Revision is 0 if there is no record. A key's revisions are never reused. They
+	// rise, except that they may fall when the store loses writes in a recovery.
 	Revision uint64
 	Value    []byte
 	// Age is at most the true time since the record was written. It is kept

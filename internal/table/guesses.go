@@ -12,6 +12,10 @@ const (
 	generationBytes = 2 << 20
 	// guessOverhead is about what a map entry costs beside its name and value.
 	guessOverhead = 128
+	// maxOvertaken is the most revisions by which a read is taken to have been
+	// overtaken. A record that is further behind comes from a store that has gone
+	// back to an older state, and is the better guess.
+	maxOvertaken = 1 << 24
 )
 
 // guesses remembers the records that a process saw last, so that an update can
@@ -38,7 +42,7 @@ func (g *guesses) put(key kv.Key, record kv.Record) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if was, ok := g.young[key]; ok {
-		if record.Revision != 0 && record.Revision <= was.Revision {
+		if record.Revision != 0 && record.Revision <= was.Revision && was.Revision-record.Revision < maxOvertaken {
 			return // a read that a write has overtaken
 		}
 		g.youngBytes -= guessSize(key, was)

@@ -61,6 +61,8 @@ type Txn interface {
 }
 
 // A Reading is the time on some clock. Only those of one clock can be compared.
+// Whenever committed transactions may have been lost, the engine must go on with a
+// Clock that no shard has had before, since that is what keeps revisions unique.
 type Reading struct {
 	Clock uint64
 	Time  time.Duration

@@ -29,6 +29,7 @@ type Batch struct {
 	full     bool
 	changed  []string // keys, some more than once
 	size     int      // of the changes
+	counted  uint64   // head.revision, unless it was inherited from another clock or shard
 	sessions map[uint64]*session
 	alarms   map[millis][]byte
 }
@@ -38,10 +39,11 @@ type Batch struct {
 func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 	b := &Batch{
 		View: NewView(txn, writes), full: txn.Full(), changed: make([]string, 0, 8+3*len(writes)),
-		sessions: map[uint64]*session{}, alarms: map[millis][]byte{},
+		counted: uncounted, sessions: map[uint64]*session{}, alarms: map[millis][]byte{},
 	}
 	reading := txn.Clock()
 	if reading.Clock == b.head.reading.Clock {
+		b.counted = b.head.revision
 		// A clock may run 10% fast.
 		b.head.now += min(max(reading.Time-b.head.reading.Time, 0), maxStep) * 10 / 11
 	}
@@ -56,11 +58,6 @@ func (b *Batch) Room() bool { return b.size < engine.MaxChanges-5*kv.MaxValue/2 
 func (b *Batch) set(key string, value []byte) {
 	b.rows[key], b.changed = value, append(b.changed, key)
 	b.size += len(key) + len(value) + 8
-}
-
-func (b *Batch) nextID() uint64 {
-	b.head.revision++
-	return b.head.revision
 }
 
 // Swap answers a write, and applies it unless some copy of it has been.
@@ -141,6 +138,7 @@ func (b *Batch) put(key string, old stored, r kv.Record, e kv.Expiry) {
 func (b *Batch) Finish() (changes engine.Changes, idle bool, err error) {
 	b.saveSessions()
 	b.saveAlarms()
+	b.skipIfInherited()
 	idle = len(b.changed) == 0 && !b.Giving() && b.head.nextAlarm == "" && !b.head.hasTails()
 	changes.DropFrom, changes.DropTo = b.dropTails()
 	b.set(headKey, b.head.append(nil))

@@ -11,7 +11,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -50,13 +49,13 @@ type Engine struct {
 	config  Config
 	group   *replica.Group
 	machine *machine
-	clock   uint64 // names this process's clock
 
 	places    chan struct{} // holds a value for each transaction under way
 	fullUntil atomic.Int64  // a clock.Time
 
 	// These belong to the running transaction.
 	chain         *chain
+	clock         uint64 // is drawn afresh in each term, as a recovery starts a new one
 	status        replica.Status
 	statusChanged <-chan struct{}
 
@@ -76,7 +75,7 @@ func Open(config Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Engine{config: config, group: group, machine: machine, clock: rand.Uint64(), places: make(chan struct{}, depth)}
+	e := &Engine{config: config, group: group, machine: machine, places: make(chan struct{}, depth)}
 	e.status, e.statusChanged = group.Status()
 	return e, nil
 }

@@ -49,6 +49,9 @@ func (e *Engine) begin(ctx context.Context) (*txn, error) {
 	}
 	// Proposals are dropped before the state is opened, so that it shows them.
 	c := e.chain
+	if c == nil || c.term != e.status.Term {
+		e.clock = rand.Uint64()
+	}
 	if c == nil || c.term != e.status.Term || !c.prune() {
 		c, e.chain = &chain{term: e.status.Term}, nil
 	}
