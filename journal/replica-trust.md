@@ -99,3 +99,21 @@ before service returns, even if nothing was lost. `TestRecoveryThatForgetsACutDo
 version 1062 was followed by 1048. A restore skipped 1,000 numbers and one for each second of its *backup's* age. So restoring an old backup, and then a newer one,
 gave a lower number the second time, or the same one. An operator who first restores the wrong file would meet that, and the store's floor would then refuse every write.
 The number now comes from the age of the cluster's root certificate, which is the same for every backup. The price is long numbers after a restore.
+
+## Rules that no test needed
+
+An outside check zeroed `votesAfter`, and nothing failed. We then listed every rule that the package adds to Raft for safety, 70 in all, and broke each
+in turn through a build overlay. We had assumed that 4,000 seeds of the simulation covered nearly all of them.
+
+| tests run over each mutant | caught | time for all 70 |
+| --- | --- | --- |
+| Those of this package at a65e469 | 28: 26 by the simulation, and one each by its two directed schedules | about 2.5 minutes, three at a time |
+| **Kept:** a script for each rule (`TestRule…`) | 70 | 16 s, eight at a time; the scripts alone take 12 ms |
+
+The 42 survivors included "a suspect does not vote", "a vote is written" and "an empty majority waits for the operator". Many rules are the second of two guards:
+a suspect's vote is also not counted by the candidate, for example. Others need three or four faults in one order, or more damage than the nemesis's budget allows.
+More seeds cannot catch the first kind, so we did not try them. A script drives one core and plays its peers by hand. It shows that the rule is *kept*, and not
+that losing it alone loses a commit.
+
+The obvious case for `votesAfter` would pass without it: Raft refuses a vote in a term whose leader it knows. The rule matters only for a term that began,
+with no leader, between the admission and the end of the catch-up.

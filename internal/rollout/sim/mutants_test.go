@@ -1,20 +1,14 @@
 package sim
 
 import (
-	"encoding/json"
-	"flag"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
-	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/mutant"
 )
-
-var mutate = flag.Bool("mutants", false, "rebuild the simulation over broken code, and require it to fail")
 
 // Each mutant replaces one piece of a source file, whose path is under internal.
 var mutants = []struct{ name, file, right, wrong string }{
@@ -44,26 +38,9 @@ var mutants = []struct{ name, file, right, wrong string }{
 }
 
 func TestMutantsAreCaught(t *testing.T) {
-	if !*mutate {
-		t.Skip("it rebuilds the simulation many times; pass -mutants")
-	}
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
-			path, err := filepath.Abs(filepath.Join("..", "..", m.file))
-			must.Pass(t, err)
-			source, err := os.ReadFile(path)
-			must.Pass(t, err)
-			if n := strings.Count(string(source), m.right); n != 1 {
-				t.Fatalf("%s has %q %d times", m.file, m.right, n)
-			}
-			broken, overlay := filepath.Join(t.TempDir(), "broken.go"), filepath.Join(t.TempDir(), "overlay.json")
-			must.Pass(t, os.WriteFile(broken, []byte(strings.Replace(string(source), m.right, m.wrong, 1)), 0o600))
-			replace, err := json.Marshal(map[string]any{"Replace": map[string]string{path: broken}})
-			must.Pass(t, err)
-			must.Pass(t, os.WriteFile(overlay, replace, 0o600))
-
-			output, _ := exec.Command("go", "test", "-vet=off", "-overlay", overlay,
-				"-run", "TestPromises", ".", "-seeds", "20000").CombinedOutput()
+			output := mutant.Test(t, filepath.Join("..", "..", m.file), m.right, m.wrong, "-run", "TestPromises", "-seeds", "20000")
 			caught := regexp.MustCompile(`-seed (\d+) at .*`).FindSubmatch(output)
 			if caught == nil {
 				t.Fatalf("not caught:\n%s", output)

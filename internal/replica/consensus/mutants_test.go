@@ -1,0 +1,119 @@
+package consensus
+
+import (
+	"regexp"
+	"testing"
+
+	"github.com/placewell/placewell/internal/mutant"
+)
+
+// safetyRules lists, by file, each rule that this package adds to Raft for
+// safety, with the source that keeps it and a replacement that breaks it. Rules
+// that only save time, such as the leases, turns and hand-overs, are left out.
+var safetyRules = map[string][]struct{ rule, right, wrong string }{
+	"trust.go": {
+		{"no vote in the term of the admission", "= true, c.hard.Term", "= true, 0"},
+		{"an admission names the incarnation", "roster.Admitted[c.seat-1] == c.config.Incarnation", "roster.Admitted[c.seat-1] != 0"},
+		{"an admission is applied before it counts", " && c.log.applied.Index >= s.admittedAt", ""},
+		{"trust waits for the catch-up", "s.catchingUp, c.work.CatchUp = true, true", "s.catchingUp, c.work.CatchUp = true, true; c.trust()"},
+		{"a catch-up alone gives no trust", "if c.standing.catchingUp {", "if true {"},
+		{"each incarnation has a new learner", "if p.learner == want {", "if (p.learner == 0) == (want == 0) {"},
+		{"a seat inherits only its own learner's log", "if p.learner == p.incarnation {", "if true {"},
+		{"a ballot's trust needs the confirmation", "if p.confirmed && ", "if "},
+		{"a ballot's trust waits for a move", "!c.moving(c.seat) && ", ""},
+		{"a ballot's trust needs the winner's log", "c.last.Term == p.term && ", ""},
+		{"a ballot's trust ends with its term", "c.hard.Term == p.term && ", ""},
+		{"a ballot's trust needs its candidate to win", " && c.lead == p.seat", ""},
+	},
+	"ballot.go": {
+		{"a ballot needs every member", "b.needed[seat] = c.needs(seat)", "b.needed[seat] = c.greeted(seat) && seat < 3"},
+		{"a canvass is in a term above the voter's", "m.GetTerm() <= c.hard.Term || ", ""},
+		{"only a granted vote is a pledge", "if c.hard.Vote == m.GetFrom() {", "if true {"},
+		{"Raft does not count a ballot's votes", "return m.GetType() == pb.MsgVoteResp && m.GetTerm() == c.election.ballot.term",
+			"return m.GetType() == pb.MsgVoteResp && m.GetTerm() == c.election.ballot.term && !c.peers[m.GetFrom()].is(isTrusted)"},
+		{"a confirmation counts only in its term", "term == c.hard.Term && term == c.election.ballot.term", "true"},
+		{"a refusal is no vote", " || m.GetReject()", ""},
+		{"a seat votes once", " || b.voted[seat] != 0", ""},
+		{"all vote before any confirms", "b.voted[seat] = incarnation; !b.allVoted()", "b.voted[seat] = incarnation; false"},
+		{"a confirmation is of the pledged term", "p.term == term && ", ""},
+		{"no confirmation after a later term", "term == c.hard.Term && p.seat", "p.seat"},
+		{"a confirmation goes to the pledged candidate", " && p.seat == seat && p.incarnation == from.incarnation", ""},
+		{"the incarnation that voted confirms", " || b.voted[seat] != incarnation", ""},
+		{"all confirm before the candidate leads", "b.confirmed != b.needed", "!b.confirmed[2]"},
+		{"an empty majority waits for the operator", "empty >= c.majority()", "false"},
+		{"a recovery begins an era", "term = (Era(term) + 1) * eraTerms", ""},
+		{"a recovery expires", "c.now >= c.election.excusedUntil || ", ""},
+		{"a recovery leaves out only those named", "!c.election.excused[seat] || ", ""},
+		{"a recovery leaves out nobody who is heard", "[seat] || c.present(seat, leaseTicks)", "[seat]"},
+		{"a recovery leaves out no majority", "2*len(dead) > len(c.addresses)", "false"},
+	},
+	"election.go": {
+		{"a suspect does not vote", "!c.standing.trusted || ", ""},
+		{"votes begin after the admission's term", "> c.standing.votesAfter", ">= c.standing.votesAfter"},
+		{"a suspect does not campaign", "return c.standing.trusted && ", "return "},
+		{"a former holder does not campaign", "trusted && c.holds(c.seat, c.config.Address)", "trusted"},
+	},
+	"peers.go": {
+		{"another group is ignored", "if e.Group != c.group || ", "if "},
+		{"mail for another seat is ignored", "uint64(e.To) != c.seat || ", ""},
+		{"another group's snapshot is ignored", "at.Roster.Group == c.group && ", ""},
+		{"only a seat's holder is counted", "if counted || ", "if counted && false || "},
+		{"mail for another incarnation is ignored", "case e.ToIncarnation != c.config.Incarnation:", "case false:"},
+		{"trust is not inherited", "greeted: never, learner: p.learner}", "greeted: never, learner: p.learner, condition: p.condition}"},
+		{"a suspect is not counted", "case p.is(isTrusted):", "case true:"},
+		{"a suspect takes no hand-over", "if !c.mayCampaign() {", "if false {"},
+		{"a suspect's seat is silent", "toSeat && p.learner != 0 || ", ""},
+		{"a seat's progress is not told to a suspect", "e.ToIncarnation = 0", "_ = e"},
+		{"a leader ends a recovery", "= c.now, m.GetFrom(), 0, 0", "= c.now, m.GetFrom(), 0, e.excusedUntil"},
+	},
+	"core.go": {
+		{"a replica starts suspect", "= config.flaws.trustAtStart", "= true"},
+		{"the term is at least the log's", "if c.hard.Term < c.last.Term {", "if false {"},
+		{"a move takes effect when logged", "roster = roster.after(e.Data)", "_ = e"},
+		{"an overwritten move is undone", "return e.GetIndex() >= entries[0].GetIndex()", "return false"},
+		{"a snapshot replaces the moves", "= c.disk.offered.Position, nil", "= c.disk.offered.Position, c.moves"},
+	},
+	"work.go": {
+		{"a suspect leader does not count itself", " && !c.standing.trusted:", " && false:"},
+		{"replies wait for the disk", "w.reply(c.wrap(response))", "c.work.Send = append(c.work.Send, c.wrap(response))"},
+		{"a leader's own entries wait for the disk", "w.local = append(w.local, response)", "c.release(&Write{local: []*pb.Message{response}})"},
+		{"a new term is written", " || c.hard.Term != d.hard.Term", ""},
+		{"a vote is written", " || c.hard.Vote != d.hard.Vote", ""},
+		{"a move's commit is written", "install || settles || ", "install || settles && false || "},
+		{"a snapshot waits for the applies", "d.writes[0].Install == nil || len(d.applies) == 0", "true"},
+	},
+	"reads.go": {
+		{"a read needs a quorum", "c.node.ReadIndex(nil)", "c.roundEnded(c.hard.Commit)"},
+		{"a read joins no round that has begun", "r.readers = append(r.readers, tag)",
+			"if n := len(r.rounds); n > 0 { r.rounds[n-1].readers = append(r.rounds[n-1].readers, tag) } else { r.readers = append(r.readers, tag) }"},
+		{"a read waits for the state", " && rounds[done].index <= c.log.applied.Index", ""},
+	},
+	"requests.go": {
+		{"a read rides on a batch that began later", "round{r.readers, last}", "round{r.readers, c.last.Index}"},
+		{"a proposal keeps to its term", " || p.Term != 0 && p.Term != c.hard.Term", ""},
+		{"a logged proposal is never refused", `outcome.Unknown("the leader was deposed before the command committed")`, "refusal"},
+		{"a deposed leader confirms no read", "c.answer(tag, refusal)", "c.answer(tag, nil)"},
+		{"a commit answers its own proposal", " || r.pending[0].index != index", ""},
+		{"a move needs a majority without its seat", "other != seat && ", ""},
+		{"one move at a time", " || len(c.moves) > 0", ""},
+		{"one move at a time, queued ones included", " || slices.ContainsFunc(c.requests.queued, isMove)", ""},
+		{"a leader does not move its own seat", "case seat == c.seat:", "case false:"},
+	},
+}
+
+// Only the scripted cases run here, so that no rule depends on a lucky seed.
+func TestMutantsAreCaught(t *testing.T) {
+	for file, rules := range safetyRules {
+		for _, r := range rules {
+			t.Run(r.rule, func(t *testing.T) {
+				t.Parallel()
+				output := mutant.Test(t, file, r.right, r.wrong, "-run", "^TestRule")
+				caught := regexp.MustCompile(`--- FAIL: (\S+)`).FindSubmatch(output)
+				if caught == nil {
+					t.Fatalf("not caught:\n%s", output)
+				}
+				t.Logf("caught by %s", caught[1])
+			})
+		}
+	}
+}

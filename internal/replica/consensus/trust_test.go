@@ -1,0 +1,112 @@
+package consensus
+
+import (
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+func TestRuleSuspectTakesNoPartInElections(t *testing.T) {
+	s := asSuspect(t, 3)
+	s.say(trustedPeer(2), kindRaft, pb.MsgVote, 5)
+	s.require(!s.sends(ofType(pb.MsgVoteResp)), "a suspect does not vote")
+	s.require(!s.campaigns(), "a suspect does not campaign")
+	s.say(trustedPeer(2), kindRaft, pb.MsgTimeoutNow, 5)
+	s.require(!s.sends(ofType(pb.MsgVote)), "a suspect takes no hand-over")
+}
+
+// A former incarnation may have voted in a term that this one saw as a suspect,
+// and a second vote could give that term two leaders.
+func TestRuleNoVoteInTheTermOfTheAdmission(t *testing.T) {
+	s := asSuspect(t, 3)
+	s.catchUpStalls = true
+	s.commit(trustedPeer(2), 2, admitEntry(1, ownIncarnation))
+	s.Disconnected("n2")
+
+	// Raft itself refuses a vote in a term whose leader it knows, so the case
+	// that needs the rule is a term that began during the catch-up.
+	s.raiseTerm(3)
+	s.CaughtUp()
+	s.require(s.Status().Trusted, "a catch-up ends in trust")
+	s.say(trustedPeer(3), kindRaft, pb.MsgVote, 3)
+	s.require(!s.sends(ofType(pb.MsgVoteResp)), "it gives no vote in a term that it saw as a suspect")
+	s.say(trustedPeer(3), kindRaft, pb.MsgVote, 4)
+	s.require(s.sends(ofType(pb.MsgVoteResp)), "it votes in a later term")
+}
+
+func TestRuleTrustNeedsAnAppliedAdmissionAndACatchUp(t *testing.T) {
+	s := asSuspect(t, 3)
+	s.commit(trustedPeer(2), 2, admitEntry(1, ownIncarnation-1))
+	s.CaughtUp()
+	s.require(!s.Status().Trusted, "a former incarnation's admission gives no trust")
+
+	s.appliesStall, s.catchUpStalls = true, true
+	s.commit(trustedPeer(2), 2, commandData(nil))
+	s.commit(trustedPeer(2), 2, admitEntry(1, ownIncarnation))
+	s.apply = nil
+	s.Applied()
+	s.CaughtUp()
+	s.require(!s.Status().Trusted, "an admission that is not yet applied gives no trust")
+
+	s.appliesStall = false
+	s.drain()
+	s.require(!s.Status().Trusted, "trust waits for the catch-up")
+	s.CaughtUp()
+	s.require(s.Status().Trusted, "a catch-up ends in trust")
+}
+
+func TestRuleSuspectIsInNoQuorum(t *testing.T) {
+	s := asLeader(t, 3)
+	committed := s.propose("a")
+	s.ack(restartedPeer(3, 1))
+	s.require(!committed(), "a suspect's acknowledgement commits nothing")
+	s.ack(restartedPeer(3, 1).trusted())
+	s.require(committed(), "it counts once it is trusted")
+}
+
+func TestRuleAcknowledgementsDieWithTheirIncarnation(t *testing.T) {
+	s := asLeader(t, 3)
+	committed := s.propose("a")
+	s.hello(restartedPeer(3, 1))
+	s.ack(restartedPeer(3, 1))
+	s.require(s.Status().Members[2].Match == s.last.Index, "a learner's progress is known")
+	s.hello(restartedPeer(3, 2))
+	s.require(s.Status().Members[2].Match == 0, "the next incarnation starts from nothing")
+
+	s.ack(restartedPeer(3, 2))
+	s.hello(restartedPeer(3, 3).trusted())
+	s.require(!committed(), "a seat is not credited with another incarnation's log")
+}
+
+// A heartbeat makes a follower commit up to what the leader believes it holds.
+// That belief may be about a former incarnation, whose log was another.
+func TestRuleSuspectIsNotToldWhatItsSeatHeld(t *testing.T) {
+	s := asLeader(t, 3)
+	s.hello(restartedPeer(3, 1))
+	s.tick(beatTicks)
+	s.require(!s.sends(func(e Envelope) bool {
+		return e.To == 3 && e.Raft.GetType() == pb.MsgHeartbeat && e.Raft.GetCommit() > 0
+	}), "only its learner's heartbeats go to a suspect")
+
+	s = asTrusted(t, 3)
+	s.hello(restartedPeer(3, 1))
+	s.elect()
+	s.require(!s.sends(func(e Envelope) bool {
+		return e.To == 3 && isFromLeader(e.Raft.GetType()) && e.ToIncarnation != 0
+	}), "a suspect that has no learner yet is told to ignore its seat's messages")
+}
+
+func TestRuleMisdirectedEnvelopesAreIgnored(t *testing.T) {
+	for name, misdirect := range map[string]func(*Envelope){
+		"group":       func(e *Envelope) { e.Group++ },
+		"seat":        func(e *Envelope) { e.To = 3 },
+		"incarnation": func(e *Envelope) { e.ToIncarnation-- },
+	} {
+		s := asTrusted(t, 3)
+		last := s.last
+		e := s.from(trustedPeer(2), kindRaft, appendOf(2, last, nil))
+		misdirect(&e)
+		s.deliver(e)
+		s.require(s.last == last, "an append for another "+name+" is ignored")
+	}
+}
