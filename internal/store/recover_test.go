@@ -89,3 +89,31 @@ func TestACachedRecordNeverWinsAfterTwoRecoveriesFromOneDisk(t *testing.T) {
 	c.recoverFrom(survivor, servers)
 	c.wantNoStaleWin(stale)
 }
+
+func TestACachedRecordNeverWinsAfterPostgresWentBack(t *testing.T) {
+	t.Parallel()
+	t.Run("to a standby that lagged", func(t *testing.T) {
+		t.Parallel()
+		primary, c := startPostgres(t), newCluster(t)
+		standby := startStandby(t, primary)
+		must.Pass(t, primary.Exec("ALTER SYSTEM RESET synchronous_standby_names"))
+		must.Pass(t, primary.Exec("SELECT pg_reload_conf()"))
+		c.addShard(1, primary.URL(primary.Address, standby.Address))
+		must.Pass(t, standby.Await("SELECT count(*) = 2 FROM placewell_rows"))
+		standby.Crash()
+		stale := c.cacheLostWrite()
+		primary.Crash()
+		must.Pass(t, standby.Start())
+		must.Pass(t, standby.Exec("SELECT pg_promote()"))
+		c.wantNoStaleWin(stale)
+	})
+	t.Run("to a dump, without a restart", func(t *testing.T) {
+		t.Parallel()
+		primary, c := startPostgres(t), newCluster(t)
+		c.addShard(1, primary.URL(primary.Address))
+		must.Pass(t, primary.Exec("CREATE TABLE dump AS TABLE placewell_rows"))
+		stale := c.cacheLostWrite()
+		must.Pass(t, primary.Exec("TRUNCATE placewell_rows; INSERT INTO placewell_rows TABLE dump"))
+		c.wantNoStaleWin(stale)
+	})
+}

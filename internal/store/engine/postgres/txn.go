@@ -2,6 +2,7 @@ package postgres
 
 import (
 	"context"
+	"math/bits"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -19,7 +20,7 @@ const fullFor = time.Second
 
 const (
 	lockRows  = `SELECT pg_advisory_xact_lock('placewell_rows'::regclass::oid::bigint)`
-	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp()`
+	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp(), pg_relation_filenode('placewell_rows')`
 	// evictStalled ends a session that has the lock and waits for its own server in
 	// the middle of a message, which no timeout of PostgreSQL covers.
 	evictStalled = `SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
@@ -86,8 +87,10 @@ func (e *Engine) Begin(ctx context.Context) (engine.Txn, error) {
 	t.unsent.Queue(lockRows)
 	t.unsent.Queue(readClock).QueryRow(func(row pgx.Row) error {
 		var started, now time.Time
-		err := row.Scan(&started, &now)
-		t.reading = engine.Reading{Clock: uint64(started.UnixMicro()), Time: now.Sub(started)}
+		var file uint32
+		err := row.Scan(&started, &now, &file)
+		// Older rows come back with a new start of the database, or from a dump into a new file.
+		t.reading = engine.Reading{Clock: uint64(started.UnixMicro()) ^ bits.Reverse64(uint64(file)), Time: now.Sub(started)}
 		return err
 	})
 	return t, nil
