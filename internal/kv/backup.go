@@ -10,6 +10,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 )
 
 // A backup is backupHeader, then frames of a length, a running checksum and an
@@ -22,26 +23,30 @@ const (
 // ErrBadBackup marks a backup that is damaged, cut short or of another format.
 var ErrBadBackup = errors.New("not a whole store backup")
 
-// Backup writes every record while the store serves. It has every write that
-// ended before the call, but records are not all of the same instant.
+// Backup writes the records of all the shards as they were at one instant during
+// the call, while the store serves. It fails if a server that it reads from stops.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
-	spaces, err := c.spaces(ctx)
+	all, err := c.snapshots(ctx)
 	if err != nil {
 		return err
 	}
+	defer all.close()
 	out := bufio.NewWriter(w)
 	_, _ = out.WriteString(backupHeader) // A bufio.Writer keeps its first error.
-	var sum uint32
+	var (
+		mu  sync.Mutex
+		sum uint32
+	)
 	frame := func(page []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
 		sum = crc32.Update(sum, crc32.IEEETable, page)
 		head := binary.BigEndian.AppendUint32(nil, uint32(len(page)))
 		_, err := out.Write(append(binary.BigEndian.AppendUint32(head, sum), page...))
 		return err
 	}
-	for _, space := range spaces {
-		if err := c.pages(ctx, space, func(p *Page) error { return frame(p.Append(nil)) }); err != nil {
-			return err
-		}
+	if err := all.pages(func(p *Page) error { return frame(p.Append(nil)) }); err != nil {
+		return err
 	}
 	return errors.Join(frame(nil), out.Flush())
 }

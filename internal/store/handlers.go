@@ -24,6 +24,7 @@ func (s *server) register(server *rpc.Server) {
 		kv.OpAwait.Handle(mux, s.await)
 	}
 	kv.OpSpaces.Handle(all, s.spaces)
+	kv.OpSnapshot.Handle(all, s.snapshot)
 	kv.OpConfigure.Handle(all, s.configure)
 	kv.OpLoad.Handle(all, s.load)
 	kv.OpDescribe.Handle(all, func(ctx context.Context, _ struct{}) (kv.Description, error) {

@@ -62,6 +62,8 @@ type server struct {
 	strain        pace.Strain
 	giving        chan struct{} // wakes the mover
 	failing       atomic.Bool
+	snapshots     atomic.Int32    // that are open
+	working       context.Context // ends before the engine is closed
 }
 
 // Run serves until ctx ends, which gives nil, or the engine fails. It closes the
@@ -100,6 +102,7 @@ func open(config Config, listener *rpc.Server) (engine.Engine, error) {
 
 func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Listener) (err error) {
 	work, stop := context.WithCancel(context.WithoutCancel(ctx))
+	s.working = work
 	var loops, others sync.WaitGroup
 	loops.Go(func() { s.runWrites(work) })
 	for range readers {

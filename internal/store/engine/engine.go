@@ -27,6 +27,8 @@ type Engine interface {
 	// Begin starts the next transaction. It may see earlier ones that have not
 	// committed yet, and then fails if they do.
 	Begin(ctx context.Context) (Txn, error)
+	// Snapshot prepares a snapshot, which reads under ctx. It must be closed before the engine is.
+	Snapshot(ctx context.Context) (Snapshot, error)
 	// Done is closed if the engine stops by itself. Close then gives the reason.
 	Done() <-chan struct{}
 	Close() error
@@ -58,6 +60,18 @@ type Txn interface {
 	// error that matches outcome.ErrRefused or outcome.ErrUnknown.
 	Commit(changes Changes, done func(error))
 	Abort()
+}
+
+// SnapshotIdle is how long a Snapshot may lie unread.
+const SnapshotIdle = time.Minute
+
+// A Snapshot keeps one state for a long read, while transactions go on.
+type Snapshot interface {
+	// Pin comes before any read, and within a transaction that has made its first Get.
+	// It takes the state from which that began, which counts only if that commits.
+	Pin(ctx context.Context) error
+	Reader
+	Close()
 }
 
 // A Reading is the time on some clock. Only those of one clock can be compared.

@@ -1,0 +1,35 @@
+package shard
+
+import (
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/store/engine"
+)
+
+// Holdings returns the slots whose records the shard has in full.
+func (v *View) Holdings() kv.Holdings {
+	s := &v.settings
+	return kv.Holdings{Map: s.shards, Owned: s.owned, Leaving: s.leaving}
+}
+
+// Copy visits every record in the shard's Holdings. The reader's state must not change.
+func Copy(reader engine.Reader, visit func(*kv.Page) error) error {
+	whole := NewView(reader, nil)
+	held := whole.settings.owned.with(whole.settings.leaving)
+	for _, space := range whole.Spaces() {
+		for _, span := range held {
+			for next := (kv.Listing{From: kv.Key{Space: space}, Slot: span.From}); next.Slot < span.To; {
+				// A view keeps the rows that it has read, so each page gets a new one.
+				v := &View{reader: reader, rows: map[string][]byte{}, head: whole.head, err: whole.err}
+				page := v.Page(next, span.To)
+				if v.err == nil && len(page.Entries) > 0 {
+					v.err = visit(&page)
+				}
+				if v.err != nil {
+					return v.err
+				}
+				next = page.Next
+			}
+		}
+	}
+	return whole.err
+}
