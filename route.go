@@ -63,12 +63,22 @@ func TellCauses() Option {
 	return Option{func(m *decl.Module) { m.TellCauses = true }}
 }
 
-// CredentialHeader names a request header that holds credentials, besides
-// Authorization, Cookie and X-Api-Key. On every route of the program, a stored
-// answer is replayed only to a retry with the same credentials.
+// CredentialHeader names a request header that a retry must repeat exactly to get a
+// stored answer, on every route of the program. Every header must already, except those
+// of proxies, tracers and the connection. So it is needed only if the program
+// tells callers apart by one of those, such as X-Forwarded-For or Host.
 func CredentialHeader(name string) Option {
 	return Option{func(m *decl.Module) {
 		m.CredentialHeaders = append(m.CredentialHeaders, http.CanonicalHeaderKey(name))
+	}}
+}
+
+// AttemptHeader names a request header that may change between retries, on every
+// route of the program, as those of well-known proxies and tracers may. It must not
+// say who the caller is: a stored answer is replayed whatever its value.
+func AttemptHeader(name string) Option {
+	return Option{func(m *decl.Module) {
+		m.AttemptHeaders = append(m.AttemptHeaders, http.CanonicalHeaderKey(name))
 	}}
 }
 

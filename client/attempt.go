@@ -74,14 +74,21 @@ func (x *exchange) judge(r *http.Response) attempt {
 		if r.Header.Get("Placewell-Retryable") != "false" {
 			break
 		}
-		fallthrough
-	case "mismatch":
 		if !x.doubt {
 			return attempt{answer: r}
 		}
 		again = false
+	case "mismatch":
+		// Unless the key is known to be another request's, this one may have run with earlier credentials.
+		if x.doubt = x.doubt || r.Header.Get("Placewell-Mismatch") != "request"; !x.doubt {
+			return attempt{answer: r}
+		}
+		again = false
 	case "running":
-		x.doubt = true
+		// The first attempt is within its route's timeout, however long that is.
+		if x.doubt = true; x.outwaits {
+			x.giveUp = time.Now().Add(DefaultPatience)
+		}
 	case "unknown":
 		// One with a version is this attempt's own, and the ledger may know more.
 		x.doubt, again = true, x.key != "" && r.Header.Get("Placewell-Version") != ""

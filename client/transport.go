@@ -29,8 +29,7 @@ const (
 	// KeyHeader holds a request's idempotency key. Set it yourself if you must be
 	// able to repeat the request after your own process has crashed.
 	KeyHeader = "Idempotency-Key"
-	// DefaultPatience outlasts a key whose gateway died, on a route with the
-	// default timeout.
+	// DefaultPatience is how long a request is tried without a sign of progress.
 	DefaultPatience = time.Minute
 
 	// maxBody is the gateway's limit for a request with a key.
@@ -44,6 +43,8 @@ var (
 	// ErrRefused means that no attempt ran anything.
 	ErrRefused = outcome.ErrRefused
 	// ErrUnknown means that the request may have run: at most once, if it had a key.
+	// That includes a key that was used with other credentials, and any failure to
+	// follow the redirect of a request with a key.
 	ErrUnknown = outcome.ErrUnknown
 )
 
@@ -74,8 +75,9 @@ type Transport struct {
 	// Base sends each attempt. It is http.DefaultTransport if nil. It must be an
 	// *http.Transport, or pass requests on to one with their contexts.
 	Base http.RoundTripper
-	// Patience is how long after the first attempt another may begin; 0 means
-	// DefaultPatience. Keep it well below the nodes' --keep-keys.
+	// Patience is how long after the first attempt another may begin. Keep it well
+	// below the nodes' --keep-keys. With 0 it is DefaultPatience, which starts
+	// again whenever a gateway says that the request is still running.
 	Patience time.Duration
 }
 
@@ -84,10 +86,11 @@ type Transport struct {
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	x := &exchange{
 		base: cmp.Or(t.Base, http.DefaultTransport), request: request.Clone(request.Context()),
-		giveUp: time.Now().Add(cmp.Or(t.Patience, DefaultPatience)), pause: firstPause,
+		giveUp: time.Now().Add(cmp.Or(t.Patience, DefaultPatience)), pause: firstPause, outwaits: t.Patience == 0,
 	}
+	x.chainKey = keyBefore(request)
 	if x.key = request.Header.Get(KeyHeader); x.key == "" && !harmless(request.Method) {
-		x.key = rand.Text()
+		x.key = cmp.Or(x.chainKey, rand.Text())
 		if x.request.Header == nil {
 			x.request.Header = http.Header{}
 		}
@@ -101,6 +104,17 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		response.Body = &resumingBody{exchange: x, body: response.Body}
 	}
 	return response, err
+}
+
+// keyBefore returns the key of the request whose redirects have led to r, if any. Hops
+// share it, so that the first can be sent again without any of them running twice.
+func keyBefore(r *http.Request) string {
+	for r.Response != nil && r.Response.Request != nil {
+		if r = r.Response.Request; r.Header.Get(KeyHeader) != "" {
+			return r.Header.Get(KeyHeader)
+		}
+	}
+	return ""
 }
 
 func harmless(method string) bool {
@@ -138,8 +152,12 @@ type exchange struct {
 	base    http.RoundTripper
 	request *http.Request
 	key     string
-	giveUp  time.Time
-	pause   time.Duration
+	// chainKey is set if the request follows the redirect of one with a key, which has run.
+	chainKey string
+	giveUp   time.Time
+	pause    time.Duration
+	// outwaits says that giveUp moves on for as long as the key is running.
+	outwaits bool
 	// doubt is set once an attempt may have run. No later refusal undoes it.
 	doubt bool
 }
@@ -179,8 +197,9 @@ func (x *exchange) wait(atLeast time.Duration) error {
 }
 
 func (x *exchange) failure(cause error) error {
-	if x.doubt {
-		return &Error{x.key, outcome.Unknown("%w", cause)}
+	key := cmp.Or(x.key, x.chainKey)
+	if x.doubt || x.chainKey != "" {
+		return &Error{key, outcome.Unknown("%w", cause)}
 	}
-	return &Error{x.key, outcome.Refused("%w", cause)}
+	return &Error{key, outcome.Refused("%w", cause)}
 }

@@ -11,6 +11,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,10 @@ func (r *rig) Serve(w http.ResponseWriter, request *http.Request) {
 	r.mu.Lock()
 	r.runs[string(body)]++
 	r.mu.Unlock()
+	if status, err := strconv.Atoi(request.URL.Query().Get("redirect")); err == nil {
+		http.Redirect(w, request, "/next", status)
+		return
+	}
 	switch string(body) {
 	case "fail":
 		placewell.Fail(w, request, placewell.ErrRefused)

@@ -20,6 +20,8 @@ type keyStory struct {
 	Version uint64 `json:"version,omitempty"`
 	Status  int    `json:"status,omitempty"`
 	Body    string `json:"body,omitempty"`
+	// Next is about the request that follows this one's redirect.
+	Next *keyStory `json:"next,omitempty"`
 }
 
 func lookupCommand() *cobra.Command {
@@ -35,18 +37,35 @@ func lookupCommand() *cobra.Command {
 			return keyStory{}, err
 		}
 		defer store.Close()
-		verdict, err := ledger.Inspect(ctx, store, ledger.Key(*caller, key))
-		return storyOf(verdict), err
-	}, func(out io.Writer, s keyStory) {
-		fmt.Fprintf(out, "%s: %s\n", s.Outcome, s.Meaning)
-		if s.Version != 0 {
-			fmt.Fprintln(out, "version", s.Version)
+		chain, err := ledger.Inspect(ctx, store, ledger.Key(*caller, key))
+		if err != nil {
+			return keyStory{}, err
 		}
-		if s.Status != 0 {
-			fmt.Fprintln(out, "status", s.Status)
-			fmt.Fprintln(out, printable(s.Body))
-		}
-	})
+		return storyOfChain(chain), nil
+	}, printStory)
+}
+
+func printStory(out io.Writer, s keyStory) {
+	fmt.Fprintf(out, "%s: %s\n", s.Outcome, s.Meaning)
+	if s.Version != 0 {
+		fmt.Fprintln(out, "version", s.Version)
+	}
+	if s.Status != 0 {
+		fmt.Fprintln(out, "status", s.Status)
+		fmt.Fprintln(out, printable(s.Body))
+	}
+	if s.Next != nil {
+		fmt.Fprintln(out, "after its redirect:")
+		printStory(out, *s.Next)
+	}
+}
+
+func storyOfChain(chain []ledger.Verdict) keyStory {
+	s := storyOf(chain[0])
+	if len(chain) > 1 && chain[1].Standing != ledger.Free {
+		s.Next = new(storyOfChain(chain[1:]))
+	}
+	return s
 }
 
 func storyOf(v ledger.Verdict) keyStory {

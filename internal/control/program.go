@@ -53,9 +53,12 @@ type Program struct {
 	// CallerHeader, if set, names a request header that holds a stable identity of
 	// the caller. Idempotency keys are then the caller's own, whatever its credentials.
 	CallerHeader string
-	// CredentialHeaders names the request headers that hold credentials, besides
-	// Authorization, Cookie and X-Api-Key.
+	// CredentialHeaders names request headers that a retry must repeat, even if
+	// gateways would take them to describe only one attempt.
 	CredentialHeaders []string
+	// AttemptHeaders names request headers that may change between retries, besides
+	// those that gateways know of.
+	AttemptHeaders []string
 	// Traced asks gateways to say how long each request waited in them.
 	Traced bool
 	// TellCauses lets clients read why their requests were not done.

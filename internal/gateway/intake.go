@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/buffer"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/ledger"
 )
 
 // The limits on what a client sends.
@@ -131,27 +129,6 @@ func (q *request) bodyRead() []byte {
 		return nil
 	}
 	return q.body.B
-}
-
-// identify returns the ledger's name for the request, and what a retry must
-// repeat. A replay skips the program's authentication, so that includes the
-// credentials, unless the caller is named by a header that the program trusts.
-func (q *request) identify() (kv.Key, ledger.Fingerprint) {
-	r, v := q.r, q.version
-	parts := append(make([]string, 0, 8), q.key, r.Method, r.URL.EscapedPath(), r.URL.RawQuery)
-	caller := strings.Join(r.Header[v.callerHeader], "\n")
-	// Host counts only if the route has one, since a retry may name another gateway.
-	if e := q.match.entry; e != nil && e.namesHost {
-		parts = append(parts, r.Host)
-	}
-	if caller == "" {
-		for _, name := range v.credentialHeaders {
-			for _, value := range r.Header[name] {
-				parts = append(parts, name, value)
-			}
-		}
-	}
-	return ledger.Key(caller, q.key), ledger.NewFingerprint(q.bodyRead(), parts...)
 }
 
 // isOwnHeader reports whether only the gateway may set a header. A handler can

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"strconv"
 	"time"
@@ -10,48 +11,60 @@ import (
 	"github.com/placewell/placewell/internal/relay"
 )
 
+// unroutedTimeout bounds a keyed request that has no route to give it a timeout.
+const unroutedTimeout = 10 * time.Second
+
 // serveUnrouted answers for the version's mux. An older version may have had the
 // route, so a key is looked up first.
 func (q *request) serveUnrouted() {
-	if q.key != "" {
-		key, fingerprint := q.identify()
-		verdict, err := q.gateway.ledger.Look(q.r.Context(), key, fingerprint)
-		if err != nil {
-			q.fail(errNoLedger, err)
-			return
-		}
-		if verdict.Standing != ledger.Free {
-			q.replay(verdict)
-			return
-		}
+	answer := q.match.answer()
+	if q.key == "" {
+		q.deliver(answer, nil)
+		return
 	}
-	q.deliver(q.match.answer(), nil)
+	id := q.identify()
+	q.life.ExpireAt(time.Now().Add(unroutedTimeout), &q.gateway.deadlines, &q.far)
+	defer q.life.Cancel()
+	found, err := id.locate(&q.life, unroutedTimeout)
+	switch standing := found.verdict.Standing; {
+	case err != nil:
+		q.fail(errNoLedger, err)
+	// The mux's redirect is not stored if it begins a chain, so its retry finds a later hop's record.
+	case standing == ledger.Free, standing == ledger.Mismatch && isRedirect(answer.Status):
+		q.deliver(answer, nil)
+	case standing == ledger.Claimed:
+		stored := answer.Append(nil)
+		q.deliver(answer, q.gateway.ledger.Settle(found.attempt, q.version.number, stored, id.followers(stored)...))
+	default:
+		q.replay(found)
+	}
 }
 
 // serveKeyed goes on if the client leaves, so that its retry finds the answer.
 func (q *request) serveKeyed() {
 	book, timeout := q.gateway.ledger, q.match.entry.Timeout
-	key, fingerprint := q.identify()
+	id := q.identify()
 	ctx, began := &q.life, time.Now()
 	ctx.ExpireAt(began.Add(timeout), &q.gateway.deadlines, &q.far)
 	defer ctx.Cancel()
-	attempt, verdict, err := book.Claim(ctx, key, fingerprint, timeout)
+	found, err := id.locate(ctx, timeout)
 	claiming := time.Since(began)
 	if err != nil {
 		q.queued, q.measured = claiming, true
 		q.fail(errNoLedger, err)
 		return
 	}
-	if verdict.Standing != ledger.Claimed {
-		q.replay(verdict)
+	if found.verdict.Standing != ledger.Claimed {
+		q.replay(found)
 		return
 	}
 	err = q.forward()
 	began = time.Now()
 	if errors.Is(err, outcome.ErrRefused) {
-		book.Release(attempt)
-	} else if storeErr := book.Settle(attempt, q.version.number, q.toStore(err)); err == nil {
-		err = storeErr
+		book.Release(found.attempt)
+	} else {
+		stored := q.toStore(err)
+		err = cmp.Or(err, book.Settle(found.attempt, q.version.number, stored, id.followers(stored)...))
 	}
 	q.queued += claiming + time.Since(began) // the store is a queue like any other
 	q.deliver(&q.reply.Answer, err)
@@ -71,7 +84,8 @@ func (q *request) toStore(err error) []byte {
 }
 
 // replay answers a request whose key another attempt has used.
-func (q *request) replay(verdict ledger.Verdict) {
+func (q *request) replay(found hop) {
+	verdict := found.verdict
 	if !q.gateway.leased(q.version) {
 		q.tell(errNoRight)
 		return
@@ -82,8 +96,10 @@ func (q *request) replay(verdict ledger.Verdict) {
 	switch answer, err := relay.DecodeAnswer(verdict.Answer); {
 	case verdict.Standing == ledger.Running:
 		q.tell(errRunning)
+	case verdict.Standing == ledger.Mismatch && found.sameCaller:
+		q.tell(errOtherRequest)
 	case verdict.Standing == ledger.Mismatch:
-		q.tell(errMismatch)
+		q.tell(errOtherCredentials)
 	case err != nil:
 		q.tell(errNoAnswer)
 	default:

@@ -13,6 +13,7 @@ const (
 	VersionHeader         = headerPrefix + "Version"
 	OriginalVersionHeader = headerPrefix + "Original-Version"
 	RetryableHeader       = headerPrefix + "Retryable"
+	MismatchHeader        = headerPrefix + "Mismatch"
 	HandlerStatusHeader   = headerPrefix + "Handler-Status"
 )
 
@@ -41,6 +42,7 @@ type notice struct {
 	status    int
 	text      string
 	retryable string // the value of RetryableHeader, if any
+	differs   string // the value of MismatchHeader, if any
 	cause     string // follows the text, if the program tells causes
 }
 
@@ -50,7 +52,7 @@ func (n notice) because(cause string) notice {
 }
 
 func refusal(why string) notice {
-	return notice{outcome: refused, status: http.StatusServiceUnavailable, text: why + "; nothing ran, so try again"}
+	return notice{outcome: refused, status: http.StatusServiceUnavailable, text: why + "; this attempt ran nothing, so send it again unchanged"}
 }
 
 // rejection is a refusal that trying again will not cure.
@@ -67,12 +69,22 @@ var (
 	errUnknown    = notice{outcome: unknown, status: http.StatusGatewayTimeout, text: "the request may have run"}
 	errNoAnswer   = notice{
 		outcome: unknown, status: http.StatusGatewayTimeout,
-		text: "a request with this key may have run, and no answer is kept",
+		text: "a request with this key may have run, and there is no answer to give; under another key it could run twice",
 	}
-	errRunning  = notice{outcome: running, status: http.StatusConflict, text: "the first request with this key is still running"}
-	errMismatch = notice{
-		outcome: mismatch, status: http.StatusUnprocessableEntity,
-		text: "this key was used for another request, or with other credentials",
+	errRunning = notice{
+		outcome: running, status: http.StatusConflict,
+		text: "the first request with this key is still running; send it again later, unchanged",
+	}
+	// Either mismatch may meet a retry of a request that has finished, so neither suggests another key.
+	errOtherRequest = notice{
+		outcome: mismatch, status: http.StatusUnprocessableEntity, differs: "request",
+		text: "this key was used with another method, URL or body, and that request may have run; " +
+			"to retry it, send it unchanged: under another key it could run twice",
+	}
+	errOtherCredentials = notice{
+		outcome: mismatch, status: http.StatusUnprocessableEntity, differs: "credentials",
+		text: "a request with this key may have run, and its answer goes only to a retry with the same credentials and headers; " +
+			"if it was yours, send it as it first was, or check its effect: under another key it could run twice",
 	}
 )
 
@@ -82,6 +94,9 @@ func tell(w http.ResponseWriter, asked http.Header, n notice) {
 	h.Set(OutcomeHeader, n.outcome.String())
 	if n.retryable != "" {
 		h.Set(RetryableHeader, n.retryable)
+	}
+	if n.differs != "" {
+		h.Set(MismatchHeader, n.differs)
 	}
 	if n.status == http.StatusServiceUnavailable || n.outcome == running {
 		h.Set("Retry-After", "1")

@@ -25,9 +25,7 @@ type version struct {
 	traced   bool
 	// tellsCauses is as in control.Program.
 	tellsCauses bool
-	// callerHeader and credentialHeaders are canonical.
-	callerHeader      string
-	credentialHeaders []string
+	headers     headerRoles
 
 	// Gateway.mu guards these.
 	inFlight int
@@ -56,15 +54,9 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 	program := &release.Program
 	v := &version{
 		number: release.Version, router: router, mux: http.NewServeMux(), traced: program.Traced, tellsCauses: program.TellCauses,
-		inHeader:          []string{strconv.FormatUint(release.Version, 10)},
-		callerHeader:      http.CanonicalHeaderKey(program.CallerHeader),
-		credentialHeaders: []string{"Authorization", "Cookie", "X-Api-Key"},
+		inHeader: []string{strconv.FormatUint(release.Version, 10)},
+		headers:  rolesOf(program),
 	}
-	for _, name := range program.CredentialHeaders {
-		v.credentialHeaders = append(v.credentialHeaders, http.CanonicalHeaderKey(name))
-	}
-	slices.Sort(v.credentialHeaders)
-	v.credentialHeaders = slices.Compact(v.credentialHeaders)
 	for _, r := range program.Routes {
 		if err := v.addRoute(r); err != nil {
 			return fmt.Errorf("route %q of version %d: %w", r.Pattern, v.number, err)

@@ -92,12 +92,13 @@ func (l *Ledger) Look(ctx context.Context, key kv.Key, fingerprint Fingerprint) 
 
 // Settle records that version ran the request. If answer is empty or over
 // MaxAnswer, retries are told Unknown. After an error they may be too. No error
-// is a refusal, since the request has run.
-func (l *Ledger) Settle(a *Attempt, version uint64, answer []byte) error {
+// is a refusal, since the request has run. If the answer is a redirect, followers
+// are the requests to which it may lead.
+func (l *Ledger) Settle(a *Attempt, version uint64, answer []byte, followers ...Fingerprint) error {
 	if len(answer) > MaxAnswer {
 		answer = nil
 	}
-	a.settle(version, answer)
+	a.settle(version, answer, followers...)
 	if err := l.pursue(l.ctx, a, patience); err != nil {
 		return outcome.Unknown("store the answer: %s", err.Error())
 	}

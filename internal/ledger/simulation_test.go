@@ -257,7 +257,8 @@ func TestSimulationCatchesABrokenLedger(t *testing.T) {
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	f.Add(entry{state: settled, attempt: 1, number: 2, answer: []byte("answer")}.encode())
+	f.Add(entry{format: legacyFormat, state: settled, attempt: 1, number: 2, answer: []byte("answer")}.encode())
+	f.Add(entry{format: format, state: redirected, followers: []Fingerprint{{1}, {2}}, answer: []byte("answer")}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		e, err := decodeEntry(b)
 		if err == nil && !slices.Equal(e.encode(), b) {

@@ -37,6 +37,7 @@ func Compile(modules []*Module) (*Program, error) {
 	for _, m := range modules {
 		c.add(m)
 	}
+	c.checkAttemptHeaders()
 	if err := errors.Join(c.problems...); err != nil {
 		return nil, err
 	}
@@ -104,6 +105,7 @@ func (c *compiler) add(m *Module) {
 		c.Description.CallerHeader = name
 	}
 	c.Description.CredentialHeaders = append(c.Description.CredentialHeaders, m.CredentialHeaders...)
+	c.Description.AttemptHeaders = append(c.Description.AttemptHeaders, m.AttemptHeaders...)
 	c.Description.TellCauses = c.Description.TellCauses || m.TellCauses
 	if m.Tracer != nil && m.Tracer != c.Tracer {
 		problems = append(problems, c.claim("the tracer", m))
@@ -144,4 +146,16 @@ func (c *compiler) checkRoute(r control.Route) (err error) {
 	}()
 	c.mux.Handle(r.Pattern, http.NotFoundHandler())
 	return nil
+}
+
+// checkAttemptHeaders refuses to let a credential change between retries, since any
+// caller could then be given another's answer.
+func (c *compiler) checkAttemptHeaders() {
+	d := &c.Description
+	credentials := append([]string{"Authorization", "Proxy-Authorization", "Cookie", "X-Api-Key"}, d.CredentialHeaders...)
+	for _, name := range d.AttemptHeaders {
+		if slices.Contains(credentials, name) {
+			c.problems = append(c.problems, fmt.Errorf("AttemptHeader(%q) names a credential; to let credentials change between retries, use CallerHeader", name))
+		}
+	}
 }

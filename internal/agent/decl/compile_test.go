@@ -44,10 +44,12 @@ func TestMistakesAreNamed(t *testing.T) {
 		`"/x" conflicts with pattern "/x"`: {
 			define("a", placewell.Route("/x", (*shop).Serve)), define("b", placewell.Route("/x", (*shop).Serve)),
 		},
-		"its timeout must be positive":      {define("a", placewell.Route("/", (*shop).Serve, placewell.Timeout(0)))},
-		"MaxShare(2)":                       {define("a", placewell.MaxShare(2))},
-		"MaxReplicas(0)":                    {define("a", placewell.MaxReplicas(0))},
-		"the caller header already belongs": {define("a", placewell.CallerHeader("X")), define("b", placewell.CallerHeader("Y"))},
+		"its timeout must be positive":               {define("a", placewell.Route("/", (*shop).Serve, placewell.Timeout(0)))},
+		`AttemptHeader("Cookie") names a credential`: {define("a", placewell.AttemptHeader("cookie"))},
+		`AttemptHeader("X") names a credential`:      {define("a", placewell.AttemptHeader("X")), define("b", placewell.CredentialHeader("x"))},
+		"MaxShare(2)":                                {define("a", placewell.MaxShare(2))},
+		"MaxReplicas(0)":                             {define("a", placewell.MaxReplicas(0))},
+		"the caller header already belongs":          {define("a", placewell.CallerHeader("X")), define("b", placewell.CallerHeader("Y"))},
 	} {
 		if _, err := decl.Compile(modules); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)

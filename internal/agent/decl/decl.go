@@ -28,10 +28,11 @@ type Module struct {
 	Routes   []Route
 	Checks   []func(ctx context.Context, impl any) error
 	Tasks    []Task
-	// These four are about the whole program.
+	// These five are about the whole program.
 	Tracer            spans.Tracer
 	CallerHeader      string
 	CredentialHeaders []string
+	AttemptHeaders    []string
 	TellCauses        bool
 	// Problems are mistakes in the declaration, which Compile reports.
 	Problems []error

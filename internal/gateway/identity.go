@@ -1,0 +1,167 @@
+package gateway
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/ledger"
+)
+
+// headerRoles is what a program declares of its headers. The names are canonical.
+type headerRoles struct {
+	caller      string
+	credentials []string
+	perAttempt  []string
+}
+
+func rolesOf(program *control.Program) headerRoles {
+	canonical := func(names []string) []string {
+		names = slices.Clone(names)
+		for i, name := range names {
+			names[i] = http.CanonicalHeaderKey(name)
+		}
+		return names
+	}
+	return headerRoles{http.CanonicalHeaderKey(program.CallerHeader), canonical(program.CredentialHeaders), canonical(program.AttemptHeaders)}
+}
+
+// compared reports whether a retry must repeat a header or trailer.
+func (h *headerRoles) compared(name string) bool {
+	return slices.Contains(h.credentials, name) || !isAttemptHeader(name) && !slices.Contains(h.perAttempt, name)
+}
+
+// identity is a keyed request as the ledger knows it. A replay skips the program's
+// authentication, and the gateway cannot tell which header that reads. So a retry must
+// repeat them all, but for those that are known to describe only one attempt.
+type identity struct {
+	*request
+	// caller is set if a header that the program trusts names one. No credentials are compared then.
+	caller string
+	sum    ledger.BodySum
+}
+
+func (q *request) identify() identity {
+	return identity{request: q, caller: strings.Join(q.r.Header[q.version.headers.caller], "\n"), sum: ledger.SumOf(q.bodyRead())}
+}
+
+func (id *identity) ledgerKey() kv.Key { return ledger.Key(id.caller, id.key) }
+
+// fingerprint is what a retry must repeat. It leaves out the given cookies.
+func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
+	var room [32]string
+	asked := id.sum.Fingerprint(id.appendTarget(room[:0])...)
+	parts := append(room[:0], id.key)
+	if id.caller == "" {
+		if slices.Contains(id.version.headers.credentials, "Host") {
+			parts = append(parts, id.r.Host)
+		}
+		// No field has an empty name, so no header can pass for a trailer.
+		parts = append(id.appendCredentials(parts, id.r.Header, without), "", "")
+		parts = id.appendCredentials(parts, id.r.Trailer, without)
+	}
+	return asked.From(parts...)
+}
+
+func (id *identity) appendTarget(parts []string) []string {
+	parts = append(parts, id.key, id.r.Method, id.r.URL.EscapedPath(), id.r.URL.RawQuery)
+	// Host counts only if the route has one, since a retry may name another gateway.
+	if e := id.match.entry; e != nil && e.namesHost {
+		parts = append(parts, id.r.Host)
+	}
+	return parts
+}
+
+// appendCredentials adds names and values, in a form that is the same however
+// proxies and versions of HTTP order, split and join them.
+func (id *identity) appendCredentials(parts []string, fields http.Header, withoutCookies []string) []string {
+	names := make([]string, 0, 16)
+	for name, values := range fields {
+		if len(values) > 0 && id.version.headers.compared(name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		switch value := strings.Join(fields[name], ", "); {
+		case name == "Cookie":
+			parts = appendCookies(parts, fields[name], withoutCookies)
+		case name == "User-Agent" && !slices.Contains(id.version.headers.credentials, name):
+			parts = appendProducts(parts, value)
+		default:
+			parts = append(parts, name, value)
+		}
+	}
+	return parts
+}
+
+// appendCookies does not use net/http's parser, which drops the cookies that it finds
+// malformed, although a program's own parser may read them.
+func appendCookies(parts, lines, without []string) []string {
+	nameOf := func(cookie string) string {
+		name, _, _ := strings.Cut(cookie, "=")
+		return name
+	}
+	cookies := make([]string, 0, 16)
+	for _, line := range lines {
+		for cookie := range strings.SplitSeq(line, ";") {
+			if cookie = strings.TrimSpace(cookie); cookie != "" && !isAttemptCookie(nameOf(cookie)) && !slices.Contains(without, cookie) {
+				cookies = append(cookies, cookie)
+			}
+		}
+	}
+	// Cookies of one name keep their order, since programs read the first.
+	slices.SortStableFunc(cookies, func(a, b string) int { return strings.Compare(nameOf(a), nameOf(b)) })
+	for _, cookie := range cookies {
+		parts = append(parts, "Cookie", cookie)
+	}
+	return parts
+}
+
+// appendProducts adds a User-Agent without its version numbers. They change with an
+// update, and Go's says which version of HTTP the attempt used.
+func appendProducts(parts []string, agent string) []string {
+	for word := range strings.FieldsSeq(agent) {
+		if product, version, ok := strings.Cut(word, "/"); ok && strings.Trim(version, "0123456789.") == "" {
+			word = product
+		}
+		parts = append(parts, "User-Agent", word)
+	}
+	return parts
+}
+
+// impersonalHeaders are compared in a fingerprint, but seldom say who a caller is.
+var impersonalHeaders = headerSet(`Accept Accept-Language Content-Type Content-Encoding Origin User-Agent
+	Sec-Fetch-Dest Sec-Fetch-Mode Sec-Fetch-Site Sec-Ch-Ua Sec-Ch-Ua-Mobile Sec-Ch-Ua-Platform`)
+
+// judgeLegacy says what a key in the ledger's format 1 means for the request. Its
+// fingerprint covers only three headers and the declared ones, so a match does not
+// show that the first request had no other credential. The answer is withheld
+// unless what did match names a caller, and the request has nothing else that might.
+// A cookie or an API key is not enough, since an application's users often share one.
+func (id *identity) judgeLegacy(found ledger.Verdict) ledger.Verdict {
+	roles, parts := &id.version.headers, id.appendTarget(nil)
+	if id.caller != "" {
+		return found.For(id.sum.Fingerprint(parts...))
+	}
+	covered := append([]string{"Authorization", "Cookie", "X-Api-Key"}, roles.credentials...)
+	slices.Sort(covered)
+	covered = slices.Compact(covered)
+	proven := false
+	for _, name := range covered {
+		for _, value := range id.r.Header[name] {
+			parts = append(parts, name, value)
+			proven = proven || value != "" && (name == "Authorization" || slices.Contains(roles.credentials, name))
+		}
+	}
+	for name := range id.r.Header {
+		proven = proven && (!roles.compared(name) || impersonalHeaders[name] || slices.Contains(covered, name))
+	}
+	verdict := found.For(id.sum.Fingerprint(parts...))
+	if verdict.Standing == ledger.Answered && (!proven || len(id.r.Trailer) > 0) {
+		verdict.Standing, verdict.Answer = ledger.Unknown, nil
+	}
+	return verdict
+}

@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"github.com/placewell/placewell/internal/kv"
+)
+
+// Space is the ledger's part of the store. No table can have this name.
+const Space = "~ledger"
+
+// Key names the record of an idempotency key. Scope is the caller's identity, or
+// empty if all callers share their keys.
+func Key(scope, key string) kv.Key {
+	sum := digest(scope, key)
+	return kv.Key{Space: Space, Name: string(sum[:16])}
+}
+
+// Fingerprint tells a retry from another request with the same key. Clients never
+// see one, so each guess at a match costs them a request.
+type Fingerprint [12]byte
+
+// callerAt is where the part of a fingerprint begins that depends on credentials alone.
+const callerAt = 8
+
+// NewFingerprint covers a body, and whatever else a retry must repeat.
+func NewFingerprint(body []byte, parts ...string) Fingerprint {
+	return SumOf(body).Fingerprint(parts...)
+}
+
+// BodySum stands for a body, which is then hashed once for any number of fingerprints.
+// The zero value is an empty body.
+type BodySum [sha256.Size]byte
+
+// SumOf hashes a body.
+func SumOf(body []byte) BodySum {
+	if len(body) == 0 {
+		return BodySum{}
+	}
+	return sha256.Sum256(body)
+}
+
+// Fingerprint is NewFingerprint for the body that b stands for.
+func (b BodySum) Fingerprint(parts ...string) Fingerprint {
+	sum := digest(parts...)
+	if b != (BodySum{}) {
+		sum = sha256.Sum256(append(sum[:], b[:]...))
+	}
+	return Fingerprint(sum[:])
+}
+
+// From returns the fingerprint of f's request when it is sent with these credentials.
+// Its end depends only on them, so that a mismatch can be put down to one or the other.
+func (f Fingerprint) From(credentials ...string) Fingerprint {
+	caller := digest(credentials...)
+	sum := sha256.Sum256(append(f[:], caller[:]...))
+	copy(sum[callerAt:], caller[:])
+	return Fingerprint(sum[:])
+}
+
+func digest(parts ...string) [sha256.Size]byte {
+	b := make([]byte, 0, 1024)
+	for _, part := range parts {
+		b = append(binary.AppendUvarint(b, uint64(len(part))), part...)
+	}
+	return sha256.Sum256(b)
+}
