@@ -68,6 +68,7 @@ type Gateway struct {
 	leaving   atomic.Bool
 	lastLog   atomic.Int64
 	deadlines lifetime.FarDeadlines
+	origins   originGrants
 	unrouted  [len(outcomeNames)]atomic.Uint64
 
 	mu       sync.Mutex

@@ -121,7 +121,7 @@ func tell(w http.ResponseWriter, asked http.Header, n notice) {
 
 func (q *request) tell(n notice) {
 	q.outcome = n.outcome
-	if q.version == nil || !q.version.tellsCauses {
+	if stranger := q.shareNotice(); stranger || q.version == nil || !q.version.tellsCauses {
 		n.cause = ""
 	}
 	// A read that was interrupted cancels the context of an HTTP/1 connection for

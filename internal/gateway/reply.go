@@ -64,6 +64,7 @@ func (q *request) setHead(status int, header relay.Fields) int {
 		}
 	}
 	h[OutcomeHeader] = outcomeNames[done : done+1 : done+1]
+	q.shareAnswer(h)
 	if status == http.StatusServiceUnavailable {
 		h.Set(HandlerStatusHeader, strconv.Itoa(status))
 		return http.StatusInternalServerError
