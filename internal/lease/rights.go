@@ -48,6 +48,11 @@ func (r Rights) Closed(v control.Version, now clock.Time) bool {
 	return v < r.Older.Version || v < r.Newer.Version && now >= r.Newer.From
 }
 
+// Begun reports whether the instant of v's cut has passed, given that the cut is logged.
+// Every right to an older version has then ended, on every node. With the same rights,
+// the answer changes only at Newer.From.
+func (r Rights) Begun(v control.Version, now clock.Time) bool { return r.Closed(v-1, now) }
+
 // LeasedUntil returns when the node's processes of version v must stop working.
 func (r Rights) LeasedUntil(v control.Version) clock.Time {
 	switch {

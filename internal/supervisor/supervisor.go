@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/blob"
+	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/logbook"
@@ -53,6 +54,8 @@ type Supervisor struct {
 	rights   lease.Rights
 	versions map[control.Version]*version
 	profiles map[control.Version]*control.Profile
+	// cut wakes the supervisor at the instant of a logged cut. It is nil before the first.
+	cut *time.Timer
 	// exitedCPU is what the processes that have exited used.
 	exitedCPU  time.Duration
 	throttling bool
@@ -188,13 +191,31 @@ func (s *Supervisor) reconcileSlots(v *version) {
 // processOrders returns the part of the node's orders that concerns one slot.
 func (s *Supervisor) processOrders(v *version, slot control.Slot) control.ProcessOrders {
 	own := v.orders
-	own.Slots, own.Sources = []control.Slot{slot}, nil
+	own.Slots, own.Sources, own.Stage = []control.Slot{slot}, nil, s.stage(v)
 	if slot.Name != v.orders.Slots[0].Name {
 		own.Sweep = nil
 	}
 	orders := s.orders
 	orders.Sequence, orders.Versions = 0, []control.VersionOrders{own}
 	return control.ProcessOrders{Orders: orders, Credential: s.config.Credential.Encode()}
+}
+
+// stage returns the stage that a version's processes are told. The manager says Serving
+// once the cut is logged, which is ahead of its instant, while gateways still admit to
+// the older version. Processes start writing and background work when they are told, so
+// they hear only once the node's own rights prove that the instant has passed.
+func (s *Supervisor) stage(v *version) control.Stage {
+	now := clock.Now()
+	if v.orders.Stage != control.Serving || s.rights.Begun(v.orders.Version, now) {
+		return v.orders.Stage
+	}
+	if wait := s.rights.Newer.From.Sub(now); wait > 0 {
+		if s.cut != nil {
+			s.cut.Stop()
+		}
+		s.cut = time.AfterFunc(wait, func() { s.change(func() {}) })
+	}
+	return control.Starting
 }
 
 // Status returns the state of each version, oldest first, apart from what only

@@ -16,6 +16,7 @@ import (
 
 	"github.com/placewell/placewell/internal/blob"
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/logbook"
 	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/pki"
@@ -127,6 +128,7 @@ func TestModulesChangeWithinOneProcess(t *testing.T) {
 		t.Error("green is not the first to be killed for memory")
 	}
 	orders.Stage, orders.Slots = control.Serving, []control.Slot{{Name: "main", Modules: []int{1, 2}}}
+	f.SetRights(lease.Rights{Newer: lease.Window{Version: 7}})
 	f.order(orders)
 	second := f.await(7, running(2))
 	if second.Incarnation != first.Incarnation || second.Running[1].Memory != 7 || oomScore(second) == "1000" || f.CPU() <= cpuOf(0)/2 {

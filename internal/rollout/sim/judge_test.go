@@ -15,6 +15,8 @@ type judge struct {
 	admitted map[control.Version]*span
 	// newest is the highest version admitted, and highest the highest given out.
 	newest, highest control.Version
+	// working is the highest version whose background work has started anywhere.
+	working control.Version
 	// Versions up to lost ran before a restore, and so are owed no drain. Those
 	// below gone have been declared gone.
 	lost, gone control.Version
@@ -39,8 +41,18 @@ func (w *world) judgeAdmission(n *node, v control.Version) {
 	w.require(cut, "one version: %d is admitted, and was never cut to", v)
 	w.require(v <= j.lost || v >= w.log.state.Floor, "one version: %d is admitted after its processes were told to exit", v)
 	w.require(v >= j.newest, "no going back: %d is admitted after %d", v, j.newest)
+	w.require(v >= j.working, "no early work: %d is admitted after the background work of %d has started", v, j.working)
 	j.newest = max(j.newest, v)
 	w.judgeLease(n)
+}
+
+// judgeWork starts a node's background work at the earliest that any orders could.
+func (w *world) judgeWork(n *node) {
+	for _, v := range n.versions {
+		if _, cut := w.judge.timeouts[v]; cut && n.holder.Rights().Begun(v, n.clock()) {
+			w.judge.working = max(w.judge.working, v)
+		}
+	}
 }
 
 func (w *world) judgeLease(n *node) {

@@ -79,6 +79,7 @@ func (n *node) take(grant lease.Grant) {
 
 // admit offers the gateway a request, which lasts up to its version's timeout.
 func (n *node) admit(atEdge bool) {
+	n.judgeWork(n)
 	version, _, ok := n.holder.Rights().Admit(n.clock())
 	if !ok && len(n.admitted) > 0 {
 		n.judge.refused++
