@@ -2,6 +2,7 @@ package rollout_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/rollout"
@@ -28,5 +29,13 @@ func TestNextSettingsFollowTheQueue(t *testing.T) {
 		if version, origin := state.NextSettings(); version != c.version || origin != c.origin {
 			t.Errorf("%s: version %d with the settings of build %d, want %d and %d", name, version, origin, c.version, c.origin)
 		}
+	}
+}
+
+func TestSettingsAreKeptAcrossARestore(t *testing.T) {
+	backup := &rollout.State{Last: 2, Serving: rollout.Running{Version: 2, Build: rollout.Build{Origin: 2}}}
+	restored := backup.Restore(1000, time.Time{})
+	if version, origin := restored.NextSettings(); version != restored.Last || origin != 2 {
+		t.Errorf("version %d would have the settings of build %d", version, origin)
 	}
 }

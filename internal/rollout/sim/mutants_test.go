@@ -19,6 +19,7 @@ var mutants = []struct{ name, file, right, wrong string }{
 	{"green is counted from the send", "lease/holder.go", "now.Add(right.After)", "sent.Add(right.After)"},
 	{"a retired version stays leased", "lease/rights.go", "case v >= r.Floor:", "case true:"},
 	{"closed before green opens", "lease/rights.go", "v < r.Newer.Version && now >= r.Newer.From", "v < r.Newer.Version"},
+	{"green works once the cut is logged", "lease/rights.go", "return r.Closed(v-1, now)", "return v <= r.Newer.Version"},
 	{"rights are not capped", "lease/grantor.go", "end = min(end, g.limit)", ""},
 	{"a new leader opens green at once", "lease/grantor.go", "now.Add(Stretch(Lead))", "now"},
 	{"a new leader assumes no rights", "lease/grantor.go", "worst.admit = worst.lease", ""},
