@@ -14,6 +14,7 @@ import (
 
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/pki"
 )
 
 func needPidfd(t *testing.T) {
@@ -62,7 +63,8 @@ func TestAnEarlierExitIsSeenAndLeftToReap(t *testing.T) {
 func TestAProcessThatStartsDuringAStopIsStoppedAtOnce(t *testing.T) {
 	var children [2]*process
 	for i := range children {
-		children[i] = &process{channel: new(channel), cmd: exec.Command("sleep", "600")}
+		children[i] = &process{cmd: exec.Command("sleep", "600")}
+		children[i].channel = &channel{process: children[i]}
 		must.Pass(t, children[i].cmd.Start())
 		defer func() { _, _ = children[i].cmd.Process.Kill(), children[i].cmd.Wait() }()
 	}
@@ -79,15 +81,17 @@ func TestAProcessThatStartsDuringAStopIsStoppedAtOnce(t *testing.T) {
 			}
 			t.Errorf("process %d has not had the change %#x", slices.Index(children[:], p), change)
 		}
-		s := New(Config{Machine: control.Machine{Cores: 1}, Changed: func() {}})
+		credential := must.Get(must.Get(pki.NewAuthority()).Issue(pki.Process, "n"))
+		s := New(Config{Machine: control.Machine{Cores: 1}, Credential: credential, Changed: func() {}})
 		green := &version{
 			orders: control.VersionOrders{Version: 2, Stage: control.Starting, Slots: []control.Slot{{Name: "0"}, {Name: "1"}}},
-			slots:  map[string]*slot{}, ctx: t.Context(),
+			slots:  map[string]*slot{}, ctx: t.Context(), ordered: t.Context(),
 			budget: &budget{cores: 1, within: startsWithin, owed: time.Second},
 		}
 		s.versions[2], s.orders.Versions = green, []control.VersionOrders{{Version: 1}, green.orders}
 		for i, p := range children {
-			s.change(func() { green.slots[strconv.Itoa(i)] = &slot{process: p, ctx: t.Context()} })
+			starting := &slot{process: p, ctx: t.Context(), wanted: control.Slot{Modules: []int{i}}}
+			s.change(func() { green.slots[strconv.Itoa(i)] = starting })
 			expect(p, unix.WSTOPPED)
 		}
 		s.change(func() { s.orders.Versions[1].Stage = control.Serving })

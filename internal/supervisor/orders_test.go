@@ -41,3 +41,57 @@ func TestAProcessHearsOfItsCutOnlyAfterTheInstant(t *testing.T) {
 		t.Errorf("the version started %v early", early)
 	}
 }
+
+// lingering starts version 1 with a route of the given timeout, in a process that
+// ignores SIGTERM as if it had a request to finish.
+func (f fixture) lingering(timeout time.Duration) control.VersionOrders {
+	f.closeTimeout = 50 * time.Millisecond
+	orders := f.version(1, control.Alone, lingerer)
+	orders.Release.Program.Routes = []control.Route{{Timeout: time.Millisecond}, {Timeout: timeout}}
+	f.order(orders)
+	f.await(1, running(1))
+	return orders
+}
+
+func (f fixture) exited() bool { s := f.Status(); return len(s) == 0 || len(s[0].Processes) == 0 }
+
+func TestAStoppingProcessHasItsLongestRouteTimeout(t *testing.T) {
+	const timeout = time.Second
+	for name, stop := range map[string]func(fixture, control.VersionOrders){
+		"its slot is dropped": func(f fixture, orders control.VersionOrders) { orders.Slots = nil; f.order(orders) },
+		"the node stops":      func(f fixture, _ control.VersionOrders) { f.Close() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			orders := f.lingering(timeout)
+			began := time.Now()
+			stop(f, orders)
+			must.Eventually(t, "the process is killed", f.exited)
+			if lasted := time.Since(began); lasted < timeout+f.closeTimeout {
+				t.Errorf("it was killed after %v", lasted)
+			}
+		})
+	}
+}
+
+func TestAStoppingProcessKeepsItsLeaseAndPeersUntilItsVersionIsRetired(t *testing.T) {
+	for name, closed := range map[string]bool{"its slot is dropped": false, "the node stops": true} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			orders := f.lingering(time.Hour)
+			defer f.order()
+			if f.change(func() { f.closed = closed }); !closed {
+				orders.Slots = nil
+				f.order(orders)
+			}
+			orders.Peers = &control.Peers{Fleet: 3}
+			f.order(orders)
+			f.SetRights(lease.Rights{Until: 12345})
+			if told := f.told(1); told.LeasedUntil != 12345 || told.Versions[0].Peers != orders.Peers {
+				t.Errorf("its orders are %+v", told.Versions[0])
+			}
+			f.order()
+			must.Eventually(t, "the process is killed without waiting for the hour", f.exited)
+		})
+	}
+}

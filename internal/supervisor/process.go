@@ -1,7 +1,6 @@
 package supervisor
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -22,14 +21,12 @@ import (
 const (
 	// Ports is how many ports after the node's own its processes may take.
 	Ports = 32
-	// stopTimeout is how long a process has to drain and close its modules.
-	stopTimeout = 90 * time.Second
+	// outputWait is how long the output of a process that has exited is still read, since
+	// a child of its own may hold the pipe open.
+	outputWait = 5 * time.Second
 	// leastHeadroom is the least room for garbage above the modules' live heap.
 	leastHeadroom = 192 << 20
 )
-
-// errRetired is why a process stops when another version goes on serving.
-var errRetired = errors.New("the version has been retired")
 
 // process is one run of a user's binary.
 type process struct {
@@ -43,7 +40,7 @@ type process struct {
 
 // start runs the binary. The node opens its sockets, so that their addresses are
 // known, and connections to them queue, from the first instant.
-func (s *Supervisor) start(ctx context.Context, version control.Version, binary string) (*process, error) {
+func (s *Supervisor) start(version control.Version, binary string) (*process, error) {
 	p := &process{incarnation: rand.Uint64() | 1}
 	var inherited []*os.File
 	defer func() {
@@ -61,7 +58,7 @@ func (s *Supervisor) start(ctx context.Context, version control.Version, binary 
 
 	host, _, _ := net.SplitHostPort(s.config.Machine.Address)
 	p.address = net.JoinHostPort(host, strconv.Itoa(port))
-	p.cmd = exec.CommandContext(ctx, binary)
+	p.cmd = exec.Command(binary)
 	p.cmd.Args[0] = fmt.Sprintf("placewell-version-%d", version)
 	p.cmd.Env = append(s.limits(), os.Environ()...) // the operator's own settings win
 	p.cmd.Env = append(p.cmd.Env, control.RoleEnv+"="+control.RoleAgent)
@@ -71,13 +68,7 @@ func (s *Supervisor) start(ctx context.Context, version control.Version, binary 
 	// Its own group keeps a terminal's Ctrl-C from it, so that the node can drain first.
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	continueIfOrphaned(p.cmd.SysProcAttr)
-	p.cmd.Cancel = func() error {
-		if errors.Is(context.Cause(ctx), errRetired) {
-			p.yield()
-		}
-		return p.cmd.Process.Signal(syscall.SIGTERM)
-	}
-	p.cmd.WaitDelay = stopTimeout
+	p.cmd.WaitDelay = outputWait
 	if err = errors.Join(peersErr, localErr); err == nil {
 		err = processor.Lend(p.cmd.Start)
 	}

@@ -20,7 +20,9 @@ const (
 // slot is a place for one process, which is restarted until the slot is dropped.
 type slot struct {
 	name    string
-	orders  control.ProcessOrders
+	version *version
+	// wanted is the slot as it was last ordered. It stays when the slot is dropped.
+	wanted  control.Slot
 	process *process // nil between runs
 	crashes int
 	problem string
@@ -30,11 +32,11 @@ type slot struct {
 
 func (s *Supervisor) addSlot(v *version, name string) *slot {
 	ctx, drop := context.WithCancelCause(v.ctx)
-	sl := &slot{name: name, ctx: ctx, drop: drop}
+	sl := &slot{name: name, version: v, ctx: ctx, drop: drop}
 	v.slots[name] = sl
-	number, binary := v.orders.Version, v.binary
+	binary := v.binary
 	s.running.Go(func() {
-		s.keepRunning(ctx, sl, number, binary)
+		s.keepRunning(ctx, sl, v.number, binary)
 		s.change(func() { delete(v.slots, name) })
 	})
 	return sl
@@ -43,7 +45,7 @@ func (s *Supervisor) addSlot(v *version, name string) *slot {
 func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, version control.Version, binary string) {
 	for backoff := firstBackoff; ctx.Err() == nil; backoff = min(2*backoff, longestBackoff) {
 		began := time.Now()
-		err := s.runOnce(ctx, sl, version, binary)
+		err := s.runOnce(sl, version, binary)
 		if ctx.Err() != nil {
 			return
 		}
@@ -57,13 +59,16 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, version control.
 }
 
 // runOnce runs a process until it exits, and returns why it did.
-func (s *Supervisor) runOnce(ctx context.Context, sl *slot, version control.Version, binary string) error {
-	p, err := s.start(ctx, version, binary)
+func (s *Supervisor) runOnce(sl *slot, version control.Version, binary string) error {
+	p, err := s.start(version, binary)
 	if err != nil {
 		return err
 	}
 	s.change(func() { sl.process = p })
+	running, exited := context.WithCancel(context.Background())
+	s.running.Go(func() { s.stopWhenDropped(running, p, sl) })
 	err = p.wait()
+	exited()
 	s.change(func() {
 		s.exitedCPU += p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
 		sl.process = nil
@@ -75,10 +80,10 @@ func (s *Supervisor) runOnce(ctx context.Context, sl *slot, version control.Vers
 // the orders, since a process that is freeing memory may not get to say that it is busy.
 func (sl *slot) ready() bool {
 	status := sl.process.reported()
-	if sl.ctx.Err() != nil || len(sl.orders.Versions) == 0 || len(status.Busy) > 0 {
+	if sl.ctx.Err() != nil || len(status.Busy) > 0 {
 		return false
 	}
-	wanted := sl.orders.Versions[0].Slots[0].Modules
+	wanted := sl.wanted.Modules
 	unwanted := func(m control.ModuleStatus) bool { return !slices.Contains(wanted, m.Module) }
 	return len(status.Running) == len(wanted) && !slices.ContainsFunc(status.Running, unwanted)
 }

@@ -46,6 +46,8 @@ type Supervisor struct {
 	config  Config
 	running sync.WaitGroup
 	meter   func() time.Duration
+	// closeTimeout is control.CloseTimeout, except in tests.
+	closeTimeout time.Duration
 	// changed wakes the throttle, so that no process works unseen while it stops others.
 	changed chan struct{}
 
@@ -63,6 +65,10 @@ type Supervisor struct {
 }
 
 type version struct {
+	// number and longestRequest never change, so they are read without the mutex.
+	number         control.Version
+	longestRequest time.Duration
+
 	orders control.VersionOrders
 	// binary is the executable's path, once it is here.
 	binary  string
@@ -73,12 +79,16 @@ type version struct {
 	budget     *budget         // nil until it is throttled
 	ctx        context.Context // ends when the version is no longer wanted
 	drop       context.CancelCauseFunc
+	// ordered ends when the version has left the orders, and so has no request in flight
+	// anywhere. It outlasts ctx if the supervisor is closed.
+	ordered context.Context
+	unorder context.CancelFunc
 }
 
 // New returns a supervisor with no orders.
 func New(config Config) *Supervisor {
 	s := &Supervisor{
-		config: config, changed: make(chan struct{}, 1),
+		config: config, closeTimeout: control.CloseTimeout, changed: make(chan struct{}, 1),
 		versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{},
 	}
 	s.meter = cpuMeter(config.Machine.Cores, s.ownCPU)
@@ -95,7 +105,8 @@ func (s *Supervisor) SetRights(rights lease.Rights) {
 	s.change(func() { s.rights = rights })
 }
 
-// Close stops every process, and returns when they have exited.
+// Close stops every process, and returns when they have finished their requests and
+// exited. They need orders and the lease until then.
 func (s *Supervisor) Close() {
 	s.change(func() { s.closed = true })
 	s.running.Wait()
@@ -105,9 +116,6 @@ func (s *Supervisor) Close() {
 func (s *Supervisor) change(edit func()) {
 	s.mu.Lock()
 	edit()
-	if s.closed {
-		s.orders.Versions = nil
-	}
 	s.reconcile()
 	if processes, _ := s.background(); len(processes) > 0 && !s.throttling {
 		s.throttling = true
@@ -120,11 +128,14 @@ func (s *Supervisor) change(edit func()) {
 
 func (s *Supervisor) reconcile() {
 	var why error
-	if len(s.orders.Versions) > 0 {
+	if len(s.orders.Versions) > 0 && !s.closed {
 		why = errRetired
 	}
 	for number, v := range s.versions {
 		if s.orders.Find(number).Version == 0 {
+			v.unorder()
+		}
+		if s.closed || v.ordered.Err() != nil {
 			v.drop(why)
 			if len(v.slots) == 0 {
 				delete(s.versions, number)
@@ -137,10 +148,10 @@ func (s *Supervisor) reconcile() {
 			delete(s.versions, orders.Version)
 			v = nil
 		}
-		if v == nil && len(s.versions) < mostVersions && orders.Release != nil {
+		if v == nil && !s.closed && len(s.versions) < mostVersions && orders.Release != nil {
 			v = s.addVersion(orders)
 		}
-		if v != nil && v.ctx.Err() == nil {
+		if v != nil && v.ordered.Err() == nil {
 			if !slices.Equal(v.orders.Sources, orders.Sources) && len(v.newSources) == 0 {
 				v.newSources <- struct{}{}
 			}
@@ -148,10 +159,23 @@ func (s *Supervisor) reconcile() {
 			s.reconcileSlots(v)
 		}
 	}
+	// A process that is stopping may have requests to finish for as long as their timeouts,
+	// so it needs the lease, its peers and the shard map like any other.
+	for _, v := range s.versions {
+		for _, sl := range v.slots {
+			if sl.process != nil {
+				sl.process.order(s.processOrders(v, sl.wanted))
+			}
+		}
+	}
 }
 
 func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
-	v := &version{orders: orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1)}
+	v := &version{
+		number: orders.Version, longestRequest: orders.Release.Program.LongestTimeout(),
+		orders: orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1),
+	}
+	v.ordered, v.unorder = context.WithCancel(context.Background())
 	v.ctx, v.drop = context.WithCancelCause(context.Background())
 	s.versions[orders.Version] = v
 	beside := len(s.versions) > 1
@@ -169,7 +193,7 @@ func (s *Supervisor) reconcileSlots(v *version) {
 			sl.drop(why)
 		}
 	}
-	if v.binary == "" {
+	if v.binary == "" || v.ctx.Err() != nil {
 		return
 	}
 	for _, wanted := range v.orders.Slots {
@@ -177,14 +201,7 @@ func (s *Supervisor) reconcileSlots(v *version) {
 		if sl == nil {
 			sl = s.addSlot(v, wanted.Name)
 		}
-		sl.orders = s.processOrders(v, wanted)
-	}
-	for _, sl := range v.slots {
-		// One that is stopping keeps its last orders, but needs the lease in order to drain.
-		sl.orders.LeasedUntil = s.rights.LeasedUntil(v.orders.Version)
-		if sl.process != nil {
-			sl.process.order(sl.orders)
-		}
+		sl.wanted = wanted
 	}
 }
 
@@ -192,12 +209,12 @@ func (s *Supervisor) reconcileSlots(v *version) {
 func (s *Supervisor) processOrders(v *version, slot control.Slot) control.ProcessOrders {
 	own := v.orders
 	own.Slots, own.Sources, own.Stage = []control.Slot{slot}, nil, s.stage(v)
-	if slot.Name != v.orders.Slots[0].Name {
+	if len(v.orders.Slots) == 0 || slot.Name != v.orders.Slots[0].Name {
 		own.Sweep = nil
 	}
 	orders := s.orders
 	orders.Sequence, orders.Versions = 0, []control.VersionOrders{own}
-	return control.ProcessOrders{Orders: orders, Credential: s.config.Credential.Encode()}
+	return control.ProcessOrders{Orders: orders, LeasedUntil: s.rights.LeasedUntil(v.number), Credential: s.config.Credential.Encode()}
 }
 
 // stage returns the stage that a version's processes are told. The manager says Serving

@@ -99,7 +99,7 @@ func TestAProcessWithSomethingToStopIsNotReady(t *testing.T) {
 	told := control.ProcessStatus{Running: []control.ModuleStatus{{Module: 1}, {Module: 2}}}
 	sl := &slot{ctx: ctx, process: &process{channel: &channel{told: told}}}
 	readyFor := func(modules ...int) bool {
-		sl.orders.Versions = []control.VersionOrders{{Slots: []control.Slot{{Modules: modules}}}}
+		sl.wanted.Modules = modules
 		return sl.ready()
 	}
 	if same, fewer, others := readyFor(2, 1), readyFor(1), readyFor(1, 3); !same || fewer || others {

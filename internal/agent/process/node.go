@@ -84,21 +84,23 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 	case <-ctx.Done():
 	case err = <-failed:
 	}
+	var stopErr error
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		m.stop()
+		stopErr = m.stop()
 	}()
 	select {
 	case <-stopped:
+		return errors.Join(err, stopErr)
 	case <-node.Done():
 		m.agent.Lease(0)
 		select {
 		case <-stopped:
 		case <-time.After(orphanGrace):
 		}
+		return err
 	}
-	return err
 }
 
 // inherit takes over a descriptor, so that a child process will not get it.
@@ -230,13 +232,24 @@ func (m *member) sendProfile() {
 }
 
 // stop lets the calls under way finish, with every module still there for them to
-// call, and then closes the modules. The node bounds how long this takes.
-func (m *member) stop() {
+// call, and then closes the modules. The node bounds the whole by the longest route
+// timeout, which may be a day, so the closing has a limit of its own.
+func (m *member) stop() error {
 	m.applying <- struct{}{}
 	m.agent.Drain()
 	_ = m.server.Shutdown(context.Background()) // it fails only if its ctx ends
-	m.sendProfile()
-	m.agent.Stop()
-	m.router.Close()
-	m.store.Close()
+	closed := make(chan struct{})
+	go func() {
+		defer close(closed)
+		m.sendProfile()
+		m.agent.Stop()
+		m.router.Close()
+		m.store.Close()
+	}()
+	select {
+	case <-closed:
+		return nil
+	case <-time.After(control.CloseTimeout):
+		return fmt.Errorf("background work or a module's Close has not returned after %v", control.CloseTimeout)
+	}
 }

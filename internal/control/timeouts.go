@@ -1,0 +1,15 @@
+package control
+
+import "time"
+
+// CloseTimeout is how long a stopping process has to end its background work and close
+// its modules. It is counted from when the calls that it had accepted are over.
+const CloseTimeout = 90 * time.Second
+
+// LongestTimeout returns the longest that any of the program's requests may last.
+func (p *Program) LongestTimeout() (longest time.Duration) {
+	for _, route := range p.Routes {
+		longest = max(longest, route.Timeout)
+	}
+	return longest
+}
