@@ -37,11 +37,14 @@ type Catalog struct {
 	// Held lists, for each table, the least sets of current forms that its
 	// records may have. It outlives a table's declaration, as the records do.
 	Held map[string][][]Form
+	// Past lists, for each table, its latest declarations that had a conversion, in
+	// the order in which they served. It tells a rollback from a new change.
+	Past map[string][]Table
 }
 
 // Clone returns a catalog that is not affected by changes to c.
 func (c *Catalog) Clone() Catalog {
-	return Catalog{Releases: slices.Clone(c.Releases), Held: maps.Clone(c.Held)}
+	return Catalog{Releases: slices.Clone(c.Releases), Held: maps.Clone(c.Held), Past: maps.Clone(c.Past)}
 }
 
 // Admit records that version is about to start, in place of any other that has
@@ -69,6 +72,12 @@ func (c *Catalog) Drop(version uint64) {
 func (c *Catalog) Cut(version uint64) {
 	if r := c.find(version); r != nil && r.Phase == Admitted {
 		r.Phase = Writing
+		// The version before is noted too, in case the catalog is older than Past.
+		for _, writer := range c.Releases {
+			if writer.Phase == Writing {
+				c.notePast(writer)
+			}
+		}
 		c.noteWrites()
 	}
 }
@@ -114,10 +123,13 @@ func (c *Catalog) CloseWindow(version uint64) {
 
 // Policy returns the present policy of a version.
 func (c *Catalog) Policy(version uint64) Policy {
-	policy := Policy{Write: map[string]int{}}
+	policy := Policy{Write: map[string]int{}, Keep: map[string][]ID{}, Stamp: map[string]bool{}}
 	if r := c.find(version); r != nil {
 		for _, t := range r.Tables {
 			policy.Write[t.Name] = len(c.written(t))
+			if kept := c.kept(t); kept != nil {
+				policy.Keep[t.Name], policy.Stamp[t.Name] = kept, c.stamps(version, t)
+			}
 		}
 	}
 	return policy
@@ -132,7 +144,8 @@ func (c *Catalog) Sweeps(version uint64) []string {
 	var names []string
 	for _, t := range r.Tables {
 		lacksOwn := func(set []Form) bool { return !includes(set, t.Forms[:1]) }
-		if len(c.written(t)) == 1 && slices.ContainsFunc(c.Held[t.Name], lacksOwn) {
+		// A sweep runs once, so it waits until a reversal lets it drop the old form.
+		if len(c.written(t)) == 1 && len(c.reversedBy(t)) == 0 && slices.ContainsFunc(c.Held[t.Name], lacksOwn) {
 			names = append(names, t.Name)
 		}
 	}

@@ -162,7 +162,7 @@ func (m *model) step(r *rand.Rand) {
 	for _, v := range []uint64{m.blue, m.green, m.pending} {
 		m.policies[v] = append(m.policies[v], new(m.catalog.Policy(v)))
 		if t, ok := m.tables[v]; ok && v != m.pending {
-			m.records = append(m.records, t.Forms[:m.policies[v][r.IntN(len(m.policies[v]))].Forms(t)])
+			m.records = append(m.records, t.Forms[:m.policies[v][r.IntN(len(m.policies[v]))].Rule(t).Write])
 		}
 	}
 }

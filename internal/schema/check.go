@@ -23,6 +23,9 @@ func (c *Catalog) Check(tables []Table, allowBreaking bool) error {
 		if err == nil {
 			err = c.checkReads(t)
 		}
+		if err == nil {
+			err = c.checkReversal(t)
+		}
 		if err == nil && !allowBreaking {
 			err = c.checkWrites(t)
 		}

@@ -39,20 +39,40 @@ type Table struct {
 type Policy struct {
 	// Write says, for each table, how many of its first Forms a write must hold.
 	Write map[string]int
+	// Keep lists, for each table, the older forms that must stay in a record even
+	// if they are not written, because another version takes them for newer.
+	Keep map[string][]ID
+	// Stamp marks the tables whose records must name the version that wrote them.
+	// An earlier version drops no form from such a record, whatever its policy.
+	Stamp map[string]bool
 }
 
-// Forms returns how many of t's first forms a write must hold. p may be nil.
-func (p *Policy) Forms(t Table) int {
-	if p != nil {
-		if n := p.Write[t.Name]; n > 0 {
-			return min(n, t.Writable)
-		}
+// A Rule is the policy for one table.
+type Rule struct {
+	Write int
+	Keep  []ID
+	// KeepAll stands for a Keep that lists every form.
+	KeepAll bool
+	Stamp   bool
+}
+
+// Rule returns the policy for t. p may be nil.
+func (p *Policy) Rule(t Table) Rule {
+	if p == nil || p.Write[t.Name] < 1 {
+		return Rule{Write: t.Writable, KeepAll: true, Stamp: len(t.Forms) > 1}
 	}
-	return t.Writable
+	return Rule{Write: min(p.Write[t.Name], t.Writable), Keep: p.Keep[t.Name], Stamp: p.Stamp[t.Name]}
+}
+
+// Drops reports whether a writer of t removes the form id from a record.
+func (r Rule) Drops(t Table, id ID) bool {
+	return t.index(id) >= r.Write && !r.KeepAll && !slices.Contains(r.Keep, id)
 }
 
 // Equal reports whether two policies say the same.
-func (p Policy) Equal(other Policy) bool { return maps.Equal(p.Write, other.Write) }
+func (p Policy) Equal(other Policy) bool {
+	return maps.Equal(p.Write, other.Write) && maps.EqualFunc(p.Keep, other.Keep, slices.Equal) && maps.Equal(p.Stamp, other.Stamp)
+}
 
 // Equal reports whether two tables have the same name, and read and write alike.
 func (t Table) Equal(other Table) bool {
@@ -61,8 +81,11 @@ func (t Table) Equal(other Table) bool {
 }
 
 // knows reports whether t can read the form id.
-func (t Table) knows(id ID) bool {
-	return slices.ContainsFunc(t.Forms, func(f Form) bool { return f.ID == id })
+func (t Table) knows(id ID) bool { return t.index(id) >= 0 }
+
+// index returns the place of the form id in t.Forms, or -1.
+func (t Table) index(id ID) int {
+	return slices.IndexFunc(t.Forms, func(f Form) bool { return f.ID == id })
 }
 
 // firstKnown returns the index of the first of forms that t can read, or -1.

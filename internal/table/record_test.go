@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/schema"
 )
 
 type sample struct {
@@ -15,6 +16,8 @@ type sample struct {
 	When  time.Time
 	Parts map[string][]*sample
 }
+
+var ownForm = rule{Rule: schema.Rule{Write: 1}}
 
 func declareSample() *Declaration {
 	return Declare("sample", reflect.TypeFor[sample](), Options{Number: 2, Private: true})
@@ -26,7 +29,7 @@ func TestTheStoredFormatIsFixed(t *testing.T) {
 		"a3645768656e781e313937302d30312d30315430303a30303a30312e3030303030303030355a646e616d656161655061727473a1616281f6" +
 		"0000000000000007" + "01" + "01" // and a stale one
 	value := &sample{"a", time.Unix(1, 5).UTC(), map[string][]*sample{"b": {nil}}}
-	data, err := declareSample().write(value, []form{{7, true, []byte{1}}}, 1)
+	data, err := declareSample().write(value, []form{{7, true, []byte{1}}}, ownForm)
 	if got := hex.EncodeToString(data); err != nil || got != want {
 		t.Errorf("got %s and %v", got, err)
 	}
@@ -77,7 +80,7 @@ func TestGuessesAreBoundedAndKeepWhatIsInUse(t *testing.T) {
 
 func FuzzRecord(f *testing.F) {
 	d := declareSample()
-	seed, _ := d.write(&sample{"a", time.Unix(1, 5), map[string][]*sample{"b": {{}}}}, []form{{7, true, []byte{1}}}, 1)
+	seed, _ := d.write(&sample{"a", time.Unix(1, 5), map[string][]*sample{"b": {{}}}}, []form{{7, true, []byte{1}}}, ownForm)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		forms, err := parseRecord(data)
@@ -88,7 +91,7 @@ func FuzzRecord(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if data, err = d.write(value, forms, 1); err != nil {
+		if data, err = d.write(value, forms, ownForm); err != nil {
 			return
 		}
 		if forms, err = parseRecord(data); err == nil {

@@ -54,14 +54,17 @@ func NewSession(config Config) *Session {
 	return s
 }
 
-// SetPolicy replaces the policy. With none, every form that can be written is.
+// SetPolicy replaces the policy. With none, every form that can be written is, and
+// no form is dropped.
 func (s *Session) SetPolicy(p *schema.Policy) { s.policy.Store(p) }
 
 // Close ends the combined writes under way, and refuses further operations.
 func (s *Session) Close() { s.cancel() }
 
-// forms returns how many forms of d a write must hold.
-func (s *Session) forms(d *Declaration) int { return s.policy.Load().Forms(d.schema) }
+// rule returns how this process must now write the records of d.
+func (s *Session) rule(d *Declaration) rule {
+	return rule{s.policy.Load().Rule(d.schema), s.config.Version}
+}
 
 func (s *Session) admit(ctx context.Context, write bool) error {
 	switch {

@@ -15,7 +15,7 @@ import (
 const sweepWidth = 16
 
 // Sweep gives each record of the named table the program's own form, and drops
-// the older forms that are no longer written. It can be repeated, and does nothing
+// the older forms that nobody wants any more. It can be repeated, and does nothing
 // twice. A record that cannot be rewritten fails the sweep, but does not hold up
 // the others.
 func (s *Session) Sweep(ctx context.Context, name string) error {
@@ -27,9 +27,9 @@ func (s *Session) Sweep(ctx context.Context, name string) error {
 	var group errgroup.Group
 	var failed atomic.Int64
 	group.SetLimit(sweepWidth)
-	rewrite := func(old []byte) ([]byte, error) { return d.rewrite(old, s.forms(d)) }
+	rewrite := func(old []byte) ([]byte, error) { return d.rewrite(old, s.rule(d)) }
 	scanErr := s.config.Store.Scan(ctx, name, func(key string, record kv.Record) error {
-		if forms, err := parseRecord(record.Value); err == nil && d.isSwept(forms, s.forms(d)) {
+		if forms, err := parseRecord(record.Value); err == nil && d.isSwept(forms, s.rule(d)) {
 			return nil
 		}
 		record.Value = slices.Clone(record.Value)
@@ -52,27 +52,28 @@ func (s *Session) Sweep(ctx context.Context, name string) error {
 	return nil
 }
 
-// isSwept reports whether a record needs no sweep, when n forms are written.
-func (d *Declaration) isSwept(forms []form, n int) bool {
-	return find(forms, d.forms[0].ID).current && !slices.ContainsFunc(forms, d.obsolete(n))
+// isSwept reports whether a record needs no sweep.
+func (d *Declaration) isSwept(forms []form, r rule) bool {
+	return d.source(forms) == 0 && !slices.ContainsFunc(forms, d.obsolete(forms, r))
 }
 
-func (d *Declaration) obsolete(n int) func(form) bool {
-	return func(f form) bool { return d.index(f.id) >= n }
+func (d *Declaration) obsolete(forms []form, r rule) func(form) bool {
+	r, _ = r.on(forms)
+	return func(f form) bool { return r.Drops(d.schema, f.id) }
 }
 
 // rewrite is the edit of a sweep.
-func (d *Declaration) rewrite(old []byte, n int) ([]byte, error) {
+func (d *Declaration) rewrite(old []byte, r rule) ([]byte, error) {
 	forms, err := parseRecord(old)
 	if err != nil || old == nil {
 		return old, err
 	}
-	if find(forms, d.forms[0].ID).current {
-		return encodeRecord(slices.DeleteFunc(forms, d.obsolete(n)))
+	if d.source(forms) == 0 {
+		return encodeRecord(slices.DeleteFunc(forms, d.obsolete(forms, r)))
 	}
 	value, err := d.read(forms)
 	if err != nil {
 		return nil, err
 	}
-	return d.write(value, forms, n)
+	return d.write(value, forms, r)
 }

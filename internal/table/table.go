@@ -42,7 +42,7 @@ func Put[T any](ctx context.Context, d *Declaration, key string, value T) error 
 	if err != nil {
 		return d.fail(ctx, key, err)
 	}
-	data, err := d.write(&value, nil, s.forms(d))
+	data, err := d.write(&value, nil, s.rule(d))
 	if err == nil {
 		_, _, err = s.swap(ctx, kv.Write{Key: d.key(key), Always: true, Value: data})
 	}
@@ -83,7 +83,7 @@ func Update[T any](ctx context.Context, d *Declaration, key string, change func(
 		last.value = v.(*T)
 		switch last.err = change(last.value, old != nil); {
 		case last.err == nil:
-			return d.write(v, forms, s.forms(d))
+			return d.write(v, forms, s.rule(d))
 		case errors.Is(last.err, ErrDelete):
 			last.value, last.err = new(T), nil
 			return nil, nil
