@@ -53,7 +53,8 @@ func TestARefusalAfterARedirectDoesNotSayThatNothingRan(t *testing.T) {
 func TestHopsShareTheKeyThatTheTransportMade(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 0, script(none))
-	response := must.Get(r.client.Post(r.url+"/?redirect=307", "", strings.NewReader("x")))
+	response, err := r.client.Post(r.url+"/?redirect=307", "", strings.NewReader("x"))
+	must.Pass(t, err)
 	defer response.Body.Close()
 	first, second := response.Request.Response.Request.Header.Get(client.KeyHeader), response.Request.Header.Get(client.KeyHeader)
 	if response.StatusCode != http.StatusOK || first == "" || second != first {

@@ -16,7 +16,7 @@ var attemptHeaders = headerSet(
 	Upgrade Http2-Settings Priority Early-Data Alt-Used Accept-Encoding Date Max-Forwards Cache-Control Pragma
 	Surrogate-Capability Sec-Websocket-Key`,
 	// What a browser says of its page and its network. A client that follows a redirect names the last gateway in Referer.
-	`Referer Rtt Downlink Ect Save-Data`,
+	`Referer Rtt Downlink Ect Save-Data`, //nolint:misspell // ECT is the effective connection type
 	// Proxies and load balancers.
 	`Via Forwarded X-Forwarded-For X-Forwarded-Host X-Forwarded-Port X-Forwarded-Proto X-Forwarded-Proto-Version
 	X-Forwarded-Protocol X-Forwarded-Scheme X-Forwarded-Server X-Forwarded-Ssl X-Forwarded-By X-Forwarded-Prefix

@@ -125,7 +125,8 @@ func TestARetryMayUseAnotherProtocolAndGatewayButNotAnotherTrailer(t *testing.T)
 		if request.Trailer = trailer; trailer != nil {
 			request.ContentLength = -1
 		}
-		response := must.Get(client.Do(request))
+		response, err := client.Do(request)
+		must.Pass(t, err)
 		defer response.Body.Close()
 		return string(must.Get(io.ReadAll(response.Body)))
 	}

@@ -85,7 +85,8 @@ func goFollower(method string, major int) func(*testing.T) follower {
 		return func(url, key string) string {
 			request := must.Get(http.NewRequest(method, url, strings.NewReader("order")))
 			request.Header = http.Header{keyHeader: {key}, "Content-Type": {"text/plain"}, "X-Auth-Token": {"alice"}}
-			response := must.Get(client.Do(request))
+			response, err := client.Do(request)
+			must.Pass(t, err)
 			defer response.Body.Close()
 			return fmt.Sprint(string(must.Get(io.ReadAll(response.Body))), response.StatusCode)
 		}
