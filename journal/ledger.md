@@ -1,5 +1,7 @@
 # The ledger and the gateway's edges
 
+Who gets a replay, and chains of redirects, are in [replays](replays.md).
+
 **Problem.** A key must run once although store operations are lost, late or reordered, and gateways die at any step.
 
 **Design.** Two conditional writes for each request, and no read: a claim that loses returns the record that beat it.
