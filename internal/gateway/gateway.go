@@ -65,6 +65,7 @@ type Gateway struct {
 	requests  atomic.Int64 // in the gateway
 	bodyBytes atomic.Int64 // that they hold
 	waiting   atomic.Int64 // of them, for their turn
+	openEnded atomic.Int64 // event streams and upgrades among the requests
 	leaving   atomic.Bool
 	lastLog   atomic.Int64
 	deadlines lifetime.FarDeadlines

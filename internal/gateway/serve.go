@@ -50,6 +50,8 @@ type request struct {
 	queued   time.Duration
 	outcome  outcomeName
 	stream   *stream // nil unless some of the response was streamed
+
+	openEnded bool // it is an event stream or an upgrade
 }
 
 // ServeHTTP serves a client's request.
@@ -90,6 +92,9 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 // end gives back all that the request holds, and counts it.
 func (q *request) end() {
 	g := q.gateway
+	if q.openEnded {
+		g.openEnded.Add(-1)
+	}
 	g.requests.Add(-1)
 	if q.body != nil {
 		g.bodyBytes.Add(-int64(len(q.body.B)))

@@ -64,7 +64,9 @@ func (c *client) begin(status int, header relay.Fields) (int, error) {
 	c.gateway.mu.Unlock()
 	q.setVersion()
 	c.stream = &stream{to: c.w}
-	return q.setHead(status, header), nil
+	status = q.setHead(status, header)
+	q.noteIfOpenEnded(status)
+	return status, nil
 }
 
 func (c *client) Head(status int, header relay.Fields) error {
