@@ -16,9 +16,15 @@ import (
 const (
 	// DefaultNotice lets a load balancer fail two health checks, 2 s apart.
 	DefaultNotice = 5 * time.Second
-	// leaveTimeout bounds the wait for the modules to be moved away, and then the
-	// wait for the requests in flight.
-	leaveTimeout = time.Minute
+	// moveTimeout bounds the wait for the modules to be moved away.
+	moveTimeout = time.Minute
+	// overhead is the most that a request may spend in the gateway besides its route's
+	// timeout: its head, its body and its response at 30 s each, its turn and the ledger.
+	overhead = 2 * time.Minute
+	// streamGrace is how long event streams go on once all other requests have ended.
+	streamGrace = time.Minute
+	// pollEvery is how often a leaving node looks at what it waits for.
+	pollEvery = 100 * time.Millisecond
 	// transit is how long a packet that a client has sent may take to be read.
 	transit = 250 * time.Millisecond
 )
@@ -52,12 +58,44 @@ func (n *node) leave(clients *express.Server) {
 	// Shutdown drops, unanswered, a request that it finds unread.
 	time.Sleep(transit)
 
-	ctx, cancel := context.WithTimeout(context.Background(), leaveTimeout)
-	defer cancel()
-	if errors.Is(clients.Shutdown(ctx), context.DeadlineExceeded) {
-		slog.Warn("breaking off the requests that are still running", "after", leaveTimeout)
+	if !finishRequests(clients.Shutdown, n.gateway.Unfinished, n.longestTimeout) {
+		slog.Warn("breaking off the streams that are still open")
 		clients.Close()
 	}
+}
+
+// finishRequests shuts a server down, and reports whether all its connections ended.
+// It waits for each request for as long as its route allows, even if its client has
+// gone, since a retry may want the answer. Open-ended streams get only streamGrace.
+func finishRequests(shutdown func(context.Context) error, unfinished func() int64, longest func() time.Duration) bool {
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	ended := make(chan error, 1)
+	go func() { ended <- shutdown(ctx) }()
+	if count := unfinished(); count > 0 {
+		slog.Info("waiting for the requests in flight", "requests", count, "longest_timeout", longest())
+	}
+	for began := time.Now(); unfinished() > 0 && time.Since(began) < longest()+overhead; {
+		time.Sleep(pollEvery)
+	}
+	select {
+	case err := <-ended:
+		return err == nil || errors.Is(err, net.ErrClosed) // the port was closed before
+	case <-time.After(streamGrace):
+		return false
+	}
+}
+
+// longestTimeout returns the longest route timeout of any version that may have requests.
+func (n *node) longestTimeout() (longest time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, v := range n.orders.Versions {
+		if v.Release != nil {
+			longest = max(longest, v.Release.Program.LongestTimeout())
+		}
+	}
+	return longest
 }
 
 // awaitMove waits until the manager has moved every module elsewhere, or cannot.
@@ -65,13 +103,13 @@ func (n *node) awaitMove() {
 	busy := func(v control.VersionStatus) bool {
 		return slices.ContainsFunc(v.Processes, func(p control.ProcessStatus) bool { return len(p.Running)+len(p.Busy) > 0 })
 	}
-	for began := time.Now(); slices.ContainsFunc(n.supervisor.Status(), busy); time.Sleep(100 * time.Millisecond) {
+	for began := time.Now(); slices.ContainsFunc(n.supervisor.Status(), busy); time.Sleep(pollEvery) {
 		n.mu.Lock()
 		stranded := n.orders.Stranded
 		n.mu.Unlock()
 		// While the lease lasts, a missing leader is likely to be only an election.
-		if stranded || !n.lease.live() || time.Since(began) > leaveTimeout {
-			slog.Warn("stopping with modules that were not moved", "other_machines", !stranded, "leased", n.lease.live())
+		if stranded || !n.lease.live() || time.Since(began) > moveTimeout {
+			slog.Warn("closing the port while modules still run here", "other_machines", !stranded, "leased", n.lease.live())
 			return
 		}
 	}
