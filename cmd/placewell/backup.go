@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"os"
 
@@ -55,13 +57,15 @@ func restoreCommand() *cobra.Command {
 	managers := &cobra.Command{
 		Use: "managers FILE", Short: "Found the cluster again on empty managers, in place of bootstrap", Args: cobra.ExactArgs(1),
 	}
-	forgetStores := managers.Flags().Bool("forget-shards", false, "start with no shards, because they were lost too")
+	forgetStores := managers.Flags().Bool("forget-shards", false, "start with no shards, because the store will have other addresses")
 	restore := &cobra.Command{Use: "restore", Short: "Load a backup into empty managers, or an empty store"}
 	restore.AddCommand(operate(managers, func(ctx context.Context, o operator) error {
-		return o.report(o.Restore(ctx, o.args[0], *forgetStores),
-			"the managers are restored, and roll out the build that served; see `placewell status`")
+		if err := o.Restore(ctx, o.args[0], *forgetStores); err != nil {
+			return err
+		}
+		return o.reportStore(ctx, "the managers are restored")
 	}), operate(&cobra.Command{
-		Use: "store FILE", Short: "Load a backup into shards that nothing has written to", Args: cobra.ExactArgs(1),
+		Use: "store FILE", Short: "Load a backup into shards that are empty, or that nothing has written to", Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operator) error {
 		file, err := os.Open(o.args[0])
 		if err != nil {
@@ -73,7 +77,27 @@ func restoreCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		return o.report(store.Restore(ctx, file), "the store is restored")
+		if err := store.Restore(ctx, file); err != nil {
+			return err
+		}
+		return o.reportStore(ctx, "the store is restored")
 	}))
 	return restore
+}
+
+// reportStore ends a command that has taken the managers or the store back in time,
+// once they have compared notes. It fails if the build does not fit the records. Any
+// other problem is only shown, since mending it is the operator's next step.
+func (o operator) reportStore(ctx context.Context, done string) error {
+	fmt.Fprintln(o.out, done)
+	health, err := o.AwaitStore(ctx)
+	switch {
+	case err != nil:
+		return fmt.Errorf("checking the store: %w", err)
+	case health.Unreadable != "":
+		return errors.New(health.Unreadable)
+	case health.Problem() != "":
+		fmt.Fprintln(o.out, "but", printable(health.Problem()))
+	}
+	return nil
 }

@@ -17,11 +17,15 @@ import (
 )
 
 func shardCommand() *cobra.Command {
-	shard := &cobra.Command{Use: "shard", Short: "Add a store shard, or find a key's"}
-	shard.AddCommand(operate(&cobra.Command{
+	shard := &cobra.Command{Use: "shard", Short: "Add a store shard, find a key's, or go on after a loss"}
+	shard.AddCommand(forgetCommand(), resetCommand(), operate(&cobra.Command{
 		Use:   "add ADDRESS,...",
 		Short: "Make running, empty store servers a shard, and wait until it has its share of the data",
-		Args:  cobra.ExactArgs(1),
+		Long: `Make running, empty store servers a shard, and wait until it has its share of the data.
+
+If the servers hold a shard that restored managers cannot find, the managers take
+over its whole store instead.`,
+		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operator) error {
 		servers := strings.Split(o.args[0], ",")
 		if err := enrol.CheckAddresses(servers); err != nil {
@@ -43,6 +47,50 @@ func shardCommand() *cobra.Command {
 		return locate(stores, o.args[0])
 	}, func(out io.Writer, servers []string) { fmt.Fprintln(out, strings.Join(servers, ",")) }))
 	return shard
+}
+
+func forgetCommand() *cobra.Command {
+	return losing(&cobra.Command{
+		Use:   "forget --accept-data-loss",
+		Short: "Give up the whole store, to restore a backup into other servers",
+		Long: `Give up the whole store, to restore a backup into other servers.
+
+No shard is changed, and nodes use the old store until the next "shard add". Until
+then, "shard add" with the servers of any old shard brings the whole store back.`,
+		Args: cobra.NoArgs,
+	}, "every record in the store would be given up", func(ctx context.Context, o operator) error {
+		return o.report(o.ForgetShards(ctx), "the cluster has no store; run `placewell shard add`, and then `placewell restore store`")
+	})
+}
+
+func resetCommand() *cobra.Command {
+	return losing(&cobra.Command{
+		Use:   "reset --accept-data-loss",
+		Short: "Let shards that have lost records serve again without them",
+		Long: `Let shards that have lost records serve again without them.
+
+First start the lost servers, empty, at their old addresses. The other shards keep
+their records, so the store is no longer of one instant: a key may replay an answer
+whose write is gone. To avoid that, use "restore store" instead.`,
+		Args: cobra.NoArgs,
+	}, "the lost records would read as if they had never been written", func(ctx context.Context, o operator) error {
+		names, err := o.ResetShards(ctx)
+		if len(names) == 0 {
+			return o.report(err, "no shard has lost records, so nothing was changed")
+		}
+		return o.report(err, "serving again, without what was lost: "+strings.Join(names, ", "))
+	})
+}
+
+// losing makes cmd an operator's command that runs only with consent to a loss.
+func losing(cmd *cobra.Command, loss string, run func(context.Context, operator) error) *cobra.Command {
+	accepted := cmd.Flags().Bool("accept-data-loss", false, "confirm the loss: "+loss)
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		if !*accepted {
+			return errors.New(loss + "; to go on, pass --accept-data-loss")
+		}
+		return run(ctx, o)
+	})
 }
 
 // locate has no answer for a key that is due to move, since only the shards know whether it has.
@@ -134,12 +182,11 @@ The managers may have forgotten a rollout. So they deploy the last build that th
 know again, under a number above any before, and service returns with that cut.`,
 		Args: cobra.MinimumNArgs(1),
 	}
-	accepted := cmd.Flags().Bool("accept-data-loss", false, "confirm that they will never return; writes that only they held are lost")
-	return operate(cmd, func(ctx context.Context, o operator) error {
-		if !*accepted {
-			return errors.New("writes that only the dead replicas held would be lost; if they can never return, pass --accept-data-loss")
-		}
+	return losing(cmd, "writes that only the dead replicas held would be lost, and those must never return", func(ctx context.Context, o operator) error {
 		err := patiently(ctx, func(ctx context.Context) error { return o.Recover(ctx, o.args) })
-		return o.report(err, "the group has a leader again")
+		if err != nil {
+			return err
+		}
+		return o.reportStore(ctx, "the group has a leader again")
 	})
 }

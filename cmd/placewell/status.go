@@ -44,6 +44,11 @@ func showSummary(out io.Writer, s admin.Status) {
 	if s.Stores == nil {
 		fmt.Fprintln(out, "store     no shard yet; see `placewell shard add`")
 	}
+	if problem := s.Store.Problem(); problem != "" {
+		fmt.Fprintln(out, "PROBLEM  ", printable(problem))
+	} else if s.Store.Reading {
+		fmt.Fprintln(out, "store     its records are being read, to learn which schemas they have")
+	}
 	states := map[string]uint64{}
 	for _, m := range s.Machines {
 		states[m.State]++

@@ -91,7 +91,7 @@ func (c *Client) AddShard(ctx context.Context, servers []string) error {
 		if !sleep.For(ctx, probeEvery) {
 			return ctx.Err()
 		}
-		stores, err = c.Stores(ctx)
+		stores, err = call(ctx, c, OpAddShard, servers) // It fails if a shard is lost meanwhile.
 	}
 	return err
 }

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
+	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/replica"
 )
@@ -44,7 +46,7 @@ func Describe(statuses []replica.Status) []Replica {
 // Replace gives the seat of the manager or store replica at old to an empty one
 // that runs at fresh. Nodes learn the new address by themselves.
 func (c *Client) Replace(ctx context.Context, old, fresh string) error {
-	role, members, err := c.groupOf(ctx, old)
+	role, members, err := c.groupOf(ctx, old, fresh)
 	if err != nil {
 		return err
 	}
@@ -67,11 +69,23 @@ func (c *Client) Recover(ctx context.Context, dead []string) error {
 	if err != nil {
 		return err
 	}
+	if role == pki.Store {
+		mayHaveDisk := func(s replica.Status) bool {
+			return s.Bootstrapped || s.Unreachable && !slices.Contains(dead, s.Address)
+		}
+		if !slices.ContainsFunc(c.group(role, members).Statuses(ctx), mayHaveDisk) {
+			return errors.New("the shard has no disk left to recover from; start its servers empty, and " + kv.AfterLoss)
+		}
+		if _, err := call(ctx, c, OpPrepareRecovery, dead[0]); err != nil {
+			return err
+		}
+	}
 	return c.group(role, members).Recover(ctx, dead)
 }
 
-// groupOf finds the group with a member at address. For a manager it needs no leader.
-func (c *Client) groupOf(ctx context.Context, address string) (pki.Role, []string, error) {
+// groupOf finds the group with a member at address, or the shard in which that has
+// already given its seat to a successor. For a manager it needs no leader.
+func (c *Client) groupOf(ctx context.Context, address string, successors ...string) (pki.Role, []string, error) {
 	managers := slices.Clone(c.Managers)
 	for _, s := range c.group(pki.Manager, c.Managers).Statuses(ctx) {
 		for _, member := range s.Members {
@@ -87,9 +101,9 @@ func (c *Client) groupOf(ctx context.Context, address string) (pki.Role, []strin
 	if err != nil {
 		return "", nil, err
 	}
-	if stores != nil {
-		for _, servers := range stores.Shards {
-			if slices.Contains(servers, address) {
+	for _, sought := range append([]string{address}, successors...) {
+		for _, servers := range cmp.Or(stores, &kv.Map{}).Shards {
+			if slices.Contains(servers, sought) {
 				return pki.Store, servers, nil
 			}
 		}

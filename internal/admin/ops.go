@@ -35,6 +35,14 @@ const (
 	OpBinaries = rpc.Op[struct{}, []string](11)
 	// OpOwnBinaries is OpBinaries for one manager's copy of the log. It needs no leader.
 	OpOwnBinaries = rpc.Op[struct{}, []string](12)
+	// OpCheckStore has the leader ask the shards now.
+	OpCheckStore = rpc.Op[struct{}, StoreHealth](13)
+	// OpForgetShards drops the shard map.
+	OpForgetShards = rpc.Op[struct{}, struct{}](14)
+	// OpResetShards has damaged shards go on without what they lost, and names them.
+	OpResetShards = rpc.Op[struct{}, []string](15)
+	// OpPrepareRecovery comes before the recovery of the shard with the given server.
+	OpPrepareRecovery = rpc.Op[string, struct{}](16)
 	// OpDashboard gets a document of the dashboard by its relative URL.
 	OpDashboard = rpc.Op[string, Document](20)
 )

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 // shardPatience is how long a store server has to describe itself.
@@ -43,4 +45,43 @@ func ShardHealth(ctx context.Context, dialer *rpc.Dialer, store *kv.Client, stor
 	}
 	asking.Wait()
 	return shards
+}
+
+// StoreHealth is what the leading manager has learnt from the store itself.
+type StoreHealth struct {
+	// Fault says which records are lost, or that a restore has not ended, and what to do.
+	Fault string `json:"fault,omitempty"`
+	// Unreadable says which records the latest build cannot read, and what to do.
+	Unreadable string `json:"unreadable,omitempty"`
+	// Silence names a shard that does not answer.
+	Silence string `json:"silence,omitempty"`
+	// Reading is set while it is not known which schemas the records have.
+	Reading bool `json:"reading,omitempty"`
+}
+
+// Problem returns the gravest thing that is wrong, or "".
+func (h StoreHealth) Problem() string { return cmp.Or(h.Fault, h.Unreadable, h.Silence) }
+
+// AwaitStore returns once the managers know the store's map and schemas, or have met a problem.
+func (c *Client) AwaitStore(ctx context.Context) (StoreHealth, error) {
+	for {
+		health, err := call(ctx, c, OpCheckStore, struct{}{})
+		if err != nil || !health.Reading || health.Problem() != "" {
+			return health, err
+		}
+		if !sleep.For(ctx, probeEvery) {
+			return health, ctx.Err()
+		}
+	}
+}
+
+// ForgetShards gives up the store, so that another can be added. It changes no shard.
+func (c *Client) ForgetShards(ctx context.Context) error {
+	_, err := call(ctx, c, OpForgetShards, struct{}{})
+	return err
+}
+
+// ResetShards has every shard that has lost records serve again without them, and names those.
+func (c *Client) ResetShards(ctx context.Context) ([]string, error) {
+	return call(ctx, c, OpResetShards, struct{}{})
 }

@@ -18,10 +18,11 @@ type Status struct {
 	Serving  uint64    `json:"serving"`
 	Managers []Replica `json:"managers"`
 	// Stores is nil until a shard has been added.
-	Stores   *kv.Map   `json:"stores"`
-	Machines []Machine `json:"machines"`
-	Controls Controls  `json:"controls"`
-	Shapes   []Shape   `json:"shapes"`
+	Stores   *kv.Map     `json:"stores"`
+	Store    StoreHealth `json:"store"`
+	Machines []Machine   `json:"machines"`
+	Controls Controls    `json:"controls"`
+	Shapes   []Shape     `json:"shapes"`
 	// Edges is the call graph between modules, and HotEdges its busiest remote part.
 	Edges    []planner.EdgeSummary `json:"edges"`
 	HotEdges []planner.EdgeSummary `json:"hot_edges"`

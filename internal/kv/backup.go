@@ -51,9 +51,10 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	return errors.Join(frame(nil), out.Flush())
 }
 
-// spaces asks the shards oldest first. Records move only to a newer shard, and
+// Spaces lists the spaces that have records.
+// It asks the shards oldest first. Records move only to a newer shard, and
 // leave the old one last, so none is missed.
-func (c *Client) spaces(ctx context.Context) ([]string, error) {
+func (c *Client) Spaces(ctx context.Context) ([]string, error) {
 	if len(c.routes.Load().links) == 0 {
 		return nil, errNoShards
 	}

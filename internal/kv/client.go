@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,13 +25,13 @@ var (
 // Client is a Store whose records are on shard servers. It finds each shard's
 // serving member and follows it through failures. It is safe for concurrent use.
 type Client struct {
-	incarnation uint64
-	pool        *rpc.Pool
-	ctx         context.Context // ends with Close
-	cancel      context.CancelFunc
+	pool   *rpc.Pool
+	ctx    context.Context // ends with Close
+	cancel context.CancelFunc
 
-	mu     sync.Mutex // held to replace routes
-	routes atomic.Pointer[routes]
+	mu          sync.Mutex // held to replace routes
+	routes      atomic.Pointer[routes]
+	incarnation uint64 // of the next link
 }
 
 // routes is a map with the links to its shards.
@@ -65,7 +66,15 @@ func (c *Client) SetMap(m *Map) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	old := c.routes.Load()
-	if !m.Newer(old.Epoch) || m.Validate() != nil || len(m.Shards) < len(old.links) {
+	if !m.Newer(old.Epoch) || m.Validate() != nil {
+		return
+	}
+	kept := old.links
+	if len(kept) > 0 && m.Generation() != old.Generation() {
+		// This is another store. New links number their writes afresh, so they need a new name.
+		kept, c.incarnation = nil, rand.Uint64()
+	}
+	if len(m.Shards) < len(kept) {
 		return
 	}
 	n := len(m.Shards)
@@ -73,7 +82,7 @@ func (c *Client) SetMap(m *Map) {
 	if m.Moving && n > 1 {
 		r.giver = owners(n - 1)
 	}
-	copy(r.links, old.links)
+	copy(r.links, kept)
 	for i, servers := range m.Shards {
 		if r.links[i] == nil {
 			r.links[i] = newLink(c, i)

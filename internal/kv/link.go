@@ -26,9 +26,10 @@ var (
 
 // A link is a client's way to one shard.
 type link struct {
-	client *Client
-	shard  int
-	conn   atomic.Pointer[rpc.Conn] // to the serving member, or nil
+	client      *Client
+	shard       int
+	incarnation uint64
+	conn        atomic.Pointer[rpc.Conn] // to the serving member, or nil
 	// guesser is the latest conn whose server takes Write.Guess.
 	guesser atomic.Pointer[rpc.Conn]
 	writes  window
@@ -45,7 +46,7 @@ type link struct {
 }
 
 func newLink(client *Client, shard int) *link {
-	l := &link{client: client, shard: shard, places: make(chan struct{}, maxUnderWay)}
+	l := &link{client: client, shard: shard, incarnation: client.incarnation, places: make(chan struct{}, maxUnderWay)}
 	for range maxUnderWay {
 		l.leave()
 	}
@@ -130,7 +131,7 @@ func (l *link) ask(a *attempts, op uint16, encode func([]byte) []byte) (answer A
 
 // write gives r a ticket and sends it until the shard has given its verdict.
 func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
-	if r.Ticket, err = l.writes.open(l.client.incarnation); err != nil {
+	if r.Ticket, err = l.writes.open(l.incarnation); err != nil {
 		return Answer{}, err
 	}
 	defer l.writes.settle(r.Sequence)

@@ -16,7 +16,6 @@ func (c *Client) Probe(ctx context.Context, servers []string) error {
 	if _, err := (*Map)(nil).Add(servers); err != nil {
 		return err
 	}
-	sorted := slices.Sorted(slices.Values(servers))
 	var database string
 	for i, address := range servers {
 		d, err := c.Describe(ctx, address)
@@ -30,7 +29,7 @@ func (c *Client) Probe(ctx context.Context, servers []string) error {
 			return fmt.Errorf("%w: %s already holds a shard", ErrBadMap, address)
 		case d.Database != database:
 			return fmt.Errorf("%w: %s and %s do not use the same database", ErrBadMap, servers[0], address)
-		case database == "" && !slices.Equal(slices.Sorted(slices.Values(d.Replicas)), sorted):
+		case database == "" && !SameServers(d.Replicas, servers):
 			return fmt.Errorf("%w: %s was started with the replicas %v, not %v", ErrBadMap, address, d.Replicas, servers)
 		}
 	}
@@ -119,11 +118,7 @@ func (c *Client) RaiseFloor(ctx context.Context, version uint64) error {
 
 // Load sends records to the given shard of the client's map.
 func (c *Client) Load(ctx context.Context, shard int, load Load) error {
-	links := c.routes.Load().links
-	if shard >= len(links) {
-		return fmt.Errorf("%w: it has no shard %d", ErrBadMap, shard)
-	}
-	status, err := repeat(ctx, links[shard], OpLoad, load)
+	status, err := callShard(ctx, c, shard, OpLoad, load)
 	if err != nil {
 		return err
 	}

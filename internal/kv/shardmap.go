@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/placewell/placewell/internal/field"
 )
@@ -24,7 +25,7 @@ const (
 // no shards. A map is only a hint: each shard knows which slots it owns, and
 // turns away the rest.
 type Map struct {
-	// Epoch rises with each change.
+	// Epoch rises with each change. Its upper half is the Generation.
 	Epoch uint64
 	// Shards holds the addresses of each shard's servers.
 	Shards [][]string
@@ -62,6 +63,32 @@ func (m *Map) Replace(old, replacement string) (*Map, error) {
 		}
 	}
 	return nil, fmt.Errorf("%w: no shard has the server %q", ErrBadMap, old)
+}
+
+// Generation tells apart the stores that a cluster has had. It changes only when
+// one is given up and another begun, and then rises.
+func (m *Map) Generation() uint64 { return m.Epoch >> 32 }
+
+// Stamp raises the epoch of a map that is about to replace the one of epoch last.
+// Managers that were restored cannot know which epochs were used after their backup.
+// So both halves keep up with the cluster's age in seconds, which all backups share.
+// With fresh, m is the first map of another store.
+func (m *Map) Stamp(last uint64, age time.Duration, fresh bool) {
+	seconds := uint64(max(age, 0) / time.Second)
+	if fresh {
+		m.Epoch = max(last>>32+1, seconds) << 32
+	}
+	m.Epoch = max(m.Epoch, last+1, m.Generation()<<32|seconds)
+}
+
+// SameServers reports whether two lists have the same addresses, in any order.
+func SameServers(a, b []string) bool {
+	return slices.Equal(slices.Sorted(slices.Values(a)), slices.Sorted(slices.Values(b)))
+}
+
+// sameShape reports whether two maps differ in their epochs at most.
+func (m *Map) sameShape(other *Map) bool {
+	return m.Moving == other.Moving && slices.EqualFunc(m.Shards, other.Shards, SameServers)
 }
 
 func (m *Map) size() int {

@@ -37,8 +37,21 @@ func (m *manager) commands() *rpc.Mux {
 	command(m, mux, admin.OpAddShard, func(r *reign, ctx context.Context, servers []string) (*kv.Map, error) {
 		return r.stores.add(ctx, servers)
 	})
-	command(m, mux, admin.OpMoveStore, func(r *reign, _ context.Context, move [2]string) (*kv.Map, error) {
-		return r.stores.move(move[0], move[1])
+	command(m, mux, admin.OpMoveStore, func(r *reign, ctx context.Context, move [2]string) (*kv.Map, error) {
+		return r.stores.move(ctx, move[0], move[1])
+	})
+	command(m, mux, admin.OpCheckStore, func(r *reign, ctx context.Context, _ struct{}) (admin.StoreHealth, error) {
+		chart, err := r.stores.look(ctx)
+		return r.stores.health(chart), err
+	})
+	command(m, mux, admin.OpForgetShards, func(r *reign, _ context.Context, none struct{}) (struct{}, error) {
+		return none, r.stores.forget()
+	})
+	command(m, mux, admin.OpPrepareRecovery, func(r *reign, ctx context.Context, server string) (struct{}, error) {
+		return struct{}{}, r.stores.prepareRecovery(ctx, server)
+	})
+	command(m, mux, admin.OpResetShards, func(r *reign, ctx context.Context, _ struct{}) ([]string, error) {
+		return r.stores.reset(ctx)
 	})
 	command(m, mux, admin.OpBinaries, func(r *reign, _ context.Context, _ struct{}) ([]string, error) {
 		return r.wantedBinaries()

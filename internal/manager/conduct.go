@@ -49,6 +49,11 @@ func (c *conductor) pass() time.Duration {
 
 	waiting := action.Waiting + c.nameBlockers(action.Blockers)
 	if action.Commit != nil {
+		if err := c.stores.permit(c.state(), action.Commit); err != nil {
+			action.Commit, waiting = nil, err.Error()
+		}
+	}
+	if action.Commit != nil {
 		err := c.keepSettings()
 		if err == nil {
 			err = c.advance(action.Commit, nil)
@@ -104,6 +109,9 @@ func (c *conductor) observe() rollout.Facts {
 		verdict := c.judge.Judge(clock.Now(), *placement, snapshot.Nodes)
 		facts.Ready, facts.Waiting, facts.Failed = verdict.Ready, verdict.Waiting, verdict.Failed
 		c.assigned.checkers = verdict.Checkers
+		if doubt := c.stores.doubt(state, newest.release.Program.Tables); doubt != "" && state.Active().Phase == rollout.Starting {
+			facts.Ready, facts.Waiting = false, doubt
+		}
 	}
 	return facts
 }

@@ -39,6 +39,11 @@ func (r *reign) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, erro
 			return admin.Rollout{}, fmt.Errorf("this binary cannot be deployed: %w", err)
 		}
 	}
+	if doubt, err := r.stores.settle(ctx, request); err != nil {
+		return admin.Rollout{}, err
+	} else if _, stale := r.state().Check(request); doubt != "" && (d.DryRun || stale != nil) && r.state().Find(d.ID).Version == 0 {
+		return admin.Rollout{}, fmt.Errorf("it is not yet known whether this build can read the store: %s", doubt)
+	}
 	if d.DryRun {
 		return r.rehearse(request, d.Release)
 	}

@@ -11,6 +11,8 @@
 //	placer.go    runs one version's planner
 //	orders.go    turns plans into each node's orders
 //	stores.go    installs shards and raises their floors
+//	watch.go     keeps the shard map true to the shards
+//	audit.go     keeps the catalog of schemas true to the records
 //	commands.go  answers operators
 package manager
 
@@ -168,7 +170,7 @@ func (m *manager) rule(ctx context.Context, term uint64, again bool) error {
 			return err
 		}
 	}
-	r := &reign{manager: m, term: term, ctx: ctx, end: end}
+	r := &reign{manager: m, term: term, ctx: ctx, end: end, deciding: newLock()}
 	if err := r.load(); err != nil {
 		return err
 	}

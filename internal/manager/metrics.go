@@ -56,6 +56,7 @@ func measurePlacement(p metrics.Page, s admin.Status) {
 	} {
 		p.Gauge("machines", "Machines by their state.", states[state], "state", state)
 	}
+	p.Flag("store_problem", "Whether a shard is lost or silent, or holds records that the program cannot read.", s.Store.Problem() != "")
 	p.Flag("placement_stuck", "Whether the program's constraints cannot be met.", s.Problem != "")
 	p.Flag("placement_frozen", "Whether an operator has frozen placement.", s.Controls.Frozen)
 	p.Counter("module_starts_total", "Replicas that moves have started under this leader.", float64(s.ModuleStarts))

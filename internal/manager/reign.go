@@ -55,7 +55,7 @@ type reign struct {
 
 	// deciding is held from reading the rollouts or controls until their
 	// successor has been logged. It is taken before mu.
-	deciding sync.Mutex
+	deciding lock
 
 	// mu is on the path of every lease, so it is never held across I/O or planning.
 	mu       sync.Mutex
@@ -90,7 +90,7 @@ func (r *reign) load() error {
 		}
 	}
 	if restore != nil {
-		if err := r.finishRestore(state, restore); err != nil {
+		if err := r.finishRestore(state, shards, restore); err != nil {
 			return err
 		}
 		return r.load()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/replica"
@@ -39,8 +40,8 @@ func (r *reign) unfinishedRestore() (*records.Restore, error) {
 	return restore, errors.Join(err1, err2)
 }
 
-func (r *reign) finishRestore(state *rollout.State, restore *records.Restore) error {
-	highest := highestPossible(state.Last, time.Since(r.Credential.Founded()))
+func (r *reign) finishRestore(state *rollout.State, shards *kv.Map, restore *records.Restore) error {
+	highest := highestPossible(max(state.Last, restore.Above), time.Since(r.Credential.Founded()))
 	writes := []records.Write{
 		rolloutsKey.Set(state.Restore(highest, time.Now())),
 		holderKeys.Key(lease.Stranger).Set("machines from before the restore"),
@@ -48,7 +49,7 @@ func (r *reign) finishRestore(state *rollout.State, restore *records.Restore) er
 		eraKey.Set(replica.Era(r.term)),
 	}
 	if restore.ForgetStores {
-		writes = append(writes, storesKey.Delete())
+		writes = append(writes, forgetting(shards)...)
 	}
 	return r.commit(writes...)
 }

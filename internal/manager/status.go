@@ -19,6 +19,7 @@ func (r *reign) status(context.Context, struct{}) (admin.Status, error) {
 	status := admin.Status{
 		Leader: r.Address, Serving: state.Serving.Version, Managers: r.replicas(), Stores: r.stores.shards.Load(),
 		Controls: *r.controls.Load(), Rollouts: r.history(), ModuleStarts: r.oldMoves.Load(),
+		Store: r.stores.health(r.stores.latest()),
 	}
 	if state.Restored {
 		status.Serving = 0

@@ -12,6 +12,7 @@ import (
 
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/sleep"
 )
 
@@ -23,15 +24,19 @@ type stores struct {
 	reign  *reign
 	client *kv.Client
 	shards atomic.Pointer[kv.Map]
+	// chart is what the shards last said, and looked rings with each new one.
+	chart  atomic.Pointer[kv.Chart]
+	looked sleep.Bell
 	// floor has been raised on every shard, and wantedFloor should be.
 	floor, wantedFloor atomic.Uint64
 	work               sleep.Bell
-	// editing is held from reading the map until its successor is logged.
-	editing sync.Mutex
+	// editing is held from reading the map until its successor is logged. It is
+	// never taken with reign.deciding held.
+	editing lock
 }
 
 func newStores(r *reign, shards *kv.Map) *stores {
-	s := &stores{reign: r}
+	s := &stores{reign: r, editing: newLock()}
 	s.shards.Store(shards)
 	s.client = kv.NewClient(r.Dialer, rand.Uint64())
 	s.client.SetMap(shards)
@@ -48,17 +53,19 @@ func (s *stores) demandFloor(version control.Version) {
 func (s *stores) run() {
 	defer s.client.Close()
 	var jobs sync.WaitGroup
-	jobs.Go(func() { s.persist("raising the store's version floor", s.raiseFloor) })
-	jobs.Go(func() { s.persist("adding a shard", s.install) })
+	jobs.Go(func() { s.persist("raising the store's version floor", &s.work, s.raiseFloor) })
+	jobs.Go(func() { s.persist("checking the store's shards", &s.work, s.watch) })
+	jobs.Go(func() { s.persist("adding a shard", &s.looked, s.install) })
+	jobs.Go(func() { s.persist("reading the store's schemas", &s.looked, s.audit) })
 	jobs.Wait()
 }
 
-// persist runs job whenever there may be work, and again until it succeeds.
-func (s *stores) persist(what string, job func(context.Context) error) {
+// persist runs job at each ring and every lookEvery, and sooner after a failure.
+func (s *stores) persist(what string, bell *sleep.Bell, job func(context.Context) error) {
 	for ctx := s.reign.ctx; ctx.Err() == nil; {
-		work := s.work.Next()
+		work := bell.Next()
 		if err := job(ctx); err == nil {
-			sleep.AtMost(ctx, time.Hour, work)
+			sleep.AtMost(ctx, lookEvery, work)
 		} else if sleep.For(ctx, storeRetry) {
 			s.reign.Logger.Warn(what, "cause", err)
 		}
@@ -70,73 +77,158 @@ func (s *stores) raiseFloor(ctx context.Context) error {
 	if wanted <= s.floor.Load() {
 		return nil
 	}
-	if err := s.client.RaiseFloor(ctx, wanted); err != nil {
-		return err
+	if s.shards.Load() != nil {
+		if err := s.client.RaiseFloor(ctx, wanted); err != nil {
+			return err
+		}
 	}
 	s.floor.Store(wanted)
 	s.reign.changed.Ring()
 	return nil
 }
 
+// install sets up the shard that is being added, and waits a while for it to fill.
+// It leaves a damaged store alone, since it would take a lost shard for a new one.
 func (s *stores) install(ctx context.Context) error {
-	moving := s.shards.Load()
-	if moving == nil || !moving.Moving {
+	chart := s.latest()
+	if chart == nil || chart.Map == nil || !chart.Map.Moving || chart.Fault() != "" {
 		return nil
 	}
-	if err := s.client.Install(ctx, moving); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, 2*kv.Patience)
+	defer cancel()
+	if err := s.client.Install(ctx, chart.Map); errors.Is(err, context.DeadlineExceeded) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	_, err := s.edit(func(m *kv.Map) (*kv.Map, error) { return m.Settled(), nil })
-	return err
+	s.editing.Lock()
+	defer s.editing.Unlock()
+	if s.shards.Load() != chart.Map {
+		return nil
+	}
+	return s.replace(chart.Map.Settled(), false)
 }
 
-// add starts to add a shard, unless the map has it already.
+// add starts to add a shard, unless the store has it already. Servers that hold
+// one which the log has not heard of lead the managers back to its whole store.
+// An error from a shard is not wrapped, since a refusal makes the operator's client try again.
 func (s *stores) add(ctx context.Context, servers []string) (*kv.Map, error) {
-	return s.edit(func(m *kv.Map) (*kv.Map, error) {
-		if m != nil && slices.ContainsFunc(m.Shards, func(shard []string) bool { return slices.Equal(shard, servers) }) {
-			return m, nil
+	if _, err := (*kv.Map)(nil).Add(servers); err != nil {
+		return nil, err
+	}
+	s.editing.Lock()
+	defer s.editing.Unlock()
+	known, err := s.startFrom(s.client.Inspect(ctx, servers), servers)
+	if err != nil {
+		return nil, err
+	}
+	chart, err := s.lookFrom(ctx, known)
+	if err != nil {
+		return nil, err
+	}
+	has := chart.Map != nil && slices.ContainsFunc(chart.Map.Shards, func(shard []string) bool { return kv.SameServers(shard, servers) })
+	switch {
+	case chart.Fault() != "":
+		return nil, errors.New(chart.Fault())
+	case has && chart.Map.Moving:
+		return chart.Map, nil
+	case chart.Silence() != "":
+		// A silent shard may be the only one that knows of a later map.
+		return nil, outcome.Refused("every shard must answer, and %s", chart.Silence())
+	case slices.ContainsFunc(chart.Shards, func(in kv.Inspection) bool { return !in.Settings.Settled }) && !chart.Map.Moving:
+		if !has {
+			return nil, outcome.Refused("records are still moving between the shards")
 		}
-		next, err := m.Add(servers)
-		if err != nil {
-			return nil, err
+		return &kv.Map{Epoch: chart.Map.Epoch, Shards: chart.Map.Shards, Moving: true}, nil
+	case has:
+		return chart.Map, nil
+	}
+	next, err := chart.Map.Add(servers)
+	if err != nil {
+		return nil, err
+	}
+	// A mistyped address must not reach the log.
+	if err := s.client.Probe(ctx, servers); err != nil {
+		return nil, fmt.Errorf("the new shard's servers: %s", err.Error())
+	}
+	return next, s.replace(next, chart.Map == nil)
+}
+
+// startFrom returns the map from which to look for the store, given what some servers hold.
+func (s *stores) startFrom(held kv.Inspection, servers []string) (*kv.Map, error) {
+	known, theirs, index := s.shards.Load(), held.Settings.Map, held.Settings.Index
+	if theirs == nil {
+		return known, nil
+	}
+	last, err := s.lastEpoch()
+	switch generation := (&kv.Map{Epoch: last}).Generation(); {
+	case err != nil:
+		return nil, err
+	case theirs.Generation() < generation:
+		return nil, fmt.Errorf("%s holds a shard of a store that a later one has replaced; start these servers empty", servers[0])
+	case known != nil && theirs.Generation() > generation && s.answers():
+		return nil, fmt.Errorf("%s holds a shard of a later store than the one in use; to change to it, first run `placewell shard forget`", servers[0])
+	case known != nil && theirs.Generation() == generation && index < len(known.Shards):
+		if chart := s.latest(); chart != nil && chart.Shards[index].Answered() {
+			return known, nil
 		}
-		// A mistyped address must not reach the log. The error is not wrapped,
-		// since a refusal would make the operator's client try again.
-		if err := s.client.Probe(ctx, servers); err != nil {
-			return nil, fmt.Errorf("the new shard's servers: %s", err.Error())
-		}
-		return next, nil
-	})
+		theirs = known
+	}
+	from := &kv.Map{Epoch: theirs.Epoch, Shards: slices.Clone(theirs.Shards), Moving: theirs.Moving}
+	from.Shards[index] = servers
+	return from, from.Validate()
+}
+
+// answers reports whether some shard of the map answered when it was last asked.
+func (s *stores) answers() bool {
+	chart := s.latest()
+	return chart != nil && slices.ContainsFunc(chart.Shards, kv.Inspection.Answered)
 }
 
 // move changes one server's address, unless that has been done.
-func (s *stores) move(from, to string) (*kv.Map, error) {
-	return s.edit(func(m *kv.Map) (*kv.Map, error) {
-		if m == nil {
-			return nil, errors.New("the cluster has no store")
-		}
-		if servers := slices.Concat(m.Shards...); slices.Contains(servers, to) && !slices.Contains(servers, from) {
-			return m, nil
-		}
-		return m.Replace(from, to)
-	})
-}
-
-func (s *stores) edit(change func(*kv.Map) (*kv.Map, error)) (*kv.Map, error) {
+func (s *stores) move(ctx context.Context, from, to string) (*kv.Map, error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
-	old := s.shards.Load()
-	next, err := change(old)
-	if err != nil || next == old {
-		return next, err
-	}
-	if err := s.reign.commit(storesKey.Set(next)); err != nil {
+	chart, err := s.lookFrom(ctx, s.shards.Load())
+	if err != nil {
 		return nil, err
+	}
+	if chart.Map == nil {
+		return nil, errors.New("the cluster has no store")
+	}
+	if servers := slices.Concat(chart.Map.Shards...); slices.Contains(servers, to) && !slices.Contains(servers, from) {
+		return chart.Map, nil
+	}
+	next, err := chart.Map.Replace(from, to)
+	if err != nil {
+		return nil, err
+	}
+	return next, s.replace(next, false)
+}
+
+// lastEpoch returns the epoch of the latest map that the log has had.
+func (s *stores) lastEpoch() (uint64, error) {
+	if m := s.shards.Load(); m != nil {
+		return m.Epoch, nil
+	}
+	return forgottenKey.Get(s.reign.group.State())
+}
+
+// replace gives next its epoch and logs it. With fresh, it begins another store.
+// The caller holds s.editing.
+func (s *stores) replace(next *kv.Map, fresh bool) error {
+	last, err := s.lastEpoch()
+	if err != nil {
+		return err
+	}
+	next.Stamp(last, time.Since(s.reign.Credential.Founded()), fresh)
+	if err := s.reign.commit(storesKey.Set(next)); err != nil {
+		return err
 	}
 	// The client learns first, so that no floor can miss a shard that nodes use.
 	s.client.SetMap(next)
 	s.shards.Store(next)
 	s.work.Ring()
 	s.reign.changed.Ring()
-	return next, nil
+	return nil
 }

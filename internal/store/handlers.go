@@ -33,6 +33,7 @@ func (s *server) register(server *rpc.Server) {
 	kv.OpFound.Handle(all, func(ctx context.Context, none struct{}) (struct{}, error) {
 		return none, s.engine.Found(ctx)
 	})
+	s.registerUpkeep(all)
 	roles := []pki.Role{pki.Process, pki.Node, pki.Store, pki.Manager, pki.Admin}
 	server.Handle(kv.Service, roles, func(_ context.Context, peer rpc.Peer) rpc.Handler {
 		if peer.Role == pki.Process || peer.Role == pki.Node {

@@ -98,10 +98,8 @@ func (s *server) copySpace(ctx context.Context, space string, span kv.Span, to i
 
 func (s *server) discard(ctx context.Context, spaces []string, span kv.Span) error {
 	for _, space := range spaces {
-		for from, more := "", true; more; more = from != "" {
-			if err := s.change(ctx, func(b *shard.Batch) { from = b.Discard(span, space, from) }); err != nil {
-				return err
-			}
+		if err := s.changeByPages(ctx, func(b *shard.Batch, from string) string { return b.Discard(span, space, from) }); err != nil {
+			return err
 		}
 	}
 	return s.change(ctx, func(b *shard.Batch) { b.Forget(span) })

@@ -43,7 +43,7 @@ type Write struct {
 
 // Set returns the write that stores value.
 func (k Key[T]) Set(value T) Write {
-	encoded, err := seal(value)
+	encoded, err := Encode(value)
 	return Write{string(k), encoded, err}
 }
 
@@ -59,7 +59,7 @@ func (k Key[T]) Get(state pebble.Reader) (value T, err error) {
 		return value, err
 	}
 	defer closer.Close()
-	if err = unseal(encoded, &value); err != nil {
+	if err = decode(encoded, &value); err != nil {
 		err = fmt.Errorf("reading %s: %w", k, err)
 	}
 	return value, err
@@ -78,7 +78,7 @@ func (f Family[T]) All(state pebble.Reader) (map[uint64]T, error) {
 	for iter.First(); iter.Valid() && err == nil; iter.Next() {
 		var value T
 		n, notNumber := strconv.ParseUint(string(iter.Key()[len(f)+1:]), 10, 64)
-		if err = errors.Join(notNumber, unseal(iter.Value(), &value)); err != nil {
+		if err = errors.Join(notNumber, decode(iter.Value(), &value)); err != nil {
 			err = fmt.Errorf("reading %s: %w", iter.Key(), err)
 		}
 		all[n] = value
@@ -93,7 +93,7 @@ func Command(writes ...Write) ([]byte, error) {
 			return nil, fmt.Errorf("encoding %s: %w", w.Key, w.err)
 		}
 	}
-	return seal(writes)
+	return Encode(writes)
 }
 
 // Commit logs writes if group leads in term. Unless the error matches
@@ -126,7 +126,7 @@ func (Machine) Apply(state *pebble.Batch, _ uint64, command []byte) (any, error)
 		return nil, fmt.Errorf("%w: upgrade this manager", ErrFormat)
 	}
 	var writes []Write
-	if err := unseal(command, &writes); err != nil {
+	if err := decode(command, &writes); err != nil {
 		return err, nil
 	}
 	for _, w := range writes {
@@ -145,14 +145,21 @@ func (Machine) Apply(state *pebble.Batch, _ uint64, command []byte) (any, error)
 	return nil, err
 }
 
-func seal(value any) ([]byte, error) {
+// Encode returns a value as the log stores it.
+func Encode(value any) ([]byte, error) {
 	encoded, err := encoding.Marshal(value)
 	return append([]byte{format}, encoded...), err
 }
 
-func unseal(sealed []byte, value any) error {
-	if len(sealed) == 0 || sealed[0] != format {
+// Decode reverses Encode.
+func Decode[T any](encoded []byte) (value T, err error) {
+	err = decode(encoded, &value)
+	return value, err
+}
+
+func decode(encoded []byte, value any) error {
+	if len(encoded) == 0 || encoded[0] != format {
 		return ErrFormat
 	}
-	return decoding.Unmarshal(sealed[1:], value)
+	return decoding.Unmarshal(encoded[1:], value)
 }

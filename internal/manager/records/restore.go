@@ -8,4 +8,6 @@ const Restored = Key[*Restore]("restored")
 type Restore struct {
 	// ForgetStores drops the shard map, because the shards were lost too.
 	ForgetStores bool
+	// Above is a version that is known to have been used, if the log may not know it.
+	Above uint64
 }

@@ -7,6 +7,7 @@
 //
 //	c                    settings: map, floor and owned slots
 //	h                    head: format, revision counter, time, progress of expiry
+//	m                    the managers' seal
 //	r space slot name    a record
 //	s client             a session: the verdicts that a client may ask for again
 //	t time id            a tail: the part of a value that is gone at that time

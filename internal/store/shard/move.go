@@ -20,7 +20,7 @@ import (
 // Giving reports whether the shard may have slots to give up.
 func (v *View) Giving() bool {
 	s := &v.settings
-	return s.shards != nil && !s.settled && s.index < len(s.shards.Shards)-1
+	return s.shards != nil && !s.settled && !s.held && s.index < len(s.shards.Shards)-1
 }
 
 // Release gives up at most width slots, the lowest that belong to the newest
@@ -44,13 +44,16 @@ func (b *Batch) Discard(span kv.Span, space, from string) string {
 	if span != b.settings.leaving {
 		return ""
 	}
-	rows := b.scan(max(from, position(space, span.From, "")), position(space, span.To, ""), pageRows)
-	from = ""
-	for _, row := range rows {
+	return b.deletePage(max(from, position(space, span.From, "")), position(space, span.To, ""))
+}
+
+// deletePage deletes the first rows of a range, and returns the last one's key or "".
+func (b *Batch) deletePage(from, to string) (last string) {
+	for _, row := range b.scan(from, to, pageRows) {
 		b.set(row.Key, nil)
-		from = row.Key
+		last = row.Key
 	}
-	return from
+	return last
 }
 
 // Forget ends the move of span, once it has been discarded.
@@ -74,18 +77,15 @@ func (b *Batch) Load(load kv.Load, today time.Time) (kv.Status, error) {
 		return 0, fmt.Errorf("cannot load %d bytes for the slots %v", len(load.Page), g)
 	}
 	s := &b.settings
-	takes := s.awaits
 	switch {
-	case s.shards == nil, load.Restore && !s.settled:
+	case s.shards == nil, load.Restore != s.held:
 		return kv.Elsewhere, nil
-	case load.Restore && b.head.used:
-		return kv.InUse, nil
 	case b.full:
 		return kv.Full, nil
 	case load.Restore:
 		// The old store gave out revisions after the backup too, but fewer than one
 		// a microsecond.
-		takes, b.head.revision = s.owns, max(b.head.revision, uint64(today.UnixMicro()))
+		b.head.revision = max(b.head.revision, uint64(today.UnixMicro()))
 	}
 	keys := make([]string, len(page.Entries))
 	for i, e := range page.Entries {
@@ -93,7 +93,8 @@ func (b *Batch) Load(load kv.Load, today time.Time) (kv.Status, error) {
 	}
 	b.fetch(slices.Clone(keys))
 	for i, e := range page.Entries {
-		if takes(kv.Slot(e.Name)) {
+		if s.awaits(kv.Slot(e.Name)) {
+			b.head.used = b.head.used || !load.Restore
 			b.head.revision = max(b.head.revision, e.Revision)
 			b.put(keys[i], b.stored(keys[i]), e.Record, e.Expiry)
 		} else if load.Restore {

@@ -42,6 +42,8 @@ func TestNoRevisionIsGivenTwice(t *testing.T) {
 				page := NewView(tb, nil).Page(kv.Listing{From: kv.Key{Space: key.Space}}, kv.Slots)
 				empty()
 				tb.run(func(b *Batch) {
+					_, _ = b.Hold(b.Settings()) // The load fails if this has.
+					defer b.Claim()
 					if status, err := b.Load(kv.Load{Page: page.Append(nil), Restore: true}, today); status != kv.OK || err != nil {
 						t.Fatalf("the restore gave %v, %v", status, err)
 					}

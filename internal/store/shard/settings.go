@@ -19,6 +19,7 @@ type settings struct {
 	// shard yet. They do not change.
 	leaving kv.Span
 	settled bool // owned is just what shards says, and nothing is leaving
+	held    bool // a restore is under way, and nothing is owned
 }
 
 func (s *settings) owns(slot int) bool { return s.owned.find(slot) >= 0 }
@@ -30,7 +31,7 @@ func (s *settings) awaits(slot int) bool {
 }
 
 func (s *settings) append(buf []byte) []byte {
-	buf = field.AppendUints(buf, s.floor, uint64(s.index), field.Flags(s.settled), uint64(len(s.owned)))
+	buf = field.AppendUints(buf, s.floor, uint64(s.index), field.Flags(s.settled, s.held), uint64(len(s.owned)))
 	for _, span := range append(spans{s.leaving}, s.owned...) {
 		buf = field.AppendUints(buf, uint64(span.From), uint64(span.To))
 	}
@@ -47,7 +48,7 @@ func (s *settings) parse(b []byte) (err error) {
 	in := field.Read(b)
 	span := func() kv.Span { return kv.Span{From: in.Int(kv.Slots), To: in.Int(kv.Slots)} }
 	s.floor, s.index = in.Uint(), in.Int(kv.MaxShards)
-	in.Flags(&s.settled)
+	in.Flags(&s.settled, &s.held)
 	s.owned, s.leaving = make(spans, in.Int(kv.Slots)), span()
 	for i := range s.owned {
 		s.owned[i] = span()
@@ -87,6 +88,8 @@ func (b *Batch) Configure(want kv.Settings) error {
 			if n == 1 {
 				s.owned = everySlot
 			}
+		case want.Map.Generation() != s.shards.Generation():
+			return fmt.Errorf("%w: its shard %d belongs to another store", kv.ErrBadMap, want.Index)
 		case want.Index != s.index:
 			return fmt.Errorf("%w: its shard %d is shard %d", kv.ErrBadMap, want.Index, s.index)
 		case !want.Map.Newer(s.shards.Epoch):

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"errors"
+
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/store/engine"
 )
@@ -14,6 +16,9 @@ func (v *View) Holdings() kv.Holdings {
 // Copy visits every record in the shard's Holdings. The reader's state must not change.
 func Copy(reader engine.Reader, visit func(*kv.Page) error) error {
 	whole := NewView(reader, nil)
+	if whole.settings.held {
+		return errors.New("the store is being restored")
+	}
 	held := whole.settings.owned.with(whole.settings.leaving)
 	for _, space := range whole.Spaces() {
 		for _, span := range held {

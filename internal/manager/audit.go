@@ -1,0 +1,261 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/rollout"
+	"github.com/placewell/placewell/internal/schema"
+	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/table"
+)
+
+// The records are the authority on which schemas the store holds, and the log's
+// catalog is only a claim about them. Each shard keeps a copy of that claim, its seal.
+//
+// Invariant: a shard's seal is true of its records, and of any write that it may get.
+// A wider claim is sealed before it is logged, and a narrower one only after the
+// records have been read. So whichever side goes back in time, a claim that has
+// become false differs from some seal. The tables that differ are then read again,
+// and until that ends no build starts or is cut to whose safety rests on the claim.
+
+// auditWait is how long a deploy waits for tables to be read before it answers.
+const auditWait = 10 * time.Second
+
+const readingTables = "the managers are reading the store's records, to learn which schemas they have"
+
+type seal struct {
+	// Known is false until the shard's records have been read.
+	Known bool
+	Holds schema.Holdings
+	// Survey marks the start of a reading. If it has gone by the end, the shard has
+	// been restored or has gone back meanwhile.
+	Survey uint64
+}
+
+// sealOf takes a seal that it cannot read for none, which costs only a survey.
+func sealOf(in kv.Inspection) seal {
+	s, err := records.Decode[seal](in.Seal)
+	if err != nil {
+		return seal{}
+	}
+	return s
+}
+
+// disputed names the tables of which some shard's seal contradicts the log. With
+// all, a shard has no seal, so any table may be affected.
+func disputed(chart *kv.Chart, state *rollout.State) (tables []string, all bool) {
+	promised := state.Data.Promised()
+	for i, in := range chart.Shards {
+		// A shard that is being added has only what the others vouch for.
+		if s := sealOf(in); in.Answered() && (s.Known || i == 0 || !chart.Map.Moving || i < len(chart.Shards)-1) {
+			tables, all = append(tables, promised.Differences(s.Holds)...), all || !s.Known
+		}
+	}
+	return tables, all
+}
+
+func inDispute(chart *kv.Chart, state *rollout.State) bool {
+	tables, all := disputed(chart, state)
+	return all || len(tables) > 0
+}
+
+// reseal replaces each shard's seal, provided that it is still the one in from.
+func (s *stores) reseal(ctx context.Context, from []kv.Inspection, change func(seal) seal) error {
+	defer s.work.Ring()
+	for i := range from {
+		next, err := records.Encode(change(sealOf(from[i])))
+		if err == nil {
+			err = s.client.Reseal(ctx, i, from[i].Seal, next)
+		}
+		if err != nil {
+			return err
+		}
+		from[i].Seal = next
+	}
+	return nil
+}
+
+func sealing(state *rollout.State) func(seal) seal {
+	promised := state.Data.Promised()
+	return func(seal) seal { return seal{Known: true, Holds: promised} }
+}
+
+// unsealable says why not every shard's seal can be changed, or returns "".
+func unsealable(chart *kv.Chart) string {
+	if slices.ContainsFunc(chart.Shards, func(in kv.Inspection) bool { return !in.Answered() }) {
+		return cmp.Or(chart.Fault(), chart.Silence(), "a shard is being set up")
+	}
+	return chart.Fault()
+}
+
+// doubt says why the catalog cannot yet be trusted to judge a build, or returns "".
+// One that reads all that the serving build does can make nothing worse.
+func (s *stores) doubt(state *rollout.State, tables []schema.Table) string {
+	chart := s.latest()
+	switch {
+	case !relies(state, tables) || s.shards.Load() == nil:
+		return ""
+	case chart == nil:
+		return "the managers are asking the store's shards"
+	case chart.Fault() != "":
+		return chart.Fault()
+	case inDispute(chart, state):
+		return cmp.Or(unsealable(chart), readingTables)
+	case state.Restored && !slices.ContainsFunc(chart.Shards, kv.Inspection.Answered):
+		return unsealable(chart)
+	}
+	return ""
+}
+
+func relies(state *rollout.State, tables []schema.Table) bool {
+	return len(tables) > 0 && state.Restored || !schema.ReadsAllOf(tables, state.Serving.Build.Tables)
+}
+
+// permit returns nil once next may be logged after state. The caller holds reign.deciding.
+func (s *stores) permit(state, next *rollout.State) error {
+	if queued := state.Active(); queued.Phase == rollout.Queued {
+		build, _ := state.Check(queued.Request) // Whether it passes is what may be in doubt.
+		if doubt := s.doubt(state, build.Tables); doubt != "" {
+			return errors.New(doubt)
+		}
+	}
+	if s.shards.Load() == nil || state.Data.Promised().Covers(next.Data.Promised()) {
+		return nil
+	}
+	chart := s.latest()
+	if chart == nil {
+		return errors.New("the managers are asking the store's shards")
+	}
+	if why := unsealable(chart); why != "" {
+		return errors.New("every shard must note the change of schema, and " + why)
+	}
+	if inDispute(chart, state) {
+		return errors.New(readingTables)
+	}
+	ctx, cancel := context.WithTimeout(s.reign.ctx, tellFor)
+	defer cancel()
+	return s.reseal(ctx, slices.Clone(chart.Shards), sealing(next))
+}
+
+// settle gives the catalog a while to catch up with the store before a deploy is
+// judged by it. It returns the doubt that is left.
+func (s *stores) settle(ctx context.Context, request rollout.Request) (doubt string, err error) {
+	state := s.reign.state()
+	build, _ := state.Check(request)
+	if !relies(state, build.Tables) {
+		return "", nil
+	}
+	if _, err := s.look(ctx); err != nil {
+		return "", err
+	}
+	ctx, cancel := context.WithTimeout(ctx, auditWait)
+	defer cancel()
+	for {
+		looked := s.looked.Next()
+		if doubt = s.doubt(s.reign.state(), build.Tables); doubt == "" || !sleep.AtMost(ctx, auditWait, looked) {
+			return doubt, nil
+		}
+	}
+}
+
+// audit reads the tables that are in dispute, and corrects the log and the seals.
+func (s *stores) audit(ctx context.Context) error {
+	r := s.reign
+	before := r.state()
+	if chart := s.latest(); chart == nil || unsealable(chart) != "" || !inDispute(chart, before) {
+		return nil
+	}
+	chart, err := s.look(ctx)
+	if err != nil || unsealable(chart) != "" {
+		return err
+	}
+	// A change of schema that was sealed and not yet logged is no dispute.
+	r.deciding.Lock()
+	unchanged := r.state() == before
+	r.deciding.Unlock()
+	if !unchanged || !inDispute(chart, before) {
+		return nil
+	}
+	shards, mark := slices.Clone(chart.Shards), rand.Uint64()
+	if err := s.reseal(ctx, shards, func(old seal) seal { old.Survey = mark; return old }); err != nil {
+		return err
+	}
+	found, err := s.survey(ctx, chart, before)
+	if err != nil {
+		return err
+	}
+
+	r.deciding.Lock()
+	defer r.deciding.Unlock()
+	next := r.state().Surveyed(found, before, time.Now())
+	if err := r.advance(next, nil); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, tellFor)
+	defer cancel()
+	return s.reseal(ctx, shards, sealing(next))
+}
+
+// survey returns the sets of forms that the records of the disputed tables have.
+func (s *stores) survey(ctx context.Context, chart *kv.Chart, state *rollout.State) (schema.Holdings, error) {
+	tables, all := disputed(chart, state)
+	if all {
+		spaces, err := s.client.Spaces(ctx)
+		if err != nil {
+			return nil, err
+		}
+		tables = append(tables, slices.DeleteFunc(spaces, func(space string) bool { return !table.IsName(space) })...)
+	}
+	slices.Sort(tables)
+	found, labels := schema.Holdings{}, labelsOf(chart, state)
+	for _, name := range slices.Compact(tables) {
+		sets, err := table.Survey(ctx, s.client, name)
+		if err != nil {
+			return nil, err
+		}
+		found[name] = nil
+		for _, ids := range sets {
+			found[name] = append(found[name], labels.Labelled(name, ids))
+		}
+	}
+	return found, nil
+}
+
+// labelsOf gathers every form that has a name, since records carry only numbers.
+func labelsOf(chart *kv.Chart, state *rollout.State) schema.Holdings {
+	labels := schema.Holdings{}
+	for _, build := range state.Builds() {
+		for _, t := range build.Tables {
+			labels[t.Name] = append(labels[t.Name], t.Forms)
+		}
+	}
+	for _, in := range chart.Shards {
+		for name, sets := range sealOf(in).Holds {
+			labels[name] = append(labels[name], sets...)
+		}
+	}
+	return labels
+}
+
+// health describes the store by a chart, which may be nil.
+func (s *stores) health(chart *kv.Chart) (h admin.StoreHealth) {
+	if chart == nil {
+		return admin.StoreHealth{Reading: s.shards.Load() != nil}
+	}
+	state := s.reign.state()
+	h.Fault, h.Silence, h.Reading = chart.Fault(), chart.Silence(), inDispute(chart, state)
+	err := state.Data.Check(state.Serving.Build.Tables, true)
+	if err != nil && !h.Reading && state.Active().Phase != rollout.Starting {
+		h.Unreadable = fmt.Sprintf("the managers' latest build does not match the store: %v, or the build that wrote those records", err)
+	}
+	return h
+}

@@ -1,0 +1,9 @@
+package embedded
+
+import "github.com/placewell/placewell/internal/replica"
+
+// Status returns the state of this server's replica.
+func (e *Engine) Status() replica.Status {
+	status, _ := e.group.Status()
+	return status
+}

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/store/shard"
+)
+
+// replicated is an engine whose servers form a replica group.
+type replicated interface{ Status() replica.Status }
+
+// registerUpkeep offers the operations with which managers and operators inspect and restore a shard.
+func (s *server) registerUpkeep(mux *rpc.Mux) {
+	kv.OpInspect.Handle(mux, s.inspect)
+	kv.OpHold.Handle(mux, s.hold)
+	kv.OpReseal.Handle(mux, func(ctx context.Context, change kv.Reseal) (replaced bool, err error) {
+		err = s.change(ctx, func(b *shard.Batch) { replaced = b.Reseal(change) })
+		return replaced, err
+	})
+	kv.OpClaim.Handle(mux, func(ctx context.Context, kept []kv.Span) (struct{}, error) {
+		return struct{}{}, s.change(ctx, func(b *shard.Batch) { b.Claim(kept...) })
+	})
+}
+
+func (s *server) inspect(ctx context.Context, _ struct{}) (found kv.Inspection, err error) {
+	var members []string
+	if group, ok := s.engine.(replicated); ok {
+		status := group.Status()
+		if !status.Leading {
+			return kv.Inspection{Empty: !status.Bootstrapped, Leader: status.Leader, Problem: cmp.Or(status.Waiting, "no server leads")}, nil
+		}
+		for _, member := range status.Members {
+			members = append(members, member.Address)
+		}
+	}
+	err = s.view(ctx, nil, func(v *shard.View) { found = v.Inspect() })
+	found.Members = members
+	return found, err
+}
+
+func (s *server) hold(ctx context.Context, want kv.Settings) (status kv.Status, err error) {
+	var rejected error
+	err = s.change(ctx, func(b *shard.Batch) { status, rejected = b.Hold(want) })
+	if err = cmp.Or(err, rejected); err != nil || status != kv.OK {
+		return status, err
+	}
+	return kv.OK, s.changeByPages(ctx, (*shard.Batch).Erase)
+}
+
+// changeByPages gives step one batch after another, until it has nowhere to go on from.
+func (s *server) changeByPages(ctx context.Context, step func(b *shard.Batch, from string) string) error {
+	for from, more := "", true; more; more = from != "" {
+		if err := s.change(ctx, func(b *shard.Batch) { from = step(b, from) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}

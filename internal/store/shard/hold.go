@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/placewell/placewell/internal/kv"
+)
+
+// sealKey is the row of kv.Inspection.Seal, which means nothing to the shard.
+const sealKey = "m"
+
+// Inspect returns the shard's account of itself.
+func (v *View) Inspect() kv.Inspection {
+	s := &v.settings
+	if s.shards == nil {
+		return kv.Inspection{Empty: true}
+	}
+	return kv.Inspection{
+		Settings: v.Settings(), Used: v.head.used, Held: s.held, Seal: v.row(sealKey),
+		Keeps:   s.owned.with(s.leaving),
+		Lacking: len(spans(s.shards.Spans(s.index)).without(s.owned...)) > 0,
+	}
+}
+
+// Reseal replaces the seal if it is change.From, and reports whether it is now change.To.
+func (b *Batch) Reseal(change kv.Reseal) bool {
+	if b.settings.shards == nil || b.settings.held || len(change.To) == 0 || len(change.To) > kv.MaxValue {
+		return false
+	}
+	if bytes.Equal(b.row(sealKey), change.From) {
+		b.set(sealKey, change.To)
+	}
+	return bytes.Equal(b.row(sealKey), change.To)
+}
+
+// Hold begins a restore. Until Claim the shard owns no slot, so no client sees a
+// part of the backup, or writes before the rest of it.
+func (b *Batch) Hold(want kv.Settings) (kv.Status, error) {
+	s := &b.settings
+	switch err := want.Map.Validate(); {
+	case err != nil:
+		return 0, err
+	case b.head.used:
+		return kv.InUse, nil
+	case want.Index < 0 || want.Index >= len(want.Map.Shards):
+		return 0, fmt.Errorf("%w: it has no shard %d", kv.ErrBadMap, want.Index)
+	case s.shards != nil && (s.index != want.Index || len(s.shards.Shards) > len(want.Map.Shards)):
+		return 0, fmt.Errorf("%w: its shard %d is shard %d of %d", kv.ErrBadMap, want.Index, s.index, len(s.shards.Shards))
+	}
+	*s = settings{floor: s.floor, shards: want.Map, index: want.Index, held: true}
+	b.set(sealKey, nil)
+	b.saveSettings()
+	return kv.OK, nil
+}
+
+// Erase deletes a page of the records that an earlier restore left in a held
+// shard, starting at the key from. It returns where to go on, or "".
+func (b *Batch) Erase(from string) string {
+	if !b.settings.held {
+		return ""
+	}
+	return b.deletePage(max(from, recordTag), after(recordTag))
+}
+
+// Claim makes the shard the owner of every slot that its map gives it, apart from
+// those that other shards keep. Those arrive by an ordinary move.
+func (b *Batch) Claim(kept ...kv.Span) {
+	s := &b.settings
+	if s.shards == nil {
+		return
+	}
+	for _, span := range spans(s.shards.Spans(s.index)).without(kept...) {
+		s.owned = s.owned.with(span)
+	}
+	s.held = false
+	b.saveSettings()
+}
