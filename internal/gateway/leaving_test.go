@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"io"
+	"context"
 	"net/http"
 	"testing"
 
@@ -15,18 +15,17 @@ func TestOnlyOpenEndedStreamsAreNotWaitedFor(t *testing.T) {
 		<-r.Context().Done()
 	}
 	eachProtocol(t, handler, func(t *testing.T, r *rig, url string, client *http.Client) {
-		var bodies []io.Closer
+		ctx, hangUp := context.WithCancel(t.Context())
+		defer hangUp()
 		for _, kind := range []string{"text/csv", "text/event-stream", "text/event-stream; charset=utf-8"} {
-			request := posting(url, nil)
+			request := posting(url, nil).WithContext(ctx)
 			request.Header.Set("Accept", kind)
-			bodies = append(bodies, must.Get(client.Do(request)).Body)
+			send(t, client, request)
 			if got := r.Unfinished(); got != 1 {
 				t.Errorf("with a stream of %s, %d requests are unfinished, want only the download", kind, got)
 			}
 		}
-		for _, body := range bodies {
-			body.Close()
-		}
+		hangUp()
 		must.Eventually(t, "the streams end", func() bool { return r.Totals().InFlight == 0 })
 		if got := r.Unfinished(); got != 0 {
 			t.Errorf("%d requests are unfinished in an idle gateway", got)
