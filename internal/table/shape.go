@@ -1,14 +1,12 @@
 package table
 
 import (
-	stdencoding "encoding"
+	"cmp"
+	"encoding"
 	"fmt"
-	"maps"
-	"math/big"
 	"reflect"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -22,15 +20,24 @@ import (
 type shapeWriter struct {
 	// open holds the types being described, to which a recursive type refers.
 	open []reflect.Type
-	// opaque is set if some part is encoded by rules other than its structure.
-	opaque           bool
-	recursive, times bool
+	// marshals is set if some part is stored by methods of its own.
+	marshals bool
 }
 
 // marshallers holds the pairs of interfaces that CBOR uses, in its order.
-var marshallers = [][2]reflect.Type{
+var marshallers = [][]reflect.Type{
 	{reflect.TypeFor[cbor.Marshaler](), reflect.TypeFor[cbor.Unmarshaler]()},
-	{reflect.TypeFor[stdencoding.BinaryMarshaler](), reflect.TypeFor[stdencoding.BinaryUnmarshaler]()},
+	{reflect.TypeFor[encoding.BinaryMarshaler](), reflect.TypeFor[encoding.BinaryUnmarshaler]()},
+}
+
+// marshallerOf returns the first pair of which t has a method, or nil.
+func marshallerOf(t reflect.Type) []reflect.Type {
+	for _, pair := range marshallers {
+		if slices.ContainsFunc(pair, reflect.PointerTo(t).Implements) {
+			return pair
+		}
+	}
+	return nil
 }
 
 func unfit(path, format string, args ...any) error {
@@ -39,26 +46,21 @@ func unfit(path, format string, args ...any) error {
 
 func (w *shapeWriter) shape(t reflect.Type, path string) (string, error) {
 	if i := slices.Index(w.open, t); i >= 0 {
-		w.recursive = true
 		return fmt.Sprintf("^%d", len(w.open)-i), nil
 	}
 	w.open = append(w.open, t)
 	defer func() { w.open = w.open[:len(w.open)-1] }()
 
-	if t == reflect.TypeFor[time.Time]() || t == reflect.TypeFor[big.Int]() {
-		w.opaque, w.times = true, w.times || t == reflect.TypeFor[time.Time]()
+	if t == timeType || t == bigIntType {
 		return t.String(), nil
 	}
-	for _, pair := range marshallers {
-		if p := reflect.PointerTo(t); !p.Implements(pair[0]) && !p.Implements(pair[1]) {
-			continue
-		}
+	if pair := marshallerOf(t); pair != nil {
 		if !codec.MarshalsWhole(t, pair[0]) || !codec.MarshalsWhole(t, pair[1]) {
 			return "", unfit(path, "%s needs both of %s and %s, and not from an embedded field beside others; "+
 				"give such a field a name", t, pair[0], pair[1])
 		}
 		// Nothing but its name says what such a type writes.
-		w.opaque = true
+		w.marshals = true
 		return "opaque " + t.String(), nil
 	}
 	return w.structure(t, path)
@@ -100,53 +102,65 @@ func (w *shapeWriter) around(prefix string, elem reflect.Type, path string) (str
 }
 
 func (w *shapeWriter) fields(t reflect.Type, path string) (string, error) {
-	shapes := map[string]string{}
-	if err := w.collect(t, path, shapes); err != nil {
+	fields, err := storedFields(t, path)
+	if err != nil {
 		return "", err
 	}
+	slices.SortStableFunc(fields, func(a, b storedField) int { return strings.Compare(a.name, b.name) })
 	var text strings.Builder
-	for _, name := range slices.Sorted(maps.Keys(shapes)) {
-		fmt.Fprintf(&text, "%q %s;", name, shapes[name])
+	for i, f := range fields {
+		if i > 0 && fields[i-1].name == f.name {
+			return "", unfit(f.path, "another field is also stored as %q", f.name)
+		}
+		shape, err := w.shape(f.typ, f.path)
+		if err != nil {
+			return "", err
+		}
+		fmt.Fprintf(&text, "%q %s;", f.name, shape)
 	}
 	return "{" + text.String() + "}", nil
 }
 
-// collect adds the shapes of t's fields, under the names that CBOR gives them.
-// The fields of an embedded struct count as t's own.
-func (w *shapeWriter) collect(t reflect.Type, parent string, shapes map[string]string) error {
+// A storedField is a field of a struct, under the name that CBOR gives it.
+type storedField struct {
+	name, path string
+	index      []int
+	typ        reflect.Type
+	// optional is set if its tag allows it to be left out.
+	optional bool
+}
+
+// storedFields lists the fields of t. Those of an embedded struct count as t's own.
+func storedFields(t reflect.Type, parent string) ([]storedField, error) {
+	var fields []storedField
 	for f := range t.Fields() {
 		path := parent + "." + f.Name
-		tag := f.Tag.Get("cbor")
-		if tag == "" {
-			tag = f.Tag.Get("json")
-		}
+		tag := cmp.Or(f.Tag.Get("cbor"), f.Tag.Get("json"))
 		name, flags, _ := strings.Cut(tag, ",")
 		inline := f.Anonymous && name == ""
-		var err error
 		switch {
 		case strings.Contains(flags, "array") || strings.Contains(flags, "keyasint"):
-			err = unfit(path, "its tag %q is not supported, as fields are stored by name", tag)
+			return nil, unfit(path, "its tag %q is not supported, as fields are stored by name", tag)
 		case f.Name == "_":
 		case tag == "-":
-			err = unfit(path, "its tag would leave it out; add the tag cbor:%q", f.Name)
+			return nil, unfit(path, "its tag would leave it out; add the tag cbor:%q", f.Name)
 		case inline && f.Type.Kind() == reflect.Struct:
-			err = w.collect(f.Type, path, shapes)
+			embedded, err := storedFields(f.Type, path)
+			if err != nil {
+				return nil, err
+			}
+			for _, each := range embedded {
+				each.index = slices.Concat(f.Index, each.index)
+				fields = append(fields, each)
+			}
 		case inline && f.Type.Kind() == reflect.Pointer:
-			err = unfit(path, "an embedded pointer may not come back as it was; give the field a name")
+			return nil, unfit(path, "an embedded pointer may not come back as it was; give the field a name")
 		case !f.IsExported():
-			err = unfit(path, "it is unexported, and would be lost; export it, or give %s MarshalBinary and UnmarshalBinary", t)
+			return nil, unfit(path, "it is unexported, and would be lost; export it, or give %s MarshalBinary and UnmarshalBinary", t)
 		default:
-			if name == "" {
-				name = f.Name
-			}
-			if _, taken := shapes[name]; taken {
-				return unfit(path, "another field is also stored as %q", name)
-			}
-			shapes[name], err = w.shape(f.Type, path)
-		}
-		if err != nil {
-			return err
+			optional := strings.Contains(flags, "omitempty") || strings.Contains(flags, "omitzero")
+			fields = append(fields, storedField{cmp.Or(name, f.Name), path, f.Index, f.Type, optional})
 		}
 	}
-	return nil
+	return fields, nil
 }

@@ -1,0 +1,68 @@
+package table
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/big"
+	"reflect"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// zeroTime stands for the zero time where null would be taken for a nil pointer.
+const zeroTime = "0001-01-01T00:00:00Z"
+
+var timeType, bigIntType = reflect.TypeFor[time.Time](), reflect.TypeFor[big.Int]()
+
+// opaqueEncoder returns the encoder of a type that is stored by rules other than
+// its structure, or nil. It must be given addressable values.
+func opaqueEncoder(t reflect.Type) func(buf []byte, v reflect.Value) ([]byte, error) {
+	switch {
+	case t == timeType:
+		return func(buf []byte, v reflect.Value) ([]byte, error) {
+			return appendTime(buf, *v.Addr().Interface().(*time.Time))
+		}
+	case marshallerOf(t) != nil || t == bigIntType:
+		return appendMarshalled
+	}
+	return nil
+}
+
+// appendTime keeps the instant and the offset. RFC 3339 has no seconds in an
+// offset, and to round one would move the instant.
+func appendTime(buf []byte, t time.Time) ([]byte, error) {
+	text, err := t.AppendText(make([]byte, 0, len(time.RFC3339Nano)))
+	_, offset := t.Zone()
+	if offset%60 != 0 {
+		err = errors.New("its zone is not a whole number of minutes from UTC")
+	}
+	if t.IsZero() && (offset == 0 || err != nil) {
+		return append(buf, cborNull), nil
+	}
+	return appendText(buf, text), err
+}
+
+// appendMarshalled stores a value by its own methods, once it has seen them read
+// it back. Only they know which of its fields matter, so a copy that differs is
+// accepted if it marshals alike, or if no two marshallings are alike.
+func appendMarshalled(buf []byte, v reflect.Value) ([]byte, error) {
+	value, back := v.Addr().Interface(), reflect.New(v.Type()).Interface()
+	data, err := cbor.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	buf = append(buf, data...)
+	if err := decoding.Unmarshal(bytes.Clone(data), back); err != nil {
+		return nil, fmt.Errorf("it cannot be read back: %w", err)
+	}
+	marshalsAlike := func(other any) bool {
+		again, err := cbor.Marshal(other)
+		return err == nil && bytes.Equal(again, data)
+	}
+	if !reflect.DeepEqual(value, back) && !marshalsAlike(back) && marshalsAlike(value) {
+		return nil, fmt.Errorf("the methods of %s would read it back as another value", v.Type())
+	}
+	return buf, nil
+}
