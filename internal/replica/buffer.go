@@ -27,7 +27,9 @@ type Buffer interface {
 type holding struct {
 	buffer Buffer // nil for any other Machine
 
-	storing sync.Mutex // held from a Seal until its effects are stored
+	// storing has a value from a Seal until its effects are stored. It is no mutex,
+	// since its holder sleeps, and synctest's clock stops for a mutex's waiters.
+	storing chan struct{}
 	mu      sync.Mutex // held to call the buffer, and taken second
 	at      consensus.Checkpoint
 	any     bool // at is not sealed yet
@@ -61,18 +63,18 @@ func (g *Group) storeHeld() error {
 // error also stops the replica, since later effects would leave a gap.
 func (g *Group) seal() (store func() error) {
 	h := &g.holding
-	h.storing.Lock()
+	h.storing <- struct{}{}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !h.any || g.ctx.Err() != nil {
-		h.storing.Unlock()
+		<-h.storing
 		return g.ctx.Err
 	}
 	at := h.at
 	write, stored := h.buffer.Seal()
 	h.any = false
 	return func() error {
-		defer h.storing.Unlock()
+		defer func() { <-h.storing }()
 		batch := g.db.NewBatch()
 		defer batch.Close()
 		err := write(batch)

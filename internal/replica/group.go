@@ -79,7 +79,7 @@ func Open(config Config, machine Machine) (*Group, error) {
 	config.LogBytes = cmp.Or(config.LogBytes, 16<<20)
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("replica", config.Address)
 	g := &Group{
-		config: config, machine: machine,
+		config: config, machine: machine, holding: holding{storing: make(chan struct{}, 1)},
 		writes: make(chan *consensus.Write, 1), applies: make(chan *consensus.Apply, 1),
 		links: map[string]*link{}, sending: map[string]bool{},
 	}
