@@ -117,3 +117,18 @@ that losing it alone loses a commit.
 
 The obvious case for `votesAfter` would pass without it: Raft refuses a vote in a term whose leader it knows. The rule matters only for a term that began,
 with no leader, between the admission and the end of the catch-up.
+
+## A deposed leader that hid a loss
+
+The [simulation of recoveries](recovery-simulation.md) cut a shard's leader off, wiped the other two, and ran `recover`, which answered that one of them "is not dead: it answers,
+and has a state". The leader had not yet noticed that it was alone, and had sent both a snapshot. The next ballot saw no empty majority, so the group went on by itself, in the same era,
+without whatever the other two had committed meanwhile. A frozen leader counts no ticks, so the window can be any length. For the managers, that is a forgotten cut with no restore after it.
+The consensus simulation could not find it: its nemesis never destroys the only copies of a commit. `TestFrozenLeaderDoesNotHideTheLossOfTheOtherDisks` lost a commit on its first run.
+
+| fix | |
+| --- | --- |
+| Remember that a member *started* empty, and say so in its hello | Not built. A second restart forgets it, unless it is stored, and it changes the protocol |
+| Hold back only snapshots | Not built. Raft asks its storage for a snapshot without naming the peer, and one that is dropped must be reported as failed |
+| **Kept:** ignore a learner's answers until its admission has committed | One condition, and no change of format. A catch-up starts up to a heartbeat later. 40,000 seeds pass |
+
+The price: if two members of three come back empty within a second, under a healthy leader, the group now waits for `recover` although nothing was lost. The docs always said that it would.

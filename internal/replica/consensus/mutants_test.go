@@ -61,6 +61,7 @@ var safetyRules = map[string][]struct{ rule, right, wrong string }{
 		{"mail for another incarnation is ignored", "case e.ToIncarnation != c.config.Incarnation:", "case false:"},
 		{"trust is not inherited", "greeted: never, learner: p.learner}", "greeted: never, learner: p.learner, condition: p.condition}"},
 		{"a suspect is not counted", "case p.is(isTrusted):", "case true:"},
+		{"a suspect is fed only once it is admitted", " && c.vouchedFor(seat, p)", ""},
 		{"a suspect takes no hand-over", "if !c.mayCampaign() {", "if false {"},
 		{"a suspect's seat is silent", "toSeat && p.learner != 0 || ", ""},
 		{"a seat's progress is not told to a suspect", "e.ToIncarnation = 0", "_ = e"},

@@ -166,7 +166,10 @@ func (c *Core) countResponse(seat uint64, p *peer, m *pb.Message) {
 	case p.is(isTrusted):
 		c.noteAck(p, m)
 		c.step(m)
-	case p.learner == p.incarnation:
+	case p.learner == p.incarnation && c.vouchedFor(seat, p):
+		// Raft feeds only a learner that it hears, and an admission commits only under
+		// a true leader. A deposed one must not fill empty disks: that would hide
+		// from the next ballot that later commits were lost with them.
 		m.From = new(learnerID(seat))
 		c.step(m)
 	}

@@ -230,3 +230,25 @@ func TestNewHolderDoesNotCommitItsOwnMove(t *testing.T) {
 		(&nemesis{world: w}).heal()
 	}
 }
+
+func TestFrozenLeaderDoesNotHideTheLossOfTheOtherDisks(t *testing.T) {
+	for seed := range uint64(20) {
+		w, leader := settled(seed, 3)
+		term := leader.core.hard.Term
+		leader.pausedUntil = w.now + 5*second
+		w.isolate(leader, true)
+		w.await("the others to go on", func() bool { return w.latest.Term > term })
+		for _, n := range w.nodes {
+			if n != leader {
+				n.crash()
+				n.disk = image{}
+				n.start()
+			}
+		}
+		w.isolate(leader, false)
+		w.run(10 * second)
+		if obstacle, _ := leader.core.ballotObstacle(); obstacle != emptyMajority {
+			t.Fatalf("seed %d: the group does not wait for its operator: %+v", seed, leader.core.Status())
+		}
+	}
+}

@@ -66,14 +66,19 @@ func TestRuleSuspectIsInNoQuorum(t *testing.T) {
 
 func TestRuleAcknowledgementsDieWithTheirIncarnation(t *testing.T) {
 	s := asLeader(t, 3)
-	committed := s.propose("a")
-	s.hello(restartedPeer(3, 1))
-	s.ack(restartedPeer(3, 1))
-	s.require(s.Status().Members[2].Match == s.last.Index, "a learner's progress is known")
+	learn := func(learner sender) (committed func() bool) {
+		s.hello(learner)
+		s.ack(trustedPeer(2))
+		committed = s.propose("a")
+		s.ack(learner)
+		s.require(s.Status().Members[2].Match == s.last.Index && !committed(), "a learner's progress is known, and commits nothing")
+		return committed
+	}
+	learn(restartedPeer(3, 1))
 	s.hello(restartedPeer(3, 2))
 	s.require(s.Status().Members[2].Match == 0, "the next incarnation starts from nothing")
 
-	s.ack(restartedPeer(3, 2))
+	committed := learn(restartedPeer(3, 2))
 	s.hello(restartedPeer(3, 3).trusted())
 	s.require(!committed(), "a seat is not credited with another incarnation's log")
 }
@@ -109,4 +114,23 @@ func TestRuleMisdirectedEnvelopesAreIgnored(t *testing.T) {
 		s.deliver(e)
 		s.require(s.last == last, "an append for another "+name+" is ignored")
 	}
+}
+
+// The others may have gone on without this leader, and then lost their disks. If it
+// filled those, a ballot would see no empty majority, and accept the loss by itself.
+func TestRuleSuspectIsFedOnlyOnceItsAdmissionHasCommitted(t *testing.T) {
+	s := asLeader(t, 3)
+	empty := restartedPeer(3, 1)
+	fed := func() bool {
+		s.tick(beatTicks)
+		s.say(empty, kindRaft, pb.MsgHeartbeatResp, 3)
+		refusal := message(pb.MsgAppResp, 3, Position{Index: s.progress()[3].Next - 1})
+		refusal.Reject = new(true)
+		s.deliver(s.from(empty, kindRaft, refusal))
+		return s.sends(Envelope.IsSnapshot)
+	}
+	s.hello(empty)
+	s.require(!fed(), "a leader that may be deposed sends no snapshot")
+	s.ack(trustedPeer(2))
+	s.require(fed(), "it sends one once a majority has committed the admission")
 }
