@@ -13,11 +13,39 @@ passes up stops matching `ErrRefused`. That has to hold for an error whose own `
 | Rebuild only the type that `As` or `Is` is asked about | Misses interface targets such as `net.Error`, and `Is` methods such as the one that makes `ENOENT` match `fs.ErrNotExist` |
 | **Its place in the binary** | Both ends are one build. Chosen |
 
-Only the last was built; the others fail on paper, and each failure is a sample in `TestErrorsMeanTheSameInAnotherProcess`, which compares 17
-errors, sent by a second real process, with the originals. A position-independent binary was tried by hand on a local cluster.
+Only the last was built; the others fail on paper, and each failure is a sample in `TestErrorsMeanTheSameInAnotherProcess`, which compares
+errors sent by a second real process with the originals.
 
-A type travels as the offset of its descriptor, and a sentinel as the offset of its variable. An offset from a socket is never followed: a
-type is looked up in the linker's list of types, and a sentinel is only compared.
+A type travels as the offset of its descriptor, which is only looked up in the linker's list of types. A sentinel travels as the offset of its variable.
+
+## A copy must not lie
+
+The first design rebuilt an error one level deep. A field of type `error` held our own link, and any other interface was left nil. An outside check
+found both: `url.Error.Timeout` asserts on its field and so said false, and `UnmarshalTypeError.Error` ran on a nil `reflect.Type`. My test had
+compared only `Is` and the type that `As` found. It now calls every method without arguments, and reads every exported field, of some 80 errors and of random trees of them.
+
+| Way to be faithful | Why not, or why |
+| --- | --- |
+| Give the link `Timeout` and `Temporary` | Mends one report. `OpError.Timeout` also asserts on `*os.SyscallError`, and users' methods on anything |
+| Hand the original to a local caller | Local and remote would differ |
+| Call every method of a partial copy, and compare | A method may have effects, or block |
+| Withhold every partial copy | Loses `tls.RecordHeaderError`, and each API client's error that holds an `*http.Response` |
+| **Copy through interfaces; withhold a partial copy unless all its methods are of the four that can be compared** | Chosen |
+
+**An offset is now followed.** `err.Err == io.EOF` and `e.kind == KindMissing` need the receiver's own variable, and Go keeps no list of variables.
+The offset has a checksum with the pointer's type, and must lie in the binary's data. That stops damage, not a forger; but the sender has
+proved that it is this build, and can call any method already.
+
+**What is still not faithful.**
+
+- A sentinel made at run time cannot be told from a fresh error. In a field, a true copy would fail `errors.Is`, and a link shows in `%T`. The
+  property test found the second. Errors from `errors` and `fmt` stay links unless that changes the holder's text; other types are copied.
+- An error around a withheld one is still found, if the four methods agree. Another of its methods could assert on the inner type, and get a different
+  answer. The alternative hides an application's own error type whenever it wraps, say, a validator's.
+- A method that reads a package-level table of the sender's reads the receiver's.
+
+Encoding, decoding and one `errors.Is` of a wrapped `fs.PathError` took 17 µs and 161 allocations before, and 9 µs and 40 after, on a busy
+machine, since `Is` no longer rebuilds an error of another type. Its encoding grew from 271 to about 450 bytes.
 
 ## What went wrong
 
@@ -32,4 +60,4 @@ type is looked up in the linker's list of types, and a sentinel is only compared
 It leans on two things that Go does not document as stable: `reflect.typelinks`, which the runtime keeps for outside users, and the empty
 `Cleanup` of a variable that cannot be freed. If the first goes, the build fails; if the second changes, the test does.
 A sentinel made at run time, such as one from `fmt.Errorf`, is still recognised by type and text. With inlining off, as in a
-debugger's build, that is every sentinel, and the test of two namesakes fails.
+debugger's build, that is every sentinel, and the tests of namesakes and of `==` fail.

@@ -57,6 +57,12 @@ func delegated(t reflect.Type) *custom {
 	return timeCustom(t)
 }
 
+// Opaque reports whether a t travels, or may travel, by a rule of its own and not
+// field by field: as a time, a protobuf message, or through its methods.
+func Opaque(t reflect.Type) bool {
+	return delegated(t) != nil || marshaller(t) != nil || t.Kind() == reflect.Struct && isProtobuf(t)
+}
+
 type binaryValue interface {
 	encoding.BinaryMarshaler
 	encoding.BinaryUnmarshaler

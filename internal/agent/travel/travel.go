@@ -5,15 +5,15 @@
 // errors.Is and errors.As work on it with no registration, because both ends are
 // one binary: a type, or an error in a package-level variable, is named by its
 // place in that binary.
+//
+// errors.As gives a deep copy of the original. If a field cannot travel, the copy
+// is given only if every method that it has is known to answer as before.
 package travel
 
 import (
-	"errors"
 	"fmt"
-	"reflect"
 
 	"github.com/placewell/placewell/internal/codec"
-	"github.com/placewell/placewell/internal/outcome"
 )
 
 // The limits on one error. What is beyond them is left out.
@@ -21,23 +21,8 @@ const (
 	maxLinks = 256
 	maxText  = 16 << 10
 	maxField = 128 << 10
+	maxDepth = 2000
 )
-
-// link is one error of a tree. It is immutable.
-type link struct {
-	Text string
-	// Type is the place of the error's type, and Place that of the error itself
-	// if it is a pointer to a variable of the binary's; otherwise it is 0.
-	Type, Place int64
-	// Refused and Unknown say which outcomes the original matched.
-	Refused, Unknown bool
-	Parts            []part
-	Causes           []*link
-}
-
-// causeMark, as the Type of a link in a part, makes it stand for the cause whose
-// index is its Place. Otherwise each level of a chain would double its size.
-const causeMark = -1
 
 var linkCodec *codec.Codec[link]
 
@@ -62,15 +47,11 @@ func init() {
 
 // Copy returns err as its caller gets it. It no longer matches ErrRefused, since
 // the method that returned it ran.
-func Copy(err error) error {
-	budget := maxLinks
-	return capture(err, &budget)
-}
+func Copy(err error) error { return capture(err).asError() }
 
 // Append adds the encoding of Copy(err) to buf.
 func Append(buf []byte, err error) []byte {
-	budget := maxLinks
-	l := capture(err, &budget)
+	l := capture(err)
 	encoded, tooLarge := linkCodec.Append(buf, l)
 	if tooLarge != nil {
 		encoded, _ = linkCodec.Append(buf, &link{Text: l.Text, Refused: l.Refused, Unknown: l.Unknown}) // this is small
@@ -84,116 +65,5 @@ func Decode(data []byte) (decoded, err error) {
 	if err := linkCodec.Decode(data, l); err != nil {
 		return nil, fmt.Errorf("decoding an error: %w", err)
 	}
-	return l, nil
-}
-
-func capture(err error, budget *int) *link {
-	if l, ok := err.(*link); ok { //nolint:errorlint // it is about this error, not its chain
-		return l
-	}
-	*budget--
-	value := reflect.ValueOf(err)
-	l := &link{Type: placeOfType(value.Type()), Place: placeOf(value)}
-	l.Text = "an error that cannot be printed" // as for most nil pointers
-	safely(func() {
-		text := err.Error()
-		l.Text = text[:min(len(text), maxText)]
-	})
-	var causes, kept []error
-	safely(func() {
-		causes = unwrap(err)
-		l.Refused, l.Unknown = outcome.Retryable(err), errors.Is(err, outcome.ErrUnknown)
-	})
-	for _, cause := range causes {
-		if cause != nil && *budget > 0 {
-			kept, l.Causes = append(kept, cause), append(l.Causes, capture(cause, budget))
-		}
-	}
-	l.Parts = takeApart(value, func(inner error) *link {
-		for i, cause := range kept {
-			if same(cause, inner) {
-				return &link{Type: causeMark, Place: int64(i)}
-			}
-		}
-		if *budget <= 0 {
-			return nil
-		}
-		return capture(inner, budget)
-	})
-	return l
-}
-
-func unwrap(err error) []error {
-	switch err := err.(type) { //nolint:errorlint // it is about this error, not its chain
-	case interface{ Unwrap() error }:
-		return []error{err.Unwrap()}
-	case interface{ Unwrap() []error }:
-		return err.Unwrap()
-	}
-	return nil
-}
-
-func (l *link) Error() string { return l.Text }
-
-func (l *link) Unwrap() []error {
-	causes := make([]error, 0, len(l.Causes))
-	for _, cause := range l.Causes {
-		if cause != nil {
-			causes = append(causes, cause)
-		}
-	}
-	return causes
-}
-
-// Is reports whether the original was target, or said that it matched it.
-func (l *link) Is(target error) (is bool) {
-	switch target {
-	case outcome.ErrRefused:
-		return false
-	case outcome.ErrRefusedWithin:
-		return l.Refused
-	case outcome.ErrUnknown:
-		return l.Unknown
-	}
-	value := reflect.ValueOf(target)
-	safely(func() {
-		// A pointer made at run time has no name that another process knows, so
-		// it is recognised by its type and text.
-		if value.Kind() == reflect.Pointer && l.Type == placeOfType(value.Type()) && l.Place == placeOf(value) {
-			if is = l.Place != 0 || l.Text == target.Error(); is {
-				return
-			}
-		}
-		if original := l.rebuild(); original != nil {
-			matcher, ok := original.(interface{ Is(error) bool })
-			is = same(original, target) || ok && matcher.Is(target)
-		}
-	})
-	return is
-}
-
-// As gives target a new copy of the original, if that is of its type.
-func (l *link) As(target any) (as bool) {
-	original := l.rebuild()
-	if original == nil {
-		return false
-	}
-	if into := reflect.ValueOf(target).Elem(); reflect.TypeOf(original).AssignableTo(into.Type()) {
-		into.Set(reflect.ValueOf(original))
-		return true
-	}
-	if converter, ok := original.(interface{ As(any) bool }); ok {
-		safely(func() { as = converter.As(target) })
-	}
-	return as
-}
-
-func same(a, b error) bool {
-	return reflect.ValueOf(a).Comparable() && a == b //nolint:errorlint // identity is meant
-}
-
-// safely runs code of the error's own, which may not expect a rebuilt value.
-func safely(f func()) {
-	defer func() { _ = recover() }()
-	f()
+	return l.asError(), nil
 }

@@ -1,8 +1,9 @@
 package travel
 
 import (
+	"bytes"
 	"context"
-	"encoding/json"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -10,10 +11,12 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"reflect"
 	"syscall"
 	"testing"
 
 	"github.com/placewell/placewell/internal/codec"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 )
 
@@ -26,7 +29,6 @@ var (
 type coded struct {
 	code  int
 	Tags  []string
-	wake  chan int // cannot travel
 	cause error
 }
 
@@ -57,47 +59,34 @@ func samples() []error {
 	return []error{
 		errMissing, errNamesake, errMade, errors.New("not found"), io.EOF, context.DeadlineExceeded, context.Canceled,
 		fmt.Errorf("wrapped: %w", errMissing), errors.Join(errMade, level(3)), many{level(4), errNamesake},
-		&coded{code: 404, Tags: []string{"a"}, wake: make(chan int)}, &coded{code: 500, cause: io.EOF},
+		&coded{code: 404, Tags: []string{"a"}}, &coded{code: 500, cause: io.EOF},
 		&fs.PathError{Op: "open", Path: "/x", Err: syscall.ENOENT}, &net.OpError{Op: "read", Err: os.ErrDeadlineExceeded},
 		outcome.Unknown("lost"), nested, circle,
 	}
 }
 
-// describe returns all that a caller can learn of err.
-func describe(err error) string {
-	text := err.Error()
-	for _, target := range []error{
-		errMissing, errNamesake, errMade, io.EOF, io.ErrUnexpectedEOF, context.DeadlineExceeded, context.Canceled,
-		level(3), level(4), fs.ErrNotExist, fs.ErrExist, syscall.ENOENT, os.ErrDeadlineExceeded, outcome.ErrUnknown,
-	} {
-		text += fmt.Sprint(" ", errors.Is(err, target))
-	}
-	if c, ok := errors.AsType[*coded](err); ok {
-		text += fmt.Sprint(" coded ", c.code, c.Tags, c.cause)
-	}
-	if l, ok := errors.AsType[level](err); ok {
-		text += fmt.Sprint(" level ", int(l))
-	}
-	if p, ok := errors.AsType[*fs.PathError](err); ok {
-		text += " path " + p.Error()
-	}
-	if n, ok := errors.AsType[net.Error](err); ok {
-		text += fmt.Sprintf(" net %T", n)
-	}
-	return text
-}
-
 const senderEnv = "TRAVEL_TEST_SENDER"
+
+// A report is an error from another process, with all that could be seen of it there.
+type report struct {
+	Encoded []byte
+	Targets []int64
+	Seen    string
+}
 
 func TestMain(m *testing.M) {
 	if os.Getenv(senderEnv) == "" {
 		os.Exit(m.Run())
 	}
-	var encoded [][]byte
-	for _, err := range samples() {
-		encoded = append(encoded, Append(nil, err))
+	reports := map[string]report{}
+	for name, err := range allErrors() {
+		r := report{Encoded: Append(nil, err), Seen: observe(err, targetsOf(err))}
+		for _, t := range targetsOf(err) {
+			r.Targets = append(r.Targets, placeOfType(t))
+		}
+		reports[name] = r
 	}
-	if err := json.NewEncoder(os.Stdout).Encode(encoded); err != nil {
+	if err := gob.NewEncoder(os.Stdout).Encode(reports); err != nil {
 		panic(err)
 	}
 }
@@ -105,24 +94,18 @@ func TestMain(m *testing.M) {
 func TestErrorsMeanTheSameInAnotherProcess(t *testing.T) {
 	sender := exec.Command(os.Args[0])
 	sender.Env = append(os.Environ(), senderEnv+"=1")
-	output, err := sender.Output()
-	if err != nil {
-		t.Fatal(err)
+	var reports map[string]report
+	must.Pass(t, gob.NewDecoder(bytes.NewReader(must.Have(sender.Output())(t))).Decode(&reports))
+	if len(reports) <= len(samples()) {
+		t.Fatalf("the sender gave %d errors", len(reports))
 	}
-	var encoded [][]byte
-	if err := json.Unmarshal(output, &encoded); err != nil {
-		t.Fatal(err)
-	}
-	for i, original := range samples() {
-		remote, err := Decode(encoded[i])
-		if err != nil {
-			t.Fatal(err)
+	for name, r := range reports {
+		var targets []reflect.Type
+		for _, at := range r.Targets {
+			targets = append(targets, typeAt(at))
 		}
-		want := describe(original)
-		for where, got := range map[string]error{"remote": remote, "local": Copy(original), "passed up": Copy(fmt.Errorf("%w", remote))} {
-			if describe(got) != want {
-				t.Errorf("sample %d, %s:\n got %s\nwant %s", i, where, describe(got), want)
-			}
+		if got := observe(must.Have(Decode(r.Encoded))(t), targets); got != r.Seen {
+			t.Errorf("%s:\n%s\nwant\n%s", name, got, r.Seen)
 		}
 	}
 }
@@ -138,6 +121,11 @@ func TestNothingThatRanLooksRefused(t *testing.T) {
 			if errors.Is(got, outcome.ErrRefused) || !outcome.Retryable(got) {
 				t.Errorf("%v: refused %v, retryable %v", got, errors.Is(got, outcome.ErrRefused), outcome.Retryable(got))
 			}
+		}
+	}
+	for _, refusal := range []error{outcome.ErrRefused, outcome.Refused("busy"), classified{inner: claimsRefusal{}}} {
+		if found, ok := errors.AsType[*coded](Copy(&coded{cause: refusal})); !ok || errors.Is(found, outcome.ErrRefused) || !outcome.Retryable(found) {
+			t.Errorf("%v: errors.As gave %v, %v, which should be retryable and not refused", refusal, found, ok)
 		}
 	}
 	if outcome.Retryable(Copy(errors.Join(outcome.ErrRefused, outcome.ErrUnknown))) {
@@ -171,7 +159,7 @@ func TestErrorsInsideValuesTravel(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	for _, err := range samples() {
+	for _, err := range allErrors() {
 		f.Add(Append(nil, err))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -181,8 +169,25 @@ func FuzzDecode(f *testing.F) {
 		}
 		_, _ = errors.AsType[*coded](decoded)
 		_, _ = errors.AsType[net.Error](decoded)
+		_, _ = errors.AsType[classified](decoded)
+		_, _ = errors.AsType[*detailed](decoded)
 		if errors.Is(decoded, outcome.ErrRefused) {
 			t.Error("a returned error looks refused")
 		}
 	})
+}
+
+type twice struct{ first, last error }
+
+func (e *twice) Error() string { return "twice" }
+func (e *twice) Unwrap() error { return e.last }
+
+func TestACauseInTwoFieldsIsCopiedOnce(t *testing.T) {
+	chain := io.EOF
+	for range 100 {
+		chain = &twice{chain, chain}
+	}
+	if found, ok := errors.AsType[*twice](Copy(chain)); !ok || !same(found.first, found.last) || !errors.Is(found, io.EOF) {
+		t.Errorf("got %v, %v", found, ok)
+	}
 }

@@ -1,0 +1,117 @@
+package travel
+
+import (
+	"context"
+	"crypto/elliptic"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"reflect"
+	"slices"
+	"sync"
+
+	"github.com/placewell/placewell/internal/codec"
+)
+
+// A plan says how the values of one type travel.
+type plan struct {
+	// codec is set if the codec carries them whole. It is not used for a type with
+	// pointers, which may lead to variables of the binary.
+	codec *codec.Dynamic
+	// live marks a struct that other goroutines may be changing, or that means
+	// nothing in another process. It is not even read.
+	live bool
+}
+
+var plans sync.Map // from reflect.Type to plan
+
+func planOf(t reflect.Type) plan {
+	if p, ok := plans.Load(t); ok {
+		return p.(plan)
+	}
+	var p plan
+	// The codec would come back to this package for an error, where nothing would bound a cycle.
+	if c, err := codec.ForType(t); err != nil || reaches(t, func(t reflect.Type) bool { return t == errorType }, nil) {
+		p.live = t.Kind() == reflect.Struct && (isStream(t) || coordinates(t))
+	} else if codec.Opaque(t) || !reaches(t, func(t reflect.Type) bool { return t.Kind() == reflect.Pointer }, nil) {
+		p.codec = c
+	}
+	plans.Store(t, p)
+	return p
+}
+
+// reaches reports whether t or any type within it is wanted. It skips those already seen.
+func reaches(t reflect.Type, wanted func(reflect.Type) bool, seen map[reflect.Type]bool) bool {
+	if wanted(t) || seen[t] {
+		return wanted(t)
+	}
+	if seen == nil {
+		seen = map[reflect.Type]bool{}
+	}
+	seen[t] = true
+	switch t.Kind() {
+	case reflect.Map:
+		return reaches(t.Key(), wanted, seen) || reaches(t.Elem(), wanted, seen)
+	case reflect.Pointer, reflect.Slice, reflect.Array:
+		return reaches(t.Elem(), wanted, seen)
+	case reflect.Struct:
+		for field := range t.Fields() {
+			if reaches(field.Type, wanted, seen) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func isStream(t reflect.Type) bool {
+	return slices.ContainsFunc([]reflect.Type{
+		reflect.TypeFor[io.Reader](), reflect.TypeFor[io.Writer](), reflect.TypeFor[io.Closer](), reflect.TypeFor[context.Context](),
+	}, reflect.PointerTo(t).Implements)
+}
+
+// coordinates reports whether t's own memory holds a lock, or the like.
+func coordinates(t reflect.Type) bool {
+	if t.Kind() != reflect.Struct {
+		return false
+	}
+	for field := range t.Fields() {
+		if coordinates(field.Type) {
+			return true
+		}
+	}
+	return slices.Contains([]string{"sync", "sync/atomic", "unique", "weak", "reflect"}, t.PkgPath())
+}
+
+var (
+	onceType = reflect.TypeFor[sync.Once]()
+	bodyType = reflect.TypeFor[io.ReadCloser]()
+)
+
+// isDescriptor reports whether t points to the description of a type, as a reflect.Type does.
+func isDescriptor(t reflect.Type) bool {
+	return t == reflect.TypeOf(t) || t.Kind() == reflect.Pointer && t.Elem().PkgPath() == "internal/abi" && t.Elem().Name() == "Type"
+}
+
+func isMutex(t reflect.Type) bool {
+	return t == reflect.TypeFor[sync.Mutex]() || t == reflect.TypeFor[sync.RWMutex]()
+}
+
+// isExchange reports whether t describes an HTTP exchange, as the errors of many API
+// clients do. It travels as one that is over: with a closed body, and no context.
+func isExchange(t reflect.Type) bool {
+	return t == reflect.TypeFor[http.Request]() || t == reflect.TypeFor[http.Response]() || t == reflect.TypeFor[tls.ConnectionState]()
+}
+
+type closedBody struct{}
+
+func (closedBody) Read([]byte) (int, error) {
+	return 0, errors.New("an HTTP body does not travel with an error")
+}
+
+func (closedBody) Close() error { return nil }
+
+// curves travel by their index, since each is a set of functions that a process
+// sets up on first use. The certificate in an x509 error refers to one.
+func curves() []any { return []any{elliptic.P224(), elliptic.P256(), elliptic.P384(), elliptic.P521()} }
