@@ -71,7 +71,9 @@ func (a *Attempt) observe(r kv.Record, won bool, err error) (decided bool) {
 		a.revision, a.placed, a.reached = r.Revision, true, true
 		a.verdict = Verdict{Standing: Claimed}
 		return true
-	case own && found.state == running:
+	case own && found.state == running && a.goal.state == released:
+		// Only a release may not know its claim's revision. For an answer, another
+		// revision means a restore, which has lost what the request wrote.
 		a.revision = r.Revision
 		return false
 	case a.goal.state != running:

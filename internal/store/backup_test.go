@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -13,7 +14,9 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/ledger"
 	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
 )
@@ -148,6 +151,28 @@ func TestABackupDuringAMoveIsOfOneInstant(t *testing.T) {
 	}
 }
 
+// No attempt succeeds until its pause spans the round trip, and two backups get in each other's way.
+func TestBackupsFromAfarAtOnce(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.addShard(1, "")
+	c.addShard(1, "")
+	kept, chains := fill(t, c.store(), "kept", 100), startChains(t, c.store)
+	afar := &kv.Map{Epoch: c.shards.Epoch}
+	for _, servers := range c.shards.Shards {
+		afar.Shards = append(afar.Shards, []string{proxy(t, clientHost, func() string { return servers[0] }, func(string) filter {
+			return func([]byte, bool) bool { time.Sleep(25 * time.Millisecond); return true }
+		})})
+	}
+	c.shards = afar
+	for _, name := range []string{"first", "second"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			backUpChains(t, c.client(pki.Admin), chains).wantOneInstant(t, kept)
+		})
+	}
+}
+
 func TestAShardResumesWithoutTheBackupsClient(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
@@ -206,6 +231,28 @@ func TestASlowBackupHoldsUpNeitherWritesNorAStop(t *testing.T) {
 				t.Errorf("a backup whose server stopped gave %v", err)
 			}
 		})
+	}
+}
+
+// The request's writes came after the backup, so its answer must not be replayed.
+func TestARequestThatOutlivesARestoreStoresNoAnswer(t *testing.T) {
+	t.Parallel()
+	c, key, fingerprint := newCluster(t), ledger.Key("", "order-1"), ledger.NewFingerprint(nil, "POST")
+	c.addShard(1, "")
+	reached := &struct{ kv.Store }{c.store()}
+	keys := ledger.New(reached, ledger.Retention{})
+	defer keys.Close()
+	attempt, _, err := keys.Claim(t.Context(), key, fingerprint, time.Hour)
+	must.Pass(t, err)
+	var backup bytes.Buffer
+	must.Pass(t, c.client(pki.Admin).Backup(t.Context(), &backup))
+
+	reached.Store = restored(t, backup.Bytes())
+	if err := keys.Settle(attempt, 1, []byte("booked")); !errors.Is(err, outcome.ErrUnknown) {
+		t.Errorf("storing the answer gave %v", err)
+	}
+	if v := must.Have(keys.Look(t.Context(), key, fingerprint))(t); v.Standing != ledger.Running {
+		t.Errorf("the ledger says %+v", v)
 	}
 }
 

@@ -96,6 +96,11 @@ func (b *Batch) Load(load kv.Load, today time.Time) (kv.Status, error) {
 		if s.awaits(kv.Slot(e.Name)) {
 			b.head.used = b.head.used || !load.Restore
 			b.head.revision = max(b.head.revision, e.Revision)
+			if load.Restore && e.Expiry.DeleteAfter > 0 {
+				// A record with a lifetime is a claim. What its holder has done since
+				// the backup is lost, so the holder must see that it was interrupted.
+				e.Revision = b.nextID()
+			}
 			b.put(keys[i], b.stored(keys[i]), e.Record, e.Expiry)
 		} else if load.Restore {
 			return kv.Elsewhere, nil
