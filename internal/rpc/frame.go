@@ -40,6 +40,9 @@ const (
 	flagMore = 1 << iota
 	// flagStream marks a call that was made by Open.
 	flagStream
+	// flagWaiting marks a kindCancel whose caller still takes the reply. A server that
+	// does not know the flag cancels the call, and replies all the same.
+	flagWaiting
 )
 
 type header struct {

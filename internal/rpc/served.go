@@ -25,6 +25,9 @@ type served struct {
 
 	mu   sync.Mutex
 	pipe *pipe
+	// onInterrupt is run once it and interrupted are both set.
+	onInterrupt lifetime.Runner
+	interrupted bool
 	// queued is how long the handler's calls were queued. The other two bound the
 	// last unbroken stretch of that.
 	queued, queuedFrom, queuedUntil time.Duration
@@ -41,6 +44,30 @@ func RoomFor(ctx context.Context, reply []byte, size int) []byte {
 	k.scratch.Free()
 	k.scratch = buffer.Get(size)
 	return k.scratch.B
+}
+
+// OnInterrupt has r run if the caller uses [Stream.Interrupt], or has already. It is given
+// the handler's context.
+func OnInterrupt(ctx context.Context, r lifetime.Runner) {
+	if k, ok := ctx.Value(servedKey{}).(*served); ok {
+		k.mu.Lock()
+		interrupted := k.interrupted
+		k.onInterrupt = r
+		k.mu.Unlock()
+		if interrupted {
+			r.Run()
+		}
+	}
+}
+
+func (k *served) interrupt() {
+	k.mu.Lock()
+	r := k.onInterrupt
+	k.interrupted = true
+	k.mu.Unlock()
+	if r != nil {
+		r.Run()
+	}
 }
 
 func (k *served) Value(key any) any {

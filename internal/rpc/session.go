@@ -54,7 +54,9 @@ func (s *session) receive(h header, payload []byte) error {
 		s.out.control(header{kind: kindPong}, nil)
 	case kindCancel:
 		s.takeParts(h.id)
-		if k := s.find(h.id); k != nil {
+		if k := s.find(h.id); k != nil && h.flags&flagWaiting != 0 {
+			k.interrupt()
+		} else if k != nil {
 			k.Cancel()
 		}
 	case kindData, kindEnd, kindWindow:
@@ -152,16 +154,20 @@ func (s *session) serve(k *served) {
 	k.scratch = buffer.Get(len(k.request.B))
 	k.began = time.Since(epoch)
 	var reply []byte
-	err := k.Err()
-	if err != nil {
-		err = outcome.Refused("%w", err)
+	err := errNoReturn
+	defer func() { // so that a handler that calls runtime.Goexit is answered for
+		s.reply(k.answer(reply, err))
+		k.scratch.Free()
+		s.finish(k)
+	}()
+	if ended := k.Err(); ended != nil {
+		err = outcome.Refused("%w", ended)
 	} else {
 		reply, err = s.handler(k, k.op, k.request.B, k.scratch.B)
 	}
-	s.reply(k.answer(reply, err))
-	k.scratch.Free()
-	s.finish(k)
 }
+
+var errNoReturn = outcome.Unknown("the handler did not return")
 
 // answer ends the call's context, and returns the message that carries its result.
 func (k *served) answer(reply []byte, err error) (header, []byte) {

@@ -82,6 +82,18 @@ func (s *Stream) Result() ([]byte, error) {
 	return s.call.conn.result(&s.call)
 }
 
+// Interrupt asks the handler to stop, but leaves the call open for its answer; see
+// [OnInterrupt]. Any goroutine may call it, also after the call has ended.
+func (s *Stream) Interrupt() {
+	c := s.call.conn
+	c.mu.Lock()
+	id, waiting := s.call.id, c.calls.get(s.call.id) == &s.call
+	c.mu.Unlock()
+	if waiting {
+		c.out.control(header{kind: kindCancel, flags: flagWaiting, id: id}, nil)
+	}
+}
+
 // Close cancels the call, unless it has ended.
 func (s *Stream) Close() error {
 	s.call.link.Break()
@@ -99,6 +111,14 @@ func StreamOf(ctx context.Context) io.ReadWriter {
 	p := k.stream()
 	context.AfterFunc(k, func() { p.end(k.Err()) })
 	return handlerStream{k, p}
+}
+
+// BreakStream makes the handler's end of a Stream fail with err, even in a write that is
+// waiting. The handler can still reply.
+func BreakStream(ctx context.Context, err error) {
+	if k, ok := ctx.Value(servedKey{}).(*served); ok && k.streamed {
+		k.stream().end(err)
+	}
 }
 
 type handlerStream struct {
