@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/placewelltest"
 )
 
@@ -100,6 +101,45 @@ func TestAHandlerThatFailsDuringACallIsUnknown(t *testing.T) {
 		<-release
 		return 0, nil
 	}))
+}
+
+func TestAKeyedStreamThatAMoveEndsIsNotReplayedAsWhole(t *testing.T) {
+	serve := func(_ *empty, w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "text/event-stream")
+		fmt.Fprint(w, "the first part")
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	}
+	front := placewell.Define("front", placewell.New[empty], placewell.Route("POST /", serve))
+	p := placewelltest.Start(t, placewelltest.Shifting, placewelltest.Config{Modules: []placewell.Module{front}})
+	for _, want := range []string{"done, unexpected EOF", "unknown, <nil>"} {
+		request := must.Get(http.NewRequest(http.MethodPost, p.URL, nil))
+		request.Header.Set("Idempotency-Key", "k")
+		response, err := http.DefaultClient.Do(request)
+		must.Pass(t, err)
+		_, err = io.ReadAll(response.Body)
+		response.Body.Close()
+		if got := fmt.Sprint(response.Header.Get("Placewell-Outcome"), ", ", err); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
+
+func TestOnlyAHandlerHasTheServersContextValues(t *testing.T) {
+	has := func(ctx context.Context) bool { return ctx.Value(http.ServerContextKey) != nil }
+	look := placewell.Method[int, bool]("back.Look")
+	back := placewell.Define("back", placewell.New[empty],
+		placewell.Bind(look, func(_ *empty, ctx context.Context, _ int) (bool, error) { return has(ctx), nil }))
+	front := placewell.Define("front", placewell.New[empty], placewell.Route("/", func(_ *empty, _ http.ResponseWriter, r *http.Request) {
+		if inMethod, err := look.Call(r.Context(), 0); !has(r.Context()) || inMethod || err != nil {
+			t.Errorf("in the handler %v, and in a method %v, %v", has(r.Context()), inMethod, err)
+		}
+	}))
+	placewelltest.Run(t, placewelltest.Config{Modules: []placewell.Module{front, back}}, func(t *testing.T, p *placewelltest.Program) {
+		if got := fetch(t, p.URL); got.outcome != "done" {
+			t.Error(got)
+		}
+	})
 }
 
 func TestStreamsEndCleanlyWhenTheirModuleMoves(t *testing.T) {

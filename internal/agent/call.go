@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"runtime/debug"
 
 	"github.com/placewell/placewell/internal/agent/decl"
@@ -133,7 +134,9 @@ func (s *scope) note(err error) error {
 // panicked logs what a function of the frame's module panicked with, and returns
 // it as an error. It must be called while the stack is still there.
 func (f *frame) panicked(what string, value any) error {
-	f.scope.agent.logger(f.node.Module).Error(what+" panicked", "panic", value, "stack", string(debug.Stack()))
+	if value != http.ErrAbortHandler { //nolint:errorlint // as net/http compares it
+		f.scope.agent.logger(f.node.Module).Error(what+" panicked", "panic", value, "stack", string(debug.Stack()))
+	}
 	if cause, ok := value.(error); ok {
 		return fmt.Errorf("%s %w: %w", what, outcome.ErrPanicked, cause)
 	}

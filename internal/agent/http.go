@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/host"
@@ -20,6 +21,8 @@ import (
 // ending: time for one that is nearly over to finish, or to say goodbye.
 const streamGrace = 3 * time.Second
 
+var errCutShort = errors.New("the stream was ended because its replica was stopping")
+
 func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.Result, _ error) {
 	routes := a.config.Program.Routes
 	if x.Route < 0 || x.Route >= len(routes) {
@@ -30,11 +33,15 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 	w := &response{Exchange: x}
 	end, err := a.admit(ctx, a.graph.Route(x.Route).HandlerEntry(route.Module), nil, route.Pattern, func(f *frame, replica *host.Replica) error {
 		w.scope, w.ending, w.handler = f.scope, replica.Ending, replica.Handlers[x.Route]
-		x.Run(f, w)
+		f.scope.request.handler, f.scope.request.exchange = f, x
+		err := x.Run(f, &f.scope.own, w)
 		if failure := f.scope.request.failure.Load(); failure != nil {
 			return *failure
 		}
-		return nil
+		if err != nil && f.Err() == nil {
+			Logger(f).Warn("request failed", "route", route.Pattern, "error", err)
+		}
+		return err
 	})
 	if w.unhook != nil {
 		w.unhook()
@@ -48,6 +55,9 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 	case end.lapsed || ctx.Err() != nil:
 		// The handler was cancelled, so what it wrote may be only a part.
 		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(cmp.Or(end.err, ctx.Err(), errNoLease))}, nil
+	case w.keyed && w.cutShort.Load():
+		// Its client may reconnect, but under the same key it would be replayed this part for ever.
+		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(errCutShort)}, nil
 	case end.err == nil && (!end.unknown || w.status < http.StatusInternalServerError):
 		return relay.Result{Outcome: relay.Done}, nil
 	case end.unknown || errors.Is(end.err, outcome.ErrUnknown):
@@ -87,12 +97,16 @@ type response struct {
 	status  int
 	unhook  func() bool
 	span    spans.Span
+	// keyed is set if the answer is to be stored, and cutShort once streamGrace has ended the handler's context.
+	keyed    bool
+	cutShort atomic.Bool
 }
 
 func (w *response) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	if tracer := w.scope.agent.config.Program.Tracer; tracer != nil {
 		w.traceRequest(tracer, r)
 	}
+	w.keyed = r.Header["Idempotency-Key"] != nil
 	w.handler.ServeHTTP(w, r)
 }
 
@@ -119,7 +133,11 @@ func (w *response) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 
 func (w *response) openEnded() {
 	if w.unhook == nil {
-		s := w.scope
-		w.unhook = context.AfterFunc(w.ending, func() { time.AfterFunc(streamGrace, s.end) })
+		w.unhook = context.AfterFunc(w.ending, func() {
+			time.AfterFunc(streamGrace, func() {
+				w.cutShort.Store(true)
+				w.scope.end()
+			})
+		})
 	}
 }

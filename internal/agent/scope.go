@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/relay"
 	"github.com/placewell/placewell/internal/table"
 )
 
@@ -23,6 +24,10 @@ type request struct {
 	away    atomic.Int32
 	// failure is set by Fail.
 	failure atomic.Pointer[error]
+	// handler is the frame of its HTTP handler, if that runs here. Only that frame has the
+	// exchange's values, since a method in another process would not.
+	handler  *frame
+	exchange *relay.Exchange
 }
 
 // SawUnknown implements outcome.Witness.
@@ -185,6 +190,11 @@ func (f *frame) Value(key any) any {
 		return f.scope.agent.session
 	case outcome.WitnessKey:
 		return f.scope.request
+	}
+	if r := f.scope.request; r.handler == f {
+		if value := r.exchange.Value(key); value != nil {
+			return value
+		}
 	}
 	if md := f.scope.metadata; md != nil && md.span != nil {
 		return md.span.Value(key)

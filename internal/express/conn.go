@@ -1,6 +1,7 @@
 package express
 
 import (
+	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
@@ -28,7 +29,7 @@ type conn struct {
 	net.Conn
 	server *Server
 	tls    *tls.ConnectionState
-	life   lifetime.Context
+	life   connLife
 	// busy is set from a request's first byte to its response, and by Shutdown for good.
 	busy atomic.Bool
 
@@ -40,6 +41,14 @@ type conn struct {
 	request request
 	writer  writer
 }
+
+// connLife is the context of a connection's requests.
+type connLife struct {
+	lifetime.Context
+	values context.Context
+}
+
+func (l *connLife) Value(key any) any { return l.values.Value(key) }
 
 func newConn(s *Server, socket net.Conn) *conn {
 	c := &conn{Conn: socket, server: s}
@@ -62,6 +71,7 @@ func (c *conn) serve() {
 	}
 	_ = c.SetWriteDeadline(time.Time{})
 	c.unread = make([]byte, 0, firstRoom)
+	c.life.values = c.server.connContext(context.WithValue(context.Background(), http.LocalAddrContextKey, c.LocalAddr()), c.Conn)
 	c.request.init(&c.life, c.RemoteAddr().String(), c.tls)
 	for c.arrived() {
 		if !c.takeRequest() {

@@ -78,6 +78,9 @@ func (h *handover) Read(p []byte) (int, error) {
 	return n, nil
 }
 
+// NetConn returns the connection behind h, as that of a tls.Conn does.
+func (h *handover) NetConn() net.Conn { return h.Conn }
+
 func (h *handover) Close() error {
 	h.take()
 	return h.Conn.Close()
@@ -112,7 +115,8 @@ func (c *conn) passOn() { sleep.For(c.handOver("", nil).taken, passPatience) }
 
 type handoverKey struct{}
 
-func withHandover(ctx context.Context, conn net.Conn) context.Context {
+func (s *Server) withHandover(ctx context.Context, conn net.Conn) context.Context {
+	ctx = s.connContext(ctx, conn)
 	if secure, ok := conn.(secureHandover); ok {
 		conn = secure.handover
 	}

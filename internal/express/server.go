@@ -32,6 +32,8 @@ type Server struct {
 	handed  *handedOver
 	closing atomic.Bool
 	serving sync.WaitGroup
+	// connContext is the server's own ConnContext, which may only add values.
+	connContext func(context.Context, net.Conn) context.Context
 
 	mu       sync.Mutex
 	listener net.Listener
@@ -42,7 +44,10 @@ type Server struct {
 // and both must be.
 func New(full *http.Server) *Server {
 	s := &Server{full: full, handler: full.Handler, handed: newHandedOver(), conns: map[*conn]struct{}{}}
-	full.Handler, full.ConnContext = http.HandlerFunc(s.serveInFull), withHandover
+	if s.connContext = full.ConnContext; s.connContext == nil {
+		s.connContext = func(ctx context.Context, _ net.Conn) context.Context { return ctx }
+	}
+	full.Handler, full.ConnContext = http.HandlerFunc(s.serveInFull), s.withHandover
 	return s
 }
 

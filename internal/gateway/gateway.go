@@ -107,6 +107,7 @@ func (g *Gateway) Server() *http.Server {
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
 		Handler:                      g,
+		ConnContext:                  withConn,
 		Protocols:                    &protocols,
 		MaxHeaderBytes:               maxHeader,
 		ReadHeaderTimeout:            clientPatience,

@@ -48,21 +48,21 @@ func (q *request) write(answer *relay.Answer) {
 		if len(answer.Body) > 4<<10 {
 			_ = http.NewResponseController(q.w).SetWriteDeadline(time.Now().Add(clientPatience)) // as in limitReading
 		}
-		q.setTrailer(answer.Trailer)
-		q.w.WriteHeader(q.setHead(answer.Status, answer.Header))
+		status := q.setHead(answer.Status, answer.Header)
+		if h := q.w.Header(); !q.r.ProtoAtLeast(1, 1) && len(answer.Body) > 0 && relay.DeclaredLength(h) < 0 {
+			// HTTP/1.0 has no other way to tell a whole body from one that was cut off.
+			h.Set("Content-Length", strconv.Itoa(len(answer.Body)))
+		}
+		q.w.WriteHeader(status)
 		_, _ = q.w.Write(answer.Body) // fails only if the client has gone
+		q.setTrailer(answer.Trailer)
 	}
 }
 
 // setHead adopts a handler's header, and returns the status to send. Proxies send
 // a request again after a 503, so a handler's own is never passed on.
 func (q *request) setHead(status int, header relay.Fields) int {
-	h := q.w.Header()
-	for name, values := range header.All {
-		if !isOwnHeader(name) {
-			h[name] = values
-		}
-	}
+	h := q.adoptHeader(header)
 	h[OutcomeHeader] = outcomeNames[done : done+1 : done+1]
 	q.shareAnswer(h)
 	if status == http.StatusServiceUnavailable {
@@ -72,9 +72,27 @@ func (q *request) setHead(status int, header relay.Fields) int {
 	return status
 }
 
+func (q *request) adoptHeader(header relay.Fields) http.Header {
+	h := q.w.Header()
+	for name, values := range header.All {
+		if !isOwnHeader(name) {
+			h[name] = values
+		}
+	}
+	return h
+}
+
+// setTrailer follows the body.
 func (q *request) setTrailer(trailer http.Header) {
-	dropOwnHeaders(trailer)
+	if dropOwnHeaders(trailer); len(trailer) == 0 {
+		return
+	}
+	if q.r.ProtoMajor == 1 {
+		// Once the head has gone, a short body is chunked too, and the header may change.
+		_ = http.NewResponseController(q.w).Flush() // fails only if the client has gone
+	}
 	for name, values := range trailer {
+		delete(q.w.Header(), name) // net/http would send the head's value again
 		q.w.Header()[http.TrailerPrefix+name] = values
 	}
 }

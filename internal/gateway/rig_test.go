@@ -17,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/express"
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/relay"
@@ -86,7 +87,11 @@ func (r *rig) add(number control.Version, handler http.HandlerFunc) {
 				result = p.(relay.Result)
 			}
 		}()
-		x.Run(ctx, handler)
+		life := new(lifetime.Context)
+		life.Follow(ctx, new(lifetime.Link))
+		if x.Run(life, life, handler) != nil {
+			result.Outcome = relay.Failed
+		}
 		return result, nil
 	}
 	server := new(rpc.Server)

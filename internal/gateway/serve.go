@@ -27,6 +27,7 @@ type request struct {
 	key          string
 	body         *buffer.Buffer // nil if there is none, or it is streamed
 	bodyStreamed bool
+	continued    bool // the client has been sent 100 Continue
 
 	version *version
 	pinned  clock.Time
@@ -37,9 +38,10 @@ type request struct {
 	waited     time.Duration     // for its turn
 	turnedAway bool              // its turn never came
 
-	life     lifetime.Context // of its run
-	far      lifetime.Postponement
-	toClient lifetime.Link
+	life      lifetime.Context // of its run
+	far       lifetime.Postponement
+	toClient  lifetime.Link
+	departure departure
 
 	encoded []byte    // while it is forwarded
 	sent    time.Time // to the last process that was tried
@@ -106,7 +108,7 @@ func (q *request) end() {
 	if q.version == nil && q.limiter == nil {
 		return
 	}
-	gone := q.outcome != done && q.r.Context().Err() != nil
+	gone := q.outcome != done && q.r.Context().Err() != nil || q.stream == nil && q.departure.left.Load()
 	g.mu.Lock()
 	now := g.config.Now()
 	if e := q.match.entry; e != nil {
@@ -130,7 +132,7 @@ func (q *request) end() {
 
 func (q *request) servePlain() {
 	q.life.ExpireAt(time.Now().Add(q.match.entry.Timeout), &q.gateway.deadlines, &q.far)
-	q.life.Follow(q.r.Context(), &q.toClient)
+	q.followClient()
 	defer q.life.Cancel()
 	defer q.toClient.Break()
 	err := q.forward()

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/ledger"
@@ -18,11 +20,21 @@ type stream struct {
 	upgrade net.Conn // nil unless the connection was taken over
 	// kept is a copy for the ledger, while the request has a key and it fits.
 	kept *relay.Answer
+
+	// With a key, the client must not have the whole response before it is stored. So the last byte
+	// of a declared length is withheld, and so is the head of a response without a body.
+	headOnly bool
+	owed     int64 // of that length, or -1
+	withheld []byte
+
+	// unframed is the connection of a body that ends where the connection does. Until the response is
+	// whole it is set to close with a reset, so that not even this process's death looks like the end.
+	unframed *net.TCPConn
 }
 
 // whole returns the encoded answer of which end is the last part, or nil.
 func (s *stream) whole(end *relay.Answer) []byte {
-	if s.kept == nil {
+	if s.kept == nil || !s.headOnly && s.owed >= 0 && s.owed != int64(len(end.Body)) {
 		return nil
 	}
 	s.kept.Body, s.kept.Trailer = append(s.kept.Body, end.Body...), end.Trailer
@@ -47,7 +59,31 @@ func (c *client) deadline() time.Time {
 	return time.Now().Add(c.pinned.Add(c.match.entry.Timeout).Sub(c.gateway.config.Now()))
 }
 
+// Interim leaves the header as it was. HTTP/1.0 has no interim responses.
+func (c *client) Interim(status int, header relay.Fields) error {
+	if !c.gateway.leased(c.version) {
+		return errLeaseLost
+	}
+	if !c.r.ProtoAtLeast(1, 1) {
+		return nil
+	}
+	final := c.w.Header().Clone()
+	clear(c.w.Header())
+	(*request)(c).adoptHeader(header)
+	_ = c.control().SetWriteDeadline(c.deadline())
+	c.w.WriteHeader(status)
+	_ = c.control().SetWriteDeadline(time.Time{})
+	c.continued = c.continued || status == http.StatusContinue
+	clear(c.w.Header())
+	maps.Copy(c.w.Header(), final)
+	return nil
+}
+
 func (c *client) Body() (io.Reader, func() http.Header) {
+	if c.r.ProtoMajor == 1 && c.r.Header.Get("Expect") != "" && c.stream == nil && !c.continued {
+		// net/http would send this from the goroutine that reads, in a race with other interim responses.
+		_ = c.Interim(http.StatusContinue, relay.Fields{})
+	}
 	return c.r.Body, func() http.Header {
 		dropOwnHeaders(c.r.Trailer)
 		return c.r.Trailer
@@ -63,7 +99,7 @@ func (c *client) begin(status int, header relay.Fields) (int, error) {
 	q.limiter.Leave(c.gateway.config.Now(), &q.ticket) // however long it stays open, it is in no queue
 	c.gateway.mu.Unlock()
 	q.setVersion()
-	c.stream = &stream{to: c.w}
+	c.stream = &stream{to: c.w, owed: -1}
 	status = q.setHead(status, header)
 	q.noteIfOpenEnded(status)
 	return status, nil
@@ -74,10 +110,16 @@ func (c *client) Head(status int, header relay.Fields) error {
 	if err != nil {
 		return err
 	}
+	s, length := c.stream, relay.DeclaredLength(c.w.Header())
+	headOnly := length == 0 || c.r.Method == http.MethodHead || !relay.BodyAllowed(status)
 	if c.key != "" {
-		c.stream.kept = &relay.Answer{Status: status, Header: header}
-		// With a length, the client would have it all before it is stored.
-		c.w.Header().Del("Content-Length")
+		s.kept, s.headOnly, s.owed = &relay.Answer{Status: status, Header: header}, headOnly, length
+	}
+	unchunked := !c.r.ProtoAtLeast(1, 1) || c.r.ProtoMajor == 1 && c.w.Header().Get("Transfer-Encoding") == "identity"
+	if unchunked && length < 0 && !headOnly {
+		if s.unframed = socketOf(c.r); s.unframed != nil {
+			_ = s.unframed.SetLinger(0) // fails only if it is closed
+		}
 	}
 	if c.bodyStreamed && c.r.ProtoMajor == 1 {
 		// If the handler leaves some of the body, net/http must not take it for a request.
@@ -115,12 +157,24 @@ func (c *client) Data(p []byte) error {
 			s.kept = nil
 		}
 	}
+	switch size := int64(len(p)); {
+	case s.headOnly || size == 0:
+		return nil
+	case s.owed < 0:
+	case size > s.owed:
+		return http.ErrContentLength
+	case size == s.owed:
+		s.owed, s.withheld, p = 0, []byte{p[size-1]}, p[:size-1]
+	default:
+		s.owed -= size
+	}
 	_, err := s.to.Write(p)
 	return s.unlessKept(err)
 }
 
 func (c *client) Flush() error {
-	if c.stream.upgrade != nil {
+	// A client follows a redirect as soon as it has the head, and under a key the next hop needs this one stored.
+	if s := c.stream; s.upgrade != nil || s.headOnly || s.kept != nil && isRedirect(s.kept.Status) {
 		return nil
 	}
 	return c.stream.unlessKept(c.control().Flush())
@@ -132,6 +186,9 @@ func (c *client) StopReading() {
 		return
 	}
 	if c.r.ProtoMajor == 1 {
+		// Closing with bytes unread is a reset, which can overtake the response. A body over its limit
+		// is the one way to make net/http end the connection gently instead.
+		_, _ = http.MaxBytesReader(c.w, io.NopCloser(strings.NewReader("x")), 0).Read(make([]byte, 1))
 		c.w.Header().Set("Connection", "close")
 	}
 	_ = c.control().SetReadDeadline(time.Now())
@@ -140,21 +197,39 @@ func (c *client) StopReading() {
 // endStream finishes a response whose head has gone. The only way left to tell
 // the client of a failure is to break it off.
 func (q *request) endStream(answer *relay.Answer, err error) {
+	s, whole := q.stream, err == nil && answer.Outcome == relay.Done
 	switch {
-	case err != nil && q.r.Context().Err() == nil:
-		q.gateway.warn(q.r, unknown, err)
-	case err != nil, answer.Outcome == relay.Done:
+	case whole, q.r.Context().Err() != nil:
 		q.outcome = done // it is for the client to say when it has had enough
+	case err != nil:
+		q.gateway.warn(q.r, unknown, err)
 	case answer.Outcome == relay.Failed:
 		q.outcome = failed
 	}
 	switch {
-	case q.stream.upgrade != nil:
-		q.stream.upgrade.Close()
-	case err != nil || answer.Outcome != relay.Done:
+	case s.upgrade != nil:
+		s.upgrade.Close()
+	case !whole:
+		if s.unframed != nil {
+			s.unframed.Close() // before TLS can announce a clean end
+		}
 		panic(http.ErrAbortHandler)
 	default:
-		_, _ = q.w.Write(answer.Body) // fails only if the client has gone
+		// Writes fail only if the client has gone, or is too slow.
+		_, _ = q.w.Write(s.withheld)
+		_, _ = q.w.Write(answer.Body)
+		if s.unframed != nil {
+			s.endUnframed(http.NewResponseController(q.w).Flush())
+		}
 		q.setTrailer(answer.Trailer)
+	}
+}
+
+// endUnframed lets the connection close cleanly, unless the last flush failed.
+func (s *stream) endUnframed(flushErr error) {
+	if flushErr != nil {
+		s.unframed.Close()
+	} else {
+		_ = s.unframed.SetLinger(-1) // fails only if it is closed
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/must"
@@ -127,6 +128,28 @@ func TestAClientThatLeavesCancelsTheHandler(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestAKeyedStreamIsNotWholeUntilItIsStored(t *testing.T) {
+	for _, text := range []string{"", "all of it"} {
+		handler := func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", fmt.Sprint(len(text)))
+			fmt.Fprint(w, text)
+			w.(http.Flusher).Flush()
+			time.Sleep(20 * time.Millisecond) // for the gateway to pass on all that it will
+			panic(relay.Result{Outcome: relay.Failed})
+		}
+		eachProtocol(t, handler, func(t *testing.T, _ *rig, url string, client *http.Client) {
+			request := posting(url, nil)
+			request.Header.Set(keyHeader, "k")
+			if response, err := client.Do(request); err == nil {
+				defer response.Body.Close()
+				if got, err := io.ReadAll(response.Body); err == nil || len(got) == len(text) {
+					t.Errorf("of %q, the client got %q and %v", text, got, err)
+				}
+			}
+		})
+	}
 }
 
 func TestABrokenUploadIsNotAWholeOne(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 // route pins the request and matches it. It reports whether there is a version.
 func (q *request) route() bool {
 	q.match = match{}
-	if q.version, q.pinned = q.gateway.pin(q.r.Context()); q.version == nil {
+	if q.version, q.pinned = q.gateway.pin(q.whileWanted()); q.version == nil {
 		return false
 	}
 	q.version.mux.ServeHTTP(&q.match, q.r)

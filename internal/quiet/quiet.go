@@ -68,6 +68,12 @@ func Wrap(conn net.Conn) net.Conn {
 	return c
 }
 
+// NetConn returns the TCP connection behind c, for its options, or else nil.
+func (c *Conn) NetConn() net.Conn {
+	conn, _ := c.socket.(net.Conn)
+	return conn
+}
+
 func (t *transfer) readStep(fd uintptr) bool {
 	for t.errno = syscall.EINTR; t.errno == syscall.EINTR; {
 		t.done, t.errno = read(fd, t.bytes)

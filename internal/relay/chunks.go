@@ -18,6 +18,7 @@ const (
 	chunkWantBody            // to the gateway: the handler has begun to read
 	chunkHead                // to the gateway: status and header
 	chunkUpgrade             // to the gateway: a head, after which the connection is raw
+	chunkInterim             // to the gateway, if it has sent connDetails: the head of a 1xx response
 
 	maxChunk = 2 << 20
 	// copySize is how much of a response waits for a flush, once it is streamed.

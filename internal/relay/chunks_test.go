@@ -74,7 +74,7 @@ func TestAnOversizedChunkIsNotWaitedFor(t *testing.T) {
 }
 
 func TestAWaitingReadIsInterrupted(t *testing.T) {
-	for _, want := range []error{io.ErrClosedPipe, context.Canceled} {
+	for _, want := range []error{http.ErrBodyReadAfterClose, context.Canceled} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()

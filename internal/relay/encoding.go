@@ -81,6 +81,12 @@ func (d *decoder) text() string {
 	return d.copied[end-len(b) : end]
 }
 
+// part returns a decoder for the next text.
+func (d *decoder) part() decoder {
+	ahead := *d
+	return decoder{Reader: field.Read(ahead.Bytes()), copied: d.text()}
+}
+
 // header returns nil for an empty header.
 func (d *decoder) header() http.Header {
 	names := d.count()

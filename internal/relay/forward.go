@@ -14,9 +14,13 @@ import (
 	"github.com/placewell/placewell/internal/rpc"
 )
 
-// Client is the gateway's way to the one who asked. Forward uses it only for the
-// parts of an exchange that are streamed. An error ends the exchange.
+// Client is the gateway's way to the one who asked. Apart from Opened, Forward uses it
+// only for the parts of an exchange that are streamed. An error ends the exchange.
 type Client interface {
+	// Opened is given the call, which should be interrupted if the client stops sending.
+	Opened(call *rpc.Stream)
+	// Interim sends a 1xx response.
+	Interim(status int, header Fields) error
 	// Body returns the request's body, and a function that gives its trailer once
 	// it has been read.
 	Body() (io.Reader, func() http.Header)
@@ -49,6 +53,7 @@ func Forward(ctx context.Context, conn *rpc.Conn, request []byte, client Client)
 		return Reply{}, err
 	}
 	defer stream.Close()
+	client.Opened(stream)
 	used := stream.AwaitData()
 	if used {
 		f := forwarder{stream: stream, client: client}
@@ -106,11 +111,14 @@ func (f *forwarder) handle(kind byte, payload []byte) error {
 	case kind == chunkWantBody && f.read == nil:
 		f.upload(f.client.Body())
 		return nil
-	case kind == chunkHead && !f.started, kind == chunkUpgrade && !f.started && f.read == nil:
+	case !f.started && (kind == chunkHead || kind == chunkInterim || kind == chunkUpgrade && f.read == nil):
 		d := decoder{Reader: field.Read(slices.Clone(payload))}
 		status, header, ok := d.head()
 		if !ok || status == 0 {
 			return errors.New("malformed head")
+		}
+		if kind == chunkInterim {
+			return f.client.Interim(status, header)
 		}
 		if f.started = true; kind == chunkHead {
 			return f.client.Head(status, header)

@@ -1,15 +1,14 @@
 package relay
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"net"
 	"net/http"
+	"os"
 	"sync"
 
 	"github.com/placewell/placewell/internal/field"
@@ -42,6 +41,7 @@ func (x *Exchange) receive(write func([]byte) (int, error)) (http.Header, error)
 type body struct {
 	start   func()
 	request *http.Request
+	readBy  deadline
 	trailer http.Header // set before err is io.EOF
 
 	mu      sync.Mutex
@@ -61,6 +61,7 @@ func newBody(ctx context.Context, x *Exchange, r *http.Request) *body {
 				b.trailer, err = x.receive(b.offer)
 			}
 			b.end(cmp.Or(err, io.EOF))
+			x.inputEnded()
 		}()
 	})
 	return b
@@ -86,8 +87,12 @@ func (b *body) end(err error) {
 	b.changed.Broadcast()
 }
 
+// wake lets a Read look at its deadline.
+func (b *body) wake() { b.end(nil) }
+
 func (b *body) Close() error {
-	b.end(io.ErrClosedPipe)
+	b.end(http.ErrBodyReadAfterClose)
+	b.readBy.clear()
 	return nil
 }
 
@@ -95,7 +100,13 @@ func (b *body) Read(p []byte) (int, error) {
 	b.start()
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for len(b.unread) == 0 && b.err == nil {
+	for b.err == nil {
+		if b.readBy.passed() {
+			return 0, os.ErrDeadlineExceeded
+		}
+		if len(b.unread) > 0 {
+			break
+		}
 		b.changed.Wait()
 	}
 	if b.err == nil {
@@ -112,61 +123,4 @@ func (b *body) Read(p []byte) (int, error) {
 		maps.Copy(b.request.Trailer, b.trailer)
 	}
 	return 0, b.err
-}
-
-// tunnel is a hijacked connection. The handler has one end of a pipe, which gives
-// it deadlines, and two goroutines join the other end to the stream.
-type tunnel struct {
-	near net.Conn
-	done chan struct{}
-}
-
-// Hijack takes over the client's connection. The handler must either have called
-// WriteHeader, or begin by writing a response's head.
-func (x *Exchange) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	switch {
-	case x.err != nil:
-		return nil, nil, x.err
-	case !x.http1 || x.bodyStreamed || x.Streaming():
-		return nil, nil, fmt.Errorf("%w: only HTTP/1 with nothing streamed yet can be hijacked", http.ErrNotSupported)
-	}
-	near, far := net.Pipe()
-	t := &tunnel{near: near, done: make(chan struct{})}
-	x.tunnel, x.err = t, http.ErrHijacked
-	x.streaming.Store(true)
-	head := append([]byte(nil), x.pending.B[:x.headSize]...)
-	stop := context.AfterFunc(x.ctx, func() { near.Close() })
-	go func() {
-		defer close(t.done)
-		defer stop()
-		defer near.Close()
-		x.splice(near, head)
-	}()
-	return far, bufio.NewReadWriter(bufio.NewReader(far), bufio.NewWriter(far)), nil
-}
-
-// splice runs until either side closes. The gateway must add to the head, so one
-// that the handler writes by itself is parsed.
-func (x *Exchange) splice(near net.Conn, head []byte) {
-	from := bufio.NewReaderSize(near, copySize)
-	if len(head) == 0 {
-		response, err := http.ReadResponse(from, nil) //nolint:bodyclose // the body is the rest of the tunnel
-		if err != nil {
-			return
-		}
-		if response.TransferEncoding != nil {
-			response.Header["Transfer-Encoding"] = response.TransferEncoding
-		}
-		head = appendHead(nil, response.StatusCode, response.Header)
-	}
-	if x.send(appendChunk(nil, chunkUpgrade, head)) != nil {
-		return
-	}
-	go func() {
-		defer near.Close()
-		_, _ = x.receive(near.Write) // the handler sees any failure as the end
-	}()
-	_ = sendData(from, x.send) // and so does the client
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/uri"
@@ -36,7 +37,7 @@ func (r *Request) Append(b []byte) []byte {
 		b = field.AppendBytes(appendNumber(b, int(h.TLS.Version)), h.TLS.ServerName)
 	}
 	b = appendHeader(appendHeader(b, h.Header), h.Trailer)
-	b = appendNumber(b, len(r.Wildcards))
+	b = appendDetails(field.AppendBytes(appendNumber(b, len(r.Wildcards)+1), detailsName), h)
 	for _, name := range r.Wildcards {
 		b = field.AppendBytes(field.AppendBytes(b, name), h.PathValue(name))
 	}
@@ -49,13 +50,26 @@ type received struct {
 	target url.URL
 	body   wholeBody
 	values [4]string
+	connDetails
 }
 
 // wholeBody has no Seek, on which a handler might come to rely until a body is streamed.
-type wholeBody struct{ text strings.Reader }
+type wholeBody struct {
+	text   strings.Reader
+	closed atomic.Bool
+}
 
-func (b *wholeBody) Read(p []byte) (int, error) { return b.text.Read(p) }
-func (*wholeBody) Close() error                 { return nil }
+func (b *wholeBody) Read(p []byte) (int, error) {
+	if b.closed.Load() {
+		return 0, http.ErrBodyReadAfterClose
+	}
+	return b.text.Read(p)
+}
+
+func (b *wholeBody) Close() error {
+	b.closed.Store(true)
+	return nil
+}
 
 // decode fills in h, which then shares no memory with b: a handler may keep its
 // request after it returns.
@@ -77,7 +91,11 @@ func (h *received) decode(b []byte) (route int, streamed bool, err error) {
 		h.Header = http.Header{}
 	}
 	for n := d.count(); n > 0 && !d.Failed(); n-- {
-		h.SetPathValue(d.text(), d.text())
+		if name := d.text(); name == detailsName {
+			h.decodeDetails(d.part())
+		} else {
+			h.SetPathValue(name, d.text())
+		}
 	}
 	if d.Failed() {
 		return 0, false, errors.New("malformed request")
