@@ -116,6 +116,19 @@ func TestAnHonestRetryIsReplayedHoweverItTravels(t *testing.T) {
 	r.expectRuns(1)
 }
 
+func TestARetryMayHaveTheCookiesThatItsAnswerAdded(t *testing.T) {
+	r := undeclaredRig(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header()["Set-Cookie"] = []string{"session=alice; Max-Age=60", "flash=paid", "role=guest"}
+	})
+	r.post("/only", "", keyHeader, "k", "Cookie", "session=alice")
+	r.expect(r.post("/only", "", keyHeader, "k", "Cookie", "flash=paid; role=guest; session=alice"), 200, "done")
+	r.expectWithheld(r.post("/only", "", keyHeader, "k", "Cookie", "flash=paid; role=guest"), "credentials")
+
+	r.post("/only", "", keyHeader, "logout", "Cookie", "role=secret")
+	r.expectWithheld(r.post("/only", "", keyHeader, "logout", "Cookie", "role=guest"), "credentials")
+	r.expectRuns(2)
+}
+
 func TestARetryMayUseAnotherProtocolAndGatewayButNotAnotherTrailer(t *testing.T) {
 	r := undeclaredRig(t, private)
 	send := func(major int, key string, trailer http.Header) string {

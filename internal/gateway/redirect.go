@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -66,24 +67,33 @@ func (id *identity) locate(ctx context.Context, timeout time.Duration) (hop, err
 	return id.lastResort(passed, fingerprint), nil
 }
 
+// maxNewCookies bounds the cookies that lastResort leaves out, since it tries each subset of them.
+const maxNewCookies = 6
+
 // lastResort judges a request that matches no record of its chain as it is. It may be
 // a retry from a client that has meanwhile kept the cookies which the chain set. If it
-// matches without them, it has every credential that the first attempt had.
+// matches without them, it has every credential that the first attempt had. That attempt
+// may have had some of them already, as when an answer only prolongs a session.
 func (id *identity) lastResort(chain []ledger.Verdict, fingerprint ledger.Fingerprint) hop {
 	h := hop{verdict: ledger.Verdict{Standing: ledger.Mismatch}, sameCaller: true}
-	var setSince []string
-	for i := len(chain) - 1; i >= 0; i-- {
-		answer, _ := relay.DecodeAnswer(chain[i].ForOwner().Answer) // one that is not kept has no header
+	sent := strings.Join(id.r.Header["Cookie"], ";")
+	subsets := [][]string{nil}
+	for _, record := range slices.Backward(chain) {
+		answer, _ := relay.DecodeAnswer(record.ForOwner().Answer) // one that is not kept has no header
 		for _, line := range valuesOf(answer.Header, "Set-Cookie") {
 			cookie, _, _ := strings.Cut(line, ";")
-			setSince = append(setSince, strings.TrimSpace(cookie))
+			if cookie = strings.TrimSpace(cookie); strings.Contains(sent, cookie) && len(subsets) < 1<<maxNewCookies {
+				for _, subset := range subsets {
+					subsets = append(subsets, append(slices.Clip(subset), cookie))
+				}
+			}
 		}
-		if len(setSince) > 0 {
-			if verdict := chain[i].For(id.fingerprint(setSince...)); verdict.Standing != ledger.Mismatch {
+		for _, without := range subsets[1:] {
+			if verdict := record.For(id.fingerprint(without...)); verdict.Standing != ledger.Mismatch {
 				return hop{verdict: verdict}
 			}
 		}
-		h.sameCaller = h.sameCaller && chain[i].SameCaller(fingerprint)
+		h.sameCaller = h.sameCaller && record.SameCaller(fingerprint)
 	}
 	return h
 }
