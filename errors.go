@@ -8,7 +8,8 @@ var (
 	// matches, since that call did run; use Retryable to ask about the cause.
 	ErrRefused = outcome.ErrRefused
 	// ErrUnknown matches the error of a call or write that may have run, once.
-	// The request remembers it, whatever the program does with the error.
+	// The request remembers it, whatever the program does with the error: if its
+	// handler then fails or answers with an error, the client is told unknown.
 	ErrUnknown = outcome.ErrUnknown
 	// ErrPanicked matches the error of a call whose method panicked.
 	ErrPanicked = outcome.ErrPanicked

@@ -58,7 +58,7 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 	case w.keyed && w.cutShort.Load():
 		// Its client may reconnect, but under the same key it would be replayed this part for ever.
 		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(errCutShort)}, nil
-	case end.err == nil && (!end.unknown || w.status < http.StatusInternalServerError):
+	case end.err == nil && (!end.unknown || !w.reportsError()):
 		return relay.Result{Outcome: relay.Done}, nil
 	case end.unknown || errors.Is(end.err, outcome.ErrUnknown):
 		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(cmp.Or(end.err, outcome.ErrUnknown))}, nil
@@ -100,13 +100,15 @@ type response struct {
 	// keyed is set if the answer is to be stored, and cutShort once streamGrace has ended the handler's context.
 	keyed    bool
 	cutShort atomic.Bool
+	// method is noted before the handler can change the request.
+	method string
 }
 
 func (w *response) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	if tracer := w.scope.agent.config.Program.Tracer; tracer != nil {
 		w.traceRequest(tracer, r)
 	}
-	w.keyed = r.Header["Idempotency-Key"] != nil
+	w.keyed, w.method = r.Header["Idempotency-Key"] != nil, r.Method
 	w.handler.ServeHTTP(w, r)
 }
 

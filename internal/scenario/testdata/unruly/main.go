@@ -86,6 +86,7 @@ func main() {
 		placewell.Define("front", placewell.New[front],
 			placewell.Route("/do/{what}/{id}", (*front).do, timeout),
 			placewell.Route("/forge", (*front).forge, timeout),
+			placewell.Route("/contact/{key}", contacts()),
 			placewell.Route("/add/{key}/{n}", counters(), timeout)),
 		placewell.DefineWith("worker", openWorker, placewell.Isolated(), placewell.Bind(act, (*worker).act)))
 }

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/state"
+)
+
+type (
+	withPhone struct{ Name, Phone string }
+	nameOnly  struct{ Name string }
+)
+
+func dropPhone(c withPhone, _ *nameOnly) nameOnly { return nameOnly{c.Name} }
+
+func addPhone(c nameOnly, previous *withPhone) withPhone {
+	if previous == nil {
+		return withPhone{Name: c.Name}
+	}
+	return withPhone{c.Name, previous.Phone}
+}
+
+// contacts declares a table whose phone the second shape removes and the third
+// adds again, and returns a handler that sets the fields given in the query.
+func contacts() func(*front, http.ResponseWriter, *http.Request) {
+	set := func(field *string, r *http.Request, name string) {
+		if r.Form.Has(name) {
+			*field = r.Form.Get(name)
+		}
+	}
+	setBoth := func(c *withPhone, r *http.Request) { set(&c.Name, r, "name"); set(&c.Phone, r, "phone") }
+	switch shape {
+	case "old":
+		return serveContact(state.NewTable[withPhone]("contacts"), setBoth)
+	case "both":
+		return serveContact(state.NewTable[nameOnly]("contacts", state.From(dropPhone, addPhone)),
+			func(c *nameOnly, r *http.Request) { set(&c.Name, r, "name") })
+	}
+	return serveContact(state.NewTable[withPhone]("contacts", state.From(addPhone, dropPhone)), setBoth)
+}
+
+// serveContact answers any error with 409. With "await", it first waits until the
+// contact of that key has been written.
+func serveContact[T comparable](table *state.Table[T], change func(*T, *http.Request)) func(*front, http.ResponseWriter, *http.Request) {
+	return func(_ *front, w http.ResponseWriter, r *http.Request) {
+		for key := r.FormValue("await"); key != ""; time.Sleep(20 * time.Millisecond) {
+			if _, exists, err := table.Get(r.Context(), key); exists || err != nil {
+				break
+			}
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), 2*time.Second)
+		defer cancel()
+		contact, err := table.Update(ctx, r.PathValue("key"), func(c *T, _ bool) error { change(c, r); return nil })
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+			return
+		}
+		fmt.Fprint(w, placewell.Version(ctx), contact)
+	}
+}
