@@ -33,6 +33,6 @@ Two fixes were weighed, and only the first was built.
 
 ## Left as they are
 
-- A handler that answers below 500 after an unknown call is `done`. The call's caller was told, and the answer is its own.
+- A handler that answers with a success after an unknown call is `done`. The call's caller was told, and the answer is its own.
 - `recover --accept-data-loss` can forget a cut. Gateways that heard of it never go back, but one that restarts would. Unlike a
   restore, it skips no version numbers. `backup managers --from` and a restore are the way that does.

@@ -23,8 +23,8 @@ func Number(n uint64) Option {
 // Each function gets the value to convert and, if the record has ever been
 // stored in the other form, the value that it last had there. Take from previous
 // only the fields that the other form lacks: that is what keeps them while two
-// versions update one record. Neither function may change its arguments, or do
-// anything but compute its result.
+// versions update one record, and for a later one that adds them again. Neither
+// function may change its arguments, or do anything but compute its result.
 //
 // With down, a rollout fails no request and can be rolled back. If down is nil
 // the change is breaking, and the operator must allow it.
