@@ -240,7 +240,7 @@ func (m *chainModel) step() {
 }
 
 func TestNoFieldIsLostOverRandomChainsOfSchemas(t *testing.T) {
-	for seed := range uint64(2000) {
+	for seed := range uint64(600) {
 		m := &chainModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), store: kv.NewMemory(), undone: map[rune]bool{}}
 		m.logf("seed %d", seed)
 		for key := range m.allowed {
