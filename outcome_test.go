@@ -29,7 +29,8 @@ func TestAnErrorGivesWayToAnUnknownOutcome(t *testing.T) {
 			if key != "" {
 				request.Header.Set("Idempotency-Key", key)
 			}
-			response := must.Have(http.DefaultClient.Do(request))(t)
+			response, err := http.DefaultClient.Do(request)
+			must.Pass(t, err)
 			defer response.Body.Close()
 			return response.Header.Get("Placewell-Outcome")
 		}
