@@ -207,7 +207,11 @@ func (o Operator) Recover(ctx context.Context, lost []string) error {
 		// verdict of the one that is furthest on counts.
 		var verdict error
 		var furthest uint64
+		var trusted int
 		for _, s := range o.Statuses(ctx) {
+			if s.Trusted {
+				trusted++
+			}
 			if err := o.on(ctx, s.Address, func(conn *rpc.Conn) error {
 				_, err := opRecover.Call(ctx, conn, dead)
 				return err
@@ -215,10 +219,15 @@ func (o Operator) Recover(ctx context.Context, lost []string) error {
 				verdict, furthest = err, s.Applied
 			}
 		}
-		if verdict == nil {
-			_, verdict = o.leader(ctx)
+		if verdict != nil {
+			return verdict
 		}
-		return verdict
+		// The survivor may not have noticed yet that it leads nobody.
+		leader, err := o.leader(ctx)
+		if err == nil && 2*trusted < len(leader.Members) {
+			return outcome.Refused("only %d of %d members are trusted", trusted, len(leader.Members))
+		}
+		return err
 	})
 }
 

@@ -96,6 +96,23 @@ func TestLostMajorityWaitsForOperator(t *testing.T) {
 	c.expect(100)
 }
 
+// A leader says that it leads for a second after it has lost the others.
+func TestRecoverDoesNotBelieveALeaderThatIsAlone(t *testing.T) {
+	t.Parallel()
+	c := newGroup(t, 3, nil)
+	c.write(0, 100)
+	survivor := c.leader()
+	lost := c.others(survivor)
+	c.crash(lost...)
+	lost[0].disk, lost[1].disk = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+	c.start(lost...)
+	must.Pass(t, c.operator().Recover(c.ctx, []string{lost[0].address, lost[1].address}))
+	if status := survivor.status(); Era(status.Term) == 0 {
+		t.Fatalf("Recover returned before the recovery: %+v", status)
+	}
+	c.expect(100)
+}
+
 func TestReplaceLiveLeader(t *testing.T) {
 	t.Parallel()
 	c := newGroup(t, 3, nil)
