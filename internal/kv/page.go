@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/placewell/placewell/internal/field"
 	"github.com/placewell/placewell/internal/outcome"
@@ -95,7 +96,8 @@ func (c *Client) pages(ctx context.Context, space string, visit func(*Page) erro
 		return err
 	}
 	for page.Next.Slot < Slots {
-		answer, err := c.atOwner(ctx, page.Next.Slot, func(a *attempts, l *link, epoch uint64) (Answer, error) {
+		first := page.Next.Slot
+		answer, err := c.atOwner(ctx, first, func(a *attempts, l *link, epoch uint64) (Answer, error) {
 			page.Next.Epoch = epoch
 			return l.ask(a, OpList, page.Next.Append)
 		})
@@ -105,9 +107,22 @@ func (c *Client) pages(ctx context.Context, space string, visit func(*Page) erro
 		if err := page.Parse(answer.Value); err != nil {
 			return outcome.Refused("store: reading a page: %w", err)
 		}
+		page.keepToOwner(first, c.routes.Load().owner)
 		if err := visit(&page); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// keepToOwner ends a page that began at the slot first where the map's owner changes.
+// A shard that was recovered may go on into slots that it has long given away.
+func (p *Page) keepToOwner(first int, owner *[Slots]uint8) {
+	for end := first; end < min(p.Next.Slot+1, Slots); end++ {
+		if owner[end] != owner[first] {
+			p.Next = Listing{From: Key{Space: p.Next.From.Space}, Slot: end}
+			p.Entries = slices.DeleteFunc(p.Entries, func(e Entry) bool { return Slot(e.Name) >= end })
+			return
+		}
+	}
 }
