@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/enrol"
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/sleep"
@@ -183,8 +184,11 @@ know again, under a number above any before, and service returns with that cut.`
 		Args: cobra.MinimumNArgs(1),
 	}
 	return losing(cmd, "writes that only the dead replicas held would be lost, and those must never return", func(ctx context.Context, o operator) error {
-		err := patiently(ctx, func(ctx context.Context) error { return o.Recover(ctx, o.args) })
-		if err != nil {
+		// A shard's recovery may first have to outwait the clients of a recent move.
+		patience := admin.DefaultPatience + 2*kv.Patience
+		waiting, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("still waiting after %v", patience))
+		defer cancel()
+		if err := o.Recover(waiting, o.args); err != nil {
 			return err
 		}
 		return o.reportStore(ctx, "the group has a leader again")

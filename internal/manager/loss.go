@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/sleep"
 )
 
@@ -46,7 +48,7 @@ func (s *stores) reset(ctx context.Context) (names []string, err error) {
 			return names, err
 		}
 		if silence := chart.Silence(); silence != "" {
-			return nil, fmt.Errorf("every shard must answer, and %s", silence)
+			return nil, outcome.Refused("every shard must answer, and %s", silence)
 		}
 		if !chart.Shards[i].Held && !slices.Contains(chart.Damaged(), i) {
 			continue
@@ -72,30 +74,33 @@ func (s *stores) reset(ctx context.Context) (names []string, err error) {
 // clients ask the giver first. So they are told that the move is over: they ask only
 // the newest shard, and wait for the slots that have yet to reach it.
 func (s *stores) prepareRecovery(ctx context.Context, server string) error {
-	ended, err := s.endMove(ctx, server)
-	// A node that has not heard by the end of its lease serves nothing.
-	if ended && !sleep.For(ctx, s.reign.state().Lease) {
-		return ctx.Err()
+	safe, err := s.endMove(ctx, server)
+	if err == nil && !sleep.For(ctx, time.Until(safe)) {
+		return fmt.Errorf("clients may follow the map of an earlier move for %v more", time.Until(safe).Round(time.Second))
 	}
 	return err
 }
 
-func (s *stores) endMove(ctx context.Context, server string) (ended bool, err error) {
+// endMove returns the time after which no client asks a giver first. A node that has
+// not heard of the map by the end of its lease serves nothing, and an operation that
+// began before then is given up after kv.Patience.
+func (s *stores) endMove(ctx context.Context, server string) (safe time.Time, err error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
-	if m := s.shards.Load(); m == nil || !m.Moving {
-		return false, nil
-	}
 	chart, err := s.lookFrom(ctx, s.shards.Load())
 	if err != nil {
-		return false, err
+		return safe, err
 	}
 	switch last := len(chart.Shards) - 1; {
-	case !chart.Map.Moving || chart.Shards[last].Empty || slices.Contains(chart.Map.Shards[last], server):
-		return false, nil
+	case last < 1 || slices.Contains(chart.Map.Shards[last], server):
+		return safe, nil
+	case !chart.Map.Moving:
+	case chart.Shards[last].Empty:
+		return safe, nil
 	case !chart.Shards[last].Answered():
-		return false, fmt.Errorf("records are moving to %s, which does not answer; start or recover that one first", chart.Name(last))
+		return safe, outcome.Refused("records are moving to %s, which does not answer; start or recover that one first", chart.Name(last))
+	default:
+		err = s.replace(chart.Map.Settled(), false)
 	}
-	err = s.replace(chart.Map.Settled(), false)
-	return err == nil, err
+	return s.moved.Add(s.reign.state().Lease + kv.Patience), err
 }

@@ -33,10 +33,12 @@ type stores struct {
 	// editing is held from reading the map until its successor is logged. It is
 	// never taken with reign.deciding held.
 	editing lock
+	// moved is the latest time at which the map may have been a moving one. Editing guards it.
+	moved time.Time
 }
 
 func newStores(r *reign, shards *kv.Map) *stores {
-	s := &stores{reign: r, editing: newLock()}
+	s := &stores{reign: r, editing: newLock(), moved: time.Now()}
 	s.shards.Store(shards)
 	s.client = kv.NewClient(r.Dialer, rand.Uint64())
 	s.client.SetMap(shards)
@@ -227,7 +229,9 @@ func (s *stores) replace(next *kv.Map, fresh bool) error {
 	}
 	// The client learns first, so that no floor can miss a shard that nodes use.
 	s.client.SetMap(next)
-	s.shards.Store(next)
+	if old := s.shards.Swap(next); old == nil || old.Moving || len(old.Shards) != len(next.Shards) {
+		s.moved = time.Now()
+	}
 	s.work.Ring()
 	s.reign.changed.Ring()
 	return nil
