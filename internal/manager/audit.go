@@ -193,6 +193,11 @@ func (s *stores) audit(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// A sweeper reports its last sweep as done until its orders stop asking for it. If
+	// that sweep has been undone, they must be seen to stop before they ask again.
+	if !before.Data.Promised().Covers(found) && !before.Restored && !sleep.For(ctx, lookEvery) {
+		return ctx.Err()
+	}
 
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
