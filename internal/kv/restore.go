@@ -4,7 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"time"
+
+	"github.com/placewell/placewell/internal/sleep"
 )
+
+// startsWithin is how long a restore waits for servers that may have been started only a moment ago.
+const startsWithin = 30 * time.Second
 
 // Restore loads a backup into a store that no client has written to, whatever
 // its engine and number of shards. Shards whose servers are empty are set up again.
@@ -46,7 +52,11 @@ func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker) error {
 
 // holdAll holds no shard unless all can be, so that a refusal leaves the store as it was.
 func (c *Client) holdAll(ctx context.Context, m *Map) error {
-	chart := DrawChart(m, func(servers []string) Inspection { return c.Inspect(ctx, servers) })
+	draw := func() Chart { return DrawChart(m, func(servers []string) Inspection { return c.Inspect(ctx, servers) }) }
+	chart := draw()
+	for end := time.Now().Add(startsWithin); chart.Silence() != "" && time.Now().Before(end) && sleep.For(ctx, maxPause); {
+		chart = draw()
+	}
 	if silence := chart.Silence(); silence != "" {
 		return fmt.Errorf("%s; start all its servers, empty if their disks are lost, or give up these addresses with `placewell shard forget`", silence)
 	}

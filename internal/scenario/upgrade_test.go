@@ -21,7 +21,7 @@ import (
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
-var earlier = flag.String("earlier", "", "run TestUpgradeUnderLoad from this checkout of an earlier release")
+var earlier = flag.String("earlier", "", "a checkout of an earlier release, for the tests of upgrades")
 
 // The servers and the first build are of an earlier release. Each server is restarted
 // on this one, as docs/operations.md says. No fault is recorded, so nothing may fail.

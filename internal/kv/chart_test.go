@@ -1,0 +1,122 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+// shardState is a shard as its servers have it. Its map may lag behind its members.
+type shardState struct {
+	members []string
+	Inspection
+}
+
+func inspecting(shards []shardState) func([]string) Inspection {
+	return func(servers []string) Inspection {
+		for _, s := range shards {
+			if slices.ContainsFunc(servers, func(a string) bool { return slices.Contains(s.members, a) }) {
+				s.Members = s.members
+				return s.Inspection
+			}
+		}
+		return Inspection{Problem: "no such servers"}
+	}
+}
+
+// Shards hear of each new shard, but perhaps not of a replacement. Each keeps one of its first servers.
+func TestAnyEarlierMapLeadsToTheWholeStore(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var truth *Map
+		var history []*Map
+		var shards []shardState
+		tell := func(m *Map) {
+			for i := range shards {
+				shards[i].Settings = Settings{Map: m, Index: i, Settled: true}
+			}
+		}
+		for step := range rapid.IntRange(1, 12).Draw(t, "steps") {
+			name := fmt.Sprint("s", step)
+			if truth == nil || rapid.Bool().Draw(t, "add") {
+				moving, _ := truth.Add([]string{name + "a", name + "b", name + "c"})
+				shards = append(shards, shardState{members: moving.Shards[len(shards)]})
+				tell(moving)
+				history, truth = append(history, moving), moving.Settled()
+			} else {
+				i := rapid.IntRange(0, len(shards)-1).Draw(t, "shard")
+				truth, _ = truth.Replace(truth.Shards[i][rapid.IntRange(1, 2).Draw(t, "seat")], name)
+				shards[i].members = truth.Shards[i]
+			}
+			if history = append(history, truth); rapid.Bool().Draw(t, "tell") {
+				tell(truth)
+			}
+		}
+		known := rapid.SampledFrom(history).Draw(t, "known")
+		chart := DrawChart(known, inspecting(shards))
+		if !slices.EqualFunc(chart.Map.Shards, truth.Shards, SameServers) || chart.Fault()+chart.Silence() != "" {
+			t.Fatalf("the chart has %+v, not %+v: %s%s", chart.Map, truth, chart.Fault(), chart.Silence())
+		}
+		for _, m := range []*Map{known, shards[0].Settings.Map} {
+			if chart.Map.Epoch < m.Epoch || chart.Map.Epoch == m.Epoch && !chart.Map.sameShape(m) {
+				t.Fatalf("%+v does not follow %+v", chart.Map, m)
+			}
+		}
+		if again := DrawChart(chart.Map, inspecting(shards)); again.Map != chart.Map {
+			t.Fatalf("%+v changed again, to %+v", chart.Map, again.Map)
+		}
+	})
+}
+
+// An earlier release could give one epoch to two maps, and the log then named a shard that never got a slot.
+func TestTheShardWithTheRecordsWinsASharedEpoch(t *testing.T) {
+	theirs := &Map{Epoch: 3, Shards: [][]string{{"a"}, {"b"}}, Moving: true}
+	logged := &Map{Epoch: 3, Shards: [][]string{{"a"}, {"c"}}, Moving: true}
+	chart := DrawChart(logged, inspecting([]shardState{
+		{[]string{"a"}, Inspection{Settings: Settings{Map: theirs, Settled: true}}},
+		{[]string{"b"}, Inspection{Settings: Settings{Map: theirs, Index: 1, Settled: true}}},
+		{[]string{"c"}, Inspection{Settings: Settings{Map: logged, Index: 1}, Lacking: true}},
+	}))
+	if chart.Map.Epoch <= 3 || !chart.Map.sameShape(theirs) || chart.Fault() != "" {
+		t.Errorf("got %+v: %s", chart.Map, chart.Fault())
+	}
+}
+
+func TestAChartTellsALossFromAMove(t *testing.T) {
+	one := &Map{Epoch: 2, Shards: [][]string{{"a"}}}
+	two := &Map{Epoch: 3, Shards: [][]string{{"a"}, {"b"}}, Moving: true}
+	giver := func(m *Map, settled bool) Inspection { return Inspection{Settings: Settings{Map: m, Settled: settled}} }
+	taker := Inspection{Settings: Settings{Map: two, Index: 1}, Lacking: true}
+	for name, c := range map[string]struct {
+		a, b  Inspection
+		fault string
+	}{
+		"not set up yet":       {giver(one, true), Inspection{Empty: true}, ""},
+		"giver not told yet":   {giver(one, true), taker, ""},
+		"giving":               {giver(two, false), taker, ""},
+		"giver silent":         {Inspection{Problem: "down"}, taker, ""},
+		"taker lost in a move": {giver(two, false), Inspection{Empty: true}, "shard 2 (b) has lost its records"},
+		"giver lost":           {Inspection{Empty: true}, taker, "shard 1 (a) has lost its records"},
+		"taker went back":      {giver(two, true), taker, "shard 2 (b) has lost records that were moved"},
+	} {
+		chart := DrawChart(two, inspecting([]shardState{{[]string{"a"}, c.a}, {[]string{"b"}, c.b}}))
+		if got := chart.Fault(); !strings.HasPrefix(got, c.fault) || c.fault == "" && got != "" {
+			t.Errorf("%s: got %q, want %q", name, got, c.fault)
+		}
+	}
+}
+
+func TestRestoresOfOneBackupShareNoEpoch(t *testing.T) {
+	const backedUp = 2
+	var last uint64
+	for i, fresh := range []bool{false, false, true, true} {
+		m := &Map{Epoch: backedUp + 1}
+		if m.Stamp(backedUp, time.Duration(i+1)*time.Minute, fresh); m.Epoch <= last || fresh != (m.Generation() > last>>32) {
+			t.Errorf("epoch %#x follows %#x, and fresh is %v", m.Epoch, last, fresh)
+		}
+		last = m.Epoch
+	}
+}
