@@ -1,0 +1,30 @@
+// Package audit checks Placewell's promises from outside. It has its own application,
+// client and checker, uses only the public API and the placewell command, and shares
+// nothing with internal/trial. Each test runs a cluster of real processes with default
+// settings, under load with uneven keys, and then judges the record:
+//
+//	rule              what is promised                                              where
+//	one version       all steps of a request run on one version, of one binary      README
+//	no going back     no request gets an older version than an earlier answer had,  README,
+//	                  or another build than a finished deploy or rollback named     rollouts
+//	at most once      no step of an attempt runs twice, nor any keyed request       README
+//	control survives  a machine that is cut off stops serving when its lease ends   README
+//	tables            records are linearizable, and keep every confirmed write,     data,
+//	                  through changes of schema and moves between shards            store
+//	replays           a key gives one answer, and only to the same credentials      idempotency
+//	outcomes          refused ran nothing, failed has stopped, and done ran it all  http
+//	availability      nothing fails without a fault, with a minority lost, or more  guarantees
+//	                  than 10 s after a fault has healed
+//
+// A recovery or a restore may lose what was written after the survivor or the backup was
+// last up to date, and nothing else. After a restore, a key replays only an answer whose
+// write is there. An operator's command works, or says why not and what to do.
+//
+//	go -C e2e test ./audit -count 1 -short                # about a minute on 2 cores
+//	go -C e2e test ./audit -count 1 -v                    # about 5 minutes on 10 cores
+//	go -C e2e test ./audit -count 1 -keep DIR             # keeps each history and all logs
+//	go -C e2e test ./audit -count 1 -product CHECKOUT     # audits another checkout
+//
+// The tests need Linux with user namespaces and nf_tables. They do not cover PostgreSQL,
+// clocks that drift, or unsynced writes that a loss of power takes.
+package audit

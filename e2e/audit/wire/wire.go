@@ -1,0 +1,73 @@
+// Package wire holds what the audit's application and its client say to each other.
+package wire
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Now reads the host's monotonic clock, which every process shares.
+func Now() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // fails only for an unknown clock
+	return time.Duration(now.Nano())
+}
+
+// AttemptHeader names one attempt. It is a tracing header, so a retry may change it.
+const AttemptHeader = "X-Request-Id"
+
+// CredentialHeaders are the headers that may name the caller. The application declares none.
+var CredentialHeaders = []string{"Authorization", "X-Auth-Token", "X-Tenant", "Cookie"}
+
+// The operations. The first two use a record of two lists, and the rest a register.
+const (
+	Append = "append"
+	List   = "list"
+	Put    = "put"
+	Get    = "get"
+	Delete = "delete"
+)
+
+// Order is the body of a request, and the same in each of its attempts.
+type Order struct {
+	ID, Op, Key string
+	// Phone selects the second list, which only the build "readd" has.
+	Phone bool `json:",omitempty"`
+	// Hops is the number of module calls, from 0 to 2, before the table is used.
+	Hops int `json:",omitempty"`
+	// Sleep passes just before the table is used.
+	Sleep time.Duration `json:",omitempty"`
+	// Fail makes the handler report a failure after its work.
+	Fail bool `json:",omitempty"`
+}
+
+// Writes reports whether the order changes its record.
+func (o Order) Writes() bool { return o.Op != List && o.Op != Get }
+
+// Answer is the body of a response. What an attempt appends or puts is its own name.
+type Answer struct {
+	Order, Attempt, Caller, Build string
+	// Value is the register, or the list with a comma after each element.
+	Value string
+	// Skipped is set if the build has no such list.
+	Skipped bool `json:",omitempty"`
+}
+
+// The events of a step. Began is logged by the step, and the others by whoever called it.
+const (
+	Began   = "began"
+	Refused = "refused"
+	Unknown = "unknown"
+)
+
+// TableStep follows the steps 0 to Hops, which are the handler and the methods.
+const TableStep = 9
+
+// Event is a line of the execution log.
+type Event struct {
+	Attempt, What, Build string
+	Step                 int
+	Version              uint64
+	At                   time.Duration
+}
