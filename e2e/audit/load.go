@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -11,8 +12,18 @@ import (
 	"github.com/placewell/placewell/e2e/audit/wire"
 )
 
-// usesOfAKey bounds each record's history. The key's rank then passes to a new record.
-const usesOfAKey = 200
+// A key's rank passes to a new record at either of these limits. The search for a
+// register's order takes time exponential in its operations that are unanswered at once.
+const (
+	usesOfAKey           = 200
+	unansweredOnRegister = 8
+)
+
+// record is the key that a rank has at present.
+type record struct {
+	generation, uses int
+	unanswered       atomic.Int32
+}
 
 // Load sends requests at a fixed rate, however slowly they are answered.
 type Load struct {
@@ -22,14 +33,14 @@ type Load struct {
 	// Phones turns on the use of each record's second list.
 	Phones atomic.Bool
 
-	random *rand.Rand
-	ranks  *rand.Zipf
-	uses   map[string]int
+	random  *rand.Rand
+	ranks   *rand.Zipf
+	records map[string]*record
 }
 
 // NewLoad returns a load whose orders follow from the seed.
 func NewLoad(seed uint64, gateways []string) *Load {
-	l := &Load{Recorder: NewRecorder(), random: rand.New(rand.NewPCG(seed, 0)), uses: map[string]int{}}
+	l := &Load{Recorder: NewRecorder(), random: rand.New(rand.NewPCG(seed, 0)), records: map[string]*record{}}
 	l.ranks = rand.NewZipf(l.random, 1.2, 1, 300)
 	l.Gateways.Store(&gateways)
 	return l
@@ -53,16 +64,22 @@ func (l *Load) Run(ctx context.Context, perSecond int) {
 	defer requests.Wait()
 	ticks := time.Tick(time.Second / time.Duration(perSecond))
 	for ; ctx.Err() == nil; <-ticks {
-		request, followUp := l.draw(), l.random.IntN(20)
-		requests.Go(func() { l.converse(ctx, request, followUp) })
+		request, used := l.draw()
+		followUp := l.random.IntN(20)
+		used.unanswered.Add(1)
+		requests.Go(func() {
+			if l.converse(ctx, request, followUp).answered() {
+				used.unanswered.Add(-1)
+			}
+		})
 	}
 }
 
-func (l *Load) draw() Attempt {
+func (l *Load) draw() (Attempt, *record) {
 	ops := []string{wire.Append, wire.Append, wire.Append, wire.Append, wire.List, wire.List, wire.Put, wire.Put, wire.Get, wire.Get, wire.Get, wire.Delete}
 	order := wire.Order{Op: ops[l.random.IntN(len(ops))], Hops: l.random.IntN(3), Fail: l.random.IntN(100) == 0}
 	family := fmt.Sprint("list", l.ranks.Uint64())
-	if order.Op == wire.Append || order.Op == wire.List {
+	if order.OnList() {
 		order.Phone = l.Phones.Load() && l.random.IntN(2) == 0
 		if l.random.IntN(10) == 0 {
 			order.Sleep = 2 * time.Second
@@ -70,17 +87,21 @@ func (l *Load) draw() Attempt {
 	} else {
 		l.With(func(h *History) { family = fmt.Sprint("register", l.ranks.Uint64(), "-", len(h.Losses)) })
 	}
-	order.Key = fmt.Sprint(family, "-", l.uses[family]/usesOfAKey)
-	l.uses[family]++
+	used := cmp.Or(l.records[family], new(record))
+	if used.uses == usesOfAKey || !order.OnList() && used.unanswered.Load() >= unansweredOnRegister {
+		used = &record{generation: used.generation + 1}
+	}
+	used.uses++
+	l.records[family], order.Key = used, fmt.Sprint(family, "-", used.generation)
 	request := l.Request(order)
 	request.Keyed = l.random.IntN(2) == 0
 	request.Caller, request.CallerIn = "user="+order.Key+request.Order.ID, wire.CredentialHeaders[l.random.IntN(len(wire.CredentialHeaders))]
-	return request
+	return request, used
 }
 
 // converse sends a request as a careful client would. Some keys are then used again, by
-// their owners or by others, as followUp says.
-func (l *Load) converse(ctx context.Context, request Attempt, followUp int) {
+// their owners or by others, as followUp says. It returns the last attempt before that.
+func (l *Load) converse(ctx context.Context, request Attempt, followUp int) Attempt {
 	role := first
 	if request.Keyed && followUp == 0 {
 		var other sync.WaitGroup
@@ -95,7 +116,7 @@ func (l *Load) converse(ctx context.Context, request Attempt, followUp int) {
 		got = l.Send(request, retry, l.Gateway())
 	}
 	if !request.Keyed || !got.final() {
-		return
+		return got
 	}
 	switch followUp {
 	case 1, 2, 3:
@@ -107,4 +128,5 @@ func (l *Load) converse(ctx context.Context, request Attempt, followUp int) {
 		request.Caller = ""
 		l.Send(request, stranger, l.Gateway())
 	}
+	return got
 }

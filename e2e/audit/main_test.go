@@ -31,7 +31,7 @@ func binary(name string) string { return filepath.Join(os.Getenv(binariesVariabl
 // they may drop packets and can reach nothing else.
 func TestMain(m *testing.M) {
 	// The tests mostly wait, so all run at once unless -parallel says otherwise.
-	if err := flag.Set("test.parallel", "16"); err != nil {
+	if err := flag.Set("test.parallel", "24"); err != nil {
 		log.Fatal(err)
 	}
 	flag.Parse()

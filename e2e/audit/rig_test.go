@@ -114,7 +114,7 @@ func (r *rig) finish() {
 				again = append(again, a)
 			}
 			read := wire.Order{Op: wire.Get, Key: a.Order.Key, Phone: a.Order.Phone}
-			if a.Order.Op == wire.Append || a.Order.Op == wire.List {
+			if a.Order.OnList() {
 				read.Op = wire.List
 			}
 			records[read] = true

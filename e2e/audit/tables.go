@@ -52,7 +52,7 @@ func (c *checker) checkTables() {
 	}
 	for object, operations := range groupBy(c.operations(), func(o operation) object {
 		order := o.attempt.Order
-		return object{order.Key, order.Op == wire.Append || order.Op == wire.List, order.Phone}
+		return object{order.Key, order.OnList(), order.Phone}
 	}) {
 		if object.list {
 			c.checkList(object.key, operations)

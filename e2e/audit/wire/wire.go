@@ -42,6 +42,9 @@ type Order struct {
 	Fail bool `json:",omitempty"`
 }
 
+// OnList reports whether the order uses a list, and not a register.
+func (o Order) OnList() bool { return o.Op == Append || o.Op == List }
+
 // Writes reports whether the order changes its record.
 func (o Order) Writes() bool { return o.Op != List && o.Op != Get }
 
