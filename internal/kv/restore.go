@@ -52,7 +52,9 @@ func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker) error {
 
 // holdAll holds no shard unless all can be, so that a refusal leaves the store as it was.
 func (c *Client) holdAll(ctx context.Context, m *Map) error {
-	draw := func() Chart { return DrawChart(m, func(servers []string) Inspection { return c.Inspect(ctx, servers) }) }
+	draw := func() Chart {
+		return DrawChart(m, func(servers []string) Inspection { return c.Inspect(ctx, servers) })
+	}
 	chart := draw()
 	for end := time.Now().Add(startsWithin); chart.Silence() != "" && time.Now().Before(end) && sleep.For(ctx, maxPause); {
 		chart = draw()

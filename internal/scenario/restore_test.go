@@ -297,3 +297,19 @@ func listens(address string) bool {
 	conn, err := net.Dial("tcp", address)
 	return err == nil && conn.Close() == nil
 }
+
+func TestAPostgresShardIsLost(t *testing.T) {
+	t.Parallel()
+	lost, empty := postgres(t), postgres(t)
+	r := newRig(t, local.Options{Lease: shortLease, Postgres: []string{lost.URL(lost.Address)}, PostgresNoFailover: true})
+	r.count(1, 1)
+	r.backUp("store", "store")
+	server := r.Shards[0][0]
+	server.Kill()
+	server.AddFlags("--postgres", empty.URL(empty.Address))
+	r.start(server)
+	r.awaitProblem("restore store")
+	r.says(r.try("shard", "add", server.Address), "has lost its records")
+	must.Pass(t, r.restore("store", "store"))
+	r.count(1, 2)
+}
