@@ -45,6 +45,8 @@ type Dialer struct {
 	// From is the local IP address of TCP connections, or empty for any.
 	From     string
 	Patience Patience
+	// Network, if set, opens connections in place of the system. Simulations set it.
+	Network func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Dial connects to "host:port", or to the abstract Unix socket "@name". Only the
@@ -60,7 +62,11 @@ func (d *Dialer) Dial(ctx context.Context, address string, target Target) (*Conn
 		}
 		dialer.LocalAddr = &net.TCPAddr{IP: ip}
 	}
-	conn, err := dialer.DialContext(ctx, network, address)
+	dial := dialer.DialContext
+	if d.Network != nil {
+		dial = d.Network
+	}
+	conn, err := dial(ctx, network, address)
 	if err != nil {
 		return nil, outcome.Refused("%w", err)
 	}

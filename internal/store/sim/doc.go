@@ -1,0 +1,15 @@
+// Package sim holds only tests: a seeded simulation of the operator's recoveries,
+// restores and shard moves.
+//
+// The managers, the store servers, the operator's client, the tables and the
+// ledger are the real ones, on real files. The network and the clock are
+// simulated. Several machines write all the time, and keep their connections,
+// shard maps and cached records through each procedure. After each, an audit
+// compares the store with a model of what may have been lost.
+//
+// A seed fixes the workload, the procedures and their timing. It does not fix Go's
+// scheduler or the servers' own random numbers, so a failure may need a few runs.
+//
+//	go test ./internal/store/sim -seeds 500
+//	go test ./internal/store/sim -seed 7 -v    # with the servers' logs
+package sim

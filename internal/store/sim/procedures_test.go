@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/replica"
+)
+
+const (
+	// replicated is longer than a healthy follower lags, and than a reply is on its way.
+	replicated = 100 * time.Millisecond
+	// moved is longer than the move of a shard's slots takes.
+	moved = 5 * time.Second
+)
+
+// slotsOf returns a test for the slots that one of so many shards owns.
+func slotsOf(shard, shards int) func(int) bool {
+	layout := &kv.Map{Shards: make([][]string, shards)}
+	return func(slot int) bool { return layout.Owner(slot) == shard }
+}
+
+func everySlot(int) bool { return true }
+
+func (w *world) beginAddShard() (finish func()) {
+	shard := w.startGroup(pki.Store)
+	w.shards = append(w.shards, shard)
+	return w.add(shard)
+}
+
+func (w *world) add(shard []*server) (finish func()) {
+	members := addresses(shard)
+	return w.begin(fmt.Sprint("shard add ", members), func(ctx context.Context) error { return w.operator().AddShard(ctx, members) })
+}
+
+func (w *world) addShard() { w.beginAddShard()() }
+
+func (w *world) health() (health admin.StoreHealth) {
+	w.do("check the store", func(ctx context.Context) (err error) {
+		health, err = w.operator().AwaitStore(ctx)
+		return err
+	})
+	w.note("it is %+v", health)
+	return health
+}
+
+func (w *world) reset() {
+	w.do("shard reset", func(ctx context.Context) error {
+		_, err := w.operator().ResetShards(ctx)
+		return err
+	})
+}
+
+func (w *world) awaitTrusted(group []*server) {
+	members := addresses(group)
+	w.do(fmt.Sprint("wait for ", members), func(ctx context.Context) error {
+		return replica.Operator{Dialer: w.adminDialer, Role: group[0].role, Members: members}.AwaitTrusted(ctx, members...)
+	})
+}
+
+// restart crashes a member and starts it on its disk, which must lose nothing.
+func (w *world) restart(group []*server) {
+	w.awaitTrusted(group)
+	s := pick(w, group...)
+	w.note("%s crashes", s.address)
+	s.crash()
+	w.start(s)
+}
+
+// cutOff isolates a host for a while, which must lose nothing.
+func (w *world) cutOff(address string) {
+	w.note("%s is cut off for a while", address)
+	w.network.isolate(address, true)
+	w.serve()
+	w.network.isolate(address, false)
+}
+
+// replace moves a store replica to a new address, which changes the map.
+func (w *world) replace() {
+	shard := pick(w, w.shards...)
+	w.awaitTrusted(shard)
+	seat, fresh := w.random.IntN(groupSize), w.newServer(pki.Store)
+	old := shard[seat]
+	shard[seat] = fresh
+	for _, s := range shard {
+		s.members = addresses(shard)
+	}
+	w.start(fresh)
+	w.do("replace "+old.address+" "+fresh.address, func(ctx context.Context) error { return w.operator().Replace(ctx, old.address, fresh.address) })
+	w.destroy(old)
+}
+
+// outlive cuts one member of a group off, runs meanwhile, loses the others with
+// their disks, and recovers. It returns the span of time that the survivor may lack.
+func (w *world) outlive(group []*server, meanwhile func()) (from, to time.Time) {
+	w.awaitTrusted(group)
+	seat := w.random.IntN(groupSize)
+	survivor, lost := group[seat], slices.Delete(slices.Clone(group), seat, seat+1)
+	from = time.Now()
+	time.Sleep(replicated)
+	w.note("%s is cut off", survivor.address)
+	w.network.isolate(survivor.address, true)
+	meanwhile()
+	to = w.wipe(lost...)
+	w.network.isolate(survivor.address, false)
+	w.recover(lost)
+	return from, to
+}
+
+func (w *world) recover(lost []*server) {
+	w.do(fmt.Sprint("recover ", addresses(lost)), func(ctx context.Context) error { return w.operator().Recover(ctx, addresses(lost)) })
+}
+
+// serve lets the clients write for long enough that a group elects a new leader.
+func (w *world) serve() { w.wait(4 * time.Second) }
+
+func (w *world) recoverShard(shard int) {
+	from, to := w.outlive(w.shards[shard], w.serve)
+	w.model.past = append(w.model.past, loss{from: from, to: to, slots: slotsOf(shard, len(w.shards))})
+}
+
+// recoverTwice recovers a shard, and then again from a disk that is older than
+// that recovery. Both may choose the same term.
+func (w *world) recoverTwice() {
+	shard := w.random.IntN(len(w.shards))
+	group, kept := w.shards[shard], filepath.Join(w.dir, "kept")
+	disk := filepath.Join(w.dir, group[0].address)
+	w.awaitTrusted(group)
+	from := time.Now()
+	time.Sleep(replicated)
+	group[0].crash()
+	must.Pass(w, os.CopyFS(kept, os.DirFS(disk)))
+	w.start(group[0])
+	w.recoverShard(shard)
+	w.serve()
+
+	to := w.destroy(group...)
+	must.Pass(w, os.Rename(kept, disk))
+	for _, s := range group {
+		w.start(s)
+	}
+	w.recover(group[1:])
+	w.model.past = append(w.model.past, loss{from: from, to: to, slots: slotsOf(shard, len(w.shards))})
+}
+
+// recoverGiver takes a shard back to before it gave slots away. What a finished
+// move has put on the new shard must stay.
+func (w *world) recoverGiver() {
+	shard, finish := w.random.IntN(len(w.shards)), func() {}
+	slots := slotsOf(shard, len(w.shards))
+	from, to := w.outlive(w.shards[shard], func() {
+		if w.serve(); pick(w, true, false, false) {
+			w.addShard() // the survivor will be two maps behind
+			slots = slotsOf(shard, len(w.shards))
+		}
+		if pick(w, true, false) {
+			finish = w.beginAddShard()
+			w.wait(2 * time.Second)
+		} else {
+			w.addShard()
+			slots = slotsOf(shard, len(w.shards))
+			w.serve()
+		}
+	})
+	finish()
+	w.model.past = append(w.model.past, loss{from: from, to: to, slots: slots})
+}
+
+// recoverTaker takes a new shard back to before it had all its slots. Old records
+// may be lost with them, but only if the managers say so.
+func (w *world) recoverTaker() {
+	group := w.startGroup(pki.Store)
+	w.shards = append(w.shards, group)
+	// The operator gives up waiting for the move, and asks again at the end.
+	ctx, cancel := context.WithCancel(w.Context())
+	defer cancel()
+	go func() { _ = w.operator().AddShard(ctx, addresses(group)) }()
+	from, to := w.outlive(group, w.serve)
+	time.Sleep(moved)
+	if w.health().Fault != "" {
+		w.reset()
+		from = time.Time{}
+	}
+	w.add(group)()
+	w.model.past = append(w.model.past, loss{from: from, to: to, slots: slotsOf(len(w.shards)-1, len(w.shards))})
+}
+
+// recoverManagers makes the managers forget a change to the map, which must lose no data.
+func (w *world) recoverManagers() {
+	w.outlive(w.managers, func() { pick(w, w.addShard, w.replace)() })
+}
