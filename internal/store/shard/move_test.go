@@ -116,3 +116,25 @@ func TestMovesSurviveRivalsAndCrashes(t *testing.T) {
 		}
 	})
 }
+
+func TestAShardThatIsTwoMapsBehindRepeatsEachMove(t *testing.T) {
+	three := &kv.Map{Epoch: 6, Shards: [][]string{{"a"}, {"b"}, {"c"}}}
+	old := newTable(t, oneShard)
+	for shards := 2; shards <= 3; shards++ {
+		before := NewView(old, nil).Settings().Map
+		old.configure(kv.Settings{Map: three})
+		m := NewView(old, nil).Settings().Map
+		if len(m.Shards) != shards || !m.Newer(before.Epoch) {
+			t.Fatalf("it went from %+v to %+v", before, m)
+		}
+		var span kv.Span
+		old.run(func(b *Batch) { span = b.Release(kv.Slots).Grant })
+		if m.Owner(span.From) != shards-1 || m.Owner(span.To-1) != shards-1 {
+			t.Fatalf("of %d shards, the newest is not to have all of %v", shards, span)
+		}
+		old.run(func(b *Batch) { b.Forget(span) })
+	}
+	if s := NewView(old, nil).Settings(); !s.Settled || s.Map.Epoch != three.Epoch {
+		t.Fatalf("it ended with %+v", s)
+	}
+}

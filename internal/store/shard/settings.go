@@ -96,6 +96,10 @@ func (b *Batch) Configure(want kv.Settings) error {
 		case n < len(s.shards.Shards) || n > len(s.shards.Shards) && !s.settled:
 			return fmt.Errorf("%w: shard %d has a map of %d shards that it cannot leave for one of %d",
 				kv.ErrBadMap, s.index, len(s.shards.Shards), n)
+		case n > len(s.shards.Shards)+1:
+			// A shard that has gone back in time repeats its moves one by one, since Release
+			// gives only to the newest shard. Each move took two epochs, so one is free here.
+			s.shards = &kv.Map{Epoch: s.shards.Epoch + 1, Shards: want.Map.Shards[:len(s.shards.Shards)+1]}
 		default:
 			s.shards = want.Map
 		}
