@@ -94,9 +94,7 @@ func (s *stores) endMove(ctx context.Context, server string) (safe time.Time, er
 	switch last := len(chart.Shards) - 1; {
 	case last < 1 || slices.Contains(chart.Map.Shards[last], server):
 		return safe, nil
-	case !chart.Map.Moving:
-	case chart.Shards[last].Empty:
-		return safe, nil
+	case !chart.Map.Moving || chart.Shards[last].Empty:
 	case !chart.Shards[last].Answered():
 		return safe, outcome.Refused("records are moving to %s, which does not answer; start or recover that one first", chart.Name(last))
 	default:
