@@ -52,6 +52,7 @@ The last row is the control: plain faults were always survived. The restore of a
 | That wait was skipped if another `shard add` had just begun | 1 of 300 | It no longer is |
 | A recovered giver's page of a scan ran on into slots that it had given away, so the scan missed their records | 2 of 180 | The client ends a page where its map changes owner |
 | A recovered giver that was two maps behind took the newest at once, and released spans that had two new owners. `shard add` never ended | 1 of 500; 2 of 28 once `recover-giver` aimed at it | A shard repeats its moves one by one |
+| A giver recovered in the middle of a move released other spans than before. The taker ignored a grant whose first slot it owned, so the rest had no owner | 1 of 350 | It takes whatever part of a grant it awaits |
 | `recover` failed because the new shard was electing its first leader | 2 of 180 | That is a refusal, which the operator's client retries |
 
 We had expected the fixes to be green or red outright. Instead each of these showed in under one run of twenty, and only with a particular timing.

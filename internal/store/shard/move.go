@@ -106,7 +106,8 @@ func (b *Batch) Load(load kv.Load, today time.Time) (kv.Status, error) {
 			return kv.Elsewhere, nil
 		}
 	}
-	if g := load.Grant; g.From < g.To && s.awaits(g.From) {
+	// A giver that has gone back in time grants slots again, and in other spans.
+	for _, g := range s.awaited(load.Grant) {
 		s.owned, s.floor = s.owned.with(g), max(s.floor, load.Floor)
 		b.head.revision = max(b.head.revision, load.Revision)
 		b.saveSettings()

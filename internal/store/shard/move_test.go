@@ -138,3 +138,18 @@ func TestAShardThatIsTwoMapsBehindRepeatsEachMove(t *testing.T) {
 		t.Fatalf("it ended with %+v", s)
 	}
 }
+
+// A giver that has gone back in time releases its slots again, in other spans.
+func TestAGrantMayOverlapWhatIsOwned(t *testing.T) {
+	const half = kv.Slots / 2
+	fresh := newTable(t, &kv.Map{Epoch: 3, Shards: [][]string{{"a"}, {"b"}}, Moving: true})
+	for _, span := range []kv.Span{{From: half, To: half + 16}, {From: half, To: kv.Slots}} {
+		fresh.run(func(b *Batch) {
+			_, err := b.Load(kv.Load{Grant: span}, time.Time{})
+			fresh.check(err)
+		})
+	}
+	if v := NewView(fresh, nil); !v.Settings().Settled {
+		t.Fatalf("it owns only %v", v.settings.owned)
+	}
+}

@@ -30,6 +30,14 @@ func (s *settings) awaits(slot int) bool {
 	return s.shards != nil && s.shards.Owner(slot) == s.index && !s.owns(slot)
 }
 
+// awaited returns the slots of span that the shard awaits.
+func (s *settings) awaited(span kv.Span) spans {
+	if span.From >= span.To {
+		return nil
+	}
+	return spans(s.shards.Spans(s.index)).without(everySlot.without(span)...).without(s.owned...)
+}
+
 func (s *settings) append(buf []byte) []byte {
 	buf = field.AppendUints(buf, s.floor, uint64(s.index), field.Flags(s.settled, s.held), uint64(len(s.owned)))
 	for _, span := range append(spans{s.leaving}, s.owned...) {
