@@ -55,4 +55,5 @@ The last row is the control: plain faults were always survived. The restore of a
 | A giver recovered in the middle of a move released other spans than before. The taker ignored a grant whose first slot it owned, so the rest had no owner | 1 of 350 | It takes whatever part of a grant it awaits |
 | `recover` failed because the new shard was electing its first leader | 2 of 180 | That is a refusal, which the operator's client retries |
 
-We had expected the fixes to be green or red outright. Instead each of these showed in under one run of twenty, and only with a particular timing.
+We had expected the fixes to be green or red outright. Instead each of these showed in few runs, and only with a particular timing.
+At bef0109, 500 seeds that had not been run before (1050 to 1549) passed. The last three faults each took over 200 seeds to show, so rarer ones may remain.
