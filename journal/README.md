@@ -23,6 +23,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | **The gateway** | |
 | [ledger](ledger.md) | Running an idempotency key once, in two writes |
 | [express-lane](express-lane.md) | Plain HTTP/1.1 without net/http, and handing it the rest |
+| [replays](replays.md) | Who gets a replay, keyed redirects, and CORS |
+| [handlers](handlers.md) | Comparing handlers with net/http: lengths, half-closes, HTTP/1.0 and temporary files |
 | [resending](resending.md) | Proxies and clients that resend by themselves |
 | [overload](overload.md) | Waiting first, and refusing late; fair shares, retries and hot keys |
 | **Rollouts and control** | |
@@ -31,7 +33,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [starting-modules](starting-modules.md) | Starting and measuring modules beside a version that serves |
 | [quiet-rollout](quiet-rollout.md) | What made each slow second of a rollout, and how it was removed |
 | [rollout-noise](rollout-noise.md) | Five more designs for a quieter rollout, and the ratio with no rollout at all |
-| [schema-changes](schema-changes.md) | Records that two versions share |
+| [accepted-work](accepted-work.md) | Timers against the routes' own, when green may begin, and kept settings |
+| [schema-changes](schema-changes.md) | Records that two versions share, schemas that return, and values that read back |
 | [manager-at-scale](manager-at-scale.md) | One leader and 5,000 nodes |
 | **Placement** | |
 | [placement-search](placement-search.md) | Finding overlapping shapes |
@@ -46,6 +49,10 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [store-cost](store-cost.md) | What state costs a request: spare followers, and batches that follow a shortage of cores |
 | [store-expiry](store-expiry.md) | Expiring the ledger without scans |
 | [store-failover](store-failover.md) | Sending a write again, and applying it once |
+| [store-revisions](store-revisions.md) | Revisions that never repeat, even after lost history |
+| [store-backup](store-backup.md) | A backup of one instant, across shards |
+| [store-authority](store-authority.md) | Why the store, and not the managers' log, decides its map and schemas |
+| [postgres-durability](postgres-durability.md) | Settings that survive a pooler, and checking for the standby |
 | [store-turns](store-turns.md) | Taking turns on a hot key |
 | [hot-keys](hot-keys.md) | Guessing and combining a table's updates |
 | **Operations** | |
@@ -59,6 +66,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [load-generator](load-generator.md) | An open-loop client that never resends unseen |
 | [fault-trials](fault-trials.md) | The first fault workloads on one host |
 | [power-loss](power-loss.md) | Losing unsynced writes on one host |
+| [recovery-simulation](recovery-simulation.md) | Recoveries, restores and moves under real clients, and what that found |
 | [fault-check](fault-check.md) | A model-labelled second look at the promises |
 | [fault-tracing](fault-tracing.md) | Tying each failed request to a machine, and the fault goals at peak load |
 | [seams](seams.md) | A model-labelled review of the wiring between the parts |
