@@ -34,18 +34,31 @@ The keyed request of `BenchmarkRequest -cpu 1` went from 25.0 µs and 41 allocat
 `mismatch`. So it stays 422, with `Placewell-Mismatch` and a text that warns against a new key. The Go client turns it into `ErrUnknown`.
 Credentials are reported before the request, or a stranger could test guesses at the body.
 
-The fingerprint is still 12 bytes: 8 for everything, and 4 for the credentials alone, which only choose the wording. Clients never see it.
+The exact digest is 12 bytes: 8 for everything, and 4 for the credentials alone, which only choose the wording. Clients never see it.
 
-## Keys of format 1
+## Sharing the ledger with v0.4.0
 
-Such a record does not say whether its request had an undeclared credential. A retry without any looks the same as the caller who left A's
-token out, so it cannot be given the answer. Withholding every old answer would be wholly safe, but fails each honest retry across an
-upgrade. We replay to a matching `Authorization` or declared header, when the retry has nothing else that could be a credential. What remains is
-a program whose users share that header, for the 10 minutes that an answer lasts.
+The first design wrote a format 2, which old gateways took for "may have run". No key ran twice, but `TestUpgradeUnderLoad`, which CI did not
+run, found 358 violations, mostly "done became unknown". That had two causes, one in each direction.
 
-Writing new fingerprints in format 1 would have made old gateways say 422 to honest retries. Format 2 makes them say `unknown`. Tombstones stay in
-format 1, or a refusal at a new gateway would block the retry at an old one. On a cluster with one gateway of each release, no key ran twice, and
-neither gateway gave a new record's answer to a stranger.
+**An old gateway could not read a new entry.**
+
+| option | why not |
+| --- | --- |
+| The new digest in format 1's place | Old gateways would say 422 to honest retries. |
+| Format 2 once no old gateway is left | The managers would have to track releases. Until then upgraded gateways would write weak entries, and leak them. |
+| A second record for the new digest | It doubles the writes. |
+| Part of the random attempt number as the digest | 64 bits cannot both keep attempts apart and guard an answer. |
+| **Format 1, with an extension where old gateways ignore it** | Chosen. It is the name of a `Placewell-` header in the answer, or follows the head if there is no answer. |
+
+The extension outlives the answer, so a key grew from 46 to 77 bytes. Trimming it off would let a stranger test guesses at a body. A release
+that need not serve beside v0.4.0 can drop 29 of those bytes. The property test caught a first version that lost the extension of a trimmed answer with many headers.
+
+**A new gateway withheld an old entry's answer from a retry without credentials.** Such a record does not say whether its request had an
+undeclared credential, so that retry is byte for byte the request of a caller who left A's token out. No rule can serve one and refuse the other.
+Withholding failed every retry of a program without authentication, so the answer is now given, unless it sets a cookie or forbids shared caching. A
+request with a header that could be a credential is still refused, since B with a token of its own is the likely accident. What remains is an old
+gateway's unmarked answer, for its 10 minutes, which that gateway would have given to anyone. Declaring the header before the upgrade closes both gaps.
 
 ## Redirects
 

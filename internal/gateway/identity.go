@@ -15,6 +15,8 @@ type headerRoles struct {
 	caller      string
 	credentials []string
 	perAttempt  []string
+	// coarse are the headers that gateways of v0.4.0 compare, in their order.
+	coarse []string
 }
 
 func rolesOf(program *control.Program) headerRoles {
@@ -25,7 +27,10 @@ func rolesOf(program *control.Program) headerRoles {
 		}
 		return names
 	}
-	return headerRoles{http.CanonicalHeaderKey(program.CallerHeader), canonical(program.CredentialHeaders), canonical(program.AttemptHeaders)}
+	credentials := canonical(program.CredentialHeaders)
+	coarse := append([]string{"Authorization", "Cookie", "X-Api-Key"}, credentials...)
+	slices.Sort(coarse)
+	return headerRoles{http.CanonicalHeaderKey(program.CallerHeader), credentials, canonical(program.AttemptHeaders), slices.Compact(coarse)}
 }
 
 // compared reports whether a retry must repeat a header or trailer.
@@ -52,7 +57,12 @@ func (id *identity) ledgerKey() kv.Key { return ledger.Key(id.caller, id.key) }
 // fingerprint is what a retry must repeat. It leaves out the given cookies.
 func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
 	var room [32]string
-	asked := id.sum.Fingerprint(id.appendTarget(room[:0])...)
+	target := id.appendTarget(room[:0])
+	asked := id.sum.Digest(target...)
+	coarse := asked
+	if all := id.appendCoarseCredentials(target); len(all) > len(target) {
+		coarse = id.sum.Digest(all...)
+	}
 	parts := append(room[:0], id.key)
 	if id.caller == "" {
 		if slices.Contains(id.version.headers.credentials, "Host") {
@@ -62,7 +72,7 @@ func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
 		parts = append(id.appendCredentials(parts, id.r.Header, without), "", "")
 		parts = id.appendCredentials(parts, id.r.Trailer, without)
 	}
-	return asked.From(parts...)
+	return ledger.Fingerprint{Exact: asked.From(parts...), Coarse: coarse}
 }
 
 func (id *identity) appendTarget(parts []string) []string {
@@ -130,38 +140,4 @@ func appendProducts(parts []string, agent string) []string {
 		parts = append(parts, "User-Agent", word)
 	}
 	return parts
-}
-
-// impersonalHeaders are compared in a fingerprint, but seldom say who a caller is.
-var impersonalHeaders = headerSet(`Accept Accept-Language Content-Type Content-Encoding Origin User-Agent
-	Sec-Fetch-Dest Sec-Fetch-Mode Sec-Fetch-Site Sec-Ch-Ua Sec-Ch-Ua-Mobile Sec-Ch-Ua-Platform`)
-
-// judgeLegacy says what a key in the ledger's format 1 means for the request. Its
-// fingerprint covers only three headers and the declared ones, so a match does not
-// show that the first request had no other credential. The answer is withheld
-// unless what did match names a caller, and the request has nothing else that might.
-// A cookie or an API key is not enough, since an application's users often share one.
-func (id *identity) judgeLegacy(found ledger.Verdict) ledger.Verdict {
-	roles, parts := &id.version.headers, id.appendTarget(nil)
-	if id.caller != "" {
-		return found.For(id.sum.Fingerprint(parts...))
-	}
-	covered := append([]string{"Authorization", "Cookie", "X-Api-Key"}, roles.credentials...)
-	slices.Sort(covered)
-	covered = slices.Compact(covered)
-	proven := false
-	for _, name := range covered {
-		for _, value := range id.r.Header[name] {
-			parts = append(parts, name, value)
-			proven = proven || value != "" && (name == "Authorization" || slices.Contains(roles.credentials, name))
-		}
-	}
-	for name := range id.r.Header {
-		proven = proven && (!roles.compared(name) || impersonalHeaders[name] || slices.Contains(covered, name))
-	}
-	verdict := found.For(id.sum.Fingerprint(parts...))
-	if verdict.Standing == ledger.Answered && (!proven || len(id.r.Trailer) > 0) {
-		verdict.Standing, verdict.Answer = ledger.Unknown, nil
-	}
-	return verdict
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/ledger"
 	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/relay"
 )
 
 func private(w http.ResponseWriter, _ *http.Request) {
@@ -198,7 +199,7 @@ var releasedKeys = map[string]struct {
 // releasedTail is the version and the answer, which follow each head.
 const releasedTail = "0100000000000000010000c801010a5365742d436f6f6b6965011873657373696f6e3d7365637265743b20487474704f6e6c7900736563726574"
 
-func TestKeysOfFormat1NeverRunAgainAndGoOnlyToAProvenCaller(t *testing.T) {
+func TestKeysOfAnEarlierReleaseNeverRunAgainAndGiveCookiesOnlyToANamedCaller(t *testing.T) {
 	r := newRig(t, private)
 	for key, c := range releasedKeys {
 		send := func(headers ...string) *httptest.ResponseRecorder {
@@ -222,4 +223,34 @@ func TestKeysOfFormat1NeverRunAgainAndGoOnlyToAProvenCaller(t *testing.T) {
 		}
 	}
 	r.expectRuns(0)
+}
+
+func TestAnEarlierReleasesAnswerIsReplayedWithoutCredentialsUnlessItIsPersonal(t *testing.T) {
+	const key = "undeclared" // Its head is also that of a request without headers.
+	for caching, replayed := range map[string]bool{"": true, "no-cache": true, "max-age=5, Private": false, "no-store": false} {
+		r := newRig(t, private)
+		answer := relay.Answer{Status: 200, Header: relay.FieldsOf(http.Header{"Cache-Control": {caching}}), Body: []byte("booked")}
+		head := must.Get(hex.DecodeString(releasedKeys[key].head + releasedTail[:16]))
+		_, _, err := r.store.Swap(t.Context(), kv.Write{Key: ledger.Key("", key), Value: answer.Append(head)})
+		must.Pass(t, err)
+		if w := r.post("/only", "order", keyHeader, key, "User-Agent", "curl"); (w.Body.String() == "booked") != replayed {
+			t.Errorf("with Cache-Control %q, a retry got %v", caching, w)
+		}
+		r.expect(r.post("/only", "order", keyHeader, key, "X-Auth-Token", "bob"), 504, "unknown")
+		r.expectWithheld(r.post("/only", "order", keyHeader, key, "Cookie", "session=bob"), "credentials")
+		r.expectRuns(0)
+	}
+}
+
+func TestAKeyIsStoredWithTheHeadThatAnEarlierReleaseExpects(t *testing.T) {
+	r := newRig(t, private)
+	for key, c := range releasedKeys {
+		scope := map[string]string{"scoped": "alice"}[key]
+		r.expect(r.post("/only", "order", append(slices.Clone(c.headers), keyHeader, key)...), 200, "done")
+		got := hex.EncodeToString(must.Get(r.store.Get(t.Context(), ledger.Key(scope, key))).Value)
+		// The attempt, which is random, lies between the state and the digest.
+		if want := c.head + releasedTail[:16]; got[:4] != want[:4] || !strings.HasPrefix(got[20:], want[20:]) {
+			t.Errorf("the key %s is stored as %s, want a head like %s", key, got, want)
+		}
+	}
 }

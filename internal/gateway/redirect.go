@@ -99,7 +99,7 @@ func (id *identity) lastResort(chain []ledger.Verdict, fingerprint ledger.Finger
 }
 
 // followers returns the requests that a client may send on being given an encoded answer.
-func (id *identity) followers(encoded []byte) []ledger.Fingerprint {
+func (id *identity) followers(encoded []byte) []ledger.Digest {
 	answer, err := relay.DecodeAnswer(encoded)
 	if err != nil || !isRedirect(answer.Status) {
 		return nil
@@ -113,7 +113,7 @@ func (id *identity) followers(encoded []byte) []ledger.Fingerprint {
 	if err != nil {
 		return nil
 	}
-	var all []ledger.Fingerprint
+	var all []ledger.Digest
 	target, origin := targetOf(to), originOf(to)
 	sameTarget, sameOrigin := target == targetOf(from), origin == originOf(from)
 	keepsMethod := answer.Status == http.StatusTemporaryRedirect || answer.Status == http.StatusPermanentRedirect
@@ -149,13 +149,13 @@ func (id *identity) follows(redirect ledger.Verdict) bool {
 	return leadsTo(target) || leadsTo(prefix+target) || leadsTo(anyTarget)
 }
 
-func (id *identity) follower(body ledger.BodySum, method, target string) ledger.Fingerprint {
-	return body.Fingerprint(id.key, method, target)
+func (id *identity) follower(body ledger.BodySum, method, target string) ledger.Digest {
+	return body.Digest(id.key, method, target)
 }
 
 // atOrigin is the follower that is this very request, sent to the given origin.
-func (id *identity) atOrigin(origin string) ledger.Fingerprint {
-	return id.sum.Fingerprint(id.key, id.r.Method, targetOf(id.r.URL), origin)
+func (id *identity) atOrigin(origin string) ledger.Digest {
+	return id.sum.Digest(id.key, id.r.Method, targetOf(id.r.URL), origin)
 }
 
 // url returns the request's URL as its client has it.

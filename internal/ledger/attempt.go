@@ -31,30 +31,27 @@ type Attempt struct {
 func newAttempt(key kv.Key, fingerprint Fingerprint, id uint64, limit time.Duration, keep Retention) *Attempt {
 	return &Attempt{
 		key:    key,
-		expiry: kv.Expiry{TrimAfter: keep.Answers, TrimTo: headSize, DeleteAfter: max(keep.Keys, 2*limit)},
-		goal:   entry{format: format, state: running, attempt: id, fingerprint: fingerprint, number: uint64(limit)},
+		expiry: kv.Expiry{TrimAfter: keep.Answers, DeleteAfter: max(keep.Keys, 2*limit)},
+		goal:   entry{state: running, attempt: id, fingerprint: fingerprint, number: uint64(limit)},
 	}
 }
 
 // settle turns a claim that was won to storing its answer.
-func (a *Attempt) settle(version uint64, answer []byte, followers ...Fingerprint) {
-	a.goal.state, a.goal.number, a.goal.answer, a.reached = settled, version, answer, false
-	if len(followers) > 0 {
-		a.goal.state, a.goal.followers = redirected, followers
-		a.expiry.TrimTo = a.goal.keySize()
-	}
+func (a *Attempt) settle(version uint64, answer []byte, followers ...Digest) {
+	a.goal.state, a.goal.number, a.goal.answer, a.goal.followers, a.reached = settled, version, answer, followers, false
 }
 
 // release turns to freeing the key. The request must not have run, now or later.
-// The tombstone takes the revision that a claim still on its way would need. Nobody
-// reads its fingerprint, so it has the format that gateways of every release read.
+// The tombstone takes the revision that a claim still on its way would need.
 func (a *Attempt) release() {
-	a.goal.format, a.goal.state, a.goal.number, a.reached = legacyFormat, released, 0, false
+	a.goal.state, a.goal.number, a.reached = released, 0, false
 }
 
 // next returns the write to try.
 func (a *Attempt) next() kv.Write {
-	return kv.Write{Key: a.key, If: a.revision, Value: a.goal.encode(), Expiry: a.expiry}
+	w := kv.Write{Key: a.key, If: a.revision, Expiry: a.expiry}
+	w.Value, w.Expiry.TrimTo = a.goal.encode()
+	return w
 }
 
 // observe takes the result of the Swap of next, and reports whether the goal is

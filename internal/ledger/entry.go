@@ -1,89 +1,136 @@
 package ledger
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"slices"
+
+	"github.com/placewell/placewell/internal/field"
 )
 
 type state uint8
 
 const (
-	running    state = iota + 1 // an attempt has claimed the key
-	released                    // a tombstone: that attempt ran nothing, and never will
-	settled                     // that attempt is over
-	redirected                  // it is over, and another request may follow it under the key
+	running  state = iota + 1 // an attempt has claimed the key
+	released                  // a tombstone: that attempt ran nothing, and never will
+	settled                   // that attempt is over
 )
 
-// A stored entry is its format, state, attempt, fingerprint and number; if it is
-// redirected, a count and so many fingerprints; and then the answer. The store
-// trims the answer off when its time is up.
+// A stored entry is a head, an extension and an answer. The head is the format, state,
+// attempt, coarse digest and number. The extension is a mark, the exact digest, a count and
+// so many followers. The store trims off what follows it when the answer's time is up.
 //
-// Format 1 has the same layout, but its fingerprints cover only some headers. A
-// gateway that knows no other format takes format 2 for a request that may have
-// run, so it neither runs it again nor replays it.
+// Gateways of v0.4.0 write no extension, and take all that follows the head for the answer.
+// They must be able to replay it while members are upgraded, so the extension of an answer
+// that they can read is the name of its first header, with a prefix that makes them drop it.
+// Any other extension follows the head. They take that, and a trimmed answer, for no answer.
 const (
-	legacyFormat = 1
-	format       = 2
+	format     = 1
+	digestSize = len(Digest{})
+	headSize   = 1 + 1 + 8 + digestSize + 8
 
-	fingerprintSize = len(Fingerprint{})
-	headSize        = 1 + 1 + 8 + fingerprintSize + 8
+	// No answer begins with the mark, and no header that HTTP allows contains it.
+	extensionMark   = 0
+	extensionPrefix = "Placewell-"
+	// answerFormat is the format of package relay that v0.4.0 reads.
+	answerFormat = 1
 )
 
 type entry struct {
-	format      byte
 	state       state
 	attempt     uint64
 	fingerprint Fingerprint
+	// legacy is set if there is no extension, and so no exact digest.
+	legacy bool
 	// number is how many nanoseconds a running attempt may take, or the version
 	// that ran one that is over.
 	number uint64
 	// followers are the requests, at most 255, to which a redirect may lead.
-	followers []Fingerprint
+	followers []Digest
 	answer    []byte
 }
 
-// keySize is how much of the encoded entry outlives the answer.
-func (e entry) keySize() int {
-	if e.state != redirected {
-		return headSize
+// encode also returns how many of the bytes outlive the answer.
+func (e entry) encode() (b []byte, keySize int) {
+	extensionSize := 1 + digestSize + 1 + len(e.followers)*digestSize
+	const headerOverhead = len(extensionPrefix) + 4
+	b = append(make([]byte, 0, headSize+headerOverhead+extensionSize+len(e.answer)), format, byte(e.state))
+	b = append(binary.LittleEndian.AppendUint64(b, e.attempt), e.fingerprint.Coarse[:]...)
+	b = binary.LittleEndian.AppendUint64(b, e.number)
+	lead, names, rest, ok := splitAnswer(e.answer)
+	if !ok {
+		b = e.appendExtension(b)
+		return append(b, e.answer...), len(b)
 	}
-	return headSize + 1 + len(e.followers)*fingerprintSize
+	b = field.AppendUints(append(b, lead...), names+1, uint64(len(extensionPrefix)+extensionSize))
+	b = e.appendExtension(append(b, extensionPrefix...))
+	const values = 0
+	return append(append(b, values), rest.Rest()...), len(b)
 }
 
-func (e entry) encode() []byte {
-	b := append(make([]byte, 0, e.keySize()+len(e.answer)), e.format, byte(e.state))
-	b = append(binary.LittleEndian.AppendUint64(b, e.attempt), e.fingerprint[:]...)
-	if b = binary.LittleEndian.AppendUint64(b, e.number); e.state == redirected {
-		b = append(b, byte(len(e.followers)))
-		for _, follower := range e.followers {
-			b = append(b, follower[:]...)
-		}
+func (e entry) appendExtension(b []byte) []byte {
+	b = append(append(append(b, extensionMark), e.fingerprint.Exact[:]...), byte(len(e.followers)))
+	for _, follower := range e.followers {
+		b = append(b, follower[:]...)
 	}
-	return append(b, e.answer...)
+	return b
+}
+
+// splitAnswer cuts an answer around the number of names in its header, which follows
+// its format, outcome, flags and status.
+func splitAnswer(answer []byte) (lead []byte, names uint64, rest field.Reader, ok bool) {
+	rest = field.Read(answer)
+	version, _, _, _ := rest.Uint(), rest.Uint(), rest.Uint(), rest.Uint()
+	lead = answer[:len(answer)-rest.Left()]
+	names = uint64(rest.Int(MaxAnswer))
+	return lead, names, rest, version == answerFormat && !rest.Failed()
 }
 
 var errUnreadable = errors.New("the ledger's entry is in no format that this build reads")
 
-func decodeEntry(b []byte) (entry, error) {
-	if len(b) < headSize || b[0] < legacyFormat || b[0] > format || state(b[1]) < running || state(b[1]) > redirected {
+func decodeEntry(b []byte) (e entry, err error) {
+	if len(b) < headSize || b[0] != format || state(b[1]) < running || state(b[1]) > settled {
 		return entry{}, errUnreadable
 	}
-	e := entry{
-		format:      b[0],
+	e = entry{
 		state:       state(b[1]),
 		attempt:     binary.LittleEndian.Uint64(b[2:]),
-		fingerprint: Fingerprint(b[10:]),
+		fingerprint: Fingerprint{Coarse: Digest(b[10:])},
 		number:      binary.LittleEndian.Uint64(b[headSize-8:]),
+		answer:      b[headSize:],
 	}
-	if rest := b[headSize:]; e.state == redirected {
-		if len(rest) == 0 || len(rest[1:]) < int(rest[0])*fingerprintSize {
-			return entry{}, errUnreadable
+	lead, names, rest, ok := splitAnswer(e.answer)
+	extension, prefixed := bytes.CutPrefix(rest.Bytes(), []byte(extensionPrefix))
+	switch {
+	case isExtension(e.answer):
+		e.answer, err = e.readExtension(e.answer)
+	case ok && names > 0 && prefixed && isExtension(extension):
+		_, err = e.readExtension(extension)
+		if e.answer = nil; rest.More() { // it has not been trimmed
+			e.answer = slices.Concat(lead, field.AppendUints(nil, names-1), rest.Rest()[1:])
 		}
-		for follower := range slices.Chunk(rest[1:][:int(rest[0])*fingerprintSize], fingerprintSize) {
-			e.followers = append(e.followers, Fingerprint(follower))
-		}
+	default:
+		e.legacy = true
 	}
-	e.answer = b[e.keySize():]
+	if err != nil {
+		return entry{}, err
+	}
 	return e, nil
+}
+
+func isExtension(b []byte) bool { return len(b) > 0 && b[0] == extensionMark }
+
+// readExtension returns what follows the extension with which b begins.
+func (e *entry) readExtension(b []byte) ([]byte, error) {
+	const countAt = 1 + digestSize
+	if len(b) <= countAt || len(b[countAt+1:]) < int(b[countAt])*digestSize {
+		return nil, errUnreadable
+	}
+	e.fingerprint.Exact = Digest(b[1:])
+	end := countAt + 1 + int(b[countAt])*digestSize
+	for follower := range slices.Chunk(b[countAt+1:end], digestSize) {
+		e.followers = append(e.followers, Digest(follower))
+	}
+	return b[end:], nil
 }

@@ -17,19 +17,28 @@ func Key(scope, key string) kv.Key {
 	return kv.Key{Space: Space, Name: string(sum[:16])}
 }
 
-// Fingerprint tells a retry from another request with the same key. Clients never
-// see one, so each guess at a match costs them a request.
-type Fingerprint [12]byte
+// Digest stands for a request. Clients never see one, so each guess at a match costs them a request.
+type Digest [12]byte
 
-// callerAt is where the part of a fingerprint begins that depends on credentials alone.
+// Fingerprint tells a retry from another request with the same key.
+type Fingerprint struct {
+	// Exact covers all that a retry must repeat.
+	Exact Digest
+	// Coarse covers only what gateways of v0.4.0 compare. It is stored for them, and
+	// decides only if one of them wrote the entry.
+	Coarse Digest
+}
+
+// callerAt is where the part of an exact digest begins that depends on credentials alone.
 const callerAt = 8
 
 // NewFingerprint covers a body, and whatever else a retry must repeat.
 func NewFingerprint(body []byte, parts ...string) Fingerprint {
-	return SumOf(body).Fingerprint(parts...)
+	d := SumOf(body).Digest(parts...)
+	return Fingerprint{Exact: d, Coarse: d}
 }
 
-// BodySum stands for a body, which is then hashed once for any number of fingerprints.
+// BodySum stands for a body, which is then hashed once for any number of digests.
 // The zero value is an empty body.
 type BodySum [sha256.Size]byte
 
@@ -41,22 +50,22 @@ func SumOf(body []byte) BodySum {
 	return sha256.Sum256(body)
 }
 
-// Fingerprint is NewFingerprint for the body that b stands for.
-func (b BodySum) Fingerprint(parts ...string) Fingerprint {
+// Digest covers the body that b stands for, and the parts.
+func (b BodySum) Digest(parts ...string) Digest {
 	sum := digest(parts...)
 	if b != (BodySum{}) {
 		sum = sha256.Sum256(append(sum[:], b[:]...))
 	}
-	return Fingerprint(sum[:])
+	return Digest(sum[:])
 }
 
-// From returns the fingerprint of f's request when it is sent with these credentials.
+// From returns the digest of d's request when it is sent with these credentials.
 // Its end depends only on them, so that a mismatch can be put down to one or the other.
-func (f Fingerprint) From(credentials ...string) Fingerprint {
+func (d Digest) From(credentials ...string) Digest {
 	caller := digest(credentials...)
-	sum := sha256.Sum256(append(f[:], caller[:]...))
+	sum := sha256.Sum256(append(d[:], caller[:]...))
 	copy(sum[callerAt:], caller[:])
-	return Fingerprint(sum[:])
+	return Digest(sum[:])
 }
 
 func digest(parts ...string) [sha256.Size]byte {

@@ -94,7 +94,7 @@ func (l *Ledger) Look(ctx context.Context, key kv.Key, fingerprint Fingerprint) 
 // MaxAnswer, retries are told Unknown. After an error they may be too. No error
 // is a refusal, since the request has run. If the answer is a redirect, followers
 // are the requests to which it may lead.
-func (l *Ledger) Settle(a *Attempt, version uint64, answer []byte, followers ...Fingerprint) error {
+func (l *Ledger) Settle(a *Attempt, version uint64, answer []byte, followers ...Digest) error {
 	if len(answer) > MaxAnswer {
 		answer = nil
 	}

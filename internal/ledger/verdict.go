@@ -52,7 +52,7 @@ func (v Verdict) For(fingerprint Fingerprint) Verdict {
 	v = Verdict{Standing: Unknown, found: e, age: v.age}
 	switch {
 	case e.state == 0: // it was unreadable
-	case e.fingerprint != fingerprint:
+	case e.legacy && e.fingerprint.Coarse != fingerprint.Coarse, !e.legacy && e.fingerprint.Exact != fingerprint.Exact:
 		v.Standing = Mismatch
 	case e.state == running && v.age < time.Duration(e.number):
 		v.Standing = Running
@@ -68,21 +68,21 @@ func (v Verdict) For(fingerprint Fingerprint) Verdict {
 // ForOwner returns what the request that used the key would have been told.
 func (v Verdict) ForOwner() Verdict { return v.For(v.found.fingerprint) }
 
-// Legacy reports whether the key was stored in format 1, whose fingerprints were
-// not made with From.
-func (v Verdict) Legacy() bool { return v.found.format == legacyFormat }
+// Legacy reports whether the key was stored by v0.4.0 or earlier, so that only the
+// coarse digest was compared.
+func (v Verdict) Legacy() bool { return v.found.legacy }
 
 // SameCaller reports whether the key is known to have been used with the credentials
 // of fingerprint. It is for wording a mismatch, and too weak to guard an answer.
 func (v Verdict) SameCaller(fingerprint Fingerprint) bool {
-	return !v.Legacy() && bytes.Equal(v.found.fingerprint[callerAt:], fingerprint[callerAt:])
+	return !v.Legacy() && bytes.Equal(v.found.fingerprint.Exact[callerAt:], fingerprint.Exact[callerAt:])
 }
 
 // Redirected reports whether Settle was given followers.
-func (v Verdict) Redirected() bool { return v.found.state == redirected }
+func (v Verdict) Redirected() bool { return len(v.found.followers) > 0 }
 
 // LeadsTo reports whether Settle was given this follower.
-func (v Verdict) LeadsTo(follower Fingerprint) bool {
+func (v Verdict) LeadsTo(follower Digest) bool {
 	return slices.Contains(v.found.followers, follower)
 }
 

@@ -17,7 +17,7 @@ import (
 // have no seal and were not told of every map.
 func TestRestoresOfWhatAnEarlierReleaseStored(t *testing.T) {
 	if *earlier == "" {
-		t.Skip("give -earlier DIR")
+		t.Skip("run scripts/check-upgrade, or give -earlier DIR")
 	}
 	upgrade, dir := filepath.Join(os.Getenv(binariesEnv), "placewell"), t.TempDir()
 	const unruly = "./internal/scenario/testdata/unruly"

@@ -27,7 +27,7 @@ var earlier = flag.String("earlier", "", "a checkout of an earlier release, for 
 // on this one, as docs/operations.md says. No fault is recorded, so nothing may fail.
 func TestUpgradeUnderLoad(t *testing.T) {
 	if *earlier == "" {
-		t.Skip("give -earlier DIR")
+		t.Skip("run scripts/check-upgrade, or give -earlier DIR")
 	}
 	l := newTrial(t, 130, rolloutAt(105, workload.Convertible))
 	must.Pass(t, l.Compile(t.Context()))
