@@ -37,8 +37,8 @@ func DrawChart(known *Map, inspect func(servers []string) Inspection) Chart {
 		c.Map = known
 	}
 	for i := range c.Shards {
-		// A shard that lacks slots may have been asked before the last giver finished.
-		if c.stranded(i) {
+		// Its account may be older than the others': from before it was set up, or the last giver finished.
+		if c.Lost(i) || c.stranded(i) {
 			c.Shards[i] = c.vet(i, inspect(c.Map.Shards[i]))
 		}
 	}

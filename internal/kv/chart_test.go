@@ -120,3 +120,21 @@ func TestRestoresOfOneBackupShareNoEpoch(t *testing.T) {
 		last = m.Epoch
 	}
 }
+
+func TestAShardThatIsSetUpWhileOthersAreAskedIsNotLost(t *testing.T) {
+	two := &Map{Epoch: 3, Shards: [][]string{{"a"}, {"b"}}, Moving: true}
+	founded := false
+	chart := DrawChart(two, func(servers []string) Inspection {
+		switch {
+		case servers[0] == "a":
+			return Inspection{Settings: Settings{Map: two}}
+		case founded:
+			return Inspection{Settings: Settings{Map: two, Index: 1}, Lacking: true}
+		}
+		founded = true
+		return Inspection{Empty: true}
+	})
+	if fault := chart.Fault(); fault != "" {
+		t.Error(fault)
+	}
+}
