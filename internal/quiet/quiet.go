@@ -16,11 +16,17 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/placewell/placewell/internal/rounds"
 )
+
+// acknowledgedAfter is how long Linux waits for an answer to carry an acknowledgement, less a margin.
+const acknowledgedAfter = 35 * time.Millisecond
+
+var start = time.Now()
 
 // socket is what TCP and Unix connections have in common, apart from Read and Write.
 type socket interface {
@@ -39,6 +45,12 @@ type Conn struct {
 	socket
 	raw     syscall.RawConn
 	in, out transfer
+	// readAt is when a read last brought bytes, as a time since start, or 0 once they are answered.
+	readAt atomic.Int64
+	// These belong to SpareAcknowledgements.
+	held       bool
+	charged    int
+	unanswered atomic.Uint32
 }
 
 // transfer holds the state of one direction, so that a call allocates nothing.
@@ -106,6 +118,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	stayPreemptible()
 	if t.done > 0 {
 		rounds.NoteRead()
+		c.readAt.Store(int64(time.Since(start)))
 	}
 	return t.done, c.explain("read", err, t.errno)
 }
@@ -123,8 +136,12 @@ func (c *Conn) write(p []byte, wait bool) (int, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.bytes, t.done, t.errno, t.wait = p, 0, 0, wait
+	c.unanswered.Store(0)
 	err := c.raw.Write(t.step)
 	t.bytes = nil
+	if at := c.readAt.Swap(0); at != 0 && time.Since(start)-time.Duration(at) > acknowledgedAfter {
+		_ = c.raw.Control(delayAcknowledgements) // it fails only once closed
+	}
 	return t.done, c.explain("write", err, t.errno)
 }
 

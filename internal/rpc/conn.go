@@ -39,6 +39,7 @@ type Conn struct {
 	err     error // why no new call is made
 	retired bool
 	watch   watch
+	lag     lag
 }
 
 // call is a call under way. Whoever takes it out of Conn.calls settles it.
@@ -72,7 +73,7 @@ func (k *call) follow(ctx context.Context, c *Conn) {
 func (k *call) Run() { k.conn.abandon(k, k.ctx.Err()) }
 
 func newConn(s *socket, frames *frameReader, patience Patience) *Conn {
-	c := &Conn{out: newSender(s), done: make(chan struct{})}
+	c := &Conn{out: newSender(s, kindCancel), done: make(chan struct{})}
 	c.idle.New = newCall
 	c.watch.Patience = patience
 	go c.read(frames)
@@ -133,10 +134,14 @@ func (c *Conn) closeIfRetired() {
 // Call runs op at the server, and appends its reply to reply, which may be nil.
 // The handler's context has the deadline of ctx, and is cancelled with it.
 func (c *Conn) Call(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
+	return c.call(ctx, header{kind: kindCall, op: op}, request, reply)
+}
+
+func (c *Conn) call(ctx context.Context, h header, request, reply []byte) ([]byte, error) {
 	k := c.idle.Get().(*call)
 	k.reply = reply
 	lane := c.lane()
-	if err := lane.start(ctx, k, header{kind: kindCall, op: op}, request); err != nil {
+	if err := lane.start(ctx, k, h, request); err != nil {
 		return nil, err
 	}
 	if lane.await(ctx, k) {
@@ -146,9 +151,10 @@ func (c *Conn) Call(ctx context.Context, op uint16, request, reply []byte) ([]by
 		}()
 	}
 	if k.err == nil {
-		queued := k.queued()
-		NoteQueued(ctx, queued)
-		c.noteLag(queued)
+		NoteQueued(ctx, k.queued())
+		c.mu.Lock()
+		c.noteLag(k)
+		c.mu.Unlock()
 	}
 	c.lanes.count(len(request) + k.size)
 	return lane.result(k)
@@ -208,7 +214,7 @@ func (c *Conn) register(k *call) (others bool, err error) {
 	if c.calls.size >= MaxCalls {
 		return false, fmt.Errorf("the limit of %d calls on one connection is reached", MaxCalls)
 	}
-	for c.lastID++; c.calls.get(c.lastID) != nil; {
+	for c.lastID++; c.lastID == 0 || c.calls.get(c.lastID) != nil; {
 		c.lastID++
 	}
 	k.id = c.lastID
@@ -217,6 +223,7 @@ func (c *Conn) register(k *call) (others bool, err error) {
 	}
 	c.calls.add(k.id, k)
 	c.startWatch()
+	c.lag.noteSent(k.sent)
 	return c.inFlight.Add(1) > 1, nil
 }
 

@@ -79,7 +79,7 @@ func (s *sender) hold(h header, payload []byte) (queued, first bool) {
 	if len(payload) > maxPayload || len(s.queue) >= messageLimit || s.err != nil {
 		return false, false
 	}
-	first = len(s.queue) == 0
+	first = len(s.queue) == 0 || s.due != 0
 	s.queue = appendFrame(s.queue, h, payload)
 	return true, first
 }

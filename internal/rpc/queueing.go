@@ -15,18 +15,48 @@ var epoch = time.Now()
 
 func (k *call) queued() time.Duration { return max(time.Since(epoch)-k.sent-k.ran, 0) }
 
-// A call that queued for longer than lagThreshold marks its connection as lagging,
-// for lagFactor times that long. One caller among hundreds makes few calls to any
-// one server, so a single slow reply has to count for a while.
+// A call that queued for longer than lagThreshold marks its connection as lagging. One
+// caller among hundreds makes few calls to any one server, so a single slow reply has to
+// count for a while: up to lagFactor times its wait. A busy caller learns again at once,
+// and most stalls are over by then. So it stays away only for the wait itself, or for the time
+// of lagCalls calls, and for twice as long each time that it returns to find the same.
 const (
 	lagThreshold = 50 * time.Millisecond
 	lagFactor    = 20
+	lagCalls     = 16
 	longestLag   = 5 * time.Second
 )
 
-func (c *Conn) noteLag(queued time.Duration) {
-	if queued > lagThreshold {
-		c.lagsUntil.Store(int64(time.Since(epoch) + min(lagFactor*queued, longestLag)))
+// lag is what a connection knows of its server's queues. Conn.mu guards it.
+type lag struct {
+	// gap is the mean time between calls, of which the last was sent at lastSent.
+	gap, lastSent time.Duration
+	// strikes counts the marks in a row, of which the last was made at markedAt.
+	strikes  int
+	markedAt time.Duration
+}
+
+func (l *lag) noteSent(sent time.Duration) {
+	if gap := min(sent-l.lastSent, longestLag); l.lastSent == 0 {
+		l.gap = longestLag / lagCalls
+	} else {
+		l.gap += (gap - l.gap) / lagCalls
+	}
+	l.lastSent = sent
+}
+
+// noteLag is given a call that has just been answered. The caller holds mu.
+func (c *Conn) noteLag(k *call) {
+	l, queued := &c.lag, k.queued()
+	switch later := k.sent > l.markedAt; {
+	case queued > lagThreshold:
+		if later {
+			l.strikes, l.markedAt = min(l.strikes+1, 8), time.Since(epoch)
+		}
+		span := min(max(queued, lagCalls*l.gap)<<max(l.strikes-1, 0), lagFactor*queued, longestLag)
+		c.lagsUntil.Store(max(c.lagsUntil.Load(), int64(time.Since(epoch)+span)))
+	case later:
+		l.strikes = 0
 	}
 }
 

@@ -27,7 +27,7 @@ var errBacklog = errors.New("the peer does not read what it is sent")
 
 // sender writes the frames of one connection in numbered batches. At most one
 // goroutine is the flusher, and while frames are queued there is one, or a Replies
-// that has yet to be flushed.
+// that has yet to be flushed, or a timer.
 type sender struct {
 	socket *socket
 
@@ -45,13 +45,15 @@ type sender struct {
 	yielded  time.Duration
 	noYields int // how many more batches are written without one
 
+	thrift
+
 	// Only the flusher uses these.
 	batch   []byte
 	written int
 }
 
-func newSender(s *socket) *sender {
-	out := &sender{socket: s}
+func newSender(s *socket, filler kind) *sender {
+	out := &sender{socket: s, thrift: thrift{filler: filler}}
 	out.flushed.L = &out.mu
 	return out
 }
@@ -89,6 +91,7 @@ func (s *sender) frame(ctx context.Context, h header, payload []byte, limit int,
 	s.queue = appendFrame(s.queue, h, payload)
 	batch := s.taken + 1
 	switch {
+	case s.coalesce(h.delay()):
 	case s.flushing && (!s.yielding || time.Since(epoch)-s.yielded < maxYield):
 	case !s.flushing && busy && s.noYields == 0:
 		s.yieldAndFlush()
@@ -218,8 +221,8 @@ func (s *sender) rest() {
 func (s *sender) write(block bool) {
 	fresh := s.written == len(s.batch)
 	if fresh {
-		s.batch, s.queue, s.written = s.queue, s.batch[:0], 0
 		s.taken++
+		s.batch, s.queue, s.written = s.prepare(s.queue), s.batch[:0], 0
 		s.makeRoom()
 	}
 	s.mu.Unlock()

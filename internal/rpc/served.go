@@ -19,6 +19,7 @@ type served struct {
 	id       uint32
 	op       uint16
 	streamed bool
+	delay    uint8 // the flags that say how long its reply may wait
 	request  *buffer.Buffer
 	scratch  *buffer.Buffer // behind the handler's reply
 	began    time.Duration

@@ -105,7 +105,7 @@ func (s *Server) ServeConn(conn net.Conn) {
 		return
 	}
 	serving := &session{
-		out: newSender(sock), binding: bound, workers: &s.workers, deadlines: &s.deadlines,
+		out: newSender(sock, kindPong), binding: bound, workers: &s.workers, deadlines: &s.deadlines,
 		anonymous: !peer.Local && peer.Role == "",
 		parts:     map[uint32]*buffer.Buffer{},
 	}

@@ -116,6 +116,7 @@ func (s *session) receiveCall(h header, payload []byte) error {
 
 func (s *session) start(h header, request *buffer.Buffer) error {
 	k := &served{session: s, id: h.id, op: h.op, streamed: h.flags&flagStream != 0, request: request}
+	k.delay = h.flags >> delayShift << delayShift
 	if h.number > 0 {
 		k.ExpireAt(time.Now().Add(time.Duration(h.number)), s.deadlines, &k.far)
 	}
@@ -178,7 +179,7 @@ func (k *served) answer(reply []byte, err error) (header, []byte) {
 	if err != nil {
 		return errorFrame(k.id, err)
 	}
-	return header{kind: kindReply, id: k.id, number: int64(k.workSince(k.began))}, reply
+	return header{kind: kindReply, flags: k.delay, id: k.id, number: int64(k.workSince(k.began))}, reply
 }
 
 func (s *session) reply(h header, payload []byte) {

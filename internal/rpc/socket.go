@@ -8,6 +8,7 @@ import (
 	"os"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/placewell/placewell/internal/buffer"
 	"github.com/placewell/placewell/internal/quiet"
@@ -21,6 +22,7 @@ type socket struct {
 	net.Conn
 	raw    syscall.RawConn // nil if the connection has no descriptor
 	secure *tls.Conn       // nil if the link is plain
+	reads  int             // by the TLS layer
 
 	// The TLS layer may write while it reads, so these need a lock.
 	mu         sync.Mutex
@@ -94,6 +96,24 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	s.records = buffer.Append(s.records, p)
 	return len(p), nil
+}
+
+// Read is for the TLS layer alone.
+func (s *socket) Read(p []byte) (int, error) {
+	if s.reads++; s.reads == busyAfter && s.networkRoundTrip() > 0 {
+		s.Conn.(*quiet.Conn).SpareAcknowledgements()
+	}
+	return s.Conn.Read(p)
+}
+
+// networkRoundTrip returns the link's round trip, or 0 if that is too short for a network.
+func (s *socket) networkRoundTrip() time.Duration {
+	if conn, ok := s.Conn.(*quiet.Conn); ok && s.secure != nil {
+		if least := conn.LeastRoundTrip(); least >= leastNetwork {
+			return least
+		}
+	}
+	return 0
 }
 
 func (s *socket) frames() *frameReader {

@@ -18,12 +18,16 @@ type Stream struct {
 // server, so a refusal may come later. Every error of its own is a refusal. The
 // call is bound to ctx, and the caller must Close it.
 func (c *Conn) Open(ctx context.Context, op uint16, request []byte) (*Stream, error) {
+	return c.open(ctx, header{kind: kindCall, flags: flagStream, op: op}, request)
+}
+
+func (c *Conn) open(ctx context.Context, h header, request []byte) (*Stream, error) {
 	c.lanes.count(len(request))
 	c = c.lane()
 	s := new(Stream)
 	s.pipe.init(c.out, 0)
 	s.call.pipe = &s.pipe
-	if err := c.start(ctx, &s.call, header{kind: kindCall, flags: flagStream, op: op}, request); err != nil {
+	if err := c.start(ctx, &s.call, h, request); err != nil {
 		return nil, err
 	}
 	s.call.follow(ctx, c)
