@@ -29,7 +29,7 @@ import (
 // Router is the part of a route.Router that calls use.
 type Router interface {
 	Owns(module int, key string) bool
-	Do(ctx context.Context, target route.Target, send func(conn *rpc.Conn, sameMachine bool) error) error
+	Do(ctx context.Context, target route.Target, send func(conn rpc.Coalescing, sameMachine bool) error) error
 }
 
 // Config is what an agent is made from.

@@ -51,11 +51,11 @@ type process struct {
 
 func (p *process) Owns(int, string) bool { return false }
 
-func (p *process) Do(_ context.Context, _ route.Target, send func(*rpc.Conn, bool) error) error {
+func (p *process) Do(_ context.Context, _ route.Target, send func(rpc.Coalescing, bool) error) error {
 	if p.peer == nil {
 		return outcome.Refused("no peer")
 	}
-	return send(p.peer, true)
+	return send(rpc.Coalescing{Conn: p.peer}, true)
 }
 
 func start(t testing.TB, store kv.Store, modules ...placewell.Module) *process {

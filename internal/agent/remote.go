@@ -68,7 +68,7 @@ func (s *scope) send(target route.Target, request []byte, reply *buffer.Buffer) 
 	a, ctx := s.agent, s.context()
 	s.request.away.Add(1)
 	defer s.request.away.Add(-1)
-	err := a.config.Router.Do(ctx, target, func(conn *rpc.Conn, _ bool) error {
+	err := a.config.Router.Do(ctx, target, func(conn rpc.Coalescing, _ bool) error {
 		if !a.lease.valid() { // the router may have waited
 			return errNoLease
 		}

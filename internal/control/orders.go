@@ -47,10 +47,11 @@ type VersionOrders struct {
 	// Sweep names tables whose old records its first process should rewrite.
 	Sweep []string
 
-	Release *Release
-	Routes  *Routes
-	Peers   *Peers
-	Data    *schema.Policy
+	Release  *Release
+	Routes   *Routes
+	Peers    *Peers
+	Steering *Steering
+	Data     *schema.Policy
 }
 
 // Setup is what a process learns from its node once, when it starts.
@@ -96,6 +97,7 @@ func (o Orders) combine(previous Orders, omit bool) Orders {
 		v.Release = part(v.Release, old.Release, omit)
 		v.Routes = part(v.Routes, old.Routes, omit)
 		v.Peers = part(v.Peers, old.Peers, omit)
+		v.Steering = part(v.Steering, old.Steering, omit)
 		v.Data = part(v.Data, old.Data, omit)
 	}
 	return o

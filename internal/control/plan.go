@@ -1,5 +1,7 @@
 package control
 
+import "time"
+
 // NoShape marks a process that is sent no new work.
 const NoShape = -1
 
@@ -34,6 +36,9 @@ type Routes struct {
 	// not listed goes to any shape that holds its module. A call to a keyed
 	// module goes to the key's owner among all processes that hold the module.
 	Calls []CallRoute
+	// Delays says, for each route, how long one of its messages may wait to share a
+	// packet. It is empty while the fleet has CPU to spare.
+	Delays []time.Duration
 }
 
 // Shape is a set of modules that share a process.
@@ -43,6 +48,9 @@ type Shape struct {
 	// shape sends a request. A share for a shape that runs on the same machine
 	// stays there. A route with no shares goes to any shape with its module.
 	Entries [][]Share
+	// Demand says how many requests and calls one machine with this home shape sends to
+	// each shape, apart from those that go by their keys. Only the proportions count.
+	Demand []Share
 }
 
 // CallRoute directs the calls of one method within the requests of one route.
@@ -72,4 +80,22 @@ type Peer struct {
 	Machine     string
 	Address     string
 	Incarnation Incarnation
+}
+
+// Steering says how one machine shares its calls among its Peers. It follows the
+// machines' load, so it changes far more often than they do.
+type Steering struct {
+	// Partners lists, for each shape, the few peers that get its calls while they are well.
+	Partners [][]Partner
+	// Shed is the part of the requests that the gateway sends to a partner although
+	// they could stay on its machine.
+	Shed float32
+	// Owners gives machines their weights as owners of keys. One that is not listed has 1.
+	Owners map[string]float32
+}
+
+// Partner gives a peer a part of a machine's calls to its shape, in proportion to Weight.
+type Partner struct {
+	Incarnation Incarnation
+	Weight      float32
 }

@@ -55,7 +55,7 @@ type Config struct {
 
 // Router reaches the processes of one version, as route.Router does.
 type Router interface {
-	Do(ctx context.Context, target route.Target, send func(conn *rpc.Conn, sameMachine bool) error) error
+	Do(ctx context.Context, target route.Target, send func(conn rpc.Coalescing, sameMachine bool) error) error
 }
 
 // Gateway is an http.Handler. It refuses everything until it is given rights.

@@ -116,11 +116,11 @@ func (r *rig) add(number control.Version, handler http.HandlerFunc) {
 
 type twice struct{ conn *rpc.Conn }
 
-func (r twice) Do(_ context.Context, _ route.Target, send func(*rpc.Conn, bool) error) error {
-	if err := send(r.conn, true); !outcome.Retryable(err) {
+func (r twice) Do(_ context.Context, _ route.Target, send func(rpc.Coalescing, bool) error) error {
+	if err := send(rpc.Coalescing{Conn: r.conn}, true); !outcome.Retryable(err) {
 		return err
 	}
-	return send(r.conn, false)
+	return send(rpc.Coalescing{Conn: r.conn}, false)
 }
 
 // post sends a request without a socket. Headers are name, value, name, value...

@@ -167,7 +167,7 @@ func (q *request) forward() error {
 	return err
 }
 
-func (q *request) send(conn *rpc.Conn, sameMachine bool) (err error) {
+func (q *request) send(conn rpc.Coalescing, sameMachine bool) (err error) {
 	q.hopped, q.sent = !sameMachine, time.Now()
 	q.reply, err = relay.Forward(&q.life, conn, q.encoded, (*client)(q))
 	return err

@@ -37,7 +37,7 @@ func FuzzProgram(f *testing.F) {
 		for i := range machines {
 			machines[i].Machine = control.Machine{Name: fmt.Sprint("n", i), Cores: 1, ModuleMemory: 1 << 30}
 		}
-		placer, directory := planner.New(&release, nil), route.NewDirectory(&release.Program)
+		placer, directory := planner.New(&release, nil), route.NewDirectory(&release.Program, new(route.Balancer))
 		for step := range time.Duration(3) { // it measures the modules, and then places them
 			plan, _ := placer.Step(clock.Time(time.Hour+step*time.Minute), machines, planner.Controls{})
 			var running []route.Machine

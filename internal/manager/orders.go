@@ -20,7 +20,9 @@ type dispatcher struct {
 	*reign
 	versions map[control.Version]*dispatch
 	// began is set once orders have gone out under this leader.
-	began bool
+	began    bool
+	balancer route.Balancer
+	balanced time.Time
 }
 
 // dispatch holds what the orders for one version are made from.
@@ -82,7 +84,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		}
 		v := d.versions[staged.Version]
 		if v == nil {
-			v = &dispatch{directory: route.NewDirectory(&release.Program)}
+			v = &dispatch{directory: route.NewDirectory(&release.Program, &d.balancer)}
 			v.common = control.VersionOrders{Version: staged.Version, Release: release, Data: &schema.Policy{}}
 		}
 		if policy := state.Data.Policy(staged.Version); !policy.Equal(*v.common.Data) {
@@ -90,6 +92,9 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		}
 		v.plan, v.sweeps = placement.Plan, state.Data.Sweeps(staged.Version)
 		v.common.Stage, v.common.Routes = staged.Stage, v.plan.Routes
+		if staged.Version == state.Serving.Version {
+			d.balance(v.plan, snapshot)
+		}
 		v.directory.Update(v.plan, staged.Stage, reachable(release, snapshot.Nodes))
 		v.spread.update(time.Now(), staged.Version, snapshot.Nodes, managers)
 		versions[staged.Version], ready = v, append(ready, v)
@@ -105,7 +110,7 @@ func (v *dispatch) orders(machine string, chores chores) control.VersionOrders {
 	orders := v.common
 	orders.Slots, orders.Sources = v.plan.Slots[machine], v.spread.sources(machine)
 	if v.plan.Routes != nil {
-		orders.Peers = v.directory.Peers(machine)
+		orders.Peers, orders.Steering = v.directory.Peers(machine), v.directory.Steering(machine)
 	}
 	if chores.version == orders.Version {
 		orders.Check = slices.Contains(chores.checkers, machine)

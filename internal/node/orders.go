@@ -41,6 +41,7 @@ func (n *node) apply(orders control.Orders) {
 		if v.Routes != old.Routes || v.Peers != old.Peers {
 			router.Update(v.Routes, v.Peers)
 		}
+		router.Steer(v.Steering)
 	}
 	n.supervisor.Apply(orders)
 	if len(orders.Managers) > 0 && !slices.Equal(orders.Managers, previous.Managers) {

@@ -107,12 +107,14 @@ func (p *Planner) weigh() *control.Routes {
 	rules.Classes[0].Machines = len(p.present)
 	r.traffic = p.profile.Traffic().Under(p.profile.Latest())
 	model := layout.NewModel(&rules, r.traffic)
+	var use float64
 	if total, ok := p.usageOf(everyMachine); ok {
-		model.Use(max(total.Used, total.Lately) / total.Available)
+		use = max(total.Used, total.Lately) / total.Available
+		model.Use(use)
 	}
 	r.flows = model.Balance(r.serving, layout.FineRounds)
 
-	routes := &control.Routes{}
+	routes := &control.Routes{Delays: delays(r.flows, use)}
 	for i, node := range r.traffic.Nodes {
 		if node.Method == control.Handler || node.Keyed || node.Echo || p.isolated.Has(node.Module) {
 			continue
@@ -129,6 +131,9 @@ func (p *Planner) weigh() *control.Routes {
 		home := slices.IndexFunc(r.serving, func(k layout.Kind) bool { return k.Class == key.class && k.Modules == key.modules })
 		for route, entry := range r.traffic.Entries {
 			shape.Entries = append(shape.Entries, p.entryShares(model, home, route, entry))
+		}
+		if home >= 0 {
+			shape.Demand = p.demand(model, home)
 		}
 		routes.Shapes = append(routes.Shapes, shape)
 	}
@@ -181,7 +186,7 @@ func sum(values []float64) (total float64) {
 
 // alike reports whether two sets of routes over the same shapes differ only a little.
 func alike(a, b *control.Routes) bool {
-	return slices.EqualFunc(a.Calls, b.Calls, func(x, y control.CallRoute) bool {
+	return delaysAlike(a.Delays, b.Delays) && slices.EqualFunc(a.Calls, b.Calls, func(x, y control.CallRoute) bool {
 		return x.Route == y.Route && x.Method == y.Method && sharesAlike(x.Shares, y.Shares)
 	}) && slices.EqualFunc(a.Shapes, b.Shapes, func(x, y control.Shape) bool {
 		return slices.EqualFunc(x.Entries, y.Entries, sharesAlike)

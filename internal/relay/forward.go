@@ -47,7 +47,7 @@ type Reply struct {
 
 // Forward sends an encoded Request to a process. Every error matches either
 // outcome.ErrUnknown or, and then client was not used, outcome.ErrRefused.
-func Forward(ctx context.Context, conn *rpc.Conn, request []byte, client Client) (Reply, error) {
+func Forward(ctx context.Context, conn rpc.Coalescing, request []byte, client Client) (Reply, error) {
 	stream, err := conn.Open(ctx, Op, request)
 	if err != nil {
 		return Reply{}, err

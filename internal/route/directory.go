@@ -25,16 +25,19 @@ type Machine struct {
 
 // Directory chooses each machine's peers for one version. It runs in the manager.
 //
-// The planned replicas of a shape stand on a ring, and the machines of each home
-// shape spread their windows evenly around it, so every replica has the same
-// number of callers. Positions come from the plan alone: a failure changes only
-// the windows that held the failed replica.
+// The planned replicas of a shape stand on a ring. A machine that the plan expects to
+// call the shape has partners there, and a window around them. The others spread their
+// windows evenly around the ring, by the plan alone.
 type Directory struct {
 	program *control.Program
 	rings   []ring
 	seats   map[string]seat
 	fleet   int
 	given   map[string]*control.Peers
+
+	balancer *Balancer
+	owners   map[string]float32
+	steered  map[string]*control.Steering
 }
 
 // ring holds the planned replicas of a shape. One that is not ready has no incarnation.
@@ -52,6 +55,7 @@ type ring struct {
 type seat struct {
 	home, rank, of int
 	own            []ownPeer
+	apertures      []aperture // by shape
 }
 
 type ownPeer struct {
@@ -60,8 +64,8 @@ type ownPeer struct {
 }
 
 // NewDirectory returns an empty directory.
-func NewDirectory(program *control.Program) *Directory {
-	return &Directory{program: program, given: map[string]*control.Peers{}}
+func NewDirectory(program *control.Program, balancer *Balancer) *Directory {
+	return &Directory{program: program, given: map[string]*control.Peers{}, balancer: balancer, steered: map[string]*control.Steering{}}
 }
 
 // Update replaces the plan and the state of the machines.
@@ -79,7 +83,7 @@ func (d *Directory) Update(plan control.Plan, stage control.Stage, machines []Ma
 	d.seats = make(map[string]seat, len(names))
 	for _, name := range names {
 		home := homeShape(plan.Slots[name])
-		s := seat{home: home, rank: homes[home]}
+		s := seat{home: home, rank: homes[home], apertures: make([]aperture, len(rings))}
 		homes[home]++
 		for _, slot := range plan.Slots[name] {
 			if slot.Shape == control.NoShape {
@@ -107,10 +111,12 @@ func (d *Directory) Update(plan control.Plan, stage control.Stage, machines []Ma
 		}
 	}
 	d.rings, d.fleet = rings, 1<<bits.Len(uint(len(names)))/2
+	d.pairAll(plan.Routes, stage, names)
 	for name := range d.given {
 		_, planned := d.seats[name]
 		if _, up := processes[name]; !planned && !up {
 			delete(d.given, name)
+			delete(d.steered, name)
 		}
 	}
 }
@@ -124,7 +130,7 @@ func (d *Directory) Peers(machine string) *control.Peers {
 	}
 	peers := &control.Peers{ByShape: make([][]control.Peer, len(d.rings)), Home: s.home, Fleet: d.fleet}
 	for shape, r := range d.rings {
-		peers.ByShape[shape] = r.window(s)
+		peers.ByShape[shape] = r.window(s, shape)
 	}
 	for _, own := range s.own {
 		if list := peers.ByShape[own.shape]; !slices.Contains(list, own.peer) {
@@ -139,9 +145,14 @@ func (d *Directory) Peers(machine string) *control.Peers {
 	return peers
 }
 
-func (r ring) window(s seat) []control.Peer {
+func (r ring) window(s seat, shape int) []control.Peer {
 	n := len(r.replicas)
-	width := min(max(window, (2*n+s.of-1)/s.of), widestWindow)
+	first, width := s.rank*n/s.of, min(max(window, (2*n+s.of-1)/s.of), widestWindow)
+	if s.apertures != nil && s.apertures[shape].shares != nil {
+		// The window lies around the partners, and moves in steps of two, so that it seldom does.
+		a := s.apertures[shape]
+		first, width = a.first/2*2+n-1, max(window, (len(a.shares)+4)/2*2)
+	}
 	reach := n
 	if r.filling {
 		reach = min(width, n)
@@ -150,7 +161,7 @@ func (r ring) window(s seat) []control.Peer {
 		return r.ready
 	}
 	peers := make([]control.Peer, 0, width)
-	for i, first := s.rank*n/s.of, s.rank*n/s.of; len(peers) < width && i < first+reach; i++ {
+	for i := first; len(peers) < width && i < first+reach; i++ {
 		if peer := r.replicas[i%n]; peer.Incarnation != 0 {
 			peers = append(peers, peer)
 		}
@@ -194,7 +205,7 @@ func peerOf(machine, slot string, shape control.Shape, processes []control.Proce
 			return control.Peer{Machine: machine, Address: p.Address, Incarnation: p.Incarnation}
 		}
 	}
-	return control.Peer{}
+	return control.Peer{Machine: machine}
 }
 
 func runsAll(p control.ProcessStatus, modules []int) bool {

@@ -41,7 +41,7 @@ func TestWindowsAreSmallAndEven(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		fronts, backs := rapid.IntRange(20, 400).Draw(t, "fronts"), rapid.IntRange(1, 300).Draw(t, "backs")
 		plan, machines := fleetOf(fronts, backs, 9)
-		d := NewDirectory(testProgram)
+		d := NewDirectory(testProgram, new(Balancer))
 		d.Update(plan, control.Alone, machines)
 		callers := map[string]int{}
 		for _, m := range machines[:fronts] {
@@ -65,7 +65,7 @@ func TestWindowsAreSmallAndEven(t *testing.T) {
 
 func TestAFailureChangesOnlyTheWindowsThatHeldIt(t *testing.T) {
 	plan, machines := fleetOf(200, 100, 4)
-	d := NewDirectory(testProgram)
+	d := NewDirectory(testProgram, new(Balancer))
 	d.Update(plan, control.Alone, machines)
 	before := map[string]*control.Peers{}
 	for _, m := range machines {
@@ -88,7 +88,7 @@ func TestAFailureChangesOnlyTheWindowsThatHeldIt(t *testing.T) {
 func TestTheFirstReplicasOfANewVersionGetOnlyTheirOwnCallers(t *testing.T) {
 	plan, machines := fleetOf(400, 100, 4)
 	callers := func(stage control.Stage) (count int) {
-		d := NewDirectory(testProgram)
+		d := NewDirectory(testProgram, new(Balancer))
 		d.Update(plan, stage, machines[:401])
 		for _, m := range machines[:400] {
 			count += len(d.Peers(m.Name).ByShape[1])

@@ -35,13 +35,14 @@ func (r *Router) owners(t *table, module int, key string, tried, into []*link) [
 	holders, hash := t.holders[module].links, mix(xxhash.Sum64String(key)+uint64(module))
 	want := 1
 	if heat := r.heat[module]; heat != nil {
-		want = heat.spread(hash, len(holders), t.fleet)
+		want = heat.spread(hash, len(holders), t.peers.Fleet)
 	}
-	best := ranked(holders, hash, want, tried, into)
+	weights := t.steering.Load().Owners
+	best := ranked(holders, weights, hash, want, tried, into)
 	if !slices.ContainsFunc(best, (*link).lagging) {
 		return best
 	}
-	best = ranked(holders, hash, min(4*want, mostOwners), tried, into)
+	best = ranked(holders, weights, hash, min(4*want, mostOwners), tried, into)
 	if !slices.ContainsFunc(best, func(l *link) bool { return !l.lagging() }) {
 		return best
 	}
@@ -50,10 +51,10 @@ func (r *Router) owners(t *table, module int, key string, tried, into []*link) [
 }
 
 // ranked appends to into, which is empty, the first want usable links for a hash.
-func ranked(holders []*link, hash uint64, want int, tried, into []*link) []*link {
-	var scores [mostOwners + 1]uint64
+func ranked(holders []*link, weights map[string]float32, hash uint64, want int, tried, into []*link) []*link {
+	var scores [mostOwners + 1]float64
 	for _, l := range holders {
-		score := mix(hash ^ l.rank)
+		score := claim(l, hash, weights)
 		at := len(into)
 		for at > 0 && scores[at-1] < score {
 			at--

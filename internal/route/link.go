@@ -30,9 +30,9 @@ type link struct {
 	rank   uint64
 	conn   atomic.Pointer[rpc.Conn]
 	silent atomic.Bool
-	// busy counts the calls under way, by route + 1. Only calls of one route can be
+	// loads is by route + 1. Only calls of one route can be
 	// compared: a few slow requests of another would outnumber any queue.
-	busy   []atomic.Int32
+	loads  []load
 	urgent chan struct{}
 	opened atomic.Bool
 	life   context.Context
@@ -46,7 +46,7 @@ func (r *Router) newLink(peer control.Peer) *link {
 	return &link{
 		router: r, peer: peer, sameMachine: peer.Machine == r.config.Machine,
 		rank: xxhash.Sum64String(peer.Machine), urgent: make(chan struct{}, 1), life: ctx, retire: cancel,
-		busy: make([]atomic.Int32, len(r.config.Program.Routes)+1),
+		loads: make([]load, len(r.config.Program.Routes)+1),
 	}
 }
 
@@ -81,11 +81,30 @@ func (l *link) usable() *rpc.Conn {
 	return conn
 }
 
-func (l *link) calls(route int) *atomic.Int32 { return &l.busy[route+1] }
+// load counts the calls of one route that are under way on a link.
+type load struct {
+	calls atomic.Int32
+	// usual is how many others a call has lately found, times usualScale. Lost updates only blur it.
+	usual atomic.Int32
+}
+
+const usualScale, usualCalls = 1 << 10, 1 << 7
+
+func (l *load) enter() {
+	usual := l.usual.Load()
+	l.usual.Store(usual + ((l.calls.Add(1)-1)*usualScale-usual)/usualCalls)
+}
+
+// backedUp reports whether more calls are under way than chance explains, as when the peer has stalled.
+func (l *load) backedUp() bool { return l.calls.Load() > 2*l.usual.Load()/usualScale+3 }
+
+func (l *link) load(route int) *load { return &l.loads[route+1] }
+
+func (l *link) calls(route int) *atomic.Int32 { return &l.load(route).calls }
 
 // carry counts a call for as long as send takes.
-func (l *link) carry(route int, conn *rpc.Conn, send func(*rpc.Conn, bool) error) error {
-	l.calls(route).Add(1)
+func (l *link) carry(route int, conn rpc.Coalescing, send func(rpc.Coalescing, bool) error) error {
+	l.load(route).enter()
 	defer l.calls(route).Add(-1)
 	return send(conn, l.sameMachine)
 }

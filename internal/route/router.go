@@ -1,5 +1,6 @@
 // Package route decides which process gets a call. In the manager, a Directory
-// gives each machine a small, stable set of peers. In each gateway and process, a
+// gives each machine a small, stable set of peers, and among them the partners that get
+// its calls, by the weights of a Balancer. In each gateway and process, a
 // Router keeps warm the connections that it will need, and picks one for each call.
 //
 // A Router belongs to one version, and every connection that it opens proves
@@ -68,8 +69,9 @@ type Router struct {
 	mu    sync.Mutex
 	links map[control.Incarnation]*link
 	// dropped holds the links that have lately left the peers.
-	dropped map[control.Incarnation]*link
-	closed  bool
+	dropped  map[control.Incarnation]*link
+	closed   bool
+	steering *control.Steering
 
 	turns    sync.Mutex
 	nextTurn time.Time
@@ -84,7 +86,9 @@ func New(config Config) *Router {
 			r.heat[i] = new(heat)
 		}
 	}
-	r.table.Store(r.newTable(&control.Routes{}, &control.Peers{}, nil))
+	t := r.newTable(&control.Routes{}, &control.Peers{}, nil)
+	r.follow(t)
+	r.table.Store(t)
 	return r
 }
 
@@ -95,14 +99,20 @@ func (r *Router) Update(routes *control.Routes, peers *control.Peers) {
 	}
 	r.mu.Lock()
 	if !r.closed {
-		t := r.newTable(routes, peers, r.relink(routes, peers))
-		r.table.Store(t)
-		r.meetOwners(t)
-		r.cover(t)
-		time.AfterFunc(settleTime, func() { r.settle(t, routes) })
+		r.rebuild(routes, peers)
 	}
 	r.mu.Unlock()
 	r.announce()
+}
+
+// rebuild replaces the table. The caller holds mu.
+func (r *Router) rebuild(routes *control.Routes, peers *control.Peers) {
+	t := r.newTable(routes, peers, r.relink(routes, peers))
+	r.follow(t)
+	r.table.Store(t)
+	r.meetOwners(t)
+	r.cover(t)
+	time.AfterFunc(settleTime, func() { r.settle(t, routes) })
 }
 
 // relink makes r.links match peers, and returns them by shape.
@@ -123,6 +133,7 @@ func (r *Router) relink(routes *control.Routes, peers *control.Peers) []pool {
 			}
 			r.links[peer.Incarnation] = l
 			byShape[shape].links = append(byShape[shape].links, l)
+			byShape[shape].local = byShape[shape].local || l.sameMachine
 		}
 	}
 	for _, l := range old {
@@ -184,7 +195,7 @@ func (r *Router) Owns(module int, key string) bool {
 // Do calls send with a connection to a process that should take the call. For as
 // long as send returns a refusal it tries others, and then waits a little for
 // better routes. It never calls send again after any other result.
-func (r *Router) Do(ctx context.Context, target Target, send func(conn *rpc.Conn, sameMachine bool) error) error {
+func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coalescing, sameMachine bool) error) error {
 	refusal := r.try(target, send)
 	if !errors.Is(refusal, outcome.ErrRefused) {
 		return refusal
@@ -208,7 +219,7 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn *rpc.Conn
 }
 
 // try makes one round of attempts, each on another peer.
-func (r *Router) try(target Target, send func(*rpc.Conn, bool) error) error {
+func (r *Router) try(target Target, send func(rpc.Coalescing, bool) error) error {
 	var buffer [attempts]*link
 	var err error
 	for tried := buffer[:0]; len(tried) < attempts; {
@@ -218,7 +229,7 @@ func (r *Router) try(target Target, send func(*rpc.Conn, bool) error) error {
 		}
 		tried = append(tried, l)
 		if conn := l.usable(); conn != nil {
-			if err = l.carry(target.Route, conn, send); !errors.Is(err, outcome.ErrRefused) {
+			if err = l.carry(target.Route, rpc.Coalescing{Conn: conn, Delay: r.table.Load().delay(target.Route)}, send); !errors.Is(err, outcome.ErrRefused) {
 				return err
 			}
 		}

@@ -71,7 +71,7 @@ func awaitLinks(t *testing.T, r *Router) {
 
 func call(ctx context.Context, r *Router, target Target) (string, error) {
 	var reply []byte
-	err := r.Do(ctx, target, func(conn *rpc.Conn, _ bool) (err error) {
+	err := r.Do(ctx, target, func(conn rpc.Coalescing, _ bool) (err error) {
 		reply, err = conn.Call(ctx, 1, nil, nil)
 		return err
 	})

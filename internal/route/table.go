@@ -3,25 +3,30 @@ package route
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/placewell/placewell/internal/control"
 )
 
 // table is a fixed view of routes and peers, arranged for picking.
 type table struct {
-	byShape []pool
+	routes *control.Routes
+	peers  *control.Peers
+	// steering is never nil.
+	steering atomic.Pointer[control.Steering]
+	byShape  []pool
 	// holders lists, for each module, the peers that run it.
 	holders []pool
 	// entries is by route, and calls by route and then method.
 	entries [][]control.Share
 	calls   [][][]control.Share
-	fleet   int
 }
 
 func (r *Router) newTable(routes *control.Routes, peers *control.Peers, byShape []pool) *table {
 	program := r.config.Program
 	t := &table{
-		byShape: byShape, fleet: peers.Fleet,
+		routes: routes, peers: peers, byShape: byShape,
 		holders: make([]pool, len(program.Modules)),
 		calls:   make([][][]control.Share, len(program.Routes)),
 	}
@@ -59,6 +64,13 @@ func (t *table) shares(target Target) []control.Share {
 	return nil
 }
 
+func (t *table) delay(route int) time.Duration {
+	if route == control.NoRoute || route >= len(t.routes.Delays) {
+		return 0
+	}
+	return t.routes.Delays[route]
+}
+
 // pick returns a usable peer for the target that is not in tried, or nil.
 func (r *Router) pick(target Target, tried []*link) *link {
 	t := r.table.Load()
@@ -68,9 +80,16 @@ func (r *Router) pick(target Target, tried []*link) *link {
 	}
 	if shares := t.shares(target); len(shares) > 0 {
 		first := draw(shares, -1)
+		shed := target.Method == control.Handler && rand.Float32() < t.steering.Load().Shed
 		for i := range shares {
 			at := (first + i) % len(shares)
-			if l := t.byShape[shares[at].Shape].pick(target.Route, tried); l != nil {
+			pool := &t.byShape[shares[at].Shape]
+			if shed || !pool.local {
+				if l := pool.partner(target.Route, tried); l != nil {
+					return l
+				}
+			}
+			if l := pool.pick(target.Route, tried); l != nil {
 				return t.relieve(l, shares, at, target.Route, tried)
 			}
 		}
@@ -78,12 +97,12 @@ func (r *Router) pick(target Target, tried []*link) *link {
 	return t.holders[target.Module].pick(target.Route, tried)
 }
 
-// relieve returns l, which was drawn for shares[at], unless it has a queue and a peer
+// relieve returns l, which was drawn for shares[at], unless it is backed up and a peer
 // of another share has fewer calls under way for its weight. On a small fleet most
 // shapes have one process, so this is the only choice that sees their load.
 func (t *table) relieve(l *link, shares []control.Share, at, route int, tried []*link) *link {
 	queue := l.calls(route).Load() - 1
-	if queue <= 0 || len(shares) == 1 {
+	if len(shares) == 1 || !l.load(route).backedUp() {
 		return l
 	}
 	load := func(calls int32, share control.Share) float32 {

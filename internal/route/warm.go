@@ -32,8 +32,11 @@ const (
 
 // A pool is a set of peers that can take the same call.
 type pool struct {
-	links []*link
-	whole atomic.Bool // all have been opened
+	// local is set if one of the links stays on this machine.
+	local    bool
+	links    []*link
+	whole    atomic.Bool // all have been opened
+	partners atomic.Pointer[partners]
 }
 
 // pick is leastLoaded. Each call that leaves this machine also opens one more link.
@@ -72,7 +75,7 @@ func (r *Router) meetOwners(t *table) {
 		}
 		for _, l := range t.holders[module].links {
 			if !l.sameMachine {
-				l.open(rand.N(min(crowdGap*time.Duration(t.fleet+1), crowdTime)))
+				l.open(rand.N(min(crowdGap*time.Duration(t.peers.Fleet+1), crowdTime)))
 			}
 		}
 	}
@@ -86,8 +89,13 @@ func (r *Router) narrowed(peers []control.Peer, shape control.Shape) []control.P
 		return peers
 	}
 	self := xxhash.Sum64String(r.config.Machine)
-	// Its own comes first, since mix leaves 0 as it is.
-	distance := func(p control.Peer) uint64 { return mix(self ^ xxhash.Sum64String(p.Machine)) }
+	// Its own comes first, since mix leaves 0 as it is, and then its partners.
+	distance := func(p control.Peer) uint64 {
+		if r.isPartner(p) {
+			return 1
+		}
+		return mix(self ^ xxhash.Sum64String(p.Machine))
+	}
 	return slices.SortedFunc(slices.Values(peers), func(a, b control.Peer) int { return cmp.Compare(distance(a), distance(b)) })[:2*window]
 }
 
@@ -162,7 +170,7 @@ func (r *Router) expected(t *table, routes *control.Routes) []bool {
 	program, expected := r.config.Program, make([]bool, len(routes.Shapes))
 	expect := func(shares []control.Share) {
 		for _, share := range shares {
-			if !slices.ContainsFunc(t.byShape[share.Shape].links, func(l *link) bool { return l.sameMachine }) {
+			if !t.byShape[share.Shape].local {
 				expected[share.Shape] = true
 			}
 		}

@@ -36,14 +36,14 @@ func (r router) Owns(module int, key string) bool {
 	return owner((*r.box.holders.Load())[module], key) == r.self
 }
 
-func (r router) Do(_ context.Context, target route.Target, send func(*rpc.Conn, bool) error) error {
+func (r router) Do(_ context.Context, target route.Target, send func(rpc.Coalescing, bool) error) error {
 	if intercept := r.box.config.Intercept; intercept != nil && r.self >= 0 {
 		return intercept(target.Method, func() error { return r.do(target, send) })
 	}
 	return r.do(target, send)
 }
 
-func (r router) do(target route.Target, send func(*rpc.Conn, bool) error) error {
+func (r router) do(target route.Target, send func(rpc.Coalescing, bool) error) error {
 	for {
 		routes := r.box.holders.Load()
 		holders := (*routes)[target.Module]
@@ -52,7 +52,7 @@ func (r router) do(target route.Target, send func(*rpc.Conn, bool) error) error 
 			process = owner(holders, target.Key)
 		}
 		// A refusal is worth another try only if the module has moved meanwhile.
-		if err := send(r.box.conns[process], true); !errors.Is(err, outcome.ErrRefused) || routes == r.box.holders.Load() {
+		if err := send(rpc.Coalescing{Conn: r.box.conns[process]}, true); !errors.Is(err, outcome.ErrRefused) || routes == r.box.holders.Load() {
 			return err
 		}
 	}

@@ -185,6 +185,7 @@ func (m *member) apply(old, now control.ProcessOrders) {
 	if orders.Routes != before.Routes || orders.Peers != before.Peers {
 		m.router.Update(orders.Routes, orders.Peers)
 	}
+	m.router.Steer(orders.Steering)
 	// A stopping process still needs its lease and routes, but starts nothing.
 	select {
 	case m.applying <- struct{}{}:

@@ -90,3 +90,37 @@ func (m *Model) Targets(f *Flows, node int) []float64 {
 func (f *Flows) tables() [6]*[]float64 {
 	return [...]*[]float64{&f.Runs, &f.Arrivals, &f.Stays, &f.Load, &f.Remote, &f.Hops}
 }
+
+// EachSent calls visit with the messages that the machines of one kind send, for each request
+// of the fleet, to a node in some kind, under the flows that Balance just returned. It
+// counts requests that stay on their machine, and leaves out what goes by its key.
+func (m *Model) EachSent(f *Flows, from int, visit func(node, kind int, messages float64)) {
+	kinds := len(m.layout)
+	send := func(node int, messages float64) {
+		if messages == 0 || m.nodes[node].keyed {
+			return
+		}
+		targets, total := m.Targets(f, node), 0.0
+		for _, weight := range targets {
+			total += weight
+		}
+		for k, weight := range targets {
+			if weight > 0 {
+				visit(node, k, messages*weight/total)
+			}
+		}
+	}
+	for r, i := range m.Traffic.Entries {
+		requests, stays := m.share[r]*float64(m.layout[from].Count)/m.machines, f.Stays[r*kinds+from]
+		if send(i, requests*(1-stays)); stays > 0 {
+			visit(i, from, requests*stays)
+		}
+	}
+	for i := range m.nodes {
+		n := &m.nodes[i]
+		for j := range n.edges {
+			e := &n.edges[j]
+			send(e.to, m.share[n.route]*f.Runs[i*kinds+from]*e.times*(1-m.localPart(e, from)))
+		}
+	}
+}

@@ -1,0 +1,25 @@
+package manager
+
+import (
+	"time"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/route"
+)
+
+// balance shows the balancer the machines' CPU, grouped by their home shapes in the serving
+// version's plan, once for each round of reports.
+func (d *dispatcher) balance(plan control.Plan, snapshot fleet.Snapshot) {
+	if plan.Routes == nil || time.Since(d.balanced) < reportEvery(len(snapshot.Nodes)) {
+		return
+	}
+	d.balanced = time.Now()
+	groups := make([][]route.Usage, len(plan.Routes.Shapes))
+	for _, n := range snapshot.Nodes {
+		if slots := plan.Slots[n.Machine.Name]; n.Up && n.CPU > 0 && len(slots) > 0 && slots[0].Shape != control.NoShape {
+			groups[slots[0].Shape] = append(groups[slots[0].Shape], route.Usage{Machine: n.Machine.Name, CPU: min(n.CPU, 1)})
+		}
+	}
+	d.balancer.Observe(groups)
+}
