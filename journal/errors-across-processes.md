@@ -30,7 +30,14 @@ compared only `Is` and the type that `As` found. It now calls every method witho
 | Hand the original to a local caller | Local and remote would differ |
 | Call every method of a partial copy, and compare | A method may have effects, or block |
 | Withhold every partial copy | Loses `tls.RecordHeaderError`, and each API client's error that holds an `*http.Response` |
-| **Copy through interfaces; withhold a partial copy unless all its methods are of the four that can be compared** | Chosen |
+| Withhold a partial copy unless its methods are only `Error`, `Unwrap`, `Timeout` and `Temporary` | Built first. It hid an error with a channel and a `StatusCode`, which v0.4.0's docs promised to find |
+| Compare every method that takes no argument | `Stop() bool` has the signature of `Retryable() bool`. And listing methods by reflection makes the linker keep all of the program's |
+| **Copy through interfaces; also compare accessors of conventional names, and let `Is` pass** | Chosen. An error with a lost field and a method of another name is still hidden, and logged |
+
+**The returned error's own type** matters to `os.IsTimeout` and `err.(net.Error)`. A link with `Timeout` and `Temporary` would satisfy both, but `errors.As` would
+then stop at the link, and a `net.Error` that it found would no longer be a `*url.Error`. Returning every error as a true copy would lose sentinels made
+at run time. So only a timeout is returned as a copy, and only if each error in it is a value, a variable, or of package `net`, `os` or their kin.
+The price is that `errors.Is` no longer matches such a timeout with a pointer of those packages that was made at run time.
 
 **An offset is now followed.** `err.Err == io.EOF` and `e.kind == KindMissing` need the receiver's own variable, and Go keeps no list of variables.
 The offset has a checksum with the pointer's type, and must lie in the binary's data. That stops damage, not a forger; but the sender has

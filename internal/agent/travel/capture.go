@@ -71,7 +71,7 @@ func (b *budget) capture(err error) *link {
 	l.Value = c.root(v)
 	l.Exact = c.holdsSentinel && !anonymous[v.Type()] && !l.agrees()
 	// A whole copy is never withheld, since its text may depend on the time or an address.
-	l.Withheld = l.Lost != "" && !onlyComparedMethods(v.Type()) || (l.Lost != "" || c.stoodIn) && !l.agrees()
+	l.Withheld = (l.Lost != "" || c.stoodIn) && !l.agrees() || l.Lost != "" && !l.otherMethodsAgree(err)
 	return l
 }
 

@@ -11,6 +11,7 @@ import (
 	"reflect"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -32,6 +33,15 @@ type (
 		code int
 		held any
 	}
+	// quota has accessors that do not use it.
+	quota struct {
+		Left int
+		held any
+	}
+	// reporter has an accessor that does.
+	reporter struct{ held any }
+	// stopper has a method that looks like an accessor, and acts.
+	stopper struct{ held any }
 )
 
 func (e *bystander) Error() string      { return fmt.Sprint("code ", e.Code) }
@@ -43,6 +53,15 @@ func (e *asker) Error() string          { return "asker" }
 func (e *asker) Holds(bool) bool        { return e.held != nil }
 func (e *decider) Error() string        { return "decider" }
 func (e *decider) Is(target error) bool { return e.code == 404 && target == errMissing }
+func (e *quota) Error() string          { return "quota" }
+func (e *quota) StatusCode() int        { return 426 + e.Left }
+func (e *quota) Details() []int         { return []int{e.Left} }
+func (e *reporter) Error() string       { return "reporter" }
+func (e *reporter) Retryable() bool     { return e.held != nil }
+func (e *stopper) Error() string        { return "stopper" }
+func (e *stopper) Stop() bool           { stopped.Store(true); return true }
+
+var stopped atomic.Bool
 
 // A guarded is changed by another goroutine while its error travels.
 type guarded struct {
@@ -70,12 +89,19 @@ func TestNoPartialCopyMisleads(t *testing.T) {
 		"new type": reflect.ArrayOf(12345, errorType), "reflection": reflect.ValueOf(1),
 	} {
 		t.Run(name, func(t *testing.T) {
-			original := errors.Join(&bystander{7, held}, &printer{held}, &asker{held}, &decider{404, held}, waiter{held})
+			original := errors.Join(&bystander{7, held}, &printer{held}, &asker{held}, &decider{404, held}, waiter{held},
+				&quota{3, held}, &reporter{held}, &stopper{held})
 			for where, got := range copiesOf(t, original) {
 				if found, ok := errors.AsType[*bystander](got); !ok || *found != (bystander{Code: 7}) {
 					t.Errorf("%s: an error whose methods agree gave %v, %v", where, found, ok)
 				}
-				for _, target := range []any{new(*printer), new(*asker), new(*decider), new(waiter)} {
+				if found, ok := errors.AsType[*quota](got); !ok || *found != (quota{Left: 3}) {
+					t.Errorf("%s: an error whose accessors agree gave %v, %v", where, found, ok)
+				}
+				if found, ok := errors.AsType[*decider](got); !ok || !found.Is(errMissing) {
+					t.Errorf("%s: an error with an Is method gave %v, %v", where, found, ok)
+				}
+				for _, target := range []any{new(*printer), new(*asker), new(waiter), new(*reporter), new(*stopper)} {
 					if errors.As(got, target) {
 						t.Errorf("%s: a partial %T was handed out", where, target)
 					}
@@ -94,6 +120,9 @@ func TestNoPartialCopyMisleads(t *testing.T) {
 				}
 			}
 		})
+	}
+	if stopped.Load() {
+		t.Error("a method that is no accessor was called")
 	}
 }
 

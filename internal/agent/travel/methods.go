@@ -25,7 +25,7 @@ var (
 	converterType = reflect.TypeFor[converter]()
 	timeoutType   = reflect.TypeFor[timeout]()
 	// comparedMethods take no argument and change nothing, so a copy's answers can
-	// be compared with the original's. No other method is safe to call for that.
+	// be compared with the original's.
 	comparedMethods = []reflect.Type{errorType, reflect.TypeFor[wrapper](), joinerType, timeoutType, reflect.TypeFor[temporary]()}
 	// anonymous holds the types that errors.New, errors.Join and fmt.Errorf return.
 	anonymous = map[reflect.Type]bool{
@@ -64,20 +64,6 @@ func timingOf(err error) (isTimeout, isTemporary, answered bool) {
 		answered = true
 	})
 	return isTimeout, isTemporary, answered
-}
-
-// onlyComparedMethods reports whether t has no exported method beyond comparedMethods.
-func onlyComparedMethods(t reflect.Type) bool {
-	if t.Kind() != reflect.Pointer {
-		t = reflect.PointerTo(t)
-	}
-	others := t.NumMethod()
-	for _, method := range comparedMethods {
-		if t.Implements(method) {
-			others--
-		}
-	}
-	return others == 0
 }
 
 // agrees reports whether a copy answers comparedMethods as the original did.

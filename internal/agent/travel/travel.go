@@ -7,7 +7,7 @@
 // place in that binary.
 //
 // errors.As gives a deep copy of the original. If a field cannot travel, the copy
-// is given only if every method that it has is known to answer as before.
+// is given only if its methods are known to answer as before.
 package travel
 
 import (
@@ -47,7 +47,7 @@ func init() {
 
 // Copy returns err as its caller gets it. It no longer matches ErrRefused, since
 // the method that returned it ran.
-func Copy(err error) error { return capture(err).asError() }
+func Copy(err error) error { return capture(err).returned() }
 
 // Append adds the encoding of Copy(err) to buf.
 func Append(buf []byte, err error) []byte {
@@ -65,5 +65,5 @@ func Decode(data []byte) (decoded, err error) {
 	if err := linkCodec.Decode(data, l); err != nil {
 		return nil, fmt.Errorf("decoding an error: %w", err)
 	}
-	return l.asError(), nil
+	return l.returned(), nil
 }

@@ -29,6 +29,7 @@ var (
 type coded struct {
 	code  int
 	Tags  []string
+	wake  chan int // cannot travel
 	cause error
 }
 
@@ -59,7 +60,7 @@ func samples() []error {
 	return []error{
 		errMissing, errNamesake, errMade, errors.New("not found"), io.EOF, context.DeadlineExceeded, context.Canceled,
 		fmt.Errorf("wrapped: %w", errMissing), errors.Join(errMade, level(3)), many{level(4), errNamesake},
-		&coded{code: 404, Tags: []string{"a"}}, &coded{code: 500, cause: io.EOF},
+		&coded{code: 404, Tags: []string{"a"}, wake: make(chan int)}, &coded{code: 500, cause: io.EOF},
 		&fs.PathError{Op: "open", Path: "/x", Err: syscall.ENOENT}, &net.OpError{Op: "read", Err: os.ErrDeadlineExceeded},
 		outcome.Unknown("lost"), nested, circle,
 	}
