@@ -39,3 +39,17 @@ virtual machine with a load of 37. Each figure is the range of three runs of `Cl
 | snapshots | 0.9 s | 11 to 14 | 16 to 26 |
 
 It is faster because shards are read side by side, and a page needs neither a round trip nor a quorum.
+
+## A write in doubt across a restore
+
+A backup has a write but not the session that remembers its verdict. A client that had lost the reply sent the write again to the restored shard, and
+was told that it had lost, so `Update` would have made its change twice. `resend_test.go` showed that in 0.3 s. Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| Put sessions in the backup | They belong to one shard, and a backup may be restored into any number of shards |
+| Make a restore wait out the client's 10 s | A paused client outlasts any wait, and an empty shard's `Elsewhere` is a false verdict too |
+| Have a restored shard answer unknown to every resend that it does not know | It would do so at each later failover as well |
+| **The client gives up a write in doubt when the shard's identity changes** | A program built with v0.4.0 is not protected until it is rebuilt |
+
+The identity is the replica group's number, or the database's id. Both were already stored, and are new whenever servers start empty.

@@ -111,7 +111,8 @@ func (c *Client) Get(ctx context.Context, key Key) (Record, error) {
 }
 
 // Swap implements Store. It sends w again, unchanged, until the shard gives its
-// verdict, so the outcome is unknown only if ctx or Patience runs out first.
+// verdict, so the outcome is unknown only if ctx or Patience runs out first, or
+// the shard is replaced meanwhile.
 func (c *Client) Swap(ctx context.Context, w Write) (Record, bool, error) {
 	if err := w.Validate(); err != nil {
 		return Record{}, false, err

@@ -34,6 +34,7 @@ type link struct {
 	guesser atomic.Pointer[rpc.Conn]
 	writes  window
 	places  chan struct{} // holds a value for each more operation that may be sent
+	history history
 
 	// watching is set while timer runs, and answered by each reply since it began.
 	watching, answered atomic.Bool
@@ -135,7 +136,11 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 		return Answer{}, err
 	}
 	defer l.writes.settle(r.Sequence)
+	breaks, forgotten := l.history.breaks.Load(), false
 	err = l.do(a, func(conn *rpc.Conn) (err error) {
+		if forgotten = r.Try > 0 && l.history.breaks.Load() != breaks; forgotten {
+			return nil
+		}
 		r.Guess = r.Guess && l.guesser.Load() == conn
 		answer, err = exchange(a.ctx, conn, OpSwap, r.Append)
 		if err != nil && !errors.Is(err, outcome.ErrRefused) {
@@ -144,6 +149,8 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 		return err
 	})
 	switch {
+	case forgotten:
+		return Answer{}, outcome.Unknown("store shard %d was replaced while the write was in doubt", l.shard)
 	case err == nil:
 		return answer, nil
 	case r.Try > 0:

@@ -40,6 +40,9 @@ type Description struct {
 	// PostgreSQL shard, any of whose servers can serve.
 	Replicas []string
 	Database string
+	// Group, in the reply to OpAwait, identifies an embedded shard. Like Database,
+	// it is new whenever the servers start empty. Servers of v0.4.0 leave it out.
+	Group uint64
 	// Used means that it is, or was, a shard of some cluster.
 	Used bool
 	// Guesses, in the reply to OpAwait, means that it can parse Write.Guess.

@@ -79,6 +79,7 @@ func (l *link) await(ctx context.Context, found func(), rank int, address string
 				_, err = a.wait(nil, time.Duration(rank)*precedence, errClosed)
 			}
 			if err == nil {
+				l.noteHistory(d)
 				if d.Guesses {
 					l.guesser.Store(conn)
 				}

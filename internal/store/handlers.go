@@ -83,6 +83,9 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 	if err != nil {
 		return d, outcome.Refused("not serving: %s", err.Error())
 	}
+	if group, ok := s.engine.(replicated); ok {
+		d.Group = group.Status().Group
+	}
 	d.Guesses = true
 	return d, nil
 }

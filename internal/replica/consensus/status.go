@@ -10,9 +10,10 @@ import (
 // Status is a replica's view of its group.
 type Status struct {
 	Address      string
-	Unreachable  bool // it did not answer, so only Waiting is known
-	Bootstrapped bool // it holds state, or has heard from a group that does
-	Trusted      bool // false from a start until it has been admitted again
+	Unreachable  bool   // it did not answer, so only Waiting is known
+	Bootstrapped bool   // it holds state, or has heard from a group that does
+	Group        uint64 // random, chosen when the group was founded; 0 unless it is bootstrapped
+	Trusted      bool   // false from a start until it has been admitted again
 	// Leading means that this replica won Term and has applied an entry of
 	// it. Only Confirm proves that it still leads.
 	Leading bool
@@ -59,7 +60,7 @@ func (c *Core) leader() string {
 // Status describes this replica.
 func (c *Core) Status() Status {
 	s := Status{
-		Address: c.config.Address, Bootstrapped: c.group != 0, Trusted: c.standing.trusted,
+		Address: c.config.Address, Bootstrapped: c.group != 0, Group: c.group, Trusted: c.standing.trusted,
 		Leading: c.leading(), Leader: c.leader(), Term: c.hard.Term, Applied: c.log.applied.Index,
 		Waiting: c.waiting(),
 	}

@@ -1,0 +1,73 @@
+package store_test
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/pki"
+)
+
+// A backup has the write but not the shard's memory of it. Told that the write had lost
+// or was refused, its caller would make the same change again.
+func TestAWriteInDoubtIsUnknownAfterARestoreAndKnownAfterARestart(t *testing.T) {
+	for _, engine := range []string{"embedded", "postgres"} {
+		for _, event := range []string{"restart", "restore"} {
+			t.Run(engine+"/"+event, func(t *testing.T) {
+				t.Parallel()
+				var databases [2]string
+				if engine == "postgres" {
+					first, second := startPostgres(t), startPostgres(t)
+					databases = [2]string{first.URL(first.Address), second.URL(second.Address)}
+				}
+				c := newCluster(t)
+				only, admin := c.addShard(1, databases[0])[0], c.client(pki.Admin)
+				var deaf atomic.Bool
+				detour := *c.shards
+				detour.Shards = [][]string{{proxy(t, only.host(), func() string { return only.config.Address }, func(string) filter {
+					return func(_ []byte, isReply bool) bool { return !isReply || !deaf.Load() }
+				})}}
+				writer := kv.NewClient(c.dialer(pki.Process, clientHost), rand.Uint64())
+				defer writer.Close()
+				writer.SetMap(&detour)
+				w := kv.Write{Key: kv.Key{Space: "counters", Name: "a"}, Value: []byte("1")}
+				must.Have(writer.Get(t.Context(), w.Key))(t)
+
+				deaf.Store(true)
+				var won bool
+				ended := make(chan error, 1)
+				go func() {
+					var err error
+					_, won, err = writer.Swap(t.Context(), w)
+					ended <- err
+				}()
+				must.Eventually(t, "the write is applied", func() bool { return must.Have(admin.Get(t.Context(), w.Key))(t).Revision != 0 })
+				var backup bytes.Buffer
+				must.Pass(t, admin.Backup(t.Context(), &backup))
+				only.stop()
+				if event == "restore" {
+					only.config.Postgres = databases[1]
+					must.Pass(t, os.RemoveAll(only.config.Dir))
+				}
+				if only.start(); event == "restore" {
+					must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup.Bytes())))
+				}
+				deaf.Store(false)
+
+				if err := <-ended; event == "restore" && !errors.Is(err, outcome.ErrUnknown) || event == "restart" && !won {
+					t.Errorf("the write gave %v, %v", won, err)
+				}
+				w.If = must.Have(writer.Get(t.Context(), w.Key))(t).Revision
+				if _, won, err := writer.Swap(t.Context(), w); !won {
+					t.Errorf("the next write lost, or gave %v", err)
+				}
+			})
+		}
+	}
+}
