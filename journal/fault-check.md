@@ -394,3 +394,73 @@ Four tests written as a user ran against four real nodes, and again on a `-race`
 We did not check separate hosts, real clock error, TLS to clients, WebSocket framing or the goals, or run the fuzzers or `.ci/sabotage`, whose patches still apply.
 The separate checker's histories have no loss of power, PostgreSQL or breaking schema. Only the trial checked the final read of the records, and that a struck machine fails only what touches it.
 The separate checker and the tests written as a user are not in this repository.
+
+## The audit
+
+The earlier outside checkers were thrown away, so this one is kept, in [e2e/audit](../e2e/audit/doc.go), whose package comment lists what it
+checks. The review is model-labelled, and its author wrote none of the product's code. A full run is 18 clusters of 3 managers, 3 machines
+and up to 4 shards, each at 200 requests/s with the default lease. All runs shared a 32-core host, at a load average of 30 to 550.
+
+    go -C e2e test ./audit -count 1 -v -keep DIR
+
+| run | result |
+| --- | --- |
+| 423f477 | No violation was found in 325,413 attempts, but the run failed: porcupine gave no verdict on 36 registers (below) |
+| 39b0765, on 10 cores, 155 s | **17 of 18 passed.** A healthy `shard add` said that the new shard had lost its records, and advised emptying every shard for a restore. No request was harmed |
+| 80c1308, with e466818's fix for that, 147 s | **All passed:** 358,967 attempts, of which 231,763 had no excuse to fail; 817,001 logged events, 73 faults, 8 losses of data and 52 releases |
+| The short mode at 48278a7, on 2 busy cores | Passed, in 76 s with its builds |
+
+The `shard add` fault was a race that showed once in two runs, so one pass says little about it. The fix has a test of its own in `internal/kv`.
+
+### It can fail
+
+Its own test names the right rule, and no other, in 30 doctored histories, and accepts 3 honest ones. Four sabotage patches were tried in the short
+mode, and each was caught: `late-cut`, `lost-swap`, `keys-per-gateway` and `answer-not-kept`. With `-product` at a65e469 it found:
+
+| procedure | at a65e469 |
+| --- | --- |
+| `recover` of a shard, behind a machine's cache | A write that was confirmed after the recovery was lost, on 1 key of 80 |
+| Managers restored or recovered to before a `shard add` | Records could not be read back |
+| A store backup older than a sweep | The build without the conversion was accepted, and could not read records |
+| A lost shard | `shard add` reported success, and `restore store` failed |
+| A backup under load | Keys replayed answers whose writes were gone |
+| A field removed and added again | Confirmed writes to it were lost |
+| A drain or a restart under requests of 125 s | They were killed at about 94 s |
+| Any | Callers with another `X-Auth-Token` or `X-Tenant`, or none, got the first caller's answer |
+
+### Its design
+
+- **Lists need no search.** Every append returns the whole list, so pairs of answers can be compared directly, also across a loss of data.
+  Registers, which have puts and deletes, go to porcupine.
+- **My wrong guess** was that 200 operations a register would keep porcupine quick. In an outage a hundred of them overlap, and it ran out of its 30 s.
+  That counts as a failure. A separate, pruned search, which is not kept, then found a valid order for all 6,080 registers of that run. The load now moves to a new
+  register when eight operations are unanswered. The check itself is unchanged.
+- **Random load does not meet a reused revision:** three recoveries of a65e469 under load showed no lost write. So one test writes 80 keys at two strides, which must cross.
+
+### As a user
+
+One small program was probed with `curl` at 48278a7 or just before, and again at 80c1308. It is not kept.
+
+| kind | result |
+| --- | --- |
+| Stored values: nested and pointer `IsZero`, empty slices, -0, bytes that are not UTF-8 | Read back equal |
+| PostgreSQL behind PgBouncer, with `synchronous_commit` off and start-up parameters ignored (48278a7 only) | Refused without a standby, served with one, and refused keyed requests when it was down |
+| 18 credential headers | Another caller, or none, got 422. A retry with new tracing and proxy headers got its replay |
+| Short, aborted and proxied bodies on HTTP/1.0, 1.1 and 2; five redirects; uploads, sniffing, half-closes and CORS | No broken answer ended cleanly, and the rest was as under `net/http` |
+| Ten errors of the standard library, local and remote | `errors.As` was faithful. `os.IsTimeout` on the returned error itself is false where the original's is true |
+| An error with a channel in a field, and a method `StatusCode` | `errors.As` does not find it. That is documented |
+| A deploy without `--config`; background work | Settings were kept. Green's work began 7 to 15 ms after blue's last request did |
+
+### Changed tests
+
+Of the tests that changed between a65e469 and 80c1308, none was removed, and two check less.
+
+- `travel_test.go` no longer has a channel in its sample error, since such an error is now often not found. That is a change of behaviour,
+  with an upgrade step. The rest of that test checks more than it did.
+- `FuzzDecodeEntry` no longer requires that accepted bytes encode to the same bytes. A property test checks the other direction, from entries.
+
+The rest follow changed signatures or moved plumbing. Three PostgreSQL tests now give the promoted server a standby, and those with one server say that it is never
+failed over; both are what the product now demands.
+
+The audit leaves out PostgreSQL, separate hosts, drifting clocks, lost unsynced writes, breaking schemas, streams, and upgrades from a65e469. While a machine is
+struck it excuses failures anywhere, where the trial traces them. After `shard reset` it does not check that the other shards kept their older records.

@@ -21,7 +21,7 @@
 // write is there. An operator's command works, or says why not and what to do.
 //
 //	go -C e2e test ./audit -count 1 -short                # about a minute on 2 cores
-//	go -C e2e test ./audit -count 1 -v                    # about 5 minutes on 10 cores
+//	go -C e2e test ./audit -count 1 -v                    # about 3 minutes on 10 cores
 //	go -C e2e test ./audit -count 1 -keep DIR             # keeps each history and all logs
 //	go -C e2e test ./audit -count 1 -product CHECKOUT     # audits another checkout
 //
