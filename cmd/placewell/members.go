@@ -144,7 +144,7 @@ func managerCommand() *cobra.Command {
 	managers := cmd.Flags().StringSlice("managers", nil,
 		"the `addresses` of all the managers, if this one is to replace one in --credential")
 	length := cmd.Flags().Duration("lease", lease.DefaultLength,
-		"how long a node serves without a manager; a rollout takes a little longer. It is fixed at bootstrap")
+		"how long a node serves without a manager. It is fixed at bootstrap")
 	window := cmd.Flags().Duration("rollback-window", schema.RollbackWindow,
 		"how long a change of schema can be rolled back; give every manager the same")
 	return serve(cmd, pki.Manager, "7400", func(cmd *cobra.Command, m member) error {

@@ -33,6 +33,8 @@ type Orders struct {
 	Stores      *kv.Map
 	Managers    []string
 	ReportEvery time.Duration
+	// Recall, when it changes, tells the node to renew its lease at once. It is a lease.Recall.
+	Recall uint64 `cbor:",omitempty"`
 }
 
 // VersionOrders is what the manager wants of one version on one node.

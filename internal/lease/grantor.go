@@ -44,6 +44,9 @@ type Grantor struct {
 	// limit, while capped, ends every right to serving.
 	capped bool
 	limit  clock.Time
+	// recall is set while holders are asked to give up their rights beyond limit.
+	// lastRecall starts from this leader's clock, so that no other leader's has its number.
+	recall, lastRecall Recall
 }
 
 // record holds, on the leader's clock, the latest that a holder's rights can end.
@@ -55,6 +58,8 @@ type record struct {
 	told control.Version
 	// The holder has said that all versions up to these are drained, and exited.
 	drained, exited control.Version
+	// yields is set by a request of a holder that follows recalls, until it misses one.
+	yields bool
 }
 
 // NewGrantor returns the grantor of a leader that, by now, has applied an entry
@@ -62,7 +67,7 @@ type record struct {
 func NewGrantor(now clock.Time, log Logged) *Grantor {
 	g := &Grantor{
 		length: log.Length, floor: log.Floor, restored: log.Restored,
-		serving: log.Serving, opens: now,
+		serving: log.Serving, opens: now, lastRecall: Recall(now),
 		holders: make(map[control.Incarnation]*record, len(log.Roster)),
 	}
 	if log.Floor < log.Serving {
@@ -102,13 +107,16 @@ func (g *Grantor) Grant(arrived, now clock.Time, request Request) (Grant, bool) 
 		Pace: time.Duration(len(g.holders)) * pacePerHolder,
 	}
 	end := arrived.Add(Stretch(g.length))
-	r.lease = max(r.lease, end)
+	r.lease, r.yields = max(r.lease, end), request.Yields
 	if g.serving == 0 || g.restored {
 		return grant, true
 	}
 
 	if g.capped {
 		end = min(end, g.limit)
+	}
+	if grant.Recall = g.recall; g.recall != 0 && request.Yielded == g.recall {
+		r.admit = min(r.admit, g.limit)
 	}
 	grant.Newer = Right{g.serving, Stretch(max(g.opens.Sub(now), 0)), Shrink(end.Sub(arrived))}
 	r.admit, r.told = max(r.admit, end), g.serving
@@ -122,7 +130,7 @@ func (g *Grantor) Grant(arrived, now clock.Time, request Request) (Grant, bool) 
 // Schedule picks the earliest instant for a cut, by which every right granted so
 // far has ended, and caps later rights at it.
 func (g *Grantor) Schedule(now clock.Time) clock.Time {
-	g.capped, g.limit = true, max(now, g.opens)
+	g.capped, g.limit, g.recall = true, max(now, g.opens), 0
 	for _, r := range g.holders {
 		g.limit = max(g.limit, r.admit)
 	}
@@ -130,7 +138,7 @@ func (g *Grantor) Schedule(now clock.Time) clock.Time {
 }
 
 // Lift removes the cap. It must not be called while a cut might still commit.
-func (g *Grantor) Lift() { g.capped = false }
+func (g *Grantor) Lift() { g.capped, g.recall = false, 0 }
 
 // Cut opens green at the scheduled instant. The cut must have committed, having
 // been proposed at most Lead before that instant.
@@ -139,7 +147,7 @@ func (g *Grantor) Cut(green control.Version) {
 	if g.restored {
 		g.previous = 0
 	}
-	g.capped, g.restored = false, false
+	g.capped, g.recall, g.restored = false, 0, false
 	for _, r := range g.holders {
 		r.oldAdmit, r.admit = r.admit, 0
 	}

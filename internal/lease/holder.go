@@ -31,6 +31,12 @@ type Holder struct {
 	// request that has a reply was.
 	asked, answered clock.Time
 	length, pace    time.Duration
+	// yielded is the last recall that it followed. Requests up to void had been sent by
+	// then, so the rights in their replies may be among those that it gave up.
+	yielded Recall
+	void    clock.Time
+	// urgent is set while the next request should not wait.
+	urgent bool
 }
 
 // NewHolder returns the holder for one run of a node. It has no rights.
@@ -43,9 +49,12 @@ func (h *Holder) Rights() Rights { return h.rights }
 
 // Ask returns a request, which must not be sent before now.
 func (h *Holder) Ask(now clock.Time) Request {
-	h.asked = now
-	return Request{Holder: h.self, Sent: now}
+	h.asked, h.urgent = now, false
+	return Request{Holder: h.self, Sent: now, Yields: true, Yielded: h.yielded}
 }
+
+// Notice says that the leader has begun a recall, so that the holder asks at once.
+func (h *Holder) Notice(recall Recall) { h.urgent = h.urgent || recall != 0 && recall != h.yielded }
 
 // Take adds a grant that was received no later than now. It ignores one that
 // answers no request of this holder.
@@ -63,8 +72,17 @@ func (h *Holder) Take(now clock.Time, g Grant) {
 	if until := sent.Add(g.Length); until.Sub(r.Until) >= g.Length/parts {
 		r.Until = until
 	}
+	if sent <= h.void && g.Recall != h.yielded {
+		return
+	}
 	for _, right := range []Right{g.Older, g.Newer} {
 		r.widen(Window{right.Version, now.Add(right.After), sent.Add(right.For)})
+	}
+	// A recall that comes too late to be confirmed would only make requests wait.
+	end := sent.Add(g.Newer.For)
+	if g.Recall != 0 && g.Recall != h.yielded && g.Newer.Version == r.Newer.Version && end.Sub(now) > Lead/2 {
+		r.Newer.Until = end
+		h.yielded, h.void, h.urgent = g.Recall, h.asked, true
 	}
 }
 
@@ -72,6 +90,9 @@ func (h *Holder) Take(now clock.Time, g Grant) {
 func (h *Holder) Due() clock.Time {
 	if h.asked == 0 {
 		return 0
+	}
+	if h.urgent {
+		return h.asked + 1 // a request's time is its nonce
 	}
 	least, wait := h.pace, h.length/renewals
 	if h.answered < h.asked {

@@ -9,6 +9,8 @@
 // The invariant is that every right to a version, from any leader, ends before
 // any right to a later version begins. Each grant keeps it by itself, so grants
 // may be lost, repeated or reordered, and a holder uses the union of them all.
+// The one exception is a recall: a holder gives up what it has for a shorter right,
+// and the leader relies on that only once the holder has confirmed it.
 package lease
 
 import (
@@ -35,7 +37,13 @@ type Request struct {
 	Holder control.Incarnation
 	// Sent is the request's nonce. Only its holder reads it as a time.
 	Sent clock.Time
+	// Yields says that the holder follows recalls, and Yielded names the last that it did.
+	Yields  bool   `cbor:",omitempty"`
+	Yielded Recall `cbor:",omitempty"`
 }
+
+// Recall names one attempt to end every right to a version early. 0 is none.
+type Recall = uint64
 
 // Grant answers a Request.
 type Grant struct {
@@ -48,6 +56,8 @@ type Grant struct {
 	Older, Newer Right
 	// Pace is the least time between requests that the leader can bear.
 	Pace time.Duration
+	// Recall, if set, asks the holder to keep Newer in place of its earlier rights.
+	Recall Recall `cbor:",omitempty"`
 }
 
 // Right allows a gateway to admit requests to a version. Version 0 is no right.

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -139,10 +140,11 @@ func (c *conductor) sweep(snapshot fleet.Snapshot) (swept []string) {
 func (c *conductor) publish(waiting string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if waiting != c.waiting || c.assigned.sweeper != c.chores.sweeper || !slices.Equal(c.assigned.checkers, c.chores.checkers) {
+	recall := cmp.Or(c.driver.Leases.Recalling(), c.recall)
+	if waiting != c.waiting || recall != c.recall || c.assigned.sweeper != c.chores.sweeper || !slices.Equal(c.assigned.checkers, c.chores.checkers) {
 		c.changed.Ring()
 	}
-	c.waiting, c.chores = waiting, c.assigned
+	c.waiting, c.chores, c.recall = waiting, c.assigned, recall
 }
 
 func (c *conductor) nameBlockers(holders []control.Incarnation) string {

@@ -48,6 +48,7 @@ func (d *dispatcher) pass() time.Duration {
 	versions := d.prepare(state, placers, snapshot, common.Managers)
 	d.mu.Lock()
 	chores := d.chores
+	common.Recall = d.recall
 	d.mu.Unlock()
 	drained := d.controls.Load().Drained
 	refuge := slices.ContainsFunc(snapshot.Nodes, func(n fleet.Node) bool { return n.Up && !emptying(n, drained) })

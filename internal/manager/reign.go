@@ -67,6 +67,8 @@ type reign struct {
 	// waiting says what the active rollout waits for.
 	waiting string
 	chores  chores
+	// recall is the latest recall of rights. It stays when that ends, which spares a round of orders.
+	recall lease.Recall
 }
 
 // load reads the log.

@@ -21,6 +21,8 @@ type leaseKeeper struct {
 
 	mu     sync.Mutex
 	holder *lease.Holder
+	// recall is the last of which the holder was given notice.
+	recall lease.Recall
 }
 
 func newLeaseKeeper(self control.Incarnation, publish func(lease.Rights)) *leaseKeeper {
@@ -52,6 +54,17 @@ func (k *leaseKeeper) take(grant lease.Grant) {
 	k.holder.Take(clock.Now(), grant)
 	k.publish(k.holder.Rights())
 	sleep.Wake(k.granted)
+}
+
+// notice makes the holder ask at once, if the recall is new.
+func (k *leaseKeeper) notice(recall lease.Recall) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if recall != k.recall {
+		k.recall = recall
+		k.holder.Notice(recall)
+		sleep.Wake(k.granted)
+	}
 }
 
 // live reports whether the node holds a lease.

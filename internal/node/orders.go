@@ -10,6 +10,8 @@ import (
 
 // apply makes the gateway and the supervisor follow whole orders.
 func (n *node) apply(orders control.Orders) {
+	n.lease.notice(orders.Recall)
+	orders.Recall = 0 // processes have no use for it, and need not be woken
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	previous := n.orders

@@ -16,6 +16,9 @@ import (
 // to hear of green, so that a request just after the first deploy is served.
 const tellTime = 2 * time.Second
 
+// mostDoublings bounds the growth of the time in which a recall must be confirmed.
+const mostDoublings = 10
+
 // Facts is what the leader has observed. It may be stale.
 type Facts struct {
 	// Version is the newest version that nodes run. The next five are about it.
@@ -57,10 +60,11 @@ type Driver struct {
 	state *State
 	// since is when this leader first saw the active rollout in its present phase.
 	since clock.Time
-	// While a cut is scheduled, cutAt is its instant and notice how far ahead that was.
+	// While a cut is scheduled, cutAt is its instant.
 	scheduled bool
 	cutAt     clock.Time
-	notice    time.Duration
+	// missed counts the active rollout's recalls that some gateway did not confirm in time.
+	missed int
 	// gone says when this leader first saw each open rollback window.
 	gone map[control.Version]clock.Time
 }
@@ -91,7 +95,7 @@ func (d *Driver) Committed(now clock.Time, next *State) {
 		d.Leases.Retire()
 	}
 	if was.Version != is.Version || was.Phase != is.Phase {
-		d.since = now
+		d.since, d.missed = now, 0
 		d.lift()
 	}
 	d.state = next
@@ -128,14 +132,15 @@ func (d *Driver) starting(now clock.Time, wall time.Time, r Rollout, facts Facts
 	if facts.Failed != "" {
 		return Action{Commit: d.state.drop(r.Version, facts.Failed, wall)}
 	}
-	if facts.Ready && !d.scheduled {
-		d.scheduled, d.cutAt = true, d.Leases.Schedule(now)
-		d.notice = d.cutAt.Sub(now).Round(100 * time.Millisecond)
+	if facts.Ready {
+		d.schedule(now)
 	}
-	decide := d.cutAt.Add(-lease.Lead)
+	decide := d.decideAt()
 	switch {
+	case d.scheduled && now < decide && d.Leases.Recalling() != 0:
+		return Action{Wake: decide, Waiting: "ready; gateways are confirming the cut"}
 	case d.scheduled && now < decide:
-		return Action{Wake: decide, Waiting: fmt.Sprintf("ready; the cut was set %v ahead, to outlast every lease", d.notice)}
+		return Action{Wake: decide, Waiting: "ready; the cut must outlast the lease of any gateway that cannot confirm it"}
 	case facts.Ready:
 		return Action{Commit: d.state.cut(r.Version, wall.Add(max(d.cutAt.Sub(now), 0)))}
 	case now.Sub(d.since) >= r.Patience:
@@ -145,6 +150,27 @@ func (d *Driver) starting(now clock.Time, wall time.Time, r Rollout, facts Facts
 	d.lift()
 	return Action{Waiting: facts.Waiting}
 }
+
+// schedule sets the instant of the cut. At worst that is when every right has run out.
+// It is brought forward whenever every gateway can be expected to confirm a recall, and
+// put back if one does not, which is before the others' shortened rights have ended.
+func (d *Driver) schedule(now clock.Time) {
+	if d.scheduled && now >= d.decideAt() && !d.Leases.Confirmed() {
+		d.scheduled = false
+		d.missed++
+	}
+	if !d.scheduled {
+		d.scheduled, d.cutAt = true, d.Leases.Schedule(now)
+	}
+	// Each miss doubles the time allowed, so that a slow fleet is not asked over and over.
+	early := now.Add(lease.Lead + d.Leases.ToConfirm()<<min(d.missed, mostDoublings))
+	if d.Leases.Advance(early) {
+		d.cutAt = early
+	}
+}
+
+// decideAt returns when the scheduled cut is logged or called off.
+func (d *Driver) decideAt() clock.Time { return d.cutAt.Add(-lease.Lead) }
 
 func (d *Driver) draining(now clock.Time, r Rollout, facts Facts) Action {
 	opens, blue := d.Leases.Opens(), d.state.Blue

@@ -202,7 +202,7 @@ func (l *Link) signal() {
 }
 
 func same(a, b control.Orders) bool {
-	return a.Stores == b.Stores && a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded &&
+	return a.Stores == b.Stores && a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded && a.Recall == b.Recall &&
 		slices.Equal(a.Managers, b.Managers) && slices.EqualFunc(a.Versions, b.Versions, sameVersion)
 }
 

@@ -54,3 +54,31 @@ func TestHoldsWithASlowLeader(t *testing.T) {
 		t.Errorf("the median is %v, and one answer to each gateway takes %v", hold, oneRound)
 	}
 }
+
+// The times are simulated, so they do not depend on the host.
+func TestOnlyASilentGatewayDelaysACut(t *testing.T) {
+	const length = lease.DefaultLength
+	for name, c := range map[string]struct {
+		fault func(*world)
+		most  time.Duration
+	}{
+		"healthy":     {func(*world) {}, time.Second},
+		"long dead":   {func(w *world) { w.nodes[0].dead = true; w.runFor(2*length, nil) }, time.Second},
+		"paused":      {func(w *world) { w.nodes[0].pausedUntil = w.now + 2*time.Second }, 5 * time.Second},
+		"just dead":   {func(w *world) { w.nodes[0].dead = true }, lease.Stretch(length) * 10 / 9},
+		"new leader":  {func(w *world) { w.log.leader.dead = true; w.elect(); w.runFor(length/2, nil) }, time.Second},
+		"an old node": {func(w *world) { w.nodes[0].old = true; w.runFor(length, nil) }, lease.Stretch(length) * 10 / 9},
+	} {
+		w := newWorld(1, length, holdMachines)
+		w.runFor(time.Minute, w.deploy(false))
+		w.runFor(length, nil)
+		c.fault(w)
+		began := w.now
+		w.deploy(false)
+		w.log.leader.step()
+		if w.runFor(time.Minute, func() bool { return w.judge.newest == 2 }); w.failure != nil || w.now-began > c.most {
+			t.Errorf("%s: the cut came after %v, with failure %v", name, w.now-began, w.failure)
+		}
+		t.Logf("%s: %v", name, w.now-began)
+	}
+}

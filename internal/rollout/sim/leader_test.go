@@ -36,6 +36,7 @@ type leader struct {
 	floor   control.Version
 	// orders counts the orders sent, and enrolling holds the roster's pending changes.
 	orders    int
+	recall    lease.Recall
 	enrolling map[control.Incarnation]bool
 }
 
@@ -122,6 +123,12 @@ func (l *leader) step() {
 		return
 	}
 	action := l.driver.Step(l.clock(), time.Time{}, l.facts())
+	if recall := l.driver.Leases.Recalling(); recall != l.recall && recall != 0 {
+		l.recall = recall
+		for _, n := range l.nodes {
+			l.inTurn(func() { l.send(l.host, n.host, func() { n.notice(recall) }) })
+		}
+	}
 	switch {
 	case action.Commit != nil && l.log.flaky && l.chance(0.1):
 		l.driver.Refused()

@@ -28,6 +28,8 @@ type node struct {
 	edges [3]alarm
 	// quiet makes its requests end at once, except at an edge, so that it is mostly idle.
 	quiet bool
+	// old makes it a node from before recalls.
+	old bool
 	// admitted holds the span of true time in which it admitted to each version.
 	admitted map[control.Version]*span
 }
@@ -51,14 +53,24 @@ func (n *node) ask() {
 		n.leader, n.orders = n.log.leader, 0
 	}
 	request, sent := n.holder.Ask(n.clock()), n.now
+	request.Yields = request.Yields && !n.old
 	if l := n.leader; l != nil {
 		n.send(n.host, l.host, func() { l.inTurn(func() { l.renew(n, request, sent) }) })
 	}
 	n.due.reset(n.host, n.holder.Due(), n.ask)
 }
 
+func (n *node) notice(recall lease.Recall) {
+	if n.leader != nil {
+		n.holder.Notice(recall)
+		n.due.reset(n.host, n.holder.Due(), n.ask)
+	}
+}
+
 func (n *node) take(grant lease.Grant) {
-	n.admit(false)
+	if n.admit(false); n.old {
+		grant.Recall = 0
+	}
 	n.holder.Take(n.clock(), grant)
 	n.due.reset(n.host, n.holder.Due(), n.ask)
 	n.admit(false)

@@ -85,7 +85,7 @@ func (s *storm) strike() {
 		s.note("node %d restarts", i)
 		s.nodes[i].dead = true
 		s.nodes[i] = s.newNode()
-		victim = s.nodes[i].host
+		victim, s.nodes[i].old = s.nodes[i].host, s.chance(0.1)
 	case 3, 4:
 		s.changeLeader(d)
 	case 5:
