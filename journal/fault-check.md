@@ -414,7 +414,7 @@ The `shard add` fault was a race that showed once in two runs, so one pass says 
 
 ### It can fail
 
-Its own test names the right rule, and no other, in 30 doctored histories, and accepts 3 honest ones. Four sabotage patches were tried in the short
+Its own test names the right rule, and no other, in 29 doctored histories, and accepts 3 honest ones. Four sabotage patches were tried in the short
 mode, and each was caught: `late-cut`, `lost-swap`, `keys-per-gateway` and `answer-not-kept`. With `-product` at a65e469 it found:
 
 | procedure | at a65e469 |
