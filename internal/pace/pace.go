@@ -10,8 +10,6 @@ import "time"
 type Bucket struct {
 	Every time.Duration
 	Burst int
-	// Extra lengthens the interval after each batch. It may change at any time.
-	Extra time.Duration
 
 	full time.Time // when the whole burst will be allowed again
 }
@@ -24,5 +22,5 @@ func (b *Bucket) Wait(now time.Time) time.Duration {
 // Spend counts a batch. Those that did not wait never make the next wait for
 // longer than one interval.
 func (b *Bucket) Spend(now time.Time) {
-	b.full = now.Add(min(max(b.full.Sub(now), 0)+b.Every, time.Duration(b.Burst)*b.Every) + b.Extra)
+	b.full = now.Add(min(max(b.full.Sub(now), 0)+b.Every, time.Duration(b.Burst)*b.Every))
 }

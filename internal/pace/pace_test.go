@@ -28,15 +28,3 @@ func TestBatchesThatDidNotWaitLeaveNoDebt(t *testing.T) {
 		t.Errorf("the next waits %v", wait)
 	}
 }
-
-func TestAChangeOfExtraCostsNoMoreThanOneInterval(t *testing.T) {
-	b, now := Bucket{Every: time.Second, Burst: 1}, time.Unix(1e9, 0)
-	for _, extra := range []time.Duration{0, 3 * time.Second, 3 * time.Second, 0} {
-		b.Extra = extra
-		b.Spend(now)
-		if wait := b.Wait(now); wait != b.Every+extra {
-			t.Errorf("with %v extra, the next batch waits %v", extra, wait)
-		}
-		now = now.Add(b.Wait(now))
-	}
-}

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	defaultPipeline = 8
+	defaultPipeline = 16
 	// A leader keeps up to this many times LogBytes for a member that is catching up.
 	catchUpLogFactor = 32
 	releaseLimit     = 10 * time.Second

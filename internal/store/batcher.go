@@ -20,8 +20,7 @@ const (
 	// maxBatch is the most requests in one transaction.
 	maxBatch = 2048
 	// In the long run, batches of writes are batchEvery apart, and so are each
-	// reader's, or further while the server is short of cores. After a quiet
-	// spell, batchBurst need not wait.
+	// reader's. After a quiet spell, batchBurst need not wait.
 	batchEvery = time.Millisecond
 	batchBurst = 8
 	// stallAfter is how long a transaction may take before its clients are told to
@@ -107,11 +106,8 @@ func requestsOf(jobs []*job) []*kv.Request {
 }
 
 // keepPace waits until another batch may start.
-func (s *server) keepPace(bucket *pace.Bucket) {
-	if wait := bucket.Wait(time.Now()); wait > 0 {
-		bucket.Extra = s.strain.Extra(batchEvery)
-		time.Sleep(wait)
-	}
+func keepPace(bucket *pace.Bucket) {
+	time.Sleep(bucket.Wait(time.Now()))
 	bucket.Spend(time.Now())
 }
 
@@ -141,9 +137,8 @@ func (s *server) runReads(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case first := <-s.reads:
-			s.keepPace(&bucket)
+			keepPace(&bucket)
 			began, jobs := time.Now(), s.reads.take([]*job{first})
-			s.strain.Count(len(jobs))
 			err := s.view(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
 					j.answer = v.Get(&j.request)
@@ -170,7 +165,7 @@ func (s *server) runWrites(ctx context.Context) {
 			case <-ctx.Done():
 			}
 		}
-		s.keepPace(&bucket)
+		keepPace(&bucket)
 	}
 	endAll(left, errClosing)
 }
@@ -182,7 +177,6 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 	txn, err := s.engine.Begin(ctx)
 	began := time.Now()
 	jobs = s.writes.take(jobs)
-	s.strain.Count(len(jobs))
 	if err != nil {
 		cancel()
 		s.written.add(jobs, began, err)

@@ -18,7 +18,6 @@ import (
 
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/metrics"
-	"github.com/placewell/placewell/internal/pace"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/profiling"
 	"github.com/placewell/placewell/internal/rpc"
@@ -59,7 +58,6 @@ type server struct {
 	read, written batches
 	guessed       atomic.Int64
 	turns         turns
-	strain        pace.Strain
 	giving        chan struct{} // wakes the mover
 	failing       atomic.Bool
 	snapshots     atomic.Int32    // that are open

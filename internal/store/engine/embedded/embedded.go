@@ -24,8 +24,9 @@ import (
 )
 
 const (
-	// depth is how many transactions may be running or committing.
-	depth = 4
+	// depth is how many transactions may be running or committing. A batch never waits
+	// for a commit that takes less than this many intervals between batches.
+	depth = 16
 
 	defaultCache = 256 << 20
 	// generationBytes of commands are applied in memory, and then stored as one.
