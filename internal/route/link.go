@@ -34,9 +34,10 @@ type link struct {
 	// compared: a few slow requests of another would outnumber any queue.
 	loads  []load
 	urgent chan struct{}
-	opened atomic.Bool
-	life   context.Context
-	retire context.CancelFunc
+	// opened is set once it is to be dialled, and dialled once the first dial has ended.
+	opened, dialled atomic.Bool
+	life            context.Context
+	retire          context.CancelFunc
 	// lingers is when it is retired, if it is among the router's dropped.
 	lingers time.Time
 }
@@ -131,7 +132,8 @@ func (l *link) keep(ctx context.Context, delay time.Duration) {
 		if urgent != nil {
 			urgent, delay = nil, 0
 		}
-		if conn, err := l.dial(ctx); err == nil {
+		conn, err := l.dial(ctx)
+		if l.dialled.Store(true); err == nil {
 			l.hold(ctx, conn)
 			delay = 0
 		} else if ctx.Err() == nil && !l.silent.Swap(true) {

@@ -72,6 +72,8 @@ type Router struct {
 	dropped  map[control.Incarnation]*link
 	closed   bool
 	steering *control.Steering
+	// awaited holds the links that the first calls will use.
+	awaited []*link
 
 	turns    sync.Mutex
 	nextTurn time.Time
@@ -110,7 +112,7 @@ func (r *Router) rebuild(routes *control.Routes, peers *control.Peers) {
 	t := r.newTable(routes, peers, r.relink(routes, peers))
 	r.follow(t)
 	r.table.Store(t)
-	r.meetOwners(t)
+	r.meet(t)
 	r.cover(t)
 	time.AfterFunc(settleTime, func() { r.settle(t, routes) })
 }
@@ -160,7 +162,8 @@ func (r *Router) Close() {
 	clear(r.dropped)
 }
 
-// Connected reports whether every module that the owner may need can be reached.
+// Connected reports whether every module that the owner may need can be reached,
+// and the first calls need not wait for a handshake or go astray.
 func (r *Router) Connected() bool {
 	holders := r.table.Load().holders
 	for module := range holders {
@@ -168,7 +171,7 @@ func (r *Router) Connected() bool {
 			return false
 		}
 	}
-	return true
+	return r.met()
 }
 
 // Silent names the other machines that have stopped answering.

@@ -24,7 +24,9 @@ func (r *Router) Steer(steering *control.Steering) {
 		return
 	}
 	r.steering = steering
-	if t := r.table.Load(); !r.follow(t) {
+	if t := r.table.Load(); r.follow(t) {
+		r.meet(t)
+	} else {
 		r.rebuild(t.routes, t.peers)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/rpc"
 )
 
 func TestPairingGivesEachReplicaItsShareOverFewLinks(t *testing.T) {
@@ -156,5 +157,24 @@ func TestAnOwnersWeightMovesOnlyItsOwnKeys(t *testing.T) {
 	}
 	if share := float64(kept) / keys; math.Abs(share-0.2) > 0.03 {
 		t.Errorf("an owner with half the weight of two others has %.2f of the keys", share)
+	}
+}
+
+func TestARouterIsNotConnectedUntilItHasDialledItsPartnersAndOwners(t *testing.T) {
+	backs, _ := replicas(t, "back", 6)
+	stocks, servers := replicas(t, "stock", 4)
+	servers[0].Close()
+	routes := &control.Routes{Shapes: testRoutes.Shapes, Calls: []control.CallRoute{{Shares: []control.Share{{Shape: 1, Weight: 1}}}}}
+	r := New(Config{Dialer: &rpc.Dialer{Credential: credential}, Version: 1, Program: testProgram, Machine: "caller", Self: 1 << 40})
+	defer r.Close()
+	fronts, _ := replicas(t, "front", 1)
+	fronts = append(fronts, control.Peer{Machine: "caller", Incarnation: r.config.Self})
+	r.Steer(&control.Steering{Partners: [][]control.Partner{nil, {{Incarnation: backs[2].Incarnation, Weight: 1}, {Incarnation: backs[3].Incarnation, Weight: 1}}, nil}})
+	r.Update(routes, &control.Peers{ByShape: [][]control.Peer{fronts, backs, stocks}, Fleet: 16})
+	eventually(t, "a dead owner holds nothing up", r.Connected)
+	for _, peer := range slices.Concat(backs[2:4], stocks) {
+		if !r.links[peer.Incarnation].dialled.Load() {
+			t.Errorf("%s has not been dialled", peer.Machine)
+		}
 	}
 }

@@ -13,8 +13,8 @@ import (
 )
 
 // Handshakes are the largest cost of a move or a rollout, during which peers change
-// many times a second. So a router dials at once only enough to reach every module.
-// Calls open more, and the rest of what the plan will use waits until it has settled.
+// many times a second. So a router dials at once only enough to reach every module, its partners
+// and the owners of keys. Calls open more, and the rest of what the plan may use waits until it has settled.
 const (
 	// settleTime is how long routes and peers must stay the same to have settled.
 	settleTime = time.Second
@@ -25,8 +25,7 @@ const (
 	// warmTime is how long the dials that no call waits for are spread over.
 	warmTime = 3 * time.Second
 	// Every machine hears of a key's new owner at once. So each waits for a random part
-	// of crowdGap for each machine, but of no more than crowdTime, which is less than a
-	// new version waits between being ready and its cut.
+	// of crowdGap for each machine, but of no more than crowdTime.
 	crowdGap, crowdTime = 20 * time.Millisecond, 10 * time.Second
 )
 
@@ -66,9 +65,19 @@ func (r *Router) turn() time.Duration {
 	return wait
 }
 
-// meetOwners opens a link to every owner of keys, since callers agree on a key's
-// owner only if each can reach them all. Until then its keys go to the next in rank.
-func (r *Router) meetOwners(t *table) {
+// meet opens the links that the first calls will use: to the partners that the plan expects
+// it to call, and to every owner of keys, since callers agree on a key's owner only if each
+// can reach them all. Until then its keys go to the next in rank. The caller holds mu.
+func (r *Router) meet(t *table) {
+	r.awaited = r.awaited[:0]
+	for shape, expected := range r.expected(t, t.routes) {
+		if partners := t.byShape[shape].partners.Load(); expected && partners != nil {
+			for _, l := range partners.links {
+				l.openInTurn()
+				r.awaited = append(r.awaited, l)
+			}
+		}
+	}
 	for module := range t.holders {
 		if !r.picksOwners(module) {
 			continue
@@ -76,9 +85,24 @@ func (r *Router) meetOwners(t *table) {
 		for _, l := range t.holders[module].links {
 			if !l.sameMachine {
 				l.open(rand.N(min(crowdGap*time.Duration(t.peers.Fleet+1), crowdTime)))
+				r.awaited = append(r.awaited, l)
 			}
 		}
 	}
+}
+
+// met reports whether nearly all the links that meet opened have been dialled, with or without success.
+// A few may be left, so that an owner that keeps restarting holds up no large fleet.
+func (r *Router) met() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	pending := 0
+	for _, l := range r.awaited {
+		if !l.dialled.Load() {
+			pending++
+		}
+	}
+	return pending <= len(r.awaited)/10
 }
 
 // narrowed returns the peers of a shape that the router may use. A shape with a keyed
