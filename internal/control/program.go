@@ -36,6 +36,9 @@ const (
 // its standard error and exits with status 1.
 const ConfigEnv = "PLACEWELL_CONFIG"
 
+// HeapEnv tells a node's process how many bytes a version has lately held on its machine.
+const HeapEnv = "PLACEWELL_EXPECTED_HEAP"
+
 // The descriptors that a process inherits from its node.
 const (
 	ControlFD = 3 // a socket to the node; the process exits when it closes

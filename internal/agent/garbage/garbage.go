@@ -24,8 +24,9 @@ const (
 	// mostTouched bounds Touch where the operator has allowed very much garbage.
 	mostTouched    = 256 << 20
 	defaultPercent = 100
-	// Touch takes up to about touchTime. A step under leastStep might stay on the stack.
-	touchTime, touchSteps, leastStep = 6 * time.Second, 300, 64 << 10
+	// Touch makes touchStep bytes at a time, and then rests restPerWork times as long as that took.
+	touchStep, restPerWork = 512 << 10, 20
+	longestRest            = 100 * time.Millisecond
 )
 
 func read(name string) uint64 {
@@ -68,13 +69,15 @@ func percent(live, scanned uint64, cores int) uint64 {
 func Touch(ctx context.Context) {
 	const cycles = "/gc/cycles/total:gc-cycles"
 	runtime.GC()
-	goal := read("/gc/heap/goal:bytes")
-	room := min(goal-min(read("/gc/heap/live:bytes"), goal), mostTouched)
-	step, before := max(room/touchSteps, leastStep), read(cycles)
-	for made := uint64(0); made < mostTouched && sleep.For(ctx, touchTime/touchSteps) && read(cycles) == before; made += step {
-		memory := make([]byte, step)
+	before := read(cycles)
+	for made := 0; made < mostTouched && read(cycles) == before; made += touchStep {
+		began := time.Now()
+		memory := make([]byte, touchStep)
 		for i := 0; i < len(memory); i += os.Getpagesize() {
 			memory[i] = 1
+		}
+		if !sleep.For(ctx, min(restPerWork*time.Since(began), longestRest)) {
+			return
 		}
 	}
 }

@@ -31,8 +31,8 @@ const (
 )
 
 // settleTime is how long a starting version's modules stay the same before they are
-// taken to be its last. With garbage.Touch, it is within the wait for a cut.
-const settleTime = 2 * time.Second
+// taken to be its last.
+const settleTime = 300 * time.Millisecond
 
 // Config is what a Host needs from its agent.
 type Config struct {
@@ -47,7 +47,7 @@ type Config struct {
 	// Drain, if set, waits for the calls that did not Enter a replica, once
 	// Host.Replica no longer returns it.
 	Drain func(module int)
-	// OwnsProcess lets the host change GOMAXPROCS while a module opens.
+	// OwnsProcess lets the host change the settings of Go's runtime, such as GOMAXPROCS.
 	OwnsProcess bool
 	// Changed is called, without the lock, when Status may have changed.
 	Changed func()
@@ -156,8 +156,12 @@ func (h *Host) Stop() {
 	h.stopped.Store(true)
 	h.Want(control.Slot{}, false)
 	h.lives.Wait()
-	// An exit would free it too, but in one burst that the node cannot slow down.
-	debug.FreeOSMemory()
+	if h.config.OwnsProcess {
+		// An exit would free it too, but in one burst that the node cannot slow down.
+		garbage.Release()
+	} else {
+		debug.FreeOSMemory()
+	}
 }
 
 // Status fills in what runs, what is busy, and why a module did not start.
@@ -259,7 +263,14 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 	defer r.stop()
 	h.mu.Lock()
 	h.modules[index].ending = r.Ending
+	var heap int64
+	for _, wanted := range h.order {
+		heap += h.modules[wanted].size
+	}
 	h.mu.Unlock()
+	if h.config.OwnsProcess {
+		garbage.Expect(heap)
+	}
 	abandon := context.AfterFunc(wanted, end)
 	cost, err := h.open(measure, func() error { return h.config.Open(life, index, r) })
 	if err != nil {

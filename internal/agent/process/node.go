@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"reflect"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -68,6 +69,9 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 			return nil
 		}
 		return err
+	}
+	if heap, err := strconv.ParseInt(os.Getenv(control.HeapEnv), 10, 64); err == nil {
+		garbage.Expect(heap)
 	}
 	garbage.Limit()
 	m.apply(control.ProcessOrders{}, orders)

@@ -1,0 +1,57 @@
+package garbage
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// A smaller heap than leastHuge starts quickly anyway, and would grow by being rounded up.
+	leastHuge = 128 << 20
+	// spareHuge is advised beyond twice the heap that is expected, for modules that come later.
+	spareHuge = 2 << 30
+	// Go clears all of an object if any of its pages has been used before, and none of
+	// it otherwise. So the heap is grown by small objects, nearly all of which stay untouched.
+	growthStep = 4 << 20
+)
+
+var advised sync.Once
+
+// Expect says how many bytes the heap is likely to hold. The first time that is large, the
+// heap is given transparent huge pages, which cost about a tenth as much to touch and to free.
+func Expect(heap int64) {
+	if heap < leastHuge {
+		return
+	}
+	advised.Do(func() {
+		if hugePagesNeedAdvice() {
+			adviseHeap(min(2*heap+spareHuge, debug.SetMemoryLimit(-1)-int64(read("/memory/classes/heap/objects:bytes"))))
+			debug.FreeOSMemory()
+		}
+	})
+}
+
+// hugePagesNeedAdvice reports whether the kernel gives huge pages only to those who ask,
+// and the operator has not turned them off with Go's own setting. Where a page is over
+// 4 KiB, a huge one is 32 MiB or more, which is too coarse.
+func hugePagesNeedAdvice() bool {
+	mode, _ := os.ReadFile("/sys/kernel/mm/transparent_hugepage/enabled") // a kernel without them has no such file
+	return os.Getpagesize() == 4<<10 && strings.Contains(string(mode), "[madvise]") && !strings.Contains(os.Getenv("GODEBUG"), "disablethp=1")
+}
+
+// adviseHeap grows the heap's address range, and leaves it as garbage. Go maps each new
+// part afresh, which would drop advice given ahead, but never maps a part again.
+func adviseHeap(size int64) {
+	var steps [][]byte
+	for range size / growthStep {
+		step := make([]byte, growthStep)
+		steps = append(steps, step)
+		_ = unix.Madvise(step, unix.MADV_HUGEPAGE) // small pages will do
+	}
+	runtime.KeepAlive(steps)
+}

@@ -1,0 +1,63 @@
+package garbage
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"runtime/debug"
+	"strings"
+	"testing"
+	"unsafe"
+
+	"github.com/placewell/placewell/internal/must"
+)
+
+// mayBeHuge reports whether the kernel has been asked for huge pages at the end of memory.
+func mayBeHuge(memory []byte) bool {
+	address, ours := uintptr(unsafe.Pointer(&memory[len(memory)-1])), false
+	for line := range strings.Lines(string(must.Get(os.ReadFile("/proc/self/smaps")))) {
+		var from, to uintptr
+		if _, err := fmt.Sscanf(line, "%x-%x ", &from, &to); err == nil {
+			ours = from <= address && address < to
+		} else if ours && strings.HasPrefix(line, "VmFlags:") {
+			return strings.Contains(line, " hg")
+		}
+	}
+	return false
+}
+
+func resident() (bytes int) {
+	must.Get(fmt.Sscan(string(must.Get(os.ReadFile("/proc/self/statm"))), &bytes, &bytes))
+	return bytes * os.Getpagesize()
+}
+
+func TestOnlyALargeHeapGetsHugePages(t *testing.T) {
+	const ownProcess = "GARBAGE_TEST_OWN_PROCESS"
+	if !hugePagesNeedAdvice() {
+		t.Skip("this kernel takes no advice on huge pages")
+	}
+	// The heap must be one that no other test has used.
+	if os.Getenv(ownProcess) == "" {
+		cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+		cmd.Env = append(os.Environ(), ownProcess+"=1")
+		if output, err := cmd.CombinedOutput(); err != nil {
+			t.Fatalf("%v: %s", err, output)
+		}
+		return
+	}
+	debug.SetMemoryLimit(512 << 20)
+	Expect(leastHuge - 1)
+	small := make([]byte, 16<<20)
+	if mayBeHuge(small) {
+		t.Error("a small heap has huge pages")
+	}
+	before := resident()
+	if Expect(leastHuge); resident() > before+64<<20 {
+		t.Errorf("the advice made %d bytes resident", resident()-before)
+	}
+	if !mayBeHuge(make([]byte, leastHuge)) {
+		t.Error("a large heap has no huge pages")
+	}
+	runtime.KeepAlive(small)
+}

@@ -1,0 +1,37 @@
+package garbage
+
+import (
+	"runtime"
+	"runtime/debug"
+	"time"
+)
+
+const (
+	// Release frees leastReleased bytes in each releaseEvery, or more if it would
+	// otherwise need over mostReleases steps.
+	leastReleased, mostReleases = 24 << 20, 80
+	releaseEvery                = 50 * time.Millisecond
+)
+
+// Release gives the heap's garbage back to the kernel in steps, for a process that is
+// about to exit. Its node takes each step's pages for its reserve, which costs far more
+// than freeing them, and must be done before the hypervisor hears that they are free.
+func Release() {
+	defer debug.FreeOSMemory()
+	// A second collection would set Go's scavenger freeing it, in far larger steps.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	runtime.GC()
+	free := func() int64 { return int64(read("/memory/classes/heap/free:bytes")) }
+	step := max(free()/mostReleases, leastReleased)
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
+	for range mostReleases {
+		if free() < 2*step {
+			return
+		}
+		// Go has no call that frees only a part. But when it allocates a span while
+		// over its memory limit, it first frees the excess.
+		debug.SetMemoryLimit(int64(read("/memory/classes/total:bytes")-read("/memory/classes/heap/released:bytes")) - step)
+		runtime.KeepAlive(make([]byte, touchStep))
+		time.Sleep(releaseEvery)
+	}
+}

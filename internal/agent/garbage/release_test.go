@@ -1,0 +1,35 @@
+package garbage
+
+import (
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestReleaseFreesTheHeapInSteps(t *testing.T) {
+	const heap = 16 * leastReleased
+	held := func() int64 {
+		return int64(read("/memory/classes/heap/free:bytes") + read("/memory/classes/heap/objects:bytes"))
+	}
+	limit := debug.SetMemoryLimit(-1)
+	table := make([]byte, heap)
+	debug.FreeOSMemory() // It ends the collection that the table began, which is to find it live.
+	runtime.KeepAlive(table)
+	synctest.Test(t, func(t *testing.T) {
+		go Release()
+		var steps []int64
+		for before := held(); len(steps) < heap/leastReleased; time.Sleep(releaseEvery) {
+			synctest.Wait()
+			steps, before = append(steps, (before-held())>>20), held()
+		}
+		if steps[0] < leastReleased>>20/2 || slices.Max(steps) > heap>>20/3 || held() > leastReleased {
+			t.Errorf("it freed %v MiB, and left %d bytes", steps, held())
+		}
+	})
+	if got := debug.SetMemoryLimit(-1); got != limit {
+		t.Errorf("the memory limit is left at %d", got)
+	}
+}
