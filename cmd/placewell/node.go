@@ -42,6 +42,8 @@ requests before it exits. A second signal ends it at once.`,
 	flags.Float64Var(&machine.Cores, "cores", float64(runtime.GOMAXPROCS(0)), "the cores that each of its processes may use")
 	memory := flags.Float64("module-memory-mib", 0,
 		"the live heap that one version's modules may hold (default: what lets two versions fit)")
+	noReserve := flags.Bool("no-memory-reserve", false,
+		"leave the next version's memory free between rollouts, which makes them slower on a virtual machine")
 	address := flags.String("http", ":8080", "the `address` on which to serve clients")
 	certificate := flags.String("tls-cert", "", "serve clients over TLS, with this PEM `file`; it is read again when it changes")
 	key := flags.String("tls-key", "", "the PEM `file` with the key of --tls-cert")
@@ -66,6 +68,7 @@ requests before it exits. A second signal ends it at once.`,
 			}
 		}
 		config := node.Config{Members: m.listener, Retention: retention, Notice: *notice, Metrics: m.metrics, Logs: logbook.New(os.Stderr)}
+		config.NoReserve = *noReserve
 		slog.SetDefault(slog.New(slog.NewTextHandler(config.Logs.Writer(0), nil)))
 		scheme := "http://"
 		if *certificate != "" || *key != "" {

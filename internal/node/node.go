@@ -48,6 +48,8 @@ type Config struct {
 	Metrics   *metrics.Registry
 	// Notice is how long a stopping node fails its health check before it closes its port.
 	Notice time.Duration
+	// NoReserve leaves the memory that a rollout needs free between rollouts.
+	NoReserve bool
 }
 
 type node struct {
@@ -93,7 +95,7 @@ func Run(ctx context.Context, config Config) error {
 	defer n.gateway.Close()
 	n.supervisor = supervisor.New(supervisor.Config{
 		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer,
-		Blobs: blobs, Logs: config.Logs, Credential: forProcesses, Changed: n.notify,
+		Blobs: blobs, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Changed: n.notify,
 	})
 	n.lease = newLeaseKeeper(config.Machine.Incarnation, func(rights lease.Rights) {
 		// Processes hear first, so that they are leased by the time a request arrives.

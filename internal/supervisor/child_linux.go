@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"fmt"
 	"os"
 	"time"
 	"unsafe"
@@ -16,6 +17,23 @@ func cpuOf(pid int) time.Duration {
 	var used unix.Timespec
 	unix.RawSyscallNoError(unix.SYS_CLOCK_GETTIME, uintptr(^pid<<3|scheduledTime), uintptr(unsafe.Pointer(&used)), 0)
 	return time.Duration(used.Nano())
+}
+
+// privateMemory returns the resident bytes of a process that no file backs, or 0 once
+// it has gone. It makes a raw call, as cpuOf does.
+func privateMemory(statm *os.File) int64 {
+	raw, err := statm.SyscallConn()
+	if err != nil {
+		return 0
+	}
+	var size, resident, shared int64
+	_ = raw.Control(func(fd uintptr) {
+		var line [128]byte
+		if n, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(&line)), uintptr(len(line)), 0, 0, 0); errno == 0 {
+			_, _ = fmt.Sscan(string(line[:n]), &size, &resident, &shared)
+		}
+	})
+	return (resident - shared) * int64(os.Getpagesize())
 }
 
 // awaitExit waits in Go's poller until a child that has not been reaped has exited. A

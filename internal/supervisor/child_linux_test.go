@@ -82,7 +82,7 @@ func TestAProcessThatStartsDuringAStopIsStoppedAtOnce(t *testing.T) {
 			t.Errorf("process %d has not had the change %#x", slices.Index(children[:], p), change)
 		}
 		credential := must.Get(must.Get(pki.NewAuthority()).Issue(pki.Process, "n"))
-		s := New(Config{Machine: control.Machine{Cores: 1}, Credential: credential, Changed: func() {}})
+		s := New(Config{Machine: control.Machine{Cores: 1}, Credential: credential, NoReserve: true, Changed: func() {}})
 		green := &version{
 			orders: control.VersionOrders{Version: 2, Stage: control.Starting, Slots: []control.Slot{{Name: "0"}, {Name: "1"}}},
 			slots:  map[string]*slot{}, ctx: t.Context(), ordered: t.Context(),

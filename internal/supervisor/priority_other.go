@@ -3,6 +3,7 @@
 package supervisor
 
 import (
+	"os"
 	"syscall"
 	"time"
 )
@@ -18,3 +19,5 @@ func (*process) yield() {}
 func awaitExit(int) {}
 
 func cpuOf(int) time.Duration { return 0 }
+
+func privateMemory(*os.File) int64 { return 0 }

@@ -24,8 +24,6 @@ const (
 	// outputWait is how long the output of a process that has exited is still read, since
 	// a child of its own may hold the pipe open.
 	outputWait = 5 * time.Second
-	// leastHeadroom is the least room for garbage above the modules' live heap.
-	leastHeadroom = 192 << 20
 )
 
 // process is one run of a user's binary.
@@ -36,6 +34,8 @@ type process struct {
 	cmd         *exec.Cmd
 	lastWords   lastWords
 	usedCPU     time.Duration
+	// statm is the process's file of that name in /proc, or nil if there is none.
+	statm *os.File
 }
 
 // start runs the binary. The node opens its sockets, so that their addresses are
@@ -76,16 +76,17 @@ func (s *Supervisor) start(version control.Version, binary string) (*process, er
 		ours.Close()
 		return nil, fmt.Errorf("cannot start the binary: %w", err)
 	}
+	p.statm, _ = os.Open(fmt.Sprintf("/proc/%d/statm", p.cmd.Process.Pid))
 	p.channel = s.openChannel(ours, p, version)
 	return p, nil
 }
 
 // limits returns the settings that fit a process's Go runtime to the machine.
 func (s *Supervisor) limits() []string {
-	machine := s.config.Machine
 	return []string{
-		fmt.Sprintf("GOMEMLIMIT=%d", machine.ModuleMemory+max(machine.ModuleMemory/8, leastHeadroom)),
-		fmt.Sprintf("GOMAXPROCS=%d", int(math.Ceil(machine.Cores))),
+		fmt.Sprintf("GOMEMLIMIT=%d", s.memoryLimit()),
+		fmt.Sprintf("GOMAXPROCS=%d", int(math.Ceil(s.config.Machine.Cores))),
+		fmt.Sprintf("%s=%d", control.HeapEnv, s.reserve.VersionSize()),
 	}
 }
 
@@ -94,6 +95,7 @@ func (p *process) wait() error {
 	awaitExit(p.cmd.Process.Pid)
 	_ = p.cmd.Wait() // ProcessState says more
 	p.close()
+	p.statm.Close()
 	if p.lastWords.line == "" {
 		return fmt.Errorf("the process ended with %s", p.cmd.ProcessState)
 	}

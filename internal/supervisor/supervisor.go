@@ -4,7 +4,8 @@
 //
 // One mutex guards all of its state. Each version has a goroutine that fetches
 // its binary, and each slot one that runs its process. One more throttles a version
-// while it starts or exits. None does I/O while it holds the mutex.
+// while it starts or exits, and one keeps the reserve of memory. None does I/O while
+// it holds the mutex.
 package supervisor
 
 import (
@@ -22,6 +23,7 @@ import (
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/supervisor/reserve"
 )
 
 // mostVersions is how many versions may have processes on a machine at once.
@@ -37,6 +39,8 @@ type Config struct {
 	Logs   *logbook.Book
 	// Credential is the one that processes are given.
 	Credential *pki.Credential
+	// NoReserve leaves the memory that a rollout needs free between rollouts.
+	NoReserve bool
 	// Changed is called when Status may have changed. It must not block.
 	Changed func()
 }
@@ -49,7 +53,9 @@ type Supervisor struct {
 	// closeTimeout is control.CloseTimeout, except in tests.
 	closeTimeout time.Duration
 	// changed wakes the throttle, so that no process works unseen while it stops others.
-	changed chan struct{}
+	changed     chan struct{}
+	reserve     *reserve.Keeper
+	freeReserve context.CancelFunc
 
 	mu       sync.Mutex
 	orders   control.Orders
@@ -92,6 +98,7 @@ func New(config Config) *Supervisor {
 		versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{},
 	}
 	s.meter = cpuMeter(config.Machine.Cores, s.ownCPU)
+	s.keepReserve()
 	return s
 }
 
@@ -109,6 +116,7 @@ func (s *Supervisor) SetRights(rights lease.Rights) {
 // exited. They need orders and the lease until then.
 func (s *Supervisor) Close() {
 	s.change(func() { s.closed = true })
+	s.freeReserve()
 	s.running.Wait()
 }
 
@@ -200,6 +208,9 @@ func (s *Supervisor) reconcileSlots(v *version) {
 		sl := v.slots[wanted.Name]
 		if sl == nil {
 			sl = s.addSlot(v, wanted.Name)
+		}
+		if !slices.Equal(sl.wanted.Modules, wanted.Modules) {
+			s.reserve.Expect()
 		}
 		sl.wanted = wanted
 	}

@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -28,7 +29,16 @@ const (
 	crasher  = 13
 	lingerer = 14
 	spinner  = 15 // it never finishes starting
+	hoarder  = 16 // it holds hoard bytes
+	hoard    = 140 << 20
 )
+
+var holdHoard = sync.OnceFunc(func() {
+	memory := must.Get(syscall.Mmap(-1, 0, hoard, syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON))
+	for i := 0; i < hoard; i += os.Getpagesize() {
+		memory[i] = 1
+	}
+})
 
 func TestMain(m *testing.M) {
 	if os.Getenv(control.RoleEnv) != control.RoleAgent {
@@ -47,6 +57,8 @@ func TestMain(m *testing.M) {
 				panic("unlucky")
 			case lingerer:
 				signal.Ignore(syscall.SIGTERM)
+			case hoarder:
+				holdHoard()
 			case spinner:
 				go func() {
 					for {

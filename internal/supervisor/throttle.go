@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/cores"
 )
 
 // Idle priority does not hide a version that is starting or exiting. A container's
@@ -18,18 +18,21 @@ import (
 // which leaves most of the spare CPU unused.
 const (
 	slice = 3 * time.Millisecond
+	// Processes that have used under idleShare of a core for idleTime are waiting for something.
+	// They are looked at once in idleSlice, since every wake-up is costly on a virtual machine.
+	idleShare, idleTime, idleSlice = 0.05, 50 * time.Millisecond, 15 * time.Millisecond
 	// longestStop is well under the time in which a peer takes silence for a failure.
 	longestStop = 100 * time.Millisecond
 	// spareShare is the most of the spare CPU that they get, and leastShare the part
 	// of all of it that they get on a full machine.
-	spareShare, leastShare = 0.5, 0.03
+	spareShare, leastShare = 0.5, 0.04
 	// They work up to that, with as much again as they have used so far in each rampTime.
-	// So a little work is spread thin, and a lot takes only a few seconds longer.
-	rampTime = 3 * time.Second
-	// spareEvery is how often the spare CPU is measured.
-	spareEvery = 250 * time.Millisecond
-	// Their share also grows with the time for which they have been held to it, and is the
-	// whole machine after these. Time in which they wait for something else earns no burst.
+	// So a little work is spread evenly, and a lot takes only some seconds longer.
+	rampTime = 10 * time.Second
+	// Whatever is spare beyond quietSpare of the machine is theirs at once.
+	quietSpare = 0.65
+	// Their share also grows with the square of the time for which they have been held to it,
+	// and is the whole machine after these. Time in which they wait for something else earns no burst.
 	startsWithin, exitsWithin = 90 * time.Second, 30 * time.Second
 )
 
@@ -48,7 +51,8 @@ type budget struct {
 func (b *budget) charge(used, elapsed time.Duration) time.Duration {
 	b.spent += used
 	overdue := b.held.Seconds() / b.within.Seconds()
-	share := max(min(spareShare*b.spare, b.spent.Seconds()/rampTime.Seconds()), b.cores*max(leastShare, overdue))
+	earned := min(spareShare*b.spare, b.spent.Seconds()/rampTime.Seconds())
+	share := max(earned, b.spare-quietSpare*b.cores, b.cores*max(leastShare, overdue*overdue))
 	b.held += time.Duration(float64(used) / share)
 	b.owed = max(b.owed+used-time.Duration(share*float64(elapsed)), 0)
 	if overdue >= 1 {
@@ -95,8 +99,9 @@ func (s *Supervisor) throttle() {
 		seen    map[*process]time.Duration
 		stopped []*process
 		until   time.Time // when they go on
+		worked  time.Time // when they last did work, or may have been given some
 	)
-	charged, measured, busy := time.Now(), time.Now(), s.CPU()
+	charged, spare := time.Now(), cores.Spare{Cores: s.config.Machine.Cores, Busy: s.CPU}
 	for {
 		s.mu.Lock()
 		processes, b := s.background()
@@ -110,12 +115,11 @@ func (s *Supervisor) throttle() {
 		var joined bool
 		seen, used, joined = usedSince(seen, processes)
 		now := time.Now()
-		if busy += used; now.Sub(measured) >= spareEvery {
-			total := s.CPU()
-			b.spare = b.cores - (total-busy).Seconds()/now.Sub(measured).Seconds()
-			measured, busy = now, total
-		}
+		b.spare = spare.After(now, used)
 		stop := b.charge(used, now.Sub(charged))
+		if joined || stopped != nil || used.Seconds() > idleShare*now.Sub(charged).Seconds() {
+			worked = now
+		}
 		if charged = now; joined {
 			// Orders reach all machines at once, and their slices should not coincide.
 			stop = max(stop, rand.N(longestStop))
@@ -125,10 +129,16 @@ func (s *Supervisor) throttle() {
 		}
 		wait := until.Sub(now)
 		if wait <= 0 {
-			processes, wait = nil, slice
+			if processes, wait = nil, slice; now.Sub(worked) > idleTime {
+				wait = idleSlice
+			}
 		}
 		stopped = stopOnly(processes, stopped)
-		sleep.AtMost(context.Background(), wait, s.changed)
+		select {
+		case <-time.After(wait):
+		case <-s.changed:
+			worked = time.Now()
+		}
 	}
 }
 

@@ -31,7 +31,7 @@ func TestABusyProcessGetsItsShare(t *testing.T) {
 		overdue := rapid.Float64Range(0, 1.2).Draw(t, "overdue")
 		b.held = time.Duration(overdue * float64(within))
 		elapsed := spin(b, work)
-		want := min(max(b.spare/2, 0.03, overdue), 1)
+		want := min(max(b.spare/2, 0.04, overdue*overdue), 1)
 		if got := work.Seconds() / elapsed.Seconds(); math.Abs(got-want) > 0.01 {
 			t.Fatalf("it got %.3f of the core, not %.3f", got, want)
 		}
@@ -43,9 +43,10 @@ func TestLittleWorkIsSpreadThinAndMuchEndsInTime(t *testing.T) {
 		spare             float64
 		work, least, most time.Duration
 	}{
-		{0.6, 100 * time.Millisecond, 3 * time.Second, 3500 * time.Millisecond},
-		{0.6, 3 * time.Second, 15 * time.Second, 18 * time.Second},
-		{0, 3 * time.Second, 20 * time.Second, 25 * time.Second},
+		{1, 100 * time.Millisecond, 250 * time.Millisecond, 300 * time.Millisecond},
+		{0.6, 400 * time.Millisecond, 9500 * time.Millisecond, 10 * time.Second},
+		{0.6, 3 * time.Second, 29 * time.Second, 32 * time.Second},
+		{0, 3 * time.Second, 38 * time.Second, 42 * time.Second},
 	} {
 		b := &budget{cores: 1, within: startsWithin, spare: c.spare}
 		if took := spin(b, c.work); took < c.least || took > c.most {

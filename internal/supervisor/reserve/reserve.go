@@ -1,0 +1,139 @@
+// Package reserve keeps the memory that a rollout needs ready between rollouts.
+//
+// A hypervisor takes back the pages that its guest has left free for a few seconds, and
+// supplying them again costs the guest about 3 s of CPU for each GiB. So the node holds
+// whatever of two versions' memory is not in use. It frees pages just before a process
+// takes them, and takes them back as soon as a process has freed them. The kernel hands
+// out the page that was freed last, so the hypervisor never sees them free.
+//
+// The kernel may discard any page of the reserve at any time, with no I/O, so the reserve
+// is never the reason that anything runs out of memory.
+package reserve
+
+import "time"
+
+const (
+	// blockSize is the size of a huge page where a page is 4 KiB.
+	blockSize = 2 << 20
+	// leastVersion is the smallest version for which a reserve is worth keeping.
+	leastVersion = 128 << 20
+	// A version is taken to need the most that it has held within about peakTime.
+	peakTime = 5 * time.Minute
+	// leadPerCore is what a process can touch between two looks. That much is left free
+	// while a process grows, and for leadTime after it last did or was expected to.
+	leadPerCore, mostLead, leadTime = 64 << 20, 256 << 20, 400 * time.Millisecond
+	// reportingDelay is how long Linux leaves free pages before it tells the hypervisor of them.
+	reportingDelay = 2 * time.Second
+	// slack is how far a heap may swing without the reserve following it.
+	slack = 32 << 20
+	// The processes are looked at this often: when one has just grown, for the rest of
+	// leadTime, while any may grow, and otherwise.
+	growingEvery  = 3 * time.Millisecond
+	leadingEvery  = 12 * time.Millisecond
+	changingEvery = 50 * time.Millisecond
+	steadyEvery   = time.Second
+)
+
+// Usage is what a machine's processes hold, in bytes.
+type Usage struct {
+	// Largest is the most that one version holds, and Total what all do.
+	Largest, Total int64
+	// Changing is set during a rollout, and while a module starts or stops.
+	Changing bool
+}
+
+// policy decides how large the reserve should be. It is pure.
+type policy struct {
+	// limit is the most that is reserved for one version.
+	limit, lead int64
+	// peak is what a version needs. It stands still while the processes change, so that
+	// whatever they take then comes out of the reserve.
+	peak   int64
+	peakAt time.Time
+	// total is what the processes held when that last changed by half a block.
+	total            int64
+	grewAt, shrankAt time.Time
+	// backed is what the processes and the reserve hold, plus what either has just freed.
+	backed int64
+	// slowBlocks counts the blocks in a row that the hypervisor had to supply.
+	slowBlocks int
+	// reported is set when those show that backed is too high.
+	reported bool
+}
+
+// A target is what the keeper should do until it next looks.
+type target struct {
+	// The reserve should hold from least to most bytes.
+	least, most int64
+	// fresh is set if there are free pages that the hypervisor has not yet been told of.
+	fresh bool
+	next  time.Duration
+}
+
+func (p *policy) decide(now time.Time, u Usage, held int64) target {
+	if !u.Changing && (u.Largest >= p.peak || now.Sub(p.peakAt) > peakTime) {
+		p.peak, p.peakAt = min(u.Largest, p.limit), now
+	}
+	switch {
+	case u.Total >= p.total+blockSize/2:
+		p.total, p.grewAt = u.Total, now
+	case u.Total <= p.total-blockSize/2:
+		p.total, p.shrankAt = u.Total, now
+	}
+	if p.peak < leastVersion {
+		return target{next: steadyEvery}
+	}
+	growing := u.Changing && now.Sub(p.grewAt) < leadTime
+	switch {
+	case p.reported || min(now.Sub(p.shrankAt), now.Sub(p.grewAt)) >= reportingDelay:
+		p.backed, p.reported = u.Total+held, false
+	case !growing:
+		p.backed = max(p.backed, u.Total+held)
+	}
+	p.backed = min(p.backed, 2*p.peak+slack)
+	t := target{most: 2*p.peak + slack - u.Total, fresh: u.Total+held < p.backed-slack, next: steadyEvery}
+	switch {
+	case growing && now.Equal(p.grewAt):
+		t.next = growingEvery
+	case growing:
+		t.next = leadingEvery
+	case u.Changing:
+		t.next = changingEvery
+	}
+	if growing {
+		// A reserve that is short is spent first, so that none of it goes unused.
+		t.most = p.backed - p.lead - u.Total
+	}
+	if t.least = t.most - slack; u.Changing {
+		// Pages that the hypervisor must supply can wait until the machine has less to do.
+		t.least = min(t.least, p.backed-u.Total)
+	}
+	t.least, t.most = max(t.least, 0), max(t.most, 0)
+	return t
+}
+
+// took notes the CPU that it took to add some bytes to the reserve. A few slow blocks in
+// a row show that the pages which were freed have been reported after all.
+func (p *policy) took(bytes int64, used time.Duration) {
+	const slowBlock, enough = 2 * time.Millisecond, 3
+	if used < slowBlock*time.Duration(bytes/blockSize) {
+		p.slowBlocks = 0
+	} else {
+		p.slowBlocks++
+	}
+	if p.slowBlocks >= enough {
+		p.slowBlocks, p.reported = 0, true
+	}
+}
+
+// fillShare returns the share of a core with which to fill the reserve, given the part
+// of the machine that is spare. Fresh pages are cheap, and must be taken before they are
+// reported. Each other huge page stops its core for about 7 ms, so those are taken
+// quickly only on a machine that is mostly idle.
+func fillShare(spare float64, fresh bool) float64 {
+	const leftSpare, leastShare, freshShare = 0.5, 0.015, 0.2
+	if fresh {
+		return max(spare-leftSpare, freshShare)
+	}
+	return max(spare-leftSpare, leastShare)
+}
