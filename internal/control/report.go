@@ -33,6 +33,8 @@ type RouteTraffic struct {
 	Requests uint64
 	// Hops counts those that it sent to another machine.
 	Hops uint64
+	// Keyed counts those that had an idempotency key.
+	Keyed uint64
 	// Outcomes counts them by their Placewell-Outcome.
 	Outcomes map[string]uint64
 	// Latency counts them by LatencyBucket, without trailing zeros.
@@ -52,10 +54,14 @@ type Edge struct {
 	Bytes uint64
 }
 
-// Cost is the CPU that a sample of a method's runs used, without their calls.
+// Cost is what a method's runs used, without their calls.
 type Cost struct {
 	// Route is set only if Method is Handler.
 	Route, Method int
-	Samples       uint64
-	CPU           time.Duration
+	// CPU and Operations, which are those on tables, are sums over Samples of the runs.
+	Samples    uint64
+	CPU        time.Duration
+	Operations uint64
+	// Entered counts all the runs that came from a gateway or another process.
+	Entered uint64
 }

@@ -64,7 +64,7 @@ func BenchmarkSmallFleets(b *testing.B) {
 	}
 	const header = "workload | machines | first remote calls | seconds of requests lost | at 60 s: remote calls | busiest | starts by 120 s" +
 		" | 60 s after a shift: remote calls | busiest | starts by 120 s"
-	figures, means := make([][]float64, len(list)), make([]float64, 8)
+	figures := make([][]float64, len(list))
 	table(header, len(list), func(i int) string {
 		if *shuffle {
 			list[i].workload = shuffled(b, list[i].workload)
@@ -89,18 +89,13 @@ func BenchmarkSmallFleets(b *testing.B) {
 		}
 		return fmt.Sprintf("%s | %d | %s", c.Workload.Name, len(c.Machines), cells(figures[i]))
 	})
-	for _, row := range figures {
-		for j, figure := range row {
-			means[j] += figure / float64(len(list))
-		}
-	}
-	fmt.Printf("| mean | | %s |\n", cells(means))
+	fmt.Printf("| mean | | %s |\n", cells(means(figures)))
 }
 
 func cells(figures []float64) string {
 	var texts []string
 	for _, figure := range figures {
-		texts = append(texts, fmt.Sprintf("%.3g", figure))
+		texts = append(texts, fmt.Sprintf("%.4g", figure))
 	}
 	return strings.Join(texts, " | ")
 }

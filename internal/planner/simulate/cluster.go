@@ -36,7 +36,8 @@ type Cluster struct {
 	// Requests flow once the planner has been ready.
 	Mix  []float64
 	Rate float64
-	// Network multiplies the CPU of gateways, hops and remote calls. It starts as 1.
+	// Costs starts as Loopback. Network multiplies all of it but the bytes, and starts as 1.
+	Costs   Costs
 	Network float64
 	// Idle is the cores that a machine uses with no requests, and Touch the seconds of
 	// CPU that each MiB of a module takes to start.
@@ -73,11 +74,14 @@ type Machine struct {
 	// Down leaves it out of the planner's input and of routing. Stalled makes it
 	// start nothing.
 	Down, Stalled bool
+	// Speed is the work that one of its cores does, and starts as 1. The machines of a shape
+	// share its work so that they are equally busy, as the manager's weights have them do.
+	Speed float64
 
 	replicas map[int]*replica
-	// startCPU is the seconds spent starting modules in this second, and backlog
-	// those of work that it has not kept up with.
-	startCPU, backlog, busy float64
+	// startCPU is the seconds that starting its modules will still take, starting those
+	// that it took in this second, and backlog those of work that it has not kept up with.
+	startCPU, starting, backlog, busy float64
 	// unreported is the CPU that it used after its last report.
 	unreported float64
 }
@@ -91,7 +95,7 @@ type replica struct {
 // New returns a cluster of that many machines, about to deploy w for the first time.
 func New(w *workload.Workload, machines int, seed uint64) *Cluster {
 	c := &Cluster{
-		Workload: w, Network: 1, Touch: 0.0003, random: rand.New(rand.NewPCG(seed, 2)),
+		Workload: w, Costs: Loopback, Network: 1, Touch: 0.0003, random: rand.New(rand.NewPCG(seed, 2)),
 		Now: clock.Time(time.Hour), Rate: w.Traffic.PeakPerMachine * float64(machines),
 	}
 	for range machines {
@@ -104,7 +108,7 @@ func New(w *workload.Workload, machines int, seed uint64) *Cluster {
 
 // AddMachine adds an empty machine.
 func (c *Cluster) AddMachine() *Machine {
-	m := &Machine{replicas: map[int]*replica{}}
+	m := &Machine{Speed: 1, replicas: map[int]*replica{}}
 	m.Name, m.Cores, m.ModuleMemory =
 		fmt.Sprintf("m%04d", len(c.Machines)), float64(c.Workload.Machine.Cores), bytes(c.Workload.Machine.ModuleMemoryMiB)
 	c.Machines = append(c.Machines, m)

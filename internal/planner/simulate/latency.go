@@ -10,7 +10,7 @@ import (
 // arrival at a machine waits as in an M/M/1 queue at that machine's load.
 func (f *fabric) sample() float64 {
 	at := f.random.IntN(len(f.up))
-	elapsed := gatewayCPU + f.wait(f.up[at])
+	elapsed := f.Costs.Gateway + f.wait(f.up[at])
 	shape := f.draw(f.entryTargets(f.homes[at], 0))
 	if shape < 0 {
 		return 0

@@ -9,28 +9,36 @@ import (
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
-// The simulated machines' costs, in microseconds. They differ from the planner's
-// assumptions on purpose, and methods cost more than their samples say.
+// Costs is the CPU of all but methods, in microseconds. A Call is at both ends together,
+// and a request with an idempotency key costs its gateway Ledger more.
+type Costs struct{ Gateway, LocalEntry, Call, Byte, State, Ledger float64 }
+
+// They differ from the planner's assumptions on purpose.
+var (
+	// Loopback is for machines that share a host.
+	Loopback = Costs{Gateway: 130, LocalEntry: 45, Call: 110, Byte: 0.003, State: 40}
+	// Packets is for machines on which a packet costs 90 µs at each end.
+	Packets = Costs{Gateway: 290, LocalEntry: 80, Call: 380, Byte: 0.01, State: 200, Ledger: 400}
+)
+
 const (
-	gatewayCPU    = 130
-	localEntryCPU = 45
-	callCPU       = 110 // at both ends together
-	byteCPU       = 0.003
-	stateCPU      = 40
-	unsampled     = 1.15
-	roundTrip     = 1000
-	samples       = 40 // of latency, each second
+	// Methods cost unsampled times what their samples say.
+	unsampled = 1.15
+	roundTrip = 1000
+	samples   = 40 // of latency, each second
 )
 
 // Second is what one second's traffic cost.
 type Second struct {
-	// Remote is each route's remote calls for a request. MeanRemote and Hops are
+	// Remote and RouteHops are for a request of each route. MeanRemote and Hops are
 	// over all requests.
-	Remote           []float64
-	MeanRemote, Hops float64
+	Remote, RouteHops []float64
+	MeanRemote, Hops  float64
 	// Busiest is the busiest machine's CPU use over the mean, and CPU the
 	// microseconds of all machines for a request.
 	Busiest, CPU float64
+	// Peak is the part of its cores that the busiest machine uses.
+	Peak float64
 	// Failed is the part of the requests that saturated machines shed.
 	Failed float64
 }
@@ -46,7 +54,13 @@ type fabric struct {
 	calls   map[[2]int][]control.Share
 	cpu     []float64         // by shape, of all its processes
 	visits  map[int][]float64 // by route and shape: how often a request comes there
-	profile control.Profile
+	// routes is by machine of up. edges and costs are by shape, of all its processes.
+	routes [][]control.RouteTraffic
+	edges  [][]edge
+	costs  [][]cost
+	// done is each route's part of the requests that were not shed, and steps its edges.
+	done  map[int]float64
+	steps map[int]int
 }
 
 // skew returns the work of a shape's ith member over the mean of them all.
@@ -68,8 +82,8 @@ func (c *Cluster) newFabric() *fabric {
 		Cluster: c, members: make([][]*Machine, len(shapes)),
 		cpu: make([]float64, len(shapes)), calls: map[[2]int][]control.Share{},
 	}
-	f.visits = map[int][]float64{}
-	f.profile.Version = c.Release.Version
+	f.visits, f.done, f.steps = map[int][]float64{}, map[int]float64{}, map[int]int{}
+	f.edges, f.costs = make([][]edge, len(shapes)), make([][]cost, len(shapes))
 	for _, m := range c.Machines {
 		if m.Down {
 			continue
@@ -83,6 +97,7 @@ func (c *Cluster) newFabric() *fabric {
 			f.members[shape] = append(f.members[shape], m)
 		}
 	}
+	f.routes = make([][]control.RouteTraffic, len(f.up))
 	for range c.Workload.Modules {
 		f.holders = append(f.holders, make([]float64, len(shapes)))
 	}
@@ -147,27 +162,34 @@ func (c *Cluster) serve() {
 	if len(f.up) == 0 || len(f.members) == 0 {
 		return
 	}
-	second, gateways, requests := Second{Remote: make([]float64, len(c.Mix))}, make([]float64, len(f.up)), 0.0
+	second := Second{Remote: make([]float64, len(c.Mix)), RouteHops: make([]float64, len(c.Mix))}
+	gateways, requests := make([]float64, len(f.up)), 0.0
 	for r, weight := range c.Mix {
 		if n := float64(c.noisy(c.Rate * weight / total(c.Mix))); n > 0 {
 			runs, hops := f.enter(r, n, gateways)
 			remote := f.follow(r, runs)
 			second.Remote[r], second.MeanRemote, second.Hops, requests = remote/n, second.MeanRemote+remote, second.Hops+hops, requests+n
+			second.RouteHops[r] = hops / n
 		}
 	}
 	for i, m := range f.up {
-		starting := min(m.startCPU, m.startCores())
-		m.busy, m.startCPU = gateways[i]/1e6+starting+c.Idle, m.startCPU-starting
+		m.starting = min(m.startCPU, m.startCores())
+		m.busy, m.startCPU = gateways[i]/1e6/m.Speed+m.starting+c.Idle, m.startCPU-m.starting
 	}
-	for s, members := range f.members {
-		for i, m := range members {
-			m.busy += f.cpu[s] / 1e6 / float64(len(members)) * f.skew(s, i)
-		}
+	profiles := map[*Machine]*control.Profile{}
+	for i, m := range f.up {
+		profiles[m] = &control.Profile{Version: c.Release.Version, Routes: f.routes[i]}
 	}
+	parts := f.shareOut()
 	for i := 0; i < len(f.up); i += 7 {
 		f.up[i].busy *= 1 + c.Slowness
 	}
 	failed := f.censor()
+	for s, members := range f.members {
+		for i, m := range members {
+			f.report(profiles[m], s, parts[s][i], i == int(c.Now.Sub(0)/time.Second)%len(members))
+		}
+	}
 	var used, cores float64
 	for i, m := range f.up {
 		used, cores, second.Busiest = used+m.busy, cores+m.Cores, max(second.Busiest, m.busy/m.Cores)
@@ -178,16 +200,12 @@ func (c *Cluster) serve() {
 			late := cpu * float64(i) / float64(len(f.up))
 			cpu, m.unreported = cpu-late+m.unreported, late
 		}
-		report := control.Report{Elapsed: time.Second, CPU: workload.Seconds(cpu)}
-		if i == 0 {
-			report.Profiles = []control.Profile{f.profile}
-		}
-		c.Planner.Observe(c.Now, m.Name, report)
+		c.Planner.Observe(c.Now, m.Name, control.Report{Elapsed: time.Second, CPU: workload.Seconds(cpu), Profiles: []control.Profile{*profiles[m]}})
 	}
 	if requests > 0 {
 		c.Last = Second{
-			second.Remote, second.MeanRemote / requests, second.Hops / requests,
-			second.Busiest * cores / used, used * 1e6 / requests, failed / requests,
+			second.Remote, second.RouteHops, second.MeanRemote / requests, second.Hops / requests,
+			second.Busiest * cores / used, used * 1e6 / requests, second.Busiest, failed / requests,
 		}
 		for range samples {
 			c.Latencies = append(c.Latencies, f.sample()/1000)
@@ -200,11 +218,19 @@ func (c *Cluster) serve() {
 func (f *fabric) enter(route int, requests float64, gateways []float64) (runs []float64, hops float64) {
 	runs = make([]float64, len(f.members))
 	byHome, each := map[int][]float64{}, requests/float64(len(f.up))
+	keyed := f.Workload.Routes[route].Keyed
+	var entered float64
 	for i, home := range f.homes {
 		if byHome[home] == nil {
 			byHome[home] = f.entryTargets(home, route)
 		}
-		gateways[i] += each * gatewayCPU * f.Network
+		// The counts add up to the requests, however few those are.
+		counts := control.RouteTraffic{Route: route, Requests: uint64(math.Round(entered+each) - math.Round(entered))}
+		entered += each
+		if gateways[i] += each * f.Costs.Gateway * f.Network; keyed && f.Costs.Ledger > 0 {
+			gateways[i], counts.Keyed = gateways[i]+each*f.Costs.Ledger*f.Network, counts.Requests
+		}
+		before := hops
 		for s, part := range byHome[home] {
 			runs[s] += each * part
 			stays := 0.0
@@ -212,11 +238,12 @@ func (f *fabric) enter(route int, requests float64, gateways []float64) (runs []
 				stays = f.localPart(s, f.Release.Program.Routes[route].Module)
 			}
 			hops += each * part * (1 - stays)
-			half := each * part * (stays*localEntryCPU + (1-stays)*callCPU) * f.Network / 2
+			half := each * part * (stays*f.Costs.LocalEntry + (1-stays)*f.Costs.Call) * f.Network / 2
 			gateways[i], f.cpu[s] = gateways[i]+half, f.cpu[s]+half
 		}
+		counts.Hops = min(f.whole(hops-before), counts.Requests)
+		f.routes[i] = append(f.routes[i], counts)
 	}
-	f.profile.Routes = append(f.profile.Routes, control.RouteTraffic{Route: route, Requests: uint64(requests), Hops: uint64(hops)})
 	return runs, hops
 }
 
@@ -229,45 +256,41 @@ func (f *fabric) follow(route int, entered []float64) (remote float64) {
 	entry := f.Workload.Routes[route].Method
 	f.visits[route] = make([]float64, len(f.members))
 	runs := map[*workload.Method][]float64{entry: entered}
+	arrivals := map[*workload.Method][]float64{entry: entered}
 	for _, method := range callersFirst(entry) {
 		from := method.Index
 		if method == entry {
 			from = control.Handler
 		}
-		f.profile.Costs = append(f.profile.Costs, control.Cost{
-			Route: route, Method: from, Samples: 1,
-			CPU: workload.Millis(method.CPUMicros * (0.5 + f.random.Float64()) / 1000),
-		})
 		for s, n := range runs[method] {
+			if n > 0 {
+				f.costs[s] = append(f.costs[s], cost{route, from, method, arrivals[method][s]})
+			}
 			f.cpu[s] += n * f.work(method)
 			f.visits[route][s] = max(f.visits[route][s], n/total(entered))
 		}
 		for _, call := range method.Calls {
 			module := f.moduleOf[call.Method.Index]
 			if runs[call.Method] == nil {
-				runs[call.Method] = make([]float64, len(f.members))
+				runs[call.Method], arrivals[call.Method] = make([]float64, len(f.members)), make([]float64, len(f.members))
 			}
-			var made, left float64
+			var left float64
+			f.steps[route]++
 			for s, n := range runs[method] {
 				n *= float64(call.Times*call.Percent) / 100
 				local := n * f.localPart(s, module)
 				runs[call.Method][s] += local
 				f.cpu[s] += (n - local) * f.halfCall(call.Method)
-				made, left = made+n, left+n-local
+				if left += n - local; n > 0 {
+					f.edges[s] = append(f.edges[s], edge{route, from, f.steps[route], call, n, n - local})
+				}
 			}
 			for s, part := range f.targets(module, f.calls[[2]int{route, call.Method.Index}]) {
 				runs[call.Method][s] += left * part
+				arrivals[call.Method][s] += left * part
 				f.cpu[s] += left * part * f.halfCall(call.Method)
 			}
 			remote += left
-			edge := control.Edge{
-				Route: route, From: from, To: call.Method.Index,
-				Calls: uint64(made + f.random.Float64()), Remote: uint64(left + f.random.Float64()),
-			}
-			if edge.Bytes = edge.Calls * uint64(call.Method.RequestBytes+call.Method.ResponseBytes); call.Parallel {
-				edge.Overlapped = edge.Calls * uint64(call.Times-1) / uint64(call.Times)
-			}
-			f.profile.Edges = append(f.profile.Edges, edge)
 		}
 	}
 	return remote
@@ -275,13 +298,13 @@ func (f *fabric) follow(route int, entered []float64) (remote float64) {
 
 func (f *fabric) work(method *workload.Method) float64 {
 	if method.State != nil {
-		return method.CPUMicros*unsampled + stateCPU*f.Network
+		return method.CPUMicros*unsampled + f.Costs.State*f.Network
 	}
 	return method.CPUMicros * unsampled
 }
 
 func (f *fabric) halfCall(method *workload.Method) float64 {
-	return (callCPU*f.Network + byteCPU*float64(method.RequestBytes+method.ResponseBytes)) / 2
+	return (f.Costs.Call*f.Network + f.Costs.Byte*float64(method.RequestBytes+method.ResponseBytes)) / 2
 }
 
 func callersFirst(entry *workload.Method) (order []*workload.Method) {
