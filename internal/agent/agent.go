@@ -97,7 +97,7 @@ func New(config Config) *Agent {
 	}
 	a.lease.init()
 	a.draining, a.drain = context.WithCancel(context.Background())
-	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate})
+	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate, Begun: countOperation})
 	a.host = host.New(host.Config{
 		Modules: program.Description.Modules, Draining: a.draining,
 		Open: a.open, Started: a.startTasks, Drain: a.awaitLocalCalls, Close: a.close,
@@ -185,6 +185,13 @@ func (a *Agent) gate(_ context.Context, write bool) error {
 		return outcome.Refused("version %d may not write shared data before its cut", a.config.Version)
 	}
 	return nil
+}
+
+// countOperation charges a table's operation to the run that makes it, if that is sampled.
+func countOperation(ctx context.Context) {
+	if f := frameOf(ctx); f != nil && f.meter != nil {
+		f.meter.CountOperation()
+	}
 }
 
 // proveCut records that a gateway has admitted a request to this version.

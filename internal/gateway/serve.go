@@ -112,7 +112,7 @@ func (q *request) end() {
 	g.mu.Lock()
 	now := g.config.Now()
 	if e := q.match.entry; e != nil {
-		e.count(q.outcome, q.hopped, q.waited+now.Sub(q.pinned))
+		e.count(q.outcome, q.hopped, q.key != "", q.waited+now.Sub(q.pinned))
 		if q.measured {
 			q.limiter.Observe(now, &q.ticket, q.queued, e.Timeout)
 		}

@@ -10,30 +10,33 @@ import (
 
 // traffic counts a route's requests.
 type traffic struct {
-	requests, hops uint64
-	time           time.Duration
-	outcomes       [len(outcomeNames)]uint64
-	latency        [control.LatencyBuckets]uint64
+	requests, hops, keyed uint64
+	time                  time.Duration
+	outcomes              [len(outcomeNames)]uint64
+	latency               [control.LatencyBuckets]uint64
 }
 
-func (e *entry) count(outcome outcomeName, hopped bool, latency time.Duration) {
+func (e *entry) count(outcome outcomeName, hopped, keyed bool, latency time.Duration) {
 	bucket := control.LatencyBucket(latency)
-	e.traffic.count(outcome, hopped, latency, bucket)
-	e.total.count(outcome, hopped, latency, bucket)
+	e.traffic.count(outcome, hopped, keyed, latency, bucket)
+	e.total.count(outcome, hopped, keyed, latency, bucket)
 }
 
-func (t *traffic) count(outcome outcomeName, hopped bool, latency time.Duration, bucket int) {
+func (t *traffic) count(outcome outcomeName, hopped, keyed bool, latency time.Duration, bucket int) {
 	t.requests++
 	t.time += latency
 	if hopped {
 		t.hops++
+	}
+	if keyed {
+		t.keyed++
 	}
 	t.outcomes[outcome]++
 	t.latency[bucket]++
 }
 
 func (t *traffic) report(route int) control.RouteTraffic {
-	r := control.RouteTraffic{Route: route, Requests: t.requests, Hops: t.hops, Outcomes: map[string]uint64{}}
+	r := control.RouteTraffic{Route: route, Requests: t.requests, Hops: t.hops, Keyed: t.keyed, Outcomes: map[string]uint64{}}
 	for outcome, n := range t.outcomes {
 		if n > 0 {
 			r.Outcomes[outcomeNames[outcome]] = n

@@ -21,6 +21,8 @@ type Config struct {
 	// Gate, if set, is asked with the caller's context before each operation, and
 	// again before each attempt to write. Its error should be a refusal.
 	Gate func(ctx context.Context, write bool) error
+	// Begun, if set, is called with the caller's context once for each operation.
+	Begun func(ctx context.Context)
 	// Tables, if it is not nil, stands in for the program's tables.
 	Tables []Any
 }

@@ -116,5 +116,8 @@ func enter(ctx context.Context, d *Declaration, key string, write bool) (*Sessio
 		// Unlike a refusal, this is not worth another try.
 		return nil, fmt.Errorf("the key has %d bytes, and the limit is %d", len(key), kv.MaxName)
 	}
+	if s.config.Begun != nil {
+		s.config.Begun(ctx)
+	}
 	return s, s.admit(ctx, write)
 }

@@ -44,7 +44,9 @@ type Node struct {
 	Slot  int
 	edges list[link]
 
-	samples, cpu atomic.Int64
+	samples, cpu, operations atomic.Int64
+	// entered is its runs that came from outside the process, while a profile is taken.
+	entered uint64
 	// metering counts its metered runs. Each holds a thread, however long it waits.
 	metering atomic.Int32
 	// excused counts the runs that are still to go unmetered, though a sample is due.
@@ -179,8 +181,9 @@ func (e *Edge) SampleLocalBytes(n int) {
 	e.To.excused.Add(int64(time.Duration(n) * byteCost / allowance))
 }
 
-func (n *Node) sampleCPU(d time.Duration) {
-	n.cpu.Add(int64(d))
+func (n *Node) sample(cpu time.Duration, operations int64) {
+	n.cpu.Add(int64(cpu))
+	n.operations.Add(operations)
 	n.samples.Add(1)
 }
 

@@ -27,6 +27,8 @@ type Meter struct {
 	thread atomic.Int64
 	// calls counts the run's calls that are under way.
 	calls atomic.Int32
+	// operations counts those that it has made on tables.
+	operations atomic.Int64
 	// Only the run's goroutine uses these.
 	since, used, harm time.Duration
 	waits             int64
@@ -43,10 +45,14 @@ func (n *Node) Start() *Meter {
 // Stop records the sample.
 func (m *Meter) Stop() {
 	m.pause()
-	m.node.sampleCPU(m.used)
+	m.node.sample(m.used, m.operations.Load())
 	m.node.excused.Store(int64(m.harm / allowance))
 	m.node.metering.Add(-1)
 }
+
+// CountOperation notes that the run, on any goroutine, uses a table. Most of what
+// that costs the machine is in packets, which the run's own thread does not handle.
+func (m *Meter) CountOperation() { m.operations.Add(1) }
 
 // BeginCall notes that the run, on any goroutine, makes a call along e. Pass its
 // result to EndCall.

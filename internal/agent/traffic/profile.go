@@ -18,7 +18,7 @@ func (g *Graph) Take(version control.Version) control.Profile {
 	for i := range g.routes {
 		r := &g.routes[i]
 		for _, l := range r.outside.edges.load() {
-			l.edge.advance()
+			l.edge.To.entered = l.edge.advance()
 		}
 		for _, n := range r.Nodes() {
 			n.take(&p)
@@ -28,8 +28,11 @@ func (g *Graph) Take(version control.Version) control.Profile {
 }
 
 func (n *Node) take(p *control.Profile) {
-	if samples := n.samples.Swap(0); samples > 0 {
-		cost := control.Cost{Method: n.Method, Samples: uint64(samples), CPU: time.Duration(n.cpu.Swap(0))}
+	if samples := n.samples.Swap(0); samples > 0 || n.entered > 0 {
+		cost := control.Cost{Method: n.Method, Samples: uint64(samples), Entered: n.entered}
+		if samples > 0 {
+			cost.CPU, cost.Operations = time.Duration(n.cpu.Swap(0)), uint64(n.operations.Swap(0))
+		}
 		if n.Method == control.Handler {
 			cost.Route = n.Route.Index
 		}

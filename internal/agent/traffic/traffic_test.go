@@ -134,3 +134,22 @@ func BenchmarkMeter(b *testing.B) {
 		})
 	}
 }
+
+func TestRunsFromOutsideAndTheirOperationsAreReported(t *testing.T) {
+	g, _ := newEdge()
+	entry := g.Route(0).Entry(1)
+	for range 5 {
+		if entry.Count() {
+			meter := entry.To.Start()
+			meter.CountOperation()
+			meter.CountOperation()
+			meter.Stop()
+		}
+	}
+	if costs := g.Take(1).Costs; len(costs) != 1 || costs[0].Entered != 5 || costs[0].Samples != 1 || costs[0].Operations != 2 {
+		t.Errorf("the costs are %+v", costs)
+	}
+	if costs := g.Take(1).Costs; len(costs) != 0 {
+		t.Errorf("reported again: %+v", costs)
+	}
+}
