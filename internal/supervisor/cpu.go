@@ -4,7 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"github.com/placewell/placewell/internal/cores"
 )
 
 // CPU returns the time that the machine has been busy so far.
@@ -27,22 +27,23 @@ func (s *Supervisor) ownCPU() time.Duration {
 
 // cpuMeter returns a function that gives the CPU time used so far.
 //
-// A node that was given the whole machine counts all of it, since the kernel's
-// work on packets, and time taken by a hypervisor, are as much of a limit as its
-// own. One that shares a host counts only its own processes.
-func cpuMeter(cores float64, own func() time.Duration) func() time.Duration {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return own
-	}
-	if stat, err := proc.Stat(); err != nil || float64(len(stat.CPU)) > cores {
+// A node that was given all the cores that it may run on counts all of their time, since
+// the kernel's work on packets, and time taken by a hypervisor, are as much of a limit as
+// its own. One that shares its cores counts only its own processes.
+func cpuMeter(given float64, own func() time.Duration) func() time.Duration {
+	return meterOf(given, cores.Read, own)
+}
+
+func meterOf(given float64, read func() cores.Ticks, own func() time.Duration) func() time.Duration {
+	// tick is the unit of /proc/stat on every architecture that Go supports.
+	const tick = 10 * time.Millisecond
+	if n := read().Cores; n == 0 || float64(n) > given {
 		return own
 	}
 	var used atomic.Int64
 	return func() time.Duration {
-		if stat, err := proc.Stat(); err == nil {
-			t := stat.CPUTotal
-			used.Store(int64((t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal) * float64(time.Second)))
+		if t := read(); t.Cores > 0 {
+			used.Store(int64(time.Duration(t.All-t.Idle) * tick))
 		}
 		return time.Duration(used.Load())
 	}
