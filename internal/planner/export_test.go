@@ -55,7 +55,7 @@ func (e eager) accepts(offer, int, float64) bool {
 	p := e.p
 	model, current := p.model(), p.wanted()
 	best := search.Improve(model, search.Goal{Current: current, Effort: p.review.effort}, p.random)
-	p.review.offer, _ = p.quote(model, current, best)
+	p.review.offer, _ = p.quote(model, current, best, 0)
 	return model.Score(p.review.offer.reached) < model.Score(current)
 }
 

@@ -45,6 +45,7 @@ type machine struct {
 	calm    bool
 	usageAt clock.Time
 	lately  profile.Mean // of usage, since the last disturbance
+	pace
 	// published is what its slots in the plan were made from.
 	published slotSource
 }
@@ -53,6 +54,8 @@ func (p *Planner) machineNamed(name string) *machine {
 	m := p.byName[name]
 	if m == nil {
 		m = &machine{Machine: move.Machine{Name: name}, seenAt: p.now}
+		m.speed = plausibleSpeed(cmp.Or(p.speeds[name], 1))
+		m.expected = m.speed
 		p.byName[name] = m
 	}
 	return m
@@ -156,11 +159,16 @@ func (p *Planner) listMachines(machines []Machine) {
 	}
 }
 
+// kind returns m as a kind of its own that runs the modules.
+func (m *machine) kind(modules layout.Set) layout.Kind {
+	return layout.Kind{Class: routingClass(m), Count: 1, Modules: modules, Speed: m.speed}
+}
+
 // wanted returns the layout that the members are in, or moving to.
 func (p *Planner) wanted() (l layout.Layout) {
 	for _, m := range p.members {
 		if m.joined {
-			l, _ = l.With(layout.Kind{Class: m.Class, Count: 1, Modules: m.Want})
+			l, _ = l.With(m.kind(m.Want))
 		}
 	}
 	return l

@@ -13,8 +13,9 @@ import (
 type offer struct {
 	// target is what to aim at, and reached as much of that as can be done safely.
 	target, reached layout.Layout
-	wants           []layout.Set
-	touches         layout.Set
+	// wants and ends are those two by member.
+	wants, ends []layout.Set
+	touches     layout.Set
 	// share is the part of the fleet that may change at once.
 	share float64
 	// gain is the part of the fleet's CPU saved, and price is in machine-seconds.
@@ -41,9 +42,11 @@ func (o offer) savesCalls(model *layout.Model, current layout.Layout) bool {
 func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool, rest func()) {
 	horizon := float64(usualHorizon)
 	// Counts cannot even out a fleet whose kinds have a machine or two each, so few
-	// layouts are good there. The first is worth a longer search, and more starts.
-	thorough := first && len(p.members) <= smallFleet
-	if thorough || slices.ContainsFunc(p.present, p.saturated) && (first || p.overload() > 0) {
+	// layouts are good there, and the first is worth more starts. A first search is longer
+	// there, and wherever no overload waits for it.
+	small, saturated := len(p.members) <= smallFleet, slices.ContainsFunc(p.present, p.saturated)
+	thorough := first && (small || !saturated)
+	if first && small || saturated && (first || p.overload() > 0) {
 		horizon = longHorizon
 	} else if first {
 		horizon = firstHorizon
@@ -51,7 +54,7 @@ func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool, r
 	r := &p.review
 	price := changePrice(model, current, horizon) * math.Exp2(float64(r.deadEnds))
 	goal := search.Goal{Current: current, Earlier: r.offer.target, ChangePrice: price, Effort: r.effort, Thorough: thorough, Rest: rest}
-	found, reachable := p.quote(model, current, search.Improve(model, goal, p.random))
+	found, reachable := p.quote(model, current, search.Improve(model, goal, p.random), max(price, changePrice(model, current, swapHorizon)))
 	if reachable {
 		r.offer, r.deadEnds = found, 0
 		return
@@ -83,9 +86,10 @@ const (
 )
 
 // quote works out how the members would get to target, and at what price.
-func (p *Planner) quote(model *layout.Model, current, target layout.Layout) (o offer, reachable bool) {
+func (p *Planner) quote(model *layout.Model, current, target layout.Layout, changePrice float64) (o offer, reachable bool) {
 	members := movable(p.members)
 	o = offer{target: target, wants: move.Assign(&p.rules, members, target), share: p.affordableShare()}
+	target = p.fit(model, o.wants, changePrice)
 	gain := (model.Score(current) - model.Score(target)) / model.RequestCPU()
 	if gain > largeGain {
 		o.share = max(o.share, briskShare)
@@ -98,15 +102,14 @@ func (p *Planner) quote(model *layout.Model, current, target layout.Layout) (o o
 			trip, o.share = gentle, gentleShare
 		}
 	}
-	o.price = trip.price
+	o.price, o.ends = trip.price, trip.ends
 	for i, reached := range trip.ends {
 		m := members[i]
-		o.reached, _ = o.reached.With(layout.Kind{Class: m.Class, Count: 1, Modules: reached})
 		o.price += idleWhileChanging * p.rules.ChangeCost(m.Want, reached)
 		o.touches = o.touches.Or(reached.Minus(m.Want)).Or(m.Want.Minus(reached))
 	}
-	if p.rules.Check(o.reached) != nil {
-		o.reached, o.touches = current, layout.Set{}
+	if o.reached, _ = p.layoutOf(o.ends); p.rules.Check(o.reached) != nil {
+		o.reached, o.ends, o.touches = current, nil, layout.Set{}
 	}
 	return o, slices.Equal(trip.ends, o.wants)
 }
@@ -127,27 +130,24 @@ func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []l
 	if total, ok := p.usageOf(everyMachine); ok {
 		use = total.Used / total.Available
 	}
-	model.Score(current)
+	model.Estimate(current)
 	cost, cpu := model.Cost(current), model.RequestCPU()
-	peak := func(l layout.Layout) float64 {
-		model.Cost(l)
-		model.Spread()
-		ratios, needed := model.Busyness(&model.Flows, model.Shares(), nil)
+	peak := func(flows *layout.Flows) float64 {
+		ratios, needed := model.Busyness(flows, model.Shares(), nil)
 		return use * needed / cpu * slices.Max(ratios)
 	}
-	bar := max(safe, peak(current))
+	bar := max(safe, peak(model.Balance(current, roughRounds)))
 	var between layout.Layout
 	pace := move.Pace{Live: true, Share: share, Staggered: p.atEase(), Before: p.rules.Replicas(current)}
 	r.ends = move.Rehearse(&p.rules, movable(p.members), wants, pace, func(machines []*move.Machine) {
 		between = between[:0]
-		for _, m := range machines {
-			between, _ = between.With(layout.Kind{Class: m.Class, Count: 1, Modules: m.Serving})
+		for i, m := range machines {
+			between, _ = between.With(p.members[i].kind(m.Serving))
 		}
 		loss := max(0, model.Cost(between)-cost) / cpu
 		// Weights are worked out only if the cheapest routing would not do.
-		if peak(between) > bar {
-			ratios, needed := model.Busyness(model.Balance(between, roughRounds), model.Shares(), nil)
-			if over := use*needed/cpu*slices.Max(ratios) - bar; over > 0 {
+		if model.Spread(); peak(&model.Flows) > bar {
+			if over := peak(model.Balance(between, roughRounds)) - bar; over > 0 {
 				loss, r.overloads = loss+overloadCost*min(over, 1), true
 			}
 		}

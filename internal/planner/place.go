@@ -33,7 +33,7 @@ func (p *Planner) place() {
 		p.note("the layout needs repair on %d machines: %v", len(p.members), broken)
 	}
 	var repaired layout.Layout
-	repaired, p.problem = search.Repair(&p.rules, current, p.random)
+	repaired, p.problem = search.Repair(&p.rules, current.Alike(), p.random)
 	p.adopt(move.Assign(&p.rules, movable(p.members), repaired), repair, p.affordableShare())
 }
 
@@ -69,7 +69,7 @@ func (p *Planner) placeFirst() {
 	packed, misfit := p.pack()
 	if slices.ContainsFunc(p.members, func(m *machine) bool { return !m.former.Empty() }) {
 		p.admitJoiners()
-		start, p.problem = search.Repair(&p.rules, p.wanted(), p.random)
+		start, p.problem = search.Repair(&p.rules, p.wanted().Alike(), p.random)
 	} else {
 		start, p.problem, p.informed = packed, misfit, false
 	}
@@ -133,7 +133,7 @@ func (p *Planner) admitJoiners() {
 		return
 	}
 	kinds, model := p.wanted(), p.model()
-	model.Score(kinds)
+	model.Estimate(kinds)
 	pressure, _ := model.Busyness(&model.Flows, model.Shares(), nil)
 	for _, m := range fresh {
 		var modules layout.Set

@@ -5,8 +5,10 @@
 //
 //	fleet.go   reads the machines and what they run
 //	probe.go   measures modules of unknown size, each on an empty machine
+//	speeds.go  compares what each machine did with the CPU that it took
 //	place.go   makes the first layout, and repairs one that has become illegal
 //	review.go  adopts a better layout once staying has cost as much as moving
+//	fit.go     gives each kind of that layout machines as fast as it needs
 //	move/      takes the safe steps toward the layout
 //	routes.go  steers traffic over what is serving now
 package planner
@@ -71,6 +73,8 @@ type Planner struct {
 	// earlier is the layout that another version or leader had, by machine.
 	earlier  map[string]layout.Set
 	restored []KindState
+	// speeds is what that one had measured, by machine.
+	speeds map[string]float64
 
 	// placed is set once there is a layout, live once that may have had requests,
 	// and informed once a layout has been chosen for measured traffic.
@@ -129,13 +133,17 @@ func New(release *control.Release, from *State) *Planner {
 
 // Observe takes a node's report. It is cheap, and ignores other versions' profiles.
 func (p *Planner) Observe(now clock.Time, machine string, report control.Report) {
+	var work float64
+	var ran bool
 	for _, traffic := range report.Profiles {
 		if traffic.Version == p.version {
 			p.profile.Add(traffic)
+			work, ran = work+p.profile.Work(traffic), ran || len(traffic.Costs) > 0
 		}
 	}
 	if m := p.byName[machine]; m != nil && report.Elapsed > 0 {
 		p.noteUsage(now, m, report)
+		m.noteWork(work, ran, report.Elapsed.Seconds())
 	}
 }
 

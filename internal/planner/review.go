@@ -16,6 +16,8 @@ const (
 	// While the mix is unchanged and no kind reports more than unbalanced times the mean
 	// CPU, a layout must also save steadyGain of what the calls and hops cost.
 	steadyGain, unbalanced = 0.15, 1.22
+	// A kind with over queueing of its CPU in use is unbalanced from barelyUnbalanced times the mean.
+	queueing, barelyUnbalanced = 0.85, 1.12
 	// quickPayback is the seconds within which a move must earn its price if it gains
 	// less than minGain, or is a second look at a steady layout.
 	quickPayback = 12
@@ -67,7 +69,7 @@ func (p *Planner) model() *layout.Model {
 
 // changePrice returns what a machine-second of change adds to a layout's score.
 func changePrice(model *layout.Model, current layout.Layout, horizon float64) float64 {
-	model.Score(current)
+	model.Estimate(current)
 	return model.RequestCPU() / (horizon * float64(model.Rules.Machines()))
 }
 
@@ -140,6 +142,10 @@ func (p *Planner) consider(why occasion, seconds float64) {
 		r.pause = min(max(3*r.pause, minPause), maxPause)
 		p.seek(model, current, why == firstTraffic, rest)
 	}
+	// Speeds have changed since the search, and must count alike for staying and for moving.
+	if o.reached = current; o.ends != nil {
+		o.reached, _ = p.layoutOf(o.ends)
+	}
 	if r.chosenFor == nil || why == firstTraffic {
 		r.chosenFor = model.Shares()
 	}
@@ -165,6 +171,9 @@ func (p *Planner) consider(why occasion, seconds float64) {
 		p.note("regrouping to gain %.0f%% at a price of %.0f machine-seconds (%s; the busiest kind has %.2f times the mean CPU; %.0f%% of requests fail; a call costs %.0f µs)",
 			100*o.gain, o.price, why, p.busiest(current), 100*p.overload(), model.Traffic.Call)
 		p.adopt(o.wants, regroup, o.share)
+	}
+	if accept || why == firstTraffic {
+		p.expectSpeeds()
 	}
 	if why != lasting {
 		p.informed, r.provisional = true, why == firstTraffic && accept
@@ -194,7 +203,11 @@ func (p *Planner) gain(model *layout.Model, current layout.Layout, why occasion)
 // steady reports whether the layout is carrying, evenly, the mix that it was chosen for.
 // If all its machines are overloaded, a move would only take more of their CPU.
 func (p *Planner) steady(model *layout.Model, current layout.Layout) bool {
-	return !differ(model.Shares(), p.review.chosenFor) && p.busiest(current) <= unbalanced+p.rules.Slack()
+	bound := unbalanced + p.rules.Slack()
+	if total, ok := p.usageOf(everyMachine); ok {
+		bound = min(max(queueing*total.Available/total.Lately, barelyUnbalanced), bound)
+	}
+	return !differ(model.Shares(), p.review.chosenFor) && p.busiest(current) <= bound
 }
 
 // differ reports whether two mixes of routes differ by more than noise.

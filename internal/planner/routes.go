@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	// leastWeight is the share below which a shape is sent nothing.
-	leastWeight = 0.02
+	// A shape is sent nothing if its share is below leastWeight of the largest, and below
+	// leastFair of its part of the fleet.
+	leastWeight, leastFair = 0.02, 0.25
 	// noticeable is the change in a share that is worth sending to the fleet.
 	noticeable = 0.06
 	// reweighEvery limits how often changing replica counts shift the weights.
@@ -66,8 +67,8 @@ func (p *Planner) steer() *control.Routes {
 	r := &p.routing
 	var offered, serving layout.Layout
 	for _, m := range p.present {
-		offered, _ = offered.With(layout.Kind{Class: routingClass(m), Count: 1, Modules: m.Serving})
-		serving, _ = serving.With(layout.Kind{Class: routingClass(m), Count: 1, Modules: m.Routed()})
+		offered, _ = offered.With(m.kind(m.Serving))
+		serving, _ = serving.With(m.kind(m.Routed()))
 	}
 	shapes := p.shapesOf(offered)
 	sameShapes := slices.Equal(shapes, r.shapes)
@@ -164,7 +165,8 @@ func (p *Planner) entryShares(model *layout.Model, home, route, entry int) []con
 func (p *Planner) shares(module int, weights []float64) (shares []control.Share) {
 	r, total := &p.routing, sum(weights)
 	for k, kind := range r.serving {
-		if weights[k] <= leastWeight*slices.Max(weights) || !kind.Modules.Has(module) {
+		fair := total * float64(kind.Count) / float64(len(p.present))
+		if weights[k] <= min(leastWeight*slices.Max(weights), leastFair*fair) || !kind.Modules.Has(module) {
 			continue
 		}
 		shape := r.index[p.shapeOf(kind.Class, kind.Modules, module)]

@@ -3,6 +3,9 @@ package planner_test
 import (
 	"flag"
 	"fmt"
+	"math"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -50,10 +53,97 @@ func warmUp(t testing.TB, c *simulate.Cluster) (mean simulate.Second) {
 	return mean
 }
 
-// BenchmarkPackets warms up Larkspur on 16 seeds, and 8 generated programs, on 20 separate machines.
+// meanSpeed returns the true speed of the machines that run a module.
+func meanSpeed(c *simulate.Cluster, module string) (speed float64) {
+	machines := holders(c, module)
+	for _, m := range machines {
+		speed += m.Speed / float64(len(machines))
+	}
+	return speed
+}
+
+// unequal returns Larkspur on 20 machines that differ by a factor of two, with a ledger
+// that needs much CPU and may have only two replicas.
+func unequal(t *testing.T, seed uint64) *simulate.Cluster {
+	c := onPackets(larkspur(t), 20, seed, 0.33)
+	c.Workload.Modules[moduleIndex(c, "ledger")].Methods[0].CPUMicros = 300
+	c.Planner.ScaleEffort(0.15)
+	return c
+}
+
+func TestTheFirstRegroupingGivesALimitedModuleFastMachines(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		c := unequal(t, seed)
+		c.Rate *= 0.15
+		// The mean speed is 1.04, and the two best have 1.4.
+		if serve(t, c, 20*time.Second); meanSpeed(c, "ledger") < 1.2 {
+			t.Errorf("seed %d: the ledger's machines have a speed of %.2f", seed, meanSpeed(c, "ledger"))
+		}
+	}
+}
+
+func TestAFullFleetOfUnequalMachinesIsEvenlyBusy(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		c := onPackets(larkspur(t), 20, seed, 0.33)
+		c.Rate *= 1.2
+		c.Planner.ScaleEffort(0.3)
+		if full := warmUp(t, c); full.Busiest > 1.1 || full.MeanRemote+full.Hops > 2.25 {
+			t.Errorf("seed %d: %+v", seed, full)
+		}
+	}
+}
+
+func TestALimitedModuleLeavesAMachineThatSlowsDown(t *testing.T) {
+	t.Parallel()
+	c := unequal(t, 1)
+	warmUp(t, c)
+	slowed := holders(c, "ledger")[0]
+	slowed.Speed = 0.5
+	if c.Run(3 * time.Minute); slices.Contains(holders(c, "ledger"), slowed) || c.Last.Failed > 0 {
+		t.Errorf("%+v, after %q", c.Last, c.Planner.TakeNotes())
+	}
+}
+
+func TestTheNextVersionInheritsSpeedsAndCosts(t *testing.T) {
+	t.Parallel()
+	c := onPackets(larkspur(t), 20, 1, 0.33)
+	c.Planner.ScaleEffort(0.15)
+	blue := warmUp(t, c)
+	state := throughLog(t, c.Planner.State())
+	for _, m := range c.Machines {
+		if speed := state.Speeds[m.Name]; math.Abs(speed*1.04/m.Speed-1) > 0.15 {
+			t.Errorf("a machine with a speed of %.2f is taken to have %.2f", m.Speed, speed)
+		}
+	}
+	c.Deploy(larkspur(t), state)
+	c.Controls.Rollout, c.Touch = true, 0
+	if serve(t, c, 5*time.Second); c.Last.Busiest > blue.Busiest+0.04 {
+		t.Errorf("the busiest machine went from %.2f to %.2f times the mean", blue.Busiest, c.Last.Busiest)
+	}
+	model, _ := c.Planner.Instance()
+	if booking := model.Traffic.Nodes[0]; model.Traffic.Keyed[0] != 1 || math.Abs(booking.Operations-1) > 0.01 {
+		t.Errorf("bookings have %v keys and %v operations", model.Traffic.Keyed[0], booking.Operations)
+	}
+}
+
+func TestAStateWithoutSpeedsOrOperationsKeepsItsLayout(t *testing.T) {
+	t.Parallel()
+	c := settled(t, 12)
+	before, state := placement(c), c.Planner.State()
+	state.Speeds, state.Profile.MethodOperations = nil, nil
+	replan(c, throughLog(t, state))
+	if c.Run(5 * time.Second); !reflect.DeepEqual(before, placement(c)) || !c.Planner.Informed() {
+		t.Errorf("the placement went from %v to %v", before, placement(c))
+	}
+}
+
+// BenchmarkPackets warms up Larkspur on 16 seeds, and as many generated programs, on 20 separate machines.
 func BenchmarkPackets(b *testing.B) {
 	const header = "seed | remote calls | hops | the first route's calls | hops | µs | busiest | its CPU | shapes | starts"
-	for name, runs := range map[string]int{"larkspur": 16, "generated": 8} {
+	const runs = 16
+	for _, name := range []string{"larkspur", "generated"} {
 		if !strings.Contains(name, *only) {
 			continue
 		}
@@ -61,8 +151,8 @@ func BenchmarkPackets(b *testing.B) {
 		table(name+", "+header, runs, func(i int) string {
 			seed, w, load := *firstSeed+uint64(i), larkspur(b), *peak
 			if name == "generated" {
-				w = generate(b, simulate.Spec{Seed: seed, Modules: 20 + 10*i, Machines: 2.5 + float64(i)/4})
-				load *= [...]float64{0.45, 0.45, 0.45, 0.45, 0.45, 0.45, 0.45, 0.45}[i]
+				w = generate(b, simulate.Spec{Seed: seed, Modules: 20 + 10*(i%8), Machines: 2.5 + float64(i%8)/4})
+				load *= 0.4
 			}
 			c := onPackets(w, 20, seed, *spread)
 			c.Rate *= load

@@ -23,6 +23,8 @@ type State struct {
 	Profile  profile.Saved
 	// Doubt is the bytes by which each module's Memory is taken to be too high.
 	Doubt int64
+	// Speeds gives the machines' speeds, by name. One that is not listed has 1.
+	Speeds map[string]float64
 }
 
 // ModuleState is what starting a module cost. Memory is 0 if that is not known.
@@ -53,7 +55,12 @@ func (p *Planner) State() *State {
 		}
 		s.Kinds[at].Machines = append(s.Kinds[at].Machines, name)
 	}
+	s.Speeds = p.speeds
+	if p.all != nil {
+		s.Speeds = make(map[string]float64, len(p.all))
+	}
 	for _, m := range p.all {
+		s.Speeds[m.Name] = m.speed
 		if p.placed && m.joined {
 			record(m.Name, m.Want)
 		} else if p.placed && !m.former.Empty() {
@@ -85,7 +92,7 @@ func (p *Planner) load(s *State) {
 	}
 	same := s.Version == p.version
 	p.profile.Load(s.Profile)
-	p.informed = s.Informed
+	p.informed, p.speeds = s.Informed, s.Speeds
 	now := make([]int, len(s.Modules))
 	for old, saved := range s.Modules {
 		if now[old] = p.moduleNamed(saved.Name); now[old] < 0 {

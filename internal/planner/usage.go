@@ -39,13 +39,16 @@ func (p *Planner) usageOf(matches func(*machine) bool) (profile.Usage, bool) {
 			reported.Used += m.usage * 1e6
 			reported.Lately += m.lately.Value * 1e6
 			reported.Available += cores(m.info) * 1e6
+			reported.Speed += cores(m.info) * 1e6 * m.expected
 		}
 	}
 	if reported.Available == 0 {
 		return reported, false
 	}
 	scale := available / reported.Available
-	return profile.Usage{Used: reported.Used * scale, Lately: reported.Lately * scale, Available: available}, true
+	return profile.Usage{
+		Used: reported.Used * scale, Lately: reported.Lately * scale, Available: available, Speed: reported.Speed / reported.Available,
+	}, true
 }
 
 // usageOfKind is usageOf for the machines of one kind. Keys load their owners unevenly,
@@ -112,7 +115,11 @@ func (p *Planner) calibrate() {
 			return
 		}
 	}
-	p.profile.CalibrateModules(r.traffic, r.flows, usage, total)
+	// Until speeds are known, what a kind uses says more of its machines than of its modules.
+	if p.informed || p.profile.Failing() > 0 {
+		p.profile.CalibrateModules(r.traffic, r.flows, usage, total)
+	}
+	p.measureSpeeds(usage, total)
 }
 
 func (p *Planner) saturated(m *machine) bool {

@@ -1,65 +1,123 @@
 package layout
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// FineRounds of Balance give weights that are good to about 1%.
 	FineRounds = 120
-	// A kind's CPU has the price evenPrice for each unit of busyness, which settles
-	// ties, and busyPrice more for each unit above shedAbove, which buys relief with
-	// remote calls.
-	evenPrice = 0.02
-	busyPrice = 8
-	shedAbove = 1.14
-	// overshoot is how far one round may raise the peak.
-	overshoot = 0.02
+	// A kind's CPU has the price evenPrice for each unit of busyness, which settles ties, and
+	// busyPrice more for each unit above shedAbove, which keeps room for a burst.
+	evenPrice, busyPrice, shedAbove = 0.02, 10, 1.1
+	// It also has queuePrice times the square of its queue, as an M/M/1 server would have it:
+	// 0.3 when it is half busy, 2.7 at 75% and 24 at 90%. A remote call buys about half its own
+	// CPU in relief, so an idle fleet spends no call on balance, and a full one many.
+	queuePrice = 0.3
+	// A fleet counts as at most full, and a kind's queue grows only in proportion beyond saturated.
+	full, saturated = 0.87, 0.96
 )
 
-// Use tells the model what part of the fleet's CPU is in use. A small fleet keeps its
-// slack only as far as that leaves the busiest kind without a queue.
-func (m *Model) Use(part float64) {
-	const queueless = 0.75
-	m.slack = min(max(0, queueless/part-shedAbove), m.Rules.Slack())
+// Use tells the model what part of the fleet's CPU is in use. The more that is, the
+// more calls Balance spends on keeping the kinds even.
+func (m *Model) Use(part float64) { m.use = min(part, full) }
+
+// price returns what Balance charges for the CPU of a kind with that busyness.
+func (m *Model) price(ratio, use float64) float64 {
+	busy := ratio * use
+	queue := (min(busy, saturated) + max(0, busy-saturated)/(1-saturated)) / (1 - min(busy, saturated))
+	return evenPrice*ratio + busyPrice*max(0, ratio-shedAbove-m.slack) + queuePrice*queue*queue
 }
 
-// Balance returns the routing for l that costs least while it keeps every kind
-// near the mean CPU. It is the Frank-Wolfe method: each round routes everything
-// by the prices that the rounds so far imply, and is averaged in.
+// Balance returns the routing for l that costs least, counting both its calls and the
+// price of busy kinds. It is the block Frank-Wolfe method: each round routes everything
+// by the present prices, and each route goes that way for as far as it gains.
 func (m *Model) Balance(l Layout, rounds int) *Flows {
 	m.Cost(l)
 	m.Spread()
+	return m.balance(m.use, rounds)
+}
+
+// balance goes on from the cheapest routing, which Flows must hold.
+func (m *Model) balance(use float64, rounds int) *Flows {
 	var mean Flows
 	for i, table := range m.Flows.tables() {
 		*mean.tables()[i] = slices.Clone(*table)
 	}
-	var ratios, next []float64
-	prices := make([]float64, len(l))
-	for round := range rounds {
-		ratios, _ = m.Busyness(&mean, m.share, ratios)
-		peak := shedAbove + m.slack
+	// Busyness stays relative to the cheapest routing, so that waste cannot flatter it.
+	ratios, cpu := m.Busyness(&mean, m.share, nil)
+	kinds, power := len(m.layout), sum(m.cores)
+	prices, change, steps := make([]float64, kinds), make([]float64, kinds), make([]float64, len(m.share))
+	for round := 0; round < rounds && cpu > 0; round++ {
 		for k, ratio := range ratios {
-			prices[k] = evenPrice*ratio + busyPrice*max(0, ratio-shedAbove-m.slack)
-			peak = max(peak, ratio)
+			prices[k] = m.price(ratio, use)
 		}
 		m.solve(prices)
-		m.spread(prices)
-		// A sliver of a large kind's traffic can swamp a small one, so a step is cut
-		// short where it would make a new peak.
-		step := 2 / float64(round+4)
-		next, _ = m.Busyness(&m.Flows, m.share, next)
-		for k := range next {
-			if next[k] > peak+overshoot {
-				step = min(step, (peak+overshoot-ratios[k])/(next[k]-ratios[k]))
+		m.Spread()
+		for r, share := range m.share {
+			for k := range change {
+				change[k] = share * (m.Flows.Load[r*kinds+k] - mean.Load[r*kinds+k]) * power / cpu / m.cores[k]
+			}
+			steps[r] = m.bestStep(ratios, change, use, (m.Flows.Cost[r]-mean.Cost[r])*power/cpu)
+			for k := range ratios {
+				ratios[k] += steps[r] * change[k]
 			}
 		}
-		for i, table := range m.Flows.tables() {
-			into := *mean.tables()[i]
-			for j, value := range *table {
-				into[j] += step * (value - into[j])
+		if slices.Max(steps) == 0 {
+			break
+		}
+		m.blend(&mean, steps)
+	}
+	return &mean
+}
+
+// bestStep returns how much of a change in busyness pays, if all of it adds cost.
+func (m *Model) bestStep(ratios, change []float64, use, cost float64) float64 {
+	gains := func(step float64) bool {
+		slope := cost
+		for k, delta := range change {
+			if delta != 0 {
+				slope += m.price(ratios[k]+step*delta, use) * delta * m.cores[k]
+			}
+		}
+		return slope < -tie
+	}
+	// A sliver of a large kind's traffic can swamp a small one, so steps are halved on a log scale.
+	const least, halvings = 1e-6, 8
+	low, high := least, 1.0
+	if !gains(low) {
+		return 0
+	} else if gains(high) {
+		return high
+	}
+	for range halvings {
+		if middle := math.Sqrt(low * high); gains(middle) {
+			low = middle
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// blend moves each route's part of mean a step toward the model's flows.
+func (m *Model) blend(mean *Flows, steps []float64) {
+	for i, table := range m.Flows.tables() {
+		into, rows := *mean.tables()[i], len(steps)
+		if i < nodeTables {
+			rows = len(m.nodes)
+		}
+		for row, width := 0, len(into)/rows; row < rows; row++ {
+			route := row
+			if i < nodeTables {
+				route = m.nodes[row].route
+			}
+			for j := row * width; steps[route] > 0 && j < (row+1)*width; j++ {
+				into[j] += steps[route] * ((*table)[j] - into[j])
 			}
 		}
 	}
-	return &mean
 }
 
 // Targets returns each kind's weight among the targets of remote calls to a node,
@@ -87,8 +145,11 @@ func (m *Model) Targets(f *Flows, node int) []float64 {
 	return weights
 }
 
-func (f *Flows) tables() [6]*[]float64 {
-	return [...]*[]float64{&f.Runs, &f.Arrivals, &f.Stays, &f.Load, &f.Remote, &f.Hops}
+// The first nodeTables of the tables have a row for each node, and the rest for each route.
+const nodeTables = 2
+
+func (f *Flows) tables() [7]*[]float64 {
+	return [...]*[]float64{&f.Runs, &f.Arrivals, &f.Stays, &f.Load, &f.Remote, &f.Hops, &f.Cost}
 }
 
 // EachSent calls visit with the messages that the machines of one kind send, for each request

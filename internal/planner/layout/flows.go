@@ -11,20 +11,18 @@ type Flows struct {
 	Stays []float64
 	// Load has a row for each route: the CPU of all the kind's machines together.
 	Load []float64
-	// Remote and Hops are by route.
-	Remote, Hops []float64
+	// Remote, Hops and their Cost are by route.
+	Remote, Hops, Cost []float64
 
 	inbound, inboundCPU []float64 // by node
 }
 
 // Spread follows the requests through the layout last given to Cost.
-func (m *Model) Spread() { m.spread(nil) }
-
-func (m *Model) spread(prices []float64) {
+func (m *Model) Spread() {
 	f, kinds, routes := &m.Flows, len(m.layout), len(m.Traffic.Entries)
 	f.Runs, f.Arrivals = zeroed(f.Runs, len(m.nodes)*kinds), zeroed(f.Arrivals, len(m.nodes)*kinds)
 	f.Stays, f.Load = zeroed(f.Stays, routes*kinds), zeroed(f.Load, routes*kinds)
-	f.Remote, f.Hops = zeroed(f.Remote, routes), zeroed(f.Hops, routes)
+	f.Remote, f.Hops, f.Cost = zeroed(f.Remote, routes), zeroed(f.Hops, routes), zeroed(f.Cost, routes)
 	f.inbound, f.inboundCPU = zeroed(f.inbound, len(m.nodes)), zeroed(f.inboundCPU, len(m.nodes))
 
 	for r, i := range m.Traffic.Entries {
@@ -32,15 +30,16 @@ func (m *Model) spread(prices []float64) {
 			requests, stays := float64(m.layout[k].Count)/m.machines, m.entryPart(r, k)
 			f.Stays[r*kinds+k] = stays
 			f.Runs[i*kinds+k] = requests * stays
-			f.Load[r*kinds+k] = requests * (Gateway + stays*LocalEntry + (1-stays)*Hop/2)
+			f.Load[r*kinds+k] = requests * (m.gateway[r] + stays*LocalEntry + (1-stays)*Hop/2)
 			f.Hops[r] += requests * (1 - stays)
 		}
 		f.inbound[i], f.inboundCPU[i] = f.Hops[r], f.Hops[r]*Hop/2
+		f.Cost[r] = f.Hops[r] * m.hop[r]
 	}
 	for i := range m.nodes {
 		n := &m.nodes[i]
 		if f.inbound[i] > 0 {
-			m.land(i, prices)
+			m.land(i)
 		}
 		for _, k := range m.holders[n.module] {
 			runs := f.Runs[i*kinds+k]
@@ -56,6 +55,7 @@ func (m *Model) spread(prices []float64) {
 					f.inbound[e.to] += remote
 					f.inboundCPU[e.to] += remote * e.cpu / 2
 					f.Remote[n.route] += remote
+					f.Cost[n.route] += remote * e.cost
 					load += remote * e.cpu / 2
 				}
 			}
@@ -65,14 +65,14 @@ func (m *Model) spread(prices []float64) {
 }
 
 // land shares the remote calls to node i among its cheapest kinds.
-func (m *Model) land(i int, prices []float64) {
+func (m *Model) land(i int) {
 	f, n, kinds := &m.Flows, &m.nodes[i], len(m.layout)
 	var total float64
 	for _, k := range m.holders[n.module] {
-		total += m.appeal(i, k, prices)
+		total += m.appeal(i, k)
 	}
 	for _, k := range m.holders[n.module] {
-		part := m.appeal(i, k, prices) / total
+		part := m.appeal(i, k) / total
 		f.Arrivals[i*kinds+k] = part * f.inbound[i]
 		f.Runs[i*kinds+k] += part * f.inbound[i]
 		f.Load[n.route*kinds+k] += part * f.inboundCPU[i]
@@ -80,14 +80,14 @@ func (m *Model) land(i int, prices []float64) {
 }
 
 // appeal returns kind k's weight among the targets of remote calls to node i.
-func (m *Model) appeal(i, k int, prices []float64) float64 {
+func (m *Model) appeal(i, k int) float64 {
 	n := &m.nodes[i]
 	if n.even {
 		return float64(m.layout[k].Count)
 	}
 	cost := m.cost[i*len(m.layout)+k]
-	if prices != nil {
-		cost += prices[k] * m.share[n.route] / 2
+	if m.prices != nil {
+		cost += m.prices[k] * m.share[n.route] / 2
 	}
 	if cost > m.reach[i]+tie {
 		return 0

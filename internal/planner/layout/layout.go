@@ -42,6 +42,25 @@ type Class struct {
 type Kind struct {
 	Class, Count int
 	Modules      Set
+	// Speed is the mean of its machines' speeds, where the fleet's mean is 1. It is 0 if
+	// the machines have not been chosen, which counts as 1.
+	Speed float64
+}
+
+func (k *Kind) speed() float64 { return cmp.Or(k.Speed, 1) }
+
+// Power returns the work that all of a kind's machines can do, in mean cores.
+func (r *Rules) Power(k *Kind) float64 {
+	return float64(k.Count) * r.Classes[k.Class].Cores * k.speed()
+}
+
+// Alike returns l as it would be on machines of one speed.
+func (l Layout) Alike() Layout {
+	l = slices.Clone(l)
+	for k := range l {
+		l[k].Speed = 0
+	}
+	return l
 }
 
 // Layout accounts for every machine of every class.
@@ -169,7 +188,9 @@ func (l Layout) With(kind Kind) (Layout, int) {
 	}
 	for k := range l {
 		if l[k].Class == kind.Class && l[k].Modules == kind.Modules {
-			l[k].Count += kind.Count
+			if l[k].Count += kind.Count; l[k].Speed != kind.Speed {
+				l[k].Speed = l[k].speed() + (kind.speed()-l[k].speed())*float64(kind.Count)/float64(l[k].Count)
+			}
 			return l, k
 		}
 	}

@@ -20,11 +20,15 @@ type Model struct {
 
 	nodes           []modelNode
 	share, hop      []float64 // by route: its share of CPU; what a hop adds to its cost
+	gateway         []float64 // by route: a request's CPU there
 	machines, slack float64
+	use             float64 // the part of the fleet's CPU
 	tight           bool
 
 	layout   Layout
-	cores    []float64 // by kind, of all its machines
+	cores    []float64 // by kind: its Power
+	prices   []float64 // by kind, or nil: what solve charged for CPU
+	ratios   []float64 // by kind: a buffer for busyness
 	holders  [][]int   // by module: the kinds that run it
 	replicas []int     // by module
 	held     []bool    // by module and kind
@@ -60,14 +64,18 @@ func NewModel(rules *Rules, traffic *Traffic) *Model {
 	}
 	m.tight, m.slack = rules.Tight(), rules.Slack()
 	share, time := traffic.RouteWeights()
-	m.share, m.hop = share, make([]float64, len(share))
+	m.share, m.hop, m.gateway = share, make([]float64, len(share)), make([]float64, len(share))
 	for r := range share {
-		m.hop[r] = (share[r] + time[r]) * (Hop - LocalEntry)
+		// An entry on the same machine takes CPU, but no round trip.
+		m.hop[r] = share[r]*(Hop-LocalEntry) + time[r]*Hop
+		if m.gateway[r] = Gateway; traffic.Keyed != nil {
+			m.gateway[r] += traffic.Keyed[r] * Ledger
+		}
 	}
 	for i, node := range traffic.Nodes {
 		isolated := rules.Modules[node.Module].Isolated
 		n := modelNode{
-			route: node.Route, module: node.Module, cpu: node.CPU / traffic.Call,
+			route: node.Route, module: node.Module, cpu: node.CPU/traffic.Call + node.Operations*Operation,
 			keyed: node.Keyed, even: node.Keyed || isolated,
 		}
 		for _, edge := range node.Edges {
@@ -101,7 +109,7 @@ func (m *Model) index(l Layout) {
 	}
 	for k := range l {
 		kind := &l[k]
-		m.cores[k] = float64(kind.Count) * m.Rules.Classes[kind.Class].Cores
+		m.cores[k] = m.Rules.Power(kind)
 		for module := range kind.Modules.All() {
 			m.holders[module] = append(m.holders[module], k)
 			m.replicas[module] += kind.Count
@@ -116,6 +124,7 @@ func (m *Model) index(l Layout) {
 // solve fills in cost and reach. prices, if given, charges for each kind's CPU.
 func (m *Model) solve(prices []float64) (total float64) {
 	kinds := len(m.layout)
+	m.prices = prices
 	for i := len(m.nodes) - 1; i >= 0; i-- {
 		n := &m.nodes[i]
 		best, mean := math.Inf(1), 0.0
@@ -151,7 +160,7 @@ func (m *Model) solve(prices []float64) (total float64) {
 	}
 	for r, i := range m.Traffic.Entries {
 		for k := range m.layout {
-			cost := m.hop[r] + m.reach[i]
+			cost := m.leaving(r, k)
 			if local := m.entryPart(r, k); local > 0 {
 				cost += local * (m.cost[i*kinds+k] - cost)
 			}
@@ -182,10 +191,19 @@ func (m *Model) entryPart(route, k int) float64 {
 		return 0
 	case n.keyed:
 		return 1 / float64(m.replicas[n.module])
-	case m.cost[i*kinds+k] <= m.hop[route]+m.reach[i]+tie:
+	case m.cost[i*kinds+k] <= m.leaving(route, k)+tie:
 		return 1
 	}
 	return 0
+}
+
+// leaving returns the cost of a request that a gateway of kind k sends to another machine.
+func (m *Model) leaving(route, k int) float64 {
+	cost := m.hop[route] + m.reach[m.Traffic.Entries[route]]
+	if m.prices != nil {
+		cost += m.prices[k] * m.share[route] * (Hop/2 - LocalEntry)
+	}
+	return cost
 }
 
 // zeroed returns a slice of n zeros, in s's memory if that is enough.

@@ -52,7 +52,7 @@ func TestRemoteCallsAndHops(t *testing.T) {
 			c.change(rules, traffic)
 		}
 		model := NewModel(rules, traffic)
-		model.Score(c.layout)
+		model.Estimate(c.layout)
 		if f := model.Flows; math.Abs(f.Remote[0]-c.remote) > 1e-9 || math.Abs(f.Hops[0]-c.hops) > 1e-9 {
 			t.Errorf("%s: %v remote calls and %v hops, not %v and %v", name, f.Remote[0], f.Hops[0], c.remote, c.hops)
 		}
@@ -62,12 +62,12 @@ func TestRemoteCallsAndHops(t *testing.T) {
 func TestBalanceSpendsCallsToRelieveABusyKind(t *testing.T) {
 	model := NewModel(chain(4))
 	l := Layout{{Count: 2, Modules: SetOf(0, 1, 2)}, {Count: 1, Modules: SetOf(0, 1)}, {Count: 1, Modules: SetOf(2)}}
-	model.Score(l)
+	model.Estimate(l)
 	cheapest, _ := model.Busyness(&model.Flows, model.Shares(), nil)
 	flows := model.Balance(l, FineRounds)
 	balanced, _ := model.Busyness(flows, model.Shares(), nil)
 	// Three of the four machines can do the work, at 1.33 times the mean.
-	if slices.Max(cheapest) < 1.8 || slices.Max(balanced) > shedAbove+model.Rules.Slack()+overshoot || flows.Remote[0] == 0 {
+	if slices.Max(cheapest) < 1.8 || slices.Max(balanced) > 1.14+model.Rules.Slack()+0.02 || flows.Remote[0] == 0 {
 		t.Errorf("busyness went from %.2f to %.2f, for %.2f remote calls", cheapest, balanced, flows.Remote[0])
 	}
 }
@@ -79,5 +79,17 @@ func TestBalanceDoesNotSwampASmallKind(t *testing.T) {
 		if ratios, _ := model.Busyness(model.Balance(l, rounds), model.Shares(), nil); slices.Max(ratios) > 1.3 {
 			t.Errorf("after %d rounds the busyness is %.2f", rounds, ratios)
 		}
+	}
+}
+
+func TestBalanceSpendsMoreCallsOnAFullFleet(t *testing.T) {
+	rules, traffic := chain(100)
+	model := NewModel(rules, traffic)
+	l := Layout{{Count: 90, Modules: SetOf(0, 1, 2)}, {Count: 10, Modules: SetOf(0, 1, 2), Speed: 1.8}}
+	idle := model.Balance(l, FineRounds)
+	model.Use(0.85)
+	full := model.Balance(l, FineRounds)
+	if ratios, _ := model.Busyness(full, model.Shares(), nil); idle.Hops[0] > 0 || full.Hops[0] == 0 || ratios[0] > 1.02 {
+		t.Errorf("%.2f hops when idle, and %.2f when full, for a busyness of %.2f", idle.Hops[0], full.Hops[0], ratios)
 	}
 }

@@ -1,5 +1,7 @@
 package layout
 
+import "slices"
+
 // A layout is chosen to keep each kind's CPU within Balanced times the mean, and
 // kept while it is within Tolerable. The gap stops noise from causing moves, and
 // both leave room below 1.25 for the model's errors and for hot keys.
@@ -14,6 +16,10 @@ func (r *Rules) Slack() float64 {
 	const most, machines, large = 0.2, 1.5, 60
 	return min(max(0, machines/float64(r.Machines())-machines/large), most)
 }
+
+// The busiest kind limits what the fleet can carry, so a part of its excess counts as if all had
+// it. That part is below 1, or wasted CPU would pay by raising the mean.
+const leastExcessCost, mostExcessCost = 0.5, 0.8
 
 // A surge gives one route surgeShare of the requests on top of its part of the
 // rest. Busyness above surgeAllowance then counts with surgeWeight over all routes.
@@ -30,8 +36,9 @@ const (
 	processCost = 0.1
 	// ownerCost is for each process with a keyed module: all callers connect to it.
 	ownerCost = 0.006
-	// kindCost is for each kind: all callers connect to a few of its processes.
-	kindCost = 0.004
+	// kindCost is for each kind: all callers connect to a few of its processes, and the
+	// more links there are, the fewer messages share a packet.
+	kindCost = 0.015
 )
 
 // Overhead returns what the layout last given to Cost adds in risk and in
@@ -66,22 +73,37 @@ func (m *Model) Overhead() float64 {
 
 // Imbalance returns the cost of busy kinds, after Spread. The busiest machine
 // limits what the fleet can carry, so its excess counts as if all had it.
-func (m *Model) Imbalance() float64 {
-	var total, weights float64
-	var buffer [64]float64
-	for _, mix := range m.Traffic.Mixes {
-		ratios, cpu := m.Busyness(&m.Flows, mix.Shares, buffer[:])
-		for _, ratio := range ratios {
-			if over := ratio - m.Allowance - m.slack; over > 0 {
-				total += mix.Weight * cpu * over * (0.5 + 2*min(over, 0.25))
-			}
+func (m *Model) Imbalance() float64 { return m.overMixes(m.crowding) }
+
+func (m *Model) crowding(ratios []float64) (total float64) {
+	for _, ratio := range ratios {
+		if over := ratio - m.Allowance - m.slack; over > 0 {
+			total += over * (0.5 + 2*min(over, 0.25))
 		}
-		weights += mix.Weight
+	}
+	return min(total, mostExcessCost*m.excess(ratios))
+}
+
+func (m *Model) excess(ratios []float64) float64 {
+	return max(0, slices.Max(ratios)-1-(m.Allowance-Balanced))
+}
+
+// overMixes returns the mean over the mixes of what their kinds' busyness loses, which
+// is a part of a request's CPU, and adds the cost of surges.
+func (m *Model) overMixes(loss func(ratios []float64) float64) float64 {
+	var total, weights float64
+	if len(m.layout) == 0 {
+		return 0
+	}
+	m.ratios = zeroed(m.ratios, len(m.layout))
+	for _, mix := range m.Traffic.Mixes {
+		ratios, cpu := m.Busyness(&m.Flows, mix.Shares, m.ratios)
+		total, weights = total+mix.Weight*cpu*loss(ratios), weights+mix.Weight
 	}
 	if weights == 0 {
 		return 0
 	}
-	return total/weights + m.surges(buffer[:])
+	return total/weights + m.surges(m.ratios)
 }
 
 // surges returns the cost of the kinds that a burst on any one route would swamp.
@@ -89,10 +111,7 @@ func (m *Model) Imbalance() float64 {
 func (m *Model) surges(buffer []float64) (total float64) {
 	kinds := len(m.layout)
 	usual, cpu := m.Busyness(&m.Flows, m.share, buffer)
-	var cores float64
-	for _, c := range m.cores {
-		cores += c
-	}
+	cores := sum(m.cores)
 	for r := range m.share {
 		var worst float64
 		for k, load := range m.Flows.Load[r*kinds : (r+1)*kinds] {
@@ -103,11 +122,42 @@ func (m *Model) surges(buffer []float64) (total float64) {
 	return total * cpu * surgeWeight / float64(max(len(m.share), 1))
 }
 
-// Score returns all that l costs. Lower is better.
-func (m *Model) Score(l Layout) float64 {
+// Estimate returns about what l costs, from its cheapest routing alone. Lower is better.
+func (m *Model) Estimate(l Layout) float64 {
 	score := m.Cost(l) + m.Overhead()
 	m.Spread()
 	return score + m.Imbalance()
+}
+
+// Score returns all that l costs. Lower is better.
+func (m *Model) Score(l Layout) float64 {
+	const rounds = 40
+	score := m.Cost(l) + m.Overhead()
+	m.Spread()
+	return score + m.Strain(rounds)
+}
+
+// Strain returns what the layout costs beyond its cheapest routing when the fleet is full, after
+// Spread: the calls that even its kinds out, and the CPU that the busiest still leaves unused.
+// It includes the Imbalance that no routing cures, and leaves the balanced routing in Flows.
+func (m *Model) Strain(rounds int) float64 {
+	if len(m.nodes) == 0 {
+		return 0
+	}
+	cheapest := sum(m.Flows.Cost)
+	m.Flows = *m.balance(full, rounds)
+	calls := sum(m.Flows.Cost) - cheapest
+	return calls + m.overMixes(func(ratios []float64) float64 {
+		excess := m.excess(ratios)
+		return min(leastExcessCost*excess+m.crowding(ratios), mostExcessCost*excess)
+	})
+}
+
+func sum(values []float64) (total float64) {
+	for _, value := range values {
+		total += value
+	}
+	return total
 }
 
 // RequestCPU returns the CPU of a mean request, after Spread. It is the scale

@@ -8,6 +8,8 @@ type Traffic struct {
 	Nodes []Node
 	// Entries gives the node of each route's handler.
 	Entries []int
+	// Keyed, if set, gives the part of each route's requests that have an idempotency key.
+	Keyed []float64
 	// Mixes are the proportions of routes that a layout should serve well.
 	Mixes []Mix
 	// Call is the CPU of a remote call without its payload, at both ends together.
@@ -18,8 +20,8 @@ type Traffic struct {
 // Node is one method within the requests of one route.
 type Node struct {
 	Route, Method, Module int
-	// CPU is for one run, without its calls.
-	CPU float64
+	// CPU and Operations, which are those on tables, are for one run, without its calls.
+	CPU, Operations float64
 	// Keyed is set if a run happens at its key's owner.
 	Keyed bool
 	// Echo marks the leaf that stands for a recursive call.
@@ -48,11 +50,16 @@ const DefaultCall = 250
 
 // Overheads, in remote calls.
 const (
-	// Gateway is HTTP and the ledger, at the machine that the client chose.
-	Gateway = 1.5
+	// Gateway is HTTP, at the machine that the client chose. Its two packets are half
+	// of a call's.
+	Gateway = 0.9
+	// Ledger is what an idempotency key adds there: two writes to the store.
+	Ledger = 1.0
+	// Operation is the caller's side of a table's operation, beyond what samples of its CPU show.
+	Operation = 0.4
 	// LocalEntry takes a request from the gateway to a process of its own machine,
 	// and Hop to one of another.
-	LocalEntry = 0.4
+	LocalEntry = 0.25
 	Hop        = 1.0
 	// PerByte is for encoding, encrypting, copying and decoding a payload.
 	PerByte = 1.0 / 24000

@@ -80,7 +80,7 @@ func spreadZones(rules *layout.Rules, machines []*Machine, wants []layout.Set) {
 		}
 		for j := range machines {
 			if machines[j].Zone == machines[i].Zone || machines[j].Class != machines[i].Class ||
-				pinned(rules, machines[i], wants[i]) || pinned(rules, machines[j], wants[j]) {
+				Pinned(rules, machines[i], wants[i]) || Pinned(rules, machines[j], wants[j]) {
 				continue
 			}
 			if trials++; trials > maxTrials {
@@ -96,8 +96,8 @@ func spreadZones(rules *layout.Rules, machines []*Machine, wants []layout.Set) {
 	}
 }
 
-// pinned reports whether a machine is to keep a module that allows one replica.
-func pinned(rules *layout.Rules, m *Machine, want layout.Set) bool {
+// Pinned reports whether a machine is to keep a module that allows one replica.
+func Pinned(rules *layout.Rules, m *Machine, want layout.Set) bool {
 	for module := range m.Want.And(want).All() {
 		if rules.Modules[module].Limit == 1 {
 			return true

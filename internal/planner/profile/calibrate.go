@@ -34,8 +34,11 @@ func newCalibration(modules int) calibration {
 }
 
 // Usage is the microseconds a second that some machines used in their last reports,
-// used as a Mean, and had.
-type Usage struct{ Used, Lately, Available float64 }
+// used as a Mean, and had. Speed is the work that they are expected to do in each.
+type Usage struct{ Used, Lately, Available, Speed float64 }
+
+// Busy returns the part of Lately that went to requests.
+func (p *Profile) Busy(u Usage) float64 { return max(u.Lately-p.costs.idle*u.Available, u.Lately/2) }
 
 // quiet reports whether the last period's requests were too few to account for
 // more than a trace of the fleet's CPU.

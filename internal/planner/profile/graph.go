@@ -14,7 +14,7 @@ const faded = 1e-5
 func (p *Profile) Traffic() *layout.Traffic {
 	t := &layout.Traffic{Call: p.costs.call, Mixes: p.mixes.planned(len(p.routes))}
 	for r := range p.routes {
-		t.Entries = append(t.Entries, len(t.Nodes))
+		t.Entries, t.Keyed = append(t.Entries, len(t.Nodes)), append(t.Keyed, p.routes[r].keyed)
 		t.Nodes = p.appendGraph(t.Nodes, r)
 	}
 	return t
@@ -64,16 +64,13 @@ func (p *Profile) node(r, method int) layout.Node {
 	if method == control.Handler {
 		node.Keyed = node.Keyed && p.program.Routes[r].KeyParam != ""
 	}
-	node.CPU = max(0, p.sampled(r, method)+p.costs.extra[module])
+	node.CPU, node.Operations = p.runCPU(r, method), p.sample(r, method).operations()
 	return node
 }
 
-// sampled returns the CPU of one run, as its samples have it.
-func (p *Profile) sampled(r, method int) float64 {
-	if method == control.Handler {
-		return p.routes[r].handler.mean()
-	}
-	return p.methods[method].mean()
+// runCPU returns the CPU of one run, with what its samples miss.
+func (p *Profile) runCPU(r, method int) float64 {
+	return max(0, p.sample(r, method).mean()+p.costs.extra[p.moduleOf(r, method)])
 }
 
 // callersFirst lists what the handler reaches, in reverse postorder.

@@ -17,6 +17,9 @@ func (m *Mean) Add(value, seconds float64) {
 	m.Value += (value - m.Value) * seconds / m.seconds
 }
 
+// Sum returns the total of the values that have not faded, each times its seconds.
+func (m *Mean) Sum() float64 { return m.Value * m.seconds }
+
 func (m *Mean) settled() bool { return m.seconds >= meanSeconds }
 
 // expectation is the work that went to one kind, in each second. Its parts are
@@ -57,7 +60,7 @@ func (p *Profile) expect(traffic *layout.Traffic, flows *layout.Flows, kinds int
 		for i, node := range traffic.Nodes {
 			perSecond := p.last.rates[node.Route] * flows.Runs[i*kinds+k]
 			runs[node.Module] += perSecond
-			sampled[node.Module] += perSecond * p.sampled(node.Route, node.Method)
+			sampled[node.Module] += perSecond * p.sample(node.Route, node.Method).mean()
 			overhead -= perSecond * node.CPU / traffic.Call
 		}
 		e := &c.expected[k]
@@ -67,6 +70,15 @@ func (p *Profile) expect(traffic *layout.Traffic, flows *layout.Flows, kinds int
 			e.sampled[m].Add(sampled[m], seconds)
 		}
 	}
+}
+
+// Expected returns the microseconds a second that the flows have lately asked of a kind,
+// or 0 until that can be compared with a Mean of its CPU.
+func (p *Profile) Expected(kind int) float64 {
+	if c := &p.costs; within(c.expected, kind) && c.expected[kind].overhead.settled() {
+		return c.expected[kind].cpu(c)
+	}
+	return 0
 }
 
 // CalibrateModules compares what each kind has lately used with what the given flows
@@ -85,7 +97,7 @@ func (p *Profile) CalibrateModules(traffic *layout.Traffic, flows *layout.Flows,
 	}
 	used, predicted := make([]float64, len(usage)), make([]float64, len(usage))
 	for k, kind := range usage {
-		used[k], predicted[k] = max(kind.Lately-c.idle*kind.Available, kind.Lately/2), c.expected[k].cpu(c)
+		used[k], predicted[k] = kind.Speed*p.Busy(kind), c.expected[k].cpu(c)
 	}
 	for m := range c.extra {
 		c.extra[m] *= 0.99
@@ -101,7 +113,7 @@ func (p *Profile) CalibrateModules(traffic *layout.Traffic, flows *layout.Flows,
 		if failing {
 			// Work was shed, so all that is known is that a saturated kind had too much.
 			if miss = 0; kind.Used-c.idle*kind.Available > Saturated*kind.Available {
-				miss = max(0, unmetDemand*kind.Available-predicted[k])
+				miss = max(0, unmetDemand*kind.Speed*kind.Available-predicted[k])
 			}
 		}
 		// One period is believed only so far, since a pause or a stray report skews it.

@@ -59,8 +59,13 @@ func (p *Profile) closeRoute(r int, totals *periodTotals, seconds float64) {
 	route.recent.hops = route.recent.hops*recentDecay + fresh.hops
 	route.recent.remote *= recentDecay
 
+	if fresh.arrived > 0 {
+		route.keyed = fresh.keyed / fresh.arrived
+	}
+
 	work := ran * route.handler.mean()
-	overhead := fresh.arrived*layout.Gateway + fresh.hops*layout.Hop + max(0, ran-fresh.hops)*layout.LocalEntry
+	overhead := fresh.arrived*layout.Gateway + fresh.keyed*layout.Ledger + fresh.hops*layout.Hop +
+		max(0, ran-fresh.hops)*layout.LocalEntry + ran*route.handler.operations()*layout.Operation
 	for _, key := range route.sortedEdges() {
 		c := route.edges[key]
 		c.Calls = c.Calls*decay + weight*c.fresh.calls
@@ -71,6 +76,7 @@ func (p *Profile) closeRoute(r int, totals *periodTotals, seconds float64) {
 		route.recent.remote += c.fresh.remote
 		work += c.fresh.calls * p.methods[key.To].mean()
 		overhead += c.fresh.remote * (1 + layout.PerByte*c.fresh.bytes/max(c.fresh.calls, 1))
+		overhead += c.fresh.calls * p.methods[key.To].operations() * layout.Operation
 		c.fresh = edgeCounts{}.fresh
 	}
 	route.fresh = routeCounts{}.fresh

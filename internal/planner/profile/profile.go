@@ -29,9 +29,11 @@ type Profile struct {
 type routeCounts struct {
 	// requests counts those that a gateway sent on, and done those that ran to the end.
 	requests, done float64
-	fresh          struct{ arrived, refused, done, hops float64 }
-	handler        cpuSample
-	edges          map[edgeKey]*edgeCounts
+	// keyed is the part of the requests that have an idempotency key.
+	keyed   float64
+	fresh   struct{ arrived, refused, done, hops, keyed float64 }
+	handler cpuSample
+	edges   map[edgeKey]*edgeCounts
 	// recent decays faster, for figures that should follow a move.
 	recent struct{ requests, hops, remote float64 }
 }
@@ -44,7 +46,10 @@ type edgeCounts struct {
 	fresh                     struct{ calls, overlapped, bytes, remote float64 }
 }
 
-type cpuSample struct{ Runs, Micros float64 }
+type cpuSample struct{ Runs, Micros, Operations float64 }
+
+// operations returns a run's mean operations on tables.
+func (s cpuSample) operations() float64 { return s.Operations / max(s.Runs, 1e-9) }
 
 func (s cpuSample) mean() float64 { return s.Micros / max(s.Runs, 1e-9) }
 
@@ -70,6 +75,7 @@ func (p *Profile) Add(report control.Profile) {
 			fresh.refused += float64(refused)
 			fresh.done += float64(traffic.Requests - refused - broken)
 			fresh.hops += float64(traffic.Hops)
+			fresh.keyed += float64(min(traffic.Keyed, traffic.Requests))
 		}
 	}
 	for _, edge := range report.Edges {
@@ -81,27 +87,29 @@ func (p *Profile) Add(report control.Profile) {
 		}
 	}
 	for _, cost := range report.Costs {
-		var sample *cpuSample
-		switch {
-		case cost.Samples == 0 || cost.CPU < 0:
-			continue
-		case cost.Method == control.Handler && within(p.routes, cost.Route):
-			sample = &p.routes[cost.Route].handler
-		case within(p.methods, cost.Method):
-			sample = &p.methods[cost.Method]
-		default:
-			continue
+		if sample := p.sample(cost.Route, cost.Method); sample != nil && cost.Samples > 0 && cost.CPU >= 0 {
+			sample.add(float64(cost.Samples), float64(cost.CPU.Nanoseconds())/1e3, float64(cost.Operations))
 		}
-		sample.add(float64(cost.Samples), float64(cost.CPU.Nanoseconds())/1e3)
 	}
 }
 
+// sample returns what is known of the runs of a method or of a route's handler, or nil if there is no such.
+func (p *Profile) sample(route, method int) *cpuSample {
+	switch {
+	case method == control.Handler && within(p.routes, route):
+		return &p.routes[route].handler
+	case within(p.methods, method):
+		return &p.methods[method]
+	}
+	return nil
+}
+
 // add takes in more runs, and lets old ones fade once there are plenty.
-func (s *cpuSample) add(runs, micros float64) {
+func (s *cpuSample) add(runs, micros, operations float64) {
 	const plenty = 2000
-	s.Runs, s.Micros = s.Runs+runs, s.Micros+micros
+	*s = cpuSample{s.Runs + runs, s.Micros + micros, s.Operations + operations}
 	if s.Runs > plenty {
-		s.Runs, s.Micros = plenty, s.mean()*plenty
+		*s = cpuSample{plenty, s.mean() * plenty, s.operations() * plenty}
 	}
 }
 

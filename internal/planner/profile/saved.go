@@ -9,9 +9,9 @@ import (
 // Saved is a Profile by names, so that another version can take what still applies.
 type Saved struct {
 	Routes []SavedRoute
-	// Methods names the indexes that Routes and MethodCPU use.
-	Methods   []string
-	MethodCPU []float64
+	// Methods names the indexes that Routes, MethodCPU and MethodOperations use. The last may be empty.
+	Methods                     []string
+	MethodCPU, MethodOperations []float64
 	// Requests is how many the Regimes were taken from.
 	Requests float64
 	// Regimes have a share for each of Routes.
@@ -23,8 +23,8 @@ type Saved struct {
 
 // SavedRoute is one route's call graph.
 type SavedRoute struct {
-	Pattern             string
-	Requests, Done, CPU float64
+	Pattern                                string
+	Requests, Done, CPU, Operations, Keyed float64
 	// Edges holds from, to, calls, overlapped calls and bytes.
 	Edges [][5]float32
 }
@@ -42,10 +42,14 @@ func (p *Profile) Save() Saved {
 	for i, method := range p.program.Methods {
 		s.Methods = append(s.Methods, method.Name)
 		s.MethodCPU = append(s.MethodCPU, p.methods[i].mean())
+		s.MethodOperations = append(s.MethodOperations, p.methods[i].operations())
 	}
 	for r := range p.routes {
 		route := &p.routes[r]
-		saved := SavedRoute{Pattern: p.program.Routes[r].Pattern, Requests: route.requests, Done: route.done, CPU: route.handler.mean()}
+		saved := SavedRoute{
+			Pattern: p.program.Routes[r].Pattern, Requests: route.requests, Done: route.done,
+			CPU: route.handler.mean(), Operations: route.handler.operations(), Keyed: route.keyed,
+		}
 		for _, key := range route.sortedEdges() {
 			c := route.edges[key]
 			saved.Edges = append(saved.Edges, [5]float32{
@@ -76,7 +80,9 @@ func (p *Profile) Load(s Saved) {
 		if i := slices.IndexFunc(p.program.Methods, func(m control.Method) bool { return m.Name == name }); i >= 0 &&
 			within(s.MethodCPU, old) {
 			methods[old] = i
-			p.methods[i] = cpuSample{weight, weight * s.MethodCPU[old]}
+			if p.methods[i] = (cpuSample{Runs: weight, Micros: weight * s.MethodCPU[old]}); within(s.MethodOperations, old) {
+				p.methods[i].Operations = weight * s.MethodOperations[old]
+			}
 		}
 	}
 	routes := make([]int, len(p.routes))
@@ -84,7 +90,7 @@ func (p *Profile) Load(s Saved) {
 		routes[r] = slices.IndexFunc(s.Routes, func(saved SavedRoute) bool { return saved.Pattern == p.program.Routes[r].Pattern })
 		if routes[r] >= 0 {
 			saved := s.Routes[routes[r]]
-			p.routes[r].handler = cpuSample{weight, weight * saved.CPU}
+			p.routes[r].handler, p.routes[r].keyed = cpuSample{weight, weight * saved.CPU, weight * saved.Operations}, saved.Keyed
 			p.loadGraph(r, saved, methods)
 		}
 	}

@@ -21,6 +21,9 @@ type Options struct {
 	// adds ChangePrice to a layout's score.
 	Current     layout.Layout
 	ChangePrice float64
+	// Rounds, if set, is how far each layout is balanced before it is judged. Otherwise
+	// its cost is estimated, which is many times quicker.
+	Rounds int
 	// Disjoint allows each module in one kind only. start must be such a layout.
 	Disjoint bool
 	// Rest, if set, is called between steps.
@@ -35,7 +38,9 @@ const finalHeat = 0.002
 func Anneal(model *layout.Model, start layout.Layout, options Options, random *rand.Rand) layout.Layout {
 	a := newAnnealer(model, options, random)
 	a.draft = slices.Clone(start)
-	score := model.Score(a.draft) + a.changeCost()
+	score := model.Cost(a.draft) + model.Overhead() + a.changeCost()
+	model.Spread()
+	score += a.imbalance()
 	a.accept()
 	best, bestScore := slices.Clone(start), score
 
@@ -138,13 +143,25 @@ func (a *annealer) try(bar float64) (float64, bool) {
 		a.work += a.pass
 		a.model.Spread()
 		score += a.changeCost()
-		if total := score + a.model.Imbalance(); total <= bar {
+		if score > bar {
+			return 0, false
+		}
+		if total := score + a.imbalance(); total <= bar {
 			return total, true
 		}
-		if score > bar || recounts == 2 || !a.recount() {
+		if a.Rounds > 0 || recounts == 2 || !a.recount() {
 			return 0, false
 		}
 	}
+}
+
+// imbalance returns the cost of the draft's busy kinds. The model must hold its cheapest flows.
+func (a *annealer) imbalance() float64 {
+	if a.Rounds == 0 {
+		return a.model.Imbalance()
+	}
+	a.work += 5 * float64(a.Rounds) * a.pass
+	return a.model.Strain(a.Rounds)
 }
 
 // accept makes the draft current. The model must hold the draft's flows.

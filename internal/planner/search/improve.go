@@ -1,6 +1,7 @@
 package search
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -13,6 +14,8 @@ const (
 	minEffort, maxEffort = 60, 110
 	smallProgram         = 16
 	thorough             = 3
+	// The last run takes a further part of the effort, and balances each layout that it tries.
+	polishEffort, polishHeat, polishRounds = 0.3, 0.02, 4
 )
 
 // Goal says what Improve starts from.
@@ -38,6 +41,7 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 	if whole, ok := everywhere(rules); ok {
 		return whole
 	}
+	goal.Current, goal.Earlier = goal.Current.Alike(), goal.Earlier.Alike()
 	effort := goal.Effort * min(max(effortForModule*float64(len(rules.Modules)), minEffort), maxEffort)
 	if len(model.Traffic.Nodes) == 0 {
 		// Without traffic, all that can be gained is a second replica, and a tight
@@ -58,27 +62,29 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 	}
 	near := Options{Effort: effort / 16, Heat: 0.01, Current: goal.Current, ChangePrice: goal.ChangePrice, Rest: goal.Rest}
 	judge := newAnnealer(model, near, random)
-	total := func(l layout.Layout) float64 {
-		judge.draft = l
-		return model.Score(l) + judge.changeCost()
-	}
-	best := goal.Current
-	keep := func(l layout.Layout) {
-		if total(l) < total(best) {
-			best = l
+	cheapest := func(cost func(layout.Layout) float64, layouts ...layout.Layout) (best layout.Layout) {
+		least := math.Inf(1)
+		for _, judge.draft = range layouts {
+			if len(judge.draft) == 0 {
+				continue
+			}
+			if total := cost(judge.draft) + judge.changeCost(); total < least {
+				best, least = judge.draft, total
+			}
 		}
+		return best
 	}
-	if goal.Earlier != nil {
-		keep(goal.Earlier)
-	}
-	keep(Anneal(model, best, near, random))
+	known := cheapest(model.Score, goal.Current, goal.Earlier)
+	best := cheapest(model.Estimate, known, Anneal(model, known, near, random))
 	for _, heat := range heats {
 		share := effort / float64(len(heats))
 		far := Anneal(model, best, Options{Effort: share * 3 / 4, Heat: heat, Rest: goal.Rest}, random)
 		near.Effort = share / 5
-		keep(Anneal(model, far, near, random))
+		best = cheapest(model.Estimate, best, Anneal(model, far, near, random))
 	}
-	return best
+	// To an estimate, a layout that routing can even out looks no better than one that it cannot.
+	near.Effort, near.Heat, near.Rounds = effort*polishEffort, polishHeat, polishRounds
+	return cheapest(model.Score, known, best, Anneal(model, best, near, random))
 }
 
 func hasLone(rules *layout.Rules, l layout.Layout) bool {
