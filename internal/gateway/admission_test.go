@@ -116,7 +116,7 @@ func TestProfilesCountEachRequestOnce(t *testing.T) {
 		r.post("/app/1s/", "")
 		r.refusals.Store(3)
 		r.post("/app/0s/", "")
-		r.post("/app/0s/", "key")
+		r.post("/app/0s/", "", "Idempotency-Key", "k")
 		got := r.TakeProfiles()[0].Routes[0]
 		if got.Requests != 3 || got.Hops != 2 || got.Keyed != 1 || got.Outcomes["done"] != 2 || got.Outcomes["refused"] != 1 ||
 			len(got.Latency) != control.LatencyBucket(time.Second)+1 || r.TakeProfiles() != nil {
