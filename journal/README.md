@@ -67,7 +67,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [fault-trials](fault-trials.md) | The first fault workloads on one host |
 | [power-loss](power-loss.md) | Losing unsynced writes on one host |
 | [recovery-simulation](recovery-simulation.md) | Recoveries, restores and moves under real clients, and what that found |
-| [fault-check](fault-check.md) | A model-labelled second look at the promises |
+| [fault-check](fault-check.md) | Model-labelled outside checks of the promises, and the audit that is kept |
 | [fault-tracing](fault-tracing.md) | Tying each failed request to a machine, and the fault goals at peak load |
 | [seams](seams.md) | A model-labelled review of the wiring between the parts |
 
