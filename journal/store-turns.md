@@ -1,5 +1,7 @@
 # Taking turns on a hot key
 
+[Pipelining](pipelined-updates.md#turns-had-to-change) has since changed when a turn begins and ends.
+
 ## The problem
 
 A hot key has several writers: its owners, in two versions during a rollout. With plain compare-and-swap the last winner

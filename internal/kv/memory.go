@@ -50,7 +50,7 @@ func (m *Memory) Swap(ctx context.Context, w Write) (Record, bool, error) {
 	if w.Fenced(m.floor) {
 		return Record{}, false, ErrFenced
 	}
-	if current := m.read(w.Key); !w.Matches(current) {
+	if current := m.read(w.Key); !w.Matches(current) && !w.Follows(current) {
 		return current, false, nil
 	}
 	m.reclaim()

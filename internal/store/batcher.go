@@ -196,6 +196,7 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 			if j.answer = batch.Swap(&j.request); j.answer.Guessed() {
 				guessed = append(guessed, j)
 			} else {
+				j.decided()
 				taken = append(taken, j)
 			}
 		}

@@ -51,6 +51,7 @@ type traffic struct {
 	counts  []atomic.Int64 // of each client's operations
 	mu      sync.Mutex
 	history map[kv.Key][]porcupine.Operation
+	updates []porcupine.Operation
 }
 
 const trafficKeys = 16
@@ -69,6 +70,7 @@ func startTraffic(t *testing.T, newClient func() kv.Store) *traffic {
 		client := client
 		workers.Go(func() { tr.work(ctx, client, id, start) })
 	}
+	tr.startUpdates(ctx, &workers, newClient)
 	t.Cleanup(tr.stop)
 	return tr
 }
@@ -121,6 +123,7 @@ func (tr *traffic) verify() {
 	tr.t.Helper()
 	tr.advance(100)
 	tr.stop()
+	tr.verifyUpdates()
 	for key, history := range tr.history {
 		if result := porcupine.CheckOperationsTimeout(registers, history, time.Minute); result != porcupine.Ok {
 			tr.t.Errorf("the %d operations on %v are not linearizable: %s", len(history), key, result)

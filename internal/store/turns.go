@@ -1,22 +1,28 @@
 package store
 
 import (
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/kv"
 )
 
-// turnLength is how long a key is kept for a writer that has lost.
-const turnLength = 25 * time.Millisecond
+const (
+	// turnLength is how long a key is kept for a writer that has lost.
+	turnLength = 25 * time.Millisecond
+	// turnTail is how long it is kept after the writer is back, if more of its writes lost.
+	turnTail = 4 * time.Millisecond
+)
 
 // turns makes the writers of a contended key go round in order. Left alone, the
 // last winner keeps winning: it knows the new revision first.
 //
-// While one write is being committed, the next in line is sent right behind it.
-// That one loses, and so learns the new record: as a guess at once, or else in the
-// same commit. Then the turn is its client's, and all others wait until it has
-// written again. Turns are soft state, and every answer still comes from a batch.
+// Only the writes of the client whose turn it is are submitted, and they never wait
+// for each other. A win ends the turn. A loser learns the record, which stays as it is
+// because the turn lasts until the loser has written again. That write is sure to win,
+// so the next turn begins as soon as it is submitted, and they share a batch.
+// Turns are soft state, and every answer still comes from a batch.
 type turns struct {
 	submit func(*job)
 
@@ -26,47 +32,82 @@ type turns struct {
 
 // A line exists while a key has writes running or a turn.
 type line struct {
-	running int
+	running int // writes that were submitted, and have neither won nor been answered
 	turn    *turn
-	waiting []*job // empty unless there is a turn
+	waiting []*job // of other clients than the turn's; empty unless there is a turn
 }
 
 // A turn is a client's right to the next write.
 type turn struct {
 	client uint64
-	losing *job        // its write, until that has lost
-	lapse  *time.Timer // from then on
+	// These are set once it has lost. It may write again for each write that lost,
+	// counting from the one on learned, since any before that were already on their way.
+	learned uint64
+	owed    int
+	back    bool
+	lapse   *time.Timer
+}
+
+// spend counts a write of the client, and reports whether it is the last of the turn.
+func (t *turn) spend(w *kv.Write) bool {
+	if !t.back && t.owed > 0 && w.If == t.learned {
+		t.back = true
+		t.lapse.Reset(turnTail)
+	}
+	if t.back {
+		t.owed--
+	}
+	return t.back && t.owed == 0
+}
+
+func (l *line) endTurn() {
+	if l.turn != nil && l.turn.lapse != nil {
+		l.turn.lapse.Stop()
+	}
+	l.turn = nil
 }
 
 // add submits j now or in its turn.
 func (t *turns) add(j *job) {
 	j.ended = t.ended
 	t.update(j.request.Key, func(l *line) *job {
-		switch {
-		case l.turn == nil && l.running > 0:
-			l.turn = &turn{client: j.request.Client, losing: j}
+		switch client := j.request.Client; {
 		case l.turn == nil:
-		case l.turn.client == j.request.Client && l.turn.losing == nil:
-			l.turn.lapse.Stop()
-			l.turn = nil
-		default:
+			l.turn = &turn{client: client}
+		case l.turn.client != client:
 			l.waiting = append(l.waiting, j)
 			return nil
+		case l.turn.spend(&j.request.Write):
+			l.endTurn()
 		}
 		return j
 	})
 }
 
+// decided is called once a batch has decided j. A winner leaves its line then, since
+// the next write can be decided before this one has committed.
+func (j *job) decided() {
+	if j.ended != nil && j.answer.Status == kv.OK {
+		j.ended(j)
+		j.ended = nil
+	}
+}
+
 func (t *turns) ended(j *job) {
-	key := j.request.Key
+	key, client := j.request.Key, j.request.Client
 	t.update(key, func(l *line) *job {
 		l.running--
 		switch lost := j.err == nil && j.answer.Status == kv.Lost; {
-		case l.turn != nil && l.turn.losing != j:
+		case l.turn != nil && l.turn.client != client:
 		case !lost:
-			l.turn = nil
+			if l.turn != nil && !l.turn.back {
+				l.endTurn()
+			}
+		case l.turn != nil && l.turn.lapse != nil: // losing again does not put the lapse off
+			l.turn.learned = j.answer.Revision
+			l.turn.owed++
 		default:
-			held := &turn{client: j.request.Client}
+			held := &turn{client: client, learned: j.answer.Revision, owed: 1}
 			held.lapse = time.AfterFunc(turnLength, func() { t.lapse(key, held) })
 			l.turn = held
 		}
@@ -84,7 +125,7 @@ func (t *turns) lapse(key kv.Key, held *turn) {
 }
 
 // update changes a key's line and submits the job that the change returns. If
-// the turn is then free, it goes to the first who waits.
+// the turn is then free, it goes to the first who waits, for all of its writes.
 func (t *turns) update(key kv.Key, change func(*line) *job) {
 	t.mu.Lock()
 	l := t.lines[key]
@@ -92,23 +133,25 @@ func (t *turns) update(key kv.Key, change func(*line) *job) {
 		l = new(line)
 		t.lines[key] = l
 	}
-	start := [2]*job{change(l)}
+	start := make([]*job, 0, 2)
+	if j := change(l); j != nil {
+		start = append(start, j)
+	}
 	if l.turn == nil && len(l.waiting) > 0 {
-		start[1], l.waiting = l.waiting[0], l.waiting[1:]
-		l.turn = &turn{client: start[1].request.Client, losing: start[1]}
+		l.turn = &turn{client: l.waiting[0].request.Client}
+		l.waiting = slices.DeleteFunc(l.waiting, func(j *job) bool {
+			if j.request.Client != l.turn.client {
+				return false
+			}
+			start = append(start, j)
+			return true
+		})
 	}
-	for _, j := range start {
-		if j != nil {
-			l.running++
-		}
-	}
-	if l.running == 0 && l.turn == nil {
+	if l.running += len(start); l.running == 0 && l.turn == nil {
 		delete(t.lines, key)
 	}
 	t.mu.Unlock()
 	for _, j := range start {
-		if j != nil {
-			t.submit(j)
-		}
+		t.submit(j)
 	}
 }

@@ -33,6 +33,7 @@ func newContended() *contended {
 					j.answer.Status, revision = kv.OK, revision+1
 				}
 				j.answer.Revision = revision
+				j.decided()
 			}
 			endAll(batch, nil)
 		}
@@ -103,5 +104,83 @@ func TestATurnLapses(t *testing.T) {
 			t.Errorf("got %+v after %v", answer, took)
 		}
 		c.stop(t)
+	})
+}
+
+// A queueing is turns whose test decides each write itself.
+type queueing struct {
+	*testing.T
+	turns
+	writes queue
+}
+
+func newQueueing(t *testing.T) *queueing {
+	q := &queueing{T: t, writes: make(queue, 10)}
+	q.turns = turns{submit: q.writes.add, lines: map[kv.Key]*line{}}
+	return q
+}
+
+func (q *queueing) send(client, revision uint64) *job {
+	j := &job{request: kv.Request{Ticket: kv.Ticket{Client: client}, Write: kv.Write{If: revision}}, done: make(chan struct{})}
+	q.add(j)
+	return j
+}
+
+func (q *queueing) lose(to uint64, jobs ...*job) {
+	for _, j := range jobs {
+		j.answer = kv.Answer{Status: kv.Lost, Record: kv.Record{Revision: to}}
+		j.end(nil)
+	}
+}
+
+func (q *queueing) wantSubmitted(when string, want ...*job) {
+	q.Helper()
+	synctest.Wait()
+	if got := q.writes.take(nil); !slices.Equal(got, want) {
+		q.Fatalf("%s, the writes submitted were %v, want %v", when, got, want)
+	}
+}
+
+func TestAClientsWritesDoNotWaitForEachOtherOrForACommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueueing(t)
+		pipeline := []*job{q.send(1, 0), q.send(1, 0), q.send(1, 0)}
+		q.wantSubmitted("with no rival", pipeline...)
+		second, third := q.send(2, 0), q.send(3, 0)
+		q.wantSubmitted("before any was decided")
+		pipeline[0].decided()
+		q.wantSubmitted("once the first had won", second)
+		second.decided()
+		q.wantSubmitted("once the first rival had won", third)
+	})
+}
+
+// Otherwise the rival could win behind each of the loser's tries, and make each guess stale.
+func TestNoRivalWritesBetweenALossAndTheRetry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueueing(t)
+		loser, rival := q.send(1, 0), q.send(2, 7)
+		q.lose(7, loser)
+		q.wantSubmitted("after the loss", loser)
+		q.wantSubmitted("after the retry", q.send(1, 7), rival)
+	})
+}
+
+func TestATurnCoversEveryWriteThatLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueueing(t)
+		q.lose(7, q.send(1, 0))
+		q.writes.take(nil)
+		rivals := []*job{q.send(2, 0), q.send(3, 0), q.send(2, 0)}
+		stale := q.send(1, 0)
+		q.wantSubmitted("after a write that was already on its way", stale)
+		q.lose(7, stale)
+		q.wantSubmitted("after the first of two retries", q.send(1, 7))
+		q.wantSubmitted("after the second", q.send(1, 0), rivals[0], rivals[2])
+
+		q.lose(9, rivals[0], rivals[2])
+		q.wantSubmitted("after the only retry", q.send(2, 9))
+		time.Sleep(turnTail)
+		q.wantSubmitted("after the tail of the turn", rivals[1])
 	})
 }

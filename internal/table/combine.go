@@ -10,13 +10,12 @@ import (
 	"github.com/placewell/placewell/internal/outcome"
 )
 
-// Each key that is being updated has one writer in the process. In each round it
-// runs every waiting edit, in order, on the record that it believes is stored,
-// and makes one conditional write. A write that wins proves the belief, so all
-// the edits take effect at that instant. One that loses returns a better
-// belief, and the next round starts from there.
+// A writer carries a batch of one key's updates. In each round it runs their edits,
+// in order, on the record that it expects its write to meet, and makes one
+// conditional write. A write that wins proves the expectation, so all the edits take
+// effect at that instant. One that loses returns a better record to start from.
 //
-// A caller that finds no writer is the writer, for as long as it is alone. A
+// A caller that can start at once is its own writer, for as long as it is alone. A
 // write for several callers is made by a goroutine, under no caller's context.
 
 const (
@@ -29,10 +28,20 @@ const (
 var errBusyKey = outcome.Refused("%d updates are already waiting for this key", maxWaiting)
 
 type writer struct {
-	session *Session
-	key     kv.Key
-	record  kv.Record
-	batch   []*update
+	*pipeline
+	batch []*update
+	// found is the value of the last record that the store gave this writer.
+	found []byte
+
+	// The rest is guarded by session.mu.
+	size int // of the batch
+	// from and to are the values before and after its latest write.
+	from, to []byte
+	// followable is set while it has a write in flight that another may follow.
+	followable bool
+	// lost is set if its last write lost, and inTurn if it now writes on the record that
+	// beat it. The store keeps the key for such a write, so it is nearly sure to win.
+	lost, inTurn bool
 }
 
 // update applies edit to the record of key atomically, and returns its error.
@@ -46,21 +55,28 @@ func (s *Session) update(ctx context.Context, key kv.Key, edit edit) error {
 
 func (s *Session) submit(key kv.Key, u *update) error {
 	s.mu.Lock()
-	waiting, busy := s.waiting[key]
-	switch {
-	case len(waiting) >= maxWaiting:
+	p := s.pipelines[key]
+	if p == nil {
+		p = &pipeline{session: s, key: key, record: s.guesses.get(key)}
+		s.pipelines[key] = p
+	}
+	if len(p.waiting) >= maxWaiting {
 		s.mu.Unlock()
 		return errBusyKey
-	case busy:
+	}
+	p.waiting = append(p.waiting, u)
+	w := p.start()
+	if w == nil || len(w.batch) > 1 {
 		u.done = make(chan struct{})
-		s.waiting[key] = append(waiting, u)
-		s.mu.Unlock()
+	}
+	s.mu.Unlock()
+	if u.done != nil {
+		if w != nil {
+			go w.run()
+		}
 		return u.wait()
 	}
-	s.waiting[key] = nil
-	s.mu.Unlock()
 
-	w := &writer{session: s, key: key, record: s.guesses.get(key), batch: []*update{u}}
 	for {
 		if w.round(u.ctx); !w.gather() {
 			return u.err
@@ -85,51 +101,77 @@ func (w *writer) run() {
 	}
 }
 
-// gather adds the waiting updates to the batch. If that leaves nothing to do, it
-// gives up the key and reports false.
-func (w *writer) gather() bool {
-	s := w.session
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	waiting := s.waiting[w.key]
-	if len(w.batch)+len(waiting) == 0 {
-		delete(s.waiting, w.key)
-		return false
-	}
-	taken := min(len(waiting), maxWaiting-len(w.batch))
-	w.batch, s.waiting[w.key] = append(w.batch, waiting[:taken]...), waiting[taken:]
-	return true
-}
-
 // round makes at most one store operation, and leaves in the batch the updates
 // that need another.
 func (w *writer) round(ctx context.Context) {
-	value, changed := w.runEdits()
-	if !changed {
-		w.endIf(func(u *update) bool { return u.seen }, nil)
-		if len(w.batch) == 0 {
-			return
-		}
+	w.editing.Lock()
+	base := w.tip()
+	value, changed := w.runEdits(base.Value)
+	var follower *writer
+	if changed {
+		follower = w.extend(base.Value, value)
 	}
-	record, confirmed, err := w.store(ctx, value, changed)
-	if errors.Is(err, outcome.ErrUnknown) {
-		w.endIf(func(u *update) bool { return u.changed }, err)
-		return // the others wrote nothing, and can run again
+	w.editing.Unlock()
+	if follower != nil {
+		go follower.run()
 	}
-	if err == nil {
-		w.record = record
-	}
-	if err != nil || confirmed {
-		w.endIf(func(*update) bool { return true }, err)
-	}
-	for _, u := range w.batch {
-		u.seen = !w.record.Guessed()
+	if changed {
+		w.write(ctx, base, value)
+	} else {
+		w.read(ctx, base.Value)
 	}
 }
 
-// runEdits returns the record that the batch makes, and whether any edit changed it.
-func (w *writer) runEdits() (value []byte, changed bool) {
-	value = w.record.Value
+func (w *writer) write(ctx context.Context, base kv.Record, value []byte) {
+	if base.Revision == 0 && base.Value != nil {
+		base = kv.InFlight(base.Value)
+	}
+	record, won, err := w.session.swap(ctx, kv.Write{
+		Key: w.key, If: base.Revision, Value: value, Delete: value == nil, Queue: true, Guess: true,
+	})
+	switch {
+	case won:
+		w.confirm(record)
+		w.endAll(nil)
+	case err == nil:
+		w.learn(record, true)
+	case errors.Is(err, outcome.ErrUnknown):
+		w.endIf(func(u *update) bool { return u.changed }, err) // the others wrote nothing, and can run again
+		w.correct(nil, false)
+	default:
+		w.endAll(err)
+		w.correct(nil, false)
+	}
+}
+
+// read checks the value on which the edits changed nothing, unless the store has
+// shown it since their callers arrived.
+func (w *writer) read(ctx context.Context, value []byte) {
+	if sameValue(value, w.found) {
+		w.endIf(func(u *update) bool { return u.seen }, nil)
+	}
+	if len(w.batch) == 0 {
+		return
+	}
+	record, err := w.session.get(ctx, w.key)
+	if err != nil || sameValue(record.Value, value) {
+		w.endAll(err)
+	}
+	if err == nil {
+		w.learn(record, false)
+	}
+}
+
+func (w *writer) learn(record kv.Record, lost bool) {
+	w.correct(&record, lost)
+	w.found = record.Value
+	for _, u := range w.batch {
+		u.seen = !record.Guessed()
+	}
+}
+
+// runEdits returns what the batch makes of value, and whether any edit changed it.
+func (w *writer) runEdits(value []byte) (_ []byte, changed bool) {
 	kept := w.batch[:0]
 	for _, u := range w.batch {
 		if err := w.session.admit(u.ctx, true); err != nil {
@@ -142,16 +184,7 @@ func (w *writer) runEdits() (value []byte, changed bool) {
 	return value, changed
 }
 
-// store returns the stored record, and whether the edits ran on the right one.
-func (w *writer) store(ctx context.Context, value []byte, changed bool) (kv.Record, bool, error) {
-	if changed {
-		return w.session.swap(ctx, kv.Write{
-			Key: w.key, If: w.record.Revision, Value: value, Delete: value == nil, Queue: true, Guess: true,
-		})
-	}
-	record, err := w.session.get(ctx, w.key)
-	return record, record.Revision == w.record.Revision, err
-}
+func (w *writer) endAll(err error) { w.endIf(func(*update) bool { return true }, err) }
 
 func (w *writer) endIf(matches func(*update) bool, err error) {
 	w.batch = slices.DeleteFunc(w.batch, func(u *update) bool {

@@ -44,9 +44,10 @@ func TestRoundTrips(t *testing.T) {
 	})
 }
 
-// busy starts an update of "k" and returns once it is on its way to the store.
+// busy starts an update of "k" that changes nothing, and returns once it is on its
+// way to the store. That makes it a read, for which other updates wait.
 func busy(ctx context.Context, group *sync.WaitGroup) {
-	group.Go(func() { _, _ = blue.Update(ctx, "k", increment) })
+	group.Go(func() { _, _ = blue.Update(ctx, "k", func(*int, bool) error { return errEmpty }) })
 	synctest.Wait()
 }
 
@@ -62,7 +63,7 @@ func TestWaitingUpdatesShareOneWrite(t *testing.T) {
 		}
 		group.Wait()
 		slices.Sort(counts)
-		if trips := store.trips(); trips != [2]int{0, 2} || counts[0] != 2 || counts[999] != 1001 || len(slices.Compact(counts)) != 1000 {
+		if trips := store.trips(); trips != [2]int{1, 1} || counts[0] != 1 || counts[999] != 1000 || len(slices.Compact(counts)) != 1000 {
 			t.Errorf("%v gets and swaps gave counts %v", trips, counts)
 		}
 	})
@@ -73,7 +74,7 @@ func TestOneCallersTroubleIsItsOwn(t *testing.T) {
 		ctx := process(t, table.Config{Store: newNetwork(0)})
 		var group sync.WaitGroup
 		busy(ctx, &group)
-		// The first write ends at 2 ms, and the shared one at 4.
+		// The read ends at 2 ms, and the shared write at 4.
 		for patience, want := range map[time.Duration]error{1: outcome.ErrRefused, 3: outcome.ErrUnknown, 5: nil} {
 			group.Go(func() {
 				ctx, cancel := context.WithTimeout(ctx, patience*time.Millisecond)
@@ -92,8 +93,8 @@ func TestOneCallersTroubleIsItsOwn(t *testing.T) {
 			_, _ = blue.Update(ctx, "k", func(n *int, _ bool) error { *n += 100; panic("boom") })
 		})
 		group.Wait()
-		if got, _, err := blue.Get(ctx, "k"); got != 3 || err != nil {
-			t.Errorf("got %d and %v, want the first update, the unknown one and the patient one", got, err)
+		if got, _, err := blue.Get(ctx, "k"); got != 2 || err != nil {
+			t.Errorf("got %d and %v, want the unknown one and the patient one", got, err)
 		}
 	})
 }
@@ -131,7 +132,7 @@ func TestTheGateIsAskedBeforeEachWrite(t *testing.T) {
 			}
 		}
 		group.Wait()
-		if got, _, err := blue.Get(ctx, "k"); got != 1 || err != nil {
+		if got, _, err := blue.Get(ctx, "k"); got != 0 || err != nil {
 			t.Errorf("got %d and %v", got, err)
 		}
 	})

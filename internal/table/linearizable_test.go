@@ -115,7 +115,11 @@ type history struct {
 	operations []porcupine.Operation
 }
 
-func (h *history) client(ctx context.Context, t *testing.T, r *rand.Rand, isGreen bool) {
+func anyRequest(r *rand.Rand) request {
+	return request{[]verb{get, get, put, remove, add, add, add, take, take, take, settle}[r.IntN(11)], 100 * r.IntN(50)}
+}
+
+func (h *history) client(ctx context.Context, t *testing.T, r *rand.Rand, isGreen bool, draw func(*rand.Rand) request) {
 	for range 6 {
 		time.Sleep(time.Duration(r.IntN(6000)) * time.Microsecond)
 		var w witness
@@ -124,7 +128,7 @@ func (h *history) client(ctx context.Context, t *testing.T, r *rand.Rand, isGree
 			patience = time.Duration(r.IntN(5000)) * time.Microsecond
 		}
 		ctx, cancel := context.WithTimeout(context.WithValue(ctx, outcome.WitnessKey{}, &w), patience)
-		input := request{[]verb{get, get, put, remove, add, add, add, take, take, take, settle}[r.IntN(11)], 100 * r.IntN(50)}
+		input := draw(r)
 		op := porcupine.Operation{Input: input, Call: h.clock.Add(1)}
 		var output reply
 		var err error
@@ -177,7 +181,7 @@ func TestTwoVersionsAreLinearizableUnderFaults(t *testing.T) {
 			for p := range uint64(3) {
 				ctx := process(t, table.Config{Store: store})
 				for c := range 3 - p {
-					clients.Go(func() { h.client(ctx, t, rand.New(rand.NewPCG(seed, 1+3*p+c)), (p+seed)%2 == 0) })
+					clients.Go(func() { h.client(ctx, t, rand.New(rand.NewPCG(seed, 1+3*p+c)), (p+seed)%2 == 0, anyRequest) })
 				}
 			}
 			clients.Wait()

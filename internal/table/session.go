@@ -37,10 +37,8 @@ type Session struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 
-	mu sync.Mutex
-	// waiting has an entry for each key that is being updated, and holds the
-	// updates that have arrived since its writer last looked.
-	waiting map[kv.Key][]*update
+	mu        sync.Mutex
+	pipelines map[kv.Key]*pipeline
 }
 
 // NewSession returns a session for the tables that have been declared so far.
@@ -48,7 +46,7 @@ func NewSession(config Config) *Session {
 	if config.Tables == nil {
 		config.Tables = registered()
 	}
-	s := &Session{config: config, declared: map[*Declaration]bool{}, waiting: map[kv.Key][]*update{}}
+	s := &Session{config: config, declared: map[*Declaration]bool{}, pipelines: map[kv.Key]*pipeline{}}
 	for _, t := range config.Tables {
 		s.declared[t.declaration()] = true
 	}

@@ -22,7 +22,7 @@ type update struct {
 	edit edit
 	// done is closed when err is final. It is nil while the caller is the writer.
 	done chan struct{}
-	// seen is set once the record that the writer holds is no guess, and comes
+	// seen is set if the record that its writer found last is no guess, and comes
 	// from a store operation that began after the caller arrived.
 	seen bool
 

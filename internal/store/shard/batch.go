@@ -66,12 +66,12 @@ func (b *Batch) Swap(r *kv.Request) kv.Answer {
 	if answer, known := s.recall(r.Ticket); known {
 		return answer
 	}
-	answer := b.swap(r)
+	answer := b.swap(r, s)
 	s.remember(r.Ticket, answer)
 	return answer
 }
 
-func (b *Batch) swap(r *kv.Request) kv.Answer {
+func (b *Batch) swap(r *kv.Request, s *session) kv.Answer {
 	switch {
 	case !b.settings.owns(kv.Slot(r.Key.Name)):
 		return b.elsewhere(r.Epoch)
@@ -85,7 +85,7 @@ func (b *Batch) swap(r *kv.Request) kv.Answer {
 		current = b.record(old)
 	}
 	switch {
-	case !r.Matches(current):
+	case !r.Matches(current) && (!r.Follows(current) || !s.wrote(current.Revision)):
 		return lost(r, b.record(old))
 	case b.full && !r.Delete:
 		return kv.Answer{Status: kv.Full}

@@ -72,6 +72,11 @@ func (s *session) recall(t kv.Ticket) (answer kv.Answer, known bool) {
 	return kv.Answer{}, false
 }
 
+// wrote reports whether a write that the session remembers was given the revision.
+func (s *session) wrote(revision uint64) bool {
+	return slices.ContainsFunc(s.verdicts, func(v verdict) bool { return v.applied && v.number == revision })
+}
+
 // remember keeps a verdict. A write that was not applied needs one only if an
 // earlier copy may still be on its way: that must not succeed after the client
 // has been told of failure.

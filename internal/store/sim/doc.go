@@ -12,4 +12,8 @@
 //
 //	go test ./internal/store/sim -seeds 500
 //	go test ./internal/store/sim -seed 7 -v    # with the servers' logs
+//
+// It also checks pipelined updates with porcupine, and measures them:
+//
+//	go test ./internal/store/sim -run Latencies -latencies -v
 package sim

@@ -75,7 +75,11 @@ func (w *world) startMachines() {
 			}
 			running.Go(func() {
 				for sleep.For(ctx, time.Duration(random.Int64N(int64(load.pause)))) {
-					m.book(ctx, room(random.IntN(load.keys)), random.Float64() < load.keyed, work)
+					room := room(random.IntN(load.keys))
+					if client == 1 && random.IntN(4) == 0 {
+						m.bookBurst(ctx, room)
+					}
+					m.book(ctx, room, random.Float64() < load.keyed, work)
 				}
 			})
 		}
@@ -106,6 +110,17 @@ func (m *machine) followMap(ctx context.Context, managers *admin.Client, every t
 			m.client.SetMap(shards)
 		}
 	}
+}
+
+// bookBurst starts each of several bookings before the last has committed, so
+// that their writes are pipelined.
+func (m *machine) bookBurst(ctx context.Context, room string) {
+	var burst sync.WaitGroup
+	for range 4 {
+		burst.Go(func() { m.book(ctx, room, false, func() {}) })
+		sleep.For(ctx, 2*nearby)
+	}
+	burst.Wait()
 }
 
 // book runs one request as a gateway and a handler would.

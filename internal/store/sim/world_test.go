@@ -37,6 +37,7 @@ type world struct {
 	dir       string
 	authority *pki.Authority
 	network   *network
+	latency   time.Duration // of the servers
 	began     time.Time
 
 	managers []*server
@@ -61,9 +62,16 @@ type server struct {
 }
 
 func newWorld(t *testing.T, seed uint64) *world {
+	w := newStore(t, seed, nearby)
+	w.startMachines()
+	return w
+}
+
+// newStore returns a world with managers and one shard, and no machines yet.
+func newStore(t *testing.T, seed uint64, latency time.Duration) *world {
 	w := &world{
 		T: t, random: rand.New(rand.NewPCG(seed, 1)), dir: scratch(t), authority: must.Have(pki.NewAuthority())(t),
-		network: newNetwork(seed), began: time.Now(), model: newModel(),
+		network: newNetwork(seed), latency: latency, began: time.Now(), model: newModel(),
 	}
 	w.workload = workload{keys: pick(w, 1, 8, 200, 200), keyed: pick(w, 0, 0.5, 1), pause: pick(w, 100*time.Millisecond, 300*time.Millisecond)}
 	w.note("workload %+v", w.workload)
@@ -72,7 +80,6 @@ func newWorld(t *testing.T, seed uint64) *world {
 	w.adminDialer = w.dialer(pki.Admin, w.network.join(t.Context(), "operator", pick(w, nearby, 20*time.Millisecond)))
 	w.do("bootstrap", w.operator().Bootstrap)
 	w.addShard()
-	w.startMachines()
 	return w
 }
 
@@ -163,7 +170,7 @@ func (w *world) startGroup(role pki.Role) (group []*server) {
 }
 
 func (w *world) start(s *server) {
-	h := w.network.join(w.Context(), s.address, nearby)
+	h := w.network.join(w.Context(), s.address, w.latency)
 	dialer, dir, logger := w.dialer(s.role, h), filepath.Join(w.dir, s.address), slog.New(slog.DiscardHandler)
 	if *replay >= 0 {
 		logger = slog.New(slog.NewTextHandler(w.Output(), nil)).With("server", s.address)

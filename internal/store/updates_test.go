@@ -1,0 +1,55 @@
+package store_test
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/anishathalye/porcupine"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/table"
+	"github.com/placewell/placewell/state/statetest"
+)
+
+var counters = statetest.NewTable[int]("counters")
+
+// counter models increments that return the new count.
+var counter = porcupine.Model{
+	Init: func() any { return 0 },
+	Step: func(n, _, output any) (bool, any) { return output == n.(int)+1, output },
+}
+
+// startUpdates has several callers of one process increment a key, so that their
+// writes are pipelined, and a second process interrupt them now and then.
+func (tr *traffic) startUpdates(running context.Context, workers *sync.WaitGroup, newClient func() kv.Store) {
+	start := time.Now()
+	for callers, pause := range map[int]time.Duration{3: 5 * time.Millisecond, 1: 200 * time.Millisecond} {
+		session := table.NewSession(table.Config{Store: newClient(), Tables: []table.Any{counters}})
+		tr.t.Cleanup(session.Close)
+		ctx := context.WithValue(context.Background(), table.SessionKey{}, session)
+		for range callers {
+			workers.Go(func() {
+				for ; running.Err() == nil; time.Sleep(rand.N(pause)) {
+					called := time.Since(start)
+					n, err := counters.Update(ctx, "hot", func(n *int, _ bool) error { *n++; return nil })
+					if err != nil {
+						tr.t.Error(err)
+						return
+					}
+					tr.mu.Lock()
+					tr.updates = append(tr.updates, porcupine.Operation{Output: n, Call: int64(called), Return: int64(time.Since(start))})
+					tr.mu.Unlock()
+				}
+			})
+		}
+	}
+}
+
+func (tr *traffic) verifyUpdates() {
+	tr.t.Helper()
+	if result := porcupine.CheckOperationsTimeout(counter, tr.updates, time.Minute); result != porcupine.Ok || len(tr.updates) == 0 {
+		tr.t.Errorf("the check of %d updates gave %s", len(tr.updates), result)
+	}
+}
