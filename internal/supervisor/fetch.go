@@ -14,12 +14,12 @@ import (
 
 // stagger is the most that a fetch waits beside another version. The fleet's machines
 // would otherwise connect, and later start the process, in the same few milliseconds,
-// and a request would meet that at each of its hops.
+// and a request would meet that at each of its hops. A binary that is here does not wait.
 const stagger = 500 * time.Millisecond
 
 // fetch gets a version's binary, trying again for as long as the version is wanted.
 func (s *Supervisor) fetch(v *version, hash string, beside bool) {
-	if beside && !sleep.For(v.ctx, rand.N(stagger)) {
+	if beside && !s.config.Blobs.Has(hash) && !sleep.For(v.ctx, rand.N(stagger)) {
 		return
 	}
 	s.prune()
