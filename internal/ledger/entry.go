@@ -84,7 +84,10 @@ func splitAnswer(answer []byte) (lead []byte, names uint64, rest field.Reader, o
 	version, _, _, _ := rest.Uint(), rest.Uint(), rest.Uint(), rest.Uint()
 	lead = answer[:len(answer)-rest.Left()]
 	names = uint64(rest.Int(MaxAnswer))
-	return lead, names, rest, version == answerFormat && !rest.Failed()
+	// A number that is spelled with spare bytes would not come back as it was.
+	var room [binary.MaxVarintLen64]byte
+	shortest := binary.PutUvarint(room[:], names) == len(answer)-len(lead)-rest.Left()
+	return lead, names, rest, version == answerFormat && !rest.Failed() && shortest
 }
 
 var errUnreadable = errors.New("the ledger's entry is in no format that this build reads")

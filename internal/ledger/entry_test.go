@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"net/http"
 	"reflect"
@@ -88,7 +89,16 @@ func FuzzDecodeEntry(f *testing.F) {
 		f.Add(slices.Concat(b[:headSize], answer))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		_, err := decodeEntry(b)
+		e, err := decodeEntry(b)
+		if err == nil {
+			// An entry of an earlier release gains an extension, and must lose nothing else.
+			encoded, _ := e.encode()
+			again, err := decodeEntry(encoded)
+			if again.legacy = e.legacy; err != nil || fmt.Sprint(again) != fmt.Sprint(e) || !slices.Equal(encoded[:headSize], b[:headSize]) ||
+				e.legacy && !slices.Equal(e.answer, b[headSize:]) {
+				t.Fatalf("%x is %+v, and became %+v (%v)", b, e, again, err)
+			}
+		}
 		if got := judge(kv.Record{Revision: 1, Value: b}, Fingerprint{}); err != nil && got.Standing != Unknown {
 			t.Fatalf("an unreadable entry is judged %+v", got)
 		}
