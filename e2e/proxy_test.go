@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -39,6 +40,10 @@ func configure(t *testing.T, name string, gateways []string) (path, address stri
 
 func startHAProxy(t *testing.T, gateways ...string) string {
 	path, address := configure(t, "haproxy.cfg", gateways)
+	return runHAProxy(t, path, address)
+}
+
+func runHAProxy(t *testing.T, path, address string) string {
 	background(t, exec.Command(needProgram(t, "haproxy"), "-db", "-n", "200", "-f", path))
 	must.Eventually(t, "HAProxy listens", func() bool { return listening(address) })
 	return "http://" + address
@@ -88,6 +93,40 @@ func TestRestartEveryNodeBehindProxies(t *testing.T) {
 	for _, finish := range finishes {
 		finish()
 	}
+}
+
+func TestHAProxyLearnsWhichGatewaysRunARoute(t *testing.T) {
+	t.Parallel()
+	needProgram(t, "haproxy")
+	c := start(t, local.Options{Machines: 3})
+	var greetings [3]atomic.Int64
+	var counters []string
+	for i, gateway := range c.Gateways() {
+		pass := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(gateway)))
+		counter := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/greet" {
+				greetings[i].Add(1)
+			}
+			pass.ServeHTTP(w, r)
+		}))
+		t.Cleanup(counter.Close)
+		counters = append(counters, counter.URL)
+	}
+	path, address := configure(t, "haproxy.cfg", counters)
+	must.Pass(t, os.WriteFile(path, bytes.ReplaceAll(must.Get(os.ReadFile(path)), []byte("#> "), nil), 0o600))
+	url := runHAProxy(t, path, address)
+	await := func(what string, want [3]bool) {
+		must.Eventually(t, what, func() bool {
+			for range 12 {
+				expect(t, url+"/greet", "one")
+			}
+			return [3]bool{greetings[0].Swap(0) > 0, greetings[1].Swap(0) > 0, greetings[2].Swap(0) > 0} == want
+		})
+	}
+	c.ok("drain", c.Machines[2].Name)
+	await("the route goes only to the machines that run it", [3]bool{true, true, false})
+	c.ok("drain", c.Machines[1].Name)
+	await("the route goes to every gateway, since only one machine runs it", [3]bool{true, true, true})
 }
 
 // facade stands before a gateway, and says that it is healthy whatever it does.

@@ -35,9 +35,6 @@ import (
 	"github.com/placewell/placewell/internal/sleep"
 )
 
-// HealthPath answers 200 while the gateway admits requests, and 503 otherwise.
-const HealthPath = "/.placewell/health"
-
 // Config is what a gateway needs. Only Store is required.
 type Config struct {
 	// Store holds the ledger.
@@ -56,6 +53,8 @@ type Config struct {
 // Router reaches the processes of one version, as route.Router does.
 type Router interface {
 	Do(ctx context.Context, target route.Target, send func(conn rpc.Coalescing, sameMachine bool) error) error
+	// Keeps reports whether requests for the target mostly stay on this machine.
+	Keeps(target route.Target) bool
 }
 
 // Gateway is an http.Handler. It refuses everything until it is given rights.
@@ -125,22 +124,6 @@ func (g *Gateway) SetLeaving() { g.leaving.Store(true) }
 func (g *Gateway) Close() {
 	g.SetRights(lease.Rights{})
 	g.ledger.Close()
-}
-
-func (g *Gateway) health(w http.ResponseWriter) {
-	g.mu.Lock()
-	v, _, ok := g.rights.Admit(g.config.Now())
-	ok = ok && (v == 0 || g.versions[v] != nil)
-	g.mu.Unlock()
-	w.Header().Set("Cache-Control", "no-store")
-	switch {
-	case g.leaving.Load():
-		tell(w, nil, refusal("this machine is shutting down"))
-	case !ok:
-		tell(w, nil, errNoRight)
-	default:
-		tell(w, nil, notice{outcome: done, status: http.StatusOK, text: "ok"})
-	}
 }
 
 // warn logs why a request failed, at most once a second. Clients are told less,

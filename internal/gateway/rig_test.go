@@ -116,6 +116,9 @@ func (r *rig) add(number control.Version, handler http.HandlerFunc) {
 
 type twice struct{ conn *rpc.Conn }
 
+// Keeps says that only the first route runs on this machine.
+func (twice) Keeps(target route.Target) bool { return target.Route == 0 }
+
 func (r twice) Do(_ context.Context, _ route.Target, send func(rpc.Coalescing, bool) error) error {
 	if err := send(rpc.Coalescing{Conn: r.conn}, true); !outcome.Retryable(err) {
 		return err

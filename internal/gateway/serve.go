@@ -59,7 +59,7 @@ type request struct {
 // ServeHTTP serves a client's request.
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Path == HealthPath {
-		g.health(w)
+		g.health(w, r)
 		return
 	}
 	q := &request{gateway: g, w: w, r: r, outcome: unknown, arrived: time.Now()}

@@ -46,6 +46,8 @@ type machine struct {
 	usageAt clock.Time
 	lately  profile.Mean // of usage, since the last disturbance
 	pace
+	// requests is those a second that its gateway has lately received, by route.
+	requests []profile.Mean
 	// published is what its slots in the plan were made from.
 	published slotSource
 }

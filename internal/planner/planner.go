@@ -135,15 +135,18 @@ func New(release *control.Release, from *State) *Planner {
 func (p *Planner) Observe(now clock.Time, machine string, report control.Report) {
 	var work float64
 	var ran bool
+	var routes []control.RouteTraffic
 	for _, traffic := range report.Profiles {
 		if traffic.Version == p.version {
 			p.profile.Add(traffic)
 			work, ran = work+p.profile.Work(traffic), ran || len(traffic.Costs) > 0
+			routes = append(routes, traffic.Routes...)
 		}
 	}
 	if m := p.byName[machine]; m != nil && report.Elapsed > 0 {
 		p.noteUsage(now, m, report)
 		m.noteWork(work, ran, report.Elapsed.Seconds())
+		p.noteRequests(m, routes, report.Elapsed.Seconds())
 	}
 }
 

@@ -58,6 +58,12 @@ func routingClass(m *machine) int {
 	return m.Class
 }
 
+// servingKind returns the index of m's kind in a layout of what is serving, or -1.
+func servingKind(serving layout.Layout, m *machine) int {
+	class, modules := routingClass(m), m.Routed()
+	return slices.IndexFunc(serving, func(k layout.Kind) bool { return k.Class == class && k.Modules == modules })
+}
+
 // steer returns the routes for what is serving now. They are the plan's own if
 // those are near enough.
 func (p *Planner) steer() *control.Routes {
@@ -108,6 +114,7 @@ func (p *Planner) weigh() *control.Routes {
 	rules.Classes[0].Machines = len(p.present)
 	r.traffic = p.profile.Traffic().Under(p.profile.Latest())
 	model := layout.NewModel(&rules, r.traffic)
+	model.Received = p.arrivals(r.serving)
 	var use float64
 	if total, ok := p.usageOf(everyMachine); ok {
 		use = max(total.Used, total.Lately) / total.Available

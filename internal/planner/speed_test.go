@@ -17,6 +17,7 @@ import (
 var (
 	spread  = flag.Float64("spread", 0, "machines' costs range over this part of the mean, each way")
 	peak    = flag.Float64("peak", 1.1, "the share of the workload's peak at the end of a warm-up")
+	steered = flag.Bool("steered", false, "send each route to the gateways that keep it")
 	verbose = flag.Bool("shapes", false, "print each run's decisions and shapes")
 )
 
@@ -128,6 +129,22 @@ func TestTheNextVersionInheritsSpeedsAndCosts(t *testing.T) {
 	}
 }
 
+func TestWeightsAllowForABalancerThatSteersRoutes(t *testing.T) {
+	t.Parallel()
+	c := onPackets(larkspur(t), 20, 1, 0)
+	c.Steered = true
+	c.Planner.ScaleEffort(0.15)
+	// Gateways that get few requests must not be taken for fast machines.
+	if full := warmUp(t, c); full.Hops > 0.1 || full.Busiest > 1.3 {
+		t.Errorf("%+v", full)
+	}
+	for name, speed := range c.Planner.State().Speeds {
+		if math.Abs(speed-1) > 0.12 {
+			t.Errorf("%s is taken to have a speed of %.2f", name, speed)
+		}
+	}
+}
+
 func TestAStateWithoutSpeedsOrOperationsKeepsItsLayout(t *testing.T) {
 	t.Parallel()
 	c := settled(t, 12)
@@ -155,7 +172,7 @@ func BenchmarkPackets(b *testing.B) {
 				load *= 0.4
 			}
 			c := onPackets(w, 20, seed, *spread)
-			c.Rate *= load
+			c.Rate, c.Steered = c.Rate*load, *steered
 			s, summary := warmUp(b, c), c.Planner.Summary()
 			figures[i] = []float64{
 				s.MeanRemote, s.Hops, s.Remote[0], s.RouteHops[0], s.CPU, s.Busiest, s.Peak, float64(len(summary.Shapes)), float64(summary.Starts.Move),

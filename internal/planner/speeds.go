@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/placewell/placewell/internal/planner/layout"
 	"github.com/placewell/placewell/internal/planner/profile"
 )
 
@@ -60,7 +59,7 @@ func (p *Planner) measureSpeeds(kinds []profile.Usage, fleet profile.Usage) {
 	// explained is the work that the measured speeds account for, by kind.
 	explained := make([]float64, len(kinds))
 	for _, m := range p.present {
-		kind := slices.IndexFunc(p.routing.serving, func(k layout.Kind) bool { return k.Class == routingClass(m) && k.Modules == m.Routed() })
+		kind := servingKind(p.routing.serving, m)
 		if kind < 0 {
 			continue
 		}

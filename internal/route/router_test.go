@@ -211,3 +211,19 @@ func TestKeysHaveOneOwnerUntilTheyAreHot(t *testing.T) {
 		t.Errorf("cold keys used %d owners, and a key with a fifth of the calls %d", len(used), len(hot))
 	}
 }
+
+func TestAGatewayKeepsTheRoutesThatMostlyStayOnItsMachine(t *testing.T) {
+	near, _ := replica(t, 1, "caller", nil)
+	far, _ := replica(t, 1, "other", nil)
+	entry := Target{Method: control.Handler}
+	for stays, want := range map[float32]bool{0: false, 0.3: false, 0.7: true} {
+		shape := control.Shape{Modules: []int{0}, Entries: [][]control.Share{{{Shape: 0, Weight: stays}, {Shape: 1, Weight: 1 - stays}}}}
+		routes := &control.Routes{Shapes: []control.Shape{shape, shape}}
+		if got := routerFor(t, routes, []control.Peer{near}, []control.Peer{far}).Keeps(entry); got != want {
+			t.Errorf("when %v stay, Keeps is %v", stays, got)
+		}
+		if routerFor(t, routes, nil, []control.Peer{far}).Keeps(entry) {
+			t.Errorf("when %v should stay but nothing runs here, Keeps is true", stays)
+		}
+	}
+}

@@ -36,6 +36,8 @@ func (r router) Owns(module int, key string) bool {
 	return owner((*r.box.holders.Load())[module], key) == r.self
 }
 
+func (router) Keeps(route.Target) bool { return true }
+
 func (r router) Do(_ context.Context, target route.Target, send func(rpc.Coalescing, bool) error) error {
 	if intercept := r.box.config.Intercept; intercept != nil && r.self >= 0 {
 		return intercept(target.Method, func() error { return r.do(target, send) })

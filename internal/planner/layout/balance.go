@@ -172,7 +172,7 @@ func (m *Model) EachSent(f *Flows, from int, visit func(node, kind int, messages
 		}
 	}
 	for r, i := range m.Traffic.Entries {
-		requests, stays := m.share[r]*float64(m.layout[from].Count)/m.machines, f.Stays[r*kinds+from]
+		requests, stays := m.share[r]*m.received(r, from), f.Stays[r*kinds+from]
 		if send(i, requests*(1-stays)); stays > 0 {
 			visit(i, from, requests*stays)
 		}

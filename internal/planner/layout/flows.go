@@ -27,7 +27,7 @@ func (m *Model) Spread() {
 
 	for r, i := range m.Traffic.Entries {
 		for k := range m.layout {
-			requests, stays := float64(m.layout[k].Count)/m.machines, m.entryPart(r, k)
+			requests, stays := m.received(r, k), m.entryPart(r, k)
 			f.Stays[r*kinds+k] = stays
 			f.Runs[i*kinds+k] = requests * stays
 			f.Load[r*kinds+k] = requests * (m.gateway[r] + stays*LocalEntry + (1-stays)*Hop/2)
@@ -126,7 +126,7 @@ func (m *Model) EachRemote(visit func(kind, to int, cost float64)) {
 	for r, i := range m.Traffic.Entries {
 		for k := range m.layout {
 			if leaves := 1 - m.Flows.Stays[r*kinds+k]; leaves > 0 {
-				visit(k, i, leaves*m.hop[r]*float64(m.layout[k].Count)/m.machines)
+				visit(k, i, leaves*m.hop[r]*m.received(r, k))
 			}
 		}
 	}

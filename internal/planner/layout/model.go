@@ -15,6 +15,9 @@ type Model struct {
 	Traffic *Traffic
 	// Allowance is the busyness that costs nothing. It starts as Balanced.
 	Allowance float64
+	// Received, if set, gives for each route the part of its requests that each kind's gateways
+	// get, or nil if all gateways get as many. It holds for one layout only.
+	Received [][]float64
 	// Flows is filled in by Spread.
 	Flows Flows
 
@@ -164,7 +167,7 @@ func (m *Model) solve(prices []float64) (total float64) {
 			if local := m.entryPart(r, k); local > 0 {
 				cost += local * (m.cost[i*kinds+k] - cost)
 			}
-			total += cost * float64(m.layout[k].Count) / m.machines
+			total += cost * m.received(r, k)
 		}
 	}
 	return total
@@ -195,6 +198,14 @@ func (m *Model) entryPart(route, k int) float64 {
 		return 1
 	}
 	return 0
+}
+
+// received returns the part of a route's requests that come to the gateways of kind k.
+func (m *Model) received(route, k int) float64 {
+	if m.Received != nil && m.Received[route] != nil {
+		return m.Received[route][k]
+	}
+	return float64(m.layout[k].Count) / m.machines
 }
 
 // leaving returns the cost of a request that a gateway of kind k sends to another machine.

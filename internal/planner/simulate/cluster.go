@@ -50,6 +50,8 @@ type Cluster struct {
 	Overcount int64
 	// Staggered makes the machines report at different instants of a second.
 	Staggered bool
+	// Steered sends each route only to the gateways that keep most of it, if there are any.
+	Steered bool
 	// MayLose excuses modules that nothing serves, as after a fault.
 	MayLose bool
 

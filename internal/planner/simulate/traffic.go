@@ -1,6 +1,7 @@
 package simulate
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -217,12 +218,22 @@ func (c *Cluster) serve() {
 // runs on each shape, and the hops.
 func (f *fabric) enter(route int, requests float64, gateways []float64) (runs []float64, hops float64) {
 	runs = make([]float64, len(f.members))
-	byHome, each := map[int][]float64{}, requests/float64(len(f.up))
+	byHome, suited := map[int][]float64{}, 0
+	suits := func(home int) bool { return f.Steered && byHome[home][home] >= 0.5 }
+	for _, home := range f.homes {
+		if byHome[home] == nil {
+			byHome[home] = f.entryTargets(home, route)
+		}
+		if suits(home) {
+			suited++
+		}
+	}
+	each := requests / float64(cmp.Or(suited, len(f.up)))
 	keyed := f.Workload.Routes[route].Keyed
 	var entered float64
 	for i, home := range f.homes {
-		if byHome[home] == nil {
-			byHome[home] = f.entryTargets(home, route)
+		if suited > 0 && !suits(home) {
+			continue
 		}
 		// The counts add up to the requests, however few those are.
 		counts := control.RouteTraffic{Route: route, Requests: uint64(math.Round(entered+each) - math.Round(entered))}

@@ -1,0 +1,20 @@
+package gateway
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/placewell/placewell/internal/lease"
+)
+
+func TestTheHealthCheckSaysWhichRoutesRunHere(t *testing.T) {
+	r := newRig(t, func(http.ResponseWriter, *http.Request) {})
+	r.expect(r.post(HealthPath+"?path=/app/a/b", ""), 200, "done")
+	r.expect(r.post(HealthPath+"?method=POST&path=/only", ""), 421, "refused")
+	for _, unrouted := range []string{"path=/only", "path=/none", "path=", "path=app", "path=/app/a/../b", "method=CONNECT&path=%00"} {
+		r.expect(r.post(HealthPath+"?"+unrouted, ""), 404, "refused")
+	}
+	r.expectRuns(0)
+	r.SetRights(lease.Rights{})
+	r.expect(r.post(HealthPath+"?path=/app/a/b", ""), 503, "refused")
+}
