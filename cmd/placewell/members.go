@@ -21,6 +21,7 @@ import (
 	"github.com/placewell/placewell/internal/manager"
 	"github.com/placewell/placewell/internal/metrics"
 	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rollout"
 	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/schema"
 	"github.com/placewell/placewell/internal/store"
@@ -147,9 +148,14 @@ func managerCommand() *cobra.Command {
 		"how long a node serves without a manager. It is fixed at bootstrap")
 	window := cmd.Flags().Duration("rollback-window", schema.RollbackWindow,
 		"how long a change of schema can be rolled back; give every manager the same")
+	standby := cmd.Flags().Duration("standby", rollout.DefaultStandby,
+		"how long the old version is kept warm for a rollback, or 0; give every manager the same")
 	return serve(cmd, pki.Manager, "7400", func(cmd *cobra.Command, m member) error {
 		if *window <= 0 {
 			return errors.New("--rollback-window must be above 0")
+		}
+		if *standby < 0 {
+			return errors.New("--standby cannot be negative")
 		}
 		if *length < time.Second || *length > 10*time.Minute {
 			return errors.New("--lease must be from 1s to 10m")
@@ -170,7 +176,7 @@ func managerCommand() *cobra.Command {
 		}
 		return manager.Run(cmd.Context(), manager.Config{
 			Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: m.File.Managers, Metrics: m.metrics,
-			Lease: *length, RollbackWindow: *window,
+			Lease: *length, RollbackWindow: *window, Standby: *standby,
 			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From},
 			Register: func(server *rpc.Server) { enrol.Serve(server, authority) },
 		})

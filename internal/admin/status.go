@@ -154,6 +154,11 @@ type Rollout struct {
 	Started   time.Time `json:"started,omitzero"`
 	Cut       time.Time `json:"cut,omitzero"`
 	Ended     time.Time `json:"ended,omitzero"`
+	// Drained, Retired and Gone are when the old version's last request had ended, when it
+	// was told to exit, and when it had. Between the first two it is a standby.
+	Drained   time.Time `json:"drained,omitzero"`
+	Retired   time.Time `json:"retired,omitzero"`
+	Gone      time.Time `json:"gone,omitzero"`
 	MaxHoldMS float64   `json:"max_hold_ms"`
 }
 

@@ -66,13 +66,15 @@ type Agent struct {
 	session *table.Session
 	lease   processLease
 
-	// cut is set once the version's cut is known to have committed, and alone
-	// once every older version is gone.
-	cut, alone atomic.Bool
-	// serving is closed when the manager says that the cut has happened.
-	serving  chan struct{}
-	draining context.Context
-	drain    context.CancelFunc
+	// era is the latest. It and writes, which allows shared data to be written, change under changing.
+	era      atomic.Pointer[era]
+	writes   atomic.Bool
+	changing sync.Mutex
+	// unadoptable, once set, says why the process must not begin another era.
+	unadoptable atomic.Pointer[string]
+	// stopping drains every era.
+	stopping context.Context
+	stop     context.CancelFunc
 
 	mu     sync.Mutex
 	duties map[duty]*dutyState
@@ -90,16 +92,17 @@ func New(config Config) *Agent {
 	program := config.Program
 	a := &Agent{
 		config: config, methods: make([]method, len(decl.Declared())),
-		graph: traffic.New(&program.Description), serving: make(chan struct{}), duties: map[duty]*dutyState{},
+		graph: traffic.New(&program.Description), duties: map[duty]*dutyState{},
 	}
 	for i, b := range program.Bindings {
 		a.methods[b.Contract().ID] = method{binding: b, index: i, module: program.Description.Methods[i].Module}
 	}
 	a.lease.init()
-	a.draining, a.drain = context.WithCancel(context.Background())
+	a.stopping, a.stop = context.WithCancel(context.Background())
+	a.era.Store(newEra(a.stopping, config.Version))
 	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate, Begun: countOperation})
 	a.host = host.New(host.Config{
-		Modules: program.Description.Modules, Draining: a.draining,
+		Modules: program.Description.Modules, Draining: a.stopping,
 		Open: a.open, Started: a.startTasks, Drain: a.awaitLocalCalls, Close: a.close,
 		OwnsProcess: config.Yield, Changed: config.Changed,
 	})
@@ -111,38 +114,28 @@ func New(config Config) *Agent {
 func (a *Agent) Apply(orders control.VersionOrders) {
 	// The policy comes first, since it says how a write may be made.
 	a.session.SetPolicy(orders.Data)
-	if orders.Stage > control.Starting {
-		a.cut.Store(true)
+	if orders.Version != 0 {
+		a.session.SetVersion(orders.Version)
 	}
-	switch orders.Stage {
-	case control.Alone:
-		a.alone.Store(true)
-		fallthrough
-	case control.Serving:
-		select {
-		case <-a.serving:
-		default:
-			close(a.serving)
-		}
-	case control.Draining:
-		a.drain()
-	}
+	a.setStage(orders.Version, orders.Stage)
 	var slot control.Slot
 	if len(orders.Slots) > 0 {
 		slot = orders.Slots[0]
 	}
 	// A thread of low priority could hold up the collector, and so every request,
 	// in a process that serves.
-	a.host.Want(slot, a.config.Yield && !a.cut.Load())
+	a.host.Want(slot, a.config.Yield && !a.era.Load().cut.Load())
 	a.setDuties(orders, slot)
 }
 
 // Drain ends background work and open-ended streams. Calls are still served.
-func (a *Agent) Drain() { a.drain() }
+func (a *Agent) Drain() { a.stop() }
 
 // Stop drains and closes every module.
 func (a *Agent) Stop() {
-	a.drain()
+	a.stop()
+	// A standby's modules may write as they close, like those of any version that has served.
+	a.writes.Store(a.era.Load().cut.Load())
 	a.setDuties(control.VersionOrders{}, control.Slot{})
 	a.dutied.Wait()
 	a.host.Stop()
@@ -156,6 +149,9 @@ func (a *Agent) Stop() {
 // Status returns what the agent knows of its process's status.
 func (a *Agent) Status() control.ProcessStatus {
 	status := a.host.Status()
+	if why := a.unadoptable.Load(); why != nil {
+		status.Unadoptable = *why
+	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for d, state := range a.duties {
@@ -174,30 +170,27 @@ func (a *Agent) Status() control.ProcessStatus {
 }
 
 // TakeProfile returns the traffic since it was last called.
-func (a *Agent) TakeProfile() control.Profile { return a.graph.Take(a.config.Version) }
+func (a *Agent) TakeProfile() control.Profile { return a.graph.Take(a.era.Load().version) }
 
 // gate decides whether shared data may be used now.
 func (a *Agent) gate(_ context.Context, write bool) error {
 	if !a.lease.valid() {
 		return errNoLease
 	}
-	if write && !a.cut.Load() {
-		return outcome.Refused("version %d may not write shared data before its cut", a.config.Version)
+	if !write || a.writes.Load() {
+		return nil
 	}
-	return nil
+	e := a.era.Load()
+	if e.draining.Err() != nil && e.cut.Load() {
+		return outcome.Refused("version %d is a standby, and may not write shared data", e.version)
+	}
+	return outcome.Refused("version %d may not write shared data before its cut", e.version)
 }
 
 // countOperation charges a table's operation to the run that makes it, if that is sampled.
 func countOperation(ctx context.Context) {
 	if f := frameOf(ctx); f != nil && f.meter != nil {
 		f.meter.CountOperation()
-	}
-}
-
-// proveCut records that a gateway has admitted a request to this version.
-func (a *Agent) proveCut() {
-	if !a.cut.Load() {
-		a.cut.Store(true)
 	}
 }
 
@@ -213,6 +206,6 @@ func (a *Agent) bound(m *decl.Method) *method {
 
 func (a *Agent) moduleName(module int) string { return a.config.Program.Modules[module].Name }
 
-func (a *Agent) logger(module int) *slog.Logger {
-	return slog.With("version", a.config.Version, "module", a.moduleName(module))
+func (a *Agent) logger(e *era, module int) *slog.Logger {
+	return slog.With("version", e.version, "module", a.moduleName(module))
 }

@@ -73,7 +73,7 @@ func (a *Agent) perform(ctx context.Context, d duty, modules []int, state *dutyS
 			return
 		}
 		if err != nil && ctx.Err() == nil {
-			slog.Warn("cannot finish yet, and will try again", "version", a.config.Version, "error", err)
+			slog.Warn("cannot finish yet, and will try again", "version", a.era.Load().version, "error", err)
 			sleep.For(ctx, firstPause)
 		}
 		sleep.For(ctx, pause)
@@ -92,7 +92,7 @@ func (a *Agent) runChecks(ctx context.Context, modules []int) (again bool, _ err
 		for _, check := range a.config.Program.Modules[module].Checks {
 			bounded, cancel := context.WithTimeout(ctx, checkTimeout)
 			edge := a.graph.Route(control.NoRoute).HandlerEntry(module)
-			end, err := a.admit(bounded, edge, nil, "it", func(f *frame, replica *host.Replica) error { return check(f, replica.Value) })
+			end, err := a.admit(bounded, a.era.Load(), edge, nil, "it", func(f *frame, replica *host.Replica) error { return check(f, replica.Value) })
 			late := bounded.Err() != nil
 			cancel()
 			if err = cmp.Or(err, end.err); err != nil {

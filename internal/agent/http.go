@@ -28,10 +28,10 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 	if x.Route < 0 || x.Route >= len(routes) {
 		return relay.Result{}, outcome.Refused("the program has no route %d", x.Route)
 	}
-	a.proveCut()
+	e := a.enter(x.Version(), true)
 	route := &routes[x.Route]
 	w := &response{Exchange: x}
-	end, err := a.admit(ctx, a.graph.Route(x.Route).HandlerEntry(route.Module), nil, route.Pattern, func(f *frame, replica *host.Replica) error {
+	end, err := a.admit(ctx, e, a.graph.Route(x.Route).HandlerEntry(route.Module), nil, route.Pattern, func(f *frame, replica *host.Replica) error {
 		w.scope, w.ending, w.handler = f.scope, replica.Ending, replica.Handlers[x.Route]
 		f.scope.request.handler, f.scope.request.exchange = f, x
 		err := x.Run(f, &f.scope.own, w)
@@ -135,7 +135,7 @@ func (w *response) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 
 func (w *response) openEnded() {
 	if w.unhook == nil {
-		w.unhook = context.AfterFunc(w.ending, func() {
+		w.unhook = context.AfterFunc(w.scope.era().ending(w.ending), func() {
 			time.AfterFunc(streamGrace, func() {
 				w.cutShort.Store(true)
 				w.scope.end()

@@ -23,8 +23,8 @@ const (
 
 // outside returns a frame for a module's work outside any request. The caller
 // must end its scope.
-func (a *Agent) outside(parent context.Context, module int) *frame {
-	return a.arrive(parent, a.graph.Route(control.NoRoute).HandlerEntry(module).To, nil)
+func (a *Agent) outside(parent context.Context, e *era, module int) *frame {
+	return a.arrive(parent, e, a.graph.Route(control.NoRoute).HandlerEntry(module).To, nil)
 }
 
 // Context returns a context, derived from parent, in which calls can be made and
@@ -34,7 +34,7 @@ func (a *Agent) Context(parent context.Context) context.Context { return a.unlea
 // unleased is outside for a context that a lapse of the lease does not end, though
 // its calls are refused meanwhile.
 func (a *Agent) unleased(parent context.Context, module int) *frame {
-	f := a.outside(parent, module)
+	f := a.outside(parent, nil, module)
 	f.scope.lease = new(lifetime.Context)
 	return f
 }
@@ -83,7 +83,7 @@ func (a *Agent) close(module int, replica *host.Replica) {
 		return nil
 	})
 	if err != nil {
-		a.logger(module).Error("closing the module failed", "error", err)
+		a.logger(a.era.Load(), module).Error("closing the module failed", "error", err)
 	}
 }
 
@@ -93,21 +93,33 @@ func (a *Agent) startTasks(module int, replica *host.Replica) {
 		if replica.Enter() {
 			go func() {
 				defer replica.Leave()
-				a.keepRunning(module, replica, task)
+				a.runInEachEra(module, replica, task)
 			}()
 		}
 	}
 }
 
-func (a *Agent) keepRunning(module int, replica *host.Replica, task decl.Task) {
-	ctx := replica.Ending
+// runInEachEra runs a task again for a rollback that adopts the process, as a new process would.
+func (a *Agent) runInEachEra(module int, replica *host.Replica, task decl.Task) {
+	for replica.Ending.Err() == nil {
+		e := a.era.Load()
+		a.keepRunning(e, module, replica, task)
+		select {
+		case <-e.superseded:
+		case <-replica.Ending.Done():
+		}
+	}
+}
+
+func (a *Agent) keepRunning(e *era, module int, replica *host.Replica, task decl.Task) {
+	ctx := e.ending(replica.Ending)
 	select {
-	case <-a.serving:
+	case <-e.serving:
 	case <-ctx.Done():
 	}
 	for pause := firstPause; a.lease.await(ctx); pause = min(2*pause, lastPause) {
 		began := time.Now()
-		lapsed, err := a.runTask(module, replica, task)
+		lapsed, err := a.runTask(ctx, e, module, replica, task)
 		if ctx.Err() != nil || err == nil && !lapsed {
 			return
 		}
@@ -115,24 +127,24 @@ func (a *Agent) keepRunning(module int, replica *host.Replica, task decl.Task) {
 			pause = firstPause
 		}
 		if !lapsed {
-			a.logger(module).Error("background work failed", "job", task.Job, "error", err, "retry_in", pause)
+			a.logger(e, module).Error("background work failed", "job", task.Job, "error", err, "retry_in", pause)
 		}
 		sleep.For(ctx, pause)
 	}
 }
 
-func (a *Agent) runTask(module int, replica *host.Replica, task decl.Task) (lapsed bool, err error) {
-	f := a.outside(replica.Ending, module)
+func (a *Agent) runTask(ctx context.Context, e *era, module int, replica *host.Replica, task decl.Task) (lapsed bool, err error) {
+	f := a.outside(ctx, e, module)
 	defer f.scope.end()
 	run := func(ctx context.Context) error {
-		own := a.outside(ctx, module)
+		own := a.outside(ctx, e, module)
 		defer own.scope.end()
 		return own.guard("background work", func() error { return task.Run(own, replica.Value) })
 	}
 	if task.Job == "" {
 		err = run(f)
 	} else {
-		err = job.Run(f, a.config.Store, a.config.Version, task.Job, run)
+		err = job.Run(f, a.config.Store, e.version, task.Job, run)
 	}
 	return f.scope.lease.Err() != nil, err
 }

@@ -42,7 +42,11 @@ func callRemote[A, R any](s *scope, to *method, b *decl.Bound[A, R], edge *traff
 	defer to.request.free(request)
 	defer to.reply.free(reply)
 
-	h := header{route: edge.To.Route.Index, method: to.index, cut: s.agent.cut.Load(), metadata: s.metadata, span: s.metadata.encodedSpan()}
+	e := s.era()
+	h := header{
+		route: edge.To.Route.Index, method: to.index, version: e.version, cut: e.cut.Load(),
+		metadata: s.metadata, span: s.metadata.encodedSpan(),
+	}
 	request.B = h.append(request.B)
 	headerSize := len(request.B)
 	var err error

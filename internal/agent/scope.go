@@ -16,6 +16,8 @@ import (
 
 // request is what all of one request's work in this process shares.
 type request struct {
+	// era is nil for work that may outlast any.
+	era *era
 	// unknown is set once anything in it has had an unknown outcome.
 	unknown atomic.Bool
 	// entrant is the goroutine on which it entered the process, and away counts the
@@ -79,9 +81,9 @@ type arrival struct {
 }
 
 // arrive returns the frame of work that enters at node. The caller must end its scope.
-func (a *Agent) arrive(parent context.Context, node *traffic.Node, md *metadata) *frame {
+func (a *Agent) arrive(parent context.Context, e *era, node *traffic.Node, md *metadata) *frame {
 	n := &arrival{scope: scope{agent: a, parent: parent, lease: a.lease.term.Load().ctx, metadata: md}}
-	n.request, n.first = &n.shared, frame{scope: &n.scope, node: node}
+	n.request, n.first, n.shared.era = &n.shared, frame{scope: &n.scope, node: node}, e
 	n.shared.entrant = goroutine.Current()
 	if node.Calls() {
 		nodes := node.Route.Nodes()

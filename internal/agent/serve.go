@@ -35,20 +35,18 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	if err != nil {
 		return nil, outcome.Refused("%w", err)
 	}
-	if h.cut {
-		a.proveCut()
-	}
+	e := a.enter(h.version, h.cut)
 	b := program.Bindings[h.method]
 	var span spans.Span
 	if h.span != "" && program.Tracer != nil {
-		span = program.Tracer.Serve(a.work(b.Contract().Name, program.Description.Methods[h.method].Module), h.span)
+		span = program.Tracer.Serve(a.work(e, b.Contract().Name, program.Description.Methods[h.method].Module), h.span)
 		h.metadata = h.metadata.in(span)
 	}
 	room := &a.methods[b.Contract().ID].reply
 	reply = rpc.RoomFor(ctx, reply, min(int(room.size.Load()), mostReplyRoom))
 	var result []byte
 	ran := true // a panic leaves it so
-	end, err := a.admit(ctx, a.graph.Route(h.route).Entry(h.method), h.metadata, b.Contract().Name, func(f *frame, replica *host.Replica) (err error) {
+	end, err := a.admit(ctx, e, a.graph.Route(h.route).Entry(h.method), h.metadata, b.Contract().Name, func(f *frame, replica *host.Replica) (err error) {
 		result, ran, err = b.Serve(f, replica.Value, arg, reply)
 		return err
 	})
@@ -92,7 +90,7 @@ type ending struct {
 }
 
 // admit runs work that enters the process along edge, or else returns a refusal.
-func (a *Agent) admit(ctx context.Context, edge *traffic.Edge, md *metadata, what string, work func(*frame, *host.Replica) error) (ending, error) {
+func (a *Agent) admit(ctx context.Context, e *era, edge *traffic.Edge, md *metadata, what string, work func(*frame, *host.Replica) error) (ending, error) {
 	if !a.lease.valid() {
 		return ending{}, errNoLease
 	}
@@ -101,7 +99,7 @@ func (a *Agent) admit(ctx context.Context, edge *traffic.Edge, md *metadata, wha
 		return ending{}, outcome.Refused("module %s does not run in this process", a.moduleName(edge.To.Module))
 	}
 	defer replica.Leave()
-	f := a.arrive(ctx, edge.To, md)
+	f := a.arrive(ctx, e, edge.To, md)
 	s := f.scope
 	defer s.end()
 	if edge.Count() {

@@ -30,8 +30,8 @@ func (md *metadata) encodedSpan() string {
 	return md.span.Encode()
 }
 
-func (a *Agent) work(name string, module int) spans.Work {
-	return spans.Work{Name: name, Module: a.moduleName(module), Version: a.config.Version}
+func (a *Agent) work(e *era, name string, module int) spans.Work {
+	return spans.Work{Name: name, Module: a.moduleName(module), Version: e.version}
 }
 
 // traceCall returns nil if the call is in no trace.
@@ -40,7 +40,7 @@ func (a *Agent) traceCall(ctx context.Context, m *decl.Method) spans.Span {
 	if tracer == nil || a.bound(m) == nil {
 		return nil
 	}
-	return tracer.Call(ctx, a.work(m.Name, a.methods[m.ID].module))
+	return tracer.Call(ctx, a.work(frameOf(ctx).era(), m.Name, a.methods[m.ID].module))
 }
 
 func endCall(span spans.Span, err error) {
@@ -62,7 +62,7 @@ func (w *response) traceRequest(tracer spans.Tracer, r *http.Request) {
 	waited, _ := time.ParseDuration(r.Header.Get(relay.WaitedHeader)) // 0 if the node does not say
 	delete(r.Header, relay.WaitedHeader)
 	route := &a.config.Program.Routes[w.Route]
-	w.span = tracer.Request(a.work(route.Pattern, route.Module), r, waited)
+	w.span = tracer.Request(a.work(w.scope.era(), route.Pattern, route.Module), r, waited)
 	w.scope.metadata = w.scope.metadata.in(w.span)
 }
 

@@ -9,13 +9,15 @@ import (
 )
 
 // opCall is the rpc operation of a module call. Both ends are one build, which
-// the connection has proved, so its messages need no version.
+// the connection has proved, so its messages need no number for their format.
 const opCall = 16
 
 // header comes before the argument of a call, as unsigned varints and strings:
-// route + 1, method, cut, the number of metadata pairs, the pairs, and the span.
+// route + 1, method, version, cut, the number of metadata pairs, the pairs, and the span.
 type header struct {
 	route, method int
+	// version is that of the request, since a process that a rollback has adopted runs two.
+	version control.Version
 	// cut is set if the caller knows that the version's cut has committed.
 	cut      bool
 	metadata *metadata
@@ -33,7 +35,7 @@ var errBadHeader = errors.New("malformed call")
 
 func (h header) append(buf []byte) []byte {
 	values := h.metadata.all()
-	buf = field.AppendUints(buf, uint64(h.route+1), uint64(h.method), field.Flags(h.cut), uint64(len(values)))
+	buf = field.AppendUints(buf, uint64(h.route+1), uint64(h.method), h.version, field.Flags(h.cut), uint64(len(values)))
 	for key, value := range values {
 		buf = field.AppendBytes(field.AppendBytes(buf, key), value)
 	}
@@ -43,7 +45,7 @@ func (h header) append(buf []byte) []byte {
 // parseHeader returns the header of a request, and the argument that follows it.
 func parseHeader(request []byte, program *control.Program) (header, []byte, error) {
 	in := field.Read(request)
-	h := header{route: in.Int(len(program.Routes)) - 1, method: in.Int(len(program.Methods)), cut: in.Int(1) == 1}
+	h := header{route: in.Int(len(program.Routes)) - 1, method: in.Int(len(program.Methods)), version: in.Uint(), cut: in.Int(1) == 1}
 	var size int
 	if pairs := in.Int(maxMetadata + 1); pairs > 0 {
 		h.metadata = &metadata{values: map[string]string{}}

@@ -18,6 +18,7 @@ const (
 	Serving                   // after its cut, beside an older version
 	Alone                     // every older version is gone
 	Draining                  // after the next version's cut
+	Standby                   // drained, and kept for a rollback to adopt. It may not write shared data
 )
 
 // Orders is all that the manager wants of one node. Parts behind pointers are

@@ -66,6 +66,8 @@ type Program struct {
 	Traced bool
 	// TellCauses lets clients read why their requests were not done.
 	TellCauses bool
+	// Adoptable says that its processes can stand by, and go on as a later version.
+	Adoptable bool
 }
 
 // Module holds a module's constraints.
@@ -101,6 +103,9 @@ type Route struct {
 // Release is everything that is fixed for a version.
 type Release struct {
 	Version Version
+	// Adopts, if set, is an earlier version of the same binary and settings, whose
+	// processes go on as this one's.
+	Adopts Version `cbor:",omitempty"`
 	// Binary is the executable's SHA-256, in hex.
 	Binary  string
 	Program Program

@@ -16,6 +16,8 @@ type Machine struct {
 	Platform string
 	// ModuleMemory is the live heap, in bytes, that one version may hold here.
 	ModuleMemory int64
+	// Adopts says that the node follows Release.Adopts.
+	Adopts bool
 }
 
 // Status is the whole state of a node. It is sent first on each connection to
@@ -42,7 +44,7 @@ type VersionStatus struct {
 	// Connected is set when the gateway can reach every route's module.
 	Connected bool
 	// Drained is set when the gateway will never admit to the version again and
-	// has none of its requests in flight.
+	// has no request in flight to it or to an older one.
 	Drained bool
 	// MaxHold is the longest that a request was held for this version's cut.
 	MaxHold   time.Duration
@@ -68,6 +70,8 @@ type ProcessStatus struct {
 	Connected bool
 	// Checked is set once the checks that it was asked to run have passed.
 	Checked bool
+	// Unadoptable says why the process cannot go on as a later version.
+	Unadoptable string `cbor:",omitempty"`
 	// Swept names the tables whose sweep it has finished.
 	Swept []string
 	// Silent names machines that have stopped answering this process.

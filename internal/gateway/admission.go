@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/clock"
@@ -87,7 +88,9 @@ func (g *Gateway) hold(ctx context.Context, d time.Duration) bool {
 
 // unpin is called with mu held, and reports whether v is now drained.
 func (g *Gateway) unpin(v *version, now clock.Time) bool {
-	v.inFlight--
+	if v.inFlight--; v.inFlight == 0 && len(g.removed) > 0 {
+		g.removed = slices.DeleteFunc(g.removed, func(other *version) bool { return other == v })
+	}
 	return v.inFlight == 0 && g.rights.Closed(v.number, now)
 }
 
@@ -99,12 +102,14 @@ func (g *Gateway) leased(v *version) bool {
 }
 
 // Drained reports whether the gateway will never again admit to a version, and
-// has none of its requests in flight.
+// has none of its requests in flight. Those of an older version count too: a rollback
+// may have overtaken its drain, and they lose their lease together with this one.
 func (g *Gateway) Drained(number control.Version) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	v := g.versions[number]
-	return g.rights.Closed(number, g.config.Now()) && (v == nil || v.inFlight == 0)
+	return g.rights.Closed(number, g.config.Now()) && (v == nil || v.inFlight == 0) &&
+		!slices.ContainsFunc(g.removed, func(older *version) bool { return older.number <= number })
 }
 
 // MaxHold returns the longest that a request was held for a version's cut.

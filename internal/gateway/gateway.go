@@ -74,11 +74,13 @@ type Gateway struct {
 	mu       sync.Mutex
 	rights   lease.Rights
 	versions map[control.Version]*version
-	news     sleep.Bell // rings when held requests should look again
-	holds    uint64
-	held     time.Duration
-	closing  *time.Timer // runs when the older version is closed for good
-	ramp     overload.Ramp
+	// removed holds the versions that had requests in flight when they were removed.
+	removed []*version
+	news    sleep.Bell // rings when held requests should look again
+	holds   uint64
+	held    time.Duration
+	closing *time.Timer // runs when the older version is closed for good
+	ramp    overload.Ramp
 }
 
 // New returns a gateway without versions.

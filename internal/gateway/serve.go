@@ -151,7 +151,7 @@ func (q *request) forward() error {
 	}
 	encoded := buffer.Get(len(q.bodyRead()) + 512)
 	defer encoded.Free()
-	relayed := relay.Request{Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead(), Streamed: q.bodyStreamed}
+	relayed := relay.Request{Version: q.version.number, Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead(), Streamed: q.bodyStreamed}
 	encoded.B = relayed.Append(encoded.B)
 	q.encoded = encoded.B
 	began := time.Now()

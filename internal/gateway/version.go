@@ -79,6 +79,9 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 func (g *Gateway) RemoveVersion(number control.Version) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if v := g.versions[number]; v != nil && v.inFlight > 0 {
+		g.removed = append(g.removed, v)
+	}
 	delete(g.versions, number)
 }
 

@@ -52,7 +52,7 @@ type Grantor struct {
 // record holds, on the leader's clock, the latest that a holder's rights can end.
 type record struct {
 	lease, admit clock.Time
-	// oldAdmit and oldLease are the same for the version before the latest cut.
+	// oldAdmit and oldLease are the same for the versions before the latest cut.
 	oldAdmit, oldLease clock.Time
 	// told is the latest version to which it was granted a right.
 	told control.Version
@@ -149,7 +149,7 @@ func (g *Grantor) Cut(green control.Version) {
 	}
 	g.capped, g.recall, g.restored = false, 0, false
 	for _, r := range g.holders {
-		r.oldAdmit, r.admit = r.admit, 0
+		r.oldAdmit, r.admit = max(r.oldAdmit, r.admit), 0
 	}
 }
 

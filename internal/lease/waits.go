@@ -42,11 +42,12 @@ func finished(status control.Status) (drained, exited control.Version) {
 func (g *Grantor) Opens() clock.Time { return g.opens }
 
 // Draining returns the holders that may have a request in flight to blue, the
-// version before the latest cut, whose requests last at most timeout. More may
-// join them until Opens.
+// version before the latest cut, or to an older one, given that requests last at most
+// timeout. More may join them until Opens. A holder whose lease has ended is not among
+// them, since work that outlives a lease is owed no answer.
 func (g *Grantor) Draining(now clock.Time, blue control.Version, timeout time.Duration) []control.Incarnation {
 	return g.find(func(r *record) bool {
-		return r.drained < blue && r.oldAdmit != 0 && now < r.oldAdmit.Add(Stretch(timeout))
+		return r.drained < blue && r.oldAdmit != 0 && now < r.lease && now < r.oldAdmit.Add(Stretch(timeout))
 	})
 }
 
@@ -65,10 +66,10 @@ func (g *Grantor) Leased(now clock.Time, id control.Incarnation) bool {
 	return g.Enrolled(id) && now < g.holders[id].lease
 }
 
-// Forget removes and returns the holders whose leases ended so long ago that a
-// request of the given timeout has too. They may then leave the logged roster.
-func (g *Grantor) Forget(now clock.Time, timeout time.Duration) []control.Incarnation {
-	gone := g.find(func(r *record) bool { return now >= r.lease.Add(Stretch(timeout+g.length)) })
+// Forget removes and returns the holders whose leases ended a lease ago. They may then
+// leave the logged roster, so that no later leader waits for them.
+func (g *Grantor) Forget(now clock.Time) []control.Incarnation {
+	gone := g.find(func(r *record) bool { return now >= r.lease.Add(g.length) })
 	for _, id := range gone {
 		delete(g.holders, id)
 	}

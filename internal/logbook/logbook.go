@@ -56,11 +56,14 @@ type Book struct {
 func New(out io.Writer) *Book { return &Book{out: out} }
 
 // Writer returns a writer for one source of lines, to be used by one goroutine at a time.
-func (b *Book) Writer(version uint64) io.Writer { return &writer{book: b, version: version} }
+func (b *Book) Writer(version uint64) io.Writer { return b.WriterOf(func() uint64 { return version }) }
+
+// WriterOf is Writer for a process whose version may change.
+func (b *Book) WriterOf(version func() uint64) io.Writer { return &writer{book: b, version: version} }
 
 type writer struct {
 	book    *Book
-	version uint64
+	version func() uint64
 	partial []byte
 }
 
@@ -69,7 +72,7 @@ func (w *writer) Write(p []byte) (int, error) {
 		w.partial = append(w.partial, line...)
 		if bytes.HasSuffix(line, []byte("\n")) || len(w.partial) >= longestLine {
 			_, _ = w.book.out.Write(w.partial) // a broken log must not stop the program
-			w.book.add(w.version, bytes.TrimRight(w.partial[:min(len(w.partial), longestLine)], "\r\n"))
+			w.book.add(w.version(), bytes.TrimRight(w.partial[:min(len(w.partial), longestLine)], "\r\n"))
 			w.partial = w.partial[:0]
 		}
 	}

@@ -52,6 +52,7 @@ func (c *conductor) pass() time.Duration {
 	if action.Commit != nil {
 		if err := c.stores.permit(c.state(), action.Commit); err != nil {
 			action.Commit, waiting = nil, err.Error()
+			c.refused()
 		}
 	}
 	if action.Commit != nil {
@@ -62,9 +63,7 @@ func (c *conductor) pass() time.Duration {
 		if err == nil || c.ctx.Err() != nil {
 			return 0
 		}
-		c.mu.Lock()
-		c.driver.Refused()
-		c.mu.Unlock()
+		c.refused()
 		waiting = "the managers' log refuses: " + err.Error()
 	}
 	c.stores.demandFloor(action.RaiseFloor)
@@ -76,6 +75,12 @@ func (c *conductor) pass() time.Duration {
 		return conductEvery
 	}
 	return tidyEvery
+}
+
+func (c *conductor) refused() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.driver.Refused()
 }
 
 // observe gathers the facts about the newest version.
@@ -90,13 +95,17 @@ func (c *conductor) observe() rollout.Facts {
 		c.judge, c.maxHold, c.assigned = readiness.NewJudge(newest.release), 0, chores{version: facts.Version}
 	}
 	sweeps := state.Data.Sweeps(facts.Version)
-	if state.Active().Phase == 0 && len(sweeps) == 0 {
+	if state.Active().Phase == 0 && state.Blue.Version == 0 && len(sweeps) == 0 {
 		return facts
 	}
 
 	snapshot := c.fleet.Snapshot()
 	for _, n := range snapshot.Nodes {
 		c.maxHold = max(c.maxHold, n.Find(facts.Version).MaxHold)
+	}
+	if blue := placers[0]; blue.release.Version == state.Blue.Version {
+		facts.Blue = readiness.OfBlue(blue.release, blue.placement.Load(), snapshot)
+		facts.Blue.Waiting = cmp.Or(facts.Blue.Waiting, c.stores.doubt(state, blue.release.Program.Tables))
 	}
 	facts.MaxHold, c.assigned.checkers = c.maxHold, nil
 	switch placement := newest.placement.Load(); {

@@ -181,6 +181,7 @@ func (r *reign) history() []admin.Rollout {
 			ID: each.ID, Version: each.Version, Binary: each.Build.Binary, Rollback: each.Rollback,
 			State: each.Phase.String(), Reason: each.Reason, MaxHoldMS: each.MaxHold.Seconds() * 1000,
 			Requested: each.Requested, Started: each.Started, Cut: each.Cut, Ended: each.Ended,
+			Drained: each.Drained, Retired: each.Retired, Gone: each.Gone,
 		}
 		switch shown := &history[i]; {
 		case each.Version != active && each.Phase == rollout.Queued:

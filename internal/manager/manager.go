@@ -62,6 +62,8 @@ type Config struct {
 	Lease time.Duration
 	// RollbackWindow, if set, replaces schema.RollbackWindow while this manager leads.
 	RollbackWindow time.Duration
+	// Standby is how long an old version is kept warm while this manager leads. It may be 0.
+	Standby time.Duration
 	// Logger defaults to slog.Default.
 	Logger  *slog.Logger
 	Metrics *metrics.Registry

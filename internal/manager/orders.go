@@ -38,8 +38,8 @@ func (d *dispatcher) pass() time.Duration {
 	state, placers := d.running()
 	snapshot := d.fleet.Snapshot()
 	// Until the picture is whole, nodes do best to keep the orders that they have.
-	unplanned := func(p *placer) bool { return p.placement.Load() == nil }
-	if snapshot.Partial || !d.began && slices.ContainsFunc(placers, unplanned) || d.ctx.Err() != nil {
+	unplanned := func(p *placer) bool { return p.placement.Load() == nil && (!d.began || p.release.Adopts != 0) }
+	if snapshot.Partial || slices.ContainsFunc(placers, unplanned) || d.ctx.Err() != nil {
 		return time.Second
 	}
 	d.began = true
@@ -86,6 +86,9 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		v := d.versions[staged.Version]
 		if v == nil {
 			v = &dispatch{directory: route.NewDirectory(&release.Program, &d.balancer)}
+			if adopted := d.versions[release.Adopts]; adopted != nil {
+				v.directory = adopted.directory
+			}
 			v.common = control.VersionOrders{Version: staged.Version, Release: release, Data: &schema.Policy{}}
 		}
 		if policy := state.Data.Policy(staged.Version); !policy.Equal(*v.common.Data) {
@@ -133,7 +136,7 @@ func reachable(release *control.Release, nodes []fleet.Node) []route.Machine {
 			if n.Up != up {
 				continue
 			}
-			processes, needed := n.Find(release.Version).Processes, up
+			processes, needed := n.Of(release).Processes, up
 			for _, p := range processes {
 				for _, running := range p.Running {
 					if i := running.Module; i >= 0 && i < len(covered) && !covered[i] {

@@ -72,7 +72,7 @@ func (r *reign) matchPlacers() {
 	for _, v := range state.Versions() {
 		if placers[v.Version] = r.placers[v.Version]; placers[v.Version] == nil {
 			release := *r.releases[v.Build.Origin]
-			release.Version = v.Version
+			release.Version, release.Adopts = v.Version, v.Adopted
 			placers[v.Version] = r.startPlacer(&release, placers[state.Serving.Version])
 		}
 	}
@@ -84,11 +84,20 @@ func (r *reign) matchPlacers() {
 	r.placers = placers
 }
 
-// startPlacer carries on from the version's logged plan, or else inherits blue's.
+// startPlacer carries on from the logged plan of the version, or of the one that it
+// adopts, or else inherits blue's.
 func (r *reign) startPlacer(release *control.Release, blue *placer) *placer {
 	ctx, stop := context.WithCancel(r.ctx)
 	p := &placer{reign: r, release: release, stop: stop, reports: make(chan report, reportQueue)}
 	from := r.plans[release.Version]
+	if adopted := r.plans[release.Adopts]; from == nil && adopted != nil {
+		from = new(*adopted)
+		from.Version = release.Version
+	}
+	// The cut is logged, so its orders must not wait for a planner.
+	if adopted := r.placers[release.Adopts]; adopted != nil {
+		p.placement.Store(adopted.placement.Load())
+	}
 	if from == nil && r.driver.State().Restored && len(r.plans) > 0 {
 		from = r.plans[slices.Min(slices.Collect(maps.Keys(r.plans)))]
 	}
@@ -176,8 +185,8 @@ func (p *placer) step() time.Duration {
 	}
 	controls, rollouts := r.controls.Load(), r.state()
 	asked := planner.Controls{
-		Frozen: controls.Frozen, Rollout: rollouts.Active().Phase != 0, Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease),
-		Rest: rest,
+		Frozen: controls.Frozen || p.release.Version == rollouts.Blue.Version, Rollout: rollouts.Active().Phase != 0,
+		Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease), Rest: rest,
 	}
 	machines := placeable(p.release, snapshot, controls.Drained)
 	plan, changed := p.planner.Step(clock.Now(), machines, asked)
@@ -215,8 +224,9 @@ func (p *placer) log(state *planner.State) error {
 	writes := []records.Write{planKeys.Key(p.release.Version).Set(state)}
 	r.mu.Lock()
 	r.plans[p.release.Version] = state
+	rollouts := r.driver.State()
 	for version := range r.plans {
-		if r.placers != nil && r.placers[version] == nil && !r.driver.State().Restored {
+		if r.placers != nil && r.placers[version] == nil && !rollouts.Restored && version != rollouts.Serving.Adopted {
 			delete(r.plans, version)
 			writes = append(writes, planKeys.Key(version).Delete())
 		}
@@ -229,7 +239,7 @@ func (p *placer) log(state *planner.State) error {
 func placeable(release *control.Release, snapshot fleet.Snapshot, drained []string) []planner.Machine {
 	machines := make([]planner.Machine, 0, len(snapshot.Nodes))
 	for _, n := range snapshot.Nodes {
-		if status := n.Find(release.Version); n.Up && status.Problem == "" && plausible(release, status) {
+		if status := n.Of(release); n.Up && status.Problem == "" && plausible(release, status) {
 			machines = append(machines, planner.Machine{
 				Machine: n.Machine, Processes: status.Processes, Draining: emptying(n, drained),
 			})

@@ -99,7 +99,8 @@ func (r *reign) load() error {
 	}
 
 	r.driver = rollout.NewDriver(clock.Now(), state, slices.Collect(maps.Keys(holders)))
-	r.driver.RollbackWindow = r.RollbackWindow
+	// A standby puts off the start of the window, so it is no longer than that.
+	r.driver.RollbackWindow, r.driver.Standby = r.RollbackWindow, min(r.Standby, cmp.Or(r.RollbackWindow, r.Standby))
 	r.releases, r.plans, r.placers = releases, plans, map[control.Version]*placer{}
 	r.controls.Store(&controls)
 	r.roster, r.stores = newRoster(r, holders), newStores(r, shards)

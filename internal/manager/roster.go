@@ -102,7 +102,7 @@ func (s *roster) add() {
 func (s *roster) forget() {
 	r := s.reign
 	r.mu.Lock()
-	gone := r.driver.Forget(clock.Now())
+	gone := r.driver.Leases.Forget(clock.Now())
 	r.mu.Unlock()
 	if len(gone) == 0 {
 		return

@@ -36,7 +36,7 @@ import (
 
 // Config describes a node.
 type Config struct {
-	// Machine is complete but for its incarnation.
+	// Machine is complete but for its incarnation and Adopts.
 	Machine control.Machine
 	Member  enrol.Member
 	// Members accepts other members' connections, and Clients HTTP requests.
@@ -71,7 +71,7 @@ type node struct {
 // Run runs a node until ctx ends. It then hands its work to other machines, so
 // that stopping it fails no request.
 func Run(ctx context.Context, config Config) error {
-	config.Machine.Incarnation = rand.Uint64() | 1
+	config.Machine.Incarnation, config.Machine.Adopts = rand.Uint64()|1, true
 	credential, err := config.Member.Join(ctx)
 	if err != nil {
 		return err

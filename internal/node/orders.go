@@ -19,6 +19,11 @@ func (n *node) apply(orders control.Orders) {
 	if orders.Stores != nil {
 		n.store.SetMap(orders.Stores)
 	}
+	for _, v := range orders.Versions {
+		if v.Release != nil && n.routers[v.Release.Adopts] != nil {
+			n.adopt(v.Release)
+		}
+	}
 	for version, router := range n.routers {
 		if orders.Find(version).Version == 0 {
 			n.gateway.RemoveVersion(version)
@@ -35,10 +40,8 @@ func (n *node) apply(orders control.Orders) {
 			router = route.New(route.Config{
 				Dialer: n.dialer, Version: v.Version, Program: &v.Release.Program, Machine: n.config.Machine.Name, Changed: n.notify,
 			})
-			n.routers[v.Version], old = router, control.VersionOrders{}
-			if err := n.gateway.AddVersion(v.Release, router); err != nil {
-				slog.Error("cannot serve a version's routes", "version", v.Version, "cause", err)
-			}
+			old = control.VersionOrders{}
+			n.addVersion(v.Release, router)
 		}
 		if v.Routes != old.Routes || v.Peers != old.Peers {
 			router.Update(v.Routes, v.Peers)
@@ -51,6 +54,22 @@ func (n *node) apply(orders control.Orders) {
 			slog.Warn("cannot save the managers' addresses", "cause", err)
 		}
 	}
+}
+
+func (n *node) addVersion(release *control.Release, router *route.Router) {
+	n.routers[release.Version] = router
+	if err := n.gateway.AddVersion(release, router); err != nil {
+		slog.Error("cannot serve a version's routes", "version", release.Version, "cause", err)
+	}
+}
+
+// adopt gives a rollback the connections of the version that it adopts, whose requests go on over them.
+func (n *node) adopt(release *control.Release) {
+	router := n.routers[release.Adopts]
+	router.SetVersion(release.Version)
+	n.addVersion(release, router)
+	n.gateway.RemoveVersion(release.Adopts)
+	delete(n.routers, release.Adopts)
 }
 
 // status joins what the supervisor, the gateway and its routers know.

@@ -20,9 +20,10 @@ type connDetails struct {
 	// takesInterim is set if the gateway knows chunkInterim, as all do that send details.
 	takesInterim bool
 	localAddr    string // a netip.AddrPort in binary, or empty
+	version      uint64
 }
 
-func appendDetails(b []byte, r *http.Request) []byte {
+func appendDetails(b []byte, r *http.Request, version uint64) []byte {
 	var local []byte
 	if addr, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr); ok {
 		local, _ = addr.AddrPort().AppendBinary(make([]byte, 0, 32)) // never fails
@@ -32,7 +33,7 @@ func appendDetails(b []byte, r *http.Request) []byte {
 		details = field.AppendUints(details, uint64(r.TLS.CipherSuite), uint64(r.TLS.CurveID))
 		details = field.AppendBytes(details, r.TLS.NegotiatedProtocol)
 	}
-	return field.AppendBytes(b, details)
+	return field.AppendBytes(b, field.AppendUints(details, version))
 }
 
 func (h *received) decodeDetails(d decoder) {
@@ -44,7 +45,13 @@ func (h *received) decodeDetails(d decoder) {
 		h.TLS.DidResume, h.TLS.CipherSuite = resumed, uint16(d.Int(math.MaxUint16))
 		h.TLS.CurveID, h.TLS.NegotiatedProtocol = tls.CurveID(d.Int(math.MaxUint16)), d.text()
 	}
+	if d.More() {
+		h.version = d.Uint()
+	}
 }
+
+// Version returns the version that the request is pinned to, or 0 if its gateway does not say.
+func (x *Exchange) Version() uint64 { return x.request.version }
 
 // gatewayAddr returns the address that the client connected to, or an empty one.
 func (c *connDetails) gatewayAddr() net.Addr {

@@ -16,8 +16,10 @@ import (
 
 // Request is a request at the gateway, matched to a route.
 type Request struct {
-	Route int
-	HTTP  *http.Request
+	// Version is the one that it is pinned to, which may not be the only one that its process runs.
+	Version uint64
+	Route   int
+	HTTP    *http.Request
 	// Wildcards names the wildcards of the route's pattern.
 	Wildcards []string
 	// Body is the whole body, unless Streamed says that it is still in HTTP.Body.
@@ -37,7 +39,7 @@ func (r *Request) Append(b []byte) []byte {
 		b = field.AppendBytes(appendNumber(b, int(h.TLS.Version)), h.TLS.ServerName)
 	}
 	b = appendHeader(appendHeader(b, h.Header), h.Trailer)
-	b = appendDetails(field.AppendBytes(appendNumber(b, len(r.Wildcards)+1), detailsName), h)
+	b = appendDetails(field.AppendBytes(appendNumber(b, len(r.Wildcards)+1), detailsName), h, r.Version)
 	for _, name := range r.Wildcards {
 		b = field.AppendBytes(field.AppendBytes(b, name), h.PathValue(name))
 	}

@@ -14,12 +14,16 @@ const DefaultPatience = 5 * time.Minute
 // ErrNoEarlierBuild is the reason for refusing a rollback with nowhere to go.
 var ErrNoEarlierBuild = errors.New("there is no earlier build to roll back to")
 
-// Submit queues a request as version Last+1. If no rollout is ahead of it, what
+// Submit queues a request as version Last+1. A rollback overtakes every deploy. If no rollout is ahead of it, what
 // would drop it at its turn is an error now. One with a known ID changes nothing.
 func (s *State) Submit(request Request, wall time.Time) (*State, error) {
-	switch ahead := s.unfinished(); {
-	case s.Find(request.ID).Version != 0:
+	if s.Find(request.ID).Version != 0 {
 		return s, nil
+	}
+	if request.Rollback {
+		s = s.overtake(s.Last+1, wall)
+	}
+	switch ahead := s.unfinished(); {
 	case ahead >= MaxQueued:
 		return nil, fmt.Errorf("%d rollouts are waiting already", ahead)
 	case ahead == 0:
@@ -56,7 +60,7 @@ func (s *State) Check(request Request) (Build, error) {
 
 // Abort drops a rollout before its cut. If it is dropped already, nothing changes.
 func (s *State) Abort(version control.Version, wall time.Time) (*State, error) {
-	switch s.find(func(r Rollout) bool { return r.Version == version }).Phase {
+	switch s.rollout(version).Phase {
 	case Queued, Starting:
 		return s.drop(version, "aborted by the operator", wall), nil
 	case Dropped:
@@ -81,7 +85,8 @@ func (s *State) Restore(highest control.Version, wall time.Time) *State {
 		}
 		s.Last = max(s.Last, highest) + 1
 		// The backup's floor would lease versions that have since been declared gone.
-		s.Serving.Version, s.Floor, s.Blue, s.Restored = s.Last, s.Last, Running{}, true
+		s.Serving.Version, s.Floor, s.Blue, s.Standby, s.Restored = s.Last, s.Last, Running{}, false, true
+		s.Serving.Adopted = 0
 		if served.Origin != 0 {
 			s.Last++
 			again := Request{ID: fmt.Sprint("restore-", s.Last), Build: served, Patience: DefaultPatience}
@@ -121,30 +126,12 @@ func (s *State) cut(version control.Version, wall time.Time) *State {
 			s.Earlier = append(s.Earlier, old)
 			s.Earlier = s.Earlier[max(len(s.Earlier)-(MaxBuilds-1), 0):]
 		}
-		s.Blue, s.Serving = s.Serving, Running{version, r.Build}
+		s.Blue, s.Serving, s.Standby = s.Serving, Running{Version: version, Build: r.Build}, false
 		if s.Restored {
 			s.Restored, s.Blue.Build = false, Build{Timeout: s.Blue.Build.Timeout}
 		}
 		s.Data.Cut(version)
 		r.Phase, r.Cut = Draining, wall
-	})
-}
-
-func (s *State) retire(version control.Version, maxHold time.Duration) *State {
-	return s.edit(version, func(s *State, r *Rollout) {
-		s.Floor = version
-		r.Phase, r.MaxHold = Retiring, maxHold
-	})
-}
-
-func (s *State) finish(version control.Version, maxHold time.Duration, wall time.Time) *State {
-	return s.edit(version, func(s *State, r *Rollout) {
-		if s.Blue.Version != 0 {
-			s.Data.Gone(s.Blue.Version)
-		}
-		s.Blue = Running{}
-		r.MaxHold = max(r.MaxHold, maxHold)
-		r.end(Done, "", wall)
 	})
 }
 

@@ -12,12 +12,11 @@ import (
 	"github.com/placewell/placewell/internal/schema"
 )
 
-// tellTime is the longest that a rollout waits for gateways that never had blue
-// to hear of green, so that a request just after the first deploy is served.
-const tellTime = 2 * time.Second
-
 // mostDoublings bounds the growth of the time in which a recall must be confirmed.
 const mostDoublings = 10
+
+// waitParts is how many times the progress of a wait is logged, for a new leader to go on from.
+const waitParts = 10
 
 // Facts is what the leader has observed. It may be stale.
 type Facts struct {
@@ -29,6 +28,10 @@ type Facts struct {
 	MaxHold         time.Duration
 	// Swept names the tables whose sweep it has finished.
 	Swept []string
+	// Judging, if set, says why the version that serves may yet be rolled back without
+	// a command. Its rollout does not end meanwhile.
+	Judging string
+	Blue    BlueFacts
 	// StoreFloor is a version below which every shard refuses writes.
 	StoreFloor control.Version
 }
@@ -56,10 +59,14 @@ type Driver struct {
 	Leases *lease.Grantor
 	// RollbackWindow, if set, replaces schema.RollbackWindow.
 	RollbackWindow time.Duration
+	// Standby is how long blue is kept warm after its drain. It may be 0.
+	Standby time.Duration
 
 	state *State
 	// since is when this leader first saw the active rollout in its present phase.
 	since clock.Time
+	// waitBegan is when the wait that State.Waited measures would have begun on this leader's clock.
+	waitBegan clock.Time
 	// While a cut is scheduled, cutAt is its instant.
 	scheduled bool
 	cutAt     clock.Time
@@ -76,7 +83,7 @@ func NewDriver(now clock.Time, state *State, roster []control.Incarnation) *Driv
 		Length: state.Lease, Serving: state.Serving.Version, Floor: state.Floor,
 		Restored: state.Restored, Roster: roster,
 	}
-	return &Driver{Leases: lease.NewGrantor(now, log), state: state, since: now}
+	return &Driver{Leases: lease.NewGrantor(now, log), state: state, since: now, waitBegan: now.Add(-state.Waited)}
 }
 
 // State returns the latest logged state.
@@ -98,32 +105,39 @@ func (d *Driver) Committed(now clock.Time, next *State) {
 		d.since, d.missed = now, 0
 		d.lift()
 	}
+	if next.waitingFor() != d.state.waitingFor() {
+		d.waitBegan = now
+	}
 	d.state = next
 }
 
 // Refused says that the State from the last Step will provably never be logged.
 func (d *Driver) Refused() { d.lift() }
 
-// Forget drops the holders that no wait can depend on, and returns them.
-func (d *Driver) Forget(now clock.Time) []control.Incarnation {
-	return d.Leases.Forget(now, max(d.state.Serving.Build.Timeout, d.state.Blue.Build.Timeout))
-}
-
 // Step decides what to do next. The wall time is only recorded.
 func (d *Driver) Step(now clock.Time, wall time.Time, facts Facts) Action {
-	r := d.state.Active()
-	if r.Phase != 0 && facts.Version != r.Version {
-		facts = Facts{Waiting: "planning", StoreFloor: facts.StoreFloor}
-	}
-	switch r.Phase {
-	case Queued:
-		return Action{Commit: d.state.start(r, wall)}
-	case Starting:
+	s, r := d.state, d.state.Active()
+	switch {
+	case r.Phase == Starting && facts.Version != r.Version:
+		return d.starting(now, wall, r, Facts{Waiting: "planning"})
+	case r.Phase == Starting:
 		return d.starting(now, wall, r, facts)
-	case Draining:
-		return d.draining(now, r, facts)
-	case Retiring:
-		return d.retiring(now, wall, r, facts)
+	case facts.Version != s.Serving.Version:
+		facts = Facts{StoreFloor: facts.StoreFloor}
+	}
+	if r.Phase == Queued && d.adopts(now, r, facts.Blue) {
+		return d.adopting(now, wall, r, facts)
+	}
+	d.lift()
+	switch {
+	case s.Standby:
+		return d.standingBy(now, wall, r, facts)
+	case s.blueRuns():
+		return d.draining(now, wall, facts)
+	case s.Blue.Version != 0 || r.Phase == Retiring:
+		return d.retiring(now, wall, facts)
+	case r.Phase == Queued:
+		return Action{Commit: s.start(r, wall)}
 	}
 	return Action{Commit: d.tidy(now, facts)}
 }
@@ -132,23 +146,48 @@ func (d *Driver) starting(now clock.Time, wall time.Time, r Rollout, facts Facts
 	if facts.Failed != "" {
 		return Action{Commit: d.state.drop(r.Version, facts.Failed, wall)}
 	}
-	if facts.Ready {
+	action, waits := d.awaitCut(now, facts.Ready)
+	switch {
+	case !waits:
+		return Action{Commit: d.state.cut(r.Version, d.wallOfCut(now, wall))}
+	case d.scheduled:
+		return action
+	case d.waited(now) >= r.Patience:
+		reason := fmt.Sprintf("not ready after %v: %s", r.Patience, facts.Waiting)
+		return Action{Commit: d.state.drop(r.Version, reason, wall)}
+	}
+	return Action{Commit: d.noteWait(now, r.Patience), Waiting: facts.Waiting}
+}
+
+// awaitCut schedules a cut, or calls it off. Unless it waits, the cut is to be logged now.
+func (d *Driver) awaitCut(now clock.Time, ready bool) (_ Action, waits bool) {
+	if ready {
 		d.schedule(now)
 	}
 	decide := d.decideAt()
 	switch {
 	case d.scheduled && now < decide && d.Leases.Recalling() != 0:
-		return Action{Wake: decide, Waiting: "ready; gateways are confirming the cut"}
+		return Action{Wake: decide, Waiting: "ready; gateways are confirming the cut"}, true
 	case d.scheduled && now < decide:
-		return Action{Wake: decide, Waiting: "ready; the cut must outlast the lease of any gateway that cannot confirm it"}
-	case facts.Ready:
-		return Action{Commit: d.state.cut(r.Version, wall.Add(max(d.cutAt.Sub(now), 0)))}
-	case now.Sub(d.since) >= r.Patience:
-		reason := fmt.Sprintf("not ready after %v: %s", r.Patience, facts.Waiting)
-		return Action{Commit: d.state.drop(r.Version, reason, wall)}
+		return Action{Wake: decide, Waiting: "ready; the cut must outlast the lease of any gateway that cannot confirm it"}, true
+	case !ready:
+		d.lift()
 	}
-	d.lift()
-	return Action{Waiting: facts.Waiting}
+	return Action{}, !ready
+}
+
+func (d *Driver) wallOfCut(now clock.Time, wall time.Time) time.Time {
+	return wall.Add(max(d.cutAt.Sub(now), 0))
+}
+
+func (d *Driver) waited(now clock.Time) time.Duration { return now.Sub(d.waitBegan) }
+
+// noteWait returns the state that records the progress of a wait, or nil if there has been little.
+func (d *Driver) noteWait(now clock.Time, whole time.Duration) *State {
+	if d.waited(now)-d.state.Waited < whole/waitParts {
+		return nil
+	}
+	return d.state.edit(0, func(s *State, _ *Rollout) { s.Waited = d.waited(now) })
 }
 
 // schedule sets the instant of the cut. At worst that is when every right has run out.
@@ -171,33 +210,6 @@ func (d *Driver) schedule(now clock.Time) {
 
 // decideAt returns when the scheduled cut is logged or called off.
 func (d *Driver) decideAt() clock.Time { return d.cutAt.Add(-lease.Lead) }
-
-func (d *Driver) draining(now clock.Time, r Rollout, facts Facts) Action {
-	opens, blue := d.Leases.Opens(), d.state.Blue
-	if now < opens {
-		return Action{Wake: opens, Waiting: "the cut is logged"}
-	}
-	if busy := d.Leases.Draining(now, blue.Version, blue.Build.Timeout); len(busy) > 0 {
-		return Action{Waiting: fmt.Sprintf("version %d has requests in flight", blue.Version), Blockers: busy}
-	}
-	if untold := d.Leases.Untold(now); len(untold) > 0 && now.Sub(opens) < tellTime {
-		return Action{Waiting: "gateways have yet to hear of the cut", Blockers: untold}
-	}
-	return Action{Commit: d.state.retire(r.Version, facts.MaxHold)}
-}
-
-func (d *Driver) retiring(now clock.Time, wall time.Time, r Rollout, facts Facts) Action {
-	if blue := d.state.Blue.Version; blue != 0 {
-		if running := d.Leases.Running(now, blue); len(running) > 0 {
-			return Action{Waiting: fmt.Sprintf("version %d is exiting", blue), Blockers: running}
-		}
-		// The floor rises last, so that a module can still write as it closes.
-		if facts.StoreFloor < r.Version {
-			return Action{RaiseFloor: r.Version, Waiting: "every store shard must raise its version floor"}
-		}
-	}
-	return Action{Commit: d.state.finish(r.Version, facts.MaxHold, wall)}
-}
 
 // tidy records finished sweeps and closes rollback windows. It returns nil if
 // there is nothing to log. A new leader counts each window afresh.

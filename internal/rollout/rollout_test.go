@@ -36,7 +36,10 @@ func (f *fixture) submit(request Request) {
 // settle steps until there is nothing more to log.
 func (f *fixture) settle(swept ...string) {
 	for {
-		facts := Facts{Version: max(f.state.Active().Version, f.state.Serving.Version), Ready: true, StoreFloor: f.state.Last, Swept: swept}
+		facts := Facts{Version: f.state.Serving.Version, Ready: true, StoreFloor: f.state.Last, Swept: swept}
+		if active := f.state.Active(); active.Phase == Starting {
+			facts.Version = active.Version
+		}
 		action := f.Step(f.now, time.Time{}, facts)
 		if action.Commit == nil {
 			return
@@ -74,10 +77,11 @@ func TestStateStaysBounded(t *testing.T) {
 	}
 }
 
-func TestQueuedRollbackGoesBackFromTheBuildAheadOfIt(t *testing.T) {
+func TestQueuedRollbackGoesBackFromTheRollbackAheadOfIt(t *testing.T) {
 	f := newFixture(t)
 	f.submit(Request{Build: Build{Binary: "a"}})
 	f.submit(Request{Build: Build{Binary: "b"}})
+	f.settle()
 	f.submit(Request{Rollback: true})
 	f.submit(Request{Rollback: true})
 	f.settle()

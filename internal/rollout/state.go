@@ -7,7 +7,8 @@
 //	Queued → Starting → Draining → Retiring → Done
 //	   └────────┴→ Dropped
 //
-// The step into Draining is the cut, which cannot be undone.
+// The step into Draining is the cut, which cannot be undone. A rollout skips Retiring if
+// blue is kept as a standby, and a rollback that adopts blue's processes skips Starting.
 package rollout
 
 import (
@@ -57,7 +58,7 @@ type Request struct {
 	AllowBreaking bool
 	// KeepSettings gives the build the settings that serve when its turn comes.
 	KeepSettings bool
-	// Patience is how long green may take to become ready under one leader.
+	// Patience is how long green may take to become ready.
 	Patience time.Duration
 }
 
@@ -66,16 +67,21 @@ type Rollout struct {
 	Request
 	Version control.Version
 	Phase   Phase
-	// Reason says why it was dropped.
+	// Reason says why it was dropped, or is a note on one that is done.
 	Reason                         string
 	Requested, Started, Cut, Ended time.Time
-	MaxHold                        time.Duration
+	// Drained, Retired and Gone are when blue's last request had ended, when it was told to
+	// exit, and when it had. They may be after Ended.
+	Drained, Retired, Gone time.Time
+	MaxHold                time.Duration
 }
 
 // Running is a version and its build. The zero value is none.
 type Running struct {
 	Version control.Version
 	Build   Build
+	// Adopted, if set, is the earlier version whose processes it took over.
+	Adopted control.Version
 }
 
 // State is the logged state of all rollouts. It is never changed in place.
@@ -87,6 +93,10 @@ type State struct {
 	// Serving is the version of the latest cut. Blue is the one before it, until
 	// it is gone.
 	Serving, Blue Running
+	// Standby is set while Blue has drained and is kept warm for a rollback.
+	Standby bool
+	// Waited is how long green has been starting, or else blue standing by, as last logged.
+	Waited time.Duration
 	// Floor is the oldest version whose processes may be leased.
 	Floor control.Version
 	// Restored is set from a restore until the next cut. Serving then stands for
@@ -119,18 +129,21 @@ type Staged struct {
 func (s *State) Versions() []Staged {
 	var versions []Staged
 	active := s.Active()
-	if active.Phase == Draining && s.Blue.Build.Origin != 0 {
+	switch {
+	case s.Standby:
+		versions = append(versions, Staged{s.Blue, control.Standby})
+	case s.blueRuns() && s.Blue.Build.Origin != 0:
 		versions = append(versions, Staged{s.Blue, control.Draining})
 	}
 	switch {
 	case s.Serving.Version == 0 || s.Restored:
-	case active.Version == s.Serving.Version:
+	case active.Version == s.Serving.Version || s.Blue.Version != 0:
 		versions = append(versions, Staged{s.Serving, control.Serving})
 	default:
 		versions = append(versions, Staged{s.Serving, control.Alone})
 	}
 	if active.Phase == Starting {
-		versions = append(versions, Staged{Running{active.Version, active.Build}, control.Starting})
+		versions = append(versions, Staged{Running{Version: active.Version, Build: active.Build}, control.Starting})
 	}
 	return versions
 }
@@ -173,6 +186,21 @@ func (s *State) Builds() []Build {
 	return slices.DeleteFunc(builds, func(b Build) bool { return b.Origin == 0 })
 }
 
+// rollout returns the rollout of a version, or the zero value.
+func (s *State) rollout(version control.Version) Rollout {
+	return s.find(func(r Rollout) bool { return r.Version == version })
+}
+
+// waitingFor returns the version whose wait Waited measures, or 0.
+func (s *State) waitingFor() control.Version {
+	if active := s.Active(); active.Phase == Starting {
+		return active.Version
+	} else if s.Standby {
+		return s.Blue.Version
+	}
+	return 0
+}
+
 func (s *State) find(match func(Rollout) bool) Rollout {
 	if i := slices.IndexFunc(s.Rollouts, match); i >= 0 {
 		return s.Rollouts[i]
@@ -189,7 +217,9 @@ func (s *State) edit(version control.Version, change func(*State, *Rollout)) *St
 	if i := slices.IndexFunc(next.Rollouts, func(r Rollout) bool { return r.Version == version }); i >= 0 {
 		r = &next.Rollouts[i]
 	}
-	change(&next, r)
+	if change(&next, r); next.waitingFor() != s.waitingFor() {
+		next.Waited = 0
+	}
 	for excess := len(next.Rollouts) - next.unfinished() - MaxEnded; excess > 0 && next.Rollouts[0].Phase >= Done; excess-- {
 		next.Rollouts = next.Rollouts[1:]
 	}

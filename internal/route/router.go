@@ -61,10 +61,11 @@ type Target struct {
 
 // Router sends calls to the processes of one version.
 type Router struct {
-	config Config
-	table  atomic.Pointer[table]
-	heat   []*heat    // by module; nil unless it is keyed
-	news   sleep.Bell // rings when a waiting call should look again
+	config  Config
+	version atomic.Uint64
+	table   atomic.Pointer[table]
+	heat    []*heat    // by module; nil unless it is keyed
+	news    sleep.Bell // rings when a waiting call should look again
 
 	mu    sync.Mutex
 	links map[control.Incarnation]*link
@@ -82,6 +83,7 @@ type Router struct {
 // New returns a router that has no peers until Update.
 func New(config Config) *Router {
 	r := &Router{config: config, links: map[control.Incarnation]*link{}, dropped: map[control.Incarnation]*link{}}
+	r.SetVersion(config.Version)
 	r.heat = make([]*heat, len(config.Program.Modules))
 	for i, m := range config.Program.Modules {
 		if m.Keyed {
@@ -93,6 +95,10 @@ func New(config Config) *Router {
 	r.table.Store(t)
 	return r
 }
+
+// SetVersion changes the version that new connections must prove, when a rollback has
+// adopted the peers. Those that are open lead to the same processes, and so are kept.
+func (r *Router) SetVersion(version control.Version) { r.version.Store(version) }
 
 // Update replaces the routes and peers. Calls under way to a dropped peer finish.
 func (r *Router) Update(routes *control.Routes, peers *control.Peers) {
@@ -239,7 +245,7 @@ func (r *Router) try(target Target, send func(rpc.Coalescing, bool) error) error
 	}
 	if err == nil {
 		err = outcome.Refused("version %d has no reachable replica of module %s",
-			r.config.Version, r.config.Program.Modules[target.Module].Name)
+			r.version.Load(), r.config.Program.Modules[target.Module].Name)
 	}
 	return err
 }

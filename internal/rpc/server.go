@@ -41,6 +41,7 @@ type Server struct {
 	services  map[string]service
 	listeners []net.Listener
 	conns     map[*socket]*session // the session is nil during the greeting
+	later     []uint64             // what AddVersion added
 	stopped   bool
 	empty     chan struct{} // if not nil, closed when the last connection goes
 }
@@ -49,6 +50,13 @@ type service struct {
 	roles     []pki.Role
 	accept    func(context.Context, Peer) Handler
 	intercept func(Taken) bool
+}
+
+// AddVersion lets a Target demand another version as well as Version.
+func (s *Server) AddVersion(version uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.later = append(s.later, version)
 }
 
 // Handle offers a service to local peers and to those with one of the roles,

@@ -55,6 +55,7 @@ func (s *Server) admit(ctx context.Context, peer Peer, h header, payload []byte)
 	}
 	s.mu.Lock()
 	offered, ok := s.services[asked.Service]
+	runs := asked.Version == 0 || asked.Version == s.Version || slices.Contains(s.later, asked.Version)
 	s.mu.Unlock()
 	switch {
 	case asked.Protocol != protocol:
@@ -63,7 +64,7 @@ func (s *Server) admit(ctx context.Context, peer Peer, h header, payload []byte)
 		return binding{}, fmt.Errorf("the server has no service %q", asked.Service)
 	case !peer.Local && !slices.Contains(offered.roles, peer.Role):
 		return binding{}, fmt.Errorf("service %q is for the roles %q, not %q", asked.Service, offered.roles, peer.Role)
-	case asked.Version != 0 && asked.Version != s.Version:
+	case !runs:
 		return binding{}, fmt.Errorf("the server runs version %d, not %d", s.Version, asked.Version)
 	case asked.Incarnation != 0 && asked.Incarnation != s.Incarnation:
 		return binding{}, fmt.Errorf("the server is incarnation %x, not %x", s.Incarnation, asked.Incarnation)

@@ -36,11 +36,11 @@ type channel struct {
 	stall, kill  *time.Timer // they run while no watch is waiting
 }
 
-func (s *Supervisor) openChannel(conn net.Conn, p *process, version control.Version) *channel {
+func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() control.Version) *channel {
 	c := &channel{server: &rpc.Server{}, process: p, changed: s.config.Changed}
 	c.stall = time.AfterFunc(stalledAfter, func() { c.set(func() { c.stalled = true }) })
 	c.kill = time.AfterFunc(killedAfter, func() {
-		slog.Error("killing a process that has stopped answering", "version", version, "pid", p.cmd.Process.Pid)
+		slog.Error("killing a process that has stopped answering", "version", version(), "pid", p.cmd.Process.Pid)
 		_ = p.cmd.Process.Kill() // it may have exited
 	})
 	mux := rpc.NewMux()
@@ -53,7 +53,7 @@ func (s *Supervisor) openChannel(conn net.Conn, p *process, version control.Vers
 		return control.None{}, nil
 	})
 	control.SendProfile.Handle(mux, func(_ context.Context, profile control.Profile) (control.None, error) {
-		s.addProfile(version, profile)
+		s.addProfile(version(), profile)
 		return control.None{}, nil
 	})
 	c.server.Handle(control.NodeService, nil, mux.Accept)
@@ -77,7 +77,7 @@ func (c *channel) order(orders control.ProcessOrders) {
 		return
 	}
 	if stage := orders.Versions[0].Stage; orders.Sequence == 0 || stage != c.orders.Versions[0].Stage {
-		c.process.setExpendable(stage == control.Starting)
+		c.process.setExpendable(stage == control.Starting || stage == control.Standby)
 	}
 	orders.Sequence++
 	c.orders = orders

@@ -40,7 +40,7 @@ type process struct {
 
 // start runs the binary. The node opens its sockets, so that their addresses are
 // known, and connections to them queue, from the first instant.
-func (s *Supervisor) start(version control.Version, binary string) (*process, error) {
+func (s *Supervisor) start(version func() control.Version, binary string) (*process, error) {
 	p := &process{incarnation: rand.Uint64() | 1}
 	var inherited []*os.File
 	defer func() {
@@ -59,11 +59,11 @@ func (s *Supervisor) start(version control.Version, binary string) (*process, er
 	host, _, _ := net.SplitHostPort(s.config.Machine.Address)
 	p.address = net.JoinHostPort(host, strconv.Itoa(port))
 	p.cmd = exec.Command(binary)
-	p.cmd.Args[0] = fmt.Sprintf("placewell-version-%d", version)
+	p.cmd.Args[0] = fmt.Sprintf("placewell-version-%d", version())
 	p.cmd.Env = append(s.limits(), os.Environ()...) // the operator's own settings win
 	p.cmd.Env = append(p.cmd.Env, control.RoleEnv+"="+control.RoleAgent)
 	p.cmd.ExtraFiles = inherited
-	p.cmd.Stdout = io.MultiWriter(s.config.Logs.Writer(version), &p.lastWords)
+	p.cmd.Stdout = io.MultiWriter(s.config.Logs.WriterOf(version), &p.lastWords)
 	p.cmd.Stderr = p.cmd.Stdout
 	// Its own group keeps a terminal's Ctrl-C from it, so that the node can drain first.
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

@@ -36,20 +36,20 @@ func (s *Supervisor) addSlot(v *version, name string) *slot {
 	v.slots[name] = sl
 	binary := v.binary
 	s.running.Go(func() {
-		s.keepRunning(ctx, sl, v.number, binary)
+		s.keepRunning(ctx, sl, v.number.Load, binary)
 		s.change(func() { delete(v.slots, name) })
 	})
 	return sl
 }
 
-func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, version control.Version, binary string) {
+func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, version func() control.Version, binary string) {
 	for backoff := firstBackoff; ctx.Err() == nil; backoff = min(2*backoff, longestBackoff) {
 		began := time.Now()
 		err := s.runOnce(sl, version, binary)
 		if ctx.Err() != nil {
 			return
 		}
-		slog.Error("a process has crashed", "version", version, "slot", sl.name, "cause", err)
+		slog.Error("a process has crashed", "version", version(), "slot", sl.name, "cause", err)
 		s.change(func() { sl.crashes, sl.problem = sl.crashes+1, err.Error() })
 		if time.Since(began) > steadyAfter {
 			backoff = firstBackoff
@@ -59,7 +59,7 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, version control.
 }
 
 // runOnce runs a process until it exits, and returns why it did.
-func (s *Supervisor) runOnce(sl *slot, version control.Version, binary string) error {
+func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary string) error {
 	p, err := s.start(version, binary)
 	if err != nil {
 		return err

@@ -6,7 +6,13 @@ import (
 	"log/slog"
 	"syscall"
 	"time"
+
+	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/sleep"
 )
+
+// droppedGrace is how long a version that was never cut to may take to exit, if another waits.
+const droppedGrace = time.Second
 
 // errRetired is why a process stops when another version goes on serving.
 var errRetired = errors.New("the version has been retired")
@@ -33,10 +39,30 @@ func (s *Supervisor) stopWhenDropped(running context.Context, p *process, sl *sl
 		case <-running.Done():
 		}
 	}
+	asked := time.Now()
 	select {
 	case <-time.After(s.closeTimeout):
-		slog.Error("killing a process that has not stopped in time", "version", sl.version.number, "slot", sl.name)
-		_ = p.cmd.Process.Kill() // it may have exited
+	case <-sl.version.inTheWay:
+		sleep.For(running, droppedGrace-time.Since(asked))
 	case <-running.Done():
+	}
+	if running.Err() == nil {
+		slog.Error("killing a process that has not stopped in time", "version", sl.version.number.Load(), "slot", sl.name)
+		_ = p.cmd.Process.Kill() // it may have exited
+	}
+}
+
+// makeRoom hurries the exit of a version that was dropped before its cut. It has served
+// nobody, so an open function or a check that hangs need not hold up the next deploy.
+func (s *Supervisor) makeRoom() {
+	for _, v := range s.versions {
+		if v.ordered.Err() == nil || v.orders.Stage != control.Starting {
+			continue
+		}
+		select {
+		case <-v.inTheWay:
+		default:
+			close(v.inTheWay)
+		}
 	}
 }

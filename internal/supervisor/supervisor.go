@@ -13,6 +13,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/blob"
@@ -71,8 +72,8 @@ type Supervisor struct {
 }
 
 type version struct {
-	// number and longestRequest never change, so they are read without the mutex.
-	number         control.Version
+	// These two are read without the mutex. Number changes if a rollback adopts the version.
+	number         atomic.Uint64
 	longestRequest time.Duration
 
 	orders control.VersionOrders
@@ -89,6 +90,8 @@ type version struct {
 	// anywhere. It outlasts ctx if the supervisor is closed.
 	ordered context.Context
 	unorder context.CancelFunc
+	// inTheWay is closed if the version was dropped before its cut, and another waits for its place.
+	inTheWay chan struct{}
 }
 
 // New returns a supervisor with no orders.
@@ -139,6 +142,9 @@ func (s *Supervisor) reconcile() {
 	if len(s.orders.Versions) > 0 && !s.closed {
 		why = errRetired
 	}
+	for _, orders := range s.orders.Versions {
+		s.adopt(orders)
+	}
 	for number, v := range s.versions {
 		if s.orders.Find(number).Version == 0 {
 			v.unorder()
@@ -158,6 +164,9 @@ func (s *Supervisor) reconcile() {
 		}
 		if v == nil && !s.closed && len(s.versions) < mostVersions && orders.Release != nil {
 			v = s.addVersion(orders)
+		}
+		if v == nil {
+			s.makeRoom()
 		}
 		if v != nil && v.ordered.Err() == nil {
 			if !slices.Equal(v.orders.Sources, orders.Sources) && len(v.newSources) == 0 {
@@ -180,9 +189,10 @@ func (s *Supervisor) reconcile() {
 
 func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
 	v := &version{
-		number: orders.Version, longestRequest: orders.Release.Program.LongestTimeout(),
-		orders: orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1),
+		longestRequest: orders.Release.Program.LongestTimeout(),
+		orders:         orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1), inTheWay: make(chan struct{}),
 	}
+	v.number.Store(orders.Version)
 	v.ordered, v.unorder = context.WithCancel(context.Background())
 	v.ctx, v.drop = context.WithCancelCause(context.Background())
 	s.versions[orders.Version] = v
@@ -225,7 +235,7 @@ func (s *Supervisor) processOrders(v *version, slot control.Slot) control.Proces
 	}
 	orders := s.orders
 	orders.Sequence, orders.Versions = 0, []control.VersionOrders{own}
-	return control.ProcessOrders{Orders: orders, LeasedUntil: s.rights.LeasedUntil(v.number), Credential: s.config.Credential.Encode()}
+	return control.ProcessOrders{Orders: orders, LeasedUntil: s.rights.LeasedUntil(v.number.Load()), Credential: s.config.Credential.Encode()}
 }
 
 // stage returns the stage that a version's processes are told. The manager says Serving

@@ -32,6 +32,7 @@ type Session struct {
 	config   Config
 	declared map[*Declaration]bool
 	policy   atomic.Pointer[schema.Policy]
+	version  atomic.Uint64
 	guesses  guesses
 	// ctx bounds the writes that are made for several callers.
 	ctx    context.Context
@@ -50,6 +51,7 @@ func NewSession(config Config) *Session {
 	for _, t := range config.Tables {
 		s.declared[t.declaration()] = true
 	}
+	s.SetVersion(config.Version)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -58,12 +60,15 @@ func NewSession(config Config) *Session {
 // no form is dropped.
 func (s *Session) SetPolicy(p *schema.Policy) { s.policy.Store(p) }
 
+// SetVersion replaces the version, when a rollback adopts the process. Its policy must be set first.
+func (s *Session) SetVersion(version uint64) { s.version.Store(version) }
+
 // Close ends the combined writes under way, and refuses further operations.
 func (s *Session) Close() { s.cancel() }
 
 // rule returns how this process must now write the records of d.
 func (s *Session) rule(d *Declaration) rule {
-	return rule{s.policy.Load().Rule(d.schema), s.config.Version}
+	return rule{s.policy.Load().Rule(d.schema), s.version.Load()}
 }
 
 func (s *Session) admit(ctx context.Context, write bool) error {
@@ -89,7 +94,7 @@ func (s *Session) get(ctx context.Context, key kv.Key) (kv.Record, error) {
 }
 
 func (s *Session) swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
-	w.Version = s.config.Version
+	w.Version = s.version.Load()
 	record, won, err := s.config.Store.Swap(ctx, w)
 	if err != nil {
 		return record, false, err

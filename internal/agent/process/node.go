@@ -186,6 +186,10 @@ func (m *member) apply(old, now control.ProcessOrders) {
 	}
 	orders := now.Versions[0]
 	before := old.Find(orders.Version)
+	if len(old.Versions) > 0 && before.Version == 0 { // a rollback has adopted the process
+		m.server.AddVersion(orders.Version)
+		m.router.SetVersion(orders.Version)
+	}
 	if orders.Routes != before.Routes || orders.Peers != before.Peers {
 		m.router.Update(orders.Routes, orders.Peers)
 	}

@@ -47,6 +47,15 @@ func (n Node) Find(v control.Version) control.VersionStatus {
 	return control.VersionStatus{}
 }
 
+// Of is Find for a release. A node that has yet to hear of a rollback lists its
+// processes under the version that it adopts.
+func (n Node) Of(release *control.Release) control.VersionStatus {
+	if status := n.Find(release.Version); status.Version != 0 || n.Oldest > release.Adopts {
+		return status
+	}
+	return n.Find(release.Adopts)
+}
+
 // Snapshot is the fleet at one moment. It is shared, and must not be changed.
 type Snapshot struct {
 	// Nodes is in order of name.

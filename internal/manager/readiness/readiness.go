@@ -89,18 +89,12 @@ func (m machine) process(slot string) control.ProcessStatus {
 
 // Judge gives the verdict at now.
 func (j *Judge) Judge(now clock.Time, placement Placement, nodes []fleet.Node) Verdict {
-	var machines []machine
-	for _, n := range nodes {
-		if name := n.Machine.Name; n.Up && !n.Leaving {
-			machines = append(machines, machine{name, placement.Plan.Slots[name], n.Find(j.release.Version)})
-		}
-	}
+	machines := working(j.release, placement, nodes)
 	failure := cmp.Or(j.startFailure(machines), j.checkFailure(machines))
 	behind, example := stragglers(machines)
-	few := behind <= len(machines)/stragglerShare || behind == 1 && len(machines) >= 3
 	failed := j.failing.lasted(now, failure != "", failTime)
 	misfits := j.misfit.lasted(now, placement.Misfit != "" && !placement.Ready && len(machines) > 0, misfitTime)
-	excused := j.straggling.lasted(now, placement.Ready && few, stragglerTime)
+	excused := j.straggling.lasted(now, placement.Ready && areFew(behind, len(machines)), stragglerTime)
 
 	var v Verdict
 	switch {
@@ -115,7 +109,7 @@ func (j *Judge) Judge(now clock.Time, placement Placement, nodes []fleet.Node) V
 	case !placement.Ready:
 		v.Waiting = cmp.Or(placement.Misfit, placement.Missing)
 	case behind > 0 && !excused:
-		v.Waiting = fmt.Sprintf("%d of %d machines are not ready: %s", behind, len(machines), example)
+		v.Waiting = notReady(behind, len(machines), example)
 	case !j.check(machines):
 		v.Waiting = "running the program's checks"
 	default:
@@ -123,6 +117,21 @@ func (j *Judge) Judge(now clock.Time, placement Placement, nodes []fleet.Node) V
 	}
 	v.Checkers = j.checkers
 	return v
+}
+
+func working(release *control.Release, placement Placement, nodes []fleet.Node) (machines []machine) {
+	for _, n := range nodes {
+		if name := n.Machine.Name; n.Up && !n.Leaving {
+			machines = append(machines, machine{name, placement.Plan.Slots[name], n.Find(release.Version)})
+		}
+	}
+	return machines
+}
+
+func areFew(behind, of int) bool { return behind <= of/stragglerShare || behind == 1 && of >= 3 }
+
+func notReady(behind, of int, example string) string {
+	return fmt.Sprintf("%d of %d machines are not ready: %s", behind, of, example)
 }
 
 // startFailure finds a module that fails on every machine that was given it, or

@@ -57,7 +57,6 @@ func TestHoldsWithASlowLeader(t *testing.T) {
 
 // The times are simulated, so they do not depend on the host.
 func TestOnlyASilentGatewayDelaysACut(t *testing.T) {
-	const length = lease.DefaultLength
 	for name, c := range map[string]struct {
 		fault func(*world)
 		most  time.Duration

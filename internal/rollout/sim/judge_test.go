@@ -12,7 +12,6 @@ import (
 type judge struct {
 	// timeouts has an entry for each version whose cut has committed.
 	timeouts map[control.Version]time.Duration
-	admitted map[control.Version]*span
 	// newest is the highest version admitted, and highest the highest given out.
 	newest, highest control.Version
 	// working is the highest version whose background work has started anywhere.
@@ -21,8 +20,8 @@ type judge struct {
 	// below gone have been declared gone.
 	lost, gone control.Version
 	// numbers holds the version of each command that was logged.
-	numbers       map[string]control.Version
-	cuts, refused int
+	numbers                  map[string]control.Version
+	cuts, adoptions, refused int
 }
 
 // span is the first and last admission to a version, and when its requests end.
@@ -68,6 +67,7 @@ func (w *world) judgeCommit(next *rollout.State) {
 	j, state := &w.judge, w.log.state
 	w.require(next.Serving.Version >= state.Serving.Version && next.Floor >= state.Floor, "control: the log went back")
 	w.require(len(next.Versions()) <= 2, "more than two versions are to run")
+	w.judgeBlue(state, next)
 	for _, r := range next.Rollouts {
 		was := state.Find(r.ID)
 		if was.Version == 0 {
@@ -80,20 +80,45 @@ func (w *world) judgeCommit(next *rollout.State) {
 		w.note("version %d is %v %s", r.Version, r.Phase, r.Reason)
 		w.require(r.Phase > was.Phase && (r.Phase != rollout.Dropped || was.Phase < rollout.Draining),
 			"control: %v became %v", was.Phase, r.Phase)
-		switch r.Phase {
-		case rollout.Draining:
+		if r.Phase == rollout.Draining {
 			j.timeouts[r.Version] = r.Build.Timeout
 			j.cuts++
-		case rollout.Retiring:
-			blue := j.admitted[state.Blue.Version]
-			w.require(blue == nil || blue.busyUntil <= w.now, "drain: %d is retired with a request in flight", state.Blue.Version)
-		case rollout.Done:
-			w.require(state.Blue.Version == 0 || w.log.storeFloor >= r.Version,
-				"gone: the store still takes the writes of %d", state.Blue.Version)
-			j.gone = state.Blue.Version + 1
-			for _, n := range slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.dead }) {
-				w.judgeLease(n)
-			}
+		}
+		if was.Version == 0 && r.Rollback {
+			w.require(next.Active().Rollback && next.Active().Phase < rollout.Draining, "overtaking: a rollback waits for %d", next.Active().Version)
 		}
 	}
+}
+
+// judgeBlue checks each step in the life of the version before the latest cut.
+func (w *world) judgeBlue(state, next *rollout.State) {
+	j, blue := &w.judge, state.Blue
+	alive := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.dead })
+	switch {
+	case next.Serving.Version != state.Serving.Version && next.Serving.Adopted != 0:
+		j.adoptions++
+		w.require(next.Serving.Adopted == blue.Version && next.Serving.Build.Origin == blue.Build.Origin,
+			"one version: %d adopts the processes of another build", next.Serving.Version)
+		w.require(blue.Version >= state.Floor, "gone: %d is adopted after it was told to exit", blue.Version)
+	case next.Serving.Version != state.Serving.Version:
+		w.require(blue.Version == 0, "gone: %d is forgotten at a cut", blue.Version)
+	case next.Standby && !state.Standby, next.Floor > state.Floor:
+		for _, n := range alive {
+			for v, requests := range n.owed {
+				w.require(v <= j.lost || v > blue.Version || requests.busyUntil <= w.now || n.clock() >= n.holder.Rights().Until,
+					"drain: %d is fenced or retired with a request in flight", v)
+			}
+		}
+	case blue.Version != 0 && next.Blue.Version == 0:
+		w.require(w.log.storeFloor > blue.Version, "gone: the store still takes the writes of %d", blue.Version)
+		j.gone = blue.Version + 1
+		for _, n := range alive {
+			w.judgeLease(n)
+		}
+	}
+	for _, v := range next.Versions() {
+		w.require(v.Stage != control.Alone || next.Blue.Version == 0, "gone: %d is told that it is alone too early", v.Version)
+	}
+	wentBack := slices.ContainsFunc(next.Rollouts, func(r rollout.Rollout) bool { return r.Version == next.Serving.Version && r.Rollback })
+	w.require(!next.Standby || !wentBack, "standby: a build that was rolled back is kept")
 }

@@ -24,6 +24,11 @@ type managers struct {
 	wanted []rollout.Request
 	// flaky makes the log refuse some proposals, and green flap or fail.
 	flaky bool
+	// standby is each leader's setting. With cold, the program cannot be adopted.
+	standby time.Duration
+	cold    bool
+	// stuck keeps green from ever being ready.
+	stuck bool
 }
 
 // leader is one reign. It goes on after it is deposed, for as long as its host lives.
@@ -53,6 +58,7 @@ func (w *world) elect() *leader {
 	w.log.terms++
 	l := &leader{host: w.newHost(), term: w.log.terms, enrolling: map[control.Incarnation]bool{}}
 	l.driver = rollout.NewDriver(l.clock(), w.log.state, slices.Sorted(maps.Keys(w.log.roster)))
+	l.driver.Standby = w.log.standby
 	w.log.leader = l
 	w.note("leader %d is elected, clock rate %d", l.term, l.rate)
 	l.every(w.log.state.Lease/10, func() {
@@ -113,7 +119,7 @@ func (l *leader) renew(n *node, request lease.Request, sent time.Duration) {
 }
 
 func (l *leader) forget() {
-	for _, id := range l.driver.Forget(l.clock()) {
+	for _, id := range l.driver.Leases.Forget(l.clock()) {
 		l.propose(func() { delete(l.log.roster, id) }, func() {})
 	}
 }
@@ -122,7 +128,11 @@ func (l *leader) step() {
 	if l.logging || l.command() {
 		return
 	}
-	action := l.driver.Step(l.clock(), time.Time{}, l.facts())
+	facts := l.facts()
+	action := l.driver.Step(l.clock(), time.Time{}, facts)
+	if active := l.driver.State().Active(); action.Commit != nil && facts.Judging != "" && active.Phase != 0 {
+		l.require(action.Commit.Find(active.ID).Phase != rollout.Done, "judging: %d is done without a verdict", active.Version)
+	}
 	if recall := l.driver.Leases.Recalling(); recall != l.recall && recall != 0 {
 		l.recall = recall
 		for _, n := range l.nodes {
@@ -170,10 +180,21 @@ func (l *leader) command() (logging bool) {
 }
 
 func (l *leader) facts() rollout.Facts {
-	facts := rollout.Facts{Version: l.driver.State().Active().Version, Ready: true, StoreFloor: l.floor}
+	state := l.driver.State()
+	facts := rollout.Facts{Version: state.Serving.Version, Ready: !l.log.stuck, StoreFloor: l.floor}
+	if active := state.Active(); active.Phase == rollout.Starting {
+		facts.Version = active.Version
+	}
+	facts.Blue.Adoptable = !l.log.cold
 	if l.log.flaky {
 		if facts.Ready = l.chance(0.8); l.chance(0.005) {
 			facts.Failed = "a module failed"
+		}
+		if facts.Blue.Adoptable = facts.Blue.Adoptable && l.chance(0.98); l.chance(0.1) {
+			facts.Blue.Waiting = "a process has crashed"
+		}
+		if l.chance(0.3) {
+			facts.Judging = "too few requests"
 		}
 	}
 	return facts
@@ -205,7 +226,7 @@ func (l *leader) sendOrders() {
 
 func (l *leader) hear(status control.Status) {
 	l.driver.Leases.Heard(status)
-	if l.driver.State().Active().Phase >= rollout.Draining {
+	if l.driver.State().Blue.Version != 0 || l.driver.State().Active().Phase >= rollout.Draining {
 		l.step()
 	}
 }

@@ -32,10 +32,13 @@ type node struct {
 	old bool
 	// admitted holds the span of true time in which it admitted to each version.
 	admitted map[control.Version]*span
+	// owed is the same for the requests since its lease last lapsed, which must not be cut short.
+	owed map[control.Version]*span
 }
 
 func (w *world) newNode() *node {
 	n := &node{host: w.newHost(), id: w.Uint64() | 1, quiet: w.chance(0.3), admitted: map[control.Version]*span{}}
+	n.owed = map[control.Version]*span{}
 	n.holder = lease.NewHolder(n.id)
 	w.after(w.upTo(w.log.state.Lease/4), n.runs(func() {
 		n.ask()
@@ -70,6 +73,9 @@ func (n *node) notice(recall lease.Recall) {
 func (n *node) take(grant lease.Grant) {
 	if n.admit(false); n.old {
 		grant.Recall = 0
+	}
+	if n.clock() >= n.holder.Rights().Until {
+		clear(n.owed)
 	}
 	n.holder.Take(n.clock(), grant)
 	n.due.reset(n.host, n.holder.Due(), n.ask)
@@ -108,7 +114,7 @@ func (n *node) admit(atEdge bool) {
 	}
 	ends := n.now + n.until(n.clock().Add(lasts)-1)
 	widen(n.admitted, version, n.now, ends)
-	widen(n.judge.admitted, version, n.now, ends)
+	widen(n.owed, version, n.now, ends)
 }
 
 func (n *node) runsExactly(versions []rollout.Staged) bool {
@@ -119,10 +125,14 @@ func (n *node) obey(from *leader, sequence int, versions []rollout.Staged) {
 	if from != n.leader || sequence <= n.orders {
 		return
 	}
+	before := n.ordered
 	n.orders, n.ordered = sequence, nil
 	for _, v := range versions {
 		if v.Version < n.oldest {
 			continue
+		}
+		if i := slices.Index(n.versions, v.Adopted); i >= 0 && !n.old && slices.Contains(before, v.Adopted) {
+			n.versions[i] = v.Version
 		}
 		if n.ordered = append(n.ordered, v.Version); !slices.Contains(n.versions, v.Version) {
 			n.versions = append(n.versions, v.Version)
@@ -150,7 +160,10 @@ func (n *node) tell() {
 	}
 	status := control.Status{Machine: control.Machine{Incarnation: n.id}, Oldest: n.oldest}
 	for _, v := range n.versions {
-		idle := n.admitted[v] == nil || n.admitted[v].busyUntil < n.now
+		idle := true
+		for older, requests := range n.admitted {
+			idle = idle && (older > v || requests.busyUntil < n.now)
+		}
 		drained := idle && n.holder.Rights().Closed(v, n.clock())
 		status.Versions = append(status.Versions, control.VersionStatus{Version: v, Drained: drained})
 	}

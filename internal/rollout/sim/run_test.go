@@ -28,9 +28,10 @@ var calm = weather{latency: time.Millisecond}
 func newWorld(seed uint64, length time.Duration, machines int) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), weather: calm}
 	w.log = managers{state: &rollout.State{Lease: length}, roster: map[control.Incarnation]bool{}}
+	w.log.standby, w.log.cold = time.Duration(seed%7)*length, seed%11 == 0
 	w.judge = judge{
-		timeouts: map[control.Version]time.Duration{}, admitted: map[control.Version]*span{},
-		numbers: map[string]control.Version{},
+		timeouts: map[control.Version]time.Duration{},
+		numbers:  map[string]control.Version{},
 	}
 	for range machines {
 		w.nodes = append(w.nodes, w.newNode())
@@ -95,7 +96,7 @@ func (s *storm) strike() {
 	case 6:
 		s.backUpOrRestore()
 	default:
-		s.deploy(s.chance(0.2))
+		s.deploy(s.chance(0.35))
 	}
 	s.hosts = append(s.hosts, victim)
 }
@@ -132,7 +133,9 @@ func (s *storm) backUpOrRestore() {
 func (s *storm) aim() {
 	if l := s.log.leader; l != nil && l.wake.set && s.chance(0.3) {
 		s.after(l.until(l.wake.at)+s.upTo(lease.Lead>>s.IntN(10)), func() {
-			if s.log.flaky {
+			if s.log.flaky && s.chance(0.3) {
+				s.deploy(true)
+			} else if s.log.flaky {
 				s.strike()
 			}
 		})
@@ -177,6 +180,8 @@ func run(seed uint64, trace func(string, ...any)) *world {
 		version, _, _ := n.holder.Rights().Admit(n.clock())
 		w.require(version == last.Version, "progress: node %d admits to %d, not %d", i, version, last.Version)
 	}
+	w.runFor(w.log.standby*3/2+2*length, func() bool { return w.log.state.Blue.Version == 0 })
+	w.require(w.log.state.Blue.Version == 0, "progress: the standby has not ended")
 	w.require(seed%10 != 0 || w.judge.refused == 0, "a request was refused with no fault")
 	return w
 }
@@ -188,7 +193,7 @@ func TestPromises(t *testing.T) {
 		}
 		return
 	}
-	var next, cuts, terms, events atomic.Uint64
+	var next, cuts, adoptions, terms, events atomic.Uint64
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
@@ -198,13 +203,14 @@ func TestPromises(t *testing.T) {
 					t.Errorf("-seed %d %v", seed, w.failure)
 				}
 				cuts.Add(uint64(w.judge.cuts))
+				adoptions.Add(uint64(w.judge.adoptions))
 				terms.Add(uint64(w.log.terms))
 				events.Add(w.queued)
 			}
 		})
 	}
 	workers.Wait()
-	t.Logf("%d runs, %d cuts, %d leaders, %d events", *seeds, cuts.Load(), terms.Load(), events.Load())
+	t.Logf("%d runs, %d cuts, %d adoptions, %d leaders, %d events", *seeds, cuts.Load(), adoptions.Load(), terms.Load(), events.Load())
 }
 
 func TestSeedReplays(t *testing.T) {
