@@ -53,8 +53,10 @@ type Rollout struct {
 	Build string
 	// Version is 0 if the cluster never took the command.
 	Version uint64
-	// Cut and Exit are 0 if they did not happen.
+	// Cut and Exit are 0 if they did not happen. If the old version was kept as a
+	// standby, Exit is the end of its drain, and it exited from Retired until Gone.
 	Given, Cut, Exit, Returned time.Duration
+	Retired, Gone              time.Duration
 	// Err is what the command said if it failed.
 	Err       string
 	MaxHoldMS float64

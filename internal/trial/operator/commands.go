@@ -127,8 +127,23 @@ func (o *Operator) Record(t *history.Timeline) {
 			c.Cut, c.MaxHoldMS = r.Cut.Sub(o.origin), r.MaxHoldMS
 		}
 		if r.State == "done" {
-			c.Exit = r.Ended.Sub(o.origin)
+			c.Exit, c.Retired, c.Gone = r.exit(o.origin)
 		}
 		t.Rollouts = append(t.Rollouts, c)
 	}
+}
+
+// exit returns the times of a history.Rollout, for one that is done.
+func (r rollout) exit(origin time.Time) (exit, retired, gone time.Duration) {
+	switch stoodBy := !r.Drained.Equal(r.Retired); {
+	case !stoodBy && r.Gone.IsZero():
+		return r.Ended.Sub(origin), 0, 0
+	case !stoodBy:
+		return r.Gone.Sub(origin), 0, 0
+	case r.Retired.IsZero():
+		return r.Drained.Sub(origin), 0, 0
+	case r.Gone.IsZero():
+		return r.Drained.Sub(origin), r.Retired.Sub(origin), history.Never
+	}
+	return r.Drained.Sub(origin), r.Retired.Sub(origin), r.Gone.Sub(origin)
 }

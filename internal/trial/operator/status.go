@@ -45,10 +45,11 @@ type Machine struct {
 }
 
 type rollout struct {
-	Version       uint64
-	State, Reason string
-	Cut, Ended    time.Time
-	MaxHoldMS     float64 `json:"max_hold_ms"`
+	Version                uint64
+	State, Reason          string
+	Cut, Ended             time.Time
+	Drained, Retired, Gone time.Time
+	MaxHoldMS              float64 `json:"max_hold_ms"`
 }
 
 // Gateways lists the URLs of the machines that are up, and of the others.

@@ -128,10 +128,18 @@ func (x run) counts(route string, from, to time.Duration) (total history.RouteCo
 
 func (x run) rollout(c history.Rollout) Rollout {
 	end := cmp.Or(c.Exit, c.Returned)
+	latency, worst := x.latency(0, c.Given, end), x.worstSecond(c.Given, end)
+	// A standby's exit counts, and the idle seconds before it do not.
+	if from := max(c.Retired, (end + time.Second - 1).Truncate(time.Second)); c.Retired != 0 {
+		latency.Merge(x.latency(0, from, c.Gone))
+		if exiting := x.worstSecond(from, c.Gone); exiting > worst {
+			worst = exiting
+		}
+	}
 	r := Rollout{
 		Do: c.Do, Build: c.Build, Schema: c.Schema, Version: c.Version, Error: c.Err, At: seconds(c.Given),
 		ToCut: unknown, ToExit: unknown, MaxHold: Figure(c.MaxHoldMS),
-		P99: Figure(x.latency(0, c.Given, end).Quantile(0.99)), WorstSecondP99: x.worstSecond(c.Given, end),
+		P99: Figure(latency.Quantile(0.99)), WorstSecondP99: worst,
 		BeforeP99: Figure(x.latency(0, c.Given-window, c.Given.Truncate(time.Second)).Quantile(0.99)),
 	}
 	if c.Cut != 0 {
@@ -141,7 +149,7 @@ func (x run) rollout(c history.Rollout) Rollout {
 		r.ToExit = seconds(c.Exit - c.Given)
 	}
 	for _, f := range x.Failures {
-		if f.Ended >= c.Given && f.Due <= end {
+		if f.Ended >= c.Given && f.Due <= end || c.Retired != 0 && f.Ended >= c.Retired && f.Due <= c.Gone {
 			r.NotDone++
 		}
 	}
