@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/local"
 	"github.com/placewell/placewell/internal/must"
 )
@@ -165,6 +166,33 @@ func TestARollbackOvertakesADrainAndADeploy(t *testing.T) {
 	must.Pass(t, c.Machines[4].Start())
 	must.Eventually(t, "the machine runs version 4", func() bool { return len(c.status().machine(c.Machines[4].Name).Processes) > 0 })
 	expect(t, c.Machines[4].Gateway+"/who", "good 4 4")
+}
+
+func TestAStandbyOutlivesItsLeader(t *testing.T) {
+	c := startUnderstudy(t, local.Options{Managers: 3, Machines: 3}, `name = "good"`)
+	replaceLeader := func() {
+		var leader *local.Member
+		must.Eventually(t, "every manager is trusted", func() bool {
+			s := c.status()
+			leader = c.Managers[slices.IndexFunc(c.Managers, func(m *local.Member) bool { return m.Address == s.Leader })]
+			return !slices.ContainsFunc(s.Managers, func(m admin.Replica) bool { return m.State != "leader" && m.State != "follower" })
+		})
+		leader.Kill()
+		c.status()
+		must.Pass(t, leader.Start())
+	}
+	finish, good := c.watch(c.Machines), c.pids(1)
+	for version := 3; version <= 5; version += 2 {
+		c.ok(c.release(fmt.Sprintf(`name = "bad%d"`, version))...)
+		replaceLeader()
+		c.rollBack(version)
+		replaceLeader()
+		must.Eventually(t, "the bad version is gone", func() bool { return c.get("/alone") == "true" })
+		if adopted := c.pids(uint64(version)); !slices.Equal(adopted, good) {
+			t.Fatalf("the processes were %v, and those of version %d are %v", good, version, adopted)
+		}
+	}
+	finish()
 }
 
 func TestAStandbyEnds(t *testing.T) {

@@ -23,7 +23,7 @@ func deployCommand() *cobra.Command {
 		Short: "Roll out a binary, or the main package in a directory",
 		Long: `Roll out a binary, or the main package in a directory.
 
-It returns when the old version is gone, or with status 1 and the reason if the
+It returns when the old version has drained, or with status 1 and the reason if the
 new one is dropped. One given during another rollout follows it. One that repeats
 the latest, with the same binary and settings, starts nothing and waits for that.
 

@@ -88,3 +88,20 @@ func TestFailuresAreCountedByFaultAndCause(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandbysExitCountsAndItsIdleSecondsDoNot(t *testing.T) {
+	const s = time.Second
+	w, c := must.Get(workload.Parse([]byte(file))), check.NewCollector(false, 1)
+	// One slow request is over 1% of the rollout's 7 seconds, and under 1% of its 47.
+	for due := time.Duration(0); due < time.Minute; due += s / 10 {
+		a := history.Attempt{Sent: due, Ended: due + time.Millisecond, Status: 200, Outcome: history.Done}
+		if due == 51*s {
+			a.Ended = due + 8*time.Millisecond
+		}
+		c.Add(&history.Request{Route: w.Routes[0], Due: due, Attempts: []history.Attempt{a}})
+	}
+	timeline := &history.Timeline{Rollouts: []history.Rollout{{Given: 5 * s, Cut: 8 * s, Exit: 10 * s, Retired: 50 * s, Gone: 52 * s}}}
+	if r := New(w, c.Finish(0, nil), timeline, check.Violations{}).Rollouts[0]; r.ToExit != 5 || r.P99 < 7 {
+		t.Errorf("the figures are %+v", r)
+	}
+}
