@@ -16,7 +16,7 @@ const (
 	// leastFair of its part of the fleet.
 	leastWeight, leastFair = 0.02, 0.25
 	// noticeable is the change in a share that is worth sending to the fleet.
-	noticeable = 0.06
+	noticeable = 0.03
 	// reweighEvery limits how often changing replica counts shift the weights.
 	reweighEvery = 500 * time.Millisecond
 )
@@ -81,11 +81,12 @@ func (p *Planner) steer() *control.Routes {
 	if sameShapes && (!r.stale && slices.Equal(serving, r.serving) || len(serving) == len(r.serving) && p.now.Sub(r.at) < reweighEvery) {
 		return p.plan.Routes
 	}
+	earlier := *r
 	*r = routing{shapes: shapes, index: map[shapeKey]int{}, serving: serving, at: p.now}
 	for i, key := range shapes {
 		r.index[key] = i
 	}
-	routes := p.weigh()
+	routes := p.weigh(&earlier)
 	if sameShapes && alike(routes, p.plan.Routes) {
 		return p.plan.Routes
 	}
@@ -103,7 +104,7 @@ func (p *Planner) shapesOf(l layout.Layout) (shapes []shapeKey) {
 }
 
 // weigh balances the latest traffic over the serving layout.
-func (p *Planner) weigh() *control.Routes {
+func (p *Planner) weigh(earlier *routing) *control.Routes {
 	r := &p.routing
 	rules := layout.Rules{Modules: p.rules.Modules, Classes: make([]layout.Class, max(1, len(p.rules.Classes)))}
 	for c := range rules.Classes {
@@ -120,7 +121,7 @@ func (p *Planner) weigh() *control.Routes {
 		use = max(total.Used, total.Lately) / total.Available
 		model.Use(use)
 	}
-	r.flows = model.Balance(r.serving, layout.FineRounds)
+	r.flows = model.Rebalance(r.serving, earlier.flowsFor(r), layout.FineRounds)
 
 	routes := &control.Routes{Delays: delays(r.flows, use)}
 	for i, node := range r.traffic.Nodes {
@@ -146,6 +147,15 @@ func (p *Planner) weigh() *control.Routes {
 		routes.Shapes = append(routes.Shapes, shape)
 	}
 	return routes
+}
+
+// flowsFor returns r's flows if they are for the same nodes and kinds as next's will be, or nil.
+func (r *routing) flowsFor(next *routing) *layout.Flows {
+	sameNode := func(a, b layout.Node) bool { return a.Route == b.Route && a.Method == b.Method }
+	if r.flows == nil || !slices.Equal(r.serving.Alike(), next.serving.Alike()) || !slices.EqualFunc(r.traffic.Nodes, next.traffic.Nodes, sameNode) {
+		return nil
+	}
+	return r.flows
 }
 
 // entryShares says where the gateways of kind home, or -1, send a route's requests.

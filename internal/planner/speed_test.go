@@ -145,6 +145,24 @@ func TestWeightsAllowForABalancerThatSteersRoutes(t *testing.T) {
 	}
 }
 
+func TestNoisyReportsSeldomChangeTheRoutes(t *testing.T) {
+	t.Parallel()
+	c := onPackets(larkspur(t), 12, 1, 0.33)
+	c.Noise = 0.12
+	c.Planner.ScaleEffort(0.15)
+	warmUp(t, c)
+	changes := 0
+	for range 30 {
+		routes := c.Plan.Routes
+		if c.Run(2 * time.Second); c.Plan.Routes != routes {
+			changes++
+		}
+	}
+	if changes > 6 {
+		t.Errorf("the routes changed in %d of 30 periods", changes)
+	}
+}
+
 func TestAStateWithoutSpeedsOrOperationsKeepsItsLayout(t *testing.T) {
 	t.Parallel()
 	c := settled(t, 12)

@@ -39,14 +39,32 @@ func (m *Model) Balance(l Layout, rounds int) *Flows {
 	return m.balance(m.use, rounds)
 }
 
-// balance goes on from the cheapest routing, which Flows must hold.
-func (m *Model) balance(use float64, rounds int) *Flows {
-	var mean Flows
-	for i, table := range m.Flows.tables() {
-		*mean.tables()[i] = slices.Clone(*table)
+// Rebalance is Balance from earlier flows for the same nodes and kinds, which may be nil. Many
+// routings are about as good. It stays near that one, and keeps its choices unless a change
+// would be felt, so that noise neither swings the traffic nor sends new routes to the fleet.
+func (m *Model) Rebalance(l Layout, earlier *Flows, rounds int) *Flows {
+	const feltBusyness, feltCost = 0.05, 0.01
+	if earlier == nil {
+		return m.Balance(l, rounds)
 	}
-	// Busyness stays relative to the cheapest routing, so that waste cannot flatter it.
-	ratios, cpu := m.Busyness(&mean, m.share, nil)
+	m.Cost(l)
+	m.spread(earlier)
+	kept := m.Flows.clone()
+	better := m.balance(m.use, rounds)
+	before, cpu := m.Busyness(kept, m.share, nil)
+	after, _ := m.Busyness(better, m.share, nil)
+	if sum(kept.Cost)-sum(better.Cost) < feltCost*cpu && slices.Max(before)-slices.Max(after) < feltBusyness/2 &&
+		slices.EqualFunc(before, after, func(a, b float64) bool { return math.Abs(a-b) < feltBusyness }) {
+		return kept
+	}
+	return better
+}
+
+// balance goes on from the routing that Flows holds.
+func (m *Model) balance(use float64, rounds int) *Flows {
+	mean := m.Flows.clone()
+	// Busyness stays relative to that routing, so that waste cannot flatter it.
+	ratios, cpu := m.Busyness(mean, m.share, nil)
 	kinds, power := len(m.layout), sum(m.cores)
 	prices, change, steps := make([]float64, kinds), make([]float64, kinds), make([]float64, len(m.share))
 	for round := 0; round < rounds && cpu > 0; round++ {
@@ -67,9 +85,9 @@ func (m *Model) balance(use float64, rounds int) *Flows {
 		if slices.Max(steps) == 0 {
 			break
 		}
-		m.blend(&mean, steps)
+		m.blend(mean, steps)
 	}
-	return &mean
+	return mean
 }
 
 // bestStep returns how much of a change in busyness pays, if all of it adds cost.
@@ -143,6 +161,14 @@ func (m *Model) Targets(f *Flows, node int) []float64 {
 		}
 	}
 	return weights
+}
+
+func (f *Flows) clone() *Flows {
+	clone := new(Flows)
+	for i, table := range f.tables() {
+		*clone.tables()[i] = slices.Clone(*table)
+	}
+	return clone
 }
 
 // The first nodeTables of the tables have a row for each node, and the rest for each route.

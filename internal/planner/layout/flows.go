@@ -18,7 +18,10 @@ type Flows struct {
 }
 
 // Spread follows the requests through the layout last given to Cost.
-func (m *Model) Spread() {
+func (m *Model) Spread() { m.spread(nil) }
+
+// spread makes the choices that earlier flows made, if there are any, and else the cheapest.
+func (m *Model) spread(earlier *Flows) {
 	f, kinds, routes := &m.Flows, len(m.layout), len(m.Traffic.Entries)
 	f.Runs, f.Arrivals = zeroed(f.Runs, len(m.nodes)*kinds), zeroed(f.Arrivals, len(m.nodes)*kinds)
 	f.Stays, f.Load = zeroed(f.Stays, routes*kinds), zeroed(f.Load, routes*kinds)
@@ -28,6 +31,9 @@ func (m *Model) Spread() {
 	for r, i := range m.Traffic.Entries {
 		for k := range m.layout {
 			requests, stays := m.received(r, k), m.entryPart(r, k)
+			if earlier != nil {
+				stays = earlier.Stays[r*kinds+k]
+			}
 			f.Stays[r*kinds+k] = stays
 			f.Runs[i*kinds+k] = requests * stays
 			f.Load[r*kinds+k] = requests * (m.gateway[r] + stays*LocalEntry + (1-stays)*Hop/2)
@@ -39,7 +45,7 @@ func (m *Model) Spread() {
 	for i := range m.nodes {
 		n := &m.nodes[i]
 		if f.inbound[i] > 0 {
-			m.land(i)
+			m.land(i, earlier)
 		}
 		for _, k := range m.holders[n.module] {
 			runs := f.Runs[i*kinds+k]
@@ -64,15 +70,19 @@ func (m *Model) Spread() {
 	}
 }
 
-// land shares the remote calls to node i among its cheapest kinds.
-func (m *Model) land(i int) {
+// land shares the remote calls to node i as earlier flows did, or among its cheapest kinds.
+func (m *Model) land(i int, earlier *Flows) {
 	f, n, kinds := &m.Flows, &m.nodes[i], len(m.layout)
+	appeal := func(k int) float64 { return m.appeal(i, k) }
+	if earlier != nil && sum(earlier.Arrivals[i*kinds:(i+1)*kinds]) > tie {
+		appeal = func(k int) float64 { return earlier.Arrivals[i*kinds+k] }
+	}
 	var total float64
 	for _, k := range m.holders[n.module] {
-		total += m.appeal(i, k)
+		total += appeal(k)
 	}
 	for _, k := range m.holders[n.module] {
-		part := m.appeal(i, k) / total
+		part := appeal(k) / total
 		f.Arrivals[i*kinds+k] = part * f.inbound[i]
 		f.Runs[i*kinds+k] += part * f.inbound[i]
 		f.Load[n.route*kinds+k] += part * f.inboundCPU[i]

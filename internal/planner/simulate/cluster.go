@@ -46,6 +46,8 @@ type Cluster struct {
 	KeySkew float64
 	// Slowness is how much more CPU one machine in seven takes for the same work.
 	Slowness float64
+	// Noise is the standard deviation of a report's CPU, as a part of it. It starts as 0.03.
+	Noise float64
 	// Overcount is the bytes by which every module measures too large.
 	Overcount int64
 	// Staggered makes the machines report at different instants of a second.
@@ -97,7 +99,7 @@ type replica struct {
 // New returns a cluster of that many machines, about to deploy w for the first time.
 func New(w *workload.Workload, machines int, seed uint64) *Cluster {
 	c := &Cluster{
-		Workload: w, Costs: Loopback, Network: 1, Touch: 0.0003, random: rand.New(rand.NewPCG(seed, 2)),
+		Workload: w, Costs: Loopback, Network: 1, Noise: 0.03, Touch: 0.0003, random: rand.New(rand.NewPCG(seed, 2)),
 		Now: clock.Time(time.Hour), Rate: w.Traffic.PeakPerMachine * float64(machines),
 	}
 	for range machines {

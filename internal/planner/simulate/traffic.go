@@ -196,7 +196,7 @@ func (c *Cluster) serve() {
 		used, cores, second.Busiest = used+m.busy, cores+m.Cores, max(second.Busiest, m.busy/m.Cores)
 		// A gateway refuses what would queue for more than a second.
 		m.backlog = min(max(0, m.backlog+m.busy/m.Cores-1), 1)
-		cpu := min(m.Cores, m.busy*(1+0.03*c.random.NormFloat64()))
+		cpu := min(m.Cores, m.busy*(1+c.Noise*c.random.NormFloat64()))
 		if c.Staggered {
 			late := cpu * float64(i) / float64(len(f.up))
 			cpu, m.unreported = cpu-late+m.unreported, late
