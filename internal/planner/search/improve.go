@@ -84,7 +84,15 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 	}
 	// To an estimate, a layout that routing can even out looks no better than one that it cannot.
 	near.Effort, near.Heat, near.Rounds = effort*polishEffort, polishHeat, polishRounds
-	return cheapest(model.Score, known, best, Anneal(model, best, near, random))
+	best = cheapest(model.Score, known, best, Anneal(model, best, near, random))
+	if len(rules.Modules) <= smallProgram {
+		// Few machines make coarse steps, so the best layout may be one that is poor without routing.
+		for _, heat := range heats[:len(heats)/2] {
+			near.Effort, near.Heat = 2*effort/float64(len(heats)), heat
+			best = cheapest(model.Score, best, Anneal(model, best, near, random))
+		}
+	}
+	return best
 }
 
 func hasLone(rules *layout.Rules, l layout.Layout) bool {
