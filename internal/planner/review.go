@@ -158,7 +158,7 @@ func (p *Planner) consider(why occasion, seconds float64) {
 	case secondLook:
 		accept = o.paysWithin(quickPayback, len(p.members))
 		if !p.steady(model, current) || o.savesCalls(model, current) {
-			accept = o.paysWithin(lossSeconds, len(p.members)) || o.gain >= leastGain && p.overload() > 0
+			accept = accept || o.gain >= minGain && o.paysWithin(lossSeconds, len(p.members)) || o.gain >= leastGain && p.overload() > 0
 		}
 	default:
 		if !p.profile.InBurst() {
