@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 	"unsafe"
@@ -12,11 +13,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// blocks is a range of addresses outside Go's heap, whose first bytes have pages.
+// blocks is a range of addresses outside Go's heap, divided on the boundaries of huge pages.
 type blocks struct {
 	mapping []byte
-	// held is the part that has been touched. It begins and ends on a block's boundary.
-	held []byte
+	// all lists every block. The first held of them have been given pages.
+	all  [][]byte
+	held int
 }
 
 func mapBlocks(capacity int64) (*blocks, error) {
@@ -24,7 +26,7 @@ func mapBlocks(capacity int64) (*blocks, error) {
 	if mode, _ := os.ReadFile("/proc/sys/vm/overcommit_memory"); strings.TrimSpace(string(mode)) == "2" {
 		return nil, errors.New("vm.overcommit_memory is 2")
 	}
-	mapping, err := unix.Mmap(-1, 0, int(capacity)+2*blockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+	mapping, err := unix.Mmap(-1, 0, int(capacity)+3*blockSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 	if err != nil {
 		return nil, fmt.Errorf("mmap: %w", err)
 	}
@@ -36,19 +38,38 @@ func mapBlocks(capacity int64) (*blocks, error) {
 		_ = unix.Madvise(mapping, advice) // the reserve works without any of them
 	}
 	start := -uintptr(unsafe.Pointer(&mapping[0])) % blockSize
-	return &blocks{mapping: mapping, held: mapping[start:start]}, nil
+	return &blocks{mapping: mapping, all: slices.Collect(slices.Chunk(mapping[start:], blockSize))}, nil
 }
 
-func (b *blocks) size() int64 { return int64(len(b.held)) }
+func (b *blocks) size() int64 { return int64(b.held) * blockSize }
 
 func (b *blocks) unmap() { _ = unix.Munmap(b.mapping) } // it fails only for a range that is not mapped
 
 // shrink frees whole blocks until at most size bytes are held.
 func (b *blocks) shrink(size int64) {
-	if size -= size % blockSize; size < b.size() {
-		_ = advise(b.held[size:], unix.MADV_DONTNEED) // the kernel can still discard them
-		b.held = b.held[:size]
+	for b.size() > size {
+		b.free(b.held - 1)
 	}
+}
+
+// free moves a block that is held to just after those that are.
+func (b *blocks) free(i int) {
+	_ = advise(b.all[i], unix.MADV_DONTNEED) // the kernel can still discard it
+	b.held--
+	b.all[i], b.all[b.held] = b.all[b.held], b.all[i]
+}
+
+// forgetDiscarded frees the blocks whose first page the kernel has taken, and reports whether there were any.
+func (b *blocks) forgetDiscarded() bool {
+	before := b.held
+	for i := b.held - 1; i >= 0; i-- {
+		var resident byte
+		_, _, errno := unix.RawSyscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&b.all[i][0])), 1, uintptr(unsafe.Pointer(&resident)))
+		if errno == 0 && resident&1 == 0 {
+			b.free(i)
+		}
+	}
+	return b.held < before
 }
 
 // grow takes blocks until size bytes are held, or it has used the CPU that is allowed.
@@ -57,14 +78,14 @@ func (b *blocks) grow(size int64, allowed time.Duration) (used time.Duration, er
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	for began := threadTime(); b.size() < size && used < allowed; used = threadTime() - began {
-		block := b.held[len(b.held):][:blockSize]
+		block := b.all[b.held]
 		for i := 0; i < blockSize; i += os.Getpagesize() {
 			block[i] = 1
 		}
 		if err := advise(block, unix.MADV_FREE); err != nil {
 			return used, fmt.Errorf("MADV_FREE: %w", err)
 		}
-		b.held = b.held[:len(b.held)+blockSize]
+		b.held++
 	}
 	return used, nil
 }

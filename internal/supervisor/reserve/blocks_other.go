@@ -21,4 +21,6 @@ func (*blocks) shrink(int64) {}
 
 func (*blocks) grow(int64, time.Duration) (time.Duration, error) { return 0, nil }
 
+func (*blocks) forgetDiscarded() bool { return false }
+
 func hasFreeMemory() bool { return false }

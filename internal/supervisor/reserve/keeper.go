@@ -11,8 +11,13 @@ import (
 	"github.com/placewell/placewell/internal/sleep"
 )
 
-// The reserve is filled for a stint, and then rests so as to keep to its share of a core.
-const stint = time.Millisecond
+const (
+	// The reserve is filled for a stint, and then rests so as to keep to its share of a core.
+	stint = time.Millisecond
+	// Blocks that the kernel has discarded are looked for, and replaced, after a pause that doubles
+	// between these bounds while any are found. A container that is too small loses some every time.
+	firstAudit, lastAudit = 5 * time.Second, 10 * time.Minute
+)
 
 // Config describes a machine.
 type Config struct {
@@ -39,7 +44,7 @@ func New(config Config) *Keeper { return &Keeper{config: config, expected: make(
 // Expect says that a process is about to grow. It never blocks.
 func (k *Keeper) Expect() { sleep.Wake(k.expected) }
 
-// Held returns the size of the reserve, with any pages that the kernel has discarded.
+// Held returns the size of the reserve, with any pages that the kernel has lately discarded.
 func (k *Keeper) Held() int64 { return k.held.Load() }
 
 // VersionSize returns the bytes that a version has lately held on this machine.
@@ -66,9 +71,17 @@ func (k *Keeper) keep(ctx context.Context) error {
 		used     time.Duration // the CPU that it took
 		idle     float64       // the part of the machine that was spare then
 	)
+	auditedAt, auditPause := time.Now(), firstAudit
 	for {
-		now := time.Now()
-		t := p.decide(now, k.config.Usage(), blocks.size())
+		now, usage := time.Now(), k.config.Usage()
+		if now.Sub(auditedAt) >= auditPause {
+			if auditedAt, auditPause = now, min(2*auditPause, lastAudit); blocks.forgetDiscarded() {
+				p.reported = true
+			} else {
+				auditPause = firstAudit
+			}
+		}
+		t := p.decide(now, usage, blocks.size())
 		blocks.shrink(t.most)
 		rest := func() time.Duration {
 			return time.Duration(float64(used)/fillShare(idle, t.fresh)) - time.Since(filledAt)

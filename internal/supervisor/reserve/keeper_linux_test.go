@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/placewell/placewell/internal/must"
 )
 
@@ -51,5 +53,23 @@ func TestTheKernelMayDiscardAllOfTheReserve(t *testing.T) {
 	stop()
 	if running.Wait(); discardable(t) != 0 || k.Held() != 0 {
 		t.Errorf("%d bytes outlive the keeper", discardable(t))
+	}
+}
+
+func TestDiscardedBlocksAreReplaced(t *testing.T) {
+	const size = 8 * blockSize
+	b := must.Get(mapBlocks(size))
+	defer b.unmap()
+	if must.Get(b.grow(size, time.Hour)); b.forgetDiscarded() {
+		t.Fatal("blocks were lost with no pressure")
+	}
+	for _, i := range []int{0, 3, 7} {
+		must.Pass(t, advise(b.all[i], unix.MADV_DONTNEED)) // as reclaim does
+	}
+	if !b.forgetDiscarded() || b.size() != 5*blockSize {
+		t.Fatalf("%d blocks of 8 are counted after 3 were lost", b.held)
+	}
+	if must.Get(b.grow(size, time.Hour)); b.forgetDiscarded() || b.size() != size || discardable(t) > size {
+		t.Errorf("%d blocks are held, and %d bytes are resident", b.held, discardable(t))
 	}
 }

@@ -57,7 +57,7 @@ type policy struct {
 	backed int64
 	// slowBlocks counts the blocks in a row that the hypervisor had to supply.
 	slowBlocks int
-	// reported is set when those show that backed is too high.
+	// reported is set when backed is known to be too high.
 	reported bool
 }
 
