@@ -152,7 +152,7 @@ func (l *link) dial(ctx context.Context) (*rpc.Conn, error) {
 		address = LocalAddress(l.peer.Incarnation)
 	}
 	config := l.router.config
-	target := rpc.Target{Role: pki.Process, Service: Service, Version: l.router.version.Load(), Incarnation: l.peer.Incarnation, Lanes: true}
+	target := rpc.Target{Role: pki.Process, Service: Service, Version: l.router.version.Load(), Incarnation: l.peer.Incarnation}
 	return config.Dialer.Dial(ctx, address, target)
 }
 

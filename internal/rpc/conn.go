@@ -24,7 +24,6 @@ var (
 // once it has failed it stays so.
 type Conn struct {
 	out       *sender
-	lanes     *lanes // nil if it may have none
 	done      chan struct{}
 	idle      sync.Pool // of *call
 	inFlight  atomic.Int32
@@ -81,13 +80,7 @@ func newConn(s *socket, frames *frameReader, patience Patience) *Conn {
 }
 
 // InFlight returns how many calls are under way.
-func (c *Conn) InFlight() int {
-	calls := c.inFlight.Load()
-	for _, lane := range c.lanes.list() {
-		calls += lane.inFlight.Load()
-	}
-	return int(calls)
-}
+func (c *Conn) InFlight() int { return int(c.inFlight.Load()) }
 
 // Responsive reports whether the connection is a good one for a new call: it is
 // open, and the server has not left a ping unanswered.
@@ -108,9 +101,6 @@ func (c *Conn) Err() error {
 func (c *Conn) Close() error {
 	c.refuseNew(net.ErrClosed)
 	c.out.socket.Close()
-	if c.lanes != nil {
-		c.lanes.close()
-	}
 	<-c.done
 	return nil
 }
@@ -140,11 +130,10 @@ func (c *Conn) Call(ctx context.Context, op uint16, request, reply []byte) ([]by
 func (c *Conn) call(ctx context.Context, h header, request, reply []byte) ([]byte, error) {
 	k := c.idle.Get().(*call)
 	k.reply = reply
-	lane := c.lane()
-	if err := lane.start(ctx, k, h, request); err != nil {
+	if err := c.start(ctx, k, h, request); err != nil {
 		return nil, err
 	}
-	if lane.await(ctx, k) {
+	if c.await(ctx, k) {
 		defer func() {
 			*k = call{done: k.done}
 			c.idle.Put(k)
@@ -156,8 +145,7 @@ func (c *Conn) call(ctx context.Context, h header, request, reply []byte) ([]byt
 		c.noteLag(k)
 		c.mu.Unlock()
 	}
-	c.lanes.count(len(request) + k.size)
-	return lane.result(k)
+	return c.result(k)
 }
 
 // await returns once k is settled, which the end of ctx brings about. It reports

@@ -11,7 +11,6 @@ import (
 
 	"github.com/placewell/placewell/internal/outcome"
 	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/processor"
 )
 
 // protocol is the version of the frames and the greeting.
@@ -33,10 +32,6 @@ type Target struct {
 	Version, Incarnation uint64
 	// Patience overrides the dialer's.
 	Patience Patience
-	// Lanes lets Dial's Conn use several connections while it is busy. It is for a
-	// service that keeps nothing for each connection, and needs an Incarnation, so
-	// that all reach one server.
-	Lanes bool
 }
 
 // Dialer opens connections. The zero value can open only local ones.
@@ -70,12 +65,7 @@ func (d *Dialer) Dial(ctx context.Context, address string, target Target) (*Conn
 	if err != nil {
 		return nil, outcome.Refused("%w", err)
 	}
-	c, err := d.Connect(ctx, conn, target)
-	if most := min(processor.Allowed(), mostLanes); err == nil && target.Lanes && most > 1 {
-		target.Lanes = false
-		c.lanes = newLanes(most, func(ctx context.Context) (*Conn, error) { return d.Dial(ctx, address, target) })
-	}
-	return c, err
+	return d.Connect(ctx, conn, target)
 }
 
 // Connect is Dial on a connection that exists already, and which it takes over.

@@ -17,8 +17,7 @@
 // anything else. Whoever queues a frame on an idle connection also writes it,
 // without blocking; a goroutine is started only when the socket is full or other
 // frames keep coming. Handlers run on workers that the server reuses,
-// unless the service intercepts its calls. A Conn that is too busy for that may
-// spread its calls over several connections: see Target.Lanes.
+// unless the service intercepts its calls.
 package rpc
 
 import "time"

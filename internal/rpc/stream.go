@@ -22,8 +22,6 @@ func (c *Conn) Open(ctx context.Context, op uint16, request []byte) (*Stream, er
 }
 
 func (c *Conn) open(ctx context.Context, h header, request []byte) (*Stream, error) {
-	c.lanes.count(len(request))
-	c = c.lane()
 	s := new(Stream)
 	s.pipe.init(c.out, 0)
 	s.call.pipe = &s.pipe
