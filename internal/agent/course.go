@@ -29,8 +29,6 @@ type course struct {
 	// does. The caller must then not have to wait for the method.
 	apart   bool
 	sampled bool
-	// away is set if the call is counted in request.away.
-	away bool
 	// returned is set if the method did, and lasted if scope is known to have outlasted it.
 	returned, lasted bool
 }
@@ -142,10 +140,7 @@ func (c *course) enter() *frame {
 		c.edge.End()
 		return nil
 	}
-	if c.apart || !s.request.entrant.IsCurrent() {
-		c.away = true
-		s.request.away.Add(1)
-	}
+	s.request.calls.Add(1)
 	if c.apart || c.sampled {
 		return nil
 	}
@@ -156,9 +151,7 @@ func (c *course) enter() *frame {
 func (c *course) leave(err *error) {
 	c.lasted = c.scope.lasts()
 	c.edge.End()
-	if c.away {
-		c.scope.request.away.Add(-1)
-	}
+	c.scope.request.calls.Add(-1)
 	if !c.returned {
 		c.panicked(err, recover())
 	}

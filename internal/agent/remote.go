@@ -70,8 +70,8 @@ func callRemote[A, R any](s *scope, to *method, b *decl.Bound[A, R], edge *traff
 // in reply, or the call's error.
 func (s *scope) send(target route.Target, request []byte, reply *buffer.Buffer) ([]byte, error) {
 	a, ctx := s.agent, s.context()
-	s.request.away.Add(1)
-	defer s.request.away.Add(-1)
+	s.request.calls.Add(1)
+	defer s.request.calls.Add(-1)
 	err := a.config.Router.Do(ctx, target, func(conn rpc.Coalescing, _ bool) error {
 		if !a.lease.valid() { // the router may have waited
 			return errNoLease

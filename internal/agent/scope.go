@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/outcome"
@@ -20,10 +19,8 @@ type request struct {
 	era *era
 	// unknown is set once anything in it has had an unknown outcome.
 	unknown atomic.Bool
-	// entrant is the goroutine on which it entered the process, and away counts the
-	// calls that may outlast that goroutine's work: all but its own local ones.
-	entrant goroutine.ID
-	away    atomic.Int32
+	// calls counts those that are under way, which may outlast the handler or method.
+	calls atomic.Int32
 	// failure is set by Fail.
 	failure atomic.Pointer[error]
 	// handler is the frame of its HTTP handler, if that runs here. Only that frame has the
@@ -84,7 +81,6 @@ type arrival struct {
 func (a *Agent) arrive(parent context.Context, e *era, node *traffic.Node, md *metadata) *frame {
 	n := &arrival{scope: scope{agent: a, parent: parent, lease: a.lease.term.Load().ctx, metadata: md}}
 	n.request, n.first, n.shared.era = &n.shared, frame{scope: &n.scope, node: node}, e
-	n.shared.entrant = goroutine.Current()
 	if node.Calls() {
 		nodes := node.Route.Nodes()
 		n.frames = make([]frame, len(nodes))

@@ -109,7 +109,7 @@ func (a *Agent) admit(ctx context.Context, e *era, edge *traffic.Edge, md *metad
 	err := f.guard(what, func() error { return work(f, replica) })
 	return ending{
 		err:     err,
-		unknown: s.request.away.Load() > 0 || s.request.unknown.Load(),
+		unknown: s.request.calls.Load() > 0 || s.request.unknown.Load(),
 		lapsed:  !a.lease.valid() || s.lease.Err() != nil,
 	}, nil
 }
