@@ -36,7 +36,7 @@ func (c *compiler) program(t reflect.Type, path string) (*program, error) {
 	if p, ok := c.programs[t]; ok {
 		return p, nil
 	}
-	p := &program{typ: t, size: t.Size()}
+	p := newProgram(t)
 	c.programs[t] = p
 	return p, c.fill(p, path)
 }
@@ -120,7 +120,7 @@ func (c *compiler) emitArray(p *program, t reflect.Type, offset uintptr, path st
 		return nil
 	}
 	// The element's shared program may be unfinished, so it gets one of its own.
-	elem := &program{typ: t.Elem(), size: t.Elem().Size()}
+	elem := newProgram(t.Elem())
 	if err := c.fill(elem, path+"[]"); err != nil || elem.size == 0 {
 		return err
 	}

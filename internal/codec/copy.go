@@ -67,7 +67,7 @@ func (c *copier) slice(o *op, at unsafe.Pointer) {
 	if s.data == nil || !c.enter(s.len, o.elem.size) {
 		return
 	}
-	*s = sliceHeader{o.elem.clone(s.data, s.len), s.len, s.len}
+	o.elem.cloneSlice(s)
 	c.values(o.elem, s.data, s.len)
 	c.leave()
 }
@@ -76,7 +76,7 @@ func (c *copier) pointer(o *op, at *unsafe.Pointer) {
 	if *at == nil || !c.enter(1, o.elem.size) {
 		return
 	}
-	*at = o.elem.clone(*at, 1)
+	*at = o.elem.clone(*at)
 	c.values(o.elem, *at, 1)
 	c.leave()
 }

@@ -164,9 +164,7 @@ func (d *decoder) slice(o *op, at unsafe.Pointer) {
 		return
 	}
 	if !o.elem.raw {
-		first := o.elem.allocate(n)
-		*(*sliceHeader)(at) = sliceHeader{first, n, n}
-		d.values(o.elem, first, n)
+		d.values(o.elem, o.elem.makeSlice((*sliceHeader)(at), n).UnsafePointer(), n)
 	} else if memory, ok := d.take(n * int(o.elem.size)); ok {
 		*(*sliceHeader)(at) = sliceHeader{cloneBytes(memory), n, n}
 	}
@@ -179,7 +177,7 @@ func (d *decoder) pointer(o *op, at unsafe.Pointer) {
 		return
 	}
 	if n == 1 {
-		fresh := o.elem.allocate(1)
+		fresh := reflect.New(o.elem.typ).UnsafePointer()
 		*(*unsafe.Pointer)(at) = fresh
 		d.values(o.elem, fresh, 1)
 	} else {

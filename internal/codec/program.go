@@ -22,7 +22,9 @@ import (
 type program struct {
 	typ  reflect.Type
 	size uintptr
-	ops  []op
+	// one views a value, and several a slice of them.
+	one, several view
+	ops          []op
 	// shared holds the ops whose memory an assignment does not copy.
 	shared []op
 	// linked is set if those are all slices and pointers.
@@ -33,6 +35,10 @@ type program struct {
 	raw bool
 	// strings is set if a value may reach a string.
 	strings bool
+}
+
+func newProgram(t reflect.Type) *program {
+	return &program{typ: t, size: t.Size(), one: viewOf(t), several: viewOf(reflect.SliceOf(t))}
 }
 
 type opCode uint8
