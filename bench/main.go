@@ -69,7 +69,7 @@ func main() {
 	f.IntVar(&b.GOGC, "gogc", 400, "GOGC of every server process, in runs without state")
 	f.IntVar(&b.PeerProcs, "peer-procs", 0, "GOMAXPROCS of each process of Weaver and gRPC (0: all the cores)")
 	f.IntVar(&b.Seconds, "seconds", 6, "how long each rate is tried")
-	f.DurationVar(&b.warmUp, "warm-up", time.Minute, "traffic before Placewell's search, for its planner; a peer gets a fifth")
+	f.DurationVar(&b.warmUp, "warm-up", time.Minute, "traffic before the search, the same for every system")
 	f.Float64Var(&b.Rate, "rate", 0, "send this many requests a second, in the rollout too, in place of the search")
 	f.StringVar(&b.host.Source, "source", ".", "the `directory` of the bench module")
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

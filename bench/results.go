@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/placewell/placewell/bench/drive"
@@ -24,6 +25,9 @@ type results struct {
 	RolloutP99     report.Figure `json:"rollout_p99_ratio"`
 	RolloutWorst   report.Figure `json:"rollout_worst_second_ratio"`
 
+	// P50 has the first route's medians behind each ratio of best rates, under the ratio's key.
+	P50 map[string]medians `json:"p50_ms"`
+
 	Setup   setup                 `json:"setup"`
 	Systems map[string]served     `json:"systems"`
 	Rollout *drive.Rollout        `json:"rollout"`
@@ -35,6 +39,12 @@ type results struct {
 type served struct {
 	drive.Point
 	Layout string `json:"layout"`
+}
+
+// medians are each taken at that system's own best rate.
+type medians struct {
+	Placewell report.Figure `json:"placewell"`
+	Peer      report.Figure `json:"peer"`
 }
 
 type localCall struct {
@@ -55,7 +65,7 @@ type idleCost struct {
 
 func newResults() results {
 	return results{
-		Systems: map[string]served{}, Local: map[string]localCall{},
+		P50: map[string]medians{}, Systems: map[string]served{}, Local: map[string]localCall{},
 		Remote: map[string]remoteCall{}, Idle: map[string]idleCost{},
 	}
 }
@@ -68,7 +78,13 @@ func ratio(a, b report.Figure) report.Figure {
 }
 
 func (r *results) derive() {
-	over := func(peer string) report.Figure { return ratio(r.Systems["placewell"].Rate, r.Systems[peer].Rate) }
+	over := func(peer string) report.Figure {
+		ours, theirs := r.Systems["placewell"], r.Systems[peer]
+		if ours.Rate > 0 && theirs.Rate > 0 {
+			r.P50["vs_"+strings.ReplaceAll(peer, "-", "_")] = medians{ours.P50, theirs.P50}
+		}
+		return ratio(ours.Rate, theirs.Rate)
+	}
 	r.VsWeaver, r.VsWeaverDirect, r.VsGRPC, r.VsMonolith = over("weaver"), over("weaver-direct"), over("grpc"), over("monolith")
 	r.LocalVsWeaver = ratio(r.Local["weaver"].Nanos, r.Local["placewell"].Nanos)
 	r.Remote128 = ratio(r.Remote["placewell_128"].Rate, r.Remote["weaver_128"].Rate)
@@ -102,8 +118,15 @@ func (r *results) print(to io.Writer) {
 		"local_vs_weaver": r.LocalVsWeaver, "remote_vs_weaver_128": r.Remote128, "remote_vs_weaver_2k": r.Remote2k,
 		"rollout_p99_ratio": r.RolloutP99, "rollout_worst_second_ratio": r.RolloutWorst,
 	}
-	maps.DeleteFunc(ratios, func(_ string, f report.Figure) bool { return math.IsNaN(float64(f)) })
-	table(out, "ratio\t", ratios, func(f report.Figure) []any { return []any{f} })
+	rows := map[string][]any{}
+	for key, f := range ratios {
+		if p50, ok := r.P50[key]; ok {
+			rows[key] = []any{f, fmt.Sprintf("p50 %v ms, and the peer's %v", p50.Placewell, p50.Peer)}
+		} else if !math.IsNaN(float64(f)) {
+			rows[key] = []any{f, ""}
+		}
+	}
+	table(out, "ratio\t\t", rows, func(cells []any) []any { return cells })
 }
 
 func table[Row any](out io.Writer, heading string, rows map[string]Row, cells func(Row) []any) {

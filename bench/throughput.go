@@ -79,7 +79,6 @@ func (b *bench) throughput(ctx context.Context, name string) error {
 func (b *bench) best(ctx context.Context, s *system.System, d *drive.Driver) (served, error) {
 	search := drive.Search{Cores: b.Cores, WarmUp: b.warmUp, Seconds: b.Seconds, Fixed: b.Rate}
 	if s.Operator == nil {
-		search.WarmUp /= 5
 		point, err := d.Best(ctx, search)
 		return served{point, s.Layout}, err
 	}
