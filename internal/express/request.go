@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/net/http/httpguts"
 
-	"github.com/placewell/placewell/internal/uri"
 )
 
 // request is the memory of a connection's present request.
@@ -22,7 +21,6 @@ type request struct {
 	blank *http.Request
 	// head and content are as they came, in case net/http must read them again.
 	head, content string
-	target        url.URL
 	body          body
 	values        []string
 }
@@ -65,8 +63,9 @@ func (r *request) parseTarget(line string) bool {
 	if !ok || !strings.HasPrefix(r.RequestURI, "/") || strings.Contains(r.RequestURI, " ") {
 		return false
 	}
-	r.URL = &r.target
-	return uri.Parse(r.RequestURI, r.URL) == nil
+	var err error
+	r.URL, err = url.ParseRequestURI(r.RequestURI)
+	return err == nil
 }
 
 func (r *request) parseField(line string) bool {

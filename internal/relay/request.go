@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/field"
-	"github.com/placewell/placewell/internal/uri"
 )
 
 // Request is a request at the gateway, matched to a route.
@@ -49,7 +48,6 @@ func (r *Request) Append(b []byte) []byte {
 // received is a request in its process, with room for the parts of a usual one.
 type received struct {
 	http.Request
-	target url.URL
 	body   wholeBody
 	values [4]string
 	connDetails
@@ -106,10 +104,10 @@ func (h *received) decode(b []byte) (route int, streamed bool, err error) {
 		h.body.text.Reset(d.copied[len(b)-d.Left():])
 		h.Body = &h.body
 	}
-	if h.URL = &h.target; h.Method == http.MethodConnect && !strings.HasPrefix(h.RequestURI, "/") {
-		h.URL.Host = h.RequestURI
+	if h.Method == http.MethodConnect && !strings.HasPrefix(h.RequestURI, "/") {
+		h.URL = &url.URL{Host: h.RequestURI}
 	} else {
-		err = uri.Parse(h.RequestURI, h.URL)
+		h.URL, err = url.ParseRequestURI(h.RequestURI)
 	}
 	return route, streamed, err
 }
