@@ -11,7 +11,6 @@ import (
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
-
 )
 
 // request is the memory of a connection's present request.

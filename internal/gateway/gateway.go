@@ -28,7 +28,6 @@ import (
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/ledger"
-	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/overload"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/rpc"
@@ -67,7 +66,6 @@ type Gateway struct {
 	openEnded atomic.Int64 // event streams and upgrades among the requests
 	leaving   atomic.Bool
 	lastLog   atomic.Int64
-	deadlines lifetime.FarDeadlines
 	origins   originGrants
 	unrouted  [len(outcomeNames)]atomic.Uint64
 

@@ -23,7 +23,7 @@ func (q *request) serveUnrouted() {
 		return
 	}
 	id := q.identify()
-	q.life.ExpireAt(time.Now().Add(unroutedTimeout), &q.gateway.deadlines, &q.far)
+	q.life.Until = time.Now().Add(unroutedTimeout)
 	defer q.life.Cancel()
 	found, err := id.locate(&q.life, unroutedTimeout)
 	switch standing := found.verdict.Standing; {
@@ -45,7 +45,7 @@ func (q *request) serveKeyed() {
 	book, timeout := q.gateway.ledger, q.match.entry.Timeout
 	id := q.identify()
 	ctx, began := &q.life, time.Now()
-	ctx.ExpireAt(began.Add(timeout), &q.gateway.deadlines, &q.far)
+	ctx.Until = began.Add(timeout)
 	defer ctx.Cancel()
 	found, err := id.locate(ctx, timeout)
 	claiming := time.Since(began)

@@ -39,7 +39,6 @@ type request struct {
 	turnedAway bool              // its turn never came
 
 	life      lifetime.Context // of its run
-	far       lifetime.Postponement
 	toClient  lifetime.Link
 	departure departure
 
@@ -131,7 +130,7 @@ func (q *request) end() {
 }
 
 func (q *request) servePlain() {
-	q.life.ExpireAt(time.Now().Add(q.match.entry.Timeout), &q.gateway.deadlines, &q.far)
+	q.life.Until = time.Now().Add(q.match.entry.Timeout)
 	q.followClient()
 	defer q.life.Cancel()
 	defer q.toClient.Break()

@@ -27,8 +27,6 @@ var reasons = [...]error{cancelled: context.Canceled, expired: context.DeadlineE
 type Context struct {
 	// Until is its deadline, if it has one. It is set before any other use.
 	Until time.Time
-	// far is set by ExpireAt.
-	far *Postponement
 
 	state atomic.Int32
 	// awaited is set once done is, which then never changes.
@@ -204,17 +202,9 @@ func (c *Context) watch() {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch {
-	case !c.state.CompareAndSwap(unwatched, watched) || left <= 0:
-	case c.far != nil && left > 2*longestPostponement:
-		c.postpone()
-	default:
-		c.startTimer(left)
+	if c.state.CompareAndSwap(unwatched, watched) && left > 0 {
+		c.timer = time.AfterFunc(left, func() { c.end(expired) })
 	}
-}
-
-func (c *Context) startTimer(left time.Duration) {
-	c.timer = time.AfterFunc(left, func() { c.end(expired) })
 }
 
 func (c *Context) end(reason int32) {
@@ -229,8 +219,6 @@ func (c *Context) end(reason int32) {
 	}
 	if c.timer != nil {
 		c.timer.Stop()
-	} else if c.far != nil {
-		c.far.link.Break()
 	}
 	l := c.links
 	c.links = nil

@@ -14,7 +14,6 @@ type servedKey struct{}
 // served is a call at the server, and the context of its handler.
 type served struct {
 	lifetime.Context
-	far      lifetime.Postponement
 	session  *session
 	id       uint32
 	op       uint16

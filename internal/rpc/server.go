@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/buffer"
-	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/pki"
 )
 
@@ -34,8 +33,7 @@ type Server struct {
 	// Version and Incarnation are what a Target may demand.
 	Version, Incarnation uint64
 
-	workers   workers
-	deadlines lifetime.FarDeadlines
+	workers workers
 
 	mu        sync.Mutex
 	services  map[string]service
@@ -113,7 +111,7 @@ func (s *Server) ServeConn(conn net.Conn) {
 		return
 	}
 	serving := &session{
-		out: newSender(sock, kindPong), binding: bound, workers: &s.workers, deadlines: &s.deadlines,
+		out: newSender(sock, kindPong), binding: bound, workers: &s.workers,
 		anonymous: !peer.Local && peer.Role == "",
 		parts:     map[uint32]*buffer.Buffer{},
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/buffer"
-	"github.com/placewell/placewell/internal/lifetime"
 	"github.com/placewell/placewell/internal/outcome"
 )
 
@@ -17,7 +16,6 @@ type session struct {
 	binding
 	out       *sender
 	workers   *workers
-	deadlines *lifetime.FarDeadlines
 	anonymous bool
 
 	// Only the reader uses these.
@@ -118,7 +116,7 @@ func (s *session) start(h header, request *buffer.Buffer) error {
 	k := &served{session: s, id: h.id, op: h.op, streamed: h.flags&flagStream != 0, request: request}
 	k.delay = h.flags >> delayShift << delayShift
 	if h.number > 0 {
-		k.ExpireAt(time.Now().Add(time.Duration(h.number)), s.deadlines, &k.far)
+		k.Until = time.Now().Add(time.Duration(h.number))
 	}
 	admitted, err := s.admit(k)
 	if admitted && !s.intercepted(k) {
