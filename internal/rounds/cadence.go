@@ -4,8 +4,8 @@ import "time"
 
 const (
 	// Rounds grow from nothing to longest as the idle part of the CPU falls from ample to scarce.
-	// One under shortest gathers too little to pay.
-	shortest, longest = 400 * time.Microsecond, 2 * time.Millisecond
+	// One under shortest gathers too little to pay. Longer ones would double a request's median wait.
+	shortest, longest = 400 * time.Microsecond, time.Millisecond
 	scarce, ample     = 0.09, 0.19
 	// A review moves the mean of that part by slowly, since a burst of other work is over before
 	// rounds could help, and they would add their wait to it. But below spent a backlog is building,
