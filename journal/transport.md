@@ -51,6 +51,8 @@ did not (390, 245, 327, 1,070). The one-core figure for 64 callers was 2.3 µs a
 
 ## A busy link gets lanes
 
+Lanes were [later removed](pruning.md), since no workload is busy enough to open one.
+
 **Problem.** 64 callers between two processes of 4 cores made 1.7 to 1.8 times Weaver's calls, and kept 3 to 5 of 8 cores busy. We had blamed encryption on one
 goroutine. But the profile had the writers and the readers each under half of a core. Nothing was full: the callers move in convoys, and each stage
 waits for a sleeping core to wake.
