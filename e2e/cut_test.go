@@ -15,8 +15,11 @@ func TestACutDoesNotWaitOutALease(t *testing.T) {
 	t.Parallel()
 	c := start(t, local.Options{Machines: 3, Lease: 2 * patience})
 	finish := load(t, fresh, always(c.Machines[0].Gateway))
+	// The second of these has a standby to evict.
 	c.ok(c.deployment(`greeting = "two"`)...)
+	c.ok(c.deployment(`greeting = "three"`)...)
 	finish()
-	r := c.history()[1]
-	t.Logf("the cut came %v after the command, and the longest hold was %v ms", r.Cut.Sub(r.Requested).Round(time.Millisecond), r.MaxHoldMS)
+	for _, r := range c.history()[1:] {
+		t.Logf("the cut came %v after the command, and the longest hold was %.1f ms", r.Cut.Sub(r.Requested).Round(time.Millisecond), r.MaxHoldMS)
+	}
 }

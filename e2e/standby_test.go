@@ -113,6 +113,7 @@ func TestARollbackAdoptsTheStandby(t *testing.T) {
 	}
 	contains(t, c.ok("logs"), "the job has ended version=1")
 	expect(t, c.gateway+"/alone", "false")
+	contains(t, c.ok("status"), "standby   version 1")
 
 	c.rollBack(3)
 	expect(t, c.gateway+"/who", "good 3 3")
@@ -192,6 +193,22 @@ func TestAStandbyOutlivesItsLeader(t *testing.T) {
 			t.Fatalf("the processes were %v, and those of version %d are %v", good, version, adopted)
 		}
 	}
+	finish()
+}
+
+func TestAStandbyFollowsDrainsAndRestarts(t *testing.T) {
+	c := startUnderstudy(t, local.Options{Machines: 4, Lease: shortLease}, `name = "good"`)
+	finish := c.watch(c.Machines[:3])
+	c.ok(c.release(`name = "bad"`)...)
+	c.ok("drain", c.Machines[2].Name)
+	must.Pass(t, c.Machines[3].Stop())
+	must.Pass(t, c.Machines[3].Start())
+	must.Eventually(t, "the machine is back", func() bool { return healthy(c.Machines[3].Gateway) })
+	c.rollBack(3)
+	if r := c.history()[1]; !r.Retired.IsZero() {
+		t.Errorf("the standby was not adopted: %+v", r)
+	}
+	expect(t, c.Machines[3].Gateway+"/who", "good 3 3")
 	finish()
 }
 

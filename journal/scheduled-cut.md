@@ -108,3 +108,30 @@ Safety rests on no schedule, and a lease that moves in steps is only ever shorte
 a lease may have up to 500 ms less left than it had before this change.
 
 With it, at `b9d8910`, seeds 1 to 1,000,000 of the [simulation](rollout-simulation.md) passed, in ten parts and with its quiet gateways: 6,644,812 cuts and 7,927,929 leaders. Every mutant is still caught.
+
+## Not waiting out the lease
+
+**Problem.** Every deploy waited 1.22 leases, 12 s, for rights that live gateways could have given up in a round trip. The goal for a change of settings was 2 s.
+
+**Options.** Only the last was built, since the others fail on paper.
+
+- *Short rights all the time.* Rights of 1 s need four renewals a second from each of 600 busy machines, and every election would hold requests.
+- *Short rights while green starts.* The same costs for the minute that a large green takes, and no gain for a small one: the long rights are already out when the command comes.
+- *A recall* (kept). This is the hybrid that was put aside above. The leader caps rights at an instant 450 ms ahead, and tells nodes to ask at once. A holder replaces
+  its right with the capped one, ignores the replies to all that it had asked before, and names the recall in its next request. Only then does the leader lower its record.
+  It costs each node one message and two renewals. The proof changes in one place: a holder uses the union of its grants *since the last recall that it followed*.
+
+If a holder has not confirmed when the cut is due to be logged, the cap goes back to the end of its right, 300 ms before anyone needs that. It then counts as silent, so the
+fleet is not polled for 12 s. Once it asks again there is another recall, with twice the time to confirm.
+
+Simulated, 600 gateways, from the command to the first admission (`TestOnlyASilentGatewayDelaysACut`, one seed each):
+
+| healthy | one long dead | a new leader | one paused for 2 s | one just dead | one node of v0.4.0 |
+| --- | --- | --- | --- | --- | --- |
+| 0.69 s | 0.69 s | 0.69 s | 3.9 s | 8.7 s | 11.1 s |
+
+The simulated holds did not change: 5.9 ms, and 44 ms with a leader that takes 40 µs a packet. One mutant, a recall that outlives its cap, survived 20,000 seeds and was removed:
+the same grant raises the record again, so it changes nothing.
+
+**What was lost.** The 12 s had hidden work: touching green's room for garbage, and opening its last connections. Both now come before readiness or right after it. A build that
+crashes some seconds after it starts used to be dropped in that wait, and is now cut to.

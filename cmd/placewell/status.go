@@ -41,6 +41,9 @@ func showSummary(out io.Writer, s admin.Status) {
 	} else {
 		fmt.Fprintln(out, "serving   version", s.Serving)
 	}
+	if s.Standby != 0 {
+		fmt.Fprintln(out, "standby   version", s.Standby)
+	}
 	if s.Stores == nil {
 		fmt.Fprintln(out, "store     no shard yet; see `placewell shard add`")
 	}

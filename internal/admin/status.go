@@ -17,6 +17,8 @@ type Status struct {
 	Leader   string    `json:"leader"`
 	Serving  uint64    `json:"serving"`
 	Managers []Replica `json:"managers"`
+	// Standby is the version that is kept warm for a rollback, or 0.
+	Standby uint64 `json:"standby,omitempty"`
 	// Stores is nil until a shard has been added.
 	Stores   *kv.Map     `json:"stores"`
 	Store    StoreHealth `json:"store"`

@@ -24,6 +24,9 @@ func (r *reign) status(context.Context, struct{}) (admin.Status, error) {
 	if state.Restored {
 		status.Serving = 0
 	}
+	if state.Standby {
+		status.Standby = state.Blue.Version
+	}
 	programs := map[control.Version]*control.Program{}
 	for _, p := range placers {
 		programs[p.release.Version] = &p.release.Program
