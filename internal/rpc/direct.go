@@ -11,9 +11,19 @@ import (
 
 // TryWrite is Write if all of b can be sent without waiting. Otherwise it sends
 // nothing and reports false.
-func (s *Stream) TryWrite(b []byte) bool {
-	p := &s.pipe
-	if s.writeDone || len(b) > maxPayload {
+func (s *Stream) TryWrite(b []byte) bool { return !s.writeDone && s.pipe.tryWrite(b) }
+
+// TryWriter returns the TryWrite of the stream of a handler's ctx, or nil if it has
+// none. Any goroutine may use it.
+func TryWriter(ctx context.Context) func([]byte) bool {
+	if stream, ok := StreamOf(ctx).(handlerStream); ok {
+		return stream.pipe.tryWrite
+	}
+	return nil
+}
+
+func (p *pipe) tryWrite(b []byte) bool {
+	if len(b) > maxPayload {
 		return false
 	}
 	p.mu.Lock()
@@ -39,13 +49,21 @@ func (s *Stream) TryWrite(b []byte) bool {
 // Consume gives take all that arrives on the stream of a handler's ctx, in order,
 // and mostly on the goroutine that reads the connection. Take must be quick, and
 // must not keep the bytes. Consume returns take's first error, io.EOF at the
-// stream's end, or that of ctx, and take is not called after that.
+// stream's end, or that of ctx, and take is not called after that. The bytes of one
+// TryWrite are never split.
 func Consume(ctx context.Context, take func([]byte) error) error {
 	stream, ok := StreamOf(ctx).(handlerStream)
 	if !ok {
 		return errors.New("the call has no stream")
 	}
-	p := stream.pipe
+	return stream.pipe.consume(take)
+}
+
+// Consume is the function of that name, for the caller's end. It returns once the
+// call has ended, if take has not failed before.
+func (s *Stream) Consume(take func([]byte) error) error { return s.pipe.consume(take) }
+
+func (p *pipe) consume(take func([]byte) error) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.take = take

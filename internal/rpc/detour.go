@@ -1,0 +1,34 @@
+package rpc
+
+import "context"
+
+// A Detour is one call whose reply may also come by another way.
+type Detour struct {
+	conn *Conn
+	call call
+}
+
+// NewDetour returns a call that has yet to be made.
+func (c *Conn) NewDetour() *Detour { return &Detour{c, call{done: make(chan struct{}, 1)}} }
+
+// Call is Conn.Call, and may be used once.
+func (d *Detour) Call(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
+	d.call.reply = reply
+	if err := d.conn.start(ctx, &d.call, header{kind: kindCall, op: op}, request); err != nil {
+		return nil, err
+	}
+	d.conn.await(ctx, &d.call)
+	return d.conn.result(&d.call)
+}
+
+// Answer ends the call with reply, if it is under way, and keeps no reference to
+// that. The server is not told, and its own reply is dropped.
+func (d *Detour) Answer(reply []byte) {
+	c, k := d.conn, &d.call
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.calls.get(k.id) == k {
+		k.reply = append(k.reply[:len(k.reply)-k.size], reply...)
+		c.settle(k, nil)
+	}
+}
