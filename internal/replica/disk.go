@@ -92,6 +92,7 @@ func (g *Group) execute(batch *pebble.Batch, a *consensus.Apply) error {
 		}
 		if p, ok := command.Tag.(*Pending); ok {
 			p.result = result
+			p.relayed.Store(command.Relayed)
 		}
 	}
 	return nil

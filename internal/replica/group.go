@@ -168,9 +168,12 @@ func (g *Group) with(input func(*consensus.Core)) error {
 	if work.Apply != nil {
 		g.applies <- work.Apply
 	}
-	for _, e := range work.Send {
-		g.send(e)
+	for _, message := range work.Relay {
+		if g.config.Relay != nil {
+			g.config.Relay(message)
+		}
 	}
+	g.sendAll(work.Send)
 	if outline := g.core.Outline(); outline != g.outline {
 		g.outline = outline
 		g.changed.Ring()
@@ -183,6 +186,7 @@ func (g *Group) with(input func(*consensus.Core)) error {
 	}
 	clear(work.Send)
 	clear(work.Answers)
+	clear(work.Relay)
 	return nil
 }
 

@@ -36,36 +36,56 @@ type link struct {
 	used   bool // since the last check for idleness
 }
 
-// send is called with mu held.
-func (g *Group) send(e consensus.Envelope) {
-	if e.IsSnapshot() {
-		g.users.Go(func() { g.sendSnapshot(e) })
-		return
-	}
-	l := g.links[e.Address]
-	if l == nil {
-		l = &link{address: e.Address, queue: make(chan consensus.Envelope, linkQueue)}
-		g.links[e.Address] = l
-		g.users.Go(func() { g.runLink(l) })
-	}
-	l.used = true
-	if l.unsent == 0 && l.stream != nil && isSmall(e) {
-		if l.buf = frame.Append(l.buf[:0], 0, e.Append); l.stream.TryWrite(l.buf) {
-			return
+// sendAll is called with mu held. Neighbours with one address share a packet.
+func (g *Group) sendAll(envelopes []consensus.Envelope) {
+	for len(envelopes) > 0 {
+		first, n := envelopes[0], 1
+		if first.IsSnapshot() {
+			g.users.Go(func() { g.sendSnapshot(first) })
+		} else {
+			for n < len(envelopes) && envelopes[n].Address == first.Address && !envelopes[n].IsSnapshot() {
+				n++
+			}
+			g.send(first.Address, envelopes[:n])
 		}
-	}
-	select {
-	case l.queue <- e:
-		l.unsent++
-	default:
+		envelopes = envelopes[n:]
 	}
 }
 
-// isSmall reports whether writing e costs less than waking its link would.
-func isSmall(e consensus.Envelope) bool {
+func (g *Group) send(address string, envelopes []consensus.Envelope) {
+	l := g.links[address]
+	if l == nil {
+		l = &link{address: address, queue: make(chan consensus.Envelope, linkQueue)}
+		g.links[address] = l
+		g.users.Go(func() { g.runLink(l) })
+	}
+	l.used = true
+	if l.unsent == 0 && l.stream != nil && areSmall(envelopes) {
+		l.buf = l.buf[:0]
+		for _, e := range envelopes {
+			l.buf = frame.Append(l.buf, 0, e.Append)
+		}
+		if l.stream.TryWrite(l.buf) {
+			return
+		}
+	}
+	for _, e := range envelopes {
+		select {
+		case l.queue <- e:
+			l.unsent++
+		default:
+		}
+	}
+}
+
+// areSmall reports whether writing the envelopes costs less than waking their link would.
+func areSmall(envelopes []consensus.Envelope) bool {
 	size := 0
-	for _, entry := range e.Raft.GetEntries() {
-		size += len(entry.Data)
+	for _, e := range envelopes {
+		size += len(e.Raft.GetContext())
+		for _, entry := range e.Raft.GetEntries() {
+			size += len(entry.Data)
+		}
 	}
 	return size <= directSize
 }

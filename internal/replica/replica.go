@@ -76,8 +76,11 @@ type Config struct {
 	// Thrifty spares the followers that a commit does not need: they get the log
 	// in bulk, a few milliseconds late. It suits a group that commits all the time.
 	Thrifty bool
-	Logger  *slog.Logger // default slog.Default()
-	FS      vfs.FS       // default the operating system's
+	// Relay is given the Relay of some proposals that other members made, once they are
+	// committed, and before their proposers know. It must neither wait nor call the group.
+	Relay  func([]byte)
+	Logger *slog.Logger // default slog.Default()
+	FS     vfs.FS       // default the operating system's
 
 	// Benchmarks override these defaults.
 	pipeline   int

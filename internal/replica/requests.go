@@ -13,16 +13,18 @@ type Proposal struct {
 	Command  []byte // copied before Submit returns
 	Term     uint64 // if not zero, it is refused unless this replica leads in that term
 	Reclaims bool   // it frees space, so a nearly full disk takes it
+	Relay    []byte // if not nil, it may go to a follower's Config.Relay, and must not be changed
 }
 
 // Pending is a request under way.
 type Pending struct {
-	group  *Group
-	done   chan struct{}
-	term   uint64
-	result any
-	err    error
-	then   atomic.Pointer[func()] // set by Then, or else by end
+	group   *Group
+	done    chan struct{}
+	term    uint64
+	result  any
+	err     error
+	relayed atomic.Bool
+	then    atomic.Pointer[func()] // set by Then, or else by end
 }
 
 func (g *Group) newPending() *Pending { return &Pending{group: g, done: make(chan struct{})} }
@@ -86,6 +88,10 @@ func (p *Pending) Wait(ctx context.Context) (any, error) {
 	return p.result, p.err
 }
 
+// Relayed reports, of a command that has committed, whether a follower has
+// probably been given its Relay.
+func (p *Pending) Relayed() bool { return p.relayed.Load() }
+
 // Submit starts a proposal without waiting, or refuses it. Accepted proposals
 // enter the log in the order of the calls: if one commits, so have all that
 // were accepted before it in the same term. Waiting ones share one fsync.
@@ -100,7 +106,9 @@ func (g *Group) Submit(proposal Proposal) (*Pending, error) {
 			refusal = outcome.Refused("%w: %w", errClosed, &NotLeader{})
 			return
 		}
-		refusal = c.Propose(consensus.Proposal{Tag: p, Command: proposal.Command, Term: proposal.Term, Reclaims: proposal.Reclaims})
+		refusal = c.Propose(consensus.Proposal{
+			Tag: p, Command: proposal.Command, Term: proposal.Term, Reclaims: proposal.Reclaims, Relay: proposal.Relay,
+		})
 	}); err != nil {
 		return nil, err
 	}

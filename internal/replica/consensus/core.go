@@ -74,6 +74,7 @@ type Core struct {
 	standing standing
 	election election
 	requests requests
+	relays   relays
 	held     bool
 	acks     uint64 // how many have advanced a pursuit
 }
@@ -178,6 +179,7 @@ func (c *Core) settle() {
 		c.handOver()
 	}
 	if c.role == raft.StateLeader {
+		c.sendRelays()
 		c.startBatch()
 		c.startRound()
 		c.collect()

@@ -16,6 +16,7 @@ const (
 	kindCanvass        // the first round of a ballot: Raft is a vote request
 	kindConfirm        // the second round
 	kindConfirmed      // its answer
+	kindRelay          // Raft has an entry's term and index, and its proposal's Relay as Context
 	kinds
 )
 
@@ -27,6 +28,7 @@ const (
 	isFit               // it would make a good leader
 	isFull              // its disk is nearly full
 	isLeaderless
+	canRelay // it can parse kindRelay
 )
 
 // Envelope is a message between two members.

@@ -87,7 +87,18 @@ var safetyRules = map[string][]struct{ rule, right, wrong string }{
 		{"a read needs a quorum", "c.node.ReadIndex(nil)", "c.roundEnded(c.hard.Commit)"},
 		{"a read joins no round that has begun", "r.readers = append(r.readers, tag)",
 			"if n := len(r.rounds); n > 0 { r.rounds[n-1].readers = append(r.rounds[n-1].readers, tag) } else { r.readers = append(r.readers, tag) }"},
+		{"a round keeps its wait for relays", "max(index, r.rounds[r.ended].index)", "index"},
 		{"a read waits for the state", " && rounds[done].index <= c.log.applied.Index", ""},
+	},
+	"relay.go": {
+		{"a relay waits for the leader's disk", " && r.pending[i].index <= r.synced", ""},
+		{"only a group of three relays", "c.majority() != 2", "false"},
+		{"a suspect is sent no relay", "p.is(isTrusted) && ", ""},
+		{"only a seat's holder is sent a relay", "c.present(seat, recentTicks)", "c.now-p.heard <= recentTicks"},
+		{"a relay waits for the follower's disk", " && r.Index <= acked.Index", ""},
+		{"a relay needs the log of its own leader", "r.Term == acked.Term && ", ""},
+		{"a refused append releases no relay", "isAck(m) && ", ""},
+		{"a read waits for what was relayed", "r.relayed = p.index", ""},
 	},
 	"requests.go": {
 		{"a read rides on a batch that began later", "round{r.readers, last}", "round{r.readers, c.last.Index}"},

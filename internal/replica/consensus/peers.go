@@ -105,6 +105,8 @@ func (c *Core) receive(e Envelope) {
 		c.askedToConfirm(seat, p, m.GetTerm())
 	case e.kind == kindConfirmed:
 		c.countConfirmation(seat, p.incarnation, m.GetTerm())
+	case e.kind == kindRelay:
+		c.askedToRelay(m)
 	case isFromLeader(m.GetType()):
 		c.follow(m)
 	default:
@@ -226,7 +228,8 @@ func (c *Core) envelope(k kind, seat uint64, address string, m *pb.Message) Enve
 	return e
 }
 
-func (c *Core) condition() (is condition) {
+func (c *Core) condition() condition {
+	is := canRelay
 	if c.standing.trusted {
 		is |= isTrusted
 	}

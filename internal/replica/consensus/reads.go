@@ -29,14 +29,14 @@ func (c *Core) startRound() {
 	r := &c.requests
 	if len(r.readers) > 0 && len(r.queued) == 0 && !c.held && len(r.rounds)-r.ended < maxRounds && c.leading() {
 		c.work.Round = true
-		r.rounds, r.readers = append(r.rounds, round{readers: r.readers}), nil
+		r.rounds, r.readers = append(r.rounds, round{r.readers, r.relayed}), nil
 		c.node.ReadIndex(nil) // Raft ends rounds in order
 	}
 }
 
 func (c *Core) roundEnded(index uint64) {
 	if r := &c.requests; r.ended < len(r.rounds) {
-		r.rounds[r.ended].index = index
+		r.rounds[r.ended].index = max(index, r.rounds[r.ended].index)
 		r.ended++
 		c.answerReads()
 	}

@@ -39,6 +39,9 @@ type Proposal struct {
 	Command  []byte
 	Term     uint64 // if not zero, the only term in which to propose it
 	Reclaims bool   // it frees space, so a nearly full disk takes it
+	// Relay, if not nil, may come out in the Work of a follower that knows the
+	// command to be committed. It is neither logged nor sent again.
+	Relay []byte
 }
 
 // requests are the callers that wait on a leader.
@@ -48,17 +51,23 @@ type requests struct {
 	backlog int
 	batches []uint64 // the last index of each uncommitted batch
 
+	synced   uint64 // the last index that the leader has acknowledged to itself
+	unsynced int    // how many of the last pending ones sendRelays has yet to see
+	relayed  uint64 // the last index whose relay was sent
+
 	readers []any   // waiting for a round to begin
-	rounds  []round // in order; the first ended ones have an index
+	rounds  []round // in order; the first ended ones have their final index
 	ended   int
 	riding  []round // in order; their round is the commit of a batch
 	reads   int
 }
 
 type proposed struct {
-	tag   any
-	entry *pb.Entry
-	index uint64
+	tag     any
+	entry   *pb.Entry
+	index   uint64
+	relay   []byte
+	relayer uint64 // the seat that was sent it
 }
 
 // round is a quorum round, and the reads that arrived before it began.
@@ -84,13 +93,13 @@ func (c *Core) Propose(p Proposal) error {
 	case c.requests.backlog > maxBacklog:
 		return outcome.Refused("over %d MiB of commands wait to commit", maxBacklog>>20)
 	}
-	c.queue(p.Tag, commandData(p.Command))
+	c.queue(p.Tag, commandData(p.Command), p.Relay)
 	return nil
 }
 
-func (c *Core) queue(tag any, data []byte) {
+func (c *Core) queue(tag any, data, relay []byte) {
 	r, entry := &c.requests, &pb.Entry{Data: data}
-	r.queued = append(r.queued, proposed{tag: tag, entry: entry})
+	r.queued = append(r.queued, proposed{tag: tag, entry: entry, relay: relay})
 	r.backlog += weight(entry)
 	c.settle()
 }
@@ -133,7 +142,7 @@ func (c *Core) Replace(tag any, from, to string) {
 	case support < c.majority() || len(c.moves) > 0 || slices.ContainsFunc(c.requests.queued, isMove):
 		c.answer(tag, outcome.Refused("replacing %s needs a trusted majority without it, and no other replacement under way", from))
 	default:
-		c.queue(tag, moveEntry(seat, to))
+		c.queue(tag, moveEntry(seat, to), nil)
 	}
 }
 
@@ -154,6 +163,7 @@ func (c *Core) startBatch() {
 		entries[i], p.index = p.entry, c.last.Index+1+uint64(i)
 		r.pending = append(r.pending, p)
 	}
+	r.unsynced += len(entries)
 	last := c.last.Index + uint64(len(entries))
 	r.batches, c.work.Round = append(r.batches, last), true
 	if len(r.readers) > 0 {
@@ -164,15 +174,15 @@ func (c *Core) startBatch() {
 	c.step(&pb.Message{Type: pb.MsgProp.Enum(), From: new(c.seat), Entries: entries})
 }
 
-// committed returns the tag of the proposal at index, if there is one.
-func (r *requests) committed(index uint64) any {
+// committed returns the proposal at index, or else one without a tag.
+func (r *requests) committed(index uint64) proposed {
 	if len(r.pending) == 0 || r.pending[0].index != index {
-		return nil
+		return proposed{}
 	}
 	p := r.pending[0]
 	r.pending[0], r.pending = proposed{}, r.pending[1:]
-	r.backlog -= weight(p.entry)
-	return p.tag
+	r.backlog, r.unsynced = r.backlog-weight(p.entry), min(r.unsynced, len(r.pending))
+	return p
 }
 
 func (c *Core) failRequests() {

@@ -17,6 +17,7 @@ type script struct {
 	sent    []Envelope
 	answers map[any]error
 	written Hard
+	relayed []string
 
 	writesStall, appliesStall, catchUpStalls bool
 	write                                    *Write
@@ -31,10 +32,10 @@ type sender struct {
 	condition         condition
 }
 
-func trustedPeer(seat uint64) sender { return sender{seat, 10 * seat, isTrusted | isFit} }
+func trustedPeer(seat uint64) sender { return sender{seat, 10 * seat, isTrusted | isFit | canRelay} }
 
 // restartedPeer is the suspect that holds seat after its nth restart.
-func restartedPeer(seat, n uint64) sender { return sender{seat, 10*seat + n, isLeaderless} }
+func restartedPeer(seat, n uint64) sender { return sender{seat, 10*seat + n, isLeaderless | canRelay} }
 
 func (p sender) trusted() sender {
 	p.condition |= isTrusted
@@ -94,6 +95,9 @@ func (s *script) drain() {
 		s.sent = append(s.sent, work.Send...)
 		for _, a := range work.Answers {
 			s.answers[a.Tag] = a.Err
+		}
+		for _, message := range work.Relay {
+			s.relayed = append(s.relayed, string(message))
 		}
 		if work.Write != nil {
 			s.write = work.Write
@@ -231,7 +235,7 @@ func (s *script) confirm(voters ...sender) {
 
 // propose logs a command at a leader, and returns a test of whether it has committed.
 func (s *script) propose(tag string) (committed func() bool) {
-	s.require(s.Propose(Proposal{Tag: tag, Command: []byte(tag)}) == nil, "a leader takes a proposal")
+	s.require(s.Propose(Proposal{Tag: tag, Command: []byte(tag), Relay: []byte(tag)}) == nil, "a leader takes a proposal")
 	s.drain()
 	index := s.last.Index
 	return func() bool { return s.hard.Commit >= index }

@@ -27,7 +27,7 @@ func chaos(seed uint64, f flaws, trace func(string, ...any)) *world {
 	m := &nemesis{world: w, majorityLoss: w.chance(0.2)}
 	all := []func(*node){
 		m.restart, m.restart, m.powerCut, m.wipe, m.wipe, m.rollBack, m.rollBack, m.pause, m.stall, m.fill,
-		m.cutOff, m.cutOff, m.cutLinks, m.resign, m.replace, m.kill, m.ambush,
+		m.cutOff, m.cutOff, m.cutLinks, m.resign, m.replace, m.kill, m.ambush, m.strandFollower,
 	}
 	for range 3 + w.random.IntN(4) {
 		m.faults = append(m.faults, pick(w, all...))
@@ -171,6 +171,26 @@ func (m *nemesis) ambush(n *node) {
 	m.isolate(n, true)
 	m.cut[n.id][leader.id], m.cut[leader.id][n.id] = false, false
 	m.after(2*m.span(), func() { clear(m.cut[:]) })
+}
+
+// strandFollower leaves the leader's last entries with n alone. Then the leader loses
+// its power, perhaps before it has synced them, and n is cut off while the others go on.
+func (m *nemesis) strandFollower(n *node) {
+	i := slices.IndexFunc(m.nodes, (*node).leads)
+	if i < 0 || m.nodes[i] == n {
+		return
+	}
+	leader := m.nodes[i]
+	m.isolate(leader, true)
+	m.cut[leader.id][n.id] = false
+	if m.chance(0.5) {
+		m.stall(leader)
+	}
+	leader.input(leader.core, leader.propose)
+	m.run(m.random.IntN(4 * m.slowness))
+	pick(m.world, m.restart, m.pause, m.wipe, m.rollBack)(leader)
+	clear(m.cut[:])
+	pick(m.world, m.cutOff, m.restart, m.wipe, m.rollBack)(n)
 }
 
 func (m *nemesis) pause(n *node) { n.pausedUntil = m.now + m.span() }

@@ -130,6 +130,9 @@ func (n *node) input(core *Core, f func()) {
 	if work.CatchUp {
 		n.later(pick(n.world, 0, 0, 30, 300), core.CaughtUp)
 	}
+	for _, message := range work.Relay {
+		n.relayed(n, n.proposals[binary.BigEndian.Uint64(message)])
+	}
 	for _, a := range work.Answers {
 		n.answered(n, a)
 	}
@@ -176,7 +179,8 @@ func (n *node) apply(a *Apply) {
 
 func (n *node) propose() {
 	p := n.newProposal()
-	if err := n.core.Propose(Proposal{Tag: p, Command: binary.BigEndian.AppendUint64(nil, p.id)}); err != nil {
+	id := binary.BigEndian.AppendUint64(nil, p.id)
+	if err := n.core.Propose(Proposal{Tag: p, Command: id, Relay: id}); err != nil {
 		n.answered(n, Answer{Tag: p, Err: err})
 	}
 }

@@ -21,14 +21,16 @@ func fail(kind error, format string, args ...any) {
 	panic(fmt.Errorf("%w: "+format, append([]any{kind}, args...)...))
 }
 
-// oracle knows the one true history: whatever any replica has ever applied.
+// oracle knows the one true history: whatever any replica has ever applied or relayed.
 type oracle struct {
 	digests   []uint64 // by index
 	latest    Checkpoint
 	commits   []commit
 	leaders   map[uint64]*Core // by term
 	proposals []*proposal      // by id
-	recovered bool             // the operator has called Recover
+	promised  []*proposal      // relayed, and not yet applied anywhere
+	relays    uint64
+	recovered bool // the operator has called Recover
 
 	// The highest index and the latest read that a client has seen succeed.
 	acknowledged, confirmed uint64
@@ -42,12 +44,13 @@ type commit struct {
 }
 
 type proposal struct {
-	id                uint64
-	index             uint64 // at which it was applied
-	answered, refused bool
+	id                         uint64
+	index                      uint64   // at which it was applied
+	logged                     Position // set once its relay is sent
+	answered, refused, relayed bool
 }
 
-// read must see everything that was applied anywhere before it began.
+// read must see everything that was applied or relayed anywhere before it began.
 type read struct {
 	serial uint64
 	floor  Position
@@ -65,7 +68,33 @@ func (o *oracle) newProposal() *proposal {
 
 func (o *oracle) newRead() read {
 	o.reads++
-	return read{o.reads, o.latest.Position}
+	floor := o.latest.Position
+	for _, p := range o.promised {
+		if p.logged.Index > floor.Index {
+			floor = p.logged
+		}
+	}
+	return read{o.reads, floor}
+}
+
+// relayed takes a follower's word that p is committed.
+func (o *oracle) relayed(n *node, p *proposal) {
+	n.log("%s relays %v", n.address, p.logged)
+	p.relayed, o.relays, o.promised = true, o.relays+1, append(o.promised, p)
+	if p.refused {
+		fail(errWrongAnswer, "%+v was relayed", p)
+	}
+	o.checkPromises()
+}
+
+// checkPromises requires what was relayed to be applied in its place.
+func (o *oracle) checkPromises() {
+	o.promised = slices.DeleteFunc(o.promised, func(p *proposal) bool {
+		if p.logged.Index <= o.latest.Index && p.index != p.logged.Index {
+			fail(errLostCommit, "%+v was relayed, but not applied there", p)
+		}
+		return p.index != 0
+	})
 }
 
 // observe checks a replica's digest at an index, or records it if it is the first there.
@@ -96,6 +125,7 @@ func (o *oracle) reached(state machine, term uint64) {
 	if state.Index > o.latest.Index {
 		o.latest = state.Checkpoint
 		o.commits = append(o.commits, commit{state.Position, term})
+		o.checkPromises()
 	}
 }
 
@@ -103,7 +133,7 @@ func (o *oracle) answered(n *node, a Answer) {
 	switch tag := a.Tag.(type) {
 	case *proposal:
 		tag.refused = errors.Is(a.Err, outcome.ErrRefused)
-		if tag.answered || tag.refused && tag.index != 0 || !tag.refused && !errors.Is(a.Err, outcome.ErrUnknown) {
+		if tag.answered || tag.refused && (tag.index != 0 || tag.relayed) || !tag.refused && !errors.Is(a.Err, outcome.ErrUnknown) {
 			fail(errWrongAnswer, "%+v got %v", tag, a.Err)
 		}
 		tag.answered = true

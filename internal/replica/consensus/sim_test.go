@@ -75,7 +75,7 @@ func TestSimulation(t *testing.T) {
 		}
 		return
 	}
-	var entries, terms, reads, failures atomic.Uint64
+	var entries, terms, reads, relays, failures atomic.Uint64
 	forSeeds(*seedCount, func(seed uint64) bool {
 		w, err := try(chaos, seed, flaws{}, nil)
 		if err != nil {
@@ -85,9 +85,10 @@ func TestSimulation(t *testing.T) {
 		entries.Add(w.latest.Index)
 		terms.Add(uint64(len(w.leaders)))
 		reads.Add(w.reads)
+		relays.Add(w.relays)
 		return true
 	})
-	t.Logf("%d runs: %d entries committed, %d leaders, %d reads", *seedCount, entries.Load(), terms.Load(), reads.Load())
+	t.Logf("%d runs: %d entries committed, %d relayed, %d leaders, %d reads", *seedCount, entries.Load(), relays.Load(), terms.Load(), reads.Load())
 }
 
 func TestSeedReplaysRun(t *testing.T) {

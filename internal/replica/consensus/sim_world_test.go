@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"container/heap"
+	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -138,6 +139,9 @@ func (w *world) send(from *node, e Envelope) {
 		if p.envelope, err = ParseEnvelope(from.address, e.Append(nil)); err != nil {
 			panic(err)
 		}
+	}
+	if m := e.Raft; e.kind == kindRelay {
+		w.proposals[binary.BigEndian.Uint64(m.Context)].logged = Position{m.GetTerm(), m.GetIndex()}
 	}
 	if w.tap != nil {
 		w.tap(p)

@@ -83,9 +83,17 @@ func TestCommitCostsOneMessageEachWay(t *testing.T) {
 	w, _ := settled(1, 3)
 	w.slowness = 1
 	messages, before, reads := 0, len(w.commits), w.reads
-	w.tap = func(packet) { messages++ }
+	relayed := map[uint64]bool{} // by index
+	w.tap = func(p packet) {
+		if index := p.envelope.Raft.GetIndex(); p.envelope.kind == kindRelay && !relayed[index] {
+			relayed[index] = true
+		} else {
+			messages++
+		}
+	}
 	w.run(10 * second)
-	// Besides: heartbeats, the append that follows each, and the client's reads.
+	// Besides: heartbeats, the append that follows each, the client's reads, and one
+	// relay for each proposal that asks for it.
 	batches := len(w.commits) - before
 	if t.Logf("%d batches took %d messages", batches, messages); messages > 4*batches+8*110+4*int(w.reads-reads) {
 		t.Fail()

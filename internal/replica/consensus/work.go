@@ -21,6 +21,8 @@ type Work struct {
 	Apply *Apply
 	// Answers end requests, other than proposals that committed.
 	Answers []Answer
+	// Relay holds the Relay of proposals that are committed, and were made elsewhere.
+	Relay [][]byte
 	// CatchUp asks, once, for whatever the state refers to. Then call CaughtUp.
 	CatchUp bool
 	// Round says that a quorum round began, for the sake of Hold.
@@ -54,6 +56,8 @@ type Command struct {
 	Index uint64
 	Data  []byte
 	Tag   any // the proposal's, if it was made here and is still unanswered
+	// Relayed says that a follower has probably given out the proposal's Relay.
+	Relayed bool
 }
 
 // Answer ends the request with the given tag.
@@ -92,7 +96,7 @@ func (d *disk) waited(now int64) (ticks int64) {
 // are valid until the next call of any other method.
 func (c *Core) Take() Work {
 	work := c.work
-	c.work = Work{Send: work.Send[:0], Answers: work.Answers[:0]}
+	c.work = Work{Send: work.Send[:0], Answers: work.Answers[:0], Relay: work.Relay[:0]}
 	return work
 }
 
@@ -152,12 +156,18 @@ func isAck(m *pb.Message) bool { return m.GetType() == pb.MsgAppResp && !m.GetRe
 // release delivers the responses that waited for w.
 func (c *Core) release(w *Write) {
 	c.work.Send = append(c.work.Send, w.replies...)
+	for _, e := range w.replies {
+		c.noteReleased(e.Raft)
+	}
 	for _, m := range w.local {
 		switch {
 		case c.isBallotVote(m):
 			c.countVote(c.seat, c.config.Incarnation, m)
 		case m.GetType() == pb.MsgAppResp && !c.standing.trusted:
 			c.standing.ownAck = m
+		case m.GetType() == pb.MsgAppResp && m.GetTerm() == c.hard.Term && c.role == raft.StateLeader:
+			c.requests.synced = m.GetIndex()
+			c.step(m)
 		default:
 			c.step(m)
 		}
@@ -172,16 +182,16 @@ func (c *Core) queueApply(m *pb.Message) {
 	a := d.applies[len(d.applies)-1]
 	a.Commands = slices.Grow(a.Commands, len(m.Entries))
 	for _, e := range m.Entries {
-		tag := c.requests.committed(e.GetIndex())
-		a.bytes, a.awaited = a.bytes+weight(e), a.awaited || tag != nil
+		p := c.requests.committed(e.GetIndex())
+		a.bytes, a.awaited = a.bytes+weight(e), a.awaited || p.tag != nil
 		if hasKind(e, entryCommand) {
-			a.Commands = append(a.Commands, Command{e.GetIndex(), e.Data[1:], tag})
+			a.Commands = append(a.Commands, Command{e.GetIndex(), e.Data[1:], p.tag, c.wasRelayed(p)})
 			continue
 		}
 		c.moves = slices.DeleteFunc(c.moves, func(move *pb.Entry) bool { return move.GetIndex() <= e.GetIndex() })
 		c.setRoster(c.roster.after(e.Data), e.GetIndex())
-		if tag != nil {
-			c.answer(tag, nil)
+		if p.tag != nil {
+			c.answer(p.tag, nil)
 		}
 	}
 	a.Checkpoint = Checkpoint{PositionOf(m.Entries[len(m.Entries)-1]), c.roster}
