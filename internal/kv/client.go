@@ -25,6 +25,7 @@ var (
 // Client is a Store whose records are on shard servers. It finds each shard's
 // serving member and follows it through failures. It is safe for concurrent use.
 type Client struct {
+	dialer *rpc.Dialer
 	pool   *rpc.Pool
 	ctx    context.Context // ends with Close
 	cancel context.CancelFunc
@@ -53,6 +54,7 @@ func NewClient(dialer *rpc.Dialer, incarnation uint64) *Client {
 	patience := rpc.Patience{GiveUp: 1500 * time.Millisecond}
 	c := &Client{
 		incarnation: incarnation,
+		dialer:      dialer,
 		pool:        rpc.NewPool(dialer, rpc.Target{Role: pki.Store, Service: Service, Patience: patience}),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

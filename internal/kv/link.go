@@ -33,6 +33,7 @@ type link struct {
 	// guesser is the latest conn whose server takes Write.Guess.
 	guesser atomic.Pointer[rpc.Conn]
 	writes  window
+	relays  listener
 	places  chan struct{} // holds a value for each more operation that may be sent
 	history history
 
@@ -47,7 +48,9 @@ type link struct {
 }
 
 func newLink(client *Client, shard int) *link {
-	l := &link{client: client, shard: shard, incarnation: client.incarnation, places: make(chan struct{}, maxUnderWay)}
+	// Each link has a name of its own, so that no receipt can pass for another shard's.
+	l := &link{client: client, shard: shard, incarnation: client.incarnation ^ uint64(shard)<<56, places: make(chan struct{}, maxUnderWay)}
+	l.relays.client, l.relays.incarnation = client, l.incarnation
 	for range maxUnderWay {
 		l.leave()
 	}
@@ -60,6 +63,7 @@ func (l *link) setServers(servers []string) {
 	l.mu.Lock()
 	l.servers = servers
 	l.mu.Unlock()
+	l.relays.setServers(servers)
 	l.search()
 }
 
@@ -106,8 +110,13 @@ func (l *link) leave() { l.places <- struct{}{} }
 
 var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
+// A caller is a connection, or a call on one that a follower may answer.
+type caller interface {
+	Call(ctx context.Context, op uint16, request, reply []byte) ([]byte, error)
+}
+
 // exchange makes one call of an operation on records.
-func exchange(ctx context.Context, conn *rpc.Conn, op uint16, encode func([]byte) []byte) (answer Answer, err error) {
+func exchange(ctx context.Context, conn caller, op uint16, encode func([]byte) []byte) (answer Answer, err error) {
 	buf := requestBuffers.Get().(*[]byte)
 	defer requestBuffers.Put(buf)
 	*buf = encode((*buf)[:0])
@@ -142,7 +151,11 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 			return nil
 		}
 		r.Guess = r.Guess && l.guesser.Load() == conn
-		answer, err = exchange(a.ctx, conn, OpSwap, r.Append)
+		if first := a.deadline.IsZero(); first && l.relays.ready() {
+			answer, err = l.relays.swap(a.ctx, conn, r)
+		} else {
+			answer, err = exchange(a.ctx, conn, OpSwap, r.Append)
+		}
 		if err != nil && !errors.Is(err, outcome.ErrRefused) {
 			r.Try++
 		}

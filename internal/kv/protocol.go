@@ -16,6 +16,9 @@ const (
 	OpGet uint16 = iota + 1
 	OpSwap
 	OpList
+	// OpSwapRelayed is OpSwap from a client that has OpListen open at every server. If
+	// the write is applied, the reply may come up to RelayBackstop late.
+	OpSwapRelayed
 )
 
 // The other operations.
@@ -47,6 +50,8 @@ type Description struct {
 	Used bool
 	// Guesses, in the reply to OpAwait, means that it can parse Write.Guess.
 	Guesses bool
+	// Relays, in the reply to OpAwait, means that its followers may relay receipts.
+	Relays bool
 }
 
 // Spaces is the reply to OpSpaces. Names need not be text.

@@ -83,6 +83,7 @@ func (l *link) await(ctx context.Context, found func(), rank int, address string
 				if d.Guesses {
 					l.guesser.Store(conn)
 				}
+				l.relays.offered.Store(d.Relays)
 				if old := l.conn.Swap(conn); old != nil && old != conn {
 					old.Close() // What waits on it is sent again, to conn.
 				}

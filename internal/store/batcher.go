@@ -40,6 +40,7 @@ type job struct {
 	request kv.Request
 	change  func(*shard.Batch) // in place of request
 	answer  kv.Answer
+	relay   bool // its client listens for a follower's word
 	err     error
 	// ended, if set, is called first. Then done, if set, is closed; otherwise
 	// call is answered and the job is used again.
@@ -213,9 +214,12 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 		return left, false
 	}
 	giving := batch.Giving()
-	txn.Commit(changes, func(err error) {
+	commit(txn, changes, taken, func(relayed bool, err error) {
 		cancel()
 		s.written.add(taken, began, err)
+		if relayed {
+			taken = s.backstop.hold(taken)
+		}
 		endAll(taken, err)
 		if s.report(err); err == nil && giving {
 			s.wakeMover()

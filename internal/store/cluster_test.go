@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/metrics"
 	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
@@ -24,7 +25,6 @@ import (
 // clientHost is where every client dials from.
 const clientHost = "127.0.0.1"
 
-// eventually waits until holds, for much longer than any test should need.
 // A cluster is some shards, whose servers run in this process, and their manager.
 type cluster struct {
 	t         *testing.T
@@ -69,6 +69,7 @@ type server struct {
 func (s *server) host() string { return hostOf(s.config.Address) }
 
 func (s *server) start() {
+	s.config.Metrics = new(metrics.Registry)
 	s.config.Listener = must.Have(net.Listen("tcp", s.host()+":0"))(s.t)
 	s.backend.Store(s.config.Listener.Addr().String())
 	ctx, cancel := context.WithCancel(context.Background())

@@ -24,8 +24,10 @@ func TestLosingTheLeaderFailsNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t)
-			leader := c.serving(c.addShard(3, "")).host()
+			servers := c.addShard(3, "")
+			leader := c.serving(servers).host()
 			tr := startTraffic(t, c.store)
+			awaitRelays(t, servers)
 			tr.advance(30)
 			c.network.block(func(from, to string) bool { return rule(leader, from, to) })
 			tr.advance(100)

@@ -22,6 +22,7 @@ func (s *server) register(server *rpc.Server) {
 	for _, mux := range []*rpc.Mux{records, all} {
 		mux.Handle(kv.OpList, s.list)
 		kv.OpAwait.Handle(mux, s.await)
+		kv.OpListen.Handle(mux, s.listen)
 	}
 	kv.OpSpaces.Handle(all, s.spaces)
 	kv.OpSnapshot.Handle(all, s.snapshot)
@@ -46,11 +47,11 @@ func (s *server) register(server *rpc.Server) {
 
 // operate takes a call that reads or writes one record, for a batch to answer.
 func (s *server) operate(call rpc.Taken) bool {
-	if call.Op() != kv.OpGet && call.Op() != kv.OpSwap {
+	if call.Op() != kv.OpGet && call.Op() != kv.OpSwap && call.Op() != kv.OpSwapRelayed {
 		return false
 	}
 	j := spareJobs.Get().(*job)
-	j.ctx, j.call = call.Context(), call
+	j.ctx, j.call, j.relay = call.Context(), call, call.Op() == kv.OpSwapRelayed
 	switch err := j.request.Parse(call.Request()); {
 	case err != nil:
 		j.end(refusal(err))

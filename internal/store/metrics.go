@@ -37,6 +37,7 @@ func (s *server) measure(p metrics.Page) {
 	s.read.measure(p, "read", s.reads)
 	s.written.measure(p, "write", s.writes)
 	p.Counter("store_guesses_total", "Writes that lost, and were answered without waiting for a commit.", float64(s.guessed.Load()))
+	p.Counter("store_relayed_total", "Writes that it answered as a follower, ahead of the leader.", float64(s.relay.sent.Load()))
 	ctx, cancel := context.WithTimeout(context.Background(), stallAfter)
 	defer cancel()
 	_, err := s.engine.Describe(ctx)

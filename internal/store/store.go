@@ -1,9 +1,9 @@
 // Package store is a shard server. It gathers the fleet's small operations into
 // batches, has package shard decide them, and has an engine make them durable.
 //
-// One goroutine runs the batches of writes, a few run those of reads, and one
-// moves slots to a new shard. A server holds no state that matters: after any
-// failure, clients send their writes again, to whichever server then serves.
+// One goroutine runs the batches of writes, a few run those of reads, one sends
+// receipts, and one moves slots to a new shard. A server holds no state that matters:
+// after any failure, clients send their writes again, to whichever server then serves.
 package store
 
 import (
@@ -58,6 +58,8 @@ type server struct {
 	read, written batches
 	guessed       atomic.Int64
 	turns         turns
+	relay         *relay
+	backstop      backstop
 	giving        chan struct{} // wakes the mover
 	failing       atomic.Bool
 	snapshots     atomic.Int32    // that are open
@@ -70,12 +72,13 @@ func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	listener := &rpc.Server{Credential: config.Credential}
-	storage, err := open(config, listener)
+	relay := newRelay()
+	storage, err := open(config, listener, relay)
 	if err != nil {
 		return err
 	}
 	s := &server{
-		engine: storage, peers: kv.NewClient(config.Dialer, rand.Uint64()), log: config.Logger,
+		engine: storage, peers: kv.NewClient(config.Dialer, rand.Uint64()), log: config.Logger, relay: relay,
 		reads: make(queue, maxQueued), writes: make(queue, maxQueued), giving: make(chan struct{}, 1),
 	}
 	s.turns = turns{submit: s.writes.add, lines: map[kv.Key]*line{}}
@@ -85,7 +88,7 @@ func Run(ctx context.Context, config Config) error {
 	return s.serve(ctx, listener, config.Listener)
 }
 
-func open(config Config, listener *rpc.Server) (engine.Engine, error) {
+func open(config Config, listener *rpc.Server, relay *relay) (engine.Engine, error) {
 	switch {
 	case (config.Postgres == "") == (len(config.Replicas) == 0):
 		return nil, errors.New("a store server needs either replicas or a PostgreSQL connection string")
@@ -94,7 +97,7 @@ func open(config Config, listener *rpc.Server) (engine.Engine, error) {
 	}
 	return embedded.Open(embedded.Config{
 		Dir: config.Dir, Address: config.Address, Replicas: config.Replicas, CacheBytes: config.CacheBytes,
-		Dialer: config.Dialer, Server: listener, Logger: config.Logger,
+		Dialer: config.Dialer, Server: listener, Logger: config.Logger, Relay: relay.take,
 	})
 }
 
@@ -107,6 +110,7 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 		loops.Go(func() { s.runReads(work) })
 	}
 	others.Go(func() { s.runMover(work) })
+	others.Go(func() { s.relay.run(work) })
 	broken := make(chan error, 1)
 	others.Go(func() { broken <- listener.Serve(socket) })
 	select {

@@ -62,6 +62,14 @@ type Txn interface {
 	Abort()
 }
 
+// A RelayTxn is a transaction of an engine in which another server may learn of a
+// commit before the one that makes it.
+type RelayTxn interface {
+	// CommitAndRelay is Commit. It may also give message to another server, once the
+	// changes are committed. Relayed says that it probably has.
+	CommitAndRelay(changes Changes, message []byte, done func(relayed bool, err error))
+}
+
 // SnapshotIdle is how long a Snapshot may lie unread.
 const SnapshotIdle = time.Minute
 

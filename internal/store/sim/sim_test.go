@@ -34,6 +34,7 @@ var episodes = []episode{
 		w.restoreStore(w.wipe(slices.Concat(w.shards...)...))
 	}},
 	{"recover-taker", (*world).recoverTaker},
+	{"lose-relayer", (*world).loseRelayer},
 	{"recover-managers", (*world).recoverManagers},
 	{"fault-in-move", func(w *world) {
 		finish := w.beginAddShard()

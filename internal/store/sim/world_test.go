@@ -18,6 +18,7 @@ import (
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/manager"
+	"github.com/placewell/placewell/internal/metrics"
 	"github.com/placewell/placewell/internal/must"
 	"github.com/placewell/placewell/internal/pki"
 	"github.com/placewell/placewell/internal/rpc"
@@ -57,6 +58,7 @@ type server struct {
 	role    pki.Role
 	address string
 	members []string
+	metrics *metrics.Registry
 	// crash stops it, unless it is down.
 	crash func()
 }
@@ -175,7 +177,8 @@ func (w *world) start(s *server) {
 	if *replay >= 0 {
 		logger = slog.New(slog.NewTextHandler(w.Output(), nil)).With("server", s.address)
 	}
-	members, ended := s.members, make(chan error, 1)
+	members, registry, ended := s.members, new(metrics.Registry), make(chan error, 1)
+	s.metrics = registry
 	go func() {
 		var err error
 		if s.role == pki.Manager {
@@ -185,7 +188,7 @@ func (w *world) start(s *server) {
 		} else {
 			err = store.Run(h.alive, store.Config{
 				Dir: dir, Listener: h, Address: h.address, Replicas: members, Credential: dialer.Credential, Dialer: dialer, Logger: logger,
-				CacheBytes: 1 << 20,
+				CacheBytes: 1 << 20, Metrics: registry,
 			})
 		}
 		ended <- err

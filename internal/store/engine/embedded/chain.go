@@ -14,6 +14,9 @@ type chain struct {
 	term    uint64
 	stamp   []byte
 	pending []*proposal // oldest first
+	// proven is set once one of its proposals has been applied. Each later one
+	// follows the one before it in the log, so it is applied if it commits.
+	proven bool
 }
 
 // A proposal is a transaction that is being committed.
@@ -36,7 +39,7 @@ func (c *chain) prune() bool {
 			return false
 		}
 		if p.applied.Load() {
-			c.pending = slices.Delete(c.pending, 0, i+1)
+			c.pending, c.proven = slices.Delete(c.pending, 0, i+1), true
 			break
 		}
 	}

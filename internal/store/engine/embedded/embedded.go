@@ -43,6 +43,8 @@ type Config struct {
 	Dialer       *rpc.Dialer
 	Server       *rpc.Server
 	Logger       *slog.Logger
+	// Relay takes the messages of other servers' CommitAndRelay. It must not wait.
+	Relay func([]byte)
 }
 
 // Engine implements engine.Engine.
@@ -71,7 +73,7 @@ func Open(config Config) (*Engine, error) {
 		Dir: config.Dir, Address: config.Address, Members: config.Replicas, Role: pki.Store,
 		Dialer: config.Dialer, Server: config.Server, Logger: config.Logger,
 		CacheBytes: cmp.Or(config.CacheBytes, defaultCache), MemtableBytes: generationBytes,
-		PacedProposals: true, Thrifty: true,
+		PacedProposals: true, Thrifty: true, Relay: config.Relay,
 	}, machine)
 	if err != nil {
 		return nil, err
@@ -108,7 +110,7 @@ func (e *Engine) Await(ctx context.Context) (kv.Description, error) {
 		status, changed := e.group.Status()
 		if status.Leading {
 			_, err := e.group.Confirm(ctx)
-			return kv.Description{}, err
+			return kv.Description{Relays: len(status.Members) == 3}, err
 		}
 		select {
 		case <-changed:

@@ -77,16 +77,25 @@ func (t *txn) Abort() {
 }
 
 func (t *txn) Commit(changes engine.Changes, done func(error)) {
+	t.CommitAndRelay(changes, nil, func(_ bool, err error) { done(err) })
+}
+
+// CommitAndRelay relays only if a commit is sure to be applied, since a follower
+// does not look at the stamp first.
+func (t *txn) CommitAndRelay(changes engine.Changes, message []byte, done func(relayed bool, err error)) {
 	t.close()
+	if !t.chain.proven {
+		message = nil
+	}
 	e := t.engine
 	next := command{base: t.chain.stamp, stamp: field.AppendUints(nil, rand.Uint64(), rand.Uint64()), Changes: changes}
-	submitted, err := e.group.Submit(replica.Proposal{Command: next.encode(), Reclaims: t.full})
+	submitted, err := e.group.Submit(replica.Proposal{Command: next.encode(), Term: t.chain.term, Reclaims: t.full, Relay: message})
 	if err != nil {
 		if errors.Is(err, replica.ErrDiskFull) {
 			e.fullUntil.Store(int64(clock.Now().Add(fullFor)))
 		}
 		<-e.places
-		done(err)
+		done(false, err)
 		return
 	}
 	p := t.chain.extend(&next)
@@ -97,6 +106,6 @@ func (t *txn) Commit(changes engine.Changes, done func(error)) {
 		p.applied.Store(err == nil)
 		p.failed.Store(err != nil)
 		<-e.places
-		done(err)
+		done(err == nil && submitted.Relayed(), err)
 	})
 }

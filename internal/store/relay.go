@@ -1,0 +1,168 @@
+package store
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/store/engine"
+)
+
+// The follower that completes a batch's majority sends each client the receipts
+// for its writes, which saves them the way back through the leader. The leader's
+// replies follow as a backstop, late enough for many to share a packet.
+
+const (
+	// relayQueue is how many batches of receipts may wait to be sent. More are dropped.
+	relayQueue = 64
+	// maxHeld is how many replies are kept back for one client. Each is a call under way.
+	maxHeld = 256
+)
+
+// hasReceipt reports whether a follower may answer j.
+func (j *job) hasReceipt() bool { return j.relay && j.answer.Status == kv.OK }
+
+// commit commits a batch, with receipts for the jobs that may have one.
+func commit(txn engine.Txn, changes engine.Changes, jobs []*job, done func(relayed bool, err error)) {
+	relaying, ok := txn.(engine.RelayTxn)
+	if !ok {
+		txn.Commit(changes, func(err error) { done(false, err) })
+		return
+	}
+	var receipts []byte
+	for i, j := range jobs {
+		if j.hasReceipt() {
+			if receipts == nil {
+				receipts = make([]byte, 0, 24*(len(jobs)-i))
+			}
+			receipts = kv.Receipt{Client: j.request.Client, Sequence: j.request.Sequence, Revision: j.answer.Revision}.Append(receipts)
+		}
+	}
+	relaying.CommitAndRelay(changes, receipts, done)
+}
+
+// A relay passes receipts on to the clients that listen at this server.
+type relay struct {
+	batches chan []byte
+	sent    atomic.Int64
+
+	mu        sync.Mutex
+	listeners map[uint64]*listener // by client
+}
+
+type listener struct {
+	tryWrite func([]byte) bool
+	receipts []byte // only run uses these two
+	count    int64
+}
+
+func newRelay() *relay {
+	return &relay{batches: make(chan []byte, relayQueue), listeners: map[uint64]*listener{}}
+}
+
+// take is given the receipts of a batch that is committed.
+func (r *relay) take(receipts []byte) {
+	select {
+	case r.batches <- receipts:
+	default:
+	}
+}
+
+// run sends receipts until ctx ends, with one write for each client. It waits for
+// none of them, and drops what one has no room for.
+func (r *relay) run(ctx context.Context) {
+	var due []*listener
+	sort := func(receipt kv.Receipt) {
+		if l := r.listeners[receipt.Client]; l != nil {
+			if l.count++; l.count == 1 {
+				due = append(due, l)
+			}
+			l.receipts = receipt.Append(l.receipts)
+		}
+	}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case receipts := <-r.batches:
+			r.mu.Lock()
+			_ = kv.ReadReceipts(receipts, sort) // The leader wrote them.
+			for len(r.batches) > 0 {
+				_ = kv.ReadReceipts(<-r.batches, sort)
+			}
+			r.mu.Unlock()
+		}
+		for _, l := range due {
+			if l.tryWrite(l.receipts) {
+				r.sent.Add(l.count)
+			}
+			l.receipts, l.count = l.receipts[:0], 0
+		}
+		due = slices.Delete(due, 0, len(due))
+	}
+}
+
+// listen serves kv.OpListen. A client's new stream takes the place of its last.
+func (s *server) listen(ctx context.Context, client uint64) (none struct{}, err error) {
+	r, l := s.relay, &listener{tryWrite: rpc.TryWriter(ctx)}
+	if l.tryWrite == nil {
+		return none, outcome.Refused("listening needs a stream")
+	}
+	r.mu.Lock()
+	r.listeners[client] = l
+	r.mu.Unlock()
+	if l.tryWrite(kv.Receipt{}.Append(nil)) {
+		select {
+		case <-ctx.Done():
+		case <-s.working.Done():
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.listeners[client] == l {
+		delete(r.listeners, client)
+	}
+	return none, nil
+}
+
+// A backstop keeps back the leader's replies to writes whose receipts were relayed.
+// The zero value is ready.
+type backstop struct {
+	mu   sync.Mutex
+	held map[uint64][]*job // by client; a timer runs for each
+}
+
+// hold takes over the jobs that have receipts, and returns the others.
+func (b *backstop) hold(jobs []*job) []*job {
+	return slices.DeleteFunc(jobs, func(j *job) bool { return j.hasReceipt() && b.add(j) })
+}
+
+func (b *backstop) add(j *job) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	client := j.request.Client
+	switch len(b.held[client]) {
+	case maxHeld:
+		return false
+	case 0:
+		time.AfterFunc(kv.RelayBackstop, func() { b.release(client) })
+	}
+	if b.held == nil {
+		b.held = map[uint64][]*job{}
+	}
+	b.held[client] = append(b.held[client], j)
+	return true
+}
+
+func (b *backstop) release(client uint64) {
+	b.mu.Lock()
+	jobs := b.held[client]
+	delete(b.held, client)
+	b.mu.Unlock()
+	endAll(jobs, nil)
+}
