@@ -79,7 +79,15 @@ that up. Now every write takes the turn. The longest run of losses in seven runs
 | 8 writers | 14.3, 24.3 | 15.2, 27.1 | 20.0, 68.1 | 14.5, 24.5 |
 
 Four or more writers are a little worse, since a process forgets that a key is contended whenever it has no update of it. So the store
-is never a reason to give a key a second owner. An update costs 0.8 µs and three allocations more.
+is never a reason to give a key a second owner. An update costs 0.5 to 0.8 µs and three allocations more.
+
+These figures are from before followers answered callers, when a commit took two round trips.
+
+On loopback, with the host at a load average of 20 to 50, `BenchmarkHotKey` with one writer went from a p50 of 2.8 to 2.2 ms. Its p99 went from
+about 6 to about 8, and that of other keys from 4 to 7. The noise is as large, but the hot key does now keep the shard's batches at their paced rate.
+
+The rig has not confirmed the gain. In the one pair of runs that the host allowed (8 machines, load 0.4, two keys), a booking's steady p50 and p99 were 31.0 and
+41.4 ms before, and 32.4 and 43.9 after. But the planner chose different layouts, with 2.06 and 2.94 remote calls a booking, so the pair shows nothing either way.
 
 ## Not built: a warm start for green
 
