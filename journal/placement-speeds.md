@@ -1,0 +1,77 @@
+# Unequal machines, and balance on a full fleet
+
+## The problem
+
+On 20 real one-core machines at peak, machines of rare shapes were 49, 57 and 72% busy while 14 others were saturated. The planner took all machines
+to be equally fast, though they differ by a factor of two, and knew nothing of the store. Its weights were meant to shed load above 1.14 times the mean. But the price rose
+by only 8 for each unit of busyness, and a hop pays only above a price of about 2, so in effect they tolerated 1.4.
+
+Simulated figures are from `BenchmarkPackets`: 20 machines with the costs of real packets, the rig's warm-up, and means of 16 seeds.
+"Peak" is the busiest machine's CPU in use, which is what limits the load. The simulator first had to learn those costs, machines' speeds, and a report from each machine.
+
+## Speeds
+
+CPU alone cannot show speed, since the manager's weights make the machines of a shape equally busy. So each report now counts the runs that entered the process, idempotency keys
+and table operations, and speed is that work over the CPU. A shape that uses more than expected may have slow machines or dear modules, and reports cannot tell which:
+
+- If it were all put down to speed, a module with hidden costs would make each machine that ran it look slow, and they would be swapped for ever. This was not built.
+- If modules and speeds were both fitted to the same error, each would feed the other. So modules are blamed against the speeds *expected* when the layout was chosen,
+  and the live speed takes up what is left. Blame alone cannot correct an idle shape, since no module costs less than nothing and modules are a sixth of the CPU.
+- That failed when one of a shape's two machines fell to a third of its speed: the modules were blamed, and the machine kept them. A machine that changes unlike the rest of its shape
+  now has its expectation revised, and is swapped out in about 90 s.
+- A shape of 2 machines in 600 swung between speeds of 0.8 and 1.6. Its planned share was under the 2% below which shares were dropped, so it got nothing and looked fast.
+
+On real machines, the first estimate (4 s at 15% load) had the two slowest of 12 at 0.76 and 0.83, and they settled at 0.62 and 0.60. So the first regrouping gets the order
+roughly right, and the second look, taken in about half of the runs, corrects it.
+
+The search still sees equal machines. Machines are fitted to its shapes afterwards, by swaps. A search that knew the speeds might take 3% more off the peak; it was not built.
+
+## Weights and the score
+
+| Larkspur at 1.1 times peak | equal machines: calls + hops | peak, % | a factor of two apart: calls + hops | peak, % |
+| --- | --- | --- | --- | --- |
+| before | 2.00 | 87.8 | 2.00 | 90.1 |
+| speeds, new prices, and weights with an exponential price | 2.05 | 80.8 | 2.03 | 77.6 |
+| and layouts judged by their balanced routing | 2.03 | 79.2 | 2.07 | 77.8 |
+| the price of an M/M/1 queue, balancing calls charged in full (**kept**) | 2.01 | 80.4 | 2.01 | 77.1 |
+
+The exponential price looks best there, and lost on real machines (second pair below): it bought the last few points of balance with 0.6 more calls a booking, and each
+call waits in two queues. On a generated program with a limited module it spent 2.4 calls a request to take the peak from 75.6 to 75.0%. Charging balancing calls at half price let the search
+do the same by layout. Both are the old trap, that waste raises the mean and flatters a ratio, so no more than four fifths of the busiest shape's excess is now charged.
+The exponential price is [kept as a patch](patches/placement-exponential-price.patch).
+
+On 16 generated programs the peak went from 57.3 to 56.9% on equal machines, and from 59.4 to 51.5% on unequal ones, with 2 and 4% fewer calls and hops, and about a tenth more module starts.
+
+Judging by balanced routing is slow, so the search anneals on the old estimate and ends with one short run on the true score. Ranking its candidates by the true score was worse on 600 machines (1.78
+calls against 1.60): the peak of a tiny shape, which a recount would cure, outweighed calls. The true score costs small programs their exact optimum in 9 of 60 instances, by at most 1.2%.
+
+Weights first changed in three periods out of four under noisy reports, and real machines' CPU wobbled more than before (0.07 against 0.055, over 2 s). They now start from the routing in force
+and keep it unless a change would be felt: one period in 20, and a wobble of 0.06.
+
+## Real machines
+
+Old and new planners in turn on the same hosts, both with weights within a shape. Latencies are over the whole run, warm-up included. The store's leader had only two cores and was itself near its limit,
+so bookings are noisy, and quotes, which seldom use it, show the machines better.
+
+| machines, load | planner | mean / busiest CPU, % | booking p50 / p99 | quote p99 |
+| --- | --- | --- | --- | --- |
+| 12, 0.9 | old | 72 / 89 | 59 / 353 | 121 |
+| | exponential | 72 / 83 | 51 / 153 | 108 |
+| 12, 0.85 | old | 68 / 81 | 42 / 111 | 66 |
+| | exponential | 71 / 75 | 51 / 195 | 97 |
+| 20, 0.45, methods' CPU times 6 | old | 74 / 94 | 63 / 239 | 236 |
+| | exponential | 73 / 76 | 48 / 189 | 105 |
+| 12, 0.85 | old | 68 / 85, and 69 / 82 | 50 / 196, and 35 / 97 | 118, and 79 |
+| | queue price | 68 / 76, and 69 / 79 | 40 / 143, and 35 / 179 | 63, and 69 |
+FINAL
+
+Balance is always better, but the tail less surely so. These hosts stall a machine that is over about 70% busy, so at a mean near 70% an even fleet still has them all on that edge.
+
+## Hops
+
+I expected the search to be the weak part, and it was not. On every seed Larkspur makes about 1.5 calls and 0.5 hops, and only the split between the two varies. A quote needs 1,940 MiB of modules and a
+machine holds 1,600, so two large shapes are forced. A booking makes 3 calls in one of them and 4 in the other, so staying there saves nothing over a hop. Bookings still hop 60% of the time.
+A dearer charge for each shape took them from 7.6 to 6.9.
+
+Only a load balancer can remove the hops. With HAProxy checking each route's health they fell to 0, and packets from 12.8 to 11.0 a request, but booking p50 went from 33 to 36 ms in that one pair of runs, and the machines ranged from
+26 to 58% busy against 40 to 62. A check that carried a weight, such as HAProxy's agent check, would let the planner balance through it. That needs a port of its own, and was not built.
