@@ -31,7 +31,9 @@ type mixHistory struct {
 	periods [][]float64 // requests a second by route, oldest first
 	rates   []float64   // smoothed over the last few periods
 	// regimes[0] is the one in force.
-	regimes  []regime
+	regimes []regime
+	// burst is the last short mix under which requests failed.
+	burst    regime
 	requests float64
 	seconds  float64
 }

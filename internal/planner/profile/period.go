@@ -41,6 +41,7 @@ func (p *Profile) Close(seconds float64) {
 	totals.steady = math.Abs(sum(totals.rates)-before) < steady*before
 	p.last = totals
 	p.mixes.add(totals.rates, seconds)
+	p.mixes.noteBurst(p.Failing() > 0 && p.InBurst(), p.Latest(), seconds)
 }
 
 func (p *Profile) closeRoute(r int, totals *periodTotals, seconds float64) {

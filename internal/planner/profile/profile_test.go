@@ -77,3 +77,20 @@ func TestRecursionEndsInALeaf(t *testing.T) {
 		t.Errorf("a request makes %v calls, not 6", total)
 	}
 }
+
+func TestABurstIsPlannedForOnceItHasFailedRequestsThreeTimes(t *testing.T) {
+	p := New(program)
+	feed(p, 30, 90, 10)
+	for _, want := range []int{1, 1, 2} {
+		for range 4 {
+			p.Add(control.Profile{Routes: []control.RouteTraffic{
+				{Route: 0, Requests: 10}, {Route: 1, Requests: 90, Outcomes: map[string]uint64{"failed": 30}},
+			}})
+			p.Close(Period.Seconds())
+		}
+		feed(p, 12, 90, 10)
+		if mixes := p.Traffic().Mixes; len(mixes) != want || want == 2 && (mixes[1].Shares[1] < 0.8 || mixes[1].Weight != 1) {
+			t.Fatalf("the mixes are %v, and there should be %d", mixes, want)
+		}
+	}
+}
