@@ -63,13 +63,20 @@ so bookings are noisy, and quotes, which seldom use it, show the machines better
 | | exponential | 73 / 76 | 48 / 189 | 105 |
 | 12, 0.85 | old | 68 / 85, and 69 / 82 | 50 / 196, and 35 / 97 | 118, and 79 |
 | | queue price | 68 / 76, and 69 / 79 | 40 / 143, and 35 / 179 | 63, and 69 |
-FINAL
+| 12, 0.85 | old | 72 / 88, and 63 / 75 | 54 / 202, and 34 / 105 | 114, and 57 |
+| | as kept | 66 / 73, and 67 / 74 | 37 / 122, and 37 / 94 | 46, and 70 |
 
-Balance is always better, but the tail less surely so. These hosts stall a machine that is over about 70% busy, so at a mean near 70% an even fleet still has them all on that edge.
+In the last old run the search happened on a layout with 2 calls a booking, which no other run found or chose.
+Balance is better in every pair, but the tail less surely so. These hosts stall a machine that is over about 70% busy, so at a mean near 70% an even fleet still has them all on that edge.
+
+## Bursts
+
+Bursts that overloaded a generated program every 30 s used to get a new layout by accident, probably because their overload skewed the modules' costs. After these changes they did not, and p99 stayed at 1,010 ms.
+A burst is now planned for once it has failed requests three times, which gives 4 ms. An overload for 10 s in every 20 still takes some minutes to cure.
 
 ## Hops
 
-I expected the search to be the weak part, and it was not. On every seed Larkspur makes about 1.5 calls and 0.5 hops, and only the split between the two varies. A quote needs 1,940 MiB of modules and a
+I expected the search to be the weak part, and it was not. On 20 machines and every seed, Larkspur makes about 1.5 calls and 0.5 hops, and only the split between the two varies. A quote needs 1,940 MiB of modules and a
 machine holds 1,600, so two large shapes are forced. A booking makes 3 calls in one of them and 4 in the other, so staying there saves nothing over a hop. Bookings still hop 60% of the time.
 A dearer charge for each shape took them from 7.6 to 6.9.
 
