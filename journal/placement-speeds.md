@@ -69,6 +69,9 @@ so bookings are noisy, and quotes, which seldom use it, show the machines better
 In the last old run the search happened on a layout with 2 calls a booking, which no other run found or chose.
 Balance is better in every pair, but the tail less surely so. These hosts stall a machine that is over about 70% busy, so at a mean near 70% an even fleet still has them all on that edge.
 
+One more run had full memory and a rollout (20 machines at 0.4, methods' CPU times 6). No request failed, the machines were 49 to 70% busy, and booking p99 was 126 ms before and 161 through it.
+Its first layout was chosen with a call at 1,775 µs. Other runs had 500 to 970 at that load, and 330 to 420 when busy. That undervalues the modules' own work, and is not corrected.
+
 ## Bursts
 
 Bursts that overloaded a generated program every 30 s used to get a new layout by accident, probably because their overload skewed the modules' costs. After these changes they did not, and p99 stayed at 1,010 ms.
