@@ -43,6 +43,7 @@ func newSocket(conn net.Conn) *socket {
 		// Without the option the link is only slower.
 		_ = s.raw.Control(func(fd uintptr) {
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*bulkLimit)
+			quiet.KeepWindow(fd)
 		})
 	}
 	return s
