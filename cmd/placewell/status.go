@@ -95,12 +95,12 @@ func showPlacement(out io.Writer, s admin.Status) {
 }
 
 func showRoutes(out io.Writer, routes []admin.Route) {
-	t := newTable(out, "ROUTE", "REQUESTS/S", "P50 MS", "P99 MS", "REMOTE CALLS", "RECENT OUTCOMES")
+	t := newTable(out, "ROUTE", "REQUESTS/S", "P50 MS", "P99 MS", "REMOTE CALLS", "RECENT OUTCOMES", "RECENT STATUSES")
 	defer t.end()
 	for _, route := range routes {
 		r := route.Recent
 		t.row(route.Pattern, fmt.Sprintf("%.1f", r.PerSecond), fmt.Sprintf("%.1f", r.P50MS), fmt.Sprintf("%.1f", r.P99MS),
-			fmt.Sprintf("%.2f", r.RemoteCalls), counts(r.Outcomes))
+			fmt.Sprintf("%.2f", r.RemoteCalls), counts(r.Outcomes), counts(r.Statuses))
 	}
 }
 

@@ -172,6 +172,8 @@ type Route struct {
 	GatewayHops uint64 `json:"gateway_hops"`
 	// Outcomes counts the requests by their Placewell-Outcome.
 	Outcomes map[string]uint64 `json:"outcomes"`
+	// Statuses counts their responses by class, such as "5xx".
+	Statuses map[string]uint64 `json:"statuses"`
 	Recent   Recent            `json:"recent"`
 }
 
@@ -185,4 +187,5 @@ type Recent struct {
 	// RemoteCalls is the mean for a request.
 	RemoteCalls float64           `json:"remote_calls"`
 	Outcomes    map[string]uint64 `json:"outcomes"`
+	Statuses    map[string]uint64 `json:"statuses"`
 }

@@ -22,3 +22,17 @@ func LatencyBucket(d time.Duration) int {
 func LatencyBound(bucket int) time.Duration {
 	return time.Duration(float64(latencyBase) * math.Exp2(float64(bucket)/bucketsPerDoubling))
 }
+
+// LatencyQuantile returns the bound of the bucket that holds a quantile, or 0 if nothing was counted.
+func LatencyQuantile(buckets []uint64, q float64) time.Duration {
+	var total, seen uint64
+	for _, n := range buckets {
+		total += n
+	}
+	for bucket, n := range buckets {
+		if seen += n; n > 0 && float64(seen) >= math.Ceil(q*float64(total)) {
+			return LatencyBound(bucket)
+		}
+	}
+	return 0
+}

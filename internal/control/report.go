@@ -25,6 +25,8 @@ type Profile struct {
 	Routes  []RouteTraffic
 	Edges   []Edge
 	Costs   []Cost
+	// InFlight counts the requests that the gateway has yet to finish.
+	InFlight int `cbor:",omitempty"`
 }
 
 // RouteTraffic counts the requests that a gateway pinned to the version.
@@ -38,7 +40,11 @@ type RouteTraffic struct {
 	// Outcomes counts them by their Placewell-Outcome.
 	Outcomes map[string]uint64
 	// Latency counts them by LatencyBucket, without trailing zeros.
-	Latency []uint64
+	Latency  []uint64
+	Statuses Statuses
+	Runs     Runs
+	// Queued adds up their time in queues, at the gateway and beyond it.
+	Queued time.Duration
 }
 
 // Edge counts the calls from one method to another within one route.

@@ -59,6 +59,8 @@ type ProcessStatus struct {
 	Address     string
 	PID         int
 	Crashes     int
+	// Exits counts the crashes that no signal caused, such as panics. The node fills it in too.
+	Exits int `cbor:",omitempty"`
 
 	// Running lists the modules that have started and take calls.
 	Running []ModuleStatus

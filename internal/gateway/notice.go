@@ -120,7 +120,7 @@ func tell(w http.ResponseWriter, asked http.Header, n notice) {
 }
 
 func (q *request) tell(n notice) {
-	q.outcome = n.outcome
+	q.outcome, q.status = n.outcome, n.status
 	if stranger := q.shareNotice(); stranger || q.version == nil || !q.version.tellsCauses {
 		n.cause = ""
 	}

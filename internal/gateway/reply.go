@@ -67,8 +67,9 @@ func (q *request) setHead(status int, header relay.Fields) int {
 	q.shareAnswer(h)
 	if status == http.StatusServiceUnavailable {
 		h.Set(HandlerStatusHeader, strconv.Itoa(status))
-		return http.StatusInternalServerError
+		status = http.StatusInternalServerError
 	}
+	q.status = status
 	return status
 }
 

@@ -50,6 +50,7 @@ type request struct {
 	measured bool // queued is known
 	queued   time.Duration
 	outcome  outcomeName
+	status   int     // of the response, once its head is known
 	stream   *stream // nil unless some of the response was streamed
 
 	openEnded bool // it is an event stream or an upgrade
@@ -112,6 +113,7 @@ func (q *request) end() {
 	now := g.config.Now()
 	if e := q.match.entry; e != nil {
 		e.count(q.outcome, q.hopped, q.key != "", q.waited+now.Sub(q.pinned))
+		e.countRun(q, gone)
 		if q.measured {
 			q.limiter.Observe(now, &q.ticket, q.queued, e.Timeout)
 		}

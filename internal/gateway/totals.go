@@ -24,6 +24,7 @@ type Totals struct {
 type RouteTotals struct {
 	// Outcomes has every outcome, even one that has not happened.
 	Outcomes map[string]uint64
+	Statuses control.Statuses
 	Hops     uint64
 	// Latency counts them by control.LatencyBucket, and Time adds them up.
 	Latency [control.LatencyBuckets]uint64
@@ -54,7 +55,7 @@ func (g *Gateway) Totals() Totals {
 		for outcome, name := range outcomeNames {
 			outcomes[name] = t.outcomes[outcome]
 		}
-		totals.Routes[pattern] = RouteTotals{Outcomes: outcomes, Hops: t.hops, Latency: t.latency, Time: t.time}
+		totals.Routes[pattern] = RouteTotals{Outcomes: outcomes, Statuses: t.statuses, Hops: t.hops, Latency: t.latency, Time: t.time}
 	}
 	return totals
 }

@@ -14,6 +14,9 @@ type traffic struct {
 	time                  time.Duration
 	outcomes              [len(outcomeNames)]uint64
 	latency               [control.LatencyBuckets]uint64
+	statuses              control.Statuses
+	runs                  control.Runs
+	queued                time.Duration
 }
 
 func (e *entry) count(outcome outcomeName, hopped, keyed bool, latency time.Duration) {
@@ -37,6 +40,7 @@ func (t *traffic) count(outcome outcomeName, hopped, keyed bool, latency time.Du
 
 func (t *traffic) report(route int) control.RouteTraffic {
 	r := control.RouteTraffic{Route: route, Requests: t.requests, Hops: t.hops, Keyed: t.keyed, Outcomes: map[string]uint64{}}
+	r.Statuses, r.Runs, r.Queued = t.statuses, t.runs, t.queued
 	for outcome, n := range t.outcomes {
 		if n > 0 {
 			r.Outcomes[outcomeNames[outcome]] = n
@@ -51,20 +55,20 @@ func (t *traffic) report(route int) control.RouteTraffic {
 }
 
 // TakeProfiles returns the requests that have ended since it was last called, for
-// each version that had any.
+// each version that had any or has some in flight.
 func (g *Gateway) TakeProfiles() []control.Profile {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	var profiles []control.Profile
 	for _, v := range g.versions {
-		profile := control.Profile{Version: v.number}
+		profile := control.Profile{Version: v.number, InFlight: v.inFlight}
 		for _, e := range v.entries {
 			if e.traffic.requests > 0 {
 				profile.Routes = append(profile.Routes, e.traffic.report(e.index))
 				e.traffic = traffic{}
 			}
 		}
-		if len(profile.Routes) > 0 {
+		if len(profile.Routes) > 0 || profile.InFlight > 0 {
 			profiles = append(profiles, profile)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/placewell/placewell/internal/clock"
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/overload"
 	"github.com/placewell/placewell/internal/relay"
@@ -28,8 +29,9 @@ type version struct {
 	headers     headerRoles
 
 	// Gateway.mu guards these.
-	inFlight int
-	maxHold  time.Duration
+	inFlight    int
+	maxHold     time.Duration
+	firstPinned clock.Time
 }
 
 // entry is one route of a version.

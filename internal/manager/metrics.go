@@ -24,6 +24,9 @@ func (m *manager) measure(p metrics.Page) {
 			p.Counter("fleet_requests_total", "Requests that nodes have reported to this leader.",
 				float64(n), "route", route.Pattern, "outcome", outcome)
 		}
+		for class, n := range route.Statuses {
+			p.Counter("fleet_responses_total", "Their responses, by the class of their status.", float64(n), "route", route.Pattern, "class", class)
+		}
 		p.Counter("fleet_remote_calls_total", "The calls in them that left their process.",
 			float64(route.RemoteCalls), "route", route.Pattern)
 		p.Gauge("fleet_p99_seconds", "The 99th percentile of latency over the last 10 to 20 seconds, up to 26% high.",

@@ -45,6 +45,9 @@ func measureRoute(p metrics.Page, pattern string, route gateway.RouteTotals) {
 	if pattern == "" {
 		return
 	}
+	for class, count := range route.Statuses.ByClass() {
+		p.Counter("responses_total", "Responses by the class of their status.", float64(count), "route", pattern, "class", class)
+	}
 	p.Counter("gateway_hops_total", "Requests that were sent to another machine.", float64(route.Hops), "route", pattern)
 	var count uint64
 	within := map[float64]uint64{}

@@ -25,6 +25,7 @@ type slot struct {
 	wanted  control.Slot
 	process *process // nil between runs
 	crashes int
+	exits   int // the crashes that no signal caused
 	problem string
 	ctx     context.Context // ends when it is dropped
 	drop    context.CancelCauseFunc
@@ -71,7 +72,9 @@ func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary st
 	exited()
 	s.change(func() {
 		s.exitedCPU += p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
-		sl.process = nil
+		if sl.process = nil; p.cmd.ProcessState.Exited() && sl.ctx.Err() == nil {
+			sl.exits++
+		}
 	})
 	return err
 }
@@ -93,6 +96,6 @@ func (sl *slot) status() control.ProcessStatus {
 	if sl.process != nil {
 		status = sl.process.status()
 	}
-	status.Slot, status.Crashes = sl.name, sl.crashes
+	status.Slot, status.Crashes, status.Exits = sl.name, sl.crashes, sl.exits
 	return status
 }

@@ -4,7 +4,6 @@ package traffic
 
 import (
 	"maps"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -37,6 +36,7 @@ type route struct {
 type counts struct {
 	requests, remote, hops uint64
 	outcomes               map[string]uint64
+	statuses               control.Statuses
 	latency                [control.LatencyBuckets]uint64
 }
 
@@ -59,7 +59,10 @@ func (m *Meter) Add(now time.Time, program *control.Program, profile control.Pro
 		count(&m.routes[pattern].step)
 	}
 	for _, t := range profile.Routes {
-		each(t.Route, func(c *counts) { c.add(t.Requests, t.Hops, t.Outcomes, t.Latency) })
+		each(t.Route, func(c *counts) {
+			c.add(t.Requests, t.Hops, t.Outcomes, t.Latency)
+			c.statuses.Add(t.Statuses)
+		})
 	}
 	for _, edge := range profile.Edges {
 		if edge.Remote > 0 {
@@ -92,7 +95,7 @@ func (m *Meter) Routes(now time.Time, program *control.Program) []admin.Route {
 		}
 		routes = append(routes, admin.Route{
 			Pattern: declared.Pattern, Requests: r.total.requests, RemoteCalls: r.total.remote,
-			GatewayHops: r.total.hops, Outcomes: maps.Clone(r.total.outcomes),
+			GatewayHops: r.total.hops, Outcomes: maps.Clone(r.total.outcomes), Statuses: r.total.statuses.ByClass(),
 			Recent: r.recent(now.Sub(m.beganBefore)),
 		})
 	}
@@ -125,12 +128,13 @@ func (r route) recent(over time.Duration) admin.Recent {
 	for _, c := range []counts{r.before, r.latest} {
 		sum.add(c.requests, c.hops, c.outcomes, c.latency[:])
 		sum.remote += c.remote
+		sum.statuses.Add(c.statuses)
 	}
 	seconds := max(over, time.Second).Seconds()
 	return admin.Recent{
 		Seconds: seconds, PerSecond: float64(sum.requests) / seconds,
 		P50MS: sum.quantile(0.5), P99MS: sum.quantile(0.99),
-		RemoteCalls: float64(sum.remote) / float64(max(sum.requests, 1)), Outcomes: sum.outcomes,
+		RemoteCalls: float64(sum.remote) / float64(max(sum.requests, 1)), Outcomes: sum.outcomes, Statuses: sum.statuses.ByClass(),
 	}
 }
 
@@ -152,14 +156,5 @@ func (c *counts) add(requests, hops uint64, outcomes map[string]uint64, latency 
 
 // quantile returns a latency in milliseconds, or 0 if nothing was counted.
 func (c *counts) quantile(q float64) float64 {
-	var total, seen uint64
-	for _, n := range c.latency {
-		total += n
-	}
-	for bucket, n := range c.latency {
-		if seen += n; n > 0 && float64(seen) >= math.Ceil(q*float64(total)) {
-			return control.LatencyBound(bucket).Seconds() * 1000
-		}
-	}
-	return 0
+	return control.LatencyQuantile(c.latency[:], q).Seconds() * 1000
 }
