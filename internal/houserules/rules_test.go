@@ -98,7 +98,7 @@ func TestDecisionsArePure(t *testing.T) {
 	impure := regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|clock\.(Now|Before)|` +
 		`rand\.(Int|Uint|Float|N|Norm|Exp|Perm|Shuffle|Read|Text)(\d+)?(N|Float64)?)$`)
 	for _, s := range sources(t, "internal/schema", "internal/ledger", "internal/overload", "internal/lease",
-		"internal/rollout", "internal/planner", "internal/replica/consensus") {
+		"internal/rollout", "internal/planner", "internal/replica/consensus", "internal/manager/judge") {
 		if s.isTest() || within(s.path, edges...) {
 			continue
 		}
