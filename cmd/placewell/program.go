@@ -126,6 +126,23 @@ func checkBinary(binary, source, platform string, twin bool) error {
 	return nil
 }
 
+// commitOf returns the revision that a binary was built from, or "" if go build recorded none.
+func commitOf(binary string) (commit string) {
+	info, err := buildinfo.ReadFile(binary)
+	if err != nil {
+		return ""
+	}
+	for _, s := range info.Settings {
+		switch {
+		case s.Key == "vcs.revision":
+			commit = s.Value + commit
+		case s.Key == "vcs.modified" && s.Value == "true":
+			commit += dirty
+		}
+	}
+	return commit
+}
+
 // fingerprint tells one binary and settings from any other.
 func (p program) fingerprint() (string, error) {
 	binary, err := os.Open(p.binary)

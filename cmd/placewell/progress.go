@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -19,10 +20,17 @@ func follow(ctx context.Context, out io.Writer, dryRun bool, roll func(progress 
 	r, err := roll(lines.update)
 	lines.end()
 	switch {
+	case errors.Is(err, admin.ErrBad):
 	case err != nil && ctx.Err() != nil && r.Version != 0:
 		return fmt.Errorf("interrupted, but the rollout of version %d goes on; `placewell abort` drops it before its cut", r.Version)
 	case err == nil && dryRun:
 		fmt.Fprintf(out, "every check passed; it would be version %d\n%s\n", r.Version, printable(r.Reason))
+	case err == nil && r.Undone != 0:
+		fmt.Fprintf(out, "warning: version %d was overtaken by a rollback, version %d\n", r.Version, r.Undone)
+	case err == nil && r.Verdict == admin.Doubtful:
+		fmt.Fprintf(out, "warning: version %d stands, but look into this: %s\n", r.Version, printable(r.Evidence))
+	case err == nil && r.Verdict != "":
+		fmt.Fprintf(out, "version %d stands: %s\n", r.Version, printable(r.Evidence))
 	}
 	return err
 }
@@ -52,7 +60,7 @@ func (p *progress) print() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	r := p.latest
-	if r.State == p.shown.State && (r.Reason == p.shown.Reason || time.Since(p.shownAt) < quietFor) {
+	if r.Version == p.shown.Version && r.State == p.shown.State && (r.Reason == p.shown.Reason || time.Since(p.shownAt) < quietFor) {
 		return r.Reason == p.shown.Reason
 	}
 	p.shown, p.shownAt = r, time.Now()

@@ -2,18 +2,24 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"os/user"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/manager/judge"
 	"github.com/placewell/placewell/internal/rollout"
 )
 
@@ -23,9 +29,10 @@ func deployCommand() *cobra.Command {
 		Short: "Roll out a binary, or the main package in a directory",
 		Long: `Roll out a binary, or the main package in a directory.
 
-It returns when the old version has drained, or with status 1 and the reason if the
-new one is dropped. One given during another rollout follows it. One that repeats
-the latest, with the same binary and settings, starts nothing and waits for that.
+It returns once the new version has been judged against the old. The status is 1,
+with the reason, if it is dropped before its cut, or is judged bad and rolled back.
+One given during another rollout follows it. One that repeats the latest, with the
+same binary and settings, starts nothing and waits for that.
 
 The settings are those of --config, or else of placewell.toml in the program's
 directory. With neither, the serving version's settings are kept.
@@ -38,8 +45,13 @@ this host, since it is run here to list its modules.`,
 	noConfig := cmd.Flags().Bool("no-config", false, "clear the settings, so that every module has its defaults")
 	cmd.MarkFlagsMutuallyExclusive("config", "no-config")
 	again := cmd.Flags().Bool("again", false, "make a new version, and so restart every module, even if nothing has changed")
+	judgeFor := cmd.Flags().Duration("judge-for", judge.DefaultWatch, "how long to compare the new version with the old; 0 keeps it whatever it does")
 	d := rolloutFlags(cmd)
+	cmd.Flags().StringVar(&d.Commit, "commit", "", "the `revision` to keep in history (default: the one that go build recorded)")
 	return operate(cmd, func(ctx context.Context, o operator) error {
+		if d.JudgeFor = cmp.Or(*judgeFor, -1); *judgeFor < 0 || *judgeFor > judge.LongestWatch {
+			return fmt.Errorf("--judge-for must be from 0 to %v", judge.LongestWatch)
+		}
 		scratch, err := os.MkdirTemp("", "placewell-build-")
 		if err != nil {
 			return err
@@ -75,7 +87,7 @@ this host, since it is run here to list its modules.`,
 			return err
 		}
 		fmt.Fprintln(o.out, "settings:", chosen)
-		d.Release, d.KeepSettings = p.release, chosen.keep
+		d.Release, d.KeepSettings, d.Commit = p.release, chosen.keep, cmp.Or(d.Commit, commitOf(p.binary))
 		if d.ID == "" {
 			if done, err := o.nameRollout(ctx, d, p, before, *again); done || err != nil {
 				return err
@@ -124,13 +136,45 @@ func (o operator) nameRollout(ctx context.Context, d *admin.Deploy, p program, b
 }
 
 func rollbackCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "rollback", Short: "Roll out the build before the present one, as a new version", Args: cobra.NoArgs}
+	cmd := &cobra.Command{
+		Use:   "rollback [VERSION]",
+		Short: "Roll out an earlier build, as a new version",
+		Long: `Roll out the binary and settings that VERSION ran, as a new version.
+
+With no VERSION it restores the latest earlier build that differs from the one that
+serves and was not judged bad. It never goes back twice: if a rollback is under way
+or serves, going further back needs a VERSION. --dry-run says what it would restore.`,
+		Args: cobra.MaximumNArgs(1),
+	}
 	d := rolloutFlags(cmd)
-	return operate(cmd, func(ctx context.Context, o operator) error {
+	return operate(cmd, func(ctx context.Context, o operator) (err error) {
+		if len(o.args) > 0 {
+			if d.To, err = strconv.ParseUint(strings.TrimPrefix(o.args[0], "v"), 10, 64); err != nil || d.To == 0 {
+				return fmt.Errorf("%q is not a version; `placewell history` lists them", o.args[0])
+			}
+		}
+		d.ID = cmp.Or(d.ID, rand.Text())
 		return follow(ctx, o.out, d.DryRun, func(progress func(admin.Rollout)) (admin.Rollout, error) {
-			return o.Rollback(ctx, *d, progress)
+			var once sync.Once
+			announce := func(r admin.Rollout) { once.Do(func() { announceRollback(o.out, r, d.ID) }) }
+			r, err := o.Rollback(ctx, *d, func(r admin.Rollout) { announce(r); progress(r) })
+			if err == nil {
+				announce(r)
+			}
+			return r, err
 		})
 	})
+}
+
+func announceRollback(out io.Writer, r admin.Rollout, id string) {
+	if r.ID != id {
+		fmt.Fprintf(out, "nothing new to do: version %d is that rollback, asked for by %s at %s; to go further back, name a version\n",
+			r.Version, printable(cmp.Or(r.By, "someone")), r.Requested.Local().Format(time.TimeOnly))
+	}
+	if r.Restores != 0 {
+		fmt.Fprintf(out, "version %d restores the build of version %d: binary %.12s, commit %s, settings: %s\n",
+			r.Version, r.Restores, r.Binary, shortCommit(r.Commit), printable(cmp.Or(r.Settings, "no change")))
+	}
 }
 
 func rolloutFlags(cmd *cobra.Command) *admin.Deploy {
@@ -140,7 +184,12 @@ func rolloutFlags(cmd *cobra.Command) *admin.Deploy {
 	flags.BoolVar(&d.DryRun, "dry-run", false, "make every check, and start nothing")
 	flags.StringVar(&d.ID, "id", "", "a `name` for this rollout; giving it again follows the first instead of starting another")
 	flags.DurationVar(&d.Patience, "patience", rollout.DefaultPatience, "how long the new version may take to be ready")
+	flags.StringVarP(&d.Message, "message", "m", "", "a `note` to keep in history")
+	flags.StringVar(&d.By, "by", "", "the `name` to keep in history (default: USER@HOST)")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if d.By == "" {
+			d.By = whoAmI()
+		}
 		if d.Patience < 0 {
 			return errors.New("--patience cannot be negative")
 		}
@@ -161,26 +210,12 @@ func abortCommand() *cobra.Command {
 	})
 }
 
-func historyCommand() *cobra.Command {
-	return query(&cobra.Command{Use: "history", Short: "List the latest rollouts", Args: cobra.NoArgs},
-		func(ctx context.Context, o operator) ([]admin.Rollout, error) { return o.History(ctx) }, showRollouts)
-}
-
-func showRollouts(out io.Writer, rollouts []admin.Rollout) {
-	t := newTable(out, "VERSION", "BINARY", "STATE", "REQUESTED", "TO CUT", "TO END", "LONGEST HOLD", "NOTE")
-	defer t.end()
-	for _, r := range rollouts {
-		since := func(then time.Time) string {
-			if then.IsZero() {
-				return "-"
-			}
-			return then.Sub(r.Requested).Round(100 * time.Millisecond).String()
-		}
-		note := r.Reason
-		if r.Rollback {
-			note = "rollback " + note
-		}
-		t.row(r.Version, fmt.Sprintf("%.12s", r.Binary), r.State, r.Requested.Local().Format(time.DateTime),
-			since(r.Cut), since(r.Ended), fmt.Sprintf("%.1f ms", r.MaxHoldMS), note)
+// whoAmI names the operator as well as this host can.
+func whoAmI() string {
+	name := os.Getenv("USER")
+	if u, err := user.Current(); err == nil {
+		name = u.Username
 	}
+	host, _ := os.Hostname() // the name alone will do
+	return strings.Trim(name+"@"+host, "@")
 }

@@ -1,17 +1,10 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
-	"reflect"
-	"slices"
-	"strings"
-
-	"github.com/pelletier/go-toml/v2"
 
 	"github.com/placewell/placewell/internal/admin"
 )
@@ -66,42 +59,6 @@ func (s settings) String() string {
 	if s.before.Version == 0 {
 		return source
 	}
-	changes := cmp.Or(changedSettings(s.before.Text, s.text), "no change")
+	changes := cmp.Or(admin.ChangedSettings(s.before.Text, s.text), "no change")
 	return fmt.Sprintf("%s; against version %d: %s", source, s.before.Version, printable(changes))
-}
-
-// changedSettings names the settings that differ between two files.
-func changedSettings(before, after []byte) string {
-	was, is := flatten(before), flatten(after)
-	names := map[string][]string{}
-	for name, value := range is {
-		if old, had := was[name]; !had {
-			names["adds"] = append(names["adds"], name)
-		} else if !reflect.DeepEqual(old, value) {
-			names["changes"] = append(names["changes"], name)
-		}
-		delete(was, name)
-	}
-	names["removes"] = slices.Collect(maps.Keys(was))
-	var parts []string
-	for _, verb := range []string{"removes", "changes", "adds"} {
-		if slices.Sort(names[verb]); len(names[verb]) > 0 {
-			parts = append(parts, verb+" "+strings.Join(names[verb], ", "))
-		}
-	}
-	return strings.Join(parts, "; ")
-}
-
-// flatten returns a file's values by MODULE.SETTING. It goes no deeper, since the keys
-// of a map may be secrets too.
-func flatten(text []byte) map[string]any {
-	var modules map[string]map[string]any
-	_ = toml.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &modules) // a program has accepted the file
-	values := map[string]any{}
-	for module, table := range modules {
-		for name, value := range table {
-			values[module+"."+strings.ToLower(name)] = value
-		}
-	}
-	return values
 }

@@ -14,9 +14,12 @@ import (
 // ErrDropped marks a rollout that ended without a cut. The old version serves on.
 var ErrDropped = errors.New("dropped")
 
+// ErrBad marks a version that was cut to, and judged bad.
+var ErrBad = errors.New("judged bad")
+
 // Deploy uploads the binary at path, whose Program and Config the caller has put
-// in d.Release, and follows the rollout until the old version is gone. Progress,
-// if not nil, is called with each change. If ctx ends, the rollout goes on.
+// in d.Release, and follows the rollout to its end, and any rollback that the
+// managers make of it. Progress, if not nil, is called with each change. If ctx ends, the rollout goes on.
 func (c *Client) Deploy(ctx context.Context, path string, d Deploy, progress func(Rollout)) (Rollout, error) {
 	return c.roll(ctx, d, progress, func(leader string) (string, error) {
 		if d.DryRun {
@@ -30,8 +33,8 @@ func (c *Client) Deploy(ctx context.Context, path string, d Deploy, progress fun
 	})
 }
 
-// Rollback is Deploy for the build before the one that serves when its turn
-// comes. A second rollback goes one build further back.
+// Rollback is Deploy for the build of version d.To, or else the one before that which
+// serves. If another rollback does that already, it follows that one, which has another ID.
 func (c *Client) Rollback(ctx context.Context, d Deploy, progress func(Rollout)) (Rollout, error) {
 	d.Rollback = true
 	return c.roll(ctx, d, progress, func(string) (string, error) { return "", nil })
@@ -59,15 +62,38 @@ func (c *Client) roll(
 	ctx context.Context, d Deploy, progress func(Rollout), upload func(leader string) (string, error),
 ) (r Rollout, err error) {
 	d.ID = cmp.Or(d.ID, rand.Text())
+	op := OpDeploy
+	if d.To != 0 {
+		op = OpRollbackTo
+	}
 	err = c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
 		if d.Release.Binary, err = upload(leader); err == nil {
-			r, err = OpDeploy.Call(ctx, conn, d)
+			r, err = op.Call(ctx, conn, d)
 		}
 		return err
 	})
 	if err != nil || d.DryRun {
 		return r, err
 	}
+	if r, err = c.await(ctx, r, progress); err != nil || r.Verdict != Bad {
+		return r, err
+	}
+	if r.Undone == 0 {
+		return r, fmt.Errorf("version %d was %w, and STILL SERVES: %s", r.Version, ErrBad, r.Evidence)
+	}
+	back, err := call(ctx, c, OpAwait, Rollout{Version: r.Undone})
+	if err == nil {
+		back, err = c.await(ctx, back, progress)
+	}
+	if err != nil {
+		return r, fmt.Errorf("version %d was %w: %s\nits rollback has not succeeded: %w", r.Version, ErrBad, r.Evidence, err)
+	}
+	return r, fmt.Errorf("version %d was %w: %s\nit was rolled back: version %d runs the build of version %d",
+		r.Version, ErrBad, r.Evidence, back.Version, back.Restores)
+}
+
+// await follows a rollout to its end.
+func (c *Client) await(ctx context.Context, r Rollout, progress func(Rollout)) (_ Rollout, err error) {
 	for shown := (Rollout{}); ; {
 		if progress != nil && (r.State != shown.State || r.Reason != shown.Reason) {
 			progress(r)

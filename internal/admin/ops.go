@@ -43,6 +43,8 @@ const (
 	OpResetShards = rpc.Op[struct{}, []string](15)
 	// OpPrepareRecovery comes before the recovery of the shard with the given server.
 	OpPrepareRecovery = rpc.Op[string, struct{}](16)
+	// OpRollbackTo is OpDeploy for a rollback with a version. A manager that would ignore the version does not know it.
+	OpRollbackTo = rpc.Op[Deploy, Rollout](17)
 	// OpDashboard gets a document of the dashboard by its relative URL.
 	OpDashboard = rpc.Op[string, Document](20)
 )
@@ -77,6 +79,13 @@ type Deploy struct {
 	DryRun bool
 	// Patience is how long green may take to be ready; 0 means five minutes.
 	Patience time.Duration
+	// To, if set, is the version whose build a rollback restores.
+	To uint64
+	// JudgeFor is how long a deploy is compared with the version before. 0 means the
+	// default, and less means not at all.
+	JudgeFor time.Duration
+	// These are kept in history.
+	Commit, By, Message string
 }
 
 // Control changes one of the operator's Controls: Freeze, Apart or Drain.

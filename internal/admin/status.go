@@ -142,14 +142,34 @@ const (
 	Dropped   = "dropped"
 )
 
+// The verdicts on a version.
+const (
+	Good     = "good"
+	Doubtful = "doubtful" // something was wrong, which it cannot be blamed for
+	Bad      = "bad"
+)
+
 // Rollout is the history of one deploy or rollback.
 type Rollout struct {
 	ID      string `json:"id"`
 	Version uint64 `json:"version"`
-	// Binary is the executable's SHA-256. A rollback has none while it is queued.
+	// Binary is the executable's SHA-256.
 	Binary   string `json:"binary"`
 	Rollback bool   `json:"rollback,omitempty"`
-	State    string `json:"state"`
+	// Restores is the version that first ran the build which a rollback restores.
+	Restores uint64 `json:"restores,omitempty"`
+	Commit   string `json:"commit,omitempty"`
+	// By is who asked for it, by their own account.
+	By      string `json:"by,omitempty"`
+	Message string `json:"message,omitempty"`
+	// Settings names the settings that it changes.
+	Settings string `json:"settings,omitempty"`
+	// Verdict and Evidence say how it did against the version before, if it has been judged.
+	Verdict  string `json:"verdict,omitempty"`
+	Evidence string `json:"evidence,omitempty"`
+	// Undone is the rollback that ended it after its cut.
+	Undone uint64 `json:"undone_by,omitempty"`
+	State  string `json:"state"`
 	// Reason says what it waits for, or why it was dropped.
 	Reason    string    `json:"reason,omitempty"`
 	Requested time.Time `json:"requested"`

@@ -138,7 +138,7 @@ func build(modules int, config string) admin.Deploy {
 			program.Routes = append(program.Routes, control.Route{Pattern: fmt.Sprint("/r", i), Module: i, Timeout: 3 * time.Second})
 		}
 	}
-	return admin.Deploy{Release: control.Release{Program: program, Config: []byte(config)}}
+	return admin.Deploy{Release: control.Release{Program: program, Config: []byte(config)}, JudgeFor: -1}
 }
 
 // binary returns the path of a file that stands for an executable.

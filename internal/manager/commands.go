@@ -21,6 +21,7 @@ func (m *manager) commands() *rpc.Mux {
 	mux := rpc.NewMux()
 	admin.OpLeader.Handle(mux, m.whoLeads)
 	command(m, mux, admin.OpDeploy, (*reign).deploy)
+	command(m, mux, admin.OpRollbackTo, (*reign).deploy)
 	command(m, mux, admin.OpSettings, (*reign).nextSettings)
 	command(m, mux, admin.OpAwait, (*reign).await)
 	command(m, mux, admin.OpAbort, (*reign).abort)

@@ -87,6 +87,7 @@ func (c *conductor) refused() {
 func (c *conductor) observe() rollout.Facts {
 	facts := rollout.Facts{StoreFloor: c.stores.floor.Load()}
 	state, placers := c.running()
+	facts.Judging = c.judging.progress(state.Active())
 	if len(placers) == 0 {
 		return facts
 	}

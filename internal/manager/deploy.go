@@ -2,6 +2,7 @@ package manager
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/manager/judge"
 	"github.com/placewell/placewell/internal/planner/layout"
 	"github.com/placewell/placewell/internal/rollout"
 	"github.com/placewell/placewell/internal/sleep"
@@ -18,6 +20,7 @@ import (
 // The limits on a deploy.
 const (
 	maxID      = 128
+	maxNote    = 500
 	maxConfig  = 1 << 20
 	maxModules = layout.MaxModules
 	maxTimeout = 24 * time.Hour
@@ -30,14 +33,30 @@ func (r *reign) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, erro
 	if d.ID == "" || len(d.ID) > maxID {
 		return admin.Rollout{}, fmt.Errorf("a deploy's id must have 1 to %d bytes", maxID)
 	}
+	if max(len(d.Message), len(d.By), len(d.Commit)) > maxNote {
+		return admin.Rollout{}, fmt.Errorf("a deploy's message, author and commit may each have %d bytes", maxNote)
+	}
+	if d.JudgeFor > judge.LongestWatch {
+		return admin.Rollout{}, fmt.Errorf("a version can be judged for at most %v", judge.LongestWatch)
+	}
 	request := rollout.Request{
 		ID: d.ID, Rollback: d.Rollback, AllowBreaking: d.AllowBreaking, KeepSettings: d.KeepSettings && !d.Rollback, Patience: d.Patience,
+		JudgeFor: max(cmp.Or(d.JudgeFor, judge.DefaultWatch), 0), Note: rollout.Note{By: d.By, Message: d.Message},
 	}
-	var err error
+	repeats, err := r.aim(&request, d.To)
+	switch {
+	case err != nil:
+		return admin.Rollout{}, err
+	case repeats != 0 && d.DryRun:
+		return admin.Rollout{}, fmt.Errorf("it would start nothing, since version %d is that rollback", repeats)
+	case repeats != 0:
+		return r.describe(repeats)
+	}
 	if !d.Rollback {
 		if request.Build, err = buildOf(d.Release); err != nil {
 			return admin.Rollout{}, fmt.Errorf("this binary cannot be deployed: %w", err)
 		}
+		request.Build.Commit = d.Commit
 	}
 	if doubt, err := r.stores.settle(ctx, request); err != nil {
 		return admin.Rollout{}, err
@@ -62,6 +81,13 @@ func (r *reign) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, erro
 		}
 		return r.describe(known.Version)
 	}
+	// Another rollback may have come since it was aimed.
+	if repeats, err = r.aim(&request, d.To); err != nil {
+		return admin.Rollout{}, err
+	} else if repeats != 0 {
+		return r.describe(repeats)
+	}
+	request.Note.Settings = r.changedSettings(request, d.Release.Config)
 	next, err := state.Submit(request, time.Now())
 	if err != nil {
 		return admin.Rollout{}, err
@@ -141,6 +167,7 @@ func (r *reign) rehearse(request rollout.Request, release control.Release) (admi
 	}
 	return admin.Rollout{
 		ID: request.ID, Version: release.Version, Binary: build.Binary, Rollback: request.Rollback,
+		Restores: request.Target, Commit: build.Commit, Settings: r.changedSettings(request, release.Config),
 		State: admin.Queued, Reason: reason, Requested: time.Now(),
 	}, nil
 }
@@ -177,11 +204,19 @@ func (r *reign) history() []admin.Rollout {
 	active := state.Active().Version
 	history := make([]admin.Rollout, len(state.Rollouts))
 	for i, each := range state.Rollouts {
+		if each.Rollback && each.Phase == rollout.Queued {
+			each.Build, _ = state.Check(each.Request) // if it cannot run, its turn will say why
+		}
 		history[i] = admin.Rollout{
 			ID: each.ID, Version: each.Version, Binary: each.Build.Binary, Rollback: each.Rollback,
+			Commit: each.Build.Commit, By: each.Note.By, Message: each.Note.Message, Settings: each.Note.Settings,
+			Verdict: each.Verdict, Evidence: each.Evidence, Undone: each.Undone,
 			State: each.Phase.String(), Reason: each.Reason, MaxHoldMS: each.MaxHold.Seconds() * 1000,
 			Requested: each.Requested, Started: each.Started, Cut: each.Cut, Ended: each.Ended,
 			Drained: each.Drained, Retired: each.Retired, Gone: each.Gone,
+		}
+		if each.Rollback {
+			history[i].Restores = each.Build.Origin
 		}
 		switch shown := &history[i]; {
 		case each.Version != active && each.Phase == rollout.Queued:

@@ -1,6 +1,8 @@
 package manager
 
 import (
+	"cmp"
+
 	"github.com/placewell/placewell/internal/admin"
 	"github.com/placewell/placewell/internal/metrics"
 )
@@ -37,7 +39,9 @@ func (m *manager) measure(p metrics.Page) {
 func measureRollouts(p metrics.Page, history []admin.Rollout) {
 	states := map[string]float64{}
 	var ended admin.Rollout
+	var verdict string
 	for _, r := range history {
+		verdict = cmp.Or(r.Verdict, verdict)
 		if states[r.State]++; r.State == admin.Done || r.State == admin.Dropped {
 			ended = r
 		}
@@ -46,6 +50,7 @@ func measureRollouts(p metrics.Page, history []admin.Rollout) {
 		p.Gauge("rollouts", "Rollouts that are under way.", states[state], "state", state)
 	}
 	p.Flag("last_rollout_dropped", "Whether the last rollout to end was dropped.", ended.State == admin.Dropped)
+	p.Flag("last_deploy_bad", "Whether the last version to be judged was bad.", verdict == admin.Bad)
 	p.Gauge("last_rollout_hold_seconds", "The longest that its cut held a request.", ended.MaxHoldMS/1000)
 }
 

@@ -180,6 +180,7 @@ func (s *session) report(_ context.Context, report control.Report) (control.None
 		for _, profile := range report.Profiles {
 			if profile.Version == p.release.Version {
 				s.traffic.Add(time.Now(), &p.release.Program, profile)
+				s.judging.report(&p.release.Program, profile, report.CPU)
 			}
 		}
 	}

@@ -48,6 +48,7 @@ type reign struct {
 	fleet    *fleet.Fleet
 	roster   *roster
 	traffic  traffic.Meter
+	judging  judging
 	controls atomic.Pointer[admin.Controls]
 	stores   *stores
 	// oldMoves counts the modules started by the moves of versions that are gone.
@@ -117,6 +118,7 @@ func (r *reign) run() {
 	r.jobs.Go(func() { r.fleet.Run(r.ctx) })
 	r.jobs.Go(r.roster.run)
 	r.jobs.Go(r.stores.run)
+	r.jobs.Go(r.runJudge)
 	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&conductor{reign: r}).pass) })
 	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&dispatcher{reign: r}).pass) })
 	<-r.ctx.Done()

@@ -178,6 +178,7 @@ func (s *State) overtake(rollback control.Version, wall time.Time) *State {
 			switch r := &s.Rollouts[i]; {
 			case r.Phase == Draining || r.Phase == Retiring:
 				r.finish(0, wall)
+				r.Undone = rollback
 			case r.Phase < Draining && !r.Rollback:
 				s.Data.Drop(r.Version)
 				r.end(Dropped, fmt.Sprintf("overtaken by a rollback, version %d", rollback), wall)

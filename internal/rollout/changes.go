@@ -34,7 +34,7 @@ func (s *State) Submit(request Request, wall time.Time) (*State, error) {
 	return s.edit(0, func(s *State, _ *Rollout) {
 		s.Last++
 		if request.Rollback {
-			request.Build = Build{}
+			request.Build, request.JudgeFor = Build{}, 0
 		} else if request.Build.Origin == 0 {
 			request.Build.Origin = s.Last
 		}
@@ -50,10 +50,11 @@ func (s *State) Submit(request Request, wall time.Time) (*State, error) {
 func (s *State) Check(request Request) (Build, error) {
 	build := request.Build
 	if request.Rollback {
-		if len(s.Earlier) == 0 {
+		target := s.earlier(request.Target)
+		if target < 0 {
 			return Build{}, ErrNoEarlierBuild
 		}
-		build = s.Earlier[len(s.Earlier)-1]
+		build = s.Earlier[target]
 	}
 	return build, s.Data.Check(build.Tables, request.AllowBreaking)
 }
@@ -121,10 +122,12 @@ func (s *State) cut(version control.Version, wall time.Time) *State {
 	return s.edit(version, func(s *State, r *Rollout) {
 		switch old := s.Serving.Build; {
 		case r.Rollback:
-			s.Earlier = s.Earlier[:len(s.Earlier)-1]
+			s.Earlier = s.Earlier[:s.earlier(r.Build.Origin)]
 		case old.Origin != 0 && old.Origin != r.Build.Origin:
 			s.Earlier = append(s.Earlier, old)
 			s.Earlier = s.Earlier[max(len(s.Earlier)-(MaxBuilds-1), 0):]
+		default:
+			r.JudgeFor = 0 // there is nothing to go back to
 		}
 		s.Blue, s.Serving, s.Standby = s.Serving, Running{Version: version, Build: r.Build}, false
 		if s.Restored {

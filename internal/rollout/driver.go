@@ -125,6 +125,9 @@ func (d *Driver) Step(now clock.Time, wall time.Time, facts Facts) Action {
 	case facts.Version != s.Serving.Version:
 		facts = Facts{StoreFloor: facts.StoreFloor}
 	}
+	if r.Unjudged() {
+		facts.Judging = cmp.Or(facts.Judging, "judging")
+	}
 	if r.Phase == Queued && d.adopts(now, r, facts.Blue) {
 		return d.adopting(now, wall, r, facts)
 	}

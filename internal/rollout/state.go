@@ -47,6 +47,10 @@ type Build struct {
 	// Timeout is the longest that any of its requests may last.
 	Timeout time.Duration
 	Tables  []schema.Table
+	// Commit is the revision of its source, if that is known.
+	Commit string `cbor:",omitempty"`
+	// Bad says that it was judged so.
+	Bad bool `cbor:",omitempty"`
 }
 
 // Request is a deploy or a rollback.
@@ -60,6 +64,11 @@ type Request struct {
 	KeepSettings bool
 	// Patience is how long green may take to become ready.
 	Patience time.Duration
+	// Target is the origin of the build that a rollback restores. If it is 0, that is the latest.
+	Target control.Version `cbor:",omitempty"`
+	// JudgeFor is how long the version is to be compared with the one before. If it is 0, it is not.
+	JudgeFor time.Duration `cbor:",omitempty"`
+	Note     Note
 }
 
 // Rollout is a Request and its history. Its times are only for people to read.
@@ -74,6 +83,9 @@ type Rollout struct {
 	// exit, and when it had. They may be after Ended.
 	Drained, Retired, Gone time.Time
 	MaxHold                time.Duration
+	// Verdict and Evidence are the judge's, and Undone is the rollback that overtook it after its cut.
+	Verdict, Evidence string          `cbor:",omitempty"`
+	Undone            control.Version `cbor:",omitempty"`
 }
 
 // Running is a version and its build. The zero value is none.
@@ -157,11 +169,15 @@ func (s *State) NextSettings() (version, origin control.Version) {
 	}
 	version, origin = s.Serving.Version, s.Serving.Build.Origin
 	for _, r := range s.Rollouts {
+		target := len(earlier) - 1
+		if r.Target != 0 {
+			target = slices.Index(earlier, r.Target)
+		}
 		switch {
-		case r.Phase > Starting || r.Rollback && len(earlier) == 0:
+		case r.Phase > Starting || r.Rollback && target < 0:
 			continue
 		case r.Rollback:
-			origin, earlier = earlier[len(earlier)-1], earlier[:len(earlier)-1]
+			origin, earlier = earlier[target], earlier[:target]
 		case r.Build.Origin != origin:
 			if origin != 0 {
 				earlier = append(earlier, origin)

@@ -30,15 +30,15 @@ const (
 	maxFindings = 3
 )
 
-// Result is how a watch has ended. The zero value means that it goes on.
-type Result uint8
+// Result is how a watch has ended. The zero value means that it goes on. Its values are stored.
+type Result string
 
 // The results.
 const (
-	Good Result = iota + 1
+	Good Result = "good"
 	// Doubtful is a version that stands, although something was wrong while it served.
-	Doubtful
-	Bad
+	Doubtful Result = "doubtful"
+	Bad      Result = "bad"
 )
 
 // Verdict is a result and its evidence, or else what the watch waits for.

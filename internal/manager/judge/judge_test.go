@@ -32,7 +32,7 @@ func verdicts(t *testing.T, arrange func(*world), check func(w *world, v judge.V
 			arrange(w)
 			v, at := w.run()
 			if times, results[v.Result] = append(times, at), results[v.Result]+1; !check(w, v, at) {
-				t.Errorf("seed %d on %d machines: result %d after %.1f s: %s", seed, size.machines, v.Result, at, v.Text)
+				t.Errorf("seed %d on %d machines: %s after %.1f s: %s", seed, size.machines, v.Result, at, v.Text)
 			}
 		}
 		slices.Sort(times)

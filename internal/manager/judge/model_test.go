@@ -202,7 +202,7 @@ func (w *world) run() (judge.Verdict, float64) {
 		if j.Watching() == 0 {
 			j.Begin(now, blue, green, w.watch)
 		}
-		if verdict := j.Decide(now); verdict.Result != 0 {
+		if verdict := j.Decide(now); verdict.Result != "" {
 			return verdict, at
 		}
 	}
