@@ -37,6 +37,8 @@ type front struct {
 	Greeting string
 	// Broken fails the module's check, and Stuck keeps it from opening.
 	Broken, Stuck bool
+	// Failing makes /greet answer 500, and Crashing makes it end the process.
+	Failing, Crashing bool
 }
 
 func openFront(ctx context.Context, settings front) (*front, error) {
@@ -54,7 +56,15 @@ func (f *front) check(context.Context) error {
 	return nil
 }
 
-func (f *front) greet(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, f.Greeting) }
+func (f *front) greet(w http.ResponseWriter, _ *http.Request) {
+	if f.Crashing {
+		go panic("the greeting is lost")
+	}
+	if f.Failing {
+		w.WriteHeader(http.StatusInternalServerError)
+	}
+	fmt.Fprint(w, f.Greeting)
+}
 
 func (*front) count(w http.ResponseWriter, r *http.Request) { respond(w, r, 0) }
 

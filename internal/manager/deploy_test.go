@@ -35,7 +35,7 @@ func TestDeploysQueueAndRollBack(t *testing.T) {
 	}
 
 	c.equal(must(c.Rollback(t.Context(), admin.Deploy{}, nil))(t).Binary, second().Binary)
-	c.equal(must(c.Rollback(t.Context(), admin.Deploy{}, nil))(t).Binary, first.Binary)
+	c.equal(must(c.Rollback(t.Context(), admin.Deploy{To: first.Version}, nil))(t).Binary, first.Binary)
 	c.allAdmit(5)
 	for _, p := range c.puppets {
 		p.with(func() { c.equal(len(p.orders.Versions), 1) })

@@ -24,6 +24,8 @@ const (
 	failsToStart = "fails to start"
 	failsChecks  = "fails its checks"
 	hangs        = "hangs"
+	// With this one they start, and every answer is a 500.
+	answers500 = "answers 500"
 )
 
 type puppet struct {
@@ -236,9 +238,11 @@ func (p *puppet) report() control.Report {
 	for route := range v.Release.Program.Routes {
 		latency := make([]uint64, control.LatencyBucket(5*time.Millisecond)+1)
 		latency[len(latency)-1] = requests
-		profile.Routes = append(profile.Routes, control.RouteTraffic{
-			Route: route, Requests: requests, Latency: latency, Outcomes: map[string]uint64{"done": requests},
-		})
+		t := control.RouteTraffic{Route: route, Requests: requests, Latency: latency, Outcomes: map[string]uint64{"done": requests}}
+		if t.Runs.All[0], t.Statuses[1] = requests, requests; string(v.Release.Config) == answers500 {
+			t.Runs.Errors[0], t.Statuses = requests, control.Statuses{4: requests}
+		}
+		profile.Routes = append(profile.Routes, t)
 	}
 	for _, slot := range v.Slots {
 		for _, module := range slot.Modules {

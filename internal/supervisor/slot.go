@@ -72,7 +72,7 @@ func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary st
 	exited()
 	s.change(func() {
 		s.exitedCPU += p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
-		if sl.process = nil; p.cmd.ProcessState.Exited() && sl.ctx.Err() == nil {
+		if sl.process = nil; p.cmd.ProcessState.ExitCode() > 0 && sl.ctx.Err() == nil {
 			sl.exits++
 		}
 	})

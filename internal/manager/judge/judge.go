@@ -97,6 +97,7 @@ func (j *Judge) Watching() control.Version { return j.watch.green }
 func (j *Judge) Begin(at clock.Time, blue, green control.Version, length time.Duration) {
 	j.watch = watch{blue, green, at, length}
 	j.record(blue, at).closed = at
+	clear(j.troubles.exits) // those before the cut did not keep it from being ready
 	r := j.record(green, at)
 	if j.Inherited.Green == green {
 		for pattern, runs := range j.Inherited.Runs {

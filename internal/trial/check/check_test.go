@@ -16,6 +16,7 @@ import (
 
 	"github.com/placewell/placewell/internal/trial/counter"
 	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/synth"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
@@ -146,6 +147,19 @@ func TestEachCheckCanFail(t *testing.T) {
 	failAt := func(at time.Duration) func(*scene) {
 		return func(x *scene) { a := failed; a.Sent = at; x.add("f", a) }
 	}
+	// release deploys version 3 at 90 s, and has a request fail on purpose at a time.
+	release := func(do string, undone, fails time.Duration) func(*scene) {
+		return func(x *scene) {
+			r := history.Rollout{Do: do, Build: "f1", Version: 3, Given: 90 * s, Cut: 92 * s, Returned: 105 * s, Undone: undone}
+			if x.Rollouts = append(x.Rollouts, r); undone != 0 {
+				x.Rollouts[len(x.Rollouts)-1].Err = "judged bad"
+				x.Rollouts = append(x.Rollouts, history.Rollout{Do: history.AutoRollback, Version: 4, Given: undone - s, Cut: undone})
+			}
+			if fails != 0 {
+				x.add("f", history.Attempt{Sent: fails, Status: 500, Outcome: history.Done, Version: 3, Body: []byte(synth.OnPurpose)})
+			}
+		}
+	}
 	for name, c := range map[string]struct {
 		spoil func(*scene)
 		want  string
@@ -200,8 +214,12 @@ func TestEachCheckCanFail(t *testing.T) {
 		"a deploy that fails": {func(x *scene) {
 			x.Rollouts = append(x.Rollouts, history.Rollout{Given: 90 * s, Returned: 91 * s, Err: "no"})
 		}, NoFailure},
-		"a deploy that hangs":     {func(x *scene) { x.Rollouts[0].Returned = history.Never }, ComesBack},
-		"a bad build let through": {func(x *scene) { x.Rollouts = append(x.Rollouts, history.Rollout{Do: workload.BadBuild}) }, NeverWrong},
+		"a bad release undone":       {release(workload.BadRelease, 95*s, 93*s), ""},
+		"a bad release that stays":   {release(workload.BadRelease, 0, 93*s), BadIsUndone},
+		"failing after its rollback": {release(workload.BadRelease, 95*s, 97*s), ComesBack},
+		"a good release undone":      {release(workload.Rollout, 95*s, 0), BadIsUndone},
+		"a deploy that hangs":        {func(x *scene) { x.Rollouts[0].Returned = history.Never }, ComesBack},
+		"a bad build let through":    {func(x *scene) { x.Rollouts = append(x.Rollouts, history.Rollout{Do: workload.BadBuild}) }, NeverWrong},
 	} {
 		t.Run(name, func(t *testing.T) {
 			x := newScene(t)

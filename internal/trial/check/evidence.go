@@ -28,6 +28,7 @@ const (
 	NoFailure    = "no failure without a fault"
 	OnlyTouched  = "a machine fails only what touches it"
 	ComesBack    = "service comes back"
+	BadIsUndone  = "only a bad release is rolled back"
 )
 
 const maxExamples = 10

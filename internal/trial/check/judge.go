@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/trial/counter"
 	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/synth"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
@@ -79,7 +81,7 @@ func Builds(t *history.Timeline) map[uint64]string {
 		switch {
 		case r.Cut == 0 || r.Do == workload.BadBuild:
 			continue
-		case r.Do == workload.Rollout:
+		case r.Do == workload.Rollout || r.Do == workload.BadRelease:
 			stack = append(stack, r.Build)
 		case len(stack) > 1:
 			stack = stack[:len(stack)-1]
@@ -106,7 +108,12 @@ func (v Violations) checkBuilds(hosts []Host, t *history.Timeline) {
 func (v Violations) checkRollouts(t *history.Timeline) {
 	var schemas []string // of the rollouts that a rollback can undo
 	for _, r := range t.Rollouts {
-		mayFail := r.Do == workload.BadBuild || DuringFault(t, r.Given, r.Returned)
+		faulty := DuringFault(t, r.Given, r.Returned)
+		// The rollback of a bad release drops the deploys that wait behind it.
+		overtaken := r.Cut == 0 && slices.ContainsFunc(t.Rollouts, func(back history.Rollout) bool {
+			return back.Do == history.AutoRollback && r.Given <= back.Given && back.Given <= r.Returned
+		})
+		mayFail := r.Do == workload.BadBuild || r.Undone != 0 || faulty || overtaken
 		if r.Do == workload.Rollback {
 			// Going back over a change of schema is refused if the old build could misread.
 			mayFail = mayFail || len(schemas) == 0 || schemas[len(schemas)-1] != workload.Same
@@ -114,6 +121,12 @@ func (v Violations) checkRollouts(t *history.Timeline) {
 		switch {
 		case r.Do == workload.BadBuild && (r.Err == "" || r.Cut != 0):
 			v.add(NeverWrong, "the bad build at %.1fs was not dropped", r.Given.Seconds())
+		case r.Do == workload.Rollout && r.Undone != 0:
+			v.add(BadIsUndone, "the good build at %.1fs was rolled back: %s", r.Given.Seconds(), r.Err)
+		case r.Do == workload.BadRelease && r.Cut != 0 && r.Undone == 0 && !faulty:
+			v.add(BadIsUndone, "the bad release at %.1fs was not rolled back", r.Given.Seconds())
+		case r.Undone != 0 && r.Err == "":
+			v.add(BadIsUndone, "the deploy at %.1fs succeeded, though it was rolled back", r.Given.Seconds())
 		case r.Returned == history.Never && t.Beyond == "":
 			v.add(ComesBack, "the %s at %.1fs never ended: %s", r.Do, r.Given.Seconds(), r.Err)
 		case r.Err != "" && !mayFail:
@@ -121,7 +134,7 @@ func (v Violations) checkRollouts(t *history.Timeline) {
 		case r.Err == "" && r.Cut == 0:
 			v.add(NeverWrong, "the %s at %.1fs succeeded, but the status shows no cut", r.Do, r.Given.Seconds())
 		}
-		if r.Cut != 0 && r.Do == workload.Rollout {
+		if r.Cut != 0 && (r.Do == workload.Rollout || r.Do == workload.BadRelease) {
 			schemas = append(schemas, r.Schema)
 		} else if r.Cut != 0 && len(schemas) > 0 {
 			schemas = schemas[:len(schemas)-1]
@@ -147,9 +160,14 @@ func (v Violations) checkFailures(failures []Failure, t *history.Timeline) {
 		breaking := func(r history.Rollout) bool {
 			return r.Schema == workload.Breaking && r.Cut != 0 && f.Ended >= r.Cut-cutSlack && f.Due <= r.Returned
 		}
+		// A bad release fails requests until its rollback, and checkRollouts sees that there is one.
+		meant := func(r history.Rollout) bool {
+			return r.Do == workload.BadRelease && r.Cut != 0 && strings.Contains(f.Cause, synth.OnPurpose) &&
+				f.Ended >= r.Cut-cutSlack && f.Due <= cmp.Or(r.Undone, history.Never)+cutSlack
+		}
 		check := NoFailure
 		switch during := DuringFault(t, f.Due, f.Ended); {
-		case slices.ContainsFunc(t.Rollouts, breaking), during && (!t.Strict || f.traced(t)):
+		case slices.ContainsFunc(t.Rollouts, breaking), slices.ContainsFunc(t.Rollouts, meant), during && (!t.Strict || f.traced(t)):
 			continue
 		case during:
 			check = OnlyTouched

@@ -46,6 +46,9 @@ func (m Machine) Is(place string) bool {
 	return place == m.Name || place == m.Gateway || slices.Contains(m.IPs, place)
 }
 
+// AutoRollback is the Do of a Rollout that the runtime began by itself, to undo the one before it.
+const AutoRollback = "auto_rollback"
+
 // Rollout is one command to deploy or go back.
 type Rollout struct {
 	Do, Schema string
@@ -60,6 +63,8 @@ type Rollout struct {
 	// Err is what the command said if it failed.
 	Err       string
 	MaxHoldMS float64
+	// Undone is the cut of the runtime's own rollback of it, if there was one.
+	Undone time.Duration
 }
 
 // Fault is one event that struck members.

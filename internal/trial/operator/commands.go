@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"path/filepath"
@@ -56,6 +57,9 @@ func (o *Operator) Command(ctx context.Context, w *workload.Workload) {
 		if e.IsFault() || synth.Sleep(ctx, time.Until(o.origin.Add(workload.Seconds(e.AtS)))) != nil {
 			continue
 		}
+		if e.Do == workload.Rollback {
+			o.awaitCuts(ctx)
+		}
 		n, newest := o.begin(e, builds[i].Label)
 		running, returned := context.WithCancel(ctx)
 		wg.Go(func() {
@@ -67,6 +71,42 @@ func (o *Operator) Command(ctx context.Context, w *workload.Workload) {
 	}
 }
 
+// awaitCuts waits until each command has been cut to or has ended. A workload's rollback
+// takes its turn, where the runtime's would drop the deploys ahead of it.
+func (o *Operator) awaitCuts(ctx context.Context) {
+	settled := func(*Status) bool {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		return !slices.ContainsFunc(o.commands, func(c history.Rollout) bool { return c.Returned == 0 && o.rollouts[c.Version].Cut.IsZero() })
+	}
+	_, _ = o.Await(ctx, settled) // a failure shows as a command that never ended
+}
+
+// rollback returns the command that goes back one build, or an error if there is none to go to.
+// After a rollback, that needs a version.
+func (o *Operator) rollback() ([]string, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	var stack []uint64
+	var latest rollout
+	for _, version := range slices.Sorted(maps.Keys(o.rollouts)) {
+		switch r := o.rollouts[version]; {
+		case r.Cut.IsZero():
+		case r.Rollback:
+			stack, latest = stack[:max(len(stack)-1, 0)], r
+		default:
+			stack, latest = append(stack, version), r
+		}
+	}
+	switch {
+	case !latest.Rollback:
+		return []string{"rollback"}, nil
+	case len(stack) < 2:
+		return nil, errors.New("there is no earlier build to roll back to")
+	}
+	return []string{"rollback", fmt.Sprint(stack[len(stack)-2])}, nil
+}
+
 // begin records a command, and returns its index and the newest version before it.
 func (o *Operator) begin(e workload.Event, build string) (n int, newest uint64) {
 	o.mu.Lock()
@@ -76,15 +116,18 @@ func (o *Operator) begin(e workload.Event, build string) (n int, newest uint64) 
 }
 
 func (o *Operator) give(ctx context.Context, n int, e workload.Event, build program.Build) {
-	args, what := []string{"rollback"}, "rollback"
-	if e.Do != workload.Rollback {
-		args, what = []string{"deploy", filepath.Join(o.Binaries, build.Label)}, "deploy "+build.Label+", schema "+e.Schema
+	var err error
+	args, what := []string{"deploy", filepath.Join(o.Binaries, build.Label)}, "deploy "+build.Label+", schema "+e.Schema
+	if e.Do == workload.Rollback {
+		what = "rollback"
+		args, err = o.rollback()
 	}
 	if e.Do == workload.Rollout && e.Schema == workload.Breaking {
 		args = append(args, "--allow-breaking")
 	}
-	o.Say("%s", what)
-	_, err := o.Run(ctx, args...)
+	if o.Say("%s", what); err == nil {
+		_, err = o.Run(ctx, args...)
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	c := &o.commands[n]
@@ -103,7 +146,10 @@ func (o *Operator) give(ctx context.Context, n int, e workload.Event, build prog
 func (o *Operator) learnVersion(ctx, running context.Context, n int, newest uint64) {
 	returned := false
 	_, _ = o.Await(ctx, func(s *Status) bool { // a failure shows as a command that never ended
-		if i := slices.IndexFunc(s.Rollouts, func(r rollout) bool { return r.Version > newest }); i >= 0 {
+		commanded := func(r rollout) bool {
+			return r.Version > newest && !slices.ContainsFunc(s.Rollouts, func(bad rollout) bool { return bad.undoneByRuntime() == r.Version })
+		}
+		if i := slices.IndexFunc(s.Rollouts, commanded); i >= 0 {
 			o.mu.Lock()
 			defer o.mu.Unlock()
 			o.commands[n].Version = s.Rollouts[i].Version
@@ -122,15 +168,38 @@ func (o *Operator) Record(t *history.Timeline) {
 	defer o.mu.Unlock()
 	t.Samples = o.samples
 	for _, c := range o.commands {
-		r := o.rollouts[c.Version]
-		if r.State == "draining" || r.State == "done" {
-			c.Cut, c.MaxHoldMS = r.Cut.Sub(o.origin), r.MaxHoldMS
+		c = o.withTimes(c)
+		version := o.rollouts[c.Version].undoneByRuntime()
+		if version == 0 {
+			t.Rollouts = append(t.Rollouts, c)
+			continue
 		}
-		if r.State == "done" {
-			c.Exit, c.Retired, c.Gone = r.exit(o.origin)
-		}
-		t.Rollouts = append(t.Rollouts, c)
+		back := o.withTimes(history.Rollout{
+			Do: history.AutoRollback, Schema: workload.Same, Version: version,
+			Given: o.rollouts[version].Requested.Sub(o.origin), Returned: c.Returned,
+		})
+		c.Undone = back.Cut
+		t.Rollouts = append(t.Rollouts, c, back)
 	}
+}
+
+func (o *Operator) withTimes(c history.Rollout) history.Rollout {
+	r := o.rollouts[c.Version]
+	if r.State == "draining" || r.State == "done" {
+		c.Cut, c.MaxHoldMS = r.Cut.Sub(o.origin), r.MaxHoldMS
+	}
+	if r.State == "done" {
+		c.Exit, c.Retired, c.Gone = r.exit(o.origin)
+	}
+	return c
+}
+
+// undoneByRuntime returns the rollback that its verdict caused, or 0.
+func (r rollout) undoneByRuntime() uint64 {
+	if r.Verdict != "bad" {
+		return 0
+	}
+	return r.Undone
 }
 
 // exit returns the times of a history.Rollout, for one that is done.

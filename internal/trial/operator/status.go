@@ -46,7 +46,10 @@ type Machine struct {
 
 type rollout struct {
 	Version                uint64
-	State, Reason          string
+	State, Reason, Verdict string
+	Rollback               bool
+	Undone                 uint64 `json:"undone_by"`
+	Requested              time.Time
 	Cut, Ended             time.Time
 	Drained, Retired, Gone time.Time
 	MaxHoldMS              float64 `json:"max_hold_ms"`

@@ -15,7 +15,8 @@ func TestEveryKindOfBuildCompiles(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, builds := Builds(w)
-	want := "map[0:{b2 false [convertible]} 1:{bad-b2 true [convertible]} 2:{b3 false [convertible breaking]} 3:{b4 false [convertible breaking]}]"
+	want := "map[0:{b2 false [convertible] <nil>} 1:{bad-b2 true [convertible] <nil>} " +
+		"2:{b3 false [convertible breaking] <nil>} 3:{b4 false [convertible breaking] <nil>}]"
 	if got := fmt.Sprint(builds); got != want {
 		t.Errorf("got %s, want %s", got, want)
 	}
@@ -23,10 +24,11 @@ func TestEveryKindOfBuildCompiles(t *testing.T) {
 		t.Skip("runs the compiler")
 	}
 	dir := t.TempDir()
+	w.Events = append(w.Events, workload.Event{Do: workload.BadRelease, Percent: new(2.5), Route: w.Routes[0].Name})
 	if err := Compile(t.Context(), w, dir, "/audit"); err != nil {
 		t.Fatal(err)
 	}
-	for _, name := range []string{Command, "b1", "b2", "bad-b2", "b3", "b4"} {
+	for _, name := range []string{Command, "b1", "b2", "bad-b2", "b3", "b4", "f1"} {
 		if _, err := os.Stat(filepath.Join(dir, name)); err != nil {
 			t.Error(err)
 		}

@@ -26,12 +26,14 @@ type Build struct {
 	Bad bool
 	// Changes lists each change of schema since the first build.
 	Changes []string
+	// Release, if set, is the event that says which requests it fails.
+	Release *workload.Event
 }
 
 // Builds returns the first build, and the one that each event deploys, by its index.
 func Builds(w *workload.Workload) (first Build, byEvent map[int]Build) {
 	first, byEvent = Build{Label: "b1"}, map[int]Build{}
-	latest, count := first, 1
+	latest, count, failing := first, 1, 0
 	for i, e := range w.Events {
 		switch e.Do {
 		case workload.Rollout:
@@ -43,6 +45,9 @@ func Builds(w *workload.Workload) (first Build, byEvent map[int]Build) {
 			byEvent[i] = latest
 		case workload.BadBuild:
 			byEvent[i] = Build{Label: "bad-" + latest.Label, Bad: true, Changes: latest.Changes}
+		case workload.BadRelease:
+			failing++
+			byEvent[i] = Build{Label: "f" + strconv.Itoa(failing), Changes: latest.Changes, Release: &e}
 		}
 	}
 	return first, byEvent
@@ -83,6 +88,14 @@ type view struct {
 type shape struct {
 	Number, Previous, Unit int
 	Convertible            bool
+}
+
+// Failing returns the percentage of a route's requests that the build fails.
+func (v view) Failing(r *workload.Route) float64 {
+	if e := v.Release; e != nil && (e.Route == "" || e.Route == r.Name) {
+		return *e.Percent
+	}
+	return 0
 }
 
 // Table is the index of a table's name.

@@ -145,6 +145,9 @@ func (x run) rollout(c history.Rollout) Rollout {
 	if c.Cut != 0 {
 		r.ToCut = seconds(c.Cut - c.Given)
 	}
+	if c.Undone != 0 {
+		r.BadFor = seconds(c.Undone - c.Cut)
+	}
 	if c.Exit != 0 {
 		r.ToExit = seconds(c.Exit - c.Given)
 	}

@@ -88,6 +88,8 @@ type Rollout struct {
 	P99            Figure `json:"p99_ms"`
 	WorstSecondP99 Figure `json:"worst_second_p99_ms"`
 	BeforeP99      Figure `json:"before_p99_ms"`
+	// BadFor is the time from its cut to that of the runtime's own rollback, if there was one.
+	BadFor Figure `json:"bad_for_s,omitempty"`
 }
 
 // Fault holds what happened from a fault until the next, or until it can no longer be blamed.

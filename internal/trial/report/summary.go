@@ -39,6 +39,11 @@ func (r *Report) Print(out io.Writer) {
 	fmt.Fprintln(out, "\nGroups at the end:")
 	PrintGroups(out, r.Groups)
 	r.printTables(out)
+	for _, x := range r.Rollouts {
+		if x.BadFor != 0 {
+			fmt.Fprintf(out, "%s served for %v s before it was rolled back.\n", x.Build, x.BadFor)
+		}
+	}
 	printCauses(out, "Not done, with no fault", r.NoFault)
 	for _, x := range r.Faults {
 		fault := fmt.Sprintf("%s %s at %v s: ", x.Do, x.Target, x.At)

@@ -31,6 +31,20 @@ func (m *Method) Answer(w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
+// OnPurpose is the body of the answers that a bad release gives.
+const OnPurpose = "this release fails on purpose"
+
+// Failing returns an Answer that runs nothing for some of the requests, and answers 500.
+func (m *Method) Failing(percent float64) func(http.ResponseWriter, *http.Request) error {
+	return func(w http.ResponseWriter, r *http.Request) error {
+		if _, id := parameters(r.URL.RawQuery); float64(basis.text(id).text("|fail")>>32%10_000) >= 100*percent {
+			return m.Answer(w, r)
+		}
+		http.Error(w, OnPurpose, http.StatusInternalServerError)
+		return nil
+	}
+}
+
 // parameters needs no unescaping, since a valid key or id has nothing to escape.
 func parameters(query string) (key, id string) {
 	for pair := range strings.SplitSeq(query, "&") {

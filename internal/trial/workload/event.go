@@ -12,14 +12,15 @@ import (
 
 // The values of Event.Do.
 const (
-	Rollout   = "rollout"
-	BadBuild  = "bad_build"
-	Rollback  = "rollback"
-	Kill      = "kill"
-	Pause     = "pause"
-	Partition = "partition"
-	Wipe      = "wipe"
-	OldDisk   = "old_disk"
+	Rollout    = "rollout"
+	BadBuild   = "bad_build"
+	BadRelease = "bad_release"
+	Rollback   = "rollback"
+	Kill       = "kill"
+	Pause      = "pause"
+	Partition  = "partition"
+	Wipe       = "wipe"
+	OldDisk    = "old_disk"
 )
 
 // The values of Event.Schema.
@@ -50,10 +51,15 @@ type Event struct {
 	ForS *float64 `json:"for_s"`
 	// From is "all" or "managers".
 	From string `json:"from"`
+	// A bad release fails Percent of the requests to Route, or to every route if that is empty.
+	Percent *float64 `json:"percent"`
+	Route   string   `json:"route"`
 }
 
 // IsFault reports whether the event strikes a target, rather than gives a command.
-func (e Event) IsFault() bool { return e.Do != Rollout && e.Do != BadBuild && e.Do != Rollback }
+func (e Event) IsFault() bool {
+	return !slices.Contains([]string{Rollout, BadBuild, BadRelease, Rollback}, e.Do)
+}
 
 // Has reports whether any event does that.
 func (w *Workload) Has(do string) bool {
@@ -89,12 +95,18 @@ func (w *Workload) checkEvents() error {
 func (w *Workload) checkEvent(e *Event) (err error) {
 	e.Schema, e.From = cmp.Or(e.Schema, Same), cmp.Or(e.From, "all")
 	if err := cmp.Or(
-		oneOf("do", e.Do, Rollout, BadBuild, Rollback, Kill, Pause, Partition, Wipe, OldDisk),
+		oneOf("do", e.Do, Rollout, BadBuild, BadRelease, Rollback, Kill, Pause, Partition, Wipe, OldDisk),
 		oneOf("schema", e.Schema, Same, Convertible, Breaking),
 		oneOf("from", e.From, "all", Managers),
 		within("at_s", e.AtS, 0, maxSeconds),
-	); err != nil || !e.IsFault() {
+	); err != nil {
 		return err
+	}
+	if e.Do == BadRelease {
+		return w.checkBadRelease(e)
+	}
+	if !e.IsFault() {
+		return nil
 	}
 	if e.ForS != nil {
 		if err := within("for_s", *e.ForS, 0, maxSeconds); err != nil {
@@ -105,6 +117,14 @@ func (w *Workload) checkEvent(e *Event) (err error) {
 		return fmt.Errorf("target %q: %w", e.Target, err)
 	}
 	return nil
+}
+
+func (w *Workload) checkBadRelease(e *Event) error {
+	if e.Route != "" && !slices.ContainsFunc(w.Routes, func(r *Route) bool { return r.Name == e.Route }) {
+		return fmt.Errorf("route %q: there is no such route", e.Route)
+	}
+	e.Percent = cmp.Or(e.Percent, new(100.0))
+	return cmp.Or(oneOf("schema", e.Schema, Same), within("percent", *e.Percent, 1, 100))
 }
 
 func (w *Workload) parseTarget(text string) (Target, error) {
