@@ -36,7 +36,9 @@ func TestABadReleaseIsRolledBack(t *testing.T) {
 				t.Errorf("version %d serves", version)
 			}
 			contains(t, c.ok("rollback"), "nothing new to do: version 4", "restores the build of version 2", "0123abc")
-			contains(t, c.ok("status"), "2xx", "5xx")
+			if setting == "failing" {
+				contains(t, c.ok("status"), " 2xx, ", " 5xx")
+			}
 			history := c.ok("history")
 			t.Log(history)
 			contains(t, history, "say two", "0123abc", "ann", "changes front.greeting; adds front."+setting, "rolled back by 4", "rollback to 2")

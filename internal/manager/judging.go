@@ -20,7 +20,7 @@ const notesKey = records.Key[judge.Notes]("judge")
 
 const (
 	judgeEvery = 100 * time.Millisecond
-	// noteEvery is how stale the logged notes may become after a cut. Before it they may be ten times so.
+	// noteEvery is how stale the logged notes may become after a cut. Before it they may be three times so.
 	noteEvery = time.Second
 )
 
@@ -31,8 +31,9 @@ type judging struct {
 	judge judge.Judge
 	// waiting says why there is no verdict yet.
 	waiting string
-	// noted is when the notes were last logged. Only the job uses it.
-	noted time.Time
+	// noted is when the notes were last logged, and notedOf for which version. Only the job uses them.
+	noted   time.Time
+	notedOf control.Version
 }
 
 func (j *judging) report(program *control.Program, profile control.Profile, cpu time.Duration) {
@@ -84,13 +85,14 @@ func (r *reign) judgeOnce() error {
 	}
 	now, blue := clock.Now(), state.Before(green.Version)
 	seen := observeFleet(snapshot.Nodes, blue, placers[len(placers)-1].release)
+	seen.Missing = seen.Missing && green.Unjudged() // until the cut, modules are still starting
 	seen.Outage = r.stores.health(r.stores.latest()).Problem() != ""
 
 	var verdict judge.Verdict
 	var notes judge.Notes
 	j.mu.Lock()
 	j.judge.Observe(now, seen)
-	every := 10 * noteEvery
+	every := 3 * noteEvery
 	if green.Unjudged() {
 		if j.judge.Watching() != green.Version {
 			// The cut is logged a moment ahead. The bound is for a cut by another leader's clock.
@@ -100,8 +102,8 @@ func (r *reign) judgeOnce() error {
 		verdict, every = j.judge.Decide(now), noteEvery
 		j.waiting = verdict.Text
 	}
-	if time.Since(j.noted) >= every {
-		notes, j.noted = j.judge.Notes(now, blue, green.Version), time.Now()
+	if time.Since(j.noted) >= every || j.notedOf != green.Version {
+		notes, j.noted, j.notedOf = j.judge.Notes(now, blue, green.Version), time.Now(), green.Version
 	}
 	j.mu.Unlock()
 
