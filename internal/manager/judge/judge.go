@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	// DefaultWatch is how long a version with traffic is watched, and LongestWatch bounds that.
+	// DefaultWatch is how long a version with traffic is watched.
 	DefaultWatch = 10 * time.Second
+	// LongestWatch is the most that a deploy may ask for.
 	LongestWatch = 10 * time.Minute
 	// overtime is how much longer a watch may last while something looks wrong.
 	overtime = 50 * time.Second

@@ -94,7 +94,6 @@ type gateway struct {
 type report struct {
 	routes   [4]control.RouteTraffic
 	inFlight int
-	cpu      float64
 }
 
 // count adds n requests that are admitted at one time, and end after the same latency.

@@ -45,6 +45,9 @@ func (w *world) deploy(rollback bool) (done func() bool) {
 	length := w.log.state.Lease
 	request := rollout.Request{ID: fmt.Sprint("command-", w.queued), Rollback: rollback, Patience: 10 * length}
 	request.Build.Timeout = length/10 + w.upTo(2*length)
+	if earlier := w.log.state.Earlier; rollback && len(earlier) > 0 && w.queued%3 == 0 {
+		request.Target = earlier[0].Origin // as far back as there is to go
+	}
 	w.queued++
 	w.log.wanted = append(w.log.wanted, request)
 	var seen *rollout.State

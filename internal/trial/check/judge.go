@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/trial/counter"
 	"github.com/placewell/placewell/internal/trial/history"
-	"github.com/placewell/placewell/internal/trial/synth"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
@@ -162,7 +160,7 @@ func (v Violations) checkFailures(failures []Failure, t *history.Timeline) {
 		}
 		// A bad release fails requests until its rollback, and checkRollouts sees that there is one.
 		meant := func(r history.Rollout) bool {
-			return r.Do == workload.BadRelease && r.Cut != 0 && strings.Contains(f.Cause, synth.OnPurpose) &&
+			return r.Do == workload.BadRelease && r.Cut != 0 && f.OnPurpose() &&
 				f.Ended >= r.Cut-cutSlack && f.Due <= cmp.Or(r.Undone, history.Never)+cutSlack
 		}
 		check := NoFailure

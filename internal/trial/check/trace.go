@@ -10,6 +10,7 @@ import (
 	"unique"
 
 	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/synth"
 )
 
 // causeLine starts the cause in a response, which the trial's program asks the runtime to tell.
@@ -81,6 +82,9 @@ func causeOf(a *history.Attempt) string {
 func (f *Failure) Example() string {
 	return fmt.Sprintf("due at %.3fs: %s", f.Due.Seconds(), cmp.Or(f.Why, f.Cause+"; it touched "+strings.Join(f.Places, " ")))
 }
+
+// OnPurpose reports whether a bad release gave the answer that it was built to give.
+func (f *Failure) OnPurpose() bool { return strings.Contains(f.Cause, synth.OnPurpose) }
 
 // Touched reports whether the request reached a machine of a fault, or named one
 // as its cause, while that fault was at work or had just healed.

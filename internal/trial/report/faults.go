@@ -82,7 +82,7 @@ func (x run) faults() ([]Fault, []Cause) {
 		failure := &x.Failures[at]
 		i := culprit(all, failure)
 		switch {
-		case i < 0:
+		case i < 0 || failure.OnPurpose():
 			noFault = append(noFault, failure)
 			continue
 		case failure.Touched(all[i]):
