@@ -213,7 +213,7 @@ func TestAStandbyFollowsDrainsAndRestarts(t *testing.T) {
 }
 
 func TestAStandbyEnds(t *testing.T) {
-	c := startUnderstudy(t, local.Options{Standby: 3 * time.Second}, `name = "one"`)
+	c := startUnderstudy(t, local.Options{ManagerFlags: []string{"--standby=3s"}}, `name = "one"`)
 	c.ok(c.release(`name = "two"`)...)
 	must.Eventually(t, "version 1 is gone", func() bool { return c.get("/alone") == "true" })
 	if r := c.history()[1]; len(c.pids(1)) > 0 || r.Retired.Sub(r.Drained) < 3*time.Second {

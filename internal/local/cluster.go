@@ -56,8 +56,6 @@ type Options struct {
 	ModuleMemoryMiB float64
 	// Lease replaces the default length of a lease, unless it is 0.
 	Lease time.Duration
-	// Standby replaces the time for which an old version is kept warm, unless it is 0.
-	Standby time.Duration
 	// FirstGateway, if set, is the HOST:PORT of the first machine's gateway.
 	FirstGateway string
 	// NodeFlags are added to each node's command line, and ManagerFlags to each manager's.
@@ -145,9 +143,6 @@ func (c *Cluster) reserveBlock() (err error) {
 func (c *Cluster) layOut(o Options) {
 	for i := range o.Managers {
 		m := c.NewMember("manager", fmt.Sprintf("manager%d", i+1), o.ManagerFlags...)
-		if o.Standby != 0 {
-			m.AddFlags("--standby", o.Standby.String())
-		}
 		if o.Lease != 0 {
 			m.AddFlags("--lease", o.Lease.String())
 		}

@@ -82,7 +82,9 @@ func TestRepliesDroppedBehindAProxyThatRetries(t *testing.T) {
 // dialling the old version's addresses, where the new one now listens.
 func TestProcessRestartedOnAnotherVersionsPort(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, local.Options{Machines: 3})
+	r := newRig(t, local.Options{Machines: 4})
+	r.Machines[3].Kill() // the cut waits for its lease
+	r.Machines = r.Machines[:3]
 	deployed := make(chan error, 1)
 	go func() { deployed <- r.deploy(r.binary("old")) }()
 	must.Eventually(t, "both versions run", func() bool { s := r.status(); return s.Rollouts[len(s.Rollouts)-1].State == admin.Scheduled })

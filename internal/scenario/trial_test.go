@@ -8,17 +8,18 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/enrol"
 	"github.com/placewell/placewell/internal/local"
 	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/trial"
 	"github.com/placewell/placewell/internal/trial/fault"
-	"github.com/placewell/placewell/internal/trial/operator"
 	"github.com/placewell/placewell/internal/trial/report"
 	"github.com/placewell/placewell/internal/trial/synth"
 	"github.com/placewell/placewell/internal/trial/workload"
@@ -84,34 +85,39 @@ func reach(ctx context.Context, in *fault.Injector, version uint64, step string)
 	case atCommand:
 		return nil
 	case atCut:
-		reason, err := awaitState(ctx, in, version, admin.Scheduled)
-		if err != nil {
-			return err
-		}
-		notice, err := time.ParseDuration(regexp.MustCompile(`[\d.]+s\b`).FindString(reason))
-		// The cut is logged 300 ms early, and the news of it was up to as much late.
-		return errors.Join(err, synth.Sleep(ctx, notice-700*time.Millisecond))
+		// The cut is logged 150 ms after it is scheduled.
+		return errors.Join(awaitState(ctx, in, version, admin.Scheduled), synth.Sleep(ctx, 50*time.Millisecond))
 	}
-	_, err := awaitState(ctx, in, version, step)
-	return err
+	return awaitState(ctx, in, version, step)
 }
 
-func awaitState(ctx context.Context, in *fault.Injector, version uint64, want string) (reason string, err error) {
+// awaitState asks the leader directly, since a state may be over before a command could start.
+func awaitState(ctx context.Context, in *fault.Injector, version uint64, want string) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	order, state := []string{"", admin.Queued, admin.Starting, admin.Scheduled, admin.Draining, admin.Done, admin.Dropped}, ""
-	_, err = in.Operator.Await(ctx, func(s *operator.Status) bool {
-		for _, r := range s.Rollouts {
-			if r.Version == version {
-				state, reason = r.State, r.Reason
-			}
-		}
-		return slices.Index(order, state) >= slices.Index(order, want)
-	})
-	if state != want {
-		return "", errors.Join(fmt.Errorf("version %d is %s (%s), not %s", version, state, reason, want), err)
+	file, err := enrol.Load(in.Cluster.Credential(), pki.Admin)
+	if err != nil {
+		return err
 	}
-	return reason, nil
+	credential, err := file.Credential()
+	if err != nil {
+		return err
+	}
+	managers := &admin.Client{Dialer: &rpc.Dialer{Credential: credential}, Managers: file.Managers}
+	defer managers.Close()
+	order := []string{"", admin.Queued, admin.Starting, admin.Scheduled, admin.Draining, admin.Done, admin.Dropped}
+	var r admin.Rollout
+	for slices.Index(order, r.State) < slices.Index(order, want) && synth.Sleep(ctx, 10*time.Millisecond) == nil {
+		var history []admin.Rollout
+		history, err = managers.History(ctx)
+		if i := slices.IndexFunc(history, func(r admin.Rollout) bool { return r.Version == version }); i >= 0 {
+			r = history[i]
+		}
+	}
+	if r.State != want {
+		return errors.Join(fmt.Errorf("version %d is %s (%s), not %s", version, r.State, r.Reason, want), err)
+	}
+	return nil
 }
 
 // allDone fails the test unless every rollout finished.
