@@ -27,3 +27,5 @@ leaders and 6.1 billion events, in 939 s on at most 8 cores of a busy host. With
 **What it does not cover.** The manager's wiring (`internal/manager`) is modelled, not run; it is tested with real
 managers and scripted nodes. A clock's rate is constant for the life of a process. That a call reaches only its own version
 is a property of connections, and the simulation checks only that the version is cut to and stays up.
+
+**With recalls and standbys,** 50,000 seeds passed: 250,992 cuts, of which 13,441 were adoptions, and 384,456 leaders.

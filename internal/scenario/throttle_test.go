@@ -90,7 +90,8 @@ func TestNodeLostWhileItHasAProcessStopped(t *testing.T) {
 		for name, lose := range map[string]func(context.Context, *local.Member) error{"killed": killNode, "frozen": freezeNode} {
 			t.Run(step+"/"+name, func(t *testing.T) {
 				l := newTrial(t, 60, rolloutAt(3, workload.Convertible))
-				l.MemoryScale = 5 // so that a start and an exit are worth throttling
+				l.MemoryScale = 5                        // so that a start and an exit are worth throttling
+				l.ManagerFlags = []string{"--standby=0"} // so that the exit follows the drain
 				allDone(t, judge(t, l, func(ctx context.Context, in *fault.Injector) error {
 					if err := reach(ctx, in, 2, step); err != nil {
 						return err

@@ -28,6 +28,8 @@ type Local struct {
 	Managers, Shards   int
 	Postgres           []string
 	PostgresNoFailover bool
+	// ManagerFlags go to every manager.
+	ManagerFlags []string
 	// Dir takes the binaries, the cluster's files and the execution logs.
 	Dir string
 	// History, if set, is the path of the history file.
@@ -53,7 +55,8 @@ func (l *Local) auditDir() string {
 
 func (l *Local) options(w *workload.Workload) local.Options {
 	return local.Options{
-		Binary: filepath.Join(l.binaries(), program.Command), Dir: filepath.Dir(l.Logs()),
+		ManagerFlags: l.ManagerFlags,
+		Binary:       filepath.Join(l.binaries(), program.Command), Dir: filepath.Dir(l.Logs()),
 		Managers: l.Managers, Shards: l.Shards, Machines: l.Machines, Postgres: l.Postgres, PostgresNoFailover: l.PostgresNoFailover,
 		Cores: w.Machine.Cores, ModuleMemoryMiB: w.Machine.ModuleMemoryMiB,
 	}
