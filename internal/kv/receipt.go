@@ -13,7 +13,7 @@ const OpListen = rpc.Op[uint64, struct{}](16)
 
 // RelayBackstop is the longest that a leader keeps back the reply to a write whose
 // receipt a follower has probably sent. A client's replies of that long share a packet.
-const RelayBackstop = 10 * time.Millisecond
+const RelayBackstop = 20 * time.Millisecond
 
 // A Receipt says that the write with a ticket was applied, and is durable.
 type Receipt struct{ Client, Sequence, Revision uint64 }
