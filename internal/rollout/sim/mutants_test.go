@@ -41,6 +41,7 @@ var mutants = []struct{ name, file, right, wrong string }{
 	{"an overtaken drain forgets its holders", "lease/grantor.go", "max(r.oldAdmit, r.admit), 0", "r.admit, 0"},
 	{"an overtaken drain forgets its timeout", "rollout/blue.go", "s.Serving.Adopted != 0 {", "false {"},
 	{"a rollback is cut before the last cut's instant", "rollout/blue.go", "opens := d.Leases.Opens(); now < opens", "opens := now; false"},
+	{"any build adopts blue", "rollout/blue.go", "build.Origin == d.state.Blue.Build.Origin", "build.Origin != 0"},
 	{"a retired version is adopted", "rollout/blue.go", "return s.blueRuns() && ", "return "},
 	{"a rolled-back build stands by", "rollout/blue.go", "!s.rollout(s.Serving.Version).Rollback", "true"},
 	{"a standby never ends", "rollout/blue.go", "d.waited(now) >= d.Standby", "false"},
