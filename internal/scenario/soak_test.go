@@ -67,7 +67,7 @@ func TestManyRollouts(t *testing.T) {
 	program, series := must.Have(os.ReadFile(r.binary("old")))(t), map[string][]float64{}
 	for i := range *rollouts {
 		must.Pass(t, os.WriteFile(r.file("next"), fmt.Append(program, i), 0o700))
-		must.Pass(t, r.deploy(r.file("next")))
+		must.Pass(t, r.deploy(r.file("next"), "--judge-for", "1s"))
 		u := r.usage()
 		u["managers history KiB"] = r.historyKiB()
 		for name, value := range u {
