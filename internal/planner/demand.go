@@ -11,11 +11,11 @@ import (
 const (
 	// delayBudget is how long a mean request may wait in all, so that its messages share
 	// packets with others. It is spent only as the fleet's CPU in use goes from unhurried to hurried.
-	delayBudget        = 4 * time.Millisecond
-	unhurried, hurried = 0.3, 0.45
+	delayBudget        = 8 * time.Millisecond
+	unhurried, hurried = 0.35, 0.75
 	// A request with so many messages that each could wait for less than leastDelay
 	// is not delayed at all. Its messages are what the others wait for.
-	leastDelay, mostDelay = 750 * time.Microsecond, 2 * time.Millisecond
+	leastDelay, mostDelay = 1500 * time.Microsecond, 3 * time.Millisecond
 	// noticeableDelay is the change in a delay that is worth sending to the fleet.
 	noticeableDelay = 400 * time.Microsecond
 )

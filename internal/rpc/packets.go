@@ -32,7 +32,7 @@ var padding [largeBatch]byte
 
 // Coalescing makes calls whose request and reply may each wait for up to Delay, to share
 // a packet with other messages. They do so only on a busy link,
-// and for no longer than its round trip.
+// and for no longer than two of its round trips.
 type Coalescing struct {
 	*Conn
 	Delay time.Duration
@@ -73,7 +73,7 @@ func (s *sender) coalesce(delay time.Duration) bool {
 	}
 	now := time.Since(epoch)
 	s.gap, s.lastMessage = s.gap+(min(now-s.lastMessage, time.Second/20)-s.gap)/16, now
-	delay = min(delay, s.roundTrip)
+	delay = min(delay, 2*s.roundTrip)
 	switch {
 	case delay < leastDelay || s.flushing || len(s.queue) >= largeBatch*3/4:
 		return false

@@ -64,7 +64,7 @@ func TestAMessageWaitsOnlyWhereItMayFindCompany(t *testing.T) {
 		"busy":            {roundTrip: delay, delay: delay, waits: true},
 		"urgent":          {roundTrip: delay},
 		"a quiet link":    {roundTrip: delay, delay: delay, gap: 10 * delay},
-		"a short link":    {roundTrip: leastDelay / 2, delay: delay},
+		"a short link":    {roundTrip: leastDelay / 4, delay: delay},
 		"within one host": {delay: delay},
 	} {
 		out := &sender{thrift: thrift{roundTrip: c.roundTrip, gap: c.gap, lastMessage: time.Since(epoch)}}
