@@ -1,0 +1,37 @@
+# Pairing machines, and weighing them
+
+**Problem.** Twenty real machines at peak were a third idle on average, while the slowest had 7 to 17% idle and were stalled by their host. A booking waits for a core a
+dozen times, so it meets them. And each machine spread its calls over 8 to 19 peers, so that no link was busy enough to [share packets](packets.md).
+The two pull apart: fewer peers means fewer ways round a slow one.
+
+**Options.**
+
+- *A window of two peers,* with the old random subsets. It changed nothing, and it loads replicas unevenly.
+- *The caller picks the less loaded of two.* It is quick, but a caller with 100 calls a second sees a queue only after joining it, and it uses every link.
+- *A deterministic aperture with weights* (kept). The manager lays a shape's callers on a line, each as long as its demand, and the replicas on the same line, each as long as its
+  weight. A caller's partners are those that it overlaps, which is one or two. Every replica gets just its share, over the fewest links.
+
+**Three speeds of control.** Within milliseconds, a call leaves a partner that is lagging or backed up, for any other replica. Each second, an integral controller in the manager moves
+the weights until the machines of a shape are equally busy. The same weights share out keys, by weighted rendezvous hashing, and below zero they make a gateway pass its own
+requests on. Over tens of seconds [the planner](placement-speeds.md) puts the modules that cannot be shared out on fast machines.
+
+The weights belong to the machine and not to the version, so green is paired and weighed before its first request. It is not ready until its partners' links are up.
+
+**Wrong guesses.**
+
+- The first run on real machines showed no gain from pairing. The manager compared orders without the new field, so no node had been sent it.
+- A gain of 0.7 made the weights swing, and 0.5 does not. Calls from others are only a third to a half of a machine's work, and that part differs by shape.
+- A slow reply used to mark a link as lagging for 20 times its wait. With two partners, one stall of the host then scattered a machine's calls for seconds, and the packets
+  that this added caused the next stall. A busy caller now stays away for about one wait, and twice as long each time that it finds the same.
+- Speeds were taken to be fixed. They differ by a factor of two, and also drift within seconds, so a figure measured once would not do.
+
+**Result,** on the same 20 real machines, one run each. The later rows include the other work on [memory](memory-reserve.md), commits and placement.
+
+| | share of peak | steady booking p50 / p99, ms | mean CPU |
+| --- | --- | --- | --- |
+| a65e469 | 0.7 | 35 / 172 | |
+| pairing, weights and packets | 0.8 | 36 / 74 | |
+| a65e469 | 1 | 223 / 990 | 88% |
+| with speeds in the planner | 1 | 50 / 133 | 73% |
+
+Above about 70% busy, these hosts stall a machine for tens of milliseconds whatever it does, so balance alone cannot bring the tail to 50 ms at peak.
