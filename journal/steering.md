@@ -25,7 +25,7 @@ The weights belong to the machine and not to the version, so green is paired and
   that this added caused the next stall. A busy caller now stays away for about one wait, and twice as long each time that it finds the same.
 - Speeds were taken to be fixed. They differ by a factor of two, and also drift within seconds, so a figure measured once would not do.
 
-**Result,** on the same 20 real machines, one run each. The later rows include the other work on [memory](memory-reserve.md), commits and placement.
+**Result,** on the same 20 real machines, one run each. The later rows include the other work on [memory](warm-memory.md), commits and placement.
 
 | | share of peak | steady booking p50 / p99, ms | mean CPU |
 | --- | --- | --- | --- |
