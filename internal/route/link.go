@@ -87,13 +87,18 @@ type load struct {
 	calls atomic.Int32
 	// usual is how many others a call has lately found, times usualScale. Lost updates only blur it.
 	usual atomic.Int32
+	// seen counts the calls that usual is the mean of, up to usualCalls.
+	seen atomic.Int32
 }
 
 const usualScale, usualCalls = 1 << 10, 1 << 7
 
 func (l *load) enter() {
-	usual := l.usual.Load()
-	l.usual.Store(usual + ((l.calls.Add(1)-1)*usualScale-usual)/usualCalls)
+	usual, seen := l.usual.Load(), l.seen.Load()
+	if seen < usualCalls {
+		seen = l.seen.Add(1)
+	}
+	l.usual.Store(usual + ((l.calls.Add(1)-1)*usualScale-usual)/seen)
 }
 
 // backedUp reports whether more calls are under way than chance explains, as when the peer has stalled.
