@@ -12,6 +12,9 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [request-cost](request-cost.md) | Timers, allocations and system calls in a request without state |
 | [real-machines](real-machines.md) | What separate one-core machines showed that one host had hidden |
 | [cpu-quota](cpu-quota.md) | Why idle priority did not hide green, and the throttle that does |
+| [packets](packets.md) | Where a request's packets went, and how acknowledgements and messages share them |
+| [steering](steering.md) | Pairing machines, and weighing them by their CPU |
+| [pruning](pruning.md) | What each replacement of the standard library earns |
 | **Calls** | |
 | [local-call](local-call.md) | Checking the lease and counting a call with no allocation |
 | [codec](codec.md) | Encoding and copying values with no generator |
@@ -33,6 +36,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [starting-modules](starting-modules.md) | Starting and measuring modules beside a version that serves |
 | [quiet-rollout](quiet-rollout.md) | What made each slow second of a rollout, and how it was removed |
 | [rollout-noise](rollout-noise.md) | Five more designs for a quieter rollout, and the ratio with no rollout at all |
+| [warm-memory](warm-memory.md) | Why the node holds green's memory, and why huge pages pay only with it |
+| [standby](standby.md) | Keeping blue warm, and a rollback that adopts it |
 | [accepted-work](accepted-work.md) | Timers against the routes' own, when green may begin, and kept settings |
 | [schema-changes](schema-changes.md) | Records that two versions share, schemas that return, and values that read back |
 | [manager-at-scale](manager-at-scale.md) | One leader and 5,000 nodes |
@@ -41,9 +46,11 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [placement-moves](placement-moves.md) | When and how to move |
 | [placement-cold-start](placement-cold-start.md) | Placing a program that has never run |
 | [placement-pulses](placement-pulses.md) | A load in pulses, and eight nearly full machines |
+| [placement-speeds](placement-speeds.md) | Unequal machines, and balance on a full fleet |
 | **Replication and the store** | |
 | [replica-trust](replica-trust.md) | Replicas that return with an empty or old disk |
 | [replica-speed](replica-speed.md) | What a commit costs |
+| [follower-receipts](follower-receipts.md) | A write in one and a half round trips, against a witness |
 | [store-batches](store-batches.md) | Where writes are decided, for two engines |
 | [store-speed](store-speed.md) | What an operation costs, and where its tail came from |
 | [store-cost](store-cost.md) | What state costs a request: spare followers, and batches that follow a shortage of cores |
@@ -55,6 +62,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [postgres-durability](postgres-durability.md) | Settings that survive a pooler, and checking for the standby |
 | [store-turns](store-turns.md) | Taking turns on a hot key |
 | [hot-keys](hot-keys.md) | Guessing and combining a table's updates |
+| [pipelined-updates](pipelined-updates.md) | Sending an update before the last has committed |
 | **Operations** | |
 | [certificates](certificates.md) | Roles in certificates, and joining with a token |
 | [stopping-a-node](stopping-a-node.md) | Stopping without breaking a request |
