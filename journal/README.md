@@ -38,6 +38,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [rollout-noise](rollout-noise.md) | Five more designs for a quieter rollout, and the ratio with no rollout at all |
 | [warm-memory](warm-memory.md) | Why the node holds green's memory, and why huge pages pay only with it |
 | [standby](standby.md) | Keeping blue warm, and a rollback that adopts it |
+| [judging](judging.md) | Telling a bad build from bad luck, without a canary |
 | [accepted-work](accepted-work.md) | Timers against the routes' own, when green may begin, and kept settings |
 | [schema-changes](schema-changes.md) | Records that two versions share, schemas that return, and values that read back |
 | [manager-at-scale](manager-at-scale.md) | One leader and 5,000 nodes |
