@@ -38,7 +38,9 @@ type Usual struct {
 	Median time.Duration
 }
 
-func (r *record) baseline() Baseline {
+// baseline sums the record up. A rise in errors is measured against an earlier leader's runs too,
+// since a new leader may have seen none but the last.
+func (r *record) baseline(earlier Baseline) Baseline {
 	b := Baseline{Routes: map[string]Usual{}}
 	for pattern, runs := range r.runs {
 		b.Routes[pattern] = Usual{Ran: total(runs.All[:]), Errors: total(runs.Errors[:])}
@@ -67,13 +69,13 @@ func (r *record) baseline() Baseline {
 	for pattern, c := range recent.routes {
 		u := b.Routes[pattern]
 		u.Rate = float64(c.requests) / recentSeconds
-		b.Routes[pattern], b.Rising = u, b.Rising || u.roseTo(c)
+		b.Routes[pattern], b.Rising = u, b.Rising || u.roseTo(c, earlier.Routes[pattern])
 	}
 
 	// Trouble that began just before the cut shows in only a part of the last requests.
 	for pattern, c := range merge(since(last - 1)).routes {
 		u := b.Routes[pattern]
-		if u.roseTo(c) {
+		if u.roseTo(c, earlier.Routes[pattern]) {
 			u.Worst, b.Rising = 1, true
 		}
 		u.Median = max(u.Median, c.quantile(0.9))
@@ -83,8 +85,8 @@ func (r *record) baseline() Baseline {
 }
 
 // roseTo reports whether the route's latest runs had far more errors than those before.
-func (u Usual) roseTo(latest *counts) bool {
-	before := share(u.Errors-min(latest.errors, u.Errors), u.Ran-min(latest.ran, u.Ran))
+func (u Usual) roseTo(latest *counts, earlier Usual) bool {
+	before := share(earlier.Errors+u.Errors-min(latest.errors, u.Errors), earlier.Ran+u.Ran-min(latest.ran, u.Ran))
 	return atLeast(latest.errors, latest.ran, 2*before+1e-4) < 1e-3
 }
 

@@ -59,7 +59,7 @@ type Notes struct {
 // Judge is one leader's memory of the traffic. The zero value is ready. It is not safe
 // for concurrent use.
 type Judge struct {
-	// Inherited holds an earlier leader's notes.
+	// Inherited holds an earlier leader's notes. It must be set before Notes or Decide is called.
 	Inherited Notes
 
 	records  map[control.Version]*record
@@ -161,14 +161,14 @@ func (j *Judge) Decide(now clock.Time) Verdict {
 func (j *Judge) baseline(now clock.Time, blue control.Version) Baseline {
 	r := j.record(blue, now)
 	if r.summary == nil {
-		r.summary = new(r.baseline())
+		var earlier Baseline
+		if j.Inherited.Blue == blue {
+			earlier = j.Inherited.Baseline
+		}
+		r.summary = new(r.baseline(earlier))
+		r.summary.inherit(earlier)
 	}
-	b := *r.summary
-	if j.Inherited.Blue == blue {
-		b.Routes = maps.Clone(b.Routes)
-		b.inherit(j.Inherited.Baseline)
-	}
-	return b
+	return *r.summary
 }
 
 func (j *Judge) record(version control.Version, now clock.Time) *record {

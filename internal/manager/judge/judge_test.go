@@ -149,6 +149,11 @@ func TestBadBuildsAreCaught(t *testing.T) {
 		"a rare route fails":                  {func(w *world) { w.failing(0, never, 1, rare) }, 30, "/rare"},
 		"everything fails, at peak":           {func(w *world) { w.atPeak(); w.failing(0, never, 1) }, 12, "5xx"},
 		"everything fails, with a new leader": {func(w *world) { w.election = w.between(-3, 1); w.failing(0, never, 1) }, 8, "5xx"},
+		"everything fails, with a new leader and usual errors": {func(w *world) {
+			w.election = w.between(-3, 1)
+			w.failing(-never, 0, 0.02)
+			w.failing(0, never, 1)
+		}, 8, "5xx"},
 		"everything fails, after no traffic": {func(w *world) {
 			w.during(-never, 0, func(_ int, e *effect) { e.load = 0 })
 			w.failing(0, never, 1)
@@ -193,5 +198,19 @@ func TestAWatchIsNoLongerThanItNeedsToBe(t *testing.T) {
 				return v.Result == judge.Good && math.Abs(at-kind.length) < 0.3
 			})
 		})
+	}
+}
+
+// A new leader has seen only the old version's last few requests. A usual error or two among
+// them must not pass for a dependency that had begun to fail.
+func TestANewLeaderKnowsWhichErrorsAreUsual(t *testing.T) {
+	for seed := range uint64(60) {
+		w := newWorld(seed, 3, 200)
+		w.routes, w.election = []route{{200, 0.3}}, w.between(-3, -1)
+		w.failing(-never, 0, 0.01)
+		w.failing(0, never, 1)
+		if v, at := w.run(); v.Result != judge.Bad {
+			t.Errorf("seed %d: %s after %.1f s: %s", seed, v.Result, at, v.Text)
+		}
 	}
 }
