@@ -128,6 +128,13 @@ func (a *Agent) Apply(orders control.VersionOrders) {
 	a.setDuties(orders, slot)
 }
 
+// StepDown follows orders only as far as they end a version's work. Calls to it must not overlap Stop.
+func (a *Agent) StepDown(orders control.VersionOrders) {
+	if orders.Stage >= control.Draining && orders.Version == a.era.Load().version {
+		a.setStage(orders.Version, orders.Stage)
+	}
+}
+
 // Drain ends background work and open-ended streams. Calls are still served.
 func (a *Agent) Drain() { a.stop() }
 

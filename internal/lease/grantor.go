@@ -33,10 +33,10 @@ type Logged struct {
 // Grantor grants leases for one leader, and knows when those of every leader
 // have ended. It is not safe for concurrent use.
 type Grantor struct {
-	length   time.Duration
-	floor    control.Version
-	restored bool
-	holders  map[control.Incarnation]*record
+	length         time.Duration
+	floor, standby control.Version
+	restored       bool
+	holders        map[control.Incarnation]*record
 
 	// serving may be admitted from opens, and previous, if known, until then.
 	serving, previous control.Version
@@ -103,7 +103,7 @@ func (g *Grantor) Grant(arrived, now clock.Time, request Request) (Grant, bool) 
 		return Grant{}, false
 	}
 	grant := Grant{
-		Request: request, Length: g.length, Floor: g.floor,
+		Request: request, Length: g.length, Floor: g.floor, Standby: g.standby,
 		Pace: time.Duration(len(g.holders)) * pacePerHolder,
 	}
 	end := arrived.Add(Stretch(g.length))
@@ -152,6 +152,9 @@ func (g *Grantor) Cut(green control.Version) {
 		r.oldAdmit, r.admit = max(r.oldAdmit, r.admit), 0
 	}
 }
+
+// StandBy makes every later grant say that blue may not write.
+func (g *Grantor) StandBy(blue control.Version) { g.standby = blue }
 
 // Retire stops leasing the processes of every version before the latest cut.
 func (g *Grantor) Retire() {

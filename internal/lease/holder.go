@@ -66,6 +66,7 @@ func (h *Holder) Take(now clock.Time, g Grant) {
 	h.answered, h.length, h.pace = max(h.answered, sent), g.Length, max(g.Pace, minPace)
 
 	r := &h.rights
+	r.Standby = max(r.Standby, g.Standby)
 	if g.Floor > r.Floor {
 		r.Floor, r.OldFloor, r.OldUntil = g.Floor, r.Floor, r.Until
 	}

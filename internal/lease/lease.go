@@ -52,6 +52,9 @@ type Grant struct {
 	Length time.Duration
 	// Floor is the oldest version whose processes the lease covers.
 	Floor control.Version
+	// Standby is the latest version that became a standby. A node that was away must
+	// learn that with its lease, since its orders may come later.
+	Standby control.Version `cbor:",omitempty"`
 	// Older and Newer are the rights on either side of the latest cut.
 	Older, Newer Right
 	// Pace is the least time between requests that the leader can bear.

@@ -13,6 +13,8 @@ type Rights struct {
 	// keep the lease that they had, OldUntil, in which to stop.
 	Floor, OldFloor control.Version
 	OldUntil        clock.Time
+	// Standby is the latest version that is known to have become a standby.
+	Standby control.Version
 	// Older and Newer are the two latest versions that the node has heard of.
 	Older, Newer Window
 }

@@ -83,7 +83,15 @@ func NewDriver(now clock.Time, state *State, roster []control.Incarnation) *Driv
 		Length: state.Lease, Serving: state.Serving.Version, Floor: state.Floor,
 		Restored: state.Restored, Roster: roster,
 	}
-	return &Driver{Leases: lease.NewGrantor(now, log), state: state, since: now, waitBegan: now.Add(-state.Waited)}
+	d := &Driver{Leases: lease.NewGrantor(now, log), since: now, waitBegan: now.Add(-state.Waited)}
+	d.setState(state)
+	return d
+}
+
+func (d *Driver) setState(state *State) {
+	if d.state = state; state.Standby {
+		d.Leases.StandBy(state.Blue.Version)
+	}
 }
 
 // State returns the latest logged state.
@@ -108,7 +116,7 @@ func (d *Driver) Committed(now clock.Time, next *State) {
 	if next.waitingFor() != d.state.waitingFor() {
 		d.waitBegan = now
 	}
-	d.state = next
+	d.setState(next)
 }
 
 // Refused says that the State from the last Step will provably never be logged.

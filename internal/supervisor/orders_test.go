@@ -42,6 +42,25 @@ func TestAProcessHearsOfItsCutOnlyAfterTheInstant(t *testing.T) {
 	}
 }
 
+func TestARenewedLeaseOverrulesStaleOrders(t *testing.T) {
+	f := newFixture(t)
+	f.order(f.version(1, control.Alone, 1))
+	f.await(1, running(1))
+	for _, c := range []struct {
+		rights lease.Rights
+		want   control.Stage
+	}{
+		{lease.Rights{Newer: lease.Window{Version: 2, From: clock.Now().Add(time.Hour)}}, control.Alone},
+		{lease.Rights{Newer: lease.Window{Version: 2}}, control.Draining},
+		{lease.Rights{Newer: lease.Window{Version: 2}, Standby: 1}, control.Standby},
+	} {
+		f.SetRights(c.rights)
+		if got := f.told(1).Versions[0].Stage; got != c.want {
+			t.Errorf("with %+v the process is told %v, not %v", c.rights, got, c.want)
+		}
+	}
+}
+
 // lingering starts version 1 with a route of the given timeout, in a process that
 // ignores SIGTERM as if it had a request to finish.
 func (f fixture) lingering(timeout time.Duration) control.VersionOrders {

@@ -242,9 +242,17 @@ func (s *Supervisor) processOrders(v *version, slot control.Slot) control.Proces
 // once the cut is logged, which is ahead of its instant, while gateways still admit to
 // the older version. Processes start writing and background work when they are told, so
 // they hear only once the node's own rights prove that the instant has passed.
+//
+// A node that was away gets its lease back before its orders. So the rights also overrule
+// orders that would let a replaced version work again.
 func (s *Supervisor) stage(v *version) control.Stage {
 	now := clock.Now()
-	if v.orders.Stage != control.Serving || s.rights.Begun(v.orders.Version, now) {
+	switch {
+	case v.orders.Version == s.rights.Standby:
+		return control.Standby
+	case v.orders.Stage != control.Starting && s.rights.Closed(v.orders.Version, now):
+		return max(v.orders.Stage, control.Draining)
+	case v.orders.Stage != control.Serving || s.rights.Begun(v.orders.Version, now):
 		return v.orders.Stage
 	}
 	if wait := s.rights.Newer.From.Sub(now); wait > 0 {

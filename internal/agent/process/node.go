@@ -174,6 +174,9 @@ func (m *member) follow(have control.ProcessOrders) error {
 }
 
 func (m *member) apply(old, now control.ProcessOrders) {
+	orders := now.Versions[0]
+	// A version that was replaced while its lease had lapsed must not work again for even a moment.
+	m.unlessStopping(m.agent.StepDown, orders)
 	m.agent.Lease(now.LeasedUntil)
 	m.reportEvery.Store(int64(now.ReportEvery))
 	if len(old.Credential) > 0 && string(now.Credential) != string(old.Credential) {
@@ -184,7 +187,6 @@ func (m *member) apply(old, now control.ProcessOrders) {
 	if now.Stores != old.Stores {
 		m.store.SetMap(now.Stores)
 	}
-	orders := now.Versions[0]
 	before := old.Find(orders.Version)
 	if len(old.Versions) > 0 && before.Version == 0 { // a rollback has adopted the process
 		m.server.AddVersion(orders.Version)
@@ -194,10 +196,14 @@ func (m *member) apply(old, now control.ProcessOrders) {
 		m.router.Update(orders.Routes, orders.Peers)
 	}
 	m.router.Steer(orders.Steering)
-	// A stopping process still needs its lease and routes, but starts nothing.
+	m.unlessStopping(m.agent.Apply, orders)
+}
+
+// unlessStopping passes orders on. A stopping process still needs its lease and routes, but starts nothing.
+func (m *member) unlessStopping(follow func(control.VersionOrders), orders control.VersionOrders) {
 	select {
 	case m.applying <- struct{}{}:
-		m.agent.Apply(orders)
+		follow(orders)
 		<-m.applying
 	default:
 	}

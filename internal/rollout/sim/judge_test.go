@@ -19,6 +19,8 @@ type judge struct {
 	// Versions up to lost ran before a restore, and so are owed no drain. Those
 	// below gone have been declared gone.
 	lost, gone control.Version
+	// stoodBy holds when each version became a standby.
+	stoodBy map[control.Version]time.Duration
 	// numbers holds the version of each command that was logged.
 	numbers                  map[string]control.Version
 	cuts, adoptions, refused int
@@ -60,6 +62,10 @@ func (w *world) judgeLease(n *node) {
 	w.require(n.until(rights.Until) <= max(n.reached+longest-w.now, 0), "control: a lease outlasts the last contact with the leader")
 	for _, v := range n.versions {
 		w.require(v >= w.judge.gone || rights.LeasedUntil(v) <= n.clock(), "gone: a process of %d is leased", v)
+	}
+	w.require(rights.Standby == 0 || w.judge.stoodBy[rights.Standby] != 0, "standby: %d is fenced before it has drained", rights.Standby)
+	if since, blue := w.judge.stoodBy[w.log.state.Blue.Version], w.log.state.Blue.Version; since != 0 && w.now > since+longest {
+		w.require(rights.Standby >= blue || rights.LeasedUntil(blue) <= n.clock(), "standby: %d is leased, and may still write", blue)
 	}
 }
 
@@ -103,6 +109,9 @@ func (w *world) judgeBlue(state, next *rollout.State) {
 	case next.Serving.Version != state.Serving.Version:
 		w.require(blue.Version == 0, "gone: %d is forgotten at a cut", blue.Version)
 	case next.Standby && !state.Standby, next.Floor > state.Floor:
+		if next.Standby {
+			j.stoodBy[blue.Version] = w.now
+		}
 		for _, n := range alive {
 			for v, requests := range n.owed {
 				w.require(v <= j.lost || v > blue.Version || requests.busyUntil <= w.now || n.clock() >= n.holder.Rights().Until,

@@ -31,6 +31,7 @@ func newWorld(seed uint64, length time.Duration, machines int) *world {
 	w.log.standby, w.log.cold = time.Duration(seed%7)*length, seed%11 == 0
 	w.judge = judge{
 		timeouts: map[control.Version]time.Duration{},
+		stoodBy:  map[control.Version]time.Duration{},
 		numbers:  map[string]control.Version{},
 	}
 	for range machines {
