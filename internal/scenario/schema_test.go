@@ -33,6 +33,7 @@ func schemaChanges(
 ) {
 	l := newTrial(t, 70, rolloutAt(1, workload.Convertible), rolloutAt(28, workload.Breaking))
 	l.Postgres = prepare()
+	l.ManagerFlags = []string{"--standby=0"} // so that the floor rises while the store is struck
 	allDone(t, judge(t, l, func(ctx context.Context, in *fault.Injector) error {
 		for n, step := range []string{atCut, admin.Done, atCut, admin.Done} {
 			if err := reach(ctx, in, uint64(2+n/2), step); err != nil {

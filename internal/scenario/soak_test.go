@@ -22,12 +22,30 @@ var rollouts = flag.Int("rollouts", 0, "run TestManyRollouts with this many; 200
 // usage is what each kind of member holds, by "kind what".
 type usage map[string]float64
 
+// standbys returns the ids of the standby's processes.
+func (r *rig) standbys() (pids []int) {
+	s := r.status()
+	for _, m := range s.Machines {
+		for _, p := range m.Processes {
+			if p.Version == s.Standby {
+				pids = append(pids, p.PID)
+			}
+		}
+	}
+	return pids
+}
+
+// usage counts the standby apart, since a tenth of it would hide as much of a machine's growth.
 func (r *rig) usage() usage {
-	u := usage{}
+	u, standbys := usage{}, r.standbys()
 	for kind, members := range map[string][]*local.Member{"managers": r.Managers, "stores": r.Shards[0], "machines": r.Machines} {
 		for _, m := range members {
 			for _, pid := range local.Tree(m.PID()) {
 				if p, err := procfs.NewProc(pid); err == nil {
+					kind := kind
+					if slices.Contains(standbys, pid) {
+						kind = "standbys"
+					}
 					status, _ := p.NewStatus() // one that has just exited holds nothing
 					descriptors, _ := p.FileDescriptorsLen()
 					u[kind+" processes"]++

@@ -91,6 +91,55 @@ func TestALargeRecordIsCombinedAndNotPipelined(t *testing.T) {
 	})
 }
 
+func TestAGateThatShutsStopsOnlyTheUpdatesThatWaitBehindAWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		errShut, shuts := outcome.Refused("shut"), time.Now().Add(roundTrip/2)
+		store := newNetwork(0)
+		ctx := process(t, table.Config{
+			Store: swapper{store, func(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
+				if time.Now().After(shuts) {
+					t.Error("a write was sent after the gate had shut")
+				}
+				return store.Swap(ctx, w)
+			}},
+			Gate: func(_ context.Context, write bool) error {
+				if write && time.Now().After(shuts) {
+					return errShut
+				}
+				return nil
+			},
+		})
+		// All begin before it shuts.
+		results := stream(ctx, 40, roundTrip/100, increment)
+		applied := slices.DeleteFunc(slices.Clone(results), func(r result) bool { return errors.Is(r.err, errShut) })
+		got, _, err := blue.Get(ctx, "k")
+		if err != nil || got != len(applied) || got == 0 || got == len(results) || slices.ContainsFunc(applied, func(r result) bool { return r.err != nil }) {
+			t.Errorf("got %d and %v after %+v", got, err, results)
+		}
+	})
+}
+
+func TestAPanicBehindAWriteIsOneCallers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx := process(t, table.Config{Store: newNetwork(0)})
+		var group sync.WaitGroup
+		group.Go(func() {
+			defer func() {
+				if recover() == nil {
+					t.Error("the caller did not get its panic")
+				}
+			}()
+			time.Sleep(roundTrip / 5)
+			_, _ = blue.Update(ctx, "k", func(n *int, _ bool) error { *n += 100; panic("boom") })
+		})
+		results := stream(ctx, 40, roundTrip/100, increment)
+		group.Wait()
+		if got, _, err := blue.Get(ctx, "k"); got != len(results) || err != nil || slices.ContainsFunc(results, func(r result) bool { return r.err != nil }) {
+			t.Errorf("got %d and %v after %+v", got, err, results)
+		}
+	})
+}
+
 // A swapper changes what a store does with writes.
 type swapper struct {
 	kv.Store
