@@ -16,11 +16,12 @@ type checker struct {
 	found    Violations
 	attempts map[string]Attempt
 	events   map[string][]wire.Event // by attempt
+	builds   map[uint64]string       // by version
 }
 
 // Check judges a history against every promise.
 func Check(h *History) Violations {
-	c := &checker{h, Violations{}, map[string]Attempt{}, groupBy(h.Events, func(e wire.Event) string { return e.Attempt })}
+	c := &checker{h, Violations{}, map[string]Attempt{}, groupBy(h.Events, func(e wire.Event) string { return e.Attempt }), map[uint64]string{}}
 	for _, a := range h.Attempts {
 		c.attempts[a.Name] = a
 	}
@@ -35,6 +36,7 @@ func Check(h *History) Violations {
 		c.checkKey(attempts)
 	}
 	c.checkTables()
+	c.checkChores()
 	return c.found
 }
 
@@ -52,7 +54,7 @@ func (c *checker) logged(attempt string, step int, what string) (times int) {
 }
 
 func (c *checker) checkVersions() {
-	builds := map[uint64]string{}
+	builds := c.builds
 	for _, e := range c.Events {
 		if builds[e.Version] = cmp.Or(builds[e.Version], e.Build); builds[e.Version] != e.Build {
 			c.report("one version", "version %d is both %s and %s", e.Version, builds[e.Version], e.Build)
@@ -121,7 +123,7 @@ func (c *checker) checkOutcome(a Attempt) {
 	case a.Cookie != "" && a.Cookie != a.Caller, a.answered() && a.Answer.Caller != a.Caller:
 		c.report("replays", "%v of caller %q got %+v and the cookie %q", a, a.Caller, a.Answer, a.Cookie)
 	case !a.answered():
-	case a.Answer.Order != a.Order.ID || a.Order.Fail || (a.Answer.Attempt == a.Name) != (a.Original == 0):
+	case a.Answer.Order != a.Order.ID || a.Order.FailsOn(a.Answer.Build) || (a.Answer.Attempt == a.Name) != (a.Original == 0):
 		c.report("outcomes", "%v got %+v, which is not its answer", a, a.Answer)
 	case c.logged(a.Answer.Attempt, a.Order.Hops, wire.Began) == 0 || c.logged(a.Answer.Attempt, wire.TableStep, wire.Began) == 0:
 		c.report("outcomes", "%v did not run to its end", a)
@@ -168,11 +170,12 @@ func (c *checker) checkAvailability(a Attempt) {
 			c.report("control survives", "%v ran after the lease had ended", a)
 		}
 	}
-	ordered := a.Order.Fail && a.Outcome == failed && c.logged(a.Name, wire.TableStep, wire.Began) > 0
+	meant := a.Outcome == failed && a.Order.FailsOn(c.builds[cmp.Or(a.Version, a.Original)])
+	ordered := meant && c.logged(a.Name, wire.TableStep, wire.Began) > 0
 	switch {
 	case a.Role == retry || a.Role == stranger || c.excused(a.Span):
 	case a.answered() || ordered:
-	case a.Role == twin && (a.Outcome == running || a.Order.Fail && a.Outcome == failed):
+	case a.Role == twin && (a.Outcome == running || meant):
 	default:
 		c.report("availability", "%v, with no fault to excuse it", a)
 	}

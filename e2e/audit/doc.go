@@ -13,12 +13,17 @@
 //	                  through changes of schema and moves between shards            store
 //	replays           a key gives one answer, and only to the same credentials      idempotency
 //	outcomes          refused ran nothing, failed has stopped, and done ran it all  http
+//	chores            background work and writes begin after their version's cut,   programming
+//	                  and a job runs in one place
+//	standby           a standby writes nothing, and runs no job or background work  rollouts
 //	availability      nothing fails without a fault, with a minority lost, or more  guarantees
 //	                  than 10 s after a fault has healed
 //
 // A recovery or a restore may lose what was written after the survivor or the backup was
 // last up to date, and nothing else. After a restore, a key replays only an answer whose
 // write is there. An operator's command works, or says why not and what to do.
+// A bad release is rolled back, with the deploys behind it, and a good one never is. A
+// rollback adopts the standby's processes, whose job then runs again.
 //
 //	go -C e2e test ./audit -count 1 -short                # about a minute on 2 cores
 //	go -C e2e test ./audit -count 1 -v                    # about 3 minutes on 10 cores

@@ -97,12 +97,16 @@ func (l Loss) separates(earlier, later Span) bool {
 type Release struct {
 	Span
 	Build string
+	// Standby is the build that is kept warm meanwhile, if the test knows of one.
+	Standby string `json:",omitempty"`
 }
 
 // History is all that the clients, the application and the operator recorded.
 type History struct {
 	Attempts []Attempt
 	Events   []wire.Event
+	// Chores are the events of work outside requests.
+	Chores   []wire.Event
 	Faults   []Fault
 	Losses   []Loss
 	Releases []Release

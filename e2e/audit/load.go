@@ -33,6 +33,9 @@ type Load struct {
 	// Phones turns on the use of each record's second list.
 	Phones atomic.Bool
 
+	// prefix starts each key, and burst is how many requests are sent at once.
+	prefix  string
+	burst   int
 	random  *rand.Rand
 	ranks   *rand.Zipf
 	records map[string]*record
@@ -40,10 +43,18 @@ type Load struct {
 
 // NewLoad returns a load whose orders follow from the seed.
 func NewLoad(seed uint64, gateways []string) *Load {
-	l := &Load{Recorder: NewRecorder(), random: rand.New(rand.NewPCG(seed, 0)), records: map[string]*record{}}
+	l := &Load{Recorder: NewRecorder(), burst: 1, random: rand.New(rand.NewPCG(seed, 0)), records: map[string]*record{}}
 	l.ranks = rand.NewZipf(l.random, 1.2, 1, 300)
 	l.Gateways.Store(&gateways)
 	return l
+}
+
+// Hot returns a second load with the same history. It sends bursts to two lists and two
+// registers of its own, so that a process has several writes of one key in flight.
+func (l *Load) Hot(seed uint64) *Load {
+	hot := NewLoad(seed, *l.Gateways.Load())
+	hot.Recorder, hot.prefix, hot.burst, hot.ranks = l.Recorder, "hot", 12, rand.NewZipf(hot.random, 1.2, 1, 1)
+	return hot
 }
 
 // Gateway picks one that is in rotation.
@@ -62,8 +73,8 @@ func (l *Load) Request(order wire.Order) Attempt {
 func (l *Load) Run(ctx context.Context, perSecond int) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	ticks := time.Tick(time.Second / time.Duration(perSecond))
-	for ; ctx.Err() == nil; <-ticks {
+	ticks := time.Tick(time.Duration(l.burst) * time.Second / time.Duration(perSecond))
+	for sent := 1; ctx.Err() == nil; sent++ {
 		request, used := l.draw()
 		followUp := l.random.IntN(20)
 		used.unanswered.Add(1)
@@ -72,20 +83,23 @@ func (l *Load) Run(ctx context.Context, perSecond int) {
 				used.unanswered.Add(-1)
 			}
 		})
+		if sent%l.burst == 0 {
+			<-ticks
+		}
 	}
 }
 
 func (l *Load) draw() (Attempt, *record) {
 	ops := []string{wire.Append, wire.Append, wire.Append, wire.Append, wire.List, wire.List, wire.Put, wire.Put, wire.Get, wire.Get, wire.Get, wire.Delete}
 	order := wire.Order{Op: ops[l.random.IntN(len(ops))], Hops: l.random.IntN(3), Fail: l.random.IntN(100) == 0}
-	family := fmt.Sprint("list", l.ranks.Uint64())
+	family := fmt.Sprint(l.prefix, "list", l.ranks.Uint64())
 	if order.OnList() {
 		order.Phone = l.Phones.Load() && l.random.IntN(2) == 0
 		if l.random.IntN(10) == 0 {
 			order.Sleep = 2 * time.Second
 		}
 	} else {
-		l.With(func(h *History) { family = fmt.Sprint("register", l.ranks.Uint64(), "-", len(h.Losses)) })
+		l.With(func(h *History) { family = fmt.Sprint(l.prefix, "register", l.ranks.Uint64(), "-", len(h.Losses)) })
 	}
 	used := cmp.Or(l.records[family], new(record))
 	if used.uses == usesOfAKey || !order.OnList() && used.unanswered.Load() >= unansweredOnRegister {

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/placewell/placewell/e2e/audit/wire"
 	"github.com/placewell/placewell/internal/local"
 )
 
@@ -31,7 +32,7 @@ func binary(name string) string { return filepath.Join(os.Getenv(binariesVariabl
 // they may drop packets and can reach nothing else.
 func TestMain(m *testing.M) {
 	// The tests mostly wait, so all run at once unless -parallel says otherwise.
-	if err := flag.Set("test.parallel", "24"); err != nil {
+	if err := flag.Set("test.parallel", "32"); err != nil {
 		log.Fatal(err)
 	}
 	flag.Parse()
@@ -83,9 +84,9 @@ func build(dir string) error {
 		run("go", "-C", checkout, "build", "-buildvcs=false", "-o", dir, "./cmd/placewell")); err != nil {
 		return err
 	}
-	names := []string{"a", "b", "drop", "bare", "readd", "patient"}
+	names := []string{"a", "b", "c", wire.Bad, "d", wire.Flaky, "drop", "bare", "readd", "patient"}
 	if testing.Short() {
-		names = names[:2]
+		names = names[:4]
 	}
 	var builds errgroup.Group
 	for _, name := range names {

@@ -115,9 +115,15 @@ func (r *rig) release(build string, args ...string) error {
 	r.endRelease()
 	err := r.try(args...)
 	if err == nil {
-		r.With(func(h *History) { h.Releases = append(h.Releases, Release{Span{wire.Now(), forever}, build}) })
+		r.released(Release{Build: build})
 	}
 	return err
+}
+
+// released notes what the operator has just been told.
+func (r *rig) released(release Release) {
+	release.Span = Span{wire.Now(), forever}
+	r.With(func(h *History) { h.Releases = append(h.Releases, release) })
 }
 
 func (r *rig) deployment(build string, flags ...string) []string {

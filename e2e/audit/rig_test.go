@@ -137,13 +137,23 @@ func (r *rig) finish() {
 	must.Pass(r.t, senders.Wait())
 }
 
-func (r *rig) judge(h *History) {
+// logged returns what the application has logged so far, in requests and outside them.
+func (r *rig) logged() (steps, chores []wire.Event) {
 	log, _ := os.ReadFile(r.file("events.json")) // without it, every answer is a violation
-	for line := range bytes.Lines(log) {
+	for line := range bytes.Lines(log[:bytes.LastIndexByte(log, '\n')+1]) {
 		var event wire.Event
 		must.Pass(r.t, json.Unmarshal(line, &event))
-		h.Events = append(h.Events, event)
+		if event.Since == 0 {
+			steps = append(steps, event)
+		} else {
+			chores = append(chores, event)
+		}
 	}
+	return steps, chores
+}
+
+func (r *rig) judge(h *History) {
+	h.Events, h.Chores = r.logged()
 	if *keep != "" {
 		must.Pass(r.t, os.WriteFile(r.file("history.json"), must.Get(json.Marshal(h)), 0o600))
 	}
@@ -155,7 +165,7 @@ func (r *rig) judge(h *History) {
 		}
 	}
 	r.t.Logf("%d attempts, %d with no excuse to fail; %d events, %d faults, %d losses, %d releases; %v",
-		len(h.Attempts), strict, len(h.Events), len(h.Faults), len(h.Losses), len(h.Releases), outcomes)
+		len(h.Attempts), strict, len(h.Events)+len(h.Chores), len(h.Faults), len(h.Losses), len(h.Releases), outcomes)
 	if strict < 100 {
 		r.t.Error("too few requests were sent to show anything")
 	}

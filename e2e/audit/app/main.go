@@ -13,7 +13,7 @@ import (
 	"github.com/placewell/placewell/e2e/audit/wire"
 )
 
-// build is set by the linker. It chooses the schema and the route's timeout.
+// build is set by the linker. It chooses the schema, the route's timeout, the chores and what fails.
 var build string
 
 type work struct {
@@ -34,18 +34,27 @@ type module struct {
 }
 
 func open(step int) func(context.Context, settings) (*module, error) {
-	return func(_ context.Context, s settings) (*module, error) {
+	return func(ctx context.Context, s settings) (*module, error) {
 		log, err := os.OpenFile(s.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-		return &module{step, log}, err
+		m := &module{step, log}
+		if err == nil && hasChores() {
+			go m.stray(ctx)
+		}
+		return m, err
 	}
 }
 
 func (m *module) Close() error { return m.log.Close() }
 
-// note logs an event in one write, so that it outlives a kill and mixes with no other.
+// record logs an event in one write, so that it outlives a kill and mixes with no other.
+func (m *module) record(event wire.Event) error {
+	event.Build, event.Process = build, os.Getpid()
+	return json.NewEncoder(m.log).Encode(event)
+}
+
 func (m *module) note(ctx context.Context, w work, step int, what string) {
-	event := wire.Event{Attempt: w.Attempt, What: what, Build: build, Step: step, Version: placewell.Version(ctx), At: wire.Now()}
-	if err := json.NewEncoder(m.log).Encode(event); err != nil {
+	event := wire.Event{Attempt: w.Attempt, What: what, Step: step, Version: placewell.Version(ctx), At: wire.Now()}
+	if err := m.record(event); err != nil {
 		panic(err)
 	}
 }
@@ -77,7 +86,7 @@ func (m *module) serve(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	answer, err := m.pass(r.Context(), job)
-	if err == nil && job.Order.Fail {
+	if err == nil && job.Order.FailsOn(build) {
 		err = errors.New("failing as ordered")
 	}
 	if err != nil {
@@ -99,8 +108,8 @@ func main() {
 		timeout = 10 * time.Minute
 	}
 	placewell.Main(
-		placewell.DefineWith("front", open(0), placewell.Route("POST /order", (*module).serve, placewell.Timeout(timeout)), placewell.TellCauses()),
-		placewell.DefineWith("relay", open(1), placewell.Bind(hops[0], (*module).pass)),
-		placewell.DefineWith("owner", open(2), placewell.Isolated(),
-			placewell.BindKeyed(hops[1], (*module).pass, func(w work) string { return w.Order.Key })))
+		placewell.DefineWith("front", open(0), withChores(0, placewell.Route("POST /order", (*module).serve, placewell.Timeout(timeout)), placewell.TellCauses())...),
+		placewell.DefineWith("relay", open(1), withChores(1, placewell.Bind(hops[0], (*module).pass))...),
+		placewell.DefineWith("owner", open(2), withChores(2, placewell.Isolated(),
+			placewell.BindKeyed(hops[1], (*module).pass, func(w work) string { return w.Order.Key }))...))
 }

@@ -64,13 +64,35 @@ const (
 	Unknown = "unknown"
 )
 
+// The events of work outside requests, which have no attempt. Worked and RanJob mean that
+// the context of background work or of the job was live. Wrote is a confirmed write by a
+// goroutine that the runtime does not know of, and has no version.
+const (
+	Worked = "worked"
+	RanJob = "ran job"
+	Wrote  = "wrote"
+)
+
+// The builds that fail on purpose: the first every order, and the second those of two hops.
+const (
+	Bad   = "bad"
+	Flaky = "flaky"
+)
+
+// FailsOn reports whether a handler of the build reports a failure after its work.
+func (o Order) FailsOn(build string) bool {
+	return o.Fail || build == Bad || build == Flaky && o.Hops == 2
+}
+
 // TableStep follows the steps 0 to Hops, which are the handler and the methods.
 const TableStep = 9
 
 // Event is a line of the execution log.
 type Event struct {
 	Attempt, What, Build string
-	Step                 int
+	Step, Process        int
 	Version              uint64
 	At                   time.Duration
+	// Since is when the work outside requests began: the run, or the write.
+	Since time.Duration `json:",omitempty"`
 }
