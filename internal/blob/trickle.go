@@ -12,7 +12,7 @@ const (
 	// An executable arrives beside others at up to fastRate bytes a second. At full
 	// speed, decrypting and hashing it would take a core. Beside requests it begins at
 	// slowRate, and speeds up only if it is large: to all that has come, in each rampTime.
-	slowRate, fastRate = 4 << 20, 16 << 20
+	slowRate, fastRate = 2 << 20, 16 << 20
 	rampTime           = 3 * time.Second
 )
 

@@ -16,8 +16,8 @@ func TestOnlyLaterBinariesArriveSlowly(t *testing.T) {
 		least, most    time.Duration
 	}{
 		{false, 8, 450 * time.Millisecond, 550 * time.Millisecond},
-		{true, 8, 1900 * time.Millisecond, 2100 * time.Millisecond},
-		{true, 64, 7 * time.Second, 9 * time.Second},
+		{true, 8, 3700 * time.Millisecond, 4000 * time.Millisecond},
+		{true, 64, 9 * time.Second, 11 * time.Second},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			store := must.Get(Open(t.TempDir()))
