@@ -464,3 +464,50 @@ failed over; both are what the product now demands.
 
 The audit leaves out PostgreSQL, separate hosts, drifting clocks, lost unsynced writes, breaking schemas, streams, and upgrades from a65e469. While a machine is
 struck it excuses failures anywhere, where the trial traces them. After `shard reset` it does not check that the other shards kept their older records.
+
+## The audit after standbys, judging and receipts
+
+The review is model-labelled. Its author had written none of the product's code, and then wrote the two fixes below, which nobody else has reviewed.
+The new cases come from these promises in the docs, and bring a full run to 26 clusters.
+
+| promise | how it is tried |
+| --- | --- |
+| A bad build is rolled back, and the deploy behind it is dropped. Nothing else fails | All requests fail, or a third. The leading manager, a shard's leader or a machine is killed 0.5 s after the cut |
+| A rollback adopts the standby, never goes back a version, and the job runs again | A machine is paused, killed or cut off through the deploy, before the recall and between the recall and the cut. The leader is killed or paused at four moments |
+| A rollback overtakes a drain and a deploy | Requests of 6 s outlast both cuts, and must keep their version |
+| A standby writes nothing and runs no work. Green does neither before its cut. A job runs in one place | Each module has background work and a goroutine that tries to write all the time. A process has 1 s to hear that it stands by |
+| Receipts and pipelined updates are linearizable and durable | 360 more requests a second, in bursts on four keys. Each replica is killed, paused, wiped and cut off while receipts flow; then the leader with each follower |
+
+### What it found
+
+Both faults showed in the first run of the new cases, at 5926438.
+
+- **A build that failed all of 2,031 requests stayed**, as `doubtful`, and `deploy` exited with 0. The leader had been killed just after the cut. Its successor saw only
+  blue's last few requests, and compared their errors with nothing, so blue's usual 1% looked like a dependency that had begun to fail. The judge's model had missed it because
+  its bad builds followed a blue with no errors at all. With 2% it missed 21 of 90. A rise is now measured against the logged notes too (c2af90e), and the model misses none of 201.
+- **A standby wrote** three times, within 10 ms, when a machine woke that had been paused through the deploy. Its lease was renewed before its orders came, and a
+  standby is above the floor. By the code, its background work and job could start again as well. A grant now names the standby, and the node's rights overrule stale orders (72ce8d4).
+  A machine that is paused for less than its lease, after it has drained, can still write until it hears; the docs now say so.
+
+**One of my checks was wrong.** It took a process's first logged version for its first version. A blue that restarts after the cut logs nothing until it is adopted, so its
+legal writes seemed to precede its cut. Such a process is now held to the version that was adopted. The kept histories were judged again, and the standby's writes were still named.
+
+### Changed tests
+
+These are the changes from 80c1308 to 5926438. The repairs are in 13e0a2e.
+
+| changed test | as strict? |
+| --- | --- |
+| The rollout simulation's drain rule | **No, by design.** It no longer protects a request on a dead gateway, or on one whose lease has lapsed. The docs give that up too, and the old rule cannot hold without the old wait. It now also guards the step into a standby, and older versions. All 43 mutants are caught |
+| The removed mutant, a recall that outlives its cap | Yes. It was not in the list at 80c1308. "Holders are forgotten early" became grosser, since its old form is now safe |
+| The scenarios of a lost leader, of power lost in each step, and of a reused port | Yes. `scheduled` and `cut` now strike only 50 ms apart, as the state is that short |
+| The two scenarios of store faults in schema changes | **They were not.** With a standby, the first change raised the floor long after the fault. They now keep none, and pass |
+| `TestManyRollouts` | `--judge-for 1s` takes nothing away. **But the standby had joined the machines' figures**, so a tenth of them hid more. It is now counted apart |
+| Three tests in `combine_test.go` | **Not quite.** Their updates now wait behind a read. Sharing behind a write has new tests, but a shut gate and a panic had none; two are added |
+| `TestCommitCostsOneMessageEachWay` | Yes. It excuses one relay for each entry, and keeps its bound on all else |
+| The queued rollback, and the manager's second rollback | Yes. A rollback now overtakes deploys and needs a version to go back twice, and both have tests |
+| The throttle's unit tests and its scenario | Yes. The figures follow the slower start: 38 to 42 s for 3 s of work on a busy machine, where it was 20 to 25 |
+| The consensus and store simulations, the store's faults, and the trial's checker | Stricter, or they excuse only a bad release's intended failures. Each removed test went with its code |
+
+The audit still cannot lose an unsynced write, so it would miss a receipt that is sent before its sync. It does not check the judging of crashes, latency or CPU, how quick a cut is,
+the standby's expiry, the memory reserve (its program is too small to have one), or members of different releases. It runs over spared acknowledgements, but does not time them.
