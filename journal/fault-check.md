@@ -478,6 +478,9 @@ The new cases come from these promises in the docs, and bring a full run to 26 c
 | A standby writes nothing and runs no work. Green does neither before its cut. A job runs in one place | Each module has background work and a goroutine that tries to write all the time. A process has 1 s to hear that it stands by |
 | Receipts and pipelined updates are linearizable and durable | 360 more requests a second, in bursts on four keys. Each replica is killed, paused, wiped and cut off while receipts flow; then the leader with each follower |
 
+**At d14b7f5 all 26 passed**, in one run of 148 s at a load average of up to 180: 464,935 attempts, of which 300,537 had no excuse to fail; 1.24 million logged events,
+109 faults, 8 losses of data and 114 releases. The short mode passed at d7b35c3 in 80 s on 2 cores, with its builds.
+
 ### What it found
 
 Both faults showed in the first run of the new cases, at 5926438.
