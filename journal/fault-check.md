@@ -512,5 +512,8 @@ These are the changes from 80c1308 to 5926438. The repairs are in 13e0a2e.
 | The throttle's unit tests and its scenario | Yes. The figures follow the slower start: 38 to 42 s for 3 s of work on a busy machine, where it was 20 to 25 |
 | The consensus and store simulations, the store's faults, and the trial's checker | Stricter, or they excuse only a bad release's intended failures. Each removed test went with its code |
 
+The repaired `TestManyRollouts` passed its 200 rollouts in 25 minutes, with the two fixes. By quarter, three managers held 60, 64, 73 and 78 MiB, and three store replicas had
+73, 76, 78 and 81 KiB of files. Both are within the test's tenth, but neither had levelled off, and we did not find out why.
+
 The audit still cannot lose an unsynced write, so it would miss a receipt that is sent before its sync. It does not check the judging of crashes, latency or CPU, how quick a cut is,
 the standby's expiry, the memory reserve (its program is too small to have one), or members of different releases. It runs over spared acknowledgements, but does not time them.
