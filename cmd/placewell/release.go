@@ -10,7 +10,6 @@ import (
 	"io"
 	"os"
 	"os/user"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -64,9 +63,6 @@ this host, since it is run here to list its modules.`,
 		platform, err := clusterPlatform(status.Machines)
 		if err != nil {
 			return err
-		}
-		if d.DryRun && !slices.ContainsFunc(status.Machines, func(m admin.Machine) bool { return m.State == admin.MachineUp }) {
-			return errors.New("no machine is up, so the modules have nowhere to start")
 		}
 		if status.Stores == nil {
 			fmt.Fprintln(o.out, "warning: tables and idempotency keys are refused until the store has a shard; see `placewell shard add`")

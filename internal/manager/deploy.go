@@ -26,7 +26,7 @@ const (
 	maxTimeout = 24 * time.Hour
 )
 
-// awaitTime is the longest that one call waits for a rollout to change.
+// awaitTime is the longest that one call waits for a rollout to change, or for machines.
 const awaitTime = 5 * time.Second
 
 func (r *reign) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, error) {
@@ -64,7 +64,7 @@ func (r *reign) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, erro
 		return admin.Rollout{}, fmt.Errorf("it is not yet known whether this build can read the store: %s", doubt)
 	}
 	if d.DryRun {
-		return r.rehearse(request, d.Release)
+		return r.rehearse(ctx, request, d.Release)
 	}
 	if !d.Rollback {
 		if err := r.replicate(ctx, d.Release.Binary); err != nil {
@@ -141,7 +141,7 @@ func buildOf(release control.Release) (rollout.Build, error) {
 
 // rehearse makes a deploy's checks as if its turn came now, with the real
 // planner on the real machines, and says what it would do.
-func (r *reign) rehearse(request rollout.Request, release control.Release) (admin.Rollout, error) {
+func (r *reign) rehearse(ctx context.Context, request rollout.Request, release control.Release) (admin.Rollout, error) {
 	state := r.state()
 	build, err := state.Check(request)
 	if err != nil {
@@ -157,7 +157,7 @@ func (r *reign) rehearse(request rollout.Request, release control.Release) (admi
 		release = *earlier
 	}
 	release.Version = state.Last + 1
-	machines, err := r.tryPlacing(&release)
+	machines, err := r.tryPlacing(ctx, &release)
 	if err != nil {
 		return admin.Rollout{}, err
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/lease"
 	"github.com/placewell/placewell/internal/schema"
 )
 
@@ -140,4 +141,23 @@ func TestMalformedDeploysAreRejected(t *testing.T) {
 		c.mentions(err, want)
 	}
 	c.equal(len(c.status().Rollouts), 0)
+}
+
+func TestADryRunNeedsAMachine(t *testing.T) {
+	c := startCluster(t, 1, 0, shortLease)
+	d := build(3, "")
+	d.DryRun = true
+	_, err := c.Deploy(t.Context(), "", d, nil)
+	c.mentions(err, "no machine is up")
+}
+
+func TestADryRunWaitsForMachinesToFindANewLeader(t *testing.T) {
+	c := startCluster(t, 1, 2, lease.DefaultLength)
+	d := build(3, "")
+	c.deploy("b1", d)
+	d.DryRun = true
+	for range 3 {
+		c.startManager(c.stopLeader())
+		c.mentions(c.deploy("b2", d).Reason, "would start on 2 machines")
+	}
 }

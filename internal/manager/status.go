@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/control"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/planner"
+	"github.com/placewell/placewell/internal/sleep"
 )
 
 func (r *reign) status(context.Context, struct{}) (admin.Status, error) {
@@ -131,13 +132,28 @@ func (r *reign) explain(_ context.Context, module string) (explanation planner.E
 
 // tryPlacing plans a release as a rollout would, and throws the plan away. It
 // returns the number of machines used, or why the constraints cannot be met.
-func (r *reign) tryPlacing(release *control.Release) (int, error) {
+func (r *reign) tryPlacing(ctx context.Context, release *control.Release) (int, error) {
+	snapshot := r.awaitFleet(ctx)
+	if !slices.ContainsFunc(snapshot.Nodes, func(n fleet.Node) bool { return n.Up }) {
+		return 0, errors.New("no machine is up, so the modules have nowhere to start")
+	}
 	var from *planner.State
 	if blue, err := r.serving(); err == nil {
 		blue.ask(func(plan *planner.Planner) { from = plan.State() })
 	}
 	controls, trial := r.controls.Load(), planner.New(release, from)
-	machines := placeable(release, r.fleet.Snapshot(), controls.Drained)
+	machines := placeable(release, snapshot, controls.Drained)
 	plan, _ := trial.Step(clock.Now(), machines, planner.Controls{Frozen: true, Apart: controls.Apart})
 	return len(plan.Slots), trial.Problem()
+}
+
+// awaitFleet gives machines a while to reconnect, since a new leader starts with none.
+func (r *reign) awaitFleet(ctx context.Context) fleet.Snapshot {
+	ctx, cancel := context.WithTimeout(ctx, awaitTime)
+	defer cancel()
+	for {
+		if snapshot := r.fleet.Snapshot(); !snapshot.Partial || !sleep.For(ctx, leastRest) {
+			return snapshot
+		}
+	}
 }
