@@ -19,8 +19,9 @@ type judge struct {
 	// Versions up to lost ran before a restore, and so are owed no drain. Those
 	// below gone have been declared gone.
 	lost, gone control.Version
-	// stoodBy holds when each version became a standby.
-	stoodBy map[control.Version]time.Duration
+	// stoodBy holds when each version was logged as a standby, and announced when a leader
+	// first knew it. No grant or order can tell of it before that.
+	stoodBy, announced map[control.Version]time.Duration
 	// numbers holds the version of each command that was logged.
 	numbers                  map[string]control.Version
 	cuts, adoptions, refused int
@@ -64,8 +65,16 @@ func (w *world) judgeLease(n *node) {
 		w.require(v >= w.judge.gone || rights.LeasedUntil(v) <= n.clock(), "gone: a process of %d is leased", v)
 	}
 	w.require(rights.Standby == 0 || w.judge.stoodBy[rights.Standby] != 0, "standby: %d is fenced before it has drained", rights.Standby)
-	if since, blue := w.judge.stoodBy[w.log.state.Blue.Version], w.log.state.Blue.Version; since != 0 && w.now > since+longest {
+	if since, blue := w.judge.announced[w.log.state.Blue.Version], w.log.state.Blue.Version; since != 0 && w.now > since+longest {
 		w.require(rights.Standby >= blue || rights.LeasedUntil(blue) <= n.clock(), "standby: %d is leased, and may still write", blue)
+	}
+}
+
+// judgeKnown notes that a leader has learned of a logged state.
+func (w *world) judgeKnown(state *rollout.State) {
+	if blue := state.Blue.Version; state.Standby && w.judge.announced[blue] == 0 {
+		w.note("a leader knows that %d has stood by since %v", blue, w.judge.stoodBy[blue])
+		w.judge.announced[blue] = w.now
 	}
 }
 

@@ -59,6 +59,7 @@ func (w *world) elect() *leader {
 	l := &leader{host: w.newHost(), term: w.log.terms, enrolling: map[control.Incarnation]bool{}}
 	l.driver = rollout.NewDriver(l.clock(), w.log.state, slices.Sorted(maps.Keys(w.log.roster)))
 	l.driver.Standby = w.log.standby
+	w.judgeKnown(w.log.state)
 	w.log.leader = l
 	w.note("leader %d is elected, clock rate %d", l.term, l.rate)
 	l.every(w.log.state.Lease/10, func() {
@@ -208,6 +209,7 @@ func (l *leader) commit(next *rollout.State, then func()) {
 	}, func() {
 		l.logging = false
 		l.driver.Committed(l.clock(), next)
+		l.judgeKnown(next)
 		then()
 		l.sendOrders()
 		l.step()

@@ -30,9 +30,10 @@ func newWorld(seed uint64, length time.Duration, machines int) *world {
 	w.log = managers{state: &rollout.State{Lease: length}, roster: map[control.Incarnation]bool{}}
 	w.log.standby, w.log.cold = time.Duration(seed%7)*length, seed%11 == 0
 	w.judge = judge{
-		timeouts: map[control.Version]time.Duration{},
-		stoodBy:  map[control.Version]time.Duration{},
-		numbers:  map[string]control.Version{},
+		timeouts:  map[control.Version]time.Duration{},
+		stoodBy:   map[control.Version]time.Duration{},
+		announced: map[control.Version]time.Duration{},
+		numbers:   map[string]control.Version{},
 	}
 	for range machines {
 		w.nodes = append(w.nodes, w.newNode())
