@@ -180,6 +180,9 @@ func (g *Group) receive(ctx context.Context, from string) (struct{}, error) {
 				})
 			}
 		}
+		if err == nil && arrived.Len() > directSize {
+			err = g.with(func(c *consensus.Core) { c.Arriving(from) })
+		}
 		return err
 	})
 }

@@ -59,10 +59,25 @@ func (c *Core) patience() int64 {
 // died. If it led, there is no need to wait out its lease. A false alarm is
 // harmless, since a campaign needs a majority that agrees.
 func (c *Core) Disconnected(address string) {
-	if c.role == raft.StateFollower && c.lead != raft.None && c.peers[c.lead].address == address {
+	if c.follows(address) {
 		c.election.heardLeader = never
 		c.wait(0)
 	}
+}
+
+// Arriving says that more of a long envelope has come from address. Heartbeats wait
+// behind it, so it stands in for them, and a hello for their answers. Otherwise an
+// entry that takes a lease to cross the link would depose each leader that sent it.
+func (c *Core) Arriving(address string) {
+	if c.follows(address) && c.now-c.election.heardLeader >= beatTicks {
+		c.election.heardLeader = c.now
+		c.wait(leaseTicks)
+		c.greet(c.lead, address)
+	}
+}
+
+func (c *Core) follows(address string) bool {
+	return c.role == raft.StateFollower && c.lead != raft.None && c.peers[c.lead].address == address
 }
 
 func (c *Core) tickFollower() {
