@@ -101,9 +101,12 @@ func TestRefusals(t *testing.T) {
 	c.expect(0)
 }
 
+// The disks are real. Pebble's in memory grows a file a byte at a time, so under the
+// race detector this one write takes seconds, and each leader gives way as stalled.
 func TestLargestCommand(t *testing.T) {
 	t.Parallel()
-	c := newGroup(t, 3, nil)
+	root := t.TempDir()
+	c := newGroup(t, 3, func(c *Config) { c.Dir, c.FS = root+"/"+c.Address, nil })
 	large := append([]byte("key000000="), make([]byte, MaxCommand-10)...)
 	c.await("a commit", func() bool { _, err := c.leader().Propose(c.ctx, Proposal{Command: large}); return err == nil })
 	c.write(0, 1)
