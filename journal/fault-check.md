@@ -517,3 +517,12 @@ The repaired `TestManyRollouts` passed its 200 rollouts in 25 minutes, with the 
 
 The audit still cannot lose an unsynced write, so it would miss a receipt that is sent before its sync. It does not check the judging of crashes, latency or CPU, how quick a cut is,
 the standby's expiry, the memory reserve (its program is too small to have one), or members of different releases. It runs over spared acknowledgements, but does not time them.
+
+## Three failures in the merged checks
+
+- **A dry run just after a restore said that no machine was up**, 0.4 s before they reconnected. It now waits up to 5 s for them.
+- **`TestLargestCommand` was still electing at term 13.** Under the race detector its 8 MiB entry took up to 1.8 s to cross a link, with heartbeats behind it, and 3 s to
+  reach Pebble's disk in memory. Our first guess, that the disk was the only cause, was wrong: real disks still lost two or three leaders. Bytes that arrive from the
+  leader now stand in for its heartbeats. Three runs each took 13 to 16 s before, 8 to 12 s with that fix, and 5 to 8 s with real disks too, which the test now uses.
+- **Seed 621 of the rollout simulation** found a standby unfenced a lease after its commit. The leader had not yet learned of that commit, so the check now counts from when one has.
+  The mutant that hides the standby is still caught.
