@@ -526,3 +526,21 @@ the standby's expiry, the memory reserve (its program is too small to have one),
   leader now stand in for its heartbeats. Three runs each took 13 to 16 s before, 8 to 12 s with that fix, and 5 to 8 s with real disks too, which the test now uses.
 - **Seed 621 of the rollout simulation** found a standby unfenced a lease after its commit. The leader had not yet learned of that commit, so the check now counts from when one has.
   The mutant that hides the standby is still caught.
+
+## The audit at 63e84b9
+
+The review is model-labelled, and its author wrote none of the product's code. **The full audit ran once, and failed: 25 of 26 clusters passed.**
+It made 459,356 attempts with 109 faults, beside a CI run, at a load average of about 300. Only the rule of availability was broken.
+In `TestLoseAShardAndGoOnWithoutIt`, 25 attempts were refused as overloaded after the 10 s of grace; the four in the log were sent 11 s after `shard reset`.
+
+The likely cause is that **a gateway goes on shedding after a partial outage, for as long as requests are a little slower than before.** That cluster's history
+was not kept, so the evidence is from [a probe of the limiter's model](patches/overload-after-outage-probe.patch), at a fifth of its capacity. After 7 s in which
+60% of the requests were held up, an added delay of 100 ms left 9 of 12 seeds refusing 10 s later. The outage alone left none, and so did a delay of 500 ms alone.
+`internal/overload` is as it was at a65e469. This is not fixed.
+
+| change | review |
+| --- | --- |
+| The rollout simulation's standby check | The old one was wrong. In seed 621 it failed 7.5 s before any leader knew of the standby, which the status could not have shown either. The new one excuses only that delay in learning, and still catches the mutant that hides the standby |
+| `TestLargestCommand` on real disks | It is as strict: the size, assertions and limits are the same. Pebble's `WriteAt` in memory does grow a file by single bytes, which the test did not mean to inject. The old form passed its one run here with `-race`, so its failure was not reproduced |
+| `consensus.Arriving` | It is safe. It only postpones a follower's votes and campaigns, and sends a hello. Reads and leases still need a quorum round, and a hello counts in none and admits nobody. The simulation passed 3,000 seeds with calls to it added at random. A leader on a slow link now keeps its office while its bytes arrive. The tests of `internal/replica` pass without the call in `link.go` |
+| c2af90e and 72ce8d4 | Reading them found no fault. The decoder of a65e469 read a grant with `Standby` and kept its other fields, so such a node keeps its lease but lacks the new fence. No mixed cluster was run in this review |
