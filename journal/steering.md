@@ -35,3 +35,18 @@ The weights belong to the machine and not to the version, so green is paired and
 | with speeds in the planner | 1 | 50 / 133 | 73% |
 
 Above about 70% busy, these hosts stall a machine for tens of milliseconds whatever it does, so balance alone cannot bring the tail to 50 ms at peak.
+
+## What is left, and what did not help
+
+The [final figures](../docs/scale.md) miss the goal by far. Samples of each machine's CPU, second by second through a rollout, showed these causes.
+
+- **A new link took every burst for a stall.** Its mean of calls under way began at zero and needed 128 calls, so for 3 s after a cut calls left their partners, and packets rose by a
+  quarter. The mean now starts from the first calls. In the next run packets rose by 7% for one second.
+- **Nothing evens out shapes during a rollout.** The weights act within a shape, and the planner does not learn while green starts. In one run the machines went from a range of 60 to 84% to one of
+  48 to 100%. A second controller across shapes is the next thing to build. Its gain could not be told from these hosts' noise in fewer than about ten runs.
+- **The weights are lost when everything lags.** A call that leaves its partner picks the less loaded of two, with no weight. At peak on real machines most links lag at some time in each second.
+  [Twice the threshold, with keys that stay with their owner](patches/steering-patient.patch), was no better: a rollout p99 of 155 and 99 ms on the rig against 166 and 93, and of 350 on real machines against 281.
+- **The store's leader** reached its own host's quota at about 2.4 of 4 cores. In the seconds when it was not stalled, a booking's p50 was 36 ms and not 65. One shard for these 20 machines is too few.
+- **Blue's exit** takes a tenth of each machine for about 10 s. Refilling the reserve at 4% and not 20% (`freshShare`) gave 603 ms against 640 and 667, which is within the noise, so it was not kept.
+- **Fetching the binary** at 4 MiB/s made the slowest three seconds of a rollout on the rig. It is now 2 MiB/s, which was not compared on its own.
+- **A budget of 8 ms against 4** for sharing packets gave 11.1 packets against 11.75 on the rig, and the same booking p99. It costs a quote 4 ms at the median. Each is one run.
