@@ -30,6 +30,14 @@ func startUnderstudy(t *testing.T, options local.Options, settings string) under
 	must.Eventually(t, "every machine is up", func() bool { return len(c.status().Machines) == len(c.Machines) })
 	c.ok("freeze") // so that a process starts only for a rollout
 	c.ok(c.release(settings)...)
+	// A process that only measured a module may outlast the first deploy.
+	must.Eventually(t, "only the planned processes run", func() bool {
+		planned := 0
+		for _, shape := range c.status().Shapes {
+			planned += shape.Replicas
+		}
+		return len(c.pids(1)) == planned
+	})
 	return c
 }
 
