@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell"
-	"github.com/placewell/placewell/internal/codec"
+	"github.com/placewell/placewell/internal/agent/codec"
 	"github.com/placewell/placewell/placewelltest"
 )
 

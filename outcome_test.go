@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 func TestAnErrorGivesWayToAnUnknownOutcome(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/placewelltest"
 )
 

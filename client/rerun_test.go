@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/client"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 func (r *rig) postWith(path, key, token string) error {

@@ -21,8 +21,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 const (

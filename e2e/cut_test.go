@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 func (o operator) history() []admin.Rollout { return asJSON[[]admin.Rollout](o, "history") }

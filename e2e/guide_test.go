@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 const installed = "/usr/local/bin/placewell"

@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/e2e/handlers"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 // exchangePatience bounds one exchange. It is shorter than the route's timeout.

@@ -19,8 +19,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/e2e/handlers"
-	"github.com/placewell/placewell/internal/local"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 var protocols = []string{handlers.HTTP10, handlers.HTTP11, handlers.HTTP2}

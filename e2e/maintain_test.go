@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/client"
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/local"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 // settled reports whether a group has a leader, and every other member follows it.

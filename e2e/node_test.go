@@ -15,10 +15,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/enrol"
-	"github.com/placewell/placewell/internal/local"
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/enrol"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 func listening(address string) bool {

@@ -10,10 +10,10 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/client"
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/local"
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/planner"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/planner"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 func TestDeployRepeatAndRollBack(t *testing.T) {

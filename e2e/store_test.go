@@ -11,13 +11,13 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/client"
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/enrol"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/local"
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/enrol"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 // storeClient returns a client of the store, which stands for another machine's process.

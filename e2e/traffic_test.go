@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/client"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 // fresh opens a connection for each request, and so never resends one by itself.

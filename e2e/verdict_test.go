@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 // keepGreeting sends requests to each gateway in turn until the test ends.

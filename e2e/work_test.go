@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/client"
-	"github.com/placewell/placewell/internal/local"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 var longRequest = flag.Duration("long-request", 15*time.Second,

@@ -410,7 +410,7 @@ and up to 4 shards, each at 200 requests/s with the default lease. All runs shar
 | 80c1308, with e466818's fix for that, 147 s | **All passed:** 358,967 attempts, of which 231,763 had no excuse to fail; 817,001 logged events, 73 faults, 8 losses of data and 52 releases |
 | The short mode at 48278a7, on 2 busy cores | Passed, in 76 s with its builds |
 
-The `shard add` fault was a race that showed once in two runs, so one pass says little about it. The fix has a test of its own in `internal/kv`.
+The `shard add` fault was a race that showed once in two runs, so one pass says little about it. The fix has a test of its own in `internal/store/kv`.
 
 ### It can fail
 
@@ -536,7 +536,7 @@ In `TestLoseAShardAndGoOnWithoutIt`, 25 attempts were refused as overloaded afte
 The likely cause is that **a gateway goes on shedding after a partial outage, for as long as requests are a little slower than before.** That cluster's history
 was not kept, so the evidence is from [a probe of the limiter's model](patches/overload-after-outage-probe.patch), at a fifth of its capacity. After 7 s in which
 60% of the requests were held up, an added delay of 100 ms left 9 of 12 seeds refusing 10 s later. The outage alone left none, and so did a delay of 500 ms alone.
-`internal/overload` is as it was at a65e469. This is not fixed, and the audit was not run again.
+`internal/gateway/overload` is as it was at a65e469. This is not fixed, and the audit was not run again.
 
 The limiter has two stable states under one delay: a line that is not shedding keeps up its usual rate, and one that is keeps up only half. Three cures failed in the model.
 A floor of the whole usual rate under queues of 200 ms left the 9 seeds as they were. So did a higher floor under 400 ms, which also broke the tests of overload.

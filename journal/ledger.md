@@ -8,7 +8,7 @@ Who gets a replay, and chains of redirects, are in [replays](replays.md).
 Every write names a revision that was absent, a tombstone or the attempt's own claim. The decisions are a pure `Attempt`,
 which the simulation drives with lost, late and refused writes, lost replies, crashes and any number of gateways.
 
-A million seeds pass (`go test ./internal/ledger -run 'TestSimulation$' -seeds 1000000`, 32 s). It found no bug in the
+A million seeds pass (`go test ./internal/gateway/ledger -run 'TestSimulation$' -seeds 1000000`, 32 s). It found no bug in the
 real logic, so it was checked against five broken ledgers:
 
 | break | first seed that catches it | seen as |

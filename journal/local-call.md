@@ -11,7 +11,7 @@ the first version, with a load average of 25 to 100.
 
 ## The clock
 
-| `go test -bench . ./internal/clock` | ns | The whole call with it |
+| `go test -bench . ./internal/base/clock` | ns | The whole call with it |
 | --- | --- | --- |
 | `CLOCK_BOOTTIME` by system call (249 as a raw one) | 293 | 305 |
 | Go's monotonic clock, through the vDSO | 26.5 | 59 |

@@ -12,7 +12,7 @@ trip is queueing, at any depth, and no clocks are compared. Each route of each g
 It did nothing until the queue had kept growing, and then refused whatever would take the wait past 40 ms
 ([patch](patches/overload-refuse-at-once.patch)).
 
-The model in `internal/overload` puts 1 to 12 gateways before one processor, with 1 to 4 hops and up to half the
+The model in `internal/gateway/overload` puts 1 to 12 gateways before one processor, with 1 to 4 hops and up to half the
 requests sleeping 2 s. The real test was two nodes, a manager and a store confined to two cores of a busy host, with a route that
 makes two calls to an isolated module, about 700 requests/s of capacity, and 1,400 offered.
 

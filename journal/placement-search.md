@@ -1,6 +1,6 @@
 # Finding overlapping shapes
 
-All figures here come from the simulator in `internal/planner/simulate`, on a busy 32-core AMD EPYC host, unless they
+All figures here come from the simulator in `internal/manager/planner/simulate`, on a busy 32-core AMD EPYC host, unless they
 say otherwise. It follows real plans with costs of its own, which differ from the planner's on purpose.
 
 ## The problem

@@ -21,7 +21,7 @@ A manager synced each binary and the directory that holds it, but not `binaries/
 that was synced. We expect ext4 to hide this one, and the real machines did not show it.
 
 Reading for the same mistake found renames with no sync of their directory: a member's certificate and its list of managers, and a backup that had been reported as written. Those can be lost on ext4 too,
-for a few seconds. `internal/durable` now syncs them all, and new credential files. No scenario fails without these last ones.
+for a few seconds. `internal/base/durable` now syncs them all, and new credential files. No scenario fails without these last ones.
 
 ## Can it fail?
 

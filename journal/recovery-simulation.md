@@ -8,7 +8,7 @@ package. The faults lay between packages: a revision in the shard and a cache in
 | design | |
 | --- | --- |
 | A pure event loop over `shard.Batch`, with a model of the mover and the managers | Not built. It would replay exactly, but the mover, `kv.Client` and the managers' handling of the map are goroutines, and they were the suspects. A model of them would have had our beliefs in it |
-| Real processes | That is `internal/scenario`. It cannot try hundreds of timings of one procedure |
+| Real processes | That is `e2e/scenario`. It cannot try hundreds of timings of one procedure |
 | **Kept:** `manager.Run`, `store.Run` and `admin.Client` in a `testing/synctest` bubble | The product needed one seam, `rpc.Dialer.Network`. A run covers 15 to 60 simulated seconds in 2 to 3 s of CPU, with TLS and Pebble. A seed does not fix the scheduler, but the failing seeds that we ran again mostly failed again |
 
 What got in the way:

@@ -3,7 +3,7 @@
 **Problem.** The cut is safe only if bounds on several drifting clocks line up, across changes of leader. The bad cases
 are windows of microseconds, which trials with real processes do not hit.
 
-**Design.** `internal/rollout/sim` drives the real `lease.Holder`, `lease.Grantor` and `rollout.Driver` from one seeded
+**Design.** `internal/manager/rollout/sim` drives the real `lease.Holder`, `lease.Grantor` and `rollout.Driver` from one seeded
 event queue, and judges them against true time. The log is modelled by its contract, since Raft has its own simulation.
 Three choices make it sharp: two clocks in three run at exactly 0.9 or 1.1; each gateway admits a request at the first and
 last nanoseconds of each window; and some faults are aimed at the 300 ms before a cut.

@@ -41,7 +41,7 @@ No function in the rest takes 1%.
 
 | idea | result |
 | --- | --- |
-| Cancel served calls through links that are part of their structs (`internal/lifetime`), and look up no type to copy a slice | **Kept.** At 11,000/s, 679, 688 and 708 µs before; 652, 658 and 881 after. The last was still overloaded from its cold start, with 6.6 remote calls a request |
+| Cancel served calls through links that are part of their structs (`internal/base/lifetime`), and look up no type to copy a slice | **Kept.** At 11,000/s, 679, 688 and 708 µs before; 652, 658 and 881 after. The last was still overloaded from its cold start, with 6.6 remote calls a request |
 | Let a write wait 3 ms for others, not 0.5 | **Kept.** See below |
 | Poll sockets at most once in 1 or 2 ms, as a network card moderates interrupts | Not kept at first; [later it was](#the-last-tenth-of-the-cores) |
 | Shared memory for the gateway's hop ([patch](patches/shared-memory-hop.patch)) | Not kept. On one core a round trip took 20.7, 20.0 and 19.9 µs of CPU by socket, and 17.6, 15.5 and 15.1 by memory and an eventfd. The cost is the two wake-ups, which stay. That is under 1% of a request |
@@ -108,7 +108,7 @@ Then each try of 3 s had one setting, in turn. These are the p99s, in ms, on a s
 
 - **The second choice.** Most of 8 machines have a shape to themselves, so calls were split by weight alone. And the choice within a shape counted all calls under way, among which
   the 2 s charters can outnumber any queue. Both now count calls of the same route. It shortened the backlog at 14,000, and cannot be told from the noise at 13,000.
-- **Rounds** (`internal/rounds`) must be everywhere: it is the others' wake-ups that keep a busy process from its core. So they go by the idle time of the cores, not by the process's own use.
+- **Rounds** (`internal/transport/rounds`) must be everywhere: it is the others' wake-ups that keep a busy process from its core. So they go by the idle time of the cores, not by the process's own use.
 - **Their start** was first too slow, and needed more reads than a node makes once it works in rounds. Then it was too eager: from 75% busy, rounds took a booking's p50 at
   9,300 requests/s from 3.5 to 11 ms, and its p99 from 14 to 25. This host is two thirds busy at half of its best rate, since wake-ups are so dear. They now start at 85%.
 - **Not on a single core.** We pinned each machine to a core, as a real one-core machine is. At 10,000 requests/s, the median try's p50 was 3.6 ms without rounds and 8.6 with them,

@@ -1,7 +1,7 @@
 # The store is the authority on its map and its schemas
 
 The managers' log held the shard map and the list of schemas that records may have, and nothing checked either against the shards. An
-outside check restored one side without the other. The cases are now `internal/scenario/restore_test.go`. On a65e469 they gave:
+outside check restored one side without the other. The cases are now `e2e/scenario/restore_test.go`. On a65e469 they gave:
 
 | case | result on a65e469 |
 | --- | --- |

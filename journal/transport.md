@@ -11,7 +11,7 @@ batch never gave the socket a byte is refused rather than unknown.
 ## Variants
 
 Echo of 128 bytes over TLS on loopback, both ends in one process, in µs a call, three runs each
-(`go test ./internal/rpc -run xxx -bench 'Echo/tcp/bytes=128/' -cpu 1,4`, at 157368b). The host was a 32-core AMD EPYC
+(`go test ./internal/transport/rpc -run xxx -bench 'Echo/tcp/bytes=128/' -cpu 1,4`, at 157368b). The host was a 32-core AMD EPYC
 virtual machine with a load average near 90 from other work, so only large differences mean anything.
 
 | variant | 1 core, 1 caller | 1 core, 64 callers | 4 cores, 1 caller | 4 cores, 64 callers |

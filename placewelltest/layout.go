@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/onebox"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 // A Layout says where modules run. Its processes are agents in the test's own

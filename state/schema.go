@@ -3,7 +3,7 @@ package state
 import (
 	"reflect"
 
-	"github.com/placewell/placewell/internal/table"
+	"github.com/placewell/placewell/internal/agent/table"
 )
 
 // An Option describes a table's schema.

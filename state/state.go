@@ -23,7 +23,7 @@ import (
 	"context"
 	"reflect"
 
-	"github.com/placewell/placewell/internal/table"
+	"github.com/placewell/placewell/internal/agent/table"
 )
 
 // ErrDelete deletes the record, if the function given to Update returns it.

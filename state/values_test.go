@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/state/statetest"
 )
 

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )

@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/client"
-	cluster "github.com/placewell/placewell/internal/local"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
+	cluster "github.com/placewell/placewell/internal/trial/local"
 )
 
 func check(b *testing.B, err error) {

@@ -17,8 +17,8 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/bench/system"
-	"github.com/placewell/placewell/internal/local"
 	"github.com/placewell/placewell/internal/trial/load"
+	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 

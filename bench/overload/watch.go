@@ -11,9 +11,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/gateway"
-	"github.com/placewell/placewell/internal/local"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 // watch samples the cluster's memory and CPU and the gateways' health, until stop is called.

@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/operator"
 	"github.com/placewell/placewell/internal/trial/program"
 )

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/bench/peer"
-	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/cluster/admin"
 )
 
 func awaitCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/durable"
+	"github.com/placewell/placewell/internal/base/durable"
 )
 
 func backupCommand() *cobra.Command {

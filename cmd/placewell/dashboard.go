@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/dashboard/door"
+	"github.com/placewell/placewell/internal/manager/dashboard/door"
 )
 
 func dashboardCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // leaderWait is how long status looks for a leader before it says why there is none.

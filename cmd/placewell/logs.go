@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/logbook"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/node/logbook"
 )
 
 const (

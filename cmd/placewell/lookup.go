@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/gateway"
-	"github.com/placewell/placewell/internal/ledger"
-	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // keyStory is what the ledger knows of an idempotency key.

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/enrol"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/enrol"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 func shardCommand() *cobra.Command {

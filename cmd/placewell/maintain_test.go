@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 func TestLocateNamesNoShardThatMayNotHaveTheKeyYet(t *testing.T) {

@@ -16,15 +16,15 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"github.com/placewell/placewell/internal/enrol"
-	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/base/metrics"
+	"github.com/placewell/placewell/internal/cluster/enrol"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager"
-	"github.com/placewell/placewell/internal/metrics"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rollout"
-	"github.com/placewell/placewell/internal/rpc"
-	"github.com/placewell/placewell/internal/schema"
+	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // member is what the commands that start a server have in common.

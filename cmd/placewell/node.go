@@ -13,13 +13,13 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/ledger"
-	"github.com/placewell/placewell/internal/logbook"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/node"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rounds"
+	"github.com/placewell/placewell/internal/node/logbook"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rounds"
 )
 
 const mib = 1 << 20

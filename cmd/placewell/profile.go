@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/profiling"
+	"github.com/placewell/placewell/internal/base/profiling"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/pki"
 )
 
 func profileCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/cluster/admin"
 )
 
 func TestBinaryMustSuitTheMachines(t *testing.T) {

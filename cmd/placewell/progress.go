@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/cluster/admin"
 )
 
 // quietFor is the least time between two lines about one state of a rollout.

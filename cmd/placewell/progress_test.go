@@ -6,8 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/admin"
 )
 
 func TestProgressPrintsTheReasonThatLasts(t *testing.T) {

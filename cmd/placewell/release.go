@@ -17,9 +17,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/manager/judge"
-	"github.com/placewell/placewell/internal/rollout"
+	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
 func deployCommand() *cobra.Command {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/local"
 	"github.com/placewell/placewell/internal/trial"
 	"github.com/placewell/placewell/internal/trial/fault"
+	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 

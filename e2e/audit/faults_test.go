@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/e2e/audit/wire"
-	"github.com/placewell/placewell/internal/local"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 var strikes = []string{"kill", "cut off", "wipe", "pause", "restart", "old disk"}

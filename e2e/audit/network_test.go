@@ -7,8 +7,8 @@ import (
 	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
 
-	"github.com/placewell/placewell/internal/local"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 func raiseLoopback() error {

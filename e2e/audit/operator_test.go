@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/e2e/audit/wire"
-	"github.com/placewell/placewell/internal/local"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 // commandPatience bounds each command and each wait.

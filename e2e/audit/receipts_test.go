@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 var relayedTotal = regexp.MustCompile(`(?m)^placewell_store_relayed_total\S* (\S+)$`)

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/e2e/audit/wire"
-	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 // followerLag bounds how far a healthy follower's disk is behind its leader.

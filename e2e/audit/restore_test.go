@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/e2e/audit/wire"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 // burst keeps eight keyed appends in flight, so that some straddle any instant.

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/e2e/audit/wire"
-	"github.com/placewell/placewell/internal/local"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 // rig is a cluster under load. Its history is judged when the test ends, however that is.

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/e2e/audit/wire"
-	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 // serving returns the latest answer that was no replay.

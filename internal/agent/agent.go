@@ -17,13 +17,13 @@ import (
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/settings"
+	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/traffic"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/route"
-	"github.com/placewell/placewell/internal/rpc"
-	"github.com/placewell/placewell/internal/table"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // Router is the part of a route.Router that calls use.

@@ -10,8 +10,8 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/travel"
-	"github.com/placewell/placewell/internal/buffer"
-	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/transport/buffer"
 )
 
 // Call runs a method at most once, here or in another process.

@@ -10,8 +10,8 @@ import (
 	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/travel"
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 // course is the part of a call that does not depend on its types. It is kept out of

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/host"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 const (

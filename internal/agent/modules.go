@@ -10,9 +10,9 @@ import (
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/job"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/lifetime"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/lifetime"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 // The pause before failed background work starts again doubles between these bounds.

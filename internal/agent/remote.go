@@ -7,10 +7,10 @@ import (
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/travel"
-	"github.com/placewell/placewell/internal/buffer"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/route"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/transport/buffer"
+	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // room is the size with which a method's buffers start, since a buffer that has to

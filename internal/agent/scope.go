@@ -6,11 +6,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/traffic"
-	"github.com/placewell/placewell/internal/lifetime"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/relay"
-	"github.com/placewell/placewell/internal/table"
+	"github.com/placewell/placewell/internal/base/lifetime"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // request is what all of one request's work in this process shares.

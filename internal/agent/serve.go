@@ -9,9 +9,9 @@ import (
 	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/travel"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/relay"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/transport/relay"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // mostReplyRoom bounds what a method holds for its reply while it runs, or waits.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/spans"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // A span rides in the metadata, so it reaches a method in the same way whether the

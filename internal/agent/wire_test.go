@@ -5,7 +5,7 @@ import (
 	"maps"
 	"testing"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 func FuzzHeader(f *testing.F) {

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/lease"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
 )
 
 // releaseWait is how long a request waits for the release of a version to which

@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
 )
 
 func TestACutHoldsThenSwitchesThenDrains(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/placewell/placewell/internal/lease"
-	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 func TestCausesAreToldOnlyIfTheProgramAsks(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 // A page can read a response from another origin only if the response allows it. The

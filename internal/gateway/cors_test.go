@@ -13,8 +13,8 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // withCORS allows one origin with credentials, and then does as the path's name says.

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // departureGrace is how old an HTTP/1 request must be before its handler hears that the client

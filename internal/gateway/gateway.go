@@ -23,15 +23,15 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/lease"
-	"github.com/placewell/placewell/internal/ledger"
-	"github.com/placewell/placewell/internal/overload"
-	"github.com/placewell/placewell/internal/route"
-	"github.com/placewell/placewell/internal/rpc"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/gateway/overload"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // Config is what a gateway needs. Only Store is required.

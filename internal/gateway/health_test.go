@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/cluster/lease"
 )
 
 func TestTheHealthCheckSaysWhichRoutesRunHere(t *testing.T) {

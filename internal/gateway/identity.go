@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/ledger"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // headerRoles is what a program declares of its headers. The names are canonical.

@@ -12,11 +12,11 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/lease"
-	"github.com/placewell/placewell/internal/ledger"
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 func private(w http.ResponseWriter, _ *http.Request) {

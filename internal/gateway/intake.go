@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/placewell/placewell/internal/buffer"
+	"github.com/placewell/placewell/internal/transport/buffer"
 )
 
 // The limits on what a client sends.

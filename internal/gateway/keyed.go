@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/placewell/placewell/internal/ledger"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // unroutedTimeout bounds a keyed request that has no route to give it a timeout.

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"testing"
 
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 func TestOnlyOpenEndedStreamsAreNotWaitedFor(t *testing.T) {

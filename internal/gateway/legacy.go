@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/placewell/placewell/internal/ledger"
-	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // Gateways of v0.4.0 compare only three headers and the declared ones. They share the

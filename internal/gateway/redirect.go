@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/placewell/placewell/internal/ledger"
-	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // Clients repeat the Idempotency-Key when they follow a redirect. So a key names a

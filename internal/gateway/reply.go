@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // deliver ends a request that was given to its version.

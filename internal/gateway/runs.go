@@ -3,7 +3,7 @@ package gateway
 import (
 	"net/http"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 // countRun adds what the leader judges a version by. The caller holds Gateway.mu.

@@ -7,7 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 func TestRunsLeaveOutRefusalsAndReplays(t *testing.T) {

@@ -6,13 +6,13 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/placewell/placewell/internal/buffer"
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/lifetime"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/overload"
-	"github.com/placewell/placewell/internal/relay"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/lifetime"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/gateway/overload"
+	"github.com/placewell/placewell/internal/transport/buffer"
+	"github.com/placewell/placewell/internal/transport/relay"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 var errLeaseLost = errors.New("the machine's lease has ended")

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/placewell/placewell/internal/ledger"
-	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // stream is a response that the client sees while its handler runs.

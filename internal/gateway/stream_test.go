@@ -13,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/lease"
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/relay"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // eachProtocol runs test against a real server, with the URL of its first route.

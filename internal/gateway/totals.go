@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 // Totals is the state of a gateway, and what it has counted since it started.

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 // traffic counts a route's requests.

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/overload"
-	"github.com/placewell/placewell/internal/relay"
-	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/gateway/overload"
+	"github.com/placewell/placewell/internal/transport/relay"
+	"github.com/placewell/placewell/internal/transport/route"
 )
 
 // version is a release as the gateway serves it.

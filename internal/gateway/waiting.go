@@ -3,9 +3,9 @@ package gateway
 import (
 	"time"
 
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/overload"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/gateway/overload"
 )
 
 // route pins the request and matches it. It reports whether there is a version.

@@ -9,13 +9,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/records"
-	"github.com/placewell/placewell/internal/rollout"
-	"github.com/placewell/placewell/internal/schema"
-	"github.com/placewell/placewell/internal/sleep"
-	"github.com/placewell/placewell/internal/table"
+	"github.com/placewell/placewell/internal/manager/rollout"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // The records are the authority on which schemas the store holds, and the log's

@@ -3,9 +3,9 @@ package manager
 import (
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/fleet"
-	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/transport/route"
 )
 
 // balance shows the balancer the machines' CPU, grouped by their home shapes in the serving

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rpc"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // binariesService is where the leader asks other managers to hold a binary.

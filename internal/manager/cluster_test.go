@@ -12,11 +12,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/manager"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 const (

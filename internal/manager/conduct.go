@@ -7,11 +7,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/readiness"
-	"github.com/placewell/placewell/internal/rollout"
+	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
 // How often the conductor looks at the clock, during a rollout and between them.

@@ -9,9 +9,9 @@ import (
 	"os"
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // crowdSize is how many puppets share a process. Each needs a descriptor for every manager.

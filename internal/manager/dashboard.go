@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/dashboard"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/dashboard"
 )
 
 func (r *reign) dashboard(ctx context.Context, reference string) (admin.Document, error) {

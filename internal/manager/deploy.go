@@ -9,12 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/judge"
-	"github.com/placewell/placewell/internal/planner/layout"
-	"github.com/placewell/placewell/internal/rollout"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/manager/planner/layout"
+	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
 // The limits on a deploy.

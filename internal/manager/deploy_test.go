@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/lease"
-	"github.com/placewell/placewell/internal/schema"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/schema"
 )
 
 func (c *cluster) mentions(text any, want string) {

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/blob"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/lease"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/blob"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 func (c *cluster) slots() (all [][]control.Slot) {

@@ -6,11 +6,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/planner"
-	"github.com/placewell/placewell/internal/route"
-	"github.com/placewell/placewell/internal/schema"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/manager/planner"
+	"github.com/placewell/placewell/internal/transport/route"
 )
 
 // A user's binary describes itself. A description that was accepted is in the log, so

@@ -6,13 +6,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/judge"
 	"github.com/placewell/placewell/internal/manager/records"
-	"github.com/placewell/placewell/internal/rollout"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
 // notesKey holds what the judge knew of the latest rollout.

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/schema"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/schema"
 )
 
 func judged(config string) admin.Deploy {

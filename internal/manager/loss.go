@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/manager/records"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // This file holds the operator's ways on from a store that has lost disks.

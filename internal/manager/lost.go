@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // Only a majority of the managers is sure to hold a binary, so recovering from the

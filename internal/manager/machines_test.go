@@ -6,11 +6,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/lease"
-	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/store"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 func TestLostMachinesLeaveThePeers(t *testing.T) {

@@ -29,18 +29,18 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/blob"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/base/metrics"
+	"github.com/placewell/placewell/internal/base/profiling"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/blob"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/manager/records"
-	"github.com/placewell/placewell/internal/metrics"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/profiling"
 	"github.com/placewell/placewell/internal/replica"
-	"github.com/placewell/placewell/internal/rpc"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // logBytes sizes the log, in memory and on disk. Entries replace whole records,

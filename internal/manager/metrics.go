@@ -3,8 +3,8 @@ package manager
 import (
 	"cmp"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/metrics"
+	"github.com/placewell/placewell/internal/base/metrics"
+	"github.com/placewell/placewell/internal/cluster/admin"
 )
 
 // measure leaves the cluster's figures to the leader, so that sums are not doubled.

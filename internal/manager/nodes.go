@@ -8,13 +8,13 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/manager/fleet"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // A session is a node's dealings with one reign. When the reign ends, every call

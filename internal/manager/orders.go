@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/fleet"
-	"github.com/placewell/placewell/internal/rollout"
-	"github.com/placewell/placewell/internal/route"
-	"github.com/placewell/placewell/internal/schema"
+	"github.com/placewell/placewell/internal/manager/rollout"
+	"github.com/placewell/placewell/internal/transport/route"
 )
 
 // reportsPerSecond bounds the reports of a large fleet.

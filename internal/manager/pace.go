@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/sleep"
 )
 
 // The rest after a pass over the fleet. Resting in proportion to the work bounds

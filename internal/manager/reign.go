@@ -9,18 +9,18 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/manager/traffic"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/planner"
-	"github.com/placewell/placewell/internal/rollout"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // What the log holds.

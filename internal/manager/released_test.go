@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/released"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/testing/released"
 )
 
 func TestWhatAReleaseStoredOpensWhole(t *testing.T) {

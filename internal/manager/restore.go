@@ -4,12 +4,12 @@ import (
 	"errors"
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/replica"
-	"github.com/placewell/placewell/internal/rollout"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // eraKey holds the replica.Era in which the last restore was finished.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/rollout"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
 // sameIncident is how long after a rollback another, with no version, counts as a repeat of it.

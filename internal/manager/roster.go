@@ -6,11 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/manager/records"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/sleep"
 )
 
 // The roster logs each lease holder before its first grant, so that a new leader

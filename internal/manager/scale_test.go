@@ -21,12 +21,12 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/lease"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/manager"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 var (

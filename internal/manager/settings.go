@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/rollout"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
 // nextSettings returns the settings that will serve if no queued rollout is dropped.

@@ -3,7 +3,7 @@ package manager_test
 import (
 	"testing"
 
-	"github.com/placewell/placewell/internal/admin"
+	"github.com/placewell/placewell/internal/cluster/admin"
 )
 
 func TestKeptSettingsAreThoseThatServeAtTheTurn(t *testing.T) {

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/fleet"
-	"github.com/placewell/placewell/internal/planner"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/manager/planner"
 )
 
 func (r *reign) status(context.Context, struct{}) (admin.Status, error) {

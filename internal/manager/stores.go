@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // storeRetry is the pause before a failed command to the shards is repeated.

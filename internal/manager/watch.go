@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // The managers and the shards keep separate logs, and either may go back in time

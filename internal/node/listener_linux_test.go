@@ -5,7 +5,7 @@ import (
 	"net"
 	"testing"
 
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 func TestALeavingPortIgnoresNewConnections(t *testing.T) {

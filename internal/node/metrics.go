@@ -4,9 +4,9 @@ import (
 	"math"
 	"strconv"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/base/metrics"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway"
-	"github.com/placewell/placewell/internal/metrics"
 )
 
 // bucketStride keeps one latency bucket for each doubling, since every machine

@@ -4,8 +4,8 @@ import (
 	"log/slog"
 	"slices"
 
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/transport/route"
 )
 
 // apply makes the gateway and the supervisor follow whole orders.

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 var (

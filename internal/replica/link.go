@@ -6,10 +6,10 @@ import (
 	"io"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
-	"github.com/placewell/placewell/internal/rpc"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 const (

@@ -1,6 +1,6 @@
 package replica
 
-import "github.com/placewell/placewell/internal/metrics"
+import "github.com/placewell/placewell/internal/base/metrics"
 
 // Measure adds the replica's view of its group to a scrape.
 func (g *Group) Measure(p metrics.Page) {

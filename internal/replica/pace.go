@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"github.com/placewell/placewell/internal/pace"
+	"github.com/placewell/placewell/internal/base/pace"
 	"github.com/placewell/placewell/internal/replica/consensus"
 )
 

@@ -7,11 +7,11 @@ import (
 	"io"
 	"slices"
 
-	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/replica/wal"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // The names carry the protocol's version.

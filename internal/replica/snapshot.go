@@ -7,12 +7,12 @@ import (
 	"io"
 	"time"
 
-	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
 	"github.com/placewell/placewell/internal/replica/statedb"
-	"github.com/placewell/placewell/internal/rpc"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 const (

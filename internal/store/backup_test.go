@@ -13,12 +13,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/ledger"
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // A chain is a writer that starts each write only after the last has ended. Its

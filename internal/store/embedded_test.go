@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 func TestLosingTheLeaderFailsNothing(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // testFullDisk fills the disk under a shard, and then frees it.

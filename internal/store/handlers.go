@@ -5,11 +5,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // awaitFor is how long a server that cannot serve holds an OpAwait.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/replica"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // replicated is an engine whose servers form a replica group.

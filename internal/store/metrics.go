@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/metrics"
+	"github.com/placewell/placewell/internal/base/metrics"
 )
 
 // batches counts once for each batch, so that an operation pays nothing for it.

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 // A network carries connections through proxies, and can hold back what passes

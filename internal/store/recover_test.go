@@ -5,10 +5,10 @@ import (
 	"os"
 	"testing"
 
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/replica"
-	"github.com/placewell/placewell/internal/table"
 	"github.com/placewell/placewell/state/statetest"
 )
 

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/metrics/metricstest"
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/metrics/metricstest"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // relayed returns how many writes s has answered as a follower.

@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/ledger"
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/released"
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store"
-	"github.com/placewell/placewell/internal/table"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/released"
 	"github.com/placewell/placewell/state/statetest"
 )
 

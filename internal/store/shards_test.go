@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 func TestAddingShardsWhileServing(t *testing.T) {

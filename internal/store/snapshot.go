@@ -10,11 +10,11 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // maxSnapshots is how many backups may read from a server at once. Each holds back

@@ -8,8 +8,8 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/table"
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/state/statetest"
 )
 

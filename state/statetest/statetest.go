@@ -15,9 +15,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/schema"
-	"github.com/placewell/placewell/internal/table"
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/state"
 )
 

@@ -9,8 +9,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/placewell/placewell/internal/agent/spans"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/table"
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 // A counted repeat of so large a class would take milliseconds to compile.

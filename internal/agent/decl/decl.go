@@ -10,7 +10,7 @@ import (
 	"reflect"
 
 	"github.com/placewell/placewell/internal/agent/spans"
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 // Module is a declared module. The values that its functions take as impl are

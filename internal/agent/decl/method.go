@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/placewell/placewell/internal/codec"
-	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/agent/codec"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 // Method is a declared contract.

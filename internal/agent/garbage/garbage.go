@@ -14,8 +14,8 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/placewell/placewell/internal/processor"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/processor"
+	"github.com/placewell/placewell/internal/base/sleep"
 )
 
 const (

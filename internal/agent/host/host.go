@@ -19,8 +19,8 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/garbage"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 // The pause before a module that failed to open is tried again doubles between

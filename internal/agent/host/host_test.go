@@ -13,7 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 type opener = func(ctx context.Context, module int, r *Replica) error

@@ -8,7 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/placewell/placewell/internal/processor"
+	"github.com/placewell/placewell/internal/base/processor"
 )
 
 // gentleFor bounds how long an open makes do with spare CPU. An old version that

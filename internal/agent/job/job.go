@@ -10,10 +10,10 @@ import (
 	"errors"
 	"time"
 
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/lease"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 const (

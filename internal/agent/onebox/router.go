@@ -7,9 +7,9 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/route"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // router routes for one process of a box, or with a self of -1 for its gateway.

@@ -16,14 +16,14 @@ import (
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/garbage"
 	"github.com/placewell/placewell/internal/agent/settings"
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/profiling"
-	"github.com/placewell/placewell/internal/rounds"
-	"github.com/placewell/placewell/internal/route"
-	"github.com/placewell/placewell/internal/rpc"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/profiling"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rounds"
+	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 const (

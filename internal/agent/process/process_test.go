@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell"
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 const programEnv = "PROCESS_TEST_PROGRAM"

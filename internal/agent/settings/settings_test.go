@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/decl"
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 type database struct {

@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/base/clock"
 )
 
 // A run is slower for being metered: by about waitCost each time that its goroutine waits,

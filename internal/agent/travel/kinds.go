@@ -11,7 +11,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/placewell/placewell/internal/codec"
+	"github.com/placewell/placewell/internal/agent/codec"
 )
 
 // A plan says how the values of one type travel.

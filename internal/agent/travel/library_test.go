@@ -42,7 +42,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/structpb"
 
-	"github.com/placewell/placewell/internal/must"
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 func second[T any](_ T, err error) error { return err }

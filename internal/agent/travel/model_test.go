@@ -26,8 +26,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 // These are errors as users write them.

@@ -8,8 +8,8 @@ import (
 	"os"
 	"testing"
 
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 func TestATimeoutOfTheStandardLibraryNeedsNoErrorsAs(t *testing.T) {

@@ -13,7 +13,7 @@ package travel
 import (
 	"fmt"
 
-	"github.com/placewell/placewell/internal/codec"
+	"github.com/placewell/placewell/internal/agent/codec"
 )
 
 // The limits on one error. What is beyond them is left out.

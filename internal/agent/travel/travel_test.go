@@ -15,9 +15,9 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/placewell/placewell/internal/codec"
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/agent/codec"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 var (

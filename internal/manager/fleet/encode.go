@@ -3,7 +3,7 @@ package fleet
 import (
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 // sharedParts is how many encoded parts are kept: a few for each of two versions.

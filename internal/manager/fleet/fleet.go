@@ -12,7 +12,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/placewell/placewell/internal/control"
-	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 const lease = 10 * time.Second

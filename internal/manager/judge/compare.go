@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/clock"
+	"github.com/placewell/placewell/internal/base/clock"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 const (

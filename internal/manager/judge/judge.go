@@ -14,8 +14,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 const (

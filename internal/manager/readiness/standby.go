@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/fleet"
-	"github.com/placewell/placewell/internal/rollout"
+	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
 // OfBlue says whether a rollback could adopt the processes of the version before the latest cut.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/control"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 func TestRecentTrafficFadesAndTotalsStay(t *testing.T) {

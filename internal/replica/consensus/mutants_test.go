@@ -4,7 +4,7 @@ import (
 	"regexp"
 	"testing"
 
-	"github.com/placewell/placewell/internal/mutant"
+	"github.com/placewell/placewell/internal/testing/mutant"
 )
 
 // safetyRules lists, by file, each rule that this package adds to Raft for

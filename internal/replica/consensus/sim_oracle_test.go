@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 // The ways in which a run can fail.

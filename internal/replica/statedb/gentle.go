@@ -6,7 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/placewell/placewell/internal/pace"
+	"github.com/placewell/placewell/internal/base/pace"
 )
 
 const (

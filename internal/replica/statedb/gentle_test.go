@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/pace"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/pace"
 )
 
 type watchedFS struct {

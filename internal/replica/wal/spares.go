@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/placewell/placewell/internal/pace"
+	"github.com/placewell/placewell/internal/base/pace"
 )
 
 // Long reports whether it is time to make the state durable and call Trim.

@@ -8,7 +8,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // Engine is the storage of one shard, as one of its servers sees it. It is safe

@@ -3,7 +3,7 @@ package shard
 import (
 	"testing"
 
-	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 func TestAWriteFollowsOnlyItsOwnClientsValue(t *testing.T) {

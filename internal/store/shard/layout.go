@@ -22,9 +22,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/placewell/placewell/internal/field"
-	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/field"
 )
 
 // format is the version of everything in this package's rows.

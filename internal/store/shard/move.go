@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // Slots move a few at a time, in four steps:

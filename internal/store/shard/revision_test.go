@@ -7,7 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // A shard goes back to any state that it has had, or is replaced by an empty one, or

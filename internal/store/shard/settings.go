@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/placewell/placewell/internal/field"
-	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/field"
 )
 
 // settings is the row that changes only on the manager's orders and in moves.

@@ -3,8 +3,8 @@ package shard
 import (
 	"errors"
 
-	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // Holdings returns the slots whose records the shard has in full.

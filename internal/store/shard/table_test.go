@@ -8,8 +8,8 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // A table is an engine in a map, with a clock that the test moves.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
 	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // The size of a page of records. It may go over by one record.

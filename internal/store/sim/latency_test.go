@@ -14,10 +14,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/table"
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/state/statetest"
 )
 

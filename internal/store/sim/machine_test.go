@@ -7,12 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/ledger"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/sleep"
-	"github.com/placewell/placewell/internal/table"
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/state/statetest"
 )
 

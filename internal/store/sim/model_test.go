@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/outcome"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // A kind is one of the three writes of a request.

@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/sleep"
 )
 
 // A network joins hosts by connections in memory. Like TCP, it keeps the order of

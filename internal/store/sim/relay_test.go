@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/metrics/metricstest"
-	"github.com/placewell/placewell/internal/sleep"
+	"github.com/placewell/placewell/internal/base/metrics/metricstest"
+	"github.com/placewell/placewell/internal/base/sleep"
 )
 
 // hurry has every machine book so often that followers answer it, until stop is called.

@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 func (w *world) backUpManagers() {

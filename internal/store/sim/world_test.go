@@ -15,14 +15,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/placewell/placewell/internal/admin"
-	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/base/metrics"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/manager"
-	"github.com/placewell/placewell/internal/metrics"
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/store"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 const (

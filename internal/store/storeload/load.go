@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 const (

@@ -15,11 +15,11 @@ import (
 	"runtime/pprof"
 	"syscall"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/store"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // serverEnv makes the program a server. It reads its orders from standard input,

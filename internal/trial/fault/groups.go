@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/operator"
 	"github.com/placewell/placewell/internal/trial/synth"
 )

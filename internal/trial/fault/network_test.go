@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 const insideEnv = "FAULT_TEST_INSIDE"

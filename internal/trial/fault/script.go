@@ -5,7 +5,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/placewell/placewell/internal/local"
+	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/synth"
 	"github.com/placewell/placewell/internal/trial/workload"
 )

@@ -3,8 +3,8 @@ package fault
 import (
 	"time"
 
-	"github.com/placewell/placewell/internal/local"
 	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/local"
 )
 
 // state is what the faults now in force have done to one member. Faults can

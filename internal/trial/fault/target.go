@@ -9,8 +9,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/placewell/placewell/internal/local"
 	"github.com/placewell/placewell/internal/trial/load"
+	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 

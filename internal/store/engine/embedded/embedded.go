@@ -14,13 +14,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/placewell/placewell/internal/kv"
-	"github.com/placewell/placewell/internal/metrics"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/pki"
+	"github.com/placewell/placewell/internal/base/metrics"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/replica"
-	"github.com/placewell/placewell/internal/rpc"
 	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 
 	"pgregory.net/rapid"
 
-	"github.com/placewell/placewell/internal/must"
-	"github.com/placewell/placewell/internal/pki"
-	"github.com/placewell/placewell/internal/rpc"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 func openAlone(t *testing.T) *Engine {

@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
-	"github.com/placewell/placewell/internal/field"
-	"github.com/placewell/placewell/internal/outcome"
-	"github.com/placewell/placewell/internal/pace"
+	"github.com/placewell/placewell/internal/base/pace"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/transport/field"
 )
 
 const (

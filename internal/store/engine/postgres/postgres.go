@@ -21,9 +21,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/placewell/placewell/internal/clock"
-	"github.com/placewell/placewell/internal/kv"
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 const (

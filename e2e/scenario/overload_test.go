@@ -1,0 +1,46 @@
+//go:build scenarios
+
+package scenario
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/trial/fault"
+	"github.com/placewell/placewell/internal/trial/synth"
+	"github.com/placewell/placewell/internal/trial/workload"
+)
+
+// Requests wait at the gateways through a cut and the loss of a machine. Any may be
+// refused, but none may run twice, on the old version too late, or after its refusal.
+// Their connections take most of the process's descriptors, so it runs alone.
+func TestCutAndLostMachineInAnOverload(t *testing.T) {
+	const calm, burst, retries = 8, 35, 12 // seconds
+	l := newLoneTrial(t, 0, rolloutAt(calm+2, workload.Convertible))
+	var w object
+	must.Pass(t, json.Unmarshal(l.File, &w))
+	w["modules"].([]any)[1].(object)["methods"].([]any)[0].(object)["cpu_us"] = 8000 // every request calls it
+	traffic := w["traffic"].(object)
+	mix := traffic["phases"].([]any)[0].(object)["mix"]
+	traffic["phases"] = []object{
+		{"seconds": calm, "load": 0.1, "mix": mix}, {"seconds": burst, "load": 1, "mix": mix}, {"seconds": 35, "load": 0.1, "mix": mix},
+	}
+	l.File, l.Machines, l.Rate, l.Seed = must.Have(json.Marshal(w))(t), 4, 1000, 50913
+	r := judge(t, l, func(ctx context.Context, in *fault.Injector) error {
+		until := func(seconds time.Duration) error { return synth.Sleep(ctx, seconds*time.Second-in.Now()) }
+		if err := until(calm); err != nil {
+			return err
+		}
+		return in.Blame("overload", in.Cluster.Members(), func() error {
+			return errors.Join(until(calm+10), in.Hold(ctx, workload.Kill, 3*time.Second, in.Cluster.Machines[0]), until(calm+burst+retries))
+		})
+	})
+	allDone(t, r)
+	if rollout := r.Rollouts[0]; rollout.At+rollout.ToCut > calm+burst || r.NotDone < r.Requests/10 {
+		t.Error("the cut was not made in an overload")
+	}
+}

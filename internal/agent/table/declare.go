@@ -1,0 +1,152 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// validName leaves every other space of the store to the runtime.
+var validName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_.-]{0,127}$`)
+
+// Options is what may be said about one form of a table.
+type Options struct {
+	Number uint64
+	// From converts from ever older forms.
+	From []Conversion
+	// Private keeps the table out of Declared.
+	Private bool
+}
+
+// A Conversion leads from an older form to the next newer one, and perhaps back.
+// Its functions take a pointer to a value and a pointer, or nil, to the value
+// that the other form last had, and return a pointer to the converted value.
+type Conversion struct {
+	Old, New reflect.Type
+	Up, Down func(from, previous any) any
+	// Options is about the older form.
+	Options Options
+}
+
+// A Declaration is one table as this program sees it. It is immutable. It has no
+// exported methods, so that a public type can embed it.
+type Declaration struct {
+	schema schema.Table
+	// forms matches schema.Forms, and conversions[i] joins forms i and i+1.
+	forms       []*format
+	conversions []Conversion
+	err         error
+}
+
+// Any is implemented by whatever embeds a *Declaration.
+type Any interface{ declaration() *Declaration }
+
+func (d *Declaration) declaration() *Declaration { return d }
+
+var registry struct {
+	sync.Mutex
+	tables []Any
+}
+
+// Declare adds a table of values of type t to the program. A mistake in it is
+// reported by Declared and by each operation.
+func Declare(name string, t reflect.Type, options Options) *Declaration {
+	d := &Declaration{schema: schema.Table{Name: name, Writable: 1}}
+	if !validName.MatchString(name) {
+		d.err = errors.New("a name must be a letter and up to 127 letters, digits, '_', '.' or '-'")
+	} else {
+		d.err = d.addForms(t, options)
+	}
+	if !options.Private {
+		registry.Lock()
+		defer registry.Unlock()
+		registry.tables = append(registry.tables, d)
+	}
+	return d
+}
+
+func (d *Declaration) addForms(t reflect.Type, options Options) error {
+	for pending := options.From; ; {
+		f, err := newFormat(t, options.Number)
+		if err != nil {
+			return err
+		}
+		if i := d.index(f.ID); i >= 0 {
+			return fmt.Errorf("%s and %s have the same structure and number, so their records cannot be told apart; "+
+				"give the newer a higher state.Number", d.forms[i].Label, f.Label)
+		}
+		d.forms, d.schema.Forms = append(d.forms, f), append(d.schema.Forms, f.Form)
+		if len(pending) == 0 {
+			return nil
+		}
+		c := pending[0]
+		switch {
+		case c.New != t:
+			return fmt.Errorf("a conversion leads to %s where one to %s is needed; list conversions newest first", c.New, t)
+		case c.Up == nil:
+			return fmt.Errorf("the conversion from %s to %s is nil", c.Old, t)
+		case len(d.forms) == maxForms:
+			return fmt.Errorf("it has more than %d forms; delete the conversions from those that have been swept", maxForms)
+		case c.Down != nil && d.schema.Writable == len(d.forms):
+			d.schema.Writable++
+		}
+		d.conversions = append(d.conversions, c)
+		t, options, pending = c.Old, c.Options, slices.Concat(c.Options.From, pending[1:])
+	}
+}
+
+// Declared describes the program's tables, in order of name.
+func Declared() ([]schema.Table, error) { return Describe(registered()) }
+
+func registered() []Any {
+	registry.Lock()
+	defer registry.Unlock()
+	return slices.Clone(registry.tables)
+}
+
+// Describe is Declared for the given tables. Several declarations may share a
+// name only if they agree on the forms.
+func Describe(tables []Any) ([]schema.Table, error) {
+	var described []schema.Table
+	var problems []error
+	for _, each := range tables {
+		d := each.declaration()
+		i, found := slices.BinarySearchFunc(described, d.schema, func(a, b schema.Table) int {
+			return strings.Compare(a.Name, b.Name)
+		})
+		switch {
+		case d.err != nil:
+			problems = append(problems, fmt.Errorf("table %q: %w", d.schema.Name, d.err))
+		case !found:
+			described = slices.Insert(described, i, d.schema)
+		case !described[i].Equal(d.schema):
+			problems = append(problems, fmt.Errorf("table %q is declared twice, differently: as %s and as %s",
+				d.schema.Name, described[i].Forms[0].Label, d.forms[0].Label))
+		}
+	}
+	return described, errors.Join(problems...)
+}
+
+// index returns the place of the form id in d.forms, or -1.
+func (d *Declaration) index(id schema.ID) int {
+	return slices.IndexFunc(d.forms, func(f *format) bool { return f.ID == id })
+}
+
+func (d *Declaration) key(name string) kv.Key { return kv.Key{Space: d.schema.Name, Name: name} }
+
+// fail adds the table and key to err, and tells the request if it is unknown.
+func (d *Declaration) fail(ctx context.Context, key string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return outcome.Note(ctx, fmt.Errorf("table %q, key %.80q: %w", d.schema.Name, key, err))
+}

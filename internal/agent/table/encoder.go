@@ -1,0 +1,252 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// The CBOR library decodes values, but does not encode their structure. It obeys
+// omitempty and omitzero, whose ideas of nothing include an empty slice, -0 and
+// whatever an IsZero method says, and no option turns that off. The encoders here
+// leave out a field only if decoding will restore it, and otherwise write the
+// same bytes. Equal values encode alike, which is how a write of no change is spotted.
+
+// An encoder appends v, which lies within depth arrays and maps, to buf.
+type encoder func(buf []byte, v reflect.Value, depth int) ([]byte, error)
+
+// The first bytes of CBOR's items. The first six are completed by a number.
+const (
+	cborUint, cborNegative, cborBytes, cborText, cborArray, cborMap        = 0x00, 0x20, 0x40, 0x60, 0x80, 0xa0
+	cborFalse, cborTrue, cborNull, cborUndefined, cborFloat32, cborFloat64 = 0xf4, 0xf5, 0xf6, 0xf7, 0xfa, 0xfb
+)
+
+var errTooDeep = fmt.Errorf("it has a cycle, or is nested more than %d deep", maxNesting)
+
+// encoders holds an encoder for each type that has been met, so that a recursive
+// type can refer to its own.
+type encoders map[reflect.Type]*encoder
+
+// of returns the encoder of t, which a shapeWriter must have accepted.
+func (e encoders) of(t reflect.Type, path string) *encoder {
+	if known := e[t]; known != nil {
+		return known
+	}
+	made := new(encoder)
+	e[t] = made
+	*made = e.compile(t, path)
+	delete(e, t) // another field of this type has another path
+	return made
+}
+
+func (e encoders) compile(t reflect.Type, path string) encoder {
+	if leaf := opaqueEncoder(t); leaf != nil {
+		return func(buf []byte, v reflect.Value, _ int) ([]byte, error) {
+			buf, err := leaf(buf, v)
+			if err != nil {
+				return nil, fmt.Errorf("%s: %w", path, err)
+			}
+			return buf, nil
+		}
+	}
+	switch t.Kind() {
+	case reflect.Struct:
+		return e.structure(t, path)
+	case reflect.Slice, reflect.Array:
+		return e.sequence(t, path)
+	case reflect.Map:
+		return e.mapping(t, path)
+	case reflect.Pointer:
+		return e.pointer(t, path)
+	}
+	return encodeScalar
+}
+
+func appendHead(buf []byte, major byte, n uint64) []byte {
+	switch {
+	case n < 24:
+		return append(buf, major|byte(n))
+	case n <= math.MaxUint8:
+		return append(buf, major|24, byte(n))
+	case n <= math.MaxUint16:
+		return binary.BigEndian.AppendUint16(append(buf, major|25), uint16(n))
+	case n <= math.MaxUint32:
+		return binary.BigEndian.AppendUint32(append(buf, major|26), uint32(n))
+	}
+	return binary.BigEndian.AppendUint64(append(buf, major|27), n)
+}
+
+func appendText[T string | []byte](buf []byte, text T) []byte {
+	return append(appendHead(buf, cborText, uint64(len(text))), text...)
+}
+
+// open starts an array or map of n entries. It stops a value that is too large
+// early, since one whose pointers are shared may be vast once it is spelled out.
+func open(buf []byte, major byte, n, depth int) ([]byte, error) {
+	if depth >= maxNesting {
+		return nil, errTooDeep
+	}
+	if len(buf)+n > kv.MaxValue {
+		return nil, fmt.Errorf("it is larger than the limit of %d bytes", kv.MaxValue)
+	}
+	return appendHead(buf, major, uint64(n)), nil
+}
+
+func encodeScalar(buf []byte, v reflect.Value, _ int) ([]byte, error) {
+	switch {
+	case v.CanInt() && v.Int() < 0:
+		return appendHead(buf, cborNegative, uint64(^v.Int())), nil
+	case v.CanInt():
+		return appendHead(buf, cborUint, uint64(v.Int())), nil
+	case v.CanUint():
+		return appendHead(buf, cborUint, v.Uint()), nil
+	case v.Kind() == reflect.String:
+		return appendText(buf, v.String()), nil
+	case v.Kind() == reflect.Float32:
+		return binary.BigEndian.AppendUint32(append(buf, cborFloat32), math.Float32bits(float32(v.Float()))), nil
+	case v.Kind() == reflect.Float64:
+		return binary.BigEndian.AppendUint64(append(buf, cborFloat64), math.Float64bits(v.Float())), nil
+	case v.Bool():
+		return append(buf, cborTrue), nil
+	}
+	return append(buf, cborFalse), nil
+}
+
+func (e encoders) pointer(t reflect.Type, path string) encoder {
+	elem := e.of(t.Elem(), path)
+	return func(buf []byte, v reflect.Value, depth int) ([]byte, error) {
+		if v.IsNil() {
+			return append(buf, cborNull), nil
+		}
+		start := len(buf)
+		buf, err := (*elem)(buf, v.Elem(), depth)
+		switch {
+		case err != nil || buf[start] != cborNull && buf[start] != cborUndefined:
+			return buf, err
+		case t.Elem() == timeType:
+			return appendText(buf[:start], zeroTime), nil
+		}
+		return nil, fmt.Errorf("%s: it points to a value that marshals as null, and would read back as nil", path)
+	}
+}
+
+func (e encoders) sequence(t reflect.Type, path string) encoder {
+	elem, isBytes := e.of(t.Elem(), path+"[]"), t.Elem().Kind() == reflect.Uint8
+	return func(buf []byte, v reflect.Value, depth int) ([]byte, error) {
+		switch {
+		case t.Kind() == reflect.Slice && v.IsNil():
+			return append(buf, cborNull), nil
+		case isBytes:
+			return append(appendHead(buf, cborBytes, uint64(v.Len())), v.Bytes()...), nil
+		}
+		buf, err := open(buf, cborArray, v.Len(), depth)
+		for i := 0; i < v.Len() && err == nil; i++ {
+			buf, err = (*elem)(buf, v.Index(i), depth+1)
+		}
+		return buf, err
+	}
+}
+
+func (e encoders) mapping(t reflect.Type, path string) encoder {
+	keys, elems := e.of(t.Key(), path+"[key]"), e.of(t.Elem(), path+"[]")
+	type entry struct{ start, keyEnd, end int }
+	return func(buf []byte, v reflect.Value, depth int) ([]byte, error) {
+		if v.IsNil() {
+			return append(buf, cborNull), nil
+		}
+		buf, err := open(buf, cborMap, v.Len(), depth)
+		if err != nil || v.Len() == 0 {
+			return buf, err
+		}
+		// Copies are addressable, as all that an encoder is given must be.
+		key, elem := reflect.New(t.Key()).Elem(), reflect.New(t.Elem()).Elem()
+		entries, body := make([]entry, 0, v.Len()), len(buf)
+		for each := v.MapRange(); each.Next(); {
+			key.SetIterKey(each)
+			elem.SetIterValue(each)
+			start := len(buf) - body
+			if buf, err = (*keys)(buf, key, depth+1); err != nil {
+				return nil, err
+			}
+			keyEnd := len(buf) - body
+			if buf, err = (*elems)(buf, elem, depth+1); err != nil {
+				return nil, err
+			}
+			entries = append(entries, entry{start, keyEnd, len(buf) - body})
+		}
+		unsorted := bytes.Clone(buf[body:])
+		byKey := func(a, b entry) int { return bytes.Compare(unsorted[a.start:a.keyEnd], unsorted[b.start:b.keyEnd]) }
+		slices.SortFunc(entries, byKey)
+		buf = buf[:body]
+		for i, each := range entries {
+			if i > 0 && byKey(entries[i-1], each) == 0 {
+				return nil, errors.New(path + ": two of its keys are stored alike, so one would be lost")
+			}
+			buf = append(buf, unsorted[each.start:each.end]...)
+		}
+		return buf, nil
+	}
+}
+
+func (e encoders) structure(t reflect.Type, path string) encoder {
+	type member struct {
+		storedField
+		key    []byte
+		encode *encoder
+	}
+	var members []member
+	fields, _ := storedFields(t, path)
+	for _, f := range fields {
+		members = append(members, member{f, appendText(nil, f.name), e.of(f.typ, f.path)})
+	}
+	slices.SortFunc(members, func(a, b member) int { return bytes.Compare(a.key, b.key) })
+	return func(buf []byte, v reflect.Value, depth int) ([]byte, error) {
+		n := 0
+		for i := range members {
+			if !members[i].isLeftOutOf(v) {
+				n++
+			}
+		}
+		buf, err := open(buf, cborMap, n, depth)
+		for i := 0; i < len(members) && err == nil; i++ {
+			if m := &members[i]; !m.isLeftOutOf(v) {
+				buf, err = (*m.encode)(append(buf, m.key...), v.FieldByIndex(m.index), depth+1)
+			}
+		}
+		return buf, err
+	}
+}
+
+func (f *storedField) isLeftOutOf(parent reflect.Value) bool {
+	return f.optional && isBlank(parent.FieldByIndex(f.index))
+}
+
+// isBlank reports whether v is just as a new variable would be. Unlike
+// reflect.Value.IsZero, it tells -0 from 0.
+func isBlank(v reflect.Value) bool {
+	switch v.Kind() {
+	case reflect.Float32, reflect.Float64:
+		return math.Float64bits(v.Float()) == 0
+	case reflect.Struct:
+		for i := range v.NumField() {
+			if !isBlank(v.Field(i)) {
+				return false
+			}
+		}
+		return true
+	case reflect.Array:
+		for i := range v.Len() {
+			if !isBlank(v.Index(i)) {
+				return false
+			}
+		}
+		return true
+	}
+	return v.IsZero()
+}

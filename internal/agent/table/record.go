@@ -1,0 +1,232 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/field"
+)
+
+// A stored record:
+//
+//	record   recordFormat, a byte that counts the current forms, form...
+//	form     8 bytes of schema.ID (big-endian), uvarint length, CBOR
+//
+// The current forms, which the last write produced, come first. The stale ones
+// follow, most recently written first, and are only ever input to a merge.
+//
+// A stamp is laid out as a stale form of the schema stampID, so that a build which
+// knows nothing of stamps carries it along. It holds a version, as a uvarint.
+const (
+	recordFormat = 1
+	stampID      = schema.ID(0)
+	// maxForms bounds the forms of a table and of a record.
+	maxForms = 16
+)
+
+var (
+	// ErrUnknownSchema marks a record that has no current form this program
+	// knows. It is a refusal: the version that wrote it can serve the request.
+	ErrUnknownSchema = outcome.Refused("the record has been rewritten in a schema that this version cannot read")
+	errCorrupt       = errors.New("the stored record is malformed")
+)
+
+type form struct {
+	id      schema.ID
+	current bool
+	data    []byte
+}
+
+// parseRecord returns the forms of a record, or none if data is nil.
+func parseRecord(data []byte) ([]form, error) {
+	switch {
+	case data == nil:
+		return nil, nil
+	case len(data) < 2:
+		return nil, errCorrupt
+	case data[0] != recordFormat:
+		return nil, fmt.Errorf("the record is in format %d, and this build of Placewell reads only %d", data[0], recordFormat)
+	}
+	current := int(data[1])
+	forms := make([]form, 0, 2)
+	for data = data[2:]; len(data) > 0; {
+		if len(data) < 8 || len(forms) == maxForms {
+			return nil, errCorrupt
+		}
+		in := field.Read(data[8:])
+		value := in.Bytes()
+		if value == nil {
+			return nil, errCorrupt
+		}
+		forms = append(forms, form{schema.ID(binary.BigEndian.Uint64(data)), len(forms) < current, value})
+		data = in.Rest()
+	}
+	if current == 0 || current > len(forms) {
+		return nil, errCorrupt
+	}
+	return forms, nil
+}
+
+func encodeRecord(forms []form) ([]byte, error) {
+	size := 2
+	for _, f := range forms {
+		size += 8 + binary.MaxVarintLen32 + len(f.data)
+	}
+	data := append(make([]byte, 0, size), recordFormat, 0)
+	for _, f := range forms {
+		if f.current {
+			data[1]++
+		}
+		data = binary.BigEndian.AppendUint64(data, uint64(f.id))
+		data = field.AppendBytes(data, f.data)
+	}
+	if len(data) > kv.MaxValue {
+		return nil, fmt.Errorf("the record would have %d bytes in %d forms, and the limit is %d", len(data), len(forms), kv.MaxValue)
+	}
+	return data, nil
+}
+
+// find returns the form of a record that has the given schema, or a zero form.
+func find(forms []form, id schema.ID) form {
+	if i := slices.IndexFunc(forms, func(f form) bool { return f.id == id }); i >= 0 {
+		return forms[i]
+	}
+	return form{}
+}
+
+// source returns the place in d.forms of the form from which d reads a record, or
+// -1. It is the first current one that d knows: each later one was converted from
+// it, perhaps through a schema that lacks some of its fields.
+func (d *Declaration) source(forms []form) int {
+	for _, f := range forms {
+		if i := d.index(f.id); i >= 0 && f.current {
+			return i
+		}
+	}
+	return -1
+}
+
+// read returns a pointer to the value of a record, in d's own form. It starts
+// from the source, and merges on the way up.
+func (d *Declaration) read(forms []form) (any, error) {
+	if len(forms) == 0 {
+		return d.forms[0].zero(), nil
+	}
+	start := d.source(forms)
+	if start < 0 {
+		return nil, ErrUnknownSchema
+	}
+	return d.climb(forms, start, 0)
+}
+
+// climb converts the form d.forms[from] of a record up to d.forms[to].
+func (d *Declaration) climb(forms []form, from, to int) (any, error) {
+	value, err := d.forms[from].decode(find(forms, d.forms[from].ID).data)
+	for i := from - 1; i >= to && err == nil; i-- {
+		value, err = convert(d.conversions[i].Up, value, d.forms[i], forms)
+	}
+	return value, err
+}
+
+// refresh brings up to date the forms that lie between d's own and the record's.
+// The way down merges with them, and would lose the fields that d's own form lacks
+// if they were missing or older than the source.
+func (d *Declaration) refresh(forms []form) ([]form, error) {
+	source, below := d.source(forms), false // below says that the form at i+1 is up to date
+	for i := len(d.forms) - 1; i > 0; i-- {
+		if current := find(forms, d.forms[i].ID).current; i >= source && (current || !below) {
+			below = current
+			continue
+		}
+		value, err := d.climb(forms, i+1, i)
+		if err != nil {
+			return nil, err
+		}
+		fresh := form{id: d.forms[i].ID}
+		if fresh.data, err = d.forms[i].encode(value); err != nil {
+			return nil, err
+		}
+		others := slices.DeleteFunc(slices.Clone(forms), func(f form) bool { return f.id == fresh.id })
+		forms = append(others, fresh)
+	}
+	return forms, nil
+}
+
+// A rule says which forms one version writes, keeps and drops.
+type rule struct {
+	schema.Rule
+	version uint64
+}
+
+// on returns the rule for a record, and the stamp that the record must have, or 0.
+// The policy may know nothing of a later version, so all that one wrote is kept.
+func (r rule) on(forms []form) (_ rule, stamp uint64) {
+	if stamp = stampOf(forms); stamp > r.version {
+		r.KeepAll = true
+		return r, stamp
+	}
+	if r.Stamp {
+		return r, r.version
+	}
+	return r, 0
+}
+
+func stampOf(forms []form) uint64 {
+	version, _ := binary.Uvarint(find(forms, stampID).data)
+	return version
+}
+
+// write returns the record that holds value in the forms that r asks for, and
+// follows a record that had the forms old. Its other forms become stale, but for
+// those that d converts from and nobody wants any more.
+func (d *Declaration) write(value any, old []form, r rule) ([]byte, error) {
+	r, stamp := r.on(old)
+	merged, err := d.refresh(old)
+	if err != nil {
+		return nil, err
+	}
+	forms := make([]form, 0, 4)
+	for i, f := range d.forms[:r.Write] {
+		data, err := f.encode(value)
+		if err != nil {
+			return nil, err
+		}
+		if i == 0 && d.source(old) == 0 && bytes.Equal(data, find(old, f.ID).data) && stamp <= stampOf(old) {
+			return encodeRecord(old) // nothing changed, so no form has become stale
+		}
+		forms = append(forms, form{f.ID, true, data})
+		if i+1 < r.Write {
+			if value, err = convert(d.conversions[i].Down, value, d.forms[i+1], merged); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if stamp != 0 {
+		forms = append(forms, form{stampID, false, binary.AppendUvarint(nil, stamp)})
+	}
+	for _, f := range merged {
+		if f.id != stampID && find(forms, f.id).data == nil && !r.Drops(d.schema, f.id) {
+			forms = append(forms, form{f.id, false, f.data})
+		}
+	}
+	return encodeRecord(forms[:min(len(forms), maxForms)])
+}
+
+// convert turns value into the form to, merging with what forms holds of it.
+func convert(conversion func(from, previous any) any, value any, to *format, forms []form) (any, error) {
+	stored := find(forms, to.ID)
+	if stored.data == nil {
+		return conversion(value, nil), nil
+	}
+	previous, err := to.decode(stored.data)
+	if err != nil {
+		return nil, err
+	}
+	return conversion(value, previous), nil
+}

@@ -1,0 +1,118 @@
+package table
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// SessionKey is the context key under which operations find their *Session.
+type SessionKey struct{}
+
+// Config is what a Session needs.
+type Config struct {
+	Store kv.Store
+	// Version is the program's, by which the store refuses late writes.
+	Version uint64
+	// Gate, if set, is asked with the caller's context before each operation, and
+	// again before each attempt to write. Its error should be a refusal.
+	Gate func(ctx context.Context, write bool) error
+	// Begun, if set, is called with the caller's context once for each operation.
+	Begun func(ctx context.Context)
+	// Tables, if it is not nil, stands in for the program's tables.
+	Tables []Any
+}
+
+// A Session is one process's use of the tables.
+type Session struct {
+	config   Config
+	declared map[*Declaration]bool
+	policy   atomic.Pointer[schema.Policy]
+	version  atomic.Uint64
+	guesses  guesses
+	// ctx bounds the writes that are made for several callers.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	mu        sync.Mutex
+	pipelines map[kv.Key]*pipeline
+}
+
+// NewSession returns a session for the tables that have been declared so far.
+func NewSession(config Config) *Session {
+	if config.Tables == nil {
+		config.Tables = registered()
+	}
+	s := &Session{config: config, declared: map[*Declaration]bool{}, pipelines: map[kv.Key]*pipeline{}}
+	for _, t := range config.Tables {
+		s.declared[t.declaration()] = true
+	}
+	s.SetVersion(config.Version)
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	return s
+}
+
+// SetPolicy replaces the policy. With none, every form that can be written is, and
+// no form is dropped.
+func (s *Session) SetPolicy(p *schema.Policy) { s.policy.Store(p) }
+
+// SetVersion replaces the version, when a rollback adopts the process. Its policy must be set first.
+func (s *Session) SetVersion(version uint64) { s.version.Store(version) }
+
+// Close ends the combined writes under way, and refuses further operations.
+func (s *Session) Close() { s.cancel() }
+
+// rule returns how this process must now write the records of d.
+func (s *Session) rule(d *Declaration) rule {
+	return rule{s.policy.Load().Rule(d.schema), s.version.Load()}
+}
+
+func (s *Session) admit(ctx context.Context, write bool) error {
+	switch {
+	case ctx.Err() != nil:
+		return outcome.Refused("%w", ctx.Err())
+	case s.ctx.Err() != nil:
+		return outcome.Refused("the process is stopping")
+	case s.config.Gate != nil:
+		return s.config.Gate(ctx, write)
+	}
+	return nil
+}
+
+// get and swap are the store's, and remember what they learn. A record's Value
+// is nil just when it is absent, and must not be changed.
+func (s *Session) get(ctx context.Context, key kv.Key) (kv.Record, error) {
+	record, err := s.config.Store.Get(ctx, key)
+	if err != nil {
+		return record, err
+	}
+	return s.learn(key, record), nil
+}
+
+func (s *Session) swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
+	w.Version = s.version.Load()
+	record, won, err := s.config.Store.Swap(ctx, w)
+	if err != nil {
+		return record, false, err
+	}
+	if won {
+		record.Value = w.Value
+	}
+	return s.learn(w.Key, record), won, nil
+}
+
+func (s *Session) learn(key kv.Key, record kv.Record) kv.Record {
+	if record.Revision == 0 {
+		record.Value = nil
+	} else if record.Value == nil {
+		record.Value = []byte{}
+	}
+	if !record.Guessed() { // its revision does not say how new it is
+		s.guesses.put(key, record)
+	}
+	return record
+}

@@ -1,0 +1,79 @@
+package table
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// sweepWidth bounds a sweep's writes under way, and so its share of the store.
+const sweepWidth = 16
+
+// Sweep gives each record of the named table the program's own form, and drops
+// the older forms that nobody wants any more. It can be repeated, and does nothing
+// twice. A record that cannot be rewritten fails the sweep, but does not hold up
+// the others.
+func (s *Session) Sweep(ctx context.Context, name string) error {
+	i := slices.IndexFunc(s.config.Tables, func(t Any) bool { return t.declaration().schema.Name == name })
+	if i < 0 {
+		return fmt.Errorf("sweeping table %q: this program does not declare it", name)
+	}
+	d := s.config.Tables[i].declaration()
+	var group errgroup.Group
+	var failed atomic.Int64
+	group.SetLimit(sweepWidth)
+	rewrite := func(old []byte) ([]byte, error) { return d.rewrite(old, s.rule(d)) }
+	scanErr := s.config.Store.Scan(ctx, name, func(key string, record kv.Record) error {
+		if forms, err := parseRecord(record.Value); err == nil && d.isSwept(forms, s.rule(d)) {
+			return nil
+		}
+		record.Value = slices.Clone(record.Value)
+		s.learn(d.key(key), record)
+		group.Go(func() error {
+			err := s.submit(d.key(key), &update{ctx: ctx, edit: rewrite})
+			if err != nil {
+				failed.Add(1)
+			}
+			return d.fail(ctx, key, err)
+		})
+		return s.admit(ctx, true)
+	})
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("sweeping: %d records were not rewritten, the first in %w", failed.Load(), err)
+	}
+	if scanErr != nil {
+		return fmt.Errorf("sweeping table %q: %w", name, scanErr)
+	}
+	return nil
+}
+
+// isSwept reports whether a record needs no sweep.
+func (d *Declaration) isSwept(forms []form, r rule) bool {
+	return d.source(forms) == 0 && !slices.ContainsFunc(forms, d.obsolete(forms, r))
+}
+
+func (d *Declaration) obsolete(forms []form, r rule) func(form) bool {
+	r, _ = r.on(forms)
+	return func(f form) bool { return r.Drops(d.schema, f.id) }
+}
+
+// rewrite is the edit of a sweep.
+func (d *Declaration) rewrite(old []byte, r rule) ([]byte, error) {
+	forms, err := parseRecord(old)
+	if err != nil || old == nil {
+		return old, err
+	}
+	if d.source(forms) == 0 {
+		return encodeRecord(slices.DeleteFunc(forms, d.obsolete(forms, r)))
+	}
+	value, err := d.read(forms)
+	if err != nil {
+		return nil, err
+	}
+	return d.write(value, forms, r)
+}

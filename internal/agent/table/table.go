@@ -1,0 +1,123 @@
+// Package table keeps typed, linearizable records in the store, in forms that
+// several versions of a program can use at once. Package state is its public
+// face, and package schema decides which forms a version writes.
+package table
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// ErrDelete deletes the record, if an update function returns it.
+var ErrDelete = errors.New("delete this record")
+
+// Get returns the value of key, and whether there is one. In this and the other
+// operations, T must be the type of d's own form.
+func Get[T any](ctx context.Context, d *Declaration, key string) (value T, found bool, err error) {
+	s, err := enter(ctx, d, key, false)
+	if err != nil {
+		return value, false, d.fail(ctx, key, err)
+	}
+	record, err := s.get(ctx, d.key(key))
+	if err != nil || record.Revision == 0 {
+		return value, false, d.fail(ctx, key, err)
+	}
+	forms, err := parseRecord(record.Value)
+	if err != nil {
+		return value, false, d.fail(ctx, key, err)
+	}
+	v, err := d.read(forms)
+	if err != nil {
+		return value, false, d.fail(ctx, key, err)
+	}
+	return *v.(*T), true, nil
+}
+
+// Put replaces the record of key, with all its forms.
+func Put[T any](ctx context.Context, d *Declaration, key string, value T) error {
+	s, err := enter(ctx, d, key, true)
+	if err != nil {
+		return d.fail(ctx, key, err)
+	}
+	data, err := d.write(&value, nil, s.rule(d))
+	if err == nil {
+		_, _, err = s.swap(ctx, kv.Write{Key: d.key(key), Always: true, Value: data})
+	}
+	return d.fail(ctx, key, err)
+}
+
+// Delete removes the record of key, if there is one.
+func Delete(ctx context.Context, d *Declaration, key string) error {
+	s, err := enter(ctx, d, key, true)
+	if err == nil {
+		_, _, err = s.swap(ctx, kv.Write{Key: d.key(key), Always: true, Delete: true})
+	}
+	return d.fail(ctx, key, err)
+}
+
+// Update changes the value of key atomically, and returns the new value. An
+// error from change is returned as it is.
+func Update[T any](ctx context.Context, d *Declaration, key string, change func(*T, bool) error) (T, error) {
+	var zero T
+	s, err := enter(ctx, d, key, true)
+	if err != nil {
+		return zero, d.fail(ctx, key, err)
+	}
+	// last is what the latest run of change gave.
+	var last struct {
+		value *T
+		err   error
+	}
+	err = s.update(ctx, d.key(key), func(old []byte) ([]byte, error) {
+		forms, err := parseRecord(old)
+		if err != nil {
+			return nil, err
+		}
+		v, err := d.read(forms)
+		if err != nil {
+			return nil, err
+		}
+		last.value = v.(*T)
+		switch last.err = change(last.value, old != nil); {
+		case last.err == nil:
+			return d.write(v, forms, s.rule(d))
+		case errors.Is(last.err, ErrDelete):
+			last.value, last.err = new(T), nil
+			return nil, nil
+		}
+		return old, nil
+	})
+	switch {
+	case err != nil:
+		return zero, d.fail(ctx, key, err)
+	case last.err != nil:
+		return zero, last.err
+	}
+	return *last.value, nil
+}
+
+// enter finds the session of ctx, and checks that the operation may start.
+func enter(ctx context.Context, d *Declaration, key string, write bool) (*Session, error) {
+	s, _ := ctx.Value(SessionKey{}).(*Session)
+	switch {
+	case d.err != nil:
+		return nil, d.err
+	case s == nil:
+		return nil, errors.New("the context does not come from Placewell; " +
+			"use the one given to a module, method or handler, or in a test one from package statetest")
+	case !s.declared[d]:
+		return nil, errors.New("it was declared after the program started, so no deploy could check it; " +
+			"call state.NewTable at package level")
+	}
+	if err := d.key(key).Validate(); err != nil {
+		// Unlike a refusal, this is not worth another try.
+		return nil, fmt.Errorf("the key has %d bytes, and the limit is %d", len(key), kv.MaxName)
+	}
+	if s.config.Begun != nil {
+		s.config.Begun(ctx)
+	}
+	return s, s.admit(ctx, write)
+}

@@ -1,0 +1,85 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+const (
+	// searchTime is how long Follow looks for a leader before it says why it has none.
+	searchTime = 20 * time.Second
+	// watchEvery is how often it looks at whether the leader is silent.
+	watchEvery = 250 * time.Millisecond
+)
+
+// Follow runs session on a connection to whichever manager leads, again and
+// again until ctx ends. It tells lost why each session or search ended. A
+// connection may carry one session after another, with an OpLeader before each.
+func (f Finder) Follow(ctx context.Context, session func(context.Context, *rpc.Conn) error, lost func(error)) {
+	managers := newLinks(f)
+	defer managers.close(nil)
+	go managers.standBy(ctx)
+	var link answer
+	for ctx.Err() == nil {
+		var err error
+		if link.conn == nil {
+			search, cancel := context.WithTimeout(ctx, searchTime)
+			link, err = managers.find(search, link.address, "")
+			cancel()
+		}
+		if err == nil {
+			link, err = managers.stay(ctx, link, session)
+		}
+		if ctx.Err() == nil {
+			lost(err)
+			time.Sleep(rand.N(50 * time.Millisecond))
+		}
+	}
+}
+
+// stay runs one session. It returns a connection to the leader's successor if
+// one was found meanwhile, and otherwise the address that is likeliest to lead.
+func (l *links) stay(ctx context.Context, link answer, session func(context.Context, *rpc.Conn) error) (answer, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	successor := make(chan answer)
+	go func() {
+		next := l.awaitSuccessor(ctx, link)
+		cancel()
+		successor <- next
+	}()
+	err := session(ctx, link.conn)
+	cancel()
+	if next := <-successor; next.conn != nil {
+		link.conn.Close() // the silent manager may still think that the session is on
+		return next, fmt.Errorf("the leader is now %s", next.address)
+	}
+	return answer{address: link.address}, err
+}
+
+// awaitSuccessor looks for another leader for as long as this one is silent. The
+// connection stays open meanwhile, since a leader that is only busy would be
+// finished off by a whole fleet reconnecting.
+func (l *links) awaitSuccessor(ctx context.Context, link answer) answer {
+	for sleep.For(ctx, watchEvery) {
+		if link.conn.Responsive() {
+			continue
+		}
+		search, cancel := context.WithCancel(ctx)
+		go func() {
+			defer cancel()
+			for !link.conn.Responsive() && sleep.For(search, watchEvery) {
+				continue
+			}
+		}()
+		next, err := l.find(search, "", link.address)
+		if cancel(); err == nil {
+			return next
+		}
+	}
+	return answer{}
+}

@@ -1,0 +1,165 @@
+// Package blob keeps executables by their SHA-256 and moves them between
+// machines. Whatever the source, a file gets its name only after its bytes have
+// been hashed and synced, so a name always means the same bytes.
+package blob
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/durable"
+	"github.com/placewell/placewell/internal/base/processor"
+)
+
+const (
+	// MaxSize is the size of the largest executable.
+	MaxSize = 1 << 30
+	// grace protects a file that has arrived ahead of the order that needs it.
+	grace = time.Minute
+)
+
+var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
+
+// Store is a directory of executables.
+type Store struct {
+	// BesideRequests is for a process that serves them: executables arrive more slowly, and
+	// waits for the disk get a processor of their own. Set it before the first use.
+	BesideRequests bool
+
+	dir, incoming string
+
+	mu sync.Mutex // held while files are deleted or renewed
+	// listed has the arrival time that each file had when it was first listed.
+	listed map[string]time.Time
+}
+
+// Open opens or creates the store in dir, and discards unfinished transfers.
+func Open(dir string) (*Store, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{dir: filepath.Join(dir, "sha256"), incoming: filepath.Join(dir, "incoming")}
+	return s, errors.Join(os.RemoveAll(s.incoming), os.MkdirAll(s.dir, 0o700), os.MkdirAll(s.incoming, 0o700), durable.Names(dir))
+}
+
+// Path returns where the executable with a hash is, or an error if it is absent.
+func (s *Store) Path(hash string) (string, error) {
+	if !hashPattern.MatchString(hash) {
+		return "", fmt.Errorf("%.80q is not a SHA-256", hash)
+	}
+	path := filepath.Join(s.dir, hash)
+	_, err := os.Stat(path)
+	return path, err
+}
+
+// Has reports whether the store holds an executable.
+func (s *Store) Has(hash string) bool {
+	_, err := s.Path(hash)
+	return err == nil
+}
+
+// Put stores an executable durably and returns its hash.
+func (s *Store) Put(r io.Reader) (string, error) { return s.put(r, "") }
+
+// put is Put, but keeps nothing unless the hash is want, if that is set.
+func (s *Store) put(r io.Reader, want string) (string, error) {
+	file, err := os.CreateTemp(s.incoming, "")
+	if err != nil {
+		return "", err
+	}
+	defer os.Remove(file.Name())
+	hash, err := Hash(io.TeeReader(r, s.newTrickle(file)))
+	if err == nil && want != "" && hash != want {
+		err = fmt.Errorf("received %.12s instead of %.12s", hash, want)
+	}
+	if err != nil {
+		return "", errors.Join(err, file.Close())
+	}
+	return hash, s.onDisk(func() error { return s.install(file, hash) })
+}
+
+// install closes a whole file, and gives it its name.
+func (s *Store) install(file *os.File, hash string) error {
+	if err := errors.Join(file.Chmod(0o500), file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), filepath.Join(s.dir, hash)); err != nil {
+		return err
+	}
+	return durable.SyncDir(s.dir)
+}
+
+// onDisk runs work that waits for the disk, without making requests wait too.
+func (s *Store) onDisk(work func() error) error {
+	if s.BesideRequests {
+		return processor.Lend(work)
+	}
+	return work()
+}
+
+// Hash returns the name that the bytes of r would have in a store.
+func Hash(r io.Reader) (string, error) {
+	sum := sha256.New()
+	n, err := io.Copy(sum, io.LimitReader(r, MaxSize+1))
+	if n > MaxSize {
+		err = fmt.Errorf("the executable is over the limit of %d MiB", MaxSize>>20)
+	}
+	return hex.EncodeToString(sum.Sum(nil)), err
+}
+
+// Renew makes an executable count as newly arrived, or fails if it is absent.
+func (s *Store) Renew(hash string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	path, err := s.Path(hash)
+	if err != nil {
+		return err
+	}
+	return os.Chtimes(path, time.Time{}, time.Now())
+}
+
+// Keep deletes every executable that is neither listed nor newly arrived. One
+// that has been listed no longer waits for an order, unless it arrives again.
+func (s *Store) Keep(hashes []string) error { return s.keep(hashes, grace) }
+
+// KeepOnly deletes every executable that is not listed.
+func (s *Store) KeepOnly(hashes []string) error {
+	return s.onDisk(func() error { return s.keep(hashes, 0) })
+}
+
+func (s *Store) keep(hashes []string, grace time.Duration) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	entries, err := os.ReadDir(s.dir)
+	listed := map[string]time.Time{}
+	for _, entry := range entries {
+		info, gone := entry.Info()
+		if gone != nil {
+			continue
+		}
+		hash, arrived := entry.Name(), info.ModTime()
+		first, known := s.listed[hash]
+		switch {
+		case !slices.Contains(hashes, hash):
+			if grace == 0 || time.Since(arrived) > grace || first.Equal(arrived) {
+				err = errors.Join(err, os.Remove(filepath.Join(s.dir, hash)))
+			}
+		case known:
+			listed[hash] = first
+		default:
+			listed[hash] = arrived
+		}
+	}
+	s.listed = listed
+	return err
+}

@@ -1,0 +1,126 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+const (
+	readService  = "blob"
+	writeService = "blob-upload"
+)
+
+type none struct{}
+
+var (
+	download = rpc.Op[string, none](1)
+	upload   = rpc.Op[string, none](2)
+)
+
+var errAbsent = errors.New("it does not hold the executable")
+
+// Serve lets members download from the store, and operators upload to it.
+func (s *Store) Serve(server *rpc.Server) {
+	s.ServeDownloads(server)
+	mux := rpc.NewMux()
+	upload.Handle(mux, func(ctx context.Context, hash string) (none, error) {
+		_, err := s.put(rpc.StreamOf(ctx), hash)
+		return none{}, err
+	})
+	server.Handle(writeService, []pki.Role{pki.Admin}, mux.Accept)
+}
+
+// ServeDownloads lets members download from the store.
+func (s *Store) ServeDownloads(server *rpc.Server) {
+	mux := rpc.NewMux()
+	download.Handle(mux, func(ctx context.Context, hash string) (none, error) {
+		path, err := s.Path(hash)
+		if err != nil {
+			return none{}, outcome.Refused("%w", errAbsent)
+		}
+		return none{}, send(rpc.StreamOf(ctx), path)
+	})
+	server.Handle(readService, []pki.Role{pki.Admin, pki.Manager, pki.Node}, mux.Accept)
+}
+
+// Fetch makes the store hold an executable, trying each source once, in order.
+// The sources have the given role.
+func (s *Store) Fetch(ctx context.Context, dialer *rpc.Dialer, role pki.Role, hash string, sources []string) error {
+	problems := []error{fmt.Errorf("no source gave executable %.12s", hash)}
+	for _, source := range sources {
+		if s.Has(hash) {
+			break
+		}
+		if err := s.fetch(ctx, dialer, role, hash, source); err != nil {
+			problems = append(problems, fmt.Errorf("%s: %w", source, err))
+		}
+	}
+	if s.Has(hash) {
+		return nil
+	}
+	return errors.Join(problems...)
+}
+
+func (s *Store) fetch(ctx context.Context, dialer *rpc.Dialer, role pki.Role, hash, source string) error {
+	conn, err := dialer.Dial(ctx, source, rpc.Target{Role: role, Service: readService})
+	if err != nil {
+		return err
+	}
+	defer conn.Close()
+	stream, err := download.Open(ctx, conn, hash)
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	_, err = s.put(stream, hash)
+	return err
+}
+
+// Upload sends the executable at path to a manager, and returns its hash once
+// the manager has stored it durably.
+func Upload(ctx context.Context, dialer *rpc.Dialer, address, path string) (string, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return "", err
+	}
+	defer file.Close()
+	hash, err := Hash(file)
+	if err != nil {
+		return "", err
+	}
+	conn, err := dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: writeService})
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close()
+	stream, err := upload.Open(ctx, conn, hash)
+	if err != nil {
+		return "", err
+	}
+	defer stream.Close()
+	if err := send(stream, path); err != nil {
+		return "", err
+	}
+	if err := stream.CloseWrite(); err != nil {
+		return "", err
+	}
+	_, err = stream.Result()
+	return hash, err
+}
+
+func send(w io.Writer, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.Copy(w, file)
+	return err
+}

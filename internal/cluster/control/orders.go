@@ -1,0 +1,117 @@
+package control
+
+import (
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// Stage is how far a version has come. It never decides admission: only a
+// lease's rights do.
+type Stage uint8
+
+// The stages, in order.
+const (
+	Starting Stage = iota + 1 // before its cut
+	Serving                   // after its cut, beside an older version
+	Alone                     // every older version is gone
+	Draining                  // after the next version's cut
+	Standby                   // drained, and kept for a rollback to adopt. It may not write shared data
+)
+
+// Orders is all that the manager wants of one node. Parts behind pointers are
+// shared and immutable, so that Since can leave out those that have not changed.
+type Orders struct {
+	// Stranded tells a node that is leaving that no other machine can take its
+	// modules, so that it need not wait for them to be moved.
+	Stranded bool
+	// Sequence rises with each change, within one connection.
+	Sequence uint64
+	// Versions has at most two entries. The node stops every other version.
+	Versions    []VersionOrders
+	Stores      *kv.Map
+	Managers    []string
+	ReportEvery time.Duration
+	// Recall, when it changes, tells the node to renew its lease at once. It is a lease.Recall.
+	Recall uint64 `cbor:",omitempty"`
+}
+
+// VersionOrders is what the manager wants of one version on one node.
+type VersionOrders struct {
+	Version Version
+	Stage   Stage
+	// Sources are addresses from which to fetch the binary, best first.
+	Sources []string
+	Slots   []Slot
+	// Check asks this node's processes to run the program's own checks.
+	Check bool
+	// Sweep names tables whose old records its first process should rewrite.
+	Sweep []string
+
+	Release  *Release
+	Routes   *Routes
+	Peers    *Peers
+	Steering *Steering
+	Data     *schema.Policy
+}
+
+// Setup is what a process learns from its node once, when it starts.
+type Setup struct {
+	Machine     string
+	Incarnation Incarnation
+	// DialFrom is the local IP address of outgoing connections, or empty.
+	DialFrom string
+}
+
+// ProcessOrders is all that a node wants of one of its processes. Orders holds
+// only the process's own version, and that only its own slot.
+type ProcessOrders struct {
+	Orders
+	// LeasedUntil is when the process must stop working.
+	LeasedUntil clock.Time
+	// Credential is the process's, encoded by package pki. It is renewed.
+	Credential []byte
+}
+
+// Since returns o without the parts that the holder of previous already has.
+func (o Orders) Since(previous Orders) Orders { return o.combine(previous, true) }
+
+// Over reverses Since: it fills in the parts that were left out.
+func (o Orders) Over(previous Orders) Orders { return o.combine(previous, false) }
+
+// Find returns the orders for version v, or the zero value.
+func (o Orders) Find(v Version) VersionOrders {
+	for _, each := range o.Versions {
+		if each.Version == v {
+			return each
+		}
+	}
+	return VersionOrders{}
+}
+
+func (o Orders) combine(previous Orders, omit bool) Orders {
+	o.Stores = part(o.Stores, previous.Stores, omit)
+	o.Versions = append([]VersionOrders(nil), o.Versions...)
+	for i := range o.Versions {
+		v := &o.Versions[i]
+		old := previous.Find(v.Version)
+		v.Release = part(v.Release, old.Release, omit)
+		v.Routes = part(v.Routes, old.Routes, omit)
+		v.Peers = part(v.Peers, old.Peers, omit)
+		v.Steering = part(v.Steering, old.Steering, omit)
+		v.Data = part(v.Data, old.Data, omit)
+	}
+	return o
+}
+
+func part[T any](now, old *T, omit bool) *T {
+	switch {
+	case omit && now == old:
+		return nil
+	case !omit && now == nil:
+		return old
+	}
+	return now
+}

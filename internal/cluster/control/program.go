@@ -1,0 +1,114 @@
+// Package control holds the messages that pass between a user's process, its
+// node and the manager. They outlive a build, so they travel as CBOR with field
+// names: add fields freely, and raise Protocol when a meaning changes.
+//
+// Modules, methods and routes are named by their index in the version's
+// Program. A message is never changed once it has been handed to other code.
+package control
+
+import (
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/schema"
+)
+
+// Protocol is the version of these messages.
+const Protocol = 1
+
+// Version numbers a release. It only rises, and 0 means none.
+type Version = uint64
+
+// Incarnation tells one run of a process from every other. It is random.
+type Incarnation = uint64
+
+// The environment variable RoleEnv tells a user's binary what to do. Without
+// it, the binary serves the whole program by itself.
+const (
+	RoleEnv = "PLACEWELL_ROLE"
+	// RoleDescribe makes it write its Program as JSON to ControlFD and exit.
+	RoleDescribe = "describe"
+	// RoleAgent makes it run as a process of a node.
+	RoleAgent = "agent"
+)
+
+// ConfigEnv names the file of settings that a binary checks when it describes
+// itself, and uses when it serves by itself. If they are wrong, it says why on
+// its standard error and exits with status 1.
+const ConfigEnv = "PLACEWELL_CONFIG"
+
+// HeapEnv tells a node's process how many bytes a version has lately held on its machine.
+const HeapEnv = "PLACEWELL_EXPECTED_HEAP"
+
+// The descriptors that a process inherits from its node.
+const (
+	ControlFD = 3 // a socket to the node; the process exits when it closes
+	PeerFD    = 4 // the TCP listener for other machines
+	LocalFD   = 5 // the Unix listener for this machine
+)
+
+// Program is what a binary declares.
+type Program struct {
+	Protocol int
+	Modules  []Module
+	Methods  []Method
+	Routes   []Route
+	Tables   []schema.Table
+	// CallerHeader, if set, names a request header that holds a stable identity of
+	// the caller. Idempotency keys are then the caller's own, whatever its credentials.
+	CallerHeader string
+	// CredentialHeaders names request headers that a retry must repeat, even if
+	// gateways would take them to describe only one attempt.
+	CredentialHeaders []string
+	// AttemptHeaders names request headers that may change between retries, besides
+	// those that gateways know of.
+	AttemptHeaders []string
+	// Traced asks gateways to say how long each request waited in them.
+	Traced bool
+	// TellCauses lets clients read why their requests were not done.
+	TellCauses bool
+	// Adoptable says that its processes can stand by, and go on as a later version.
+	Adoptable bool
+}
+
+// Module holds a module's constraints.
+type Module struct {
+	Name     string
+	Keyed    bool
+	Isolated bool
+	// MaxReplicas and MaxShare limit the machines that run it; 0 is no limit.
+	// A share is rounded down, but always allows 2.
+	MaxReplicas int
+	MaxShare    float64
+	// Label, if set, must be on a machine that runs it.
+	Label string
+}
+
+// Method is one bound method, such as "inventory.Reserve".
+type Method struct {
+	Name   string
+	Module int
+}
+
+// Route is one http.ServeMux pattern that a module serves.
+type Route struct {
+	Pattern string
+	Module  int
+	// KeyParam, if set, names the path wildcard or query parameter whose value
+	// picks the owner, in a keyed module, at which the request enters.
+	KeyParam string
+	// Timeout bounds a request, streams included.
+	Timeout time.Duration
+}
+
+// Release is everything that is fixed for a version.
+type Release struct {
+	Version Version
+	// Adopts, if set, is an earlier version of the same binary and settings, whose
+	// processes go on as this one's.
+	Adopts Version `cbor:",omitempty"`
+	// Binary is the executable's SHA-256, in hex.
+	Binary  string
+	Program Program
+	// Config is the text of the program's configuration file.
+	Config []byte
+}

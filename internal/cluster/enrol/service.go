@@ -1,0 +1,51 @@
+package enrol
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+const (
+	service     = "enrol"
+	longestName = 255
+)
+
+type request struct {
+	Role      pki.Role
+	Name      string
+	PublicKey []byte
+	Token     string
+}
+
+var sign = rpc.Op[request, []byte](1)
+
+// Serve signs certificates on a manager. It needs neither a leader nor a quorum.
+func Serve(server *rpc.Server, authority *pki.Authority) {
+	server.Handle(service, []pki.Role{"", pki.Node, pki.Store}, func(_ context.Context, peer rpc.Peer) rpc.Handler {
+		mux := rpc.NewMux()
+		sign.Handle(mux, func(_ context.Context, r request) ([]byte, error) {
+			if err := permit(authority, peer.Identity, r); err != nil {
+				return nil, err
+			}
+			return authority.Sign(r.Role, r.Name, r.PublicKey)
+		})
+		return mux.Serve
+	})
+}
+
+// permit lets a token holder join, a member renew its own certificate, and a
+// node obtain one for its processes.
+func permit(authority *pki.Authority, peer pki.Identity, r request) error {
+	switch {
+	case r.Name == "" || len(r.Name) > longestName:
+		return fmt.Errorf("a member's name has 1 to %d bytes", longestName)
+	case peer.Role == "" && (r.Role == pki.Node || r.Role == pki.Store):
+		return authority.CheckToken(r.Token, r.Role)
+	case peer.Name == r.Name && (peer.Role == r.Role || peer.Role == pki.Node && r.Role == pki.Process):
+		return nil
+	}
+	return fmt.Errorf("%s %q may not have a certificate for %s %q", peer.Role, peer.Name, r.Role, r.Name)
+}

@@ -1,0 +1,88 @@
+package lease
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+// Heard notes which versions a holder has finished with. That never changes
+// back, so statuses may come in any order.
+func (g *Grantor) Heard(status control.Status) {
+	if r := g.holders[status.Machine.Incarnation]; r != nil {
+		drained, exited := finished(status)
+		r.drained, r.exited = max(r.drained, drained), max(r.exited, exited)
+	}
+}
+
+// finished returns the versions up to which a node has no request in flight,
+// and no process, for good.
+func finished(status control.Status) (drained, exited control.Version) {
+	exited = max(status.Oldest, 1) - 1
+	versions := slices.SortedFunc(slices.Values(status.Versions), func(a, b control.VersionStatus) int {
+		return cmp.Compare(a.Version, b.Version)
+	})
+	if len(versions) > 0 {
+		exited = min(exited, max(versions[0].Version, 1)-1)
+	}
+	drained = exited
+	for _, v := range versions {
+		if !v.Drained {
+			break
+		}
+		drained = v.Version
+	}
+	return drained, exited
+}
+
+// Opens returns the instant of the latest cut, or a later one if that is unknown.
+func (g *Grantor) Opens() clock.Time { return g.opens }
+
+// Draining returns the holders that may have a request in flight to blue, the
+// version before the latest cut, or to an older one, given that requests last at most
+// timeout. More may join them until Opens. A holder whose lease has ended is not among
+// them, since work that outlives a lease is owed no answer.
+func (g *Grantor) Draining(now clock.Time, blue control.Version, timeout time.Duration) []control.Incarnation {
+	return g.find(func(r *record) bool {
+		return r.drained < blue && r.oldAdmit != 0 && now < r.lease && now < r.oldAdmit.Add(Stretch(timeout))
+	})
+}
+
+// Running returns, after Retire, the holders that may have a leased process of blue.
+func (g *Grantor) Running(now clock.Time, blue control.Version) []control.Incarnation {
+	return g.find(func(r *record) bool { return r.exited < blue && now < r.oldLease })
+}
+
+// Untold returns the leased holders that have not been granted the latest version.
+func (g *Grantor) Untold(now clock.Time) []control.Incarnation {
+	return g.find(func(r *record) bool { return r.told < g.serving && now < r.lease })
+}
+
+// Leased reports whether a holder's lease may still be live.
+func (g *Grantor) Leased(now clock.Time, id control.Incarnation) bool {
+	return g.Enrolled(id) && now < g.holders[id].lease
+}
+
+// Forget removes and returns the holders whose leases ended a lease ago. They may then
+// leave the logged roster, so that no later leader waits for them.
+func (g *Grantor) Forget(now clock.Time) []control.Incarnation {
+	gone := g.find(func(r *record) bool { return now >= r.lease.Add(g.length) })
+	for _, id := range gone {
+		delete(g.holders, id)
+	}
+	return gone
+}
+
+func (g *Grantor) find(match func(*record) bool) []control.Incarnation {
+	var found []control.Incarnation
+	for id, r := range g.holders {
+		if match(r) {
+			found = append(found, id)
+		}
+	}
+	slices.Sort(found)
+	return found
+}

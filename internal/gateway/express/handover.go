@@ -1,0 +1,137 @@
+package express
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+)
+
+// passPatience is how long Shutdown waits for the rest of a head, as net/http does on a new connection.
+const passPatience = 5 * time.Second
+
+// handedOver is the listener from which net/http gets its connections.
+type handedOver struct {
+	conns chan net.Conn
+	life  context.Context
+	end   context.CancelFunc
+}
+
+func newHandedOver() *handedOver {
+	life, end := context.WithCancel(context.Background())
+	return &handedOver{conns: make(chan net.Conn), life: life, end: end}
+}
+
+func (h *handedOver) give(conn net.Conn) {
+	select {
+	case h.conns <- conn:
+	case <-h.life.Done():
+		conn.Close()
+	}
+}
+
+func (h *handedOver) Accept() (net.Conn, error) {
+	select {
+	case conn := <-h.conns:
+		return conn, nil
+	case <-h.life.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (h *handedOver) Close() error {
+	h.end()
+	return nil
+}
+
+func (*handedOver) Addr() net.Addr { return &net.TCPAddr{} }
+
+// handover is a connection that first gives again what the lane has read of it.
+type handover struct {
+	net.Conn
+	again []byte
+	// first gets net/http's writer for the first request, if the lane is running that.
+	first chan *loan
+	// taken ends once a request has reached the handler, or the connection is closed.
+	taken context.Context
+	take  context.CancelFunc
+}
+
+// secureHandover is how net/http learns that a handover has TLS.
+type secureHandover struct {
+	*handover
+	state *tls.ConnectionState
+}
+
+func (h secureHandover) ConnectionState() tls.ConnectionState { return *h.state }
+
+func (h *handover) Read(p []byte) (int, error) {
+	if len(h.again) == 0 {
+		return h.Conn.Read(p)
+	}
+	n := copy(p, h.again)
+	h.again = h.again[n:]
+	return n, nil
+}
+
+// NetConn returns the connection behind h, as that of a tls.Conn does.
+func (h *handover) NetConn() net.Conn { return h.Conn }
+
+func (h *handover) Close() error {
+	h.take()
+	return h.Conn.Close()
+}
+
+// CloseWrite lets net/http close gently, so that a client gets its last response.
+func (h *handover) CloseWrite() error {
+	if half, ok := h.Conn.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+// handOver gives net/http the connection, with read in front of what is unread.
+func (c *conn) handOver(read string, first chan *loan) *handover {
+	c.stopLookout()
+	_ = c.SetReadDeadline(time.Now())
+	_ = c.lookout.join() // any other error comes again
+	_ = c.SetReadDeadline(time.Time{})
+	h := &handover{Conn: c.Conn, again: append([]byte(read), c.unread...), first: first}
+	h.taken, h.take = context.WithCancel(context.Background())
+	if c.tls != nil {
+		c.server.handed.give(secureHandover{h, c.tls})
+	} else {
+		c.server.handed.give(h)
+	}
+	return h
+}
+
+// passOn leaves a request to net/http. It waits for that to begin, since Shutdown drops one that has not.
+func (c *conn) passOn() { sleep.For(c.handOver("", nil).taken, passPatience) }
+
+type handoverKey struct{}
+
+func (s *Server) withHandover(ctx context.Context, conn net.Conn) context.Context {
+	ctx = s.connContext(ctx, conn)
+	if secure, ok := conn.(secureHandover); ok {
+		conn = secure.handover
+	}
+	return context.WithValue(ctx, handoverKey{}, conn)
+}
+
+// serveInFull is net/http's handler. A request that the lane runs must never run here too.
+func (s *Server) serveInFull(w http.ResponseWriter, r *http.Request) {
+	h, ok := r.Context().Value(handoverKey{}).(*handover)
+	if ok && h.first != nil {
+		h.lend(w, r)
+		return
+	}
+	if ok {
+		h.take()
+	}
+	s.handler.ServeHTTP(w, r)
+}

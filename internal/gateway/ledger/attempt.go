@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"errors"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// Attempt is one gateway's try at one keyed request. It is pure: it names the
+// next write and is told what came of it. It first aims at a claim, and then at
+// either an answer or a tombstone.
+//
+// Every write is conditional on a revision that was absent, a tombstone or this
+// attempt's own claim, and revisions are never reused. So a claim is never taken
+// over, and a write that arrives late finds its revision gone.
+type Attempt struct {
+	key      kv.Key
+	expiry   kv.Expiry
+	goal     entry
+	revision uint64 // the last that it saw and may replace
+	// placed is set once its claim is, or may yet be, in the store.
+	placed bool
+	// verdict ends a claim; reached says whether any other goal was.
+	verdict Verdict
+	reached bool
+}
+
+// newAttempt starts a claim, which reads as unknown once it is older than limit.
+func newAttempt(key kv.Key, fingerprint Fingerprint, id uint64, limit time.Duration, keep Retention) *Attempt {
+	return &Attempt{
+		key:    key,
+		expiry: kv.Expiry{TrimAfter: keep.Answers, DeleteAfter: max(keep.Keys, 2*limit)},
+		goal:   entry{state: running, attempt: id, fingerprint: fingerprint, number: uint64(limit)},
+	}
+}
+
+// settle turns a claim that was won to storing its answer.
+func (a *Attempt) settle(version uint64, answer []byte, followers ...Digest) {
+	a.goal.state, a.goal.number, a.goal.answer, a.goal.followers, a.reached = settled, version, answer, followers, false
+}
+
+// release turns to freeing the key. The request must not have run, now or later.
+// The tombstone takes the revision that a claim still on its way would need.
+func (a *Attempt) release() {
+	a.goal.state, a.goal.number, a.reached = released, 0, false
+}
+
+// next returns the write to try.
+func (a *Attempt) next() kv.Write {
+	w := kv.Write{Key: a.key, If: a.revision, Expiry: a.expiry}
+	w.Value, w.Expiry.TrimTo = a.goal.encode()
+	return w
+}
+
+// observe takes the result of the Swap of next, and reports whether the goal is
+// decided. If it is not, the caller may try again or give up.
+func (a *Attempt) observe(r kv.Record, won bool, err error) (decided bool) {
+	if err != nil {
+		a.placed = a.placed || !errors.Is(err, outcome.ErrRefused)
+		return false
+	}
+	found, decodeErr := decodeEntry(r.Value)
+	own := decodeErr == nil && found.attempt == a.goal.attempt
+	switch {
+	case won || own && found.state == a.goal.state:
+		a.revision, a.placed, a.reached = r.Revision, true, true
+		a.verdict = Verdict{Standing: Claimed}
+		return true
+	case own && found.state == running && a.goal.state == released:
+		// Only a release may not know its claim's revision. For an answer, another
+		// revision means a restore, which has lost what the request wrote.
+		a.revision = r.Revision
+		return false
+	case a.goal.state != running:
+		return true // the key is not this attempt's, and no write of its can land
+	}
+	if a.verdict = judge(r, a.goal.fingerprint); a.verdict.Standing == Free {
+		a.revision = r.Revision
+		return false
+	}
+	return true
+}

@@ -1,0 +1,26 @@
+package ledger
+
+import (
+	"context"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// Inspect is Look for an operator, who need not know the request that used the key.
+// It returns a verdict for that request, and one for each redirect that was followed.
+func Inspect(ctx context.Context, store kv.Store, key kv.Key) ([]Verdict, error) {
+	for chain := []Verdict(nil); ; {
+		r, err := store.Get(ctx, key)
+		if err != nil {
+			return nil, err
+		}
+		v := judge(r, Fingerprint{})
+		if v.Standing != Free {
+			v = v.ForOwner()
+		}
+		if chain = append(chain, v); !v.Redirected() {
+			return chain, nil
+		}
+		key = v.Next(key)
+	}
+}

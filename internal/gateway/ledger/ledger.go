@@ -1,0 +1,161 @@
+// Package ledger makes a request with an idempotency key run at most once, at
+// however many gateways it arrives. A gateway claims the key in the store before
+// anything runs, and stores the answer before the client sees it: two conditional
+// writes in all. Keys outlive versions.
+//
+// The decisions are in Attempt, which a simulation drives. Ledger adds the store,
+// the clock and the retries.
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+const (
+	// MaxAnswer is the size of the largest answer that is stored.
+	MaxAnswer = 512 << 10
+
+	// patience is how long a claim or an answer is tried while the store fails.
+	patience = 10 * time.Second
+	// A release holds up its refusal for releaseWait, and then goes on behind it
+	// for releasePatience, unless maxReleases others already do.
+	releaseWait     = time.Second
+	releasePatience = time.Minute
+	maxReleases     = 4096
+)
+
+// Retention says how long the ledger remembers, from the end of a request.
+type Retention struct {
+	// Answers is how long a retry gets the answer.
+	Answers time.Duration
+	// Keys is how long a retry is told that it has no answer, rather than run.
+	Keys time.Duration
+}
+
+// DefaultRetention fills in what a Retention leaves at zero.
+var DefaultRetention = Retention{Answers: 10 * time.Minute, Keys: 6 * time.Hour}
+
+// Ledger is one gateway's access to the ledger.
+type Ledger struct {
+	store     kv.Store
+	retention Retention
+	ctx       context.Context
+	cancel    context.CancelFunc
+
+	mu       sync.Mutex
+	releases int
+	behind   sync.WaitGroup
+}
+
+// New returns a ledger that is kept in store.
+func New(store kv.Store, keep Retention) *Ledger {
+	keep.Answers = cmp.Or(keep.Answers, DefaultRetention.Answers)
+	keep.Keys = max(cmp.Or(keep.Keys, DefaultRetention.Keys), keep.Answers)
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Ledger{store: store, retention: keep, ctx: ctx, cancel: cancel}
+}
+
+// Close gives up the writes that are still being tried.
+func (l *Ledger) Close() {
+	l.mu.Lock()
+	l.cancel()
+	l.mu.Unlock()
+	l.behind.Wait()
+}
+
+// Claim tries to take key for a request that will end within timeout. If the
+// standing is Claimed, the caller must end the attempt with Settle or Release.
+// Every error is a refusal.
+func (l *Ledger) Claim(ctx context.Context, key kv.Key, fingerprint Fingerprint, timeout time.Duration) (*Attempt, Verdict, error) {
+	a := newAttempt(key, fingerprint, rand.Uint64(), timeout+patience, l.retention)
+	if err := l.pursue(ctx, a, patience); err != nil {
+		l.Release(a)
+		return nil, Verdict{}, outcome.Refused("claim the idempotency key: %s", err.Error())
+	}
+	return a, a.verdict, nil
+}
+
+// Look says what is known of key, without claiming it.
+func (l *Ledger) Look(ctx context.Context, key kv.Key, fingerprint Fingerprint) (Verdict, error) {
+	r, err := l.store.Get(ctx, key)
+	return judge(r, fingerprint), err
+}
+
+// Settle records that version ran the request. If answer is empty or over
+// MaxAnswer, retries are told Unknown. After an error they may be too. No error
+// is a refusal, since the request has run. If the answer is a redirect, followers
+// are the requests to which it may lead.
+func (l *Ledger) Settle(a *Attempt, version uint64, answer []byte, followers ...Digest) error {
+	if len(answer) > MaxAnswer {
+		answer = nil
+	}
+	a.settle(version, answer, followers...)
+	if err := l.pursue(l.ctx, a, patience); err != nil {
+		return outcome.Unknown("store the answer: %s", err.Error())
+	}
+	if !a.reached {
+		return outcome.Unknown("the claim on the idempotency key has expired")
+	}
+	return nil
+}
+
+// Release frees the key of an attempt that ran nothing. If the store stays out of
+// reach, the key reads as Running and then as Unknown.
+func (l *Ledger) Release(a *Attempt) {
+	if !a.placed {
+		return
+	}
+	a.release()
+	done := make(chan struct{})
+	l.mu.Lock()
+	if l.ctx.Err() != nil {
+		l.mu.Unlock()
+		return
+	}
+	limit := releasePatience
+	if l.releases++; l.releases > maxReleases {
+		limit = releaseWait
+	}
+	l.behind.Go(func() {
+		defer close(done)
+		_ = l.pursue(l.ctx, a, limit) // nobody is left to tell
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.releases--
+	})
+	l.mu.Unlock()
+	select {
+	case <-done:
+	case <-time.After(releaseWait):
+	}
+}
+
+// pursue writes until the attempt's goal is decided, or limit has passed.
+func (l *Ledger) pursue(ctx context.Context, a *Attempt, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	for pause := 5 * time.Millisecond; ; {
+		r, won, err := l.store.Swap(ctx, a.next())
+		switch {
+		case a.observe(r, won, err):
+			return nil
+		case err == nil:
+			continue
+		case errors.Is(err, kv.ErrInvalid), errors.Is(err, outcome.ErrRefused) && !a.placed:
+			return err
+		}
+		if !sleep.For(ctx, pause) {
+			return err
+		}
+		pause = min(2*pause, time.Second)
+	}
+}

@@ -1,0 +1,136 @@
+package overload
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/placewell/placewell/internal/base/clock"
+)
+
+const (
+	// probation is how long all of a trait's requests must be singled out. Those that
+	// a stall held up end sooner than this after one another.
+	probation = 500 * time.Millisecond
+	// memory is how long a trait is watched after the last sign of its queue.
+	memory = 10 * time.Second
+
+	maxTraits   = 8 // of one request
+	maxSuspects = 1024
+)
+
+// hotspots gives a line of their own to the requests for a key whose owner is
+// saturated. They are too few to limit the route, and limiting it would refuse many
+// for the sake of few.
+//
+// A gateway does not know what keys a request will use, but they tend to follow from
+// its URL. So it watches traits: the path, and each parameter of the query. A request
+// is singled out if it met a long queue while a later one did not, and then the traits
+// in which the two differ are suspects. Any other request clears its own.
+type hotspots struct {
+	newest   visit               // of the requests that have ended, the last to begin
+	suspects map[uint64]*suspect // by the hash of a trait; nil while all is well
+	until    clock.Time          // when the last of them is forgotten
+}
+
+// visit is a request that has ended.
+type visit struct {
+	url    URL
+	began  clock.Time
+	queued time.Duration
+}
+
+type suspect struct {
+	first, last clock.Time // when its requests were singled out
+	again       int        // how many were, after the first
+	line        *line      // nil during probation
+}
+
+func traits(u URL) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		trait, rest := u.Path, u.Query
+		for range maxTraits {
+			if !yield(xxhash.Sum64String(trait)) || rest == "" {
+				return
+			}
+			trait, rest, _ = strings.Cut(rest, "&")
+		}
+	}
+}
+
+func (s *suspect) forgotten() clock.Time {
+	if s.line == nil {
+		return s.last.Add(memory)
+	}
+	return max(s.last, s.line.window.until).Add(memory)
+}
+
+// find returns the line of the request's hot spot, if it has one. A line that is
+// forgotten goes on serving the requests that it has.
+func (h *hotspots) find(now clock.Time, u URL) *line {
+	if now >= h.until {
+		h.suspects = nil
+		return nil
+	}
+	for trait := range traits(u) {
+		if s := h.suspects[trait]; s != nil && s.line != nil && now < s.forgotten() {
+			h.until = max(h.until, s.forgotten())
+			return s.line
+		}
+	}
+	return nil
+}
+
+// observe learns from a request that went through the route's common window.
+func (h *hotspots) observe(now clock.Time, v visit, timeout time.Duration, common *window) {
+	if v.began >= h.newest.began {
+		h.newest = v
+	}
+	if v.queued > min(longQueue, timeout/2)+2*h.newest.queued {
+		h.until = max(h.until, now.Add(memory))
+		innocent := slices.Collect(traits(h.newest.url))
+		for trait := range traits(v.url) {
+			if !slices.Contains(innocent, trait) {
+				h.accuse(now, trait, v.queued, common)
+			}
+		}
+	} else if len(h.suspects) > 0 {
+		for trait := range traits(v.url) {
+			if s := h.suspects[trait]; s != nil && s.line == nil {
+				delete(h.suspects, trait)
+			}
+		}
+	}
+}
+
+func (h *hotspots) accuse(now clock.Time, trait uint64, queued time.Duration, common *window) {
+	s := h.suspects[trait]
+	if s == nil || now >= s.forgotten() {
+		h.makeRoom(now)
+		h.suspects[trait] = &suspect{first: now, last: now}
+		return
+	}
+	if s.last, s.again = now, s.again+1; s.line == nil && now.Sub(s.first) >= probation {
+		// What got through the queue stands in for the usual rate. The last is left out, since it ended the count.
+		rate := float64(s.again-1) / now.Sub(s.first).Seconds()
+		s.line = &line{leastLeeway: longQueue - 2*shortQueue, window: window{
+			since: s.first, until: now.Add(calm + 2*queued), wanted: 1, ended: tally{start: now},
+			queued: queued, rate: rate, work: common.work, usual: common.usual,
+		}}
+	}
+}
+
+// makeRoom drops the traits that were seen once, such as IDs, and if that is not enough, others.
+func (h *hotspots) makeRoom(now clock.Time) {
+	if h.suspects == nil {
+		h.suspects = map[uint64]*suspect{}
+	}
+	if len(h.suspects) == maxSuspects {
+		maps.DeleteFunc(h.suspects, func(_ uint64, s *suspect) bool { return s.again == 0 || now >= s.forgotten() })
+		maps.DeleteFunc(h.suspects, func(uint64, *suspect) bool { return len(h.suspects) > maxSuspects/2 })
+	}
+}

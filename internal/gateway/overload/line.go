@@ -1,0 +1,220 @@
+package overload
+
+import (
+	"container/list"
+	"math"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+)
+
+const (
+	// A line with a longWait that has stood for this long is no backlog that is clearing.
+	longWait, standing = time.Second, 10 * time.Second
+	// few is a number of waiters, or of clients that leave, that chance explains.
+	few = 4
+	// longestRest bounds the pause between requests, under a limit of less than one.
+	longestRest = 5 * time.Second
+	// scoutEvery is the shortest pause between requests that go over the limit in an outage.
+	scoutEvery = 250 * time.Millisecond
+)
+
+// line limits one class of requests, and holds those that must wait.
+//
+// The oldest waiter goes first, which keeps the longest wait short, so a backlog
+// that can be cleared is cleared without a refusal. Once one cannot, the line is
+// shedding. Then the newest goes first, so that those who are served are served
+// promptly, as is everyone who comes after the load has fallen.
+type line struct {
+	// leastLeeway is for a line that has only a guess at its usual rate, and so may
+	// fail to keep that up through a delay that no limit cures.
+	leastLeeway time.Duration
+
+	window  window
+	flight  flight
+	waiting list.List // of *Ticket, oldest first
+	left    int       // clients that have left, since nobody last waited
+	// Shedding lasts while anyone waits, and at least until shedsUntil, since in a
+	// slight overload the line often empties by chance.
+	shedding   bool
+	shedsUntil clock.Time
+
+	lastShort  clock.Time // when nobody had a longWait
+	lastBatch  clock.Time // when waiters were admitted
+	restsUntil clock.Time
+}
+
+func (l *line) enter(now clock.Time, t *Ticket) bool {
+	demand := l.window.arrive(now)
+	if t.ramp.exceeded() {
+		l.window.takeGuess(now, l.flight.count)
+	}
+	if l.advance(now, false); l.waiting.Len() > 0 || !l.open(now) {
+		return false
+	}
+	if l.admit(now, t); !l.shedding {
+		t.rate = demand
+	}
+	return true
+}
+
+func (l *line) join(now clock.Time, t *Ticket) time.Duration {
+	if t.place = l.waiting.PushBack(t); l.window.blind(now) {
+		l.window.until = min(l.window.until, t.expires) // a guess refuses nobody
+	}
+	return l.untilReview(now, t)
+}
+
+// untilReview spares a long line its timers: others come and go often enough to move it.
+func (l *line) untilReview(now clock.Time, t *Ticket) time.Duration {
+	if l.window.blind(now) {
+		return l.window.until.Sub(now)
+	}
+	if l.waiting.Len() > few {
+		return t.expires.Sub(now)
+	}
+	return min(t.expires.Sub(now), 2*period)
+}
+
+func (l *line) review(now clock.Time, t *Ticket) time.Duration {
+	expired := now >= t.expires
+	switch l.advance(now, expired && !l.shedding); {
+	case t.place == nil:
+	case expired:
+		l.shed(now)
+		l.remove(t)
+	default:
+		return l.untilReview(now, t)
+	}
+	return 0
+}
+
+// abandoned counts a client that has left. Impatient clients never let a wait
+// expire, but they leave in numbers.
+func (l *line) abandoned(now clock.Time) {
+	if waiting := l.waiting.Len(); waiting > 0 {
+		if l.left++; l.left > few+waiting/4 {
+			l.shed(now)
+		}
+	}
+}
+
+func (l *line) shed(now clock.Time) { l.shedding, l.shedsUntil = true, now.Add(basePatience) }
+
+// observe gives leeway for a longer queue until the line sheds. That grows with the wait,
+// so lines that share a bottleneck come to wait equally long, and none sheds early.
+func (l *line) observe(now clock.Time, t *Ticket, queued, timeout time.Duration) {
+	if l.flight.hear(t, queued-l.window.usual) {
+		l.window.ended = tally{start: now.Add(-period)} // only this news counts, and at once
+	}
+	s := sample{ahead: t.ahead, rate: t.rate, queued: queued, work: max(now.Sub(t.since)-queued, 0)}
+	leeway := min(l.leastLeeway, timeout/4)
+	if !l.shedding {
+		leeway = max(leeway, l.waited(now)/4)
+	}
+	if l.window.add(now, s, min(shortQueue-share, timeout/4), leeway) {
+		l.window.adjust(now, l.shedding, l.waiting.Len() > 0)
+	}
+}
+
+func (l *line) leave(now clock.Time, t *Ticket) {
+	switch {
+	case t.InFlight():
+		t.ahead = 0
+		l.flight.end(t)
+		// A limit under one is kept by resting between requests. Hundreds of gateways
+		// with one request each can be too many for the owner of a key.
+		if limit := l.limit(now); limit < 1 {
+			longest := min(now.Sub(l.window.since), longestRest)
+			l.restsUntil = now.Add(time.Duration(min(float64(now.Sub(t.since))*(1/limit-1), float64(longest))))
+		}
+	case t.place != nil:
+		l.remove(t)
+	}
+	l.advance(now, false)
+}
+
+func (l *line) limit(now clock.Time) float64 { return l.window.limit(now, l.shedding) }
+
+func (l *line) open(now clock.Time) bool {
+	return !l.window.limited(now) || now >= l.restsUntil && float64(l.flight.count) < l.limit(now) || l.scouts(now)
+}
+
+// scouts reports whether a request should go over the limit. If all in flight are stuck, nothing else
+// would bring the news that an outage is over. Scouts come to at most a quarter of the usual rate.
+func (l *line) scouts(now clock.Time) bool {
+	idle, w := now.Sub(l.flight.lastStart), &l.window
+	return now.Sub(l.flight.lastSound) > outage+2*w.work && idle > scoutEvery && idle.Seconds()*w.rate > 4
+}
+
+// waited is the longest wait so far.
+func (l *line) waited(now clock.Time) time.Duration {
+	if oldest := l.waiting.Front(); oldest != nil {
+		return now.Sub(oldest.Value.(*Ticket).since)
+	}
+	return 0
+}
+
+func (l *line) admit(now clock.Time, t *Ticket) {
+	l.flight.start(now, t)
+	t.ahead = min(float64(l.flight.count), l.limit(now))
+}
+
+// advance admits the waiters whose turn has come.
+//
+// They go in one batch a period, unless that is urgent or the cluster is running out
+// of work. Requests that start together share system calls, packets and the store's
+// commits, and one at a time they would not.
+func (l *line) advance(now clock.Time, urgent bool) {
+	waited := l.waited(now)
+	if waited < longWait {
+		l.lastShort = now
+	}
+	if l.waiting.Len() == 0 {
+		l.shedding, l.left = l.shedding && now < l.shedsUntil, 0
+		return
+	}
+	// Clients allow only so long for the wait and the queue inside together.
+	late := waited+min(l.window.queued, longQueue) > basePatience+beat
+	if late || now.Sub(l.lastShort) > standing {
+		l.shed(now)
+	}
+	if l.shedding && !l.window.limited(now) {
+		l.window.probe(now, l.flight.count)
+	}
+	limit := l.limit(now)
+	if !urgent && now/clock.Time(period) == l.lastBatch/clock.Time(period) && float64(l.flight.count) > limit/4 {
+		return
+	}
+	batch := math.Inf(1)
+	if l.shedding {
+		// A slow route that filled its limit at once would go on in waves.
+		batch = maxGrowth * limit * float64(max(now.Sub(l.lastBatch), period)) / float64(max(l.window.latency, 1))
+	}
+	for ; batch > 0 && l.waiting.Len() > 0 && l.open(now); batch-- {
+		next := l.waiting.Front()
+		if l.shedding {
+			next = l.waiting.Back()
+		}
+		t := next.Value.(*Ticket)
+		if l.shedding && l.yields(now, t) {
+			return
+		}
+		l.remove(t)
+		l.admit(now, t)
+		l.lastBatch = now
+		t.admitted()
+	}
+}
+
+// yields reports whether a waiter must leave room for requests that have yet to come. When the
+// load falls, the backlog would otherwise keep every limit full, and the queue as long as before.
+func (l *line) yields(now clock.Time, t *Ticket) bool {
+	w := &l.window
+	return now.Sub(t.since) > longWait && float64(l.flight.count) > l.limit(now)/2 && w.queued-w.usual > shortQueue/4
+}
+
+func (l *line) remove(t *Ticket) {
+	l.waiting.Remove(t.place)
+	t.place = nil
+}

@@ -1,0 +1,288 @@
+package overload
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+)
+
+// scenario is a seeded model: gateways in front of one processor, at which each
+// request queues once for each of its hops.
+type scenario struct {
+	capacity float64 // requests a second
+	gateways int
+	hops     int
+	slow     float64       // the share of requests, on their own route, that also sleep 2 s
+	other    float64       // the share on a third route, which is like the first
+	network  time.Duration // looks like a queue, but is none
+	patience time.Duration // after which a client gives up; 0 for never
+	retries  time.Duration // for how long a client sends a refused request again at once, to any gateway
+	wary     bool          // clients avoid a gateway for a second after it has refused, as load balancers do
+	restart  time.Duration // if set, when the first gateway returns with new limiters. It was down for 3 s
+	load     func(at time.Duration) float64
+	speed    func(at time.Duration) float64
+	disk     func(at time.Duration) float64 // if set, whole milliseconds of delay at any load
+	// lost, if set, is in seconds. A request that is admitted then is held up on its way, for between half of that and all.
+	lost func(at time.Duration) float64
+	// hot has the share of requests for each hot key. Their last hop is at one owner,
+	// which carries a share of the capacity. If there are any, only they meet the disk.
+	hot   []float64
+	owner func(at time.Duration) float64
+}
+
+const (
+	quickRoute = iota
+	slowRoute
+	otherRoute
+	routes
+)
+
+type job struct {
+	gateway                       *gateway
+	limiter                       *Limiter
+	ticket                        Ticket
+	url                           URL
+	hot, admitted                 bool
+	route, hop                    int
+	began, entered                clock.Time
+	work, queued, asleep, delayed time.Duration
+}
+
+type gateway struct {
+	limiters     [routes]Limiter
+	ramp         Ramp
+	avoidedUntil clock.Time
+}
+
+// processor serves its queue in order.
+type processor struct {
+	queue  []*job
+	credit time.Duration
+}
+
+// second sums up one second. The counts of attempts, and latencies, are of the
+// requests that came in it. Latencies leave out sleep.
+type second struct {
+	done, ownerDone, otherDone int
+	// Waited and refused count attempts. Bystanders are the refused that had no hot key.
+	waited, refused, bystanders int
+	latencies                   []time.Duration
+	// answered holds the latencies of the requests that ended in it.
+	answered []time.Duration
+	// These two are the most at any time.
+	inFlight, atOwner int
+}
+
+func sum(seconds []second) (all second) {
+	for _, s := range seconds {
+		all = second{
+			all.done + s.done, all.ownerDone + s.ownerDone, all.otherDone + s.otherDone,
+			all.waited + s.waited, all.refused + s.refused, all.bystanders + s.bystanders,
+			append(all.latencies, s.latencies...), append(all.answered, s.answered...),
+			max(all.inFlight, s.inFlight), max(all.atOwner, s.atOwner),
+		}
+	}
+	slices.Sort(all.latencies)
+	return all
+}
+
+func (s second) percentile(p int) time.Duration {
+	if len(s.latencies) == 0 {
+		return time.Hour
+	}
+	return s.latencies[(len(s.latencies)-1)*p/100]
+}
+
+const (
+	step    = 100 * time.Microsecond
+	origin  = clock.Time(time.Hour)
+	timeout = 30 * time.Second
+)
+
+// model is a scenario under way.
+type model struct {
+	scenario
+	random        *rand.Rand
+	front         []*gateway
+	common, keyed processor
+	now           clock.Time
+	later         map[clock.Time][]func()
+	inFlight      int
+	record        []second
+}
+
+func (s scenario) run(seed uint64, seconds int) []second {
+	m := &model{
+		scenario: s, random: rand.New(rand.NewPCG(seed, 0)), later: map[clock.Time][]func(){}, record: make([]second, seconds),
+	}
+	for range s.gateways {
+		m.front = append(m.front, new(gateway))
+	}
+	if s.restart > 0 {
+		m.now = origin
+		m.after(s.restart-3*time.Second, func() { m.front = m.front[1:] })
+		m.after(s.restart, func() { m.front = append(m.front, new(gateway)) })
+	}
+	var arrivals float64
+	for at := time.Duration(0); at < time.Duration(seconds)*time.Second; at += step {
+		m.now = origin.Add(at)
+		for arrivals += s.load(at) * s.capacity * step.Seconds(); arrivals > 0; arrivals -= m.random.ExpFloat64() {
+			m.attempt(m.newJob())
+		}
+		m.serve(&m.common, s.speed(at))
+		if s.owner != nil {
+			m.serve(&m.keyed, s.owner(at)/float64(s.hops))
+		}
+		for _, f := range m.later[m.now] {
+			f()
+		}
+		delete(m.later, m.now)
+		tally := m.second(m.now)
+		tally.inFlight, tally.atOwner = max(tally.inFlight, m.inFlight), max(tally.atOwner, len(m.keyed.queue))
+	}
+	return m.record
+}
+
+func (m *model) second(t clock.Time) *second { return &m.record[t.Sub(origin)/time.Second] }
+
+func (m *model) after(d time.Duration, f func()) {
+	t := m.now.Add(d.Truncate(step))
+	m.later[t] = append(m.later[t], f)
+}
+
+func (m *model) newJob() *job {
+	j := &job{began: m.now}
+	if draw := m.random.Float64(); draw < m.slow {
+		j.route, j.asleep = slowRoute, 2*time.Second
+	} else if draw < m.slow+m.other {
+		j.route = otherRoute
+	}
+	key, draw := m.random.Int(), m.random.Float64()
+	for i, share := range m.hot {
+		if draw -= share; draw < 0 {
+			key, j.hot = i, true
+			break
+		}
+	}
+	if m.hot != nil {
+		j.url = URL{Path: "/price", Query: "lang=en&key=" + strconv.Itoa(key)}
+	}
+	return j
+}
+
+func (m *model) pick() *gateway {
+	first := m.random.IntN(len(m.front))
+	for i := 0; m.wary && i < len(m.front); i++ {
+		if g := m.front[(first+i)%len(m.front)]; m.now >= g.avoidedUntil {
+			return g
+		}
+	}
+	return m.front[first]
+}
+
+func (m *model) attempt(j *job) {
+	j.gateway = m.pick()
+	j.limiter, j.ticket = &j.gateway.limiters[j.route], Ticket{}
+	start := func() {
+		m.inFlight, j.admitted = m.inFlight+1, true
+		if m.lost == nil || m.lost(m.now.Sub(origin)) == 0 {
+			m.enqueue(j)
+			return
+		}
+		j.queued = step + time.Duration((1+m.random.Float64())/2*m.lost(m.now.Sub(origin))*float64(time.Second))
+		m.after(j.queued, func() { m.enqueue(j) })
+	}
+	if j.limiter.Enter(m.now, &j.ticket, j.url, &j.gateway.ramp) {
+		start()
+		return
+	}
+	m.second(j.began).waited++
+	m.after(j.limiter.Wait(m.now, &j.ticket, Patience(timeout, time.Unix(0, int64(m.now))), start), func() { m.review(j) })
+	if m.patience > 0 {
+		m.after(m.patience, func() {
+			if !j.admitted {
+				m.abandon(j)
+			}
+		})
+	}
+}
+
+func (m *model) review(j *job) {
+	if j.admitted {
+		return
+	}
+	if d := j.limiter.Review(m.now, &j.ticket); d > 0 {
+		m.after(d, func() { m.review(j) })
+	} else if !j.admitted {
+		m.refuse(j)
+	}
+}
+
+func (m *model) refuse(j *job) {
+	j.gateway.avoidedUntil = m.now.Add(time.Second)
+	first := m.second(j.began)
+	if first.refused++; !j.hot {
+		first.bystanders++
+	}
+	if m.now.Sub(j.began) < m.retries {
+		m.after(time.Millisecond+time.Duration(m.random.Int64N(int64(retryWithin))), func() { m.attempt(j) })
+	}
+}
+
+// retryWithin stands for the network, and for the time that it takes to refuse many.
+const retryWithin = 50 * time.Millisecond
+
+func (m *model) abandon(j *job) {
+	j.limiter.Abandoned(m.now, &j.ticket)
+	j.limiter.Leave(m.now, &j.ticket)
+}
+
+func (m *model) enqueue(j *job) {
+	j.entered, j.work = m.now, time.Duration(m.random.ExpFloat64()*float64(time.Second)/m.capacity/float64(m.hops))
+	p := &m.common
+	if j.hot && j.hop == m.hops-1 {
+		p = &m.keyed
+	}
+	p.queue = append(p.queue, j)
+}
+
+func (m *model) serve(p *processor, speed float64) {
+	for p.credit += time.Duration(speed * float64(step)); len(p.queue) > 0 && p.queue[0].work <= p.credit; {
+		j := p.queue[0]
+		if p.queue = p.queue[1:]; m.patience != 0 && m.now.Sub(j.began) > m.patience {
+			m.abandon(j)
+			m.inFlight--
+			continue
+		}
+		p.credit, j.queued = p.credit-j.work, j.queued+max(m.now.Sub(j.entered)-j.work, 0)
+		if j.hop++; j.hop < m.hops {
+			m.enqueue(j)
+			continue
+		}
+		if j.delayed = m.network; m.disk != nil && (j.hot || m.hot == nil) {
+			j.delayed += time.Duration(m.disk(m.now.Sub(origin))) * time.Millisecond
+		}
+		m.after(j.asleep+j.delayed, func() { m.finish(j) })
+	}
+	if len(p.queue) == 0 {
+		p.credit = 0
+	}
+}
+
+func (m *model) finish(j *job) {
+	j.limiter.Observe(m.now, &j.ticket, j.queued+j.delayed, timeout)
+	j.limiter.Leave(m.now, &j.ticket)
+	m.inFlight--
+	tally, first := m.second(m.now), m.second(j.began)
+	if tally.done++; j.hot {
+		tally.ownerDone++
+	}
+	if j.route == otherRoute {
+		tally.otherDone++
+	}
+	latency := m.now.Sub(j.began) - j.asleep - j.delayed
+	first.latencies, tally.answered = append(first.latencies, latency), append(tally.answered, latency)
+}

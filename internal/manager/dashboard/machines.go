@@ -1,0 +1,74 @@
+package dashboard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/placewell/placewell/internal/cluster/admin"
+)
+
+const (
+	// A fleet of up to listedMachines is listed whole. A larger one lists that many
+	// of those in trouble, and then of the busiest up to busiestMachines.
+	listedMachines  = 12
+	busiestMachines = 5
+	heatLevels      = 5
+)
+
+type fleet struct {
+	Zones  []zone
+	Listed []machine
+	// Unlisted counts the machines in trouble that the list has no room for.
+	Unlisted int
+}
+
+type zone struct {
+	Name     string
+	Machines []machine
+}
+
+type machine struct {
+	admin.Machine
+	// Heat is its CPU, from 0 to heatLevels-1.
+	Heat          int
+	Faded, Chosen bool
+}
+
+// urgency puts the machine in focus first, and then the worst.
+func (m machine) urgency() int {
+	return slices.Index([]bool{m.Chosen, tone(m.State) == "bad", m.Trouble() != "", m.State != admin.MachineUp, true}, true)
+}
+
+const untroubled = 4
+
+func newFleet(machines []admin.Machine, f focus) (all fleet) {
+	for _, m := range machines {
+		all.Listed = append(all.Listed, newMachine(m, f))
+	}
+	// Shorter names first puts machine2 before machine10.
+	slices.SortFunc(all.Listed, func(a, b machine) int {
+		return cmp.Or(cmp.Compare(a.Zone, b.Zone), len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name))
+	})
+	troubled := 0
+	for i, m := range all.Listed {
+		if i == 0 || m.Zone != all.Listed[i-1].Zone {
+			all.Zones = append(all.Zones, zone{Name: m.Zone})
+		}
+		z := &all.Zones[len(all.Zones)-1]
+		if z.Machines = append(z.Machines, m); m.urgency() < untroubled {
+			troubled++
+		}
+	}
+	if len(machines) > listedMachines {
+		slices.SortStableFunc(all.Listed, func(a, b machine) int { return cmp.Or(a.urgency()-b.urgency(), cmp.Compare(b.CPU, a.CPU)) })
+		all.Listed = all.Listed[:min(max(troubled, busiestMachines), listedMachines)]
+		all.Unlisted = max(0, troubled-listedMachines)
+	}
+	return all
+}
+
+func newMachine(m admin.Machine, f focus) machine {
+	described := machine{Machine: m, Heat: min(int(m.CPU*heatLevels), heatLevels-1), Chosen: m.Name == f.Machine}
+	described.Faded = f.modules != nil && !slices.ContainsFunc(m.Processes, func(p admin.Process) bool { return !f.fades(p.Modules) })
+	return described
+}

@@ -1,0 +1,115 @@
+package dashboard
+
+import (
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"github.com/placewell/placewell/internal/cluster/admin"
+)
+
+// page is what the templates are given.
+type page struct {
+	View
+	Focus    focus
+	Figures  []figure
+	Traffic  routeTable
+	Timeline []rolloutBar
+	Groups   []group
+	Replicas map[string]int
+	Graph    graph
+	Fleet    fleet
+}
+
+// figure is one of the numbers at the top.
+type figure struct{ Label, Value, Tone string }
+
+// focus is what the operator has clicked on.
+type focus struct {
+	Module, Machine string
+	// Group is a group's name, and modules is what it or Module stands for.
+	Group   string
+	modules []string
+}
+
+// fades reports whether something with these modules is outside the focus.
+func (f focus) fades(modules []string) bool {
+	return slices.ContainsFunc(f.modules, func(m string) bool { return !slices.Contains(modules, m) })
+}
+
+// group is a shape with a name. Colour is 0 once the colours have run out.
+type group struct {
+	admin.Shape
+	Name   string
+	Colour int
+	Faded  bool
+}
+
+const colours = 10
+
+func newPage(v View, query url.Values) page {
+	p := page{View: v, Replicas: v.ModuleReplicas(), Focus: focus{Machine: query.Get("machine")}}
+	for i, shape := range v.Shapes {
+		g := group{Shape: shape, Name: strconv.Itoa(i + 1)}
+		if i < colours {
+			g.Colour = i + 1
+		}
+		if module := query.Get("module"); slices.Contains(g.Modules, module) {
+			p.Focus.Module, p.Focus.modules = module, []string{module}
+		} else if module == "" && query.Get("group") == g.Name {
+			p.Focus.Group, p.Focus.modules = g.Name, g.Modules
+		}
+		p.Groups = append(p.Groups, g)
+	}
+	for i, g := range p.Groups {
+		p.Groups[i].Faded = p.Focus.fades(g.Modules)
+	}
+	p.Figures, p.Traffic, p.Timeline = figures(v), newRouteTable(v), newTimeline(v)
+	p.Graph, p.Fleet = newGraph(v.Edges, p.Groups, p.Focus), newFleet(v.Machines, p.Focus)
+	return p
+}
+
+func figures(v View) []figure {
+	var rate, requests, notDone, up float64
+	for _, r := range v.Routes {
+		rate += r.Recent.PerSecond
+		for _, n := range r.Recent.Outcomes {
+			requests += float64(n)
+		}
+		notDone += sumOf(mishaps(r.Recent.Outcomes))
+	}
+	for _, m := range v.Machines {
+		if m.State == admin.MachineUp {
+			up++
+		}
+	}
+	serving := figure{"Serving", fmt.Sprint("version ", v.Serving), ""}
+	if v.Serving == 0 {
+		serving.Value = "nothing yet"
+	}
+	missed := figure{"Not done", "none", "good"}
+	if notDone > 0 {
+		missed.Value, missed.Tone = percent(notDone/requests), "bad"
+	}
+	return []figure{
+		serving, {"Requests a second", amount(rate), ""}, missed,
+		share("Machines up", int(up), len(v.Machines)), healthy("Managers", v.Managers),
+		healthy("Store servers", slices.Concat(v.Shards...)),
+	}
+}
+
+func healthy(label string, replicas []admin.Replica) figure {
+	good := slices.DeleteFunc(slices.Clone(replicas), func(r admin.Replica) bool { return tone(r.State) != "good" })
+	return share(label, len(good), len(replicas))
+}
+
+func share(label string, good, all int) figure {
+	f := figure{label, fmt.Sprintf("%d of %d", good, all), "good"}
+	if 2*good <= all {
+		f.Tone = "bad"
+	} else if good < all {
+		f.Tone = "warn"
+	}
+	return f
+}

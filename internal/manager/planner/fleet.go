@@ -1,0 +1,185 @@
+package planner
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/planner/layout"
+	"github.com/placewell/placewell/internal/manager/planner/move"
+	"github.com/placewell/placewell/internal/manager/planner/profile"
+)
+
+const (
+	// expectedFor is how long an absent machine is expected back. Meanwhile it
+	// counts toward shares of the fleet, and the others are not rearranged.
+	expectedFor = 30 * time.Second
+	// rememberedFor is how long its slots are kept for it.
+	rememberedFor = 10 * time.Minute
+	defaultLease  = 13 * time.Second
+)
+
+// fleet holds the machines. Its lists are in order of name.
+type fleet struct {
+	byName map[string]*machine
+	// all adds the absent to those present, and members leaves out the draining.
+	all, present, members []*machine
+	// expected counts the absent machines that are expected back.
+	expected int
+}
+
+type machine struct {
+	move.Machine
+	info control.Machine
+	// here is set while it is present, known once it has been, and joined while it
+	// has a place in the layout. former is its last place.
+	here, known, joined bool
+	former              layout.Set
+	seenAt              clock.Time
+	// usage is the cores in use, as of usageAt. It is calm if all of it was
+	// measured after the last disturbance.
+	usage   float64
+	calm    bool
+	usageAt clock.Time
+	lately  profile.Mean // of usage, since the last disturbance
+	pace
+	// requests is those a second that its gateway has lately received, by route.
+	requests []profile.Mean
+	// published is what its slots in the plan were made from.
+	published slotSource
+}
+
+func (p *Planner) machineNamed(name string) *machine {
+	m := p.byName[name]
+	if m == nil {
+		m = &machine{Machine: move.Machine{Name: name}, seenAt: p.now}
+		m.speed = plausibleSpeed(cmp.Or(p.speeds[name], 1))
+		m.expected = m.speed
+		p.byName[name] = m
+	}
+	return m
+}
+
+// readFleet takes in a Step's input, and reports whether the rules have changed.
+func (p *Planner) readFleet(machines []Machine, controls Controls) bool {
+	changed := !slices.Equal(controls.Apart, p.controls.Apart) || len(machines) != len(p.present) || p.all == nil
+	p.controls = controls
+	p.controls.Apart = slices.Clone(controls.Apart)
+	p.controls.Lease = cmp.Or(controls.Lease, defaultLease)
+	if p.all == nil {
+		p.probedAt = p.now
+		p.expectEarlier()
+	}
+	for i := range machines {
+		in := &machines[i]
+		m := p.machineNamed(in.Name)
+		changed = p.readProcesses(m, in.Processes) || changed
+		if !m.here || m.Draining != in.Draining || !sameMachine(m.info, in.Machine) {
+			m.info, m.Zone, m.Memory, m.Draining = in.Machine, in.Zone, moduleMemory(in.Machine), in.Draining
+			changed = true
+		}
+		if !m.known {
+			// What it already runs may be in use, so it is taken as it is.
+			m.known, m.Held, m.Serving = true, m.Running.Or(m.Occupied.And(m.Want)), m.Running
+		}
+		m.seenAt = p.now
+	}
+	expected := 0
+	for _, m := range p.all {
+		if away := p.now.Sub(m.seenAt); away > rememberedFor {
+			delete(p.byName, m.Name)
+			changed = true
+		} else if !m.here && away < expectedFor {
+			expected++
+		}
+	}
+	if changed || expected != p.expected {
+		p.listMachines(machines)
+		p.deriveRules()
+		return true
+	}
+	return false
+}
+
+func sameMachine(a, b control.Machine) bool {
+	return a.Zone == b.Zone && a.Cores == b.Cores && a.ModuleMemory == b.ModuleMemory && slices.Equal(a.Labels, b.Labels)
+}
+
+// readProcesses notes what m runs, and reports whether a size has changed.
+func (p *Planner) readProcesses(m *machine, processes []control.ProcessStatus) (resized bool) {
+	m.Running, m.Occupied = layout.Set{}, layout.Set{}
+	for i := range processes {
+		for _, running := range processes[i].Running {
+			if running.Module < 0 || running.Module >= len(p.rules.Modules) {
+				continue
+			}
+			m.Running.Add(running.Module)
+			if p.measure(running.Module, running.Memory) {
+				p.rules.Modules[running.Module].Start = running.StartTime.Seconds()
+				resized, p.probedAt = true, p.now
+			}
+		}
+		for _, busy := range processes[i].Busy {
+			if busy >= 0 && busy < len(p.rules.Modules) {
+				m.Occupied.Add(busy)
+			}
+		}
+	}
+	m.Occupied = m.Occupied.Or(m.Running)
+	return resized
+}
+
+func (p *Planner) listMachines(machines []Machine) {
+	for _, m := range p.byName {
+		m.here = false
+	}
+	for i := range machines {
+		p.byName[machines[i].Name].here = true
+	}
+	p.all = slices.AppendSeq(make([]*machine, 0, len(p.byName)), maps.Values(p.byName))
+	slices.SortFunc(p.all, func(a, b *machine) int { return cmp.Compare(a.Name, b.Name) })
+	p.present, p.members, p.expected = nil, nil, 0
+	for _, m := range p.all {
+		if m.joined && (!m.here || m.Draining) {
+			m.joined, m.former = false, m.Want
+		}
+		switch {
+		case !m.here:
+			if p.now.Sub(m.seenAt) < expectedFor {
+				p.expected++
+			}
+			continue
+		case m.Draining:
+			m.Aim(layout.Set{})
+		default:
+			p.members = append(p.members, m)
+		}
+		p.present = append(p.present, m)
+	}
+}
+
+// kind returns m as a kind of its own that runs the modules.
+func (m *machine) kind(modules layout.Set) layout.Kind {
+	return layout.Kind{Class: routingClass(m), Count: 1, Modules: modules, Speed: m.speed}
+}
+
+// wanted returns the layout that the members are in, or moving to.
+func (p *Planner) wanted() (l layout.Layout) {
+	for _, m := range p.members {
+		if m.joined {
+			l, _ = l.With(m.kind(m.Want))
+		}
+	}
+	return l
+}
+
+func movable(machines []*machine) []*move.Machine {
+	list := make([]*move.Machine, len(machines))
+	for i, m := range machines {
+		list[i] = &m.Machine
+	}
+	return list
+}

@@ -1,0 +1,179 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/manager/planner/layout"
+	"github.com/placewell/placewell/internal/manager/planner/move"
+)
+
+// cause is why modules are being moved.
+type cause int
+
+const (
+	none cause = iota
+	initial
+	repair
+	regroup
+)
+
+// patience is how long a move may start nothing before it is no longer waited for.
+// A machine that cannot start its modules must not stop all planning.
+const patience = time.Minute
+
+// journey is the move under way, if any.
+type journey struct {
+	cause cause
+	// urgent is set if it goes on while placement is frozen.
+	urgent bool
+	// first is set if it leaves a layout that was made without traffic.
+	first            bool
+	staggered, noted bool
+	before           []int
+	share            float64
+	progressAt       clock.Time
+	// endedAt is when the last one ended.
+	endedAt clock.Time
+}
+
+// adopt sends each member toward a new set of modules.
+func (p *Planner) adopt(wants []layout.Set, why cause, share float64) {
+	p.journey = journey{
+		cause: why, urgent: why != regroup, first: !p.informed, staggered: why == regroup && p.atEase(),
+		before: p.servingReplicas(), share: share, progressAt: p.now,
+	}
+	changing, starts := 0, 0
+	for i, m := range p.members {
+		if m.Want != wants[i] {
+			p.revision++
+			changing, starts = changing+1, starts+wants[i].Minus(m.Held).Len()
+		}
+		m.Aim(wants[i])
+		m.joined = true
+	}
+	if p.journey.noted = changing > 0; p.journey.noted {
+		p.note("%s: %d of %d machines change, %.0f%% at a time, with %d module starts, to %d kinds",
+			why, changing, len(p.members), 100*share, starts, len(p.wanted()))
+	}
+	p.review.forget()
+}
+
+func (c cause) String() string {
+	return [...]string{"no move", "first placement", "repair", "regrouping"}[c]
+}
+
+func (p *Planner) servingReplicas() []int {
+	replicas := make([]int, len(p.rules.Modules))
+	for _, m := range p.present {
+		for module := range m.Routed().All() {
+			replicas[module]++
+		}
+	}
+	return replicas
+}
+
+func (p *Planner) paused() bool {
+	frozen := p.controls.Frozen || p.controls.Rollout && !p.journey.first
+	return frozen && p.journey.cause == regroup && !p.journey.urgent
+}
+
+// advance takes the steps that are safe now.
+func (p *Planner) advance() {
+	j := &p.journey
+	elsewhere := p.accountForAbsent()
+	if !slices.ContainsFunc(p.present, func(m *machine) bool { return !m.Arrived() }) {
+		p.endJourney()
+		return
+	}
+	if p.paused() {
+		j.progressAt = p.now
+		j.urgent = slices.Contains(p.servingReplicas(), 0) || len(p.members) < len(p.present)
+	}
+	pace := move.Pace{
+		Live: p.live, Paused: p.paused(), Staggered: j.staggered, Share: cmp.Or(j.share, gentleShare),
+		Before: j.before, Elsewhere: elsewhere, Strained: p.strained(),
+	}
+	result := move.Advance(&p.rules, movable(p.present), pace, p.now)
+	switch {
+	case !p.live || j.cause == initial:
+		p.starts.Initial += uint64(result.Starts)
+	case j.cause == regroup:
+		p.starts.Move += uint64(result.Starts)
+	default:
+		p.starts.Repair += uint64(result.Starts)
+	}
+	if result.Starts > 0 {
+		j.progressAt = p.now
+	}
+	if result.Stuck && p.placed && elsewhere == nil {
+		p.stayPut()
+	} else if p.now.Sub(j.progressAt) > patience {
+		p.endJourney()
+	}
+}
+
+func (p *Planner) endJourney() {
+	if p.journey.cause != none {
+		if p.journey.noted {
+			p.note("%s has ended", p.journey.cause)
+		}
+		p.journey = journey{endedAt: p.now}
+	}
+}
+
+// stayPut ends a move that can go no further without losing a module. Where it got
+// to is safe, and becomes the layout.
+func (p *Planner) stayPut() {
+	for _, m := range p.members {
+		if m.Want != m.Held {
+			m.Aim(m.Held)
+			p.revision++
+		}
+	}
+	p.endJourney()
+	if err := p.rules.Check(p.wanted()); p.problem == nil && err != nil {
+		p.problem = stuckError{err}
+	}
+}
+
+type stuckError struct{ broken error }
+
+func (e stuckError) Error() string {
+	return "there is too little spare memory to move modules without stopping one: " + e.broken.Error()
+}
+
+// accountForAbsent returns the replicas of limited modules that absent machines may
+// still be running, or nil. Once such a machine's lease has run out, it loses any
+// module whose limit the others have used up, so that it cannot return with it.
+func (p *Planner) accountForAbsent() (elsewhere []int) {
+	if len(p.all) == len(p.present) {
+		return nil
+	}
+	replicas := p.rules.Replicas(p.wanted())
+	for _, m := range p.all {
+		if m.here {
+			continue
+		}
+		for module := range m.Held.All() {
+			limit := p.rules.Modules[module].Limit
+			if declared := p.program.Modules[module]; declared.MaxReplicas == 0 && declared.MaxShare == 0 {
+				continue
+			}
+			if p.now.Sub(m.seenAt) < p.controls.Lease {
+				if elsewhere == nil {
+					elsewhere = make([]int, len(replicas))
+				}
+				elsewhere[module]++
+			} else if replicas[module] >= limit || p.journey.cause != none {
+				m.Held.Remove(module)
+				m.Serving.Remove(module)
+			} else {
+				replicas[module]++
+			}
+		}
+	}
+	return elsewhere
+}

@@ -1,0 +1,158 @@
+package planner
+
+import (
+	"math"
+	"slices"
+
+	"github.com/placewell/placewell/internal/manager/planner/layout"
+	"github.com/placewell/placewell/internal/manager/planner/move"
+	"github.com/placewell/placewell/internal/manager/planner/search"
+)
+
+// offer is a better layout, with what it saves and costs.
+type offer struct {
+	// target is what to aim at, and reached as much of that as can be done safely.
+	target, reached layout.Layout
+	// wants and ends are those two by member.
+	wants, ends []layout.Set
+	touches     layout.Set
+	// share is the part of the fleet that may change at once.
+	share float64
+	// gain is the part of the fleet's CPU saved, and price is in machine-seconds.
+	gain, price float64
+	// overload is the part of requests that fail for lack of CPU meanwhile.
+	overload float64
+	// strained is set if some machine has lately had no CPU to spare for a start.
+	strained bool
+}
+
+// paysWithin reports whether a gain that is more than noise earns the price on that
+// many machines within the given seconds.
+func (o offer) paysWithin(seconds float64, machines int) bool {
+	return o.gain >= leastGain && o.gain*float64(machines)*seconds >= o.price
+}
+
+// savesCalls reports whether the offer has clearly fewer remote calls and hops. Those
+// are counted, so no error in the fitted costs can make it seem so.
+func (o offer) savesCalls(model *layout.Model, current layout.Layout) bool {
+	return model.Cost(o.reached)+model.Overhead() < (1-steadyGain)*(model.Cost(current)+model.Overhead())
+}
+
+// seek searches for a better layout, and makes it the offer. rest may be nil.
+func (p *Planner) seek(model *layout.Model, current layout.Layout, first bool, rest func()) {
+	horizon := float64(usualHorizon)
+	// Counts cannot even out a fleet whose kinds have a machine or two each, so few
+	// layouts are good there, and the first is worth more starts. A first search is longer
+	// there, and wherever no overload waits for it.
+	small, saturated := len(p.members) <= smallFleet, slices.ContainsFunc(p.present, p.saturated)
+	thorough := first && (small || !saturated)
+	if first && small || saturated && (first || p.overload() > 0) {
+		horizon = longHorizon
+	} else if first {
+		horizon = firstHorizon
+	}
+	r := &p.review
+	price := changePrice(model, current, horizon) * math.Exp2(float64(r.deadEnds))
+	goal := search.Goal{Current: current, Earlier: r.offer.target, ChangePrice: price, Effort: r.effort, Thorough: thorough, Rest: rest}
+	found, reachable := p.quote(model, current, search.Improve(model, goal, p.random), max(price, changePrice(model, current, swapHorizon)))
+	if reachable {
+		r.offer, r.deadEnds = found, 0
+		return
+	}
+	// There is too little spare memory to get there. A part of the way may still be
+	// the best offer, and a nearer layout may do better.
+	if found.target = found.reached; r.offer.target == nil || model.Score(found.reached) < model.Score(r.offer.reached) {
+		r.offer = found
+	}
+	const persistence = 6
+	if r.deadEnds < persistence {
+		r.deadEnds++
+		r.pause = minPause
+	}
+}
+
+const (
+	// gentleShare is the part of the fleet that changes at once when the usual pace
+	// would overload the rest.
+	gentleShare = 0.05
+	// briskShare is the part that changes at once on an idle fleet, or for a largeGain.
+	briskShare, largeGain = 0.34, 0.25
+	// hurriedShare is the part that changes at once when the layout is itself the trouble.
+	hurriedShare = 0.5
+	// overloadCost is the part of the fleet's time that counts as lost for each unit
+	// by which the busiest machine is overloaded.
+	overloadCost = 4
+	roughRounds  = 16
+)
+
+// quote works out how the members would get to target, and at what price.
+func (p *Planner) quote(model *layout.Model, current, target layout.Layout, changePrice float64) (o offer, reachable bool) {
+	members := movable(p.members)
+	o = offer{target: target, wants: move.Assign(&p.rules, members, target), share: p.affordableShare()}
+	target = p.fit(model, o.wants, changePrice)
+	gain := (model.Score(current) - model.Score(target)) / model.RequestCPU()
+	if gain > largeGain {
+		o.share = max(o.share, briskShare)
+	}
+	trip := p.rehearse(model, current, o.wants, o.share)
+	if trip.overloads && p.informed {
+		// A slower move also puts off the gain.
+		total := func(r rehearsal) float64 { return r.price + gain*r.seconds*float64(len(members)) }
+		if gentle := p.rehearse(model, current, o.wants, gentleShare); total(gentle) < total(trip) {
+			trip, o.share = gentle, gentleShare
+		}
+	}
+	o.price, o.ends = trip.price, trip.ends
+	for i, reached := range trip.ends {
+		m := members[i]
+		o.price += idleWhileChanging * p.rules.ChangeCost(m.Want, reached)
+		o.touches = o.touches.Or(reached.Minus(m.Want)).Or(m.Want.Minus(reached))
+	}
+	if o.reached, _ = p.layoutOf(o.ends); p.rules.Check(o.reached) != nil {
+		o.reached, o.ends, o.touches = current, nil, layout.Set{}
+	}
+	return o, slices.Equal(trip.ends, o.wants)
+}
+
+// rehearsal is how a move would go.
+type rehearsal struct {
+	ends    []layout.Set
+	seconds float64
+	// price is the machine-seconds that the layouts on its way would lose, to extra
+	// remote calls and to any overload.
+	price     float64
+	overloads bool
+}
+
+func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []layout.Set, share float64) (r rehearsal) {
+	const roundSeconds, safe = 2, 0.9
+	var use float64
+	if total, ok := p.usageOf(everyMachine); ok {
+		use = total.Used / total.Available
+	}
+	model.Estimate(current)
+	cost, cpu := model.Cost(current), model.RequestCPU()
+	peak := func(flows *layout.Flows) float64 {
+		ratios, needed := model.Busyness(flows, model.Shares(), nil)
+		return use * needed / cpu * slices.Max(ratios)
+	}
+	bar := max(safe, peak(model.Balance(current, roughRounds)))
+	var between layout.Layout
+	pace := move.Pace{Live: true, Share: share, Staggered: p.atEase(), Before: p.rules.Replicas(current)}
+	r.ends = move.Rehearse(&p.rules, movable(p.members), wants, pace, func(machines []*move.Machine) {
+		between = between[:0]
+		for i, m := range machines {
+			between, _ = between.With(p.members[i].kind(m.Serving))
+		}
+		loss := max(0, model.Cost(between)-cost) / cpu
+		// Weights are worked out only if the cheapest routing would not do.
+		if model.Spread(); peak(&model.Flows) > bar {
+			if over := peak(model.Balance(between, roughRounds)) - bar; over > 0 {
+				loss, r.overloads = loss+overloadCost*min(over, 1), true
+			}
+		}
+		r.seconds += roundSeconds
+		r.price += loss * roundSeconds * float64(len(machines))
+	})
+	return r
+}

@@ -1,0 +1,185 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/manager/planner/layout"
+	"github.com/placewell/placewell/internal/manager/planner/move"
+	"github.com/placewell/placewell/internal/manager/planner/search"
+)
+
+// repairEvery is how often a layout that could not be made legal is tried again.
+const repairEvery = 5 * time.Second
+
+// place brings the layout in line with the rules, disturbing as little as it can.
+func (p *Planner) place() {
+	p.repairAt = p.now.Add(repairEvery)
+	p.review.forget()
+	if len(p.members) == 0 {
+		return
+	}
+	if !p.placed && !p.takeOver() {
+		p.placeFirst()
+		return
+	}
+	p.admitJoiners()
+	current := p.wanted()
+	known, broken := p.problem != nil, p.rules.Check(current)
+	if p.problem = nil; broken == nil {
+		return
+	}
+	if !known {
+		p.note("the layout needs repair on %d machines: %v", len(p.members), broken)
+	}
+	var repaired layout.Layout
+	repaired, p.problem = search.Repair(&p.rules, current.Alike(), p.random)
+	p.adopt(move.Assign(&p.rules, movable(p.members), repaired), repair, p.affordableShare())
+}
+
+// takeOver accepts what the machines run as the layout, if that is every module
+// with some sharing a machine. It is what a new leader finds if the old one was
+// lost before it could log a State.
+func (p *Planner) takeOver() bool {
+	var running layout.Set
+	for _, m := range p.members {
+		running = running.Or(m.Running.Minus(m.Want))
+	}
+	if running != p.rules.Everything() || p.starts != (Starts{}) {
+		return false
+	}
+	for _, m := range p.members {
+		m.former = m.Running
+	}
+	p.placed, p.live = true, true
+	return true
+}
+
+// placeFirst makes the version's first layout. It keeps the last version's if that
+// was chosen for traffic and is still legal: it is known to carry the load, and its
+// modules have mostly started. Otherwise it takes the best that it can find.
+func (p *Planner) placeFirst() {
+	var start layout.Layout
+	for _, m := range p.members {
+		m.former = p.earlier[m.Name]
+	}
+	// Noise must not split a program that fits one process, but little is forgiven for that.
+	room := p.rules.Classes[0].Memory
+	p.doubtUntil(min(room/20, mostDoubt), func() bool { return p.rules.Memory(p.rules.Everything()) <= room })
+	packed, misfit := p.pack()
+	if slices.ContainsFunc(p.members, func(m *machine) bool { return !m.former.Empty() }) {
+		p.admitJoiners()
+		start, p.problem = search.Repair(&p.rules, p.wanted().Alike(), p.random)
+	} else {
+		start, p.problem, p.informed = packed, misfit, false
+	}
+	if p.problem != nil {
+		for _, m := range p.members {
+			m.Aim(layout.Set{})
+			m.joined = false
+		}
+		return
+	}
+	if !p.informed || p.rules.Check(p.wanted()) != nil {
+		model := p.model()
+		best := search.Improve(model, search.Goal{
+			Current: start, ChangePrice: changePrice(model, start, longHorizon), Effort: p.review.effort,
+		}, p.random)
+		model.Allowance = layout.Tolerable
+		if score := model.Score(start); !p.informed || score-model.Score(best) > leastGain*model.RequestCPU() {
+			start = best
+		}
+	}
+	p.placed, p.informed, p.earlier = true, p.profile.Informed(), nil
+	p.adopt(move.Assign(&p.rules, movable(p.members), start), initial, 1)
+}
+
+// pack returns a layout made without regard to traffic, or says why there is none.
+func (p *Planner) pack() (packed layout.Layout, err error) {
+	fits := func() bool {
+		packed, err = search.Pack(&p.rules, p.entries(), p.random)
+		return err == nil
+	}
+	if !p.doubtUntil(mostDoubt, fits) {
+		// The reason quotes the sizes as they were measured.
+		defer p.setDoubt(p.doubt)
+		p.setDoubt(0)
+		fits()
+	}
+	return packed, err
+}
+
+// entries returns the modules that serve routes.
+func (p *Planner) entries() (modules layout.Set) {
+	for _, route := range p.program.Routes {
+		modules.Add(route.Module)
+	}
+	return modules
+}
+
+// admitJoiners gives each member without a place its former one, as far as the
+// rules still allow, or else a copy of the busiest kind. No other machine changes.
+func (p *Planner) admitJoiners() {
+	replicas := p.rules.Replicas(p.wanted())
+	var fresh []*machine
+	for _, m := range p.members {
+		if !m.joined && m.former.Empty() {
+			fresh = append(fresh, m)
+		} else if !m.joined {
+			p.join(m, m.former, replicas)
+		}
+	}
+	if len(fresh) == 0 {
+		return
+	}
+	kinds, model := p.wanted(), p.model()
+	model.Estimate(kinds)
+	pressure, _ := model.Busyness(&model.Flows, model.Shares(), nil)
+	for _, m := range fresh {
+		var modules layout.Set
+		best, most := -1, 0.0
+		for k, kind := range kinds {
+			// A partial copy takes on only a part of the kind's work.
+			copied := p.allowedPart(m, kind.Modules, replicas)
+			relief := (pressure[k] + 0.01) * float64(copied.Len()) / float64(max(kind.Modules.Len(), 1))
+			if copied != kind.Modules {
+				relief /= 4
+			}
+			if relief > most {
+				best, most, modules = k, relief, copied
+			}
+		}
+		if best >= 0 {
+			kinds[best].Count++
+			pressure[best] = (pressure[best]+0.01)*float64(kinds[best].Count-1)/float64(kinds[best].Count) - 0.01
+		}
+		p.join(m, modules, replicas)
+	}
+}
+
+func (p *Planner) join(m *machine, modules layout.Set, replicas []int) {
+	m.Aim(p.allowedPart(m, modules, replicas))
+	for module := range m.Want.All() {
+		replicas[module]++
+	}
+	m.joined = true
+	p.revision++
+}
+
+// allowedPart returns as many of the modules as m can take on.
+func (p *Planner) allowedPart(m *machine, modules layout.Set, replicas []int) (part layout.Set) {
+	for module := range modules.All() {
+		if replicas[module] >= p.rules.Modules[module].Limit {
+			modules.Remove(module)
+		}
+	}
+	if p.rules.Fits(m.Class, modules) {
+		return modules
+	}
+	for module := range modules.All() {
+		if more := part.Or(layout.SetOf(module)); p.rules.Fits(m.Class, more) {
+			part = more
+		}
+	}
+	return part
+}

@@ -1,0 +1,80 @@
+package planner
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/planner/layout"
+)
+
+// mainSlot names the process that holds all of a machine's modules but the isolated.
+const mainSlot = "main"
+
+// slotSource is all that a machine's slots depend on, besides the list of shapes.
+type slotSource struct {
+	held, serving layout.Set
+	class         int
+}
+
+// processes splits a machine's modules by process, the main one first.
+func (p *Planner) processes(modules layout.Set) (processes []layout.Set) {
+	if shared := modules.Minus(p.isolated); !shared.Empty() {
+		processes = append(processes, shared)
+	}
+	for module := range modules.And(p.isolated).All() {
+		processes = append(processes, layout.SetOf(module))
+	}
+	return processes
+}
+
+// publish brings the plan up to date, and reports whether that changed it.
+func (p *Planner) publish() (control.Plan, bool) {
+	shapes := p.routing.shapes
+	next := control.Plan{Routes: p.steer(), Slots: p.plan.Slots}
+	renumbered := !slices.Equal(shapes, p.routing.shapes)
+	copied := false
+	edit := func() {
+		if !copied {
+			next.Slots, copied = make(map[string][]control.Slot, len(p.all)), true
+			maps.Copy(next.Slots, p.plan.Slots)
+		}
+	}
+	for _, m := range p.all {
+		if source := (slotSource{m.Held, m.Serving, routingClass(m)}); renumbered || source != m.published {
+			edit()
+			if m.published = source; m.Held.Empty() {
+				delete(next.Slots, m.Name)
+			} else {
+				next.Slots[m.Name] = p.slots(source)
+			}
+		}
+	}
+	for name := range p.plan.Slots {
+		if p.byName[name] == nil {
+			edit()
+			delete(next.Slots, name)
+		}
+	}
+	changed := copied || next.Routes != p.plan.Routes
+	p.plan = next
+	return next, changed
+}
+
+func (p *Planner) slots(source slotSource) (slots []control.Slot) {
+	for _, modules := range p.processes(source.held) {
+		slot := control.Slot{Name: mainSlot, Modules: modules.List(), Shape: control.NoShape}
+		first := slot.Modules[0]
+		if p.isolated.Has(first) {
+			slot.Name = "only-" + p.program.Modules[first].Name
+		}
+		if shape, ok := p.routing.index[p.shapeOf(source.class, source.serving, first)]; ok && !modules.And(source.serving).Empty() {
+			slot.Shape = shape
+		}
+		for _, module := range slot.Modules {
+			slot.Sizes = append(slot.Sizes, p.measured[module])
+		}
+		slots = append(slots, slot)
+	}
+	return slots
+}

@@ -1,0 +1,135 @@
+package planner
+
+import (
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/planner/layout"
+	"github.com/placewell/placewell/internal/manager/planner/profile"
+)
+
+// stateFormat is the version of State's meaning. A State of another is ignored,
+// which costs only the time to measure again.
+const stateFormat = 1
+
+// State is what a Planner hands to a new leader or to the next version. It can
+// be encoded as CBOR or JSON, and is never changed once returned.
+type State struct {
+	Format  int
+	Version control.Version
+	Modules []ModuleState
+	// Kinds is the layout. It is empty until there is one.
+	Kinds []KindState
+	// Informed is set if the layout was chosen for measured traffic.
+	Informed bool
+	Profile  profile.Saved
+	// Doubt is the bytes by which each module's Memory is taken to be too high.
+	Doubt int64
+	// Speeds gives the machines' speeds, by name. One that is not listed has 1.
+	Speeds map[string]float64
+}
+
+// ModuleState is what starting a module cost. Memory is 0 if that is not known.
+type ModuleState struct {
+	Name         string
+	Memory       int64
+	StartSeconds float64
+}
+
+// KindState is some machines and their modules, as indexes of State.Modules.
+type KindState struct {
+	Modules  []int
+	Machines []string
+}
+
+// State returns what is worth keeping. Log it when Revision has changed.
+func (p *Planner) State() *State {
+	s := &State{Format: stateFormat, Version: p.version, Informed: p.informed, Profile: p.profile.Save(), Doubt: p.doubt}
+	for m, module := range p.rules.Modules {
+		s.Modules = append(s.Modules, ModuleState{module.Name, p.measured[m], module.Start})
+	}
+	index := map[layout.Set]int{}
+	record := func(name string, modules layout.Set) {
+		at, ok := index[modules]
+		if !ok {
+			at, index[modules] = len(s.Kinds), len(s.Kinds)
+			s.Kinds = append(s.Kinds, KindState{Modules: modules.List()})
+		}
+		s.Kinds[at].Machines = append(s.Kinds[at].Machines, name)
+	}
+	s.Speeds = p.speeds
+	if p.all != nil {
+		s.Speeds = make(map[string]float64, len(p.all))
+	}
+	for _, m := range p.all {
+		s.Speeds[m.Name] = m.speed
+		if p.placed && m.joined {
+			record(m.Name, m.Want)
+		} else if p.placed && !m.former.Empty() {
+			record(m.Name, m.former)
+		}
+	}
+	// A planner that has taken no Step still holds the layout that it was given.
+	if p.placed && p.all == nil {
+		s.Kinds = p.restored
+	}
+	return s
+}
+
+// Informed reports whether it has seen or inherited enough traffic to plan from.
+func (p *Planner) Informed() bool { return p.profile.Informed() }
+
+// Learn gives a planner that is not Informed the traffic that another version has
+// seen since this one began.
+func (p *Planner) Learn(from *State) {
+	if !p.Informed() && from.Format == stateFormat && len(from.Profile.Regimes) > 0 {
+		p.profile = profile.New(p.program)
+		p.profile.Load(from.Profile)
+	}
+}
+
+func (p *Planner) load(s *State) {
+	if s.Format != stateFormat {
+		return
+	}
+	same := s.Version == p.version
+	p.profile.Load(s.Profile)
+	p.informed, p.speeds = s.Informed, s.Speeds
+	now := make([]int, len(s.Modules))
+	for old, saved := range s.Modules {
+		if now[old] = p.moduleNamed(saved.Name); now[old] < 0 {
+			continue
+		}
+		p.rules.Modules[now[old]].Start, p.hints[now[old]] = saved.StartSeconds, saved.Memory
+		if same && saved.Memory > 0 {
+			p.measure(now[old], saved.Memory)
+		}
+	}
+	p.setDoubt(max(s.Doubt, rounding))
+	p.earlier = map[string]layout.Set{}
+	for _, kind := range s.Kinds {
+		var modules layout.Set
+		for _, old := range kind.Modules {
+			if old >= 0 && old < len(now) && now[old] >= 0 {
+				modules.Add(now[old])
+			}
+		}
+		for _, name := range kind.Machines {
+			p.earlier[name] = modules
+		}
+	}
+	// The last leader may have let it serve, so it is treated as if it does.
+	if same && len(s.Kinds) > 0 && p.unsized.Empty() {
+		p.placed, p.live, p.restored = true, true, s.Kinds
+	}
+}
+
+// expectEarlier takes the machines of a restored layout to be running it still.
+func (p *Planner) expectEarlier() {
+	if !p.placed {
+		return
+	}
+	for name, modules := range p.earlier {
+		m := p.machineNamed(name)
+		m.former, m.Want, m.Held = modules, modules, modules
+	}
+	p.earlier, p.restored = nil, nil
+}

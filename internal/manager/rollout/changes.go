@@ -1,0 +1,144 @@
+package rollout
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+// DefaultPatience is how long green may take to become ready.
+const DefaultPatience = 5 * time.Minute
+
+// ErrNoEarlierBuild is the reason for refusing a rollback with nowhere to go.
+var ErrNoEarlierBuild = errors.New("there is no earlier build to roll back to")
+
+// Submit queues a request as version Last+1. A rollback overtakes every deploy. If no rollout is ahead of it, what
+// would drop it at its turn is an error now. One with a known ID changes nothing.
+func (s *State) Submit(request Request, wall time.Time) (*State, error) {
+	if s.Find(request.ID).Version != 0 {
+		return s, nil
+	}
+	if request.Rollback {
+		s = s.overtake(s.Last+1, wall)
+	}
+	switch ahead := s.unfinished(); {
+	case ahead >= MaxQueued:
+		return nil, fmt.Errorf("%d rollouts are waiting already", ahead)
+	case ahead == 0:
+		if _, err := s.Check(request); err != nil {
+			return nil, err
+		}
+	}
+	return s.edit(0, func(s *State, _ *Rollout) {
+		s.Last++
+		if request.Rollback {
+			request.Build, request.JudgeFor = Build{}, 0
+		} else if request.Build.Origin == 0 {
+			request.Build.Origin = s.Last
+		}
+		if request.Patience <= 0 {
+			request.Patience = DefaultPatience
+		}
+		s.Rollouts = append(s.Rollouts, Rollout{Request: request, Version: s.Last, Phase: Queued, Requested: wall})
+	}), nil
+}
+
+// Check returns the build that a request would run if its turn came now, or why
+// it may not.
+func (s *State) Check(request Request) (Build, error) {
+	build := request.Build
+	if request.Rollback {
+		target := s.earlier(request.Target)
+		if target < 0 {
+			return Build{}, ErrNoEarlierBuild
+		}
+		build = s.Earlier[target]
+	}
+	return build, s.Data.Check(build.Tables, request.AllowBreaking)
+}
+
+// Abort drops a rollout before its cut. If it is dropped already, nothing changes.
+func (s *State) Abort(version control.Version, wall time.Time) (*State, error) {
+	switch s.rollout(version).Phase {
+	case Queued, Starting:
+		return s.drop(version, "aborted by the operator", wall), nil
+	case Dropped:
+		return s, nil
+	case 0:
+		return nil, fmt.Errorf("there is no rollout of version %d", version)
+	}
+	return nil, fmt.Errorf("version %d has been cut to; roll back instead", version)
+}
+
+// Restore returns the state with which to go on from a backup of s, given that
+// no version above highest was made since. Whatever was under way is dropped,
+// and the build that served is queued again under a new number.
+func (s *State) Restore(highest control.Version, wall time.Time) *State {
+	served := s.Serving.Build
+	return s.edit(0, func(s *State, _ *Rollout) {
+		for i := range s.Rollouts {
+			if r := &s.Rollouts[i]; r.Phase < Done {
+				s.Data.Drop(r.Version)
+				r.end(Dropped, "the managers were restored from a backup", wall)
+			}
+		}
+		s.Last = max(s.Last, highest) + 1
+		// The backup's floor would lease versions that have since been declared gone.
+		s.Serving.Version, s.Floor, s.Blue, s.Standby, s.Restored = s.Last, s.Last, Running{}, false, true
+		s.Serving.Adopted = 0
+		if served.Origin != 0 {
+			s.Last++
+			again := Request{ID: fmt.Sprint("restore-", s.Last), Build: served, Patience: DefaultPatience}
+			s.Rollouts = append(s.Rollouts, Rollout{Request: again, Version: s.Last, Phase: Queued, Requested: wall})
+		}
+	})
+}
+
+// start gives a queued rollout its turn.
+func (s *State) start(queued Rollout, wall time.Time) *State {
+	return s.edit(queued.Version, func(s *State, r *Rollout) {
+		build, err := s.Check(r.Request)
+		if err == nil {
+			err = s.Data.Admit(r.Version, build.Tables, r.AllowBreaking)
+		}
+		if r.Build = build; err != nil {
+			r.end(Dropped, err.Error(), wall)
+			return
+		}
+		r.Phase, r.Started = Starting, wall
+	})
+}
+
+func (s *State) drop(version control.Version, reason string, wall time.Time) *State {
+	return s.edit(version, func(s *State, r *Rollout) {
+		s.Data.Drop(version)
+		r.end(Dropped, reason, wall)
+	})
+}
+
+func (s *State) cut(version control.Version, wall time.Time) *State {
+	return s.edit(version, func(s *State, r *Rollout) {
+		switch old := s.Serving.Build; {
+		case r.Rollback:
+			s.Earlier = s.Earlier[:s.earlier(r.Build.Origin)]
+		case old.Origin != 0 && old.Origin != r.Build.Origin:
+			s.Earlier = append(s.Earlier, old)
+			s.Earlier = s.Earlier[max(len(s.Earlier)-(MaxBuilds-1), 0):]
+		default:
+			r.JudgeFor = 0 // there is nothing to go back to
+		}
+		s.Blue, s.Serving, s.Standby = s.Serving, Running{Version: version, Build: r.Build}, false
+		if s.Restored {
+			s.Restored, s.Blue.Build = false, Build{Timeout: s.Blue.Build.Timeout}
+		}
+		s.Data.Cut(version)
+		r.Phase, r.Cut = Draining, wall
+	})
+}
+
+func (r *Rollout) end(phase Phase, reason string, wall time.Time) {
+	r.Phase, r.Reason, r.Ended = phase, reason, wall
+	r.Build.Tables = nil // history needs only the binary's hash
+}

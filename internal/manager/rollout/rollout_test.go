@@ -1,0 +1,122 @@
+package rollout
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/schema"
+)
+
+// Faults and timing are tested by package sim. These tests have no nodes.
+
+type fixture struct {
+	*testing.T
+	*Driver
+	now clock.Time
+}
+
+func newFixture(t *testing.T) *fixture {
+	return &fixture{T: t, Driver: NewDriver(1, &State{Lease: time.Second}, nil), now: 1}
+}
+
+func (f *fixture) submit(request Request) {
+	request.ID = fmt.Sprint("command-", f.state.Last)
+	next, err := f.state.Submit(request, time.Time{})
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Committed(f.now, next)
+}
+
+// settle steps until there is nothing more to log.
+func (f *fixture) settle(swept ...string) {
+	for {
+		facts := Facts{Version: f.state.Serving.Version, Ready: true, StoreFloor: f.state.Last, Swept: swept}
+		if active := f.state.Active(); active.Phase == Starting {
+			facts.Version = active.Version
+		}
+		action := f.Step(f.now, time.Time{}, facts)
+		if action.Commit == nil {
+			return
+		}
+		f.Committed(f.now, action.Commit)
+	}
+}
+
+// table returns a table of form n that converts to and from the older ones.
+func table(n int) []schema.Table {
+	t := schema.Table{Name: "stock", Writable: n}
+	for id := n; id > 0; id-- {
+		t.Forms = append(t.Forms, schema.Form{ID: schema.ID(id)})
+	}
+	return []schema.Table{t}
+}
+
+func TestStateStaysBounded(t *testing.T) {
+	f := newFixture(t)
+	size := func() int {
+		encoded, err := cbor.Marshal(f.state)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(encoded)
+	}
+	var sizes []int
+	for i := range 900 {
+		f.submit(Request{Build: Build{Binary: fmt.Sprintf("%064d", i), Tables: table(1)}, Rollback: i%5 == 4})
+		f.settle()
+		sizes = append(sizes, size())
+	}
+	if sizes[899] > sizes[399] || len(f.state.Builds()) > MaxBuilds || f.state.Serving.Version != 900 {
+		t.Fatalf("version %d: %d bytes grew to %d, with %d builds", f.state.Serving.Version, sizes[399], sizes[899], len(f.state.Builds()))
+	}
+}
+
+func TestQueuedRollbackGoesBackFromTheRollbackAheadOfIt(t *testing.T) {
+	f := newFixture(t)
+	f.submit(Request{Build: Build{Binary: "a"}})
+	f.submit(Request{Build: Build{Binary: "b"}})
+	f.settle()
+	f.submit(Request{Rollback: true})
+	f.submit(Request{Rollback: true})
+	f.settle()
+	last := f.state.Rollouts[3]
+	if got := f.state.Serving; got.Version != 3 || got.Build.Binary != "a" || last.Reason != ErrNoEarlierBuild.Error() {
+		t.Fatalf("%+v serves, and the last rollout is %+v", got, last)
+	}
+}
+
+func TestQueueIsBounded(t *testing.T) {
+	f := newFixture(t)
+	for range MaxQueued {
+		f.submit(Request{})
+	}
+	if _, err := f.state.Submit(Request{ID: "one more"}, time.Time{}); err == nil {
+		t.Fatal("it was queued")
+	}
+}
+
+func TestSweepWaitsForTheRollbackWindow(t *testing.T) {
+	f := newFixture(t)
+	f.submit(Request{Build: Build{Tables: table(1)}})
+	f.submit(Request{Build: Build{Tables: table(2)}})
+	for _, step := range []struct {
+		wait        time.Duration
+		swept, want []string
+	}{
+		{0, nil, nil},
+		{schema.RollbackWindow - 1, nil, nil},
+		{1, nil, []string{"stock"}},
+		{0, []string{"stock"}, nil},
+	} {
+		f.now = f.now.Add(step.wait)
+		if f.settle(step.swept...); !slices.Equal(f.state.Data.Sweeps(2), step.want) {
+			t.Fatalf("%+v: the sweeps are %v", step, f.state.Data.Sweeps(2))
+		}
+	}
+}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/lease"
+)
+
+const holdMachines = 600
+
+// medianHold measures, in simulated time, how long the worst gateway holds requests at a cut.
+func medianHold(t *testing.T, weather weather, unreachable int) time.Duration {
+	var worst []time.Duration
+	for seed := range *holdRuns {
+		w := newWorld(seed, lease.DefaultLength, holdMachines)
+		w.runFor(time.Minute, w.deploy(false))
+		w.weather = weather
+		w.runFor(lease.DefaultLength, nil)
+		for _, n := range w.nodes[:unreachable] {
+			n.cutOff = true
+		}
+		if w.runFor(2*time.Minute, w.deploy(false)); w.failure != nil {
+			t.Fatal(w.failure)
+		}
+		var hold time.Duration
+		for _, n := range w.nodes[unreachable:] {
+			hold = max(hold, n.admitted[2].first-n.admitted[1].last)
+		}
+		worst = append(worst, hold.Round(100*time.Microsecond))
+	}
+	slices.Sort(worst)
+	t.Logf("%d unreachable, %v a packet: the worst hold of each run was %v", unreachable, weather.packet, worst)
+	return worst[len(worst)/2]
+}
+
+// One message in a hundred is delayed by up to 200 ms.
+func TestHolds(t *testing.T) {
+	const goal = 20 * time.Millisecond
+	for _, unreachable := range []int{0, holdMachines / 100} {
+		if medianHold(t, weather{latency: time.Millisecond / 2, slow: 0.01, slowest: 200 * time.Millisecond}, unreachable) > goal {
+			t.Errorf("the median is over %v", goal)
+		}
+	}
+}
+
+// Every gateway needs one answer just before the cut, so a slow leader sets the hold.
+// The requests that it cannot keep up with must not add much to that.
+func TestHoldsWithASlowLeader(t *testing.T) {
+	const packet = 40 * time.Microsecond
+	oneRound := 2 * holdMachines * packet
+	if hold := medianHold(t, weather{latency: time.Millisecond, packet: packet}, 0); hold > oneRound*5/4 {
+		t.Errorf("the median is %v, and one answer to each gateway takes %v", hold, oneRound)
+	}
+}
+
+// The times are simulated, so they do not depend on the host.
+func TestOnlyASilentGatewayDelaysACut(t *testing.T) {
+	for name, c := range map[string]struct {
+		fault func(*world)
+		most  time.Duration
+	}{
+		"healthy":     {func(*world) {}, time.Second},
+		"long dead":   {func(w *world) { w.nodes[0].dead = true; w.runFor(2*length, nil) }, time.Second},
+		"paused":      {func(w *world) { w.nodes[0].pausedUntil = w.now + 2*time.Second }, 5 * time.Second},
+		"just dead":   {func(w *world) { w.nodes[0].dead = true }, lease.Stretch(length) * 10 / 9},
+		"new leader":  {func(w *world) { w.log.leader.dead = true; w.elect(); w.runFor(length/2, nil) }, time.Second},
+		"an old node": {func(w *world) { w.nodes[0].old = true; w.runFor(length, nil) }, lease.Stretch(length) * 10 / 9},
+	} {
+		w := newWorld(1, length, holdMachines)
+		w.runFor(time.Minute, w.deploy(false))
+		w.runFor(length, nil)
+		c.fault(w)
+		began := w.now
+		w.deploy(false)
+		w.log.leader.step()
+		if w.runFor(time.Minute, func() bool { return w.judge.newest == 2 }); w.failure != nil || w.now-began > c.most {
+			t.Errorf("%s: the cut came after %v, with failure %v", name, w.now-began, w.failure)
+		}
+		t.Logf("%s: %v", name, w.now-began)
+	}
+}

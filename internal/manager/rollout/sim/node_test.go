@@ -1,0 +1,171 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/manager/rollout"
+)
+
+// node is one run of a node: a real lease holder, a gateway and some processes.
+type node struct {
+	*host
+	id     control.Incarnation
+	holder *lease.Holder
+	due    alarm
+	// leader is the one that it is connected to, and orders the last that it obeyed.
+	leader *leader
+	orders int
+	oldest control.Version
+	// versions have processes here, in order. Those not ordered are exiting.
+	versions, ordered []control.Version
+	// reached is when it last sent a request that got to the true leader.
+	reached time.Duration
+	// edges has the gateway admit a request at each end of each window.
+	edges [3]alarm
+	// quiet makes its requests end at once, except at an edge, so that it is mostly idle.
+	quiet bool
+	// old makes it a node from before recalls.
+	old bool
+	// admitted holds the span of true time in which it admitted to each version.
+	admitted map[control.Version]*span
+	// owed is the same for the requests since its lease last lapsed, which must not be cut short.
+	owed map[control.Version]*span
+}
+
+func (w *world) newNode() *node {
+	n := &node{host: w.newHost(), id: w.Uint64() | 1, quiet: w.chance(0.3), admitted: map[control.Version]*span{}}
+	n.owed = map[control.Version]*span{}
+	n.holder = lease.NewHolder(n.id)
+	w.after(w.upTo(w.log.state.Lease/4), n.runs(func() {
+		n.ask()
+		n.every(w.log.state.Lease/4, func() {
+			n.admit(false)
+			n.tell()
+		})
+	}))
+	return n
+}
+
+func (n *node) ask() {
+	// A node may cling to a deposed leader for as long as that lives.
+	if n.log.leader != nil && n.leader != n.log.leader && (n.leader == nil || n.leader.dead || n.chance(0.3)) {
+		n.leader, n.orders = n.log.leader, 0
+	}
+	request, sent := n.holder.Ask(n.clock()), n.now
+	request.Yields = request.Yields && !n.old
+	if l := n.leader; l != nil {
+		n.send(n.host, l.host, func() { l.inTurn(func() { l.renew(n, request, sent) }) })
+	}
+	n.due.reset(n.host, n.holder.Due(), n.ask)
+}
+
+func (n *node) notice(recall lease.Recall) {
+	if n.leader != nil {
+		n.holder.Notice(recall)
+		n.due.reset(n.host, n.holder.Due(), n.ask)
+	}
+}
+
+func (n *node) take(grant lease.Grant) {
+	if n.admit(false); n.old {
+		grant.Recall = 0
+	}
+	if n.clock() >= n.holder.Rights().Until {
+		clear(n.owed)
+	}
+	n.holder.Take(n.clock(), grant)
+	n.due.reset(n.host, n.holder.Due(), n.ask)
+	n.admit(false)
+	n.judgeLease(n)
+	rights := n.holder.Rights()
+	for i, edge := range []clock.Time{rights.Older.Until - 2, rights.Newer.From, rights.Newer.Until - 2} {
+		if edge > n.clock() {
+			n.edges[i].reset(n.host, edge, func() {
+				n.admit(true)
+				n.tell()
+			})
+		}
+	}
+	if rights.Newer.From > n.clock() {
+		n.tell()
+	}
+}
+
+// admit offers the gateway a request, which lasts up to its version's timeout.
+func (n *node) admit(atEdge bool) {
+	n.judgeWork(n)
+	version, _, ok := n.holder.Rights().Admit(n.clock())
+	if !ok && len(n.admitted) > 0 {
+		n.judge.refused++
+	}
+	if version == 0 {
+		return
+	}
+	n.judgeAdmission(n, version)
+	lasts := n.judge.timeouts[version]
+	if n.quiet && !atEdge {
+		lasts = 0
+	} else if n.chance(0.7) {
+		lasts = n.upTo(lasts / 10)
+	}
+	ends := n.now + n.until(n.clock().Add(lasts)-1)
+	widen(n.admitted, version, n.now, ends)
+	widen(n.owed, version, n.now, ends)
+}
+
+func (n *node) runsExactly(versions []rollout.Staged) bool {
+	return slices.EqualFunc(n.ordered, versions, func(v control.Version, s rollout.Staged) bool { return v == s.Version })
+}
+
+func (n *node) obey(from *leader, sequence int, versions []rollout.Staged) {
+	if from != n.leader || sequence <= n.orders {
+		return
+	}
+	before := n.ordered
+	n.orders, n.ordered = sequence, nil
+	for _, v := range versions {
+		if v.Version < n.oldest {
+			continue
+		}
+		if i := slices.Index(n.versions, v.Adopted); i >= 0 && !n.old && slices.Contains(before, v.Adopted) {
+			n.versions[i] = v.Version
+		}
+		if n.ordered = append(n.ordered, v.Version); !slices.Contains(n.versions, v.Version) {
+			n.versions = append(n.versions, v.Version)
+		}
+	}
+	if slices.Sort(n.versions); len(n.ordered) > 0 {
+		n.oldest = n.ordered[0]
+	}
+	n.judgeLease(n)
+	n.tell()
+	exit := n.upTo(n.log.state.Lease / 10)
+	if n.log.flaky && n.chance(0.2) {
+		exit = n.upTo(5 * n.log.state.Lease) // a process that hangs
+	}
+	n.after(exit, n.runs(func() {
+		n.versions = slices.DeleteFunc(n.versions, func(v control.Version) bool { return !slices.Contains(n.ordered, v) })
+		n.tell()
+	}))
+}
+
+func (n *node) tell() {
+	l := n.leader
+	if l == nil {
+		return
+	}
+	status := control.Status{Machine: control.Machine{Incarnation: n.id}, Oldest: n.oldest}
+	for _, v := range n.versions {
+		idle := true
+		for older, requests := range n.admitted {
+			idle = idle && (older > v || requests.busyUntil < n.now)
+		}
+		drained := idle && n.holder.Rights().Closed(v, n.clock())
+		status.Versions = append(status.Versions, control.VersionStatus{Version: v, Drained: drained})
+	}
+	n.send(n.host, l.host, func() { l.hear(status) })
+}

@@ -1,0 +1,135 @@
+// Package logbook keeps the latest lines that a machine's programs have logged,
+// so that an operator can read the whole fleet's from one place. It is no
+// archive: every line also goes to the node's own output.
+package logbook
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"sort"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+const (
+	// capacity bounds the bytes that a book keeps, and longestLine one line.
+	capacity    = 1 << 20
+	longestLine = 8 << 10
+	lineCost    = 64
+	service     = "logs"
+)
+
+// Line is one line of output.
+type Line struct {
+	Number uint64    `json:"-" cbor:"Number"`
+	Time   time.Time `json:"time"`
+	// Version is that of the process that wrote it, or 0 for the node.
+	Version uint64 `json:"version"`
+	Text    string `json:"text"`
+}
+
+// Query selects the last Limit lines after a number that contain some text.
+type Query struct {
+	After    uint64
+	Contains string
+	Limit    int
+}
+
+var search = rpc.Op[Query, []Line](1)
+
+// Book holds the latest lines.
+type Book struct {
+	out io.Writer
+
+	mu    sync.Mutex
+	lines []Line
+	size  int
+	last  uint64
+}
+
+// New returns a book that copies everything to out.
+func New(out io.Writer) *Book { return &Book{out: out} }
+
+// Writer returns a writer for one source of lines, to be used by one goroutine at a time.
+func (b *Book) Writer(version uint64) io.Writer { return b.WriterOf(func() uint64 { return version }) }
+
+// WriterOf is Writer for a process whose version may change.
+func (b *Book) WriterOf(version func() uint64) io.Writer { return &writer{book: b, version: version} }
+
+type writer struct {
+	book    *Book
+	version func() uint64
+	partial []byte
+}
+
+func (w *writer) Write(p []byte) (int, error) {
+	for line := range bytes.Lines(p) {
+		w.partial = append(w.partial, line...)
+		if bytes.HasSuffix(line, []byte("\n")) || len(w.partial) >= longestLine {
+			_, _ = w.book.out.Write(w.partial) // a broken log must not stop the program
+			w.book.add(w.version(), bytes.TrimRight(w.partial[:min(len(w.partial), longestLine)], "\r\n"))
+			w.partial = w.partial[:0]
+		}
+	}
+	return len(p), nil
+}
+
+func (b *Book) add(version uint64, text []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.last++
+	b.lines = append(b.lines, Line{b.last, time.Now(), version, strings.ToValidUTF8(string(text), "\ufffd")})
+	b.size += len(b.lines[len(b.lines)-1].Text) + lineCost
+	for b.size > capacity {
+		b.size -= len(b.lines[0].Text) + lineCost
+		b.lines = b.lines[1:]
+	}
+}
+
+// Search returns the lines that match, oldest first.
+func (b *Book) Search(q Query) []Line {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if q.After > b.last { // the number is from before a restart
+		q.After = 0
+	}
+	var found []Line
+	for _, line := range b.lines[sort.Search(len(b.lines), func(i int) bool { return b.lines[i].Number > q.After }):] {
+		if strings.Contains(line.Text, q.Contains) {
+			found = append(found, line)
+		}
+	}
+	return found[max(0, len(found)-max(q.Limit, 0)):]
+}
+
+// Serve lets operators search the book.
+func (b *Book) Serve(server *rpc.Server) {
+	mux := rpc.NewMux()
+	search.Handle(mux, func(_ context.Context, q Query) ([]Line, error) { return b.Search(q), nil })
+	server.Handle(service, []pki.Role{pki.Admin}, mux.Accept)
+}
+
+// Client searches the books of nodes.
+type Client struct{ pool *rpc.Pool }
+
+// NewClient returns a client that keeps its connections until Close.
+func NewClient(dialer *rpc.Dialer) Client {
+	return Client{rpc.NewPool(dialer, rpc.Target{Role: pki.Node, Service: service})}
+}
+
+// Search searches the book of the node at address.
+func (c Client) Search(ctx context.Context, address string, q Query) ([]Line, error) {
+	conn, err := c.pool.Get(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return search.Call(ctx, conn, q)
+}
+
+// Close closes the client's connections.
+func (c Client) Close() { c.pool.Close() }

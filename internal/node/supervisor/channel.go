@@ -1,0 +1,140 @@
+package supervisor
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"reflect"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// A process asks for more orders as soon as it has the last, and gets some with
+// each lease. One that does not ask is stalled, and so is given no work. In the
+// end it is killed.
+const (
+	stalledAfter = 5 * time.Second
+	killedAfter  = time.Minute
+)
+
+// channel is the node's end of the control socket of one process.
+type channel struct {
+	server  *rpc.Server
+	process *process
+	changed func()
+
+	mu           sync.Mutex
+	orders, sent control.ProcessOrders
+	fresh        sleep.Bell // rings when orders change
+	told         control.ProcessStatus
+	stalled      bool
+	stall, kill  *time.Timer // they run while no watch is waiting
+}
+
+func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() control.Version) *channel {
+	c := &channel{server: &rpc.Server{}, process: p, changed: s.config.Changed}
+	c.stall = time.AfterFunc(stalledAfter, func() { c.set(func() { c.stalled = true }) })
+	c.kill = time.AfterFunc(killedAfter, func() {
+		slog.Error("killing a process that has stopped answering", "version", version(), "pid", p.cmd.Process.Pid)
+		_ = p.cmd.Process.Kill() // it may have exited
+	})
+	mux := rpc.NewMux()
+	control.StartProcess.Handle(mux, func(context.Context, control.None) (control.Setup, error) {
+		return control.Setup{Machine: s.config.Machine.Name, Incarnation: p.incarnation, DialFrom: s.config.Dialer.From}, nil
+	})
+	control.WatchProcess.Handle(mux, c.watch)
+	control.TellProcess.Handle(mux, func(_ context.Context, status control.ProcessStatus) (control.None, error) {
+		c.set(func() { c.told = status })
+		return control.None{}, nil
+	})
+	control.SendProfile.Handle(mux, func(_ context.Context, profile control.Profile) (control.None, error) {
+		s.addProfile(version(), profile)
+		return control.None{}, nil
+	})
+	c.server.Handle(control.NodeService, nil, mux.Accept)
+	go c.server.ServeConn(conn)
+	return c
+}
+
+func (c *channel) set(edit func()) {
+	c.mu.Lock()
+	edit()
+	c.mu.Unlock()
+	c.changed()
+}
+
+// order replaces the process's orders, and wakes its watch if they differ.
+func (c *channel) order(orders control.ProcessOrders) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	orders.Sequence = c.orders.Sequence
+	if reflect.DeepEqual(orders, c.orders) {
+		return
+	}
+	if stage := orders.Versions[0].Stage; orders.Sequence == 0 || stage != c.orders.Versions[0].Stage {
+		c.process.setExpendable(stage == control.Starting || stage == control.Standby)
+	}
+	orders.Sequence++
+	c.orders = orders
+	c.fresh.Ring()
+}
+
+func (c *channel) watch(ctx context.Context, have uint64) (control.ProcessOrders, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stall.Stop()
+	c.kill.Stop()
+	if c.stalled {
+		c.stalled = false
+		c.changed()
+	}
+	for c.orders.Sequence <= have {
+		fresh := c.fresh.Next()
+		c.mu.Unlock()
+		select {
+		case <-fresh:
+		case <-ctx.Done():
+		}
+		c.mu.Lock()
+		if ctx.Err() != nil {
+			return control.ProcessOrders{}, ctx.Err()
+		}
+	}
+	c.stall.Reset(stalledAfter)
+	c.kill.Reset(killedAfter)
+	reply := c.orders
+	if have == c.sent.Sequence {
+		reply.Orders = reply.Since(c.sent.Orders)
+	}
+	c.sent = c.orders
+	return reply, nil
+}
+
+// reported returns what the process last said of itself. The modules of a
+// stalled one still hold their memory, but take no calls.
+func (c *channel) reported() control.ProcessStatus {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	status := c.told
+	if c.stalled {
+		status.Busy = slices.Clone(status.Busy)
+		for _, running := range status.Running {
+			status.Busy = append(status.Busy, running.Module)
+		}
+		status.Running = nil
+	}
+	return status
+}
+
+func (c *channel) close() {
+	c.server.Close()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.stall.Stop()
+	c.kill.Stop()
+}

@@ -1,0 +1,74 @@
+package supervisor
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/cluster/pki"
+)
+
+// stagger is the most that a fetch waits beside another version. The fleet's machines
+// would otherwise connect, and later start the process, in the same few milliseconds,
+// and a request would meet that at each of its hops. A binary that is here does not wait.
+const stagger = 500 * time.Millisecond
+
+// fetch gets a version's binary, trying again for as long as the version is wanted.
+func (s *Supervisor) fetch(v *version, hash string, beside bool) {
+	if beside && !s.config.Blobs.Has(hash) && !sleep.For(v.ctx, rand.N(stagger)) {
+		return
+	}
+	s.prune()
+	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+		err := s.fetchOnce(v, hash)
+		if path, absent := s.config.Blobs.Path(hash); absent == nil {
+			s.change(func() { v.binary, v.problem = path, "" })
+			return
+		}
+		// A source that lacks the binary or is away is no problem of this machine's.
+		if err != nil && !errors.Is(err, outcome.ErrRefused) && !errors.Is(err, outcome.ErrUnknown) {
+			s.change(func() { v.problem = err.Error() })
+		}
+		if !sleep.AtMost(v.ctx, pause+rand.N(pause), v.newSources) {
+			return
+		}
+	}
+}
+
+// fetchOnce tries each source. It returns the first error.
+func (s *Supervisor) fetchOnce(v *version, hash string) (first error) {
+	s.mu.Lock()
+	sources, managers := v.orders.Sources, s.orders.Managers
+	s.mu.Unlock()
+	for _, source := range sources {
+		role := pki.Node
+		if slices.Contains(managers, source) {
+			role = pki.Manager
+		}
+		err := s.config.Blobs.Fetch(v.ctx, s.config.Dialer, role, hash, []string{source})
+		if err == nil {
+			return nil
+		}
+		if first == nil {
+			first = err
+		}
+	}
+	return first
+}
+
+// prune deletes the binaries of versions that are no longer here.
+func (s *Supervisor) prune() {
+	s.mu.Lock()
+	var wanted []string
+	for _, v := range s.versions {
+		wanted = append(wanted, v.orders.Release.Binary)
+	}
+	s.mu.Unlock()
+	if err := s.config.Blobs.KeepOnly(wanted); err != nil {
+		slog.Warn("cannot delete old binaries", "cause", err)
+	}
+}

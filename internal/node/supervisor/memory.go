@@ -1,0 +1,52 @@
+package supervisor
+
+import (
+	"context"
+
+	"github.com/placewell/placewell/internal/node/supervisor/reserve"
+)
+
+// leastHeadroom is the least room for garbage above the modules' live heap.
+const leastHeadroom = 192 << 20
+
+// memoryLimit returns the bytes that one version should hold, garbage included.
+func (s *Supervisor) memoryLimit() int64 {
+	modules := s.config.Machine.ModuleMemory
+	return modules + max(modules/8, leastHeadroom)
+}
+
+// keepReserve starts the goroutine that keeps memory ready for rollouts, until Close.
+func (s *Supervisor) keepReserve() {
+	s.reserve = reserve.New(reserve.Config{Cores: s.config.Machine.Cores, Limit: s.memoryLimit(), Usage: s.memoryUsage, CPU: s.CPU})
+	var ctx context.Context
+	ctx, s.freeReserve = context.WithCancel(context.Background())
+	if !s.config.NoReserve {
+		s.running.Go(func() { s.reserve.Run(ctx) })
+	}
+}
+
+// Reserved returns the bytes that are being kept ready for a rollout.
+func (s *Supervisor) Reserved() int64 { return s.reserve.Held() }
+
+func (s *Supervisor) memoryUsage() (u reserve.Usage) {
+	s.mu.Lock()
+	u.Changing = len(s.versions) > 1
+	byVersion := map[*version][]*process{}
+	for _, v := range s.versions {
+		for _, sl := range v.slots {
+			u.Changing = u.Changing || sl.process == nil || !sl.ready()
+			if sl.process != nil {
+				byVersion[v] = append(byVersion[v], sl.process)
+			}
+		}
+	}
+	s.mu.Unlock()
+	for _, processes := range byVersion {
+		var held int64
+		for _, p := range processes {
+			held += privateMemory(p.statm)
+		}
+		u.Largest, u.Total = max(u.Largest, held), u.Total+held
+	}
+	return u
+}

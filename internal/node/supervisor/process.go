@@ -1,0 +1,115 @@
+package supervisor
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/processor"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/transport/route"
+)
+
+const (
+	// Ports is how many ports after the node's own its processes may take.
+	Ports = 32
+	// outputWait is how long the output of a process that has exited is still read, since
+	// a child of its own may hold the pipe open.
+	outputWait = 5 * time.Second
+)
+
+// process is one run of a user's binary.
+type process struct {
+	*channel
+	incarnation control.Incarnation
+	address     string
+	cmd         *exec.Cmd
+	lastWords   lastWords
+	usedCPU     time.Duration
+	// statm is the process's file of that name in /proc, or nil if there is none.
+	statm *os.File
+}
+
+// start runs the binary. The node opens its sockets, so that their addresses are
+// known, and connections to them queue, from the first instant.
+func (s *Supervisor) start(version func() control.Version, binary string) (*process, error) {
+	p := &process{incarnation: rand.Uint64() | 1}
+	var inherited []*os.File
+	defer func() {
+		for _, f := range inherited {
+			f.Close()
+		}
+	}()
+	ours, theirs, err := socketPair()
+	if err != nil {
+		return nil, err
+	}
+	peers, port, peersErr := listenAfter(s.config.Listen)
+	local, localErr := listen("unix", route.LocalAddress(p.incarnation))
+	inherited = []*os.File{theirs, peers, local} // ControlFD, PeerFD, LocalFD
+
+	host, _, _ := net.SplitHostPort(s.config.Machine.Address)
+	p.address = net.JoinHostPort(host, strconv.Itoa(port))
+	p.cmd = exec.Command(binary)
+	p.cmd.Args[0] = fmt.Sprintf("placewell-version-%d", version())
+	p.cmd.Env = append(s.limits(), os.Environ()...) // the operator's own settings win
+	p.cmd.Env = append(p.cmd.Env, control.RoleEnv+"="+control.RoleAgent)
+	p.cmd.ExtraFiles = inherited
+	p.cmd.Stdout = io.MultiWriter(s.config.Logs.WriterOf(version), &p.lastWords)
+	p.cmd.Stderr = p.cmd.Stdout
+	// Its own group keeps a terminal's Ctrl-C from it, so that the node can drain first.
+	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	continueIfOrphaned(p.cmd.SysProcAttr)
+	p.cmd.WaitDelay = outputWait
+	if err = errors.Join(peersErr, localErr); err == nil {
+		err = processor.Lend(p.cmd.Start)
+	}
+	if err != nil {
+		ours.Close()
+		return nil, fmt.Errorf("cannot start the binary: %w", err)
+	}
+	p.statm, _ = os.Open(fmt.Sprintf("/proc/%d/statm", p.cmd.Process.Pid))
+	p.channel = s.openChannel(ours, p, version)
+	return p, nil
+}
+
+// limits returns the settings that fit a process's Go runtime to the machine.
+func (s *Supervisor) limits() []string {
+	return []string{
+		fmt.Sprintf("GOMEMLIMIT=%d", s.memoryLimit()),
+		fmt.Sprintf("GOMAXPROCS=%d", int(math.Ceil(s.config.Machine.Cores))),
+		fmt.Sprintf("%s=%d", control.HeapEnv, s.reserve.VersionSize()),
+	}
+}
+
+// wait returns why the process exited.
+func (p *process) wait() error {
+	awaitExit(p.cmd.Process.Pid)
+	_ = p.cmd.Wait() // ProcessState says more
+	p.close()
+	p.statm.Close()
+	if p.lastWords.line == "" {
+		return fmt.Errorf("the process ended with %s", p.cmd.ProcessState)
+	}
+	return fmt.Errorf("the process ended with %s: %s", p.cmd.ProcessState, p.lastWords.line)
+}
+
+func (p *process) status() control.ProcessStatus {
+	status := p.reported()
+	status.Incarnation, status.Address, status.PID = p.incarnation, p.address, p.cmd.Process.Pid
+	return status
+}
+
+// cpu never falls, not even once the process has been reaped.
+func (p *process) cpu() time.Duration {
+	p.usedCPU = max(p.usedCPU, cpuOf(p.cmd.Process.Pid))
+	return p.usedCPU
+}

@@ -1,0 +1,101 @@
+package supervisor
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+const (
+	firstBackoff   = 50 * time.Millisecond
+	longestBackoff = 5 * time.Second
+	// A process that has run for steadyAfter is restarted without a wait again.
+	steadyAfter = 30 * time.Second
+)
+
+// slot is a place for one process, which is restarted until the slot is dropped.
+type slot struct {
+	name    string
+	version *version
+	// wanted is the slot as it was last ordered. It stays when the slot is dropped.
+	wanted  control.Slot
+	process *process // nil between runs
+	crashes int
+	exits   int // the crashes that no signal caused
+	problem string
+	ctx     context.Context // ends when it is dropped
+	drop    context.CancelCauseFunc
+}
+
+func (s *Supervisor) addSlot(v *version, name string) *slot {
+	ctx, drop := context.WithCancelCause(v.ctx)
+	sl := &slot{name: name, version: v, ctx: ctx, drop: drop}
+	v.slots[name] = sl
+	binary := v.binary
+	s.running.Go(func() {
+		s.keepRunning(ctx, sl, v.number.Load, binary)
+		s.change(func() { delete(v.slots, name) })
+	})
+	return sl
+}
+
+func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, version func() control.Version, binary string) {
+	for backoff := firstBackoff; ctx.Err() == nil; backoff = min(2*backoff, longestBackoff) {
+		began := time.Now()
+		err := s.runOnce(sl, version, binary)
+		if ctx.Err() != nil {
+			return
+		}
+		slog.Error("a process has crashed", "version", version(), "slot", sl.name, "cause", err)
+		s.change(func() { sl.crashes, sl.problem = sl.crashes+1, err.Error() })
+		if time.Since(began) > steadyAfter {
+			backoff = firstBackoff
+		}
+		sleep.For(ctx, backoff)
+	}
+}
+
+// runOnce runs a process until it exits, and returns why it did.
+func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary string) error {
+	p, err := s.start(version, binary)
+	if err != nil {
+		return err
+	}
+	s.change(func() { sl.process = p })
+	running, exited := context.WithCancel(context.Background())
+	s.running.Go(func() { s.stopWhenDropped(running, p, sl) })
+	err = p.wait()
+	exited()
+	s.change(func() {
+		s.exitedCPU += p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
+		if sl.process = nil; p.cmd.ProcessState.ExitCode() > 0 && sl.ctx.Err() == nil {
+			sl.exits++
+		}
+	})
+	return err
+}
+
+// ready reports whether the slot's process runs its modules and no others. It goes by
+// the orders, since a process that is freeing memory may not get to say that it is busy.
+func (sl *slot) ready() bool {
+	status := sl.process.reported()
+	if sl.ctx.Err() != nil || len(status.Busy) > 0 {
+		return false
+	}
+	wanted := sl.wanted.Modules
+	unwanted := func(m control.ModuleStatus) bool { return !slices.Contains(wanted, m.Module) }
+	return len(status.Running) == len(wanted) && !slices.ContainsFunc(status.Running, unwanted)
+}
+
+func (sl *slot) status() control.ProcessStatus {
+	status := control.ProcessStatus{Problem: sl.problem}
+	if sl.process != nil {
+		status = sl.process.status()
+	}
+	status.Slot, status.Crashes, status.Exits = sl.name, sl.crashes, sl.exits
+	return status
+}

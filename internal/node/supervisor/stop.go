@@ -1,0 +1,68 @@
+package supervisor
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+// droppedGrace is how long a version that was never cut to may take to exit, if another waits.
+const droppedGrace = time.Second
+
+// errRetired is why a process stops when another version goes on serving.
+var errRetired = errors.New("the version has been retired")
+
+// stopWhenDropped asks a process to stop once its slot is dropped, and kills it if it
+// does not. It returns when running ends, which is when the process has exited.
+//
+// No request is killed before its route's timeout. The time to close is counted only once
+// the longest of those has passed, or the manager has found that no request is in flight.
+func (s *Supervisor) stopWhenDropped(running context.Context, p *process, sl *slot) {
+	select {
+	case <-sl.ctx.Done():
+	case <-running.Done():
+		return
+	}
+	if errors.Is(context.Cause(sl.ctx), errRetired) {
+		p.yield()
+	}
+	_ = p.cmd.Process.Signal(syscall.SIGTERM) // it may have exited
+	if !errors.Is(context.Cause(sl.ctx), errRetired) {
+		select {
+		case <-time.After(sl.version.longestRequest):
+		case <-sl.version.ordered.Done():
+		case <-running.Done():
+		}
+	}
+	asked := time.Now()
+	select {
+	case <-time.After(s.closeTimeout):
+	case <-sl.version.inTheWay:
+		sleep.For(running, droppedGrace-time.Since(asked))
+	case <-running.Done():
+	}
+	if running.Err() == nil {
+		slog.Error("killing a process that has not stopped in time", "version", sl.version.number.Load(), "slot", sl.name)
+		_ = p.cmd.Process.Kill() // it may have exited
+	}
+}
+
+// makeRoom hurries the exit of a version that was dropped before its cut. It has served
+// nobody, so an open function or a check that hangs need not hold up the next deploy.
+func (s *Supervisor) makeRoom() {
+	for _, v := range s.versions {
+		if v.ordered.Err() == nil || v.orders.Stage != control.Starting {
+			continue
+		}
+		select {
+		case <-v.inTheWay:
+		default:
+			close(v.inTheWay)
+		}
+	}
+}

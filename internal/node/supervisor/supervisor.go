@@ -1,0 +1,304 @@
+// Package supervisor makes a machine's processes match its orders: it fetches
+// each version's binary, runs one process for each slot, restarts what crashes,
+// and passes orders and the lease down and statuses up.
+//
+// One mutex guards all of its state. Each version has a goroutine that fetches
+// its binary, and each slot one that runs its process. One more throttles a version
+// while it starts or exits, and one keeps the reserve of memory. None does I/O while
+// it holds the mutex.
+package supervisor
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/blob"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/node/logbook"
+	"github.com/placewell/placewell/internal/node/supervisor/reserve"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// mostVersions is how many versions may have processes on a machine at once.
+const mostVersions = 2
+
+// Config describes the machine.
+type Config struct {
+	Machine control.Machine
+	// Listen is the node's own HOST:PORT. Processes take the ports after it.
+	Listen string
+	Dialer *rpc.Dialer
+	Blobs  *blob.Store
+	Logs   *logbook.Book
+	// Credential is the one that processes are given.
+	Credential *pki.Credential
+	// NoReserve leaves the memory that a rollout needs free between rollouts.
+	NoReserve bool
+	// Changed is called when Status may have changed. It must not block.
+	Changed func()
+}
+
+// Supervisor runs the processes of one machine.
+type Supervisor struct {
+	config  Config
+	running sync.WaitGroup
+	meter   func() time.Duration
+	// closeTimeout is control.CloseTimeout, except in tests.
+	closeTimeout time.Duration
+	// changed wakes the throttle, so that no process works unseen while it stops others.
+	changed     chan struct{}
+	reserve     *reserve.Keeper
+	freeReserve context.CancelFunc
+
+	mu       sync.Mutex
+	orders   control.Orders
+	rights   lease.Rights
+	versions map[control.Version]*version
+	profiles map[control.Version]*control.Profile
+	// cut wakes the supervisor at the instant of a logged cut. It is nil before the first.
+	cut *time.Timer
+	// exitedCPU is what the processes that have exited used.
+	exitedCPU  time.Duration
+	throttling bool
+	closed     bool
+}
+
+type version struct {
+	// These two are read without the mutex. Number changes if a rollback adopts the version.
+	number         atomic.Uint64
+	longestRequest time.Duration
+
+	orders control.VersionOrders
+	// binary is the executable's path, once it is here.
+	binary  string
+	problem string
+	// newSources holds a token when the fetch should try again at once.
+	newSources chan struct{}
+	slots      map[string]*slot
+	budget     *budget         // nil until it is throttled
+	ctx        context.Context // ends when the version is no longer wanted
+	drop       context.CancelCauseFunc
+	// ordered ends when the version has left the orders, and so has no request in flight
+	// anywhere. It outlasts ctx if the supervisor is closed.
+	ordered context.Context
+	unorder context.CancelFunc
+	// inTheWay is closed if the version was dropped before its cut, and another waits for its place.
+	inTheWay chan struct{}
+}
+
+// New returns a supervisor with no orders.
+func New(config Config) *Supervisor {
+	s := &Supervisor{
+		config: config, closeTimeout: control.CloseTimeout, changed: make(chan struct{}, 1),
+		versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{},
+	}
+	s.meter = cpuMeter(config.Machine.Cores, s.ownCPU)
+	s.keepReserve()
+	return s
+}
+
+// Apply replaces the orders, which must be whole.
+func (s *Supervisor) Apply(orders control.Orders) {
+	s.change(func() { s.orders = orders })
+}
+
+// SetRights hands a renewed lease to the processes.
+func (s *Supervisor) SetRights(rights lease.Rights) {
+	s.change(func() { s.rights = rights })
+}
+
+// Close stops every process, and returns when they have finished their requests and
+// exited. They need orders and the lease until then.
+func (s *Supervisor) Close() {
+	s.change(func() { s.closed = true })
+	s.freeReserve()
+	s.running.Wait()
+}
+
+// change runs edit under the mutex, and then acts on the new state.
+func (s *Supervisor) change(edit func()) {
+	s.mu.Lock()
+	edit()
+	s.reconcile()
+	if processes, _ := s.background(); len(processes) > 0 && !s.throttling {
+		s.throttling = true
+		s.running.Go(s.throttle)
+	}
+	s.mu.Unlock()
+	sleep.Wake(s.changed)
+	s.config.Changed()
+}
+
+func (s *Supervisor) reconcile() {
+	var why error
+	if len(s.orders.Versions) > 0 && !s.closed {
+		why = errRetired
+	}
+	for _, orders := range s.orders.Versions {
+		s.adopt(orders)
+	}
+	for number, v := range s.versions {
+		if s.orders.Find(number).Version == 0 {
+			v.unorder()
+		}
+		if s.closed || v.ordered.Err() != nil {
+			v.drop(why)
+			if len(v.slots) == 0 {
+				delete(s.versions, number)
+			}
+		}
+	}
+	for _, orders := range s.orders.Versions {
+		v := s.versions[orders.Version]
+		if v != nil && v.ctx.Err() != nil && len(v.slots) == 0 { // wanted again, and its old processes have gone
+			delete(s.versions, orders.Version)
+			v = nil
+		}
+		if v == nil && !s.closed && len(s.versions) < mostVersions && orders.Release != nil {
+			v = s.addVersion(orders)
+		}
+		if v == nil {
+			s.makeRoom()
+		}
+		if v != nil && v.ordered.Err() == nil {
+			if !slices.Equal(v.orders.Sources, orders.Sources) && len(v.newSources) == 0 {
+				v.newSources <- struct{}{}
+			}
+			v.orders = orders
+			s.reconcileSlots(v)
+		}
+	}
+	// A process that is stopping may have requests to finish for as long as their timeouts,
+	// so it needs the lease, its peers and the shard map like any other.
+	for _, v := range s.versions {
+		for _, sl := range v.slots {
+			if sl.process != nil {
+				sl.process.order(s.processOrders(v, sl.wanted))
+			}
+		}
+	}
+}
+
+func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
+	v := &version{
+		longestRequest: orders.Release.Program.LongestTimeout(),
+		orders:         orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1), inTheWay: make(chan struct{}),
+	}
+	v.number.Store(orders.Version)
+	v.ordered, v.unorder = context.WithCancel(context.Background())
+	v.ctx, v.drop = context.WithCancelCause(context.Background())
+	s.versions[orders.Version] = v
+	beside := len(s.versions) > 1
+	s.running.Go(func() { s.fetch(v, orders.Release.Binary, beside) })
+	return v
+}
+
+func (s *Supervisor) reconcileSlots(v *version) {
+	var why error
+	if s.startsBesideAnother(v) {
+		why = errRetired
+	}
+	for name, sl := range v.slots {
+		if !slices.ContainsFunc(v.orders.Slots, func(wanted control.Slot) bool { return wanted.Name == name }) {
+			sl.drop(why)
+		}
+	}
+	if v.binary == "" || v.ctx.Err() != nil {
+		return
+	}
+	for _, wanted := range v.orders.Slots {
+		sl := v.slots[wanted.Name]
+		if sl == nil {
+			sl = s.addSlot(v, wanted.Name)
+		}
+		if !slices.Equal(sl.wanted.Modules, wanted.Modules) {
+			s.reserve.Expect()
+		}
+		sl.wanted = wanted
+	}
+}
+
+// processOrders returns the part of the node's orders that concerns one slot.
+func (s *Supervisor) processOrders(v *version, slot control.Slot) control.ProcessOrders {
+	own := v.orders
+	own.Slots, own.Sources, own.Stage = []control.Slot{slot}, nil, s.stage(v)
+	if len(v.orders.Slots) == 0 || slot.Name != v.orders.Slots[0].Name {
+		own.Sweep = nil
+	}
+	orders := s.orders
+	orders.Sequence, orders.Versions = 0, []control.VersionOrders{own}
+	return control.ProcessOrders{Orders: orders, LeasedUntil: s.rights.LeasedUntil(v.number.Load()), Credential: s.config.Credential.Encode()}
+}
+
+// stage returns the stage that a version's processes are told. The manager says Serving
+// once the cut is logged, which is ahead of its instant, while gateways still admit to
+// the older version. Processes start writing and background work when they are told, so
+// they hear only once the node's own rights prove that the instant has passed.
+//
+// A node that was away gets its lease back before its orders. So the rights also overrule
+// orders that would let a replaced version work again.
+func (s *Supervisor) stage(v *version) control.Stage {
+	now := clock.Now()
+	switch {
+	case v.orders.Version == s.rights.Standby:
+		return control.Standby
+	case v.orders.Stage != control.Starting && s.rights.Closed(v.orders.Version, now):
+		return max(v.orders.Stage, control.Draining)
+	case v.orders.Stage != control.Serving || s.rights.Begun(v.orders.Version, now):
+		return v.orders.Stage
+	}
+	if wait := s.rights.Newer.From.Sub(now); wait > 0 {
+		if s.cut != nil {
+			s.cut.Stop()
+		}
+		s.cut = time.AfterFunc(wait, func() { s.change(func() {}) })
+	}
+	return control.Starting
+}
+
+// Status returns the state of each version, oldest first, apart from what only
+// the gateway knows.
+func (s *Supervisor) Status() []control.VersionStatus {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var statuses []control.VersionStatus
+	for _, number := range slices.Sorted(maps.Keys(s.versions)) {
+		v := s.versions[number]
+		status := control.VersionStatus{Version: number, HasBinary: v.binary != "", Problem: v.problem}
+		for _, name := range slices.Sorted(maps.Keys(v.slots)) {
+			status.Processes = append(status.Processes, v.slots[name].status())
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+// TakeProfiles returns what the processes have reported since the last call.
+func (s *Supervisor) TakeProfiles() []control.Profile {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var profiles []control.Profile
+	for _, p := range s.profiles {
+		profiles = append(profiles, *p)
+	}
+	clear(s.profiles)
+	return profiles
+}
+
+func (s *Supervisor) addProfile(version control.Version, p control.Profile) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if sum := s.profiles[version]; sum != nil {
+		p.Edges, p.Costs = append(sum.Edges, p.Edges...), append(sum.Costs, p.Costs...)
+	}
+	p.Version = version
+	s.profiles[version] = &p
+}

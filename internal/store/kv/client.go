@@ -1,0 +1,182 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// Patience is how long an operation waits for a shard to serve again, unless
+// its context ends first.
+const Patience = 10 * time.Second
+
+var (
+	errNoShards = errors.New("the cluster has no store shard yet")
+	errMoving   = errors.New("the key is moving between shards")
+)
+
+// Client is a Store whose records are on shard servers. It finds each shard's
+// serving member and follows it through failures. It is safe for concurrent use.
+type Client struct {
+	dialer *rpc.Dialer
+	pool   *rpc.Pool
+	ctx    context.Context // ends with Close
+	cancel context.CancelFunc
+
+	mu          sync.Mutex // held to replace routes
+	routes      atomic.Pointer[routes]
+	incarnation uint64 // of the next link
+}
+
+// routes is a map with the links to its shards.
+type routes struct {
+	Map
+	links []*link
+	// owner is each slot's shard once the map has settled, and giver its shard
+	// before the move.
+	owner, giver *[Slots]uint8
+	// given holds, for each shard, a slot below which it has given up all that it
+	// will. Shards give up slots in order.
+	given []atomic.Int32
+}
+
+// NewClient returns a client with no map. No other client of the cluster may
+// ever have the same incarnation.
+func NewClient(dialer *rpc.Dialer, incarnation uint64) *Client {
+	// Giving up on a silent server is safe, since its writes are sent again.
+	patience := rpc.Patience{GiveUp: 1500 * time.Millisecond}
+	c := &Client{
+		incarnation: incarnation,
+		dialer:      dialer,
+		pool:        rpc.NewPool(dialer, rpc.Target{Role: pki.Store, Service: Service, Patience: patience}),
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.routes.Store(&routes{})
+	return c
+}
+
+// SetMap adopts m if it is valid and newer than the client's map, and starts to
+// connect to its shards.
+func (c *Client) SetMap(m *Map) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	old := c.routes.Load()
+	if !m.Newer(old.Epoch) || m.Validate() != nil {
+		return
+	}
+	kept := old.links
+	if len(kept) > 0 && m.Generation() != old.Generation() {
+		// This is another store. New links number their writes afresh, so they need a new name.
+		kept, c.incarnation = nil, rand.Uint64()
+	}
+	if len(m.Shards) < len(kept) {
+		return
+	}
+	n := len(m.Shards)
+	r := &routes{Map: *m, links: make([]*link, n), owner: owners(n), giver: owners(n), given: make([]atomic.Int32, n)}
+	if m.Moving && n > 1 {
+		r.giver = owners(n - 1)
+	}
+	copy(r.links, kept)
+	for i, servers := range m.Shards {
+		if r.links[i] == nil {
+			r.links[i] = newLink(c, i)
+		}
+		r.links[i].setServers(servers)
+	}
+	c.routes.Store(r)
+}
+
+// Close ends the client's connections, and the operations that wait on them.
+func (c *Client) Close() {
+	c.cancel()
+	c.pool.Close()
+}
+
+// Get implements Store.
+func (c *Client) Get(ctx context.Context, key Key) (Record, error) {
+	if err := key.Validate(); err != nil {
+		return Record{}, err
+	}
+	answer, err := c.atOwner(ctx, Slot(key.Name), func(a *attempts, l *link, epoch uint64) (Answer, error) {
+		request := Request{Epoch: epoch, Write: Write{Key: key}}
+		return l.ask(a, OpGet, request.Append)
+	})
+	return answer.Record, err
+}
+
+// Swap implements Store. It sends w again, unchanged, until the shard gives its
+// verdict, so the outcome is unknown only if ctx or Patience runs out first, or
+// the shard is replaced meanwhile.
+func (c *Client) Swap(ctx context.Context, w Write) (Record, bool, error) {
+	if err := w.Validate(); err != nil {
+		return Record{}, false, err
+	}
+	answer, err := c.atOwner(ctx, Slot(w.Key.Name), func(a *attempts, l *link, epoch uint64) (Answer, error) {
+		return l.write(a, &Request{Epoch: epoch, Write: w})
+	})
+	return answer.Record, err == nil && answer.Status == OK, err
+}
+
+// atOwner runs an operation at the shard that owns slot. It turns to another
+// shard only after the verdict Elsewhere, so a write is in doubt at one at most,
+// and what shards remember of writes need not move with their slots.
+func (c *Client) atOwner(ctx context.Context, slot int, run func(*attempts, *link, uint64) (Answer, error)) (Answer, error) {
+	defer rpc.NoteQueuedSince(ctx, time.Now()) // the store is a queue like any other
+	a := attempts{ctx: ctx, closed: c.ctx}
+	for {
+		r := c.routes.Load()
+		if len(r.links) == 0 {
+			return Answer{}, outcome.Refused("store: %w", errNoShards)
+		}
+		shard := r.giver[slot]
+		if slot < int(r.given[shard].Load()) {
+			shard = r.owner[slot]
+		}
+		l := r.links[shard]
+		if err := l.enter(&a); err != nil {
+			return Answer{}, err
+		}
+		answer, err := run(&a, l, r.Epoch)
+		l.leave()
+		switch {
+		case err != nil:
+			return Answer{}, err
+		case answer.Status != Elsewhere:
+			return answer, answer.Status.Err()
+		case answer.Map.Newer(r.Epoch):
+			c.SetMap(answer.Map)
+		case shard != r.owner[slot]:
+			// A race may lower it again, which costs only a round trip.
+			r.given[shard].Store(int32(slot + 1))
+			continue
+		}
+		if err := a.pause(errMoving); err != nil {
+			return Answer{}, outcome.Refused("store: %w", err)
+		}
+	}
+}
+
+// Err returns the error that a verdict means to its caller, if any.
+func (s Status) Err() error {
+	switch s {
+	case OK, Lost:
+		return nil
+	case Fenced:
+		return ErrFenced
+	case Full:
+		return ErrFull
+	case InUse:
+		return outcome.Refused("store: a backup can be restored only into a store that was never written to")
+	case Elsewhere:
+		return outcome.Refused("store: %w", errMoving)
+	}
+	return outcome.Unknown("store: another client has used this one's incarnation")
+}

@@ -1,0 +1,141 @@
+package kv
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// inspectFor is how long a shard has to describe itself.
+const inspectFor = 2 * time.Second
+
+var (
+	// OpInspect is answered by any server, and in full by one that serves.
+	OpInspect = rpc.Op[struct{}, Inspection](30)
+	// OpReseal replaces the shard's seal, and reports whether it is now the one asked for.
+	OpReseal = rpc.Op[Reseal, bool](31)
+	// OpHold empties a shard that no client has written to, or sets up an empty one
+	// as a given shard of a given map. It then serves nobody, and takes a backup's pages.
+	OpHold = rpc.Op[Settings, Status](32)
+	// OpClaim makes a shard serve every slot that its map gives it, with whatever
+	// records it has. The request lists those that other shards have yet to give it.
+	OpClaim = rpc.Op[[]Span, struct{}](33)
+)
+
+// Inspection is a shard's own account of itself.
+type Inspection struct {
+	// Empty means that its servers run and hold no shard.
+	Empty bool
+	// Problem says why it gave no account.
+	Problem string
+	// Leader, from a server that does not serve, names the one that may.
+	Leader string
+
+	// The rest is set only if it serves, and then Settings has a Map.
+	Settings Settings
+	// Members are the present replicas of an embedded shard.
+	Members []string
+	// Used means that clients have written records that it holds.
+	Used bool
+	// Held means that a restore has begun and not ended.
+	Held bool
+	// Lacking means that it does not own every slot that its map gives it.
+	Lacking bool
+	// Keeps lists the slots that it owns or is giving up.
+	Keeps []Span
+	// Seal is a note that the managers keep in the shard's log. It goes back in time
+	// with the shard's records, and a restore removes it.
+	Seal []byte
+}
+
+// Answered reports whether the shard is set up and gave its account.
+func (in Inspection) Answered() bool { return in.Settings.Map != nil }
+
+// Reseal replaces the seal From by To.
+type Reseal struct{ From, To []byte }
+
+// Inspect asks the servers of one shard, which need not be in the client's map.
+// It follows them to a leader that is not among them.
+func (c *Client) Inspect(ctx context.Context, servers []string) Inspection {
+	ctx, cancel := context.WithTimeout(ctx, inspectFor)
+	defer cancel()
+	replies := make(chan Inspection, 2*MaxServers)
+	var asked []string
+	ask := func(address string) {
+		if address == "" || slices.Contains(asked, address) || len(asked) == cap(replies) {
+			return
+		}
+		asked = append(asked, address)
+		go func() {
+			reply, err := callServer(ctx, c, address, OpInspect)
+			if err != nil {
+				reply = Inspection{Problem: err.Error()}
+			}
+			replies <- reply
+		}()
+	}
+	for _, address := range servers {
+		ask(address)
+	}
+	found := Inspection{Empty: true}
+	for heard := 0; heard < len(asked); heard++ {
+		switch reply := <-replies; {
+		case reply.Answered(), reply.Empty && reply.Members != nil:
+			return reply
+		case !reply.Empty:
+			ask(reply.Leader)
+			found = Inspection{Problem: reply.Problem}
+		}
+	}
+	return found
+}
+
+// ErrSealBroken marks a shard whose seal is not the one that was read.
+var ErrSealBroken = errors.New("its records may have changed meanwhile")
+
+// Reseal replaces the seal of a shard of the client's map.
+func (c *Client) Reseal(ctx context.Context, shard int, from, to []byte) error {
+	replaced, err := callShard(ctx, c, shard, OpReseal, Reseal{From: from, To: to})
+	if err == nil && !replaced {
+		err = fmt.Errorf("store shard %d: %w", shard, ErrSealBroken)
+	}
+	return err
+}
+
+// Configure raises the settings of the shard want.Index of the client's map.
+func (c *Client) Configure(ctx context.Context, want Settings) error {
+	_, err := callShard(ctx, c, want.Index, OpConfigure, want)
+	return err
+}
+
+// Claim makes a shard of the client's map serve every slot that is meant for it,
+// apart from those that others keep. The records that it lacks are given up for lost.
+func (c *Client) Claim(ctx context.Context, shard int, kept ...Span) error {
+	_, err := callShard(ctx, c, shard, OpClaim, kept)
+	return err
+}
+
+// Hold readies an empty or unused shard of the client's map for a restore.
+func (c *Client) Hold(ctx context.Context, shard int) error {
+	m := &c.routes.Load().Map
+	if err := c.found(ctx, m.Shards[shard]); err != nil {
+		return err
+	}
+	status, err := callShard(ctx, c, shard, OpHold, Settings{Map: m, Index: shard})
+	if err != nil {
+		return err
+	}
+	return status.Err()
+}
+
+func callShard[Req, Resp any](ctx context.Context, c *Client, shard int, op rpc.Op[Req, Resp], request Req) (reply Resp, err error) {
+	links := c.routes.Load().links
+	if shard >= len(links) {
+		return reply, fmt.Errorf("%w: it has no shard %d", ErrBadMap, shard)
+	}
+	return repeat(ctx, links[shard], op, request)
+}

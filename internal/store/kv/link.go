@@ -1,0 +1,187 @@
+package kv
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+const (
+	// maxUnderWay is how many operations a client sends to one shard at once. The
+	// rest wait in the client, where they cost an overloaded shard nothing.
+	maxUnderWay = 512
+)
+
+var (
+	errClosed  = errors.New("the client is closed")
+	errCrowded = errors.New("too many operations are waiting")
+)
+
+// A link is a client's way to one shard.
+type link struct {
+	client      *Client
+	shard       int
+	incarnation uint64
+	conn        atomic.Pointer[rpc.Conn] // to the serving member, or nil
+	// guesser is the latest conn whose server takes Write.Guess.
+	guesser atomic.Pointer[rpc.Conn]
+	writes  window
+	relays  listener
+	places  chan struct{} // holds a value for each more operation that may be sent
+	history history
+
+	// watching is set while timer runs, and answered by each reply since it began.
+	watching, answered atomic.Bool
+	timer              *time.Timer
+
+	mu       sync.Mutex
+	servers  []string
+	searched chan struct{} // closed when the running search ends; nil without one
+	problem  error         // the latest that a search met
+}
+
+func newLink(client *Client, shard int) *link {
+	// Each link has a name of its own, so that no receipt can pass for another shard's.
+	l := &link{client: client, shard: shard, incarnation: client.incarnation ^ uint64(shard)<<56, places: make(chan struct{}, maxUnderWay)}
+	l.relays.client, l.relays.incarnation = client, l.incarnation
+	for range maxUnderWay {
+		l.leave()
+	}
+	l.timer = time.AfterFunc(time.Hour, l.check)
+	l.timer.Stop()
+	return l
+}
+
+func (l *link) setServers(servers []string) {
+	l.mu.Lock()
+	l.servers = servers
+	l.mu.Unlock()
+	l.relays.setServers(servers)
+	l.search()
+}
+
+// do calls try on the serving member until it succeeds. Its error matches no outcome.
+func (l *link) do(a *attempts, try func(*rpc.Conn) error) error {
+	for {
+		var err error
+		if conn := l.conn.Load(); conn == nil {
+			_, err = a.wait(l.search(), maxPause, l.lastProblem())
+		} else if err = try(conn); err == nil {
+			l.answered.Store(true)
+			return nil
+		} else {
+			if a.ctx.Err() == nil {
+				l.conn.CompareAndSwap(conn, nil)
+			}
+			err = a.pause(err)
+		}
+		if err != nil {
+			return fmt.Errorf("store shard %d: %w", l.shard, err)
+		}
+	}
+}
+
+// enter waits for a place among the operations under way.
+func (l *link) enter(a *attempts) error {
+	defer l.watch()
+	select {
+	case <-l.places:
+		return nil
+	default:
+	}
+	taken, err := a.wait(l.places, Patience, errCrowded)
+	if err != nil {
+		if taken {
+			l.leave()
+		}
+		return outcome.Refused("store shard %d: %w", l.shard, err)
+	}
+	return nil
+}
+
+func (l *link) leave() { l.places <- struct{}{} }
+
+var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// A caller is a connection, or a call on one that a follower may answer.
+type caller interface {
+	Call(ctx context.Context, op uint16, request, reply []byte) ([]byte, error)
+}
+
+// exchange makes one call of an operation on records.
+func exchange(ctx context.Context, conn caller, op uint16, encode func([]byte) []byte) (answer Answer, err error) {
+	buf := requestBuffers.Get().(*[]byte)
+	defer requestBuffers.Put(buf)
+	*buf = encode((*buf)[:0])
+	reply, err := conn.Call(ctx, op, *buf, nil)
+	if err == nil {
+		err = answer.Parse(reply)
+	}
+	return answer, err
+}
+
+// ask runs an operation that changes nothing.
+func (l *link) ask(a *attempts, op uint16, encode func([]byte) []byte) (answer Answer, err error) {
+	err = l.do(a, func(conn *rpc.Conn) (err error) {
+		answer, err = exchange(a.ctx, conn, op, encode)
+		return err
+	})
+	if err != nil {
+		return Answer{}, outcome.Refused("%w", err)
+	}
+	return answer, nil
+}
+
+// write gives r a ticket and sends it until the shard has given its verdict.
+func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
+	if r.Ticket, err = l.writes.open(l.incarnation); err != nil {
+		return Answer{}, err
+	}
+	defer l.writes.settle(r.Sequence)
+	breaks, forgotten := l.history.breaks.Load(), false
+	err = l.do(a, func(conn *rpc.Conn) (err error) {
+		if forgotten = r.Try > 0 && l.history.breaks.Load() != breaks; forgotten {
+			return nil
+		}
+		r.Guess = r.Guess && l.guesser.Load() == conn
+		if first := a.deadline.IsZero(); first && l.relays.ready() {
+			answer, err = l.relays.swap(a.ctx, conn, r)
+		} else {
+			answer, err = exchange(a.ctx, conn, OpSwap, r.Append)
+		}
+		if err != nil && !errors.Is(err, outcome.ErrRefused) {
+			r.Try++
+		}
+		return err
+	})
+	switch {
+	case forgotten:
+		return Answer{}, outcome.Unknown("store shard %d was replaced while the write was in doubt", l.shard)
+	case err == nil:
+		return answer, nil
+	case r.Try > 0:
+		return Answer{}, outcome.Unknown("%w", err)
+	}
+	return Answer{}, outcome.Refused("%w", err)
+}
+
+// repeat runs an operation that is harmless to run twice.
+func repeat[Req, Resp any](ctx context.Context, l *link, op rpc.Op[Req, Resp], request Req) (reply Resp, err error) {
+	var permanent error
+	err = l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(conn *rpc.Conn) (err error) {
+		reply, err = op.Call(ctx, conn, request)
+		if errors.Is(err, outcome.ErrRefused) || errors.Is(err, outcome.ErrUnknown) {
+			return err
+		}
+		permanent = err
+		return nil
+	})
+	return reply, cmp.Or(err, permanent)
+}

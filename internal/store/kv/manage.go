@@ -1,0 +1,126 @@
+package kv
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// Probe checks that the servers are running and together form one unused shard.
+func (c *Client) Probe(ctx context.Context, servers []string) error {
+	if _, err := (*Map)(nil).Add(servers); err != nil {
+		return err
+	}
+	var database string
+	for i, address := range servers {
+		d, err := c.Describe(ctx, address)
+		if i == 0 {
+			database = d.Database
+		}
+		switch {
+		case err != nil:
+			return err
+		case d.Used:
+			return fmt.Errorf("%w: %s already holds a shard", ErrBadMap, address)
+		case d.Database != database:
+			return fmt.Errorf("%w: %s and %s do not use the same database", ErrBadMap, servers[0], address)
+		case database == "" && !SameServers(d.Replicas, servers):
+			return fmt.Errorf("%w: %s was started with the replicas %v, not %v", ErrBadMap, address, d.Replicas, servers)
+		}
+	}
+	return nil
+}
+
+// Describe asks one server what it is.
+func (c *Client) Describe(ctx context.Context, address string) (Description, error) {
+	return callServer(ctx, c, address, OpDescribe)
+}
+
+func callServer[Resp any](ctx context.Context, c *Client, address string, op rpc.Op[struct{}, Resp]) (reply Resp, err error) {
+	conn, err := c.pool.Get(ctx, address)
+	if err == nil {
+		reply, err = op.Call(ctx, conn, struct{}{})
+	}
+	if err != nil {
+		err = fmt.Errorf("store server %s: %w", address, err)
+	}
+	return reply, err
+}
+
+// Install gives m to its shards, sets up the one being added, and returns when
+// each owns what m says. The shards move the records among themselves and go on
+// if the caller dies. After an error, call it again.
+func (c *Client) Install(ctx context.Context, m *Map) error {
+	if err := m.Validate(); err != nil {
+		return err
+	}
+	c.SetMap(m)
+	links := c.routes.Load().links
+	if len(links) < len(m.Shards) {
+		return fmt.Errorf("%w: a later map has fewer shards", ErrBadMap)
+	}
+	if m.Moving {
+		if err := c.found(ctx, m.Shards[len(m.Shards)-1]); err != nil {
+			return err
+		}
+	}
+	for {
+		settled := true
+		// The newest goes first: no shard gives up a slot until it can take it.
+		for i := range slices.Backward(m.Shards) {
+			has, err := repeat(ctx, links[i], OpConfigure, Settings{Map: m, Index: i})
+			if err != nil {
+				return err
+			}
+			settled = settled && has.Settled
+		}
+		if settled {
+			return nil
+		}
+		if !sleep.For(ctx, maxPause) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (c *Client) found(ctx context.Context, servers []string) (err error) {
+	for _, address := range servers {
+		if _, err = callServer(ctx, c, address, OpFound); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+// RaiseFloor returns nil once every shard refuses writes from versions below the
+// given one. A shard that is added later takes the floor over with its slots.
+func (c *Client) RaiseFloor(ctx context.Context, version uint64) error {
+	for {
+		r := c.routes.Load()
+		var group errgroup.Group
+		for _, l := range r.links {
+			group.Go(func() error {
+				has, err := repeat(ctx, l, OpConfigure, Settings{Floor: version})
+				c.SetMap(has.Map)
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil || len(c.routes.Load().links) == len(r.links) {
+			return err
+		}
+	}
+}
+
+// Load sends records to the given shard of the client's map.
+func (c *Client) Load(ctx context.Context, shard int, load Load) error {
+	status, err := callShard(ctx, c, shard, OpLoad, load)
+	if err != nil {
+		return err
+	}
+	return status.Err()
+}

@@ -1,0 +1,128 @@
+package kv
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/transport/field"
+)
+
+// A Listing asks for the records of a space in order of slot and name, starting
+// at a given slot and name.
+type Listing struct {
+	Epoch uint64
+	From  Key
+	Slot  int
+}
+
+// A Page is some records of one space.
+type Page struct {
+	// Next continues the listing, unless its Slot is Slots.
+	Next    Listing
+	Entries []Entry
+}
+
+// An Entry is a record with all that is needed to put it in another shard.
+type Entry struct {
+	Name string
+	Record
+	Expiry Expiry
+}
+
+// Append appends the encoding of l.
+func (l Listing) Append(buf []byte) []byte {
+	buf = field.AppendBytes(field.AppendBytes(buf, l.From.Space), l.From.Name)
+	return field.AppendUints(buf, l.Epoch, uint64(l.Slot))
+}
+
+// Parse reverses Append.
+func (l *Listing) Parse(b []byte) error {
+	in := field.Read(b)
+	*l = readListing(&in)
+	return cmp.Or(in.End(), Key{Space: l.From.Space}.Validate())
+}
+
+func readListing(in *field.Reader) Listing {
+	return Listing{From: Key{string(in.Bytes()), string(in.Bytes())}, Epoch: in.Uint(), Slot: in.Int(Slots)}
+}
+
+// Append appends the encoding of p.
+func (p *Page) Append(buf []byte) []byte {
+	buf = p.Next.Append(buf)
+	for _, e := range p.Entries {
+		buf = e.Expiry.append(e.append(field.AppendBytes(buf, e.Name)))
+	}
+	return buf
+}
+
+// Parse reverses Append, and checks the limits. The Values refer to b.
+func (p *Page) Parse(b []byte) error {
+	in := field.Read(b)
+	*p = Page{Next: readListing(&in)}
+	for in.More() {
+		e := Entry{Name: string(in.Bytes()), Record: readRecord(&in), Expiry: readExpiry(&in)}
+		w := Write{Key: Key{p.Next.From.Space, e.Name}, Value: e.Value, Expiry: e.Expiry}
+		if err := w.Validate(); err != nil {
+			return err
+		}
+		if e.Revision == 0 || e.Age < 0 || e.Age > 10*MaxExpiry {
+			return fmt.Errorf("%w: a record has revision %d and age %v", ErrInvalid, e.Revision, e.Age)
+		}
+		p.Entries = append(p.Entries, e)
+	}
+	return in.End()
+}
+
+// Scan implements Store.
+func (c *Client) Scan(ctx context.Context, space string, visit func(name string, r Record) error) error {
+	return c.pages(ctx, space, func(p *Page) error {
+		for _, e := range p.Entries {
+			if err := visit(e.Name, e.Record); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// pages walks the slots in order and reads each from its owner of the moment,
+// so it meets every record once even while slots move.
+func (c *Client) pages(ctx context.Context, space string, visit func(*Page) error) error {
+	page := Page{Next: Listing{From: Key{Space: space}}}
+	if err := page.Next.From.Validate(); err != nil {
+		return err
+	}
+	for page.Next.Slot < Slots {
+		first := page.Next.Slot
+		answer, err := c.atOwner(ctx, first, func(a *attempts, l *link, epoch uint64) (Answer, error) {
+			page.Next.Epoch = epoch
+			return l.ask(a, OpList, page.Next.Append)
+		})
+		if err != nil {
+			return err
+		}
+		if err := page.Parse(answer.Value); err != nil {
+			return outcome.Refused("store: reading a page: %w", err)
+		}
+		page.keepToOwner(first, c.routes.Load().owner)
+		if err := visit(&page); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// keepToOwner ends a page that began at the slot first where the map's owner changes.
+// A shard that was recovered may go on into slots that it has long given away.
+func (p *Page) keepToOwner(first int, owner *[Slots]uint8) {
+	for end := first; end < min(p.Next.Slot+1, Slots); end++ {
+		if owner[end] != owner[first] {
+			p.Next = Listing{From: Key{Space: p.Next.From.Space}, Slot: end}
+			p.Entries = slices.DeleteFunc(p.Entries, func(e Entry) bool { return Slot(e.Name) >= end })
+			return
+		}
+	}
+}

@@ -1,0 +1,186 @@
+package kv
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// Service names the protocol that shard servers speak, and its version.
+const Service = "store/1"
+
+// The operations on records. They take a Request or a Listing, and give an Answer.
+const (
+	OpGet uint16 = iota + 1
+	OpSwap
+	OpList
+	// OpSwapRelayed is OpSwap from a client that has OpListen open at every server. If
+	// the write is applied, the reply may come up to RelayBackstop late.
+	OpSwapRelayed
+)
+
+// The other operations.
+var (
+	// OpAwait returns once the server can serve, or is refused after a while.
+	OpAwait = rpc.Op[struct{}, Description](10)
+	// OpSpaces lists the spaces in which the shard has records.
+	OpSpaces = rpc.Op[struct{}, Spaces](11)
+	// OpDescribe is answered by any server, serving or not.
+	OpDescribe = rpc.Op[struct{}, Description](12)
+	// OpFound sets up the engine of a new shard.
+	OpFound = rpc.Op[struct{}, struct{}](13)
+	// OpConfigure changes a shard's settings and returns them.
+	OpConfigure = rpc.Op[Settings, Settings](14)
+	// OpLoad puts records into a shard from another, or from a backup.
+	OpLoad = rpc.Op[Load, Status](15)
+)
+
+// Description is what a server says of itself.
+type Description struct {
+	// Replicas are the members of an embedded shard. Database identifies a
+	// PostgreSQL shard, any of whose servers can serve.
+	Replicas []string
+	Database string
+	// Group, in the reply to OpAwait, identifies an embedded shard. Like Database,
+	// it is new whenever the servers start empty. Servers of v0.4.0 leave it out.
+	Group uint64
+	// Used means that it is, or was, a shard of some cluster.
+	Used bool
+	// Guesses, in the reply to OpAwait, means that it can parse Write.Guess.
+	Guesses bool
+	// Relays, in the reply to OpAwait, means that its followers may relay receipts.
+	Relays bool
+}
+
+// Spaces is the reply to OpSpaces. Names need not be text.
+type Spaces struct {
+	Names [][]byte
+	Map   *Map
+}
+
+// Settings are the parts of a shard's state that the manager sets. They only
+// rise, so that a late or repeated request is harmless.
+type Settings struct {
+	Map   *Map
+	Index int
+	Floor uint64
+	// Settled, in a reply, means that the shard owns just what Map gives it.
+	Settled bool
+}
+
+// Load carries a page of records into a shard.
+type Load struct {
+	// Page is an encoded Page, or empty.
+	Page []byte
+	// Restore marks a page of a backup. Only an unused shard takes it.
+	Restore bool
+	// Grant ends the move of these slots, and Revision and Floor are their old
+	// shard's, which the new one must not fall below.
+	Grant           Span
+	Revision, Floor uint64
+}
+
+// Span is the slots from From up to, but not including, To.
+type Span struct{ From, To int }
+
+// Has reports whether slot is in s.
+func (s Span) Has(slot int) bool { return s.From <= slot && slot < s.To }
+
+// A Ticket makes a write safe to send again.
+type Ticket struct {
+	// Client and Sequence name the write, within one shard.
+	Client, Sequence uint64
+	// Settled says that the client will never again send a lower Sequence.
+	Settled uint64
+	// Try counts the earlier copies whose fate the client does not know. Once a
+	// shard has answered a try, it applies no earlier one.
+	Try uint64
+}
+
+// Request is a read, which uses only the Key of its Write, or a write.
+type Request struct {
+	// Epoch is that of the client's Map.
+	Epoch uint64
+	Ticket
+	Write
+}
+
+// Status is a shard's verdict. Every one but Stale is final: unless it is OK, no
+// copy of the write has been or will be applied, up to and including this try.
+type Status uint8
+
+// The verdicts.
+const (
+	OK        Status = iota
+	Lost             // the revision did not match
+	Elsewhere        // the shard does not own the slot
+	Fenced           // the writer's version is below the floor
+	Full             // the disk is full
+	InUse            // a restore met a shard that clients have written to
+	Stale            // the client had already given up this copy
+)
+
+// Answer is the reply to a Request or a Listing. The Value of the latter is an
+// encoded Page.
+type Answer struct {
+	Status Status
+	Record
+	// Map comes with Elsewhere if the shard's is newer than the client's.
+	Map *Map
+}
+
+// Append appends the encoding of r.
+func (r *Request) Append(buf []byte) []byte {
+	buf = field.AppendBytes(field.AppendBytes(buf, r.Key.Space), r.Key.Name)
+	buf = field.AppendUints(buf, r.Epoch, r.Client, r.Sequence, r.Sequence-r.Settled, r.Try,
+		field.Flags(r.Always, r.Delete, r.Queue, r.Guess), r.If, r.Version)
+	return field.AppendBytes(r.Expiry.append(buf), r.Value)
+}
+
+// Parse reverses Append, and checks the limits. The Value refers to b.
+func (r *Request) Parse(b []byte) error {
+	in := field.Read(b)
+	r.Key = Key{string(in.Bytes()), string(in.Bytes())}
+	r.Epoch, r.Client, r.Sequence = in.Uint(), in.Uint(), in.Uint()
+	r.Settled, r.Try = r.Sequence-min(r.Sequence, uint64(in.Int(MaxUnsettled))), in.Uint()
+	in.Flags(&r.Always, &r.Delete, &r.Queue, &r.Guess)
+	r.If, r.Version, r.Expiry, r.Value = in.Uint(), in.Uint(), readExpiry(&in), in.Bytes()
+	return cmp.Or(in.End(), r.Validate())
+}
+
+// Append appends the encoding of a.
+func (a *Answer) Append(buf []byte) []byte {
+	buf = a.append(field.AppendUints(buf, uint64(a.Status)))
+	if a.Map != nil {
+		buf = a.Map.Append(buf)
+	}
+	return buf
+}
+
+// Parse reverses Append. The Value refers to b.
+func (a *Answer) Parse(b []byte) (err error) {
+	in := field.Read(b)
+	*a = Answer{Status: Status(in.Int(int(Stale))), Record: readRecord(&in)}
+	if in.More() {
+		a.Map, err = ReadMap(&in)
+	}
+	return cmp.Or(in.End(), err)
+}
+
+func (r Record) append(buf []byte) []byte {
+	return field.AppendBytes(field.AppendUints(buf, r.Revision, uint64(r.Age)), r.Value)
+}
+
+func readRecord(in *field.Reader) Record {
+	return Record{Revision: in.Uint(), Age: time.Duration(in.Uint()), Value: in.Bytes()}
+}
+
+func (e Expiry) append(buf []byte) []byte {
+	return field.AppendUints(buf, uint64(e.TrimAfter), uint64(e.TrimTo), uint64(e.DeleteAfter))
+}
+
+func readExpiry(in *field.Reader) Expiry {
+	return Expiry{time.Duration(in.Uint()), int(in.Uint()), time.Duration(in.Uint())}
+}

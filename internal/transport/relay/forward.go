@@ -1,0 +1,165 @@
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// Client is the gateway's way to the one who asked. Apart from Opened, Forward uses it
+// only for the parts of an exchange that are streamed. An error ends the exchange.
+type Client interface {
+	// Opened is given the call, which should be interrupted if the client stops sending.
+	Opened(call *rpc.Stream)
+	// Interim sends a 1xx response.
+	Interim(status int, header Fields) error
+	// Body returns the request's body, and a function that gives its trailer once
+	// it has been read.
+	Body() (io.Reader, func() http.Header)
+	// Head starts the response.
+	Head(status int, header Fields) error
+	// Upgrade starts the response, and returns what the client sends after it.
+	Upgrade(status int, header Fields) (io.Reader, error)
+	// Data continues the response.
+	Data(p []byte) error
+	// Flush is called when no more of the response is at hand.
+	Flush() error
+	// StopReading interrupts the reader that Body or Upgrade returned.
+	StopReading()
+}
+
+// Reply is what Forward brings back.
+type Reply struct {
+	Answer
+	// Encoded is the answer as Append gives it.
+	Encoded []byte
+	// Queued is how long the request waited in queues; see rpc.Stream.Queued.
+	Queued time.Duration
+}
+
+// Forward sends an encoded Request to a process. Every error matches either
+// outcome.ErrUnknown or, and then client was not used, outcome.ErrRefused.
+func Forward(ctx context.Context, conn rpc.Coalescing, request []byte, client Client) (Reply, error) {
+	stream, err := conn.Open(ctx, Op, request)
+	if err != nil {
+		return Reply{}, err
+	}
+	defer stream.Close()
+	client.Opened(stream)
+	used := stream.AwaitData()
+	if used {
+		f := forwarder{stream: stream, client: client}
+		if err := f.run(); err != nil {
+			return Reply{}, outcome.Unknown("%s", err.Error())
+		}
+	}
+	var reply Reply
+	if reply.Encoded, err = stream.Result(); err == nil {
+		reply.Answer, err = DecodeAnswer(reply.Encoded)
+	}
+	switch {
+	case err == nil:
+		reply.Queued = stream.Queued()
+	case used || !errors.Is(err, outcome.ErrRefused) && !errors.Is(err, outcome.ErrUnknown):
+		err = outcome.Unknown("%s", err.Error())
+	}
+	return reply, err
+}
+
+// forwarder handles the streamed parts of an exchange.
+type forwarder struct {
+	stream  *rpc.Stream
+	client  Client
+	started bool          // the response has
+	read    chan struct{} // if not nil, closed when the client is no longer read
+}
+
+func (f *forwarder) run() error {
+	defer f.stopUpload()
+	chunks := chunkReader{from: f.stream}
+	defer chunks.free()
+	for {
+		kind, payload, err := chunks.next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err == nil {
+			err = f.handle(kind, payload)
+		}
+		if err == nil && f.started && !chunks.atHand() {
+			err = f.client.Flush()
+		}
+		if err != nil {
+			f.stream.Close()
+			return err
+		}
+	}
+}
+
+func (f *forwarder) handle(kind byte, payload []byte) error {
+	switch {
+	case kind == chunkData && f.started:
+		return f.client.Data(payload)
+	case kind == chunkWantBody && f.read == nil:
+		f.upload(f.client.Body())
+		return nil
+	case !f.started && (kind == chunkHead || kind == chunkInterim || kind == chunkUpgrade && f.read == nil):
+		d := decoder{Reader: field.Read(slices.Clone(payload))}
+		status, header, ok := d.head()
+		if !ok || status == 0 {
+			return errors.New("malformed head")
+		}
+		if kind == chunkInterim {
+			return f.client.Interim(status, header)
+		}
+		if f.started = true; kind == chunkHead {
+			return f.client.Head(status, header)
+		}
+		raw, err := f.client.Upgrade(status, header)
+		if err == nil {
+			f.upload(raw, func() http.Header { return nil })
+		}
+		return err
+	}
+	return fmt.Errorf("unexpected chunk of kind %d", kind)
+}
+
+func (f *forwarder) upload(from io.Reader, trailer func() http.Header) {
+	read, stream := make(chan struct{}), f.stream
+	f.read = read
+	send := func(chunk []byte) error {
+		_, err := stream.Write(chunk)
+		return err
+	}
+	go func() {
+		var last []byte
+		if err := sendData(from, send); err != nil {
+			last = appendChunk(nil, chunkBroken, []byte(err.Error()))
+		} else {
+			last = appendChunk(nil, chunkEnd, appendHeader(nil, trailer()))
+		}
+		close(read)
+		_ = send(last) // fails only if the call has ended, which run reports
+	}()
+}
+
+// stopUpload is needed because net/http allows no read after its handler returns.
+func (f *forwarder) stopUpload() {
+	if f.read == nil {
+		return
+	}
+	select {
+	case <-f.read:
+	default:
+		f.client.StopReading()
+		<-f.read
+	}
+}

@@ -1,0 +1,134 @@
+// Package rounds makes a process look at its sockets at intervals, and not wake for each
+// message, whenever messages are many and the cores that it shares with others are nearly
+// used up. A network card moderates its interrupts for the same reasons: a round costs one
+// context switch, and some of its messages share a write. Meanwhile the process keeps only
+// the processors that it needs, since Go wakes a spare one for every message.
+//
+// A message then waits for half a round, which is little beside the queues of so busy
+// a machine. Callers that wait for each answer cannot be starved, since rounds end
+// when they leave the CPU idle or the messages few.
+package rounds
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/cores"
+	"github.com/placewell/placewell/internal/base/processor"
+	"github.com/placewell/placewell/internal/base/sleep"
+)
+
+const (
+	reviewEvery = 100 * time.Millisecond
+	// Reviews begin at manyReads in that time, and end below fewReads, with which a round
+	// gathers too few to pay. Rounds themselves make reads fewer.
+	manyReads, fewReads = 100, 50
+)
+
+var (
+	reads atomic.Uint64
+	// enough is woken after each manyReads, so that an idle process needs no timer.
+	enough = make(chan struct{}, 1)
+)
+
+// NoteRead counts a read from a socket.
+func NoteRead() {
+	if reads.Add(1)%manyReads == 0 {
+		sleep.Wake(enough)
+	}
+}
+
+// Run decides on rounds until ctx ends, or it finds that the system cannot have them.
+func Run(ctx context.Context) {
+	if runtime.NumCPU() == 1 || !awaitBusy(ctx) {
+		return
+	}
+	m, err := openMachine()
+	if err != nil {
+		return
+	}
+	defer m.close()
+	for whileBusy(ctx, m); awaitBusy(ctx); {
+		whileBusy(ctx, m)
+	}
+}
+
+// awaitBusy returns once reads are many, or false if ctx ends first.
+func awaitBusy(ctx context.Context) bool {
+	for last := time.Now(); ; last = time.Now() {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-enough:
+		}
+		if time.Since(last) < reviewEvery {
+			return true
+		}
+	}
+}
+
+// whileBusy reviews the cadence until reads have become few.
+func whileBusy(ctx context.Context, m *machine) {
+	defer processor.Confine(0)
+	var c cadence
+	for ticks := cores.Read(); ctx.Err() == nil; {
+		began, readsBefore, usedBefore := time.Now(), reads.Load(), clock.ProcessCPU()
+		var rested time.Duration
+		if processor.Confine(c.processors) {
+			rested = c.keep(m, began.Add(reviewEvery))
+		} else {
+			c.processors = 0
+			sleep.For(ctx, reviewEvery)
+		}
+		took, now := float64(time.Since(began)), cores.Read()
+		if float64(reads.Load()-readsBefore) < fewReads*took/float64(reviewEvery) {
+			return
+		}
+		c, ticks = c.next(review{
+			cores: now.Cores, idle: now.IdleSince(ticks), allowed: processor.Allowed(),
+			used: float64(clock.ProcessCPU()-usedBefore) / took, rested: float64(rested) / took,
+		}), now
+	}
+}
+
+// keep makes rounds on every processor, and returns how long they rested in all.
+func (c cadence) keep(m *machine, until time.Time) time.Duration {
+	var rested atomic.Int64
+	var wg sync.WaitGroup
+	for _, b := range m.bells[:c.processors] {
+		wg.Go(func() {
+			for time.Now().Before(until) {
+				rested.Add(int64(round(b, c.length)))
+			}
+		})
+	}
+	wg.Wait()
+	return time.Duration(rested.Load())
+}
+
+// round lets all that has arrived run, and holds the processor for the time that is
+// left, which it returns.
+func round(b *bell, length time.Duration) time.Duration {
+	// A yield that is this quick ran nothing else. The scheduler now and then returns
+	// from one early, so it takes two.
+	const quick = 5 * time.Microsecond
+	began := time.Now()
+	b.awaitPoll()
+	used := time.Since(began)
+	for empty := 0; empty < 2 && used < length; empty++ {
+		before := used
+		runtime.Gosched()
+		if used = time.Since(began); used-before > quick {
+			empty = -1
+		}
+	}
+	if used >= length {
+		return 0
+	}
+	hold(length - used)
+	return time.Since(began) - used
+}

@@ -1,0 +1,223 @@
+package route
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+const (
+	// window is how many replicas of a shape one machine talks to. It widens, up
+	// to widestWindow, when a few callers must spread over many replicas.
+	window       = 6
+	widestWindow = 32
+)
+
+// Machine is a machine that should be sent work, with its processes of one version.
+type Machine struct {
+	Name      string
+	Processes []control.ProcessStatus
+}
+
+// Directory chooses each machine's peers for one version. It runs in the manager.
+//
+// The planned replicas of a shape stand on a ring. A machine that the plan expects to
+// call the shape has partners there, and a window around them. The others spread their
+// windows evenly around the ring, by the plan alone.
+type Directory struct {
+	program *control.Program
+	rings   []ring
+	seats   map[string]seat
+	fleet   int
+	given   map[string]*control.Peers
+
+	balancer *Balancer
+	owners   map[string]float32
+	steered  map[string]*control.Steering
+}
+
+// ring holds the planned replicas of a shape. One that is not ready has no incarnation.
+type ring struct {
+	replicas []control.Peer
+	// keyed is set if callers need every replica. All then share the list ready.
+	keyed bool
+	ready []control.Peer
+	// filling is set while most of a new version's replicas have yet to start. A window
+	// then waits for its own, since the first to be ready would get the whole fleet's dials.
+	filling bool
+}
+
+// seat is a machine's rank among the machines with its home shape.
+type seat struct {
+	home, rank, of int
+	own            []ownPeer
+	apertures      []aperture // by shape
+}
+
+type ownPeer struct {
+	shape int
+	peer  control.Peer
+}
+
+// NewDirectory returns an empty directory.
+func NewDirectory(program *control.Program, balancer *Balancer) *Directory {
+	return &Directory{program: program, given: map[string]*control.Peers{}, balancer: balancer, steered: map[string]*control.Steering{}}
+}
+
+// Update replaces the plan and the state of the machines.
+func (d *Directory) Update(plan control.Plan, stage control.Stage, machines []Machine) {
+	if plan.Routes == nil {
+		return
+	}
+	processes := make(map[string][]control.ProcessStatus, len(machines))
+	for _, m := range machines {
+		processes[m.Name] = m.Processes
+	}
+	rings := make([]ring, len(plan.Routes.Shapes))
+	homes := map[int]int{}
+	names := inRingOrder(plan.Slots)
+	d.seats = make(map[string]seat, len(names))
+	for _, name := range names {
+		home := homeShape(plan.Slots[name])
+		s := seat{home: home, rank: homes[home], apertures: make([]aperture, len(rings))}
+		homes[home]++
+		for _, slot := range plan.Slots[name] {
+			if slot.Shape == control.NoShape {
+				continue
+			}
+			peer := peerOf(name, slot.Name, plan.Routes.Shapes[slot.Shape], processes[name])
+			r := &rings[slot.Shape]
+			r.replicas = append(r.replicas, peer)
+			if peer.Incarnation != 0 {
+				r.ready = append(r.ready, peer)
+				s.own = append(s.own, ownPeer{slot.Shape, peer})
+			}
+		}
+		d.seats[name] = s
+	}
+	for name, s := range d.seats {
+		s.of = homes[s.home]
+		d.seats[name] = s
+	}
+	for i := range rings {
+		rings[i].keyed = slices.ContainsFunc(plan.Routes.Shapes[i].Modules, func(m int) bool { return d.program.Modules[m].Keyed })
+		rings[i].filling = stage == control.Starting && 2*len(rings[i].ready) < len(rings[i].replicas)
+		if i < len(d.rings) && slices.Equal(rings[i].ready, d.rings[i].ready) {
+			rings[i].ready = d.rings[i].ready // lets samePeers answer without reading it
+		}
+	}
+	d.rings, d.fleet = rings, 1<<bits.Len(uint(len(names)))/2
+	d.pairAll(plan.Routes, stage, names)
+	for name := range d.given {
+		_, planned := d.seats[name]
+		if _, up := processes[name]; !planned && !up {
+			delete(d.given, name)
+			delete(d.steered, name)
+		}
+	}
+}
+
+// Peers returns a machine's peers: the same pointer for as long as they stay the same.
+func (d *Directory) Peers(machine string) *control.Peers {
+	s, planned := d.seats[machine]
+	if !planned {
+		const seats = 1 << 10
+		s = seat{home: control.NoShape, rank: int(xxhash.Sum64String(machine) % seats), of: seats}
+	}
+	peers := &control.Peers{ByShape: make([][]control.Peer, len(d.rings)), Home: s.home, Fleet: d.fleet}
+	for shape, r := range d.rings {
+		peers.ByShape[shape] = r.window(s, shape)
+	}
+	for _, own := range s.own {
+		if list := peers.ByShape[own.shape]; !slices.Contains(list, own.peer) {
+			peers.ByShape[own.shape] = append(slices.Clip(list), own.peer)
+		}
+	}
+	if old := d.given[machine]; old != nil && old.Home == peers.Home && old.Fleet == peers.Fleet &&
+		slices.EqualFunc(old.ByShape, peers.ByShape, samePeers) {
+		return old
+	}
+	d.given[machine] = peers
+	return peers
+}
+
+func (r ring) window(s seat, shape int) []control.Peer {
+	n := len(r.replicas)
+	first, width := s.rank*n/s.of, min(max(window, (2*n+s.of-1)/s.of), widestWindow)
+	if s.apertures != nil && s.apertures[shape].shares != nil {
+		// The window lies around the partners, and moves in steps of two, so that it seldom does.
+		a := s.apertures[shape]
+		first, width = a.first/2*2+n-1, max(window, (len(a.shares)+4)/2*2)
+	}
+	reach := n
+	if r.filling {
+		reach = min(width, n)
+	}
+	if r.keyed || len(r.ready) <= width && reach == n {
+		return r.ready
+	}
+	peers := make([]control.Peer, 0, width)
+	for i := first; len(peers) < width && i < first+reach; i++ {
+		if peer := r.replicas[i%n]; peer.Incarnation != 0 {
+			peers = append(peers, peer)
+		}
+	}
+	return peers
+}
+
+func samePeers(a, b []control.Peer) bool {
+	return len(a) == len(b) && (len(a) == 0 || &a[0] == &b[0] || slices.Equal(a, b))
+}
+
+func homeShape(slots []control.Slot) int {
+	if len(slots) == 0 {
+		return control.NoShape
+	}
+	return slots[0].Shape
+}
+
+// inRingOrder sorts machines by hash, so that neighbours rarely share a rack.
+func inRingOrder(slots map[string][]control.Slot) []string {
+	type hashed struct {
+		hash uint64
+		name string
+	}
+	order := make([]hashed, 0, len(slots))
+	for name := range slots {
+		order = append(order, hashed{xxhash.Sum64String(name), name})
+	}
+	slices.SortFunc(order, func(a, b hashed) int { return cmp.Compare(a.hash, b.hash) })
+	names := make([]string, len(order))
+	for i, h := range order {
+		names[i] = h.name
+	}
+	return names
+}
+
+// peerOf returns the process in a slot if it runs the whole shape.
+func peerOf(machine, slot string, shape control.Shape, processes []control.ProcessStatus) control.Peer {
+	for _, p := range processes {
+		if p.Slot == slot && runsAll(p, shape.Modules) {
+			return control.Peer{Machine: machine, Address: p.Address, Incarnation: p.Incarnation}
+		}
+	}
+	return control.Peer{Machine: machine}
+}
+
+func runsAll(p control.ProcessStatus, modules []int) bool {
+	next := 0 // both lists are usually in the same order, which makes this linear
+	for _, module := range modules {
+		if next >= len(p.Running) || p.Running[next].Module != module {
+			next = slices.IndexFunc(p.Running, func(s control.ModuleStatus) bool { return s.Module == module })
+			if next < 0 {
+				return false
+			}
+		}
+		next++
+	}
+	return true
+}

@@ -1,0 +1,118 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/cluster/pki"
+)
+
+// protocol is the version of the frames and the greeting.
+const protocol = 1
+
+// hello is the client's first frame.
+type hello struct {
+	Protocol             int
+	Service              string
+	Version, Incarnation uint64
+}
+
+// Target says what must be at the other end of a connection.
+type Target struct {
+	// Role is checked on TCP, where a certificate proves it.
+	Role    pki.Role
+	Service string
+	// Version and Incarnation must be the server's, unless they are 0.
+	Version, Incarnation uint64
+	// Patience overrides the dialer's.
+	Patience Patience
+}
+
+// Dialer opens connections. The zero value can open only local ones.
+type Dialer struct {
+	Credential *pki.Credential
+	// From is the local IP address of TCP connections, or empty for any.
+	From     string
+	Patience Patience
+	// Network, if set, opens connections in place of the system. Simulations set it.
+	Network func(ctx context.Context, network, address string) (net.Conn, error)
+}
+
+// Dial connects to "host:port", or to the abstract Unix socket "@name". Only the
+// opening is bound to ctx. Every error is a refusal.
+func (d *Dialer) Dial(ctx context.Context, address string, target Target) (*Conn, error) {
+	network, dialer := "tcp", net.Dialer{Timeout: openTimeout}
+	if strings.HasPrefix(address, "@") {
+		network = "unix"
+	} else if d.From != "" {
+		ip := net.ParseIP(d.From)
+		if ip == nil {
+			return nil, outcome.Refused("cannot dial from %q, which is not an IP address", d.From)
+		}
+		dialer.LocalAddr = &net.TCPAddr{IP: ip}
+	}
+	dial := dialer.DialContext
+	if d.Network != nil {
+		dial = d.Network
+	}
+	conn, err := dial(ctx, network, address)
+	if err != nil {
+		return nil, outcome.Refused("%w", err)
+	}
+	return d.Connect(ctx, conn, target)
+}
+
+// Connect is Dial on a connection that exists already, and which it takes over.
+func (d *Dialer) Connect(ctx context.Context, conn net.Conn, target Target) (*Conn, error) {
+	s := newSocket(conn)
+	stop := context.AfterFunc(ctx, func() { s.Close() })
+	frames, err := d.greet(s, target)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		s.Close()
+		return nil, outcome.Refused("connect to %s at %s: %w", target.Service, s.RemoteAddr(), err)
+	}
+	return newConn(s, frames, target.Patience.or(d.Patience).or(defaultPatience)), nil
+}
+
+func (d *Dialer) greet(s *socket, target Target) (*frameReader, error) {
+	err := s.SetDeadline(time.Now().Add(openTimeout))
+	switch {
+	case err != nil:
+	case s.local():
+		err = s.checkUser()
+	case d.Credential == nil:
+		err = errors.New("a network connection needs a credential")
+	default:
+		err = s.startTLS(tls.Client, d.Credential.ClientTLS(target.Role))
+	}
+	if err != nil {
+		return nil, err
+	}
+	greeting, err := encoding.Marshal(hello{protocol, target.Service, target.Version, target.Incarnation})
+	if err != nil {
+		return nil, err
+	}
+	if err := s.writeFrame(header{kind: kindHello}, greeting); err != nil {
+		return nil, err
+	}
+	frames := s.frames()
+	h, payload, err := frames.next()
+	switch {
+	case err != nil:
+		return nil, err
+	case h.kind != kindReply:
+		return nil, fmt.Errorf("the greeting was answered by a frame of kind %d", h.kind)
+	case h.op != statusOK:
+		return nil, &Error{Text: string(payload), status: statusFailed}
+	}
+	return frames, s.SetDeadline(time.Time{})
+}

@@ -1,0 +1,88 @@
+package rpc
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/lifetime"
+	"github.com/placewell/placewell/internal/transport/buffer"
+)
+
+type servedKey struct{}
+
+// served is a call at the server, and the context of its handler.
+type served struct {
+	lifetime.Context
+	session  *session
+	id       uint32
+	op       uint16
+	streamed bool
+	delay    uint8 // the flags that say how long its reply may wait
+	request  *buffer.Buffer
+	scratch  *buffer.Buffer // behind the handler's reply
+	began    time.Duration
+
+	mu   sync.Mutex
+	pipe *pipe
+	// onInterrupt is run once it and interrupted are both set.
+	onInterrupt lifetime.Runner
+	interrupted bool
+	// queued is how long the handler's calls were queued. The other two bound the
+	// last unbroken stretch of that.
+	queued, queuedFrom, queuedUntil time.Duration
+}
+
+// RoomFor returns what a handler should use in place of its reply, while that is
+// still empty, if it expects to answer with so many bytes. A reply that has to grow
+// leaves garbage, and this one does not.
+func RoomFor(ctx context.Context, reply []byte, size int) []byte {
+	k, ok := ctx.(*served)
+	if !ok || size <= cap(reply) {
+		return reply
+	}
+	k.scratch.Free()
+	k.scratch = buffer.Get(size)
+	return k.scratch.B
+}
+
+// OnInterrupt has r run if the caller uses [Stream.Interrupt], or has already. It is given
+// the handler's context.
+func OnInterrupt(ctx context.Context, r lifetime.Runner) {
+	if k, ok := ctx.Value(servedKey{}).(*served); ok {
+		k.mu.Lock()
+		interrupted := k.interrupted
+		k.onInterrupt = r
+		k.mu.Unlock()
+		if interrupted {
+			r.Run()
+		}
+	}
+}
+
+func (k *served) interrupt() {
+	k.mu.Lock()
+	r := k.onInterrupt
+	k.interrupted = true
+	k.mu.Unlock()
+	if r != nil {
+		r.Run()
+	}
+}
+
+func (k *served) Value(key any) any {
+	if key == (servedKey{}) {
+		return k
+	}
+	return nil
+}
+
+func (k *served) stream() *pipe {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.pipe == nil {
+		k.pipe = new(pipe)
+		k.pipe.init(k.session.out, k.id)
+	}
+	return k.pipe
+}

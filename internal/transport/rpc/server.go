@@ -1,0 +1,195 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/buffer"
+)
+
+// Handler runs one call. It may append its answer to reply, or return bytes of
+// its own, and must not keep request or reply. Calls run concurrently and in no
+// order. An error that matches outcome.ErrRefused reaches the caller as a
+// refusal, so a handler may return one only if it did nothing.
+type Handler = func(ctx context.Context, op uint16, request, reply []byte) ([]byte, error)
+
+// Peer is the calling end of a connection.
+type Peer struct {
+	// Identity is zero for a peer that is local or has no certificate.
+	pki.Identity
+	// Local is set for a process of this user on this machine.
+	Local bool
+}
+
+// Server serves named services on any number of listeners. Its fields must not
+// change once it serves.
+type Server struct {
+	// Credential is needed for all but local connections.
+	Credential *pki.Credential
+	// Version and Incarnation are what a Target may demand.
+	Version, Incarnation uint64
+
+	workers workers
+
+	mu        sync.Mutex
+	services  map[string]service
+	listeners []net.Listener
+	conns     map[*socket]*session // the session is nil during the greeting
+	later     []uint64             // what AddVersion added
+	stopped   bool
+	empty     chan struct{} // if not nil, closed when the last connection goes
+}
+
+type service struct {
+	roles     []pki.Role
+	accept    func(context.Context, Peer) Handler
+	intercept func(Taken) bool
+}
+
+// AddVersion lets a Target demand another version as well as Version.
+func (s *Server) AddVersion(version uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.later = append(s.later, version)
+}
+
+// Handle offers a service to local peers and to those with one of the roles,
+// where "" is a peer without a certificate. Accept is called for each connection,
+// with a context that ends when it does, and may return nil to turn it away.
+func (s *Server) Handle(name string, roles []pki.Role, accept func(context.Context, Peer) Handler) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.services == nil {
+		s.services = map[string]service{}
+	}
+	s.services[name] = service{roles: roles, accept: accept}
+}
+
+// Serve accepts connections until the listener is closed. It returns nil if
+// Shutdown or Close did that.
+func (s *Server) Serve(listener net.Listener) error {
+	s.mu.Lock()
+	if s.listeners = append(s.listeners, listener); s.stopped {
+		listener.Close()
+	}
+	s.mu.Unlock()
+	for {
+		conn, err := listener.Accept()
+		if err == nil {
+			go s.ServeConn(conn)
+			continue
+		}
+		s.mu.Lock()
+		stopped := s.stopped
+		s.mu.Unlock()
+		if stopped {
+			return nil
+		}
+		if errors.Is(err, net.ErrClosed) {
+			return err
+		}
+		time.Sleep(50 * time.Millisecond) // out of descriptors, most likely
+	}
+}
+
+// ServeConn serves one connection, and returns when it and its calls have ended.
+func (s *Server) ServeConn(conn net.Conn) {
+	sock := newSocket(conn)
+	defer sock.Close()
+	if !s.track(sock, nil) {
+		return
+	}
+	defer s.forget(sock)
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	peer, frames, bound, err := s.welcome(ctx, sock)
+	if err != nil {
+		return
+	}
+	serving := &session{
+		out: newSender(sock, kindPong), binding: bound, workers: &s.workers,
+		anonymous: !peer.Local && peer.Role == "",
+		parts:     map[uint32]*buffer.Buffer{},
+	}
+	serving.out.control(header{kind: kindReply}, nil)
+	if !s.track(sock, serving) {
+		serving.drain()
+	}
+	s.workers.use(1)
+	serving.read(frames)
+	s.workers.use(-1)
+	cancel()
+	serving.running.Wait()
+}
+
+func (s *Server) track(sock *socket, serving *session) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.stopped {
+		return false
+	}
+	if s.conns == nil {
+		s.conns = map[*socket]*session{}
+	}
+	s.conns[sock] = serving
+	return true
+}
+
+func (s *Server) forget(sock *socket) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if delete(s.conns, sock); len(s.conns) == 0 && s.empty != nil {
+		close(s.empty)
+		s.empty = nil
+	}
+}
+
+// Shutdown refuses new calls, and waits for the handlers that run. Callers learn
+// that every call without an answer was never started. If ctx ends first, it
+// closes the server.
+func (s *Server) Shutdown(ctx context.Context) error {
+	select {
+	case <-s.stop(true):
+		return nil
+	case <-ctx.Done():
+		s.Close()
+		return ctx.Err()
+	}
+}
+
+// Close drops every connection and cancels the handlers. It does not wait for
+// them; a Shutdown after it does.
+func (s *Server) Close() error {
+	s.stop(false)
+	return nil
+}
+
+// stop returns a channel that is closed once no connection is left.
+func (s *Server) stop(gently bool) <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.stopped = true
+	for _, listener := range s.listeners {
+		listener.Close()
+	}
+	for sock, serving := range s.conns {
+		if gently && serving != nil {
+			serving.drain()
+		} else {
+			sock.Close()
+		}
+	}
+	if s.empty == nil {
+		s.empty = make(chan struct{})
+	}
+	empty := s.empty
+	if len(s.conns) == 0 {
+		close(empty)
+		s.empty = nil
+	}
+	return empty
+}

@@ -1,0 +1,219 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/transport/buffer"
+)
+
+// session is the serving end of a connection.
+type session struct {
+	binding
+	out       *sender
+	workers   *workers
+	anonymous bool
+
+	// Only the reader uses these.
+	parts      map[uint32]*buffer.Buffer // half-received requests; nil if refused
+	assembling int                       // their capacity
+
+	mu       sync.Mutex
+	calls    table[served] // until the reply is queued
+	draining bool
+	running  sync.WaitGroup
+}
+
+// read serves the connection until it ends, and then cancels its calls.
+func (s *session) read(frames *frameReader) {
+	for {
+		h, payload, err := frames.next()
+		if err != nil || s.receive(h, payload) != nil {
+			break
+		}
+	}
+	s.out.stop()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for k := range s.calls.all() {
+		k.Cancel()
+	}
+}
+
+func (s *session) receive(h header, payload []byte) error {
+	switch h.kind {
+	case kindCall:
+		return s.receiveCall(h, payload)
+	case kindPing:
+		s.out.control(header{kind: kindPong}, nil)
+	case kindCancel:
+		s.takeParts(h.id)
+		if k := s.find(h.id); k != nil && h.flags&flagWaiting != 0 {
+			k.interrupt()
+		} else if k != nil {
+			k.Cancel()
+		}
+	case kindData, kindEnd, kindWindow:
+		if k := s.find(h.id); k != nil && k.streamed {
+			return k.stream().receive(h, payload)
+		}
+	default:
+		return fmt.Errorf("unexpected frame of kind %d", h.kind)
+	}
+	return nil
+}
+
+func (s *session) find(id uint32) *served {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.calls.get(id)
+}
+
+func (s *session) takeParts(id uint32) (request *buffer.Buffer, begun bool) {
+	if request, begun = s.parts[id]; request != nil {
+		s.assembling -= cap(request.B)
+	}
+	delete(s.parts, id)
+	return request, begun
+}
+
+func (s *session) receiveCall(h header, payload []byte) error {
+	more := h.flags&flagMore != 0
+	request, begun := s.takeParts(h.id)
+	switch {
+	case begun:
+	case !more:
+		request = buffer.Get(len(payload))
+	case h.number <= 0 || h.number > MaxMessage || len(s.parts) >= MaxCalls:
+		return errors.New("a request is over the limits")
+	case !s.anonymous && s.assembling+int(h.number) <= maxAssembling:
+		request = buffer.Get(int(h.number))
+	}
+	if request != nil {
+		if len(payload) > cap(request.B)-len(request.B) {
+			return errors.New("a request is longer than it said")
+		}
+		request.B = append(request.B, payload...)
+	}
+	switch {
+	case more:
+		if s.parts[h.id] = request; request != nil {
+			s.assembling += cap(request.B)
+		}
+	case request == nil:
+		s.out.control(errorFrame(h.id, outcome.Refused("the connection has no room for so large a request")))
+	default:
+		return s.start(h, request)
+	}
+	return nil
+}
+
+func (s *session) start(h header, request *buffer.Buffer) error {
+	k := &served{session: s, id: h.id, op: h.op, streamed: h.flags&flagStream != 0, request: request}
+	k.delay = h.flags >> delayShift << delayShift
+	if h.number > 0 {
+		k.Until = time.Now().Add(time.Duration(h.number))
+	}
+	admitted, err := s.admit(k)
+	if admitted && !s.intercepted(k) {
+		s.workers.run(k)
+	}
+	return err
+}
+
+// admit notes that a call is under way, or refuses it. An error ends the connection.
+func (s *session) admit(k *served) (bool, error) {
+	limit := MaxCalls
+	if s.anonymous {
+		limit = maxAnonymousCalls
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.calls.get(k.id) != nil:
+		return false, fmt.Errorf("call %d is already under way", k.id)
+	case s.draining:
+		s.out.control(errorFrame(k.id, outcome.Refused("%w", errClosing)))
+	case s.calls.size >= limit:
+		s.out.control(errorFrame(k.id, outcome.Refused("the limit of %d calls on one connection is reached", limit)))
+	default:
+		s.calls.add(k.id, k)
+		s.running.Add(1)
+		return true, nil
+	}
+	return false, nil
+}
+
+// serve runs a call on a worker.
+func (s *session) serve(k *served) {
+	k.scratch = buffer.Get(len(k.request.B))
+	k.began = time.Since(epoch)
+	var reply []byte
+	err := errNoReturn
+	defer func() { // so that a handler that calls runtime.Goexit is answered for
+		s.reply(k.answer(reply, err))
+		k.scratch.Free()
+		s.finish(k)
+	}()
+	if ended := k.Err(); ended != nil {
+		err = outcome.Refused("%w", ended)
+	} else {
+		reply, err = s.handler(k, k.op, k.request.B, k.scratch.B)
+	}
+}
+
+var errNoReturn = outcome.Unknown("the handler did not return")
+
+// answer ends the call's context, and returns the message that carries its result.
+func (k *served) answer(reply []byte, err error) (header, []byte) {
+	k.Cancel()
+	if err == nil && len(reply) > MaxMessage {
+		err = fmt.Errorf("a reply of %d bytes is over the limit of %d", len(reply), MaxMessage)
+	}
+	if err != nil {
+		return errorFrame(k.id, err)
+	}
+	return header{kind: kindReply, flags: k.delay, id: k.id, number: int64(k.workSince(k.began))}, reply
+}
+
+func (s *session) reply(h header, payload []byte) {
+	s.mu.Lock()
+	others := s.calls.size > 1
+	s.mu.Unlock()
+	// If this fails the connection is lost, which the caller will find out.
+	_, _ = s.out.message(context.Background(), h, payload, others)
+}
+
+// finish forgets a call whose reply is queued.
+func (s *session) finish(k *served) {
+	k.request.Free()
+	s.mu.Lock()
+	s.calls.remove(k.id)
+	s.leaveIfDrained()
+	s.mu.Unlock()
+	s.running.Done()
+}
+
+// drain starts no more calls, and ends the connection after the last.
+func (s *session) drain() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.draining {
+		s.draining = true
+		s.out.control(header{kind: kindClosing}, nil)
+		s.leaveIfDrained()
+	}
+}
+
+// leaveIfDrained lets the client close first: closing a socket with unread bytes
+// resets it, and the goodbye could be lost. The caller holds mu.
+func (s *session) leaveIfDrained() {
+	if s.draining && s.calls.size == 0 {
+		s.out.control(header{kind: kindGoodbye}, nil)
+		_ = s.out.socket.SetReadDeadline(time.Now().Add(linger)) // fails only if closed
+	}
+}

@@ -1,0 +1,155 @@
+package rpc
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/placewell/placewell/internal/transport/buffer"
+	"github.com/placewell/placewell/internal/transport/quiet"
+
+	"golang.org/x/sys/unix"
+)
+
+// socket is a connection that can be written without blocking. It lies beneath
+// TLS and collects its records, so that a whole batch leaves in one system call.
+type socket struct {
+	net.Conn
+	raw    syscall.RawConn // nil if the connection has no descriptor
+	secure *tls.Conn       // nil if the link is plain
+	reads  int             // by the TLS layer
+
+	// The TLS layer may write while it reads, so these need a lock.
+	mu         sync.Mutex
+	collecting bool
+	records    []byte
+}
+
+// newSocket takes conn over.
+func newSocket(conn net.Conn) *socket {
+	s := &socket{Conn: quiet.Wrap(conn)}
+	if c, ok := s.Conn.(syscall.Conn); ok {
+		if raw, err := c.SyscallConn(); err == nil {
+			s.raw = raw
+		}
+	}
+	if _, ok := conn.(*net.TCPConn); ok && s.raw != nil {
+		// What waits in the kernel cannot be passed by a small call, so keep it short.
+		// Without the option the link is only slower.
+		_ = s.raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*bulkLimit)
+			quiet.KeepWindow(fd)
+		})
+	}
+	return s
+}
+
+// local reports whether the connection stays on this machine, and so needs no TLS.
+func (s *socket) local() bool {
+	network := s.LocalAddr().Network()
+	return network == "unix" || network == "pipe"
+}
+
+// checkUser returns an error if a Unix socket's peer is another user.
+func (s *socket) checkUser() error {
+	if s.raw == nil {
+		return nil
+	}
+	var user uint32
+	var err error
+	controlErr := s.raw.Control(func(fd uintptr) {
+		user, err = peerUser(int(fd))
+	})
+	if err := errors.Join(controlErr, err); err != nil {
+		return fmt.Errorf("identify the local peer: %w", err)
+	}
+	if int(user) != os.Geteuid() {
+		return fmt.Errorf("the local peer is user %d, not %d", user, os.Geteuid())
+	}
+	return nil
+}
+
+// startTLS shakes hands as side, which is tls.Client or tls.Server.
+func (s *socket) startTLS(side func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
+	config = config.Clone()
+	config.DynamicRecordSizingDisabled = true
+	s.secure = side(s, config)
+	if err := s.secure.Handshake(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.collecting = true
+	return nil
+}
+
+// Write is for the TLS layer alone.
+func (s *socket) Write(p []byte) (int, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.collecting {
+		return s.Conn.Write(p)
+	}
+	s.records = buffer.Append(s.records, p)
+	return len(p), nil
+}
+
+// Read is for the TLS layer alone.
+func (s *socket) Read(p []byte) (int, error) {
+	if s.reads++; s.reads == busyAfter && s.networkRoundTrip() > 0 {
+		s.Conn.(*quiet.Conn).SpareAcknowledgements()
+	}
+	return s.Conn.Read(p)
+}
+
+// networkRoundTrip returns the link's round trip, or 0 if that is too short for a network.
+func (s *socket) networkRoundTrip() time.Duration {
+	if conn, ok := s.Conn.(*quiet.Conn); ok && s.secure != nil {
+		if least := conn.LeastRoundTrip(); least >= leastNetwork {
+			return least
+		}
+	}
+	return 0
+}
+
+func (s *socket) frames() *frameReader {
+	if s.secure != nil {
+		return &frameReader{from: s.secure}
+	}
+	return &frameReader{from: s.Conn}
+}
+
+// seal trades frames for the bytes that carry them on this link.
+func (s *socket) seal(frames []byte) ([]byte, error) {
+	if s.secure == nil {
+		return frames, nil
+	}
+	_, err := s.secure.Write(frames)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sealed := s.records
+	s.records = trimmed(frames)
+	return sealed, err
+}
+
+// tryWrite writes as much of p as the socket takes at once.
+func (s *socket) tryWrite(p []byte) int {
+	if conn, ok := s.Conn.(*quiet.Conn); ok {
+		return conn.TryWrite(p)
+	}
+	return 0
+}
+
+// writeFrame writes one frame, before the connection has a sender.
+func (s *socket) writeFrame(h header, payload []byte) error {
+	sealed, err := s.seal(appendFrame(nil, h, payload))
+	if err == nil {
+		_, err = s.Conn.Write(sealed)
+	}
+	return err
+}

@@ -1,0 +1,83 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/pki"
+)
+
+// welcome learns who has connected and what for. It tells a peer why it is
+// turned away, but leaves it to the session to say yes.
+func (s *Server) welcome(ctx context.Context, sock *socket) (Peer, *frameReader, binding, error) {
+	peer, err := s.identify(sock)
+	if err != nil {
+		return peer, nil, binding{}, err
+	}
+	frames := sock.frames()
+	h, payload, err := frames.next()
+	if err != nil {
+		return peer, nil, binding{}, err
+	}
+	bound, err := s.admit(ctx, peer, h, payload)
+	if err != nil {
+		return peer, nil, binding{}, errors.Join(err, sock.writeFrame(errorFrame(0, err)))
+	}
+	return peer, frames, bound, sock.SetDeadline(time.Time{})
+}
+
+func (s *Server) identify(sock *socket) (Peer, error) {
+	peer := Peer{Local: sock.local()}
+	if err := sock.SetDeadline(time.Now().Add(openTimeout)); err != nil {
+		return peer, err
+	}
+	if peer.Local {
+		return peer, sock.checkUser()
+	}
+	if s.Credential == nil {
+		return peer, errors.New("a network connection needs a credential")
+	}
+	if err := sock.startTLS(tls.Server, s.Credential.ServerTLS()); err != nil {
+		return peer, err
+	}
+	peer.Identity = pki.PeerIdentity(sock.secure.ConnectionState())
+	return peer, nil
+}
+
+func (s *Server) admit(ctx context.Context, peer Peer, h header, payload []byte) (binding, error) {
+	var asked hello
+	if h.kind != kindHello || decoding.Unmarshal(payload, &asked) != nil {
+		return binding{}, errors.New("the first frame is not a greeting")
+	}
+	s.mu.Lock()
+	offered, ok := s.services[asked.Service]
+	runs := asked.Version == 0 || asked.Version == s.Version || slices.Contains(s.later, asked.Version)
+	s.mu.Unlock()
+	switch {
+	case asked.Protocol != protocol:
+		return binding{}, fmt.Errorf("the server speaks protocol %d, not %d", protocol, asked.Protocol)
+	case !ok:
+		return binding{}, fmt.Errorf("the server has no service %q", asked.Service)
+	case !peer.Local && !slices.Contains(offered.roles, peer.Role):
+		return binding{}, fmt.Errorf("service %q is for the roles %q, not %q", asked.Service, offered.roles, peer.Role)
+	case !runs:
+		return binding{}, fmt.Errorf("the server runs version %d, not %d", s.Version, asked.Version)
+	case asked.Incarnation != 0 && asked.Incarnation != s.Incarnation:
+		return binding{}, fmt.Errorf("the server is incarnation %x, not %x", s.Incarnation, asked.Incarnation)
+	}
+	handler := offered.accept(ctx, peer)
+	if handler == nil {
+		return binding{}, fmt.Errorf("service %q does not take this connection", asked.Service)
+	}
+	return binding{handler, offered.intercept}, nil
+}
+
+// binding is what serves the calls of one connection.
+type binding struct {
+	handler   Handler
+	intercept func(Taken) bool // may be nil
+}
