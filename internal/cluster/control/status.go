@@ -78,6 +78,8 @@ type ProcessStatus struct {
 	Swept []string
 	// Silent names machines that have stopped answering this process.
 	Silent []string
+	// Sick, if set, asks for the process to be replaced.
+	Sick *Sickness `cbor:",omitempty"`
 }
 
 // ModuleStatus is what starting a module cost.
