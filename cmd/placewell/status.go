@@ -27,6 +27,7 @@ func statusCommand() *cobra.Command {
 		if s.Leader != "" {
 			showSummary(out, s.Status)
 		}
+		showNotices(out, s.Notices, *everyMachine)
 		showReplicas(out, s)
 		showMachines(out, s.Machines, *everyMachine || len(s.Machines) <= shortList)
 		showPlacement(out, s.Status)

@@ -20,6 +20,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/route"
@@ -65,6 +66,7 @@ type Agent struct {
 	graph   *traffic.Graph
 	session *table.Session
 	lease   processLease
+	notices notice.Board
 
 	// era is the latest. It and writes, which allows shared data to be written, change under changing.
 	era      atomic.Pointer[era]
@@ -98,6 +100,7 @@ func New(config Config) *Agent {
 		a.methods[b.Contract().ID] = method{binding: b, index: i, module: program.Description.Methods[i].Module}
 	}
 	a.lease.init()
+	a.notices.Changed = config.Changed
 	a.stopping, a.stop = context.WithCancel(context.Background())
 	a.era.Store(newEra(a.stopping, config.Version))
 	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate, Begun: countOperation})
@@ -156,6 +159,7 @@ func (a *Agent) Stop() {
 // Status returns what the agent knows of its process's status.
 func (a *Agent) Status() control.ProcessStatus {
 	status := a.host.Status()
+	status.Notices = a.notices.List()
 	if why := a.unadoptable.Load(); why != nil {
 		status.Unadoptable = *why
 	}

@@ -27,6 +27,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	notices "github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -45,6 +46,8 @@ type Config struct {
 	// Changed is called when Drained may have changed. It must not block.
 	Changed func()
 	Logger  *slog.Logger
+	// Notices is the node's, or nil.
+	Notices *notices.Board
 	// Now is the clock of the rights.
 	Now func() clock.Time
 }

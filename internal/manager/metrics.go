@@ -5,6 +5,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/notice"
 )
 
 // measure leaves the cluster's figures to the leader, so that sums are not doubled.
@@ -21,6 +22,13 @@ func (m *manager) measure(p metrics.Page) {
 	p.Gauge("serving_version", "The version whose cut came last, or 0.", float64(s.Serving))
 	measureRollouts(p, s.Rollouts)
 	measurePlacement(p, s)
+	conditions, actions := notice.Count(r.allNotices(r.fleet.Snapshot()))
+	for kind, n := range conditions {
+		p.Gauge("fleet_conditions", "Standing conditions in the whole cluster.", float64(n), "kind", kind)
+	}
+	for kind, n := range actions {
+		p.Gauge("fleet_actions", "Actions that the runtime took by itself, until an hour after the last of each.", float64(n), "kind", kind)
+	}
 	for _, route := range s.Routes {
 		for outcome, n := range route.Outcomes {
 			p.Counter("fleet_requests_total", "Requests that nodes have reported to this leader.",

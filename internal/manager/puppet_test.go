@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -42,6 +43,7 @@ type puppet struct {
 	busy, deaf bool
 	silent     []string
 	leaving    bool
+	notices    notice.Board
 	// slack is the least time that a lease had left when it was renewed.
 	slack time.Duration
 	// blind counts the orders that left a module of an admitted version with no peer.
@@ -183,7 +185,7 @@ func reachesAll(v control.VersionOrders) bool {
 func (p *puppet) status() control.Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	status := control.Status{Machine: p.machine, Oldest: p.oldest, Silent: p.silent, Leaving: p.leaving}
+	status := control.Status{Machine: p.machine, Oldest: p.oldest, Silent: p.silent, Leaving: p.leaving, Notices: p.notices.List()}
 	for _, v := range p.orders.Versions {
 		// A binary needs a source, and a puppet that has run a version keeps it.
 		has := len(v.Sources) > 0 || v.Stage != control.Starting

@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/planner"
@@ -51,6 +52,7 @@ type reign struct {
 	judging  judging
 	controls atomic.Pointer[admin.Controls]
 	stores   *stores
+	notices  notice.Board
 	// oldMoves counts the modules started by the moves of versions that are gone.
 	oldMoves atomic.Uint64
 

@@ -44,7 +44,10 @@ func (r *reign) status(context.Context, struct{}) (admin.Status, error) {
 			status.Shapes = append(status.Shapes, admin.Shape{Modules: s.Modules, Replicas: s.Processes, Ready: s.Ready, Memory: s.Memory})
 		}
 	}
-	for _, n := range r.fleet.Snapshot().Nodes {
+	snapshot := r.fleet.Snapshot()
+	notices := r.allNotices(snapshot)
+	status.Notices = notices[:min(len(notices), mostNotices)]
+	for _, n := range snapshot.Nodes {
 		m := describeMachine(n, programs)
 		m.State = r.machineState(n, m, status.Controls.Drained)
 		status.Machines = append(status.Machines, m)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/gateway"
 )
 
@@ -32,6 +33,13 @@ func (n *node) measure(p metrics.Page) {
 		float64(n.dialer.Credential.Expires().Unix()))
 	status := n.status()
 	p.Gauge("silent_peers", "Machines that have stopped answering this one.", float64(len(status.Silent)))
+	conditions, actions := notice.Count(status.Notices)
+	for kind, n := range conditions {
+		p.Gauge("conditions", "Standing conditions on this machine.", float64(n), "kind", kind)
+	}
+	for kind, n := range actions {
+		p.Gauge("actions", "Actions that the runtime took here by itself, until an hour after the last of each.", float64(n), "kind", kind)
+	}
 	for _, v := range status.Versions {
 		measureVersion(p, v)
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/gateway/ledger"
@@ -59,6 +60,7 @@ type node struct {
 	gateway    *gateway.Gateway
 	supervisor *supervisor.Supervisor
 	lease      *leaseKeeper
+	notices    notice.Board
 	// changed holds a token while the status may differ from the last one sent.
 	changed            chan struct{}
 	leaving, connected atomic.Bool
@@ -89,13 +91,14 @@ func Run(ctx context.Context, config Config) error {
 		config: config, dialer: &rpc.Dialer{Credential: credential, From: config.Member.From},
 		changed: make(chan struct{}, 1), routers: map[control.Version]*route.Router{},
 	}
+	n.notices.Changed = n.notify
 	n.store = kv.NewClient(n.dialer, config.Machine.Incarnation)
 	defer n.store.Close()
-	n.gateway = gateway.New(gateway.Config{Store: n.store, Retention: config.Retention, Changed: n.notify})
+	n.gateway = gateway.New(gateway.Config{Store: n.store, Retention: config.Retention, Notices: &n.notices, Changed: n.notify})
 	defer n.gateway.Close()
 	n.supervisor = supervisor.New(supervisor.Config{
 		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer,
-		Blobs: blobs, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Changed: n.notify,
+		Blobs: blobs, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Notices: &n.notices, Changed: n.notify,
 	})
 	n.lease = newLeaseKeeper(config.Machine.Incarnation, func(rights lease.Rights) {
 		// Processes hear first, so that they are leased by the time a request arrives.

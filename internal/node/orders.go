@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/transport/route"
 )
 
@@ -82,6 +83,7 @@ func (n *node) status() control.Status {
 			status.Oldest = v.Version
 		}
 	}
+	notices := n.notices.List()
 	for i := range status.Versions {
 		v := &status.Versions[i]
 		v.Drained, v.MaxHold = n.gateway.Drained(v.Version), n.gateway.MaxHold(v.Version)
@@ -91,9 +93,11 @@ func (n *node) status() control.Status {
 		}
 		for j := range v.Processes {
 			status.Silent = append(status.Silent, v.Processes[j].Silent...)
-			v.Processes[j].Silent = nil
+			notices = append(notices, v.Processes[j].Notices...)
+			v.Processes[j].Silent, v.Processes[j].Notices = nil, nil
 		}
 	}
+	status.Notices = notice.Merge(notice.Most, notices)
 	slices.Sort(status.Silent)
 	status.Silent = slices.Compact(status.Silent)
 	return status

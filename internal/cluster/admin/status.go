@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -31,6 +32,8 @@ type Status struct {
 	// Pending says what a move waits for, and Problem why placement is stuck.
 	Pending string `json:"pending,omitempty"`
 	Problem string `json:"problem,omitempty"`
+	// Notices holds the standing conditions, oldest first, and then the runtime's own actions, latest first.
+	Notices []notice.Notice `json:"notices,omitempty"`
 	// Rollouts holds the latest, oldest first.
 	Rollouts []Rollout `json:"rollouts"`
 	Routes   []Route   `json:"routes"`

@@ -1,6 +1,10 @@
 package control
 
-import "time"
+import (
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/notice"
+)
 
 // Machine describes a node.
 type Machine struct {
@@ -32,6 +36,8 @@ type Status struct {
 	Silent []string
 	// Leaving is set while the node shuts down, so that work is moved away.
 	Leaving bool
+	// Notices holds those of the node and of its processes.
+	Notices []notice.Notice `cbor:",omitempty"`
 }
 
 // VersionStatus is the state of one version on a node. It is listed until the
@@ -78,6 +84,8 @@ type ProcessStatus struct {
 	Swept []string
 	// Silent names machines that have stopped answering this process.
 	Silent []string
+	// Notices is for the node, which moves them to its own.
+	Notices []notice.Notice `cbor:",omitempty"`
 	// Sick, if set, asks for the process to be replaced.
 	Sick *Sickness `cbor:",omitempty"`
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/blob"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/node/logbook"
 	"github.com/placewell/placewell/internal/node/supervisor/reserve"
@@ -42,6 +43,8 @@ type Config struct {
 	Credential *pki.Credential
 	// NoReserve leaves the memory that a rollout needs free between rollouts.
 	NoReserve bool
+	// Notices is the node's, or nil.
+	Notices *notice.Board
 	// Changed is called when Status may have changed. It must not block.
 	Changed func()
 }

@@ -1,0 +1,173 @@
+// Package notice lets any member tell the operator about a standing condition,
+// such as a job that keeps failing, or about an action that the runtime took by
+// itself, such as replacing a process. Notices travel in statuses, so they suit
+// things that happen at most a few times a second, and never a request's path.
+package notice
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+const (
+	// Most is how many notices a process, a machine or a manager may have.
+	Most = 32
+	// MaxTextBytes bounds a notice's text, and maxNameBytes each field of its subject.
+	MaxTextBytes = 300
+	maxNameBytes = 253
+	// ActionsLast is how long an action stays listed after it was last taken.
+	ActionsLast = time.Hour
+)
+
+// Subject identifies a notice. Only Kind is required.
+type Subject struct {
+	// Kind is a fixed word in snake case, such as "job_failing". It labels a metric.
+	Kind string `json:"kind"`
+	// Machine is the one concerned. The manager fills in that of the sender, if it is empty.
+	Machine string `json:"machine,omitempty"`
+	Module  string `json:"module,omitempty"`
+	Route   string `json:"route,omitempty"`
+	Job     string `json:"job,omitempty"`
+}
+
+// Notice is a condition that holds now, or an action that was taken lately.
+type Notice struct {
+	Subject
+	// Text is one sentence. It may quote a user's program.
+	Text string `json:"text"`
+	// Since is when the condition began, or when the action was last taken, by its sender's clock.
+	Since time.Time `json:"since"`
+	// Times is 0 for a condition. For an action it counts those since it was first listed.
+	Times uint64 `json:"times,omitempty"`
+}
+
+// Action reports whether n is an action, and not a condition.
+func (n Notice) Action() bool { return n.Times > 0 }
+
+// Board holds one member's notices. It is safe for concurrent use, the zero value
+// is ready, and a nil one ignores everything.
+type Board struct {
+	// Changed, if set, is called when List has changed. It must not block.
+	Changed func()
+
+	mu      sync.Mutex
+	notices map[Subject]Notice
+}
+
+// Raise says that a condition holds until Clear. Raising it again keeps its
+// beginning, and costs no message unless the text differs.
+func (b *Board) Raise(subject Subject, text string) {
+	b.edit(subject, func(n *Notice) {
+		if n.Since.IsZero() || n.Action() {
+			n.Since, n.Times = time.Now(), 0
+		}
+		n.Text = clip(text, MaxTextBytes)
+	})
+}
+
+// Record says that an action was taken just now.
+func (b *Board) Record(subject Subject, text string) {
+	b.edit(subject, func(n *Notice) { n.Text, n.Since, n.Times = clip(text, MaxTextBytes), time.Now(), n.Times+1 })
+}
+
+// Clear ends a condition, if it was raised.
+func (b *Board) Clear(subject Subject) { b.edit(subject, func(n *Notice) { *n = Notice{} }) }
+
+// edit changes the subject's notice, and removes it if it is left with no time.
+func (b *Board) edit(subject Subject, change func(*Notice)) {
+	if b == nil {
+		return
+	}
+	subject = subject.clipped()
+	b.mu.Lock()
+	before := b.notices[subject]
+	after := before
+	after.Subject = subject
+	if change(&after); after.Since.IsZero() {
+		delete(b.notices, subject)
+	} else {
+		if b.notices == nil {
+			b.notices = map[Subject]Notice{}
+		}
+		b.notices[subject] = after
+		if len(b.notices) > Most {
+			delete(b.notices, slices.MaxFunc(slices.Collect(maps.Values(b.notices)), compare).Subject)
+		}
+	}
+	changed := b.notices[subject] != before
+	b.mu.Unlock()
+	if changed && b.Changed != nil {
+		b.Changed()
+	}
+}
+
+// List returns the notices in the order of Merge.
+func (b *Board) List() []Notice {
+	if b == nil {
+		return nil
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return Merge(Most, slices.Collect(maps.Values(b.notices)))
+}
+
+// Merge joins lists into a new one of at most limit notices, each of bounded size,
+// without the actions that are over. Conditions come first, oldest first, and then
+// actions, latest first. The limit drops the last.
+func Merge(limit int, lists ...[]Notice) []Notice {
+	var merged []Notice
+	for _, list := range lists {
+		for _, n := range list {
+			if !n.Action() || time.Since(n.Since) < ActionsLast {
+				n.Subject, n.Text = n.clipped(), clip(n.Text, MaxTextBytes)
+				merged = append(merged, n)
+			}
+		}
+	}
+	slices.SortFunc(merged, compare)
+	return merged[:min(limit, len(merged))]
+}
+
+func compare(a, b Notice) int {
+	byAge := a.Since.Compare(b.Since)
+	if a.Action() {
+		byAge = -byAge
+	}
+	return cmp.Or(
+		cmp.Compare(min(a.Times, 1), min(b.Times, 1)), byAge, cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Machine, b.Machine),
+		cmp.Compare(a.Module, b.Module), cmp.Compare(a.Route, b.Route), cmp.Compare(a.Job, b.Job),
+	)
+}
+
+// Count returns, by kind, how many conditions hold and how many actions were taken.
+func Count(notices []Notice) (conditions, actions map[string]uint64) {
+	conditions, actions = map[string]uint64{}, map[string]uint64{}
+	for _, n := range notices {
+		if n.Action() {
+			actions[n.Kind] += n.Times
+		} else {
+			conditions[n.Kind]++
+		}
+	}
+	return conditions, actions
+}
+
+func (s Subject) clipped() Subject {
+	for _, field := range []*string{&s.Kind, &s.Machine, &s.Module, &s.Route, &s.Job} {
+		*field = clip(*field, maxNameBytes)
+	}
+	return s
+}
+
+// clip returns valid UTF-8, since a status with any other text cannot be decoded.
+// A shortened text is copied, so that the long one can be freed.
+func clip(text string, limit int) string {
+	if len(text) > limit {
+		text = strings.Clone(text[:limit])
+	}
+	return strings.ToValidUTF8(text, "")
+}

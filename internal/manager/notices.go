@@ -1,0 +1,28 @@
+package manager
+
+import (
+	"cmp"
+	"math"
+
+	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/fleet"
+)
+
+// mostNotices bounds the notices in a status. The metrics count them all.
+const mostNotices = 1000
+
+// allNotices returns this leader's notices and those of the machines that are up.
+func (r *reign) allNotices(snapshot fleet.Snapshot) []notice.Notice {
+	lists := [][]notice.Notice{r.notices.List()}
+	for _, n := range snapshot.Nodes {
+		if !n.Up {
+			continue
+		}
+		list := notice.Merge(notice.Most, n.Notices)
+		for i := range list {
+			list[i].Machine = cmp.Or(list[i].Machine, n.Machine.Name)
+		}
+		lists = append(lists, list)
+	}
+	return notice.Merge(math.MaxInt, lists...)
+}
