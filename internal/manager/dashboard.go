@@ -6,6 +6,7 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/manager/dashboard"
+	"github.com/placewell/placewell/internal/manager/planner"
 )
 
 func (r *reign) dashboard(ctx context.Context, reference string) (admin.Document, error) {
@@ -13,6 +14,27 @@ func (r *reign) dashboard(ctx context.Context, reference string) (admin.Document
 		shards := admin.ShardHealth(ctx, r.Dialer, r.stores.client, r.stores.shards.Load())
 		status, err := r.status(ctx, struct{}{})
 		now := time.Now()
-		return dashboard.View{Status: status, Now: now, Shards: shards, History: r.traffic.History(now)}, err
+		return dashboard.View{
+			Status: status, Now: now, Shards: shards, History: r.traffic.History(now), Readiness: r.countReady(status.Serving),
+		}, err
 	})
+}
+
+// countReady counts the processes of each version other than the serving one.
+func (r *reign) countReady(serving uint64) map[uint64]dashboard.Readiness {
+	versions := map[uint64]dashboard.Readiness{}
+	_, placers := r.running()
+	for _, p := range placers {
+		if p.release.Version == serving {
+			continue
+		}
+		var summary planner.Summary
+		p.ask(func(plan *planner.Planner) { summary = plan.Summary() })
+		var count dashboard.Readiness
+		for _, shape := range summary.Shapes {
+			count.Ready, count.Planned = count.Ready+shape.Ready, count.Planned+shape.Processes
+		}
+		versions[p.release.Version] = count
+	}
+	return versions
 }

@@ -27,14 +27,20 @@ type View struct {
 	Shards [][]admin.Replica
 	// History is keyed by a route's pattern.
 	History map[string][]traffic.Point
+	// Readiness is keyed by version, and holds those that do not serve.
+	Readiness map[uint64]Readiness
 }
+
+// Readiness counts a version's planned processes, and those that run all their modules.
+type Readiness struct{ Ready, Planned int }
 
 //go:embed assets
 var assets embed.FS
 
 var (
 	templates = template.Must(template.New("").Funcs(template.FuncMap{
-		"amount": amount, "millis": millis, "percent": percent, "mebibytes": mebibytes, "roughly": roughly, "short": short, "tone": tone,
+		"amount": amount, "millis": millis, "percent": percent, "mebibytes": mebibytes, "roughly": roughly,
+		"instant": instant, "short": short, "tone": tone,
 		"ordinal": func(index int) int { return index + 1 },
 	}).ParseFS(assets, "assets/*.html"))
 	staticTypes = map[string]string{".css": "text/css; charset=utf-8", ".js": "text/javascript; charset=utf-8", ".svg": "image/svg+xml"}

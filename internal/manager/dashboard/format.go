@@ -50,6 +50,9 @@ func roughly(d time.Duration) string {
 	return fmt.Sprintf("%.0f s", d.Seconds())
 }
 
+// instant has milliseconds, so that it can be matched with a line of a log.
+func instant(t time.Time) string { return t.UTC().Format("2 Jan 15:04:05.000 UTC") }
+
 // short cuts text to n characters.
 func short(n int, text string) string {
 	if letters := []rune(text); len(letters) > n {

@@ -13,6 +13,8 @@ const (
 	listedMachines  = 12
 	busiestMachines = 5
 	heatLevels      = 5
+	// namedMachines is how many machines a notice at the top of the page names.
+	namedMachines = 8
 )
 
 type fleet struct {
@@ -20,6 +22,34 @@ type fleet struct {
 	Listed []machine
 	// Unlisted counts the machines in trouble that the list has no room for.
 	Unlisted int
+	// Down machines are silent or expired. On the Failing ones the program has a problem
+	// now, and on the Crashed ones it has been restarted after a crash.
+	Down, Failing, Crashed affected
+}
+
+// affected counts the machines with one kind of trouble, and holds the first few.
+type affected struct {
+	Count, Unnamed int
+	Named          []machine
+}
+
+func (a *affected) add(m machine) {
+	if a.Count++; len(a.Named) < namedMachines {
+		a.Named = append(a.Named, m)
+	} else {
+		a.Unnamed++
+	}
+}
+
+func (all *fleet) noteTrouble(m machine) {
+	switch {
+	case tone(m.State) == "bad":
+		all.Down.add(m)
+	case m.Problem != "" || slices.ContainsFunc(m.Processes, func(p admin.Process) bool { return p.Problem != "" }):
+		all.Failing.add(m)
+	case m.Trouble() != "":
+		all.Crashed.add(m)
+	}
 }
 
 type zone struct {
@@ -54,6 +84,7 @@ func newFleet(machines []admin.Machine, f focus) (all fleet) {
 		if i == 0 || m.Zone != all.Listed[i-1].Zone {
 			all.Zones = append(all.Zones, zone{Name: m.Zone})
 		}
+		all.noteTrouble(m)
 		z := &all.Zones[len(all.Zones)-1]
 		if z.Machines = append(z.Machines, m); m.urgency() < untroubled {
 			troubled++

@@ -15,7 +15,8 @@ type page struct {
 	Focus    focus
 	Figures  []figure
 	Traffic  routeTable
-	Timeline []rolloutBar
+	Timeline timeline
+	Mates    []mates
 	Groups   []group
 	Replicas map[string]int
 	Graph    graph
@@ -23,7 +24,7 @@ type page struct {
 }
 
 // figure is one of the numbers at the top.
-type figure struct{ Label, Value, Tone string }
+type figure struct{ Label, Value, Tone, Note string }
 
 // focus is what the operator has clicked on.
 type focus struct {
@@ -65,12 +66,13 @@ func newPage(v View, query url.Values) page {
 	for i, g := range p.Groups {
 		p.Groups[i].Faded = p.Focus.fades(g.Modules)
 	}
-	p.Figures, p.Traffic, p.Timeline = figures(v), newRouteTable(v), newTimeline(v)
 	p.Graph, p.Fleet = newGraph(v.Edges, p.Groups, p.Focus), newFleet(v.Machines, p.Focus)
+	p.Figures, p.Traffic, p.Timeline = figures(v, p.Fleet), newRouteTable(v), newTimeline(v)
+	p.Mates = matesOf(p.Focus.Module, v.Shapes)
 	return p
 }
 
-func figures(v View) []figure {
+func figures(v View, f fleet) []figure {
 	var rate, requests, notDone, up float64
 	for _, r := range v.Routes {
 		rate += r.Recent.PerSecond
@@ -84,16 +86,27 @@ func figures(v View) []figure {
 			up++
 		}
 	}
-	serving := figure{"Serving", fmt.Sprint("version ", v.Serving), ""}
+	serving := figure{Label: "Serving", Value: fmt.Sprint("version ", v.Serving)}
 	if v.Serving == 0 {
 		serving.Value = "nothing yet"
 	}
-	missed := figure{"Not done", "none", "good"}
+	for _, r := range v.Rollouts {
+		if r.Version == v.Serving && !r.Cut.IsZero() {
+			serving.Note = "since " + r.Cut.UTC().Format("2 Jan 15:04:05")
+		}
+	}
+	programs := figure{Label: "Programs", Value: "healthy", Tone: "good"}
+	if n := f.Failing.Count; n > 0 {
+		programs.Value, programs.Tone = fmt.Sprint("failing on ", n), "bad"
+	} else if n := f.Crashed.Count; n > 0 {
+		programs.Value, programs.Tone = fmt.Sprint("crashed on ", n), "warn"
+	}
+	missed := figure{Label: "Not done", Value: "none", Tone: "good"}
 	if notDone > 0 {
 		missed.Value, missed.Tone = percent(notDone/requests), "bad"
 	}
 	return []figure{
-		serving, {"Requests a second", amount(rate), ""}, missed,
+		serving, {Label: "Requests a second", Value: amount(rate)}, missed, programs,
 		share("Machines up", int(up), len(v.Machines)), healthy("Managers", v.Managers),
 		healthy("Store servers", slices.Concat(v.Shards...)),
 	}
@@ -105,7 +118,7 @@ func healthy(label string, replicas []admin.Replica) figure {
 }
 
 func share(label string, good, all int) figure {
-	f := figure{label, fmt.Sprintf("%d of %d", good, all), "good"}
+	f := figure{Label: label, Value: fmt.Sprintf("%d of %d", good, all), Tone: "good"}
 	if 2*good <= all {
 		f.Tone = "bad"
 	} else if good < all {
