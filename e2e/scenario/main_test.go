@@ -44,8 +44,11 @@ func buildAndEnter() error {
 	}
 	defer release()
 	const unruly = "./testdata/unruly"
-	for name, pkg := range map[string]string{"placewell": "../../cmd/placewell", "old": unruly, "both": unruly, "new": unruly} {
+	for name, pkg := range map[string]string{"placewell": "./cmd/placewell", "old": unruly, "both": unruly, "new": unruly} {
 		build := exec.Command("go", "build", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name), pkg)
+		if pkg != unruly {
+			build.Dir = "../.." // the product's module, which has its dependencies
+		}
 		if out, err := build.CombinedOutput(); err != nil {
 			return fmt.Errorf("%w\n%s", err, out)
 		}
