@@ -137,7 +137,7 @@ func (g *Group) newCore(stored consensus.Stored) *consensus.Core {
 		Address: g.config.Address, Incarnation: newID(),
 		KeepLog: g.config.LogBytes, MaxLog: catchUpLogFactor * g.config.LogBytes,
 		Pipeline: cmp.Or(g.config.pipeline, defaultPipeline), PacedProposals: g.config.PacedProposals,
-		Thrifty: g.config.Thrifty,
+		Thrifty: g.config.Thrifty, QuickFailover: g.config.QuickFailover,
 	}, stored)
 }
 
@@ -238,6 +238,12 @@ func (g *Group) Status() (Status, <-chan struct{}) {
 	status := g.core.Status()
 	status.Leading = status.Leading && g.ctx.Err() == nil
 	return status, g.changed.Next()
+}
+
+// Resign makes a leader hand over, and reports whether there is anyone to take over.
+func (g *Group) Resign() (yielding bool) {
+	_ = g.with(func(c *consensus.Core) { yielding = c.Status().Leading && c.Resign() })
+	return yielding
 }
 
 // Done is closed when the replica has stopped; Close then gives the reason.

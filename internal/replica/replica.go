@@ -76,6 +76,9 @@ type Config struct {
 	// Thrifty spares the followers that a commit does not need: they get the log
 	// in bulk, a few milliseconds late. It suits a group that commits all the time.
 	Thrifty bool
+	// QuickFailover replaces a silent leader after 0.4 s, not 0.75. It suits a group
+	// that requests wait for, and whose new leader can serve at once.
+	QuickFailover bool
 	// Relay is given the Relay of some proposals that other members made, once they are
 	// committed, and before their proposers know. It must neither wait nor call the group.
 	Relay  func([]byte)

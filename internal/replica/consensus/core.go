@@ -17,11 +17,13 @@ const TickEvery = 50 * time.Millisecond
 
 // Durations, in ticks.
 const (
-	beatTicks   = 2  // between heartbeats, and between hellos
-	leaseTicks  = 14 // a follower stands by a silent leader for this long
-	quorumTicks = 20 // a leader goes on without a majority for this long
-	turnTicks   = 2  // between the campaigns of two seats
-	stallTicks  = 10 // a leader whose disk takes this long gives way
+	beatTicks   = 2   // between heartbeats, and between hellos
+	leaseTicks  = 14  // a follower stands by a silent leader for this long
+	quickTicks  = 7   // or, with QuickFailover, for this long
+	steadyTicks = 100 // once it has followed that leader for this long
+	quorumTicks = 20  // a leader goes on without a majority for this long
+	turnTicks   = 2   // between the campaigns of two seats
+	stallTicks  = 10  // a leader whose disk takes this long gives way
 	never       = -1 << 40
 )
 
@@ -38,6 +40,8 @@ type Config struct {
 	PacedProposals bool
 	// Thrifty defers the appends that no commit needs, until SendDeferred.
 	Thrifty bool
+	// QuickFailover halves the time for which followers stand by a silent leader.
+	QuickFailover bool
 
 	flaws flaws
 }

@@ -14,8 +14,11 @@ const handOverContext = "CampaignTransfer"
 type election struct {
 	heardLeader int64
 	lastLeader  uint64 // a seat
-	next        int64  // when to campaign
-	failures    int    // elections in a row that gave no leader
+	// followedSince is when the leader of followedTerm was first heard.
+	followedTerm  uint64
+	followedSince int64
+	next          int64 // when to campaign
+	failures      int   // elections in a row that gave no leader
 	// Until then, the answers to its own pre-vote are ignored.
 	givesWayUntil int64
 
@@ -32,7 +35,16 @@ type election struct {
 
 // leaderless reports whether this replica would help to elect another.
 func (c *Core) leaderless() bool {
-	return c.role != raft.StateLeader && c.now-c.election.heardLeader >= leaseTicks
+	return c.role != raft.StateLeader && c.now-c.election.heardLeader >= c.lease()
+}
+
+// lease is how long a silent leader is stood by. A new one gets the full time, so a
+// group whose machines all stall for longer than quickTicks cannot elect without pause.
+func (c *Core) lease() int64 {
+	if e := &c.election; c.config.QuickFailover && e.heardLeader-e.followedSince >= steadyTicks {
+		return quickTicks
+	}
+	return leaseTicks
 }
 
 func (c *Core) mayCampaign() bool { return c.standing.trusted && c.holds(c.seat, c.config.Address) }
@@ -71,7 +83,7 @@ func (c *Core) Disconnected(address string) {
 func (c *Core) Arriving(address string) {
 	if c.follows(address) && c.now-c.election.heardLeader >= beatTicks {
 		c.election.heardLeader = c.now
-		c.wait(leaseTicks)
+		c.wait(c.lease())
 		c.greet(c.lead, address)
 	}
 }

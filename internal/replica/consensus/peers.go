@@ -133,7 +133,10 @@ func (c *Core) follow(m *pb.Message) {
 	if m.GetTerm() >= c.hard.Term {
 		e := &c.election
 		e.heardLeader, e.lastLeader, e.failures, e.excusedUntil = c.now, m.GetFrom(), 0, 0
-		c.wait(leaseTicks)
+		if m.GetTerm() != e.followedTerm {
+			e.followedTerm, e.followedSince = m.GetTerm(), c.now
+		}
+		c.wait(c.lease())
 	}
 	switch m.GetType() {
 	case pb.MsgApp:

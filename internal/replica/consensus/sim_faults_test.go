@@ -18,7 +18,10 @@ type nemesis struct {
 
 // chaos is one whole run: faults, then healing, and then progress is required.
 func chaos(seed uint64, f flaws, trace func(string, ...any)) *world {
-	w := newWorld(seed, []int{3, 5, 3, 3, 5, 3, 5, 3, 3, 5, 3, 3, 5, 3, 7, 1}[seed%16], f, trace)
+	return torment(newWorld(seed, []int{3, 5, 3, 3, 5, 3, 5, 3, 3, 5, 3, 3, 5, 3, 7, 1}[seed%16], f, trace))
+}
+
+func torment(w *world) *world {
 	w.loss, w.duplication = pick(w, 0, 0, 0.02, 0.15), pick(w, 0, 0.05)
 	w.lateness, w.echo = pick(w, 0, 0.01, 0.1), pick(w, 0, 0.05)
 	w.slowness, w.encode = pick(w, 3, 3, 20, 120), w.chance(0.05)

@@ -70,7 +70,7 @@ func (n *node) start() {
 	n.core = New(Config{
 		Address: n.address, Incarnation: n.random.Uint64() | 1,
 		KeepLog: keep, MaxLog: 32 * keep, Pipeline: 1 + n.random.IntN(3), PacedProposals: n.random.IntN(2) == 0,
-		Thrifty: n.random.IntN(2) == 0, flaws: n.flaws,
+		Thrifty: n.random.IntN(2) == 0, QuickFailover: n.quick, flaws: n.flaws,
 	}, n.disk.stored())
 	n.log("%s starts at %v, term %d", n.address, n.core.last, n.core.hard.Term)
 	period := tick - 5 + n.random.IntN(11) // clocks are off by up to 10%

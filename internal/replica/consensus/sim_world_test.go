@@ -26,6 +26,7 @@ type world struct {
 	events events
 	serial int
 
+	quick bool // the cores have Config.QuickFailover
 	size  int
 	nodes []*node // the first holders in seat order, then any replacement
 	oracle

@@ -7,3 +7,6 @@ func (e *Engine) Status() replica.Status {
 	status, _ := e.group.Status()
 	return status
 }
+
+// Resign has this server hand over the lead, and reports whether another can take it.
+func (e *Engine) Resign() bool { return e.group.Resign() }
