@@ -19,6 +19,9 @@ func TestLosingTheLeaderFailsNothing(t *testing.T) {
 		"cut off from replicas": func(leader, from, to string) bool {
 			return (from == leader || to == leader) && from != clientHost && to != clientHost
 		},
+		"cut off from clients": func(leader, from, to string) bool {
+			return from == leader && to == clientHost || from == clientHost && to == leader
+		},
 		"unheard": func(leader, from, _ string) bool { return from == leader },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -23,7 +23,10 @@ func (s *server) register(server *rpc.Server) {
 		mux.Handle(kv.OpList, s.list)
 		kv.OpAwait.Handle(mux, s.await)
 		kv.OpListen.Handle(mux, s.listen)
+		(kv.OpAwait | rpc.Op[struct{}, kv.Description](kv.ToLeader)).Handle(mux, s.forwarder.await)
+		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList)
 	}
+	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpLoad), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
 	kv.OpSpaces.Handle(all, s.spaces)
 	kv.OpSnapshot.Handle(all, s.snapshot)
 	kv.OpConfigure.Handle(all, s.configure)
@@ -47,15 +50,19 @@ func (s *server) register(server *rpc.Server) {
 
 // operate takes a call that reads or writes one record, for a batch to answer.
 func (s *server) operate(call rpc.Taken) bool {
-	if call.Op() != kv.OpGet && call.Op() != kv.OpSwap && call.Op() != kv.OpSwapRelayed {
+	op := call.Op() &^ kv.FromFollower
+	if op != kv.OpGet && op != kv.OpSwap && op != kv.OpSwapRelayed {
 		return false
 	}
+	if op != call.Op() {
+		s.forwarder.received.Add(1)
+	}
 	j := spareJobs.Get().(*job)
-	j.ctx, j.call, j.relay = call.Context(), call, call.Op() == kv.OpSwapRelayed
+	j.ctx, j.call, j.relay = call.Context(), call, op == kv.OpSwapRelayed
 	switch err := j.request.Parse(call.Request()); {
 	case err != nil:
 		j.end(refusal(err))
-	case call.Op() == kv.OpGet:
+	case op == kv.OpGet:
 		s.reads.add(j)
 	case j.request.Queue:
 		s.turns.add(j)
@@ -87,7 +94,6 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 	if group, ok := s.engine.(replicated); ok {
 		d.Group = group.Status().Group
 	}
-	d.Guesses = true
 	return d, nil
 }
 

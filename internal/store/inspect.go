@@ -11,7 +11,10 @@ import (
 )
 
 // replicated is an engine whose servers form a replica group.
-type replicated interface{ Status() replica.Status }
+type replicated interface {
+	Status() replica.Status
+	Resign() bool
+}
 
 // registerUpkeep offers the operations with which managers and operators inspect and restore a shard.
 func (s *server) registerUpkeep(mux *rpc.Mux) {

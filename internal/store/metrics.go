@@ -38,6 +38,8 @@ func (s *server) measure(p metrics.Page) {
 	s.written.measure(p, "write", s.writes)
 	p.Counter("store_guesses_total", "Writes that lost, and were answered without waiting for a commit.", float64(s.guessed.Load()))
 	p.Counter("store_relayed_total", "Writes that it answered as a follower, ahead of the leader.", float64(s.relay.sent.Load()))
+	p.Counter("store_forwarded_total", "Calls that it forwarded to its leader, for clients that could not reach that.", float64(s.forwarder.sent.Load()))
+	p.Counter("store_hand_overs_total", "Times that it gave up the lead because most clients could not reach it.", float64(s.forwarder.handOvers.Load()))
 	ctx, cancel := context.WithTimeout(context.Background(), stallAfter)
 	defer cancel()
 	_, err := s.engine.Describe(ctx)

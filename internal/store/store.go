@@ -60,6 +60,7 @@ type server struct {
 	turns         turns
 	relay         *relay
 	backstop      backstop
+	forwarder     forwarder
 	giving        chan struct{} // wakes the mover
 	failing       atomic.Bool
 	snapshots     atomic.Int32    // that are open
@@ -82,6 +83,8 @@ func Run(ctx context.Context, config Config) error {
 		reads: make(queue, maxQueued), writes: make(queue, maxQueued), giving: make(chan struct{}, 1),
 	}
 	s.turns = turns{submit: s.writes.add, lines: map[kv.Key]*line{}}
+	s.forwarder.group, _ = storage.(replicated)
+	s.forwarder.pool = kv.NewPool(config.Dialer)
 	s.register(listener)
 	config.Metrics.Add(s.measure)
 	profiling.Serve(ctx, listener)
@@ -111,6 +114,7 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 	}
 	others.Go(func() { s.runMover(work) })
 	others.Go(func() { s.relay.run(work) })
+	others.Go(func() { s.runHandOvers(work) })
 	broken := make(chan error, 1)
 	others.Go(func() { broken <- listener.Serve(socket) })
 	select {
@@ -128,6 +132,7 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 		defer close(closed)
 		err = errors.Join(err, s.engine.Close())
 		s.peers.Close()
+		s.forwarder.pool.Close()
 		listener.Close()
 		_ = listener.Shutdown(context.WithoutCancel(ctx)) // It fails only if its context ends.
 		others.Wait()

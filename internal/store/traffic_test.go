@@ -2,7 +2,9 @@ package store_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -21,26 +24,50 @@ type step struct {
 	read bool
 	got  kv.Record
 	won  bool
+	// unknown marks a write that may have been applied, at any time after its call.
+	unknown bool
 }
 
 type register struct {
 	revision, highest uint64
 	value             string
+	// hidden says that an unknown write made the value, and nobody has seen its revision.
+	hidden bool
+}
+
+// reveal returns r with the revision that s shows it to have.
+func (r register) reveal(s *step) register {
+	shown := s.got.Revision
+	if s.won || s.unknown {
+		if shown = s.If; s.OnGuess() {
+			shown ^= kv.InFlight([]byte(r.value)).Revision
+		}
+	}
+	if r.hidden && shown > r.highest && !s.got.Guessed() && (s.read || !s.Always) {
+		return register{revision: shown, highest: shown, value: r.value}
+	}
+	return r
 }
 
 var registers = porcupine.Model{
 	Init: func() any { return register{} },
 	Step: func(state, input, _ any) (bool, any) {
-		r, s := state.(register), input.(*step)
+		s := input.(*step)
+		r := state.(register).reveal(s)
+		matches := s.Always || !r.hidden && s.Matches(kv.Record{Revision: r.revision, Value: []byte(r.value)})
 		switch {
 		case s.got.Guessed():
 			return s.Guess && !s.won, r
-		case s.read || !s.Matches(kv.Record{Revision: r.revision, Value: []byte(r.value)}):
-			return !s.won && s.got.Revision == r.revision && string(s.got.Value) == r.value, r
+		case s.unknown && !matches:
+			return true, r
+		case s.read || !matches:
+			return !s.won && !r.hidden && s.got.Revision == r.revision && string(s.got.Value) == r.value, r
 		case s.Delete:
-			return s.won, register{highest: r.highest}
+			return s.won || s.unknown, register{highest: r.highest}
+		case s.unknown:
+			return true, register{highest: r.highest, value: string(s.Value), hidden: true}
 		}
-		return s.won && s.got.Revision > r.highest, register{s.got.Revision, s.got.Revision, string(s.Value)}
+		return s.won && s.got.Revision > r.highest, register{revision: s.got.Revision, highest: s.got.Revision, value: string(s.Value)}
 	},
 }
 
@@ -91,16 +118,20 @@ func (tr *traffic) work(ctx context.Context, client kv.Store, id int, start time
 		} else {
 			s.got, s.won, err = client.Swap(context.WithoutCancel(ctx), s.Write)
 		}
+		op := porcupine.Operation{ClientId: id, Input: s, Call: int64(called), Return: int64(time.Since(start))}
+		if s.unknown = errors.Is(err, outcome.ErrUnknown); s.unknown {
+			op.Return = math.MaxInt64
+		}
+		if err == nil || s.unknown {
+			tr.mu.Lock()
+			tr.history[key] = append(tr.history[key], op)
+			tr.mu.Unlock()
+		}
 		if err != nil {
 			tr.t.Errorf("client %d: %v", id, err)
 			return
 		}
 		seen[key] = s.got.Revision
-		tr.mu.Lock()
-		tr.history[key] = append(tr.history[key], porcupine.Operation{
-			ClientId: id, Input: s, Call: int64(called), Return: int64(time.Since(start)),
-		})
-		tr.mu.Unlock()
 		tr.counts[id].Add(1)
 		time.Sleep(time.Duration(random.IntN(1000)) * time.Microsecond)
 	}
@@ -127,6 +158,33 @@ func (tr *traffic) verify() {
 	for key, history := range tr.history {
 		if result := porcupine.CheckOperationsTimeout(registers, history, time.Minute); result != porcupine.Ok {
 			tr.t.Errorf("the %d operations on %v are not linearizable: %s", len(history), key, result)
+		}
+	}
+}
+
+func TestTheModelAllowsAnUnknownWriteEitherFateAndNoOther(t *testing.T) {
+	read := func(revision uint64, value string) *step {
+		return &step{read: true, got: kv.Record{Revision: revision, Value: []byte(value)}}
+	}
+	for name, c := range map[string]struct {
+		later []*step
+		legal bool
+	}{
+		"never applied":          {[]*step{read(5, "a")}, true},
+		"applied late":           {[]*step{read(5, "a"), read(7, "b"), read(7, "b")}, true},
+		"applied and undone":     {[]*step{read(7, "b"), read(5, "a")}, false},
+		"with two revisions":     {[]*step{read(7, "b"), read(8, "b")}, false},
+		"with an older revision": {[]*step{read(4, "b")}, false},
+	} {
+		history := []porcupine.Operation{
+			{Input: &step{Write: kv.Write{Value: []byte("a")}, won: true, got: kv.Record{Revision: 5}}, Call: 0, Return: 1},
+			{Input: &step{Write: kv.Write{Value: []byte("b"), If: 5}, unknown: true}, Call: 2, Return: math.MaxInt64},
+		}
+		for i, s := range c.later {
+			history = append(history, porcupine.Operation{Input: s, Call: int64(3 + 2*i), Return: int64(4 + 2*i)})
+		}
+		if porcupine.CheckOperations(registers, history) != c.legal {
+			t.Errorf("%s: want legal = %v", name, c.legal)
 		}
 	}
 }

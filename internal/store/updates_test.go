@@ -2,6 +2,8 @@ package store_test
 
 import (
 	"context"
+	"errors"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -9,16 +11,17 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/state/statetest"
 )
 
 var counters = statetest.NewTable[int]("counters")
 
-// counter models increments that return the new count.
+// counter models increments that return the new count, or nil if their outcome is unknown.
 var counter = porcupine.Model{
 	Init: func() any { return 0 },
-	Step: func(n, _, output any) (bool, any) { return output == n.(int)+1, output },
+	Step: func(n, _, output any) (bool, any) { return output == nil || output == n.(int)+1, n.(int) + 1 },
 }
 
 // startUpdates has several callers of one process increment a key, so that their
@@ -34,13 +37,19 @@ func (tr *traffic) startUpdates(running context.Context, workers *sync.WaitGroup
 				for ; running.Err() == nil; time.Sleep(rand.N(pause)) {
 					called := time.Since(start)
 					n, err := counters.Update(ctx, "hot", func(n *int, _ bool) error { *n++; return nil })
+					op := porcupine.Operation{Output: n, Call: int64(called), Return: int64(time.Since(start))}
+					if err != nil {
+						op.Output, op.Return = nil, math.MaxInt64
+					}
+					if !errors.Is(err, outcome.ErrRefused) {
+						tr.mu.Lock()
+						tr.updates = append(tr.updates, op)
+						tr.mu.Unlock()
+					}
 					if err != nil {
 						tr.t.Error(err)
 						return
 					}
-					tr.mu.Lock()
-					tr.updates = append(tr.updates, porcupine.Operation{Output: n, Call: int64(called), Return: int64(time.Since(start))})
-					tr.mu.Unlock()
 				}
 			})
 		}

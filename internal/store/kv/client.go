@@ -50,16 +50,17 @@ type routes struct {
 // NewClient returns a client with no map. No other client of the cluster may
 // ever have the same incarnation.
 func NewClient(dialer *rpc.Dialer, incarnation uint64) *Client {
-	// Giving up on a silent server is safe, since its writes are sent again.
-	patience := rpc.Patience{GiveUp: 1500 * time.Millisecond}
-	c := &Client{
-		incarnation: incarnation,
-		dialer:      dialer,
-		pool:        rpc.NewPool(dialer, rpc.Target{Role: pki.Store, Service: Service, Patience: patience}),
-	}
+	c := &Client{incarnation: incarnation, dialer: dialer, pool: NewPool(dialer)}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.routes.Store(&routes{})
 	return c
+}
+
+// NewPool returns a pool of connections to shard servers.
+func NewPool(dialer *rpc.Dialer) *rpc.Pool {
+	// Giving up on a silent server is safe, since its writes are sent again.
+	patience := rpc.Patience{GiveUp: 1500 * time.Millisecond}
+	return rpc.NewPool(dialer, rpc.Target{Role: pki.Store, Service: Service, Patience: patience})
 }
 
 // SetMap adopts m if it is valid and newer than the client's map, and starts to

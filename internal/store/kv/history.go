@@ -14,17 +14,16 @@ type history struct {
 }
 
 // noteHistory must be given a server's description before its connection is used.
+// It is called with mu held.
 func (l *link) noteHistory(d Description) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
 	h := &l.history
 	if d.Group == 0 && d.Database == "" {
 		return
 	}
 	if known := h.group != 0 || h.database != ""; known && (d.Group != h.group || d.Database != h.database) {
 		// No write that has read the new count may reach the old shard.
-		if old := l.conn.Swap(nil); old != nil {
-			old.Close()
+		if old := l.path.Swap(nil); old != nil {
+			old.conn.Close()
 		}
 		h.breaks.Add(1)
 	}

@@ -29,17 +29,16 @@ type link struct {
 	client      *Client
 	shard       int
 	incarnation uint64
-	conn        atomic.Pointer[rpc.Conn] // to the serving member, or nil
-	// guesser is the latest conn whose server takes Write.Guess.
-	guesser atomic.Pointer[rpc.Conn]
-	writes  window
-	relays  listener
-	places  chan struct{} // holds a value for each more operation that may be sent
-	history history
+	path        atomic.Pointer[path] // nil until one is found
+	writes      window
+	relays      listener
+	places      chan struct{} // holds a value for each more operation that may be sent
+	history     history
 
-	// watching is set while timer runs, and answered by each reply since it began.
-	watching, answered atomic.Bool
-	timer              *time.Timer
+	// watching is set while timer runs, and repliesBefore counts the replies before it began.
+	watching               atomic.Bool
+	replies, repliesBefore atomic.Uint64
+	timer                  *time.Timer
 
 	mu       sync.Mutex
 	servers  []string
@@ -68,17 +67,17 @@ func (l *link) setServers(servers []string) {
 }
 
 // do calls try on the serving member until it succeeds. Its error matches no outcome.
-func (l *link) do(a *attempts, try func(*rpc.Conn) error) error {
+func (l *link) do(a *attempts, try func(*path) error) error {
 	for {
 		var err error
-		if conn := l.conn.Load(); conn == nil {
+		if p := l.path.Load(); p == nil {
 			_, err = a.wait(l.search(), maxPause, l.lastProblem())
-		} else if err = try(conn); err == nil {
-			l.answered.Store(true)
+		} else if err = try(p); err == nil {
+			l.replies.Add(1)
 			return nil
 		} else {
 			if a.ctx.Err() == nil {
-				l.conn.CompareAndSwap(conn, nil)
+				l.path.CompareAndSwap(p, nil)
 			}
 			err = a.pause(err)
 		}
@@ -110,7 +109,7 @@ func (l *link) leave() { l.places <- struct{}{} }
 
 var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// A caller is a connection, or a call on one that a follower may answer.
+// A caller is a path, or a call on one that a follower may answer.
 type caller interface {
 	Call(ctx context.Context, op uint16, request, reply []byte) ([]byte, error)
 }
@@ -129,8 +128,8 @@ func exchange(ctx context.Context, conn caller, op uint16, encode func([]byte) [
 
 // ask runs an operation that changes nothing.
 func (l *link) ask(a *attempts, op uint16, encode func([]byte) []byte) (answer Answer, err error) {
-	err = l.do(a, func(conn *rpc.Conn) (err error) {
-		answer, err = exchange(a.ctx, conn, op, encode)
+	err = l.do(a, func(p *path) (err error) {
+		answer, err = exchange(a.ctx, p, op, encode)
 		return err
 	})
 	if err != nil {
@@ -146,15 +145,14 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 	}
 	defer l.writes.settle(r.Sequence)
 	breaks, forgotten := l.history.breaks.Load(), false
-	err = l.do(a, func(conn *rpc.Conn) (err error) {
+	err = l.do(a, func(p *path) (err error) {
 		if forgotten = r.Try > 0 && l.history.breaks.Load() != breaks; forgotten {
 			return nil
 		}
-		r.Guess = r.Guess && l.guesser.Load() == conn
-		if first := a.deadline.IsZero(); first && l.relays.ready() {
-			answer, err = l.relays.swap(a.ctx, conn, r)
+		if first := a.deadline.IsZero(); first && p.via == 0 && l.relays.ready() {
+			answer, err = l.relays.swap(a.ctx, p.conn, r)
 		} else {
-			answer, err = exchange(a.ctx, conn, OpSwap, r.Append)
+			answer, err = exchange(a.ctx, p, OpSwap, r.Append)
 		}
 		if err != nil && !errors.Is(err, outcome.ErrRefused) {
 			r.Try++
@@ -175,8 +173,8 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 // repeat runs an operation that is harmless to run twice.
 func repeat[Req, Resp any](ctx context.Context, l *link, op rpc.Op[Req, Resp], request Req) (reply Resp, err error) {
 	var permanent error
-	err = l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(conn *rpc.Conn) (err error) {
-		reply, err = op.Call(ctx, conn, request)
+	err = l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(p *path) (err error) {
+		reply, err = callOn(ctx, p, op, request)
 		if errors.Is(err, outcome.ErrRefused) || errors.Is(err, outcome.ErrUnknown) {
 			return err
 		}

@@ -39,7 +39,7 @@ type listener struct {
 	waiting     map[uint64]*rpc.Detour // by sequence
 	lastWrite   time.Time
 	gap         time.Duration // the mean between writes
-	pausedUntil time.Time
+	pausedUntil time.Time     // zero unless the last receipt that was due has not come
 }
 
 // streams are those to one list of servers.
@@ -156,8 +156,18 @@ func (l *listener) swap(ctx context.Context, conn *rpc.Conn, r *Request) (Answer
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waiting[r.Sequence] != nil && answer.Status == OK && time.Since(began) >= RelayBackstop {
-		l.pausedUntil = time.Now().Add(relayPause)
+		l.noteMissed(began)
 	}
 	delete(l.waiting, r.Sequence)
 	return answer, err
+}
+
+// noteMissed is told of a write whose receipt did not come, and is called with mu held.
+// If none has come since the last pause either, the streams start afresh. A server that
+// is cut off from this client then costs it nothing more, since its stream cannot open.
+func (l *listener) noteMissed(sent time.Time) {
+	if !l.pausedUntil.IsZero() && sent.After(l.pausedUntil) {
+		l.stop()
+	}
+	l.pausedUntil = time.Now().Add(relayPause)
 }

@@ -48,8 +48,6 @@ type Description struct {
 	Group uint64
 	// Used means that it is, or was, a shard of some cluster.
 	Used bool
-	// Guesses, in the reply to OpAwait, means that it can parse Write.Guess.
-	Guesses bool
 	// Relays, in the reply to OpAwait, means that its followers may relay receipts.
 	Relays bool
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
 )
 
 const (
@@ -20,19 +22,29 @@ const (
 // watch sees that check runs soon.
 func (l *link) watch() {
 	if !l.watching.Load() && !l.watching.Swap(true) {
-		l.answered.Store(false)
+		l.repliesBefore.Store(l.replies.Load())
 		l.timer.Reset(quietFor)
 	}
 }
 
 func (l *link) check() {
-	quiet := !l.answered.Load()
+	quiet := l.replies.Load() == l.repliesBefore.Load()
 	l.watching.Store(false)
-	if len(l.places) < maxUnderWay {
-		if l.watch(); quiet {
-			l.search()
-		}
+	waiting := len(l.places) < maxUnderWay
+	if waiting {
+		l.watch()
 	}
+	if p := l.path.Load(); waiting && quiet || p != nil && p.via != 0 && time.Since(p.found) >= retryDirectEvery {
+		l.search()
+	}
+}
+
+// A search is one look for a path to the serving member.
+type search struct {
+	*link
+	ctx   context.Context
+	end   context.CancelFunc
+	heard uint64 // the link's replies when it began
 }
 
 // search looks for the serving member, unless a search is running already. Every
@@ -44,19 +56,34 @@ func (l *link) search() <-chan struct{} {
 	defer l.mu.Unlock()
 	if l.searched == nil {
 		l.searched, l.problem = make(chan struct{}), errors.New("no server is serving")
-		ctx, found := context.WithTimeout(l.client.ctx, Patience)
-		for rank, address := range l.servers {
-			go l.await(ctx, found, rank, address)
-		}
-		context.AfterFunc(ctx, func() {
-			found()
-			l.mu.Lock()
-			defer l.mu.Unlock()
-			close(l.searched)
-			l.searched = nil
-		})
+		s := &search{link: l, heard: l.replies.Load()}
+		s.ctx, s.end = context.WithTimeout(l.client.ctx, Patience)
+		go s.run(l.servers)
 	}
 	return l.searched
+}
+
+func (s *search) run(servers []string) {
+	s.askAll(servers, 0)
+	if sleep.For(s.ctx, forwardAfter) && !s.keepPath() {
+		s.askAll(servers, ToLeader)
+	}
+	<-s.ctx.Done()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	close(s.searched)
+	s.searched = nil
+}
+
+// keepPath ends the search if the link's path has carried a reply since it began.
+func (s *search) keepPath() bool {
+	p := s.path.Load()
+	if p == nil || s.replies.Load() == s.heard {
+		return false
+	}
+	s.path.CompareAndSwap(p, &path{p.conn, p.via, time.Now()})
+	s.end()
+	return true
 }
 
 func (l *link) lastProblem() error {
@@ -65,37 +92,54 @@ func (l *link) lastProblem() error {
 	return l.problem
 }
 
-// await asks one server until it can serve or the search ends.
-func (l *link) await(ctx context.Context, found func(), rank int, address string) {
-	a := attempts{ctx: ctx, closed: ctx}
+func (s *search) askAll(servers []string, via uint16) {
+	for rank, address := range servers {
+		go s.await(rank, address, via)
+	}
+}
+
+// await asks one server until it can serve, or forward, or the search ends.
+func (s *search) await(rank int, address string, via uint16) {
+	a := attempts{ctx: s.ctx, closed: s.ctx}
 	for {
-		conn, err := l.client.pool.Get(ctx, address)
+		conn, err := s.client.pool.Get(s.ctx, address)
+		p := &path{conn: conn, via: via}
 		var d Description
 		if err == nil {
-			d, err = OpAwait.Call(ctx, conn, struct{}{})
+			d, err = callOn(s.ctx, p, OpAwait, struct{}{})
 		}
 		if err == nil {
 			if d.Database != "" {
 				_, err = a.wait(nil, time.Duration(rank)*precedence, errClosed)
 			}
-			if err == nil {
-				l.noteHistory(d)
-				if d.Guesses {
-					l.guesser.Store(conn)
-				}
-				l.relays.offered.Store(d.Relays)
-				if old := l.conn.Swap(conn); old != nil && old != conn {
-					old.Close() // What waits on it is sent again, to conn.
-				}
-				found()
+			if err == nil && (via == 0 || !s.keepPath()) {
+				s.adopt(p, d)
 			}
 			return
 		}
 		if a.pause(err) != nil {
 			return
 		}
-		l.mu.Lock()
-		l.problem = fmt.Errorf("%s: %w", address, err)
-		l.mu.Unlock()
+		if via == 0 {
+			s.mu.Lock()
+			s.problem = fmt.Errorf("%s: %w", address, err)
+			s.mu.Unlock()
+		}
 	}
+}
+
+// adopt makes p the link's path, unless the search has found another.
+func (s *search) adopt(p *path, d Description) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return
+	}
+	s.noteHistory(d)
+	s.relays.offered.Store(d.Relays)
+	p.found = time.Now()
+	if old := s.path.Swap(p); old != nil && old.conn != p.conn {
+		old.conn.Close() // What waits on it is sent again, along p.
+	}
+	s.end()
 }

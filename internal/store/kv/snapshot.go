@@ -113,8 +113,11 @@ func (all snapshots) open(ctx context.Context, links []*link, pause time.Duratio
 	var group errgroup.Group
 	for i, l := range links {
 		group.Go(func() error {
-			return l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(conn *rpc.Conn) error {
-				stream, err := OpSnapshot.Open(ctx, conn, pause)
+			return l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(p *path) error {
+				if p.via != 0 {
+					return errors.New("its leader cannot be reached from here")
+				}
+				stream, err := OpSnapshot.Open(ctx, p.conn, pause)
 				if err != nil {
 					return err
 				}

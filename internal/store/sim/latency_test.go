@@ -77,7 +77,11 @@ func (s counted) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) 
 
 // startProcess returns a context with a session for counters, on a new machine.
 func (w *world) startProcess(writes *atomic.Int64) context.Context {
-	h := w.network.join(w.Context(), fmt.Sprint("machine-", w.random.Uint64()), w.latency)
+	return w.startProcessAt(fmt.Sprint("machine-", w.random.Uint64()), writes)
+}
+
+func (w *world) startProcessAt(address string, writes *atomic.Int64) context.Context {
+	h := w.network.join(w.Context(), address, w.latency)
 	client := kv.NewClient(w.dialer(pki.Process, h), w.random.Uint64())
 	w.Cleanup(client.Close)
 	client.SetMap(must.Have(w.operator().Stores(w.Context()))(w))

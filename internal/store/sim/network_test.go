@@ -21,6 +21,7 @@ type network struct {
 	random    *rand.Rand
 	listeners map[string]*host
 	cut       map[string]bool
+	severed   func(from, to string) bool // nil, or true of each direction that is cut besides
 }
 
 // A host is one run of a process. It is also that process's listener.
@@ -55,12 +56,19 @@ func (n *network) isolate(address string, cut bool) {
 	n.healed.Ring()
 }
 
+func (n *network) sever(rule func(from, to string) bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.severed = rule
+	n.healed.Ring()
+}
+
 // reach waits until a packet can pass between two hosts, and reports whether ctx is still live.
 func (n *network) reach(ctx context.Context, a, b string) bool {
 	for {
 		healed := n.healed.Next()
 		n.mu.Lock()
-		cut := a != b && (n.cut[a] || n.cut[b])
+		cut := a != b && (n.cut[a] || n.cut[b] || n.severed != nil && n.severed(a, b))
 		n.mu.Unlock()
 		if !cut || !sleep.AtMost(ctx, time.Hour, healed) {
 			return ctx.Err() == nil

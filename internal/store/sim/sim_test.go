@@ -63,6 +63,7 @@ var episodes = []episode{
 		w.serve()
 		w.loseShard()
 	}},
+	{"lose-forwarder", (*world).loseForwarder},
 }
 
 func TestProcedures(t *testing.T) {

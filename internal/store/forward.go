@@ -1,0 +1,102 @@
+package store
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// A follower forwards the calls of clients that cannot reach its leader. That serves
+// them whichever of them are cut off, and in whichever direction, and takes no election.
+// It costs them a round trip, so a leader that gets most of its calls that way hands over.
+
+const (
+	// A leader hands over once most calls of a forwardedFor have come through followers.
+	forwardedFor = 2 * time.Second
+	// It then does not do so again for handOverPause, since the next may be no better placed.
+	handOverPause = time.Minute
+)
+
+var errNoLeader = outcome.Refused("this server follows no leader that it could forward to")
+
+type forwarder struct {
+	group replicated
+	pool  *rpc.Pool
+	// leader ends at a member of this server's own group, which led when it was last asked.
+	leader atomic.Pointer[rpc.Conn]
+
+	sent, received, handOvers atomic.Int64
+}
+
+// offer lets mux's callers have the given operations forwarded. The leader takes
+// them for a store server's, so each must be one that those callers may use.
+func (f *forwarder) offer(mux *rpc.Mux, ops ...uint16) {
+	for _, op := range ops {
+		mux.Handle(op|kv.ToLeader, f.forward)
+	}
+}
+
+// await is kv.OpAwait at the leader.
+func (f *forwarder) await(ctx context.Context, none struct{}) (d kv.Description, err error) {
+	if f.group == nil {
+		return d, errNoLeader
+	}
+	status := f.group.Status()
+	if status.Leader == "" || status.Leader == status.Address {
+		return d, errNoLeader
+	}
+	ctx, cancel := context.WithTimeout(ctx, awaitFor/2)
+	defer cancel()
+	conn, err := f.pool.Get(ctx, status.Leader)
+	if err == nil {
+		d, err = kv.OpAwait.Call(ctx, conn, none)
+	}
+	if err != nil {
+		return d, refusal(err)
+	}
+	if d.Group != status.Group {
+		return d, errNoLeader
+	}
+	// The calls that wait for a former leader end, and their clients send them again.
+	if old := f.leader.Swap(conn); old != nil && old != conn {
+		old.Close()
+	}
+	return d, nil
+}
+
+func (f *forwarder) forward(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
+	conn := f.leader.Load()
+	if conn == nil {
+		return nil, errNoLeader
+	}
+	if op &^= kv.ToLeader; op == kv.OpGet || op == kv.OpSwap {
+		op |= kv.FromFollower
+	}
+	f.sent.Add(1)
+	return conn.Call(ctx, op, request, reply)
+}
+
+// runHandOvers has this server stop leading when most clients cannot reach it.
+func (s *server) runHandOvers(ctx context.Context) {
+	f := &s.forwarder
+	count := func() (forwarded, all int64) {
+		return f.received.Load(), s.read.operations.Load() + s.written.operations.Load() + s.guessed.Load()
+	}
+	for f.group != nil {
+		forwardedBefore, allBefore := count()
+		if !sleep.For(ctx, forwardedFor) {
+			return
+		}
+		forwarded, all := count()
+		if forwarded, all = forwarded-forwardedBefore, all-allBefore; 2*forwarded > all && f.group.Resign() {
+			s.log.Warn("handing over the lead, since most clients reach this server only through a follower", "forwarded", forwarded, "operations", all)
+			f.handOvers.Add(1)
+			sleep.For(ctx, handOverPause)
+		}
+	}
+}
