@@ -20,14 +20,21 @@ var move = placewell.Method[point, point]("point.Move")
 // inRequest runs work in the handler of a real request. It sends two, since the
 // first teaches the process which methods the route calls.
 func inRequest(t testing.TB, layout placewelltest.Layout, work func(context.Context), others ...placewell.Module) {
+	inRequests(t, layout, func(ctx context.Context, warm bool) {
+		if warm {
+			work(ctx)
+		}
+	}, others...)
+}
+
+// inRequests is inRequest for work that takes part in both requests.
+func inRequests(t testing.TB, layout placewelltest.Layout, work func(ctx context.Context, warm bool), others ...placewell.Module) {
 	warm := false
 	front := placewell.Define("front", placewell.New[empty], placewell.Route("/", func(_ *empty, _ http.ResponseWriter, r *http.Request) {
 		if _, err := move.Call(r.Context(), point{}); err != nil {
 			t.Error(err)
 		}
-		if warm {
-			work(r.Context())
-		}
+		work(r.Context(), warm)
 		warm = true
 	}, placewell.Timeout(time.Hour)))
 	mover := placewell.Define("point", placewell.New[empty], placewell.Bind(move, (*empty).move))

@@ -13,6 +13,11 @@ var (
 	ErrUnknown = outcome.ErrUnknown
 	// ErrPanicked matches the error of a call whose method panicked.
 	ErrPanicked = outcome.ErrPanicked
+	// ErrRecursion matches the error of a call that was not started because it would be
+	// nested more than 1,000 deep, or because its request's recursion has more than 8,192
+	// calls under way from one process. The recursion's other calls then fail in the same
+	// way until it has unwound. It is not Retryable.
+	ErrRecursion = outcome.ErrRecursion
 )
 
 // Retryable reports whether err was caused by a refusal, in this call or in one

@@ -68,6 +68,8 @@ type Agent struct {
 	lease   processLease
 	notices notice.Board
 
+	recursions recursions
+
 	// era is the latest. It and writes, which allows shared data to be written, change under changing.
 	era      atomic.Pointer[era]
 	writes   atomic.Bool

@@ -39,7 +39,7 @@ func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (result R, err e
 	case f != nil:
 		result, err = run(&c, f, b, arg)
 	case c.replica == nil:
-		return callRemote(c.scope, c.to, b, c.edge, key, arg)
+		return callRemote(&c, b, key, arg)
 	case c.apart:
 		return runApart(c, b, arg)
 	default:
@@ -75,7 +75,7 @@ func runSampled[A, R any](c *course, b *decl.Bound[A, R], arg A) (R, error) {
 	// What does not encode is reported by the copies.
 	buf.B, _ = b.Arg.Append(buf.B, &arg)
 	result, err := func() (R, error) {
-		f := c.scope.metered(c.edge.To)
+		f := c.scope.metered(c.edge.To, c.depth)
 		defer f.meter.Stop()
 		return run(c, f, b, arg)
 	}()
@@ -95,7 +95,7 @@ func runApart[A, R any](c course, b *decl.Bound[A, R], arg A) (zero R, _ error) 
 		frame  frame
 		result R
 		err    error
-	}{course: c, frame: frame{scope: s, node: c.edge.To}, err: errExited}
+	}{course: c, frame: frame{scope: s, node: c.edge.To, depth: c.depth}, err: errExited}
 	s.followCaller()
 	over := s.own.Done()
 	go func() {

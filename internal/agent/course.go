@@ -22,6 +22,7 @@ type course struct {
 	scope *scope
 	to    *method
 	edge  *traffic.Edge
+	depth int
 	// replica is nil unless the call may stay in the process.
 	replica *host.Replica
 	ties    ties
@@ -40,9 +41,14 @@ type ties struct {
 	meter  *traffic.Meter
 	scope  *scope
 	span   spans.Span
+	// recursive is the scope of a call that is counted in a recursion.
+	recursive *scope
 }
 
 func (t *ties) release(err *error) {
+	if t.recursive != nil {
+		t.recursive.endRecursiveCall(err)
+	}
 	if t.meter != nil {
 		t.meter.EndCall(t.paused)
 	}
@@ -83,6 +89,12 @@ func (c *course) begin(ctx context.Context, m *decl.Method) (err error) {
 	c.to, c.edge, c.replica = to, from.node.Known(to.index), a.host.Replica(to.module)
 	if c.edge == nil {
 		c.edge = from.node.Edge(to.index)
+	}
+	if c.depth = from.depth + 1; c.edge.Recursive || s.request.recursive || c.depth > surelyRecursive {
+		c.ties.any, c.ties.recursive = true, s
+		if err := a.recursions.beginCall(s.request.chain.tree, m.Name, c.depth); err != nil {
+			return err
+		}
 	}
 	if d := a.config.Divert; d != nil && d.Armed.Load() && d.Wants(to.index) {
 		c.replica = nil
@@ -144,7 +156,10 @@ func (c *course) enter() *frame {
 	if c.apart || c.sampled {
 		return nil
 	}
-	return s.frame(c.edge.To)
+	if at := c.edge.To.PositionAt(c.depth); at < uint(len(s.frames)) { // as s.frame, which is not inlined
+		return &s.frames[at]
+	}
+	return s.frame(c.edge.To, c.depth)
 }
 
 // leave is deferred. It turns a method's panic into its error.
@@ -158,7 +173,7 @@ func (c *course) leave(err *error) {
 }
 
 func (c *course) panicked(err *error, value any) {
-	*err = travel.Copy(c.scope.frame(c.edge.To).panicked(c.to.binding.Contract().Name, value))
+	*err = travel.Copy(c.scope.frame(c.edge.To, c.depth).panicked(c.to.binding.Contract().Name, value))
 }
 
 // awaitLocalCalls returns once none runs in a module whose replica is withdrawn.
@@ -173,7 +188,11 @@ func (a *Agent) awaitLocalCalls(module int) {
 // has ended with late, the caller of another process would have stopped waiting.
 func (c *course) failure(err, late error) error {
 	if late != nil {
-		err = outcome.Unknown("%s was abandoned: %w", c.to.binding.Contract().Name, late)
+		err = abandoned(c.to.binding.Contract().Name, late)
 	}
 	return c.scope.note(err)
+}
+
+func abandoned(method string, late error) error {
+	return outcome.Unknown("%s was abandoned: %w", method, late)
 }

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/agent/decl"
-	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/transport/buffer"
@@ -33,7 +32,8 @@ func (r *room) note(message []byte) {
 	}
 }
 
-func callRemote[A, R any](s *scope, to *method, b *decl.Bound[A, R], edge *traffic.Edge, key string, arg A) (zero R, _ error) {
+func callRemote[A, R any](c *course, b *decl.Bound[A, R], key string, arg A) (zero R, _ error) {
+	s, to, edge := c.scope, c.to, c.edge
 	values := struct { // one allocation for both
 		arg    A
 		result R
@@ -45,6 +45,7 @@ func callRemote[A, R any](s *scope, to *method, b *decl.Bound[A, R], edge *traff
 	e := s.era()
 	h := header{
 		route: edge.To.Route.Index, method: to.index, version: e.version, cut: e.cut.Load(),
+		depth: c.depth, chain: s.request.chain, deadline: rpc.Stamp(s.parent.Deadline()),
 		metadata: s.metadata, span: s.metadata.encodedSpan(),
 	}
 	request.B = h.append(request.B)
@@ -91,6 +92,10 @@ func (s *scope) send(target route.Target, request []byte, reply *buffer.Buffer) 
 	body, flags := reply.B[:len(reply.B)-1], reply.B[len(reply.B)-1]
 	if flags&replySawUnknown != 0 {
 		s.request.SawUnknown()
+	}
+	if flags&replyRanAway != 0 {
+		s.request.ranAway.Store(true)
+		a.recursions.halt(s.request.chain.tree)
 	}
 	if flags&replyError == 0 {
 		return body, nil

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,11 @@ type request struct {
 	unknown atomic.Bool
 	// calls counts those that are under way, which may outlast the handler or method.
 	calls atomic.Int32
+	chain chain
+	// recursive is set if the work came from another process along a cycle, and
+	// ranAway once a recursion within it has passed a bound.
+	recursive bool
+	ranAway   atomic.Bool
 	// failure is set by Fail.
 	failure atomic.Pointer[error]
 	// handler is the frame of its HTTP handler, if that runs here. Only that frame has the
@@ -40,7 +46,7 @@ type scope struct {
 	parent   context.Context
 	lease    *lifetime.Context
 	metadata *metadata
-	// frames has a frame for each node that the route had when the scope began.
+	// frames has a frame for each position that the route had when the scope began.
 	// They are made together, so that a call allocates nothing.
 	frames []frame
 
@@ -63,6 +69,8 @@ type scope struct {
 type frame struct {
 	scope *scope
 	node  *traffic.Node
+	// depth is how many calls lie between it and its handler or task.
+	depth int
 	// meter is set if this run is sampled.
 	meter *traffic.Meter
 }
@@ -81,22 +89,24 @@ type arrival struct {
 func (a *Agent) arrive(parent context.Context, e *era, node *traffic.Node, md *metadata) *frame {
 	n := &arrival{scope: scope{agent: a, parent: parent, lease: a.lease.term.Load().ctx, metadata: md}}
 	n.request, n.first, n.shared.era = &n.shared, frame{scope: &n.scope, node: node}, e
+	n.shared.chain.tree = rand.Uint64()
 	if node.Calls() {
-		nodes := node.Route.Nodes()
-		n.frames = make([]frame, len(nodes))
-		for i, each := range nodes {
-			n.frames[i] = frame{scope: &n.scope, node: each}
+		positions := node.Route.Positions()
+		n.frames = make([]frame, len(positions))
+		for i, each := range positions {
+			n.frames[i] = frame{scope: &n.scope, node: each.Node, depth: each.Depth}
 		}
 	}
 	return &n.first
 }
 
 // frame returns the context for a run of node.
-func (s *scope) frame(node *traffic.Node) *frame {
-	if node.Slot < len(s.frames) {
-		return &s.frames[node.Slot]
+func (s *scope) frame(node *traffic.Node, depth int) *frame {
+	if at := node.PositionAt(depth); at < uint(len(s.frames)) {
+		return &s.frames[at]
 	}
-	return &frame{scope: s, node: node}
+	node.AddPosition(depth)
+	return &frame{scope: s, node: node, depth: depth}
 }
 
 // context returns the real context that stands behind the scope's frames.
@@ -208,6 +218,7 @@ func frameOf(ctx context.Context) *frame {
 
 // metered returns a frame for a sampled run of node, on the calling goroutine,
 // which must stop its meter.
-func (s *scope) metered(node *traffic.Node) *frame {
-	return &frame{scope: s, node: node, meter: node.Start()}
+func (s *scope) metered(node *traffic.Node, depth int) *frame {
+	node.AddPosition(depth)
+	return &frame{scope: s, node: node, depth: depth, meter: node.Start()}
 }

@@ -35,6 +35,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	if err != nil {
 		return nil, outcome.Refused("%w", err)
 	}
+	rpc.KeepDeadline(ctx, h.deadline)
 	e := a.enter(h.version, h.cut)
 	b := program.Bindings[h.method]
 	var span spans.Span
@@ -47,11 +48,21 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	var result []byte
 	ran := true // a panic leaves it so
 	end, err := a.admit(ctx, e, a.graph.Route(h.route).Entry(h.method), h.metadata, b.Contract().Name, func(f *frame, replica *host.Replica) (err error) {
+		r := f.scope.request
+		f.depth, r.recursive = h.depth, h.chain.enter(h.method) || h.depth > surelyRecursive
+		if r.chain = h.chain; r.recursive {
+			a.recursions.arrive(h.chain.tree)
+			defer a.recursions.leave(h.chain.tree, 0)
+		}
 		result, ran, err = b.Serve(f, replica.Value, arg, reply)
 		return err
 	})
 	if span != nil {
 		endCall(span, cmp.Or(err, end.err))
+	}
+	if late := ctx.Err(); late != nil && ran {
+		// The caller has the same deadline, but its timer may not have fired yet.
+		end.err = abandoned(b.Contract().Name, late)
 	}
 	var flags byte
 	switch {
@@ -66,6 +77,9 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	}
 	if end.unknown {
 		flags |= replySawUnknown
+	}
+	if end.ranAway {
+		flags |= replyRanAway
 	}
 	room.note(result)
 	return append(result, flags), nil
@@ -87,6 +101,8 @@ type ending struct {
 	unknown bool
 	// lapsed is set if the work outlived the lease, so that it must not answer.
 	lapsed bool
+	// ranAway is set if a recursion within the work passed a bound.
+	ranAway bool
 }
 
 // admit runs work that enters the process along edge, or else returns a refusal.
@@ -103,13 +119,14 @@ func (a *Agent) admit(ctx context.Context, e *era, edge *traffic.Edge, md *metad
 	s := f.scope
 	defer s.end()
 	if edge.Count() {
-		f = s.metered(edge.To)
+		f = s.metered(edge.To, 0)
 		defer f.meter.Stop()
 	}
 	err := f.guard(what, func() error { return work(f, replica) })
 	return ending{
 		err:     err,
 		unknown: s.request.calls.Load() > 0 || s.request.unknown.Load(),
+		ranAway: s.request.ranAway.Load(),
 		lapsed:  !a.lease.valid() || s.lease.Err() != nil,
 	}, nil
 }

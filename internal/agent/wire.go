@@ -13,13 +13,18 @@ import (
 const opCall = 16
 
 // header comes before the argument of a call, as unsigned varints and strings:
-// route + 1, method, version, cut, the number of metadata pairs, the pairs, and the span.
+// route + 1, method, version, cut, depth, the chain, the deadline, the number
+// of metadata pairs, the pairs, and the span.
 type header struct {
 	route, method int
 	// version is that of the request, since a process that a rollback has adopted runs two.
 	version control.Version
 	// cut is set if the caller knows that the version's cut has committed.
-	cut      bool
+	cut   bool
+	depth int
+	chain chain
+	// deadline is an rpc.Stamp.
+	deadline int64
 	metadata *metadata
 	// span is the encoding of the caller's, if it has one.
 	span string
@@ -29,13 +34,15 @@ type header struct {
 const (
 	replyError = 1 << iota
 	replySawUnknown
+	replyRanAway
 )
 
 var errBadHeader = errors.New("malformed call")
 
 func (h header) append(buf []byte) []byte {
 	values := h.metadata.all()
-	buf = field.AppendUints(buf, uint64(h.route+1), uint64(h.method), h.version, field.Flags(h.cut), uint64(len(values)))
+	buf = field.AppendUints(buf, uint64(h.route+1), uint64(h.method), h.version, field.Flags(h.cut))
+	buf = field.AppendUints(buf, uint64(h.depth), h.chain.tree, h.chain.entries, uint64(h.deadline), uint64(len(values)))
 	for key, value := range values {
 		buf = field.AppendBytes(field.AppendBytes(buf, key), value)
 	}
@@ -46,6 +53,7 @@ func (h header) append(buf []byte) []byte {
 func parseHeader(request []byte, program *control.Program) (header, []byte, error) {
 	in := field.Read(request)
 	h := header{route: in.Int(len(program.Routes)) - 1, method: in.Int(len(program.Methods)), version: in.Uint(), cut: in.Int(1) == 1}
+	h.depth, h.chain, h.deadline = in.Int(maxDepth), chain{tree: in.Uint(), entries: in.Uint()}, int64(in.Uint())
 	var size int
 	if pairs := in.Int(maxMetadata + 1); pairs > 0 {
 		h.metadata = &metadata{values: map[string]string{}}

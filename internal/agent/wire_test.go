@@ -12,7 +12,7 @@ func FuzzHeader(f *testing.F) {
 	program := &control.Program{Routes: make([]control.Route, 3), Methods: make([]control.Method, 200)}
 	f.Add(header{route: control.NoRoute}.append(nil))
 	f.Add(append(header{
-		route: 2, method: 199, cut: true, span: "00-",
+		route: 2, method: 199, cut: true, span: "00-", depth: maxDepth, chain: chain{1 << 63, 7}, deadline: 1 << 60,
 		metadata: &metadata{values: map[string]string{"k": "v", "": ""}},
 	}.append(nil), "argument"...))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -25,6 +25,7 @@ func FuzzHeader(f *testing.F) {
 		}
 		again, rest, err := parseHeader(append(h.append(nil), arg...), program)
 		if err != nil || again.route != h.route || again.method != h.method || again.cut != h.cut || again.span != h.span ||
+			again.depth != h.depth || again.chain != h.chain || again.deadline != h.deadline ||
 			!maps.Equal(again.metadata.all(), h.metadata.all()) || !bytes.Equal(rest, arg) {
 			t.Fatalf("%+v came back as %+v, %v", h, again, err)
 		}

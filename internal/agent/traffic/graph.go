@@ -28,9 +28,10 @@ type Graph struct {
 
 // Route holds the nodes of one route.
 type Route struct {
-	Index int
-	graph *Graph
-	nodes list[*Node]
+	Index     int
+	graph     *Graph
+	nodes     list[*Node]
+	positions list[Position]
 	// outside is the caller of work that enters the process.
 	outside Node
 }
@@ -40,9 +41,9 @@ type Node struct {
 	Route *Route
 	// Method is control.Handler for a handler or task.
 	Method, Module int
-	// Slot is the node's index in Route.Nodes.
-	Slot  int
-	edges list[link]
+	edges          list[link]
+	// positions holds, by depth, one more than an index in Route.Positions, or 0.
+	positions [positionDepths]atomic.Uint32
 
 	samples, cpu, operations atomic.Int64
 	// entered is its runs that came from outside the process, while a profile is taken.
@@ -61,6 +62,8 @@ type link struct {
 // Edge counts the calls from one node to another.
 type Edge struct {
 	To *Node
+	// Recursive is set if the edge closed a cycle. Every cycle within the process has one such.
+	Recursive bool
 
 	// ended counts the calls that have returned, or have left the process.
 	calls, ended, remote atomic.Uint64
@@ -123,6 +126,7 @@ func (n *Node) Edge(to int) *Edge {
 	} else {
 		e.To = n.Route.node(to, g.program.Methods[to].Module)
 	}
+	e.Recursive = e.To.reaches(n, map[*Node]bool{})
 	n.edges.add(link{to, e})
 	return e
 }
@@ -133,7 +137,7 @@ func (r *Route) node(method, module int) *Node {
 			return n
 		}
 	}
-	n := &Node{Route: r, Method: method, Module: module, Slot: len(r.Nodes())}
+	n := &Node{Route: r, Method: method, Module: module}
 	n.excused.Store(rand.Int64N(r.graph.FirstWithin))
 	r.nodes.add(n)
 	return n

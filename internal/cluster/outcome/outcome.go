@@ -19,6 +19,9 @@ var (
 	ErrRefusedWithin = errors.New("an inner call was refused")
 	// ErrPanicked marks a call that ran and panicked.
 	ErrPanicked = errors.New("panicked")
+	// ErrRecursion marks a call that was not started because calls recurse beyond the
+	// limits. It is no refusal, since another try would fail too.
+	ErrRecursion = errors.New("runaway recursion")
 )
 
 // Retryable reports whether the cause of err is a refusal, at any depth, and

@@ -1,0 +1,74 @@
+package rpc
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
+
+// A call's frame says how much time is left, so the server's deadline is later than the
+// caller's by the time on the way. Over a chain of calls that adds up. A service that also
+// sends the caller's deadline as a stamp can have it kept, with no need for clocks to agree.
+
+// Stamp returns a deadline in nanoseconds of the wall clock as it stood when the process
+// began, so that a later step of that clock changes nothing. It is 0 if there is none.
+func Stamp(deadline time.Time, exists bool) int64 {
+	if !exists {
+		return 0
+	}
+	return epoch.UnixNano() + int64(deadline.Sub(epoch))
+}
+
+const (
+	// Clocks are taken to agree if they differ by less than this part of a call's time.
+	// So a clock that is wrong costs a call no more than that.
+	agreedPart = 8
+	// longestFlight is what is allowed for the quickest trip between clocks that disagree.
+	longestFlight = time.Millisecond
+	// readingError covers the moment between a reading of the wall clock and of the monotonic one.
+	readingError = time.Microsecond
+	// offsetPeriod is how long an offset is remembered, at least. It is short because a
+	// machine that is suspended changes the offset.
+	offsetPeriod = time.Second
+)
+
+// KeepDeadline moves the deadline of a handler's ctx back to its caller's, given the Stamp
+// of that. It must be called before anything waits on ctx.
+func KeepDeadline(ctx context.Context, stamp int64) {
+	k, ok := ctx.(*served)
+	if !ok || stamp == 0 || k.Until.IsZero() {
+		return
+	}
+	growth := time.Duration(Stamp(k.Until, true) - stamp)
+	left := k.Until.Sub(epoch) - k.began
+	k.Until = k.Until.Add(-transit(growth, k.session.offset.note(growth, k.began), left) - readingError)
+}
+
+// transit returns how much of a deadline's growth came from the call's trip. The rest is
+// the offset between the clocks, which is at most the least growth that was seen lately.
+func transit(growth, least, left time.Duration) time.Duration {
+	harmless := max(left/agreedPart, 0)
+	if least >= 0 && least <= max(harmless, longestFlight) {
+		return growth
+	}
+	return growth - least + min(harmless, longestFlight)
+}
+
+// recentLeast is the least value of this period and the last. Lost updates only make it greater.
+type recentLeast struct{ period, now, before atomic.Int64 }
+
+func (r *recentLeast) note(value, at time.Duration) time.Duration {
+	period := int64(at/offsetPeriod) + 2 // never that of the zero value, nor the next
+	switch last := r.period.Load(); {
+	case period == last+1:
+		r.before.Store(r.now.Swap(int64(value)))
+		r.period.Store(period)
+	case period > last:
+		r.before.Store(int64(value))
+		r.now.Store(int64(value))
+		r.period.Store(period)
+	case int64(value) < r.now.Load():
+		r.now.Store(int64(value))
+	}
+	return min(value, time.Duration(r.now.Load()), time.Duration(r.before.Load()))
+}
