@@ -16,7 +16,7 @@ func TestTheDashboardFollowsARealCluster(t *testing.T) {
 	output, _ := background(t, c.command(t.Context(), "dashboard"))
 	must.Eventually(t, "the URL is printed", func() bool { return strings.HasSuffix(output(), "/\n") })
 	b := openTab(t, strings.TrimSpace(output()))
-	b.expect(`[text("header .good"), count(".notice.bad")]`, "none|healthy|3 of 3|1 of 1|3 of 3,0")
+	b.expect(`[text("header .good"), count(".notice.bad")]`, "none|healthy|none|3 of 3|1 of 1|3 of 3,0")
 	b.expect(`text(".when b")`, c.status().Rollouts[0].Cut.UTC().Format("2 Jan 15:04:05.000 UTC"))
 
 	c.ok(c.deployment(`crashing = true`, "--judge-for", "0")...)

@@ -72,7 +72,7 @@ func TestALargeClusterIsReadableAndStaysCurrent(t *testing.T) {
 	b.expect(`all(".node .name").filter(t => t.scrollWidth > t.clientWidth).length`, 0)
 	b.expect(`[count(".node"), count(".edge"), count(".zone a"), count(".zone .bad"), count("td.route"), count("article")]`,
 		fmt.Sprint("45,", len(view.Edges), ",600,3,6,3"))
-	b.expect(`document.documentElement.scrollHeight < 2*innerHeight`, true)
+	b.expect(`document.documentElement.scrollHeight < 2.2*innerHeight`, true)
 	b.expect(`performance.getEntriesByType("resource").filter(r => !r.name.startsWith(location.origin)).length`, 0)
 
 	b.click(`.node[href="?module=module5"]`)
@@ -105,7 +105,10 @@ func TestUsersTextStaysText(t *testing.T) {
 	b.click(".node")
 	b.await(`count(".node.chosen") == 1`)
 	b.expect(`[count(".planted"), count("body script"), typeof ran]`, "0,0,undefined")
-	for _, selector := range []string{"td.route", "#failing", "article", ".node title", ".members", "#machines td", ".reason"} {
+	for _, selector := range []string{
+		"td.route", "#failing", ".condition", "#events .text:last-child",
+		"article", ".node title", ".members", "#machines td", ".reason",
+	} {
 		b.expect(fmt.Sprintf(`all(%q)[0].textContent.includes(%q)`, selector, markup), true)
 	}
 }
@@ -162,6 +165,9 @@ func TestTheFirstScreenTellsOfTroubleAndRollouts(t *testing.T) {
 	b.screenshot("queue")
 	b.expect(`all("#down a").filter(seen).map(a => a.text)`, "web-3,web-202,web-401")
 	b.expect(`text("header .bad").includes("failing on 3") && seen(failing) && failing.textContent.includes("exit status 2")`, true)
+	b.expect(`seen(all(".condition")[0]) && text(".condition")`, "module2, sweep on web-0 and 39 more, for 10 min: the database is away")
+	b.expect(`text("#events tr:last-child:not(:first-child) td")`,
+		"process_replaced|4 times, last 90 s ago|web-0 and 1 more|module4|its calls had stopped returning")
 	b.expect(`text("header dd small")`, "since 5 Jan 02:54:10")
 	b.expect(`text(".when b")`, "5 Jan 02:54:10.000 UTC")
 	b.expect(`text("article:first-of-type h3").startsWith("Version 42 starting") && seen(all("article p")[0])`, true)

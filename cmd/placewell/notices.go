@@ -12,17 +12,9 @@ import (
 
 // showNotices gives one row to a notice that many machines share, unless each is asked for.
 func showNotices(out io.Writer, notices []notice.Notice, eachMachine bool) {
-	var rows [][]notice.Notice
-	for _, n := range notices {
-		at := slices.IndexFunc(rows, func(row []notice.Notice) bool {
-			first := row[0]
-			first.Machine = n.Machine
-			return !eachMachine && first.Subject == n.Subject && first.Action() == n.Action()
-		})
-		if at < 0 {
-			at, rows = len(rows), append(rows, nil)
-		}
-		rows[at] = append(rows[at], n)
+	rows := notice.Group(notices)
+	if eachMachine {
+		rows = slices.Collect(slices.Chunk(notices, 1))
 	}
 	t := newTable(out, "NOTICE", "MACHINE", "ABOUT", "WHEN", "DETAIL")
 	defer t.end()

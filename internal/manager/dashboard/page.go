@@ -16,6 +16,7 @@ type page struct {
 	Figures  []figure
 	Traffic  routeTable
 	Timeline timeline
+	Events   events
 	Mates    []mates
 	Groups   []group
 	Replicas map[string]int
@@ -67,12 +68,13 @@ func newPage(v View, query url.Values) page {
 		p.Groups[i].Faded = p.Focus.fades(g.Modules)
 	}
 	p.Graph, p.Fleet = newGraph(v.Edges, p.Groups, p.Focus), newFleet(v.Machines, p.Focus)
-	p.Figures, p.Traffic, p.Timeline = figures(v, p.Fleet), newRouteTable(v), newTimeline(v)
-	p.Mates = matesOf(p.Focus.Module, v.Shapes)
+	p.Traffic, p.Timeline = newRouteTable(v), newTimeline(v)
+	p.Mates, p.Events = matesOf(p.Focus.Module, v.Shapes), newEvents(v)
+	p.Figures = figures(v, p.Fleet, p.Events.Conditions)
 	return p
 }
 
-func figures(v View, f fleet) []figure {
+func figures(v View, f fleet, conditions int) []figure {
 	var rate, requests, notDone, up float64
 	for _, r := range v.Routes {
 		rate += r.Recent.PerSecond
@@ -101,12 +103,16 @@ func figures(v View, f fleet) []figure {
 	} else if n := f.Crashed.Count; n > 0 {
 		programs.Value, programs.Tone = fmt.Sprint("crashed on ", n), "warn"
 	}
+	standing := figure{Label: "Conditions", Value: "none", Tone: "good"}
+	if conditions > 0 {
+		standing.Value, standing.Tone = strconv.Itoa(conditions), "warn"
+	}
 	missed := figure{Label: "Not done", Value: "none", Tone: "good"}
 	if notDone > 0 {
 		missed.Value, missed.Tone = percent(notDone/requests), "bad"
 	}
 	return []figure{
-		serving, {Label: "Requests a second", Value: amount(rate)}, missed, programs,
+		serving, {Label: "Requests a second", Value: amount(rate)}, missed, programs, standing,
 		share("Machines up", int(up), len(v.Machines)), healthy("Managers", v.Managers),
 		healthy("Store servers", slices.Concat(v.Shards...)),
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/dashboard"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/traffic"
@@ -49,6 +50,18 @@ func Troubled(modules, machines int, text func(string) string) dashboard.View {
 		},
 	}
 	name := func(i int) string { return text(fmt.Sprint("module", i)) }
+	for i := range min(machines, 40) {
+		v.Notices = append(v.Notices, notice.Notice{
+			Subject: notice.Subject{Kind: "job_failing", Machine: text(fmt.Sprint("web-", i)), Module: name(2), Job: text("sweep")},
+			Text:    text("the database is away"), Since: ago(600),
+		})
+	}
+	for i := range 2 {
+		v.Notices = append(v.Notices, notice.Notice{
+			Subject: notice.Subject{Kind: "process_replaced", Machine: text(fmt.Sprint("web-", i)), Module: name(4)},
+			Text:    text("its calls had stopped returning"), Since: ago(90), Times: 2,
+		})
+	}
 	v.Shapes = make([]admin.Shape, 8)
 	for i := range modules {
 		for _, shape := range random.Perm(len(v.Shapes))[:1+random.IntN(3)] {
