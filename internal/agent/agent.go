@@ -105,7 +105,7 @@ func New(config Config) *Agent {
 	a.notices.Changed = config.Changed
 	a.stopping, a.stop = context.WithCancel(context.Background())
 	a.era.Store(newEra(a.stopping, config.Version))
-	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate, Begun: countOperation})
+	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate, Begun: beginOperation})
 	a.host = host.New(host.Config{
 		Modules: program.Description.Modules, Draining: a.stopping,
 		Open: a.open, Started: a.startTasks, Drain: a.awaitLocalCalls, Close: a.close,
@@ -200,11 +200,16 @@ func (a *Agent) gate(_ context.Context, write bool) error {
 	return outcome.Refused("version %d may not write shared data before its cut", e.version)
 }
 
-// countOperation charges a table's operation to the run that makes it, if that is sampled.
-func countOperation(ctx context.Context) {
-	if f := frameOf(ctx); f != nil && f.meter != nil {
+// beginOperation charges a table's operation to the run that makes it.
+func beginOperation(ctx context.Context) (waits *atomic.Int32) {
+	f := frameOf(ctx)
+	if f == nil {
+		return nil
+	}
+	if f.meter != nil {
 		f.meter.CountOperation()
 	}
+	return &f.node.Waits
 }
 
 // bound returns nil unless a module of the program binds m.

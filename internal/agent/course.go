@@ -21,8 +21,11 @@ import (
 type course struct {
 	scope *scope
 	to    *method
+	from  *traffic.Node
 	edge  *traffic.Edge
 	depth int
+	// generation is the edge's, from when the call was counted.
+	generation uint32
 	// replica is nil unless the call may stay in the process.
 	replica *host.Replica
 	ties    ties
@@ -86,7 +89,7 @@ func (c *course) begin(ctx context.Context, m *decl.Method) (err error) {
 			return outcome.Refused("%s was not started: %w", m.Name, err)
 		}
 	}
-	c.to, c.edge, c.replica = to, from.node.Known(to.index), a.host.Replica(to.module)
+	c.to, c.from, c.edge, c.replica = to, from.node, from.node.Known(to.index), a.host.Replica(to.module)
 	if c.edge == nil {
 		c.edge = from.node.Edge(to.index)
 	}
@@ -96,7 +99,10 @@ func (c *course) begin(ctx context.Context, m *decl.Method) (err error) {
 			return err
 		}
 	}
-	if d := a.config.Divert; d != nil && d.Armed.Load() && d.Wants(to.index) {
+	if c.ties.scope != nil {
+		a.noteDeadline(ctx, c.edge.To)
+	}
+	if d := a.config.Divert; c.edge.To.Refusal.Load() != nil || d != nil && d.Armed.Load() && d.Wants(to.index) {
 		c.replica = nil
 	}
 	if from.meter != nil {
@@ -146,10 +152,11 @@ func (c *course) derive(ctx context.Context, m *decl.Method) (*frame, error) {
 // drain reads the counts, so either the call sees that, or the drain sees the call.
 func (c *course) enter() *frame {
 	s := c.scope
+	c.generation = c.edge.Generation()
 	c.sampled = c.edge.Count()
 	if c.replica == nil || c.replica != s.agent.host.Replica(c.to.module) {
 		c.replica = nil
-		c.edge.End()
+		c.edge.Leave(c.generation)
 		return nil
 	}
 	s.request.calls.Add(1)
@@ -164,8 +171,11 @@ func (c *course) enter() *frame {
 
 // leave is deferred. It turns a method's panic into its error.
 func (c *course) leave(err *error) {
-	c.lasted = c.scope.lasts()
-	c.edge.End()
+	if c.lasted = c.scope.lasts() || c.scope.context().Err() == nil; c.lasted {
+		c.edge.Finish(c.generation)
+	} else {
+		c.edge.Abandon(c.generation)
+	}
 	c.scope.request.calls.Add(-1)
 	if !c.returned {
 		c.panicked(err, recover())

@@ -33,7 +33,7 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 	w := &response{Exchange: x}
 	end, err := a.admit(ctx, e, a.graph.Route(x.Route).HandlerEntry(route.Module), nil, route.Pattern, func(f *frame, replica *host.Replica) error {
 		w.scope, w.ending, w.handler = f.scope, replica.Ending, replica.Handlers[x.Route]
-		f.scope.request.handler, f.scope.request.exchange = f, x
+		f.scope.request.handler, f.scope.request.exchange, x.Waits = f, x, &f.node.Waits
 		err := x.Run(f, &f.scope.own, w)
 		if failure := f.scope.request.failure.Load(); failure != nil {
 			return *failure
@@ -52,9 +52,9 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 	switch {
 	case err != nil:
 		return relay.Result{}, a.locate(err)
-	case end.lapsed || ctx.Err() != nil:
+	case end.lapsed || end.late != nil:
 		// The handler was cancelled, so what it wrote may be only a part.
-		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(cmp.Or(end.err, ctx.Err(), errNoLease))}, nil
+		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(cmp.Or(end.err, end.late, errNoLease))}, nil
 	case w.keyed && w.cutShort.Load():
 		// Its client may reconnect, but under the same key it would be replayed this part for ever.
 		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(errCutShort)}, nil

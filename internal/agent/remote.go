@@ -56,7 +56,9 @@ func callRemote[A, R any](c *course, b *decl.Bound[A, R], key string, arg A) (ze
 	}
 	edge.CountRemote()
 	target := route.Target{Route: h.route, Method: to.index, Module: to.module, Keyed: b.Key != nil, Key: key}
+	c.from.Waits.Add(1)
 	result, err := s.send(target, request.B, reply)
+	c.from.Waits.Add(-1)
 	if err != nil {
 		return zero, err
 	}

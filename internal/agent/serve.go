@@ -47,7 +47,9 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	reply = rpc.RoomFor(ctx, reply, min(int(room.size.Load()), mostReplyRoom))
 	var result []byte
 	ran := true // a panic leaves it so
-	end, err := a.admit(ctx, e, a.graph.Route(h.route).Entry(h.method), h.metadata, b.Contract().Name, func(f *frame, replica *host.Replica) (err error) {
+	edge := a.graph.Route(h.route).Entry(h.method)
+	a.noteDeadline(ctx, edge.To)
+	end, err := a.admit(ctx, e, edge, h.metadata, b.Contract().Name, func(f *frame, replica *host.Replica) (err error) {
 		r := f.scope.request
 		f.depth, r.recursive = h.depth, h.chain.enter(h.method) || h.depth > surelyRecursive
 		if r.chain = h.chain; r.recursive {
@@ -60,9 +62,9 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	if span != nil {
 		endCall(span, cmp.Or(err, end.err))
 	}
-	if late := ctx.Err(); late != nil && ran {
+	if end.late != nil && ran {
 		// The caller has the same deadline, but its timer may not have fired yet.
-		end.err = abandoned(b.Contract().Name, late)
+		end.err = abandoned(b.Contract().Name, end.late)
 	}
 	var flags byte
 	switch {
@@ -101,14 +103,19 @@ type ending struct {
 	unknown bool
 	// lapsed is set if the work outlived the lease, so that it must not answer.
 	lapsed bool
+	// late is set if its caller's context had ended before it did.
+	late error
 	// ranAway is set if a recursion within the work passed a bound.
 	ranAway bool
 }
 
 // admit runs work that enters the process along edge, or else returns a refusal.
-func (a *Agent) admit(ctx context.Context, e *era, edge *traffic.Edge, md *metadata, what string, work func(*frame, *host.Replica) error) (ending, error) {
+func (a *Agent) admit(ctx context.Context, e *era, edge *traffic.Edge, md *metadata, what string, work func(*frame, *host.Replica) error) (end ending, _ error) {
 	if !a.lease.valid() {
 		return ending{}, errNoLease
+	}
+	if refusal := edge.To.Refusal.Load(); refusal != nil {
+		return ending{}, *refusal
 	}
 	replica := a.host.Replica(edge.To.Module)
 	if replica == nil || !replica.Enter() {
@@ -118,6 +125,14 @@ func (a *Agent) admit(ctx context.Context, e *era, edge *traffic.Edge, md *metad
 	f := a.arrive(ctx, e, edge.To, md)
 	s := f.scope
 	defer s.end()
+	generation := edge.Generation()
+	defer func() {
+		if end.late == nil && s.own.Err() == nil {
+			edge.Finish(generation)
+		} else {
+			edge.Abandon(generation)
+		}
+	}()
 	if edge.Count() {
 		f = s.metered(edge.To, 0)
 		defer f.meter.Stop()
@@ -125,6 +140,7 @@ func (a *Agent) admit(ctx context.Context, e *era, edge *traffic.Edge, md *metad
 	err := f.guard(what, func() error { return work(f, replica) })
 	return ending{
 		err:     err,
+		late:    ctx.Err(),
 		unknown: s.request.calls.Load() > 0 || s.request.unknown.Load(),
 		ranAway: s.request.ranAway.Load(),
 		lapsed:  !a.lease.valid() || s.lease.Err() != nil,

@@ -22,7 +22,8 @@ type Config struct {
 	// again before each attempt to write. Its error should be a refusal.
 	Gate func(ctx context.Context, write bool) error
 	// Begun, if set, is called with the caller's context once for each operation.
-	Begun func(ctx context.Context)
+	// The gauge that it returns, if any, counts the operation for as long as that lasts.
+	Begun func(ctx context.Context) (waits *atomic.Int32)
 	// Tables, if it is not nil, stands in for the program's tables.
 	Tables []Any
 }

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -18,6 +19,7 @@ var ErrDelete = errors.New("delete this record")
 // operations, T must be the type of d's own form.
 func Get[T any](ctx context.Context, d *Declaration, key string) (value T, found bool, err error) {
 	s, err := enter(ctx, d, key, false)
+	defer s.end()
 	if err != nil {
 		return value, false, d.fail(ctx, key, err)
 	}
@@ -39,6 +41,7 @@ func Get[T any](ctx context.Context, d *Declaration, key string) (value T, found
 // Put replaces the record of key, with all its forms.
 func Put[T any](ctx context.Context, d *Declaration, key string, value T) error {
 	s, err := enter(ctx, d, key, true)
+	defer s.end()
 	if err != nil {
 		return d.fail(ctx, key, err)
 	}
@@ -52,6 +55,7 @@ func Put[T any](ctx context.Context, d *Declaration, key string, value T) error 
 // Delete removes the record of key, if there is one.
 func Delete(ctx context.Context, d *Declaration, key string) error {
 	s, err := enter(ctx, d, key, true)
+	defer s.end()
 	if err == nil {
 		_, _, err = s.swap(ctx, kv.Write{Key: d.key(key), Always: true, Delete: true})
 	}
@@ -63,6 +67,7 @@ func Delete(ctx context.Context, d *Declaration, key string) error {
 func Update[T any](ctx context.Context, d *Declaration, key string, change func(*T, bool) error) (T, error) {
 	var zero T
 	s, err := enter(ctx, d, key, true)
+	defer s.end()
 	if err != nil {
 		return zero, d.fail(ctx, key, err)
 	}
@@ -99,25 +104,39 @@ func Update[T any](ctx context.Context, d *Declaration, key string, change func(
 	return *last.value, nil
 }
 
+// operation is a session's, from enter until end.
+type operation struct {
+	*Session
+	waits *atomic.Int32
+}
+
+func (o operation) end() {
+	if o.waits != nil {
+		o.waits.Add(-1)
+	}
+}
+
 // enter finds the session of ctx, and checks that the operation may start.
-func enter(ctx context.Context, d *Declaration, key string, write bool) (*Session, error) {
+func enter(ctx context.Context, d *Declaration, key string, write bool) (o operation, _ error) {
 	s, _ := ctx.Value(SessionKey{}).(*Session)
 	switch {
 	case d.err != nil:
-		return nil, d.err
+		return o, d.err
 	case s == nil:
-		return nil, errors.New("the context does not come from Placewell; " +
+		return o, errors.New("the context does not come from Placewell; " +
 			"use the one given to a module, method or handler, or in a test one from package statetest")
 	case !s.declared[d]:
-		return nil, errors.New("it was declared after the program started, so no deploy could check it; " +
+		return o, errors.New("it was declared after the program started, so no deploy could check it; " +
 			"call state.NewTable at package level")
 	}
 	if err := d.key(key).Validate(); err != nil {
 		// Unlike a refusal, this is not worth another try.
-		return nil, fmt.Errorf("the key has %d bytes, and the limit is %d", len(key), kv.MaxName)
+		return o, fmt.Errorf("the key has %d bytes, and the limit is %d", len(key), kv.MaxName)
 	}
-	if s.config.Begun != nil {
-		s.config.Begun(ctx)
+	if o.Session = s; s.config.Begun != nil {
+		if o.waits = s.config.Begun(ctx); o.waits != nil {
+			o.waits.Add(1)
+		}
 	}
-	return s, s.admit(ctx, write)
+	return o, s.admit(ctx, write)
 }

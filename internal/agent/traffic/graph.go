@@ -45,6 +45,14 @@ type Node struct {
 	// positions holds, by depth, one more than an index in Route.Positions, or 0.
 	positions [positionDepths]atomic.Uint32
 
+	// Refusal, while it is set, keeps new calls from running in this process.
+	Refusal atomic.Pointer[error]
+	// Unbounded is set once a run has been allowed to outlast the route's timeout.
+	Unbounded atomic.Bool
+
+	// Waits counts what its runs are waiting for outside the process: other processes,
+	// the store, and clients.
+	Waits                    atomic.Int32
 	samples, cpu, operations atomic.Int64
 	// entered is its runs that came from outside the process, while a profile is taken.
 	entered uint64
@@ -65,8 +73,8 @@ type Edge struct {
 	// Recursive is set if the edge closed a cycle. Every cycle within the process has one such.
 	Recursive bool
 
-	// ended counts the calls that have returned, or have left the process.
-	calls, ended, remote atomic.Uint64
+	calls, remote atomic.Uint64
+	endings
 	// sampleAt is the count of calls at which the next sample is due.
 	sampleAt       atomic.Uint64
 	bytes, overlap ratio
@@ -152,25 +160,6 @@ func (e *Edge) Count() bool {
 // claim takes the sample that was due at that count, if the node can bear one.
 func (e *Edge) claim(at uint64) bool {
 	return e.To.metering.Load() == 0 && e.To.excused.Add(-1) < 0 && e.sampleAt.CompareAndSwap(at, math.MaxUint64)
-}
-
-// End records that a counted call does not run in this process, or no longer does.
-func (e *Edge) End() { e.ended.Add(1) }
-
-// Running reports whether a call from within the process, that was counted earlier,
-// may still be running in a module.
-func (g *Graph) Running(module int) bool {
-	for i := range g.routes {
-		for _, n := range g.routes[i].Nodes() {
-			for _, l := range n.edges.load() {
-				// In this order, a later call cannot make up for one that runs.
-				if e := l.edge; e.To.Module == module && e.ended.Load() != e.calls.Load() {
-					return true
-				}
-			}
-		}
-	}
-	return false
 }
 
 // CountRemote records that a counted call left the process.

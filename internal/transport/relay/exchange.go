@@ -41,6 +41,9 @@ func Serve(ctx context.Context, request, reply []byte, run Runner) ([]byte, erro
 type Exchange struct {
 	// Route is the index of the route in the program.
 	Route int
+	// Waits, if it is set before Run, counts the exchange while its client sets the pace:
+	// during a read of a streamed body, and from the start of a streamed response.
+	Waits *atomic.Int32
 
 	call            context.Context
 	ctx             context.Context   // the handler's
@@ -132,6 +135,19 @@ func (x *Exchange) CloseNotify() <-chan bool {
 // goroutine may call it.
 func (x *Exchange) Streaming() bool { return x.streaming.Load() }
 
+// beginStreaming is called with mu held.
+func (x *Exchange) beginStreaming() {
+	if !x.streaming.Swap(true) {
+		x.countWait(1)
+	}
+}
+
+func (x *Exchange) countWait(delta int32) {
+	if x.Waits != nil {
+		x.Waits.Add(delta)
+	}
+}
+
 // send writes whole chunks. Once it has succeeded, x.stream is set.
 func (x *Exchange) send(chunks []byte) error {
 	x.sending.Lock()
@@ -149,6 +165,9 @@ func (x *Exchange) send(chunks []byte) error {
 func (x *Exchange) finish(result Result, reply []byte) []byte {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	if x.streaming.Load() {
+		x.countWait(-1)
+	}
 	if x.tunnel != nil {
 		x.tunnel.close()
 	}

@@ -39,10 +39,11 @@ func (x *Exchange) receive(write func([]byte) (int, error)) (http.Header, error)
 // body is a streamed request body. Another goroutine receives it, so that Close and the
 // end of the handler's context interrupt a Read. An io.Pipe would wake that for each Read.
 type body struct {
-	start   func()
-	request *http.Request
-	readBy  deadline
-	trailer http.Header // set before err is io.EOF
+	exchange *Exchange
+	start    func()
+	request  *http.Request
+	readBy   deadline
+	trailer  http.Header // set before err is io.EOF
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -51,7 +52,7 @@ type body struct {
 }
 
 func newBody(ctx context.Context, x *Exchange, r *http.Request) *body {
-	b := &body{request: r}
+	b := &body{exchange: x, request: r}
 	b.changed.L = &b.mu
 	b.start = sync.OnceFunc(func() {
 		go func() {
@@ -98,6 +99,8 @@ func (b *body) Close() error {
 
 func (b *body) Read(p []byte) (int, error) {
 	b.start()
+	b.exchange.countWait(1)
+	defer b.exchange.countWait(-1)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for b.err == nil {

@@ -123,7 +123,7 @@ func (x *Exchange) FlushError() error {
 func (x *Exchange) EnableFullDuplex() error { return nil }
 
 func (x *Exchange) flush() {
-	x.streaming.Store(true)
+	x.beginStreaming()
 	head, body := x.pending.B[:x.headSize], x.pending.B[x.headSize:]
 	chunks := buffer.Get(len(x.pending.B) + 128)
 	defer chunks.Free()

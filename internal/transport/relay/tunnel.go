@@ -55,7 +55,7 @@ func (x *Exchange) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	t.in, conn.in = net.Pipe()
 	t.out, conn.out = net.Pipe()
 	x.tunnel, x.err = t, http.ErrHijacked
-	x.streaming.Store(true)
+	x.beginStreaming()
 	x.inputOpen.Store(true)
 	head := slices.Clone(x.pending.B[:x.headSize])
 	stop := context.AfterFunc(x.ctx, func() {
