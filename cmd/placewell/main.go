@@ -43,7 +43,7 @@ func rootCommand() *cobra.Command {
 	group("Release", deployCommand(), rollbackCommand(), abortCommand(), historyCommand())
 	group("Look", statusCommand(), dashboardCommand(), explainCommand(), logsCommand(), lookupCommand(), profileCommand())
 	group("Steer placement", freezeCommand(), drainCommand(), apartCommand())
-	group("Maintain", awaitCommand(), shardCommand(), replaceCommand(),
+	group("Maintain", awaitCommand(), shardCommand(), replaceCommand(), removeCommand(),
 		recoverCommand(), backupCommand(), restoreCommand(), credentialCommand())
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())

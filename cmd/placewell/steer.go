@@ -73,6 +73,17 @@ func drainCommand() *cobra.Command {
 	})
 }
 
+func removeCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "remove MACHINE...", Short: "Take dead machines off the list", Args: cobra.MinimumNArgs(1)}
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		err := o.Remove(ctx, o.args...)
+		if err == nil {
+			fmt.Fprintln(o.out, "removed:", printable(strings.Join(o.args, " ")))
+		}
+		return err
+	})
+}
+
 // checkRefuge returns nil if some other machine could take a machine's modules.
 func (o operator) checkRefuge(ctx context.Context, machine string) error {
 	status, err := o.Status(ctx)

@@ -26,6 +26,7 @@ func (m *manager) commands() *rpc.Mux {
 	command(m, mux, admin.OpAwait, (*reign).await)
 	command(m, mux, admin.OpAbort, (*reign).abort)
 	command(m, mux, admin.OpControl, (*reign).control)
+	command(m, mux, admin.OpRemove, (*reign).remove)
 	command(m, mux, admin.OpStatus, (*reign).status)
 	command(m, mux, admin.OpDashboard, (*reign).dashboard)
 	command(m, mux, admin.OpExplain, (*reign).explain)

@@ -7,6 +7,7 @@
 //
 //	nodes.go     answers nodes: leases, statuses, reports
 //	roster.go    logs who holds a lease, before the first is granted
+//	census.go    logs the machines, so that a dead one stays listed
 //	conduct.go   steps the active rollout
 //	placer.go    runs one version's planner
 //	orders.go    turns plans into each node's orders

@@ -48,6 +48,7 @@ type reign struct {
 
 	fleet    *fleet.Fleet
 	roster   *roster
+	census   *census
 	traffic  traffic.Meter
 	judging  judging
 	controls atomic.Pointer[admin.Controls]
@@ -84,7 +85,8 @@ func (r *reign) load() error {
 	holders, err5 := holderKeys.All(log)
 	releases, err6 := releaseKeys.All(log)
 	plans, err7 := planKeys.All(log)
-	if err := errors.Join(err1, err2, err3, err4, err5, err6, err7); err != nil {
+	listings, err8 := listingKeys.All(log)
+	if err := errors.Join(err1, err2, err3, err4, err5, err6, err7, err8); err != nil {
 		return err
 	}
 	if state == nil {
@@ -106,7 +108,7 @@ func (r *reign) load() error {
 	r.driver.RollbackWindow, r.driver.Standby = r.RollbackWindow, min(r.Standby, cmp.Or(r.RollbackWindow, r.Standby))
 	r.releases, r.plans, r.placers = releases, plans, map[control.Version]*placer{}
 	r.controls.Store(&controls)
-	r.roster, r.stores = newRoster(r, holders), newStores(r, shards)
+	r.roster, r.census, r.stores = newRoster(r, holders), newCensus(r, listings), newStores(r, shards)
 	delete(holders, lease.Stranger)
 	r.fleet = fleet.New(state.Lease, slices.Collect(maps.Values(holders)), r.changed.Ring)
 	return nil
@@ -119,6 +121,7 @@ func (r *reign) run() {
 	r.mu.Unlock()
 	r.jobs.Go(func() { r.fleet.Run(r.ctx) })
 	r.jobs.Go(r.roster.run)
+	r.jobs.Go(r.census.run)
 	r.jobs.Go(r.stores.run)
 	r.jobs.Go(r.runJudge)
 	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&conductor{reign: r}).pass) })

@@ -47,7 +47,7 @@ func (r *reign) status(context.Context, struct{}) (admin.Status, error) {
 	snapshot := r.fleet.Snapshot()
 	notices := r.allNotices(snapshot)
 	status.Notices = notices[:min(len(notices), mostNotices)]
-	for _, n := range snapshot.Nodes {
+	for _, n := range r.census.machines(snapshot) {
 		m := describeMachine(n, programs)
 		m.State = r.machineState(n, m, status.Controls.Drained)
 		status.Machines = append(status.Machines, m)

@@ -78,6 +78,12 @@ func (c *Client) Drain(ctx context.Context, machine string, on bool) (Controls, 
 	return call(ctx, c, OpControl, Control{Drain: machine, Undo: !on})
 }
 
+// Remove takes machines that are down off the list. One that returns is listed again.
+func (c *Client) Remove(ctx context.Context, machines ...string) error {
+	_, err := call(ctx, c, OpRemove, machines)
+	return err
+}
+
 // Stores returns the shard map, which is nil until a shard has been added.
 func (c *Client) Stores(ctx context.Context) (*kv.Map, error) {
 	return call(ctx, c, OpStores, struct{}{})

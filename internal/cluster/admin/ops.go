@@ -45,9 +45,14 @@ const (
 	OpPrepareRecovery = rpc.Op[string, struct{}](16)
 	// OpRollbackTo is OpDeploy for a rollback with a version. A manager that would ignore the version does not know it.
 	OpRollbackTo = rpc.Op[Deploy, Rollout](17)
+	// OpRemove takes at most MostRemoved machines that are down off the list, all or none.
+	OpRemove = rpc.Op[[]string, struct{}](18)
 	// OpDashboard gets a document of the dashboard by its relative URL.
 	OpDashboard = rpc.Op[string, Document](20)
 )
+
+// MostRemoved is how many machines one OpRemove may name.
+const MostRemoved = 1000
 
 // Document is a web page or one of its parts. Type is "" if there is none.
 type Document struct {

@@ -19,7 +19,7 @@ const (
 	// answerTime is how long a node that others call silent has to answer.
 	answerTime = 250 * time.Millisecond
 	tick       = 50 * time.Millisecond
-	// forgetAfter is how long a machine that is down stays listed.
+	// forgetAfter is how long a machine that is down stays in snapshots.
 	forgetAfter = time.Hour
 	// MaxMachines bounds the fleet, machines that are down included.
 	MaxMachines = 20_000
@@ -112,6 +112,21 @@ func (f *Fleet) Snapshot() Snapshot {
 		s.Nodes[i] = n.Node
 	}
 	return s
+}
+
+// Forget drops the named machines, unless they are up. One that returns must connect again.
+func (f *Fleet) Forget(names []string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, name := range names {
+		if n := f.nodes[name]; n != nil && !n.Up {
+			if n.link != nil {
+				n.link.signal()
+			}
+			n.link, f.sorted = nil, nil
+			delete(f.nodes, name)
+		}
+	}
 }
 
 // Run notices silence until ctx ends.

@@ -1,0 +1,160 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/manager/records"
+)
+
+// listingKeys is numbered by a hash of the machine's name.
+const listingKeys = records.Family[listing]("machine")
+
+// A listing is what the log remembers of a machine.
+type listing struct {
+	Name, Address, Gateway, Zone, Platform string
+	Incarnation                            control.Incarnation
+	// Left says that its absence is no fault: it was stopped, drained or removed.
+	Left bool
+}
+
+func listingNumber(name string) uint64 {
+	hash := fnv.New64a()
+	hash.Write([]byte(name))
+	return hash.Sum64()
+}
+
+// The census logs every machine, so that a dead one stays listed under every leader
+// until an operator removes it. Only the status reads it: no rollout or plan can wait for a listing.
+type census struct {
+	reign *reign
+	// writing is held from reading listings until their successor has been logged.
+	writing  lock
+	listings atomic.Pointer[map[uint64]listing]
+}
+
+func newCensus(r *reign, listings map[uint64]listing) *census {
+	c := &census{reign: r, writing: newLock()}
+	c.listings.Store(&listings)
+	return c
+}
+
+func (c *census) run() {
+	for sleep.For(c.reign.ctx, time.Second) {
+		if err := c.update(nil); err != nil && c.reign.ctx.Err() == nil {
+			c.reign.Logger.Warn("cannot log the list of machines", "cause", err)
+		}
+	}
+}
+
+// update matches the log to the fleet, and marks the named machines as having left.
+func (c *census) update(removed []string) error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	r, before := c.reign, *c.listings.Load()
+	after, up := maps.Clone(before), map[uint64]bool{}
+	for _, n := range r.fleet.Snapshot().Nodes {
+		m, number := n.Machine, listingNumber(n.Machine.Name)
+		up[number] = n.Up
+		// A machine that has not spoken to this leader has only its name.
+		if old, listed := after[number]; m.Incarnation != 0 || !listed {
+			left := n.Leaving || !n.Up && old.Left
+			after[number] = listing{m.Name, m.Address, m.Gateway, m.Zone, m.Platform, m.Incarnation, left}
+		}
+	}
+	for _, name := range removed {
+		switch number := listingNumber(name); {
+		case after[number].Name != name || name == "":
+			return fmt.Errorf("no machine is named %q", name)
+		case up[number]:
+			return fmt.Errorf("%s is up; stop its node, and it leaves the list by itself", name)
+		}
+	}
+	gone := c.retire(after, up, removed)
+
+	var writes []records.Write
+	for number, l := range after {
+		if l != before[number] {
+			writes = append(writes, listingKeys.Key(number).Set(l))
+		}
+	}
+	for _, name := range gone {
+		writes = append(writes, listingKeys.Key(listingNumber(name)).Delete())
+	}
+	if len(writes) == 0 {
+		return nil
+	}
+	if err := r.commit(writes...); err != nil {
+		return err
+	}
+	r.fleet.Forget(gone)
+	c.listings.Store(&after)
+	return nil
+}
+
+// retire marks the machines that have left, and deletes and names those that no leader will expect
+// again. Until the roster has let one go, a new leader would list it, and needs to know that it left.
+func (c *census) retire(listings map[uint64]listing, up map[uint64]bool, removed []string) (gone []string) {
+	r, now := c.reign, clock.Now()
+	drained := r.controls.Load().Drained
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for number, l := range listings {
+		isUp, recent := up[number]
+		if isUp {
+			continue
+		}
+		_, isDrained := slices.BinarySearch(drained, l.Name)
+		l.Left = l.Left || slices.Contains(removed, l.Name) || isDrained && !r.driver.Leases.Leased(now, l.Incarnation)
+		listings[number] = l
+		if l.Left && !r.driver.Leases.Enrolled(l.Incarnation) || !recent && len(listings) > fleet.MaxMachines {
+			delete(listings, number)
+			gone = append(gone, l.Name)
+		}
+	}
+	return gone
+}
+
+// machines returns those to show, in order of name: the fleet's and the dead, without any that has left.
+func (c *census) machines(snapshot fleet.Snapshot) (nodes []fleet.Node) {
+	unseen := maps.Clone(*c.listings.Load())
+	for _, n := range snapshot.Nodes {
+		number := listingNumber(n.Machine.Name)
+		l, listed := unseen[number]
+		if listed && n.Machine.Incarnation == 0 {
+			continue
+		}
+		if delete(unseen, number); n.Up || !n.Leaving && !l.Left {
+			nodes = append(nodes, n)
+		}
+	}
+	for _, l := range unseen {
+		if !l.Left {
+			nodes = append(nodes, fleet.Node{Status: &control.Status{Machine: control.Machine{
+				Name: l.Name, Address: l.Address, Gateway: l.Gateway, Zone: l.Zone, Platform: l.Platform, Incarnation: l.Incarnation,
+			}}})
+		}
+	}
+	slices.SortFunc(nodes, func(a, b fleet.Node) int { return cmp.Compare(a.Machine.Name, b.Machine.Name) })
+	return nodes
+}
+
+// remove answers admin.OpRemove.
+func (r *reign) remove(ctx context.Context, machines []string) (struct{}, error) {
+	if len(machines) > admin.MostRemoved {
+		return struct{}{}, fmt.Errorf("at most %d machines can be removed at once", admin.MostRemoved)
+	}
+	r.awaitFleet(ctx) // A new leader takes every machine to be down.
+	return struct{}{}, r.census.update(machines)
+}
