@@ -46,6 +46,7 @@ func BindKeyed[T, A, R any](c Contract[A, R], run func(T, context.Context, A) (R
 			return
 		}
 		decl.Expect[T](m, "the function bound to "+c.Name())
+		m.Owns(run)
 		m.Keyed = m.Keyed || key != nil
 		untyped := func(ctx context.Context, impl any, arg A) (R, error) { return run(impl.(T), ctx, arg) }
 		m.Bindings = append(m.Bindings, decl.Bind(c.method, untyped, key))

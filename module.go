@@ -20,6 +20,7 @@ type Option struct{ apply func(*decl.Module) }
 func Define[T any](name string, open func(context.Context) (T, error), options ...Option) Module {
 	m := &decl.Module{Type: reflect.TypeFor[T]()}
 	m.Name = name
+	m.Owns(open)
 	m.Open = func(ctx context.Context, _ any) (any, error) { return open(ctx) }
 	for _, option := range options {
 		option.apply(m)
@@ -36,6 +37,7 @@ func New[T any](context.Context) (*T, error) { return new(T), nil }
 // after. An unknown or invalid setting stops a deploy before anything starts.
 func DefineWith[C, T any](name string, open func(context.Context, C) (T, error), options ...Option) Module {
 	m := Define[T](name, nil, options...)
+	m.Owns(open)
 	m.NewConfig = func() any { return new(C) }
 	m.Open = func(ctx context.Context, config any) (any, error) { return open(ctx, *config.(*C)) }
 	return m
@@ -75,6 +77,7 @@ func RequireLabel(label string) Option {
 func Check[T any](check func(T, context.Context) error) Option {
 	return Option{func(m *decl.Module) {
 		decl.Expect[T](m, "its check")
+		m.Owns(check)
 		m.Checks = append(m.Checks, func(ctx context.Context, impl any) error { return check(impl.(T), ctx) })
 	}}
 }
@@ -100,6 +103,7 @@ func Job[T any](name string, work func(T, context.Context) error) Option {
 func task[T any](job string, work func(T, context.Context) error) Option {
 	return Option{func(m *decl.Module) {
 		decl.Expect[T](m, "its background work")
+		m.Owns(work)
 		run := func(ctx context.Context, impl any) error { return work(impl.(T), ctx) }
 		m.Tasks = append(m.Tasks, decl.Task{Job: job, Run: run})
 	}}

@@ -17,9 +17,13 @@ type RouteOption struct{ apply func(*decl.Route) }
 // Route serves an http.ServeMux pattern, such as "POST /orders/{id}", with a
 // method of the module.
 func Route[T any](pattern string, serve func(T, http.ResponseWriter, *http.Request), options ...RouteOption) Option {
-	return Mount(pattern, func(impl T) http.Handler {
+	mount := Mount(pattern, func(impl T) http.Handler {
 		return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(impl, w, r) })
 	}, options...)
+	return Option{func(m *decl.Module) {
+		m.Owns(serve)
+		mount.apply(m)
+	}}
 }
 
 // Mount serves a pattern with any http.Handler, such as a router with its
@@ -27,6 +31,7 @@ func Route[T any](pattern string, serve func(T, http.ResponseWriter, *http.Reque
 func Mount[T any](pattern string, handler func(T) http.Handler, options ...RouteOption) Option {
 	return Option{func(m *decl.Module) {
 		decl.Expect[T](m, "the handler of "+pattern)
+		m.Owns(handler)
 		r := decl.Route{Handler: func(impl any) http.Handler { return handler(impl.(T)) }}
 		r.Pattern, r.Timeout = pattern, DefaultTimeout
 		for _, option := range options {

@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/manager/replace"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/transport/route"
 )
@@ -20,18 +22,20 @@ type dispatcher struct {
 	*reign
 	versions map[control.Version]*dispatch
 	// began is set once orders have gone out under this leader.
-	began    bool
-	balancer route.Balancer
-	balanced time.Time
+	began      bool
+	balancer   route.Balancer
+	balanced   time.Time
+	conditions notice.Conditions
 }
 
 // dispatch holds what the orders for one version are made from.
 type dispatch struct {
-	common    control.VersionOrders
-	plan      control.Plan
-	sweeps    []string
-	directory *route.Directory
-	spread    spread
+	common       control.VersionOrders
+	plan         control.Plan
+	sweeps       []string
+	directory    *route.Directory
+	spread       spread
+	replacements replace.Scheduler
 }
 
 func (d *dispatcher) pass() time.Duration {
@@ -89,6 +93,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 			if adopted := d.versions[release.Adopts]; adopted != nil {
 				v.directory = adopted.directory
 			}
+			v.replacements.LongestRequest = release.Program.LongestTimeout()
 			v.common = control.VersionOrders{Version: staged.Version, Release: release, Data: &schema.Policy{}}
 		}
 		if policy := state.Data.Policy(staged.Version); !policy.Equal(*v.common.Data) {
@@ -99,6 +104,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		if staged.Version == state.Serving.Version {
 			d.balance(v.plan, snapshot)
 		}
+		d.replaceSick(v, snapshot.Nodes)
 		v.directory.Update(v.plan, staged.Stage, reachable(release, snapshot.Nodes))
 		v.spread.update(time.Now(), staged.Version, snapshot.Nodes, managers)
 		versions[staged.Version], ready = v, append(ready, v)
@@ -107,12 +113,14 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		d.traffic.Keep(programs)
 	}
 	d.versions = versions
+	d.reportConditions(placers, ready)
 	return ready
 }
 
 func (v *dispatch) orders(machine string, chores chores) control.VersionOrders {
 	orders := v.common
 	orders.Slots, orders.Sources = v.plan.Slots[machine], v.spread.sources(machine)
+	orders.Replace = v.replacements.Orders(machine)
 	if v.plan.Routes != nil {
 		orders.Peers, orders.Steering = v.directory.Peers(machine), v.directory.Steering(machine)
 	}

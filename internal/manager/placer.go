@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/base/pace"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/readiness"
@@ -37,6 +38,8 @@ type placer struct {
 	reports chan report
 	// placement is nil until the first step.
 	placement atomic.Pointer[readiness.Placement]
+	// conditions is what the planner last said of modules that misbehave.
+	conditions atomic.Pointer[map[notice.Subject]string]
 	// asking counts those who wait for the planner.
 	asking atomic.Int32
 
@@ -191,6 +194,7 @@ func (p *placer) step() time.Duration {
 	machines := placeable(p.release, snapshot, controls.Drained)
 	plan, changed := p.planner.Step(clock.Now(), machines, asked)
 	notes := p.planner.TakeNotes()
+	p.conditions.Store(new(p.planner.Conditions()))
 	next := &readiness.Placement{Plan: plan}
 	next.Ready, next.Missing = p.planner.Ready()
 	if err := p.planner.Problem(); err != nil {

@@ -33,7 +33,7 @@ func Compile(modules []*Module) (*Program, error) {
 	}
 	tables, err := table.Declared()
 	c := compiler{problems: []error{err}, owners: map[string]string{}, mux: http.NewServeMux()}
-	c.Description = control.Program{Protocol: control.Protocol, Adoptable: true, Tables: tables}
+	c.Description = control.Program{Protocol: control.Protocol, Adoptable: true, Tables: tables, Code: codeOf(modules)}
 	for _, m := range modules {
 		c.add(m)
 	}

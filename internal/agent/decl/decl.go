@@ -36,6 +36,9 @@ type Module struct {
 	TellCauses        bool
 	// Problems are mistakes in the declaration, which Compile reports.
 	Problems []error
+
+	// functions names those that the program gave it.
+	functions []string
 }
 
 // Route is a declared HTTP route.

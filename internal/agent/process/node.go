@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/garbage"
+	"github.com/placewell/placewell/internal/agent/growth"
 	"github.com/placewell/placewell/internal/agent/settings"
 	"github.com/placewell/placewell/internal/base/profiling"
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -43,6 +44,7 @@ type member struct {
 	store      *kv.Client
 	credential *pki.Credential
 	server     *rpc.Server
+	growth     growth.Meter
 
 	changed     chan struct{}
 	reportEvery atomic.Int64
@@ -137,6 +139,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program) (*member, 
 		return nil, orders, errors.New("the program declares other modules, methods or routes than when it was deployed; they must be the same, and in the same order, in every run")
 	}
 	m := &member{node: node, changed: make(chan struct{}, 1), applying: make(chan struct{}, 1)}
+	m.growth.Code = program.Description.Code
 	if m.credential, err = pki.Decode(orders.Credential); err != nil {
 		return nil, orders, err
 	}
@@ -217,6 +220,7 @@ func (m *member) tell() {
 	var told *control.ProcessStatus
 	for range m.changed {
 		status := m.agent.Status()
+		m.growth.Annotate(&status)
 		status.Connected, status.Silent = m.router.Connected(), m.router.Silent()
 		if reflect.DeepEqual(&status, told) {
 			continue
@@ -237,6 +241,9 @@ func (m *member) report() {
 		}
 		time.Sleep(every)
 		m.sendProfile()
+		if m.growth.Check(m.agent.Status()) {
+			m.touch()
+		}
 	}
 }
 

@@ -49,6 +49,8 @@ type VersionOrders struct {
 	Check bool
 	// Sweep names tables whose old records its first process should rewrite.
 	Sweep []string
+	// Replace lists the processes whose turn it is to be replaced.
+	Replace []Replacement `cbor:",omitempty"`
 
 	Release  *Release
 	Routes   *Routes

@@ -68,6 +68,16 @@ type Program struct {
 	TellCauses bool
 	// Adoptable says that its processes can stand by, and go on as a later version.
 	Adoptable bool
+	// Code says which module a function belongs to.
+	Code Code `cbor:",omitempty" json:",omitempty"`
+}
+
+// ModuleName returns the name of a module, or "" if there is no such.
+func (p *Program) ModuleName(module int) string {
+	if module < 0 || module >= len(p.Modules) {
+		return ""
+	}
+	return p.Modules[module].Name
 }
 
 // Module holds a module's constraints.

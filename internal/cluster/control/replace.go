@@ -1,5 +1,7 @@
 package control
 
+import "time"
+
 // SicknessKind says what is wrong with a process. The manager takes processes with the
 // same kind and module to have the same fault.
 type SicknessKind string
@@ -25,4 +27,11 @@ type Sickness struct {
 	// Cause is for the operator, such as "412 calls have run past their deadline". It should
 	// not change while the sickness lasts, since each change is sent to the manager.
 	Cause string
+}
+
+// Replacement tells a node to stop one process gracefully, and start another in its slot.
+type Replacement struct {
+	Process Incarnation
+	// Drain is how long the process has to finish what it has accepted, before it is killed.
+	Drain time.Duration
 }

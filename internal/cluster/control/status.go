@@ -67,6 +67,10 @@ type ProcessStatus struct {
 	Crashes     int
 	// Exits counts the crashes that no signal caused, such as panics. The node fills it in too.
 	Exits int `cbor:",omitempty"`
+	// LastExit describes the latest of the Exits. The node fills it in too.
+	LastExit *Exit `cbor:",omitempty"`
+	// Replacing is set by the node from the order to replace a process until its successor runs.
+	Replacing bool `cbor:",omitempty"`
 
 	// Running lists the modules that have started and take calls.
 	Running []ModuleStatus
@@ -88,12 +92,33 @@ type ProcessStatus struct {
 	Notices []notice.Notice `cbor:",omitempty"`
 	// Sick, if set, asks for the process to be replaced.
 	Sick *Sickness `cbor:",omitempty"`
+	// Grown is the bytes that it has come to hold beyond its modules' Memory, if they are many.
+	Grown int64 `cbor:",omitempty"`
 }
 
-// ModuleStatus is what starting a module cost.
+// Held returns the bytes that the process holds, apart from garbage.
+func (p *ProcessStatus) Held() int64 {
+	held := p.Grown
+	for _, module := range p.Running {
+		held += module.Memory
+	}
+	return held
+}
+
+// Exit describes a crash.
+type Exit struct {
+	// Module is the one whose code the crash report names, or NoModule.
+	Module int
+	// Cause quotes the process's last words.
+	Cause string
+}
+
+// ModuleStatus is what a module costs.
 type ModuleStatus struct {
 	Module int
-	// Memory is its live heap in bytes.
+	// Memory is its live heap in bytes, when it started.
 	Memory    int64
 	StartTime time.Duration
+	// Grown is the part of the process's Grown that was traced to the module.
+	Grown int64 `cbor:",omitempty"`
 }

@@ -209,7 +209,7 @@ func same(a, b control.Orders) bool {
 func sameVersion(a, b control.VersionOrders) bool {
 	return a.Version == b.Version && a.Stage == b.Stage && a.Check == b.Check &&
 		a.Release == b.Release && a.Routes == b.Routes && a.Peers == b.Peers && a.Steering == b.Steering && a.Data == b.Data &&
-		slices.Equal(a.Sources, b.Sources) && slices.Equal(a.Sweep, b.Sweep) &&
+		slices.Equal(a.Sources, b.Sources) && slices.Equal(a.Sweep, b.Sweep) && slices.Equal(a.Replace, b.Replace) &&
 		slices.EqualFunc(a.Slots, b.Slots, func(a, b control.Slot) bool {
 			return a.Name == b.Name && a.Shape == b.Shape && slices.Equal(a.Modules, b.Modules)
 		})

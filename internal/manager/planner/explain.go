@@ -57,6 +57,12 @@ func (p *Planner) constraintReasons(module int) (reasons []string) {
 	if declared.Isolated {
 		reasons = append(reasons, "It is isolated, so it has a process to itself and every call to it is remote.")
 	}
+	if why := p.isolation.inquiry.Reason(module); why != "" {
+		reasons = append(reasons, "It was given a process of its own, since "+why+".")
+	}
+	if text := p.growthText(module); text != "" {
+		reasons = append(reasons, "It has grown: "+text+".")
+	}
 	if declared.Keyed {
 		reasons = append(reasons,
 			"It is keyed: a call goes to its key's owner, and it has few owners because every caller connects to them all.")

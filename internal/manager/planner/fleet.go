@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
@@ -48,6 +49,12 @@ type machine struct {
 	pace
 	// requests is those a second that its gateway has lately received, by route.
 	requests []profile.Mean
+	// processes is what it last reported.
+	processes []control.ProcessStatus
+	// doubled holds the modules that it is told to run in two processes, while they switch.
+	// runningAside holds those that run in the one that is not theirs, and withheld those
+	// that may not start in theirs until they have left the other.
+	doubled, runningAside, withheld layout.Set
 	// published is what its slots in the plan were made from.
 	published slotSource
 }
@@ -73,9 +80,11 @@ func (p *Planner) readFleet(machines []Machine, controls Controls) bool {
 		p.probedAt = p.now
 		p.expectEarlier()
 	}
+	clear(p.growth.seen)
 	for i := range machines {
 		in := &machines[i]
 		m := p.machineNamed(in.Name)
+		p.noteCrashes(m, in.Processes)
 		changed = p.readProcesses(m, in.Processes) || changed
 		if !m.here || m.Draining != in.Draining || !sameMachine(m.info, in.Machine) {
 			m.info, m.Zone, m.Memory, m.Draining = in.Machine, in.Zone, moduleMemory(in.Machine), in.Draining
@@ -110,13 +119,27 @@ func sameMachine(a, b control.Machine) bool {
 
 // readProcesses notes what m runs, and reports whether a size has changed.
 func (p *Planner) readProcesses(m *machine, processes []control.ProcessStatus) (resized bool) {
-	m.Running, m.Occupied = layout.Set{}, layout.Set{}
+	m.processes, m.Running, m.Occupied, m.runningAside = processes, layout.Set{}, layout.Set{}, layout.Set{}
+	var inPlace layout.Set
 	for i := range processes {
+		own := strings.HasPrefix(processes[i].Slot, ownSlot)
+		occupy := func(module int) (placed bool) {
+			m.Occupied.Add(module)
+			if placed = own == p.isolated.Has(module); placed {
+				inPlace.Add(module)
+			}
+			return placed
+		}
 		for _, running := range processes[i].Running {
 			if running.Module < 0 || running.Module >= len(p.rules.Modules) {
 				continue
 			}
-			m.Running.Add(running.Module)
+			if occupy(running.Module) {
+				m.Running.Add(running.Module)
+			} else {
+				m.runningAside.Add(running.Module)
+			}
+			p.growth.seen[running.Module] = max(p.growth.seen[running.Module], min(running.Grown, unlimited))
 			if p.measure(running.Module, running.Memory) {
 				p.rules.Modules[running.Module].Start = running.StartTime.Seconds()
 				resized, p.probedAt = true, p.now
@@ -124,11 +147,11 @@ func (p *Planner) readProcesses(m *machine, processes []control.ProcessStatus) (
 		}
 		for _, busy := range processes[i].Busy {
 			if busy >= 0 && busy < len(p.rules.Modules) {
-				m.Occupied.Add(busy)
+				occupy(busy)
 			}
 		}
 	}
-	m.Occupied = m.Occupied.Or(m.Running)
+	m.withheld = m.Occupied.Minus(inPlace).Minus(m.doubled)
 	return resized
 }
 

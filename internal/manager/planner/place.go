@@ -34,6 +34,9 @@ func (p *Planner) place() {
 	}
 	var repaired layout.Layout
 	repaired, p.problem = search.Repair(&p.rules, current.Alike(), p.random)
+	if p.problem != nil && p.forgetGrowth() {
+		repaired, p.problem = search.Repair(&p.rules, current.Alike(), p.random)
+	}
 	p.adopt(move.Assign(&p.rules, movable(p.members), repaired), repair, p.affordableShare())
 }
 

@@ -7,6 +7,8 @@
 //	probe.go   measures modules of unknown size, each on an empty machine
 //	speeds.go  compares what each machine did with the CPU that it took
 //	place.go   makes the first layout, and repairs one that has become illegal
+//	isolate.go gives a module that keeps crashing a process of its own
+//	growth.go  makes room for modules that have grown
 //	review.go  adopts a better layout once staying has cost as much as moving
 //	fit.go     gives each kind of that layout machines as fast as it needs
 //	move/      takes the safe steps toward the layout
@@ -68,6 +70,8 @@ type Planner struct {
 	isolated layout.Set
 	keyed    layout.Set
 	sizes
+	growth    growth
+	isolation isolation
 	// probedAt is when the last module was measured.
 	probedAt clock.Time
 	// earlier is the layout that another version or leader had, by machine.
@@ -123,7 +127,7 @@ func New(release *control.Release, from *State) *Planner {
 			p.keyed.Add(m)
 		}
 	}
-	p.unsized = p.rules.Everything()
+	p.unsized, p.isolation.declared, p.growth = p.rules.Everything(), p.isolated, newGrowth(len(p.rules.Modules))
 	p.sizes = sizes{measured: make([]int64, len(p.rules.Modules)), hints: make([]int64, len(p.rules.Modules)), doubt: rounding}
 	if from != nil {
 		p.load(from)
@@ -165,6 +169,8 @@ func (p *Planner) Step(now clock.Time, machines []Machine, controls Controls) (c
 	case changed || now >= p.repairAt && (p.problem != nil || !p.placed):
 		p.place()
 	}
+	p.isolateCrashers()
+	p.planGrowth()
 	p.reviewPeriodically()
 	p.advance()
 	if p.controls.Frozen || p.controls.Rollout || p.journey.cause != none || !p.live {

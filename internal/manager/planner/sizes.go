@@ -43,7 +43,7 @@ func (p *Planner) measure(module int, size int64) bool {
 func (p *Planner) setDoubt(doubt int64) {
 	p.doubt = doubt
 	for module, size := range p.measured {
-		p.rules.Modules[module].Memory = min(size, max(size-doubt, 1))
+		p.rules.Modules[module].Memory = min(size, max(size-doubt, 1)) + p.growth.planned[module]
 	}
 }
 

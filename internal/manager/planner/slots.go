@@ -8,13 +8,14 @@ import (
 	"github.com/placewell/placewell/internal/manager/planner/layout"
 )
 
-// mainSlot names the process that holds all of a machine's modules but the isolated.
-const mainSlot = "main"
+// mainSlot names the process that holds all of a machine's modules but the isolated. Each
+// of those has a slot that is named by ownSlot and the module.
+const mainSlot, ownSlot = "main", "only-"
 
 // slotSource is all that a machine's slots depend on, besides the list of shapes.
 type slotSource struct {
-	held, serving layout.Set
-	class         int
+	held, serving, doubled layout.Set
+	class                  int
 }
 
 // processes splits a machine's modules by process, the main one first.
@@ -41,9 +42,9 @@ func (p *Planner) publish() (control.Plan, bool) {
 		}
 	}
 	for _, m := range p.all {
-		if source := (slotSource{m.Held, m.Serving, routingClass(m)}); renumbered || source != m.published {
+		if source := (slotSource{m.Held.Minus(m.withheld), m.Serving, m.doubled.And(m.Held), routingClass(m)}); renumbered || source != m.published {
 			edit()
-			if m.published = source; m.Held.Empty() {
+			if m.published = source; source.held.Empty() {
 				delete(next.Slots, m.Name)
 			} else {
 				next.Slots[m.Name] = p.slots(source)
@@ -62,19 +63,24 @@ func (p *Planner) publish() (control.Plan, bool) {
 }
 
 func (p *Planner) slots(source slotSource) (slots []control.Slot) {
-	for _, modules := range p.processes(source.held) {
-		slot := control.Slot{Name: mainSlot, Modules: modules.List(), Shape: control.NoShape}
-		first := slot.Modules[0]
-		if p.isolated.Has(first) {
-			slot.Name = "only-" + p.program.Modules[first].Name
-		}
-		if shape, ok := p.routing.index[p.shapeOf(source.class, source.serving, first)]; ok && !modules.And(source.serving).Empty() {
-			slot.Shape = shape
+	add := func(name string, modules, routed layout.Set) {
+		slot := control.Slot{Name: name, Modules: modules.List(), Shape: control.NoShape}
+		if routed = routed.And(source.serving); !routed.Empty() {
+			if shape, ok := p.routing.index[p.shapeOf(source.class, source.serving, routed.List()[0])]; ok {
+				slot.Shape = shape
+			}
 		}
 		for _, module := range slot.Modules {
 			slot.Sizes = append(slot.Sizes, p.measured[module])
 		}
 		slots = append(slots, slot)
+	}
+	shared := source.held.Minus(p.isolated)
+	if modules := shared.Or(source.doubled); !modules.Empty() {
+		add(mainSlot, modules, shared)
+	}
+	for module := range source.held.Minus(shared).Or(source.doubled).All() {
+		add(ownSlot+p.program.Modules[module].Name, layout.SetOf(module), layout.SetOf(module).Minus(shared))
 	}
 	return slots
 }

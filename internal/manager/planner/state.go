@@ -32,6 +32,10 @@ type ModuleState struct {
 	Name         string
 	Memory       int64
 	StartSeconds float64
+	// Grown is the room kept for its growth, and Crashed says why it was given a process of
+	// its own. Another version inherits neither, since its code may have been mended.
+	Grown   int64  `cbor:",omitempty" json:",omitempty"`
+	Crashed string `cbor:",omitempty" json:",omitempty"`
 }
 
 // KindState is some machines and their modules, as indexes of State.Modules.
@@ -44,7 +48,7 @@ type KindState struct {
 func (p *Planner) State() *State {
 	s := &State{Format: stateFormat, Version: p.version, Informed: p.informed, Profile: p.profile.Save(), Doubt: p.doubt}
 	for m, module := range p.rules.Modules {
-		s.Modules = append(s.Modules, ModuleState{module.Name, p.measured[m], module.Start})
+		s.Modules = append(s.Modules, ModuleState{module.Name, p.measured[m], module.Start, p.growth.planned[m], p.isolation.inquiry.Reason(m)})
 	}
 	index := map[layout.Set]int{}
 	record := func(name string, modules layout.Set) {
@@ -101,6 +105,11 @@ func (p *Planner) load(s *State) {
 		p.rules.Modules[now[old]].Start, p.hints[now[old]] = saved.StartSeconds, saved.Memory
 		if same && saved.Memory > 0 {
 			p.measure(now[old], saved.Memory)
+			p.growth.planned[now[old]] = saved.Grown
+		}
+		if same && saved.Crashed != "" {
+			p.isolation.inquiry.Convict(now[old], saved.Crashed)
+			p.setIsolated(p.isolated.Or(layout.SetOf(now[old])))
 		}
 	}
 	p.setDoubt(max(s.Doubt, rounding))

@@ -33,7 +33,8 @@ type Summary struct {
 // ShapeSummary describes one set of modules that share a process.
 type ShapeSummary struct {
 	Modules []string `json:"modules"`
-	Memory  int64    `json:"memory"`
+	// Memory is the bytes planned for, or what its largest process holds if that has outgrown them.
+	Memory int64 `json:"memory"`
 	// Ready counts the processes that run all of its modules.
 	Processes int `json:"processes"`
 	Ready     int `json:"ready"`
@@ -86,6 +87,11 @@ func (p *Planner) shapeSummaries() (shapes []ShapeSummary) {
 				shapes = append(shapes, ShapeSummary{Modules: p.rules.Names(modules), Memory: p.rules.Memory(modules)})
 			}
 			shapes[at].Processes++
+			for i := range m.processes {
+				if process := &m.processes[i]; process.Grown > 0 && len(process.Running) == modules.Len() && modules.Has(process.Running[0].Module) {
+					shapes[at].Memory = max(shapes[at].Memory, process.Held())
+				}
+			}
 			if modules.Minus(m.Running).Empty() {
 				shapes[at].Ready++
 			}

@@ -115,19 +115,23 @@ func (c *channel) watch(ctx context.Context, have uint64) (control.ProcessOrders
 	return reply, nil
 }
 
-// reported returns what the process last said of itself. The modules of a
-// stalled one still hold their memory, but take no calls.
+// reported returns what the process last said of itself.
 func (c *channel) reported() control.ProcessStatus {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	status := c.told
 	if c.stalled {
-		status.Busy = slices.Clone(status.Busy)
-		for _, running := range status.Running {
-			status.Busy = append(status.Busy, running.Module)
-		}
-		status.Running = nil
+		return withdrawn(c.told)
 	}
+	return c.told
+}
+
+// withdrawn returns the status of a process whose modules still hold their memory, but take no calls.
+func withdrawn(status control.ProcessStatus) control.ProcessStatus {
+	status.Busy = slices.Clone(status.Busy)
+	for _, running := range status.Running {
+		status.Busy = append(status.Busy, running.Module)
+	}
+	status.Running = nil
 	return status
 }
 

@@ -36,12 +36,15 @@ type process struct {
 	usedCPU     time.Duration
 	// statm is the process's file of that name in /proc, or nil if there is none.
 	statm *os.File
+	// replaced is set, under the supervisor's mutex, when drain is sent the time that it has to stop.
+	replaced bool
+	drain    chan time.Duration
 }
 
 // start runs the binary. The node opens its sockets, so that their addresses are
 // known, and connections to them queue, from the first instant.
 func (s *Supervisor) start(version func() control.Version, binary string) (*process, error) {
-	p := &process{incarnation: rand.Uint64() | 1}
+	p := &process{incarnation: rand.Uint64() | 1, drain: make(chan time.Duration, 1)}
 	var inherited []*os.File
 	defer func() {
 		for _, f := range inherited {
@@ -104,6 +107,9 @@ func (p *process) wait() error {
 
 func (p *process) status() control.ProcessStatus {
 	status := p.reported()
+	if p.replaced {
+		status = withdrawn(status)
+	}
 	status.Incarnation, status.Address, status.PID = p.incarnation, p.address, p.cmd.Process.Pid
 	return status
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -26,14 +25,20 @@ type slot struct {
 	process *process // nil between runs
 	crashes int
 	exits   int // the crashes that no signal caused
-	problem string
-	ctx     context.Context // ends when it is dropped
-	drop    context.CancelCauseFunc
+	// lastExit describes the latest of those.
+	lastExit *control.Exit
+	problem  string
+	// replacing is set from the order to replace the process until its successor is ready.
+	replacing bool
+	// reassigned holds a token when the slot's modules have changed, which may have cured it.
+	reassigned chan struct{}
+	ctx        context.Context // ends when it is dropped
+	drop       context.CancelCauseFunc
 }
 
 func (s *Supervisor) addSlot(v *version, name string) *slot {
 	ctx, drop := context.WithCancelCause(v.ctx)
-	sl := &slot{name: name, version: v, ctx: ctx, drop: drop}
+	sl := &slot{name: name, version: v, ctx: ctx, drop: drop, reassigned: make(chan struct{}, 1)}
 	v.slots[name] = sl
 	binary := v.binary
 	s.running.Go(func() {
@@ -50,16 +55,25 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, version func() c
 		if ctx.Err() != nil {
 			return
 		}
+		if err == nil {
+			backoff = firstBackoff / 2
+			continue
+		}
 		slog.Error("a process has crashed", "version", version(), "slot", sl.name, "cause", err)
 		s.change(func() { sl.crashes, sl.problem = sl.crashes+1, err.Error() })
 		if time.Since(began) > steadyAfter {
 			backoff = firstBackoff
 		}
-		sleep.For(ctx, backoff)
+		select {
+		case <-time.After(backoff):
+		case <-sl.reassigned:
+			backoff = firstBackoff / 2
+		case <-ctx.Done():
+		}
 	}
 }
 
-// runOnce runs a process until it exits, and returns why it did.
+// runOnce runs a process until it exits, and returns why it did, or nil if it was replaced.
 func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary string) error {
 	p, err := s.start(version, binary)
 	if err != nil {
@@ -68,12 +82,16 @@ func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary st
 	s.change(func() { sl.process = p })
 	running, exited := context.WithCancel(context.Background())
 	s.running.Go(func() { s.stopWhenDropped(running, p, sl) })
+	s.running.Go(func() { stopWhenReplaced(running, p) })
 	err = p.wait()
 	exited()
 	s.change(func() {
 		s.exitedCPU += p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
-		if sl.process = nil; p.cmd.ProcessState.ExitCode() > 0 && sl.ctx.Err() == nil {
+		if sl.process = nil; p.replaced {
+			err = nil
+		} else if p.cmd.ProcessState.ExitCode() > 0 && sl.ctx.Err() == nil {
 			sl.exits++
+			sl.lastExit = &control.Exit{Module: p.lastWords.blame(sl.version.code, sl.wanted.Modules), Cause: err.Error()}
 		}
 	})
 	return err
@@ -91,11 +109,14 @@ func (sl *slot) ready() bool {
 	return len(status.Running) == len(wanted) && !slices.ContainsFunc(status.Running, unwanted)
 }
 
-func (sl *slot) status() control.ProcessStatus {
+// slotStatus describes a slot, and ends its replacement if the successor is ready. The caller holds s.mu.
+func (s *Supervisor) slotStatus(sl *slot) control.ProcessStatus {
 	status := control.ProcessStatus{Problem: sl.problem}
 	if sl.process != nil {
 		status = sl.process.status()
+		sl.replacing = sl.replacing && (sl.process.replaced || !sl.ready())
 	}
-	status.Slot, status.Crashes, status.Exits = sl.name, sl.crashes, sl.exits
+	status.Slot, status.Crashes, status.Exits, status.LastExit = sl.name, sl.crashes, sl.exits, sl.lastExit
+	status.Sick, status.Replacing = s.sickness(sl), sl.replacing
 	return status
 }

@@ -79,6 +79,7 @@ type version struct {
 	number         atomic.Uint64
 	longestRequest time.Duration
 
+	code   control.Code
 	orders control.VersionOrders
 	// binary is the executable's path, once it is here.
 	binary  string
@@ -177,6 +178,7 @@ func (s *Supervisor) reconcile() {
 			}
 			v.orders = orders
 			s.reconcileSlots(v)
+			s.beginReplacements(v)
 		}
 	}
 	// A process that is stopping may have requests to finish for as long as their timeouts,
@@ -193,6 +195,7 @@ func (s *Supervisor) reconcile() {
 func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
 	v := &version{
 		longestRequest: orders.Release.Program.LongestTimeout(),
+		code:           orders.Release.Program.Code,
 		orders:         orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1), inTheWay: make(chan struct{}),
 	}
 	v.number.Store(orders.Version)
@@ -224,6 +227,7 @@ func (s *Supervisor) reconcileSlots(v *version) {
 		}
 		if !slices.Equal(sl.wanted.Modules, wanted.Modules) {
 			s.reserve.Expect()
+			sleep.Wake(sl.reassigned)
 		}
 		sl.wanted = wanted
 	}
@@ -232,7 +236,7 @@ func (s *Supervisor) reconcileSlots(v *version) {
 // processOrders returns the part of the node's orders that concerns one slot.
 func (s *Supervisor) processOrders(v *version, slot control.Slot) control.ProcessOrders {
 	own := v.orders
-	own.Slots, own.Sources, own.Stage = []control.Slot{slot}, nil, s.stage(v)
+	own.Slots, own.Sources, own.Replace, own.Stage = []control.Slot{slot}, nil, nil, s.stage(v)
 	if len(v.orders.Slots) == 0 || slot.Name != v.orders.Slots[0].Name {
 		own.Sweep = nil
 	}
@@ -277,7 +281,7 @@ func (s *Supervisor) Status() []control.VersionStatus {
 		v := s.versions[number]
 		status := control.VersionStatus{Version: number, HasBinary: v.binary != "", Problem: v.problem}
 		for _, name := range slices.Sorted(maps.Keys(v.slots)) {
-			status.Processes = append(status.Processes, v.slots[name].status())
+			status.Processes = append(status.Processes, s.slotStatus(v.slots[name]))
 		}
 		statuses = append(statuses, status)
 	}

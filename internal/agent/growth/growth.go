@@ -1,0 +1,121 @@
+// Package growth finds how much memory a process has come to hold since its modules
+// started, and which of them holds it.
+//
+// The total is exact: the live heap, the stacks, and what the process holds outside Go's
+// runtime. Only what lasts is counted, so a burst of large requests is not growth. The
+// shares come from the heap profile that Go keeps anyway, and are estimates. A process
+// that has not grown reads a few counters for each Check, and does nothing else.
+package growth
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"slices"
+	"sync/atomic"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+const (
+	// leastBytes is the least growth that is reported. Connections and requests hold less.
+	leastBytes = 32 << 20
+	// The report changes when the growth has changed by stepBytes and by one part in stepParts.
+	stepBytes, stepParts = 8 << 20, 20
+	// Growth counts once lastingChecks in a row have seen it.
+	lastingChecks = 3
+	// foreignEvery is the checks from one reading of the kernel's count to the next.
+	foreignEvery = 10
+	// runtimeBytes is the growth that is not held against the only module of a process.
+	runtimeBytes = 64 << 20
+)
+
+// Meter follows the memory of this process. Check must be called by one goroutine.
+type Meter struct {
+	// Code says which module a function belongs to.
+	Code control.Code
+
+	checks  int
+	recent  [lastingChecks]int64
+	foreign int64
+	// collections is the count of them at the oldest of the recent checks.
+	collections [lastingChecks]uint64
+	running     []control.ModuleStatus
+	report      atomic.Pointer[report]
+}
+
+type report struct {
+	total    int64
+	byModule map[int]int64
+}
+
+// Check takes a reading, given the process's status, and reports whether Annotate has news.
+// It should be called about once a second.
+func (m *Meter) Check(status control.ProcessStatus) (changed bool) {
+	// The memory of a module that starts or stops is not known, and is garbage afterwards.
+	if len(status.Busy) > 0 || !slices.Equal(status.Running, m.running) {
+		m.running, m.checks = status.Running, 0
+		return m.report.Swap(nil) != nil
+	}
+	if m.checks%foreignEvery == 0 {
+		m.foreign = foreignBytes()
+	}
+	at := m.checks % lastingChecks
+	m.recent[at], m.collections[at] = m.read(&status)
+	if m.checks++; m.checks < lastingChecks {
+		return false
+	}
+	var reported int64
+	if last := m.report.Load(); last != nil {
+		reported = last.total
+	}
+	grown, step := slices.Min(m.recent[:]), max(stepBytes, reported/stepParts)
+	if grown >= leastBytes && grown > reported+step && slices.Min(m.collections[:]) == m.collections[at] {
+		// The live heap is that of the last collection, which may have caught a burst.
+		runtime.GC()
+		m.recent[at], m.collections[at] = m.read(&status)
+		grown = min(grown, m.recent[at])
+	}
+	switch {
+	case grown < leastBytes:
+		return m.report.Swap(nil) != nil
+	case grown > reported+step || grown < reported-step:
+		m.report.Store(&report{grown, m.share(grown)})
+		return true
+	}
+	return false
+}
+
+// Annotate adds the growth to a status.
+func (m *Meter) Annotate(status *control.ProcessStatus) {
+	if r := m.report.Load(); r != nil {
+		status.Grown = r.total
+		for i := range status.Running {
+			status.Running[i].Grown = r.byModule[status.Running[i].Module]
+		}
+	}
+}
+
+// read returns the bytes held beyond the modules' sizes at their start, and the collections so far.
+func (m *Meter) read(status *control.ProcessStatus) (grown int64, collections uint64) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	metrics.Read(samples)
+	return int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()) + m.foreign - status.Held(), samples[2].Value.Uint64()
+}
+
+// share divides the growth among the modules, as far as it can be traced.
+func (m *Meter) share(grown int64) map[int]int64 {
+	if len(m.running) == 1 && grown > runtimeBytes {
+		return map[int]int64{m.running[0].Module: grown}
+	}
+	shares := allocatedBy(m.Code)
+	var total int64
+	for _, bytes := range shares {
+		total += bytes
+	}
+	for module, bytes := range shares {
+		if shares[module] = int64(float64(bytes) * min(1, float64(grown)/float64(total))); shares[module] < stepBytes {
+			delete(shares, module)
+		}
+	}
+	return shares
+}

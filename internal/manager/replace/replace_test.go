@@ -1,0 +1,111 @@
+package replace
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+const tick, startTime = 250 * time.Millisecond, 3 * time.Second
+
+// fleet has one process on each machine, which runs module 0 and obeys the scheduler.
+type fleet struct {
+	Scheduler
+	now       clock.Time
+	processes []Process
+	readyAt   map[string]clock.Time
+	// relapse, if set, is the sickness of every successor. broken keeps them from starting.
+	relapse *control.Sickness
+	broken  bool
+
+	restarts, mostOut int
+}
+
+func newFleet(machines, sick int, kind control.SicknessKind) *fleet {
+	f := &fleet{now: clock.Time(24 * time.Hour), readyAt: map[string]clock.Time{}}
+	for i := range machines {
+		status := &control.ProcessStatus{Slot: "main", Incarnation: uint64(1+i) << 32, Running: []control.ModuleStatus{{}}}
+		if i < sick {
+			status.Sick = &control.Sickness{Kind: kind}
+		}
+		f.processes = append(f.processes, Process{fmt.Sprint("m", i), []int{0}, status})
+	}
+	return f
+}
+
+func (f *fleet) run(d time.Duration) {
+	for end := f.now.Add(d); f.now < end; f.now = f.now.Add(tick) {
+		f.Step(f.now, f.processes)
+		out := 0
+		for _, p := range f.processes {
+			if orders := f.Orders(p.Machine); len(orders) > 0 && orders[0].Process == p.Incarnation {
+				*p.ProcessStatus = control.ProcessStatus{Slot: p.Slot, Incarnation: p.Incarnation + 1, Replacing: true}
+				f.readyAt[p.Machine] = f.now.Add(startTime)
+				f.restarts++
+			}
+			if p.Replacing && f.now >= f.readyAt[p.Machine] && !f.broken {
+				p.Replacing, p.Running, p.Sick = false, []control.ModuleStatus{{}}, f.relapse
+			}
+			out += 1 - len(p.Running)
+		}
+		f.mostOut = max(f.mostOut, out)
+	}
+}
+
+func TestSickReplicasTakeTurns(t *testing.T) {
+	for _, c := range []struct{ machines, sick, atOnce int }{{1, 1, 1}, {2, 2, 1}, {3, 1, 1}, {30, 30, 1}, {600, 600, 30}} {
+		f := newFleet(c.machines, c.sick, control.Stuck)
+		if f.run(3 * time.Minute); f.restarts != c.sick || f.mostOut != c.atOnce || len(f.Widespread()) > 0 {
+			t.Errorf("%+v: %d restarts, and up to %d at once", c, f.restarts, f.mostOut)
+		}
+	}
+}
+
+func TestAFaultOfEveryReplicaIsSeldomRestarted(t *testing.T) {
+	for machines, most := range map[int]int{1: 12, 3: 14, 600: 75} {
+		f := newFleet(machines, machines, control.Stuck)
+		f.relapse = f.processes[0].Sick
+		if f.run(time.Hour); f.restarts > most || f.restarts < 6 || (len(f.Widespread()) == 1) != (machines > 1) {
+			t.Errorf("%d machines had %d restarts in an hour, with pauses of %v", machines, f.restarts, f.Widespread())
+		}
+		for _, p := range f.processes {
+			p.Sick, f.relapse = nil, nil
+		}
+		if f.run(5 * time.Minute); len(f.Widespread()) > 0 {
+			t.Errorf("on %d machines the fault is remembered after its end", machines)
+		}
+	}
+}
+
+func TestALeakIsNeverLeftWaiting(t *testing.T) {
+	f := newFleet(2, 2, control.OverMemory)
+	f.relapse = f.processes[0].Sick
+	if f.run(5 * time.Minute); f.restarts < 60 || f.mostOut != 1 {
+		t.Errorf("%d restarts, and up to %d at once", f.restarts, f.mostOut)
+	}
+}
+
+func TestASuccessorThatCannotStartEndsTheTurnsUnderAnyLeader(t *testing.T) {
+	f := newFleet(5, 5, control.OverMemory)
+	f.broken = true
+	f.run(10 * time.Minute)
+	f.Scheduler = Scheduler{}
+	if f.run(10 * time.Minute); f.restarts != 1 {
+		t.Errorf("%d processes were stopped", f.restarts)
+	}
+}
+
+func TestTheLastReplicaWaitsForOneThatIsStarting(t *testing.T) {
+	f := newFleet(2, 1, control.Stuck)
+	f.LongestRequest, f.processes[1].Running = 30*time.Second, nil
+	if f.run(peerPatience / 2); f.restarts != 0 {
+		t.Fatal("it was stopped")
+	}
+	f.processes[1].Running = []control.ModuleStatus{{}}
+	if f.run(tick); f.restarts != 1 || f.Orders("m0")[0].Drain < f.LongestRequest {
+		t.Errorf("its orders are %+v", f.Orders("m0"))
+	}
+}
