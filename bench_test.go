@@ -31,8 +31,10 @@ func inRequest(t testing.TB, layout placewelltest.Layout, work func(context.Cont
 func inRequests(t testing.TB, layout placewelltest.Layout, work func(ctx context.Context, warm bool), others ...placewell.Module) {
 	warm := false
 	front := placewell.Define("front", placewell.New[empty], placewell.Route("/", func(_ *empty, _ http.ResponseWriter, r *http.Request) {
-		if _, err := move.Call(r.Context(), point{}); err != nil {
-			t.Error(err)
+		for range 5000 { // A rare route's requests are all timed, but only for so many calls.
+			if _, err := move.Call(r.Context(), point{}); err != nil {
+				t.Error(err)
+			}
 		}
 		work(r.Context(), warm)
 		warm = true

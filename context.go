@@ -16,7 +16,12 @@ func Version(ctx context.Context) uint64 { return agent.Version(ctx) }
 // then, write to your own database only what the older version can read.
 func OlderVersionsGone(ctx context.Context) bool { return agent.OlderVersionsGone(ctx) }
 
-// Logger returns slog's default logger, with the version and ctx's module.
+// RequestID returns the ID of the request that ctx works for, in any module that it calls,
+// or "" outside a request. The client has it in the header Placewell-Request-Id, and
+// `placewell why` takes it. A client can choose it, so it may not be unique.
+func RequestID(ctx context.Context) string { return agent.RequestID(ctx) }
+
+// Logger returns slog's default logger, with the version, ctx's module and any request's ID.
 func Logger(ctx context.Context) *slog.Logger { return agent.Logger(ctx) }
 
 // Draining returns a channel that is closed when open-ended work in ctx's module

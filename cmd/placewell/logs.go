@@ -6,22 +6,17 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/node/logbook"
 )
 
-const (
-	logsTimeout = 3 * time.Second
-	// followLimit is the most lines that one machine gives in a second.
-	followLimit = 10000
-)
+// followLimit is the most lines that one machine gives in a second.
+const followLimit = 10000
 
 type machineLine struct {
 	Machine string `json:"machine"`
@@ -79,37 +74,25 @@ func namedMachines(all []admin.Machine, names []string) ([]admin.Machine, error)
 // fleetLogs remembers how far each machine's log has been read.
 type fleetLogs struct {
 	client  logbook.Client
-	mu      sync.Mutex
 	read    map[string]uint64
 	failing map[string]bool
 }
 
 // next returns the last q.Limit of the lines that are new since the last call.
 func (f *fleetLogs) next(ctx context.Context, machines []admin.Machine, q logbook.Query) (all []machineLine) {
-	var group errgroup.Group
-	group.SetLimit(128)
-	for _, m := range machines {
-		f.mu.Lock()
+	answers, errs := askMachines(ctx, machines, func(ctx context.Context, m admin.Machine) ([]logbook.Line, error) {
 		// Even when no line is wanted, the last one says where to go on from.
-		own := logbook.Query{After: f.read[m.Name], Contains: q.Contains, Limit: max(q.Limit, 1)}
-		f.mu.Unlock()
-		group.Go(func() error {
-			limited, cancel := context.WithTimeout(ctx, logsTimeout)
-			defer cancel()
-			lines, err := f.client.Search(limited, m.Address, own)
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			if err != nil && !f.failing[m.Name] && ctx.Err() == nil {
-				fmt.Fprintf(os.Stderr, "no logs from %s: %v\n", printable(m.Name), err)
-			}
-			f.failing[m.Name] = err != nil
-			for _, line := range lines {
-				all, f.read[m.Name] = append(all, machineLine{m.Name, line}), line.Number
-			}
-			return nil
-		})
+		return f.client.Search(ctx, m.Address, logbook.Query{After: f.read[m.Name], Contains: q.Contains, Limit: max(q.Limit, 1)})
+	})
+	for i, m := range machines {
+		if errs[i] != nil && !f.failing[m.Name] && ctx.Err() == nil {
+			fmt.Fprintf(os.Stderr, "no logs from %s: %v\n", printable(m.Name), errs[i])
+		}
+		f.failing[m.Name] = errs[i] != nil
+		for _, line := range answers[i] {
+			all, f.read[m.Name] = append(all, machineLine{m.Name, line}), line.Number
+		}
 	}
-	_ = group.Wait() // each failure has been reported
 	slices.SortStableFunc(all, func(a, b machineLine) int { return a.Time.Compare(b.Time) })
 	return all[max(0, len(all)-q.Limit):]
 }

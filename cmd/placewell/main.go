@@ -41,7 +41,8 @@ func rootCommand() *cobra.Command {
 	cobra.EnableCommandSorting = false
 	group("Start a cluster", upCommand(), initCommand(), managerCommand(), storeCommand(), nodeCommand(), bootstrapCommand())
 	group("Release", deployCommand(), rollbackCommand(), abortCommand(), historyCommand())
-	group("Look", statusCommand(), dashboardCommand(), explainCommand(), logsCommand(), lookupCommand(), profileCommand())
+	group("Look", statusCommand(), dashboardCommand(), explainCommand(), logsCommand(),
+		whyCommand(), latencyCommand(), lookupCommand(), recordCommand(), profileCommand())
 	group("Steer placement", freezeCommand(), drainCommand(), apartCommand())
 	group("Maintain", awaitCommand(), shardCommand(), replaceCommand(), removeCommand(),
 		recoverCommand(), backupCommand(), restoreCommand(), credentialCommand())

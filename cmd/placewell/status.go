@@ -96,12 +96,12 @@ func showPlacement(out io.Writer, s admin.Status) {
 }
 
 func showRoutes(out io.Writer, routes []admin.Route) {
-	t := newTable(out, "ROUTE", "REQUESTS/S", "P50 MS", "P99 MS", "REMOTE CALLS", "RECENT OUTCOMES", "RECENT STATUSES")
+	t := newTable(out, "ROUTE", "REQUESTS/S", "P50 MS", "P99 MS", "MOST TIME IN", "REMOTE CALLS", "RECENT OUTCOMES", "RECENT STATUSES")
 	defer t.end()
 	for _, route := range routes {
 		r := route.Recent
 		t.row(route.Pattern, fmt.Sprintf("%.1f", r.PerSecond), fmt.Sprintf("%.1f", r.P50MS), fmt.Sprintf("%.1f", r.P99MS),
-			fmt.Sprintf("%.2f", r.RemoteCalls), counts(r.Outcomes), counts(r.Statuses))
+			mostTime(route.Time), fmt.Sprintf("%.2f", r.RemoteCalls), counts(r.Outcomes), counts(r.Statuses))
 	}
 }
 
@@ -109,12 +109,8 @@ func explainCommand() *cobra.Command {
 	return query(&cobra.Command{Use: "explain MODULE", Short: "Say why a module is where it is", Args: cobra.ExactArgs(1)},
 		func(ctx context.Context, o operator) (planner.Explanation, error) { return o.Explain(ctx, o.args[0]) },
 		func(out io.Writer, e planner.Explanation) {
-			machines := strings.Join(e.Machines[:min(len(e.Machines), shortList)], " ")
-			if len(e.Machines) > shortList {
-				machines += fmt.Sprintf(" and %d more", len(e.Machines)-shortList)
-			}
 			fmt.Fprintf(out, "%s holds %s and starts in %s\nruns on: %s\n",
-				e.Module, mebibytes(e.Memory), e.StartTime.Round(time.Millisecond), printable(machines))
+				e.Module, mebibytes(e.Memory), e.StartTime.Round(time.Millisecond), someOf(e.Machines))
 			for _, reason := range e.Reasons {
 				fmt.Fprintln(out, "-", printable(reason))
 			}

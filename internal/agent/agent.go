@@ -18,8 +18,10 @@ import (
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/settings"
 	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -41,6 +43,8 @@ type Config struct {
 	Machine  string
 	Store    kv.Store
 	Router   Router
+	// Failures, if set, is given this process's part of each request that fails.
+	Failures *failure.Book
 	// Divert is for tests, and may be nil.
 	Divert *Diversion
 	// Yield makes modules that start before the cut use only spare CPU, and later
@@ -65,8 +69,10 @@ type Agent struct {
 	host    *host.Host
 	graph   *traffic.Graph
 	session *table.Session
-	lease   processLease
-	notices notice.Board
+	// samplers is indexed by route.
+	samplers []timing.Sampler
+	lease    processLease
+	notices  notice.Board
 
 	recursions recursions
 
@@ -97,6 +103,7 @@ func New(config Config) *Agent {
 	a := &Agent{
 		config: config, methods: make([]method, len(decl.Declared())),
 		graph: traffic.New(&program.Description), duties: map[duty]*dutyState{},
+		samplers: make([]timing.Sampler, len(program.Routes)),
 	}
 	for i, b := range program.Bindings {
 		a.methods[b.Contract().ID] = method{binding: b, index: i, module: program.Description.Methods[i].Module}
@@ -183,7 +190,11 @@ func (a *Agent) Status() control.ProcessStatus {
 }
 
 // TakeProfile returns the traffic since it was last called.
-func (a *Agent) TakeProfile() control.Profile { return a.graph.Take(a.era.Load().version) }
+func (a *Agent) TakeProfile() control.Profile {
+	profile := a.graph.Take(a.era.Load().version)
+	profile.Times = a.takeTimes()
+	return profile
+}
 
 // gate decides whether shared data may be used now.
 func (a *Agent) gate(_ context.Context, write bool) error {
@@ -201,15 +212,15 @@ func (a *Agent) gate(_ context.Context, write bool) error {
 }
 
 // beginOperation charges a table's operation to the run that makes it.
-func beginOperation(ctx context.Context) (waits *atomic.Int32) {
+func beginOperation(ctx context.Context) (waits *atomic.Int32, timed *timing.Span) {
 	f := frameOf(ctx)
 	if f == nil {
-		return nil
+		return nil, nil
 	}
 	if f.meter != nil {
 		f.meter.CountOperation()
 	}
-	return &f.node.Waits
+	return &f.node.Waits, f.scope.timed.Child(control.InStore)
 }
 
 // bound returns nil unless a module of the program binds m.

@@ -116,7 +116,7 @@ func runApart[A, R any](c course, b *decl.Bound[A, R], arg A) (zero R, _ error) 
 		return zero, c.failure(nil, late)
 	}
 	if away.err != nil {
-		return zero, s.note(away.err)
+		return zero, c.failure(away.err, nil)
 	}
 	return away.result, nil
 }
@@ -135,7 +135,7 @@ func (s *scope) note(err error) error {
 // it as an error. It must be called while the stack is still there.
 func (f *frame) panicked(what string, value any) error {
 	if value != http.ErrAbortHandler { //nolint:errorlint // as net/http compares it
-		f.scope.agent.logger(f.era(), f.node.Module).Error(what+" panicked", "panic", value, "stack", string(debug.Stack()))
+		Logger(f).Error(what+" panicked", "panic", value, "stack", string(debug.Stack()))
 	}
 	if cause, ok := value.(error); ok {
 		return fmt.Errorf("%s %w: %w", what, outcome.ErrPanicked, cause)

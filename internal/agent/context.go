@@ -64,10 +64,14 @@ func OlderVersionsGone(ctx context.Context) bool {
 	return f != nil && f.era().alone.Load()
 }
 
-// Logger returns the default logger, with the version and module of ctx.
+// Logger returns the default logger, with the version, module and request of ctx.
 func Logger(ctx context.Context) *slog.Logger {
 	if f := frameOf(ctx); f != nil {
-		return f.scope.agent.logger(f.era(), f.node.Module)
+		logger := f.scope.agent.logger(f.era(), f.node.Module)
+		if id := RequestID(f); id != "" {
+			return logger.With("request_id", id)
+		}
+		return logger
 	}
 	return slog.Default()
 }

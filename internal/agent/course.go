@@ -8,6 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/spans"
+	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/base/clock"
@@ -44,6 +45,7 @@ type ties struct {
 	meter  *traffic.Meter
 	scope  *scope
 	span   spans.Span
+	timed  *timing.Span
 	// recursive is the scope of a call that is counted in a recursion.
 	recursive *scope
 }
@@ -61,12 +63,13 @@ func (t *ties) release(err *error) {
 	if t.span != nil {
 		endCall(t.span, *err)
 	}
+	t.timed.End()
 }
 
 // begin looks for a replica here, or else says why the call is not made.
 func (c *course) begin(ctx context.Context, m *decl.Method) (err error) {
 	from, ok := ctx.(*frame)
-	if ok && !from.scope.metadata.traced() {
+	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() {
 		c.scope = from.scope
 	} else if from, err = c.derive(ctx, m); err != nil {
 		return err
@@ -112,7 +115,7 @@ func (c *course) begin(ctx context.Context, m *decl.Method) (err error) {
 }
 
 // derive finds the caller's frame and the call's scope, for a context that the program
-// has wrapped, or that is in a trace.
+// has wrapped, or that is traced or timed.
 func (c *course) derive(ctx context.Context, m *decl.Method) (*frame, error) {
 	from := frameOf(ctx)
 	if m == nil {
@@ -125,8 +128,11 @@ func (c *course) derive(ctx context.Context, m *decl.Method) (*frame, error) {
 	if span := outer.agent.traceCall(ctx, m); span != nil {
 		md, c.ties.any, c.ties.span = md.in(span), true, span
 	}
+	if to := outer.agent.bound(m); to != nil && outer.timed.Open() {
+		c.ties.any, c.ties.timed = true, outer.timed.Child(to.module)
+	}
 	inherited := done == from.Done()
-	if inherited && md == outer.metadata {
+	if inherited && md == outer.metadata && c.ties.timed == nil {
 		c.scope = outer
 		return from, nil
 	}
@@ -134,7 +140,7 @@ func (c *course) derive(ctx context.Context, m *decl.Method) (*frame, error) {
 		return nil, fmt.Errorf("calling %s: its metadata is over the limit of %d bytes", m.Name, maxMetadata)
 	}
 	a := outer.agent
-	s := &scope{agent: a, request: outer.request, parent: ctx, lease: a.lease.term.Load().ctx, metadata: md}
+	s := &scope{agent: a, request: outer.request, parent: ctx, lease: a.lease.term.Load().ctx, metadata: md, timed: c.ties.timed}
 	if c.scope = s; inherited {
 		s.lease = outer.lease
 		s.watched.Store(outer.watched.Load()) // Done has set it
@@ -200,7 +206,7 @@ func (c *course) failure(err, late error) error {
 	if late != nil {
 		err = abandoned(c.to.binding.Contract().Name, late)
 	}
-	return c.scope.note(err)
+	return c.scope.note(c.noteFailed(err, false, ""))
 }
 
 func abandoned(method string, late error) error {

@@ -34,6 +34,8 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 	end, err := a.admit(ctx, e, a.graph.Route(x.Route).HandlerEntry(route.Module), nil, route.Pattern, func(f *frame, replica *host.Replica) error {
 		w.scope, w.ending, w.handler = f.scope, replica.Ending, replica.Handlers[x.Route]
 		f.scope.request.handler, f.scope.request.exchange, x.Waits = f, x, &f.node.Waits
+		setID(&f.scope.request.trail, x.RequestID())
+		w.startTiming()
 		err := x.Run(f, &f.scope.own, w)
 		if failure := f.scope.request.failure.Load(); failure != nil {
 			return *failure
@@ -46,9 +48,12 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 	if w.unhook != nil {
 		w.unhook()
 	}
-	if w.span != nil {
-		defer func() { w.endSpan(result) }()
-	}
+	w.stopTiming()
+	defer func() {
+		if w.recordRequest(result, end); w.span != nil {
+			w.span.End(w.ended(result))
+		}
+	}()
 	switch {
 	case err != nil:
 		return relay.Result{}, a.locate(err)
@@ -97,6 +102,8 @@ type response struct {
 	status  int
 	unhook  func() bool
 	span    spans.Span
+	// weight is how many requests it stands for, if it is timed.
+	weight uint64
 	// keyed is set if the answer is to be stored, and cutShort once streamGrace has ended the handler's context.
 	keyed    bool
 	cutShort atomic.Bool

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/transport/buffer"
@@ -46,7 +47,7 @@ func callRemote[A, R any](c *course, b *decl.Bound[A, R], key string, arg A) (ze
 	h := header{
 		route: edge.To.Route.Index, method: to.index, version: e.version, cut: e.cut.Load(),
 		depth: c.depth, chain: s.request.chain, deadline: rpc.Stamp(s.parent.Deadline()),
-		metadata: s.metadata, span: s.metadata.encodedSpan(),
+		metadata: s.metadata, span: s.metadata.encodedSpan(), requestID: s.request.trail.id, timed: c.ties.timed != nil,
 	}
 	request.B = h.append(request.B)
 	headerSize := len(request.B)
@@ -57,10 +58,10 @@ func callRemote[A, R any](c *course, b *decl.Bound[A, R], key string, arg A) (ze
 	edge.CountRemote()
 	target := route.Target{Route: h.route, Method: to.index, Module: to.module, Keyed: b.Key != nil, Key: key}
 	c.from.Waits.Add(1)
-	result, err := s.send(target, request.B, reply)
+	result, peer, err := s.send(target, request.B, reply, c.ties.timed)
 	c.from.Waits.Add(-1)
 	if err != nil {
-		return zero, err
+		return zero, c.noteFailed(s.note(err), true, peer)
 	}
 	edge.SampleBytes(len(request.B) - headerSize + len(result))
 	if err := b.Result.Decode(result, &values.result); err != nil {
@@ -70,8 +71,8 @@ func callRemote[A, R any](c *course, b *decl.Bound[A, R], key string, arg A) (ze
 }
 
 // send makes a call in another process. It returns the encoded result, which lies
-// in reply, or the call's error.
-func (s *scope) send(target route.Target, request []byte, reply *buffer.Buffer) ([]byte, error) {
+// in reply, or the call's error, and then the machine that gave no answer, if one did not.
+func (s *scope) send(target route.Target, request []byte, reply *buffer.Buffer, timed *timing.Span) (_ []byte, peer string, _ error) {
 	a, ctx := s.agent, s.context()
 	s.request.calls.Add(1)
 	defer s.request.calls.Add(-1)
@@ -86,12 +87,21 @@ func (s *scope) send(target route.Target, request []byte, reply *buffer.Buffer) 
 		return err
 	})
 	if err != nil {
-		return nil, s.note(s.explain(err))
+		if errors.Is(err, outcome.ErrRefused) {
+			timed.Undelivered()
+		}
+		return nil, route.MachineOf(err), s.explain(err)
 	}
 	if len(reply.B) == 0 {
-		return nil, s.note(outcome.Unknown("the reply was empty"))
+		return nil, "", outcome.Unknown("the reply was empty")
 	}
 	body, flags := reply.B[:len(reply.B)-1], reply.B[len(reply.B)-1]
+	if timed != nil {
+		var ok bool
+		if body, ok = timed.CutFrom(body); !ok {
+			return nil, "", outcome.Unknown("the reply's times were malformed")
+		}
+	}
 	if flags&replySawUnknown != 0 {
 		s.request.SawUnknown()
 	}
@@ -100,13 +110,13 @@ func (s *scope) send(target route.Target, request []byte, reply *buffer.Buffer) 
 		a.recursions.halt(s.request.chain.tree)
 	}
 	if flags&replyError == 0 {
-		return body, nil
+		return body, "", nil
 	}
 	theirs, err := travel.Decode(body)
 	if err != nil {
-		return nil, s.note(outcome.Unknown("%w", err))
+		return nil, "", outcome.Unknown("%w", err)
 	}
-	return nil, s.note(theirs)
+	return nil, "", theirs
 }
 
 // explain gives a failure of the transport the meaning that it has for a local call.

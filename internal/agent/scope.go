@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/cluster/outcome"
@@ -33,6 +34,7 @@ type request struct {
 	// exchange's values, since a method in another process would not.
 	handler  *frame
 	exchange *relay.Exchange
+	trail    trail
 }
 
 // SawUnknown implements outcome.Witness.
@@ -46,6 +48,8 @@ type scope struct {
 	parent   context.Context
 	lease    *lifetime.Context
 	metadata *metadata
+	// timed is nil unless the request is sampled, and is set before the scope is used.
+	timed *timing.Span
 	// frames has a frame for each position that the route had when the scope began.
 	// They are made together, so that a call allocates nothing.
 	frames []frame

@@ -7,6 +7,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/spans"
+	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/cluster/outcome"
@@ -46,11 +47,16 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	room := &a.methods[b.Contract().ID].reply
 	reply = rpc.RoomFor(ctx, reply, min(int(room.size.Load()), mostReplyRoom))
 	var result []byte
+	var served *frame
 	ran := true // a panic leaves it so
 	edge := a.graph.Route(h.route).Entry(h.method)
 	a.noteDeadline(ctx, edge.To)
 	end, err := a.admit(ctx, e, edge, h.metadata, b.Contract().Name, func(f *frame, replica *host.Replica) (err error) {
 		r := f.scope.request
+		served = f
+		if setID(&r.trail, h.requestID); h.timed {
+			f.scope.timed = timing.Start(f.node.Module)
+		}
 		f.depth, r.recursive = h.depth, h.chain.enter(h.method) || h.depth > surelyRecursive
 		if r.chain = h.chain; r.recursive {
 			a.recursions.arrive(h.chain.tree)
@@ -66,6 +72,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 		// The caller has the same deadline, but its timer may not have fired yet.
 		end.err = abandoned(b.Contract().Name, end.late)
 	}
+	a.recordCall(served, end)
 	var flags byte
 	switch {
 	case err != nil:
@@ -83,7 +90,9 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	if end.ranAway {
 		flags |= replyRanAway
 	}
-	room.note(result)
+	if room.note(result); h.timed {
+		result = served.scope.timed.AppendTo(result)
+	}
 	return append(result, flags), nil
 }
 

@@ -43,17 +43,18 @@ func (a *Agent) traceCall(ctx context.Context, m *decl.Method) spans.Span {
 	return tracer.Call(ctx, a.work(frameOf(ctx).era(), m.Name, a.methods[m.ID].module))
 }
 
-func endCall(span spans.Span, err error) {
-	end := spans.Ending{Outcome: "failed", Err: err}
+func endCall(span spans.Span, err error) { span.End(spans.Ending{Outcome: outcomeOf(err), Err: err}) }
+
+func outcomeOf(err error) string {
 	switch {
 	case err == nil:
-		end.Outcome = "done"
+		return "done"
 	case errors.Is(err, outcome.ErrRefused):
-		end.Outcome = "refused"
+		return "refused"
 	case errors.Is(err, outcome.ErrUnknown):
-		end.Outcome = "unknown"
+		return "unknown"
 	}
-	span.End(end)
+	return "failed"
 }
 
 // traceRequest must be called before anything else uses the scope.
@@ -66,13 +67,13 @@ func (w *response) traceRequest(tracer spans.Tracer, r *http.Request) {
 	w.scope.metadata = w.scope.metadata.in(w.span)
 }
 
-func (w *response) endSpan(result relay.Result) {
+// ended returns what the client is told of a result.
+func (w *response) ended(result relay.Result) spans.Ending {
 	switch result.Outcome {
 	case relay.Done:
-		w.span.End(spans.Ending{Outcome: "done", Status: cmp.Or(w.status, http.StatusOK)})
+		return spans.Ending{Outcome: "done", Status: cmp.Or(w.status, http.StatusOK)}
 	case relay.Failed:
-		w.span.End(spans.Ending{Outcome: "failed", Status: http.StatusInternalServerError})
-	case relay.Unknown:
-		w.span.End(spans.Ending{Outcome: "unknown", Status: http.StatusGatewayTimeout})
+		return spans.Ending{Outcome: "failed", Status: http.StatusInternalServerError}
 	}
+	return spans.Ending{Outcome: "unknown", Status: http.StatusGatewayTimeout}
 }

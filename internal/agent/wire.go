@@ -13,8 +13,8 @@ import (
 const opCall = 16
 
 // header comes before the argument of a call, as unsigned varints and strings:
-// route + 1, method, version, cut, depth, the chain, the deadline, the number
-// of metadata pairs, the pairs, and the span.
+// route + 1, method, version, cut and timed, depth, the chain, the deadline, the number
+// of metadata pairs, the pairs, the span, and the request's ID.
 type header struct {
 	route, method int
 	// version is that of the request, since a process that a rollback has adopted runs two.
@@ -27,10 +27,13 @@ type header struct {
 	deadline int64
 	metadata *metadata
 	// span is the encoding of the caller's, if it has one.
-	span string
+	span      string
+	requestID []byte
+	// timed asks for the reply to say where the time went.
+	timed bool
 }
 
-// The flags in the last byte of a reply. Before it comes the result or error.
+// The flags in the last byte of a reply. Before it come the result or error, and a timed call's times.
 const (
 	replyError = 1 << iota
 	replySawUnknown
@@ -41,18 +44,19 @@ var errBadHeader = errors.New("malformed call")
 
 func (h header) append(buf []byte) []byte {
 	values := h.metadata.all()
-	buf = field.AppendUints(buf, uint64(h.route+1), uint64(h.method), h.version, field.Flags(h.cut))
+	buf = field.AppendUints(buf, uint64(h.route+1), uint64(h.method), h.version, field.Flags(h.cut, h.timed))
 	buf = field.AppendUints(buf, uint64(h.depth), h.chain.tree, h.chain.entries, uint64(h.deadline), uint64(len(values)))
 	for key, value := range values {
 		buf = field.AppendBytes(field.AppendBytes(buf, key), value)
 	}
-	return field.AppendBytes(buf, h.span)
+	return field.AppendBytes(field.AppendBytes(buf, h.span), h.requestID)
 }
 
 // parseHeader returns the header of a request, and the argument that follows it.
 func parseHeader(request []byte, program *control.Program) (header, []byte, error) {
 	in := field.Read(request)
-	h := header{route: in.Int(len(program.Routes)) - 1, method: in.Int(len(program.Methods)), version: in.Uint(), cut: in.Int(1) == 1}
+	h := header{route: in.Int(len(program.Routes)) - 1, method: in.Int(len(program.Methods)), version: in.Uint()}
+	in.Flags(&h.cut, &h.timed)
 	h.depth, h.chain, h.deadline = in.Int(maxDepth), chain{tree: in.Uint(), entries: in.Uint()}, int64(in.Uint())
 	var size int
 	if pairs := in.Int(maxMetadata + 1); pairs > 0 {
@@ -63,6 +67,7 @@ func parseHeader(request []byte, program *control.Program) (header, []byte, erro
 		}
 	}
 	span := in.Bytes()
+	h.requestID = in.Bytes()
 	if in.Failed() || h.method == len(program.Methods) || size > maxMetadata || len(span) > spans.MaxEncoded {
 		return header{}, nil, errBadHeader
 	}

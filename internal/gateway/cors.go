@@ -20,7 +20,7 @@ const (
 	exposeHeadersHeader    = "Access-Control-Expose-Headers"
 
 	ownHeaders = OutcomeHeader + ", " + VersionHeader + ", " + OriginalVersionHeader + ", " +
-		RetryableHeader + ", " + HandlerStatusHeader + ", " + MismatchHeader
+		RetryableHeader + ", " + HandlerStatusHeader + ", " + MismatchHeader + ", " + RequestIDHeader
 
 	// Clients choose their origins, so the table of them is bounded.
 	maxOrigins      = 1024

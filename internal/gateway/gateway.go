@@ -26,6 +26,7 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	notices "github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/gateway/ledger"
@@ -48,6 +49,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// Notices is the node's, or nil.
 	Notices *notices.Board
+	// Failures keeps the gateway's part of each request that is not done, or has a status of 500 or more.
+	Failures *failure.Book
 	// Now is the clock of the rights.
 	Now func() clock.Time
 }

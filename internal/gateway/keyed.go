@@ -58,6 +58,7 @@ func (q *request) serveKeyed() {
 		q.replay(found)
 		return
 	}
+	q.attempt = found.attempt
 	err = q.forward()
 	began = time.Now()
 	if errors.Is(err, outcome.ErrRefused) {
@@ -66,7 +67,8 @@ func (q *request) serveKeyed() {
 		stored := q.toStore(err)
 		err = cmp.Or(err, book.Settle(found.attempt, q.version.number, stored, id.followers(stored)...))
 	}
-	q.queued += claiming + time.Since(began) // the store is a queue like any other
+	q.inLedger = claiming + time.Since(began)
+	q.queued += q.inLedger // the store is a queue like any other
 	q.deliver(&q.reply.Answer, err)
 }
 
@@ -75,8 +77,8 @@ func (q *request) toStore(err error) []byte {
 	switch {
 	case err != nil && q.version.tellsCauses:
 		return (&relay.Answer{Result: relay.Result{Outcome: relay.Unknown, Cause: err.Error()}}).Append(nil)
-	case err != nil:
-		return nil
+	case err != nil: // A program may settle a key only if it is stored that the client got no answer.
+		return (&relay.Answer{Result: relay.Result{Outcome: relay.Unknown}}).Append(nil)
 	case q.stream == nil || q.reply.Outcome != relay.Done:
 		return q.reply.Encoded
 	}

@@ -4,6 +4,8 @@ import (
 	"io"
 	"net/http"
 	"strings"
+
+	"github.com/placewell/placewell/internal/transport/route"
 )
 
 // The headers that the gateway sets. No client or handler can.
@@ -44,6 +46,7 @@ type notice struct {
 	retryable string // the value of RetryableHeader, if any
 	differs   string // the value of MismatchHeader, if any
 	cause     string // follows the text, if the program tells causes
+	peer      string // the machine that gave no answer, for the operator
 }
 
 func (n notice) because(cause string) notice {
@@ -121,6 +124,7 @@ func tell(w http.ResponseWriter, asked http.Header, n notice) {
 
 func (q *request) tell(n notice) {
 	q.outcome, q.status = n.outcome, n.status
+	q.recordNotice(n)
 	if stranger := q.shareNotice(); stranger || q.version == nil || !q.version.tellsCauses {
 		n.cause = ""
 	}
@@ -136,5 +140,6 @@ func (q *request) fail(n notice, cause error) {
 	if q.r.Context().Err() == nil {
 		q.gateway.warn(q.r, n.outcome, cause)
 	}
+	n.peer = route.MachineOf(cause)
 	q.tell(n.because(cause.Error()))
 }

@@ -69,7 +69,9 @@ func (q *request) setHead(status int, header relay.Fields) int {
 		h.Set(HandlerStatusHeader, strconv.Itoa(status))
 		status = http.StatusInternalServerError
 	}
-	q.status = status
+	if q.status = status; status >= http.StatusInternalServerError {
+		q.recordStatus()
+	}
 	return status
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/transport/buffer"
 	"github.com/placewell/placewell/internal/transport/relay"
@@ -23,9 +24,11 @@ type request struct {
 	w       http.ResponseWriter
 	r       *http.Request
 	arrived time.Time
+	id      requestID
 
 	key          string
-	body         *buffer.Buffer // nil if there is none, or it is streamed
+	attempt      *ledger.Attempt // once the key is claimed
+	body         *buffer.Buffer  // nil if there is none, or it is streamed
 	bodyStreamed bool
 	continued    bool // the client has been sent 100 Continue
 
@@ -49,9 +52,12 @@ type request struct {
 	hopped   bool
 	measured bool // queued is known
 	queued   time.Duration
-	outcome  outcomeName
-	status   int     // of the response, once its head is known
-	stream   *stream // nil unless some of the response was streamed
+	// inLedger is the time of its claim and answer, and inHandler is known only if it was sampled.
+	inLedger, inHandler time.Duration
+
+	outcome outcomeName
+	status  int     // of the response, once its head is known
+	stream  *stream // nil unless some of the response was streamed
 
 	openEnded bool // it is an event stream or an upgrade
 }
@@ -65,6 +71,10 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	q := &request{gateway: g, w: w, r: r, outcome: unknown, arrived: time.Now()}
 	defer q.end()
 	q.limitReading(clientPatience)
+	if !q.name() {
+		q.tell(errBadRequestID)
+		return
+	}
 	if g.requests.Add(1)-g.waiting.Load() > int64(g.config.MaxRequests) {
 		q.tell(errOverloaded)
 		return
@@ -114,6 +124,7 @@ func (q *request) end() {
 	if e := q.match.entry; e != nil {
 		e.count(q.outcome, q.hopped, q.key != "", q.waited+now.Sub(q.pinned))
 		e.countRun(q, gone)
+		e.countTime(q, q.waited+now.Sub(q.pinned))
 		if q.measured {
 			q.limiter.Observe(now, &q.ticket, q.queued, e.Timeout)
 		}
@@ -153,6 +164,7 @@ func (q *request) forward() error {
 	encoded := buffer.Get(len(q.bodyRead()) + 512)
 	defer encoded.Free()
 	relayed := relay.Request{Version: q.version.number, Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead(), Streamed: q.bodyStreamed}
+	relayed.ID, relayed.Token = q.id.String(), q.attempt.Token()
 	encoded.B = relayed.Append(encoded.B)
 	q.encoded = encoded.B
 	began := time.Now()
@@ -171,5 +183,6 @@ func (q *request) forward() error {
 func (q *request) send(conn rpc.Coalescing, sameMachine bool) (err error) {
 	q.hopped, q.sent = !sameMachine, time.Now()
 	q.reply, err = relay.Forward(&q.life, conn, q.encoded, (*client)(q))
+	q.noteTimed()
 	return err
 }

@@ -206,6 +206,9 @@ func (q *request) endStream(answer *relay.Answer, err error) {
 	case answer.Outcome == relay.Failed:
 		q.outcome = failed
 	}
+	if q.outcome != done {
+		q.recordBreak(err)
+	}
 	switch {
 	case s.upgrade != nil:
 		s.upgrade.Close()

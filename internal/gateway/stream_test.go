@@ -192,7 +192,7 @@ func TestUpgradesInBothStyles(t *testing.T) {
 	for _, style := range []string{"header", "raw"} {
 		conn := must.Get(net.Dial("tcp", address))
 		defer conn.Close()
-		fmt.Fprintf(conn, "GET /app/%s/ HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: echo\r\n\r\nearly", style)
+		fmt.Fprintf(conn, "GET /app/%s/ HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: echo\r\nX-Request-Id: up-1\r\n\r\nearly", style)
 		from := bufio.NewReader(conn)
 		response, err := http.ReadResponse(from, nil)
 		if err != nil {
@@ -202,7 +202,7 @@ func TestUpgradesInBothStyles(t *testing.T) {
 		fmt.Fprint(conn, " late")
 		got, err := io.ReadAll(from)
 		if head := fmt.Sprint(response.StatusCode, response.Header); string(got) != "early late" || err != nil ||
-			head != "101 map[Placewell-Outcome:[done] Placewell-Version:[1] Upgrade:[echo]]" {
+			head != "101 map[Placewell-Outcome:[done] Placewell-Request-Id:[up-1] Placewell-Version:[1] Upgrade:[echo]]" {
 			t.Errorf("%s: got %s, %q, %v", style, head, got, err)
 		}
 	}

@@ -17,6 +17,7 @@ type traffic struct {
 	statuses              control.Statuses
 	runs                  control.Runs
 	queued                time.Duration
+	outside               control.GatewayTime
 }
 
 func (e *entry) count(outcome outcomeName, hopped, keyed bool, latency time.Duration) {
@@ -41,6 +42,9 @@ func (t *traffic) count(outcome outcomeName, hopped, keyed bool, latency time.Du
 func (t *traffic) report(route int) control.RouteTraffic {
 	r := control.RouteTraffic{Route: route, Requests: t.requests, Hops: t.hops, Keyed: t.keyed, Outcomes: map[string]uint64{}}
 	r.Statuses, r.Runs, r.Queued = t.statuses, t.runs, t.queued
+	if t.outside.Samples > 0 {
+		r.Outside = new(t.outside)
+	}
 	for outcome, n := range t.outcomes {
 		if n > 0 {
 			r.Outcomes[outcomeNames[outcome]] = n

@@ -20,6 +20,7 @@ import (
 	"github.com/placewell/placewell/internal/base/profiling"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/rounds"
@@ -36,7 +37,7 @@ const (
 )
 
 // member is a process of a node. One goroutine follows the node's orders, one
-// tells it the status, and one sends it profiles.
+// tells it the status, one sends it profiles, and one the records of failures.
 type member struct {
 	node       *rpc.Conn
 	agent      *agent.Agent
@@ -44,6 +45,7 @@ type member struct {
 	store      *kv.Client
 	credential *pki.Credential
 	server     *rpc.Server
+	failures   *failure.Book
 	growth     growth.Meter
 
 	changed     chan struct{}
@@ -84,6 +86,7 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 	go func() { failed <- m.follow(orders) }()
 	go m.tell()
 	go m.report()
+	go m.tellFailures()
 	go rounds.Run(ctx)
 
 	select {
@@ -149,9 +152,10 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program) (*member, 
 		Dialer: dialer, Version: release.Version, Program: &program.Description,
 		Machine: setup.Machine, Self: setup.Incarnation, Changed: m.touch,
 	})
+	m.failures = failure.NewBook(failureCapacity)
 	m.agent = agent.New(agent.Config{
 		Program: program, Settings: values, Version: release.Version, Machine: setup.Machine,
-		Store: m.store, Router: m.router, Yield: true, Changed: m.touch,
+		Store: m.store, Router: m.router, Failures: m.failures, Yield: true, Changed: m.touch,
 	})
 	m.server = &rpc.Server{Credential: m.credential, Version: release.Version, Incarnation: setup.Incarnation}
 	m.server.Handle(route.Service, []pki.Role{pki.Node, pki.Process}, func(context.Context, rpc.Peer) rpc.Handler { return m.agent.Serve })
@@ -248,7 +252,7 @@ func (m *member) report() {
 }
 
 func (m *member) sendProfile() {
-	if profile := m.agent.TakeProfile(); len(profile.Edges)+len(profile.Costs) > 0 {
+	if profile := m.agent.TakeProfile(); len(profile.Edges)+len(profile.Costs)+len(profile.Times) > 0 {
 		_, _ = control.SendProfile.Call(context.Background(), m.node, profile) // losing one is harmless
 	}
 }
@@ -264,6 +268,7 @@ func (m *member) stop() error {
 	go func() {
 		defer close(closed)
 		m.sendProfile()
+		m.sendFailures()
 		m.agent.Stop()
 		m.router.Close()
 		m.store.Close()

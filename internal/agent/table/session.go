@@ -5,6 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -23,7 +24,8 @@ type Config struct {
 	Gate func(ctx context.Context, write bool) error
 	// Begun, if set, is called with the caller's context once for each operation.
 	// The gauge that it returns, if any, counts the operation for as long as that lasts.
-	Begun func(ctx context.Context) (waits *atomic.Int32)
+	// The span, if any, ends with it.
+	Begun func(ctx context.Context) (waits *atomic.Int32, timed *timing.Span)
 	// Tables, if it is not nil, stands in for the program's tables.
 	Tables []Any
 }

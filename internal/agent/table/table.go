@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -108,9 +109,11 @@ func Update[T any](ctx context.Context, d *Declaration, key string, change func(
 type operation struct {
 	*Session
 	waits *atomic.Int32
+	timed *timing.Span
 }
 
 func (o operation) end() {
+	o.timed.End()
 	if o.waits != nil {
 		o.waits.Add(-1)
 	}
@@ -134,7 +137,7 @@ func enter(ctx context.Context, d *Declaration, key string, write bool) (o opera
 		return o, fmt.Errorf("the key has %d bytes, and the limit is %d", len(key), kv.MaxName)
 	}
 	if o.Session = s; s.config.Begun != nil {
-		if o.waits = s.config.Begun(ctx); o.waits != nil {
+		if o.waits, o.timed = s.config.Begun(ctx); o.waits != nil {
 			o.waits.Add(1)
 		}
 	}

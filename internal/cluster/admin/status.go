@@ -198,6 +198,8 @@ type Route struct {
 	// Statuses counts their responses by class, such as "5xx".
 	Statuses map[string]uint64 `json:"statuses"`
 	Recent   Recent            `json:"recent"`
+	// Time is nil until a request has been sampled.
+	Time *RouteTime `json:"time,omitempty"`
 }
 
 // Recent describes a route's traffic over the last Seconds.

@@ -18,13 +18,14 @@ type Report struct {
 	Profiles []Profile
 }
 
-// Profile is the traffic of one version. A process fills in Edges and Costs, and
+// Profile is the traffic of one version. A process fills in Edges, Costs and Times, and
 // a gateway Routes. Profiles are merged by appending their lists.
 type Profile struct {
 	Version Version
 	Routes  []RouteTraffic
 	Edges   []Edge
 	Costs   []Cost
+	Times   []RouteTime `cbor:",omitempty"`
 	// InFlight counts the requests that the gateway has yet to finish.
 	InFlight int `cbor:",omitempty"`
 }
@@ -45,6 +46,8 @@ type RouteTraffic struct {
 	Runs     Runs
 	// Queued adds up their time in queues, at the gateway and beyond it.
 	Queued time.Duration
+	// Outside is nil unless their processes timed some of them.
+	Outside *GatewayTime `cbor:",omitempty"`
 }
 
 // Edge counts the calls from one method to another within one route.

@@ -35,6 +35,8 @@ const (
 	extensionPrefix = "Placewell-"
 	// answerFormat is the format of package relay that v0.4.0 reads.
 	answerFormat = 1
+	// answerUnknown is relay.Unknown, as the byte that follows the format.
+	answerUnknown = 2
 )
 
 type entry struct {
@@ -49,6 +51,8 @@ type entry struct {
 	// followers are the requests, at most 255, to which a redirect may lead.
 	followers []Digest
 	answer    []byte
+	// unknown says that the answer told the client Unknown. Only decodeEntry sets it, even after a trim.
+	unknown bool
 }
 
 // encode also returns how many of the bytes outlive the answer.
@@ -110,6 +114,7 @@ func decodeEntry(b []byte) (e entry, err error) {
 		e.answer, err = e.readExtension(e.answer)
 	case ok && names > 0 && prefixed && isExtension(extension):
 		_, err = e.readExtension(extension)
+		e.unknown = lead[1] == answerUnknown
 		if e.answer = nil; rest.More() { // it has not been trimmed
 			e.answer = slices.Concat(lead, field.AppendUints(nil, names-1), rest.Rest()[1:])
 		}

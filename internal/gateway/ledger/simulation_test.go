@@ -19,7 +19,8 @@ var (
 
 // The simulation sends retries of one key to any number of gateways. Each step
 // starts an attempt, moves one on, crashes its gateway, or applies, delays or
-// loses one of the writes that are on their way. Then the faults stop.
+// loses one of the writes that are on their way. Meanwhile a program tries to
+// settle the key (sweeper_test.go). Then the faults stop.
 
 const (
 	simLimit = 30 * time.Second
@@ -43,6 +44,8 @@ type world struct {
 	answered bool // a client was given its answer
 	stranded bool // a gateway stopped while it held, or might hold, the claim
 
+	sweeper
+
 	// tamper breaks the ledger on purpose.
 	tamper    func(*Attempt, *kv.Write)
 	violation string
@@ -58,6 +61,8 @@ type try struct {
 type message struct {
 	write kv.Write
 	from  *try // nil once the sender has stopped waiting
+	// swept is the answer, if the write is the program's.
+	swept []byte
 }
 
 func (w *world) violate(format string, args ...any) {
@@ -81,6 +86,8 @@ func (w *world) step() {
 	switch choice := w.random.IntN(10); {
 	case choice == 0 && w.faulty:
 		w.begin(byte(w.random.IntN(8) / 7))
+	case choice == 1 && w.chance(60):
+		w.sweep()
 	case choice < 4 && len(w.network) > 0:
 		i := w.random.IntN(len(w.network))
 		if m := w.network[i]; m.from != nil || !w.chance(70) {
@@ -102,7 +109,7 @@ func (w *world) advance(t *try) {
 			w.tamper(t.Attempt, &write)
 		}
 		t.waiting = true
-		w.network = append(w.network, &message{write, t})
+		w.network = append(w.network, &message{write: write, from: t})
 	case w.chance(30):
 		w.detach(t)
 		w.reply(t, kv.Record{}, false, outcome.ErrUnknown)
@@ -131,6 +138,7 @@ func (w *world) deliver(m *message) {
 		err = outcome.ErrUnknown
 	default:
 		if won = m.write.Matches(found); won {
+			w.checkWrite(m, found)
 			w.record = kv.Record{Revision: w.record.Revision + 1, Value: m.write.Value}
 			w.written, w.expiry, found = w.now, m.write.Expiry, kv.Record{Revision: w.record.Revision}
 		}
@@ -162,15 +170,18 @@ func (w *world) reply(t *try, r kv.Record, won bool, err error) {
 			w.violate("attempts %d and %d both ran", w.ran.goal.attempt, t.goal.attempt)
 		}
 		w.ran = t
-		t.settle(7, fmt.Append(nil, "answer ", t.goal.attempt))
+		t.settle(7, w.ownAnswer(t))
 	case claiming:
 		t.over = true
 		w.check(t)
 	default:
 		t.over = true
 		if t.goal.state == settled {
-			if w.answered = t.reached; !t.reached {
+			if w.answered = t.reached; !t.reached && w.swept == nil {
 				w.violate("attempt %d lost its claim", t.goal.attempt)
+			}
+			if t.reached {
+				w.give(t.goal.answer)
 			}
 		}
 	}
@@ -179,7 +190,12 @@ func (w *world) reply(t *try, r kv.Record, won bool, err error) {
 // check judges what a retry was told.
 func (w *world) check(t *try) {
 	same := w.ran != nil && w.ran.goal.fingerprint == t.goal.fingerprint
+	if t.verdict.Standing == Answered {
+		w.give(t.verdict.Answer)
+	}
 	switch v := t.verdict; {
+	case w.swept != nil:
+		w.checkSwept(t, same)
 	case v.Standing == Answered && (!same || string(v.Answer) != string(w.ran.goal.answer) || v.Version != 7):
 		w.violate("attempt %d got a wrong answer: %+v", t.goal.attempt, v)
 	case w.answered && !same && v.Standing != Mismatch:
@@ -199,7 +215,11 @@ func (w *world) quiesce() {
 }
 
 func simulate(seed uint64, tamper func(*Attempt, *kv.Write)) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), faulty: true, tamper: tamper}
+	return (&world{tamper: tamper}).run(seed)
+}
+
+func (w *world) run(seed uint64) *world {
+	w.random, w.faulty = rand.New(rand.NewPCG(seed, 0)), true
 	for range simSteps {
 		w.step()
 	}
@@ -208,9 +228,10 @@ func simulate(seed uint64, tamper func(*Attempt, *kv.Write)) *world {
 	w.now += simLimit
 	last := w.begin(0)
 	w.quiesce()
-	if last.verdict.Standing == Running || !w.stranded && !w.answered {
+	if last.verdict.Standing == Running || !w.stranded && !w.answered && w.swept == nil {
 		w.violate("after the faults a retry is told %+v", last.verdict)
 	}
+	w.sweepAtLast()
 	return w
 }
 

@@ -31,6 +31,7 @@ type Meter struct {
 type route struct {
 	total, latest, before, step counts
 	points                      []Point
+	times                       times
 }
 
 type counts struct {
@@ -47,28 +48,40 @@ func (m *Meter) Add(now time.Time, program *control.Program, profile control.Pro
 	m.roll(now)
 	m.step(now)
 	each := func(index int, count func(*counts)) {
-		if index < 0 || index >= len(program.Routes) {
-			return
-		}
-		pattern := program.Routes[index].Pattern
-		if m.routes[pattern] == nil {
-			m.routes[pattern] = &route{}
-		}
-		count(&m.routes[pattern].total)
-		count(&m.routes[pattern].latest)
-		count(&m.routes[pattern].step)
+		r := m.route(program, index)
+		count(&r.total)
+		count(&r.latest)
+		count(&r.step)
+	}
+	for _, sample := range profile.Times {
+		m.route(program, sample.Route).times.add(now, program, sample)
 	}
 	for _, t := range profile.Routes {
 		each(t.Route, func(c *counts) {
 			c.add(t.Requests, t.Hops, t.Outcomes, t.Latency)
 			c.statuses.Add(t.Statuses)
 		})
+		if t.Outside != nil {
+			m.route(program, t.Route).times.sums(now).outside.Add(*t.Outside)
+		}
 	}
 	for _, edge := range profile.Edges {
-		if edge.Remote > 0 {
+		if edge.Remote > 0 && edge.Route != control.NoRoute {
 			each(edge.Route, func(c *counts) { c.remote += edge.Remote })
 		}
 	}
+}
+
+// route returns the counts of a program's route, or some that are not kept if it has no such route.
+func (m *Meter) route(program *control.Program, index int) *route {
+	if index < 0 || index >= len(program.Routes) {
+		return &route{}
+	}
+	pattern := program.Routes[index].Pattern
+	if m.routes[pattern] == nil {
+		m.routes[pattern] = &route{}
+	}
+	return m.routes[pattern]
 }
 
 // Keep forgets the routes that none of the programs has.
@@ -96,7 +109,7 @@ func (m *Meter) Routes(now time.Time, program *control.Program) []admin.Route {
 		routes = append(routes, admin.Route{
 			Pattern: declared.Pattern, Requests: r.total.requests, RemoteCalls: r.total.remote,
 			GatewayHops: r.total.hops, Outcomes: maps.Clone(r.total.outcomes), Statuses: r.total.statuses.ByClass(),
-			Recent: r.recent(now.Sub(m.beganBefore)),
+			Recent: r.recent(now.Sub(m.beganBefore)), Time: r.times.describe(),
 		})
 	}
 	return routes

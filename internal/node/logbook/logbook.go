@@ -1,6 +1,6 @@
 // Package logbook keeps the latest lines that a machine's programs have logged,
-// so that an operator can read the whole fleet's from one place. It is no
-// archive: every line also goes to the node's own output.
+// so that an operator can read the whole fleet's from one place. Warnings, errors
+// and the records of failed requests are kept for longer. It is no archive: every line also goes to the node's own output.
 package logbook
 
 import (
@@ -11,7 +11,10 @@ import (
 	"strings"
 	"sync"
 	"time"
+	"unicode"
 
+	"github.com/placewell/placewell/internal/base/fairlog"
+	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -22,6 +25,8 @@ const (
 	longestLine = 8 << 10
 	lineCost    = 64
 	service     = "logs"
+	// failureCapacity bounds the bytes of the records of failed requests.
+	failureCapacity = 16 << 20
 )
 
 // Line is one line of output.
@@ -37,23 +42,51 @@ type Line struct {
 type Query struct {
 	After    uint64
 	Contains string
-	Limit    int
+	// WholeWord leaves out the lines in which the text is only part of a longer name.
+	WholeWord bool
+	Limit     int
 }
 
-var search = rpc.Op[Query, []Line](1)
+func (q Query) matches(text string) bool {
+	isName := func(i int) bool {
+		return i >= 0 && i < len(text) && (text[i] == '-' || text[i] == '_' || unicode.IsLetter(rune(text[i])) || unicode.IsDigit(rune(text[i])))
+	}
+	for from := 0; from <= len(text); from++ {
+		found := strings.Index(text[from:], q.Contains)
+		if found < 0 {
+			break
+		}
+		if from += found; !q.WholeWord || !isName(from-1) && !isName(from+len(q.Contains)) {
+			return true
+		}
+	}
+	return false
+}
+
+var (
+	search       = rpc.Op[Query, []Line](1)
+	findFailures = rpc.Op[failure.Query, []failure.Record](2)
+)
 
 // Book holds the latest lines.
 type Book struct {
-	out io.Writer
+	// Failures is for the gateway's and the processes' parts of failed requests.
+	Failures *failure.Book
+	out      io.Writer
 
 	mu    sync.Mutex
 	lines []Line
 	size  int
 	last  uint64
+	// troubles has a copy of each line that looks like a warning or an error.
+	troubles fairlog.Log
+	scratch  []byte
 }
 
 // New returns a book that copies everything to out.
-func New(out io.Writer) *Book { return &Book{out: out} }
+func New(out io.Writer) *Book {
+	return &Book{Failures: failure.NewBook(failureCapacity), out: out, troubles: fairlog.Log{CapacityBytes: troubleCapacity}}
+}
 
 // Writer returns a writer for one source of lines, to be used by one goroutine at a time.
 func (b *Book) Writer(version uint64) io.Writer { return b.WriterOf(func() uint64 { return version }) }
@@ -85,6 +118,9 @@ func (b *Book) add(version uint64, text []byte) {
 	b.last++
 	b.lines = append(b.lines, Line{b.last, time.Now(), version, strings.ToValidUTF8(string(text), "\ufffd")})
 	b.size += len(b.lines[len(b.lines)-1].Text) + lineCost
+	if isTrouble(text) {
+		b.keepTrouble(b.lines[len(b.lines)-1])
+	}
 	for b.size > capacity {
 		b.size -= len(b.lines[0].Text) + lineCost
 		b.lines = b.lines[1:]
@@ -94,23 +130,32 @@ func (b *Book) add(version uint64, text []byte) {
 // Search returns the lines that match, oldest first.
 func (b *Book) Search(q Query) []Line {
 	b.mu.Lock()
-	defer b.mu.Unlock()
 	if q.After > b.last { // the number is from before a restart
 		q.After = 0
 	}
 	var found []Line
 	for _, line := range b.lines[sort.Search(len(b.lines), func(i int) bool { return b.lines[i].Number > q.After }):] {
-		if strings.Contains(line.Text, q.Contains) {
+		if q.matches(line.Text) {
 			found = append(found, line)
 		}
 	}
-	return found[max(0, len(found)-max(q.Limit, 0)):]
+	found = found[max(0, len(found)-max(q.Limit, 0)):]
+	q.Limit -= len(found)
+	oldest := b.last + 1 - uint64(len(b.lines))
+	if q.Limit <= 0 || q.After+1 >= oldest {
+		b.mu.Unlock()
+		return found
+	}
+	kinds := b.troubles.Kinds()
+	b.mu.Unlock()
+	return append(searchTroubles(kinds, q, oldest), found...)
 }
 
 // Serve lets operators search the book.
 func (b *Book) Serve(server *rpc.Server) {
 	mux := rpc.NewMux()
 	search.Handle(mux, func(_ context.Context, q Query) ([]Line, error) { return b.Search(q), nil })
+	findFailures.Handle(mux, func(_ context.Context, q failure.Query) ([]failure.Record, error) { return b.Failures.Find(q), nil })
 	server.Handle(service, []pki.Role{pki.Admin}, mux.Accept)
 }
 
@@ -129,6 +174,15 @@ func (c Client) Search(ctx context.Context, address string, q Query) ([]Line, er
 		return nil, err
 	}
 	return search.Call(ctx, conn, q)
+}
+
+// Failures searches the records of failed requests at the node at address.
+func (c Client) Failures(ctx context.Context, address string, q failure.Query) ([]failure.Record, error) {
+	conn, err := c.pool.Get(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return findFailures.Call(ctx, conn, q)
 }
 
 // Close closes the client's connections.

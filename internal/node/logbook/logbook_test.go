@@ -52,3 +52,29 @@ func FuzzWriter(f *testing.F) {
 		}
 	})
 }
+
+func TestAnErrorOutlastsChatterAndAFloodOfOtherErrors(t *testing.T) {
+	book := New(io.Discard)
+	w := book.Writer(4)
+	const rare = `2027/01/06 05:00:00 WARN request failed request_id=r-1 error="the disk is on fire"`
+	fmt.Fprintln(w, rare)
+	for i := range 100_000 {
+		fmt.Fprintln(w, "INFO served request", i)
+		fmt.Fprintf(w, "2027/01/06 05:00:01 WARN request failed request_id=f-%d error=\"the bank is down\"\n", i)
+	}
+	if got := book.Search(Query{Contains: "r-1", Limit: 10}); len(got) != 1 || got[0].Text != rare || got[0].Version != 4 {
+		t.Errorf("found %+v", got)
+	}
+	if got := book.Search(Query{After: 1, Contains: "r-1", Limit: 10}); len(got) != 0 {
+		t.Errorf("after it, found %+v", got)
+	}
+	got := book.Search(Query{Contains: "bank", Limit: 20_000})
+	for i := 1; i < len(got); i++ {
+		if got[i].Number != got[i-1].Number+2 {
+			t.Fatalf("line %d follows line %d", got[i].Number, got[i-1].Number)
+		}
+	}
+	if len(got) != 20_000 {
+		t.Errorf("found %d lines of the flood", len(got))
+	}
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -55,6 +56,12 @@ func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() contr
 	control.SendProfile.Handle(mux, func(_ context.Context, profile control.Profile) (control.None, error) {
 		s.addProfile(version(), profile)
 		return control.None{}, nil
+	})
+	failure.Send.Handle(mux, func(_ context.Context, records []failure.Record) (struct{}, error) {
+		for _, r := range records {
+			s.config.Logs.Failures.Add(r)
+		}
+		return struct{}{}, nil
 	})
 	c.server.Handle(control.NodeService, nil, mux.Accept)
 	go c.server.ServeConn(conn)

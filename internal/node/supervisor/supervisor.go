@@ -305,6 +305,7 @@ func (s *Supervisor) addProfile(version control.Version, p control.Profile) {
 	defer s.mu.Unlock()
 	if sum := s.profiles[version]; sum != nil {
 		p.Edges, p.Costs = append(sum.Edges, p.Edges...), append(sum.Costs, p.Costs...)
+		p.Times = append(sum.Times, p.Times...)
 	}
 	p.Version = version
 	s.profiles[version] = &p

@@ -21,19 +21,31 @@ type connDetails struct {
 	takesInterim bool
 	localAddr    string // a netip.AddrPort in binary, or empty
 	version      uint64
+	id, token    string
 }
 
-func appendDetails(b []byte, r *http.Request, version uint64) []byte {
+const tokenSize = 32
+
+// TookTrailer tells the gateway, as a time.Duration, how long the handler of a sampled request ran.
+const TookTrailer = "Placewell-Took"
+
+func appendDetails(b []byte, request *Request) []byte {
+	r := request.HTTP
 	var local []byte
 	if addr, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr); ok {
 		local, _ = addr.AddrPort().AppendBinary(make([]byte, 0, 32)) // never fails
 	}
-	details := field.AppendUints(make([]byte, 0, 64), field.Flags(r.Close, len(r.TransferEncoding) > 0, r.TLS != nil && r.TLS.DidResume))
+	details := field.AppendUints(make([]byte, 0, 160), field.Flags(r.Close, len(r.TransferEncoding) > 0, r.TLS != nil && r.TLS.DidResume))
 	if details = field.AppendBytes(details, local); r.TLS != nil {
 		details = field.AppendUints(details, uint64(r.TLS.CipherSuite), uint64(r.TLS.CurveID))
 		details = field.AppendBytes(details, r.TLS.NegotiatedProtocol)
 	}
-	return field.AppendBytes(b, field.AppendUints(details, version))
+	details = field.AppendBytes(field.AppendUints(details, request.Version), request.ID)
+	token := request.Token[:0]
+	if request.Token != [tokenSize]byte{} {
+		token = request.Token[:]
+	}
+	return field.AppendBytes(b, field.AppendBytes(details, token))
 }
 
 func (h *received) decodeDetails(d decoder) {
@@ -48,7 +60,16 @@ func (h *received) decodeDetails(d decoder) {
 	if d.More() {
 		h.version = d.Uint()
 	}
+	if d.More() {
+		h.id, h.token = d.text(), d.text()
+	}
 }
+
+// RequestID returns the request's ID, or "" if its gateway does not say.
+func (x *Exchange) RequestID() string { return x.request.id }
+
+// Token returns the bytes of the request's ledger.Token, or "" if it has none.
+func (x *Exchange) Token() string { return x.request.token }
 
 // Version returns the version that the request is pinned to, or 0 if its gateway does not say.
 func (x *Exchange) Version() uint64 { return x.request.version }

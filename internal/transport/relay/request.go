@@ -24,6 +24,9 @@ type Request struct {
 	// Body is the whole body, unless Streamed says that it is still in HTTP.Body.
 	Body     []byte
 	Streamed bool
+	// ID names the request. Token is its ledger.Token, or zero if it has no key.
+	ID    string
+	Token [tokenSize]byte
 }
 
 // Append encodes the request for Forward.
@@ -38,7 +41,7 @@ func (r *Request) Append(b []byte) []byte {
 		b = field.AppendBytes(appendNumber(b, int(h.TLS.Version)), h.TLS.ServerName)
 	}
 	b = appendHeader(appendHeader(b, h.Header), h.Trailer)
-	b = appendDetails(field.AppendBytes(appendNumber(b, len(r.Wildcards)+1), detailsName), h, r.Version)
+	b = appendDetails(field.AppendBytes(appendNumber(b, len(r.Wildcards)+1), detailsName), r)
 	for _, name := range r.Wildcards {
 		b = field.AppendBytes(field.AppendBytes(b, name), h.PathValue(name))
 	}

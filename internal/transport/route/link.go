@@ -112,7 +112,10 @@ func (l *link) calls(route int) *atomic.Int32 { return &l.load(route).calls }
 func (l *link) carry(route int, conn rpc.Coalescing, send func(rpc.Coalescing, bool) error) error {
 	l.load(route).enter()
 	defer l.calls(route).Add(-1)
-	return send(conn, l.sameMachine)
+	if err := send(conn, l.sameMachine); err != nil {
+		return &peerError{err, l.peer.Machine}
+	}
+	return nil
 }
 
 // lagging reports whether the peer answers, but only after a long queue.

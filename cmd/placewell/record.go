@@ -1,0 +1,117 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	agenttable "github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// sampleKeys is how many keys are listed for a table.
+const sampleKeys = 20
+
+// storedRecord is one record of a table, or else some of the table's keys.
+type storedRecord struct {
+	Table    string `json:"table"`
+	Key      string `json:"key,omitempty"`
+	Revision uint64 `json:"revision,omitempty"`
+	// Value is the first of the forms, which is that of the last writer.
+	Value any          `json:"value,omitempty"`
+	Forms []storedForm `json:"forms,omitempty"`
+	Keys  []string     `json:"keys,omitempty"`
+}
+
+type storedForm struct {
+	Schema  string `json:"schema"`
+	Current bool   `json:"current"`
+	Value   any    `json:"value"`
+}
+
+func recordCommand() *cobra.Command {
+	return query(&cobra.Command{
+		Use:   "record TABLE [KEY]",
+		Short: "Print a record of a table, or some of the table's keys",
+		Long: `Print a record as JSON, as its last writer stored it. The read is linearizable, and
+needs neither the program nor its types. Bytes are in base64. --json adds the revision
+and the forms that the record has for other versions. Without a key, list a few keys.`,
+		Args: cobra.RangeArgs(1, 2),
+	}, func(ctx context.Context, o operator) (r storedRecord, _ error) {
+		if r.Table = o.args[0]; !agenttable.IsName(r.Table) {
+			return r, fmt.Errorf("no table can be named %q; use the name given to state.NewTable", r.Table)
+		}
+		store, err := o.store(ctx)
+		if err != nil {
+			return r, err
+		}
+		defer store.Close()
+		err = patiently(ctx, func(ctx context.Context) error {
+			if len(o.args) == 1 {
+				return r.listKeys(ctx, store)
+			}
+			return r.read(ctx, store, o.args[1])
+		})
+		return r, err
+	}, showRecord)
+}
+
+func (r *storedRecord) read(ctx context.Context, store kv.Store, key string) error {
+	record, err := store.Get(ctx, kv.Key{Space: r.Table, Name: key})
+	if err != nil {
+		return err
+	}
+	if record.Revision == 0 {
+		return fmt.Errorf("table %q has no record with the key %q; `placewell record %[1]s` lists some keys", r.Table, key)
+	}
+	forms, err := agenttable.Inspect(record.Value)
+	if err != nil || len(forms) == 0 {
+		return fmt.Errorf("the record has %d bytes, which cannot be read: %w", len(record.Value), err)
+	}
+	r.Key, r.Revision, r.Value = key, record.Revision, forms[0].Value
+	for _, f := range forms {
+		r.Forms = append(r.Forms, storedForm{fmt.Sprintf("%016x", uint64(f.Schema)), f.Current, f.Value})
+	}
+	return nil
+}
+
+func (r *storedRecord) listKeys(ctx context.Context, store kv.Store) error {
+	enough := errors.New("enough")
+	err := store.Scan(ctx, r.Table, func(name string, _ kv.Record) error {
+		if r.Keys = append(r.Keys, name); len(r.Keys) == sampleKeys {
+			return enough
+		}
+		return nil
+	})
+	switch {
+	case err != nil && !errors.Is(err, enough):
+		return err
+	case len(r.Keys) == 0:
+		return fmt.Errorf("table %q has no records, or there is no such table", r.Table)
+	}
+	slices.Sort(r.Keys)
+	return nil
+}
+
+func showRecord(out io.Writer, r storedRecord) {
+	for _, key := range r.Keys {
+		fmt.Fprintln(out, strconv.Quote(key))
+	}
+	if r.Keys == nil {
+		var text strings.Builder
+		encoder := json.NewEncoder(&text)
+		encoder.SetEscapeHTML(false)
+		encoder.SetIndent("", "  ")
+		_ = encoder.Encode(r.Value) // Inspect gives only what encodes
+		for line := range strings.Lines(text.String()) {
+			fmt.Fprintln(out, printable(strings.TrimSuffix(line, "\n")))
+		}
+	}
+}

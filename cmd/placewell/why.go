@@ -1,0 +1,106 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/base/fairlog"
+	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/failure"
+	"github.com/placewell/placewell/internal/gateway"
+	"github.com/placewell/placewell/internal/node/logbook"
+)
+
+// Each machine gives at most so many records, and so many lines of its log.
+const recordsPerMachine, linesPerMachine = 50, 20
+
+// failureStory is what the fleet remembers of one request, or of each kind of failure.
+type failureStory struct {
+	RequestID string `json:"request_id,omitempty"`
+	// Parts and Logs are in the order of their machines' clocks.
+	Parts []failurePart `json:"parts"`
+	Logs  []machineLine `json:"logs,omitempty"`
+	// Unanswered says why each of these machines could not be asked.
+	Unanswered map[string]string `json:"unanswered,omitempty"`
+}
+
+type failurePart struct {
+	Machine string `json:"machine"`
+	failure.Record
+}
+
+func whyCommand() *cobra.Command {
+	return query(&cobra.Command{
+		Use:   "why [REQUEST-ID]",
+		Short: "Say why a request failed, or list the latest failure of each kind",
+		Long: `Say why a request failed: its version, the machines and modules that its failure
+passed through, the cause, and what was logged. The ID is in the response's header
+` + gateway.RequestIDHeader + `. Without one, list the latest failure of each kind.`,
+		Args: cobra.MaximumNArgs(1),
+	}, func(ctx context.Context, o operator) (failureStory, error) {
+		id := strings.Join(o.args, "")
+		if len(o.args) > 0 && !gateway.ValidRequestID(id) {
+			return failureStory{}, fmt.Errorf("no gateway accepts %q as an ID; use the one in the response's %s", id, gateway.RequestIDHeader)
+		}
+		status, err := o.Status(ctx)
+		if err != nil {
+			return failureStory{}, err
+		}
+		client := logbook.NewClient(o.Dialer)
+		defer client.Close()
+		story := gatherStory(ctx, client, status.Machines, id)
+		if id != "" && len(story.Parts)+len(story.Logs) == 0 {
+			return story, partial{errors.New("no machine that answered remembers a failure of this request: " +
+				"it succeeded, or later failures of its kind have pushed it out, or its nodes have restarted")}
+		}
+		return story, nil
+	}, showFailures)
+}
+
+func gatherStory(ctx context.Context, client logbook.Client, machines []admin.Machine, id string) failureStory {
+	stories, errs := askMachines(ctx, machines, func(ctx context.Context, m admin.Machine) (s failureStory, _ error) {
+		records, err := client.Failures(ctx, m.Address, failure.Query{RequestID: id, Limit: recordsPerMachine})
+		for _, r := range records {
+			s.Parts = append(s.Parts, failurePart{m.Name, r})
+		}
+		if err != nil || id == "" {
+			return s, err
+		}
+		lines, err := client.Search(ctx, m.Address, logbook.Query{Contains: id, WholeWord: true, Limit: linesPerMachine})
+		for _, line := range lines {
+			s.Logs = append(s.Logs, machineLine{m.Name, line})
+		}
+		return s, err
+	})
+	all := failureStory{RequestID: id, Parts: []failurePart{}, Unanswered: map[string]string{}}
+	for i, s := range stories {
+		if all.Parts, all.Logs = append(all.Parts, s.Parts...), append(all.Logs, s.Logs...); errs[i] != nil {
+			all.Unanswered[machines[i].Name] = errs[i].Error()
+		}
+	}
+	slices.SortStableFunc(all.Parts, func(a, b failurePart) int { return cmp.Compare(a.EndedMicros, b.EndedMicros) })
+	slices.SortStableFunc(all.Logs, func(a, b machineLine) int { return a.Time.Compare(b.Time) })
+	if id == "" {
+		all.Parts = latestOfEachKind(all.Parts)
+	}
+	return all
+}
+
+// latestOfEachKind merges the machines' lists.
+func latestOfEachKind(parts []failurePart) []failurePart {
+	seen, latest := map[string]bool{}, []failurePart{}
+	for _, p := range slices.Backward(parts) {
+		kind := fmt.Sprintf("%q", slices.AppendSeq([]string{p.Route, p.Module, p.Method, p.Outcome}, fairlog.Words(p.Reason())))
+		if !seen[kind] && len(latest) < recordsPerMachine {
+			seen[kind], latest = true, append(latest, p)
+		}
+	}
+	slices.Reverse(latest)
+	return latest
+}

@@ -1,0 +1,107 @@
+package table
+
+import (
+	"encoding/base64"
+	"fmt"
+	"math"
+	"math/big"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/placewell/placewell/internal/cluster/schema"
+)
+
+// StoredForm is one form of a record, as an operator sees it.
+type StoredForm struct {
+	Schema schema.ID
+	// Current is false for a form that the last write did not produce.
+	Current bool
+	// Value has only what package json can encode.
+	Value any
+}
+
+// Inspect decodes a stored record with no declaration, since CBOR names its own fields. The
+// first form is that of the last writer.
+func Inspect(record []byte) ([]StoredForm, error) {
+	forms, err := parseRecord(record)
+	if err != nil {
+		return nil, err
+	}
+	var stored []StoredForm
+	for _, f := range forms {
+		if f.id == stampID {
+			continue
+		}
+		value, err := plainValue(f.data)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errCorrupt, err)
+		}
+		stored = append(stored, StoredForm{f.id, f.current, value})
+	}
+	return stored, nil
+}
+
+// encodedKey is a map's key, still encoded, since a struct or an array can be one.
+type encodedKey string
+
+func (k *encodedKey) UnmarshalCBOR(data []byte) error {
+	*k = encodedKey(data)
+	return nil
+}
+
+// plainValue decodes one item. What JSON lacks, such as NaN or a key that is a struct, becomes text.
+func plainValue(data []byte) (any, error) {
+	const majorType = 0xe0
+	switch data[0] & majorType {
+	case cborArray:
+		var items []cbor.RawMessage
+		err := decoding.Unmarshal(data, &items)
+		values := make([]any, len(items))
+		for i := 0; i < len(items) && err == nil; i++ {
+			values[i], err = plainValue(items[i])
+		}
+		return values, err
+	case cborMap:
+		return plainMap(data)
+	}
+	var value any
+	if err := decoding.Unmarshal(data, &value); err != nil {
+		return cbor.Diagnose(data)
+	}
+	switch v := value.(type) {
+	case nil, bool, string, uint64, int64, time.Time:
+		return v, nil
+	case big.Int:
+		return &v, nil
+	case []byte:
+		return base64.StdEncoding.EncodeToString(v), nil
+	case float64:
+		if !math.IsNaN(v) && !math.IsInf(v, 0) {
+			return v, nil
+		}
+	}
+	return cbor.Diagnose(data)
+}
+
+func plainMap(data []byte) (map[string]any, error) {
+	var items map[encodedKey]cbor.RawMessage
+	if err := decoding.Unmarshal(data, &items); err != nil {
+		return nil, err
+	}
+	values := make(map[string]any, len(items))
+	for key, item := range items {
+		var name string
+		var err error
+		if decoding.Unmarshal([]byte(key), &name) != nil {
+			name, err = cbor.Diagnose([]byte(key))
+		}
+		if err == nil {
+			values[name], err = plainValue(item)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
