@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
@@ -14,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/placewell/placewell/internal/trial"
+	"github.com/placewell/placewell/internal/trial/operator"
 	"github.com/placewell/placewell/internal/trial/report"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
@@ -33,7 +35,7 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends it at once
 	root := runCommand()
-	root.AddCommand(describeCommand(), buildCommand(), conductCommand(), loadCommand(), checkCommand())
+	root.AddCommand(describeCommand(), buildCommand(), conductCommand(), loadCommand(), checkCommand(), fleetCommand())
 	root.SilenceUsage, root.SilenceErrors, root.CompletionOptions.DisableDefaultCmd = true, true, true
 	err := root.ExecuteContext(ctx)
 	if code, ok := errors.AsType[exitCode](err); ok {
@@ -62,6 +64,11 @@ func trafficFlags(f *pflag.FlagSet, s *trial.Settings) {
 	f.Uint64Var(&s.Seed, "seed", 1, "the seed of traffic and targets")
 }
 
+func profileFlags(f *pflag.FlagSet, p *operator.Profile) {
+	f.StringVar(&p.From, "traffic", "", "plan the first deploy for the traffic profile in this `file`")
+	f.StringVar(&p.SaveTo, "save-traffic", "", "save the traffic profile in this `file`, as the traffic ends")
+}
+
 // readWorkload checks a file, and puts its text in the settings.
 func readWorkload(path string, s *trial.Settings) (*workload.Workload, error) {
 	w, err := workload.Load(path)
@@ -77,7 +84,7 @@ func readWorkload(path string, s *trial.Settings) (*workload.Workload, error) {
 
 // reportTo opens the report's file now, so that a bad path is known before a long
 // run, and returns the function that gives the verdict.
-func reportTo(path string) (conclude func(*report.Report, error) error, err error) {
+func reportTo(path string, out io.Writer) (conclude func(*report.Report, error) error, err error) {
 	if path != "" {
 		if err := os.WriteFile(path, nil, 0o644); err != nil {
 			return nil, err
@@ -87,7 +94,7 @@ func reportTo(path string) (conclude func(*report.Report, error) error, err erro
 		if err != nil {
 			return err
 		}
-		r.Print(os.Stdout)
+		r.Print(out)
 		text, err := json.MarshalIndent(r, "", " ")
 		if err == nil && path != "" {
 			err = os.WriteFile(path, append(text, '\n'), 0o644)
@@ -97,6 +104,8 @@ func reportTo(path string) (conclude func(*report.Report, error) error, err erro
 			return err
 		case r.Violations > 0:
 			return exitBroken
+		case r.Missing() != "":
+			return exitError
 		case r.Behind != "":
 			return exitNoCount
 		}

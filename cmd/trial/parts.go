@@ -81,7 +81,7 @@ func conductCommand() *cobra.Command {
 			if c.KeyBase < 0 || c.KeyBase > 1<<60 {
 				return errors.New("--key-base must be from 0 to 2^60")
 			}
-			conclude, err := reportTo(reportPath)
+			conclude, err := reportTo(reportPath, os.Stdout)
 			if err != nil {
 				return err
 			}
@@ -94,6 +94,7 @@ func conductCommand() *cobra.Command {
 	}
 	f := cmd.Flags()
 	trafficFlags(f, &c.Settings)
+	profileFlags(f, &c.Profile)
 	f.StringVar(&c.Credential, "credential", "", "the operator's credential `file`")
 	f.StringVar(&listen, "listen", "", "the `address` at which client hosts join; it has no authentication")
 	f.IntVar(&c.Hosts, "hosts", 1, "client hosts to wait for")
@@ -111,7 +112,7 @@ func loadCommand() *cobra.Command {
 		Short: "Send one client host's share of the traffic",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return trial.Load(cmd.Context(), args[0], history, os.Stdout)
+			return trial.Load(cmd.Context(), args[0], history, nil, os.Stdout)
 		},
 	}
 	cmd.Flags().StringVar(&history, "history", "", "write each of this host's attempts to this `file`")
@@ -136,7 +137,7 @@ func checkCommand() *cobra.Command {
 					return fmt.Errorf("%s: %w", faults, err)
 				}
 			}
-			conclude, err := reportTo(reportPath)
+			conclude, err := reportTo(reportPath, os.Stdout)
 			if err != nil {
 				return err
 			}

@@ -14,7 +14,6 @@ import (
 	"github.com/placewell/placewell/internal/trial"
 	"github.com/placewell/placewell/internal/trial/fault"
 	"github.com/placewell/placewell/internal/trial/local"
-	"github.com/placewell/placewell/internal/trial/workload"
 )
 
 // insideEnv gives the trial's copy in a namespace the directory with the binaries.
@@ -47,6 +46,7 @@ Exit status: 0 no promise was broken; 1 one was; 2 no verdict; 3 the generator f
 	f := cmd.Flags()
 	programFlags(f, &r.Settings)
 	trafficFlags(f, &r.Settings)
+	profileFlags(f, &r.Profile)
 	f.BoolVar(&r.Audit, "audit", false, "record and check every execution, and race and replay a sample of keys")
 	f.BoolVar(&r.serve, "serve", false, "send nothing: print the gateways and run until interrupted")
 	f.StringVar(&r.report, "report", "", "write the report to this `file`")
@@ -67,7 +67,7 @@ func (r *run) main(ctx context.Context, file string) (err error) {
 	if err != nil {
 		return err
 	}
-	partitions := w.Has(workload.Partition) && !r.serve
+	partitions := w.DropsPackets() && !r.serve
 	if r.Managers < 1 || r.Shards < 1 {
 		return errors.New("--managers and --shards must be at least 1")
 	}
@@ -76,7 +76,7 @@ func (r *run) main(ctx context.Context, file string) (err error) {
 			return errors.New("a workload with partitions runs in a network of its own, so --postgres must name a Unix socket (host=/DIR)")
 		}
 	}
-	if _, err := reportTo(r.report); err != nil {
+	if _, err := reportTo(r.report, os.Stdout); err != nil {
 		return err
 	}
 	release, err := r.makeDir()
@@ -96,7 +96,7 @@ func (r *run) main(ctx context.Context, file string) (err error) {
 }
 
 func (r *run) run(ctx context.Context) error {
-	conclude, err := reportTo(r.report)
+	conclude, err := reportTo(r.report, os.Stdout)
 	if err != nil {
 		return err
 	}

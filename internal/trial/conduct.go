@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/trial/check"
@@ -30,6 +31,8 @@ const (
 	leadTime = 5 * time.Second
 	// handInWithin is how long after the traffic a client host may take to report.
 	handInWithin = 2 * time.Minute
+	// fleetPatience is how long after the traffic a command may take, where hosts are paid for.
+	fleetPatience = 45 * time.Second
 )
 
 // plan is what every client host is told.
@@ -39,11 +42,22 @@ type plan struct {
 	Gateways []string
 }
 
+// Fleet is the hosts of a cluster, if they take part in the trial.
+type Fleet interface {
+	// Strike causes the faults of traffic that starts at origin, and returns when they have healed.
+	Strike(ctx context.Context, o *operator.Operator, origin time.Time)
+	// Settle adds the faults to the timeline, and returns the gateways that are lost for good.
+	Settle(ctx context.Context, t *history.Timeline) (lost []string)
+	// Release adds what else the hosts saw, once the cluster is no longer needed.
+	Release(ctx context.Context, t *history.Timeline)
+}
+
 // Conductor runs a trial on a cluster that others have started, with traffic
-// from other hosts. It gives the workload's commands, but causes no faults.
+// from other hosts. It gives the workload's commands, but only a Fleet causes faults.
 type Conductor struct {
-	// Settings chooses the traffic. The rest comes from the Binaries.
+	// Settings chooses the traffic. The rest comes from the Binaries, as does the File if there is none.
 	Settings
+	Fleet                Fleet
 	Binaries, Credential string
 	// Listener takes the client hosts, of which there are Hosts.
 	Listener net.Listener
@@ -52,6 +66,7 @@ type Conductor struct {
 	Hoppers int
 	Probe   bool
 	KeyBase int64
+	Profile operator.Profile
 	// Dir takes the evidence, for Recheck.
 	Dir string
 	Out io.Writer
@@ -63,8 +78,11 @@ func (c *Conductor) Run(ctx context.Context) (*report.Report, error) {
 	if err := errors.Join(built.load(filepath.Join(c.Binaries, buildFile)), os.MkdirAll(c.Dir, 0o755)); err != nil {
 		return nil, err
 	}
-	c.File, c.MemoryScale, c.NoState, c.Audit = built.File, built.MemoryScale, built.NoState, built.Audit
-	w, err := c.workload()
+	if c.File == nil {
+		c.File = built.File
+	}
+	c.MemoryScale, c.NoState, c.Audit = built.MemoryScale, built.NoState, built.Audit
+	w, err := c.Workload()
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +105,7 @@ func (c *Conductor) Run(ctx context.Context) (*report.Report, error) {
 	s.say("Sending %.0f requests/s at load 1, for %.0fs from Unix time %.3f",
 		c.Rate, w.Duration().Seconds(), float64(t.Origin.UnixMilli())/1000)
 	s.startClock(t.Origin)
-	if err := s.follow(ctx, meeting); err != nil {
+	if err := s.follow(ctx, meeting, c.Fleet); err != nil {
 		return nil, err
 	}
 	return c.conclude(ctx, s)
@@ -97,16 +115,17 @@ func (c *Conductor) prepare(ctx context.Context, w *workload.Workload) (_ *stage
 	traffic := c.traffic("t" + strconv.FormatInt(time.Now().Unix(), 36))
 	traffic.Rate, traffic.Hoppers, traffic.KeyBase, traffic.Probe = c.Rate/float64(c.Hosts), c.Hoppers, c.KeyBase, c.Probe || c.Audit
 	s := &stage{sender: &sender{console: &console{out: c.Out}, workload: w, traffic: traffic, collector: c.collector(w)}}
-	if slices.ContainsFunc(w.Events, workload.Event.IsFault) {
+	if c.Fleet == nil && slices.ContainsFunc(w.Events, workload.Event.IsFault) {
 		s.say("The workload's faults are not caused on real machines. Cause them yourself, and list them for \"trial check\".")
 	}
 	command, err := filepath.Abs(filepath.Join(c.Binaries, program.Command))
 	if err != nil {
 		return nil, err
 	}
-	s.operator = &operator.Operator{Binaries: c.Binaries, Say: s.say, Run: func(ctx context.Context, args ...string) ([]byte, error) {
+	s.operator = &operator.Operator{Binaries: c.Binaries, Say: s.say, Profile: c.Profile}
+	s.operator.Run = func(ctx context.Context, args ...string) ([]byte, error) {
 		return local.Operate(ctx, command, c.Credential, args...)
-	}}
+	}
 	if s.client, s.timeline.FirstVersion, err = deployFirst(ctx, s.console, s.operator, w, c.Machines, nil); err != nil {
 		return nil, err
 	}
@@ -127,28 +146,42 @@ func (c *Conductor) prepare(ctx context.Context, w *workload.Workload) (_ *stage
 }
 
 // follow gives the commands while the client hosts send, and waits for their evidence.
-func (s *stage) follow(ctx context.Context, meeting *meet.Meeting) error {
+func (s *stage) follow(ctx context.Context, meeting *meet.Meeting, fleet Fleet) error {
 	t := &s.timeline
 	defer s.operator.Watch(ctx, t.Origin)()
-	s.operator.Command(ctx, s.workload)
-	end := t.Origin.Add(s.workload.Duration())
+	end, commanding := t.Origin.Add(s.workload.Duration()), ctx
+	if fleet != nil {
+		var wg sync.WaitGroup
+		var giveUp context.CancelFunc
+		commanding, giveUp = context.WithDeadline(ctx, end.Add(fleetPatience))
+		defer giveUp()
+		defer wg.Wait()
+		wg.Go(func() { fleet.Strike(ctx, s.operator, t.Origin) })
+	}
+	s.operator.Command(commanding, s.workload)
 	if err := synth.Sleep(ctx, time.Until(end)); err != nil {
 		return err
 	}
 	t.Groups = s.operator.Latest().Shapes
-	ctx, cancel := context.WithTimeout(ctx, handInWithin)
+	handingIn, cancel := context.WithTimeout(ctx, handInWithin)
 	defer cancel()
-	return meeting.Await(ctx)
+	return meeting.Await(handingIn)
 }
 
 func (c *Conductor) conclude(ctx context.Context, s *stage) (*report.Report, error) {
 	t, status := &s.timeline, s.operator.Latest()
 	up, _ := status.Gateways()
 	lost := slices.DeleteFunc(s.client.Gateways(), func(url string) bool { return slices.Contains(up, url) })
+	if c.Fleet != nil {
+		lost = c.Fleet.Settle(ctx, t)
+	}
 	if len(lost) > 0 {
 		s.say("%d machines are not up, and are left out: %v", len(lost), lost)
 	}
-	s.awaitRecovery(ctx, t, lost)
+	if t.Beyond == "" {
+		s.awaitRecovery(ctx, t, lost)
+	}
+	_, _ = s.operator.Status(ctx) // without it, the last status has to do
 	s.operator.Record(t)
 	if err := saveEvidence(s.collector.Finish(0, nil), meet.File(c.Dir, c.Hosts)); err != nil {
 		return nil, err
@@ -157,8 +190,10 @@ func (c *Conductor) conclude(ctx context.Context, s *stage) (*report.Report, err
 	if err != nil {
 		return nil, err
 	}
-	s.say("reading records back")
-	reads := readBack(ctx, s.client, evidence, t)
+	reads := s.readBack(ctx, evidence)
+	if c.Fleet != nil {
+		c.Fleet.Release(ctx, t)
+	}
 	k := kept{Settings: c.Settings, Hosts: c.Hosts + 1, Timeline: *t}
 	if err := errors.Join(context.Cause(ctx), saveEvidence(reads, filepath.Join(c.Dir, readsFile)),
 		k.save(filepath.Join(c.Dir, runFile))); err != nil {
@@ -169,7 +204,8 @@ func (c *Conductor) conclude(ctx context.Context, s *stage) (*report.Report, err
 
 // Load joins the conductor at HOST:PORT, sends this host's share of the traffic,
 // and hands in its evidence. If historyPath is set, it writes a history there.
-func Load(ctx context.Context, conductor, historyPath string, out io.Writer) (err error) {
+// Faults is as in check.Collector.
+func Load(ctx context.Context, conductor, historyPath string, faults func() []history.Fault, out io.Writer) (err error) {
 	s := &sender{console: &console{out: out}}
 	if historyPath != "" {
 		if s.history, err = history.Create(historyPath); err != nil {
@@ -181,7 +217,7 @@ func Load(ctx context.Context, conductor, historyPath string, out io.Writer) (er
 	if err != nil {
 		return err
 	}
-	if s.workload, err = p.workload(); err != nil {
+	if s.workload, err = p.Workload(); err != nil {
 		return err
 	}
 	if s.client, err = load.NewClient(p.Gateways); err != nil {
@@ -189,7 +225,7 @@ func Load(ctx context.Context, conductor, historyPath string, out io.Writer) (er
 	}
 	defer s.client.Close()
 	s.traffic, s.collector = p.Traffic, p.collector(s.workload)
-	s.traffic.Share, s.client.Origin = guest.Share, guest.Origin
+	s.traffic.Share, s.client.Origin, s.collector.Faults = guest.Share, guest.Origin, faults
 	s.say("Share %d: %.0f requests/s at load 1", guest.Share, s.traffic.Rate)
 	s.startClock(guest.Origin)
 	s.client.Connect()

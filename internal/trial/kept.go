@@ -62,7 +62,7 @@ func (k *kept) load(path string) error {
 // auditDir is set, each machine logs its executions there.
 func Build(ctx context.Context, s Settings, dir, auditDir string) error {
 	s.Machines, s.Rate, s.TimeScale, s.Audit = 1, 1, 1, auditDir != "" // the traffic is chosen later
-	w, err := s.workload()
+	w, err := s.Workload()
 	if err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (r Recheck) Run() (*report.Report, error) {
 	if err := k.load(filepath.Join(r.Dir, runFile)); err != nil {
 		return nil, err
 	}
-	w, err := k.workload()
+	w, err := k.Workload()
 	if err != nil {
 		return nil, err
 	}

@@ -30,11 +30,12 @@ type Local struct {
 	PostgresNoFailover bool
 	// ManagerFlags go to every manager.
 	ManagerFlags []string
+	Profile      operator.Profile
 	// Dir takes the binaries, the cluster's files and the execution logs.
 	Dir string
 	// History, if set, is the path of the history file.
 	History string
-	// Network is needed if the workload has a partition.
+	// Network is needed if the workload drops packets.
 	Network *fault.Network
 	// Script, if set, runs beside the traffic, to cause faults that no event can.
 	Script func(context.Context, *fault.Injector) error
@@ -64,7 +65,7 @@ func (l *Local) options(w *workload.Workload) local.Options {
 
 // Compile checks the settings and builds every binary that the trial needs.
 func (l *Local) Compile(ctx context.Context) error {
-	w, err := l.workload()
+	w, err := l.Workload()
 	if err != nil {
 		return err
 	}
@@ -84,7 +85,7 @@ type stage struct {
 }
 
 func (l *Local) start(ctx context.Context) (_ *stage, err error) {
-	w, err := l.workload()
+	w, err := l.Workload()
 	if err != nil {
 		return nil, err
 	}
@@ -102,7 +103,7 @@ func (l *Local) start(ctx context.Context) (_ *stage, err error) {
 			s.cluster.Close()
 		}
 	}()
-	s.operator = &operator.Operator{Run: s.cluster.Run, Binaries: l.binaries(), Say: s.say}
+	s.operator = &operator.Operator{Run: s.cluster.Run, Binaries: l.binaries(), Say: s.say, Profile: l.Profile}
 	s.client, s.timeline.FirstVersion, err = deployFirst(ctx, s.console, s.operator, w, l.Machines, s.cluster.Gateways())
 	return s, err
 }
@@ -173,6 +174,7 @@ func (l *Local) Run(ctx context.Context) (_ *report.Report, err error) {
 	defer s.client.Close()
 	s.history = writer
 	injector := &fault.Injector{Workload: s.workload, Cluster: s.cluster, Operator: s.operator, Network: l.Network, Seed: l.Seed}
+	s.collector.Faults = injector.SoFar
 	if err := injector.Prepare(); err != nil {
 		return nil, err
 	}
@@ -188,11 +190,8 @@ func (l *Local) Run(ctx context.Context) (_ *report.Report, err error) {
 			t.Unrecovered = append(t.Unrecovered, err.Error())
 		}
 	}
-	evidence, reads := s.collector.Finish(0, trouble), check.NewEvidence()
-	if t.Beyond == "" {
-		s.say("reading records back")
-		reads = readBack(ctx, s.client, evidence, t)
-	}
+	evidence := s.collector.Finish(0, trouble)
+	reads := s.readBack(ctx, evidence)
 	_, _ = s.operator.Status(ctx) // without it, the last status has to do
 	s.operator.Record(t)
 	for _, err := range s.crashes() {

@@ -11,8 +11,6 @@ import (
 
 	"github.com/placewell/placewell/internal/trial/check"
 	"github.com/placewell/placewell/internal/trial/counter"
-	"github.com/placewell/placewell/internal/trial/history"
-	"github.com/placewell/placewell/internal/trial/load"
 )
 
 const (
@@ -46,7 +44,12 @@ func sample(records map[check.Record][]counter.Op) []check.Record {
 
 // readBack reads records once the traffic has ended. Each read is one more
 // operation on its record, so an update that was lost makes it not linearizable.
-func readBack(ctx context.Context, client *load.Client, e *check.Evidence, t *history.Timeline) *check.Evidence {
+func (s *stage) readBack(ctx context.Context, e *check.Evidence) *check.Evidence {
+	t, client := &s.timeline, s.client
+	if t.Beyond != "" {
+		return check.NewEvidence()
+	}
+	s.say("reading records back")
 	byTable := map[string][]string{}
 	for _, r := range sample(e.Records) {
 		byTable[r.Table] = append(byTable[r.Table], r.Key)

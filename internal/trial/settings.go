@@ -33,8 +33,8 @@ type Settings struct {
 	Strict bool
 }
 
-// workload returns the workload as scaled, and fills in the default rate.
-func (s *Settings) workload() (*workload.Workload, error) {
+// Workload returns the workload as scaled, and fills in the default rate.
+func (s *Settings) Workload() (*workload.Workload, error) {
 	for flag, v := range map[string]float64{"--memory-scale": s.MemoryScale, "--time-scale": s.TimeScale} {
 		if !(v > 0 && v <= 1000) {
 			return nil, fmt.Errorf("%s is %v, but must be above 0 and at most 1000", flag, v)

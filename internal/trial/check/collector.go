@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 // Collector checks one host's requests as they end, and gathers its Evidence.
 // Many goroutines may use it.
 type Collector struct {
+	// Faults, if set, returns those that have struck so far. One that has yet to heal ends Never.
+	Faults func() []history.Fault
+
 	audit    bool
 	keepByID float64
 
@@ -94,18 +98,40 @@ func (c *Collector) addFigures(r *history.Request) {
 		return
 	}
 	c.host.Lag.Add(r.Attempts[0].Sent - r.Due)
-	latency := c.evidence.latency(Slot{r.Route.Index, second(r.Due)})
-	if last.Answered() {
-		latency.Add(last.Ended - r.Due)
-		if r.Route.Index == 0 {
-			c.recent.Add(last.Ended - r.Due)
+	count := func(h Histogram) {
+		if last.Answered() {
+			h.Add(last.Ended - r.Due)
+		} else {
+			h[notDone]++
 		}
+	}
+	count(histogramAt(c.evidence.Latency, Slot{r.Route.Index, second(r.Due)}))
+	if r.Route.Index != 0 {
 		return
 	}
-	latency[notDone]++
-	if r.Route.Index == 0 {
-		c.recent[notDone]++
+	count(c.recent)
+	if c.Faults == nil {
+		return
 	}
+	if of, near := nearFaults(r, c.Faults()); near {
+		count(histogramAt(c.evidence.NearFaults, Slot{of, int(r.Due / Tick)}))
+	}
+}
+
+// nearFaults reports whether a request was due in a fault or just after it, and
+// whether a gateway took it while that gateway's machine was struck.
+func nearFaults(r *history.Request, faults []history.Fault) (of int, near bool) {
+	for _, f := range faults {
+		near = near || overlaps(f, r.Due, r.Due, Aftermath)
+		for i := range r.Attempts {
+			a := &r.Attempts[i]
+			if f.Confined && !a.Probe && a.Lost != history.NoConnect && overlaps(f, a.Sent, a.Ended, 0) &&
+				slices.ContainsFunc(f.Machines, func(m history.Machine) bool { return m.Gateway == a.Gateway }) {
+				of = OnStruck
+			}
+		}
+	}
+	return of, near
 }
 
 func (c *Collector) addFailure(r *history.Request, failure Failure) {

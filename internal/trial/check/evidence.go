@@ -81,6 +81,9 @@ type Evidence struct {
 	Probes   int64
 	// Latency holds the requests by route and by the second in which they were due.
 	Latency map[Slot]Histogram
+	// NearFaults holds the first route's requests that were due near a fault, by the Tick in which
+	// they were due. Those that a struck machine's gateway took are Of OnStruck, and the rest Of Spared.
+	NearFaults map[Slot]Histogram
 	// Answers counts the answers of each version by the second in which they came.
 	Answers  map[Slot]int64
 	Failures []Failure
@@ -93,8 +96,17 @@ type Evidence struct {
 	Fates map[string]Fate
 }
 
-// Slot is one second of one route or version.
+// Slot is one second of one route or version, or one Tick of NearFaults.
 type Slot struct{ Of, Second int }
+
+// Tick is the length of a slot of Evidence.NearFaults.
+const Tick = 100 * time.Millisecond
+
+// The kinds of request in Evidence.NearFaults.
+const (
+	Spared = iota
+	OnStruck
+)
 
 // Record names a counter.
 type Record struct{ Table, Key string }
@@ -121,10 +133,11 @@ type Span struct {
 
 // Failure is a request that was not done.
 type Failure struct {
+	Route      string
 	Due, Ended time.Duration
 	// Cause is how it ended, without the names and numbers that vary.
 	Cause string
-	// Places are the gateways that it reached, and the machines and IP addresses
+	// Places are the gateways that it reached, and the machines and addresses
 	// that their responses named.
 	Places []string
 	// Why is given for only a few of each cause in each second.
@@ -146,6 +159,7 @@ func NewEvidence() *Evidence {
 	return &Evidence{
 		Violations: Violations{}, Attempts: map[string]int64{}, Latency: map[Slot]Histogram{}, Answers: map[Slot]int64{},
 		Served: map[string]map[int]time.Duration{}, Records: map[Record][]counter.Op{}, Fates: map[string]Fate{},
+		NearFaults: map[Slot]Histogram{},
 	}
 }
 
@@ -166,7 +180,10 @@ func (e *Evidence) Merge(part *Evidence) {
 		e.Answers[slot] += n
 	}
 	for slot, h := range part.Latency {
-		e.latency(slot).Merge(h)
+		histogramAt(e.Latency, slot).Merge(h)
+	}
+	for slot, h := range part.NearFaults {
+		histogramAt(e.NearFaults, slot).Merge(h)
 	}
 	for _, f := range part.Failures {
 		f.Due, f.Ended = f.Due-slack, f.Ended+slack
@@ -189,11 +206,11 @@ func (e *Evidence) Merge(part *Evidence) {
 	maps.Copy(e.Fates, part.Fates)
 }
 
-func (e *Evidence) latency(slot Slot) Histogram {
-	h := e.Latency[slot]
+func histogramAt(all map[Slot]Histogram, slot Slot) Histogram {
+	h := all[slot]
 	if h == nil {
 		h = Histogram{}
-		e.Latency[slot] = h
+		all[slot] = h
 	}
 	return h
 }

@@ -15,10 +15,10 @@ import (
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
-// BenchmarkFleet checks what 30 hosts see of Larkspur's 250,000 requests/s in two
+// BenchmarkFleet checks what 30 hosts see of Larkspur's 250,000 requests/s in five
 // minutes, then merges and judges it. It takes several minutes.
 func BenchmarkFleet(b *testing.B) {
-	const hosts, perSecond, seconds = 30, 250_000 / 30, 120
+	const hosts, perSecond, seconds = 30, 250_000 / 30, 300
 	w, err := workload.Load("../../../workloads/larkspur.json")
 	if err != nil {
 		b.Fatal(err)

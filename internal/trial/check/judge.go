@@ -22,6 +22,8 @@ const (
 	Recovery = 30 * time.Second
 	// strictRecovery replaces it in a strict run.
 	strictRecovery = 5 * time.Second
+	// Aftermath is how long after a fault's end its latency is still measured.
+	Aftermath = 5 * time.Second
 	// cutSlack covers the difference between a cut's recorded and true instants.
 	cutSlack = time.Second
 	// FirstBuild is the label of the build that a trial starts with.

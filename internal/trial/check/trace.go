@@ -20,7 +20,7 @@ const causeLine = "\ncause: "
 // the failure passed through is "on NAME: ", and the peer of a call is its address.
 var (
 	machineName = regexp.MustCompile(`\bon ([^\s:]+): `)
-	address     = regexp.MustCompile(`(\d+\.\d+\.\d+\.\d+):\d+|\[([0-9a-f:]+)\]:\d+|@placewell-\w+`)
+	address     = regexp.MustCompile(`(\d+\.\d+\.\d+\.\d+:\d+|\[[0-9a-f:]+\]:\d+)|@placewell-\w+`)
 	number      = regexp.MustCompile(`\b\d+\b`)
 )
 
@@ -30,7 +30,7 @@ func failureOf(r *history.Request) *Failure {
 	if last == nil || last.Answered() {
 		return nil
 	}
-	f := &Failure{Due: r.Due, Ended: last.Ended, Cause: causeOf(last)}
+	f := &Failure{Route: r.Route.Name, Due: r.Due, Ended: last.Ended, Cause: causeOf(last)}
 	for i := range r.Attempts {
 		a := &r.Attempts[i]
 		_, cause, told := strings.Cut(string(a.Body), causeLine)
@@ -50,7 +50,7 @@ func failureOf(r *history.Request) *Failure {
 			f.add(found[1])
 		}
 		for _, found := range address.FindAllStringSubmatch(cause, -1) {
-			f.add(cmp.Or(found[1], found[2]))
+			f.add(found[1])
 		}
 	}
 	return f
@@ -103,6 +103,7 @@ func overlaps(f history.Fault, from, to, recovery time.Duration) bool {
 // traced reports whether some fault accounts for the failure, in a strict run.
 func (f *Failure) traced(t *history.Timeline) bool {
 	return slices.ContainsFunc(t.Faults, func(fault history.Fault) bool {
-		return excuses(t, fault, f.Due, f.Ended) && (!fault.Confined || f.Touched(fault))
+		return excuses(t, fault, f.Due, f.Ended) && (!fault.Confined || f.Touched(fault)) &&
+			(len(fault.Routes) == 0 || slices.Contains(fault.Routes, f.Route))
 	})
 }

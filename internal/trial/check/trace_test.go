@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/trial/history"
+	"github.com/placewell/placewell/internal/trial/workload"
 )
 
 func TestAStruckMachineExcusesOnlyWhatTouchedIt(t *testing.T) {
@@ -55,7 +56,7 @@ func TestAStruckMachineExcusesOnlyWhatTouchedIt(t *testing.T) {
 func FuzzTrace(f *testing.F) {
 	f.Add([]byte("it may have run\ncause: on m1: call [::1]:1: read 10.0.0.1:2->@placewell-0f"))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		failure := failureOf(&history.Request{Attempts: []history.Attempt{{Gateway: "g", Body: body}}})
+		failure := failureOf(&history.Request{Route: new(workload.Route), Attempts: []history.Attempt{{Gateway: "g", Body: body}}})
 		if failure.Places[0] != "g" || len(failure.Cause) > 1000 {
 			t.Errorf("got %+v", failure)
 		}

@@ -1,4 +1,4 @@
-// Package fault causes a workload's faults on a local cluster, with signals, file
+// Package fault causes a workload's faults on the members that run on this host, with signals, file
 // operations and the kernel's packet filter. The product has no hook for any of it.
 package fault
 
@@ -7,11 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/netip"
 	"os"
-	"strings"
 	"sync"
-	"syscall"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,8 +29,16 @@ type Injector struct {
 	// Network may be nil if the workload has no partition.
 	Network *Network
 	Seed    uint64
+	// On separate hosts, each has an injector that strikes only its own members. One chooses
+	// the victims of each event, by its index, and has Announce, which returns once the others
+	// have struck. They have Learn in place of choosing, and call Struck when they have.
+	Announce func(ctx context.Context, event int, v Victims) error
+	Learn    func(ctx context.Context, event int) (Victims, error)
+	Struck   func(ctx context.Context, event int) error
 
 	origin time.Time
+	// lifetime ends the faults that need a goroutine and never heal.
+	lifetime context.Context
 
 	mu      sync.Mutex // held while a fault strikes or heals
 	random  *rand.Rand
@@ -41,6 +47,16 @@ type Injector struct {
 	struck  []blow
 	cutOffs []history.CutOff
 	beyond  string
+	soFar   atomic.Pointer[[]history.Fault]
+}
+
+// SoFar returns the faults that have struck, without waiting for one that is striking.
+// Those that are still in force end Never.
+func (in *Injector) SoFar() []history.Fault {
+	if faults := in.soFar.Load(); faults != nil {
+		return *faults
+	}
+	return nil
 }
 
 func oldCopy(m *local.Member) string { return m.Dir + ".old" }
@@ -55,7 +71,7 @@ func (in *Injector) Prepare() error {
 	copied := map[*local.Member]bool{}
 	for _, e := range in.Workload.Events {
 		for _, m := range in.candidates(e.Who) {
-			if e.Do != workload.OldDisk || copied[m] {
+			if e.Do != workload.OldDisk || copied[m] || m.Remote {
 				continue
 			}
 			copied[m] = true
@@ -79,7 +95,7 @@ func (in *Injector) candidates(t workload.Target) (members []*local.Member) {
 	switch t.Kind {
 	case workload.Leader, workload.Managers:
 		return in.Cluster.Managers
-	case workload.Stores:
+	case workload.Stores, workload.StoreLeader:
 		for _, shard := range in.Cluster.Shards {
 			members = append(members, shard...)
 		}
@@ -91,24 +107,20 @@ func (in *Injector) candidates(t workload.Target) (members []*local.Member) {
 // Run causes each fault at its time after origin, and returns when all have healed.
 // A script, if there is one, runs meanwhile and may call Hold and Blame.
 func (in *Injector) Run(ctx context.Context, origin time.Time, script func(context.Context, *Injector) error) error {
-	in.origin = origin
+	in.origin, in.lifetime = origin, ctx
 	healing, ctx := errgroup.WithContext(ctx)
 	if script != nil {
 		healing.Go(func() error { return script(ctx, in) })
 	}
 	healing.Go(func() error {
-		for _, e := range in.Workload.Events {
+		for i, e := range in.Workload.Events {
 			if !e.IsFault() {
 				continue
 			}
 			if err := synth.Sleep(ctx, time.Until(origin.Add(workload.Seconds(e.AtS)))); err != nil {
 				return err
 			}
-			var heal func() error
-			members, processes, err := in.choose(ctx, e)
-			if err == nil {
-				heal, err = in.strike(e, members, processes)
-			}
+			heal, err := in.cause(ctx, i, e)
 			if err != nil {
 				return fmt.Errorf("%s %s: %w", e.Do, e.Target, err)
 			}
@@ -126,141 +138,24 @@ func (in *Injector) Run(ctx context.Context, origin time.Time, script func(conte
 	return healing.Wait()
 }
 
-func (in *Injector) strike(e workload.Event, members []*local.Member, processes []*os.Process) (heal func() error, err error) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	f := history.Fault{Do: e.Do, Target: e.Target, Start: time.Since(in.origin)}
-	for _, m := range members {
-		if f.Members = append(f.Members, m.Name); m.Gateway != "" {
-			f.Machines = append(f.Machines, history.Machine{Name: m.Name, Gateway: m.Gateway, IPs: []string{m.IP.String()}})
+// cause agrees on an event's victims with the other hosts, and strikes those on this one.
+func (in *Injector) cause(ctx context.Context, i int, e workload.Event) (heal func() error, err error) {
+	if in.Learn != nil {
+		v, err := in.Learn(ctx, i)
+		if err == nil {
+			heal, err = in.strike(e, in.resolve(v), nil)
 		}
-	}
-	f.Confined = e.Who.Kind != workload.OneModule && len(f.Machines) == len(members)
-	what := fmt.Sprintf("%s %s (%s)", e.Do, e.Target, strings.Join(f.Members, " "))
-	in.Operator.Say("%s", what)
-	var undo func() error
-	switch {
-	case e.Who.Kind == workload.OneModule && (e.Do == workload.Kill || e.Do == workload.Pause):
-		members, undo = nil, signal(processes, e.Do)
-	case e.Do == workload.Partition:
-		undo, err = in.partition(members, e.From)
-	case e.Do == workload.Pause:
-		undo = in.pause(members)
-	case e.Do == workload.Kill || e.Do == workload.Wipe || e.Do == workload.OldDisk:
-		undo, err = in.kill(members, e.Do)
-	default:
-		undo = func() error { return nil } // a script causes it
-	}
-	if f.End = f.Start; e.ForS == nil {
-		for _, m := range members {
-			in.states[m].lost = true
-			if e.Do == workload.Pause && m.Gateway != "" {
-				f.End = history.Never // its port goes on accepting clients
-			}
+		if err != nil {
+			return nil, err
 		}
+		return heal, in.Struck(ctx, i)
 	}
-	index := len(in.faults)
-	in.faults = append(in.faults, f)
-	in.struck = append(in.struck, blow{index, members, e.ForS == nil})
-	in.takeStock()
-	return func() error {
-		in.mu.Lock()
-		defer in.mu.Unlock()
-		in.Operator.Say("end of %s", what)
-		err := undo()
-		in.faults[index].End = time.Since(in.origin)
-		return err
-	}, err
-}
-
-// signal strikes a module's processes. Killed ones are the runtime's to restart.
-func signal(processes []*os.Process, do string) (undo func() error) {
-	send := func(s syscall.Signal) {
-		for _, p := range processes {
-			_ = p.Signal(s) // fails only if it has exited
-		}
+	v, err := in.choose(ctx, e)
+	if err != nil {
+		return nil, err
 	}
-	if do == workload.Kill {
-		send(syscall.SIGKILL)
-	} else {
-		send(syscall.SIGSTOP)
+	if in.Announce == nil {
+		return in.strike(e, in.resolve(v), nil)
 	}
-	return func() error { send(syscall.SIGCONT); return nil }
-}
-
-// change adds to one of the members' counts of faults.
-func (in *Injector) change(members []*local.Member, f func(*state)) {
-	for _, m := range members {
-		f(in.states[m])
-	}
-	in.takeStock()
-}
-
-func atOnce(members []*local.Member, f func(*local.Member) error) error {
-	var g errgroup.Group
-	for _, m := range members {
-		g.Go(func() error { return f(m) })
-	}
-	return g.Wait()
-}
-
-func (in *Injector) pause(members []*local.Member) (undo func() error) {
-	_ = atOnce(members, func(m *local.Member) error { m.Pause(); return nil })
-	in.change(members, func(s *state) { s.paused++ })
-	return func() error {
-		in.change(members, func(s *state) { s.paused-- })
-		return atOnce(members, func(m *local.Member) error {
-			if in.states[m].paused == 0 {
-				m.Resume()
-			}
-			return nil
-		})
-	}
-}
-
-func (in *Injector) kill(members []*local.Member, do string) (undo func() error, err error) {
-	err = atOnce(members, func(m *local.Member) error {
-		if err := m.Err(); err != nil {
-			return err
-		}
-		if m.Kill(); do == workload.Kill {
-			return nil
-		}
-		if err := os.RemoveAll(m.Dir); err != nil || do == workload.Wipe {
-			return err
-		}
-		return copyDisk(m.Dir, oldCopy(m))
-	})
-	in.change(members, func(s *state) { s.down++ })
-	return func() error {
-		in.change(members, func(s *state) { s.down-- })
-		return atOnce(members, func(m *local.Member) (err error) {
-			if s := in.states[m]; s.down == 0 {
-				if err = m.Start(); s.paused > 0 {
-					m.Pause()
-				}
-			}
-			return err
-		})
-	}, err
-}
-
-func (in *Injector) partition(members []*local.Member, from string) (undo func() error, err error) {
-	peers := in.Cluster.Members()
-	if from == workload.Managers {
-		peers = in.Cluster.Managers
-	}
-	heal, err := in.Network.Cut(addresses(members), addresses(peers))
-	in.change(members, func(s *state) { s.cut++ })
-	return func() error {
-		in.change(members, func(s *state) { s.cut-- })
-		return heal()
-	}, err
-}
-
-func addresses(members []*local.Member) (list []netip.Addr) {
-	for _, m := range members {
-		list = append(list, m.IP)
-	}
-	return list
+	return in.strike(e, in.resolve(v), func() error { return in.Announce(ctx, i, v) })
 }

@@ -4,13 +4,14 @@ import (
 	"fmt"
 	"net/netip"
 	"os"
-	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 
 	"github.com/google/nftables"
-	"github.com/google/nftables/expr"
 	"golang.org/x/sys/unix"
+
+	"github.com/placewell/placewell/internal/trial/workload"
 )
 
 // Namespace returns the attributes that start a process in a user and a network
@@ -25,8 +26,39 @@ func Namespace() *syscall.SysProcAttr {
 	}
 }
 
-// Network is the loopback network of a process that was started with Namespace.
-type Network struct{ cuts atomic.Int64 }
+// Network is the packet filter of a process that was started with Namespace, or of a trial's own host.
+type Network struct {
+	// prefix starts the name of each of its tables.
+	prefix string
+	// spared, unless it is 0, is the first of two ports whose packets are never dropped.
+	spared uint16
+	cuts   atomic.Int64
+}
+
+// HostNetwork takes over the filter for the host with that address, and removes what an
+// earlier trial there left. The spared port and the next are the trial's own.
+func HostNetwork(ip netip.Addr, spared uint16) (*Network, error) {
+	n := &Network{prefix: "placewell-trial-" + ip.String() + "-", spared: spared}
+	return n, n.Close()
+}
+
+// Close heals every cut.
+func (n *Network) Close() error {
+	conn, err := nftables.New()
+	if err != nil {
+		return err
+	}
+	tables, err := conn.ListTablesOfFamily(nftables.TableFamilyIPv4)
+	if err != nil {
+		return fmt.Errorf("reading the packet filter (partitions need root, and a kernel with nf_tables): %w", err)
+	}
+	for _, table := range tables {
+		if strings.HasPrefix(table.Name, n.prefix) {
+			conn.DelTable(table)
+		}
+	}
+	return flush(conn)
+}
 
 // OpenNetwork brings loopback up. It refuses a network in which that is up
 // already, since such a network may be shared with others.
@@ -51,7 +83,7 @@ func OpenNetwork() (*Network, error) {
 		return nil, fmt.Errorf("bringing loopback up: %w", err)
 	}
 	// An empty cut shows now, not in mid-run, whether the kernel can filter.
-	n := new(Network)
+	n := &Network{prefix: "cut"}
 	heal, err := n.Cut(nil, nil)
 	if err != nil {
 		return nil, err
@@ -59,64 +91,9 @@ func OpenNetwork() (*Network, error) {
 	return n, heal()
 }
 
-// The offsets of the addresses in an IPv4 header.
-const (
-	source      = 12
-	destination = 16
-)
-
 // Cut silently drops every packet between a target and a peer other than itself.
-// Packets are dropped as they arrive, because a drop on the way out would give
-// the sender an error.
 func (n *Network) Cut(targets, peers []netip.Addr) (heal func() error, err error) {
-	conn, err := nftables.New()
-	if err != nil {
-		return nil, err
-	}
-	table := conn.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: fmt.Sprintf("cut%d", n.cuts.Add(1))})
-	chain := conn.AddChain(&nftables.Chain{
-		Name: "input", Table: table, Type: nftables.ChainTypeFilter,
-		Hooknum: nftables.ChainHookInput, Priority: nftables.ChainPriorityFilter,
-	})
-	set := &nftables.Set{Table: table, Name: "peers", KeyType: nftables.TypeIPAddr}
-	if err := conn.AddSet(set, nil); err != nil {
-		return nil, err
-	}
-	// One batch must fit a netlink socket's buffer, so a large cut takes several.
-	for some := range slices.Chunk(peers, 1000) {
-		var elements []nftables.SetElement
-		for _, peer := range some {
-			elements = append(elements, nftables.SetElement{Key: peer.AsSlice()})
-		}
-		if err := conn.SetAddElements(set, elements); err != nil {
-			return nil, err
-		}
-	}
-	for some := range slices.Chunk(targets, 20) {
-		for _, target := range some {
-			conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: drop(target, source, destination, set)})
-			conn.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: drop(target, destination, source, set)})
-		}
-		if err := flush(conn); err != nil {
-			return nil, err
-		}
-	}
-	return func() error {
-		conn.DelTable(table)
-		return flush(conn)
-	}, flush(conn)
-}
-
-// drop matches packets with the target at one end and another member of peers at the other.
-func drop(target netip.Addr, end, otherEnd uint32, peers *nftables.Set) []expr.Any {
-	return []expr.Any{
-		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: end, Len: 4},
-		&expr.Cmp{Op: expr.CmpOpEq, Register: 1, Data: target.AsSlice()},
-		&expr.Payload{DestRegister: 1, Base: expr.PayloadBaseNetworkHeader, Offset: otherEnd, Len: 4},
-		&expr.Cmp{Op: expr.CmpOpNeq, Register: 1, Data: target.AsSlice()},
-		&expr.Lookup{SourceRegister: 1, SetName: peers.Name, SetID: peers.ID},
-		&expr.Verdict{Kind: expr.VerdictDrop},
-	}
+	return n.drop(loss{targets: targets, peers: peers, way: workload.Both, percent: 100})
 }
 
 func flush(conn *nftables.Conn) error {

@@ -21,7 +21,7 @@ func (in *Injector) Hold(ctx context.Context, do string, d time.Duration, member
 // Blame records a fault that lasts while during runs. Unless it is of one of a
 // workload's kinds, during must cause it and heal it.
 func (in *Injector) Blame(do string, members []*local.Member, during func() error) error {
-	heal, err := in.strike(workload.Event{Do: do, Target: "by script", ForS: new(float64)}, members, nil)
+	heal, err := in.strike(workload.Event{Do: do, Target: "by script", ForS: new(float64)}, victims{members: members}, nil)
 	if err != nil {
 		return err
 	}

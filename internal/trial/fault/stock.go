@@ -11,6 +11,8 @@ import (
 // overlap, so each kind is counted, and undone when its count returns to 0.
 type state struct {
 	down, paused, cut int
+	// impaired counts the faults that leave it able to do its part.
+	impaired int
 	// lost is set by a fault that never heals.
 	lost bool
 	// cutOff is the machine's open entry in the timeline, plus 1.
@@ -76,7 +78,7 @@ func (in *Injector) Record(t *history.Timeline) (lost []string) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, b := range in.struck {
-		in.faults[b.fault].Tolerated = in.tolerated(b)
+		in.faults[b.fault].Tolerated = in.faults[b.fault].Tolerated || in.tolerated(b)
 	}
 	t.Faults, t.CutOffs, t.Beyond = in.faults, in.cutOffs, in.beyond
 	for _, m := range in.Cluster.Machines {

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/placewell/placewell/internal/trial/check"
 	"github.com/placewell/placewell/internal/trial/load"
 	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/workload"
@@ -28,39 +29,107 @@ func Fits(w *workload.Workload, o local.Options) error {
 	return nil
 }
 
-// choose returns the members that an event strikes. For a module, those are the
-// machines that run it, and processes holds its processes.
-func (in *Injector) choose(ctx context.Context, e workload.Event) (members []*local.Member, processes []*os.Process, err error) {
-	switch e.Who.Kind {
-	case workload.Managers:
-		return in.draw(in.Cluster.Managers, e.Who), nil, nil
-	case workload.Machines:
-		return in.draw(in.Cluster.Machines, e.Who), nil, nil
-	case workload.Stores:
-		shard, err := in.hottestShard(ctx, e)
-		return in.draw(shard, e.Who), nil, err
+// Victims is whom one event strikes, by the members' names.
+type Victims struct {
+	Members []string
+	// PIDs holds, for a module, its processes on each of those machines.
+	PIDs map[string][]int
+	// Leader is the leading manager, if the event cuts the members off from it.
+	Leader string
+}
+
+// victims is Victims as this host sees them. Only its own processes are listed.
+type victims struct {
+	members, leader []*local.Member
+	processes       []*os.Process
+}
+
+func (in *Injector) resolve(names Victims) (v victims) {
+	for _, m := range in.Cluster.Members() {
+		if m.Name == names.Leader {
+			v.leader = []*local.Member{m}
+		}
+		if slices.Contains(names.Members, m.Name) {
+			v.members = append(v.members, m)
+		}
+		for _, pid := range names.PIDs[m.Name] {
+			if process, ok := m.Child(pid); ok {
+				v.processes = append(v.processes, process)
+			}
+		}
 	}
+	return v
+}
+
+func (in *Injector) choose(ctx context.Context, e workload.Event) (v Victims, err error) {
+	var members []*local.Member
+	switch kind := e.Who.Kind; {
+	case kind == workload.Leader:
+		members, err = in.leadingManager(ctx)
+	case kind == workload.Managers:
+		members = in.draw(in.Cluster.Managers, e.Who)
+	case kind == workload.Stores:
+		members, err = in.hottestShard(ctx, e)
+		members = in.draw(members, e.Who)
+	case kind == workload.StoreLeader:
+		members, err = in.leadingStore(ctx, e)
+	case kind == workload.Machines && e.Do != workload.Sick:
+		members = in.draw(in.Cluster.Machines, e.Who)
+	case kind == workload.Machines:
+		members, _ = in.running(ctx, e.Module)
+		members = in.draw(members, e.Who)
+	case e.Do == workload.Sick:
+		members = in.Cluster.Machines // the module is sick wherever it may move
+	default:
+		members, v.PIDs = in.running(ctx, e.Who.Module)
+	}
+	for _, m := range members {
+		v.Members = append(v.Members, m.Name)
+	}
+	if err == nil && e.Do == workload.Partition && e.From == workload.Leader {
+		if members, err = in.leadingManager(ctx); err == nil {
+			v.Leader = members[0].Name
+		}
+	}
+	return v, err
+}
+
+func (in *Injector) leadingManager(ctx context.Context) ([]*local.Member, error) {
 	_, _ = in.Operator.Status(ctx) // with no leader, the last status has to do
-	status := in.Operator.Latest()
-	if e.Who.Kind == workload.Leader {
-		i := slices.IndexFunc(in.Cluster.Managers, func(m *local.Member) bool { return m.Address == status.Leader })
-		if i < 0 {
-			return nil, nil, fmt.Errorf("the leader %q is none of the managers", status.Leader)
-		}
-		return in.Cluster.Managers[i : i+1], nil, nil
+	leader := in.Operator.Latest().Leader
+	i := slices.IndexFunc(in.Cluster.Managers, func(m *local.Member) bool { return m.Address == leader })
+	if i < 0 {
+		return nil, fmt.Errorf("the leader %q is none of the managers", leader)
 	}
-	for _, machine := range status.Machines {
-		i := slices.IndexFunc(in.Cluster.Machines, func(m *local.Member) bool { return m.Name == machine.Name })
+	return in.Cluster.Managers[i : i+1], nil
+}
+
+func (in *Injector) leadingStore(ctx context.Context, e workload.Event) ([]*local.Member, error) {
+	shard, err := in.hottestShard(ctx, e)
+	if err != nil || len(shard) == 1 {
+		return shard, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, check.Recovery)
+	defer cancel()
+	leader, err := in.Leader(ctx, shard)
+	if err != nil {
+		return nil, fmt.Errorf("the shard of %s has no leader: %w", shard[0].Name, err)
+	}
+	return []*local.Member{leader}, nil
+}
+
+// running returns the machines that run a module, and its processes on each.
+func (in *Injector) running(ctx context.Context, module string) (machines []*local.Member, pids map[string][]int) {
+	_, _ = in.Operator.Status(ctx) // with no leader, the last status has to do
+	pids = map[string][]int{}
+	for _, machine := range in.Operator.Latest().Machines {
 		for _, p := range machine.Processes {
-			if i < 0 || !slices.Contains(p.Modules, e.Who.Module) {
-				continue
-			}
-			if process, ok := in.Cluster.Machines[i].Child(p.PID); ok {
-				members, processes = append(members, in.Cluster.Machines[i]), append(processes, process)
+			if slices.Contains(p.Modules, module) {
+				pids[machine.Name] = append(pids[machine.Name], p.PID)
 			}
 		}
 	}
-	return slices.Compact(members), processes, nil
+	return slices.DeleteFunc(slices.Clone(in.Cluster.Machines), func(m *local.Member) bool { return pids[m.Name] == nil }), pids
 }
 
 // draw picks at random, but prefers members that no fault holds, so that
@@ -70,7 +139,8 @@ func (in *Injector) draw(from []*local.Member, t workload.Target) []*local.Membe
 	defer in.mu.Unlock()
 	from = slices.Clone(from)
 	in.random.Shuffle(len(from), func(i, j int) { from[i], from[j] = from[j], from[i] })
-	slices.SortStableFunc(from, func(a, b *local.Member) int { return cmp.Compare(in.states[a].faults(), in.states[b].faults()) })
+	held := func(m *local.Member) int { return in.states[m].faults() + in.states[m].impaired }
+	slices.SortStableFunc(from, func(a, b *local.Member) int { return cmp.Compare(held(a), held(b)) })
 	return from[:min(len(from), t.Count(len(from)))]
 }
 

@@ -2,6 +2,7 @@ package history
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 	"time"
 )
@@ -39,10 +40,15 @@ type Machine struct {
 	Name, Gateway string
 	// IPs are those at which other members reach it.
 	IPs []string
+	// Ports, unless they are 0, are the first and the last that are its own, on a host that it shares.
+	Ports [2]uint16
 }
 
-// Is reports whether a name, a gateway's URL or an IP address is the machine's.
+// Is reports whether a name, a gateway's URL, an IP address or an IP:PORT is the machine's.
 func (m Machine) Is(place string) bool {
+	if at, err := netip.ParseAddrPort(place); err == nil {
+		return slices.Contains(m.IPs, at.Addr().String()) && (m.Ports[1] == 0 || m.Ports[0] <= at.Port() && at.Port() <= m.Ports[1])
+	}
 	return place == m.Name || place == m.Gateway || slices.Contains(m.IPs, place)
 }
 
@@ -82,6 +88,8 @@ type Fault struct {
 	// Confined is set if it struck whole machines and nothing else, so that it
 	// should fail only the requests that touch them.
 	Confined bool
+	// Routes, if there are any, are the only ones whose requests it should fail.
+	Routes []string
 }
 
 // CutOff is a time in which a machine could not renew its lease.

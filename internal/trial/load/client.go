@@ -50,8 +50,9 @@ func NewClient(urls []string) (*Client, error) {
 	}
 	c := &Client{Origin: time.Now(), plenty: int(min(descriptors.Cur, math.MaxInt32) / 4 * 3)}
 	dials := make(chan struct{}, dialsPerCore*runtime.GOMAXPROCS(0))
+	room := make(chan struct{}, min(descriptors.Cur, math.MaxInt32)/16*15)
 	for _, url := range urls {
-		g, err := newGateway(url, dials)
+		g, err := newGateway(url, dials, room)
 		if err != nil {
 			return nil, err
 		}

@@ -41,6 +41,8 @@ type gateway struct {
 	avoidUntil atomic.Int64
 	// dials has an element for each recent dial of the whole client.
 	dials chan struct{}
+	// room has an element for each socket of the whole client, which so never runs out of descriptors.
+	room chan struct{}
 	// handOver passes a connection to a request that waits to dial.
 	handOver chan *conn
 	// sockets counts its connections, those being made included.
@@ -56,12 +58,12 @@ type conn struct {
 	idleSince time.Time
 }
 
-func newGateway(address string, dials chan struct{}) (*gateway, error) {
+func newGateway(address string, dials, room chan struct{}) (*gateway, error) {
 	u, err := url.Parse(address)
 	if err != nil || u.Scheme != "http" || u.Port() == "" {
 		return nil, fmt.Errorf("gateway %q is not like http://HOST:PORT", address)
 	}
-	g := &gateway{url: address, host: u.Host, dials: dials, handOver: make(chan *conn)}
+	g := &gateway{url: address, host: u.Host, dials: dials, room: room, handOver: make(chan *conn)}
 	g.avoidUntil.Store(-int64(history.Never))
 	return g, nil
 }
@@ -85,6 +87,7 @@ func (g *gateway) exchange(c *conn, request []byte, patience time.Duration, a *h
 func (g *gateway) close(c *conn) {
 	c.Close()
 	g.sockets.Add(-1)
+	<-g.room
 }
 
 func (g *gateway) release(c *conn) {
@@ -96,7 +99,9 @@ func (g *gateway) release(c *conn) {
 	c.idleSince = time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.idle = append(g.idle, c); c.idleSince.Sub(g.idle[0].idleSince) > maxIdle {
+	if len(g.room) == cap(g.room) {
+		g.close(c) // a request for another gateway may be waiting
+	} else if g.idle = append(g.idle, c); c.idleSince.Sub(g.idle[0].idleSince) > maxIdle {
 		g.close(g.idle[0]) // left over from a burst
 		g.idle = g.idle[1:]
 	}
@@ -161,13 +166,35 @@ func (g *gateway) take() *conn {
 	}
 }
 
+// awaitRoom turns the right to dial into a connection, or else into nil and room for one. Room runs
+// out only when the cluster holds that many requests, so the wait is latency and not the generator's lag.
+func (g *gateway) awaitRoom() *conn {
+	select {
+	case g.room <- struct{}{}:
+		return nil
+	default:
+	}
+	<-g.dials
+	select {
+	case c := <-g.handOver:
+		return c
+	case g.room <- struct{}{}:
+	}
+	g.dials <- struct{}{}
+	return nil
+}
+
 func (g *gateway) dial() (*conn, error) {
+	if c := g.awaitRoom(); c != nil {
+		return c, nil
+	}
 	dialer := net.Dialer{Timeout: connectTimeout, KeepAlive: -1}
 	g.sockets.Add(1)
 	c, err := dialer.DialContext(context.Background(), "tcp", g.host)
 	if err != nil {
 		g.sockets.Add(-1)
 		<-g.dials
+		<-g.room
 		return nil, err
 	}
 	time.AfterFunc(dialWindow, func() { <-g.dials })

@@ -33,6 +33,8 @@ const (
 	listenPort  = 7400
 	gatewayPort = 7480
 	metricsPort = 7490
+	// portsPerSeat separates the ports of members with one address.
+	portsPerSeat = 100
 	// MaxMembers is the size of a cluster's block of addresses.
 	MaxMembers = 4000
 	// ShardReplicas is the number of replicas of an embedded shard.
@@ -107,7 +109,7 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 		return nil, err
 	}
 	c.layOut(o)
-	if _, err := output(c.command(ctx, "init", c.Dir, "--managers", addresses(c.Managers))); err != nil {
+	if _, err := output(c.command(ctx, "init", c.Dir, "--managers", Addresses(c.Managers))); err != nil {
 		return nil, err
 	}
 	if err := startAll(ctx, slices.Concat(c.Managers, slices.Concat(c.Shards...))); err != nil {
@@ -117,7 +119,7 @@ func Start(ctx context.Context, o Options) (_ *Cluster, err error) {
 		return nil, err
 	}
 	for _, shard := range c.Shards {
-		if _, err := c.Run(ctx, "shard", "add", addresses(shard)); err != nil {
+		if _, err := c.Run(ctx, "shard", "add", Addresses(shard)); err != nil {
 			return nil, err
 		}
 	}
@@ -161,7 +163,7 @@ func (c *Cluster) layOut(o Options) {
 			shard = append(shard, c.NewMember("store", fmt.Sprintf("store%d%c", i+1, 'a'+j)))
 		}
 		for _, m := range shard {
-			m.AddFlags("--replicas", addresses(shard))
+			m.AddFlags("--replicas", Addresses(shard))
 		}
 		c.Shards = append(c.Shards, shard)
 	}
@@ -186,22 +188,7 @@ func (c *Cluster) layOut(o Options) {
 // its own. It is not started, and is in none of the cluster's lists.
 func (c *Cluster) NewMember(role, name string, extra ...string) *Member {
 	c.block = c.block.Next()
-	m := &Member{
-		Name:    name,
-		IP:      c.block,
-		Address: netip.AddrPortFrom(c.block, listenPort).String(),
-		Metrics: netip.AddrPortFrom(c.block, metricsPort).String(),
-		Dir:     filepath.Join(c.Dir, name),
-		Log:     filepath.Join(c.Dir, "logs", name+".log"),
-		binary:  c.binary,
-	}
-	credential := filepath.Join(c.Dir, role+".json")
-	m.args = []string{role, "--credential", credential, "--dir", m.Dir, "--listen", m.Address, "--metrics", m.Metrics}
-	if role == "node" {
-		gateway := netip.AddrPortFrom(m.IP, gatewayPort).String()
-		m.Gateway = "http://" + gateway
-		m.AddFlags("--name", name, "--http", gateway)
-	}
+	m := c.MemberAt(role, name, c.block, 0)
 	m.AddFlags(extra...)
 	return m
 }
@@ -214,13 +201,14 @@ func startAll(ctx context.Context, members []*Member) error {
 			if err := m.Start(); err != nil {
 				return err
 			}
-			return m.awaitListening(ctx)
+			return m.AwaitListening(ctx)
 		})
 	}
 	return g.Wait()
 }
 
-func addresses(members []*Member) string {
+// Addresses lists where the members listen, as a command line takes it.
+func Addresses(members []*Member) string {
 	var list []string
 	for _, m := range members {
 		list = append(list, m.Address)

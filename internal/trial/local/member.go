@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"strings"
 	"sync"
 	"syscall"
@@ -26,9 +25,20 @@ type Member struct {
 	Gateway string
 	// Dir is its disk, and Log the file that takes its output.
 	Dir, Log string
+	// Remote is set if it runs on another host. Nothing that is done to it here has any effect.
+	Remote bool
+	// Cores, if there are any, are the only ones on which it runs.
+	Cores []int
+	// Group and Ports, unless they are 0, tell its packets from those of members with the same IP:
+	// it runs with that group ID, and listens for other members from the first port to the last.
+	Group uint32
+	Ports [2]uint16
 
 	binary string
 	args   []string
+
+	pausing sync.Mutex
+	paused  bool
 
 	mu      sync.Mutex
 	run     *run          // nil until Start and after Kill
@@ -49,7 +59,7 @@ func (m *Member) AddFlags(flags ...string) { m.args = append(m.args, flags...) }
 func (m *Member) Start() error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.run != nil {
+	if m.run != nil || m.Remote {
 		return nil
 	}
 	log, err := os.OpenFile(m.Log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
@@ -57,10 +67,8 @@ func (m *Member) Start() error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(m.binary, m.args...)
+	cmd := m.command()
 	cmd.Stdout, cmd.Stderr = log, log
-	cmd.SysProcAttr = dieWithParent()
-	cmd.SysProcAttr.Setpgid = true // which keeps a terminal's Ctrl-C from it
 	if err := Spawn(cmd); err != nil {
 		return fmt.Errorf("starting %s: %w", m.Name, err)
 	}
@@ -119,7 +127,11 @@ func (m *Member) Stop() error {
 }
 
 // Kill sends SIGKILL, and returns when the server has gone.
-func (m *Member) Kill() { m.kill(readProcesses()) }
+func (m *Member) Kill() {
+	if !m.Remote {
+		m.kill(readProcesses())
+	}
+}
 
 func (m *Member) kill(all processes) {
 	m.mu.Lock()
@@ -134,10 +146,26 @@ func (m *Member) kill(all processes) {
 }
 
 // Pause sends SIGSTOP.
-func (m *Member) Pause() { m.Signal(syscall.SIGSTOP) }
+func (m *Member) Pause() { m.setPaused(true, syscall.SIGSTOP) }
 
 // Resume sends SIGCONT.
-func (m *Member) Resume() { m.Signal(syscall.SIGCONT) }
+func (m *Member) Resume() { m.setPaused(false, syscall.SIGCONT) }
+
+func (m *Member) setPaused(paused bool, s syscall.Signal) {
+	m.pausing.Lock()
+	defer m.pausing.Unlock()
+	m.paused = paused
+	m.Signal(s)
+}
+
+// UnlessPaused runs f, which may stop and continue the member's processes, unless that would end a Pause.
+func (m *Member) UnlessPaused(f func()) {
+	m.pausing.Lock()
+	defer m.pausing.Unlock()
+	if !m.paused {
+		f()
+	}
+}
 
 // Signal sends any signal, and does not wait.
 func (m *Member) Signal(s syscall.Signal) {
@@ -171,7 +199,8 @@ func (c *Cluster) CPUByMember() map[string]time.Duration {
 	return used
 }
 
-func (m *Member) awaitListening(ctx context.Context) error {
+// AwaitListening returns once the member takes connections, or else says why it does not.
+func (m *Member) AwaitListening(ctx context.Context) error {
 	address := m.Address
 	if m.Gateway != "" {
 		address = strings.TrimPrefix(m.Gateway, "http://")

@@ -29,7 +29,11 @@ func (o *Operator) DeployFirst(ctx context.Context, w *workload.Workload, machin
 		return nil, fmt.Errorf("%d of %d machines came up: %w", len(up), machines, err)
 	}
 	first, _ := program.Builds(w)
-	if _, err := o.Run(ctx, "deploy", filepath.Join(o.Binaries, first.Label)); err != nil {
+	args := []string{"deploy", filepath.Join(o.Binaries, first.Label)}
+	if o.Profile.From != "" {
+		args = append(args, "--traffic", o.Profile.From)
+	}
+	if _, err := o.Run(ctx, args...); err != nil {
 		return nil, err
 	}
 	return o.Await(ctx, func(s *Status) bool { return s.Serving != 0 })
@@ -52,6 +56,9 @@ func (o *Operator) Command(ctx context.Context, w *workload.Workload) {
 
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	if o.Profile.SaveTo != "" {
+		wg.Go(func() { o.saveProfile(ctx, o.origin.Add(w.Duration()-time.Second)) })
+	}
 	_, builds := program.Builds(w)
 	for i, e := range w.Events {
 		if e.IsFault() || synth.Sleep(ctx, time.Until(o.origin.Add(workload.Seconds(e.AtS)))) != nil {
@@ -68,6 +75,15 @@ func (o *Operator) Command(ctx context.Context, w *workload.Workload) {
 			watchdog.Reset(remaining())
 		})
 		o.learnVersion(ctx, running, n, newest)
+	}
+}
+
+func (o *Operator) saveProfile(ctx context.Context, at time.Time) {
+	if synth.Sleep(ctx, time.Until(at)) != nil {
+		return
+	}
+	if _, err := o.Run(ctx, "traffic", o.Profile.SaveTo); err != nil {
+		o.Say("the traffic profile was not saved: %v", err)
 	}
 }
 

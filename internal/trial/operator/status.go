@@ -80,6 +80,12 @@ func (s *Status) Identify(ctx context.Context) (machines []history.Machine) {
 	return machines
 }
 
+// Profile names the files of saved traffic profiles, unless they are empty.
+type Profile struct {
+	// From is given to the first deploy, and SaveTo is written as the traffic ends.
+	From, SaveTo string
+}
+
 // Operator gives commands to one cluster.
 type Operator struct {
 	// Run gives a placewell command and returns its output.
@@ -87,7 +93,8 @@ type Operator struct {
 	// Binaries is the directory of the builds.
 	Binaries string
 	// Say reports progress.
-	Say func(format string, args ...any)
+	Say     func(format string, args ...any)
+	Profile Profile
 
 	mu       sync.Mutex
 	origin   time.Time // zero until Watch

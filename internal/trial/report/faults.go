@@ -66,6 +66,7 @@ func culprit(faults []history.Fault, failure *check.Failure) int {
 // faults gives each failure to its culprit, and returns the causes of those with none.
 func (x run) faults() ([]Fault, []Cause) {
 	all, faults := x.timeline.Faults, []Fault{}
+	steady := x.steadyP99()
 	for i, f := range all {
 		until := f.End + check.Recovery
 		if i+1 < len(all) {
@@ -73,8 +74,9 @@ func (x run) faults() ([]Fault, []Cause) {
 		}
 		faults = append(faults, Fault{
 			Do: f.Do, Target: f.Target, Members: f.Members, At: seconds(f.Start), Healed: seconds(f.End),
-			WorstSecondP99: x.worstSecond(f.Start, until),
+			WorstSecondP99: x.worstSecond(f.Start, until), SteadyP99: steady,
 		})
+		faults[i].During, faults[i].Waking = x.tails(f, steady)
 	}
 	var noFault tally
 	touched, untouched := make([]tally, len(all)), make([]tally, len(all))

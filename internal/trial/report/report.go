@@ -58,6 +58,8 @@ type Report struct {
 	LagP99       Figure           `json:"generator_lag_p99_ms"`
 	ClockErrorMS Figure           `json:"clock_error_ms"`
 	Seconds      []Second         `json:"seconds"`
+	// Hosts is set for a run on separate hosts.
+	Hosts *Hosts `json:"hosts,omitempty"`
 
 	routeNames []string
 }
@@ -108,6 +110,22 @@ type Fault struct {
 	// LastNotDone is how long after the fault the last of those was due.
 	LastNotDone    Figure `json:"last_not_done_s"`
 	WorstSecondP99 Figure `json:"worst_second_p99_ms"`
+	// SteadyP99 is that of the 20 s before the run's first command or fault.
+	SteadyP99 Figure `json:"steady_p99_ms"`
+	// During is from 1 s after it struck until it healed, and Waking the 5 s after that.
+	During Tail `json:"during"`
+	Waking Tail `json:"waking"`
+}
+
+// Tail is the first route's latency for the requests that were due in some part of a fault.
+type Tail struct {
+	// Requests, P99 and Ratio leave out the requests that a gateway took while its machine was struck.
+	Requests int64  `json:"requests"`
+	P99      Figure `json:"p99_ms"`
+	// Ratio is P99 over the steady figure.
+	Ratio Figure `json:"ratio"`
+	// AllP99 leaves out nothing.
+	AllP99 Figure `json:"all_p99_ms"`
 }
 
 // Second is one second of the run. Latencies are the first route's.

@@ -36,9 +36,15 @@ func PrintGroups(out io.Writer, groups []history.Group) {
 
 // Print writes the summary, which ends with the verdict.
 func (r *Report) Print(out io.Writer) {
+	if r.Routes == nil {
+		fmt.Fprintf(out, "\nNO VERDICT: %s.\n", r.Missing())
+		return
+	}
 	fmt.Fprintln(out, "\nGroups at the end:")
 	PrintGroups(out, r.Groups)
 	r.printTables(out)
+	r.printTails(out)
+	r.Hosts.print(out)
 	for _, x := range r.Rollouts {
 		if x.BadFor != 0 {
 			fmt.Fprintf(out, "%s served for %v s before it was rolled back.\n", x.Build, x.BadFor)
@@ -70,9 +76,13 @@ func (r *Report) Print(out io.Writer) {
 	if r.Behind != "" {
 		fmt.Fprintf(out, "\nTHIS RUN DOES NOT COUNT: the generator fell behind: %s.\n", r.Behind)
 	}
+	missing := r.Missing()
+	if missing != "" {
+		fmt.Fprintf(out, "\nNO VERDICT: %s.\n", missing)
+	}
 	if r.Violations > 0 {
 		fmt.Fprintf(out, "\nFAIL: %d violations.\n", r.Violations)
-	} else if r.Behind == "" {
+	} else if r.Behind == "" && missing == "" {
 		fmt.Fprintln(out, "\nPASS: no promise was broken.")
 	}
 }

@@ -14,11 +14,15 @@ type Replica struct{ heap []byte }
 
 // Open allocates and touches a replica's memory, then waits for its start time.
 func Open(ctx context.Context, bytes int, start time.Duration) (*Replica, error) {
-	r := &Replica{heap: make([]byte, bytes)}
+	return &Replica{heap: touched(bytes)}, Sleep(ctx, start)
+}
+
+func touched(bytes int) []byte {
+	heap := make([]byte, bytes)
 	for i, page := 0, os.Getpagesize(); i < bytes; i += page {
-		r.heap[i] = 1
+		heap[i] = 1
 	}
-	return r, Sleep(ctx, start)
+	return heap
 }
 
 // Audit records each run of a method, in one file for each process. A record is

@@ -44,6 +44,8 @@ type Build struct {
 	Label string
 	// Audit, if set, records each run.
 	Audit *Audit
+	// Sickness, if set, lets a trial make modules sick.
+	Sickness *Sickness
 }
 
 // Method is one method of a workload.
@@ -107,6 +109,9 @@ func (m *Method) run(ctx context.Context, r *Request) (Reply, error) {
 		if err := a.record(m.Build.Label, r.ID, r.Path); err != nil {
 			return Reply{}, err
 		}
+	}
+	if s := m.Build.Sickness; s != nil {
+		s.suffer(m.Name)
 	}
 	work(m.Steps, r.PathHash)
 	if err := Sleep(ctx, m.Wait); err != nil {

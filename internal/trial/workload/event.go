@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/placewell/placewell/internal/trial/synth"
 )
 
 // The values of Event.Do.
@@ -21,7 +23,20 @@ const (
 	Partition  = "partition"
 	Wipe       = "wipe"
 	OldDisk    = "old_disk"
+	Slow       = "slow"
+	Loss       = "loss"
+	Sick       = "sick"
 )
+
+// The values of Event.Way, as the target sees it.
+const (
+	Both = "both"
+	In   = "in"
+	Out  = "out"
+)
+
+// All is the value of Event.From that stands for every other member.
+const All = "all"
 
 // The values of Event.Schema.
 const (
@@ -32,11 +47,12 @@ const (
 
 // The values of Target.Kind.
 const (
-	Leader    = "leader"
-	Managers  = "managers"
-	Stores    = "stores"
-	Machines  = "machines"
-	OneModule = "module"
+	Leader      = "leader"
+	StoreLeader = "store_leader"
+	Managers    = "managers"
+	Stores      = "stores"
+	Machines    = "machines"
+	OneModule   = "module"
 )
 
 // Event is a command or a fault.
@@ -49,9 +65,17 @@ type Event struct {
 	Who    Target `json:"-"`
 	// ForS is nil if the event is never undone.
 	ForS *float64 `json:"for_s"`
-	// From is "all" or "managers".
+	// From is whom a partition cuts the target off from, and Way which of their packets it drops.
 	From string `json:"from"`
+	Way  string `json:"way"`
+	// Factor is how many times slower a slow target is.
+	Factor float64 `json:"factor"`
+	// Module falls sick in the way that How names. If it grows, it does so by MiBPerS.
+	Module  string  `json:"module"`
+	How     string  `json:"how"`
+	MiBPerS float64 `json:"mib_per_s"`
 	// A bad release fails Percent of the requests to Route, or to every route if that is empty.
+	// Percent is also the share of packets that are lost, or of calls that are sick.
 	Percent *float64 `json:"percent"`
 	Route   string   `json:"route"`
 }
@@ -65,6 +89,9 @@ func (e Event) IsFault() bool {
 func (w *Workload) Has(do string) bool {
 	return slices.ContainsFunc(w.Events, func(e Event) bool { return e.Do == do })
 }
+
+// DropsPackets reports whether any event needs the packet filter.
+func (w *Workload) DropsPackets() bool { return w.Has(Partition) || w.Has(Loss) }
 
 // Target says whom a fault strikes.
 type Target struct {
@@ -93,11 +120,12 @@ func (w *Workload) checkEvents() error {
 }
 
 func (w *Workload) checkEvent(e *Event) (err error) {
-	e.Schema, e.From = cmp.Or(e.Schema, Same), cmp.Or(e.From, "all")
+	e.Schema, e.From, e.Way = cmp.Or(e.Schema, Same), cmp.Or(e.From, All), cmp.Or(e.Way, Both)
 	if err := cmp.Or(
-		oneOf("do", e.Do, Rollout, BadBuild, BadRelease, Rollback, Kill, Pause, Partition, Wipe, OldDisk),
+		oneOf("do", e.Do, Rollout, BadBuild, BadRelease, Rollback, Kill, Pause, Partition, Wipe, OldDisk, Slow, Loss, Sick),
 		oneOf("schema", e.Schema, Same, Convertible, Breaking),
-		oneOf("from", e.From, "all", Managers),
+		oneOf("from", e.From, All, Managers, Leader, Machines, Stores),
+		oneOf("way", e.Way, Both, In, Out),
 		within("at_s", e.AtS, 0, maxSeconds),
 	); err != nil {
 		return err
@@ -116,7 +144,49 @@ func (w *Workload) checkEvent(e *Event) (err error) {
 	if e.Who, err = w.parseTarget(e.Target); err != nil {
 		return fmt.Errorf("target %q: %w", e.Target, err)
 	}
+	switch e.Do {
+	case Slow:
+		e.Factor = cmp.Or(e.Factor, 3)
+		return within("factor", e.Factor, 1.1, 20)
+	case Loss:
+		e.Percent = cmp.Or(e.Percent, new(2.0))
+		return within("percent", *e.Percent, 0.01, 100)
+	case Sick:
+		return w.checkSickness(e)
+	}
 	return nil
+}
+
+func (w *Workload) checkSickness(e *Event) error {
+	e.Module, e.Percent, e.MiBPerS = cmp.Or(e.Who.Module, e.Module), cmp.Or(e.Percent, new(100.0)), cmp.Or(e.MiBPerS, 10)
+	switch {
+	case e.Who.Kind != OneModule && e.Who.Kind != Machines:
+		return errors.New("a sickness strikes module:NAME, or machines:N with a module")
+	case e.Who.Kind == OneModule && e.ForS == nil:
+		return errors.New("a sickness of every replica needs for_s, since no restart cures it")
+	case !slices.ContainsFunc(w.Modules, func(m *Module) bool { return m.Name == e.Module }):
+		return fmt.Errorf("module %q: there is no such module", e.Module)
+	}
+	return cmp.Or(oneOf("how", e.How, synth.Blocks, synth.Deadlocks, synth.Spins, synth.Panics, synth.Grows),
+		within("percent", *e.Percent, 0.01, 100), within("mib_per_s", e.MiBPerS, 0.01, 1000))
+}
+
+// RoutesThrough lists the routes whose requests may run a module.
+func (w *Workload) RoutesThrough(module string) (names []string) {
+	known := map[*Method]bool{}
+	var reaches func(*Method) bool
+	reaches = func(m *Method) bool {
+		if _, ok := known[m]; !ok {
+			known[m] = m.Module.Name == module || slices.ContainsFunc(m.Calls, func(c *Call) bool { return reaches(c.Method) })
+		}
+		return known[m]
+	}
+	for _, r := range w.Routes {
+		if reaches(r.Method) {
+			names = append(names, r.Name)
+		}
+	}
+	return names
 }
 
 func (w *Workload) checkBadRelease(e *Event) error {
@@ -131,7 +201,7 @@ func (w *Workload) parseTarget(text string) (Target, error) {
 	kind, rest, _ := strings.Cut(text, ":")
 	number, isShare := strings.CutSuffix(rest, "%")
 	switch {
-	case text == Leader:
+	case text == Leader || text == StoreLeader:
 		return Target{Kind: kind, count: 1}, nil
 	case kind == OneModule:
 		if !slices.ContainsFunc(w.Modules, func(m *Module) bool { return m.Name == rest }) {
@@ -147,5 +217,5 @@ func (w *Workload) parseTarget(text string) (Target, error) {
 			return Target{Kind: kind, count: n}, nil
 		}
 	}
-	return Target{}, errors.New("want leader, managers:N, stores:N, machines:N, machines:N% or module:NAME")
+	return Target{}, errors.New("want leader, store_leader, managers:N, stores:N, machines:N, machines:N% or module:NAME")
 }

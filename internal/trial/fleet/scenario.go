@@ -1,0 +1,106 @@
+package fleet
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/placewell/placewell/internal/trial/workload"
+)
+
+// The values of Scenario.Name.
+const (
+	// Steady has no events.
+	Steady = "steady"
+	// Rollout has one good rollout.
+	Rollout = "rollout"
+	// Full has a good rollout, a bad release, and a rollout in which machines and the leading manager are struck.
+	Full = "full"
+	// Tail has five faults in turn, each of one member, through two rollouts.
+	Tail = "tail"
+)
+
+// ramp warms a cold cluster up. Its loads are shares of the scenario's.
+var ramp = []workload.Phase{{Seconds: 30, Load: 0.15}, {Seconds: 15, Load: 0.5}}
+
+// Each of Tail's faults lasts tailFaultS, and the next comes once its aftermath has been measured.
+const (
+	tailFaultS = 7
+	tailEveryS = 13
+)
+
+// Scenario replaces a workload's phases and events. It keeps the program and the first mix.
+type Scenario struct {
+	Name string
+	// Load is a share of the workload's peak.
+	Load float64
+	// SteadyS is the time at that load before the first event, and RolloutS the time given to each deploy.
+	SteadyS, RolloutS float64
+}
+
+type event map[string]any
+
+// apply returns the text of the workload with this scenario.
+func (s Scenario) apply(file []byte) ([]byte, error) {
+	w, err := workload.Parse(file)
+	if err != nil {
+		return nil, err
+	}
+	if !(s.Load > 0 && s.SteadyS >= 1 && s.RolloutS >= 1) {
+		return nil, errors.New("--load must be above 0, and --steady and --rollout at least 1")
+	}
+	start := s.SteadyS
+	for _, p := range ramp {
+		start += p.Seconds
+	}
+	events, seconds, err := s.events(start)
+	if err != nil {
+		return nil, err
+	}
+	traffic, first := w.Traffic, w.Traffic.Phases[0]
+	traffic.Phases = nil
+	for _, p := range append(ramp[:len(ramp):len(ramp)], workload.Phase{Seconds: s.SteadyS + seconds, Load: 1}) {
+		first.Seconds, first.Load = p.Seconds, p.Load*s.Load
+		traffic.Phases = append(traffic.Phases, first)
+	}
+	var all map[string]any
+	if err := json.Unmarshal(w.Text, &all); err != nil {
+		return nil, err
+	}
+	all["traffic"], all["events"] = traffic, events
+	return json.Marshal(all)
+}
+
+// events returns those from start on, and how long the traffic lasts after start.
+func (s Scenario) events(start float64) (events []event, seconds float64, err error) {
+	rollout := func(at float64) event { return event{"at_s": at, "do": workload.Rollout} }
+	strike := func(at float64, do, target string, lasting any) event {
+		return event{"at_s": at, "do": do, "target": target, "for_s": lasting}
+	}
+	switch s.Name {
+	case Steady:
+		return nil, 0, nil
+	case Rollout:
+		return []event{rollout(start)}, s.RolloutS, nil
+	case Full:
+		last := start + 2*s.RolloutS
+		return []event{
+			rollout(start),
+			{"at_s": start + s.RolloutS, "do": workload.BadRelease, "percent": 10},
+			rollout(last),
+			strike(last+10, workload.Kill, "machines:1%", nil),
+			strike(last+10, workload.Partition, "machines:1%", 20),
+			strike(last+15, workload.Kill, workload.Leader, 20),
+		}, 2*s.RolloutS + max(s.RolloutS, 45), nil
+	case Tail:
+		events = []event{rollout(start), rollout(start + 2.5*tailEveryS)}
+		for i, f := range [][2]string{
+			{workload.Pause, "machines:1"}, {workload.Slow, "machines:1"}, {workload.Loss, "machines:1"},
+			{workload.Pause, workload.StoreLeader}, {workload.Kill, "machines:1"},
+		} {
+			events = append(events, strike(start+2+float64(i)*tailEveryS, f[0], f[1], tailFaultS))
+		}
+		return events, max(s.RolloutS, 5*tailEveryS+5), nil
+	}
+	return nil, 0, fmt.Errorf("--scenario is %q, but must be %s, %s, %s or %s", s.Name, Steady, Rollout, Full, Tail)
+}
