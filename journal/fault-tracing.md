@@ -37,7 +37,7 @@ so I put it down to the other seven. Alone, on later code (87c9070) with a new l
 
 ## The goals at peak load
 
-[Guarantees](../docs/guarantees.md#goals) has the figures. Every goal but the hold was met in five runs: one before f4ffe22, without the probe, two at it, and two at 87c9070,
+`docs/guarantees.md` at ff403fc has the figures. Every goal but the hold was met in five runs: one before f4ffe22, without the probe, two at it, and two at 87c9070,
 after changes to the limiter and the store. The last two were the quietest, yet in them a lost machine twice left booking p99 at over three times what it had been (12 to 40 ms and 15 to 52 ms;
 each is 1.5 s of bookings). I count that as back, since faults of managers alone, which no request waits for, moved it nearly as much. The benchmark now counts
 every short route, not only bookings, and one partition outlasts the 8 s for which a call waits.

@@ -31,7 +31,7 @@ At 8,800 writes/s the wait for a batch was 0.42 and the commit 2.8. So the cheap
 ## Options
 
 1. **The leader answers**, as before.
-2. **The follower sends a receipt.** Kept. [The manual](../docs/store.md#how-a-write-is-answered) describes it.
+2. **The follower sends a receipt.** Kept. [The last section](#the-exact-rules) describes it.
 3. **The client writes to the leader and one witness at once**, as in CURP. [The prototype](patches/store-witness.patch) is unsafe, and only bounds the gain: its leader answers before its own sync,
    and it ignores conflicts, which need the slow path and are the rule for a hot key.
 
@@ -91,3 +91,25 @@ Each of the nine new rules has a scripted case that fails without it. We broke s
 
 `TestPowerLossAtOneHolderOfARelayedWriteAndAWipeOfTheOther` passes, and finds 5 violations if the leader relays before its sync, and 588 if the follower does. The simulation of recoveries has
 the episode `lose-relayer`. `TestUpgradeUnderLoad` passed from a65e469. New clients were not run against a shard that still has old servers.
+
+## The exact rules
+
+These are as of ff403fc.
+
+The leader gathers writes into a batch, and the batch is synced on a majority before any of them is answered.
+
+| shard | who answers | round trips |
+| --- | --- | --- |
+| three embedded servers, if the write is applied and its process sends the shard over 25 writes a second | the follower that completes the majority | 1.5 |
+| any other case on the embedded engine | the leader | 2 |
+
+A busy process keeps one more connection to each of the three servers, on which the follower sends it a *receipt*. The leader's own
+replies follow within 20 ms, several to a packet. So a receipt that is lost costs at most 20 ms, and the process then does without receipts for a second.
+It also does without them while it lacks a connection to any of the three, as during a restart or an upgrade from a65e469.
+
+1. The leader sends an entry and syncs it, side by side.
+2. Once its own sync is over, it sends one follower a *relay*: the entry's term and index, and a message. That follower must be trusted and hold its seat.
+3. The follower gives out the message once it has synced that leader's log as far as the entry.
+
+A relay is not logged or sent again. The leader's reads wait for every entry whose relay it has sent, so they see whatever a follower has announced.
+Groups of other sizes send no relays, and neither does a leader to a follower that runs a65e469.

@@ -40,3 +40,34 @@ The notes were logged at most every 10 s before a cut. A leader that was killed 
 Then 200 good rollouts ran on five clusters, each pinned to two cores of a host at a load average of 50 to 150, with bursts and a fault at every second rollout.
 46,143 of their 1,175,806 requests were not done, and some rollouts had a p99 of 9 s. None was rolled back, and no check was broken. In three of the runs
 the generator fell behind, so their latencies mean nothing. How many of the 200 verdicts were `doubtful` was not recorded.
+
+## The exact rules
+
+These are as of ff403fc.
+
+Each route is compared with the route of the same pattern, in the old version's worst 3 s of its last minute of traffic.
+
+| sign | a version is bad if |
+| --- | --- |
+| errors: a 5xx answer, or the outcome `failed` or `unknown` | Their share is over twice the old one plus 1%, by more than chance allows, and stays so for 5 s. It takes 2 or 3 s if nearly all requests fail |
+| crashes | Its processes exit with an error 3 times, on 2 machines or on the only one, plus twice for each such exit of the old version |
+| latency | Three requests in four take over 3 times the old median plus 100 ms, for 8 s from the cut on. The route needs 5 requests a second |
+| CPU | It is that slow for 20 s because of queues, and uses 2.5 times the CPU for each answer, with no more traffic |
+
+Refusals, replays and requests whose client has left are not errors. A slower tail alone is never held against a version, since good rollouts have one too.
+
+### What is excused
+
+Rolling back a good build is the worse mistake, so these do not count against one:
+
+| cause | how it is known | what is excused |
+| --- | --- | --- |
+| a machine is lost, silent or back; a process is killed by a signal | the leader sees it | ten times that machine's share of the requests, from 2 s before until 3 s after |
+| the store is in trouble, or a module has no replica | the leader sees it | everything, for the same time |
+| overload | queues or refusals are over twice what they were | errors in up to 90% of requests |
+| a dependency that fails before the cut | the old version's requests fail too | the routes that it affects |
+| a dependency that fails after the cut | the new version's first requests went well, and a bad build fails from its first | those routes, and others unless they failed at once |
+| an old version that was worse | it failed over 1.5 times as large a share of all requests | everything |
+
+A route that is new, or that had no requests, has nothing to be compared with. It is blamed only if nine in ten of all requests fail.
+The leader logs its figures during a rollout, so a new leader goes on with them and begins the watch again.

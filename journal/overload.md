@@ -313,3 +313,52 @@ In a closed loop the callers who are served come straight back as new, and starv
 
 The rates do not differ beyond the noise. `-cpu 2` restores the earlier best rate on a faster host. Without it, 17,000 retrying clients overflow two lines of 8,192 and their own descriptors, and two runs kept 79 and 70%.
 With 24 machines on two cores, one run each, recovery took 5.5 s with the old design and 3.1 s with the new, and 3,460 and 2,713 attempts were lost.
+
+## The exact rules
+
+These are as of ff403fc.
+
+Each gateway watches how long each route's requests spend in queues, at any depth of their calls. Waiting for the store
+counts; time that a handler spends working or sleeping does not. When that stays about 100 ms over the usual, the gateway limits the
+route's requests in flight, and the rest wait at the gateway. A waiting request has run nothing, has no version yet, and has not
+claimed its key. It is `refused` only after 3 to 3.5 s, or after the route's `Timeout` if that is shorter. The timeout itself starts when
+the wait ends.
+
+| while | who goes first | queue inside the cluster | clients see |
+| --- | --- | --- | --- |
+| a delay is under 850 ms, at the usual rate | hardly anyone waits | the delay | A stall or a slow disk, with little added |
+| a backlog may yet clear | the oldest | 100 ms, plus a quarter of the longest wait; up to 850 ms to keep the usual rate | Late answers and no refusal, as after a burst or a 2 s stall |
+| someone has waited 3 s, or waits have been over 1 s for 10 s | the newest | 70 ms, plus 30 ms for each multiple of the capacity that is offered | Most answers come promptly; the excess is refused |
+
+Clients that give up in numbers also bring the last stage. It ends when nobody waits, and nobody has been refused for 3 s.
+A client should honour `Retry-After`, and allow 4 s beyond a route's own time before it gives up.
+
+- **Shares.** Routes and gateways that meet the same queue serve about the same fraction of their requests.
+- **Hot keys.** If only some requests meet a queue of over 850 ms, and they share a path or one of their first seven query
+  parameters, they get a line of their own. So a saturated owner of a key costs refusals for that key alone.
+- **Retries.** Refusals go out on the half second, by the wall clock. Retries that are sent at once, or exactly after `Retry-After`, come back together,
+  and newer requests pass them. This needs the gateways' clocks to agree to some tens of milliseconds; nothing else does.
+- **A backlog.** In the last stage, requests that have waited over 1 s take only half the limit while there is a queue, which leaves room for new ones.
+- **A new gateway** starts 128 requests, and four more for each that ends. Any others wait up to 2 s for news, and are refused only if there is a queue.
+  So one that restarts during an overload is not swamped.
+- **An outage.** While nothing gets through, up to four requests a second go over the limit. Once one is prompt, those that are still stuck no longer count.
+
+### What it does not do
+
+- A refusal costs a whole HTTP exchange, and a request that is retried for 10 s is refused three times.
+  So at 2× with retries, and at 4×, the rate can fall short of 90% when a request costs 1 ms.
+- Retries keep the load above the capacity for about 7 s after new requests have fallen. A new request that arrives among them is taken for one.
+  The Go client spreads its retries out, for a minute. In a model with only such clients, recovery from 40 s at 2× took that long.
+- An outage leaves a backlog, and links resume up to its length later, as TCP backs off. If the backlog then takes over 3 s to clear, some of it is refused.
+- A gateway that starts during an overload takes that queue for the usual delay. Until the overload ends, it serves about twice its share.
+- A waiting request holds a connection and about 32 KiB. Clients that retry for 10 s need 11 s of the excess rate in connections. Once a
+  gateway's line is full it refuses at once, and retries then cost much more.
+- On a starved machine, a refusal can take over 4 s to arrive. At 2× with retries, up to 0.2% of the attempts ended neither answered nor refused.
+- A hot key is not found if it is only in a body or a header, or if each gateway sees it less than about once in 2 s. Nor is a
+  route limited while fewer than a third of its requests are delayed. The owner's queue can then grow until they time out.
+- Routes that wait long on something outside are limited late. In a model with half the requests sleeping 2 s, p50 at 2× was
+  about 240 ms. Once the load had been at 0.7 for 2 s, answers took up to 0.7 s, or 1.8 s after 4×.
+- A delay of more than about 850 ms over the usual is taken for overload even if load is not its cause, as with a very slow disk.
+  In a model, a lasting 1.5 s left 25 to 35% of the requests served.
+- A first deploy has no profile, and so carries less until it has been regrouped. The line absorbs about 3 s of the shortfall.
+- A response that streams is not measured, and stops counting once it begins.

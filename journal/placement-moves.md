@@ -94,3 +94,25 @@ the place where it stops is itself a legal layout, and is offered.
 (`BenchmarkApart`); undoing it restored both. With 60 real nodes on one host at 1,500 requests/s the counts were the same:
 2.98, 7.0, and 3.02 between 20 and 30 s after the undo, with no request left undone. That host was too busy for its latency to
 mean anything, and the experiment has not been run on separate machines.
+
+## The exact rules
+
+These are as of ff403fc.
+
+| Event | Response |
+| --- | --- |
+| First deploy | Each module is measured alone on an empty machine, on all machines at once. Then they are packed into few shapes with equal counts, in the order given to `Main` |
+| First traffic | After 4 to 6 s (12 to 40 s if requests are few) the modules are regrouped, and once more 6 s after that if it pays. A few early requests are forgotten when real traffic comes |
+| New version | It starts from the serving version's layout, traffic profile and machine speeds, matched by name. Every module is measured again, mostly where it will stay. The layout is repaired if modules were added or grew |
+| Rollout under way | As `freeze`, and a move under way takes nothing more out of routing. Only the first regrouping goes ahead, and the new version learns the traffic from the old |
+| The mix of routes changes | Weights shift within seconds. A mix that lasts more than about 15 s is planned for, together with those of the last 10 minutes. So is a shorter burst, once it has failed requests three times |
+| A better layout is found | It is adopted if it saves at least 4% of a request's cost (2% if that pays for the move in 12 s and no machine is saturated), once the loss from staying has reached the price of the move. If the mix is unchanged and the machines report balance (within 1.22 times the mean, or 1.12 on a nearly full fleet), it must also cut the cost of remote calls and hops by 15%. Each move doubles that price, which fades over 5 minutes |
+| Machines are saturated and requests fail | The loss counts up to 21 times faster, and saturated modules keep their replicas during the move. A fleet that is overloaded evenly stays put |
+| A machine slows down | Its shape gets less work within about 10 s. If it runs a keyed or limited module, it swaps places with a faster one once that pays |
+| A machine goes silent | It gets no work, and no other machine changes for 30 s, unless a module has lost its last replica. If it returns within 10 minutes it gets its old shape |
+| A machine joins | It copies the busiest shape |
+
+A move fails no request. A module starts in its new place first if there is memory, leaves routing only while enough
+other replicas serve, and stops 1.5 s after that, when its calls have ended. A tenth of each shape's machines change at
+once on a half-busy fleet, and up to a third on an idle one or for a gain above 25%. The first regrouping, and one out of overload, take half of
+the fleet at a time. On a nearly full fleet, modules are lodged on other machines meanwhile. The manager logs each decision as `placement`.

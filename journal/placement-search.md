@@ -94,3 +94,27 @@ make a new peak, and the same run stays between 1.08 and 1.11.
 On one generated program of 40 modules the cheapest layout made 3.5 remote calls with its busiest machine at 2.2 times the
 mean, and the chosen one 6.2 at 1.34. That looked like a bug: waste raises the mean, which flatters the ratio. It was not.
 The busiest machine's absolute load fell by 23%, and the machines left saturation.
+
+## The exact rules
+
+These are as of ff403fc.
+
+The planner minimises, for a mean request:
+
+- the CPU of remote calls and of gateway hops to another machine;
+- their time on the critical path, weighted by the square root of each route's share, so that a rare route is not starved;
+- the further calls that routing needs to even the shapes out when the fleet is full, and half to four fifths of the CPU by which the busiest still exceeds the mean;
+- CPU above 1.5 times the mean under a burst on any one route;
+- small charges for each shape, keyed owner and isolated process, and a large one for a module with one replica.
+
+The cost of a remote call, and CPU that samples miss, are fitted to what the machines report, less what they use when idle.
+The fit compares means over about 12 s, so a load that comes in pulses does not skew it. Reports from during a move or a rollout are left out.
+Other work is counted, and priced in remote calls:
+
+| Work | Remote calls |
+| --- | --- |
+| HTTP at the gateway | 0.9, and 1 more with an idempotency key |
+| From the gateway to a process | 0.25 on its own machine, and 1 on another |
+| An operation on a table | 0.4 |
+
+A search holds up that version's repairs, but never a lease, for as long as it runs. The first for real traffic takes three times as long as others, unless a fleet of over 24 machines is overloaded.

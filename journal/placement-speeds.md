@@ -85,3 +85,22 @@ A dearer charge for each shape took them from 7.6 to 6.9.
 
 Only a load balancer can remove the hops. With HAProxy checking each route's health they fell to 0, and packets from 12.8 to 11.0 a request, but booking p50 went from 33 to 36 ms in that one pair of runs, and the machines ranged from
 26 to 58% busy against 40 to 62. A check that carried a weight, such as HAProxy's agent check, would let the planner balance through it. That needs a port of its own, and was not built.
+
+## The exact rules
+
+These are as of ff403fc.
+
+A machine's *speed* is the work that it counted (requests, runs, and its end of each message) for each second of CPU, against the fleet's mean. It is measured
+from the first few seconds of traffic, and a shape can do as much as its machines' speeds add up to.
+
+When the modules are regrouped, each shape gets machines as fast as its work needs. Shapes with a keyed module, or with one at its replica limit, count as 15% busier,
+since their calls cannot go elsewhere. Machines are swapped only within a zone.
+
+Every 2 s, routing weights price each shape's CPU by the queue that it would have. An idle fleet spends remote calls only on a shape above about 1.3 times the mean. At 70% busy, shapes
+may lie about 15 points of CPU apart, and at 85% about 7. Weights stay as they are unless a change would move some shape's CPU by 5%, or the busiest's by half that.
+Speeds take up whatever a shape's measured CPU differs from the plan, so the weights correct the model's errors too.
+
+- Speeds are not measured during a move or a rollout, while requests fail, or while they take under 5% of the fleet's CPU. A machine under half as fast as the mean stays
+  the busiest, since its gateway gets as many requests as any other.
+- A call costs a nearly idle machine two to four times what it costs a busy one, so a layout chosen at low load gives too little weight to the modules' own CPU. Weights make up for it.
+- Callers spread a hot key over up to 8 owners, and use four times as many, but at most 16, in place of owners that lag. The planner takes their shape to be busier by as much as its machines are more uneven than others, up to 1.5 times.

@@ -238,3 +238,19 @@ They cannot be told apart, and the variant was not kept. In most of these runs t
 
 What is left has no one cause. At 70% of the best rate these cores are already about 80% busy, because a lighter load shares fewer wake-ups, and a booking waits some fourteen times for one of them. A rollout adds 2 to 8% of the CPU for most of its
 length. A smaller share would make it longer, which flatters the ratio and helps nobody.
+
+## The exact rules
+
+These are as of ff403fc.
+
+| work | pace |
+| --- | --- |
+| copying the binary | 16 MiB/s to a manager. A machine begins at 2 MiB/s, and reaches 16 after 48 MiB. A manager sends to 20 machines at once, and a machine to 4. A first binary has no limit |
+| placing green | none, if blue's layout was chosen for traffic and is still legal: green keeps it |
+| starting green, and opening its modules | 4% of the machine for the first 0.4 s of CPU, rising to half of the CPU that is spare. A machine under 35% busy gives the difference at once. However busy it is, the limit rises to all of it in 90 s of being held to it |
+| touching green's memory | it comes from the node's reserve, in huge pages, and costs about 0.1 s of CPU for each GiB, against 3 s |
+| touching green's room for garbage | at 5% of a core, once its modules have opened |
+| blue's exit | as green's start, but within 30 s. It frees its memory in steps over up to 4 s, and the node takes each back for the reserve |
+
+The node keeps these shares by stopping and continuing the process, so `ps` may show it as stopped, for up to 100 ms at a time. Each start, round of modules
+and exit begins with a stop of random length, so that machines work out of step. A green that runs all its modules is never stopped.

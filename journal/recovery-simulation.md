@@ -57,3 +57,27 @@ The last row is the control: plain faults were always survived. The restore of a
 
 We had expected the fixes to be green or red outright. Instead each of these showed in few runs, and only with a particular timing.
 At bef0109, 500 seeds that had not been run before (1050 to 1549) passed. The last three faults each took over 200 seeds to show, so rarer ones may remain.
+
+## The exact rules
+
+These are as of ff403fc.
+
+`internal/store/sim` runs real managers, store replicas, tables and ledgers in one process, on a simulated network and clock. Three machines write
+all the time, and keep their caches and shard maps, while an operator works through three of these procedures in each run.
+
+| `-episode` | what happens | what may be lost |
+| --- | --- | --- |
+| `recover-shard`, `recover-twice` | A shard goes on from one lagging disk, and then from a still older one | that shard's writes since the disk fell behind |
+| `recover-giver`, `recover-taker` | The same, back to before or during a `shard add` | the same; older records of the new shard only if the managers report it |
+| `recover-managers`, `restore-managers` | The managers forget a `shard add` or a `replace` | nothing |
+| `fault-in-move` | A replica or manager crashes or is cut off while slots move | nothing |
+| `restore-elsewhere`, `back-up-two-owners` | A backup taken under load, perhaps in a move, is restored, with any backup of the managers | writes since the backup |
+| `lose-shard` | A shard loses every disk, and is reset or restored | that shard's records, or writes since the backup |
+
+After each, every machine must serve, and every other confirmed write must be there exactly once, for a new client and for an old one. No revision may have had
+two values, a scan must meet every record, a restored backup must be of one instant, and no key may replay `done` for a write that a restore removed.
+
+A seed fixes the workload and the procedures, but not Go's scheduler, so a failure may need a few runs to repeat. The simulation has no gateway, deploy, schema change or PostgreSQL.
+
+    go test ./internal/store/sim -seeds 200     # about 3 s of CPU a seed; 10 seeds by default, and 1 with -race
+    go test ./internal/store/sim -seed 7 -v     # one run, with the servers' logs

@@ -88,3 +88,28 @@ The Go client used to give each hop a new key, and reported a refused second hop
 | **What was seen; else the origin, if a browser must have passed a preflight; else `*`** | Chosen. |
 
 Remembering refusals as well keeps the gateway silent for programs without CORS, and for those whose proxy adds the headers.
+
+## The exact rules
+
+These are as of ff403fc.
+
+Middleware never sees the gateway's own answers, such as 409, 422, 500, 503 and 504. For those, each gateway remembers the most
+that the newest version has allowed each origin, on any route. The first row that applies decides:
+
+| the request's origin | the gateway allows |
+| --- | --- |
+| has had answers, and none allowed it | nothing |
+| has been allowed with credentials | that origin, with credentials |
+| passed a preflight, perhaps at another gateway: the request has `Sec-Fetch-Mode: cors`, and a key, a JSON body, or a method such as `PUT` | that origin, with credentials |
+| has been allowed without credentials | that origin, without credentials |
+| has had no answer from this gateway | `*`, which browsers do not accept for a request with credentials |
+
+Releases up to a65e469 compared only `Authorization`, `Cookie`, `X-Api-Key` and the declared headers, and did not record whether a request had others.
+Their keys never run again. While one of their answers is kept, an upgraded gateway compares what they did, and then:
+
+| the retry | gets |
+| --- | --- |
+| has a key that `CallerHeader` scopes | the answer |
+| has another header that could be a credential: any that is compared, beyond the likes of `Accept`, `Content-Type` and `User-Agent` | `unknown` |
+| has the first attempt's `Authorization` or `CredentialHeader` | the answer |
+| has neither | the answer, unless it sets a cookie or is marked `private` or `no-store` in `Cache-Control`; then `unknown` |

@@ -85,3 +85,32 @@ In the second run we logged every wait of over 15 ms: 48 log syncs (991 ms in al
 leader (138 ms), and 13 times that a sleeping goroutine woke late (259 ms). The last garbage collections marked for 18 to 51 ms.
 Slow syncs are the largest part. Three replicas, their flushes and other work shared one disk, and we did not separate them.
 For the store, [they were separated later](store-speed.md). Its shards no longer apply commands as this benchmark does.
+
+## The exact rules
+
+These are as of ff403fc.
+
+DIR/log/       the Raft log, in numbered files of 16 MiB (a manager's: 1 MiB); the only thing synced on a commit
+    DIR/state/     Pebble, with its own log off; after a crash it is replayed from DIR/log
+    DIR/staging/   a snapshot that is arriving
+
+- Log files, the state, snapshots and backups each carry a format version, and all have checksums. A replica does not start
+  on a newer format or on a damaged log. Empty its directory, and it copies the state from the others.
+- The log is trimmed to two files once it has six. The next file is written ahead once 1/256 of the present one is used. Before that, a file
+  that gets under 256 bytes a second is ended after 5 s, so a quiet log stays at a few KiB. The write that ends a file waits for two more syncs.
+- A shard holds the effects of its last 12 to 20 MiB of commands in memory, and gives them to Pebble in bulk.
+- Compactions rest for three quarters of their time while they keep up, and less the further they fall behind.
+- A snapshot is streamed only to a member that the log cannot bring up to date. It replaces the state atomically, and needs
+  room for both copies until then.
+
+| what | limit |
+| --- | --- |
+| One command | 8 MiB |
+| Commands waiting to commit | 64 MiB, then refused |
+| Reads waiting for a quorum | 65,536, then refused |
+| Applied log in memory | 16 MiB (a manager: 1 MiB); up to 32 times that on a leader, for a member that is catching up or was heard in the last 30 s |
+| Log on disk | about 110 MiB (a manager: 7 MiB), plus what is written while the state is flushed |
+| Quorum rounds | 1,000 a second, in bursts of 8; waiting requests share a round. A shard paces its writes itself, and its reads get what is left or ride on a write |
+
+A shard's leader sends each batch at once only to the followers that its commit needs, those that are furthest on. The others get the log
+every 10 ms, or every 16 KiB. So a follower that stalls can delay commits once, by 10 ms. The managers send to all at once.

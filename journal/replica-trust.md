@@ -132,3 +132,29 @@ The consensus simulation could not find it: its nemesis never destroys the only 
 | **Kept:** ignore a learner's answers until its admission has committed | One condition, and no change of format. A catch-up starts up to a heartbeat later. 40,000 seeds pass |
 
 The price: if two members of three come back empty within a second, under a healthy leader, the group now waits for `recover` although nothing was lost. The docs always said that it would.
+
+## The exact rules
+
+These are as of ff403fc.
+
+A replica cannot tell that its disk is old, so after every start it is *suspect*: it gets the log, but its votes and
+acknowledgements count in no quorum. It becomes *trusted* in one of two ways.
+
+1. **Admission.** The leader logs the replica's new incarnation, and a majority commits that entry without it. Only then does
+   it send the log or the state, so a deposed leader cannot fill empty disks and hide their loss. The replica
+   applies the entry and, if it is a manager, fetches the binaries. It never votes in that term or an earlier one.
+2. **A ballot**, when there is no trusted majority. Every member votes, in a term above its own and with Raft's log
+   check. Then every member confirms, in the same incarnation. Each is trusted once it holds the winner's log. A manager
+   fetches missing binaries afterwards.
+
+A leader sends a heartbeat every 100 ms. A follower stands by a silent leader for 700 ms, and an election needs a majority
+that has lost it too, so one slow or cut-off member starts none. Safety depends on no clock.
+
+`internal/replica/consensus` has no clock, socket or disk. Its tests drive it through loss, delay, reordering, duplication,
+old messages, partitions, pauses, stalls, restarts, lost unsynced writes, empty and old disks, replacements and deaths. They
+check that nothing committed or relayed is lost, that a term has one leader, that a refused command never runs and that confirmed reads are
+linearizable. Then they heal the group and require progress.
+
+    go test ./internal/replica/consensus                                               # 4,000 seeds; 200 with -race
+    go test ./internal/replica/consensus -run 'Simulation$' -seeds 1000000 -timeout 0  # about an hour of CPU
+    go test ./internal/replica/consensus -run 'Simulation$' -seed 93 -v                # replay one, with a trace

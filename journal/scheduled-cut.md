@@ -135,3 +135,22 @@ the same grant raises the record again, so it changes nothing.
 
 **What was lost.** The 12 s had hidden work: touching green's room for garbage, and opening its last connections. Both now come before readiness or right after it. A build that
 crashes some seconds after it starts used to be dropped in that wait, and is now cut to.
+
+## The exact rules
+
+These are as of ff403fc.
+
+With each lease, a gateway gets the right to admit to blue *for* some time and, once the cut is logged, to green *after*
+some time. It asks more and more often as the cut nears, so the two bounds close in on the instant, and holds the
+requests that arrive between them.
+
+Rights that were granted earlier would outlast the instant, so the leader recalls them: it tells every node to renew at once, and each
+confirms that it has given up its longer right. The instant is 450 ms ahead, and 0.5 ms more for each machine. If a gateway does not
+confirm in time, the others get their rights back before they need them, and the cut waits until that gateway answers or its right runs out.
+That is at most 12 s after it last renewed: 10 s on a slow clock, measured on a fast one. A machine that has been dead for longer delays nothing.
+
+Green starts its background work and jobs, and may write shared data, only after the instant. Each node tells its processes when its own
+right to green begins, and by then every right to blue has ended. Requests that blue admitted earlier may still be running.
+
+A new leader sends no orders until every machine has reconnected, or 3 s after the first did and 1 s after the last.
+Until then nodes keep the orders that they have. It does the same if most machines vanish at once.

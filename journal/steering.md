@@ -50,3 +50,16 @@ The [final figures](../docs/scale.md) miss the goal by far. Samples of each mach
 - **Blue's exit** takes a tenth of each machine for about 10 s. Refilling the reserve at 4% and not 20% (`freshShare`) gave 603 ms against 640 and 667, which is within the noise, so it was not kept.
 - **Fetching the binary** at 4 MiB/s made the slowest three seconds of a rollout on the rig. It is now 2 MiB/s, which was not compared on its own.
 - **A budget of 8 ms against 4** for sharing packets gave 11.1 packets against 11.75 on the rig, and the same booking p99. It costs a quote 4 ms at the median. Each is one run.
+
+## The exact rules
+
+These are as of ff403fc.
+
+| What | When | Effect |
+| --- | --- | --- |
+| Partners | Always | Each machine sends its calls for a shape to a few of its replicas, so that a few links are busy. A call goes elsewhere while its partner is backed up, or has lately left a call queued for 50 ms |
+| Weights | Some machine of a shape is over 35% busy | Each second, calls and keys shift to the machines of that shape that report less CPU. One that gets no calls and is still over 60% busy passes some of its gateway's requests on |
+| Fewer acknowledgements | A link between hosts has carried 32 messages. Linux only | Acknowledgements travel with data. Such a link uses Reno if the host's default is BBR |
+| Shared packets | The fleet is 35 to 75% busy, and in full above that | A request's messages may wait for 8 ms in all, and each for at most 3 ms or two round trips. A route with more than about five messages is never delayed |
+| A second choice | The process drawn by weight has two or more of the caller's calls of that route under way | The call goes to another planned shape, if that has fewer for its weight |
+| Rounds | A node or process has over 1,000 socket reads a second and needs at most about a quarter of its host's cores, and those have been over 85% busy for about 2 s. Linux only, and never on a single core | It looks at its sockets every 0.4 to 1 ms, not at each message, and lowers `GOMAXPROCS` to what it needs. For Larkspur that raises the best rate by about 9%, and a booking's median at that rate by 1 to 7 ms. If it slows clients that wait for each answer, it stops for 10 s |

@@ -63,3 +63,35 @@ one compaction instead of two did not help: p99 45 ms over 90 s. The cause was [
 Afterwards I raised the batches under way from two to four, for real networks, where a commit outlasts two intervals. On
 loopback it cost no CPU (233 µs a write at 5,000/s, 55 at 50,000/s). Its p99 over 90 s was 62 ms, run at the same time as
 the one above and on the same disk.
+
+## The exact rules
+
+These are as of ff403fc.
+
+- Reads and writes of one key are linearizable. There are no transactions across keys.
+- A write is applied at most once. The client sends it again, unchanged, until the shard gives a verdict. Its outcome
+  is unknown only if the caller's deadline, or 10 s, passes first, or if the shard starts empty meanwhile, as for a restore.
+  It is refused only if no copy can ever be applied.
+- A key's revision never names two writes: not after a delete or a move, and not after the shard has gone back
+  to an older state.
+- Once a version is gone, every shard refuses its writes.
+- Processes that contend for one key take turns. Each usually loses at most one round for each write, provided that it is back
+  within 25 ms. A turn waits for the next batch, but not for its commit, and a process's own writes do not wait for each other.
+
+A shard goes back to an older state after `placewell recover` from a replica that lagged, after a restore, and when its
+PostgreSQL database is restored or fails over to a standby that lagged. Processes may keep running through all of these.
+What they have cached from the lost writes cannot replace a later write, because the shard skips a random number of
+revisions with each new leader, each start of the database, and each load of records. The chance that one stale write
+meets its revision again is about 1 in 2^43.
+
+Expiry follows the shard's own clock, which runs at 10/11 of real time and stands still while no server serves. So a
+record lives about 10% longer than asked, and never less. With PostgreSQL the clock is the database's, and setting that
+forward ages records by at most 1 s each time.
+
+A shard's servers take turns by a lock, so a second adds availability, not speed. One that stalls loses the lock
+  within about 1 s. A server waits 1.2 s for the lock, so a commit that takes longer fails the other servers' attempts.
+
+A shard's tail comes from a shortage of cores before anything else, so leave about a third of them idle. Storing recent rows, flushing and
+compacting them all go in stints of half a millisecond. Their rests are up to 12 times as long, and shrink if they fall behind.
+
+A busy server starts a batch every millisecond, and up to 16 may be committing at once.

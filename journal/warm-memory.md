@@ -73,3 +73,15 @@ No run had a cgroup's limit.
 | Compressing the binary | Not built. `perf` put a fetch at about 0.2 s, most of it in the node and not in the network |
 | Waiting less for the slowest machine | Not changed. In the run that we sampled, with warm memory, the machines finished within about 2 s of each other |
 | Moving calls away from a machine while it starts | Not built. All machines start at once, and the start is now 4% of each |
+
+## The exact rules
+
+These are as of ff403fc.
+
+| | |
+| --- | --- |
+| size | Twice the most that a version has held here in the last 5 minutes, up to `GOMEMLIMIT`, less what the processes hold |
+| under pressure | The kernel discards it with no I/O (`MADV_FREE`), before it kills anything. The node fills it again once memory is free, and a rollout before that is slower |
+| filling | Only from free memory. It takes about 15 s on an idle machine, and 1.5% of a core for some minutes on one that is over half busy |
+
+`GOGC` is adjusted after collections, up to 100, to leave room for 32 MiB of garbage a core, or for twice the memory that holds pointers if that is more.

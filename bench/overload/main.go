@@ -1,6 +1,6 @@
 // Overload measures a cluster of real processes past its capacity. It finds the
 // best rate, and then sends the workload's phases with that rate as load 1.
-// docs/http.md describes the figures.
+// journal/overload.md has its figures.
 package main
 
 import (
