@@ -18,6 +18,8 @@ func TestTheDashboardFollowsARealCluster(t *testing.T) {
 	b := openTab(t, strings.TrimSpace(output()))
 	b.expect(`[text("header .good"), count(".notice.bad")]`, "none|healthy|none|3 of 3|1 of 1|3 of 3,0")
 	b.expect(`text(".when b")`, c.status().Rollouts[0].Cut.UTC().Format("2 Jan 15:04:05.000 UTC"))
+	expect(t, c.Machines[0].Gateway+"/count/a", "0")
+	b.await(`/ \d.*%$/.test(text(".slowest"))`)
 
 	c.ok(c.deployment(`crashing = true`, "--judge-for", "0")...)
 	send(fresh, http.MethodGet, c.Machines[0].Gateway+"/greet")

@@ -102,6 +102,8 @@ func TestUsersTextStaysText(t *testing.T) {
 	b := openDashboard(t, dashboardtest.Troubled(12, 60, func(text string) string { return text + markup + strings.Repeat("W", 200) }))
 	b.screenshot("markup")
 	b.expectReadable()
+	b.click(".slowest")
+	b.await(fmt.Sprintf(`text("#time li").includes(%q) && count(".planted") == 0`, markup))
 	b.click(".node")
 	b.await(`count(".node.chosen") == 1`)
 	b.expect(`[count(".planted"), count("body script"), typeof ran]`, "0,0,undefined")
@@ -173,6 +175,10 @@ func TestTheFirstScreenTellsOfTroubleAndRollouts(t *testing.T) {
 	b.expect(`text("article:first-of-type h3").startsWith("Version 42 starting") && seen(all("article p")[0])`, true)
 	b.expect(`text("#queue b")+text("#queue > .quiet")`, "Version 43|Version 44|Version 45|Version 46"+
 		"The queue holds 5 more; placewell history lists them.")
+	b.expect(`text(".slowest").split("|")[3]`, "module3 60%")
+	b.click(".slowest")
+	b.await(`text("#time li") == "6.0 ms module0|2.5 ms (network)|1.5 ms (store)"`)
+	b.screenshot("route")
 	b.click(`#down a`)
 	b.await(`text("tr.chosen a") == "web-3" && seen(all("tr.chosen a")[0])`)
 

@@ -38,6 +38,19 @@ Looking at real pages found what assertions had not: Larkspur's graph filled two
 bands, and one machine's module list squeezed the column of troubles to a word's width. Names were first cut to 12 letters; with a wider
 font they ran into the replica count, so they are now cut by width.
 
+## A page that does not mislead
+
+A model-labelled trial as an operator, in a real browser, found that the page could stay green while it was frozen or the program was crashing.
+
+- **Selected text** used to freeze the whole page, so that a refresh would not drop the selection. A warning alone would have left the header stale.
+  Now each part of the page is replaced separately, and only the parts that hold the selection wait, outlined.
+- **A stalled connection** never failed the fetch, so nothing warned. The page now warns after 3 s, since a silent store server alone costs a
+  refresh 1 s. It gives up after 12 s, so that the command's own error, which comes after 10 s, can arrive first.
+- **The rollout's bar** showed elapsed time on the scale of the longest rollout, so the active one was often full. It now shows ready processes
+  against a mark for the cut. Ended rollouts have no bar, because one picture with two meanings was the fault.
+- **A crash** is red while the process has a problem, and amber once it runs again. A status has no time of the last crash, so the amber stays
+  for as long as that process's count does.
+
 ## Measuring it
 
 Our first runs used Larkspur's real memory limit on 6 machines. Three runs got placements with 5.5, 8.0 and 8.4 remote calls a booking, so

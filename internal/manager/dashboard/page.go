@@ -29,7 +29,7 @@ type figure struct{ Label, Value, Tone, Note string }
 
 // focus is what the operator has clicked on.
 type focus struct {
-	Module, Machine string
+	Module, Machine, Route string
 	// Group is a group's name, and modules is what it or Module stands for.
 	Group   string
 	modules []string
@@ -51,7 +51,7 @@ type group struct {
 const colours = 10
 
 func newPage(v View, query url.Values) page {
-	p := page{View: v, Replicas: v.ModuleReplicas(), Focus: focus{Machine: query.Get("machine")}}
+	p := page{View: v, Replicas: v.ModuleReplicas(), Focus: focus{Machine: query.Get("machine"), Route: query.Get("route")}}
 	for i, shape := range v.Shapes {
 		g := group{Shape: shape, Name: strconv.Itoa(i + 1)}
 		if i < colours {
@@ -68,7 +68,7 @@ func newPage(v View, query url.Values) page {
 		p.Groups[i].Faded = p.Focus.fades(g.Modules)
 	}
 	p.Graph, p.Fleet = newGraph(v.Edges, p.Groups, p.Focus), newFleet(v.Machines, p.Focus)
-	p.Traffic, p.Timeline = newRouteTable(v), newTimeline(v)
+	p.Traffic, p.Timeline = newRouteTable(v, p.Focus), newTimeline(v)
 	p.Mates, p.Events = matesOf(p.Focus.Module, v.Shapes), newEvents(v)
 	p.Figures = figures(v, p.Fleet, p.Events.Conditions)
 	return p

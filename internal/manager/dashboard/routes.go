@@ -41,6 +41,23 @@ type routeRow struct {
 	// These are SVG paths.
 	P50, P99, Rate, NotDone string
 	PeakMS, PeakRate        float64
+	// Chosen is set if all the parts of its time are shown, and not only the largest.
+	Chosen bool
+	Parts  []timePart
+}
+
+type timePart struct {
+	admin.TimePart
+	Share float64
+}
+
+func timeParts(t *admin.RouteTime) (parts []timePart) {
+	if t != nil && t.MeanMS > 0 {
+		for _, p := range t.Parts {
+			parts = append(parts, timePart{p, p.MS / t.MeanMS})
+		}
+	}
+	return parts
 }
 
 type mishap struct {
@@ -64,7 +81,7 @@ func sumOf(all []mishap) (sum float64) {
 	return sum
 }
 
-func newRouteTable(v View) routeTable {
+func newRouteTable(v View, f focus) routeTable {
 	t := routeTable{Window: shortestWindow}
 	for _, points := range v.History {
 		if len(points) > 0 {
@@ -85,6 +102,7 @@ func newRouteTable(v View) routeTable {
 	}
 	for _, r := range v.Routes {
 		row := routeRow{Route: r, Lately: mishaps(r.Recent.Outcomes), Ever: mishaps(r.Outcomes)}
+		row.Chosen, row.Parts = r.Pattern == f.Route, timeParts(r.Time)
 		row.chart(v.History[r.Pattern], x)
 		t.Rows = append(t.Rows, row)
 	}

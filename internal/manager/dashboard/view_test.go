@@ -64,7 +64,7 @@ func TestOnlyTheLatestOfCloseCutsIsLabelled(t *testing.T) {
 		cut := v.Now.Add(-ago * time.Second)
 		v.Rollouts = append(v.Rollouts, admin.Rollout{Started: cut, Cut: cut, Ended: cut})
 	}
-	if bands := newRouteTable(v).Rollouts; bands[0].Crowded || !bands[1].Crowded || bands[2].Crowded {
+	if bands := newRouteTable(v, focus{}).Rollouts; bands[0].Crowded || !bands[1].Crowded || bands[2].Crowded {
 		t.Errorf("got %+v", bands)
 	}
 }

@@ -81,6 +81,9 @@ func Troubled(modules, machines int, text func(string) string) dashboard.View {
 			Pattern: text(fmt.Sprint("POST /route", i, "/{id}")), Outcomes: outcomes,
 			Recent: admin.Recent{PerSecond: 41_000, P50MS: 8, P99MS: 32, RemoteCalls: 2.4, Outcomes: outcomes},
 		}
+		r.Time = &admin.RouteTime{Samples: 120, Latest: now, MeanMS: 10, Parts: []admin.TimePart{
+			{Kind: admin.InModule, Module: name(i), MS: 6}, {Kind: admin.InNetwork, MS: 2.5}, {Kind: admin.InStore, MS: 1.5},
+		}}
 		for age := 595; age >= 0; age -= 5 {
 			p := traffic.Point{End: ago(age), Requests: 200_000 + random.Uint64N(9000), P50MS: 8, P99MS: 25 + 9*random.Float64()}
 			if i == 0 && age < 20 {
