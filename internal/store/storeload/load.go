@@ -102,7 +102,7 @@ func (l *load) run(ctx context.Context) error {
 			break
 		}
 		time.Sleep(time.Until(due))
-		tasks.Go(func() { task(l.stores[n%len(l.stores)], due) })
+		tasks.Go(func() { task(l.stores[mathrand.IntN(len(l.stores))], due) })
 	}
 	tasks.Wait()
 	return l.failed

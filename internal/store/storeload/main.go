@@ -21,7 +21,7 @@ import (
 type options struct {
 	workload, beside, engine, fault, cpus, profile string
 	rate, clients, size, cache                     int
-	duration, every, trim, keep                    time.Duration
+	duration, every, trim, keep, wake              time.Duration
 	fair                                           bool
 }
 
@@ -33,6 +33,7 @@ func main() {
 	flag.StringVar(&o.engine, "engine", "embedded",
 		"embedded (three replicas) or postgres (two servers, a primary and a synchronous standby)")
 	flag.StringVar(&o.fault, "fault", "", "kill or pause the serving server half-way")
+	flag.DurationVar(&o.wake, "wake", 0, "how long a pause lasts; by default, to the end")
 	flag.StringVar(&o.cpus, "cpus", "", "CPUs for the whole shard, as for taskset")
 	flag.StringVar(&o.profile, "profile", "", "directory for the servers' CPU profiles")
 	flag.IntVar(&o.rate, "rate", 50000, "operations a second")
@@ -69,7 +70,7 @@ func measure(ctx context.Context, o options) (err error) {
 	if !known {
 		return fmt.Errorf("there is no fault %q", o.fault)
 	}
-	s := new(shard)
+	s := &shard{meter: meter{conns: map[syscall.RawConn]int64{}}}
 	defer func() { err = errors.Join(err, s.close()) }()
 	if err := s.start(ctx, o); err != nil {
 		return err
@@ -84,7 +85,7 @@ func measure(ctx context.Context, o options) (err error) {
 		l.stores = append(l.stores, client)
 	}
 	if fault != 0 {
-		defer time.AfterFunc(o.duration/2, func() { s.signalServing(ctx, fault) }).Stop()
+		defer time.AfterFunc(o.duration/2, func() { s.signalServing(ctx, fault, o.wake) }).Stop()
 	}
 	ended := make(chan error, 1)
 	go func() {
@@ -97,7 +98,7 @@ func measure(ctx context.Context, o options) (err error) {
 		ended <- errors.Join(l.run(ctx), both.Wait())
 	}()
 
-	fmt.Println("    time      ops/s   p50 ms   p99 ms p99.9 ms   max ms errors  cores µs CPU/op switches/op max RSS MiB disk MiB")
+	fmt.Println("    time      ops/s   p50 ms   p99 ms p99.9 ms   max ms errors  cores µs CPU/op switches/op packets/op max RSS MiB disk MiB")
 	first := s.usage()
 	var total histogram
 	for last, tick := first, time.Tick(o.every); ; {
@@ -117,7 +118,8 @@ func measure(ctx context.Context, o options) (err error) {
 
 func report(label string, h *histogram, from, to usage) {
 	seconds, cpu := to.at.Sub(from.at).Seconds(), (to.cpu - from.cpu).Seconds()
-	fmt.Printf("%8s %10.0f %8.1f %8.1f %8.1f %8.1f %6d %6.2f %9.1f %11.1f %11d %8d\n", label, float64(h.count)/seconds,
+	fmt.Printf("%8s %10.0f %8.1f %8.1f %8.1f %8.1f %6d %6.2f %9.1f %11.1f %10.2f %11d %8d\n", label, float64(h.count)/seconds,
 		h.quantile(.5), h.quantile(.99), h.quantile(.999), h.quantile(1), h.errors,
-		cpu/seconds, cpu*1e6/float64(h.count), float64(to.switches-from.switches)/float64(h.count), to.resident>>20, to.disk>>20)
+		cpu/seconds, cpu*1e6/float64(h.count), float64(to.switches-from.switches)/float64(h.count),
+		float64(to.packets-from.packets)/float64(h.count), to.resident>>20, to.disk>>20)
 }

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"runtime/pprof"
 	"syscall"
+	"time"
 
 	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/store"
@@ -68,6 +69,7 @@ func serve(ctx context.Context) error {
 type shard struct {
 	dir       string
 	dialer    *rpc.Dialer
+	meter     meter
 	shards    *kv.Map
 	servers   []*exec.Cmd
 	databases []*localpg.Server
@@ -168,19 +170,23 @@ func (s *shard) startDatabases(cpus string) error {
 
 // client returns a client that has found the serving server.
 func (s *shard) client() (*kv.Client, error) {
-	client := kv.NewClient(s.dialer, rand.Uint64())
+	client := kv.NewClient(&rpc.Dialer{Credential: s.dialer.Credential, Network: s.meter.dial}, rand.Uint64())
 	client.SetMap(s.shards)
 	_, err := client.Get(context.Background(), common())
 	return client, err
 }
 
-func (s *shard) signalServing(ctx context.Context, signal syscall.Signal) {
+// signalServing signals the serving server, and after wake, unless that is 0, lets it continue.
+func (s *shard) signalServing(ctx context.Context, signal syscall.Signal, wake time.Duration) {
 	pool := rpc.NewPool(s.dialer, rpc.Target{Role: pki.Store, Service: kv.Service})
 	defer pool.Close()
 	for i, address := range s.shards.Shards[0] {
 		if conn, err := pool.Get(ctx, address); err == nil {
 			if _, err = kv.OpAwait.Call(ctx, conn, struct{}{}); err == nil && s.servers[i].Process.Signal(signal) == nil {
 				fmt.Printf("server %d: %v\n", i, signal)
+				if wake > 0 {
+					time.AfterFunc(wake, func() { _ = s.servers[i].Process.Signal(syscall.SIGCONT) }) // It may have been killed.
+				}
 				return
 			}
 		}

@@ -15,6 +15,7 @@ type usage struct {
 	at       time.Time
 	cpu      time.Duration // of all its processes
 	switches int64         // of context, by all their threads
+	packets  int64         // of the clients, in and out
 	resident int64         // of the largest
 	disk     int64         // of one embedded replica
 }
@@ -44,7 +45,7 @@ func switches(pid string) (total int64) {
 
 // usage skips the processes and files that vanish while it looks.
 func (s *shard) usage() usage {
-	u := usage{at: time.Now()}
+	u := usage{at: time.Now(), packets: s.meter.packets()}
 	for _, pid := range s.processes() {
 		stat, err := os.ReadFile("/proc/" + pid + "/stat")
 		if err != nil {
