@@ -57,7 +57,7 @@ func (s *Session) submit(key kv.Key, u *update) error {
 	s.mu.Lock()
 	p := s.pipelines[key]
 	if p == nil {
-		p = &pipeline{session: s, key: key, record: s.guesses.get(key)}
+		p = &pipeline{session: s, key: key, record: s.guesses.get(key), contention: s.guesses.contention[key]}
 		s.pipelines[key] = p
 	}
 	if len(p.waiting) >= maxWaiting {

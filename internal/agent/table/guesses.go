@@ -16,6 +16,8 @@ const (
 	// overtaken. A record that is further behind comes from a store that has gone
 	// back to an older state, and is the better guess.
 	maxOvertaken = 1 << 24
+	// maxContended is how many keys are remembered as contended.
+	maxContended = 256
 )
 
 // guesses remembers the records that a process saw last, so that an update can
@@ -26,6 +28,9 @@ type guesses struct {
 	mu         sync.Mutex
 	young, old map[kv.Key]kv.Record
 	youngBytes int
+
+	// contention is that of some keys' last pipelines. Session.mu guards it.
+	contention map[kv.Key]int
 }
 
 // get returns the last record seen, or an absent one.
@@ -58,6 +63,20 @@ func (g *guesses) put(key kv.Key, record kv.Record) {
 	key.Name = strings.Clone(key.Name) // it may be part of a large request
 	g.young[key] = record
 	g.youngBytes += guessSize(key, record)
+}
+
+// keepContention is told of a pipeline that ends. One of a hot key's several owners
+// often has no update of it for a moment, and must not then take the key for its own.
+func (g *guesses) keepContention(key kv.Key, contention int) {
+	if contention == 0 {
+		delete(g.contention, key)
+		return
+	}
+	if g.contention == nil || len(g.contention) == maxContended {
+		g.contention = map[kv.Key]int{}
+	}
+	key.Name = strings.Clone(key.Name)
+	g.contention[key] = contention
 }
 
 func guessSize(key kv.Key, record kv.Record) int {

@@ -93,6 +93,7 @@ func (w *writer) gather() bool {
 		if !w.mayStart() {
 			if len(w.writers) == 0 {
 				delete(s.pipelines, w.key)
+				s.guesses.keepContention(w.key, w.contention)
 			}
 			return false
 		}
