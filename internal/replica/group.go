@@ -137,7 +137,7 @@ func (g *Group) newCore(stored consensus.Stored) *consensus.Core {
 		Address: g.config.Address, Incarnation: newID(),
 		KeepLog: g.config.LogBytes, MaxLog: catchUpLogFactor * g.config.LogBytes,
 		Pipeline: cmp.Or(g.config.pipeline, defaultPipeline), PacedProposals: g.config.PacedProposals,
-		Thrifty: g.config.Thrifty, QuickFailover: g.config.QuickFailover,
+		Thrifty: g.config.Thrifty, QuickFailover: g.config.QuickFailover, PreferLead: g.config.PreferLead,
 	}, stored)
 }
 

@@ -79,6 +79,8 @@ type Config struct {
 	// QuickFailover replaces a silent leader after 0.4 s, not 0.75. It suits a group
 	// that requests wait for, and whose new leader can serve at once.
 	QuickFailover bool
+	// PreferLead brings the lead to this replica, about 10 s after it has joined a leader without it.
+	PreferLead bool
 	// Relay is given the Relay of some proposals that other members made, once they are
 	// committed, and before their proposers know. It must neither wait nor call the group.
 	Relay  func([]byte)

@@ -42,6 +42,8 @@ type Config struct {
 	Thrifty bool
 	// QuickFailover halves the time for which followers stand by a silent leader.
 	QuickFailover bool
+	// PreferLead has a leader without it hand over to this replica.
+	PreferLead bool
 
 	flaws flaws
 }

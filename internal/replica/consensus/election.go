@@ -28,6 +28,7 @@ type election struct {
 	excused      [MaxSeats + 1]bool
 	excusedUntil int64
 
+	leadsLost   int // lately, for PreferLead
 	ledSince    int64
 	resignUntil int64
 	yieldUntil  int64 // proposals are held until then, for a successor to catch up

@@ -29,6 +29,7 @@ const (
 	isFull              // its disk is nearly full
 	isLeaderless
 	canRelay // it can parse kindRelay
+	wantsLead
 )
 
 // Envelope is a message between two members.

@@ -34,7 +34,7 @@ func (c *Core) tickLeader() {
 	e := &c.election
 	if support < c.majority() && c.now-e.ledSince > quorumTicks {
 		c.stepDown()
-	} else if c.disk.full || c.disk.waited(c.now) >= stallTicks || c.now < e.resignUntil {
+	} else if c.disk.full || c.disk.waited(c.now) >= stallTicks || c.now < e.resignUntil || c.askedForLead() {
 		c.startYield()
 	}
 }
@@ -54,6 +54,7 @@ func (c *Core) deposed() {
 	}
 	e := &c.election
 	e.yieldUntil, e.excusedUntil, e.lastLeader = 0, 0, c.seat
+	c.noteLeadLost()
 	c.wait(beatTicks)
 	c.failRequests()
 }
@@ -83,8 +84,8 @@ func (c *Core) startYield() {
 	}
 }
 
-// successor returns the fit follower with the longest log, if the followers
-// could elect it alone. A leader with a bad disk is better than none, and than
+// successor returns the fit follower that wants the lead or has the longest log, if the
+// followers could elect it alone. A leader with a bad disk is better than none, and than
 // another like it; but one that resigns will take an unfit successor.
 func (c *Core) successor() uint64 {
 	best, voters, progress := raft.None, 0, c.progress()
@@ -98,6 +99,7 @@ func (c *Core) successor() uint64 {
 		}
 		if best == raft.None || cmp.Or(
 			cmp.Compare(p.condition&isFit, c.peers[best].condition&isFit),
+			cmp.Compare(p.condition&wantsLead, c.peers[best].condition&wantsLead),
 			cmp.Compare(progress[seat].Match, progress[best].Match),
 		) > 0 {
 			best = seat

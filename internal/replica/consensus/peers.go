@@ -245,6 +245,9 @@ func (c *Core) condition() condition {
 	if c.leaderless() {
 		is |= isLeaderless
 	}
+	if c.asksForLead() {
+		is |= wantsLead
+	}
 	return is
 }
 
