@@ -190,6 +190,7 @@ func storeCommand() *cobra.Command {
 	postgres := cmd.Flags().String("postgres", "", "keep the shard in PostgreSQL, at this connection `string` (default $"+postgresEnv+")")
 	noFailover := cmd.Flags().Bool("postgres-no-failover", false,
 		"promise that no standby is ever promoted in the database's place, so that it may run without a synchronous one")
+	preferLead := cmd.Flags().Bool("prefer-lead", false, "bring the shard's lead to this replica, to spread leaders over hosts that shards share")
 	cache := cmd.Flags().Uint32("cache-mib", 256, "the memory for caching an embedded shard's data")
 	return serve(cmd, pki.Store, "7410", func(cmd *cobra.Command, m member) error {
 		database := cmp.Or(*postgres, os.Getenv(postgresEnv))
@@ -198,6 +199,9 @@ func storeCommand() *cobra.Command {
 		}
 		if *noFailover && database == "" {
 			return errors.New("--postgres-no-failover goes with --postgres, not with --replicas")
+		}
+		if *preferLead && database != "" {
+			return errors.New("--prefer-lead goes with --replicas, not with --postgres")
 		}
 		if err := m.checkSeat(*replicas, "--replicas"); err != nil {
 			return err
@@ -208,7 +212,7 @@ func storeCommand() *cobra.Command {
 		}
 		return store.Run(cmd.Context(), store.Config{
 			Dir: filepath.Join(m.Dir, "shard"), Listener: m.listener, Address: m.address, Replicas: *replicas, Postgres: database,
-			PostgresNoFailover: *noFailover, CacheBytes: int64(*cache) * mib, Metrics: m.metrics,
+			PostgresNoFailover: *noFailover, PreferLead: *preferLead, CacheBytes: int64(*cache) * mib, Metrics: m.metrics,
 			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From},
 		})
 	})

@@ -34,7 +34,8 @@ type stores struct {
 	// never taken with reign.deciding held.
 	editing lock
 	// moved is the latest time at which the map may have been a moving one. Editing guards it.
-	moved time.Time
+	moved   time.Time
+	notices shardNotices // only watch uses it
 }
 
 func newStores(r *reign, shards *kv.Map) *stores {

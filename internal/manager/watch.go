@@ -63,6 +63,7 @@ func (s *stores) watch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.notices.update(&s.reign.notices, chart)
 	state, floor := s.reign.state(), chart.Floor()
 	if floor > state.Serving.Version {
 		// The store has seen versions that the log has not, and would fence all of its.

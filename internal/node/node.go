@@ -94,10 +94,15 @@ func Run(ctx context.Context, config Config) error {
 	n.notices.Changed = n.notify
 	n.store = kv.NewClient(n.dialer, config.Machine.Incarnation)
 	defer n.store.Close()
+	storeProxy, stopProxy, err := n.serveStoreProxy()
+	if err != nil {
+		return err
+	}
+	defer stopProxy()
 	n.gateway = gateway.New(gateway.Config{Store: n.store, Retention: config.Retention, Notices: &n.notices, Changed: n.notify})
 	defer n.gateway.Close()
 	n.supervisor = supervisor.New(supervisor.Config{
-		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer,
+		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer, StoreProxy: storeProxy,
 		Blobs: blobs, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Notices: &n.notices, Changed: n.notify,
 	})
 	n.lease = newLeaseKeeper(config.Machine.Incarnation, func(rights lease.Rights) {

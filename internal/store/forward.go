@@ -31,6 +31,7 @@ type forwarder struct {
 	leader atomic.Pointer[rpc.Conn]
 
 	sent, received, handOvers atomic.Int64
+	lately                    atomic.Bool // it has received some in the last forwardedFor
 }
 
 // offer lets mux's callers have the given operations forwarded. The leader takes
@@ -69,6 +70,14 @@ func (f *forwarder) await(ctx context.Context, none struct{}) (d kv.Description,
 	return d, nil
 }
 
+// inspect is kv.OpInspect at the leader.
+func (f *forwarder) inspect(ctx context.Context, none struct{}) (kv.Inspection, error) {
+	if _, err := f.await(ctx, none); err != nil {
+		return kv.Inspection{}, err
+	}
+	return kv.OpInspect.Call(ctx, f.leader.Load(), none)
+}
+
 func (f *forwarder) forward(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
 	conn := f.leader.Load()
 	if conn == nil {
@@ -87,16 +96,18 @@ func (s *server) runHandOvers(ctx context.Context) {
 	count := func() (forwarded, all int64) {
 		return f.received.Load(), s.read.operations.Load() + s.written.operations.Load() + s.guessed.Load()
 	}
-	for f.group != nil {
+	for pausedUntil := (time.Time{}); f.group != nil; {
 		forwardedBefore, allBefore := count()
 		if !sleep.For(ctx, forwardedFor) {
 			return
 		}
 		forwarded, all := count()
-		if forwarded, all = forwarded-forwardedBefore, all-allBefore; 2*forwarded > all && f.group.Resign() {
+		forwarded, all = forwarded-forwardedBefore, all-allBefore
+		f.lately.Store(forwarded > 0)
+		if 2*forwarded > all && time.Now().After(pausedUntil) && f.group.Resign() {
 			s.log.Warn("handing over the lead, since most clients reach this server only through a follower", "forwarded", forwarded, "operations", all)
 			f.handOvers.Add(1)
-			sleep.For(ctx, handOverPause)
+			pausedUntil = time.Now().Add(handOverPause)
 		}
 	}
 }

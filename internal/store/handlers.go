@@ -23,7 +23,7 @@ func (s *server) register(server *rpc.Server) {
 		mux.Handle(kv.OpList, s.list)
 		kv.OpAwait.Handle(mux, s.await)
 		kv.OpListen.Handle(mux, s.listen)
-		(kv.OpAwait | rpc.Op[struct{}, kv.Description](kv.ToLeader)).Handle(mux, s.forwarder.await)
+		kv.Forwarded(kv.OpAwait).Handle(mux, s.forwarder.await)
 		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList)
 	}
 	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpLoad), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))

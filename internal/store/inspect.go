@@ -19,6 +19,7 @@ type replicated interface {
 // registerUpkeep offers the operations with which managers and operators inspect and restore a shard.
 func (s *server) registerUpkeep(mux *rpc.Mux) {
 	kv.OpInspect.Handle(mux, s.inspect)
+	kv.Forwarded(kv.OpInspect).Handle(mux, s.forwarder.inspect)
 	kv.OpHold.Handle(mux, s.hold)
 	kv.OpReseal.Handle(mux, func(ctx context.Context, change kv.Reseal) (replaced bool, err error) {
 		err = s.change(ctx, func(b *shard.Batch) { replaced = b.Reseal(change) })
@@ -31,17 +32,19 @@ func (s *server) registerUpkeep(mux *rpc.Mux) {
 
 func (s *server) inspect(ctx context.Context, _ struct{}) (found kv.Inspection, err error) {
 	var members []string
+	var leader string
 	if group, ok := s.engine.(replicated); ok {
 		status := group.Status()
 		if !status.Leading {
 			return kv.Inspection{Empty: !status.Bootstrapped, Leader: status.Leader, Problem: cmp.Or(status.Waiting, "no server leads")}, nil
 		}
+		leader = status.Address
 		for _, member := range status.Members {
 			members = append(members, member.Address)
 		}
 	}
 	err = s.view(ctx, nil, func(v *shard.View) { found = v.Inspect() })
-	found.Members = members
+	found.Members, found.Leader, found.Forwarded = members, leader, s.forwarder.lately.Load()
 	return found, err
 }
 

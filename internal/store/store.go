@@ -43,6 +43,11 @@ type Config struct {
 	Address, Dir string
 	// CacheBytes sizes the embedded engine's block cache. The default is 256 MiB.
 	CacheBytes int64
+	// PreferLead brings an embedded shard's lead to this server. A leader takes several times
+	// a follower's CPU, so set it on one server of each shard where shards share hosts. It is
+	// off because only the operator knows which do, and each return of the lead is a short
+	// pause (journal/store-links.md).
+	PreferLead bool
 
 	// Postgres is the connection string of the shard's database.
 	Postgres string
@@ -99,7 +104,7 @@ func open(config Config, listener *rpc.Server, relay *relay) (engine.Engine, err
 		return postgres.Open(postgres.Config{Connection: config.Postgres, NoFailover: config.PostgresNoFailover, Logger: config.Logger})
 	}
 	return embedded.Open(embedded.Config{
-		Dir: config.Dir, Address: config.Address, Replicas: config.Replicas, CacheBytes: config.CacheBytes,
+		Dir: config.Dir, Address: config.Address, Replicas: config.Replicas, CacheBytes: config.CacheBytes, PreferLead: config.PreferLead,
 		Dialer: config.Dialer, Server: listener, Logger: config.Logger, Relay: relay.take,
 	})
 }

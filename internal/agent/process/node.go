@@ -148,6 +148,9 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program) (*member, 
 	}
 	dialer := &rpc.Dialer{Credential: m.credential, From: setup.DialFrom}
 	m.store = kv.NewClient(dialer, setup.Incarnation)
+	if setup.StoreProxy != "" {
+		m.store.UseProxy(setup.StoreProxy)
+	}
 	m.router = route.New(route.Config{
 		Dialer: dialer, Version: release.Version, Program: &program.Description,
 		Machine: setup.Machine, Self: setup.Incarnation, Changed: m.touch,

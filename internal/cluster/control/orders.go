@@ -65,6 +65,8 @@ type Setup struct {
 	Incarnation Incarnation
 	// DialFrom is the local IP address of outgoing connections, or empty.
 	DialFrom string
+	// StoreProxy is where the node offers its links to the store. A node of v0.4.0 leaves it empty.
+	StoreProxy string
 }
 
 // ProcessOrders is all that a node wants of one of its processes. Orders holds

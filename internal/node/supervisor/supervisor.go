@@ -41,6 +41,8 @@ type Config struct {
 	Logs   *logbook.Book
 	// Credential is the one that processes are given.
 	Credential *pki.Credential
+	// StoreProxy is passed on in control.Setup.
+	StoreProxy string
 	// NoReserve leaves the memory that a rollout needs free between rollouts.
 	NoReserve bool
 	// Notices is the node's, or nil.

@@ -27,6 +27,7 @@ var (
 type Client struct {
 	dialer *rpc.Dialer
 	pool   *rpc.Pool
+	proxy  *proxy          // or nil
 	ctx    context.Context // ends with Close
 	cancel context.CancelFunc
 
@@ -88,7 +89,7 @@ func (c *Client) SetMap(m *Map) {
 	copy(r.links, kept)
 	for i, servers := range m.Shards {
 		if r.links[i] == nil {
-			r.links[i] = newLink(c, i)
+			r.links[i] = newLink(c, m.Generation(), i)
 		}
 		r.links[i].setServers(servers)
 	}
@@ -99,6 +100,9 @@ func (c *Client) SetMap(m *Map) {
 func (c *Client) Close() {
 	c.cancel()
 	c.pool.Close()
+	if c.proxy != nil {
+		c.proxy.pool.Close()
+	}
 }
 
 // Get implements Store.

@@ -21,8 +21,9 @@ func (l *link) noteHistory(d Description) {
 		return
 	}
 	if known := h.group != 0 || h.database != ""; known && (d.Group != h.group || d.Database != h.database) {
-		// No write that has read the new count may reach the old shard.
-		if old := l.path.Swap(nil); old != nil {
+		// No write that has read the new count may reach the old shard. A proxy
+		// has closed its own connection to that.
+		if old := l.path.Swap(nil); old != nil && !old.proxied() {
 			old.conn.Close()
 		}
 		h.breaks.Add(1)

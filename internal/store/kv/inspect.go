@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -32,13 +33,15 @@ type Inspection struct {
 	Empty bool
 	// Problem says why it gave no account.
 	Problem string
-	// Leader, from a server that does not serve, names the one that may.
+	// Leader names the member of an embedded shard that serves, or that may.
 	Leader string
 
 	// The rest is set only if it serves, and then Settings has a Map.
 	Settings Settings
 	// Members are the present replicas of an embedded shard.
 	Members []string
+	// Forwarded means that followers have lately forwarded calls to it.
+	Forwarded bool
 	// Used means that clients have written records that it holds.
 	Used bool
 	// Held means that a restore has begun and not ended.
@@ -64,6 +67,7 @@ func (c *Client) Inspect(ctx context.Context, servers []string) Inspection {
 	ctx, cancel := context.WithTimeout(ctx, inspectFor)
 	defer cancel()
 	replies := make(chan Inspection, 2*MaxServers)
+	forwarded := make(chan Inspection)
 	var asked []string
 	ask := func(address string) {
 		if address == "" || slices.Contains(asked, address) || len(asked) == cap(replies) {
@@ -74,6 +78,8 @@ func (c *Client) Inspect(ctx context.Context, servers []string) Inspection {
 			reply, err := callServer(ctx, c, address, OpInspect)
 			if err != nil {
 				reply = Inspection{Problem: err.Error()}
+			} else if !reply.Answered() && reply.Leader != "" {
+				go c.inspectThrough(ctx, address, forwarded)
 			}
 			replies <- reply
 		}()
@@ -83,7 +89,12 @@ func (c *Client) Inspect(ctx context.Context, servers []string) Inspection {
 	}
 	found := Inspection{Empty: true}
 	for heard := 0; heard < len(asked); heard++ {
-		switch reply := <-replies; {
+		var reply Inspection
+		select {
+		case reply = <-replies:
+		case reply = <-forwarded:
+		}
+		switch {
 		case reply.Answered(), reply.Empty && reply.Members != nil:
 			return reply
 		case !reply.Empty:
@@ -92,6 +103,19 @@ func (c *Client) Inspect(ctx context.Context, servers []string) Inspection {
 		}
 	}
 	return found
+}
+
+// inspectThrough gives the leader's account as a follower gets it, unless ctx ends soon.
+func (c *Client) inspectThrough(ctx context.Context, follower string, account chan<- Inspection) {
+	if !sleep.For(ctx, forwardAfter) {
+		return
+	}
+	if reply, err := callServer(ctx, c, follower, Forwarded(OpInspect)); err == nil && reply.Answered() {
+		select {
+		case account <- reply:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // ErrSealBroken marks a shard whose seal is not the one that was read.

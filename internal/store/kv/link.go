@@ -27,9 +27,11 @@ var (
 // A link is a client's way to one shard.
 type link struct {
 	client      *Client
+	generation  uint64
 	shard       int
 	incarnation uint64
 	path        atomic.Pointer[path] // nil until one is found
+	direct      atomic.Bool          // it has no proxy, or has left it
 	writes      window
 	relays      listener
 	places      chan struct{} // holds a value for each more operation that may be sent
@@ -44,11 +46,18 @@ type link struct {
 	servers  []string
 	searched chan struct{} // closed when the running search ends; nil without one
 	problem  error         // the latest that a search met
+	// countProxied counts the replies since countedFrom, before which there were countedBefore.
+	countedFrom   time.Time
+	countedBefore uint64
 }
 
-func newLink(client *Client, shard int) *link {
+func newLink(client *Client, generation uint64, shard int) *link {
 	// Each link has a name of its own, so that no receipt can pass for another shard's.
-	l := &link{client: client, shard: shard, incarnation: client.incarnation ^ uint64(shard)<<56, places: make(chan struct{}, maxUnderWay)}
+	l := &link{
+		client: client, generation: generation, shard: shard, incarnation: client.incarnation ^ uint64(shard)<<56,
+		places: make(chan struct{}, maxUnderWay),
+	}
+	l.direct.Store(client.proxy == nil)
 	l.relays.client, l.relays.incarnation = client, l.incarnation
 	for range maxUnderWay {
 		l.leave()
@@ -72,18 +81,28 @@ func (l *link) do(a *attempts, try func(*path) error) error {
 		var err error
 		if p := l.path.Load(); p == nil {
 			_, err = a.wait(l.search(), maxPause, l.lastProblem())
-		} else if err = try(p); err == nil {
-			l.replies.Add(1)
-			return nil
 		} else {
-			if a.ctx.Err() == nil {
-				l.path.CompareAndSwap(p, nil)
+			err = try(p)
+			if l.noteOutcome(a.ctx, p, err); err == nil {
+				return nil
 			}
 			err = a.pause(err)
 		}
 		if err != nil {
 			return fmt.Errorf("store shard %d: %w", l.shard, err)
 		}
+	}
+}
+
+// noteOutcome counts a reply, or gives up a path on which a call failed.
+func (l *link) noteOutcome(ctx context.Context, p *path, err error) {
+	if err == nil {
+		l.replies.Add(1)
+	} else if ctx.Err() == nil {
+		if p.proxied() && p.conn.Err() != nil {
+			l.direct.Store(true) // The node is paused, or gone.
+		}
+		l.path.CompareAndSwap(p, nil)
 	}
 }
 
@@ -115,10 +134,10 @@ type caller interface {
 }
 
 // exchange makes one call of an operation on records.
-func exchange(ctx context.Context, conn caller, op uint16, encode func([]byte) []byte) (answer Answer, err error) {
+func exchange(ctx context.Context, conn caller, op uint16, prefix []byte, encode func([]byte) []byte) (answer Answer, err error) {
 	buf := requestBuffers.Get().(*[]byte)
 	defer requestBuffers.Put(buf)
-	*buf = encode((*buf)[:0])
+	*buf = encode(append((*buf)[:0], prefix...))
 	reply, err := conn.Call(ctx, op, *buf, nil)
 	if err == nil {
 		err = answer.Parse(reply)
@@ -129,7 +148,7 @@ func exchange(ctx context.Context, conn caller, op uint16, encode func([]byte) [
 // ask runs an operation that changes nothing.
 func (l *link) ask(a *attempts, op uint16, encode func([]byte) []byte) (answer Answer, err error) {
 	err = l.do(a, func(p *path) (err error) {
-		answer, err = exchange(a.ctx, p, op, encode)
+		answer, err = exchange(a.ctx, p, op, p.prefix, encode)
 		return err
 	})
 	if err != nil {
@@ -149,10 +168,10 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 		if forgotten = r.Try > 0 && l.history.breaks.Load() != breaks; forgotten {
 			return nil
 		}
-		if first := a.deadline.IsZero(); first && p.via == 0 && l.relays.ready() {
+		if first := a.deadline.IsZero(); first && p.direct() && l.relays.ready() {
 			answer, err = l.relays.swap(a.ctx, p.conn, r)
 		} else {
-			answer, err = exchange(a.ctx, p, OpSwap, r.Append)
+			answer, err = exchange(a.ctx, p, OpSwap, p.prefix, r.Append)
 		}
 		if err != nil && !errors.Is(err, outcome.ErrRefused) {
 			r.Try++

@@ -14,8 +14,8 @@ import (
 
 const (
 	// A link is busy while its writes are on average under busyGap apart. On a quieter one,
-	// each receipt would cost a reply and an acknowledgement in packets of their own.
-	busyGap = 40 * time.Millisecond
+	// each receipt would cost about a packet more (journal/store-links.md).
+	busyGap = 12 * time.Millisecond
 	// listenFor is how long the streams outlast the last write of a busy link.
 	listenFor = 10 * time.Second
 	// relayPause is how long a client does without receipts after one has not come,
@@ -152,7 +152,7 @@ func (l *listener) swap(ctx context.Context, conn *rpc.Conn, r *Request) (Answer
 	l.mu.Lock()
 	l.waiting[r.Sequence] = call
 	l.mu.Unlock()
-	answer, err := exchange(ctx, call, OpSwapRelayed, r.Append)
+	answer, err := exchange(ctx, call, OpSwapRelayed, nil, r.Append)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waiting[r.Sequence] != nil && answer.Status == OK && time.Since(began) >= RelayBackstop {

@@ -31,13 +31,28 @@ const (
 type path struct {
 	conn *rpc.Conn
 	// via is ToLeader if conn ends at a follower, and otherwise 0.
-	via   uint16
-	found time.Time
+	via uint16
+	// prefix goes before each request, if conn ends at a proxy. Such a conn is shared by all links.
+	prefix []byte
+
+	found       time.Time
+	description Description
+	breaks      uint64 // the link's, when it was found
 }
+
+func (p *path) proxied() bool { return p.prefix != nil }
+
+// direct reports whether conn ends at the serving member.
+func (p *path) direct() bool { return p.via == 0 && !p.proxied() }
 
 // Call is Conn.Call at the serving member.
 func (p *path) Call(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
 	return p.conn.Call(ctx, op|p.via, request, reply)
+}
+
+// Forwarded returns op as a follower forwards it.
+func Forwarded[Req, Resp any](op rpc.Op[Req, Resp]) rpc.Op[Req, Resp] {
+	return op | rpc.Op[Req, Resp](ToLeader)
 }
 
 // callOn is Op.Call at the serving member.

@@ -34,7 +34,13 @@ func (l *link) check() {
 	if waiting {
 		l.watch()
 	}
-	if p := l.path.Load(); waiting && quiet || p != nil && p.via != 0 && time.Since(p.found) >= retryDirectEvery {
+	switch p := l.path.Load(); {
+	case p != nil && p.proxied():
+		// The proxy sees to a quiet shard.
+		if l.countProxied(); l.direct.Load() {
+			l.search()
+		}
+	case waiting && quiet, p != nil && p.via != 0 && time.Since(p.found) >= retryDirectEvery:
 		l.search()
 	}
 }
@@ -64,9 +70,11 @@ func (l *link) search() <-chan struct{} {
 }
 
 func (s *search) run(servers []string) {
-	s.askAll(servers, 0)
-	if sleep.For(s.ctx, forwardAfter) && !s.keepPath() {
-		s.askAll(servers, ToLeader)
+	if s.askProxy(); s.ctx.Err() == nil {
+		s.askAll(servers, 0)
+		if sleep.For(s.ctx, forwardAfter) && !s.keepPath() {
+			s.askAll(servers, ToLeader)
+		}
 	}
 	<-s.ctx.Done()
 	s.mu.Lock()
@@ -81,9 +89,17 @@ func (s *search) keepPath() bool {
 	if p == nil || s.replies.Load() == s.heard {
 		return false
 	}
-	s.path.CompareAndSwap(p, &path{p.conn, p.via, time.Now()})
+	kept := *p
+	kept.found = time.Now()
+	s.path.CompareAndSwap(p, &kept)
 	s.end()
 	return true
+}
+
+func (l *link) noteProblem(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.problem = err
 }
 
 func (l *link) lastProblem() error {
@@ -104,16 +120,15 @@ func (s *search) await(rank int, address string, via uint16) {
 	for {
 		conn, err := s.client.pool.Get(s.ctx, address)
 		p := &path{conn: conn, via: via}
-		var d Description
 		if err == nil {
-			d, err = callOn(s.ctx, p, OpAwait, struct{}{})
+			p.description, err = callOn(s.ctx, p, OpAwait, struct{}{})
 		}
 		if err == nil {
-			if d.Database != "" {
+			if p.description.Database != "" {
 				_, err = a.wait(nil, time.Duration(rank)*precedence, errClosed)
 			}
 			if err == nil && (via == 0 || !s.keepPath()) {
-				s.adopt(p, d)
+				s.adopt(p)
 			}
 			return
 		}
@@ -121,24 +136,22 @@ func (s *search) await(rank int, address string, via uint16) {
 			return
 		}
 		if via == 0 {
-			s.mu.Lock()
-			s.problem = fmt.Errorf("%s: %w", address, err)
-			s.mu.Unlock()
+			s.noteProblem(fmt.Errorf("%s: %w", address, err))
 		}
 	}
 }
 
 // adopt makes p the link's path, unless the search has found another.
-func (s *search) adopt(p *path, d Description) {
+func (s *search) adopt(p *path) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ctx.Err() != nil {
 		return
 	}
-	s.noteHistory(d)
-	s.relays.offered.Store(d.Relays)
-	p.found = time.Now()
-	if old := s.path.Swap(p); old != nil && old.conn != p.conn {
+	s.noteHistory(p.description)
+	s.relays.offered.Store(p.description.Relays)
+	p.found, p.breaks = time.Now(), s.history.breaks.Load()
+	if old := s.path.Swap(p); old != nil && old.conn != p.conn && !old.proxied() {
 		old.conn.Close() // What waits on it is sent again, along p.
 	}
 	s.end()

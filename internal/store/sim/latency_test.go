@@ -16,12 +16,14 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/state/statetest"
 )
 
-var latencies = flag.Bool("latencies", false, "measure updates in simulated time")
+var (
+	latencies = flag.Bool("latencies", false, "measure updates in simulated time")
+	roundTrip = flag.Duration("round-trip", 2400*time.Microsecond, "the mean in those measurements")
+)
 
 var counters = statetest.NewTable[int]("counters")
 
@@ -39,8 +41,8 @@ type traffic struct {
 	cut bool
 }
 
-// TestLatencies prints how long updates take on a real shard, with round trips of
-// 2.4 ms on average and no time for CPU or disks. So a busy host does not disturb it.
+// TestLatencies prints how long updates take on a real shard, with simulated round
+// trips and no time for CPU or disks. So a busy host does not disturb it.
 func TestLatencies(t *testing.T) {
 	if !*latencies {
 		t.Skip("it is a measurement, which -latencies asks for")
@@ -55,6 +57,9 @@ func TestLatencies(t *testing.T) {
 		{name: "3000-2-writers", rate: 3000, keys: 1, machines: 2, writers: 2},
 		{name: "3000-4-writers", rate: 3000, keys: 1, machines: 4, writers: 4},
 		{name: "3000-8-writers", rate: 3000, keys: 1, machines: 8, writers: 8},
+		{name: "3000-8-writers-cut", rate: 3000, keys: 1, machines: 8, writers: 8, cut: true},
+		{name: "3000-3-writers", rate: 3000, keys: 1, machines: 3, writers: 3},
+		{name: "30000-8-writers", rate: 30000, keys: 1, machines: 8, writers: 8},
 		{name: "30000-1-writer", rate: 30000, keys: 1, machines: 1, writers: 1},
 	} {
 		t.Run(load.name, func(t *testing.T) {
@@ -81,10 +86,10 @@ func (w *world) startProcess(writes *atomic.Int64) context.Context {
 }
 
 func (w *world) startProcessAt(address string, writes *atomic.Int64) context.Context {
-	h := w.network.join(w.Context(), address, w.latency)
-	client := kv.NewClient(w.dialer(pki.Process, h), w.random.Uint64())
-	w.Cleanup(client.Close)
-	client.SetMap(must.Have(w.operator().Stores(w.Context()))(w))
+	node, shards := w.startNode(w.network.join(w.Context(), address, w.latency)), must.Have(w.operator().Stores(w.Context()))(w)
+	client := w.newProcess(node)
+	node.SetMap(shards)
+	client.SetMap(shards)
 	session := table.NewSession(table.Config{Store: counted{client, writes}, Tables: []table.Any{counters}})
 	w.Cleanup(session.Close)
 	return context.WithValue(w.Context(), table.SessionKey{}, session)
@@ -97,8 +102,8 @@ type sample struct {
 }
 
 func (load traffic) measure(t *testing.T) {
-	const oneWay, warmUp, measured = 400 * time.Microsecond, 40_000, 6000
-	w := newStore(t, 1, oneWay)
+	const warmUp, measured = 40_000, 6000
+	w := newStore(t, 1, *roundTrip/6)
 	var writes atomic.Int64
 	start := func() (processes []context.Context) {
 		for range load.machines {

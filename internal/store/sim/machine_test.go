@@ -42,7 +42,8 @@ func ledgerKey(request int) kv.Key { return ledger.Key("", fmt.Sprint(request)) 
 // A machine is a gateway's ledger and a process's tables, which follow the managers' map.
 type machine struct {
 	name   string
-	client *kv.Client
+	node   *node
+	client *kv.Client // the process's
 	ledger *ledger.Ledger
 	model  *model
 	stop   func()
@@ -57,8 +58,12 @@ func withTables(ctx context.Context, store kv.Store) (_ context.Context, end fun
 func (w *world) startMachines() {
 	for i := range machines {
 		h := w.network.join(w.Context(), fmt.Sprint("machine-", i), nearby)
-		m := &machine{name: h.address, client: kv.NewClient(w.dialer(pki.Process, h), w.random.Uint64()), model: w.model}
-		m.ledger = ledger.New(m.client, ledger.Retention{})
+		m := &machine{name: h.address, node: w.startNode(h), model: w.model}
+		// The first machine's one client stands for a process that has no proxy.
+		if m.client = m.node.Client; i > 0 {
+			m.client = w.newProcess(m.node)
+		}
+		m.ledger = ledger.New(m.node.Client, ledger.Retention{})
 		ctx, endSession := withTables(h.alive, watched{m.client, w.model})
 		managers := &admin.Client{Dialer: w.dialer(pki.Admin, h), Managers: addresses(w.managers)}
 
@@ -87,6 +92,7 @@ func (w *world) startMachines() {
 			h.kill()
 			endSession()
 			m.client.Close()
+			m.node.stop()
 			m.ledger.Close()
 			running.Wait()
 			managers.Close()
@@ -107,6 +113,7 @@ func (w *world) stopMachines() {
 func (m *machine) followMap(ctx context.Context, managers *admin.Client, every time.Duration) {
 	for live := true; live; live = sleep.For(ctx, every) {
 		if shards, err := managers.Stores(ctx); err == nil {
+			m.node.SetMap(shards)
 			m.client.SetMap(shards)
 		}
 	}

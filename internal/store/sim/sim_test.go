@@ -64,6 +64,7 @@ var episodes = []episode{
 		w.loseShard()
 	}},
 	{"lose-forwarder", (*world).loseForwarder},
+	{"pause-node", (*world).pauseNode},
 }
 
 func TestProcedures(t *testing.T) {

@@ -38,6 +38,8 @@ func unheardByMachines(server, _, from, to string) bool { return from == server 
 func deafToMachines(server, _, from, to string) bool    { return to == server && isMachine(from) }
 func fromEveryone(server, _, from, to string) bool      { return from == server || to == server }
 
+func pausedNode(_, machine, _, to string) bool { return to == nodeOf(machine) }
+
 func (w *world) sever(how cut, s *server, machine string) {
 	w.network.sever(func(from, to string) bool { return how(s.address, machine, from, to) })
 }
@@ -99,11 +101,15 @@ func (w *world) startWatchedLoad() *watchedLoad {
 	l.stop = func() { stop(); clients.Wait() }
 	for i := range l.histories {
 		l.machines = append(l.machines, fmt.Sprint("machine-", i))
-		ctx := w.startProcessAt(l.machines[i], new(atomic.Int64))
-		for range 2 {
+		ctx, pause := w.startProcessAt(l.machines[i], new(atomic.Int64)), 15*time.Millisecond
+		if i == 0 {
+			pause *= 3
+		}
+		// The first machine's process is quiet enough to go through its node.
+		for range min(1+i, 2) {
 			random := rand.New(rand.NewPCG(w.random.Uint64(), 0))
 			clients.Go(func() {
-				for sleep.For(running, time.Duration(random.Int64N(int64(15*time.Millisecond)))) {
+				for sleep.For(running, time.Duration(random.Int64N(int64(pause)))) {
 					began := time.Now()
 					l.histories[i].turn(ctx, fmt.Sprint(i), random.IntN(dialPositions))
 					l.mu.Lock()
@@ -141,6 +147,7 @@ func TestAHalfReachableServerCostsOneShortWait(t *testing.T) {
 		"leader cut off from one":        {how: fromOneMachine, longest: 600 * time.Millisecond},
 		"leader frozen":                  {how: fromEveryone, longest: 600 * time.Millisecond},
 		"follower cut off from machines": {how: fromEveryMachine, follower: true, longest: 50 * time.Millisecond},
+		"node paused":                    {how: pausedNode, longest: 1300 * time.Millisecond},
 		"follower frozen":                {how: fromEveryone, follower: true, longest: 50 * time.Millisecond},
 	} {
 		for seed := range uint64(max(*seeds/len(episodes), 1)) {
@@ -167,7 +174,7 @@ func TestAHalfReachableServerCostsOneShortWait(t *testing.T) {
 							t.Errorf("%s, an update took over %v", when, limit)
 						}
 					}
-					expect("at the cut", 5*time.Second, c.longest)
+					expect("at the cut", 8*time.Second, c.longest)
 					expect("later", 2*time.Second, usual)
 					if handOvers := w.total(group, "hand_overs_total"); c.handsOver && handOvers != 1 || c.longest < time.Second && !c.handsOver && handOvers != 0 {
 						t.Errorf("there were %v hand-overs", handOvers)

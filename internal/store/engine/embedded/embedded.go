@@ -40,6 +40,7 @@ type Config struct {
 	Dir, Address string
 	Replicas     []string
 	CacheBytes   int64
+	PreferLead   bool
 	Dialer       *rpc.Dialer
 	Server       *rpc.Server
 	Logger       *slog.Logger
@@ -73,7 +74,7 @@ func Open(config Config) (*Engine, error) {
 		Dir: config.Dir, Address: config.Address, Members: config.Replicas, Role: pki.Store,
 		Dialer: config.Dialer, Server: config.Server, Logger: config.Logger,
 		CacheBytes: cmp.Or(config.CacheBytes, defaultCache), MemtableBytes: generationBytes,
-		PacedProposals: true, Thrifty: true, QuickFailover: true, Relay: config.Relay,
+		PacedProposals: true, Thrifty: true, QuickFailover: true, PreferLead: config.PreferLead, Relay: config.Relay,
 	}, machine)
 	if err != nil {
 		return nil, err
