@@ -19,6 +19,7 @@ import (
 	"io"
 	mathrand "math/rand/v2"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -29,6 +30,9 @@ const (
 	// KeyHeader holds a request's idempotency key. Set it yourself if you must be
 	// able to repeat the request after your own process has crashed.
 	KeyHeader = "Idempotency-Key"
+	// RetryHeader says how often a request has been sent before. An overloaded gateway then
+	// keeps a backlog of retries from delaying new requests, and serves the oldest retries first.
+	RetryHeader = "Retry-Attempt"
 	// DefaultPatience is how long a request is tried without a sign of progress.
 	DefaultPatience = time.Minute
 
@@ -88,12 +92,12 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		base: cmp.Or(t.Base, http.DefaultTransport), request: request.Clone(request.Context()),
 		giveUp: time.Now().Add(cmp.Or(t.Patience, DefaultPatience)), pause: firstPause, outwaits: t.Patience == 0,
 	}
+	if x.request.Header == nil {
+		x.request.Header = http.Header{}
+	}
 	x.chainKey = keyBefore(request)
 	if x.key = request.Header.Get(KeyHeader); x.key == "" && !harmless(request.Method) {
 		x.key = cmp.Or(x.chainKey, rand.Text())
-		if x.request.Header == nil {
-			x.request.Header = http.Header{}
-		}
 		x.request.Header.Set(KeyHeader, x.key)
 	}
 	if err := makeRepeatable(x.request); err != nil {
@@ -156,6 +160,7 @@ type exchange struct {
 	chainKey string
 	giveUp   time.Time
 	pause    time.Duration
+	retries  int
 	// outwaits says that giveUp moves on for as long as the key is running.
 	outwaits bool
 	// doubt is set once an attempt may have run. No later refusal undoes it.
@@ -193,6 +198,9 @@ func (x *exchange) wait(atLeast time.Duration) error {
 	if !sleep.For(ctx, pause) {
 		return context.Cause(ctx)
 	}
+	x.retries++
+	x.request = x.request.Clone(ctx) // the base may still be reading the last attempt's header
+	x.request.Header.Set(RetryHeader, strconv.Itoa(x.retries))
 	return nil
 }
 

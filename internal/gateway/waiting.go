@@ -36,7 +36,7 @@ func (q *request) takeTurn() (waited bool) {
 		patience = 0
 	}
 	turn := make(chan struct{})
-	pause := q.limiter.Wait(began, &q.ticket, patience, func() { close(turn) })
+	pause := q.limiter.Wait(began, &q.ticket, patience, retriesOf(q.r.Header), func() { close(turn) })
 	drained := g.unpin(q.version, began)
 	q.version = nil
 	g.mu.Unlock()

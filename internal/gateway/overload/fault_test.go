@@ -55,7 +55,7 @@ func TestAGuessEndsBeforeAShortPatience(t *testing.T) {
 	for l.Enter(origin, ticket, URL{}, &ramp) {
 		ticket = new(Ticket)
 	}
-	pause := l.Wait(origin, ticket, 300*time.Millisecond, func() {})
+	pause := l.Wait(origin, ticket, 300*time.Millisecond, 0, func() {})
 	if l.Review(origin.Add(pause), ticket); pause > 300*time.Millisecond || !ticket.InFlight() {
 		t.Errorf("after %v, in flight is %t", pause, ticket.InFlight())
 	}

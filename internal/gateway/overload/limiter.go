@@ -6,7 +6,8 @@
 // (line.go). Only a request that has waited out its patience is refused, which also
 // slows the clients that retry. If only the requests for one key meet a queue, only
 // they are limited (hotspots.go). A gateway that has just started is wary (ramp.go),
-// and what an outage swallowed is forgotten when that ends (flight.go).
+// what an outage swallowed is forgotten when that ends (flight.go), and a line that may
+// be refusing for no reason tries admitting more (probe.go).
 package overload
 
 import (
@@ -50,9 +51,10 @@ type Ticket struct {
 	since clock.Time // when it began to wait, and then when it was admitted
 
 	// While it waits.
-	place    *list.Element
-	expires  clock.Time
-	admitted func()
+	place, retryPlace *list.Element
+	retries           int
+	expires           clock.Time
+	admitted          func()
 
 	// While it is in flight. See sample.
 	ahead, rate float64
@@ -71,8 +73,10 @@ func (l *Limiter) Enter(now clock.Time, t *Ticket, u URL, ramp *Ramp) bool {
 }
 
 // Wait puts in line a request that could not Enter, and says how soon to Review it.
-// A later call of any method may admit it, and then calls admitted.
-func (l *Limiter) Wait(now clock.Time, t *Ticket, patience time.Duration, admitted func()) time.Duration {
+// A later call of any method may admit it, and then calls admitted. Retries is how
+// often its client says that it has sent it before.
+func (l *Limiter) Wait(now clock.Time, t *Ticket, patience time.Duration, retries int, admitted func()) time.Duration {
+	t.retries = min(max(retries, 0), maxRetries)
 	t.since, t.expires, t.admitted = now, now.Add(patience), admitted
 	return t.line.join(now, t)
 }

@@ -1,7 +1,6 @@
 package overload
 
 import (
-	"container/list"
 	"math"
 	"time"
 
@@ -17,6 +16,8 @@ const (
 	longestRest = 5 * time.Second
 	// scoutEvery is the shortest pause between requests that go over the limit in an outage.
 	scoutEvery = 250 * time.Millisecond
+	// paceGain is how much faster than its limit allows in the long run a shedding line may admit.
+	paceGain = 1.25
 )
 
 // line limits one class of requests, and holds those that must wait.
@@ -24,16 +25,18 @@ const (
 // The oldest waiter goes first, which keeps the longest wait short, so a backlog
 // that can be cleared is cleared without a refusal. Once one cannot, the line is
 // shedding. Then the newest goes first, so that those who are served are served
-// promptly, as is everyone who comes after the load has fallen.
+// promptly, as is everyone who comes after the load has fallen. Requests that say
+// they are retries then get only a share (waiters.go).
 type line struct {
 	// leastLeeway is for a line that has only a guess at its usual rate, and so may
 	// fail to keep that up through a delay that no limit cures.
 	leastLeeway time.Duration
 
 	window  window
+	probe   probe
 	flight  flight
-	waiting list.List // of *Ticket, oldest first
-	left    int       // clients that have left, since nobody last waited
+	waiting waiters
+	left    int // clients that have left, since nobody last waited
 	// Shedding lasts while anyone waits, and at least until shedsUntil, since in a
 	// slight overload the line often empties by chance.
 	shedding   bool
@@ -49,7 +52,7 @@ func (l *line) enter(now clock.Time, t *Ticket) bool {
 	if t.ramp.exceeded() {
 		l.window.takeGuess(now, l.flight.count)
 	}
-	if l.advance(now, false); l.waiting.Len() > 0 || !l.open(now) {
+	if l.advance(now, false); l.waiting.len() > 0 || !l.open(now) {
 		return false
 	}
 	if l.admit(now, t); !l.shedding {
@@ -59,7 +62,7 @@ func (l *line) enter(now clock.Time, t *Ticket) bool {
 }
 
 func (l *line) join(now clock.Time, t *Ticket) time.Duration {
-	if t.place = l.waiting.PushBack(t); l.window.blind(now) {
+	if l.waiting.add(t); l.window.blind(now) {
 		l.window.until = min(l.window.until, t.expires) // a guess refuses nobody
 	}
 	return l.untilReview(now, t)
@@ -70,7 +73,7 @@ func (l *line) untilReview(now clock.Time, t *Ticket) time.Duration {
 	if l.window.blind(now) {
 		return l.window.until.Sub(now)
 	}
-	if l.waiting.Len() > few {
+	if l.waiting.len() > few {
 		return t.expires.Sub(now)
 	}
 	return min(t.expires.Sub(now), 2*period)
@@ -82,7 +85,7 @@ func (l *line) review(now clock.Time, t *Ticket) time.Duration {
 	case t.place == nil:
 	case expired:
 		l.shed(now)
-		l.remove(t)
+		l.waiting.remove(t)
 	default:
 		return l.untilReview(now, t)
 	}
@@ -92,7 +95,7 @@ func (l *line) review(now clock.Time, t *Ticket) time.Duration {
 // abandoned counts a client that has left. Impatient clients never let a wait
 // expire, but they leave in numbers.
 func (l *line) abandoned(now clock.Time) {
-	if waiting := l.waiting.Len(); waiting > 0 {
+	if waiting := l.waiting.len(); waiting > 0 {
 		if l.left++; l.left > few+waiting/4 {
 			l.shed(now)
 		}
@@ -106,14 +109,16 @@ func (l *line) shed(now clock.Time) { l.shedding, l.shedsUntil = true, now.Add(b
 func (l *line) observe(now clock.Time, t *Ticket, queued, timeout time.Duration) {
 	if l.flight.hear(t, queued-l.window.usual) {
 		l.window.ended = tally{start: now.Add(-period)} // only this news counts, and at once
+		l.probe.lastOutage = now
 	}
 	s := sample{ahead: t.ahead, rate: t.rate, queued: queued, work: max(now.Sub(t.since)-queued, 0)}
+	l.probe.observe(now, s, &l.window, l.shedding && l.waiting.len() > 0)
 	leeway := min(l.leastLeeway, timeout/4)
 	if !l.shedding {
 		leeway = max(leeway, l.waited(now)/4)
 	}
 	if l.window.add(now, s, min(shortQueue-share, timeout/4), leeway) {
-		l.window.adjust(now, l.shedding, l.waiting.Len() > 0)
+		l.window.adjust(now, l.shedding, l.waiting.len() > 0)
 	}
 }
 
@@ -129,12 +134,14 @@ func (l *line) leave(now clock.Time, t *Ticket) {
 			l.restsUntil = now.Add(time.Duration(min(float64(now.Sub(t.since))*(1/limit-1), float64(longest))))
 		}
 	case t.place != nil:
-		l.remove(t)
+		l.waiting.remove(t)
 	}
 	l.advance(now, false)
 }
 
-func (l *line) limit(now clock.Time) float64 { return l.window.limit(now, l.shedding) }
+func (l *line) limit(now clock.Time) float64 {
+	return max(l.window.limit(now, l.shedding), l.probe.limit(&l.window))
+}
 
 func (l *line) open(now clock.Time) bool {
 	return !l.window.limited(now) || now >= l.restsUntil && float64(l.flight.count) < l.limit(now) || l.scouts(now)
@@ -149,8 +156,8 @@ func (l *line) scouts(now clock.Time) bool {
 
 // waited is the longest wait so far.
 func (l *line) waited(now clock.Time) time.Duration {
-	if oldest := l.waiting.Front(); oldest != nil {
-		return now.Sub(oldest.Value.(*Ticket).since)
+	if l.waiting.len() > 0 {
+		return now.Sub(l.waiting.oldest().since)
 	}
 	return 0
 }
@@ -170,7 +177,7 @@ func (l *line) advance(now clock.Time, urgent bool) {
 	if waited < longWait {
 		l.lastShort = now
 	}
-	if l.waiting.Len() == 0 {
+	if l.waiting.len() == 0 {
 		l.shedding, l.left = l.shedding && now < l.shedsUntil, 0
 		return
 	}
@@ -180,7 +187,7 @@ func (l *line) advance(now clock.Time, urgent bool) {
 		l.shed(now)
 	}
 	if l.shedding && !l.window.limited(now) {
-		l.window.probe(now, l.flight.count)
+		l.window.renew(now, l.flight.count)
 	}
 	limit := l.limit(now)
 	if !urgent && now/clock.Time(period) == l.lastBatch/clock.Time(period) && float64(l.flight.count) > limit/4 {
@@ -189,32 +196,27 @@ func (l *line) advance(now clock.Time, urgent bool) {
 	batch := math.Inf(1)
 	if l.shedding {
 		// A slow route that filled its limit at once would go on in waves.
-		batch = maxGrowth * limit * float64(max(now.Sub(l.lastBatch), period)) / float64(max(l.window.latency, 1))
+		batch = paceGain * limit * float64(max(now.Sub(l.lastBatch), period)) / float64(max(l.window.latency, 1))
 	}
-	for ; batch > 0 && l.waiting.Len() > 0 && l.open(now); batch-- {
-		next := l.waiting.Front()
+	for ; batch > 0 && l.waiting.len() > 0 && l.open(now); batch-- {
+		t, backlog := l.waiting.oldest(), false
 		if l.shedding {
-			next = l.waiting.Back()
+			t, backlog = l.waiting.nextWhileShedding(now)
 		}
-		t := next.Value.(*Ticket)
-		if l.shedding && l.yields(now, t) {
+		if backlog && l.backlogYields(now) {
 			return
 		}
-		l.remove(t)
+		l.waiting.take(t)
 		l.admit(now, t)
 		l.lastBatch = now
 		t.admitted()
 	}
 }
 
-// yields reports whether a waiter must leave room for requests that have yet to come. When the
-// load falls, the backlog would otherwise keep every limit full, and the queue as long as before.
-func (l *line) yields(now clock.Time, t *Ticket) bool {
+// backlogYields reports whether old waiters and retries must leave room for requests that have yet to come.
+// When the load falls, they would otherwise keep every limit full, and the queue as long as before.
+// During a probe the delay is not taken for a queue.
+func (l *line) backlogYields(now clock.Time) bool {
 	w := &l.window
-	return now.Sub(t.since) > longWait && float64(l.flight.count) > l.limit(now)/2 && w.queued-w.usual > shortQueue/4
-}
-
-func (l *line) remove(t *Ticket) {
-	l.waiting.Remove(t.place)
-	t.place = nil
+	return float64(l.flight.count) > l.limit(now)/2 && w.queued-w.usual > shortQueue/4 && l.probe.rate == 0
 }

@@ -16,17 +16,25 @@ type scenario struct {
 	gateways int
 	hops     int
 	slow     float64       // the share of requests, on their own route, that also sleep 2 s
+	mixed    bool          // the slow ones have no route of their own
 	other    float64       // the share on a third route, which is like the first
 	network  time.Duration // looks like a queue, but is none
 	patience time.Duration // after which a client gives up; 0 for never
 	retries  time.Duration // for how long a client sends a refused request again at once, to any gateway
-	wary     bool          // clients avoid a gateway for a second after it has refused, as load balancers do
-	restart  time.Duration // if set, when the first gateway returns with new limiters. It was down for 3 s
-	load     func(at time.Duration) float64
-	speed    func(at time.Duration) float64
-	disk     func(at time.Duration) float64 // if set, whole milliseconds of delay at any load
+	// counted clients say how often they have tried. Polite ones pause 1 to 3 s first, as package client does.
+	counted, polite bool
+	callers         int           // each sends a request as soon as its last has ended
+	wary            bool          // clients avoid a gateway for a second after it has refused, as load balancers do
+	restart         time.Duration // if set, when the first gateway returns with new limiters. It was down for 3 s
+	load            func(at time.Duration) float64
+	speed           func(at time.Duration) float64
+	disk            func(at time.Duration) float64 // if set, whole milliseconds of delay at any load
 	// lost, if set, is in seconds. A request that is admitted then is held up on its way, for between half of that and all.
 	lost func(at time.Duration) float64
+	// spared is the share of requests that are never lost.
+	spared float64
+	// jitter makes each request's delay at the disk an exponential draw with that mean.
+	jitter bool
 	// hot has the share of requests for each hot key. Their last hop is at one owner,
 	// which carries a share of the capacity. If there are any, only they meet the disk.
 	hot   []float64
@@ -46,7 +54,7 @@ type job struct {
 	ticket                        Ticket
 	url                           URL
 	hot, admitted                 bool
-	route, hop                    int
+	route, hop, retries           int
 	began, entered                clock.Time
 	work, queued, asleep, delayed time.Duration
 }
@@ -66,7 +74,7 @@ type processor struct {
 // second sums up one second. The counts of attempts, and latencies, are of the
 // requests that came in it. Latencies leave out sleep.
 type second struct {
-	done, ownerDone, otherDone int
+	done, ownerDone, otherDone, gaveUp int
 	// Waited and refused count attempts. Bystanders are the refused that had no hot key.
 	waited, refused, bystanders int
 	latencies                   []time.Duration
@@ -79,7 +87,7 @@ type second struct {
 func sum(seconds []second) (all second) {
 	for _, s := range seconds {
 		all = second{
-			all.done + s.done, all.ownerDone + s.ownerDone, all.otherDone + s.otherDone,
+			all.done + s.done, all.ownerDone + s.ownerDone, all.otherDone + s.otherDone, all.gaveUp + s.gaveUp,
 			all.waited + s.waited, all.refused + s.refused, all.bystanders + s.bystanders,
 			append(all.latencies, s.latencies...), append(all.answered, s.answered...),
 			max(all.inFlight, s.inFlight), max(all.atOwner, s.atOwner),
@@ -121,8 +129,11 @@ func (s scenario) run(seed uint64, seconds int) []second {
 	for range s.gateways {
 		m.front = append(m.front, new(gateway))
 	}
+	m.now = origin
+	for i := range s.callers {
+		m.after(time.Duration(i)*time.Millisecond, func() { m.attempt(m.newJob()) })
+	}
 	if s.restart > 0 {
-		m.now = origin
 		m.after(s.restart-3*time.Second, func() { m.front = m.front[1:] })
 		m.after(s.restart, func() { m.front = append(m.front, new(gateway)) })
 	}
@@ -156,7 +167,9 @@ func (m *model) after(d time.Duration, f func()) {
 func (m *model) newJob() *job {
 	j := &job{began: m.now}
 	if draw := m.random.Float64(); draw < m.slow {
-		j.route, j.asleep = slowRoute, 2*time.Second
+		if j.asleep = 2 * time.Second; !m.mixed {
+			j.route = slowRoute
+		}
 	} else if draw < m.slow+m.other {
 		j.route = otherRoute
 	}
@@ -188,7 +201,7 @@ func (m *model) attempt(j *job) {
 	j.limiter, j.ticket = &j.gateway.limiters[j.route], Ticket{}
 	start := func() {
 		m.inFlight, j.admitted = m.inFlight+1, true
-		if m.lost == nil || m.lost(m.now.Sub(origin)) == 0 {
+		if m.lost == nil || m.lost(m.now.Sub(origin)) == 0 || m.spared > 0 && m.random.Float64() < m.spared {
 			m.enqueue(j)
 			return
 		}
@@ -200,7 +213,8 @@ func (m *model) attempt(j *job) {
 		return
 	}
 	m.second(j.began).waited++
-	m.after(j.limiter.Wait(m.now, &j.ticket, Patience(timeout, time.Unix(0, int64(m.now))), start), func() { m.review(j) })
+	patience := Patience(timeout, time.Unix(0, int64(m.now)))
+	m.after(j.limiter.Wait(m.now, &j.ticket, patience, j.retries, start), func() { m.review(j) })
 	if m.patience > 0 {
 		m.after(m.patience, func() {
 			if !j.admitted {
@@ -227,8 +241,24 @@ func (m *model) refuse(j *job) {
 	if first.refused++; !j.hot {
 		first.bystanders++
 	}
-	if m.now.Sub(j.began) < m.retries {
-		m.after(time.Millisecond+time.Duration(m.random.Int64N(int64(retryWithin))), func() { m.attempt(j) })
+	if m.now.Sub(j.began) >= m.retries {
+		m.second(m.now).gaveUp++
+		m.callAgain()
+		return
+	}
+	pause := time.Millisecond + time.Duration(m.random.Int64N(int64(retryWithin)))
+	if m.polite {
+		pause = time.Second + time.Duration(m.random.Int64N(int64(2*time.Second)))
+	}
+	if m.counted {
+		j.retries++
+	}
+	m.after(pause, func() { m.attempt(j) })
+}
+
+func (m *model) callAgain() {
+	if m.callers > 0 {
+		m.after(time.Millisecond, func() { m.attempt(m.newJob()) })
 	}
 }
 
@@ -263,7 +293,11 @@ func (m *model) serve(p *processor, speed float64) {
 			continue
 		}
 		if j.delayed = m.network; m.disk != nil && (j.hot || m.hot == nil) {
-			j.delayed += time.Duration(m.disk(m.now.Sub(origin))) * time.Millisecond
+			delay := m.disk(m.now.Sub(origin))
+			if m.jitter {
+				delay *= m.random.ExpFloat64()
+			}
+			j.delayed += time.Duration(delay) * time.Millisecond
 		}
 		m.after(j.asleep+j.delayed, func() { m.finish(j) })
 	}
@@ -276,6 +310,7 @@ func (m *model) finish(j *job) {
 	j.limiter.Observe(m.now, &j.ticket, j.queued+j.delayed, timeout)
 	j.limiter.Leave(m.now, &j.ticket)
 	m.inFlight--
+	m.callAgain()
 	tally, first := m.second(m.now), m.second(j.began)
 	if tally.done++; j.hot {
 		tally.ownerDone++

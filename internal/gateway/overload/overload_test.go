@@ -47,14 +47,10 @@ var (
 	// halfSlow is no goal. A route that sleeps 2 s hears of its queue that much later,
 	// so this cluster misses the goal, and the test only keeps it from getting worse.
 	halfSlow = bounds{
-		p50: 500 * time.Millisecond, p95: time.Second, backlog: 5.5, slowest: 5500 * time.Millisecond,
-		lateSlowest: 1500 * time.Millisecond,
+		p50: 250 * time.Millisecond, p95: 400 * time.Millisecond, backlog: 5.5, slowest: 5500 * time.Millisecond,
+		lateSlowest: 500 * time.Millisecond,
 	}
 )
-
-// fourHopsP95 is no goal either. At 4x, the waiters that are served after the fall are nearly a twentieth of
-// all that are, and the slow route's late answers make up the rest.
-const fourHopsP95 = 500 * time.Millisecond
 
 func TestOverloadKeepsTheRateAndRecovers(t *testing.T) {
 	t.Parallel()
@@ -81,13 +77,10 @@ func TestOverloadKeepsTheRateAndRecovers(t *testing.T) {
 				if rate < 0.95 || !got.within(want) {
 					t.Errorf("seed %d: want a rate of 0.95, and %s", seed, want)
 				}
-				came, p95 := sum(record[15:35]), want.p95
-				if name == "four hops" && load == 4 {
-					p95 = fourHopsP95
-				}
+				came := sum(record[15:35])
 				t.Logf("of those that came, p50 %v, p95 %v", came.percentile(50), came.percentile(95))
-				if came.percentile(50) > want.p50 || came.percentile(95) > p95 {
-					t.Errorf("seed %d: want p50 %v, p95 %v", seed, want.p50, p95)
+				if came.percentile(50) > want.p50 || came.percentile(95) > want.p95 {
+					t.Errorf("seed %d: want p50 %v, p95 %v", seed, want.p50, want.p95)
 				}
 			}
 		})

@@ -28,6 +28,8 @@ const (
 	calm = 2 * time.Second
 	// Demand is the rate of arrivals over about this many seconds.
 	demandSeconds = 2
+	// The usual work is the mean of about this many requests, since a route may mix quick and slow ones.
+	workSamples = 128
 )
 
 // window is how many requests may be in flight. Its signal is the time that they
@@ -48,6 +50,7 @@ type window struct {
 	// that they work or sleep, and the delay that is not a queue's, such as the network's.
 	rate        float64
 	work, usual time.Duration
+	workCount   int // of the requests in the mean of work
 }
 
 // sample is what one request met.
@@ -98,7 +101,7 @@ func (w *window) limit(now clock.Time, shedding bool) float64 {
 	// A slow route would take long to regrow, so good news makes room for all its demand at once.
 	// A long usual delay gets no such room: a line that began in an overload takes that for usual.
 	if queue < shortQueue/2 || !shedding && !w.congested {
-		fair = max(fair, w.carrying(demand, w.work/8-max(w.usual-shortQueue, 0)))
+		fair = max(fair, w.carrying(demand, w.work/8-max(w.usual-shortQueue, 0))+byChance(demand*w.work.Seconds()))
 	}
 	switch {
 	case shedding:
@@ -141,11 +144,17 @@ func (w *window) adjust(now clock.Time, shedding, anyWaiting bool) {
 	if limited && !congested {
 		wanted = max(wanted, w.wanted)
 	}
+	if limited && shedding {
+		// A slow route hears what the limit was a whole latency ago, and would repeat any wave in it for ever.
+		wanted = w.wanted + (wanted-w.wanted)*min(float64(now.Sub(t.start))/float64(max(w.work, 1)), 1)
+	}
 	w.ended, w.wanted, w.congested = tally{start: now}, wanted, congested
 	w.queued, w.latency, w.usual = queued, queued+work, min(w.usual, queued)
 	switch {
 	case !limited && !congested:
-		w.work, w.usual = work, min(w.usual+time.Millisecond/4, queued)
+		w.workCount = min(w.workCount+t.count, max(workSamples, t.count))
+		w.work += (work - w.work) * time.Duration(t.count) / time.Duration(w.workCount)
+		w.usual = min(w.usual+time.Millisecond/4, queued)
 		return
 	case !limited:
 		if w.since = now; w.guess != notMade {
@@ -173,10 +182,10 @@ func (w *window) hold(now clock.Time, gap time.Duration) {
 	}
 }
 
-// probe renews a limit that has run out for lack of news, in place of letting in a
+// renew extends a limit that has run out for lack of news, in place of letting in a
 // line that is known to be too much. It doubles, since those in flight may be stuck
 // for a reason that does not hold up others.
-func (w *window) probe(now clock.Time, inFlight int) {
+func (w *window) renew(now clock.Time, inFlight int) {
 	w.wanted = max(w.wanted, 2*float64(inFlight))
 	w.hold(now, 0)
 }
