@@ -30,6 +30,7 @@ var (
 	times    = flag.Float64("load", 0, "the load of the second phase, in place of the file's")
 	cpu      = flag.Float64("cpu", 1, "multiplies the methods' CPU time; retrying clients need descriptors for 11 s of the best rate")
 	retry    = flag.Bool("retry", false, "retry a refusal for 10 s, as the trial's clients do")
+	count    = flag.Bool("count", false, "with -retry, say in a header how often a request has been tried, as the Go client does")
 	verbose  = flag.Bool("v", false, "print each second")
 )
 
@@ -88,7 +89,7 @@ func run(ctx context.Context) error {
 		fmt.Printf("load 1 is %.0f requests/s\n", best)
 	}
 	result := newResult(w, best)
-	client.Origin, client.Once = time.Now(), !*retry
+	client.Origin, client.Once, client.CountsRetries = time.Now(), !*retry, *count
 	stopWatching := result.watch(ctx, client.Origin, s.Gateways[0])
 	err = client.Send(ctx, w, load.Traffic{Rate: best, Seed: 1, Run: "phases"}, result.add)
 	stopWatching()

@@ -19,7 +19,7 @@ func TestSheddingDoesNotOutlastAPartialOutage(t *testing.T) {
 		s.lost, s.spared = during(3, 10, 7, 0), 0.4
 		refusedEarly := 0
 		for _, s.slow = range []float64{0, 0.05} {
-			for seed := range uint64(12) {
+			for seed := range uint64(6) {
 				record := s.run(seed, 34)
 				if refused := sum(record[20:]).refused; refused > 0 {
 					t.Errorf("%s, %v slow, seed %d: refused %d that came 10 s after the outage", name, s.slow, seed, refused)

@@ -32,6 +32,8 @@ type Client struct {
 	Origin time.Time
 	// Once leaves every request at its first attempt.
 	Once bool
+	// CountsRetries makes it say how often it has sent a request before, as package client does.
+	CountsRetries bool
 
 	gateways []*gateway
 	starved  atomic.Int64 // connects that failed for lack of this host's own resources
@@ -125,7 +127,7 @@ func (c *Client) pick(last *gateway) *gateway {
 // do makes attempts at a request, starting at g, until one may not be retried.
 func (c *Client) do(ctx context.Context, r *history.Request, g *gateway) {
 	for pause := time.Duration(0); ; pause = min(2*pause+2*time.Millisecond, 400*time.Millisecond) {
-		a := c.attempt(r, g)
+		a := c.attemptAfter(len(r.Attempts), r, g)
 		r.Attempts = append(r.Attempts, a)
 		retry := a.RanNothing() || a.Outcome == history.Running || r.Route.Keyed && a.Lost != ""
 		if !retry || c.Once || c.now()+pause > r.Attempts[0].Sent+RetryFor || !sleep(ctx, pause/2+rand.N(pause/2+1)) {
@@ -137,6 +139,10 @@ func (c *Client) do(ctx context.Context, r *history.Request, g *gateway) {
 
 // attempt sends r once. It does not read r.Attempts.
 func (c *Client) attempt(r *history.Request, g *gateway) history.Attempt {
+	return c.attemptAfter(0, r, g)
+}
+
+func (c *Client) attemptAfter(earlier int, r *history.Request, g *gateway) history.Attempt {
 	b, patience := append(make([]byte, 0, 192), "GET"...), RetryFor
 	if r.Route.Keyed {
 		b, patience = append(b[:0], "POST"...), silentAfter
@@ -146,6 +152,9 @@ func (c *Client) attempt(r *history.Request, g *gateway) history.Attempt {
 	b = append(append(b, " HTTP/1.1\r\nHost: "...), g.host...)
 	if r.Route.Keyed {
 		b = append(append(b, "\r\nContent-Length: 0\r\nIdempotency-Key: "...), r.ID...)
+	}
+	if c.CountsRetries && earlier > 0 {
+		b = strconv.AppendInt(append(b, "\r\nRetry-Attempt: "...), int64(earlier), 10)
 	}
 	return c.exchange(g, append(b, "\r\n\r\n"...), patience+r.Route.Wait)
 }
