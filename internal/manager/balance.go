@@ -4,11 +4,12 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/transport/route"
 )
 
-// balance shows the balancer the machines' CPU, grouped by their home shapes in the serving
+// balance shows the balancer the machines' CPU and loss, grouped by their home shapes in the serving
 // version's plan, once for each round of reports.
 func (d *dispatcher) balance(plan control.Plan, snapshot fleet.Snapshot) {
 	if plan.Routes == nil || time.Since(d.balanced) < reportEvery(len(snapshot.Nodes)) {
@@ -18,8 +19,17 @@ func (d *dispatcher) balance(plan control.Plan, snapshot fleet.Snapshot) {
 	groups := make([][]route.Usage, len(plan.Routes.Shapes))
 	for _, n := range snapshot.Nodes {
 		if slots := plan.Slots[n.Machine.Name]; n.Up && n.CPU > 0 && len(slots) > 0 && slots[0].Shape != control.NoShape {
-			groups[slots[0].Shape] = append(groups[slots[0].Shape], route.Usage{Machine: n.Machine.Name, CPU: min(n.CPU, 1)})
+			groups[slots[0].Shape] = append(groups[slots[0].Shape], route.Usage{Machine: n.Machine.Name, CPU: min(n.CPU, 1), Loss: n.Loss})
 		}
 	}
-	d.balancer.Observe(groups)
+	conditions := map[notice.Subject]string{}
+	for _, machine := range d.balancer.Observe(groups) {
+		conditions[notice.Subject{Kind: "packet_loss", Machine: machine}] = "it loses far more packets than the other machines, so calls avoid it"
+	}
+	d.lossy.Set(&d.notices, conditions)
+	for _, n := range snapshot.Nodes {
+		if !n.Up {
+			d.balancer.SlowStart(n.Machine.Name)
+		}
+	}
 }

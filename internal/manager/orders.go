@@ -26,6 +26,7 @@ type dispatcher struct {
 	balancer   route.Balancer
 	balanced   time.Time
 	conditions notice.Conditions
+	lossy      notice.Conditions
 }
 
 // dispatch holds what the orders for one version are made from.

@@ -91,7 +91,7 @@ func (n *node) tellChanges(ctx context.Context, conn *rpc.Conn, told control.Sta
 }
 
 func (n *node) report(ctx context.Context, conn *rpc.Conn) error {
-	since, used := time.Now(), n.supervisor.CPU()
+	since, used, counted := time.Now(), n.supervisor.CPU(), countSegments()
 	// The first wait is random, so that a fleet that reconnects together reports apart.
 	for part := 0.5 + rand.Float64(); ; part = 1 {
 		n.mu.Lock()
@@ -100,12 +100,12 @@ func (n *node) report(ctx context.Context, conn *rpc.Conn) error {
 		if !sleep.For(ctx, time.Duration(part*float64(every))) {
 			return ctx.Err()
 		}
-		now, cpu := time.Now(), n.supervisor.CPU()
+		now, cpu, count := time.Now(), n.supervisor.CPU(), countSegments()
 		report := control.Report{
-			Elapsed: now.Sub(since), CPU: cpu - used,
+			Elapsed: now.Sub(since), CPU: cpu - used, Loss: count.lossSince(counted),
 			Profiles: append(n.supervisor.TakeProfiles(), n.gateway.TakeProfiles()...),
 		}
-		since, used = now, cpu
+		since, used, counted = now, cpu, count
 		if _, err := control.SendReport.Call(ctx, conn, report); err != nil {
 			return err
 		}

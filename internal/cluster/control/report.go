@@ -14,7 +14,9 @@ type Report struct {
 	Elapsed time.Duration
 	// CPU is the busy time of the machine or, if the node shares its host, what the
 	// node and its processes used.
-	CPU      time.Duration
+	CPU time.Duration
+	// Loss is the part of its host's TCP segments that were lost.
+	Loss     float32 `cbor:",omitempty"`
 	Profiles []Profile
 }
 

@@ -31,8 +31,8 @@ type Node struct {
 	*control.Status
 	// Up says that it is connected and answers.
 	Up bool
-	// CPU is the share of its cores that it last reported in use.
-	CPU float64
+	// CPU is the share of its cores that it last reported in use, and Loss the share of its packets lost.
+	CPU, Loss float64
 
 	link *Link
 }

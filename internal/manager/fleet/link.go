@@ -118,12 +118,13 @@ func (l *Link) Hear() control.Machine {
 	return l.node.Machine
 }
 
-// Measure notes the CPU in a report.
+// Measure notes the CPU and the loss in a report.
 func (l *Link) Measure(report control.Report) {
 	l.fleet.mu.Lock()
 	defer l.fleet.mu.Unlock()
 	if l.current() && report.Elapsed > 0 && l.node.Machine.Cores > 0 {
 		l.node.CPU = report.CPU.Seconds() / report.Elapsed.Seconds() / l.node.Machine.Cores
+		l.node.Loss = float64(report.Loss)
 	}
 }
 

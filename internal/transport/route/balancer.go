@@ -1,6 +1,10 @@
 package route
 
-import "math"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
 const (
 	// gain is the change in weight for each whole machine of CPU above its shape's mean, in each
@@ -15,6 +19,15 @@ const (
 	strained = 0.6
 	// Weights are published in steps of weightStep, once they are a whole step off.
 	weightStep = 1.0 / 16
+
+	// A saturated machine's CPU does not show how far behind it is. Its weight falls by saturatedGain times
+	// the square of the others' spare CPU: by 1.5 when they are 45% busy, and hardly faster than usual when they are 80% busy.
+	saturated, saturatedGain = 0.95, 6
+	// Work is taken off a machine in one step only if the others stay under roomy. Calls are
+	// at most callsShare of a machine's work.
+	roomy, callsShare = 0.85, 0.5
+	// leastLoss is the smallest part of its packets for whose loss a machine is avoided.
+	leastLoss = 0.005
 )
 
 // Balancer gives each machine a weight, so that the machines of a shape are equally
@@ -23,30 +36,36 @@ const (
 // together. The zero value gives every machine a weight of 1.
 type Balancer struct{ machines map[string]*weight }
 
-type weight struct{ exact, published float64 }
+type weight struct {
+	exact, published float64
+	// lossy is set from when the machine loses packets until it gets calls again.
+	lossy bool
+}
 
-// Usage is the part of its cores that a machine last reported in use.
+// Usage is what a machine last reported: the part of its cores in use, and of its packets lost.
 type Usage struct {
-	Machine string
-	CPU     float64
+	Machine   string
+	CPU, Loss float64
 }
 
 // Observe takes one report of each machine, in groups that can take each other's work.
-// It forgets the machines that are in no group.
-func (b *Balancer) Observe(groups [][]Usage) {
-	machines := map[string]*weight{}
+// It forgets the machines that are in no group, and returns the machines that it gives no calls because they lose packets.
+func (b *Balancer) Observe(groups [][]Usage) (lossy []string) {
+	machines, tooLossy := map[string]*weight{}, lossLimit(groups)
 	for _, group := range groups {
 		var mean, most, positive float64
+		n := float64(len(group))
 		for _, u := range group {
-			mean, most = mean+u.CPU/float64(len(group)), max(most, u.CPU)
+			mean, most = mean+u.CPU/n, max(most, u.CPU)
 		}
 		for _, u := range group {
-			w := b.machines[u.Machine]
-			if w == nil {
-				w = &weight{1, 1}
-			}
-			next := w.exact + gain*(mean-u.CPU)
+			w := cmp.Or(b.machines[u.Machine], &weight{exact: 1, published: 1})
+			next, others := w.exact+gain*(mean-u.CPU), (mean*n-u.CPU)/(n-1)
 			switch {
+			case n > 1 && u.Loss > tooLossy && others*(1+callsShare/(n-1)) < roomy:
+				next, w.lossy = leastWeight, true
+			case n > 1 && u.CPU >= saturated && others < roomy:
+				next = min(next, min(w.exact, 1)-saturatedGain*(saturated-others)*(saturated-others))
 			case most < relaxed:
 				next = w.exact + (1-w.exact)/8
 			case next < 0:
@@ -60,7 +79,10 @@ func (b *Balancer) Observe(groups [][]Usage) {
 			if positive == 0 {
 				w.exact = 1
 			} else if w.exact > 0 {
-				w.exact *= float64(len(group)) / positive
+				w.exact *= n / positive
+			}
+			if w.lossy = w.lossy && w.exact <= 0; w.lossy {
+				lossy = append(lossy, u.Machine)
 			}
 			if math.Abs(w.exact-w.published) > weightStep*0.9 {
 				w.published = math.Round(w.exact/weightStep) * weightStep
@@ -68,6 +90,29 @@ func (b *Balancer) Observe(groups [][]Usage) {
 		}
 	}
 	b.machines = machines
+	return lossy
+}
+
+// SlowStart sets a machine's weight to 0, from which it rises as others' do. It is for a machine that is
+// down, since that comes back with a backlog or with cold caches.
+func (b *Balancer) SlowStart(machine string) {
+	if b.machines != nil {
+		b.machines[machine] = new(weight)
+	}
+}
+
+// lossLimit returns the loss above which a machine stands out. A lossy machine's partners
+// lose the packets that they exchange with it, so it must also be near the worst.
+func lossLimit(groups [][]Usage) float64 {
+	var losses []float64
+	for _, u := range slices.Concat(groups...) {
+		losses = append(losses, u.Loss)
+	}
+	if len(losses) == 0 {
+		return 1
+	}
+	slices.Sort(losses)
+	return max(leastLoss, 4*losses[(len(losses)-1)/2], 0.7*losses[len(losses)-1])
 }
 
 // Weight returns a machine's weight among the targets of calls, and the part of its

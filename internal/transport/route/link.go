@@ -17,6 +17,9 @@ import (
 const (
 	dialTimeout = 3 * time.Second
 	longestWait = time.Second
+	// probeAfter is how long calls go unanswered before the peer is pinged. Shorter stalls are
+	// common on virtual machines, and a busy link sees them as a backlog.
+	probeAfter = 100 * time.Millisecond
 )
 
 // link keeps one connection to a peer open, from one goroutine, from when it is
@@ -161,6 +164,7 @@ func (l *link) dial(ctx context.Context) (*rpc.Conn, error) {
 	}
 	config := l.router.config
 	target := rpc.Target{Role: pki.Process, Service: Service, Version: l.router.version.Load(), Incarnation: l.peer.Incarnation}
+	target.Patience.Probe = probeAfter
 	return config.Dialer.Dial(ctx, address, target)
 }
 

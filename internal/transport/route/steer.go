@@ -66,7 +66,8 @@ func (r *Router) isPartner(peer control.Peer) bool {
 	})
 }
 
-// partner draws a partner by weight, and returns it if it is fit for a call.
+// partner draws a partner by weight. If that one is in trouble it returns a replica that is not,
+// or else the partner after all: when every replica lags, the weights still know best.
 func (p *pool) partner(route int, tried []*link) *link {
 	partners := p.partners.Load()
 	if partners == nil {
@@ -74,8 +75,13 @@ func (p *pool) partner(route int, tried []*link) *link {
 	}
 	at, _ := slices.BinarySearch(partners.upTo, rand.Float32()*partners.upTo[len(partners.upTo)-1])
 	l := partners.links[at]
-	if l.openInTurn() || l.usable() == nil || l.lagging() || l.load(route).backedUp() || slices.Contains(tried, l) {
+	if l.openInTurn() || l.usable() == nil || slices.Contains(tried, l) {
 		return nil
+	}
+	if l.troubled(route) {
+		if other := p.pick(route, append(slices.Clip(tried), l)); other != nil && !other.troubled(route) {
+			return other
+		}
 	}
 	return l
 }
@@ -93,3 +99,6 @@ func claim(l *link, hash uint64, weights map[string]float32) float64 {
 	}
 	return float64(weight) / -math.Log(draw)
 }
+
+// troubled reports whether a call would probably wait at the peer.
+func (l *link) troubled(route int) bool { return l.lagging() || l.load(route).backedUp() }

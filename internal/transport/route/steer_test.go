@@ -51,7 +51,7 @@ func TestTheBalancerEvensOutUnequalMachines(t *testing.T) {
 			for i, slow := range slowness {
 				w, s := b.Weight(fmt.Sprint(i))
 				cpu = append(cpu, slow*(0.45-0.2*s+w/weights*(0.25*float64(len(slowness))+0.3*shed)))
-				group = append(group, Usage{fmt.Sprint(i), cpu[i] + 0.02*random.NormFloat64()})
+				group = append(group, Usage{Machine: fmt.Sprint(i), CPU: cpu[i] + 0.02*random.NormFloat64()})
 			}
 			return group, cpu
 		}
@@ -70,14 +70,14 @@ func TestTheBalancerEvensOutUnequalMachines(t *testing.T) {
 func TestWeightsReturnToOneWhenTheLoadHasPassed(t *testing.T) {
 	var b Balancer
 	for range 20 {
-		b.Observe([][]Usage{{{"slow", 1}, {"fast", 0.5}}, {{"alone", 1}}})
+		b.Observe([][]Usage{{{"slow", 1, 0}, {"fast", 0.5, 0}}, {{"alone", 1, 0}}})
 	}
 	_, shed := b.Weight("slow")
 	if weight, aloneSheds := b.Weight("alone"); shed == 0 || weight != 1 || aloneSheds != 0 {
 		t.Fatalf("a slow machine sheds %v; one with nobody to take its work has weight %v and sheds %v", shed, weight, aloneSheds)
 	}
 	for range 60 {
-		b.Observe([][]Usage{{{"slow", 0.2}, {"fast", 0.1}}})
+		b.Observe([][]Usage{{{"slow", 0.2, 0}, {"fast", 0.1, 0}}})
 	}
 	if weight, shed := b.Weight("slow"); math.Abs(weight-1) > weightStep || shed != 0 {
 		t.Errorf("it has weight %v and sheds %v", weight, shed)

@@ -31,6 +31,8 @@ type Conn struct {
 	heard     atomic.Bool  // a frame has come since the watch last looked
 	suspect   atomic.Bool  // the server is silent
 	closing   atomic.Bool  // err is set
+	// unanswered says that a ping has been out for a tick; see Patience.Probe.
+	unanswered atomic.Bool
 
 	mu      sync.Mutex
 	calls   table[call]

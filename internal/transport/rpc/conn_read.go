@@ -40,6 +40,7 @@ func (c *Conn) receive(h header, payload []byte) error {
 	if !c.heard.Load() {
 		c.heard.Store(true)
 		c.suspect.Store(false)
+		c.unanswered.Store(false)
 	}
 	switch h.kind {
 	case kindPong:

@@ -61,8 +61,11 @@ func (c *Conn) noteLag(k *call) {
 }
 
 // Lagging reports whether a call has lately waited long in queues, at the server
-// or beyond it. A handler that is merely slow does not count.
+// or beyond it, or a ping is overdue. A handler that is merely slow does not count.
 func (c *Conn) Lagging() bool {
+	if c.unanswered.Load() {
+		return true
+	}
 	until := c.lagsUntil.Load()
 	if until == 0 {
 		return false

@@ -13,12 +13,16 @@ type Patience struct {
 	Suspect time.Duration
 	// GiveUp is when it is closed. The default is 8 s, or twice Suspect if that is more.
 	GiveUp time.Duration
+	// Probe, if set, is how long a new call waits in silence before the server is pinged.
+	// The connection is then Lagging from half as long after the ping until the answer. It suits
+	// a caller that has other servers to choose from, and costs a ping for each slow call on a quiet link.
+	Probe time.Duration
 }
 
 var defaultPatience = Patience{Suspect: 500 * time.Millisecond}
 
 func (p Patience) or(other Patience) Patience {
-	return Patience{cmp.Or(p.Suspect, other.Suspect), cmp.Or(p.GiveUp, other.GiveUp)}
+	return Patience{cmp.Or(p.Suspect, other.Suspect), cmp.Or(p.GiveUp, other.GiveUp), cmp.Or(p.Probe, other.Probe)}
 }
 
 const ticksToSuspect = 4
@@ -30,10 +34,22 @@ type watch struct {
 	Patience
 	timer   *time.Timer
 	running bool
-	quiet   int // ticks since the server was last heard
+	quiet   int  // ticks since the server was last heard
+	pinged  bool // in this silence
+	newCall bool // since the last ping
 }
 
-func (w *watch) period() time.Duration { return max(w.Suspect/ticksToSuspect, time.Millisecond) }
+func (w *watch) period() time.Duration {
+	return max(cmp.Or(w.Probe/2, w.Suspect/ticksToSuspect), time.Millisecond)
+}
+
+// pingAfter returns how much silence calls for a ping.
+func (w *watch) pingAfter() time.Duration {
+	if w.Probe > 0 && w.newCall {
+		return w.Probe
+	}
+	return w.period() * (w.Suspect / w.period() / 2)
+}
 
 // untilTick aligns the ticks of all connections, so that they share a wake-up.
 func (w *watch) untilTick() time.Duration {
@@ -48,10 +64,10 @@ func (w *watch) stop() {
 
 func (c *Conn) startWatch() {
 	w := &c.watch
-	if w.running {
+	if w.newCall = true; w.running {
 		return
 	}
-	w.running = true
+	w.running, w.pinged = true, false
 	w.quiet = -1 // the first tick comes early, and does not count
 	c.heard.Store(false)
 	if w.timer == nil {
@@ -78,9 +94,11 @@ func (c *Conn) countSilence() (ping, giveUp bool) {
 	w := &c.watch
 	heard := c.heard.Swap(false)
 	if w.quiet++; heard {
-		w.quiet = 0
+		w.quiet, w.pinged = 0, false
 	}
-	c.suspect.Store(w.quiet >= ticksToSuspect)
+	silence := time.Duration(w.quiet) * w.period()
+	c.suspect.Store(silence > w.Suspect-w.period())
+	c.unanswered.Store(w.pinged && w.Probe > 0)
 	// Silence goes on being counted after its calls have given up: otherwise calls
 	// with short deadlines would never find out that the server is gone.
 	if !w.running || c.calls.size == 0 && heard {
@@ -89,5 +107,8 @@ func (c *Conn) countSilence() (ping, giveUp bool) {
 	}
 	w.timer.Reset(w.untilTick())
 	limit := cmp.Or(w.GiveUp, max(8*time.Second, 2*w.Suspect))
-	return w.quiet == ticksToSuspect/2, time.Duration(w.quiet)*w.period() >= limit
+	if ping = !w.pinged && silence >= w.pingAfter(); ping {
+		w.pinged, w.newCall = true, false
+	}
+	return ping, silence >= limit
 }
