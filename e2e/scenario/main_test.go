@@ -44,9 +44,9 @@ func buildAndEnter() error {
 	}
 	defer release()
 	const unruly = "./testdata/unruly"
-	for name, pkg := range map[string]string{"placewell": "./cmd/placewell", "old": unruly, "both": unruly, "new": unruly} {
+	for name, pkg := range map[string]string{"placewell": "./cmd/placewell", "old": unruly, "both": unruly, "new": unruly, "sickly": "./testdata/sickly"} {
 		build := exec.Command("go", "build", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name), pkg)
-		if pkg != unruly {
+		if name == "placewell" {
 			build.Dir = "../.." // the product's module, which has its dependencies
 		}
 		if out, err := build.CombinedOutput(); err != nil {

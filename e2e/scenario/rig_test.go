@@ -40,6 +40,14 @@ type rig struct {
 }
 
 func newRig(t *testing.T, o local.Options) *rig {
+	r := newEmptyRig(t, o)
+	must.Pass(t, r.deploy(r.binary("old")))
+	r.awaitService()
+	return r
+}
+
+// newEmptyRig returns a rig with nothing deployed.
+func newEmptyRig(t *testing.T, o local.Options) *rig {
 	r := &rig{t: t}
 	o.Binary, o.Cores = r.binary("placewell"), 1
 	r.Cluster = must.Have(local.Start(t.Context(), o))(t)
@@ -54,8 +62,6 @@ func newRig(t *testing.T, o local.Options) *rig {
 	})
 	must.Pass(t, os.WriteFile(r.file("config"), fmt.Appendf(nil, "[worker]\nDir = %q\n", r.Dir), 0o600))
 	must.Eventually(t, "every machine is up", func() bool { return len(r.status().Machines) == len(r.Machines) })
-	must.Pass(t, r.deploy(r.binary("old")))
-	r.awaitService()
 	return r
 }
 

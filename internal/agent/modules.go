@@ -117,6 +117,8 @@ func (a *Agent) keepRunning(e *era, module int, replica *host.Replica, task decl
 	case <-e.serving:
 	case <-ctx.Done():
 	}
+	failures := a.taskFailures(module, task)
+	defer failures.end()
 	for pause := firstPause; a.lease.await(ctx); pause = min(2*pause, lastPause) {
 		began := time.Now()
 		lapsed, err := a.runTask(ctx, e, module, replica, task)
@@ -128,6 +130,7 @@ func (a *Agent) keepRunning(e *era, module int, replica *host.Replica, task decl
 		}
 		if !lapsed {
 			a.logger(e, module).Error("background work failed", "job", task.Job, "error", err, "retry_in", pause)
+			failures.note(err, pause)
 		}
 		sleep.For(ctx, pause)
 	}

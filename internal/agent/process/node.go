@@ -41,6 +41,7 @@ const (
 type member struct {
 	node       *rpc.Conn
 	agent      *agent.Agent
+	watchdog   *agent.Watchdog
 	router     *route.Router
 	store      *kv.Client
 	credential *pki.Credential
@@ -88,6 +89,7 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 	go m.report()
 	go m.tellFailures()
 	go rounds.Run(ctx)
+	go m.watchdog.Run(context.WithoutCancel(ctx)) // a process that is stopping needs it too
 
 	select {
 	case <-ctx.Done():
@@ -160,8 +162,9 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program) (*member, 
 		Program: program, Settings: values, Version: release.Version, Machine: setup.Machine,
 		Store: m.store, Router: m.router, Failures: m.failures, Yield: true, Changed: m.touch,
 	})
+	m.watchdog = m.agent.NewWatchdog(m.router.Others)
 	m.server = &rpc.Server{Credential: m.credential, Version: release.Version, Incarnation: setup.Incarnation}
-	m.server.Handle(route.Service, []pki.Role{pki.Node, pki.Process}, func(context.Context, rpc.Peer) rpc.Handler { return m.agent.Serve })
+	m.server.Handle(route.Service, []pki.Role{pki.Node, pki.Process}, func(context.Context, rpc.Peer) rpc.Handler { return m.watchdog.Serve })
 	profiling.Serve(ctx, m.server)
 	return m, orders, nil
 }
@@ -228,7 +231,7 @@ func (m *member) tell() {
 	for range m.changed {
 		status := m.agent.Status()
 		m.growth.Annotate(&status)
-		status.Connected, status.Silent = m.router.Connected(), m.router.Silent()
+		status.Connected, status.Silent, status.Sick = m.router.Connected(), m.router.Silent(), m.watchdog.Sick()
 		if reflect.DeepEqual(&status, told) {
 			continue
 		}
@@ -266,16 +269,17 @@ func (m *member) sendProfile() {
 func (m *member) stop() error {
 	m.applying <- struct{}{}
 	m.agent.Drain()
-	_ = m.server.Shutdown(context.Background()) // it fails only if its ctx ends
-	closed := make(chan struct{})
-	go func() {
-		defer close(closed)
+	sick := m.watchdog.Sick() != nil
+	<-unlessLeaked(sick, m.watchdog.OnlyLeakedCalls, func() {
+		_ = m.server.Shutdown(context.Background()) // it fails only if its ctx ends
+	})
+	closed := unlessLeaked(sick, m.watchdog.OnlyLeakyModules, func() {
 		m.sendProfile()
 		m.sendFailures()
 		m.agent.Stop()
 		m.router.Close()
 		m.store.Close()
-	}()
+	})
 	select {
 	case <-closed:
 		return nil

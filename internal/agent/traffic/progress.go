@@ -40,6 +40,12 @@ func (e *Edge) end(how *atomic.Uint64, generation uint32) {
 
 func (e *Edge) ended() uint64 { return e.finished.Load() + e.abandoned.Load() + e.left.Load() }
 
+// Entered returns how many calls have run here. It misses any that begin while it looks.
+func (e *Edge) Entered() uint64 {
+	calls := e.calls.Load()
+	return calls - min(e.left.Load(), calls)
+}
+
 // Finished returns how many calls have returned while their contexts lasted.
 func (e *Edge) Finished() uint64 { return e.finished.Load() }
 

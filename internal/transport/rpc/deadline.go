@@ -27,6 +27,7 @@ const (
 	longestFlight = time.Millisecond
 	// readingError covers the moment between a reading of the wall clock and of the monotonic one.
 	readingError = time.Microsecond
+	leastStep    = 100 * time.Millisecond
 	// offsetPeriod is how long an offset is remembered, at least. It is short because a
 	// machine that is suspended changes the offset.
 	offsetPeriod = time.Second
@@ -42,6 +43,11 @@ func KeepDeadline(ctx context.Context, stamp int64) {
 	growth := time.Duration(Stamp(k.Until, true) - stamp)
 	left := k.Until.Sub(epoch) - k.began
 	k.Until = k.Until.Add(-transit(growth, k.session.offset.note(growth, k.began), left) - readingError)
+	// Each reading of the time pairs the wall clock with the monotonic one a little differently.
+	// Unless the wall clock has been stepped, the deadline shows the stamp's pairing.
+	if stamped := epoch.Add(k.Until.Sub(epoch)); stamped.Round(0).Sub(k.Until.Round(0)).Abs() < leastStep {
+		k.Until = stamped
+	}
 }
 
 // transit returns how much of a deadline's growth came from the call's trip. The rest is
