@@ -39,14 +39,16 @@ type listener struct {
 	waiting     map[uint64]*rpc.Detour // by sequence
 	lastWrite   time.Time
 	gap         time.Duration // the mean between writes
-	pausedUntil time.Time     // zero unless the last receipt that was due has not come
+	pausedUntil time.Time
 }
 
 // streams are those to one list of servers.
 type streams struct {
 	stop context.CancelFunc
 	idle *time.Timer
-	open atomic.Int32
+	// listener.mu guards these.
+	open    map[*rpc.Conn]bool
+	probing int
 }
 
 func (l *listener) setServers(servers []string) {
@@ -87,13 +89,13 @@ func (l *listener) ready() bool {
 		l.start()
 	}
 	l.streams.idle.Reset(listenFor)
-	return int(l.streams.open.Load()) == len(l.servers) && now.After(l.pausedUntil)
+	return len(l.streams.open) == len(l.servers) && l.streams.probing == 0 && now.After(l.pausedUntil)
 }
 
 // start is called with mu held.
 func (l *listener) start() {
 	ctx, stop := context.WithCancel(l.client.ctx)
-	s := &streams{stop: stop}
+	s := &streams{stop: stop, open: map[*rpc.Conn]bool{}}
 	l.streams, s.idle = s, time.AfterFunc(listenFor, func() {
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -104,7 +106,7 @@ func (l *listener) start() {
 	for _, address := range l.servers {
 		go func() {
 			for live := true; live; live = sleep.For(ctx, relayPause) {
-				l.listen(ctx, address, &s.open)
+				l.listen(ctx, address, s)
 			}
 		}()
 	}
@@ -112,7 +114,7 @@ func (l *listener) start() {
 
 // listen takes receipts from one server until its stream ends. It has a connection
 // of its own, because one with a call under way is pinged at its own patience.
-func (l *listener) listen(ctx context.Context, address string, open *atomic.Int32) {
+func (l *listener) listen(ctx context.Context, address string, s *streams) {
 	conn, err := l.client.dialer.Dial(ctx, address, rpc.Target{Role: pki.Store, Service: Service, Patience: rpc.Patience{Suspect: streamPatience}})
 	if err != nil {
 		return
@@ -124,8 +126,8 @@ func (l *listener) listen(ctx context.Context, address string, open *atomic.Int3
 	}
 	defer stream.Close()
 	if stream.AwaitData() {
-		open.Add(1)
-		defer open.Add(-1)
+		l.locked(func() { s.open[conn] = true })
+		defer l.locked(func() { delete(s.open, conn) })
 		_ = stream.Consume(func(b []byte) error { return ReadReceipts(b, l.receive) }) // Any end is the same.
 	}
 }
@@ -156,18 +158,32 @@ func (l *listener) swap(ctx context.Context, conn *rpc.Conn, r *Request) (Answer
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waiting[r.Sequence] != nil && answer.Status == OK && time.Since(began) >= RelayBackstop {
-		l.noteMissed(began)
+		l.noteMissed()
 	}
 	delete(l.waiting, r.Sequence)
 	return answer, err
 }
 
 // noteMissed is told of a write whose receipt did not come, and is called with mu held.
-// If none has come since the last pause either, the streams start afresh. A server that
-// is cut off from this client then costs it nothing more, since its stream cannot open.
-func (l *listener) noteMissed(sent time.Time) {
-	if !l.pausedUntil.IsZero() && sent.After(l.pausedUntil) {
-		l.stop()
-	}
+// A stream that has been cut still looks open, so the client asks for no more receipts
+// until each server has answered on its stream's connection.
+func (l *listener) noteMissed() {
 	l.pausedUntil = time.Now().Add(relayPause)
+	s := l.streams
+	if s == nil || s.probing > 0 {
+		return
+	}
+	for conn := range s.open {
+		s.probing++
+		go func() {
+			_, _ = OpListen.Call(l.client.ctx, conn, 0) // It is refused, since it is no stream.
+			l.locked(func() { s.probing-- })
+		}()
+	}
+}
+
+func (l *listener) locked(f func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	f()
 }

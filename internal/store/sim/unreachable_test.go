@@ -84,6 +84,8 @@ func (w *world) loseForwarder() {
 	w.awaitTrusted(group)
 }
 
+const watchedCallers = 5
+
 // A watchedLoad is machines that each turn a dial of their own, again and again.
 type watchedLoad struct {
 	machines  []string
@@ -165,7 +167,7 @@ func TestAHalfReachableServerCostsOneShortWait(t *testing.T) {
 						struck = leader
 					}
 					w.sever(c.how, struck, load.machines[0])
-					expect := func(when string, span, limit time.Duration) {
+					expect := func(when string, span, limit time.Duration) []time.Duration {
 						waits := load.over(span)
 						if len(waits) < 100 {
 							t.Fatalf("%s, only %d updates ended", when, len(waits))
@@ -173,9 +175,12 @@ func TestAHalfReachableServerCostsOneShortWait(t *testing.T) {
 						if t.Log(when, waits[len(waits)/2], waits[len(waits)-1]); waits[len(waits)-1] > limit {
 							t.Errorf("%s, an update took over %v", when, limit)
 						}
+						return waits
 					}
-					expect("at the cut", 8*time.Second, c.longest)
-					expect("later", 2*time.Second, usual)
+					// Each caller may wait at the cut, at a hand-over, and for one receipt that does not come.
+					if waits := expect("in the cut", 10*time.Second, c.longest); waits[len(waits)-1-3*watchedCallers] > usual {
+						t.Errorf("the slowest updates took %v", waits[len(waits)-1-3*watchedCallers:])
+					}
 					if handOvers := w.total(group, "hand_overs_total"); c.handsOver && handOvers != 1 || c.longest < time.Second && !c.handsOver && handOvers != 0 {
 						t.Errorf("there were %v hand-overs", handOvers)
 					}
