@@ -20,6 +20,7 @@ const maxControls = 5000
 func (m *manager) commands() *rpc.Mux {
 	mux := rpc.NewMux()
 	admin.OpLeader.Handle(mux, m.whoLeads)
+	m.tunnels.Handle(mux)
 	command(m, mux, admin.OpDeploy, (*reign).deploy)
 	command(m, mux, admin.OpRollbackTo, (*reign).deploy)
 	command(m, mux, admin.OpSettings, (*reign).nextSettings)

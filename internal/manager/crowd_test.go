@@ -9,8 +9,11 @@ import (
 	"os"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -28,6 +31,8 @@ type health struct {
 	// Slack is the least lease that any had left since the last question.
 	Slack time.Duration
 	Blind int
+	// Hold is the longest that any was closed at a cut.
+	Hold time.Duration
 	// Admits is the oldest version that any admits to.
 	Admits control.Version
 }
@@ -35,7 +40,7 @@ type health struct {
 var perfect = health{Slack: time.Hour, Admits: ^control.Version(0)}
 
 func (h health) and(other health) health {
-	return health{min(h.Slack, other.Slack), h.Blind + other.Blind, min(h.Admits, other.Admits)}
+	return health{min(h.Slack, other.Slack), h.Blind + other.Blind, max(h.Hold, other.Hold), min(h.Admits, other.Admits)}
 }
 
 // spawnCrowds starts puppets in other processes, and waits for them to join.
@@ -72,7 +77,8 @@ const hangUp = "hang up"
 func runCrowd(c child, credential *pki.Credential) error {
 	puppets := make([]*puppet, c.Puppets)
 	for i := range puppets {
-		puppets[i] = newPuppet(fmt.Sprint("n", c.First+i), c.Memory)
+		p := newPuppet(fmt.Sprint("n", c.First+i), c.Memory)
+		puppets[i], p.keeper = p, leasing.New(p.machine.Incarnation, func(rights lease.Rights) { p.with(func() { p.setRights(rights) }) })
 		go puppets[i].run(context.Background(), &rpc.Dialer{Credential: credential}, c.Managers)
 	}
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
@@ -86,8 +92,9 @@ func runCrowd(c child, credential *pki.Credential) error {
 		for _, p := range puppets {
 			admits := p.admits()
 			p.with(func() {
-				all = all.and(health{p.slack, p.blind, admits})
-				p.slack, p.blind = time.Hour, 0
+				p.noteHold(clock.Now())
+				all = all.and(health{p.slack, p.blind, p.hold, admits})
+				p.slack, p.blind, p.hold = time.Hour, 0, 0
 			})
 		}
 		if err := json.NewEncoder(os.Stdout).Encode(all); err != nil {

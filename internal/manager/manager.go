@@ -8,6 +8,7 @@
 //	nodes.go     answers nodes: leases, statuses, reports
 //	roster.go    logs who holds a lease, before the first is granted
 //	census.go    logs the machines, so that a dead one stays listed
+//	tunnels.go   gives up the lead if most nodes have no direct path
 //	conduct.go   steps the active rollout
 //	placer.go    runs one version's planner
 //	orders.go    turns plans into each node's orders
@@ -39,6 +40,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/cluster/tunnel"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -72,8 +74,12 @@ type Config struct {
 
 type manager struct {
 	Config
-	group *replica.Group
-	blobs *blob.Store
+	group      *replica.Group
+	blobs      *blob.Store
+	tunnels    tunnel.Server
+	countdowns countdownRounds
+	// resigned is when watchPaths last gave up the lead.
+	resigned time.Time
 	// reign is nil unless this manager leads.
 	reign atomic.Pointer[reign]
 	// leadership rings when the answer to admin.OpLeader may have changed.
@@ -85,6 +91,10 @@ func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	m := &manager{Config: config}
 	m.Lease, m.Logger = cmp.Or(m.Lease, lease.DefaultLength), cmp.Or(m.Logger, slog.Default())
+	m.tunnels.Dialer, m.tunnels.Leader = m.Dialer, m.followed
+	m.countdowns.leaders = rpc.NewPool(m.Dialer, rpc.Target{Role: pki.Manager, Service: countdownService})
+	defer m.countdowns.leaders.Close()
+	m.countdowns.leader, m.countdowns.next = m.followed, map[control.Version]*countdownRound{}
 	var err error
 	if m.blobs, err = blob.Open(filepath.Join(m.Dir, "binaries")); err != nil {
 		return err
@@ -110,6 +120,9 @@ func Run(ctx context.Context, config Config) error {
 	server.Handle(control.FleetService, []pki.Role{pki.Node}, m.acceptNode)
 	server.Handle(admin.Service, []pki.Role{pki.Admin}, m.commands().Accept)
 	server.Handle(binariesService, []pki.Role{pki.Manager}, m.binaryHolder().Accept)
+	counts := rpc.NewMux()
+	lease.Count.Handle(counts, m.ownCountdown)
+	server.Handle(countdownService, []pki.Role{pki.Manager}, counts.Accept)
 	if m.Register != nil {
 		m.Register(server)
 	}

@@ -41,6 +41,8 @@ func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
 	rpc.Op[uint64, cbor.RawMessage](control.WatchOrders).Handle(mux, within(c.session, (*session).watch))
 	control.SendReport.Handle(mux, within(c.session, (*session).report))
 	lease.Renew.Handle(mux, within(c.session, (*session).renew))
+	lease.Count.Handle(mux, m.countdown)
+	m.tunnels.Handle(mux)
 	return mux.Serve
 }
 

@@ -16,6 +16,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -33,10 +34,13 @@ type puppet struct {
 	machine control.Machine
 	stop    func()
 	changed chan struct{}
+	// keeper, if set, keeps the lease as a real node does. The puppet then cannot be deaf.
+	keeper *leasing.Keeper
 
 	mu     sync.Mutex
 	conn   *rpc.Conn // of the latest session
 	holder *lease.Holder
+	rights lease.Rights
 	orders control.Orders
 	oldest control.Version
 	// busy keeps a request in flight to every version, and deaf stops it answering.
@@ -46,6 +50,9 @@ type puppet struct {
 	notices    notice.Board
 	// slack is the least time that a lease had left when it was renewed.
 	slack time.Duration
+	// hold is the longest that its gateway was closed. It was last seen open at open.
+	hold              time.Duration
+	open, rightsSince clock.Time
 	// blind counts the orders that left a module of an admitted version with no peer.
 	blind int
 }
@@ -80,7 +87,8 @@ func (p *puppet) with(use func()) {
 	}
 }
 
-func (p *puppet) follow(ctx context.Context, conn *rpc.Conn) error {
+func (p *puppet) follow(ctx context.Context, link admin.Link) error {
+	conn := link.Leader
 	p.with(func() { p.conn = conn })
 	told := p.status()
 	if _, err := control.TellStatus.Call(ctx, conn, told); err != nil {
@@ -112,12 +120,18 @@ func (p *puppet) follow(ctx context.Context, conn *rpc.Conn) error {
 			return err
 		})
 	}
-	repeat(func() time.Duration { return p.holder.Due().Sub(clock.Now()) }, nil, func() error { return p.renew(ctx, conn) })
+	if p.keeper != nil {
+		group.Go(func() error { return p.keeper.Renew(ctx, conn, link.Followers, group) })
+	} else {
+		repeat(func() time.Duration { return p.holder.Due().Sub(clock.Now()) }, nil, func() error { return p.renew(ctx, conn) })
+	}
 	var have control.Orders
 	repeat(func() time.Duration { return 0 }, nil, func() error {
 		orders, err := control.WatchOrders.Call(ctx, conn, have.Sequence)
 		if err == nil {
-			have = orders.Over(have)
+			if have = orders.Over(have); p.keeper != nil {
+				p.keeper.Notice(have.Recall)
+			}
 			p.with(func() { p.obey(have) })
 		}
 		return err
@@ -135,27 +149,6 @@ func (p *puppet) follow(ctx context.Context, conn *rpc.Conn) error {
 		return err
 	})
 	return group.Wait()
-}
-
-func (p *puppet) renew(ctx context.Context, conn *rpc.Conn) error {
-	p.mu.Lock()
-	request := p.holder.Ask(clock.Now())
-	p.mu.Unlock()
-	grant, err := lease.Renew.Call(ctx, conn, request)
-	if err != nil {
-		return err
-	}
-	p.with(func() {
-		now := clock.Now()
-		if until := p.holder.Rights().Until; until != 0 {
-			p.slack = min(p.slack, until.Sub(now))
-		}
-		p.holder.Take(now, grant)
-		if wait := p.holder.Rights().Newer.From.Sub(now); wait > 0 {
-			time.AfterFunc(wait, func() { p.with(func() {}) })
-		}
-	})
-	return nil
 }
 
 func (p *puppet) obey(orders control.Orders) {
@@ -191,7 +184,7 @@ func (p *puppet) status() control.Status {
 		has := len(v.Sources) > 0 || v.Stage != control.Starting
 		s := control.VersionStatus{
 			Version: v.Version, HasBinary: has, Connected: reachesAll(v),
-			Drained: !p.busy && p.holder.Rights().Closed(v.Version, clock.Now()),
+			Drained: !p.busy && p.rights.Closed(v.Version, clock.Now()),
 		}
 		for i, slot := range v.Slots {
 			if has {
@@ -230,8 +223,8 @@ func (p *puppet) report() control.Report {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	every := max(p.orders.ReportEvery, time.Second)
-	report := control.Report{Elapsed: every, CPU: every / 4}
-	version, _, _ := p.holder.Rights().Admit(clock.Now())
+	report := control.Report{Elapsed: every, CPU: every/2 + rand.N(every/5)}
+	version, _, _ := p.rights.Admit(clock.Now())
 	v := p.orders.Find(version)
 	if v.Release == nil {
 		return report
@@ -264,7 +257,7 @@ func (p *puppet) report() control.Report {
 
 // admits returns the version to which a request would be pinned now.
 func (p *puppet) admits() (version control.Version) {
-	p.with(func() { version, _, _ = p.holder.Rights().Admit(clock.Now()) })
+	p.with(func() { version, _, _ = p.rights.Admit(clock.Now()) })
 	return version
 }
 

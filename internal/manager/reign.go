@@ -123,6 +123,7 @@ func (r *reign) run() {
 	r.jobs.Go(r.roster.run)
 	r.jobs.Go(r.census.run)
 	r.jobs.Go(r.stores.run)
+	r.jobs.Go(r.watchPaths)
 	r.jobs.Go(r.runJudge)
 	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&conductor{reign: r}).pass) })
 	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&dispatcher{reign: r}).pass) })

@@ -32,6 +32,7 @@ import (
 var (
 	fleetSize     = flag.Int("fleet", 0, "run TestScale with this many machines")
 	fleetProfiles = flag.String("fleet-profiles", "", "a directory for the CPU profiles of TestScale's managers")
+	fleetCuts     = flag.Uint64("fleet-cuts", 1, "how many rollouts TestScale makes")
 	rollouts      = flag.Int("rollouts", 0, "make TestManyRollouts compare the manager after this many and twice as many")
 )
 
@@ -138,16 +139,21 @@ func TestScale(t *testing.T) {
 		run()
 		seconds, p := time.Since(began).Seconds(), leader()
 		now, h := c.usage(p), c.health(crowds)
-		t.Logf("%5d machines, %-13s %5.1f s, leader %.2f cores, %4d MiB, %4d sockets, %6.0f B/s a machine; least lease left %v",
+		t.Logf("%5d machines, %-13s %5.1f s, leader %.2f cores, %4d MiB, %4d sockets, %6.0f B/s a machine; held %v; least lease left %v",
 			*fleetSize, name, seconds, (now.cpu-before[p.Pid].cpu)/seconds, now.memory>>20, now.sockets,
-			float64(now.bytes-before[p.Pid].bytes)/seconds/float64(*fleetSize), min(h.Slack, lease.DefaultLength).Round(time.Millisecond))
+			float64(now.bytes-before[p.Pid].bytes)/seconds/float64(*fleetSize), h.Hold.Round(100*time.Microsecond),
+			min(h.Slack, lease.DefaultLength).Round(time.Millisecond))
 		if h.Slack <= 0 || h.Blind > 0 {
 			t.Errorf("%s: a lease had %v left, and %d orders left a module with no peer", name, h.Slack, h.Blind)
 		}
 		admits = h.Admits
 	}
 	deploy := func(binary string) func() {
-		return func() { c.equal(c.deploy(binary, build(200, "")).State, admin.Done) }
+		d := build(200, "")
+		for i := chainLength - 1; i < len(d.Release.Program.Modules); i += 4 * chainLength {
+			d.Release.Program.Modules[i].Keyed = true
+		}
+		return func() { c.equal(c.deploy(binary, d).State, admin.Done) }
 	}
 	// A lease that has not been renewed since the fault has ended by the time this looks.
 	outlast := func(name string, fault func(*os.Process)) {
@@ -155,14 +161,16 @@ func TestScale(t *testing.T) {
 			fault(leader())
 			time.Sleep(lease.DefaultLength + time.Second)
 		})
-		if admits != 2 {
+		if admits != 1+*fleetCuts {
 			t.Errorf("%s: some gateway admits to version %d", name, admits)
 		}
 	}
 	phase("join", func() { crowds = c.spawnCrowds(*fleetSize) })
 	phase("first deploy", deploy("b1"))
 	phase("learning", func() { time.Sleep(30 * time.Second) })
-	phase("rollout", deploy("b2"))
+	for i := range *fleetCuts {
+		phase("rollout", deploy(fmt.Sprint("b", 2+i)))
+	}
 	phase("steady", func() { time.Sleep(20 * time.Second) })
 	outlast("all reconnect", func(*os.Process) {
 		for _, crowd := range crowds {

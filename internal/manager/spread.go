@@ -23,8 +23,9 @@ const (
 type spread struct{ turns map[string]turn }
 
 type turn struct {
-	began time.Time
-	// sources holds the assigned source, and then the managers to fall back on.
+	began  time.Time
+	source string
+	// sources holds the assigned source, and the managers to fall back on.
 	sources []string
 }
 
@@ -32,7 +33,7 @@ func (s *spread) sources(machine string) []string { return s.turns[machine].sour
 
 func (s *spread) update(now time.Time, version control.Version, nodes []fleet.Node, managers []string) {
 	var waiting, holders []string
-	busy := map[string]int{}
+	busy, via := map[string]int{}, map[string]string{}
 	for _, n := range nodes {
 		name := n.Machine.Name
 		switch t, assigned := s.turns[name]; {
@@ -41,9 +42,9 @@ func (s *spread) update(now time.Time, version control.Version, nodes []fleet.No
 		case n.Find(version).HasBinary:
 			holders = append(holders, n.Machine.Address)
 		case !assigned:
-			waiting = append(waiting, name)
+			waiting, via[name] = append(waiting, name), n.Via
 		case now.Sub(t.began) < turnTime:
-			busy[t.sources[0]]++
+			busy[t.source]++
 		}
 	}
 	if len(waiting) == 0 {
@@ -59,7 +60,8 @@ func (s *spread) update(now time.Time, version control.Version, nodes []fleet.No
 				if len(waiting) > 0 && busy[source] == level {
 					busy[source]++
 					first := rand.N(len(managers))
-					s.turns[waiting[0]] = turn{now, slices.Concat([]string{source}, managers[first:], managers[:first])}
+					sources := slices.Concat([]string{source}, managers[first:], managers[:first])
+					s.turns[waiting[0]] = turn{now, source, reachableFirst(sources, via[waiting[0]], managers)}
 					waiting = waiting[1:]
 				}
 			}
@@ -67,4 +69,13 @@ func (s *spread) update(now time.Time, version control.Version, nodes []fleet.No
 	}
 	assign(managers, managerWeight*fanOut)
 	assign(holders, fanOut)
+}
+
+// reachableFirst puts the manager that carries a node's tunnel, if any, before the other
+// managers. It is the only one known to be within that node's reach.
+func reachableFirst(sources []string, via string, managers []string) []string {
+	if via == "" {
+		return sources
+	}
+	return slices.Insert(sources, slices.IndexFunc(sources, func(s string) bool { return slices.Contains(managers, s) }), via)
 }

@@ -108,8 +108,8 @@ func (n *node) awaitMove() {
 		stranded := n.orders.Stranded
 		n.mu.Unlock()
 		// While the lease lasts, a missing leader is likely to be only an election.
-		if stranded || !n.lease.live() || time.Since(began) > moveTimeout {
-			slog.Warn("closing the port while modules still run here", "other_machines", !stranded, "leased", n.lease.live())
+		if stranded || !n.lease.Live() || time.Since(began) > moveTimeout {
+			slog.Warn("closing the port while modules still run here", "other_machines", !stranded, "leased", n.lease.Live())
 			return
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -29,8 +30,9 @@ func (n *node) followManager(ctx context.Context) {
 	// tried again at full speed.
 	var last string
 	var repeats time.Duration
-	finder.Follow(ctx, func(ctx context.Context, conn *rpc.Conn) error {
-		return n.session(ctx, conn, func() {
+	finder.Follow(ctx, func(ctx context.Context, link admin.Link) error {
+		n.setPath(link.Via)
+		return n.session(ctx, link, func() {
 			slog.Info("linked to the leading manager")
 			last = ""
 		})
@@ -43,8 +45,23 @@ func (n *node) followManager(ctx context.Context) {
 	})
 }
 
+// setPath notes the manager that carries the next session, or "" if none does.
+func (n *node) setPath(via string) {
+	n.mu.Lock()
+	n.via = via
+	n.mu.Unlock()
+	subject := notice.Subject{Kind: "leader_unreachable"}
+	if via == "" {
+		n.notices.Clear(subject)
+		return
+	}
+	slog.Warn("reaching the leading manager through another", "via", via)
+	n.notices.Raise(subject, "It has no direct path to the leading manager, and serves on through the manager at "+via+".")
+}
+
 // session runs the link over one connection, until any call on it fails.
-func (n *node) session(ctx context.Context, conn *rpc.Conn, accepted func()) error {
+func (n *node) session(ctx context.Context, link admin.Link, accepted func()) error {
+	conn := link.Leader
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		status := n.status()
@@ -54,7 +71,7 @@ func (n *node) session(ctx context.Context, conn *rpc.Conn, accepted func()) err
 		accepted()
 		n.connected.Store(true)
 		defer n.connected.Store(false)
-		group.Go(func() error { return n.lease.renew(ctx, conn, group) })
+		group.Go(func() error { return n.lease.Renew(ctx, conn, link.Followers, group) })
 		group.Go(func() error { return n.watchOrders(ctx, conn) })
 		group.Go(func() error { return n.report(ctx, conn) })
 		return n.tellChanges(ctx, conn, status)

@@ -27,6 +27,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/node/logbook"
 	"github.com/placewell/placewell/internal/node/supervisor"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -59,7 +60,7 @@ type node struct {
 	store      *kv.Client
 	gateway    *gateway.Gateway
 	supervisor *supervisor.Supervisor
-	lease      *leaseKeeper
+	lease      *leasing.Keeper
 	notices    notice.Board
 	// changed holds a token while the status may differ from the last one sent.
 	changed            chan struct{}
@@ -67,6 +68,7 @@ type node struct {
 
 	mu      sync.Mutex
 	orders  control.Orders
+	via     string
 	routers map[control.Version]*route.Router
 }
 
@@ -105,7 +107,7 @@ func Run(ctx context.Context, config Config) error {
 		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer, StoreProxy: storeProxy,
 		Blobs: blobs, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Notices: &n.notices, Changed: n.notify,
 	})
-	n.lease = newLeaseKeeper(config.Machine.Incarnation, func(rights lease.Rights) {
+	n.lease = leasing.New(config.Machine.Incarnation, func(rights lease.Rights) {
 		// Processes hear first, so that they are leased by the time a request arrives.
 		n.supervisor.SetRights(rights)
 		n.gateway.SetRights(rights)

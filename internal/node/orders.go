@@ -11,7 +11,7 @@ import (
 
 // apply makes the gateway and the supervisor follow whole orders.
 func (n *node) apply(orders control.Orders) {
-	n.lease.notice(orders.Recall)
+	n.lease.Notice(orders.Recall)
 	orders.Recall = 0 // processes have no use for it, and need not be woken
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -77,7 +77,7 @@ func (n *node) adopt(release *control.Release) {
 func (n *node) status() control.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	status := control.Status{Machine: n.config.Machine, Versions: n.supervisor.Status(), Leaving: n.leaving.Load()}
+	status := control.Status{Machine: n.config.Machine, Versions: n.supervisor.Status(), Leaving: n.leaving.Load(), Via: n.via}
 	for _, v := range n.orders.Versions {
 		if status.Oldest == 0 || v.Version < status.Oldest {
 			status.Oldest = v.Version

@@ -105,7 +105,7 @@ func (c *Client) backUpBinaries(ctx context.Context, from source, archive *zip.W
 		if scratch.Has(hash) {
 			continue
 		}
-		if err := scratch.Fetch(ctx, c.Dialer, pki.Manager, hash, from.holders()); err != nil {
+		if err := scratch.Fetch(ctx, c.dialer(), pki.Manager, hash, from.holders()); err != nil {
 			return err
 		}
 		path, err := scratch.Path(hash)
@@ -228,8 +228,8 @@ func withScratch(use func(*blob.Store) error) error {
 func (c *Client) known() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.leader == "" || slices.Contains(c.Managers, c.leader) {
+	if c.link.address == "" || slices.Contains(c.Managers, c.link.address) {
 		return c.Managers
 	}
-	return append([]string{c.leader}, c.Managers...)
+	return append([]string{c.link.address}, c.Managers...)
 }

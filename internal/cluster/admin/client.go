@@ -19,7 +19,8 @@ import (
 const DefaultPatience = 30 * time.Second
 
 // Client gives commands to a cluster. It finds the leading manager, and follows
-// a change of leader in the middle of a command. It is safe for concurrent use.
+// a change of leader in the middle of a command. One that it cannot reach, it reaches through
+// a follower. It is safe for concurrent use.
 type Client struct {
 	// Dialer holds an admin credential.
 	Dialer   *rpc.Dialer
@@ -27,19 +28,26 @@ type Client struct {
 	// Patience replaces DefaultPatience.
 	Patience time.Duration
 
-	mu     sync.Mutex
-	conn   *rpc.Conn
-	leader string
+	mu sync.Mutex
+	// link keeps the leader's address after its connection has been dropped.
+	link answer
 }
 
 // Close drops the connection to the leader.
 func (c *Client) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.conn != nil {
-		c.conn.Close()
-		c.conn = nil
+	c.hangUp()
+}
+
+// hangUp is called with mu held.
+func (c *Client) hangUp() {
+	for _, conn := range []*rpc.Conn{c.link.conn, c.link.carrier} {
+		if conn != nil {
+			conn.Close()
+		}
 	}
+	c.link = answer{address: c.link.address}
 }
 
 // Status returns the state of the cluster.
@@ -141,26 +149,26 @@ func unanswered(err error) bool {
 func (c *Client) connect(ctx context.Context, patience time.Duration) (*rpc.Conn, string, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.conn == nil {
+	if c.link.conn == nil {
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		target := rpc.Target{Role: pki.Manager, Service: Service}
-		managers := newLinks(Finder{c.Dialer, target, func() []string { return c.Managers }})
-		found, err := managers.find(ctx, c.leader, "")
-		managers.close(found.conn)
+		managers := newLinks(Finder{Dialer: c.Dialer, Target: target, Managers: func() []string { return c.Managers }})
+		found, err := managers.find(ctx, c.link.address, "")
+		managers.close(found.conn, found.carrier)
 		if err != nil {
 			return nil, "", err
 		}
-		c.conn, c.leader = found.conn, found.address
+		c.link = found
 	}
-	return c.conn, c.leader, nil
+	return c.link.conn, c.link.address, nil
 }
 
 func (c *Client) drop(conn *rpc.Conn) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	conn.Close()
-	if c.conn == conn {
-		c.conn = nil
+	if c.link.conn == conn {
+		c.hangUp()
 	}
 }

@@ -25,7 +25,7 @@ func (c *Client) Deploy(ctx context.Context, path string, d Deploy, progress fun
 		if d.DryRun {
 			return "", nil
 		}
-		hash, err := blob.Upload(ctx, c.Dialer, leader, path)
+		hash, err := blob.Upload(ctx, c.dialer(), leader, path)
 		if err != nil {
 			err = fmt.Errorf("uploading %s: %w", path, err)
 		}

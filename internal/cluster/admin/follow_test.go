@@ -41,13 +41,13 @@ func TestAnElectionOpensNoConnection(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	finder := Finder{
-		&rpc.Dialer{Credential: credential},
-		rpc.Target{Role: pki.Manager, Service: "fleet"}, func() []string { return addresses },
+		Dialer: &rpc.Dialer{Credential: credential},
+		Target: rpc.Target{Role: pki.Manager, Service: "fleet"}, Managers: func() []string { return addresses },
 	}
 	successors := []int32{1, 1, 2, 0} // one is elected twice running
 	var before int32
-	finder.Follow(ctx, func(ctx context.Context, conn *rpc.Conn) error {
-		if who, err := opWho.Call(ctx, conn, struct{}{}); err != nil || who != leader.Load() {
+	finder.Follow(ctx, func(ctx context.Context, link Link) error {
+		if who, err := opWho.Call(ctx, link.Leader, struct{}{}); err != nil || who != leader.Load() {
 			t.Errorf("a session with manager %d while %d leads: %v", who, leader.Load(), err)
 		}
 		for ; before < int32(len(addresses)) && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {

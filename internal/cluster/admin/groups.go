@@ -50,6 +50,8 @@ func (c *Client) Replace(ctx context.Context, old, fresh string) error {
 	if err != nil {
 		return err
 	}
+	// Finding the leader also finds a path to it. If there is none, the group says why.
+	_, _, _ = c.connect(ctx, busyTime)
 	if err := c.group(role, members).Replace(ctx, old, fresh); err != nil {
 		return err
 	}
@@ -112,5 +114,5 @@ func (c *Client) groupOf(ctx context.Context, address string, successors ...stri
 }
 
 func (c *Client) group(role pki.Role, members []string) replica.Operator {
-	return replica.Operator{Dialer: c.Dialer, Role: role, Members: members}
+	return replica.Operator{Dialer: c.dialer(), Role: role, Members: members}
 }

@@ -35,8 +35,9 @@ type Finder struct {
 }
 
 // find asks hint or a random manager, and whomever that names, until one leads or
-// ctx ends. It never asks avoid. Another manager is asked only while nobody names
-// a leader, so that a fleet's questions do not hold up the election.
+// ctx ends. It never asks avoid directly. A leader that does not answer is also tried
+// through each follower that names it. Another manager is asked only while nobody names
+// a leader that it can reach, so that a fleet's questions do not hold up the election.
 func (l *links) find(ctx context.Context, hint, avoid string) (answer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -56,11 +57,21 @@ func (l *links) find(ctx context.Context, hint, avoid string) (answer, error) {
 	ask(append([]string{hint}, managers...)...)
 	widen := time.NewTicker(widenEvery)
 	defer widen.Stop()
+	// tunnels holds the last error of each pair of a follower and a leader that is being tried.
+	tunnels, tunnelFailed := map[[2]string]error{}, false
 	for {
 		select {
 		case a := <-answers:
 			if a.conn != nil {
 				return a, nil
+			}
+			if a.via != "" {
+				tunnels[[2]string{a.via, a.address}], tunnelFailed = a.err, true
+				continue
+			}
+			if _, tried := tunnels[[2]string{a.address, a.leader}]; !tried && a.leader != "" && a.leader != a.address {
+				tunnels[[2]string{a.address, a.leader}] = nil
+				go l.probeThrough(ctx, a.address, a.leader, answers)
 			}
 			first := !latest[a.address].broken
 			latest[a.address] = a
@@ -71,13 +82,13 @@ func (l *links) find(ctx context.Context, hint, avoid string) (answer, error) {
 				ask(managers...)
 			}
 		case <-widen.C:
-			if !named(latest) {
+			if !named(latest) || tunnelFailed {
 				ask(managers...)
 			}
 		case <-ctx.Done():
 			var problems []error
 			for _, address := range slices.Sorted(maps.Keys(latest)) {
-				problems = append(problems, fmt.Errorf("%s: %w", address, latest[address].err))
+				problems = append(problems, fmt.Errorf("%s: %w", address, latest[address].err), tunnels[[2]string{address, latest[address].leader}])
 			}
 			return answer{}, outcome.Refused("no manager leads:\n%w", errors.Join(problems...))
 		}
@@ -111,6 +122,9 @@ type answer struct {
 	err             error
 	// broken says that the manager could not be asked.
 	broken bool
+	// via is the follower that was asked for a tunnel, if any, and carrier the connection to it.
+	via     string
+	carrier *rpc.Conn
 }
 
 // probe asks one manager again and again whether it leads.

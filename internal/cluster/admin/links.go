@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -57,6 +58,18 @@ func (l *links) held(address string) *rpc.Conn {
 	return nil
 }
 
+// others returns the responsive connections to all but one manager, in order of address.
+func (l *links) others(except string) (conns []*rpc.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, address := range slices.Sorted(maps.Keys(l.conns)) {
+		if conn := l.conns[address]; address != except && conn.Responsive() {
+			conns = append(conns, conn)
+		}
+	}
+	return conns
+}
+
 func open(conn *rpc.Conn) bool { return conn != nil && conn.Err() == nil }
 
 // standBy opens a connection to every manager, one at a time, until ctx ends. Idle,
@@ -72,12 +85,20 @@ func (l *links) standBy(ctx context.Context) {
 	}
 }
 
-// close ends every connection but kept, which may be nil.
-func (l *links) close(kept *rpc.Conn) {
+// release gives up a connection, which is closed a little later.
+func (l *links) release(conn *rpc.Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	maps.DeleteFunc(l.conns, func(_ string, held *rpc.Conn) bool { return held == conn })
+	time.AfterFunc(overlap, func() { conn.Close() })
+}
+
+// close ends every connection but those kept.
+func (l *links) close(kept ...*rpc.Conn) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, conn := range l.conns {
-		if conn != kept {
+		if !slices.Contains(kept, conn) {
 			conn.Close()
 		}
 	}

@@ -36,6 +36,8 @@ type Status struct {
 	Silent []string
 	// Leaving is set while the node shuts down, so that work is moved away.
 	Leaving bool
+	// Via is the manager through which the node reaches the leader, if it has no direct path.
+	Via string `cbor:",omitempty"`
 	// Notices holds those of the node and of its processes.
 	Notices []notice.Notice `cbor:",omitempty"`
 }

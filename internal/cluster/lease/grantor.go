@@ -122,7 +122,7 @@ func (g *Grantor) Grant(arrived, now clock.Time, request Request) (Grant, bool) 
 	r.admit, r.told = max(r.admit, end), g.serving
 	if g.previous != 0 && now < g.opens {
 		grant.Older = Right{Version: g.previous, For: Shrink(g.opens.Sub(arrived))}
-		r.oldAdmit = g.opens
+		r.oldAdmit, grant.Counts = g.opens, true
 	}
 	return grant, true
 }

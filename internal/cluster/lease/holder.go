@@ -23,7 +23,7 @@ const (
 
 // Holder keeps one node's lease. Its user calls Ask whenever Due has come, and
 // on each new connection, without waiting for earlier replies; and passes every
-// reply to Take, which may move Due. It is not safe for concurrent use.
+// reply to Take or Tighten, which may move Due. It is not safe for concurrent use.
 type Holder struct {
 	self   control.Incarnation
 	rights Rights
@@ -37,11 +37,14 @@ type Holder struct {
 	void    clock.Time
 	// urgent is set while the next request should not wait.
 	urgent bool
+	// countsTo is the latest version whose leader has allowed countdowns, and so
+	// expects this holder to admit to the one before until the instant of the cut.
+	countsTo control.Version
 }
 
 // NewHolder returns the holder for one run of a node. It has no rights.
 func NewHolder(self control.Incarnation) *Holder {
-	return &Holder{self: self, pace: minPace}
+	return &Holder{self: self}
 }
 
 // Rights returns what the node may do.
@@ -49,8 +52,12 @@ func (h *Holder) Rights() Rights { return h.rights }
 
 // Ask returns a request, which must not be sent before now.
 func (h *Holder) Ask(now clock.Time) Request {
+	request := Request{Holder: h.self, Sent: now, Yields: true, Yielded: h.yielded}
+	if h.counting(now) {
+		request.Countdown = h.countsTo
+	}
 	h.asked, h.urgent = now, false
-	return Request{Holder: h.self, Sent: now, Yields: true, Yielded: h.yielded}
+	return request
 }
 
 // Notice says that the leader has begun a recall, so that the holder asks at once.
@@ -63,7 +70,7 @@ func (h *Holder) Take(now clock.Time, g Grant) {
 	if g.Request.Holder != h.self || sent > h.asked {
 		return
 	}
-	h.answered, h.length, h.pace = max(h.answered, sent), g.Length, max(g.Pace, minPace)
+	h.answered, h.length, h.pace = max(h.answered, sent), g.Length, g.Pace
 
 	r := &h.rights
 	r.Standby = max(r.Standby, g.Standby)
@@ -78,6 +85,9 @@ func (h *Holder) Take(now clock.Time, g Grant) {
 	}
 	for _, right := range []Right{g.Older, g.Newer} {
 		r.widen(Window{right.Version, now.Add(right.After), sent.Add(right.For)})
+	}
+	if g.Counts {
+		h.countsTo = max(h.countsTo, g.Newer.Version)
 	}
 	// A recall that comes too late to be confirmed would only make requests wait.
 	end := sent.Add(g.Newer.For)
@@ -95,7 +105,7 @@ func (h *Holder) Due() clock.Time {
 	if h.urgent {
 		return h.asked + 1 // a request's time is its nonce
 	}
-	least, wait := h.pace, h.length/renewals
+	least, wait := max(h.pace, minPace), h.length/renewals
 	if h.answered < h.asked {
 		least = max(least, retryAfter)
 		wait = retryEvery
@@ -118,7 +128,7 @@ func (h *Holder) toNextBound() time.Duration {
 	r := h.rights
 	switch {
 	case r.Newer.Version == 0:
-		return 2 * idlePaces * h.pace
+		return 2 * idlePaces * max(h.pace, minPace)
 	case h.asked < r.Older.Until && h.asked < r.Newer.From:
 		return r.Older.Until.Sub(h.asked)
 	case h.asked < r.Newer.From:

@@ -40,6 +40,8 @@ type Request struct {
 	// Yields says that the holder follows recalls, and Yielded names the last that it did.
 	Yields  bool   `cbor:",omitempty"`
 	Yielded Recall `cbor:",omitempty"`
+	// Countdown, if set, says that the holder wants only the Countdown to that version's cut.
+	Countdown control.Version `cbor:"-"`
 }
 
 // Recall names one attempt to end every right to a version early. 0 is none.
@@ -61,6 +63,8 @@ type Grant struct {
 	Pace time.Duration
 	// Recall, if set, asks the holder to keep Newer in place of its earlier rights.
 	Recall Recall `cbor:",omitempty"`
+	// Counts says that a Countdown may tighten Older and Newer.
+	Counts bool `cbor:",omitempty"`
 }
 
 // Right allows a gateway to admit requests to a version. Version 0 is no right.

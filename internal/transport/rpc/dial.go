@@ -40,13 +40,22 @@ type Dialer struct {
 	// From is the local IP address of TCP connections, or empty for any.
 	From     string
 	Patience Patience
-	// Network, if set, opens connections in place of the system. Simulations set it.
+	// Network, if set, opens connections in place of the system. Simulations and tunnels set it.
 	Network func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Dial connects to "host:port", or to the abstract Unix socket "@name". Only the
 // opening is bound to ctx. Every error is a refusal.
 func (d *Dialer) Dial(ctx context.Context, address string, target Target) (*Conn, error) {
+	conn, err := d.Reach(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return d.Connect(ctx, conn, target)
+}
+
+// Reach is the first half of Dial: it opens a connection, and sends nothing on it.
+func (d *Dialer) Reach(ctx context.Context, address string) (net.Conn, error) {
 	network, dialer := "tcp", net.Dialer{Timeout: openTimeout}
 	if strings.HasPrefix(address, "@") {
 		network = "unix"
@@ -65,7 +74,7 @@ func (d *Dialer) Dial(ctx context.Context, address string, target Target) (*Conn
 	if err != nil {
 		return nil, outcome.Refused("%w", err)
 	}
-	return d.Connect(ctx, conn, target)
+	return conn, nil
 }
 
 // Connect is Dial on a connection that exists already, and which it takes over.

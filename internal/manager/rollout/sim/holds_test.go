@@ -11,13 +11,20 @@ import (
 const holdMachines = 600
 
 // medianHold measures, in simulated time, how long the worst gateway holds requests at a cut.
-func medianHold(t *testing.T, weather weather, unreachable int) time.Duration {
+func medianHold(t *testing.T, weather weather, unreachable, followers int) time.Duration {
 	var worst []time.Duration
 	for seed := range *holdRuns {
 		w := newWorld(seed, lease.DefaultLength, holdMachines)
+		w.followers = w.newFollowers(followers)
 		w.runFor(time.Minute, w.deploy(false))
 		w.weather = weather
 		w.runFor(lease.DefaultLength, nil)
+		for _, n := range w.nodes {
+			n.longestHold = 0
+		}
+		if unreachable > 0 {
+			w.followers[0].cutOff = true
+		}
 		for _, n := range w.nodes[:unreachable] {
 			n.cutOff = true
 		}
@@ -26,12 +33,12 @@ func medianHold(t *testing.T, weather weather, unreachable int) time.Duration {
 		}
 		var hold time.Duration
 		for _, n := range w.nodes[unreachable:] {
-			hold = max(hold, n.admitted[2].first-n.admitted[1].last)
+			hold = max(hold, n.longestHold, n.admitted[2].first-n.admitted[1].last)
 		}
 		worst = append(worst, hold.Round(100*time.Microsecond))
 	}
 	slices.Sort(worst)
-	t.Logf("%d unreachable, %v a packet: the worst hold of each run was %v", unreachable, weather.packet, worst)
+	t.Logf("%d unreachable, %d followers, %v a packet: the worst hold of each run was %v", unreachable, followers, weather.packet, worst)
 	return worst[len(worst)/2]
 }
 
@@ -39,7 +46,7 @@ func medianHold(t *testing.T, weather weather, unreachable int) time.Duration {
 func TestHolds(t *testing.T) {
 	const goal = 20 * time.Millisecond
 	for _, unreachable := range []int{0, holdMachines / 100} {
-		if medianHold(t, weather{latency: time.Millisecond / 2, slow: 0.01, slowest: 200 * time.Millisecond}, unreachable) > goal {
+		if medianHold(t, weather{latency: time.Millisecond / 2, slow: 0.01, slowest: 200 * time.Millisecond}, unreachable, 4) > goal {
 			t.Errorf("the median is over %v", goal)
 		}
 	}
@@ -50,8 +57,19 @@ func TestHolds(t *testing.T) {
 func TestHoldsWithASlowLeader(t *testing.T) {
 	const packet = 40 * time.Microsecond
 	oneRound := 2 * holdMachines * packet
-	if hold := medianHold(t, weather{latency: time.Millisecond, packet: packet}, 0); hold > oneRound*5/4 {
+	if hold := medianHold(t, weather{latency: time.Millisecond, packet: packet}, 0, 0); hold > oneRound*5/4 {
 		t.Errorf("the median is %v, and one answer to each gateway takes %v", hold, oneRound)
+	}
+}
+
+// Followers divide that work among them. Where some gateway is out of reach, so is one of them.
+func TestHoldsWithSlowFollowers(t *testing.T) {
+	const packet, followers = 40 * time.Microsecond, 4
+	oneRound := 2 * holdMachines * packet
+	for unreachable := range 2 {
+		if hold := medianHold(t, weather{latency: time.Millisecond / 2, packet: packet}, unreachable, followers); hold > oneRound/2 {
+			t.Errorf("the median is %v, and one answer to each gateway takes one manager %v", hold, oneRound)
+		}
 	}
 }
 

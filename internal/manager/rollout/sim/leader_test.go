@@ -107,7 +107,7 @@ func (l *leader) renew(n *node, request lease.Request, sent time.Duration) {
 	}
 	l.quorum(func() {}, func() {
 		if grant, ok := l.driver.Leases.Grant(arrived, l.clock(), request); ok {
-			l.inTurn(func() { l.send(l.host, n.host, func() { n.take(grant) }) })
+			l.inTurn(func() { l.send(l.host, n.host, func() { n.takeGrant(grant) }) })
 		} else if id := request.Holder; !l.enrolling[id] {
 			l.enrolling[id] = true
 			l.propose(func() { l.log.roster[id] = true }, func() {

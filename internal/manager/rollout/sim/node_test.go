@@ -24,6 +24,8 @@ type node struct {
 	versions, ordered []control.Version
 	// reached is when it last sent a request that got to the true leader.
 	reached time.Duration
+	// turn counts its countdowns, which go to one follower after another.
+	turn uint64
 	// edges has the gateway admit a request at each end of each window.
 	edges [3]alarm
 	// quiet makes its requests end at once, except at an edge, so that it is mostly idle.
@@ -32,6 +34,9 @@ type node struct {
 	old bool
 	// admitted holds the span of true time in which it admitted to each version.
 	admitted map[control.Version]*span
+	// longestHold is the longest that the gateway was closed. It is held if it has been since lastAdmitted.
+	longestHold, lastAdmitted time.Duration
+	held                      bool
 	// owed is the same for the requests since its lease last lapsed, which must not be cut short.
 	owed map[control.Version]*span
 }
@@ -57,7 +62,9 @@ func (n *node) ask() {
 	}
 	request, sent := n.holder.Ask(n.clock()), n.now
 	request.Yields = request.Yields && !n.old
-	if l := n.leader; l != nil {
+	if l := n.leader; l != nil && request.Countdown != 0 {
+		n.count(request)
+	} else if l != nil {
 		n.send(n.host, l.host, func() { l.inTurn(func() { l.renew(n, request, sent) }) })
 	}
 	n.due.reset(n.host, n.holder.Due(), n.ask)
@@ -70,14 +77,19 @@ func (n *node) notice(recall lease.Recall) {
 	}
 }
 
-func (n *node) take(grant lease.Grant) {
-	if n.admit(false); n.old {
-		grant.Recall = 0
+func (n *node) takeGrant(grant lease.Grant) {
+	if n.old {
+		grant.Recall, grant.Counts = 0, false
 	}
-	if n.clock() >= n.holder.Rights().Until {
+	n.take(func() { n.holder.Take(n.clock(), grant) })
+}
+
+// take runs change, which gives the holder an answer.
+func (n *node) take(change func()) {
+	if n.admit(false); n.clock() >= n.holder.Rights().Until {
 		clear(n.owed)
 	}
-	n.holder.Take(n.clock(), grant)
+	change()
 	n.due.reset(n.host, n.holder.Due(), n.ask)
 	n.admit(false)
 	n.judgeLease(n)
@@ -103,8 +115,13 @@ func (n *node) admit(atEdge bool) {
 		n.judge.refused++
 	}
 	if version == 0 {
+		n.held = true
 		return
 	}
+	if n.held || n.admitted[version] == nil {
+		n.longestHold = max(n.longestHold, n.now-n.lastAdmitted)
+	}
+	n.held, n.lastAdmitted = false, n.now
 	n.judgeAdmission(n, version)
 	lasts := n.judge.timeouts[version]
 	if n.quiet && !atEdge {

@@ -38,6 +38,7 @@ func newWorld(seed uint64, length time.Duration, machines int) *world {
 	for range machines {
 		w.nodes = append(w.nodes, w.newNode())
 	}
+	w.followers = w.newFollowers(4)
 	w.elect()
 	return w
 }
@@ -78,6 +79,8 @@ func (s *storm) strike() {
 	victim, who := s.nodes[i].host, fmt.Sprint("node ", i)
 	if l := s.log.leader; l != nil && s.chance(0.3) {
 		victim, who = l.host, "the leader"
+	} else if s.chance(0.1) {
+		victim, who = s.followers[s.IntN(len(s.followers))].host, "a follower"
 	}
 	switch d := s.spell(); s.IntN(9) {
 	case 0:

@@ -19,16 +19,17 @@ type world struct {
 	// failure is the first broken rule. It stops the run.
 	failure error
 
-	weather weather
-	log     managers
-	nodes   []*node
-	judge   judge
+	weather   weather
+	log       managers
+	nodes     []*node
+	followers []*follower
+	judge     judge
 }
 
 // weather is the state of the network and of the managers' disks.
 type weather struct {
 	latency, slowest time.Duration
-	// packet is how long the leader takes over each request or grant, one at a time.
+	// packet is how long a manager takes over each message, one at a time.
 	packet time.Duration
 	// The shares of messages that are lost, repeated, and delayed by up to slowest.
 	loss, repeat, slow float64
