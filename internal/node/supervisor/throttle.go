@@ -23,9 +23,9 @@ const (
 	idleShare, idleTime, idleSlice = 0.05, 50 * time.Millisecond, 15 * time.Millisecond
 	// longestStop is well under the time in which a peer takes silence for a failure.
 	longestStop = 100 * time.Millisecond
-	// spareShare is the most of the spare CPU that they get, and leastShare the part
-	// of all of it that they get on a full machine.
-	spareShare, leastShare = 0.5, 0.04
+	// They get what is spare beyond headroom of the machine, since a host stalls one that is over about
+	// two thirds busy. On a fuller machine they get leastShare of it.
+	headroom, leastShare = 0.35, 0.04
 	// They work up to that, with as much again as they have used so far in each rampTime.
 	// So a little work is spread evenly, and a lot takes only some seconds longer.
 	rampTime = 10 * time.Second
@@ -51,7 +51,7 @@ type budget struct {
 func (b *budget) charge(used, elapsed time.Duration) time.Duration {
 	b.spent += used
 	overdue := b.held.Seconds() / b.within.Seconds()
-	earned := min(spareShare*b.spare, b.spent.Seconds()/rampTime.Seconds())
+	earned := min(b.spare-headroom*b.cores, b.spent.Seconds()/rampTime.Seconds())
 	share := max(earned, b.spare-quietSpare*b.cores, b.cores*max(leastShare, overdue*overdue))
 	b.held += time.Duration(float64(used) / share)
 	b.owed = max(b.owed+used-time.Duration(share*float64(elapsed)), 0)

@@ -31,7 +31,7 @@ func TestABusyProcessGetsItsShare(t *testing.T) {
 		overdue := rapid.Float64Range(0, 1.2).Draw(t, "overdue")
 		b.held = time.Duration(overdue * float64(within))
 		elapsed := spin(b, work)
-		want := min(max(b.spare/2, 0.04, overdue*overdue), 1)
+		want := min(max(b.spare-0.35, 0.04, overdue*overdue), 1)
 		if got := work.Seconds() / elapsed.Seconds(); math.Abs(got-want) > 0.01 {
 			t.Fatalf("it got %.3f of the core, not %.3f", got, want)
 		}

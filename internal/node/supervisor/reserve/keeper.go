@@ -14,6 +14,9 @@ import (
 const (
 	// The reserve is filled for a stint, and then rests so as to keep to its share of a core.
 	stint = time.Millisecond
+	// A huge page that the hypervisor must supply stops its core for about 7 ms, and nothing can
+	// interrupt that. So unless this much of the machine is spare, such memory is taken in small pages.
+	mostlyIdle = 0.7
 	// Blocks that the kernel has discarded are looked for, and replaced, after a pause that doubles
 	// between these bounds while any are found. A container that is too small loses some every time.
 	firstAudit, lastAudit = 5 * time.Second, 10 * time.Minute
@@ -88,10 +91,13 @@ func (k *Keeper) keep(ctx context.Context) error {
 		}
 		if before := blocks.size(); before < t.least && hasFreeMemory() {
 			if rest() <= 0 {
-				if used, err = blocks.grow(t.least, stint); err != nil {
+				small := !t.fresh && idle < mostlyIdle
+				if used, err = blocks.grow(t.least, stint, small); err != nil {
 					return err
 				}
-				p.took(blocks.size()-before, used)
+				if t.fresh {
+					p.took(blocks.size()-before, used)
+				}
 				filledAt, idle = now, spare.After(now, used)/k.config.Cores
 			}
 			t.next = min(t.next, rest())

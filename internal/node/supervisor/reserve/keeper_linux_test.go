@@ -60,7 +60,7 @@ func TestDiscardedBlocksAreReplaced(t *testing.T) {
 	const size = 8 * blockSize
 	b := must.Get(mapBlocks(size))
 	defer b.unmap()
-	if must.Get(b.grow(size, time.Hour)); b.forgetDiscarded() {
+	if must.Get(b.grow(size, time.Hour, false)); b.forgetDiscarded() {
 		t.Fatal("blocks were lost with no pressure")
 	}
 	for _, i := range []int{0, 3, 7} {
@@ -69,7 +69,24 @@ func TestDiscardedBlocksAreReplaced(t *testing.T) {
 	if !b.forgetDiscarded() || b.size() != 5*blockSize {
 		t.Fatalf("%d blocks of 8 are counted after 3 were lost", b.held)
 	}
-	if must.Get(b.grow(size, time.Hour)); b.forgetDiscarded() || b.size() != size || discardable(t) > size {
+	if must.Get(b.grow(size, time.Hour, true)); b.forgetDiscarded() || b.size() != size || discardable(t) > size {
 		t.Errorf("%d blocks are held, and %d bytes are resident", b.held, discardable(t))
+	}
+}
+
+func TestSmallPagesAreTakenInShortSteps(t *testing.T) {
+	const size = 2 * blockSize
+	b := must.Get(mapBlocks(size))
+	defer b.unmap()
+	steps := 0
+	for ; b.size() < size; steps++ {
+		must.Get(b.grow(size, time.Nanosecond, true))
+	}
+	if steps < 32 || b.forgetDiscarded() {
+		t.Errorf("two blocks took %d steps, and %d are held", steps, b.held)
+	}
+	must.Get(b.grow(size+blockSize, time.Nanosecond, true))
+	if b.shrink(0); b.touched != 0 || discardable(t) != 0 {
+		t.Errorf("%d bytes of a block and %d of others outlive the reserve", b.touched, discardable(t))
 	}
 }

@@ -26,8 +26,8 @@ const (
 	reportingDelay = 2 * time.Second
 	// slack is how far a heap may swing without the reserve following it.
 	slack = 32 << 20
-	// The processes are looked at this often: when one has just grown, for the rest of
-	// leadTime, while any may grow, and otherwise.
+	// The processes are looked at this often: when one has just grown, for leadTime after
+	// one has grown or shrunk, while any may grow, and otherwise.
 	growingEvery  = 3 * time.Millisecond
 	leadingEvery  = 12 * time.Millisecond
 	changingEvery = 50 * time.Millisecond
@@ -91,11 +91,13 @@ func (p *policy) decide(now time.Time, u Usage, held int64) target {
 		p.backed = max(p.backed, u.Total+held)
 	}
 	p.backed = min(p.backed, 2*p.peak+slack)
-	t := target{most: 2*p.peak + slack - u.Total, fresh: u.Total+held < p.backed-slack, next: steadyEvery}
+	// Whatever is free when the kernel next reports is lost, so a process that is shrinking is followed closely.
+	shrinking := !growing && now.Sub(p.shrankAt) < leadTime
+	t := target{most: 2*p.peak + slack - u.Total, fresh: u.Total+held <= p.backed-blockSize, next: steadyEvery}
 	switch {
 	case growing && now.Equal(p.grewAt):
 		t.next = growingEvery
-	case growing:
+	case growing || shrinking && u.Changing:
 		t.next = leadingEvery
 	case u.Changing:
 		t.next = changingEvery
@@ -108,18 +110,21 @@ func (p *policy) decide(now time.Time, u Usage, held int64) target {
 		// Pages that the hypervisor must supply can wait until the machine has less to do.
 		t.least = min(t.least, p.backed-u.Total)
 	}
+	if shrinking && u.Changing {
+		t.least = min(t.most-blockSize, p.backed-u.Total)
+	}
 	t.least, t.most = max(t.least, 0), max(t.most, 0)
 	return t
 }
 
-// took notes the CPU that it took to add some bytes to the reserve. A few slow blocks in
-// a row show that the pages which were freed have been reported after all.
+// took notes the CPU that it took to add some fresh bytes to the reserve. A slow block shows that some of
+// the pages which were freed have been reported after all, and a few in a row that all have.
 func (p *policy) took(bytes int64, used time.Duration) {
-	const slowBlock, enough = 2 * time.Millisecond, 3
+	const slowBlock, enough, lost = 2 * time.Millisecond, 3, 8 << 20
 	if used < slowBlock*time.Duration(bytes/blockSize) {
 		p.slowBlocks = 0
 	} else {
-		p.slowBlocks++
+		p.slowBlocks, p.backed = p.slowBlocks+1, p.backed-lost
 	}
 	if p.slowBlocks >= enough {
 		p.slowBlocks, p.reported = 0, true
@@ -128,10 +133,9 @@ func (p *policy) took(bytes int64, used time.Duration) {
 
 // fillShare returns the share of a core with which to fill the reserve, given the part
 // of the machine that is spare. Fresh pages are cheap, and must be taken before they are
-// reported. Each other huge page stops its core for about 7 ms, so those are taken
-// quickly only on a machine that is mostly idle.
+// reported. Others cost fifty times as much, and get only what a machine can well spare.
 func fillShare(spare float64, fresh bool) float64 {
-	const leftSpare, leastShare, freshShare = 0.5, 0.015, 0.2
+	const leftSpare, leastShare, freshShare = 0.45, 0.015, 0.2
 	if fresh {
 		return max(spare-leftSpare, freshShare)
 	}

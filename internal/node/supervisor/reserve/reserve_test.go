@@ -54,7 +54,7 @@ func TestTheReserveIsWhatTwoVersionsDoNotUse(t *testing.T) {
 		{"green grows", true, 1000, 300, 700 + slack/mib/2 - ahead, false},
 		{"green waits for something", true, 1000, 300, 700, true},
 		{"green is larger than blue", true, 1000, 1200, 0, false},
-		{"blue exits", true, 400, 1200, 400, true},
+		{"blue exits", true, 400, 1200, 400 + slack/mib/2, true},
 		{"green is alone", false, 0, 1200, 1200, true},
 		{"nothing happens", false, 0, 1200, 1200, false},
 		{"a module stops", true, 0, 900, 1500, true},
