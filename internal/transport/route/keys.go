@@ -14,8 +14,9 @@ import (
 const (
 	// mostOwners bounds how many replicas share a hot key. Half or more are only stand-ins.
 	mostOwners = 16
-	// hotRate is the fleet's calls a second that earn a key one more owner.
-	hotRate = 400
+	// hotRate is the fleet's calls a second that earn a key one more owner. Each owner that writes
+	// the key's records adds a round trip to every update of them, so a key gets as few as can carry it.
+	hotRate = 1500
 
 	heatCells  = 1024
 	heatPeriod = 256
@@ -33,11 +34,10 @@ const (
 func (r *Router) owners(t *table, module int, key string, tried, into []*link) []*link {
 	// With the module in the hash, one hot key does not fall on one machine twice.
 	holders, hash := t.holders[module].links, mix(xxhash.Sum64String(key)+uint64(module))
-	want := 1
+	want, weights := 1, ownerWeights{byMachine: t.steering.Load().Owners}
 	if heat := r.heat[module]; heat != nil {
-		want = heat.spread(hash, len(holders), t.peers.Fleet)
+		want, weights.hot = heat.spread(hash, len(holders), t.peers.Fleet)
 	}
-	weights := t.steering.Load().Owners
 	best := ranked(holders, weights, hash, want, tried, into)
 	if !slices.ContainsFunc(best, (*link).lagging) {
 		return best
@@ -51,10 +51,10 @@ func (r *Router) owners(t *table, module int, key string, tried, into []*link) [
 }
 
 // ranked appends to into, which is empty, the first want usable links for a hash.
-func ranked(holders []*link, weights map[string]float32, hash uint64, want int, tried, into []*link) []*link {
+func ranked(holders []*link, weights ownerWeights, hash uint64, want int, tried, into []*link) []*link {
 	var scores [mostOwners + 1]float64
 	for _, l := range holders {
-		score := claim(l, hash, weights)
+		score := weights.claim(l, hash)
 		at := len(into)
 		for at > 0 && scores[at-1] < score {
 			at--
@@ -70,6 +70,28 @@ func ranked(holders []*link, weights map[string]float32, hash uint64, want int, 
 		into[at], scores[at] = l, score
 	}
 	return into
+}
+
+// ownerWeights weighs the owners of one key.
+type ownerWeights struct {
+	byMachine map[string]float32
+	// A hot key ignores every weight but the least. The balancer then relieves its owners of
+	// their other keys, where it would otherwise chase the hot key from machine to machine.
+	hot bool
+}
+
+// claim is a link's score for a key's hash, as weighted rendezvous hashing has it.
+// With equal weights it ranks links as their draws do.
+func (w ownerWeights) claim(l *link, hash uint64) float64 {
+	draw := (float64(mix(hash^l.rank)>>11) + 0.5) / (1 << 53)
+	if len(w.byMachine) == 0 {
+		return draw
+	}
+	weight, listed := w.byMachine[l.peer.Machine]
+	if !listed || w.hot && weight > leastOwner {
+		weight = 1
+	}
+	return float64(weight) / -math.Log(draw)
 }
 
 // mix is the finaliser of SplitMix64.
@@ -89,9 +111,9 @@ type heat struct {
 }
 
 // spread counts a call, and returns how many owners its key should have: enough
-// that none gets more than half a fair share from it, provided that the key is
-// busy in absolute terms as well.
-func (h *heat) spread(hash uint64, replicas, fleet int) int {
+// that none gets more than a fair share from it, provided that the key is
+// busy in absolute terms as well. A key is hot from half a fair share.
+func (h *heat) spread(hash uint64, replicas, fleet int) (owners int, hot bool) {
 	count := h.cells[hash%heatCells].Add(1)
 	calls := h.calls.Add(1) % heatPeriod
 	if calls == 0 {
@@ -100,7 +122,7 @@ func (h *heat) spread(hash uint64, replicas, fleet int) int {
 		h.halved.Store(int64(clock.Now()))
 	}
 	if count <= heatNoise {
-		return 1
+		return 1, false
 	}
 	share := float64(count) / float64(heatPeriod+calls)
 	rate := float64(h.rate.Load())
@@ -108,8 +130,8 @@ func (h *heat) spread(hash uint64, replicas, fleet int) int {
 		share = float64(count) / float64(max(calls, heatPeriod/4))
 		rate = float64(calls) / max(clock.Now().Sub(clock.Time(h.halved.Load())), time.Second).Seconds()
 	}
-	fleetRate := share * rate * float64(fleet)
-	return max(1, int(math.Ceil(min(2*share*float64(replicas), fleetRate/hotRate, mostOwners/2))))
+	fleetRate, fairShares := share*rate*float64(fleet), share*float64(replicas)
+	return max(1, int(math.Ceil(min(fairShares, fleetRate/hotRate, mostOwners/2)))), fairShares > 0.5
 }
 
 func (h *heat) halve() {

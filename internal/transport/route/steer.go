@@ -1,7 +1,6 @@
 package route
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -84,20 +83,6 @@ func (p *pool) partner(route int, tried []*link) *link {
 		}
 	}
 	return l
-}
-
-// claim is a link's score for a key's hash, as weighted rendezvous hashing has it.
-// With equal weights it ranks links as their draws do.
-func claim(l *link, hash uint64, weights map[string]float32) float64 {
-	draw := (float64(mix(hash^l.rank)>>11) + 0.5) / (1 << 53)
-	if len(weights) == 0 {
-		return draw
-	}
-	weight, listed := weights[l.peer.Machine]
-	if !listed {
-		weight = 1
-	}
-	return float64(weight) / -math.Log(draw)
 }
 
 // troubled reports whether a call would probably wait at the peer.
