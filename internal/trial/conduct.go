@@ -183,7 +183,7 @@ func (c *Conductor) conclude(ctx context.Context, s *stage) (*report.Report, err
 	}
 	_, _ = s.operator.Status(ctx) // without it, the last status has to do
 	s.operator.Record(t)
-	if err := saveEvidence(s.collector.Finish(0, nil), meet.File(c.Dir, c.Hosts)); err != nil {
+	if err := s.collector.Finish(0, nil).SaveFile(meet.File(c.Dir, c.Hosts)); err != nil {
 		return nil, err
 	}
 	evidence, err := mergeEvidence(c.Dir, c.Hosts+1)
@@ -195,7 +195,7 @@ func (c *Conductor) conclude(ctx context.Context, s *stage) (*report.Report, err
 		c.Fleet.Release(ctx, t)
 	}
 	k := kept{Settings: c.Settings, Hosts: c.Hosts + 1, Timeline: *t}
-	if err := errors.Join(context.Cause(ctx), saveEvidence(reads, filepath.Join(c.Dir, readsFile)),
+	if err := errors.Join(context.Cause(ctx), reads.SaveFile(filepath.Join(c.Dir, readsFile)),
 		k.save(filepath.Join(c.Dir, runFile))); err != nil {
 		return nil, err
 	}

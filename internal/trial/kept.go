@@ -72,37 +72,12 @@ func Build(ctx context.Context, s Settings, dir, auditDir string) error {
 	return (&kept{Settings: s}).save(filepath.Join(dir, buildFile))
 }
 
-func saveEvidence(e *check.Evidence, path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(e.Save(file), file.Close())
-}
-
-func loadEvidence(path string) (*check.Evidence, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	e, err := check.Load(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return e, nil
-}
-
 func mergeEvidence(dir string, hosts int) (*check.Evidence, error) {
-	all := check.NewEvidence()
+	var paths []string
 	for share := range hosts {
-		part, err := loadEvidence(meet.File(dir, share))
-		if err != nil {
-			return nil, err
-		}
-		all.Merge(part)
+		paths = append(paths, meet.File(dir, share))
 	}
-	return all, nil
+	return check.MergeFiles(paths)
 }
 
 // OutsideFault is a fault that something other than the trial caused.
@@ -176,7 +151,7 @@ func (r Recheck) Run() (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	reads, err := loadEvidence(filepath.Join(r.Dir, readsFile))
+	reads, err := check.LoadFile(filepath.Join(r.Dir, readsFile))
 	if err != nil {
 		return nil, err
 	}

@@ -21,22 +21,25 @@ const (
 // sample returns every record, or else a third each of the hottest, of those
 // that a request may or may not have changed, and of any others.
 func sample(records map[check.Record][]counter.Op) []check.Record {
-	all := slices.Collect(maps.Keys(records)) // in random order
-	if len(all) <= maxReadBack {
-		return all
+	if len(records) <= maxReadBack {
+		return slices.Collect(maps.Keys(records))
 	}
-	chosen := map[check.Record]bool{}
-	for _, r := range all {
-		ops := records[r]
-		doubtful := len(ops) == 0 || slices.ContainsFunc(ops, func(op counter.Op) bool { return op.Kind == counter.Maybe })
-		if doubtful && len(chosen) < maxReadBack/3 {
+	type sized struct {
+		check.Record
+		ops int
+	}
+	all, chosen := make([]sized, 0, len(records)), map[check.Record]bool{}
+	for r, ops := range records { // in random order
+		all = append(all, sized{r, len(ops)})
+		if len(chosen) < maxReadBack/3 && (len(ops) == 0 || slices.ContainsFunc(ops, func(op counter.Op) bool { return op.Kind == counter.Maybe })) {
 			chosen[r] = true
 		}
 	}
-	hottest := slices.SortedFunc(slices.Values(all), func(a, b check.Record) int { return cmp.Compare(len(records[b]), len(records[a])) })
-	for _, r := range slices.Concat(hottest[:maxReadBack/3], all) {
+	others := slices.Clone(all[:maxReadBack])
+	slices.SortFunc(all, func(a, b sized) int { return cmp.Compare(b.ops, a.ops) })
+	for _, r := range slices.Concat(all[:maxReadBack/3], others) {
 		if len(chosen) < maxReadBack {
-			chosen[r] = true
+			chosen[r.Record] = true
 		}
 	}
 	return slices.Collect(maps.Keys(chosen))
@@ -57,7 +60,7 @@ func (s *stage) readBack(ctx context.Context, e *check.Evidence) *check.Evidence
 	var mu sync.Mutex
 	reads := check.NewEvidence()
 	g, ctx := errgroup.WithContext(ctx)
-	g.SetLimit(4)
+	g.SetLimit(max(4, len(client.Gateways())/20))
 	for table, all := range byTable {
 		for keys := range slices.Chunk(all, readAtOnce) {
 			g.Go(func() error {

@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"runtime"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/sync/errgroup"
 )
 
 // An evidence file is this line, and then the Evidence as CBOR in zstd.
@@ -52,4 +55,48 @@ func Load(r io.Reader) (*Evidence, error) {
 		}
 	}
 	return e, nil
+}
+
+// SaveFile is Save to a new file.
+func (e *Evidence) SaveFile(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(e.Save(file), file.Close())
+}
+
+// LoadFile is Load from a file.
+func LoadFile(path string) (*Evidence, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	e, err := Load(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return e, nil
+}
+
+// MergeFiles merges the files in order, while it decodes one more on each core.
+func MergeFiles(paths []string) (*Evidence, error) {
+	all, turn := NewEvidence(), make(chan struct{})
+	close(turn)
+	var g errgroup.Group
+	g.SetLimit(runtime.GOMAXPROCS(0))
+	for _, path := range paths {
+		mine, next := turn, make(chan struct{})
+		turn = next
+		g.Go(func() error {
+			defer close(next)
+			part, err := LoadFile(path)
+			if <-mine; err == nil {
+				all.Merge(part)
+			}
+			return err
+		})
+	}
+	return all, g.Wait()
 }

@@ -1,11 +1,12 @@
 package check
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"testing"
@@ -24,9 +25,9 @@ func BenchmarkFleet(b *testing.B) {
 		b.Fatal(err)
 	}
 	for b.Loop() {
-		random, counts, all := rand.New(rand.NewPCG(1, 2)), map[Record]int64{}, NewEvidence()
-		var adding, merging time.Duration
-		var saved bytes.Buffer
+		random, counts, dir := rand.New(rand.NewPCG(1, 2)), map[Record]int64{}, b.TempDir()
+		var adding time.Duration
+		var paths []string
 		for host := range hosts {
 			c := NewCollector(false, 0.002)
 			for n := range perSecond * seconds {
@@ -50,26 +51,30 @@ func BenchmarkFleet(b *testing.B) {
 				c.Add(r)
 				adding += time.Since(began)
 			}
-			if saved.Reset(); c.Finish(time.Millisecond, nil).Save(&saved) != nil {
-				b.Fatal("cannot save")
-			}
-			began := time.Now()
-			part, err := Load(bytes.NewReader(saved.Bytes()))
-			if err != nil {
+			paths = append(paths, filepath.Join(dir, strconv.Itoa(host)))
+			if err := c.Finish(time.Millisecond, nil).SaveFile(paths[host]); err != nil {
 				b.Fatal(err)
 			}
-			all.Merge(part)
-			merging += time.Since(began)
 		}
 		began := time.Now()
+		all, err := MergeFiles(paths)
+		if err != nil {
+			b.Fatal(err)
+		}
+		b.ReportMetric(time.Since(began).Seconds(), "s-to-merge")
+		began = time.Now()
 		if v := Judge(all, &history.Timeline{FirstVersion: 1}); v.Total() > 0 {
 			b.Fatal(v.Total(), " violations")
+		}
+		saved, err := os.Stat(paths[0])
+		if err != nil {
+			b.Fatal(err)
 		}
 		var memory runtime.MemStats
 		runtime.ReadMemStats(&memory)
 		b.ReportMetric(float64(adding.Microseconds())/hosts/perSecond/seconds, "µs/request")
-		b.ReportMetric(float64(saved.Len())/(1<<20), "MiB/host")
-		b.ReportMetric((merging + time.Since(began)).Seconds(), "s-to-judge")
+		b.ReportMetric(float64(saved.Size())/(1<<20), "MiB/host")
+		b.ReportMetric(time.Since(began).Seconds(), "s-to-judge")
 		b.ReportMetric(float64(memory.Sys>>20), "MiB-memory")
 	}
 }

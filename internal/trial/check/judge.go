@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/trial/counter"
@@ -39,11 +40,7 @@ func Judge(e *Evidence, t *history.Timeline) Violations {
 	v.checkRollouts(t)
 	v.checkFailures(e.Failures, t)
 	v.checkLeases(e, t.CutOffs)
-	for record, ops := range e.Records {
-		if err := counter.Check(ops); err != nil {
-			v.add(Linearizable, "%s/%s: %v", record.Table, record.Key, err)
-		}
-	}
+	v.checkRecords(e.Records)
 	for _, crash := range t.Crashes {
 		v.add(NoFailure, "%s", crash)
 	}
@@ -51,6 +48,28 @@ func Judge(e *Evidence, t *history.Timeline) Violations {
 		v.add(ComesBack, "%s", what)
 	}
 	return v
+}
+
+// checkRecords gives each long history a goroutine, and checks the short ones meanwhile.
+func (v Violations) checkRecords(records map[Record][]counter.Op) {
+	const long = 100
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for record, ops := range records {
+		check := func() {
+			if err := counter.Check(ops); err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				v.add(Linearizable, "%s/%s: %v", record.Table, record.Key, err)
+			}
+		}
+		if len(ops) < long {
+			check()
+		} else {
+			wg.Go(check)
+		}
+	}
+	wg.Wait()
 }
 
 // checkOrder needs no allowance within one host, where it covers the hoppers.

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"syscall"
 	"testing"
 	"time"
 
@@ -14,16 +15,24 @@ import (
 
 const insideEnv = "FAULT_TEST_INSIDE"
 
+// inside runs the test again in a namespace, and reports whether this is that run.
+func inside(t *testing.T, namespace *syscall.SysProcAttr) bool {
+	if os.Getenv(insideEnv) != "" {
+		return true
+	}
+	cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
+	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = append(os.Environ(), insideEnv+"=1"), os.Stderr, os.Stderr, namespace
+	if err := local.Spawn(cmd); err != nil {
+		t.Skip("this system gives no such namespace:", err)
+	}
+	if err := cmd.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	return false
+}
+
 func TestCutDropsSilentlyBothWays(t *testing.T) {
-	if os.Getenv(insideEnv) == "" {
-		cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
-		cmd.Env, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = append(os.Environ(), insideEnv+"=1"), os.Stderr, os.Stderr, Namespace()
-		if err := local.Spawn(cmd); err != nil {
-			t.Skip("this system gives no user namespace:", err)
-		}
-		if err := cmd.Wait(); err != nil {
-			t.Fatal(err)
-		}
+	if !inside(t, Namespace()) {
 		return
 	}
 	network, err := OpenNetwork()

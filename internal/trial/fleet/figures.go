@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/trial/local"
@@ -160,6 +161,10 @@ func headline(r *report.Report, steady []report.Second, roles []report.Role) map
 		f["rollout_before_p99_ms"], f["rollout_p99_ms"], f["rollout_worst_second_p99_ms"] = x.BeforeP99, x.P99, x.WorstSecondP99
 		f["rollout_max_hold_ms"], f["rollout_to_cut_s"], f["rollout_to_exit_s"] = x.MaxHold, x.ToCut, x.ToExit
 		f["rollout_not_done"] = report.Figure(x.NotDone)
+	}
+	for _, x := range r.Faults {
+		name := strings.NewReplacer(" ", "_", ":", "_", "%", "_percent").Replace(x.Do + " " + x.Target)
+		f[name+"_ratio"], f[name+"_waking_ratio"] = x.During.Ratio, x.Waking.Ratio
 	}
 	return f
 }
