@@ -43,7 +43,7 @@ func rootCommand() *cobra.Command {
 	group("Release", deployCommand(), rollbackCommand(), abortCommand(), historyCommand())
 	group("Look", statusCommand(), dashboardCommand(), explainCommand(), logsCommand(),
 		whyCommand(), latencyCommand(), lookupCommand(), recordCommand(), profileCommand())
-	group("Steer placement", freezeCommand(), drainCommand(), apartCommand())
+	group("Steer placement", freezeCommand(), drainCommand(), apartCommand(), trafficCommand())
 	group("Maintain", awaitCommand(), shardCommand(), replaceCommand(), removeCommand(),
 		recoverCommand(), backupCommand(), restoreCommand(), credentialCommand())
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {

@@ -45,6 +45,7 @@ this host, since it is run here to list its modules.`,
 	cmd.MarkFlagsMutuallyExclusive("config", "no-config")
 	again := cmd.Flags().Bool("again", false, "make a new version, and so restart every module, even if nothing has changed")
 	judgeFor := cmd.Flags().Duration("judge-for", judge.DefaultWatch, "how long to compare the new version with the old; 0 keeps it whatever it does")
+	traffic := cmd.Flags().String("traffic", "", "a `file` from \"placewell traffic\", for which to make the first layout")
 	d := rolloutFlags(cmd)
 	cmd.Flags().StringVar(&d.Commit, "commit", "", "the `revision` to keep in history (default: the one that go build recorded)")
 	return operate(cmd, func(ctx context.Context, o operator) error {
@@ -86,6 +87,11 @@ this host, since it is run here to list its modules.`,
 		d.Release, d.KeepSettings, d.Commit = p.release, chosen.keep, cmp.Or(d.Commit, commitOf(p.binary))
 		if d.ID == "" {
 			if done, err := o.nameRollout(ctx, d, p, before, *again); done || err != nil {
+				return err
+			}
+		}
+		if cmd.Flags().Changed("traffic") {
+			if err := o.expectTraffic(ctx, *traffic, d); err != nil {
 				return err
 			}
 		}

@@ -31,6 +31,8 @@ func (m *manager) commands() *rpc.Mux {
 	command(m, mux, admin.OpStatus, (*reign).status)
 	command(m, mux, admin.OpDashboard, (*reign).dashboard)
 	command(m, mux, admin.OpExplain, (*reign).explain)
+	command(m, mux, admin.OpTraffic, (*reign).exportTraffic)
+	command(m, mux, admin.OpExpectTraffic, (*reign).expectTraffic)
 	command(m, mux, admin.OpHistory, func(r *reign, _ context.Context, _ struct{}) ([]admin.Rollout, error) {
 		return r.history(), nil
 	})

@@ -104,12 +104,15 @@ func (r *reign) startPlacer(release *control.Release, blue *placer) *placer {
 	if from == nil && r.driver.State().Restored && len(r.plans) > 0 {
 		from = r.plans[slices.Min(slices.Collect(maps.Keys(r.plans)))]
 	}
+	rollouts, unplanned := r.driver.State(), r.plans[release.Version] == nil
 	p.mu.Lock() // until there is a planner
 	r.jobs.Go(func() {
 		if from == nil && blue != nil {
 			blue.ask(func(plan *planner.Planner) { from = plan.State() })
 		}
-		p.planner = planner.New(release, from)
+		if p.planner = planner.New(release, from); unplanned {
+			p.assumeExpected(rollouts)
+		}
 		p.mu.Unlock()
 		repeat(ctx, &r.changed, p.step)
 		p.ask(func(plan *planner.Planner) { r.oldMoves.Add(plan.Summary().Starts.Move) })

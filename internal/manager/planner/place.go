@@ -87,6 +87,7 @@ func (p *Planner) placeFirst() {
 		model := p.model()
 		best := search.Improve(model, search.Goal{
 			Current: start, ChangePrice: changePrice(model, start, longHorizon), Effort: p.review.effort,
+			Thorough: !p.informed && p.profile.Informed(),
 		}, p.random)
 		model.Allowance = layout.Tolerable
 		if score := model.Score(start); !p.informed || score-model.Score(best) > leastGain*model.RequestCPU() {

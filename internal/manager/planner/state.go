@@ -90,6 +90,19 @@ func (p *Planner) Learn(from *State) {
 	}
 }
 
+// Traffic returns what it has seen, for an operator to save.
+func (p *Planner) Traffic() (*profile.File, error) { return p.profile.Export() }
+
+// Assume has the first layout made for saved traffic, whatever was inherited. It must come before the first Step.
+func (p *Planner) Assume(saved *profile.File) error {
+	_, err := saved.Fit(p.program)
+	if err == nil {
+		p.profile, p.informed = profile.Assume(p.program, saved), false
+		p.note("the first layout is made for saved traffic")
+	}
+	return err
+}
+
 func (p *Planner) load(s *State) {
 	if s.Format != stateFormat {
 		return

@@ -36,6 +36,8 @@ type mixHistory struct {
 	burst    regime
 	requests float64
 	seconds  float64
+	// assumed is the requests that must still come before a saved mix is doubted.
+	assumed float64
 }
 
 // regime is a mix that lasted.
@@ -52,7 +54,7 @@ func (h *mixHistory) add(rates []float64, seconds float64) {
 	}
 	blend(h.rates, rates, 0.5)
 	total := sum(rates)
-	if total == 0 {
+	if total == 0 || h.stillAssumed(total*seconds) {
 		return
 	}
 	// Health checks and a first few requests say nothing of the traffic that follows.
@@ -133,7 +135,7 @@ func (p *Profile) Informed() bool {
 
 // Latest returns the mix of the last few seconds that had requests.
 func (p *Profile) Latest() []float64 {
-	if sum(p.mixes.rates) < 1e-6 {
+	if sum(p.mixes.rates) < 1e-6 || p.mixes.assumed > 0 {
 		return p.mixes.planned(len(p.routes))[0].Shares
 	}
 	return normalised(p.mixes.rates)

@@ -14,6 +14,8 @@ type Saved struct {
 	MethodCPU, MethodOperations []float64
 	// Requests is how many the Regimes were taken from.
 	Requests float64
+	// Assumed is how many more must come before the Regimes are doubted.
+	Assumed float64 `cbor:",omitempty" json:",omitempty"`
 	// Regimes have a share for each of Routes.
 	Regimes []regime
 	// Call, Evidence, Idle and Extra are the calibration.
@@ -35,7 +37,7 @@ const inheritedRequests = 2000
 
 // Save returns what a later Profile can start from.
 func (p *Profile) Save() Saved {
-	s := Saved{Call: p.costs.call, Evidence: p.costs.evidence, Idle: p.costs.idle, Extra: map[string]float64{}, Requests: p.mixes.requests}
+	s := Saved{Call: p.costs.call, Evidence: p.costs.evidence, Idle: p.costs.idle, Extra: map[string]float64{}, Requests: p.mixes.requests, Assumed: p.mixes.assumed}
 	for m, module := range p.program.Modules {
 		s.Extra[module.Name] = p.costs.extra[m]
 	}
@@ -94,7 +96,7 @@ func (p *Profile) Load(s Saved) {
 			p.loadGraph(r, saved, methods)
 		}
 	}
-	p.mixes.requests = s.Requests
+	p.mixes.requests, p.mixes.assumed = s.Requests, s.Assumed
 	p.loadRegimes(s.Regimes, routes)
 }
 
