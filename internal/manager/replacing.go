@@ -43,7 +43,7 @@ func (d *dispatcher) reportConditions(placers []*placer, versions []*dispatch) {
 	for _, v := range versions {
 		for fault, pause := range v.replacements.Widespread() {
 			subject := notice.Subject{Kind: "restarts_do_not_help", Module: v.common.Release.Program.ModuleName(fault.Module)}
-			conditions[subject] = fmt.Sprintf("processes are %s again soon after a restart, so only one is replaced every %v; look for a fault in the program or in what it calls",
+			conditions[subject] = fmt.Sprintf("the fault (%s) comes back soon after a restart, so only one process is replaced every %v; look for its cause in the program or in what it calls",
 				fault.Kind, pause)
 		}
 	}

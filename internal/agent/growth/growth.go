@@ -1,7 +1,7 @@
 // Package growth finds how much memory a process has come to hold since its modules
 // started, and which of them holds it.
 //
-// The total is exact: the live heap, the stacks, and what the process holds outside Go's
+// The total is exact: the live heap, the stacks, and what has been added outside Go's
 // runtime. Only what lasts is counted, so a burst of large requests is not growth. The
 // shares come from the heap profile that Go keeps anyway, and are estimates. A process
 // that has not grown reads a few counters for each Check, and does nothing else.
@@ -34,9 +34,10 @@ type Meter struct {
 	// Code says which module a function belongs to.
 	Code control.Code
 
-	checks  int
-	recent  [lastingChecks]int64
-	foreign int64
+	checks int
+	recent [lastingChecks]int64
+	// foreign is the memory outside Go's runtime, and foreignAtStart that when the modules had started.
+	foreign, foreignAtStart int64
 	// collections is the count of them at the oldest of the recent checks.
 	collections [lastingChecks]uint64
 	running     []control.ModuleStatus
@@ -58,6 +59,9 @@ func (m *Meter) Check(status control.ProcessStatus) (changed bool) {
 	}
 	if m.checks%foreignEvery == 0 {
 		m.foreign = foreignBytes()
+	}
+	if m.checks == 0 {
+		m.foreignAtStart = m.foreign
 	}
 	at := m.checks % lastingChecks
 	m.recent[at], m.collections[at] = m.read(&status)
@@ -99,7 +103,7 @@ func (m *Meter) Annotate(status *control.ProcessStatus) {
 func (m *Meter) read(status *control.ProcessStatus) (grown int64, collections uint64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()) + m.foreign - status.Held(), samples[2].Value.Uint64()
+	return int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()) + max(0, m.foreign-m.foreignAtStart) - status.Held(), samples[2].Value.Uint64()
 }
 
 // share divides the growth among the modules, as far as it can be traced.

@@ -5,7 +5,7 @@
 // replaced at a time, and its turn lasts until its successor runs. So a successor that
 // cannot start stops the replacements. A fault that comes back after a restart is given
 // longer and longer pauses, which hold for the whole fleet once it has come back on two
-// processes. Memory is the exception, since a process that waits would be killed.
+// processes. Memory that is still growing is the exception, since the process would be killed.
 //
 // All of this is soft state. A new leader learns from the nodes which turns are under way.
 package replace
@@ -61,6 +61,12 @@ type turn struct {
 	seenAt clock.Time
 }
 
+// onset is when a process was first seen to be sick, and how much it had grown by then.
+type onset struct {
+	at    clock.Time
+	grown int64
+}
+
 // backoff spaces out the turns of one slot, or of one fault.
 type backoff struct {
 	fault Fault
@@ -77,10 +83,10 @@ type Scheduler struct {
 	// LongestRequest is the longest timeout of the program's routes.
 	LongestRequest time.Duration
 
-	turns     map[slot]turn
-	sickSince map[control.Incarnation]clock.Time
-	bySlot    map[slot]backoff
-	byFault   map[Fault]backoff
+	turns   map[slot]turn
+	onsets  map[control.Incarnation]onset
+	bySlot  map[slot]backoff
+	byFault map[Fault]backoff
 }
 
 // Step returns the processes whose turn begins now.
@@ -105,13 +111,17 @@ func (s *Scheduler) Step(now clock.Time, processes []Process) (begun []Process) 
 			own = s.bySlot[p.slot()]
 		}
 		shared, widespread := s.byFault[fault]
-		allowed, last := counts.allow(p, now.Sub(s.sickSince[p.Incarnation]) > peerPatience)
+		if s.stillGrowing(p) {
+			shared, widespread = backoff{}, false
+		}
+		allowed, last := counts.allow(p, now.Sub(s.onsets[p.Incarnation].at) > peerPatience)
 		if !allowed || now.Sub(own.at) < own.pause || now.Sub(shared.at) < shared.pause {
 			continue
 		}
-		if s.bySlot[p.slot()] = own.next(fault, now); widespread || relapses[fault] > 1 {
+		if widespread || relapses[fault] > 1 && !s.stillGrowing(p) {
 			s.byFault[fault] = shared.next(fault, now)
 		}
+		s.bySlot[p.slot()] = own.next(fault, now)
 		s.turns[p.slot()] = turn{control.Replacement{Process: p.Incarnation, Drain: s.drainTime(last)}, now}
 		counts.takeOut(p)
 		begun = append(begun, p)
@@ -141,23 +151,23 @@ func (s *Scheduler) Widespread() map[Fault]time.Duration {
 
 // observe forgets what is over, and returns the processes that wait for a turn, most urgent first.
 func (s *Scheduler) observe(now clock.Time, processes []Process) (sick []Process) {
-	since, present := map[control.Incarnation]clock.Time{}, map[Fault]bool{}
+	onsets, present := map[control.Incarnation]onset{}, map[Fault]bool{}
 	for _, p := range processes {
 		t, hasTurn := s.turns[p.slot()]
 		if p.Replacing || hasTurn && t.Process == p.Incarnation {
 			t.seenAt = now
 			s.turns[p.slot()] = t
 		} else if p.Sick != nil && p.Incarnation != 0 {
-			since[p.Incarnation], present[p.fault()] = cmp.Or(s.sickSince[p.Incarnation], now), true
+			onsets[p.Incarnation], present[p.fault()] = cmp.Or(s.onsets[p.Incarnation], onset{now, p.Grown}), true
 			sick = append(sick, p)
 		}
 	}
-	s.sickSince = since
+	s.onsets = onsets
 	maps.DeleteFunc(s.turns, func(_ slot, t turn) bool { return now.Sub(t.seenAt) > warmUp })
 	maps.DeleteFunc(s.bySlot, func(_ slot, b backoff) bool { return now.Sub(b.at) > time.Hour })
 	maps.DeleteFunc(s.byFault, func(fault Fault, b backoff) bool { return !present[fault] && now.Sub(b.at) > relapseWithin })
 	slices.SortStableFunc(sick, func(a, b Process) int {
-		return cmp.Or(cmp.Compare(b.Grown, a.Grown), cmp.Compare(since[a.Incarnation], since[b.Incarnation]))
+		return cmp.Or(cmp.Compare(b.Grown, a.Grown), cmp.Compare(onsets[a.Incarnation].at, onsets[b.Incarnation].at))
 	})
 	return sick
 }
@@ -165,7 +175,11 @@ func (s *Scheduler) observe(now clock.Time, processes []Process) (sick []Process
 // relapsed reports whether the last restart of a sick process's slot failed to cure its fault.
 func (s *Scheduler) relapsed(p Process) bool {
 	last := s.bySlot[p.slot()]
-	return p.Sick.Kind != control.OverMemory && last.fault == p.fault() && s.sickSince[p.Incarnation].Sub(last.at) < relapseWithin
+	return last.fault == p.fault() && s.onsets[p.Incarnation].at.Sub(last.at) < relapseWithin && !s.stillGrowing(p)
+}
+
+func (s *Scheduler) stillGrowing(p Process) bool {
+	return p.Sick.Kind == control.OverMemory && p.Grown > s.onsets[p.Incarnation].grown
 }
 
 func (s *Scheduler) drainTime(lastReplica bool) time.Duration {

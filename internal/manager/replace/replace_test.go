@@ -20,6 +20,8 @@ type fleet struct {
 	// relapse, if set, is the sickness of every successor. broken keeps them from starting.
 	relapse *control.Sickness
 	broken  bool
+	// leak is the bytes by which each process grows in a tick.
+	leak int64
 
 	restarts, mostOut int
 }
@@ -49,6 +51,7 @@ func (f *fleet) run(d time.Duration) {
 			if p.Replacing && f.now >= f.readyAt[p.Machine] && !f.broken {
 				p.Replacing, p.Running, p.Sick = false, []control.ModuleStatus{{}}, f.relapse
 			}
+			p.Grown += f.leak
 			out += 1 - len(p.Running)
 		}
 		f.mostOut = max(f.mostOut, out)
@@ -80,10 +83,14 @@ func TestAFaultOfEveryReplicaIsSeldomRestarted(t *testing.T) {
 	}
 }
 
-func TestALeakIsNeverLeftWaiting(t *testing.T) {
+func TestOnlyMemoryThatHasStoppedGrowingIsLeftWaiting(t *testing.T) {
 	f := newFleet(2, 2, control.OverMemory)
 	f.relapse = f.processes[0].Sick
-	if f.run(5 * time.Minute); f.restarts < 60 || f.mostOut != 1 {
+	if f.run(time.Hour); f.restarts > 14 {
+		t.Errorf("%d restarts did nothing for a steady size", f.restarts)
+	}
+	f.leak = 1
+	if f.run(5 * time.Minute); f.restarts < 70 || f.mostOut != 1 {
 		t.Errorf("%d restarts, and up to %d at once", f.restarts, f.mostOut)
 	}
 }

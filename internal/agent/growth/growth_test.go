@@ -1,0 +1,72 @@
+package growth
+
+import (
+	"reflect"
+	"runtime"
+	"testing"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+// These two stand for modules.
+type (
+	cache  struct{ entries []*[4 << 10]byte }
+	caller struct{}
+)
+
+//go:noinline
+func (c *cache) fill(mib int) {
+	for range mib << 8 {
+		c.entries = append(c.entries, new([4 << 10]byte))
+	}
+}
+
+//go:noinline
+func (*caller) call(c *cache, mib int) { c.fill(mib) }
+
+func TestOnlyLastingGrowthIsReported(t *testing.T) {
+	m := &Meter{Code: control.Code{}}
+	for module, function := range []any{(*caller).call, (*cache).fill} {
+		m.Code.Claim(module, runtime.FuncForPC(reflect.ValueOf(function).Pointer()).Name())
+	}
+	check := func() control.ProcessStatus {
+		running := func() control.ProcessStatus {
+			return control.ProcessStatus{Running: []control.ModuleStatus{{Module: 0}, {Module: 1}}}
+		}
+		for range 1 + lastingChecks {
+			m.Check(running())
+		}
+		status := running()
+		m.Annotate(&status)
+		return status
+	}
+
+	// The last collection saw a burst, which has ended.
+	c := new(cache)
+	c.fill(100)
+	runtime.GC()
+	c.entries = nil
+	if got := check(); got.Grown > 0 {
+		t.Errorf("after a burst: %+v", got)
+	}
+
+	new(caller).call(c, 100)
+	runtime.GC()
+	got := check()
+	if got.Grown>>20 < 100 || got.Running[0].Grown > 0 || got.Running[1].Grown>>20 < 70 || got.Running[1].Grown > got.Grown {
+		t.Errorf("with 100 MiB in a cache: %+v", got)
+	}
+
+	runtime.KeepAlive(c.entries)
+	runtime.GC()
+	if got := check(); got.Grown > 0 {
+		t.Errorf("once it is empty: %+v", got)
+	}
+}
+
+func BenchmarkCheck(b *testing.B) {
+	m, status := new(Meter), control.ProcessStatus{Running: make([]control.ModuleStatus, 15)}
+	for b.Loop() {
+		m.Check(status)
+	}
+}
