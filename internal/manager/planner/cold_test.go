@@ -54,7 +54,7 @@ func BenchmarkFirstTraffic(b *testing.B) {
 	cases := []struct {
 		load  float64
 		saved bool
-	}{{0.1, false}, {0.15, false}, {0.2, false}, {0.3, false}, {0.5, false}, {0.5, true}, {0.8, true}, {1, true}}
+	}{{0.15, false}, {0.2, false}, {0.3, false}, {0.4, false}, {0.5, false}, {1, true}}
 	const header = "load | saved traffic | first remote calls | seconds of requests lost | busiest machine" +
 		" | last start | starts | at 180 s: remote calls | busiest machine"
 	table(header, len(cases), func(i int) string {
@@ -101,7 +101,7 @@ func TestSavedTrafficIsUsedAsFarAsItFits(t *testing.T) {
 			f.Traffic.Routes[0].Edges[0], f.Traffic.Routes[1].Requests = [5]float32{1e30, -7, 1, 0, 0}, 0
 		}, ""},
 		{func(f *profile.File) {
-			f.Traffic.Routes[0].Edges[0][2], f.Traffic.Routes[0].Done, f.Traffic.MethodCPU[0], f.Traffic.Methods[3] = 1e17, 0, 1e17, ""
+			f.Traffic.Routes[0].Edges[0][2], f.Traffic.Routes[0].Done, f.Traffic.MethodCPU[0], f.Traffic.Routes[1].Pattern = 1e17, 0, 1e17, ""
 		}, ""},
 		{func(f *profile.File) { *f = profile.File{} }, "not written by"},
 		{func(f *profile.File) { f.Format++ }, "format 2"},
@@ -127,5 +127,25 @@ func TestSavedTrafficIsUsedAsFarAsItFits(t *testing.T) {
 			must.Pass(t, fresh.Planner.Assume(&file))
 			serve(t, fresh, 6*time.Second)
 		}
+	}
+}
+
+func TestALargeFleetLeavesItsFirstLayoutWithoutLoss(t *testing.T) {
+	t.Parallel()
+	c := measuredCosts(newCluster(larkspur(t), 100, 2))
+	c.Rate *= 0.3
+	if met := meetTraffic(t, c, 90); met.lost > 0 || met.peak > 0.9 || c.Last.MeanRemote > 2.5 || c.Planner.Moving() {
+		t.Errorf("it met %+v, and ended with %+v", met, c.Last)
+	}
+}
+
+func TestALoadThatRisesHurriesTheFirstRegrouping(t *testing.T) {
+	t.Parallel()
+	c := measuredCosts(newCluster(larkspur(t), 60, 2))
+	c.Rate *= 0.38
+	meetTraffic(t, c, 10)
+	c.Rate *= 2
+	if c.Run(45 * time.Second); c.Last.Failed > 0 || c.Last.MeanRemote > 2.5 || !strings.Contains(fmt.Sprint(c.Planner.TakeNotes()), "hurrying") {
+		t.Errorf("it ended with %+v", c.Last)
 	}
 }

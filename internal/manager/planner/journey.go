@@ -30,11 +30,11 @@ type journey struct {
 	// urgent is set if it goes on while placement is frozen.
 	urgent bool
 	// first is set if it leaves a layout that was made without traffic.
-	first            bool
-	staggered, noted bool
-	before           []int
-	share            float64
-	progressAt       clock.Time
+	first                      bool
+	staggered, cordoned, noted bool
+	before                     []int
+	share                      float64
+	progressAt                 clock.Time
 	// endedAt is when the last one ended.
 	endedAt clock.Time
 }
@@ -44,6 +44,10 @@ func (p *Planner) adopt(wants []layout.Set, why cause, share float64) {
 	p.journey = journey{
 		cause: why, urgent: why != regroup, first: !p.informed, staggered: why == regroup && p.atEase(),
 		before: p.servingReplicas(), share: share, progressAt: p.now,
+	}
+	if spare := p.spareShare(); why == regroup && !p.informed && spare > 0 {
+		share = spare
+		p.journey.staggered, p.journey.cordoned, p.journey.share = true, true, spare
 	}
 	changing, starts := 0, 0
 	for i, m := range p.members {
@@ -92,8 +96,12 @@ func (p *Planner) advance() {
 		j.progressAt = p.now
 		j.urgent = slices.Contains(p.servingReplicas(), 0) || len(p.members) < len(p.present)
 	}
+	if j.cordoned && p.overload() > 0 {
+		j.staggered, j.cordoned, j.share = false, false, hurriedShare
+		p.note("hurrying, since the load has outgrown the first layout")
+	}
 	pace := move.Pace{
-		Live: p.live, Paused: p.paused(), Staggered: j.staggered, Share: cmp.Or(j.share, gentleShare),
+		Live: p.live, Paused: p.paused(), Staggered: j.staggered, Cordon: j.cordoned, Share: cmp.Or(j.share, gentleShare),
 		Before: j.before, Elsewhere: elsewhere, Strained: p.strained(),
 	}
 	result := move.Advance(&p.rules, movable(p.present), pace, p.now)

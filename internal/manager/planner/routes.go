@@ -100,6 +100,11 @@ func (p *Planner) shapesOf(l layout.Layout) (shapes []shapeKey) {
 		}
 	}
 	slices.SortFunc(shapes, func(a, b shapeKey) int { return cmp.Or(b.class-a.class, slices.Compare(a.modules[:], b.modules[:])) })
+	// The gateway of a machine that serves nothing follows the first shape's entries. Those of
+	// a real shape keep most requests at home, and would send them all to its machines, however few.
+	if idle := slices.IndexFunc(l, func(k layout.Kind) bool { return k.Modules.Empty() }); idle >= 0 && len(shapes) > 0 {
+		shapes = slices.Insert(shapes, 0, shapeKey{class: l[idle].Class})
+	}
 	return slices.Compact(shapes)
 }
 

@@ -184,3 +184,19 @@ func (p *Planner) busiest(l layout.Layout) (ratio float64) {
 	}
 	return ratio
 }
+
+// spareShare returns the part of a large fleet that can do without work while it changes,
+// or 0 if that is too little for a move to end soon.
+func (p *Planner) spareShare() float64 {
+	const mostUse, least = 0.7, 0.15
+	total, ok := p.usageOf(everyMachine)
+	if !ok || len(p.members) <= smallFleet || p.profile.Failing() > 0 {
+		return 0
+	}
+	// The last reports count too, since the load may have only just come.
+	share := 1 - max(total.Used, total.Lately)/total.Available*p.busiest(p.wanted())/mostUse
+	if share < least {
+		return 0
+	}
+	return min(share, briskShare)
+}

@@ -30,6 +30,8 @@ type Machine struct {
 	origin  layout.Set
 	begun   bool
 	detours int
+	// cordoned is set while it is kept out of routing for its turn.
+	cordoned bool
 }
 
 // Arrived reports whether the machine runs and serves just what it should.
@@ -40,7 +42,7 @@ func (m *Machine) Arrived() bool {
 // Aim sets where the machine is going, and ends any detour through it.
 func (m *Machine) Aim(want layout.Set) {
 	m.Want, m.lodgers, m.waypoint, m.detours = want, layout.Set{}, layout.Set{}, 0
-	m.origin, m.begun = m.Serving, false
+	m.origin, m.begun, m.cordoned = m.Serving, false, false
 }
 
 func (m *Machine) goal() layout.Set {

@@ -35,6 +35,8 @@ type Pace struct {
 	// Staggered lets only Share of each kind's machines change at once, even if they
 	// only start modules: that takes CPU from the requests that they are serving.
 	Staggered bool
+	// Cordon sends a machine no work during its turn in a staggered move.
+	Cordon bool
 	// Before is each module's replicas when the move began.
 	Before []int
 	// Strained holds the modules that are short of capacity. They give up none that
@@ -159,6 +161,11 @@ func (v *mover) finish(m *Machine) {
 	m.leaving = m.leaving.Minus(m.goal())
 	if !m.leaving.Empty() && v.now >= m.stopAt {
 		m.Held, m.leaving, v.acted = m.Held.Minus(m.leaving), layout.Set{}, true
+	}
+	if m.cordoned {
+		if v.start(m); v.staysCordoned(m) {
+			return
+		}
 	}
 	started := m.Held.Minus(m.leaving).And(m.Running)
 	if m.Held.Minus(m.Running).Empty() {

@@ -14,6 +14,9 @@ func (v *mover) admit() {
 	}
 	for _, m := range v.machines {
 		if !m.begun && !m.Arrived() && busy[m.origin] < max(1, int(v.Share*float64(size[m.origin]))) {
+			if v.Cordon && !v.cordon(m) {
+				continue
+			}
 			m.begun, v.acted = true, true
 			busy[m.origin]++
 			if v.start(m); m.Changing() {
