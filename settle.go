@@ -23,6 +23,9 @@ type Answer struct {
 // request has no Idempotency-Key. Store it with the work, before the work has any effect. It
 // names this one run of this caller's request, so it also makes a good ID for the work's steps.
 // Whoever has it can choose the answer, so never take one from a client.
+//
+// Once a handler has its token, Fail or a panic tells the client "unknown" and not "failed",
+// which would invite it to repeat under a new key what the program may yet finish.
 func SettleToken(r *http.Request) string { return agent.SettleToken(r) }
 
 // Settle gives an answer to a keyed request whose outcome was "unknown", once the program has

@@ -65,7 +65,7 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(errCutShort)}, nil
 	case end.err == nil && (!end.unknown || !w.reportsError()):
 		return relay.Result{Outcome: relay.Done}, nil
-	case end.unknown || errors.Is(end.err, outcome.ErrUnknown):
+	case end.unknown || errors.Is(end.err, outcome.ErrUnknown) || w.scope.request.mayResume.Load():
 		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(cmp.Or(end.err, outcome.ErrUnknown))}, nil
 	}
 	return relay.Result{Outcome: relay.Failed, Retryable: outcome.Retryable(end.err), Cause: a.cause(end.err)}, nil

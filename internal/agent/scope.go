@@ -28,6 +28,9 @@ type request struct {
 	// ranAway once a recursion within it has passed a bound.
 	recursive bool
 	ranAway   atomic.Bool
+	// mayResume is set once the handler has its settle token. The program may then finish the work
+	// later, so the client is never told that it has stopped.
+	mayResume atomic.Bool
 	// failure is set by Fail.
 	failure atomic.Pointer[error]
 	// handler is the frame of its HTTP handler, if that runs here. Only that frame has the

@@ -23,6 +23,7 @@ func SettleToken(r *http.Request) string {
 	if f == nil || f.scope.request.handler != f || f.scope.request.exchange.Token() == "" {
 		return ""
 	}
+	f.scope.request.mayResume.Store(true)
 	return tokenPrefix + base64.RawURLEncoding.EncodeToString([]byte(f.scope.request.exchange.Token()))
 }
 

@@ -101,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer stopProxy()
-	n.gateway = gateway.New(gateway.Config{Store: n.store, Retention: config.Retention, Notices: &n.notices, Changed: n.notify})
+	n.gateway = gateway.New(gateway.Config{Store: n.store, Failures: config.Logs.Failures, Retention: config.Retention, Notices: &n.notices, Changed: n.notify})
 	defer n.gateway.Close()
 	n.supervisor = supervisor.New(supervisor.Config{
 		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer, StoreProxy: storeProxy,

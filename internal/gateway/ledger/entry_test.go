@@ -36,7 +36,7 @@ func drawEntry(t *rapid.T) (entry, relay.Answer) {
 func readsAs(b []byte, want entry) bool {
 	got, err := decodeEntry(b)
 	sameAnswer := bytes.Equal(got.answer, want.answer)
-	got.answer, want.answer = nil, nil
+	got.answer, want.answer, want.unknown = nil, nil, got.unknown // which is derived, and has its own test
 	return err == nil && sameAnswer && reflect.DeepEqual(got, want)
 }
 
@@ -48,6 +48,20 @@ func TestAnEntryReadsBackAndLosesOnlyItsAnswerWhenTrimmed(t *testing.T) {
 			trimmed := e
 			if trimmed.answer = nil; !readsAs(b, e) || !readsAs(b[:keySize], trimmed) {
 				t.Fatalf("%+v is stored as %x, and trimmed to %d bytes", e, b, keySize)
+			}
+		}
+	})
+}
+
+func TestATrimmedEntryStillSaysWhetherItsClientWasToldUnknown(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		e, answer := drawEntry(t)
+		answer.Outcome = rapid.SampledFrom([]relay.Outcome{relay.Done, relay.Failed, relay.Unknown}).Draw(t, "outcome")
+		e.answer = answer.Append(nil)
+		b, keySize := e.encode()
+		for _, stored := range [][]byte{b, b[:keySize]} {
+			if got, err := decodeEntry(stored); err != nil || got.unknown != (answer.Outcome == relay.Unknown) {
+				t.Fatalf("outcome %d reads as %+v, %v", answer.Outcome, got, err)
 			}
 		}
 	})
