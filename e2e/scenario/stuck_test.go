@@ -66,10 +66,12 @@ func (r *rig) openLoop(path string, interval time.Duration) (stop func() []sent)
 	var mu sync.Mutex
 	var all []sent
 	wg.Go(func() {
-		for ticks := time.Tick(interval); ctx.Err() == nil; <-ticks {
+		for ticks, turn := time.Tick(interval), 0; ctx.Err() == nil; <-ticks {
+			turn++
+			gateway := r.Machines[turn%len(r.Machines)].Gateway
 			wg.Go(func() {
 				at := time.Now()
-				got := r.send(path)
+				got := send(gateway + path)
 				mu.Lock()
 				defer mu.Unlock()
 				all = append(all, sent{at, time.Since(at), got})
@@ -99,6 +101,7 @@ func TestModuleThatHangsOnOneMachineIsAvoidedAndReplaced(t *testing.T) {
 	for _, c := range []struct{ order, path, module string }{
 		{"deadlock", "/local", "pricing"},
 		{"deadlock", "/remote", "tariffs"},
+		{"spin", "/local", "pricing"},
 	} {
 		t.Run(c.order+c.path, func(t *testing.T) {
 			t.Parallel()
@@ -111,11 +114,11 @@ func TestModuleThatHangsOnOneMachineIsAvoidedAndReplaced(t *testing.T) {
 			struck := time.Now()
 			var avoided time.Duration
 			must.Eventually(t, "the process is replaced", func() bool {
-				for _, n := range r.notices("calls_stalled", "calls_leaked", "calls_diverted") {
+				for _, n := range r.notices("calls_stalled", "calls_leaked", "calls_diverted", "calls_spinning") {
 					if n.Module != c.module {
 						t.Fatalf("a caller is blamed: %+v", n)
 					}
-					if n.Kind == "calls_diverted" && avoided == 0 {
+					if (n.Kind == "calls_diverted" || n.Kind == "calls_spinning") && avoided == 0 {
 						avoided = n.Since.Sub(struck)
 					}
 				}
@@ -183,7 +186,7 @@ func TestSlowCallsAreNotTakenForHungOnes(t *testing.T) {
 			wg.Wait()
 		}
 	}
-	if found := r.notices("calls_stalled", "calls_leaked", "calls_diverted"); len(found) > 0 {
+	if found := r.notices("calls_stalled", "calls_leaked", "calls_diverted", "calls_spinning"); len(found) > 0 {
 		t.Errorf("the status says %+v", found)
 	}
 }
@@ -194,12 +197,16 @@ func TestProcessesThatLeakHandlersAreReplacedInTurn(t *testing.T) {
 	before := r.pids("shop")
 	stopOther, stop := r.openLoop("/local", 20*time.Millisecond), r.openLoop("/leak", time.Millisecond)
 	began := time.Now()
-	must.Eventually(t, "two processes have been replaced", func() bool {
+	want := 2
+	if testing.Short() {
+		want = 1
+	}
+	must.Eventually(t, "processes have been replaced", func() bool {
 		now := r.pids("shop")
 		if len(now) < len(before)-1 {
 			t.Fatalf("only %v are left of %v", now, before)
 		}
-		return len(slices.DeleteFunc(now, func(pid int) bool { return slices.Contains(before, pid) })) >= 2
+		return len(slices.DeleteFunc(now, func(pid int) bool { return slices.Contains(before, pid) })) >= want
 	})
 	all := stop()
 	leaked, _, _ := failures(all, began)

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"fmt"
+	"log/slog"
 
 	"github.com/placewell/placewell/internal/cluster/notice"
 )
@@ -47,6 +48,7 @@ func (w *Watchdog) show(found conditions) {
 	}
 	for about, text := range found {
 		if w.shown[about] != text {
+			slog.Warn(text, "condition", about.Kind, "module", about.Module)
 			w.agent.notices.Raise(about, text)
 		}
 	}

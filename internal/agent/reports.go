@@ -46,7 +46,7 @@ func (w *Watchdog) Serve(ctx context.Context, op uint16, request, reply []byte) 
 
 // ask tells a subject's detector what other replicas say.
 func (w *Watchdog) ask(ctx context.Context, subject stall.Subject, s *watched) {
-	conns, exist := w.others(s.module)
+	conns, exist := w.peers.Others(s.module)
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	request := field.AppendUints(nil, uint64(subject.Method+1), uint64(subject.Route))

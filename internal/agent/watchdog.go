@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime/metrics"
 	"runtime/pprof"
 	"slices"
 	"strings"
@@ -30,20 +31,24 @@ const (
 // Watchdog acts on what package stall finds in an agent's process. It refuses calls, so that
 // they go to other replicas, asks for the process to be replaced, and tells the operator.
 type Watchdog struct {
-	agent  *Agent
-	others Others
+	agent *Agent
+	peers Peers
 
-	mu       sync.Mutex
-	census   *stall.Census
-	subjects map[stall.Subject]*watched
-	sick     *control.Sickness
-	dumped   bool
+	mu        sync.Mutex
+	census    *stall.Census
+	subjects  map[stall.Subject]*watched
+	sick      *control.Sickness
+	dumped    bool
+	withdrawn bool
 	// shown holds the conditions that are raised.
 	shown conditions
 }
 
-// Others is route.Router.Others.
-type Others func(module int) (conns []*rpc.Conn, exist bool)
+// Peers is the part of a route.Router that a watchdog uses.
+type Peers interface {
+	Others(module int) (conns []*rpc.Conn, exist bool)
+	Listed() bool
+}
 
 // watched is one method or handler.
 type watched struct {
@@ -60,9 +65,9 @@ type watched struct {
 }
 
 // NewWatchdog returns the agent's watchdog, which does nothing until Run. There may be only one.
-func (a *Agent) NewWatchdog(others Others) *Watchdog {
+func (a *Agent) NewWatchdog(peers Peers) *Watchdog {
 	return &Watchdog{
-		agent: a, others: others, subjects: map[stall.Subject]*watched{},
+		agent: a, peers: peers, subjects: map[stall.Subject]*watched{},
 		census: stall.NewCensus(a.graph, &a.config.Program.Description),
 	}
 }
@@ -83,9 +88,16 @@ func (w *Watchdog) tick(ctx context.Context, elapsed time.Duration) {
 	defer w.mu.Unlock()
 	var sick *control.Sickness
 	conditions := conditions{}
+	var spinning *watched
+	runnable := sync.OnceValue(runnableGoroutines)
 	for subject, sample := range w.census.Take(elapsed) {
 		s := w.subject(subject, sample.Nodes[0].Module)
-		s.Observe(sample, elapsed)
+		if sample.Running > 0 {
+			sample.Runnable, sample.LeftOut = runnable(), w.withdrawn && !w.peers.Listed()
+		}
+		if s.Observe(sample, elapsed); s.Spinning() && (spinning == nil || s.name < spinning.name) {
+			spinning = s
+		}
 		if s.leaked, s.heldUp = sample.Leaked, s.heldUp+elapsed; s.leaked == 0 || w.agent.host.Replica(s.module) != nil {
 			s.heldUp = 0
 		}
@@ -99,8 +111,22 @@ func (w *Watchdog) tick(ctx context.Context, elapsed time.Duration) {
 			sick = found
 		}
 	}
+	withdrawn := spinning != nil
+	if withdrawn {
+		conditions.add(spinning.notice("calls_spinning", "%s use all of the process's CPU and do not finish, so it asks to be sent no work"))
+	}
+	if withdrawn != w.withdrawn {
+		w.withdrawn = withdrawn
+		w.agent.config.Changed()
+	}
 	w.show(conditions)
 	w.setSick(sick)
+}
+
+func runnableGoroutines() int {
+	sample := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(sample)
+	return int(sample[0].Value.Uint64())
 }
 
 func (w *Watchdog) subject(subject stall.Subject, module int) *watched {
@@ -185,6 +211,14 @@ func (w *Watchdog) Sick() *control.Sickness {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.sick
+}
+
+// Withdrawn reports whether the process should be sent no work. A refusal does not
+// help while calls spin, since it too has to wait for a processor.
+func (w *Watchdog) Withdrawn() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.withdrawn
 }
 
 // OnlyLeakedCalls reports whether every call from another process that is still under way has leaked.

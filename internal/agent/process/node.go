@@ -162,7 +162,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program) (*member, 
 		Program: program, Settings: values, Version: release.Version, Machine: setup.Machine,
 		Store: m.store, Router: m.router, Failures: m.failures, Yield: true, Changed: m.touch,
 	})
-	m.watchdog = m.agent.NewWatchdog(m.router.Others)
+	m.watchdog = m.agent.NewWatchdog(m.router)
 	m.server = &rpc.Server{Credential: m.credential, Version: release.Version, Incarnation: setup.Incarnation}
 	m.server.Handle(route.Service, []pki.Role{pki.Node, pki.Process}, func(context.Context, rpc.Peer) rpc.Handler { return m.watchdog.Serve })
 	profiling.Serve(ctx, m.server)
@@ -231,7 +231,8 @@ func (m *member) tell() {
 	for range m.changed {
 		status := m.agent.Status()
 		m.growth.Annotate(&status)
-		status.Connected, status.Silent, status.Sick = m.router.Connected(), m.router.Silent(), m.watchdog.Sick()
+		status.Connected, status.Silent = m.router.Connected(), m.router.Silent()
+		status.Sick, status.Withdrawn = m.watchdog.Sick(), m.watchdog.Withdrawn()
 		if reflect.DeepEqual(&status, told) {
 			continue
 		}

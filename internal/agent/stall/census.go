@@ -36,6 +36,10 @@ type Sample struct {
 	Running, Leaked int
 	// Timeout is the shortest of the routes that have calls running.
 	Timeout time.Duration
+	// Runnable counts the whole process's goroutines that wait for a processor, and LeftOut says
+	// that the manager has granted its withdrawal. Take sets neither.
+	Runnable int
+	LeftOut  bool
 	// Nodes holds the subject's node in each route.
 	Nodes []Node
 }

@@ -37,6 +37,8 @@ type model struct {
 	alone bool
 	// heedsContext makes a call give up at the route's timeout.
 	heedsContext bool
+	// spins makes every call want a processor.
+	spins, leftOut bool
 	// These say when the method was first found so, counted from the last run's start.
 	diverted, stuck, leaking time.Duration
 }
@@ -103,7 +105,11 @@ func (m *model) tick() {
 	}
 	m.calls, m.samples = left, m.census.Take(Tick)
 	for subject, d := range m.detectors {
-		if d.Observe(m.samples[subject], Tick); d.Asking() {
+		sample := m.samples[subject]
+		if m.spins {
+			sample.Runnable, sample.LeftOut = len(m.calls), m.leftOut
+		}
+		if d.Observe(sample, Tick); d.Asking() {
 			d.Hear(m.peers, m.alone)
 		}
 	}
@@ -137,6 +143,26 @@ func TestADeadlockWhoseCallsGiveUpIsReplacedToo(t *testing.T) {
 	m.heedsContext = true
 	if m.run(90*time.Second, 10, forever); m.diverted != time.Second || m.stuck < 2*timeout || m.count > 500+3*60 {
 		t.Errorf("diverted after %v, stuck after %v, with %d calls lost", m.diverted, m.stuck, m.count-500)
+	}
+}
+
+func TestSpinningIsToldFromSleepingInABusyProcess(t *testing.T) {
+	m := warm(well)
+	m.spins = true
+	if m.run(2*time.Second, 10, forever); !m.detectors[method].Spinning() {
+		t.Error("calls that spin are not found so")
+	}
+	unheard := warm()
+	if unheard.spins = true; !unheard.run(time.Minute, 10, forever).untouched() || !unheard.detectors[method].Spinning() {
+		t.Error("a process that spins is replaced, though all the others may spin too")
+	}
+	if unheard.leftOut = true; unheard.run(Tick, 0).stuck == 0 {
+		t.Error("a process that spins is not replaced once it has been left out")
+	}
+	m = warm(well).run(2*Tick, 10, forever)
+	m.spins = true
+	if m.run(2*time.Second, 10, forever); m.diverted == 0 || m.detectors[method].Spinning() {
+		t.Error("a deadlock is taken for spinning, since other work wants the processors")
 	}
 }
 

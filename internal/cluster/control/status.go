@@ -94,6 +94,8 @@ type ProcessStatus struct {
 	Notices []notice.Notice `cbor:",omitempty"`
 	// Sick, if set, asks for the process to be replaced.
 	Sick *Sickness `cbor:",omitempty"`
+	// Withdrawn asks for the process to be left out of every caller's peers, for as long as it is set.
+	Withdrawn bool `cbor:",omitempty"`
 	// Grown is the bytes that it has come to hold beyond its modules' Memory, if they are many.
 	Grown int64 `cbor:",omitempty"`
 }

@@ -77,6 +77,7 @@ func (d *Directory) Update(plan control.Plan, stage control.Stage, machines []Ma
 	for _, m := range machines {
 		processes[m.Name] = m.Processes
 	}
+	leaveOutWithdrawn(processes)
 	rings := make([]ring, len(plan.Routes.Shapes))
 	homes := map[int]int{}
 	names := inRingOrder(plan.Slots)

@@ -42,12 +42,15 @@ func KeepDeadline(ctx context.Context, stamp int64) {
 	}
 	growth := time.Duration(Stamp(k.Until, true) - stamp)
 	left := k.Until.Sub(epoch) - k.began
-	k.Until = k.Until.Add(-transit(growth, k.session.offset.note(growth, k.began), left) - readingError)
+	until := k.Until.Add(-transit(growth, k.session.offset.note(growth, k.began), left) - readingError)
 	// Each reading of the time pairs the wall clock with the monotonic one a little differently.
 	// Unless the wall clock has been stepped, the deadline shows the stamp's pairing.
-	if stamped := epoch.Add(k.Until.Sub(epoch)); stamped.Round(0).Sub(k.Until.Round(0)).Abs() < leastStep {
-		k.Until = stamped
+	if stamped := epoch.Add(until.Sub(epoch)); stamped.Round(0).Sub(until.Round(0)).Abs() < leastStep {
+		until = stamped
 	}
+	k.session.mu.Lock() // the session may be looking at its calls
+	defer k.session.mu.Unlock()
+	k.Until = until
 }
 
 // transit returns how much of a deadline's growth came from the call's trip. The rest is
