@@ -16,8 +16,9 @@ import (
 // It costs them a round trip, so a leader that gets most of its calls that way hands over.
 
 const (
-	// A leader hands over once most calls of a forwardedFor have come through followers.
-	forwardedFor = 2 * time.Second
+	// A leader hands over once most calls have come through followers in each of handOverAfter
+	// seconds. Clients take up to three to find it again after a short cut or a restart.
+	handOverAfter = 4
 	// It then does not do so again for handOverPause, since the next may be no better placed.
 	handOverPause = time.Minute
 )
@@ -31,7 +32,7 @@ type forwarder struct {
 	leader atomic.Pointer[rpc.Conn]
 
 	sent, received, handOvers atomic.Int64
-	lately                    atomic.Bool // it has received some in the last forwardedFor
+	lately                    atomic.Bool // it has received some in the last second
 }
 
 // offer lets mux's callers have the given operations forwarded. The leader takes
@@ -96,15 +97,19 @@ func (s *server) runHandOvers(ctx context.Context) {
 	count := func() (forwarded, all int64) {
 		return f.received.Load(), s.read.operations.Load() + s.written.operations.Load() + s.guessed.Load()
 	}
-	for pausedUntil := (time.Time{}); f.group != nil; {
+	var pausedUntil time.Time
+	for seconds := 0; f.group != nil; {
 		forwardedBefore, allBefore := count()
-		if !sleep.For(ctx, forwardedFor) {
+		if !sleep.For(ctx, time.Second) {
 			return
 		}
 		forwarded, all := count()
 		forwarded, all = forwarded-forwardedBefore, all-allBefore
 		f.lately.Store(forwarded > 0)
-		if 2*forwarded > all && time.Now().After(pausedUntil) && f.group.Resign() {
+		if seconds++; 2*forwarded <= all {
+			seconds = 0
+		}
+		if seconds >= handOverAfter && time.Now().After(pausedUntil) && f.group.Resign() {
 			s.log.Warn("handing over the lead, since most clients reach this server only through a follower", "forwarded", forwarded, "operations", all)
 			f.handOvers.Add(1)
 			pausedUntil = time.Now().Add(handOverPause)

@@ -23,7 +23,8 @@ const (
 	// forwardAfter is how long a search waits before it asks for forwarding too. By
 	// then a leader that is lost to everyone has usually been replaced.
 	forwardAfter = 300 * time.Millisecond
-	// retryDirectEvery is how often a client that is being forwarded looks for the leader.
+	// A client that is being forwarded looks for the leader again after as long as it has
+	// been, and at least every retryDirectEvery. Most cuts are short.
 	retryDirectEvery = 2 * time.Second
 )
 
@@ -35,9 +36,10 @@ type path struct {
 	// prefix goes before each request, if conn ends at a proxy. Such a conn is shared by all links.
 	prefix []byte
 
-	found       time.Time
-	description Description
-	breaks      uint64 // the link's, when it was found
+	// retryAt is when to look for a direct path, if via is set.
+	found, retryAt time.Time
+	description    Description
+	breaks         uint64 // the link's, when it was found
 }
 
 func (p *path) proxied() bool { return p.prefix != nil }

@@ -40,7 +40,7 @@ func (l *link) check() {
 		if l.countProxied(); l.direct.Load() {
 			l.search()
 		}
-	case waiting && quiet, p != nil && p.via != 0 && time.Since(p.found) >= retryDirectEvery:
+	case waiting && quiet, p != nil && p.via != 0 && time.Now().After(p.retryAt):
 		l.search()
 	}
 }
@@ -90,7 +90,7 @@ func (s *search) keepPath() bool {
 		return false
 	}
 	kept := *p
-	kept.found = time.Now()
+	kept.retryAt = time.Now().Add(min(time.Since(p.found), retryDirectEvery))
 	s.path.CompareAndSwap(p, &kept)
 	s.end()
 	return true

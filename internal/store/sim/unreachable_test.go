@@ -152,6 +152,9 @@ func TestAHalfReachableServerCostsOneShortWait(t *testing.T) {
 		"node paused":                    {how: pausedNode, longest: 1300 * time.Millisecond},
 		"follower frozen":                {how: fromEveryone, follower: true, longest: 50 * time.Millisecond},
 	} {
+		if *seeds == 1 && !c.handsOver {
+			continue // The race detector has time for only a few.
+		}
 		for seed := range uint64(max(*seeds/len(episodes), 1)) {
 			t.Run(fmt.Sprint(name, "/seed=", seed), func(t *testing.T) {
 				t.Parallel()
@@ -201,4 +204,20 @@ func TestAHalfReachableServerCostsOneShortWait(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAShortCutFromMachinesMovesNoLead(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		w := newStore(t, 1, nearby)
+		load, leader := w.startWatchedLoad(), w.leader(w.shards[0])
+		defer load.stop()
+		w.sever(fromEveryMachine, leader, "")
+		time.Sleep(2 * time.Second)
+		w.network.sever(nil)
+		time.Sleep(5 * time.Second)
+		if w.total(w.shards[0], "forwarded_total") == 0 || w.leader(w.shards[0]) != leader {
+			t.Error("nothing was forwarded, or the lead moved")
+		}
+	})
 }
