@@ -25,7 +25,8 @@ func TestEveryModuleKnowsTheRequestsID(t *testing.T) {
 			if i%2 == 0 {
 				request.Header.Set("X-Request-Id", strings.Repeat("x", 1+4*i))
 			}
-			response := must.Get(http.DefaultClient.Do(request))
+			response, err := http.DefaultClient.Do(request)
+			must.Pass(t, err)
 			body, id := must.Get(io.ReadAll(response.Body)), response.Header.Get("Placewell-Request-Id")
 			if response.Body.Close(); string(body) != id+" "+id || id == "" || len(response.Trailer) > 0 {
 				t.Errorf("request %q got %q, and the trailer %v", id, body, response.Trailer)

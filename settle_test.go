@@ -51,7 +51,8 @@ func (s settling) post(path, user, want string) {
 	s.t.Helper()
 	request := must.Get(http.NewRequest(http.MethodPost, s.URL+path, nil))
 	request.Header = http.Header{"Idempotency-Key": {path}, "X-User": {user}}
-	response := must.Get(http.DefaultClient.Do(request))
+	response, err := http.DefaultClient.Do(request)
+	must.Pass(s.t, err)
 	defer response.Body.Close()
 	body := must.Get(io.ReadAll(response.Body))
 	if got := fmt.Sprintf("%s %d %s %s", response.Header.Get("Placewell-Outcome"), response.StatusCode, response.Header.Get("Receipt"), body); !strings.HasPrefix(got, want) {

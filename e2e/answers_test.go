@@ -39,7 +39,8 @@ func TestWhyARequestFailed(t *testing.T) {
 	t.Parallel()
 	c := startProgram(t, "chain")
 	gateway := c.Machines[0].Gateway
-	response := must.Get(fresh.Get(gateway + "/quote/rare"))
+	response, err := fresh.Get(gateway + "/quote/rare")
+	must.Pass(t, err)
 	response.Body.Close()
 	rare := response.Header.Get(idHeader)
 	rareStory := []string{"failed, status 500", "version   1", "modules   front rates tax", "cause     quoting: no rate for Narnia",
@@ -72,7 +73,7 @@ func TestWhyARequestFailed(t *testing.T) {
 	for _, each := range [][]string{
 		{"own", "/quote/rare?own=1", "done, status 502", "cause     quoting: no rate for Narnia", "the handler answered: sorry"},
 		{"late", "/brief/hang", "unknown, status 504", "modules   front rates tax", "deadline exceeded"},
-		{"crash", "/quote/exit", "unknown, status 504", "call of tax.Levy, with no answer from "},
+		{"crash", "/quote/exit", "unknown, status 504", "call of tax.Levy, with no answer from ", "a process has crashed", "exit status 1"},
 	} {
 		send(fresh, http.MethodGet, gateway+each[1], "X-Request-Id", each[0])
 		c.awaitOutput("why "+each[0], each[2:]...)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,13 @@ import (
 
 // Each machine gives at most so many records, and so many lines of its log.
 const recordsPerMachine, linesPerMachine = 50, 20
+
+const (
+	// crashMessage is what a supervisor logs with a process's last words.
+	crashMessage = "a process has crashed"
+	// crashWindow allows for the clocks of two machines.
+	crashWindow = 5 * time.Second
+)
 
 // failureStory is what the fleet remembers of one request, or of each kind of failure.
 type failureStory struct {
@@ -85,11 +93,41 @@ func gatherStory(ctx context.Context, client logbook.Client, machines []admin.Ma
 		}
 	}
 	slices.SortStableFunc(all.Parts, func(a, b failurePart) int { return cmp.Compare(a.EndedMicros, b.EndedMicros) })
+	if id != "" {
+		all.Logs = append(all.Logs, crashesNear(ctx, client, machines, all)...)
+	}
 	slices.SortStableFunc(all.Logs, func(a, b machineLine) int { return a.Time.Compare(b.Time) })
 	if id == "" {
 		all.Parts = latestOfEachKind(all.Parts)
 	}
 	return all
+}
+
+// crashesNear finds what a crash said, since that names no request. It asks the machines that
+// gave the request no answer, for the crashes of about that time.
+func crashesNear(ctx context.Context, client logbook.Client, machines []admin.Machine, s failureStory) (lines []machineLine) {
+	silentAt := map[string]time.Time{}
+	for _, p := range s.Parts {
+		silentAt[p.Peer] = p.ended()
+		for _, call := range p.Calls {
+			silentAt[call.Peer] = p.ended()
+		}
+	}
+	machines = slices.DeleteFunc(slices.Clone(machines), func(m admin.Machine) bool {
+		return silentAt[m.Name].IsZero() || s.Unanswered[m.Name] != ""
+	})
+	found, _ := askMachines(ctx, machines, func(ctx context.Context, m admin.Machine) ([]logbook.Line, error) {
+		return client.Search(ctx, m.Address, logbook.Query{Contains: crashMessage, Limit: 1000})
+	}) // the story stands without them
+	for i, m := range machines {
+		for _, line := range found[i] {
+			known := slices.ContainsFunc(s.Logs, func(l machineLine) bool { return l.Machine == m.Name && l.Number == line.Number })
+			if !known && line.Time.Sub(silentAt[m.Name]).Abs() < crashWindow {
+				lines = append(lines, machineLine{m.Name, line})
+			}
+		}
+	}
+	return lines
 }
 
 // latestOfEachKind merges the machines' lists.

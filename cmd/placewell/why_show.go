@@ -55,7 +55,8 @@ func showRequest(out io.Writer, parts []failurePart) {
 			}
 		}
 	}
-	// The outermost part has the whole chain of wrapped errors, unless the gateway gave up first.
+	// The outermost process has the whole chain of wrapped errors. If the handler's gave no answer,
+	// a method knows only that it was abandoned.
 	var cause string
 	outermostFirst := slices.Clone(parts)
 	slices.Reverse(outermostFirst)
@@ -68,7 +69,7 @@ func showRequest(out io.Writer, parts []failurePart) {
 			note(&machines, call.Peer)
 			note(&modules, call.Module)
 		}
-		if p.Module != "" {
+		if p.depth() == 1 || p.depth() == 2 && outermostFirst[0].Peer == "" {
 			cause = cmp.Or(cause, p.Reason())
 		}
 	}
