@@ -62,10 +62,15 @@ func unreachable(err error) bool {
 	return ok && op.Op != "remote error" || errors.Is(err, io.EOF)
 }
 
+const requestIDHeader = "Placewell-Request-Id"
+
 func outcomeOf(r *http.Response) string { return r.Header.Get("Placewell-Outcome") }
 
 // judge decides what a response means. It closes any that is not the answer.
 func (x *exchange) judge(r *http.Response) attempt {
+	if id := r.Header.Get(requestIDHeader); id != "" && !x.toldUnknown {
+		x.requestID, x.toldUnknown = id, outcomeOf(r) == "unknown"
+	}
 	again := true
 	switch outcomeOf(r) {
 	case "done", "failed":

@@ -59,13 +59,20 @@ type Error struct {
 	Key string
 	// Err matches ErrRefused or ErrUnknown, and the last attempt's cause.
 	Err error
+	// RequestID is for "placewell why". It is that of the first attempt that was told unknown, or
+	// else of the last that a gateway answered, and is empty if none did.
+	RequestID string
 }
 
 func (e *Error) Error() string {
-	if e.Key == "" {
-		return e.Err.Error()
+	text := e.Err.Error()
+	if e.RequestID != "" {
+		text += fmt.Sprintf(" (%s: %s)", requestIDHeader, e.RequestID)
 	}
-	return fmt.Sprintf("%v (%s: %s)", e.Err, KeyHeader, e.Key)
+	if e.Key != "" {
+		text += fmt.Sprintf(" (%s: %s)", KeyHeader, e.Key)
+	}
+	return text
 }
 
 func (e *Error) Unwrap() error { return e.Err }
@@ -165,6 +172,9 @@ type exchange struct {
 	outwaits bool
 	// doubt is set once an attempt may have run. No later refusal undoes it.
 	doubt bool
+	// requestID is for an Error. It no longer changes once toldUnknown is set.
+	requestID   string
+	toldUnknown bool
 }
 
 // run makes attempts until one has an answer, or no more may be made.
@@ -207,7 +217,7 @@ func (x *exchange) wait(atLeast time.Duration) error {
 func (x *exchange) failure(cause error) error {
 	key := cmp.Or(x.key, x.chainKey)
 	if x.doubt || x.chainKey != "" {
-		return &Error{key, outcome.Unknown("%w", cause)}
+		return &Error{key, outcome.Unknown("%w", cause), x.requestID}
 	}
-	return &Error{key, outcome.Refused("%w", cause)}
+	return &Error{key, outcome.Refused("%w", cause), x.requestID}
 }
