@@ -9,8 +9,8 @@ import (
 const (
 	// Release frees leastReleased bytes in each releaseEvery, or more if it would
 	// otherwise need over mostReleases steps.
-	leastReleased, mostReleases = 8 << 20, 240
-	releaseEvery                = 16 * time.Millisecond
+	leastReleased, mostReleases = 8 << 20, 200
+	releaseEvery                = 50 * time.Millisecond
 )
 
 // Release gives the heap's garbage back to the kernel in steps, for a process that is

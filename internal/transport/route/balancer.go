@@ -9,7 +9,8 @@ import (
 const (
 	// gain is the change in weight for each whole machine of CPU above its shape's mean, in each
 	// report. Calls from others are a third to a half of a machine's work, so a quarter of an error goes at a time.
-	gain = 0.5
+	// Passing a request on saves a machine less than a call does, so weights below 0 move by shedGain.
+	gain, shedGain = 0.5, 1.25
 	// A weight lies between leastWeight and mostWeight. Below 0 the machine gets no
 	// calls, and its gateway passes that part of its own requests on.
 	leastWeight, mostWeight = -0.9, 4
@@ -21,11 +22,11 @@ const (
 	weightStep = 1.0 / 16
 
 	// A saturated machine's CPU does not show how far behind it is. Its weight falls by saturatedGain times
-	// the square of the others' spare CPU: by 1.5 when they are 45% busy, and hardly faster than usual when they are 80% busy.
+	// the square of the others' spare CPU: by 1.5 when they are 45% busy, and by 0.24 when they are 75% busy.
 	saturated, saturatedGain = 0.95, 6
 	// Work is taken off a machine in one step only if the others stay under roomy. Calls are
 	// at most callsShare of a machine's work.
-	roomy, callsShare = 0.85, 0.5
+	roomy, callsShare = 0.78, 0.5
 	// leastLoss is the smallest part of its packets for whose loss a machine is avoided.
 	leastLoss = 0.005
 )
@@ -65,11 +66,11 @@ func (b *Balancer) Observe(groups [][]Usage) (lossy []string) {
 			case n > 1 && u.Loss > tooLossy && others*(1+callsShare/(n-1)) < roomy:
 				next, w.lossy = leastWeight, true
 			case n > 1 && u.CPU >= saturated && others < roomy:
-				next = min(next, min(w.exact, 1)-saturatedGain*(saturated-others)*(saturated-others))
+				next = min(next, w.exact-saturatedGain*(saturated-others)*(saturated-others))
 			case most < relaxed:
 				next = w.exact + (1-w.exact)/8
 			case next < 0:
-				next = min(w.exact+gain*(max(mean, strained)-u.CPU), 0)
+				next = min(w.exact+shedGain*(max(mean, strained)-u.CPU), 0)
 			}
 			w.exact, machines[u.Machine] = min(max(next, leastWeight), mostWeight), w
 			positive += max(w.exact, 0)

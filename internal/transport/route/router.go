@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -244,10 +245,24 @@ func (r *Router) try(target Target, send func(rpc.Coalescing, bool) error) error
 		}
 	}
 	if err == nil {
-		err = outcome.Refused("version %d has no reachable replica of module %s",
-			r.version.Load(), r.config.Program.Modules[target.Module].Name)
+		err = outcome.Refused("version %d has no reachable replica of module %s%s",
+			r.version.Load(), r.config.Program.Modules[target.Module].Name, r.unreachable(target.Module))
 	}
 	return err
+}
+
+// unreachable names the first few replicas of a module that do not answer, as the end of a sentence.
+func (r *Router) unreachable(module int) string {
+	var addresses []string
+	for _, l := range r.table.Load().holders[module].links {
+		if l.silent.Load() && len(addresses) < attempts {
+			addresses = append(addresses, l.peer.Address)
+		}
+	}
+	if len(addresses) == 0 {
+		return ""
+	}
+	return "; there is no answer from " + strings.Join(addresses, ", ")
 }
 
 // announce wakes waiting calls and tells the owner that something changed.

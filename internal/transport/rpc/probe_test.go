@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 func probing(t *testing.T) (*Conn, *valve) {
@@ -49,5 +50,20 @@ func TestAProbeBlamesNoSlowHandlerAndIsSentOnce(t *testing.T) {
 		if pings := (v.received.Load() - before) / headerSize; pings > 6000/250 {
 			t.Errorf("%d pings in 6 s", pings)
 		}
+	})
+}
+
+func TestAShorterGiveUpCountsThePresentSilence(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, v := probing(t)
+		v.shutFor(5 * time.Second)
+		began, ended := time.Now(), startCall(t.Context(), conn, 0, nil)
+		time.Sleep(time.Second)
+		conn.GiveUpAfter(3 * time.Second)
+		expect(t, <-ended, outcome.ErrUnknown)
+		if took := time.Since(began); took < 3*time.Second || took > 3100*time.Millisecond {
+			t.Errorf("it gave up after %v", took)
+		}
+		time.Sleep(5 * time.Second) // for the valve
 	})
 }

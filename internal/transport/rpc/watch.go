@@ -62,6 +62,13 @@ func (w *watch) stop() {
 	}
 }
 
+// GiveUpAfter changes Patience.GiveUp. The present silence counts toward it.
+func (c *Conn) GiveUpAfter(silence time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.watch.GiveUp = silence
+}
+
 func (c *Conn) startWatch() {
 	w := &c.watch
 	if w.newCall = true; w.running {

@@ -26,8 +26,8 @@ const (
 	reportingDelay = 2 * time.Second
 	// slack is how far a heap may swing without the reserve following it.
 	slack = 32 << 20
-	// The processes are looked at this often: when one has just grown, for leadTime after
-	// one has grown or shrunk, while any may grow, and otherwise.
+	// The processes are looked at this often: when one has just grown, for the rest of
+	// leadTime, while any may grow, and otherwise.
 	growingEvery  = 3 * time.Millisecond
 	leadingEvery  = 12 * time.Millisecond
 	changingEvery = 50 * time.Millisecond
@@ -91,13 +91,11 @@ func (p *policy) decide(now time.Time, u Usage, held int64) target {
 		p.backed = max(p.backed, u.Total+held)
 	}
 	p.backed = min(p.backed, 2*p.peak+slack)
-	// Whatever is free when the kernel next reports is lost, so a process that is shrinking is followed closely.
-	shrinking := !growing && now.Sub(p.shrankAt) < leadTime
 	t := target{most: 2*p.peak + slack - u.Total, fresh: u.Total+held <= p.backed-blockSize, next: steadyEvery}
 	switch {
 	case growing && now.Equal(p.grewAt):
 		t.next = growingEvery
-	case growing || shrinking && u.Changing:
+	case growing:
 		t.next = leadingEvery
 	case u.Changing:
 		t.next = changingEvery
@@ -110,7 +108,8 @@ func (p *policy) decide(now time.Time, u Usage, held int64) target {
 		// Pages that the hypervisor must supply can wait until the machine has less to do.
 		t.least = min(t.least, p.backed-u.Total)
 	}
-	if shrinking && u.Changing {
+	if u.Changing && !growing && now.Sub(p.shrankAt) < leadTime {
+		// Whatever is free when the kernel next reports is lost, so a process that is shrinking is followed with no slack.
 		t.least = min(t.most-blockSize, p.backed-u.Total)
 	}
 	t.least, t.most = max(t.least, 0), max(t.most, 0)
