@@ -44,7 +44,7 @@ func buildAndEnter() error {
 	}
 	defer release()
 	const unruly = "./testdata/unruly"
-	for name, pkg := range map[string]string{"placewell": "./cmd/placewell", "old": unruly, "both": unruly, "new": unruly, "sickly": "./testdata/sickly"} {
+	for name, pkg := range map[string]string{"placewell": "./cmd/placewell", "old": unruly, "both": unruly, "new": unruly, "sickly": "./testdata/sickly", "bulky": "./testdata/bulky"} {
 		build := exec.Command("go", "build", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name), pkg)
 		if name == "placewell" {
 			build.Dir = "../.." // the product's module, which has its dependencies

@@ -68,6 +68,9 @@ func (g *Gateway) pin(ctx context.Context) (*version, clock.Time) {
 			if v.firstPinned == 0 {
 				v.firstPinned = now
 			}
+			if g.lastPinned.Load() != v {
+				g.lastPinned.Store(v)
+			}
 			return v, now
 		}
 		if number != 0 {

@@ -1,7 +1,8 @@
 // Package gateway is the HTTP front of a node. A request goes through these steps,
 // and until it is relayed it can be refused with nothing having run:
 //
-//  1. Its body is read, if that is small or it has an idempotency key (intake.go).
+//  1. It is counted against its route's quota (quota.go). Its body is read, if that is
+//     small or it has an idempotency key (intake.go).
 //  2. It is pinned to the version that the node's rights allow, or held while a
 //     cut passes (admission.go).
 //  3. It is matched to a route of that version (version.go). If the route is
@@ -41,7 +42,7 @@ type Config struct {
 	// Store holds the ledger.
 	Store     kv.Store
 	Retention ledger.Retention
-	// MaxRequests limits the requests in the gateway at once, streams included.
+	// MaxRequests limits one route's requests in the gateway, streams included; see withinQuota.
 	// As many again may wait for their turn. The default is 8,192 for each core, up to 65,536.
 	MaxRequests int
 	// Changed is called when Drained may have changed. It must not block.
@@ -74,6 +75,9 @@ type Gateway struct {
 	lastLog   atomic.Int64
 	origins   originGrants
 	unrouted  [len(outcomeNames)]atomic.Uint64
+
+	unroutedUsage usage
+	lastPinned    atomic.Pointer[version] // or the first that was added
 
 	mu       sync.Mutex
 	rights   lease.Rights

@@ -19,8 +19,6 @@ const (
 	// are streamed, unless there is a key: then the whole body must be seen first.
 	maxInlineBody = 64 << 10
 	maxKeyedBody  = 8 << 20
-	// maxBodyBytes limits the bodies that the gateway holds, all together.
-	maxBodyBytes = 256 << 20
 	// clientPatience is how long a client has to send a head, to send a body that
 	// is not streamed, or to take a response that is not.
 	clientPatience = 30 * time.Second
@@ -110,10 +108,10 @@ func (q *request) readBody() (problem notice, ok bool) {
 		b := q.body.B
 		n, err := q.r.Body.Read(b[len(b):cap(b)])
 		q.body.B = b[:len(b)+n]
-		switch total := q.gateway.bodyBytes.Add(int64(n)); {
+		switch q.holdBytes(len(q.body.B)); {
 		case len(q.body.B) > maxKeyedBody:
 			return errBodyTooLarge, false
-		case total > maxBodyBytes:
+		case !q.bytesWithinQuota():
 			return errOverloaded, false
 		case err == io.EOF:
 			dropOwnHeaders(q.r.Trailer)

@@ -46,6 +46,7 @@ func (q *request) write(answer *relay.Answer) {
 		q.outcome = done
 		// A small response fits the socket's buffer, and is spared the timer.
 		if len(answer.Body) > 4<<10 {
+			q.holdAnswer(len(answer.Body))
 			_ = http.NewResponseController(q.w).SetWriteDeadline(time.Now().Add(clientPatience)) // as in limitReading
 		}
 		status := q.setHead(answer.Status, answer.Header)

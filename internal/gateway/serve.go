@@ -32,6 +32,12 @@ type request struct {
 	bodyStreamed bool
 	continued    bool // the client has been sent 100 Continue
 
+	// These are set by enter. The last two are nil unless it found a route.
+	usage        *usage
+	heldBytes    int
+	earlyVersion *version
+	earlyEntry   *entry
+
 	version *version
 	pinned  clock.Time
 	match   match
@@ -49,6 +55,7 @@ type request struct {
 	sent    time.Time // to the last process that was tried
 	reply   relay.Reply
 
+	narrow   bool // its stream is
 	hopped   bool
 	measured bool // queued is known
 	queued   time.Duration
@@ -71,11 +78,12 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	q := &request{gateway: g, w: w, r: r, outcome: unknown, arrived: time.Now()}
 	defer q.end()
 	q.limitReading(clientPatience)
+	entered := q.enter()
 	if !q.name() {
 		q.tell(errBadRequestID)
 		return
 	}
-	if g.requests.Add(1)-g.waiting.Load() > int64(g.config.MaxRequests) {
+	if !entered {
 		q.tell(errOverloaded)
 		return
 	}
@@ -93,6 +101,9 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case q.match.entry == nil:
 		q.serveUnrouted()
 	case q.turnedAway:
+		if q.r.Context().Err() == nil {
+			q.noteRefusal("route_overloaded", "Requests were refused after waiting for their turn, because the route's requests meet long queues.")
+		}
 		q.tell(errOverloaded)
 	case q.key == "":
 		q.servePlain()
@@ -107,9 +118,8 @@ func (q *request) end() {
 	if q.openEnded {
 		g.openEnded.Add(-1)
 	}
-	g.requests.Add(-1)
+	q.leave()
 	if q.body != nil {
-		g.bodyBytes.Add(-int64(len(q.body.B)))
 		q.body.Free()
 	}
 	if q.match.entry == nil {
@@ -125,7 +135,7 @@ func (q *request) end() {
 		e.count(q.outcome, q.hopped, q.key != "", q.waited+now.Sub(q.pinned))
 		e.countRun(q, gone)
 		e.countTime(q, q.waited+now.Sub(q.pinned))
-		if q.measured {
+		if q.measured && q.ticket.InFlight() {
 			q.limiter.Observe(now, &q.ticket, q.queued, e.Timeout)
 		}
 	}
@@ -164,7 +174,7 @@ func (q *request) forward() error {
 	encoded := buffer.Get(len(q.bodyRead()) + 512)
 	defer encoded.Free()
 	relayed := relay.Request{Version: q.version.number, Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead(), Streamed: q.bodyStreamed}
-	relayed.ID, relayed.Token = q.id.String(), q.attempt.Token()
+	relayed.ID, relayed.Token, relayed.StreamsEarly = q.id.String(), q.attempt.Token(), q.shortOfRoom()
 	encoded.B = relayed.Append(encoded.B)
 	q.encoded = encoded.B
 	began := time.Now()
@@ -181,8 +191,8 @@ func (q *request) forward() error {
 }
 
 func (q *request) send(conn rpc.Coalescing, sameMachine bool) (err error) {
-	q.hopped, q.sent = !sameMachine, time.Now()
-	q.reply, err = relay.Forward(&q.life, conn, q.encoded, (*client)(q))
+	q.hopped, q.narrow, q.sent = !sameMachine, q.crowded(), time.Now()
+	q.reply, err = relay.Forward(&q.life, conn, q.encoded, (*client)(q), q.narrow)
 	q.noteTimed()
 	return err
 }

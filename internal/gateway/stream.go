@@ -95,10 +95,10 @@ func (c *client) begin(status int, header relay.Fields) (int, error) {
 		return 0, errLeaseLost
 	}
 	q := (*request)(c)
-	c.gateway.mu.Lock()
-	q.limiter.Leave(c.gateway.config.Now(), &q.ticket) // however long it stays open, it is in no queue
-	c.gateway.mu.Unlock()
-	q.setVersion()
+	q.endTurn()
+	if q.setVersion(); q.narrow {
+		limitUnsent(q.r)
+	}
 	c.stream = &stream{to: c.w, owed: -1}
 	status = q.setHead(status, header)
 	q.noteIfOpenEnded(status)
@@ -152,11 +152,14 @@ func (c *client) Data(p []byte) error {
 		return errLeaseLost
 	}
 	s := c.stream
+	held := len((*request)(c).bodyRead()) + 2*len(p) // as much again waits behind p, if the client is slow
 	if s.kept != nil {
+		held += len(s.kept.Body)
 		if s.kept.Body = append(s.kept.Body, p...); len(s.kept.Body) > ledger.MaxAnswer {
 			s.kept = nil
 		}
 	}
+	(*request)(c).holdBytes(held)
 	switch size := int64(len(p)); {
 	case s.headOnly || size == 0:
 		return nil

@@ -40,6 +40,7 @@ type entry struct {
 	index     int
 	wildcards []string
 	namesHost bool
+	usage     *usage
 
 	// Gateway.mu guards these. Versions share the limiter and total of a pattern, so
 	// that a cut forgets neither. Traffic is what no profile has had yet.
@@ -73,6 +74,7 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 		v.shareRoutes(other)
 	}
 	g.versions[v.number] = v
+	g.lastPinned.CompareAndSwap(nil, v)
 	g.news.Ring()
 	return nil
 }
@@ -96,7 +98,7 @@ func (v *version) addRoute(r control.Route) (err error) {
 			err = fmt.Errorf("%v", p)
 		}
 	}()
-	e := &entry{Route: r, index: len(v.entries), limiter: new(overload.Limiter), total: new(traffic)}
+	e := &entry{Route: r, index: len(v.entries), limiter: new(overload.Limiter), usage: &usage{pattern: r.Pattern}, total: new(traffic)}
 	before, _, _ := strings.Cut(r.Pattern, "/")
 	e.namesHost = before != "" && before == strings.TrimRight(before, " \t")
 	for _, found := range wildcard.FindAllStringSubmatch(r.Pattern, -1) {
@@ -114,7 +116,7 @@ func (v *version) shareRoutes(other *version) {
 	}
 	for _, e := range v.entries {
 		if same := entries[e.Pattern]; same != nil {
-			e.limiter, e.total = same.limiter, same.total
+			e.limiter, e.usage, e.total = same.limiter, same.usage, same.total
 		}
 	}
 }

@@ -14,7 +14,12 @@ func (q *request) route() bool {
 	if q.version, q.pinned = q.gateway.pin(q.whileWanted()); q.version == nil {
 		return false
 	}
-	q.version.mux.ServeHTTP(&q.match, q.r)
+	if q.version == q.earlyVersion {
+		q.match.entry = q.earlyEntry
+	} else {
+		q.earlyVersion = nil // the request's path values are no longer of that match
+		q.version.mux.ServeHTTP(&q.match, q.r)
+	}
 	return true
 }
 
@@ -31,8 +36,8 @@ func (q *request) takeTurn() (waited bool) {
 		return false
 	}
 	patience := overload.Patience(q.match.entry.Timeout, time.Now())
-	defer g.waiting.Add(-1)
-	if g.waiting.Add(1) > int64(g.config.MaxRequests) {
+	defer q.countWaiting(-1)
+	if !q.countWaiting(1) {
 		patience = 0
 	}
 	turn := make(chan struct{})
@@ -64,4 +69,18 @@ func (q *request) review(began clock.Time) (pause time.Duration) {
 	}
 	q.waited, q.turnedAway = now.Sub(began), !q.ticket.InFlight()
 	return pause
+}
+
+// endTurn gives up the request's place in flight once its client sets the pace.
+// However long it then stays open, it is in no queue.
+func (q *request) endTurn() {
+	g := q.gateway
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now := g.config.Now(); q.ticket.InFlight() {
+		if q.measured && q.match.entry != nil {
+			q.limiter.Observe(now, &q.ticket, q.queued, q.match.entry.Timeout)
+		}
+		q.limiter.Leave(now, &q.ticket)
+	}
 }

@@ -32,6 +32,8 @@ type conn struct {
 	life   connLife
 	// busy is set from a request's first byte to its response, and by Shutdown for good.
 	busy atomic.Bool
+	// restedAt is when it was accepted or last answered, since the server's epoch.
+	restedAt atomic.Int64
 
 	unread []byte
 	// idleSince is when the read deadline was set for idleness, or zero if it is another.
@@ -52,6 +54,7 @@ func (l *connLife) Value(key any) any { return l.values.Value(key) }
 
 func newConn(s *Server, socket net.Conn) *conn {
 	c := &conn{Conn: socket, server: s}
+	c.restedAt.Store(int64(time.Since(s.epoch)))
 	c.writer.conn, c.writer.header = c, http.Header{}
 	return c
 }
@@ -154,6 +157,7 @@ func (c *conn) exchange() (keep bool) {
 }
 
 func (c *conn) expectIdleness(now time.Time) {
+	c.restedAt.Store(int64(now.Sub(c.server.epoch)))
 	if timeout := c.server.full.IdleTimeout; now.Sub(c.idleSince) > timeout/idleSlack {
 		c.idleSince = now
 		_ = c.SetReadDeadline(now.Add(timeout))

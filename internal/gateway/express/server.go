@@ -35,19 +35,27 @@ type Server struct {
 	// connContext is the server's own ConnContext, which may only add values.
 	connContext func(context.Context, net.Conn) context.Context
 
-	mu       sync.Mutex
-	listener net.Listener
-	conns    map[*conn]struct{}
+	// Past maxConns, idle connections are closed (idle.go). Times count from epoch.
+	maxConns    int
+	epoch       time.Time
+	inFull      sync.Map // the connections that net/http has, each with since when it is idle
+	inFullCount atomic.Int64
+
+	mu          sync.Mutex
+	reclaimedAt time.Duration
+	listener    net.Listener
+	conns       map[*conn]struct{}
 }
 
 // New takes over full. Of its timeouts, only ReadHeaderTimeout and IdleTimeout may be set,
-// and both must be.
+// and both must be. Its ConnState is replaced.
 func New(full *http.Server) *Server {
 	s := &Server{full: full, handler: full.Handler, handed: newHandedOver(), conns: map[*conn]struct{}{}}
 	if s.connContext = full.ConnContext; s.connContext == nil {
 		s.connContext = func(ctx context.Context, _ net.Conn) context.Context { return ctx }
 	}
-	full.Handler, full.ConnContext = http.HandlerFunc(s.serveInFull), s.withHandover
+	s.maxConns, s.epoch = defaultMaxConns(), time.Now()
+	full.Handler, full.ConnContext, full.ConnState = http.HandlerFunc(s.serveInFull), s.withHandover, s.noteState
 	return s
 }
 
@@ -70,6 +78,9 @@ func (s *Server) Serve(listener net.Listener) error {
 			return nil
 		default:
 			s.full.ErrorLog.Print("accepting a client: ", err)
+			s.mu.Lock()
+			s.reclaim()
+			s.mu.Unlock()
 			time.Sleep(acceptPause)
 		}
 	}
@@ -81,6 +92,9 @@ func (s *Server) start(socket net.Conn) {
 	if s.closing.Load() {
 		socket.Close()
 		return
+	}
+	if len(s.conns)+int(s.inFullCount.Load()) >= s.maxConns {
+		s.reclaim()
 	}
 	c := newConn(s, socket)
 	s.conns[c] = struct{}{}

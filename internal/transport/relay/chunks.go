@@ -33,10 +33,15 @@ func appendChunk(b []byte, kind byte, payload []byte) []byte {
 }
 
 // roomAfter returns the room for a read, given the bytes that the last one brought.
-func roomAfter(n int) int { return min(max(4*n, leastRead), mostRead) }
+func roomAfter(n int, narrow bool) int {
+	if narrow {
+		return min(max(4*n, leastRead), narrowPiece)
+	}
+	return min(max(4*n, leastRead), mostRead)
+}
 
 // sendData sends all that it reads as data chunks. It returns nil at io.EOF.
-func sendData(from io.Reader, send func([]byte) error) error {
+func sendData(from io.Reader, narrow bool, send func([]byte) error) error {
 	for room := leastRead; ; {
 		data := buffer.Get(room)
 		n, err := from.Read(data.B[:room])
@@ -48,7 +53,7 @@ func sendData(from io.Reader, send func([]byte) error) error {
 			chunk.Free()
 		}
 		data.Free()
-		if room = roomAfter(n); err == io.EOF {
+		if room = roomAfter(n, narrow); err == io.EOF {
 			return nil
 		} else if err != nil {
 			return err
@@ -58,7 +63,8 @@ func sendData(from io.Reader, send func([]byte) error) error {
 
 // chunkReader returns io.EOF only between chunks.
 type chunkReader struct {
-	from io.Reader
+	from   io.Reader
+	narrow bool
 	// unread lies in buf. The last read brought that many bytes, and err.
 	buf     *buffer.Buffer
 	unread  []byte
@@ -114,7 +120,7 @@ func (r *chunkReader) read() error {
 	_, end := r.span()
 	if have := len(r.unread); end == 0 || end > cap(r.unread) {
 		old := r.buf
-		r.buf = buffer.Get(max(end, have+1) + roomAfter(r.brought) - 1)
+		r.buf = buffer.Get(max(end, have+1) + roomAfter(r.brought, r.narrow) - 1)
 		if r.unread = append(r.buf.B, r.unread...); old != nil {
 			old.Free()
 		}

@@ -36,7 +36,7 @@ func TestABodyArrivesHoweverItIsCut(t *testing.T) {
 		sent := make([]byte, random.IntN(1<<20))
 		_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(sent)
 		var wire []byte
-		err := sendData(ragged{bytes.NewReader(sent[:len(sent)/8]), random}, func(b []byte) error {
+		err := sendData(ragged{bytes.NewReader(sent[:len(sent)/8]), random}, seed%2 == 0, func(b []byte) error {
 			wire = append(wire, b...)
 			return nil
 		})

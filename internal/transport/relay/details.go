@@ -22,6 +22,7 @@ type connDetails struct {
 	localAddr    string // a netip.AddrPort in binary, or empty
 	version      uint64
 	id, token    string
+	streamsEarly bool
 }
 
 const tokenSize = 32
@@ -45,7 +46,10 @@ func appendDetails(b []byte, request *Request) []byte {
 	if request.Token != [tokenSize]byte{} {
 		token = request.Token[:]
 	}
-	return field.AppendBytes(b, field.AppendBytes(details, token))
+	if details = field.AppendBytes(details, token); request.StreamsEarly {
+		details = field.AppendUints(details, 1)
+	}
+	return field.AppendBytes(b, details)
 }
 
 func (h *received) decodeDetails(d decoder) {
@@ -63,6 +67,7 @@ func (h *received) decodeDetails(d decoder) {
 	if d.More() {
 		h.id, h.token = d.text(), d.text()
 	}
+	h.streamsEarly = d.More() && d.Uint()&1 != 0
 }
 
 // RequestID returns the request's ID, or "" if its gateway does not say.

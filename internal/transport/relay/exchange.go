@@ -23,7 +23,7 @@ type Runner = func(ctx context.Context, x *Exchange) (Result, error)
 
 // Serve is the process's end of a call of Op, given an rpc.Handler's arguments.
 func Serve(ctx context.Context, request, reply []byte, run Runner) ([]byte, error) {
-	x := &Exchange{call: ctx, length: -1}
+	x := &Exchange{call: ctx, length: -1, narrow: rpc.Narrow(ctx)}
 	var err error
 	if x.Route, x.bodyStreamed, err = x.request.decode(request); err != nil {
 		return nil, outcome.Refused("%w", err)
@@ -51,6 +51,7 @@ type Exchange struct {
 	request         received          // the handler may change it
 	http1, headOnly bool
 	bodyStreamed    bool
+	narrow          bool  // its stream is; see holdback.go
 	body            *body // nil unless it is streamed
 	header          http.Header
 	streaming       atomic.Bool
@@ -67,10 +68,11 @@ type Exchange struct {
 	writeBy  deadline
 
 	// mu stops a goroutine that outlives the handler from using a freed buffer.
-	mu       sync.Mutex
-	status   int
-	pending  *buffer.Buffer // the encoded head, unless it was sent, and then body
-	headSize int
+	mu         sync.Mutex
+	status     int
+	pending    *buffer.Buffer // the encoded head, unless it was sent, and then body
+	headSize   int
+	holdsLarge bool // it counts in largeHolds
 	// length is the declared Content-Length, or -1. Written counts towards it.
 	length, written int64
 	overrun         bool     // a write went past length
@@ -173,6 +175,9 @@ func (x *Exchange) finish(result Result, reply []byte) []byte {
 	}
 	defer func() {
 		x.writeBy.clear()
+		if x.holdsLarge {
+			rpc.AfterReply(x.call, uncountHold)
+		}
 		x.pending.Free()
 		x.pending, x.err = nil, errFinished
 	}()

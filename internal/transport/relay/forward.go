@@ -47,8 +47,13 @@ type Reply struct {
 
 // Forward sends an encoded Request to a process. Every error matches either
 // outcome.ErrUnknown or, and then client was not used, outcome.ErrRefused.
-func Forward(ctx context.Context, conn rpc.Coalescing, request []byte, client Client) (Reply, error) {
-	stream, err := conn.Open(ctx, Op, request)
+// Narrow makes what is streamed slower, and hold far less memory at both ends.
+func Forward(ctx context.Context, conn rpc.Coalescing, request []byte, client Client, narrow bool) (Reply, error) {
+	open := rpc.Coalescing.Open
+	if narrow {
+		open = rpc.Coalescing.OpenNarrow
+	}
+	stream, err := open(conn, ctx, Op, request)
 	if err != nil {
 		return Reply{}, err
 	}
@@ -56,7 +61,7 @@ func Forward(ctx context.Context, conn rpc.Coalescing, request []byte, client Cl
 	client.Opened(stream)
 	used := stream.AwaitData()
 	if used {
-		f := forwarder{stream: stream, client: client}
+		f := forwarder{stream: stream, client: client, narrow: narrow}
 		if err := f.run(); err != nil {
 			return Reply{}, outcome.Unknown("%s", err.Error())
 		}
@@ -78,13 +83,14 @@ func Forward(ctx context.Context, conn rpc.Coalescing, request []byte, client Cl
 type forwarder struct {
 	stream  *rpc.Stream
 	client  Client
+	narrow  bool
 	started bool          // the response has
 	read    chan struct{} // if not nil, closed when the client is no longer read
 }
 
 func (f *forwarder) run() error {
 	defer f.stopUpload()
-	chunks := chunkReader{from: f.stream}
+	chunks := chunkReader{from: f.stream, narrow: f.narrow}
 	defer chunks.free()
 	for {
 		kind, payload, err := chunks.next()
@@ -133,7 +139,7 @@ func (f *forwarder) handle(kind byte, payload []byte) error {
 }
 
 func (f *forwarder) upload(from io.Reader, trailer func() http.Header) {
-	read, stream := make(chan struct{}), f.stream
+	read, stream, narrow := make(chan struct{}), f.stream, f.narrow
 	f.read = read
 	send := func(chunk []byte) error {
 		_, err := stream.Write(chunk)
@@ -141,7 +147,7 @@ func (f *forwarder) upload(from io.Reader, trailer func() http.Header) {
 	}
 	go func() {
 		var last []byte
-		if err := sendData(from, send); err != nil {
+		if err := sendData(from, narrow, send); err != nil {
 			last = appendChunk(nil, chunkBroken, []byte(err.Error()))
 		} else {
 			last = appendChunk(nil, chunkEnd, appendHeader(nil, trailer()))

@@ -16,7 +16,7 @@ import (
 
 // receive passes what the client sends to write, and returns the trailer.
 func (x *Exchange) receive(write func([]byte) (int, error)) (http.Header, error) {
-	chunks := chunkReader{from: x.stream}
+	chunks := chunkReader{from: x.stream, narrow: x.narrow}
 	defer chunks.free()
 	for {
 		kind, payload, err := chunks.next()

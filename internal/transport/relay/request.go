@@ -24,6 +24,8 @@ type Request struct {
 	// Body is the whole body, unless Streamed says that it is still in HTTP.Body.
 	Body     []byte
 	Streamed bool
+	// StreamsEarly says that the gateway has no room for a large response in one piece.
+	StreamsEarly bool
 	// ID names the request. Token is its ledger.Token, or zero if it has no key.
 	ID    string
 	Token [tokenSize]byte

@@ -71,9 +71,9 @@ func (x *Exchange) WriteString(s string) (int, error) { return write(x, s) }
 
 // ReadFrom implements io.ReaderFrom, which middleware for HTTP/1 may assume.
 func (x *Exchange) ReadFrom(from io.Reader) (int64, error) {
-	room := buffer.Get(copySize)
+	room := buffer.Get(x.piece())
 	defer room.Free()
-	return io.CopyBuffer(struct{ io.Writer }{x}, from, room.B[:copySize])
+	return io.CopyBuffer(struct{ io.Writer }{x}, from, room.B[:x.piece()])
 }
 
 func write[T string | []byte](x *Exchange, p T) (int, error) {
@@ -91,11 +91,8 @@ func write[T string | []byte](x *Exchange, p T) (int, error) {
 	}
 	written := 0
 	for x.err == nil {
-		limit := MaxBuffered
-		if x.Streaming() {
-			limit = copySize
-		}
-		n := min(len(p)-written, limit-(len(x.pending.B)-x.headSize))
+		held := len(x.pending.B) - x.headSize
+		n := min(len(p)-written, x.holdLimit(held+len(p)-written)-held)
 		x.pending.B = append(buffer.Grow(x.pending.B, n), p[written:written+n]...)
 		if written += n; written == len(p) {
 			break
@@ -125,16 +122,19 @@ func (x *Exchange) EnableFullDuplex() error { return nil }
 func (x *Exchange) flush() {
 	x.beginStreaming()
 	head, body := x.pending.B[:x.headSize], x.pending.B[x.headSize:]
-	chunks := buffer.Get(len(x.pending.B) + 128)
+	chunks := buffer.Get(len(head) + min(len(body), x.piece()) + 16)
 	defer chunks.Free()
 	if len(head) > 0 {
 		chunks.B = appendChunk(chunks.B, chunkHead, withContentType(head, body))
 	}
-	if len(body) > 0 {
-		chunks.B = appendChunk(chunks.B, chunkData, body)
+	for piece := range slices.Chunk(body, x.piece()) {
+		x.sendInTime(appendChunk(chunks.B, chunkData, piece))
+		chunks.B = chunks.B[:0]
 	}
-	x.sendInTime(chunks.B)
-	x.pending.B, x.headSize = x.pending.B[:0], 0
+	if len(body) == 0 {
+		x.sendInTime(chunks.B)
+	}
+	x.releaseHold()
 }
 
 // withContentType decides the Content-Type of a stream from what precedes its first flush, as

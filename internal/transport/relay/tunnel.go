@@ -77,7 +77,7 @@ func (x *Exchange) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 // splice runs until the handler closes, or the client is lost. The gateway must add to the
 // head, so one that the handler writes by itself is parsed.
 func (x *Exchange) splice(t *tunnel, head []byte) {
-	from := bufio.NewReaderSize(t.out, copySize)
+	from := bufio.NewReader(t.out) // larger reads bypass its buffer
 	if len(head) == 0 {
 		response, err := http.ReadResponse(from, nil) //nolint:bodyclose // the body is the rest of the tunnel
 		if err != nil {
@@ -97,7 +97,7 @@ func (x *Exchange) splice(t *tunnel, head []byte) {
 		close(t.drained)
 		x.inputEnded()
 	}()
-	_ = sendData(from, x.send) // and so does the client
+	_ = sendData(from, x.narrow, x.send) // and so does the client
 }
 
 // hijacked is the handler's end of a tunnel.

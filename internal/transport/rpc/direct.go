@@ -27,7 +27,7 @@ func (p *pipe) tryWrite(b []byte) bool {
 		return false
 	}
 	p.mu.Lock()
-	open := p.err == nil && p.spent+len(b) <= window
+	open := p.err == nil && p.spent+len(b) <= int(p.sendWindow)
 	if open {
 		p.spent += len(b)
 	}
@@ -83,7 +83,7 @@ func (p *pipe) deliver(b []byte) {
 	if err := p.take(b); err != nil {
 		p.err = err
 		p.changed.Broadcast()
-	} else if p.owed += len(b); p.owed >= window/4 {
+	} else if p.owed += len(b); p.owed >= int(p.creditStep) {
 		p.out.control(header{kind: kindWindow, id: p.id, number: int64(p.owed)}, nil)
 		p.owed = 0
 	}

@@ -26,8 +26,9 @@ const (
 	// MaxMessage is the size limit of a request or a reply: the largest value that
 	// the codec takes, and room for what a call sends with it.
 	MaxMessage = 64<<20 + 128<<10
-	// MaxCalls is how many calls one connection may have under way.
-	MaxCalls = 1 << 14
+	// MaxCalls is how many calls one connection may have under way, apart from overdue
+	// ones. It is more than a gateway admits, since all of those may be for one process.
+	MaxCalls = 1 << 17
 
 	// maxAssembling limits the bytes of a connection's half-received requests.
 	maxAssembling = 4 * MaxMessage

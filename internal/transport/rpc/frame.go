@@ -43,6 +43,9 @@ const (
 	// flagWaiting marks a kindCancel whose caller still takes the reply. A server that
 	// does not know the flag cancels the call, and replies all the same.
 	flagWaiting
+	// flagNarrow marks a stream that should hold little memory; see narrowReplyWindow. A server
+	// that does not know the flag uses the whole window, which the caller still accepts.
+	flagNarrow
 )
 
 type header struct {

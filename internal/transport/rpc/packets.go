@@ -48,6 +48,12 @@ func (c Coalescing) Open(ctx context.Context, op uint16, request []byte) (*Strea
 	return c.open(ctx, header{kind: kindCall, flags: flagStream | c.flags(), op: op}, request)
 }
 
+// OpenNarrow is Open for a stream that holds a sixteenth of the memory when its reader is slow.
+// In return it carries only 16 KiB from the handler in each round trip, and 64 KiB to it.
+func (c Coalescing) OpenNarrow(ctx context.Context, op uint16, request []byte) (*Stream, error) {
+	return c.open(ctx, header{kind: kindCall, flags: flagStream | flagNarrow | c.flags(), op: op}, request)
+}
+
 func (c Coalescing) flags() uint8 { return uint8(min(c.Delay/delayUnit, mostDelayUnits)) << delayShift }
 
 func (h header) delay() time.Duration { return time.Duration(h.flags>>delayShift) * delayUnit }

@@ -10,8 +10,13 @@ import (
 	"github.com/placewell/placewell/internal/transport/buffer"
 )
 
-// window is how many unread bytes each direction of a stream may hold.
-const window = 256 << 10
+const (
+	// window is how many unread bytes each direction of a stream may hold.
+	window = 256 << 10
+	// The ends of a narrow stream send less than that. A server of v0.4.0 gives credit
+	// only for a quarter of the window, so its caller must be able to send so much.
+	narrowReplyWindow, narrowRequestWindow = 16 << 10, window / 4
+)
 
 var (
 	errCallEnded = errors.New("the call has ended")
@@ -23,6 +28,8 @@ var (
 type pipe struct {
 	out *sender
 	id  uint32
+	// sendWindow is how much this end sends without credit, and creditStep how much it reads before it gives any.
+	sendWindow, creditStep int32
 
 	mu      sync.Mutex
 	changed sync.Cond
@@ -38,6 +45,7 @@ type pipe struct {
 
 func (p *pipe) init(out *sender, id uint32) {
 	p.out, p.id, p.changed.L = out, id, &p.mu
+	p.sendWindow, p.creditStep = window, window/4
 }
 
 // awaitData is called with mu held.
@@ -58,7 +66,7 @@ func (p *pipe) read(b []byte) (int, error) {
 	p.offset += n
 	p.freeIfSpent()
 	var credit int
-	if p.owed += n; p.owed >= window/4 && !p.eof && p.err == nil {
+	if p.owed += n; p.owed >= int(p.creditStep) && !p.eof && p.err == nil {
 		credit, p.owed = p.owed, 0
 	}
 	err := p.err
@@ -94,13 +102,13 @@ func (p *pipe) write(ctx context.Context, b []byte) (int, error) {
 func (p *pipe) spend(n int) (int, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.spent == window && p.err == nil {
+	for p.spent == int(p.sendWindow) && p.err == nil {
 		p.changed.Wait()
 	}
 	if p.err != nil {
 		return 0, p.err
 	}
-	n = min(n, window-p.spent)
+	n = min(n, int(p.sendWindow)-p.spent)
 	p.spent += n
 	return n, nil
 }
@@ -114,7 +122,7 @@ func (p *pipe) receive(h header, payload []byte) error {
 		p.deliver(payload)
 		return nil
 	case h.kind == kindData && len(p.unread)-p.offset+len(payload) <= window:
-		if p.offset >= len(p.unread)/2 {
+		if p.offset >= len(p.unread)/2 || len(p.unread)+len(payload) > cap(p.unread) {
 			p.unread, p.offset = p.unread[:copy(p.unread, p.unread[p.offset:])], 0
 		}
 		p.unread = buffer.Append(p.unread, payload)

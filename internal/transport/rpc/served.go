@@ -14,14 +14,16 @@ type servedKey struct{}
 // served is a call at the server, and the context of its handler.
 type served struct {
 	lifetime.Context
-	session  *session
-	id       uint32
-	op       uint16
-	streamed bool
-	delay    uint8 // the flags that say how long its reply may wait
-	request  *buffer.Buffer
-	scratch  *buffer.Buffer // behind the handler's reply
-	began    time.Duration
+	session    *session
+	id         uint32
+	op         uint16
+	streamed   bool
+	narrow     bool
+	delay      uint8 // the flags that say how long its reply may wait
+	request    *buffer.Buffer
+	scratch    *buffer.Buffer // behind the handler's reply
+	began      time.Duration
+	afterReply func()
 
 	mu   sync.Mutex
 	pipe *pipe
@@ -44,6 +46,16 @@ func RoomFor(ctx context.Context, reply []byte, size int) []byte {
 	k.scratch.Free()
 	k.scratch = buffer.Get(size)
 	return k.scratch.B
+}
+
+// AfterReply has f called once the handler's reply is on its way and its memory is free, which
+// on a busy connection may be long after the handler has returned. It is for the handler's goroutine.
+func AfterReply(ctx context.Context, f func()) {
+	if k, ok := ctx.Value(servedKey{}).(*served); ok {
+		k.afterReply = f
+	} else {
+		f()
+	}
 }
 
 // OnInterrupt has r run if the caller uses [Stream.Interrupt], or has already. It is given
@@ -83,6 +95,9 @@ func (k *served) stream() *pipe {
 	if k.pipe == nil {
 		k.pipe = new(pipe)
 		k.pipe.init(k.session.out, k.id)
+		if k.narrow {
+			k.pipe.sendWindow, k.pipe.creditStep = narrowReplyWindow, narrowRequestWindow/4
+		}
 	}
 	return k.pipe
 }

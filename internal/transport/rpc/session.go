@@ -25,6 +25,7 @@ type session struct {
 
 	mu       sync.Mutex
 	calls    table[served] // until the reply is queued
+	overdue  overdue
 	draining bool
 	running  sync.WaitGroup
 }
@@ -115,7 +116,7 @@ func (s *session) receiveCall(h header, payload []byte) error {
 
 func (s *session) start(h header, request *buffer.Buffer) error {
 	k := &served{session: s, id: h.id, op: h.op, streamed: h.flags&flagStream != 0, request: request}
-	k.delay = h.flags >> delayShift << delayShift
+	k.delay, k.narrow = h.flags>>delayShift<<delayShift, h.flags&flagNarrow != 0
 	if h.number > 0 {
 		k.Until = time.Now().Add(time.Duration(h.number))
 	}
@@ -139,7 +140,7 @@ func (s *session) admit(k *served) (bool, error) {
 		return false, fmt.Errorf("call %d is already under way", k.id)
 	case s.draining:
 		s.out.control(errorFrame(k.id, outcome.Refused("%w", errClosing)))
-	case s.calls.size >= limit:
+	case s.full(limit):
 		s.out.control(errorFrame(k.id, outcome.Refused("the limit of %d calls on one connection is reached", limit)))
 	default:
 		s.calls.add(k.id, k)
@@ -157,7 +158,9 @@ func (s *session) serve(k *served) {
 	err := errNoReturn
 	defer func() { // so that a handler that calls runtime.Goexit is answered for
 		s.reply(k.answer(reply, err))
-		k.scratch.Free()
+		if k.scratch.Free(); k.afterReply != nil {
+			k.afterReply()
+		}
 		s.finish(k)
 	}()
 	if ended := k.Err(); ended != nil {

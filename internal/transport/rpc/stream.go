@@ -24,7 +24,9 @@ func (c *Conn) Open(ctx context.Context, op uint16, request []byte) (*Stream, er
 func (c *Conn) open(ctx context.Context, h header, request []byte) (*Stream, error) {
 	s := new(Stream)
 	s.pipe.init(c.out, 0)
-	s.call.pipe = &s.pipe
+	if s.call.pipe = &s.pipe; h.flags&flagNarrow != 0 {
+		s.pipe.sendWindow, s.pipe.creditStep = narrowRequestWindow, narrowReplyWindow/2
+	}
 	if err := c.start(ctx, &s.call, h, request); err != nil {
 		return nil, err
 	}
@@ -113,6 +115,12 @@ func StreamOf(ctx context.Context) io.ReadWriter {
 	p := k.stream()
 	context.AfterFunc(k, func() { p.end(k.Err()) })
 	return handlerStream{k, p}
+}
+
+// Narrow reports whether the caller used Coalescing.OpenNarrow, given the handler's context.
+func Narrow(ctx context.Context) bool {
+	k, ok := ctx.Value(servedKey{}).(*served)
+	return ok && k.narrow
 }
 
 // BreakStream makes the handler's end of a Stream fail with err, even in a write that is
