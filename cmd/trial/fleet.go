@@ -76,7 +76,8 @@ evidence is missing; 3 the generator fell behind.`,
 	f.StringVar(&h.Scenario.Name, "scenario", fleet.Rollout, "steady; rollout; full, which adds a bad release and a rollout with faults; "+
 		"or tail, with five faults in turn")
 	f.Float64Var(&h.Scenario.Load, "load", 1, "share of the workload's peak")
-	f.Float64Var(&h.Scenario.SteadyS, "steady", 30, "seconds at that load before the first event, after a ramp of 45")
+	f.Float64Var(&h.Scenario.SteadyS, "steady", 30, "seconds at that load before the first event, after the ramp")
+	f.StringSliceVar(&h.Scenario.Ramp, "ramp", []string{"30:0.15", "15:0.5"}, "the `steps` that warm the cluster up, each SECONDS:SHARE of --load")
 	f.Float64Var(&h.Scenario.RolloutS, "rollout", 80, "seconds given to each deploy")
 	f.Float64Var(&h.Rate, "rate", 0, "total requests a second at load 1 (default: machines x peak_per_machine)")
 	f.IntVar(&h.Managers, "managers", 5, "manager replicas")

@@ -44,6 +44,8 @@ type plan struct {
 
 // Fleet is the hosts of a cluster, if they take part in the trial.
 type Fleet interface {
+	// Ready returns when the cluster is complete. The first build serves by then.
+	Ready(ctx context.Context) error
 	// Strike causes the faults of traffic that starts at origin, and returns when they have healed.
 	Strike(ctx context.Context, o *operator.Operator, origin time.Time)
 	// Settle adds the faults to the timeline, and returns the gateways that are lost for good.
@@ -128,6 +130,12 @@ func (c *Conductor) prepare(ctx context.Context, w *workload.Workload) (_ *stage
 	}
 	if s.client, s.timeline.FirstVersion, err = deployFirst(ctx, s.console, s.operator, w, c.Machines, nil); err != nil {
 		return nil, err
+	}
+	if c.Fleet != nil {
+		if err := c.Fleet.Ready(ctx); err != nil {
+			return nil, err
+		}
+		_, _ = s.operator.Status(ctx) // without it, the last status has to do
 	}
 	status := s.operator.Latest()
 	s.timeline.Machines = status.Identify(ctx)

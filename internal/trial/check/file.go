@@ -45,8 +45,13 @@ func Load(r io.Reader) (*Evidence, error) {
 	if err != nil {
 		return nil, err
 	}
+	// A cbor.Decoder would scan all that it has after each read, which takes 20 times as long.
 	e := new(Evidence)
-	if err := mode.NewDecoder(io.LimitReader(z, MaxFileBytes)).Decode(e); err != nil {
+	data, err := io.ReadAll(io.LimitReader(z, MaxFileBytes))
+	if err == nil {
+		err = mode.Unmarshal(data, e)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("reading evidence: %w", err)
 	}
 	for _, v := range e.Violations {

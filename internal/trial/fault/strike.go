@@ -94,7 +94,8 @@ func (in *Injector) describe(e workload.Event, members []*local.Member) history.
 	f.Confined = e.Who.Kind != workload.OneModule && len(f.Machines) == len(members)
 	switch e.Do {
 	case workload.Sick:
-		if f.Do = e.Module + " " + e.How; e.How == synth.Blocks {
+		// A request that hangs names only its first callee, so it is traced by its route and not by a machine.
+		if f.Do, f.Confined = e.Module+" "+e.How, false; e.How == synth.Blocks || e.How == synth.Deadlocks {
 			f.Routes = in.Workload.RoutesThrough(e.Module)
 		}
 	case workload.Partition:

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/placewell/placewell/internal/trial"
 	"github.com/placewell/placewell/internal/trial/check"
 	"github.com/placewell/placewell/internal/trial/fault"
@@ -20,6 +22,7 @@ import (
 	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/operator"
 	"github.com/placewell/placewell/internal/trial/report"
+	"github.com/placewell/placewell/internal/trial/synth"
 )
 
 // answerWithin is how long a host may take to strike its victims, or to report at the end.
@@ -31,8 +34,9 @@ type conductor struct {
 	hub    *hub
 	began  time.Time
 	origin time.Time
-	// leads holds the addresses of the shards' leaders when the traffic began.
-	leads []string
+	// leads holds the addresses of the shards' leaders in the steady window.
+	leads  []string
+	adding errgroup.Group
 
 	mu      sync.Mutex
 	missing []string
@@ -132,25 +136,34 @@ func (c *conductor) found(ctx context.Context) error {
 		return err
 	}
 	c.hub.publish(founded, true)
-	for _, shard := range cluster.Shards {
-		if _, err := cluster.Run(ctx, "shard", "add", local.Addresses(shard)); err != nil {
+	if err := c.addShards(ctx, cluster.Shards[:1]); err != nil {
+		return err
+	}
+	// Each shard takes a second or more, so the rest are added while the first build starts.
+	c.adding.Go(func() error { return c.addShards(ctx, cluster.Shards[1:]) })
+	return c.hub.await(ctx, joinWithin, "started their nodes", made(listening))
+}
+
+func (c *conductor) addShards(ctx context.Context, shards [][]*local.Member) error {
+	for _, shard := range shards {
+		if _, err := c.site.cluster.Run(ctx, "shard", "add", local.Addresses(shard)); err != nil {
 			return err
 		}
 	}
-	c.say("The store has its shards")
-	return c.hub.await(ctx, joinWithin, "started their nodes", made(listening))
+	return nil
 }
+
+// Ready implements trial.Fleet.
+func (c *conductor) Ready(context.Context) error { return c.adding.Wait() }
 
 // Strike implements trial.Fleet.
 func (c *conductor) Strike(ctx context.Context, o *operator.Operator, origin time.Time) {
 	c.origin = origin
 	c.hub.publish(begun, time.Until(origin))
-	c.say("The first build serves")
-	for _, r := range slices.Concat(o.Latest().Shards...) {
-		if r.State == "leader" {
-			c.leads = append(c.leads, r.Address)
-		}
-	}
+	c.say("The first build serves, and the store has all its shards")
+	var noting sync.WaitGroup
+	defer noting.Wait()
+	noting.Go(func() { c.noteLeaders(ctx, o) })
 	in := c.injector
 	in.Operator = o
 	in.Announce = func(ctx context.Context, event int, v fault.Victims) error {
@@ -164,6 +177,18 @@ func (c *conductor) Strike(ctx context.Context, o *operator.Operator, origin tim
 		err = in.Run(ctx, origin, nil)
 	}
 	c.miss(err)
+}
+
+func (c *conductor) noteLeaders(ctx context.Context, o *operator.Operator) {
+	from, to := c.steadyWindow()
+	if synth.Sleep(ctx, time.Until(c.origin.Add(time.Duration(from+to)*time.Second/2))) != nil {
+		return
+	}
+	for _, r := range slices.Concat(o.Latest().Shards...) {
+		if r.State == "leader" {
+			c.leads = append(c.leads, r.Address)
+		}
+	}
 }
 
 // Settle implements trial.Fleet. A host that was restarted counts as a fault of all its members.

@@ -66,16 +66,22 @@ func busiest(samples []sample, machines int) float64 {
 	return most
 }
 
+// steadyWindow returns the seconds before the first event, or else the last of the traffic.
+func (c *conductor) steadyWindow() (from, to int) {
+	to = int(c.workload.Duration() / time.Second)
+	if events := c.workload.Events; len(events) > 0 && events[0].AtS >= 1 {
+		to = min(to, int(events[0].AtS))
+	}
+	return max(0, to-steadySeconds), to
+}
+
 func (c *conductor) figures(r *report.Report) *report.Hosts {
 	out := &report.Hosts{Missing: append([]string{}, c.missing...)}
 	if c.origin.IsZero() {
 		return out
 	}
-	to := int(c.workload.Duration() / time.Second)
-	if events := c.workload.Events; len(events) > 0 && events[0].AtS >= 1 {
-		to = min(to, int(events[0].AtS))
-	}
-	from, requests := max(0, to-steadySeconds), 0.0
+	from, to := c.steadyWindow()
+	var requests float64
 	steady := r.Seconds[min(from, len(r.Seconds)):min(to, len(r.Seconds))]
 	for _, s := range steady {
 		requests += float64(s.Requests) / float64(len(steady))

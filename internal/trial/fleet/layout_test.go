@@ -13,7 +13,7 @@ import (
 
 func larkspur(t *testing.T, scenario string) *workload.Workload {
 	file := must.Have(os.ReadFile("../../../workloads/larkspur.json"))(t)
-	return must.Have(workload.Parse(must.Have(Scenario{Name: scenario, Load: 1, SteadyS: 30, RolloutS: 80}.apply(file))(t)))(t)
+	return must.Have(workload.Parse(must.Have(Scenario{Name: scenario, Load: 1, Ramp: []string{"30:0.15", "15:0.5"}, SteadyS: 30, RolloutS: 80}.apply(file))(t)))(t)
 }
 
 func TestEveryMemberOfALargeFleetHasAPlaceOfItsOwn(t *testing.T) {
@@ -61,6 +61,19 @@ func TestEveryScenariosFaultsHealWithinItsTraffic(t *testing.T) {
 			if e.ForS != nil && workload.Seconds(e.AtS+*e.ForS+5) > w.Duration() {
 				t.Errorf("%s: the %s outlasts the traffic", name, e.Do)
 			}
+		}
+	}
+}
+
+func TestARampComesBeforeTheFirstEvent(t *testing.T) {
+	w := larkspur(t, Rollout)
+	if p := w.Traffic.Phases; len(p) != 3 || p[1].Seconds != 15 || p[1].Load != 0.5 || w.Events[0].AtS != 75 {
+		t.Errorf("got %+v, and %+v", p, w.Events)
+	}
+	for _, step := range []string{"30", "30:0.1x", "-1:1", "NaN:1"} {
+		_, err := Scenario{Name: Steady, Load: 1, Ramp: []string{step}, SteadyS: 1, RolloutS: 1}.apply(w.Text)
+		if err == nil || !strings.Contains(err.Error(), "SECONDS:SHARE") {
+			t.Errorf("%s gave %v", step, err)
 		}
 	}
 }

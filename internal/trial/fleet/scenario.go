@@ -20,9 +20,6 @@ const (
 	Tail = "tail"
 )
 
-// ramp warms a cold cluster up. Its loads are shares of the scenario's.
-var ramp = []workload.Phase{{Seconds: 30, Load: 0.15}, {Seconds: 15, Load: 0.5}}
-
 // Each of Tail's faults lasts tailFaultS, and the next comes once its aftermath has been measured.
 const (
 	tailFaultS = 7
@@ -34,6 +31,8 @@ type Scenario struct {
 	Name string
 	// Load is a share of the workload's peak.
 	Load float64
+	// Ramp warms a cold cluster up, in steps such as "30:0.15": that many seconds, at that share of Load.
+	Ramp []string
 	// SteadyS is the time at that load before the first event, and RolloutS the time given to each deploy.
 	SteadyS, RolloutS float64
 }
@@ -49,8 +48,12 @@ func (s Scenario) apply(file []byte) ([]byte, error) {
 	if !(s.Load > 0 && s.SteadyS >= 1 && s.RolloutS >= 1) {
 		return nil, errors.New("--load must be above 0, and --steady and --rollout at least 1")
 	}
-	start := s.SteadyS
-	for _, p := range ramp {
+	start, ramp := s.SteadyS, make([]workload.Phase, len(s.Ramp))
+	for i, step := range s.Ramp {
+		p := &ramp[i]
+		if _, err := fmt.Sscanf(step+"\n", "%g:%g\n", &p.Seconds, &p.Load); err != nil || !(p.Seconds > 0 && p.Load >= 0) {
+			return nil, fmt.Errorf("--ramp has %q, but each step must be SECONDS:SHARE, such as 30:0.15", step)
+		}
 		start += p.Seconds
 	}
 	events, seconds, err := s.events(start)
@@ -59,7 +62,7 @@ func (s Scenario) apply(file []byte) ([]byte, error) {
 	}
 	traffic, first := w.Traffic, w.Traffic.Phases[0]
 	traffic.Phases = nil
-	for _, p := range append(ramp[:len(ramp):len(ramp)], workload.Phase{Seconds: s.SteadyS + seconds, Load: 1}) {
+	for _, p := range append(ramp, workload.Phase{Seconds: s.SteadyS + seconds, Load: 1}) {
 		first.Seconds, first.Load = p.Seconds, p.Load*s.Load
 		traffic.Phases = append(traffic.Phases, first)
 	}

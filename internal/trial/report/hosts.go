@@ -47,7 +47,7 @@ type Host struct {
 	Packets Figure `json:"packets_a_second"`
 	// Loopback counts the packets between its own members, once each.
 	Loopback Figure `json:"loopback_packets_a_second"`
-	// Leads counts the shards that it led when the traffic began.
+	// Leads counts the shards that it led in the steady window.
 	Leads int `json:"leads,omitempty"`
 }
 
