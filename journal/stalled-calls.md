@@ -30,7 +30,7 @@ for each remote call and table operation, and for a local call three loads ([fig
 | --- | --- |
 | Say so | Three calls have run for the method's patience, with none finishing; or fewer, for five times as long |
 | Divert | That, and at least half of the replicas that answer are not blocked. One finished call ends it |
-| Withdraw the process | The calls have wanted a processor at every tick. The manager grants it for at most a quarter of a module's replicas, or one |
+| Withdraw the process | Three or more calls have wanted a processor at every tick for a patience, and one is that old. The manager grants it for at most a quarter of a module's replicas, or one |
 | Replace | Diverted, some have outlasted the route's timeout, and the method has lately finished elsewhere; or 256 have leaked while others finished |
 | Refuse outright | 4,096 have leaked in one route |
 
@@ -53,6 +53,9 @@ shared stall a replica takes calls for one more patience before it may divert.
 
 At 333 requests/s the last two gave 3.1 and 2.1 s: the watchdog's own tick then waits behind hundreds of goroutines. Requests of other routes that had already
 reached the process took up to 14 s.
+
+If only some calls spin, the rest go on finishing, ever more slowly, and the history would learn to expect that. So this rule uses the age of the oldest call, and the
+patience from before the spinning began. With one call in five spinning, the last request that failed was sent after 1.4 s.
 
 ## Left as it is
 

@@ -102,6 +102,7 @@ func TestModuleThatHangsOnOneMachineIsAvoidedAndReplaced(t *testing.T) {
 		{"deadlock", "/local", "pricing"},
 		{"deadlock", "/remote", "tariffs"},
 		{"spin", "/local", "pricing"},
+		{"spin some", "/remote", "tariffs"},
 	} {
 		t.Run(c.order+c.path, func(t *testing.T) {
 			t.Parallel()

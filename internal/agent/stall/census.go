@@ -34,6 +34,8 @@ type Sample struct {
 	// client. So the callers of a hung method are not blamed. Leaked counts those of them
 	// that have outlasted their route's timeout.
 	Running, Leaked int
+	// Oldest is about the age of the oldest call under way.
+	Oldest time.Duration
 	// Timeout is the shortest of the routes that have calls running.
 	Timeout time.Duration
 	// Runnable counts the whole process's goroutines that wait for a processor, and LeftOut says
@@ -72,6 +74,7 @@ type tally struct {
 	underWay, fromOutside, leaked int
 	// calling counts the local calls that its runs have under way.
 	calling int
+	oldest  time.Duration
 }
 
 // Take returns a sample of each subject, given the time since the last Take.
@@ -90,6 +93,7 @@ func (c *Census) Take(elapsed time.Duration) map[Subject]Sample {
 		if timeout := c.timeout(node); running > 0 && (s.Timeout == 0 || timeout < s.Timeout) {
 			s.Timeout = timeout
 		}
+		s.Oldest = max(s.Oldest, t.oldest)
 		s.Nodes = append(s.Nodes, Node{node, leaked >= maxLeaked || t.fromOutside >= maxEntered})
 		samples[subject] = s
 	}
@@ -106,11 +110,13 @@ func (c *Census) tallies(elapsed time.Duration) map[*traffic.Node]tally {
 		if from != nil && from.Unbounded.Load() {
 			e.To.Unbounded.Store(true)
 		}
-		underWay, leaked := e.UnderWay(), 0
-		if e.To.Route.Index != control.NoRoute && !e.To.Unbounded.Load() {
-			leaked = c.ages[e].leaks(e, underWay, elapsed, c.timeout(e.To)+leakGrace)
+		underWay := e.UnderWay()
+		leaked := c.ages[e].leaks(e, underWay, elapsed, c.timeout(e.To)+leakGrace)
+		if e.To.Route.Index == control.NoRoute || e.To.Unbounded.Load() {
+			leaked = 0
 		}
 		to := tallies[e.To]
+		to.oldest = max(to.oldest, c.ages[e].oldest)
 		to.entered, to.finished = to.entered+e.Entered(), to.finished+e.Finished()
 		if to.underWay, to.leaked = to.underWay+underWay, to.leaked+leaked; from == nil {
 			to.fromOutside, c.Live = underWay, c.Live+underWay-leaked
@@ -145,8 +151,10 @@ func (c *Census) timeout(node *traffic.Node) time.Duration {
 // ages is what is known of how old an edge's calls are.
 type ages struct {
 	sinceMark, sinceEntry time.Duration
-	entered               uint64
-	leaked                int
+	// oldest is how long some marked call has always been under way.
+	oldest  time.Duration
+	entered uint64
+	leaked  int
 }
 
 // leaks returns how many of the edge's calls are known to be older than limit. It learns of
@@ -156,7 +164,11 @@ func (a *ages) leaks(e *traffic.Edge, underWay int, elapsed, limit time.Duration
 	if entered := e.Entered(); entered != a.entered {
 		a.entered, a.sinceEntry = entered, 0
 	}
-	if marked := e.Marked(); marked == 0 || a.sinceMark > limit {
+	marked := e.Marked()
+	if a.oldest += elapsed; marked == 0 {
+		a.oldest = 0
+	}
+	if marked == 0 || a.sinceMark > limit {
 		if a.leaked, a.sinceMark = marked, 0; underWay > 0 {
 			e.Mark()
 		}

@@ -28,8 +28,6 @@ const (
 	// Fewer calls than enoughCalls prove little, so they get fewFactor times the patience.
 	enoughCalls = 3
 	fewFactor   = 5
-	// With manySpinning calls, at 10 ms a turn, the process is of no use, so they get half the patience.
-	manySpinning = 16
 
 	// recently is how long a finished call shows that a replica works.
 	recently = 10 * time.Second
@@ -72,10 +70,9 @@ type Detector struct {
 	sharedUntil time.Duration
 
 	diverting, piledUp bool
-	// asleep is set if, at some tick in the quiet time, most of the calls wanted no processor.
-	asleep  bool
-	idle    time.Duration
-	retries int
+	spin               spin
+	idle               time.Duration
+	retries            int
 }
 
 // Observe takes the next sample, and the time since the last.
@@ -94,7 +91,6 @@ func (d *Detector) Observe(s Sample, elapsed time.Duration) {
 		// A subject that filled up while it made progress gets no calls with which to show more.
 	case d.suspects > 0:
 		d.quiet, d.idle = d.quiet+elapsed, 0
-		d.asleep = d.asleep || d.suspects >= enoughCalls && s.Runnable <= d.suspects/2
 	case !d.diverting:
 		d.restart()
 	case d.idle >= retryAfter:
@@ -103,7 +99,8 @@ func (d *Detector) Observe(s Sample, elapsed time.Duration) {
 	default:
 		d.idle += elapsed
 	}
-	d.piledUp = s.Leaked >= pileSize && (d.piledUp || d.sumCalls > 0 && d.quiet < d.patience())
+	d.spin.observe(s, elapsed, d.quiet, d.patience())
+	d.piledUp = (s.Leaked >= pileSize || s.Leaked > 0 && d.Spinning()) && (d.piledUp || d.sumCalls > 0 && d.quiet < d.patience())
 	d.decide()
 }
 
@@ -123,8 +120,7 @@ func (d *Detector) learn(finished uint64) {
 }
 
 func (d *Detector) restart() {
-	d.quiet, d.idle, d.sharedUntil, d.peers, d.alone = 0, 0, 0, nil, false
-	d.diverting, d.asleep = false, false
+	d.quiet, d.idle, d.sharedUntil, d.peers, d.alone, d.diverting = 0, 0, 0, nil, false, false
 }
 
 // ownPatience is 0 without a history.
@@ -201,22 +197,14 @@ func (d *Detector) Stalled() bool {
 // Diverting reports whether new calls should be refused here, so that another replica takes them.
 func (d *Detector) Diverting() bool { return d.diverting }
 
-// Spinning reports whether the subject's calls have stalled and take turns on the processors, so that
-// every other call in the process waits for them all, each time that it wakes. It does not
-// depend on the other replicas, since their answers would wait too.
-func (d *Detector) Spinning() bool {
-	patience := d.patience()
-	if d.suspects >= manySpinning {
-		patience /= 2
-	}
-	return !d.asleep && d.suspects >= enoughCalls && patience > 0 && d.quiet >= patience
-}
-
 // Stuck reports whether the subject has stalled for good, and a restart would cure it: it works
 // in another process, or there is no other.
 func (d *Detector) Stuck() bool {
 	leaking := d.last.Leaked > d.leakedBefore
-	if d.alone || d.Spinning() && d.last.LeftOut { // the manager has found that few replicas spin
+	if d.Spinning() && d.last.LeftOut { // the manager has found that few replicas spin
+		return d.last.Leaked > 0
+	}
+	if d.alone {
 		return leaking && d.Stalled()
 	}
 	for _, peer := range d.peers {
@@ -227,7 +215,7 @@ func (d *Detector) Stuck() bool {
 	return false
 }
 
-// Leaking reports whether leaked calls have piled up while other calls went on finishing.
+// Leaking reports whether leaked calls have piled up, or spin, while other calls went on finishing.
 func (d *Detector) Leaking() bool { return d.piledUp }
 
 // Report returns what to tell another replica.

@@ -159,10 +159,24 @@ func TestSpinningIsToldFromSleepingInABusyProcess(t *testing.T) {
 	if unheard.leftOut = true; unheard.run(Tick, 0).stuck == 0 {
 		t.Error("a process that spins is not replaced once it has been left out")
 	}
-	m = warm(well).run(2*Tick, 10, forever)
+	if m.spins = false; m.run(Tick, 0).detectors[method].Spinning() || m.diverted == 0 {
+		t.Error("a deadlock is still taken for spinning, once other work has left the processors")
+	}
+}
+
+func TestAFewCallsThatSpinAreFoundWhileTheRestFinish(t *testing.T) {
+	m := warm(well)
 	m.spins = true
-	if m.run(2*time.Second, 10, forever); m.diverted == 0 || m.detectors[method].Spinning() {
-		t.Error("a deadlock is taken for spinning, since other work wants the processors")
+	if m.run(2*time.Second, 10, 0, 0, 0, 0, 0, 0, 0, 0, 0, forever); !m.detectors[method].Spinning() || !m.untouched() {
+		t.Error("they are not found, or are taken for more than that")
+	}
+	if m.run(time.Minute, 1, 0); m.leaking == 0 || m.leaking > timeout+leakGrace {
+		t.Errorf("the process is to be replaced after %v", m.leaking)
+	}
+	busy := warm(well)
+	busy.spins = true
+	if busy.run(time.Minute, 100, 4*Tick); busy.detectors[method].Spinning() {
+		t.Error("a saturated process is taken for one that spins")
 	}
 }
 

@@ -56,6 +56,9 @@ func (s *sickly) quote(context.Context, string) (int, error) {
 	case "spin":
 		for *s.order.Load() == "spin" {
 		}
+	case "spin some":
+		for spins := s.calls.Add(1)%5 == 0; spins && *s.order.Load() == "spin some"; {
+		}
 	case "await": // a dependency that has hung, and will come back
 		for *s.order.Load() == "await" {
 			time.Sleep(100 * time.Millisecond)
