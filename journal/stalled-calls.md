@@ -22,7 +22,7 @@ it began counts itself off. What is left a timeout later has leaked. One mark at
 That kept a stuck process for 13.5 s with a timeout of 4 s, because its handlers were not yet known to have leaked. So all edges are marked again when a diversion begins.
 
 A run is blamed only if it waits for nothing: no local call, remote call, table operation, upload or streamed response. That costs two atomic additions
-for each remote call and table operation, and for a local call three loads ([figures](recursion.md#depth)).
+for each remote call and table operation, and for a local call three loads ([figures](recursion.md#depth)). A census is taken five times a second.
 
 ## Evidence for each remedy
 
@@ -32,7 +32,7 @@ for each remote call and table operation, and for a local call three loads ([fig
 | Divert | That, and at least half of the replicas that answer are not blocked. One finished call ends it |
 | Withdraw the process | Three or more calls have wanted a processor at every tick for a patience, and one is that old. The manager grants it for at most a quarter of a module's replicas, or one |
 | Replace | Diverted, some have outlasted the route's timeout, and the method has lately finished elsewhere; or 256 have leaked while others finished |
-| Refuse outright | 4,096 have leaked in one route |
+| Refuse outright | 4,096 have leaked in one route. One call passes every 5 s, or a fleet that had filled up would never learn that the cause has gone |
 
 Patience is the longest of 1 s, a thirtieth of the route's timeout, four times the mean, and twice the longest recent wait. A new process borrows the others'.
 Within 2 s, nothing tells a deadlock from calls that have all turned slow for the first time, so those are diverted too, until one finishes. They are never

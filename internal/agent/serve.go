@@ -123,7 +123,7 @@ func (a *Agent) admit(ctx context.Context, e *era, edge *traffic.Edge, md *metad
 	if !a.lease.valid() {
 		return ending{}, errNoLease
 	}
-	if refusal := edge.To.Refusal.Load(); refusal != nil {
+	if refusal := edge.To.Refusal.Load(); refusal != nil && !edge.To.Probe.Swap(false) {
 		return ending{}, *refusal
 	}
 	replica := a.host.Replica(edge.To.Module)

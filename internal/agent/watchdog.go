@@ -158,7 +158,9 @@ func (w *Watchdog) refuse(s *watched, nodes []stall.Node) (full bool) {
 		var refusal *error
 		switch {
 		case node.Full:
-			refusal, full = &s.full, true
+			if refusal, full = &s.full, true; s.Probing() {
+				node.Probe.Store(true)
+			}
 		case s.diverting:
 			refusal = &s.stalled
 		}

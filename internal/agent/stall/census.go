@@ -58,13 +58,19 @@ type Census struct {
 	graph   *traffic.Graph
 	program *control.Program
 	ages    map[*traffic.Edge]*ages
+	// These are kept, so that a Take makes no garbage.
+	tallies map[*traffic.Node]tally
+	samples map[Subject]Sample
 	// Live counts the calls from other processes that were under way at the last Take, and had not leaked.
 	Live int
 }
 
 // NewCensus returns a census of graph. There may be only one.
 func NewCensus(graph *traffic.Graph, program *control.Program) *Census {
-	return &Census{graph: graph, program: program, ages: map[*traffic.Edge]*ages{}}
+	return &Census{
+		graph: graph, program: program,
+		ages: map[*traffic.Edge]*ages{}, tallies: map[*traffic.Node]tally{}, samples: map[Subject]Sample{},
+	}
 }
 
 // tally adds up the edges of one node.
@@ -78,9 +84,14 @@ type tally struct {
 }
 
 // Take returns a sample of each subject, given the time since the last Take.
+// The next Take overwrites them.
 func (c *Census) Take(elapsed time.Duration) map[Subject]Sample {
-	samples := map[Subject]Sample{}
-	for node, t := range c.tallies(elapsed) {
+	samples := c.samples
+	for subject, s := range samples {
+		samples[subject] = Sample{Nodes: s.Nodes[:0]}
+	}
+	c.tally(elapsed)
+	for node, t := range c.tallies {
 		subject := Subject{Method: node.Method}
 		if node.Method == control.Handler {
 			if subject.Route = node.Route.Index; subject.Route == control.NoRoute {
@@ -100,8 +111,9 @@ func (c *Census) Take(elapsed time.Duration) map[Subject]Sample {
 	return samples
 }
 
-func (c *Census) tallies(elapsed time.Duration) map[*traffic.Node]tally {
-	tallies := map[*traffic.Node]tally{}
+func (c *Census) tally(elapsed time.Duration) {
+	tallies := c.tallies
+	clear(tallies)
 	c.Live = 0
 	for from, e := range c.graph.Edges() {
 		if c.ages[e] == nil {
@@ -127,7 +139,6 @@ func (c *Census) tallies(elapsed time.Duration) map[*traffic.Node]tally {
 			tallies[from] = caller
 		}
 	}
-	return tallies
 }
 
 // MarkAgain is for when a subject's calls begin to be diverted. All that are stuck in it, and

@@ -35,6 +35,8 @@ const (
 	retryAfter = 10 * time.Second
 	// A subject whose calls give up, rather than leak, is stuck when it stalls after so many retries.
 	mostRetries = 2
+	// probeEvery bounds how fast a full subject can go on leaking.
+	probeEvery = 5 * time.Second
 	// pileSize is how many leaked calls of one subject are worth a restart.
 	pileSize = 256
 )
@@ -69,10 +71,11 @@ type Detector struct {
 	// sharedUntil is the value of quiet when the others were last found blocked too.
 	sharedUntil time.Duration
 
-	diverting, piledUp bool
-	spin               spin
-	idle               time.Duration
-	retries            int
+	diverting, piledUp, probing bool
+	sinceProbe                  time.Duration
+	spin                        spin
+	idle                        time.Duration
+	retries                     int
 }
 
 // Observe takes the next sample, and the time since the last.
@@ -87,8 +90,7 @@ func (d *Detector) Observe(s Sample, elapsed time.Duration) {
 	d.leakedBefore = min(d.leakedBefore, s.Leaked)
 	d.suspects = min(s.Running-d.leakedBefore, int(s.Entered-d.enteredBefore))
 	switch d.last = s; {
-	case d.sinceFinish == 0 || s.full() && !d.diverting && d.quiet < d.patience():
-		// A subject that filled up while it made progress gets no calls with which to show more.
+	case d.sinceFinish == 0:
 	case d.suspects > 0:
 		d.quiet, d.idle = d.quiet+elapsed, 0
 	case !d.diverting:
@@ -99,6 +101,10 @@ func (d *Detector) Observe(s Sample, elapsed time.Duration) {
 	default:
 		d.idle += elapsed
 	}
+	if d.sinceProbe += elapsed; d.probing {
+		d.sinceProbe = elapsed
+	}
+	d.probing = s.full() && d.sinceProbe >= probeEvery
 	d.spin.observe(s, elapsed, d.quiet, d.patience())
 	d.piledUp = (s.Leaked >= pileSize || s.Leaked > 0 && d.Spinning()) && (d.piledUp || d.sumCalls > 0 && d.quiet < d.patience())
 	d.decide()
@@ -214,6 +220,10 @@ func (d *Detector) Stuck() bool {
 	}
 	return false
 }
+
+// Probing reports, at one tick in each probeEvery, that a full subject should take one call all the
+// same. Only so can it learn that new calls would finish, and that a restart would help.
+func (d *Detector) Probing() bool { return d.probing }
 
 // Leaking reports whether leaked calls have piled up, or spin, while other calls went on finishing.
 func (d *Detector) Leaking() bool { return d.piledUp }

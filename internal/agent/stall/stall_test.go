@@ -64,7 +64,7 @@ func (m *model) run(length time.Duration, perTick int, takes ...time.Duration) *
 	began := m.now
 	m.diverted, m.stuck, m.leaking = 0, 0, 0
 	for d := m.detectors[method]; m.now < began+length; {
-		for i := 0; i < perTick && !d.Diverting() && !m.samples[method].full(); i++ {
+		for i := 0; i < perTick && !d.Diverting() && (!m.samples[method].full() || i == 0 && d.Probing()); i++ {
 			m.count++
 			m.begin(takes[m.count%len(takes)])
 		}
@@ -239,8 +239,19 @@ func TestLeaksAreCountedAndBounded(t *testing.T) {
 	if m.diverted+m.stuck != 0 || m.leaking <= timeout || m.leaking > 2*(timeout+leakGrace+time.Second) || !m.detectors[method].Leaking() {
 		t.Errorf("diverted after %v, stuck after %v, leaking after %v", m.diverted, m.stuck, m.leaking)
 	}
-	if s := m.samples[method]; !s.full() || s.Leaked != len(m.calls) || s.Leaked > maxLeaked+2*perPeriod || m.samples[handler].full() {
+	if s := m.samples[method]; !s.full() || s.Leaked < len(m.calls)-12 || s.Leaked > maxLeaked+2*perPeriod || m.samples[handler].full() {
 		t.Errorf("%d of %d leaks are counted; the handler has %d", s.Leaked, len(m.calls), m.samples[handler].Leaked)
+	}
+}
+
+func TestAFullReplicaIsReplacedOnlyOnceNewCallsFinish(t *testing.T) {
+	m := warm(blocked, blocked).run(70*time.Second, 100, forever)
+	before := len(m.calls)
+	if !m.run(time.Minute, 100, forever).untouched() || !m.samples[method].full() || len(m.calls) != before+12 {
+		t.Errorf("while the cause lasts: leaking after %v, with %d more calls", m.leaking, len(m.calls)-before)
+	}
+	if m.run(time.Minute, 100, 0); m.leaking == 0 || m.leaking > probeEvery {
+		t.Errorf("once it has gone: leaking after %v", m.leaking)
 	}
 }
 

@@ -47,6 +47,8 @@ type Node struct {
 
 	// Refusal, while it is set, keeps new calls from running in this process.
 	Refusal atomic.Pointer[error]
+	// Probe lets one call from another process pass the refusal.
+	Probe atomic.Bool
 	// Unbounded is set once a run has been allowed to outlast the route's timeout.
 	Unbounded atomic.Bool
 
