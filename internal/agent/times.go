@@ -1,11 +1,8 @@
 package agent
 
 import (
-	"net/http"
-
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // A timed request's calls each get a scope of their own, as a traced one's do, and the scope holds
@@ -26,7 +23,7 @@ func (w *response) stopTiming() {
 	}
 	parts, total := w.scope.timed.Stop()
 	w.scope.agent.samplers[w.Route].Add(parts, w.weight)
-	w.Header()[http.TrailerPrefix+relay.TookTrailer] = []string{total.String()}
+	w.Took = total
 }
 
 func (a *Agent) takeTimes() (times []control.RouteTime) {

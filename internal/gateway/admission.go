@@ -104,7 +104,7 @@ func (g *Gateway) unpin(v *version, now clock.Time) bool {
 func (g *Gateway) leased(v *version) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return g.config.Now() < g.rights.LeasedUntil(v.number)
+	return g.before(g.rights.LeasedUntil(v.number))
 }
 
 // Drained reports whether the gateway will never again admit to a version, and

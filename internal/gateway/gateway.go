@@ -66,6 +66,7 @@ type Router interface {
 // Gateway is an http.Handler. It refuses everything until it is given rights.
 type Gateway struct {
 	config    Config
+	before    func(clock.Time) bool // is Now() < t, mostly without a system call
 	ledger    *ledger.Ledger
 	requests  atomic.Int64 // in the gateway
 	bodyBytes atomic.Int64 // that they hold
@@ -98,11 +99,12 @@ func New(config Config) *Gateway {
 	if config.Changed == nil {
 		config.Changed = func() {}
 	}
+	before := func(t clock.Time) bool { return config.Now() < t }
 	if config.Now == nil {
-		config.Now = clock.Now
+		config.Now, before = clock.Now, clock.Before
 	}
 	return &Gateway{
-		config: config, ledger: ledger.New(config.Store, config.Retention),
+		config: config, before: before, ledger: ledger.New(config.Store, config.Retention),
 		versions: map[control.Version]*version{},
 	}
 }

@@ -44,7 +44,7 @@ func (q *request) serveUnrouted() {
 func (q *request) serveKeyed() {
 	book, timeout := q.gateway.ledger, q.match.entry.Timeout
 	id := q.identify()
-	ctx, began := &q.life, time.Now()
+	ctx, began := &q.life, q.now()
 	ctx.Until = began.Add(timeout)
 	defer ctx.Cancel()
 	found, err := id.locate(ctx, timeout)
@@ -59,8 +59,8 @@ func (q *request) serveKeyed() {
 		return
 	}
 	q.attempt = found.attempt
-	err = q.forward()
-	began = time.Now()
+	err = q.forward(began.Add(claiming))
+	began = q.now()
 	if errors.Is(err, outcome.ErrRefused) {
 		book.Release(found.attempt)
 	} else {

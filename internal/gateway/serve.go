@@ -26,11 +26,9 @@ type request struct {
 	arrived time.Time
 	id      requestID
 
-	key          string
-	attempt      *ledger.Attempt // once the key is claimed
-	body         *buffer.Buffer  // nil if there is none, or it is streamed
-	bodyStreamed bool
-	continued    bool // the client has been sent 100 Continue
+	key     string
+	attempt *ledger.Attempt // once the key is claimed
+	body    *buffer.Buffer  // nil if there is none, or it is streamed
 
 	// These are set by enter. The last two are nil unless it found a route.
 	usage        *usage
@@ -42,10 +40,9 @@ type request struct {
 	pinned  clock.Time
 	match   match
 
-	limiter    *overload.Limiter // nil until it has a route
-	ticket     overload.Ticket   // in flight until it ends or starts to stream
-	waited     time.Duration     // for its turn
-	turnedAway bool              // its turn never came
+	limiter *overload.Limiter // nil until it has a route
+	ticket  overload.Ticket   // in flight until it ends or starts to stream
+	waited  time.Duration     // for its turn
 
 	life      lifetime.Context // of its run
 	toClient  lifetime.Link
@@ -55,18 +52,22 @@ type request struct {
 	sent    time.Time // to the last process that was tried
 	reply   relay.Reply
 
-	narrow   bool // its stream is
-	hopped   bool
-	measured bool // queued is known
-	queued   time.Duration
+	queued time.Duration
 	// inLedger is the time of its claim and answer, and inHandler is known only if it was sampled.
 	inLedger, inHandler time.Duration
 
-	outcome outcomeName
-	status  int     // of the response, once its head is known
-	stream  *stream // nil unless some of the response was streamed
+	status int     // of the response, once its head is known
+	stream *stream // nil unless some of the response was streamed
 
-	openEnded bool // it is an event stream or an upgrade
+	// The small fields lie together, which keeps the whole in a smaller size class.
+	outcome      outcomeName
+	bodyStreamed bool
+	continued    bool // the client has been sent 100 Continue
+	turnedAway   bool // its turn never came
+	narrow       bool // its stream is
+	hopped       bool
+	measured     bool // queued is known
+	openEnded    bool // it is an event stream or an upgrade
 }
 
 // ServeHTTP serves a client's request.
@@ -152,18 +153,22 @@ func (q *request) end() {
 	}
 }
 
+// now is time.Now at half the cost, since it does not read the wall clock.
+func (q *request) now() time.Time { return q.arrived.Add(time.Since(q.arrived)) }
+
 func (q *request) servePlain() {
-	q.life.Until = time.Now().Add(q.match.entry.Timeout)
+	began := q.now()
+	q.life.Until = began.Add(q.match.entry.Timeout)
 	q.followClient()
 	defer q.life.Cancel()
 	defer q.toClient.Break()
-	err := q.forward()
+	err := q.forward(began)
 	q.deliver(&q.reply.Answer, err)
 }
 
 // forward runs the request in a process of its version, and sets reply. An error matches
 // outcome.ErrRefused only if nothing ran.
-func (q *request) forward() error {
+func (q *request) forward(began time.Time) error {
 	e := q.match.entry
 	if q.bodyStreamed {
 		q.limitReading(e.Timeout)
@@ -177,7 +182,6 @@ func (q *request) forward() error {
 	relayed.ID, relayed.Token, relayed.StreamsEarly = q.id.String(), q.attempt.Token(), q.shortOfRoom()
 	encoded.B = relayed.Append(encoded.B)
 	q.encoded = encoded.B
-	began := time.Now()
 	err := q.version.router.Do(&q.life, e.target(q.r), q.send)
 	switch {
 	case q.stream != nil:
@@ -191,7 +195,7 @@ func (q *request) forward() error {
 }
 
 func (q *request) send(conn rpc.Coalescing, sameMachine bool) (err error) {
-	q.hopped, q.narrow, q.sent = !sameMachine, q.crowded(), time.Now()
+	q.hopped, q.narrow, q.sent = !sameMachine, q.crowded(), q.now()
 	q.reply, err = relay.Forward(&q.life, conn, q.encoded, (*client)(q), q.narrow)
 	q.noteTimed()
 	return err

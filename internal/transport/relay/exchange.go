@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/cluster/outcome"
@@ -41,6 +42,8 @@ func Serve(ctx context.Context, request, reply []byte, run Runner) ([]byte, erro
 type Exchange struct {
 	// Route is the index of the route in the program.
 	Route int
+	// Took is sent to the gateway as TookTrailer, if the Runner sets it.
+	Took time.Duration
 	// Waits, if it is set before Run, counts the exchange while its client sets the pace:
 	// during a read of a streamed body, and from the start of a streamed response.
 	Waits *atomic.Int32
@@ -189,5 +192,12 @@ func (x *Exchange) finish(result Result, reply []byte) []byte {
 	if x.headSize == 0 {
 		reply = appendHead(reply, 0, nil)
 	}
-	return (&Answer{Trailer: x.trailer(), Body: x.pending.B[x.headSize:]}).appendTail(reply)
+	trailer := x.trailer()
+	if x.Took > 0 {
+		if trailer == nil {
+			trailer = http.Header{}
+		}
+		trailer[TookTrailer] = []string{x.Took.String()}
+	}
+	return (&Answer{Trailer: trailer, Body: x.pending.B[x.headSize:]}).appendTail(reply)
 }
