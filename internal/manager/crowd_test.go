@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
@@ -33,6 +35,8 @@ type health struct {
 	Blind int
 	// Hold is the longest that any was closed at a cut.
 	Hold time.Duration
+	// Bytes counts all that they sent and received.
+	Bytes int64
 	// Admits is the oldest version that any admits to.
 	Admits control.Version
 }
@@ -40,7 +44,7 @@ type health struct {
 var perfect = health{Slack: time.Hour, Admits: ^control.Version(0)}
 
 func (h health) and(other health) health {
-	return health{min(h.Slack, other.Slack), h.Blind + other.Blind, max(h.Hold, other.Hold), min(h.Admits, other.Admits)}
+	return health{min(h.Slack, other.Slack), h.Blind + other.Blind, max(h.Hold, other.Hold), h.Bytes + other.Bytes, min(h.Admits, other.Admits)}
 }
 
 // spawnCrowds starts puppets in other processes, and waits for them to join.
@@ -70,16 +74,38 @@ func (c *cluster) health(crowds []crowd) health {
 	return all
 }
 
+// metered counts the bytes of a connection.
+type metered struct {
+	net.Conn
+	bytes *atomic.Int64
+}
+
+func (m metered) Read(b []byte) (int, error) {
+	n, err := m.Conn.Read(b)
+	m.bytes.Add(int64(n))
+	return n, err
+}
+
+func (m metered) Write(b []byte) (int, error) {
+	m.bytes.Add(int64(len(b)))
+	return m.Conn.Write(b)
+}
+
 // hangUp is the line that makes every puppet of a crowd lose its connection to the leader.
 const hangUp = "hang up"
 
 // runCrowd answers any other line of its standard input with its puppets' health.
 func runCrowd(c child, credential *pki.Credential) error {
+	var bytes atomic.Int64
+	dialer := &rpc.Dialer{Credential: credential, Network: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		return metered{conn, &bytes}, err
+	}}
 	puppets := make([]*puppet, c.Puppets)
 	for i := range puppets {
 		p := newPuppet(fmt.Sprint("n", c.First+i), c.Memory)
 		puppets[i], p.keeper = p, leasing.New(p.machine.Incarnation, func(rights lease.Rights) { p.with(func() { p.setRights(rights) }) })
-		go puppets[i].run(context.Background(), &rpc.Dialer{Credential: credential}, c.Managers)
+		go puppets[i].run(context.Background(), dialer, c.Managers)
 	}
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
 		if lines.Text() == hangUp {
@@ -89,11 +115,12 @@ func runCrowd(c child, credential *pki.Credential) error {
 			continue
 		}
 		all := perfect
+		all.Bytes = bytes.Swap(0)
 		for _, p := range puppets {
 			admits := p.admits()
 			p.with(func() {
 				p.noteHold(clock.Now())
-				all = all.and(health{p.slack, p.blind, p.hold, admits})
+				all = all.and(health{p.slack, p.blind, p.hold, 0, admits})
 				p.slack, p.blind, p.hold = time.Hour, 0, 0
 			})
 		}

@@ -39,6 +39,7 @@ func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
 	})
 	control.TellStatus.Handle(mux, within(c.session, (*session).tell))
 	rpc.Op[uint64, cbor.RawMessage](control.WatchOrders).Handle(mux, within(c.session, (*session).watch))
+	rpc.Op[uint64, cbor.RawMessage](control.WatchPatches).Handle(mux, within(c.session, (*session).watchPatches))
 	control.SendReport.Handle(mux, within(c.session, (*session).report))
 	lease.Renew.Handle(mux, within(c.session, (*session).renew))
 	lease.Count.Handle(mux, m.countdown)
@@ -167,7 +168,11 @@ func (s *session) tell(_ context.Context, status control.Status) (control.None, 
 }
 
 func (s *session) watch(ctx context.Context, last uint64) (cbor.RawMessage, error) {
-	return s.link.Watch(ctx, last)
+	return s.link.Watch(ctx, last, false)
+}
+
+func (s *session) watchPatches(ctx context.Context, last uint64) (cbor.RawMessage, error) {
+	return s.link.Watch(ctx, last, true)
 }
 
 func (s *session) report(_ context.Context, report control.Report) (control.None, error) {

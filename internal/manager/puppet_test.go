@@ -127,9 +127,9 @@ func (p *puppet) follow(ctx context.Context, link admin.Link) error {
 	}
 	var have control.Orders
 	repeat(func() time.Duration { return 0 }, nil, func() error {
-		orders, err := control.WatchOrders.Call(ctx, conn, have.Sequence)
+		orders, err := control.NextOrders(ctx, conn, have)
 		if err == nil {
-			if have = orders.Over(have); p.keeper != nil {
+			if have = orders; p.keeper != nil {
 				p.keeper.Notice(have.Recall)
 			}
 			p.with(func() { p.obey(have) })

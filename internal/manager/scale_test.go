@@ -2,6 +2,7 @@ package manager_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"flag"
@@ -31,7 +32,9 @@ import (
 
 var (
 	fleetSize     = flag.Int("fleet", 0, "run TestScale with this many machines")
-	fleetProfiles = flag.String("fleet-profiles", "", "a directory for the CPU profiles of TestScale's managers")
+	fleetProfiles = flag.String("fleet-profiles", "", "a directory for the CPU profiles of TestScale, which then has no faults")
+	fleetModules  = flag.Int("fleet-modules", 200, "how many modules TestScale runs, a quarter of which fit a machine")
+	fleetPacket   = flag.Duration("fleet-packet", 0, "how long each of TestScale's managers takes over a packet")
 	fleetCuts     = flag.Uint64("fleet-cuts", 1, "how many rollouts TestScale makes")
 	rollouts      = flag.Int("rollouts", 0, "make TestManyRollouts compare the manager after this many and twice as many")
 )
@@ -43,6 +46,7 @@ type child struct {
 	Dir, Address, Profile string
 	Managers              []string
 	Credential            []byte
+	Packet                time.Duration
 	// A crowd has Puppets, which are numbered from First.
 	First, Puppets int
 	Memory         int64
@@ -69,6 +73,9 @@ func runChild(text string) error {
 	if err != nil {
 		return err
 	}
+	if file, err := os.Create(c.Profile); err == nil && pprof.StartCPUProfile(file) == nil {
+		defer pprof.StopCPUProfile()
+	}
 	if c.Puppets > 0 {
 		return runCrowd(c, credential)
 	}
@@ -76,8 +83,10 @@ func runChild(text string) error {
 	if err != nil {
 		return err
 	}
-	if file, err := os.Create(c.Profile); err == nil && pprof.StartCPUProfile(file) == nil {
-		defer pprof.StopCPUProfile()
+	dialer := &rpc.Dialer{Credential: credential}
+	if c.Packet > 0 {
+		slow := &slowNetwork{Listener: listener, packet: c.Packet}
+		listener, dialer.Network = slow, slow.dial
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	go func() {
@@ -86,21 +95,22 @@ func runChild(text string) error {
 	}()
 	return manager.Run(ctx, manager.Config{
 		Dir: c.Dir, Listener: listener, Address: c.Address, Managers: c.Managers,
-		Credential: credential, Dialer: &rpc.Dialer{Credential: credential},
+		Credential: credential, Dialer: dialer,
 	})
 }
 
 // spawnManager starts a manager as a process with two cores.
 func (c *cluster) spawnManager(address string) *os.Process {
 	config := child{Dir: c.TempDir(), Address: address, Managers: c.addresses, Credential: c.dialer(pki.Manager).Credential.Encode()}
-	if *fleetProfiles != "" {
-		config.Profile = filepath.Join(*fleetProfiles, address+".pprof")
-	}
+	config.Packet = *fleetPacket
 	process, _, _ := c.spawn(config)
 	return process
 }
 
 func (c *cluster) spawn(config child) (*os.Process, io.Writer, io.Reader) {
+	if *fleetProfiles != "" {
+		config.Profile = filepath.Join(*fleetProfiles, cmp.Or(config.Address, fmt.Sprint("crowd", config.First))+".pprof")
+	}
 	cmd := exec.Command(os.Args[0])
 	cmd.Env = append(os.Environ(), "GOMAXPROCS=2", childEnv+"="+string(must(json.Marshal(config))(c.T)))
 	cmd.Stderr = c.Output()
@@ -114,14 +124,14 @@ func (c *cluster) spawn(config child) (*os.Process, io.Writer, io.Reader) {
 	return cmd.Process, stdin, stdout
 }
 
-// TestScale runs five real managers against many puppets and 200 modules, and
+// TestScale runs five real managers against many puppets and modules, and
 // reports what each phase costs the leader.
 func TestScale(t *testing.T) {
 	if *fleetSize == 0 {
 		t.Skip("it is a measurement; pass -fleet 5000")
 	}
 	c := newCluster(t, 5, lease.DefaultLength)
-	c.memory = 50 * moduleMemory
+	c.memory = int64(*fleetModules/4) * moduleMemory
 	processes := map[string]*os.Process{}
 	for _, address := range c.addresses {
 		processes[address] = c.spawnManager(address)
@@ -141,7 +151,7 @@ func TestScale(t *testing.T) {
 		now, h := c.usage(p), c.health(crowds)
 		t.Logf("%5d machines, %-13s %5.1f s, leader %.2f cores, %4d MiB, %4d sockets, %6.0f B/s a machine; held %v; least lease left %v",
 			*fleetSize, name, seconds, (now.cpu-before[p.Pid].cpu)/seconds, now.memory>>20, now.sockets,
-			float64(now.bytes-before[p.Pid].bytes)/seconds/float64(*fleetSize), h.Hold.Round(100*time.Microsecond),
+			float64(h.Bytes)/seconds/float64(*fleetSize), h.Hold.Round(100*time.Microsecond),
 			min(h.Slack, lease.DefaultLength).Round(time.Millisecond))
 		if h.Slack <= 0 || h.Blind > 0 {
 			t.Errorf("%s: a lease had %v left, and %d orders left a module with no peer", name, h.Slack, h.Blind)
@@ -149,8 +159,8 @@ func TestScale(t *testing.T) {
 		admits = h.Admits
 	}
 	deploy := func(binary string) func() {
-		d := build(200, "")
-		for i := chainLength - 1; i < len(d.Release.Program.Modules); i += 4 * chainLength {
+		d := build(*fleetModules, "")
+		for i := chainLength - 1; i < len(d.Release.Program.Modules); i += len(d.Release.Program.Modules) / 5 {
 			d.Release.Program.Modules[i].Keyed = true
 		}
 		return func() { c.equal(c.deploy(binary, d).State, admin.Done) }
@@ -172,6 +182,9 @@ func TestScale(t *testing.T) {
 		phase("rollout", deploy(fmt.Sprint("b", 2+i)))
 	}
 	phase("steady", func() { time.Sleep(20 * time.Second) })
+	if *fleetProfiles != "" {
+		return // A leader that is killed writes no profile.
+	}
 	outlast("all reconnect", func(*os.Process) {
 		for _, crowd := range crowds {
 			must(fmt.Fprintln(crowd.ask, hangUp))(t)
@@ -184,17 +197,14 @@ func TestScale(t *testing.T) {
 type usage struct {
 	cpu             float64
 	memory, sockets int
-	// bytes counts reads and writes of sockets and files.
-	bytes uint64
 }
 
 func (c *cluster) usage(p *os.Process) usage {
 	proc := must(procfs.NewProc(p.Pid))(c.T)
 	stat := must(proc.Stat())(c.T)
-	transfers, _ := proc.IO() // a dead process has none
 	targets, _ := proc.FileDescriptorTargets()
 	sockets := slices.DeleteFunc(targets, func(target string) bool { return !strings.HasPrefix(target, "socket:") })
-	return usage{stat.CPUTime(), stat.ResidentMemory(), len(sockets), transfers.RChar + transfers.WChar}
+	return usage{stat.CPUTime(), stat.ResidentMemory(), len(sockets)}
 }
 
 // TestManyRollouts shows that rollouts leave nothing behind in a manager.

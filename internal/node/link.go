@@ -81,11 +81,11 @@ func (n *node) session(ctx context.Context, link admin.Link, accepted func()) er
 
 func (n *node) watchOrders(ctx context.Context, conn *rpc.Conn) error {
 	for have := (control.Orders{}); ; {
-		orders, err := control.WatchOrders.Call(ctx, conn, have.Sequence)
+		orders, err := control.NextOrders(ctx, conn, have)
 		if err != nil {
 			return err
 		}
-		have = orders.Over(have)
+		have = orders
 		n.apply(have)
 	}
 }

@@ -1,6 +1,10 @@
 package control
 
-import "github.com/placewell/placewell/internal/transport/rpc"
+import (
+	"context"
+
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
 
 // The rpc services that carry these messages.
 const (
@@ -20,9 +24,24 @@ var (
 	// WatchOrders waits for orders newer than the given sequence, 0 at first. They
 	// leave out what the previous reply on this connection held.
 	WatchOrders = rpc.Op[uint64, Orders](2)
+	// WatchPatches is WatchOrders for a node that gives each reply to Orders.Patched.
+	WatchPatches = rpc.Op[uint64, Orders](9)
 	// SendReport delivers measurements.
 	SendReport = rpc.Op[Report, None](3)
 )
+
+// NextOrders waits for the orders that follow have, which is the zero value at first, and returns them whole.
+func NextOrders(ctx context.Context, leader *rpc.Conn, have Orders) (Orders, error) {
+	watch := WatchOrders
+	if have.Patches {
+		watch = WatchPatches
+	}
+	orders, err := watch.Call(ctx, leader, have.Sequence)
+	if err != nil {
+		return orders, err
+	}
+	return orders.Patched(have)
+}
 
 // A process's calls to its node.
 var (

@@ -36,6 +36,8 @@ type Orders struct {
 	ReportEvery time.Duration
 	// Recall, when it changes, tells the node to renew its lease at once. It is a lease.Recall.
 	Recall uint64 `cbor:",omitempty"`
+	// Patches says that the leader answers WatchPatches.
+	Patches bool `cbor:",omitempty"`
 }
 
 // VersionOrders is what the manager wants of one version on one node.
@@ -57,6 +59,8 @@ type VersionOrders struct {
 	Peers    *Peers
 	Steering *Steering
 	Data     *schema.Policy
+	// Patch is set only in a reply of WatchPatches.
+	Patch *Patch `cbor:",omitempty"`
 }
 
 // Setup is what a process learns from its node once, when it starts.

@@ -110,3 +110,20 @@ func BenchmarkAdmit(b *testing.B) {
 		rights.Admit(50)
 	}
 }
+
+// The simulation shows that the bounds are safe, but hardly ever delays a countdown until the next cut.
+func TestACountdownIsOnlyForTheLatestCut(t *testing.T) {
+	const now = clock.Time(time.Hour)
+	g := NewGrantor(now, Logged{Length: DefaultLength, Serving: 1, Floor: 1})
+	for version := range control.Version(2) {
+		if _, ok := g.Countdown(now, 2+version); ok {
+			t.Errorf("there is a countdown to %d before its cut", 2+version)
+		}
+		g.Schedule(now)
+		g.Cut(2 + version)
+	}
+	_, earlier := g.Countdown(now, 2)
+	if _, latest := g.Countdown(now, 3); earlier || !latest {
+		t.Errorf("a countdown to the earlier cut: %v; to the latest: %v", earlier, latest)
+	}
+}

@@ -11,7 +11,10 @@ const sharedParts = 8
 
 // An encoder encodes orders. The parts that all nodes share, which are most of
 // the bytes, are encoded once.
-type encoder struct{ parts map[any]cbor.RawMessage }
+type encoder struct {
+	parts map[any]cbor.RawMessage
+	differ
+}
 
 // These encode as control.Orders does: each outer field hides the embedded one.
 type (
@@ -25,9 +28,11 @@ type (
 	}
 )
 
-func (e *encoder) encode(orders control.Orders) (cbor.RawMessage, error) {
+func (e *encoder) encode(orders, base control.Orders) (cbor.RawMessage, error) {
 	wire := wireOrders{Orders: orders}
+	wire.Patches = true
 	for _, v := range orders.Versions {
+		e.patch(&v, base.Find(v.Version))
 		release, err := shared(e, v.Release)
 		if err != nil {
 			return nil, err

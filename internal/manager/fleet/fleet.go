@@ -145,7 +145,7 @@ func (f *Fleet) Run(ctx context.Context) {
 	}
 }
 
-// assess marks silent nodes down, and decides whether the picture is partial.
+// assess marks silent nodes down, sends orders that have waited, and decides whether the picture is partial.
 func (f *Fleet) assess(now time.Time) {
 	if f.sorted == nil {
 		f.sorted = slices.SortedFunc(maps.Values(f.nodes), func(a, b *node) int {
@@ -159,6 +159,9 @@ func (f *Fleet) assess(now time.Time) {
 		quiet := now.Sub(n.heard)
 		if quiet > f.lease*2/5 || !n.probed.IsZero() && now.Sub(n.probed) > answerTime {
 			f.setUp(n, false, now)
+		}
+		if n.link != nil {
+			n.link.sendDue(now)
 		}
 		switch {
 		case n.Up:

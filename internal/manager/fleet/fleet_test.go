@@ -121,7 +121,7 @@ func TestNameIsTakenOnlyFromASilentNode(t *testing.T) {
 		if err := f.Connect().Tell(status("a", 2)); err != nil {
 			f.Fatal(err)
 		}
-		if _, err := old.Watch(f.Context(), 0); !errors.Is(err, ErrReplaced) {
+		if _, err := old.Watch(f.Context(), 0, false); !errors.Is(err, ErrReplaced) {
 			f.Fatal(err)
 		}
 		old.Close()
@@ -138,7 +138,7 @@ func TestOrdersAreDeltasUnlessAReplyWasLost(t *testing.T) {
 			f.Snapshot().Nodes[0].Order(orders)
 			f.Snapshot().Nodes[0].Order(orders)
 			var sent control.Orders
-			encoded, err := l.Watch(f.Context(), last)
+			encoded, err := l.Watch(f.Context(), last, false)
 			err = errors.Join(err, cbor.Unmarshal(encoded, &sent))
 			got = append(got, fmt.Sprint(sent.Sequence, sent.Versions[0].Release != nil, err))
 		}

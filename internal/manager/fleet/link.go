@@ -3,7 +3,6 @@ package fleet
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -23,6 +22,9 @@ type Link struct {
 	closed bool
 	// wanted is the latest orders, and sent those that Watch last returned.
 	wanted, sent control.Orders
+	// deferred holds later orders, if any, which wait until due. Ordered is when wanted last changed.
+	deferred     *control.Orders
+	due, ordered time.Time
 	wake         chan struct{}
 }
 
@@ -129,8 +131,8 @@ func (l *Link) Measure(report control.Report) {
 }
 
 // Watch waits for orders later than those with the sequence last, and returns
-// them encoded, without the parts that the node has. One call may wait at a time.
-func (l *Link) Watch(ctx context.Context, last uint64) (cbor.RawMessage, error) {
+// them encoded, without the parts that the node has, and with patches if it takes them. One call may wait at a time.
+func (l *Link) Watch(ctx context.Context, last uint64, patches bool) (cbor.RawMessage, error) {
 	l.Hear()
 	for ctx.Err() == nil {
 		news, err := l.news(last)
@@ -145,7 +147,7 @@ func (l *Link) Watch(ctx context.Context, last uint64) (cbor.RawMessage, error) 
 		}
 		select {
 		case e := <-turn:
-			orders, err := e.encode(l.collect(last))
+			orders, err := e.encode(l.collect(last, patches))
 			turn <- e
 			return orders, err
 		case <-wake:
@@ -164,31 +166,18 @@ func (l *Link) news(last uint64) (bool, error) {
 	return l.wanted.Sequence > last, nil
 }
 
-func (l *Link) collect(last uint64) control.Orders {
+// collect returns the orders to send, and those against which they may be patched.
+func (l *Link) collect(last uint64, patches bool) (orders, base control.Orders) {
 	l.fleet.mu.Lock()
 	defer l.fleet.mu.Unlock()
 	if last != l.sent.Sequence {
 		l.sent = control.Orders{} // the last reply was lost
 	}
-	orders := l.wanted.Since(l.sent)
+	if orders = l.wanted.Since(l.sent); patches {
+		base = l.sent
+	}
 	l.sent = l.wanted
-	return orders
-}
-
-// Order gives a node new orders, if it is still connected and they differ from
-// its last. Their Sequence is ignored.
-func (n Node) Order(orders control.Orders) {
-	l := n.link
-	if l == nil {
-		return
-	}
-	l.fleet.mu.Lock()
-	defer l.fleet.mu.Unlock()
-	if l.wanted.Sequence == 0 || !same(l.wanted, orders) {
-		orders.Sequence = l.wanted.Sequence + 1
-		l.wanted = orders
-		l.signal()
-	}
+	return orders, base
 }
 
 func (l *Link) current() bool { return l.node != nil && l.node.link == l }
@@ -200,18 +189,4 @@ func (l *Link) hear(now time.Time) {
 
 func (l *Link) signal() {
 	sleep.Wake(l.wake)
-}
-
-func same(a, b control.Orders) bool {
-	return a.Stores == b.Stores && a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded && a.Recall == b.Recall &&
-		slices.Equal(a.Managers, b.Managers) && slices.EqualFunc(a.Versions, b.Versions, sameVersion)
-}
-
-func sameVersion(a, b control.VersionOrders) bool {
-	return a.Version == b.Version && a.Stage == b.Stage && a.Check == b.Check &&
-		a.Release == b.Release && a.Routes == b.Routes && a.Peers == b.Peers && a.Steering == b.Steering && a.Data == b.Data &&
-		slices.Equal(a.Sources, b.Sources) && slices.Equal(a.Sweep, b.Sweep) && slices.Equal(a.Replace, b.Replace) &&
-		slices.EqualFunc(a.Slots, b.Slots, func(a, b control.Slot) bool {
-			return a.Name == b.Name && a.Shape == b.Shape && slices.Equal(a.Modules, b.Modules)
-		})
 }

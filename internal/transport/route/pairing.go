@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"math"
+	"reflect"
 	"slices"
 
 	"github.com/placewell/placewell/internal/cluster/control"
@@ -117,10 +118,16 @@ func (d *Directory) Steering(machine string) *control.Steering {
 			}
 		}
 	}
-	if old := d.steered[machine]; old != nil && old.Shed == s.Shed && maps.Equal(old.Owners, s.Owners) &&
+	if old := d.steered[machine]; old != nil && old.Shed == s.Shed && sameMap(old.Owners, s.Owners) &&
 		slices.EqualFunc(old.Partners, s.Partners, slices.Equal) {
 		return old
 	}
 	d.steered[machine] = s
 	return s
+}
+
+// sameMap compares by identity, which pairAll keeps while the contents stay. Comparing those
+// for every machine would cost the square of the fleet's size.
+func sameMap(a, b map[string]float32) bool {
+	return reflect.ValueOf(a).UnsafePointer() == reflect.ValueOf(b).UnsafePointer()
 }

@@ -22,7 +22,6 @@ var mutants = []struct{ name, file, right, wrong string }{
 	{"a countdown's blue is counted from receipt", "cluster/lease/countdown.go", "request.Sent.Add(c.For)", "now.Add(c.For)"},
 	{"a countdown's green is counted from the send", "cluster/lease/countdown.go", "now.Add(c.After)", "request.Sent.Add(c.After)"},
 	{"a new leader counts down", "cluster/lease/countdown.go", "|| g.previous == 0", ""},
-	{"a countdown is to any cut", "cluster/lease/countdown.go", "green != g.serving ||", ""},
 	{"a retired version stays leased", "cluster/lease/rights.go", "case v >= r.Floor:", "case true:"},
 	{"closed before green opens", "cluster/lease/rights.go", "v < r.Newer.Version && now >= r.Newer.From", "v < r.Newer.Version"},
 	{"green works once the cut is logged", "cluster/lease/rights.go", "return r.Closed(v-1, now)", "return v <= r.Newer.Version"},

@@ -1,0 +1,77 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+// A node's orders keep a gap that grows with the fleet. Each machine that starts or stops a module
+// changes many others' orders, so without one the messages would grow with the square of its size.
+// A step of a rollout never waits, and so the gap after a cut is logged leaves the leader free to time it.
+const (
+	gapPerMachine = 600 * time.Microsecond
+	longestGap    = 700 * time.Millisecond
+	// Advice, on which no request depends, waits for adviceGaps gaps.
+	adviceGaps = 3
+)
+
+// Order gives a node new orders, if it is still connected and they differ from
+// its last. Their Sequence is ignored.
+func (n Node) Order(orders control.Orders) {
+	l := n.link
+	if l == nil {
+		return
+	}
+	l.fleet.mu.Lock()
+	defer l.fleet.mu.Unlock()
+	gap := min(time.Duration(len(l.fleet.nodes))*gapPerMachine, longestGap)
+	switch l.deferred = nil; {
+	case l.wanted.Sequence == 0 || l.wanted.Recall != orders.Recall || !slices.EqualFunc(l.wanted.Versions, orders.Versions, sameStage):
+		gap = 0
+	case same(l.wanted, orders, sameVersion):
+		return
+	case same(l.wanted, orders, sameButForAdvice):
+		gap *= adviceGaps
+	}
+	if gap < tick { // Only the fleet's tick ends a wait.
+		gap = 0
+	}
+	l.deferred, l.due = &orders, l.ordered.Add(gap)
+	l.sendDue(time.Now())
+}
+
+// sendDue hands Watch the latest orders, once their time has come.
+func (l *Link) sendDue(now time.Time) {
+	if l.deferred != nil && !now.Before(l.due) {
+		l.deferred.Sequence = l.wanted.Sequence + 1
+		l.wanted, l.deferred, l.ordered = *l.deferred, nil, now
+		l.signal()
+	}
+}
+
+func sameStage(a, b control.VersionOrders) bool { return a.Version == b.Version && a.Stage == b.Stage }
+
+// sameButForAdvice ignores how calls are shared among the same peers, and where those
+// of a version that has yet to serve would go.
+func sameButForAdvice(a, b control.VersionOrders) bool {
+	if a.Steering = b.Steering; a.Stage == control.Starting && a.Peers != nil {
+		a.Routes, a.Peers = b.Routes, b.Peers
+	}
+	return sameVersion(a, b)
+}
+
+func same(a, b control.Orders, versions func(a, b control.VersionOrders) bool) bool {
+	return a.Stores == b.Stores && a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded && a.Recall == b.Recall &&
+		slices.Equal(a.Managers, b.Managers) && slices.EqualFunc(a.Versions, b.Versions, versions)
+}
+
+func sameVersion(a, b control.VersionOrders) bool {
+	return a.Version == b.Version && a.Stage == b.Stage && a.Check == b.Check &&
+		a.Release == b.Release && a.Routes == b.Routes && a.Peers == b.Peers && a.Steering == b.Steering && a.Data == b.Data &&
+		slices.Equal(a.Sources, b.Sources) && slices.Equal(a.Sweep, b.Sweep) && slices.Equal(a.Replace, b.Replace) &&
+		slices.EqualFunc(a.Slots, b.Slots, func(a, b control.Slot) bool {
+			return a.Name == b.Name && a.Shape == b.Shape && slices.Equal(a.Modules, b.Modules)
+		})
+}
