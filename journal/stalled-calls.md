@@ -22,7 +22,8 @@ it began counts itself off. What is left a timeout later has leaked. One mark at
 That kept a stuck process for 13.5 s with a timeout of 4 s, because its handlers were not yet known to have leaked. So all edges are marked again when a diversion begins.
 
 A run is blamed only if it waits for nothing: no local call, remote call, table operation, upload or streamed response. That costs two atomic additions
-for each remote call and table operation, and for a local call three loads ([figures](recursion.md#depth)). A census is taken five times a second.
+for each remote call and table operation, and for a local call three loads ([figures](recursion.md#depth)). A census is taken five times a second. For 300 edges it took 114 µs and made 115 KB of garbage
+until it kept its maps, and now takes 34 µs and makes none (`BenchmarkTake`).
 
 ## Evidence for each remedy
 
@@ -56,6 +57,12 @@ reached the process took up to 14 s.
 
 If only some calls spin, the rest go on finishing, ever more slowly, and the history would learn to expect that. So this rule uses the age of the oldest call, and the
 patience from before the spinning began. With one call in five spinning, the last request that failed was sent after 1.4 s.
+
+## Leaks at full speed
+
+One gateway of three was sent a route in which one handler in five never returned, with the default timeout of 30 s, for 110 s. 32,847 handlers leaked, and the
+three processes were replaced in turn. None of 5,520 requests to another route of the same module failed, and the slowest took 28 ms. Before the gateway
+limited each route's share, 1,385 of 5,518 failed: calls that are not yet overdue fill a gateway before any is known to have leaked.
 
 ## Left as it is
 

@@ -5,7 +5,9 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -230,5 +232,11 @@ func TestRunawayRecursionAndAFailingJobAreNamed(t *testing.T) {
 		return slices.ContainsFunc(r.notices("job_failing"), func(n notice.Notice) bool {
 			return n.Module == "pricing" && n.Job == "reprice" && strings.Contains(n.Text, "told to fail")
 		})
+	})
+	must.Eventually(t, "the leader's metrics show it", func() bool {
+		response, err := client.Get("http://" + r.Managers[0].Metrics + "/metrics")
+		must.Pass(t, err)
+		defer response.Body.Close()
+		return regexp.MustCompile(`placewell_fleet_conditions\{.*kind="job_failing".*\} [1-9]`).Match(must.Have(io.ReadAll(response.Body))(t))
 	})
 }
