@@ -98,3 +98,22 @@ A profile at 100 machines put a third of the CPU in TLS handshakes, and routers 
 
 Not all of that is the change's. The host had less other work (a load average of 41 at the start, and 142 at the peak), and the planner and the transport had
 changed too. Starting green on 300 machines at once is still too much for 32 cores: bookings took up to 1.6 s meanwhile.
+
+## Orders that grew with the square of the fleet
+
+`TestScale` had no keyed module, and its machines all reported the same CPU. It also read its bytes from `/proc`, which no longer counted the transport's system calls. With those repaired, 600 machines each exchanged
+50 to 96 kB/s with the leader while 200 modules were regrouped or rolled out. Every replica that started changed a list that went whole to all 600, and so did every owner's weight.
+
+We guessed that those two were most of it, and sent them as patches, with a gap only between changes of weights and of green's peers. With 200 modules that hardly showed: a count by part found that the routes, 4 to 26 kB, were resent one to three times a second. What helped more was a gap between all
+a node's orders, which merges changes of every kind. With 45 modules, bytes a second for each machine:
+
+| | in a rollout, ten each | the rollout |
+| --- | --- | --- |
+| whole orders, at once | 35 to 46 kB | 1.5 to 2.2 s |
+| patches, and a gap for advice | 26 to 39 kB (six rollouts) | 1.5 to 2.0 s |
+| patches, and a gap for all (kept) | 16 to 18 kB; in another run, 11 to 31 kB | 2.4 to 3.1 s; 2.1 to 5.2 s |
+
+The test's modules start at once, so its rollouts have far fewer changes than real ones, and the gaps' cost, about a second, is most of their length. A stage or a recall never waits. So the orders that follow the logged cut start a
+gap, and no others compete with the countdown. A fleet under 28 machines has no gaps.
+
+**Left.** The routes are still sent whole. They do not grow with the fleet, and the gap bounds how often they go.

@@ -154,3 +154,41 @@ right to green begins, and by then every right to blue has ended. Requests that 
 
 A new leader sends no orders until every machine has reconnected, or 3 s after the first did and 1 s after the last.
 Until then nodes keep the orders that they have. It does the same if most machines vanish at once.
+
+## Followers count down
+
+**Problem.** On 600 real machines the hold reached 86 ms. The hold is about the time in which one leader can answer every gateway once, and in the simulation 70 µs a packet gives 74 ms.
+
+**The change.** Once the cut has committed, a gateway that has heard so asks only for a *countdown*. That states an instant which no later leader can change, so it needs no quorum round. It names no
+holder, so a follower can answer a whole batch with one reading of the leader's clock, provided that the reading comes after the batch's requests. The follower does no arithmetic. Passing on bounds of its own
+would apply the margin for drift twice, and double the hold. The leader records, with the first whole grant, that the holder may admit to blue until the instant, so the drain's proof is unchanged.
+
+Simulated, 600 gateways, the median of three or five cuts, in ms:
+
+| | 10 µs a packet | 40 µs | 70 µs | no cost, 1% delayed |
+| --- | --- | --- | --- | --- |
+| as it was | 11 | 42 | 73 | 7 |
+| countdowns, from the leader alone | 10 | 36 | 71 | 5 |
+| 2 followers | 8 | 25 | 43 | 8 |
+| **4 followers** | 7 | 16 | 26 | 8 |
+| 6 followers | 7 | 12 | 20 | 8 |
+| 4, each waiting for its last round before the next | 6 | 16 | 25 | 83 |
+| 4, and stop asking at a gap of 12 ms ([patch](patches/countdown-backoff.patch)) | 12 | 12 | 25 | 13 |
+| 4, one last request aimed at a random slot ([patch](patches/countdown-slots.patch)) | 16 | 17 | 20 | 25 |
+| the same, where a request is repeated at the leader after 6 ms and not 12 | 12 | 16 | 120 | 15 |
+
+The first row and the last column have clocks up to 10% off, and the others true clocks. We expected most from slots, since evenly spread requests would need only 0.4 of a round. They gain only at the one speed for which they
+are tuned. Backing off gained nothing. The last row is why a repeated request goes to the next follower and never to the leader, for whom every follower waits.
+
+Real processes (`TestScale`, five managers, ten cuts, the longest that any gateway was closed, in ms). Everything shared three cores of a busy host. `-fleet-packet` makes each manager's reads and writes take turns:
+
+| | without countdowns | with |
+| --- | --- | --- |
+| 200 gateways, 120 µs a packet | 52 to 97, median 58 | 23 to 29, median 26 |
+| 200 gateways, no cost | 9 to 29, median 20 | 16 to 28, median 22 |
+| 600 gateways, no cost | 35 to 60, median 44 | 46 to 282, median 61 |
+
+The last row is a loss. There one process plays all the gateways, and its replies queued for 80 to 200 ms in the last 50 ms; followers on the same three cores add work and no capacity. So the gain rests on managers
+having machines of their own, and it has not been measured on 600 real ones. With three managers, or packets over 50 µs, the goal of 20 ms is still missed.
+
+Five of six mutants of the countdown are caught within 26 seeds. The sixth, an answer about a later cut, survived 20,000, and has a test of its own.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,6 +66,35 @@ func TestANodeAndTheOperatorReachOnlyAFollower(t *testing.T) {
 	must.Pass(t, heal())
 	must.Eventually(t, "both go direct again", func() bool { return len(r.noticed("leader_unreachable")) == 0 })
 	stop()
+}
+
+// The follower that carries a node's tunnel freezes, and the other must take over.
+func TestATunnelMovesToAnotherFollower(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, local.Options{Managers: 3, Machines: 3})
+	leader := r.leadingManager()
+	stop := r.keepAsking()
+	heal := must.Have(network.Cut(ips(leader), ips(r.Machines[0])))(t)
+	carrier := func() *local.Member {
+		for _, n := range r.status().Notices {
+			for _, m := range r.Managers {
+				if n.Kind == "leader_unreachable" && strings.Contains(n.Text, m.Address) {
+					return m
+				}
+			}
+		}
+		return nil
+	}
+	must.Eventually(t, "the node has a tunnel", func() bool { return carrier() != nil })
+	first := carrier()
+	first.Pause()
+	time.Sleep(lease.DefaultLength + time.Second)
+	if second := carrier(); second == nil || second == first {
+		t.Errorf("the tunnel has not left %s", first.Name)
+	}
+	first.Resume()
+	stop()
+	must.Pass(t, heal())
 }
 
 // The leader reaches only its peers. A rollout needs the store, so it must also give way.
