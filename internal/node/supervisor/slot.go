@@ -12,6 +12,9 @@ import (
 const (
 	firstBackoff   = 50 * time.Millisecond
 	longestBackoff = 5 * time.Second
+	// A process that got as far as serving waits at most servedBackoff. One bad request may
+	// have ended it, and the others wait only a few seconds for a replica.
+	servedBackoff = 400 * time.Millisecond
 	// A process that has run for steadyAfter is restarted without a wait again.
 	steadyAfter = 30 * time.Second
 )
@@ -28,6 +31,8 @@ type slot struct {
 	// lastExit describes the latest of those.
 	lastExit *control.Exit
 	problem  string
+	// served is set if the process that has just exited was ready.
+	served bool
 	// replacing is set from the order to replace the process until its successor is ready.
 	replacing bool
 	// reassigned holds a token when the slot's modules have changed, which may have cured it.
@@ -60,7 +65,11 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, version func() c
 			continue
 		}
 		slog.Error("a process has crashed", "version", version(), "slot", sl.name, "cause", err)
-		s.change(func() { sl.crashes, sl.problem = sl.crashes+1, err.Error() })
+		s.change(func() {
+			if sl.crashes, sl.problem = sl.crashes+1, err.Error(); sl.served {
+				backoff, sl.served = min(backoff, servedBackoff), false
+			}
+		})
 		if time.Since(began) > steadyAfter {
 			backoff = firstBackoff
 		}
@@ -87,6 +96,7 @@ func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary st
 	exited()
 	s.change(func() {
 		s.exitedCPU += p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
+		sl.served = !p.replaced && sl.ready()
 		if sl.process = nil; p.replaced {
 			err = nil
 		} else if p.cmd.ProcessState.ExitCode() > 0 && sl.ctx.Err() == nil {
