@@ -90,6 +90,9 @@ func (p *Planner) readFleet(machines []Machine, controls Controls) bool {
 			m.info, m.Zone, m.Memory, m.Draining = in.Machine, in.Zone, moduleMemory(in.Machine), in.Draining
 			changed = true
 		}
+		if !m.known && p.resumed && !p.placed {
+			m.Aim(m.Occupied.And(p.earlier[m.Name].Or(p.unsized)))
+		}
 		if !m.known {
 			// What it already runs may be in use, so it is taken as it is.
 			m.known, m.Held, m.Serving = true, m.Running.Or(m.Occupied.And(m.Want)), m.Running

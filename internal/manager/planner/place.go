@@ -48,7 +48,7 @@ func (p *Planner) takeOver() bool {
 	for _, m := range p.members {
 		running = running.Or(m.Running.Minus(m.Want))
 	}
-	if running != p.rules.Everything() || p.starts != (Starts{}) {
+	if running != p.rules.Everything() || p.starts != (Starts{}) || p.resumed {
 		return false
 	}
 	for _, m := range p.members {
@@ -94,6 +94,7 @@ func (p *Planner) placeFirst() {
 			start = best
 		}
 	}
+	p.revision++
 	p.placed, p.informed, p.earlier = true, p.profile.Informed(), nil
 	p.adopt(move.Assign(&p.rules, movable(p.members), start), initial, 1)
 }

@@ -77,6 +77,8 @@ type Planner struct {
 	// earlier is the layout that another version or leader had, by machine.
 	earlier  map[string]layout.Set
 	restored []KindState
+	// resumed is set if another leader had begun to measure this version, and had made no layout.
+	resumed bool
 	// speeds is what that one had measured, by machine.
 	speeds map[string]float64
 

@@ -1,6 +1,9 @@
 package planner
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/planner/layout"
 	"github.com/placewell/placewell/internal/manager/planner/profile"
@@ -18,6 +21,10 @@ type State struct {
 	Modules []ModuleState
 	// Kinds is the layout. It is empty until there is one.
 	Kinds []KindState
+	// Unplaced says that there has been none, whatever the machines run. Inherited is then
+	// the layout of the version before, which the first one starts from.
+	Unplaced  bool        `cbor:",omitempty" json:",omitempty"`
+	Inherited []KindState `cbor:",omitempty" json:",omitempty"`
 	// Informed is set if the layout was chosen for measured traffic.
 	Informed bool
 	Profile  profile.Saved
@@ -71,6 +78,12 @@ func (p *Planner) State() *State {
 			record(m.Name, m.former)
 		}
 	}
+	if !p.placed {
+		for _, name := range slices.Sorted(maps.Keys(p.earlier)) {
+			record(name, p.earlier[name])
+		}
+		s.Unplaced, s.Inherited, s.Kinds = true, s.Kinds, nil
+	}
 	// A planner that has taken no Step still holds the layout that it was given.
 	if p.placed && p.all == nil {
 		s.Kinds = p.restored
@@ -109,7 +122,7 @@ func (p *Planner) load(s *State) {
 	}
 	same := s.Version == p.version
 	p.profile.Load(s.Profile)
-	p.informed, p.speeds = s.Informed, s.Speeds
+	p.informed, p.speeds, p.resumed = s.Informed, s.Speeds, same && s.Unplaced
 	now := make([]int, len(s.Modules))
 	for old, saved := range s.Modules {
 		if now[old] = p.moduleNamed(saved.Name); now[old] < 0 {
@@ -127,7 +140,7 @@ func (p *Planner) load(s *State) {
 	}
 	p.setDoubt(max(s.Doubt, rounding))
 	p.earlier = map[string]layout.Set{}
-	for _, kind := range s.Kinds {
+	for _, kind := range slices.Concat(s.Kinds, s.Inherited) {
 		var modules layout.Set
 		for _, old := range kind.Modules {
 			if old >= 0 && old < len(now) && now[old] >= 0 {

@@ -54,6 +54,8 @@ type Cluster struct {
 	Staggered bool
 	// Steered sends each route only to the gateways that keep most of it, if there are any.
 	Steered bool
+	// Leaderless leaves the machines to go on with the last plan.
+	Leaderless bool
 	// MayLose excuses modules that nothing serves, as after a fault.
 	MayLose bool
 
@@ -179,7 +181,9 @@ func bytes(mib float64) int64 { return int64(mib * (1 << 20)) }
 func (c *Cluster) Run(d time.Duration) {
 	for end := c.Now.Add(d); c.Now < end; {
 		c.Now = c.Now.Add(Tick)
-		c.Plan, _ = c.Planner.Step(c.Now, c.Present(), c.Controls)
+		if !c.Leaderless {
+			c.Plan, _ = c.Planner.Step(c.Now, c.Present(), c.Controls)
+		}
 		if ready, _ := c.Planner.Ready(); ready && c.ReadyAt == 0 {
 			c.ReadyAt = c.Now
 		}
