@@ -109,7 +109,7 @@ func (l *line) shed(now clock.Time) { l.shedding, l.shedsUntil = true, now.Add(b
 func (l *line) observe(now clock.Time, t *Ticket, queued, timeout time.Duration) {
 	if l.flight.hear(t, queued-l.window.usual) {
 		l.window.ended = tally{start: now.Add(-period)} // only this news counts, and at once
-		l.probe.lastOutage = now
+		l.probe.outages.last = now
 	}
 	s := sample{ahead: t.ahead, rate: t.rate, queued: queued, work: max(now.Sub(t.since)-queued, 0)}
 	l.probe.observe(now, s, &l.window, l.shedding && l.waiting.len() > 0)

@@ -13,6 +13,8 @@ const (
 	probeGain = 1.25
 	// probeHeadroom is the multiple of its first delay for which a probe has room, at the best rate so far.
 	probeHeadroom = 1.5
+	// probeLife is how long a probe has to end the refusals.
+	probeLife = 15 * time.Second
 	// With no outage, a line sheds for between these before it probes: twice as long after each failure.
 	firstProbePause, longestProbePause = 30 * time.Second, 4 * time.Minute
 )
@@ -22,7 +24,7 @@ const (
 // A line must not go on refusing what the cluster can carry. But to one gateway a standing queue
 // and a slow disk look the same, and a line that sheds against the second never stops. Only an
 // experiment tells them apart, so the line admits more than its usual rate. It keeps each rise in the rate
-// that leaves the delay as it was, and gives up when most requests meet a longQueue.
+// that leaves the delay as it was, and gives up when most requests meet a longQueue, or the refusals go on.
 //
 // The experiment lengthens a real queue for seconds, and takes from other gateways meanwhile. So it is made
 // only with a reason to doubt the shedding: after an outage, or seldom, if less than the usual rate is served.
@@ -32,11 +34,10 @@ type probe struct {
 	delay time.Duration // when the probe began
 	since clock.Time    // when it began or ended. Requests from before that say nothing about it
 
-	lastOutage clock.Time // when a request that an outage held came back; 0 once a probe has followed
-	lastPrompt clock.Time // when the last request began that met no longQueue
-	lastEnd    clock.Time
-	pause      time.Duration
-	notBefore  clock.Time
+	outages        outages    // the last is forgotten once a probe has followed it
+	followedOutage clock.Time // the last that was seen while the line refused
+	pause          time.Duration
+	notBefore      clock.Time
 
 	// The requests that have ended in this interval: those that met a longQueue, and the others.
 	late   int
@@ -56,22 +57,15 @@ func (p *probe) limit(w *window) float64 {
 
 // observe learns from a request that has ended. Refusing says that the line sheds, and has waiters.
 func (p *probe) observe(now clock.Time, s sample, w *window, refusing bool) {
-	began, late := now.Add(-s.queued-s.work), s.queued > w.usual+longQueue
-	if !late {
-		p.lastPrompt = max(p.lastPrompt, began)
-	}
-	// A queue moves steadily and in order. What held up this request did not.
-	if s.queued > w.usual+outage && (began < p.lastPrompt || now.Sub(p.lastEnd) > outage) {
-		p.lastOutage = now
-	}
-	p.lastEnd = now
+	began := now.Add(-s.queued - s.work)
+	p.outages.observe(now, began, s.queued-w.usual)
 	switch {
 	case !w.limited(now):
-		*p = probe{lastOutage: p.lastOutage, lastPrompt: p.lastPrompt, lastEnd: now, prompt: tally{start: now}}
+		*p = probe{outages: p.outages, prompt: tally{start: now}}
 		return
 	case began < p.since:
 		return
-	case late:
+	case s.queued > w.usual+longQueue:
 		p.late++
 	default:
 		p.prompt.count, p.prompt.queued = p.prompt.count+1, p.prompt.queued+s.queued
@@ -88,26 +82,33 @@ func (p *probe) endInterval(now clock.Time, w *window, refusing bool) {
 	if p.pause == 0 {
 		p.pause, p.notBefore = firstProbePause, now.Add(firstProbePause)
 	}
-	if p.late > p.prompt.count {
-		if p.rate > 0 {
-			p.pause = min(2*p.pause, longestProbePause)
-			p.rate, p.since, p.notBefore = 0, now, now.Add(p.pause)
-		}
+	mostlyLate := p.late > p.prompt.count
+	if p.rate > 0 && (mostlyLate || refusing && now.Sub(p.since) > probeLife) {
+		p.pause = min(2*p.pause, longestProbePause)
+		p.rate, p.since, p.notBefore = 0, now, now.Add(p.pause)
+	}
+	if mostlyLate {
 		return
 	}
 	delay := p.prompt.queued / time.Duration(p.prompt.count)
-	afterOutage := p.lastOutage != 0 && now.Sub(p.lastOutage) < firstProbePause
-	starved := now >= p.notBefore && (p.served+byChance(p.served))/p.seconds < 0.9*w.rate
-	switch {
-	case refusing && (afterOutage || starved && p.rate == 0):
+	if p.rate > 0 && delay < p.delay*5/4 {
+		p.rate = max(p.rate, count/seconds)
+	}
+	if !refusing {
+		return
+	}
+	afterOutage := p.outages.last != 0 && now.Sub(p.outages.last) < firstProbePause
+	if afterOutage {
+		if p.followedOutage == 0 || now.Sub(p.followedOutage) > firstProbePause {
+			p.pause, p.notBefore = time.Second, now // a new outage. Its backlog may be a real queue, but not for long
+		}
+		p.followedOutage = p.outages.last
+	}
+	starved := (p.served+byChance(p.served))/p.seconds < 0.9*w.rate
+	if now >= p.notBefore && (afterOutage || starved && p.rate == 0) {
 		if p.rate == 0 {
 			p.since = now
 		}
-		if afterOutage {
-			p.pause = time.Second // its backlog may well be a real queue, but not for long
-		}
-		p.rate, p.delay, p.lastOutage = max(p.rate, probeGain*w.rate), delay, 0
-	case p.rate > 0 && delay < p.delay*5/4:
-		p.rate = max(p.rate, count/seconds)
+		p.rate, p.delay, p.outages.last = max(p.rate, probeGain*w.rate), delay, 0
 	}
 }

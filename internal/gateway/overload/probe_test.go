@@ -60,3 +60,17 @@ func TestProbesSeldomLengthenARealQueue(t *testing.T) {
 		}
 	}
 }
+
+// A frozen replica or a handler that hangs is no reason to doubt an overload.
+func TestAFewStuckRequestsStartNoProbe(t *testing.T) {
+	t.Parallel()
+	for _, usual := range []float64{0.7, 1} {
+		s := scenario{
+			capacity: 1000, gateways: 4, hops: 2, slow: 0.02, load: during(0, 8, usual, 2), speed: always(1),
+			lost: during(8, 999, 5, 0), spared: 0.98,
+		}
+		if p80 := sum(s.run(0, 70)[20:66]).percentile(80); p80 > goal.p50 {
+			t.Errorf("after a load of %v, p80 is %v", usual, p80)
+		}
+	}
+}
