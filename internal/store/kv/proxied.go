@@ -29,11 +29,14 @@ func (c *Client) UseProxy(address string) {
 
 // askProxy returns once the search has ended, or the link must connect by itself.
 func (s *search) askProxy() {
-	for a := (attempts{ctx: s.ctx, closed: s.ctx}); !s.direct.Load(); {
+	a := attempts{ctx: s.ctx, closed: s.ctx}
+	for failed := false; !s.direct.Load(); {
 		conn, r, err := s.client.proxy.resolve(s.client.ctx, destination{Generation: s.generation, Shard: s.shard})
 		switch {
 		case err != nil:
-			s.direct.Store(true)
+			// One failure proves little, since a starting version is itself stopped for long spells.
+			s.direct.CompareAndSwap(false, failed)
+			failed = true
 		case r.Problem == "":
 			s.adopt(&path{conn: conn, prefix: r.Destination.append(nil), description: r.Description})
 			return

@@ -165,7 +165,11 @@ func TestServersTakeTurns(t *testing.T) {
 			running.Go(func() {
 				for range each {
 					_, read := counter(t.Context(), e)
-					if err := errors.Join(read, increment(t.Context(), e)); err != nil {
+					written := increment(t.Context(), e)
+					for hasCode(written, lockTimeout) { // Another's commit has met a slow disk, and this one wrote nothing.
+						written = increment(t.Context(), e)
+					}
+					if err := errors.Join(read, written); err != nil {
 						t.Error(err)
 					}
 				}
