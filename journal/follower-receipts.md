@@ -100,7 +100,7 @@ The leader gathers writes into a batch, and the batch is synced on a majority be
 
 | shard | who answers | round trips |
 | --- | --- | --- |
-| three embedded servers, if the write is applied and its process sends the shard over 25 writes a second | the follower that completes the majority | 1.5 |
+| three embedded servers, if the write is applied and its process sends the shard [over 80 writes a second](store-links.md) on a connection of its own | the follower that completes the majority | 1.5 |
 | any other case on the embedded engine | the leader | 2 |
 
 A busy process keeps one more connection to each of the three servers, on which the follower sends it a *receipt*. The leader's own

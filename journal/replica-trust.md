@@ -147,7 +147,7 @@ acknowledgements count in no quorum. It becomes *trusted* in one of two ways.
    check. Then every member confirms, in the same incarnation. Each is trusted once it holds the winner's log. A manager
    fetches missing binaries afterwards.
 
-A leader sends a heartbeat every 100 ms. A follower stands by a silent leader for 700 ms, and an election needs a majority
+A leader sends a heartbeat every 100 ms. A follower stands by a silent leader for 700 ms ([350 in a shard](store-reachability.md#frozen)), and an election needs a majority
 that has lost it too, so one slow or cut-off member starts none. Safety depends on no clock.
 
 `internal/replica/consensus` has no clock, socket or disk. Its tests drive it through loss, delay, reordering, duplication,
