@@ -50,6 +50,7 @@ func (h *Host) conduct(ctx context.Context, trouble error) (*report.Report, erro
 		return nil, errors.Join(trouble, err)
 	}
 	defer c.hub.server.Close()
+	go c.hub.watch(running)
 	var attending sync.WaitGroup
 	attending.Go(func() { _ = h.attend(ctx, trouble) }) // whatever it meets, the hub hears
 	r, err := c.run(running)
