@@ -21,7 +21,19 @@ func TestAVersionThatStartsUnderTwoLeadersKeepsTheLayout(t *testing.T) {
 	t.Parallel()
 	c := settled(t, 40)
 	blue, layout := throughLog(t, c.Planner.State()), placement(c)
-	c.Touch, c.Controls.Rollout = 0.006, true
+	// Some machine is full to the last byte, and the next version measures a little larger.
+	var fullest int64
+	for _, m := range c.Machines {
+		var held int64
+		for i := range m.Processes {
+			held += m.Processes[i].Held()
+		}
+		fullest = max(fullest, held)
+	}
+	for _, m := range c.Machines {
+		m.ModuleMemory = fullest
+	}
+	c.Touch, c.Overcount, c.Controls.Rollout = 0.006, 100<<10, true
 	for lostAt := time.Second / 2; lostAt < 20*time.Second; lostAt += 3 * time.Second / 2 {
 		c.Deploy(c.Workload, blue)
 		c.Run(time.Second / 4)
@@ -47,7 +59,7 @@ func TestAVersionThatStartsUnderTwoLeadersKeepsTheLayout(t *testing.T) {
 func TestAFirstDeployUnderTwoLeadersIsPlacedForItsSavedTraffic(t *testing.T) {
 	t.Parallel()
 	file := saveTraffic(t, newCluster(larkspur(t), 12, 1))
-	for lostAt := time.Second; lostAt < 8*time.Second; lostAt += time.Second {
+	for lostAt := simulate.Tick; lostAt < 8*time.Second; lostAt *= 2 {
 		c := newCluster(larkspur(t), 60, 1)
 		must.Pass(t, c.Planner.Assume(file))
 		logged := throughLog(t, c.Planner.State())
