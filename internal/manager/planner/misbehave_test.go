@@ -201,3 +201,17 @@ func TestRoomIsMadeForACacheButNotForALeak(t *testing.T) {
 		t.Errorf("the last machine runs %v: %v", f.plan.Slots["n0"], f.Problem())
 	}
 }
+
+func TestAVersionWithALargerModuleIsPlacedForItsTrafficBeforeItsCut(t *testing.T) {
+	t.Parallel()
+	c := newCluster(larkspur(t), 60, 1)
+	c.Planner.ScaleEffort(1)
+	c.Rate *= 0.3
+	blue, next := serve(t, c, 90*time.Second).Last, larkspur(t)
+	next.Modules[moduleIndex(c, "pricing")].MemoryMiB += 60
+	c.Deploy(next, c.Planner.State())
+	c.Controls.Rollout, c.Touch = true, 0
+	if serve(t, c, 5*time.Second); c.Last.Remote[0] > blue.Remote[0]+1 || c.Last.Busiest > 1.3 {
+		t.Errorf("it went from %+v to %+v", blue, c.Last)
+	}
+}

@@ -83,7 +83,9 @@ func (p *Planner) placeFirst() {
 		}
 		return
 	}
-	if !p.informed || p.rules.Check(p.wanted()) != nil {
+	// What a machine had to leave out, as when a module has grown, was not chosen for the traffic.
+	trimmed := slices.ContainsFunc(p.members, func(m *machine) bool { return !p.rules.Fits(m.Class, m.former) })
+	if !p.informed || trimmed || p.rules.Check(p.wanted()) != nil {
 		model := p.model()
 		best := search.Improve(model, search.Goal{
 			Current: start, ChangePrice: changePrice(model, start, longHorizon), Effort: p.review.effort,
