@@ -4,8 +4,10 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -52,6 +54,8 @@ func adviseHeap(size int64) {
 		step := make([]byte, growthStep)
 		steps = append(steps, step)
 		_ = unix.Madvise(step, unix.MADV_HUGEPAGE) // small pages will do
+		unused.steps = append(unused.steps, uintptr(unsafe.Pointer(&step[0])))
 	}
+	slices.Sort(unused.steps)
 	runtime.KeepAlive(steps)
 }

@@ -1,6 +1,7 @@
 package garbage
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
@@ -56,8 +57,17 @@ func TestOnlyALargeHeapGetsHugePages(t *testing.T) {
 	if Expect(leastHuge); resident() > before+64<<20 {
 		t.Errorf("the advice made %d bytes resident", resident()-before)
 	}
-	if !mayBeHuge(make([]byte, leastHuge)) {
+	before = resident()
+	if Prefault(t.Context(), leastHuge); resident() < before+leastHuge*3/4 {
+		t.Errorf("only %d bytes were prefaulted", resident()-before)
+	}
+	before = resident()
+	large := bytes.Repeat([]byte{1}, leastHuge)
+	if !mayBeHuge(large) {
 		t.Error("a large heap has no huge pages")
+	}
+	if resident() > before+leastHuge/4 {
+		t.Errorf("the heap did not use the prefaulted pages, and took %d bytes more", resident()-before)
 	}
 	runtime.KeepAlive(small)
 }

@@ -61,6 +61,10 @@ type Host struct {
 	mu      sync.Mutex
 	modules []module
 	order   []int // the wanted modules
+	// heap is what they are likely to hold. Once a module has stopped the heap has holes, and
+	// nobody can tell which pages the next will use.
+	heap  int64
+	holes bool
 	// gentle is done once the process may be serving.
 	gentle context.Context
 	hurry  context.CancelFunc
@@ -124,7 +128,7 @@ func (h *Host) Want(slot control.Slot, gentle bool) {
 		h.hurry()
 	}
 	h.change(func() {
-		h.order = nil
+		h.order, h.heap = nil, slot.Heap
 		for i, index := range slot.Modules {
 			if index < 0 || index >= len(h.modules) {
 				continue
@@ -144,7 +148,7 @@ func (h *Host) Want(slot control.Slot, gentle bool) {
 			}
 			m.problem, m.retry, m.resting = nil, 0, nil
 			if m.phase != absent {
-				m.phase = stopping
+				m.phase, h.holes = stopping, true
 				m.dismiss()
 			}
 		}
@@ -267,9 +271,12 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 	for _, wanted := range h.order {
 		heap += h.modules[wanted].size
 	}
+	likely, holes := h.heap, h.holes
 	h.mu.Unlock()
 	if h.config.OwnsProcess {
-		garbage.Expect(heap)
+		if garbage.Expect(max(heap, likely)); !holes {
+			garbage.Prefault(h.gentle, likely)
+		}
 	}
 	abandon := context.AfterFunc(wanted, end)
 	cost, err := h.open(measure, func() error { return h.config.Open(life, index, r) })

@@ -27,6 +27,9 @@ type Slot struct {
 	// measured elsewhere, or 0. A process starts the modules with a size all at
 	// once and reports that size; it starts and measures the others one by one.
 	Sizes []int64 `json:",omitempty"`
+	// Heap, if set, is what Modules are likely to hold in all, going by the last version
+	// for those that this one has not measured.
+	Heap int64 `json:",omitempty"`
 }
 
 // Routes is the part of a plan that is the same for every machine.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -72,6 +73,9 @@ func (p *Planner) slots(source slotSource) (slots []control.Slot) {
 		}
 		for _, module := range slot.Modules {
 			slot.Sizes = append(slot.Sizes, p.measured[module])
+			if p.hints[module] > 0 {
+				slot.Heap += cmp.Or(p.measured[module], p.hints[module])
+			}
 		}
 		slots = append(slots, slot)
 	}

@@ -30,7 +30,8 @@ func (s *Supervisor) Reserved() int64 { return s.reserve.Held() }
 
 func (s *Supervisor) memoryUsage() (u reserve.Usage) {
 	s.mu.Lock()
-	u.Changing = len(s.versions) > 1
+	u.Paced = len(s.versions) > 1
+	u.Changing = u.Paced
 	byVersion := map[*version][]*process{}
 	for _, v := range s.versions {
 		for _, sl := range v.slots {

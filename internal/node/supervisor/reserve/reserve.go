@@ -22,6 +22,9 @@ const (
 	// leadPerCore is what a process can touch between two looks. That much is left free
 	// while a process grows, and for leadTime after it last did or was expected to.
 	leadPerCore, mostLead, leadTime = 64 << 20, 256 << 20, 400 * time.Millisecond
+	// pacedLead is enough for a process that prefaults its heap, and twice as much is left each time that it is not.
+	// The lead should be small, since a hypervisor stalls the network for as long as it takes to discard it.
+	pacedLead = 12 << 20
 	// reportingDelay is how long Linux leaves free pages before it tells the hypervisor of them.
 	reportingDelay = 2 * time.Second
 	// slack is how far a heap may swing without the reserve following it.
@@ -40,12 +43,16 @@ type Usage struct {
 	Largest, Total int64
 	// Changing is set during a rollout, and while a module starts or stops.
 	Changing bool
+	// Paced is set during a rollout, when a process that grows should be doing so at an even pace.
+	Paced bool
 }
 
 // policy decides how large the reserve should be. It is pure.
 type policy struct {
 	// limit is the most that is reserved for one version.
 	limit, lead int64
+	// outrun counts how often a paced process has used up its lead, since it began to grow.
+	outrun int
 	// peak is what a version needs. It stands still while the processes change, so that
 	// whatever they take then comes out of the reserve.
 	peak   int64
@@ -74,6 +81,12 @@ func (p *policy) decide(now time.Time, u Usage, held int64) target {
 	if !u.Changing && (u.Largest >= p.peak || now.Sub(p.peakAt) > peakTime) {
 		p.peak, p.peakAt = min(u.Largest, p.limit), now
 	}
+	if now.Sub(p.grewAt) >= leadTime {
+		p.outrun = 0
+	}
+	if u.Total-p.total >= p.leadFor(u) && p.leadFor(u) < p.lead {
+		p.outrun++
+	}
 	switch {
 	case u.Total >= p.total+blockSize/2:
 		p.total, p.grewAt = u.Total, now
@@ -93,7 +106,7 @@ func (p *policy) decide(now time.Time, u Usage, held int64) target {
 	p.backed = min(p.backed, 2*p.peak+slack)
 	t := target{most: 2*p.peak + slack - u.Total, fresh: u.Total+held <= p.backed-blockSize, next: steadyEvery}
 	switch {
-	case growing && now.Equal(p.grewAt):
+	case growing && now.Equal(p.grewAt) && (!u.Paced || p.outrun > 0):
 		t.next = growingEvery
 	case growing:
 		t.next = leadingEvery
@@ -102,7 +115,7 @@ func (p *policy) decide(now time.Time, u Usage, held int64) target {
 	}
 	if growing {
 		// A reserve that is short is spent first, so that none of it goes unused.
-		t.most = p.backed - p.lead - u.Total
+		t.most = p.backed - p.leadFor(u) - u.Total
 	}
 	if t.least = t.most - slack; u.Changing {
 		// Pages that the hypervisor must supply can wait until the machine has less to do.
@@ -114,6 +127,14 @@ func (p *policy) decide(now time.Time, u Usage, held int64) target {
 	}
 	t.least, t.most = max(t.least, 0), max(t.most, 0)
 	return t
+}
+
+// leadFor returns how much to leave free while a process grows.
+func (p *policy) leadFor(u Usage) int64 {
+	if u.Paced {
+		return min(pacedLead<<p.outrun, p.lead)
+	}
+	return p.lead
 }
 
 // took notes the CPU that it took to add some fresh bytes to the reserve. A slow block shows that some of

@@ -127,3 +127,20 @@ func TestSlowBlocksShowThatFreedPagesAreLost(t *testing.T) {
 		t.Errorf("the pages are fresh after two slow blocks: %v, and after three: %v", some, many)
 	}
 }
+
+func TestAPacedProcessGetsASmallLeadUntilItUsesItUp(t *testing.T) {
+	m := newMachine()
+	m.wait(1000)
+	var green int64
+	for _, step := range []struct {
+		after       time.Duration
+		grows, lead int64
+	}{{time.Millisecond, 4, 12}, {leadingEvery, 8, 12}, {leadingEvery, 12, 24}, {growingEvery, 4, 24}, {growingEvery, 30, 48},
+		{growingEvery, 50, 64}, {growingEvery, 90, 64}, {leadTime, 4, 12}} {
+		m.now, green = m.now.Add(step.after), green+step.grows
+		got := m.decide(m.now, Usage{Largest: 1000 * mib, Total: (1000 + green) * mib, Changing: true, Paced: true}, m.held)
+		if m.held = got.most; 1000-green-m.held/mib != step.lead {
+			t.Errorf("after %+v, %d MiB are free", step, 1000-green-m.held/mib)
+		}
+	}
+}
