@@ -47,6 +47,10 @@ func (p *Planner) planGrowth() {
 		if busy || p.now < g.dueAt[module] || !grown && p.now.Sub(g.neededAt[module]) < growthLasts {
 			continue
 		}
+		// Requests that pile up hold memory too, and a move would only add to the load.
+		if p.overload() > 0 {
+			return
+		}
 		before := g.planned[module]
 		if p.setGrowth(module, seen); p.makeRoom(module) {
 			g.dueAt[module] = p.now.Add(growthEvery)
@@ -76,10 +80,12 @@ func (p *Planner) makeRoom(module int) bool {
 	}
 	model := p.model()
 	price := changePrice(model, current, firstHorizon)
+	model.Estimate(current)
+	cpu := model.RequestCPU()
 	best := search.Improve(model, search.Goal{Current: repaired, ChangePrice: price, Effort: p.review.effort}, p.random)
 	o, reachable := p.quote(model, current, best, price)
 	if !reachable || o.ends == nil || losesSpare(p.rules.Replicas(current), p.rules.Replicas(o.reached)) ||
-		p.profile.Informed() && model.Cost(o.reached)-model.Cost(current) > growthPrice*model.RequestCPU() {
+		p.profile.Informed() && model.Cost(o.reached)-model.Cost(current) > growthPrice*cpu {
 		return false
 	}
 	p.note("making room for module %s, which has grown to %d MiB", p.rules.Modules[module].Name, p.rules.Memory(layout.SetOf(module))>>20)

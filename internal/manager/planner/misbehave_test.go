@@ -3,6 +3,7 @@ package planner_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -213,5 +214,25 @@ func TestAVersionWithALargerModuleIsPlacedForItsTrafficBeforeItsCut(t *testing.T
 	c.Controls.Rollout, c.Touch = true, 0
 	if serve(t, c, 5*time.Second); c.Last.Remote[0] > blue.Remote[0]+1 || c.Last.Busiest > 1.3 {
 		t.Errorf("it went from %+v to %+v", blue, c.Last)
+	}
+}
+
+func TestGrowthUnderTrafficBreaksNoRule(t *testing.T) {
+	t.Parallel()
+	planned := 0
+	for seed, machines := range []int{5, 8, 12, 30} {
+		c, random := newCluster(larkspur(t), machines, uint64(seed)), seeded(uint64(seed))
+		c.Rate, c.Grown = c.Rate/3, map[int]int64{}
+		serve(t, c, 40*time.Second)
+		for range 8 {
+			c.Grown[random.IntN(len(c.Workload.Modules))] += random.Int64N(600 * mib)
+			if c.Run(20 * time.Second); c.Planner.Problem() != nil {
+				t.Fatalf("%d machines: %v", machines, c.Planner.Problem())
+			}
+			planned += strings.Count(fmt.Sprint(c.Planner.TakeNotes()), "making room")
+		}
+	}
+	if planned == 0 {
+		t.Error("no room was ever made")
 	}
 }

@@ -50,6 +50,8 @@ type Cluster struct {
 	Noise float64
 	// Overcount is the bytes by which every module measures too large.
 	Overcount int64
+	// Grown is the bytes by which each replica of a module says that it has grown.
+	Grown map[int]int64
 	// Staggered makes the machines report at different instants of a second.
 	Staggered bool
 	// Steered sends each route only to the gateways that keep most of it, if there are any.
@@ -265,7 +267,7 @@ func (c *Cluster) obey(m *Machine) {
 			process.Busy = append(process.Busy, module)
 		} else {
 			process.Running = append(process.Running, control.ModuleStatus{
-				Module: module, Memory: bytes(spec.MemoryMiB) + c.Overcount, StartTime: workload.Millis(spec.StartMS),
+				Module: module, Memory: bytes(spec.MemoryMiB) + c.Overcount, StartTime: workload.Millis(spec.StartMS), Grown: c.Grown[module],
 			})
 		}
 	}
