@@ -13,9 +13,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/pki"
-	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -103,8 +101,7 @@ func runCrowd(c child, credential *pki.Credential) error {
 	}}
 	puppets := make([]*puppet, c.Puppets)
 	for i := range puppets {
-		p := newPuppet(fmt.Sprint("n", c.First+i), c.Memory)
-		puppets[i], p.keeper = p, leasing.New(p.machine.Incarnation, func(rights lease.Rights) { p.with(func() { p.setRights(rights) }) })
+		puppets[i] = newPuppet(fmt.Sprint("n", c.First+i), c.Memory).withKeeper()
 		go puppets[i].run(context.Background(), dialer, c.Managers)
 	}
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {

@@ -6,8 +6,14 @@ import (
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
+
+func (p *puppet) withKeeper() *puppet {
+	p.keeper = leasing.New(p.machine.Incarnation, func(rights lease.Rights) { p.with(func() { p.setRights(rights) }) })
+	return p
+}
 
 // renew is for a puppet without a keeper. It asks only the leader, and only for whole grants.
 func (p *puppet) renew(ctx context.Context, conn *rpc.Conn) error {
