@@ -31,9 +31,12 @@ func Check(h *History) Violations {
 		c.checkSteps(a)
 		c.checkOutcome(a)
 		c.checkAvailability(a)
+		c.checkRequestID(a)
 	}
-	for _, attempts := range groupBy(h.Attempts, func(a Attempt) string { return a.Order.ID }) {
+	settlements := groupBy(h.Settlements, func(s Settlement) string { return s.Order })
+	for order, attempts := range groupBy(h.Attempts, func(a Attempt) string { return a.Order.ID }) {
 		c.checkKey(attempts)
+		c.checkSettling(attempts, settlements[order])
 	}
 	c.checkTables()
 	c.checkChores()
@@ -123,10 +126,22 @@ func (c *checker) checkOutcome(a Attempt) {
 	case a.Cookie != "" && a.Cookie != a.Caller, a.answered() && a.Answer.Caller != a.Caller:
 		c.report("replays", "%v of caller %q got %+v and the cookie %q", a, a.Caller, a.Answer, a.Cookie)
 	case !a.answered():
+	case a.Answer.Settler != "": // checkSettling judges it
 	case a.Answer.Order != a.Order.ID || a.Order.FailsOn(a.Answer.Build) || (a.Answer.Attempt == a.Name) != (a.Original == 0):
 		c.report("outcomes", "%v got %+v, which is not its answer", a, a.Answer)
 	case c.logged(a.Answer.Attempt, a.Order.Hops, wire.Began) == 0 || c.logged(a.Answer.Attempt, wire.TableStep, wire.Began) == 0:
 		c.report("outcomes", "%v did not run to its end", a)
+	}
+}
+
+func (c *checker) checkRequestID(a Attempt) {
+	if a.Outcome != broken && a.GotID != a.SentID {
+		c.report("request IDs", "%v sent %q and got %q", a, a.SentID, a.GotID)
+	}
+	for _, e := range c.events[a.Name] {
+		if e.RequestID != a.SentID {
+			c.report("request IDs", "%v sent %q and ran %+v", a, a.SentID, e)
+		}
 	}
 }
 
@@ -170,7 +185,8 @@ func (c *checker) checkAvailability(a Attempt) {
 			c.report("control survives", "%v ran after the lease had ended", a)
 		}
 	}
-	meant := a.Outcome == failed && a.Order.FailsOn(c.builds[cmp.Or(a.Version, a.Original)])
+	meant := a.Outcome == failed && a.Order.FailsOn(c.builds[cmp.Or(a.Version, a.Original)]) ||
+		a.Outcome == unknown && a.Order.Settles && a.Order.Fail
 	ordered := meant && c.logged(a.Name, wire.TableStep, wire.Began) > 0
 	switch {
 	case a.Role == retry || a.Role == stranger || c.excused(a.Span):

@@ -131,10 +131,15 @@ func TestCheckerCatchesDoctoredHistories(t *testing.T) {
 			h.run("b", 2, 2, wire.Append, "a,b,")
 			h.run("p", 3, 2, wire.Put, "")
 			c.doctor(&h)
-			found := Check(&h)
-			if rules := slices.Collect(maps.Keys(found)); c.rule == "" && len(rules) > 0 || c.rule != "" && !slices.Equal(rules, []string{c.rule}) {
-				t.Errorf("wanted only %q, and found %v", c.rule, found)
-			}
+			requireOnly(t, &h, c.rule)
 		})
+	}
+}
+
+// requireOnly requires that a history breaks one rule, or none if that is empty.
+func requireOnly(t *testing.T, h *History, rule string) {
+	found := Check(h)
+	if rules := slices.Collect(maps.Keys(found)); rule == "" && len(rules) > 0 || rule != "" && !slices.Equal(rules, []string{rule}) {
+		t.Errorf("wanted only %q, and found %v", rule, found)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"sync"
@@ -43,6 +44,12 @@ func (r *Recorder) newName() string { return strconv.FormatInt(r.names.Add(1), 3
 // Send makes one new attempt of the request in like, records it, and returns it.
 func (r *Recorder) Send(like Attempt, role, gateway string) Attempt {
 	a := Attempt{Name: r.newName(), Role: role, Order: like.Order, Keyed: like.Keyed, Caller: like.Caller, CallerIn: like.CallerIn, Gateway: gateway}
+	if a.SentID = a.Name; rand.N(2) == 0 {
+		a.SentID = "own-" + a.Name
+	}
+	if role == retry {
+		a.Earlier = rand.N(3)
+	}
 	a.Start = wire.Now()
 	if err := r.exchange(&a); err != nil {
 		a.Outcome, a.Text, a.Answer = broken, err.Error(), wire.Answer{}
@@ -65,6 +72,12 @@ func (r *Recorder) exchange(a *Attempt) error {
 	}
 	request.GetBody = nil // or the transport would resend a keyed request unrecorded
 	request.Header.Set(wire.AttemptHeader, a.Name)
+	if a.SentID != a.Name {
+		request.Header.Set("Placewell-Request-Id", a.SentID)
+	}
+	if a.Earlier > 0 {
+		request.Header.Set("Retry-Attempt", strconv.Itoa(a.Earlier))
+	}
 	if a.Keyed {
 		request.Header.Set("Idempotency-Key", "order-"+a.Order.ID)
 	}
@@ -77,6 +90,7 @@ func (r *Recorder) exchange(a *Attempt) error {
 	}
 	defer response.Body.Close()
 	a.Status, a.Outcome, a.Cookie = response.StatusCode, response.Header.Get("Placewell-Outcome"), response.Header.Get("Set-Cookie")
+	a.GotID = response.Header.Get("Placewell-Request-Id")
 	// A header that is absent or malformed reads as 0, which the checker rejects in an answer.
 	a.Version, _ = strconv.ParseUint(response.Header.Get("Placewell-Version"), 10, 64)
 	a.Original, _ = strconv.ParseUint(response.Header.Get("Placewell-Original-Version"), 10, 64)

@@ -12,6 +12,9 @@
 //	tables            records are linearizable, and keep every confirmed write,     data,
 //	                  through changes of schema and moves between shards            store
 //	replays           a key gives one answer, and only to the same credentials      idempotency
+//	request IDs       a response and each step have the ID of their own attempt     observability
+//	settling          a key has its own answer or the first settled one, as Settle  idempotency
+//	                  reports, and never fails once its token is taken
 //	outcomes          refused ran nothing, failed has stopped, and done ran it all  http
 //	chores            background work and writes begin after their version's cut,   programming
 //	                  and a job runs in one place
@@ -23,10 +26,12 @@
 // last up to date, and nothing else. After a restore, a key replays only an answer whose
 // write is there. An operator's command works, or says why not and what to do.
 // A bad release is rolled back, with the deploys behind it, and a good one never is. A
-// rollback adopts the standby's processes, whose job then runs again.
+// rollback adopts the standby's processes, whose job then runs again. A leader that is cut
+// off only from machines fails no request. A sick process is replaced, and if it only holds
+// too much memory, no request fails. Retries vary their request IDs and Retry-Attempt.
 //
 //	go -C e2e test ./audit -count 1 -short                # about a minute on 2 cores
-//	go -C e2e test ./audit -count 1 -v                    # about 3 minutes on 10 cores
+//	go -C e2e test ./audit -count 1 -v                    # about 5 minutes on 10 cores
 //	go -C e2e test ./audit -count 1 -keep DIR             # keeps each history and all logs
 //	go -C e2e test ./audit -count 1 -product CHECKOUT     # audits another checkout
 //

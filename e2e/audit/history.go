@@ -50,6 +50,10 @@ type Attempt struct {
 	// Caller is the credential, which is sent in the header CallerIn.
 	Caller, CallerIn string
 	Gateway          string
+	// SentID is the request ID that the client chose, and GotID the one in the response.
+	SentID, GotID string
+	// Earlier is how many attempts the client says that it has made.
+	Earlier int `json:",omitempty"`
 
 	Status          int
 	Outcome, Cookie string
@@ -110,6 +114,8 @@ type History struct {
 	Faults   []Fault
 	Losses   []Loss
 	Releases []Release
+	// Settlements are the calls of placewell.Settle.
+	Settlements []Settlement
 }
 
 // excused reports whether a fault may have failed work that took this span.

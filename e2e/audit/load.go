@@ -32,6 +32,8 @@ type Load struct {
 	Gateways atomic.Pointer[[]string]
 	// Phones turns on the use of each record's second list.
 	Phones atomic.Bool
+	// Settling makes some keyed requests race two calls of placewell.Settle.
+	Settling atomic.Bool
 
 	// prefix starts each key, and burst is how many requests are sent at once.
 	prefix  string
@@ -109,6 +111,9 @@ func (l *Load) draw() (Attempt, *record) {
 	l.records[family], order.Key = used, fmt.Sprint(family, "-", used.generation)
 	request := l.Request(order)
 	request.Keyed = l.random.IntN(2) == 0
+	if request.Keyed && l.Settling.Load() && l.random.IntN(4) == 0 {
+		request.Order.Settles, request.Order.Fail = true, l.random.IntN(2) == 0
+	}
 	request.Caller, request.CallerIn = "user="+order.Key+request.Order.ID, wire.CredentialHeaders[l.random.IntN(len(wire.CredentialHeaders))]
 	return request, used
 }
@@ -117,6 +122,9 @@ func (l *Load) draw() (Attempt, *record) {
 // their owners or by others, as followUp says. It returns the last attempt before that.
 func (l *Load) converse(ctx context.Context, request Attempt, followUp int) Attempt {
 	role := first
+	if request.Order.Settles {
+		defer l.raceSettlers(request)()
+	}
 	if request.Keyed && followUp == 0 {
 		var other sync.WaitGroup
 		defer other.Wait()

@@ -36,12 +36,16 @@ func fullOnly(t *testing.T) {
 // start runs three managers and three machines, with the build deployed and under load.
 func start(t *testing.T, build string, shards int, managerFlags ...string) *rig {
 	t.Parallel()
+	return startFleet(t, build, shards, 3, managerFlags...)
+}
+
+func startFleet(t *testing.T, build string, shards, machines int, managerFlags ...string) *rig {
 	dir := t.TempDir()
 	if *keep != "" {
 		dir = filepath.Join(*keep, t.Name())
 	}
 	cluster, err := local.Start(t.Context(), local.Options{
-		Binary: binary("placewell"), Dir: dir, Managers: 3, Shards: shards, Machines: 3, Cores: 2, ModuleMemoryMiB: 256, ManagerFlags: managerFlags,
+		Binary: binary("placewell"), Dir: dir, Managers: 3, Shards: shards, Machines: machines, Cores: 2, ModuleMemoryMiB: 256, ManagerFlags: managerFlags,
 	})
 	must.Pass(t, err)
 	r := &rig{Cluster: cluster, Load: NewLoad(*seed, cluster.Gateways()), t: t, stopLoad: func() {}}
@@ -166,6 +170,13 @@ func (r *rig) judge(h *History) {
 	}
 	r.t.Logf("%d attempts, %d with no excuse to fail; %d events, %d faults, %d losses, %d releases; %v",
 		len(h.Attempts), strict, len(h.Events)+len(h.Chores), len(h.Faults), len(h.Losses), len(h.Releases), outcomes)
+	if len(h.Settlements) > 0 {
+		results := groupBy(h.Settlements, func(s Settlement) string { return s.Result })
+		r.t.Logf("%d settlements: %d settled, %d declined", len(h.Settlements), len(results[wire.Settled]), len(results[wire.Declined]))
+		if len(results[wire.Settled]) == 0 || len(results[wire.Declined]) == 0 {
+			r.t.Error("the settlements do not show both results")
+		}
+	}
 	if strict < 100 {
 		r.t.Error("too few requests were sent to show anything")
 	}

@@ -31,12 +31,13 @@ type settings struct{ Log string }
 type module struct {
 	step int
 	log  *os.File
+	health
 }
 
 func open(step int) func(context.Context, settings) (*module, error) {
 	return func(ctx context.Context, s settings) (*module, error) {
 		log, err := os.OpenFile(s.Log, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o600)
-		m := &module{step, log}
+		m := &module{step: step, log: log}
 		if err == nil && hasChores() {
 			go m.stray(ctx)
 		}
@@ -53,7 +54,7 @@ func (m *module) record(event wire.Event) error {
 }
 
 func (m *module) note(ctx context.Context, w work, step int, what string) {
-	event := wire.Event{Attempt: w.Attempt, What: what, Step: step, Version: placewell.Version(ctx), At: wire.Now()}
+	event := wire.Event{Attempt: w.Attempt, What: what, Step: step, Version: placewell.Version(ctx), At: wire.Now(), RequestID: placewell.RequestID(ctx)}
 	if err := m.record(event); err != nil {
 		panic(err)
 	}
@@ -61,6 +62,7 @@ func (m *module) note(ctx context.Context, w work, step int, what string) {
 
 func (m *module) pass(ctx context.Context, w work) (answer wire.Answer, err error) {
 	m.note(ctx, w, m.step, wire.Began)
+	m.suffer(w.Order)
 	next := m.step + 1
 	if m.step < w.Order.Hops {
 		answer, err = hops[m.step].Call(ctx, w)
@@ -83,6 +85,10 @@ func (m *module) serve(w http.ResponseWriter, r *http.Request) {
 	job := work{Attempt: r.Header.Get(wire.AttemptHeader)}
 	if err := json.NewDecoder(r.Body).Decode(&job.Order); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	if err := keepToken(r, job.Order); err != nil {
+		placewell.Fail(w, r, err)
 		return
 	}
 	answer, err := m.pass(r.Context(), job)
@@ -108,7 +114,8 @@ func main() {
 		timeout = 10 * time.Minute
 	}
 	placewell.Main(
-		placewell.DefineWith("front", open(0), withChores(0, placewell.Route("POST /order", (*module).serve, placewell.Timeout(timeout)), placewell.TellCauses())...),
+		placewell.DefineWith("front", open(0), withChores(0, placewell.Route("POST /order", (*module).serve, placewell.Timeout(timeout)),
+			placewell.Route("POST /settle", (*module).settle, placewell.Timeout(timeout)), placewell.TellCauses())...),
 		placewell.DefineWith("relay", open(1), withChores(1, placewell.Bind(hops[0], (*module).pass))...),
 		placewell.DefineWith("owner", open(2), withChores(2, placewell.Isolated(),
 			placewell.BindKeyed(hops[1], (*module).pass, func(w work) string { return w.Order.Key }))...))

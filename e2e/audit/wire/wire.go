@@ -40,7 +40,25 @@ type Order struct {
 	Sleep time.Duration `json:",omitempty"`
 	// Fail makes the handler report a failure after its work.
 	Fail bool `json:",omitempty"`
+	// Settles makes the handler store its token first, so that the key can be settled.
+	Settles bool `json:",omitempty"`
+	// Sicken is what befalls the replica that runs the last hop.
+	Sicken string `json:",omitempty"`
 }
+
+// The sicknesses. Each lasts as long as its process.
+const (
+	Deadlock = "deadlock"
+	Crash    = "crash"
+	Swell    = "swell"
+)
+
+// The results of settling a key. Anything else is an error that may have stored the answer.
+const (
+	Settled  = "settled"
+	Declined = "declined"
+	TooEarly = "too early"
+)
 
 // OnList reports whether the order uses a list, and not a register.
 func (o Order) OnList() bool { return o.Op == Append || o.Op == List }
@@ -55,6 +73,8 @@ type Answer struct {
 	Value string
 	// Skipped is set if the build has no such list.
 	Skipped bool `json:",omitempty"`
+	// Settler names the settlement that made this answer, which then has no attempt.
+	Settler string `json:",omitempty"`
 }
 
 // The events of a step. Began is logged by the step, and the others by whoever called it.
@@ -93,6 +113,7 @@ type Event struct {
 	Step, Process        int
 	Version              uint64
 	At                   time.Duration
+	RequestID            string `json:",omitempty"`
 	// Since is when the work outside requests began: the run, or the write.
 	Since time.Duration `json:",omitempty"`
 }
