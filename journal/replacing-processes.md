@@ -41,3 +41,8 @@ Larkspur ran on 8 nodes of one host, with `pricing` leaking 10 MiB/s in each rep
 The planner also regrouped once, with 48 starts, when the leaking machines were 1.9 times as busy as the mean.
 
 **Not tried.** On 600 machines, turns of 5% take 20 restarts' time to pass over the fleet. A leak that fills the second version's memory sooner than that still ends in kills.
+
+## A panic in the planner
+
+The first code that made room read the cost model's flows for one layout with the index of another. Its tests had no traffic, and so never reached that line. In an overload, waiting requests counted as growth,
+and three leaders in a row panicked, which ended the leases. The line is mended and tested under traffic, and growth is not planned for during an overload. A planner's panic now restarts only the planner, from its last state, while the fleet keeps its plan.

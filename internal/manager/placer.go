@@ -48,6 +48,9 @@ type placer struct {
 	planner  *planner.Planner
 	revision uint64
 	logged   time.Time
+	// lastState is what a planner that panics begins again from, at pausedUntil.
+	lastState   *planner.State
+	pausedUntil time.Time
 }
 
 type report struct {
@@ -113,6 +116,7 @@ func (r *reign) startPlacer(release *control.Release, blue *placer) *placer {
 		if p.planner = planner.New(release, from); unplanned {
 			p.assumeExpected(rollouts)
 		}
+		p.lastState = p.planner.State()
 		p.mu.Unlock()
 		repeat(ctx, &r.changed, p.step)
 		p.ask(func(plan *planner.Planner) { r.oldMoves.Add(plan.Summary().Starts.Move) })
@@ -195,7 +199,12 @@ func (p *placer) step() time.Duration {
 		Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease), Rest: rest,
 	}
 	machines := placeable(p.release, snapshot, controls.Drained)
-	plan, changed := p.planner.Step(clock.Now(), machines, asked)
+	var plan control.Plan
+	var changed bool
+	if !p.survive(func() { plan, changed = p.planner.Step(clock.Now(), machines, asked) }) {
+		p.mu.Unlock()
+		return stepEvery
+	}
 	notes := p.planner.TakeNotes()
 	p.conditions.Store(new(p.planner.Conditions()))
 	next := &readiness.Placement{Plan: plan}
@@ -207,6 +216,7 @@ func (p *placer) step() time.Duration {
 	var state *planner.State
 	if revision != p.revision || time.Since(p.logged) > logProfileEvery {
 		state = p.planner.State()
+		p.lastState = state
 	}
 	p.mu.Unlock()
 

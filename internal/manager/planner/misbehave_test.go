@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/planner"
+	"github.com/placewell/placewell/internal/manager/planner/simulate"
 )
 
 const mib = 1 << 20
@@ -234,5 +235,39 @@ func TestGrowthUnderTrafficBreaksNoRule(t *testing.T) {
 	}
 	if planned == 0 {
 		t.Error("no room was ever made")
+	}
+}
+
+// The simulator does not start second copies, so this asks only that the planner goes on, and that all is served in the end.
+func TestCrashesAndGrowthAmidUpsetsHeal(t *testing.T) {
+	for seed := range uint64(*upsetSeeds) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := seeded(seed)
+			w := generate(t, simulate.Spec{Seed: seed, Modules: 10 + random.IntN(20), Machines: 2})
+			c := newCluster(w, 5+random.IntN(30), seed)
+			c.Rate, c.Grown = c.Rate/5, map[int]int64{}
+			c.RunUntilReady(time.Minute)
+			for exits := range 12 {
+				upset(t, c, random.IntN(10), c.Machines[random.IntN(len(c.Machines))])
+				c.Grown[random.IntN(len(w.Modules))] = random.Int64N(c.Machines[0].ModuleMemory / 2)
+				blamed := random.IntN(2*len(w.Modules)) - len(w.Modules)
+				for _, m := range c.Machines {
+					for i := range m.Processes {
+						m.Processes[i].Exits, m.Processes[i].LastExit = 1+exits, &control.Exit{Module: blamed}
+					}
+				}
+				c.Run(time.Duration(1+random.IntN(60)) * simulate.Tick)
+			}
+			c.Controls = planner.Controls{}
+			for _, m := range c.Machines {
+				m.Down, m.Draining = false, false
+			}
+			c.Run(150 * time.Second)
+			c.Violation, c.MayLose = nil, false
+			if c.Run(10 * time.Second); c.Planner.Problem() != nil || c.Violation != nil {
+				t.Error(c.Planner.Problem(), c.Violation)
+			}
+		})
 	}
 }

@@ -1,0 +1,29 @@
+package manager
+
+import (
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/planner"
+)
+
+func TestAPlannerThatPanicsGoesOnFromItsLastState(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		release := &control.Release{Version: 3, Program: control.Program{Modules: []control.Module{{Name: "a"}}}}
+		p := &placer{reign: &reign{manager: new(manager)}, release: release, planner: planner.New(release, nil)}
+		p.reign.Logger, p.lastState = slog.New(slog.DiscardHandler), p.planner.State()
+		p.lastState.Modules[0].Memory = 77
+		if p.survive(func() { panic("a bug") }) || p.planner.State().Modules[0].Memory != 77 || len(p.reign.notices.List()) != 1 {
+			t.Errorf("it has the state %+v, and the notices %v", p.planner.State(), p.reign.notices.List())
+		}
+		if p.survive(func() {}) {
+			t.Error("it did not pause")
+		}
+		if time.Sleep(panicPause); !p.survive(func() {}) {
+			t.Error("it did not go on")
+		}
+	})
+}
