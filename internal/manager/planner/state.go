@@ -40,7 +40,7 @@ type ModuleState struct {
 	Name         string
 	Memory       int64
 	StartSeconds float64
-	// Hint is its Memory in an earlier version, while that in this one is not known.
+	// Hint is its Memory in an earlier version.
 	Hint int64 `cbor:",omitempty" json:",omitempty"`
 	// Grown is the room kept for its growth, and Crashed says why it was given a process of
 	// its own. Another version inherits neither, since its code may have been mended.
@@ -58,14 +58,10 @@ type KindState struct {
 func (p *Planner) State() *State {
 	s := &State{Format: stateFormat, Version: p.version, Informed: p.informed, Profile: p.profile.Save(), Doubt: p.doubt}
 	for m, module := range p.rules.Modules {
-		saved := ModuleState{
-			Name: module.Name, Memory: p.measured[m], StartSeconds: module.Start,
+		s.Modules = append(s.Modules, ModuleState{
+			Name: module.Name, Memory: p.measured[m], StartSeconds: module.Start, Hint: p.hints[m],
 			Grown: p.growth.planned[m], Crashed: p.isolation.inquiry.Reason(m),
-		}
-		if saved.Memory == 0 {
-			saved.Hint = p.hints[m]
-		}
-		s.Modules = append(s.Modules, saved)
+		})
 	}
 	index := map[layout.Set]int{}
 	record := func(name string, modules layout.Set) {
@@ -138,7 +134,10 @@ func (p *Planner) load(s *State) {
 		if now[old] = p.moduleNamed(saved.Name); now[old] < 0 {
 			continue
 		}
-		p.rules.Modules[now[old]].Start, p.hints[now[old]] = saved.StartSeconds, cmp.Or(saved.Memory, saved.Hint)
+		p.rules.Modules[now[old]].Start, p.hints[now[old]] = saved.StartSeconds, saved.Hint
+		if !same {
+			p.hints[now[old]] = cmp.Or(saved.Memory, saved.Hint)
+		}
 		if same && saved.Memory > 0 {
 			p.measure(now[old], saved.Memory)
 			p.growth.planned[now[old]] = saved.Grown
