@@ -12,7 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// eraKey holds the replica.Era in which the last restore was finished.
+// eraKey holds the replica.RecoveryEpoch in which the last restore was finished.
 const eraKey = records.Key[uint64]("era")
 
 // A restore cannot know which version numbers were used after its backup, by rollouts or
@@ -34,7 +34,7 @@ func highestPossible(remembered control.Version, age time.Duration) control.Vers
 func (r *reign) unfinishedRestore() (*records.Restore, error) {
 	restore, err1 := records.Restored.Get(r.group.State())
 	era, err2 := eraKey.Get(r.group.State())
-	if restore == nil && era != replica.Era(r.term) {
+	if restore == nil && era != replica.RecoveryEpoch(r.term) {
 		restore = &records.Restore{}
 	}
 	return restore, errors.Join(err1, err2)
@@ -46,7 +46,7 @@ func (r *reign) finishRestore(state *rollout.State, shards *kv.Map, restore *rec
 		rolloutsKey.Set(state.Restore(highest, time.Now())),
 		holderKeys.Key(lease.Stranger).Set("machines from before the restore"),
 		records.Restored.Delete(),
-		eraKey.Set(replica.Era(r.term)),
+		eraKey.Set(replica.RecoveryEpoch(r.term)),
 	}
 	if restore.ForgetStores {
 		writes = append(writes, forgetting(shards)...)

@@ -22,9 +22,9 @@ type Buffer interface {
 	Seal() (write func(*pebble.Batch) error, stored func())
 }
 
-// holding is the replica's side of a Buffer. A crash loses what that holds
+// bufferState is the replica's side of a Buffer. A crash loses what that holds
 // together with its checkpoint, so the log replays it.
-type holding struct {
+type bufferState struct {
 	buffer Buffer // nil for any other Machine
 
 	// storing has a value from a Seal until its effects are stored. It is no mutex,
@@ -38,7 +38,7 @@ type holding struct {
 // applyHeld applies commands to the buffer. It waits for the database only if the
 // buffer fills again before its last contents are stored.
 func (g *Group) applyHeld(a *consensus.Apply) error {
-	h := &g.holding
+	h := &g.bufferState
 	h.mu.Lock()
 	err := g.execute(nil, a)
 	h.at, h.any = a.Checkpoint, err == nil
@@ -53,7 +53,7 @@ func (g *Group) applyHeld(a *consensus.Apply) error {
 
 // storeHeld returns once the database shows all that was applied before the call.
 func (g *Group) storeHeld() error {
-	if g.holding.buffer == nil {
+	if g.bufferState.buffer == nil {
 		return nil
 	}
 	return g.seal()()
@@ -62,7 +62,7 @@ func (g *Group) storeHeld() error {
 // seal returns a function that must be called to store what was sealed. Its
 // error also stops the replica, since later effects would leave a gap.
 func (g *Group) seal() (store func() error) {
-	h := &g.holding
+	h := &g.bufferState
 	h.storing <- struct{}{}
 	h.mu.Lock()
 	defer h.mu.Unlock()

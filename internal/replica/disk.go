@@ -59,7 +59,7 @@ func (g *Group) runApplier() error {
 
 func (g *Group) apply(a *consensus.Apply) error {
 	apply := g.applyStored
-	if g.holding.buffer != nil {
+	if g.bufferState.buffer != nil {
 		apply = g.applyHeld
 	}
 	if err := apply(a); err != nil {

@@ -35,12 +35,12 @@ var errClosed = errors.New("the replica is closed")
 
 // Group is the local member of a group. It is safe for concurrent use.
 type Group struct {
-	config  Config
-	machine Machine
-	holding holding
-	fs      *nospace.FS
-	db      *statedb.DB
-	log     *wal.Log
+	config      Config
+	machine     Machine
+	bufferState bufferState
+	fs          *nospace.FS
+	db          *statedb.DB
+	log         *wal.Log
 
 	ctx   context.Context // ends when the replica stops, with the reason
 	stop  context.CancelCauseFunc
@@ -61,7 +61,7 @@ type Group struct {
 	changed  sleep.Bell
 	links    map[string]*link
 	sending  map[string]bool // addresses to which a snapshot is under way
-	offered  *offer
+	offered  *stagedSnapshot
 	closing  bool
 	founding bool // the core is about to be replaced, so it must hear nothing
 }
@@ -79,11 +79,11 @@ func Open(config Config, machine Machine) (*Group, error) {
 	config.LogBytes = cmp.Or(config.LogBytes, 16<<20)
 	config.Logger = cmp.Or(config.Logger, slog.Default()).With("replica", config.Address)
 	g := &Group{
-		config: config, machine: machine, holding: holding{storing: make(chan struct{}, 1)},
+		config: config, machine: machine, bufferState: bufferState{storing: make(chan struct{}, 1)},
 		writes: make(chan *consensus.Write, 1), applies: make(chan *consensus.Apply, 1),
 		links: map[string]*link{}, sending: map[string]bool{},
 	}
-	g.holding.buffer, _ = machine.(Buffer)
+	g.bufferState.buffer, _ = machine.(Buffer)
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
 	g.fs = nospace.Wrap(g.ctx, cmp.Or(config.FS, vfs.Default))
 	g.close = sync.OnceValue(g.shutDown)
@@ -137,7 +137,7 @@ func (g *Group) newCore(stored consensus.Stored) *consensus.Core {
 		Address: g.config.Address, Incarnation: newID(),
 		KeepLog: g.config.LogBytes, MaxLog: catchUpLogFactor * g.config.LogBytes,
 		Pipeline: cmp.Or(g.config.pipeline, defaultPipeline), PacedProposals: g.config.PacedProposals,
-		Thrifty: g.config.Thrifty, QuickFailover: g.config.QuickFailover, PreferLead: g.config.PreferLead,
+		DeferAppends: g.config.DeferAppends, QuickFailover: g.config.QuickFailover, PreferLead: g.config.PreferLead,
 	}, stored)
 }
 

@@ -51,7 +51,7 @@ func TestSubmitKeepsOrder(t *testing.T) {
 
 func TestThenRunsOnceHoweverTheProposalEnds(t *testing.T) {
 	t.Parallel()
-	c := newGroup(t, 3, func(config *Config) { config.Thrifty = true })
+	c := newGroup(t, 3, func(config *Config) { config.DeferAppends = true })
 	leader, ended := c.leader(), make(chan error, 10)
 	submit := func() *Pending { return must.Get(leader.Submit(Proposal{Command: command(0)})) }
 	report := func(_ any, err error) { ended <- err }

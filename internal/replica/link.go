@@ -18,10 +18,10 @@ const (
 	sendSize    = 256 << 10 // a write takes waiting envelopes until it is this large
 	directSize  = 24 << 10
 	linkIdle    = 10 * time.Second
-	// linkPatience bounds dialling and silence. A new connection recovers from a
+	// linkTimeout bounds dialling and silence. A new connection recovers from a
 	// partition sooner than TCP's retransmissions do.
-	linkPatience = 2 * time.Second
-	redialAfter  = 50 * time.Millisecond
+	linkTimeout = 2 * time.Second
+	redialAfter = 50 * time.Millisecond
 )
 
 // link carries envelopes to one address, in order, on a stream with no replies.
@@ -107,11 +107,11 @@ func (g *Group) locked(f func()) {
 }
 
 func (g *Group) dial(address string) (*rpc.Conn, error) {
-	ctx, cancel := context.WithTimeout(g.ctx, linkPatience)
+	ctx, cancel := context.WithTimeout(g.ctx, linkTimeout)
 	defer cancel()
 	return g.config.Dialer.Dial(ctx, address, rpc.Target{
 		Role: g.config.Role, Service: memberService,
-		Patience: rpc.Patience{Suspect: linkPatience / 2, GiveUp: linkPatience},
+		Patience: rpc.Patience{Suspect: linkTimeout / 2, GiveUp: linkTimeout},
 	})
 }
 

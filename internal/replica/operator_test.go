@@ -66,7 +66,7 @@ func TestRecoverAndReplaceDeadMember(t *testing.T) {
 	wantError(t, o.Recover(c.ctx, []string{c.newMember().close()}), "not one of the members")
 	must.Pass(t, o.Recover(c.ctx, []string{dead.address}))
 	c.expect(1000)
-	if status, _ := c.leader().Status(); Era(status.Term) == 0 {
+	if status, _ := c.leader().Status(); RecoveryEpoch(status.Term) == 0 {
 		t.Errorf("after a recovery, term %d is still of the first era", status.Term)
 	}
 
@@ -107,7 +107,7 @@ func TestRecoverDoesNotBelieveALeaderThatIsAlone(t *testing.T) {
 	lost[0].disk, lost[1].disk = vfs.NewCrashableMem(), vfs.NewCrashableMem()
 	c.start(lost...)
 	must.Pass(t, c.operator().Recover(c.ctx, []string{lost[0].address, lost[1].address}))
-	if status := survivor.status(); Era(status.Term) == 0 {
+	if status := survivor.status(); RecoveryEpoch(status.Term) == 0 {
 		t.Fatalf("Recover returned before the recovery: %+v", status)
 	}
 	c.expect(100)

@@ -13,7 +13,7 @@ const (
 	defaultRoundEvery = time.Millisecond
 	// A quiet group may run this many at once, so a lone request's steps do not wait.
 	roundBurst = 8
-	// deferFor is how long a thrifty leader's appends wait for a follower that is
+	// deferFor is how long deferred appends wait for a follower that is
 	// spare. It is also the most that a commit loses when a prompt follower stalls.
 	deferFor = 10 * time.Millisecond
 )

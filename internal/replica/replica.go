@@ -73,9 +73,9 @@ type Config struct {
 	// PacedProposals says that the proposer spaces its commands itself. They then
 	// start at once, and only rounds for reads wait their turn.
 	PacedProposals bool
-	// Thrifty spares the followers that a commit does not need: they get the log
+	// DeferAppends spares the followers that a commit does not need: they get the log
 	// in bulk, a few milliseconds late. It suits a group that commits all the time.
-	Thrifty bool
+	DeferAppends bool
 	// QuickFailover replaces a silent leader after 0.4 s, not 0.75. It suits a group
 	// that requests wait for, and whose new leader can serve at once.
 	QuickFailover bool
@@ -102,8 +102,8 @@ type (
 	NotLeader = consensus.NotLeader
 )
 
-// Era is the same for two terms only if no Operator.Recover came between them.
-func Era(term uint64) uint64 { return consensus.Era(term) }
+// RecoveryEpoch is the same for two terms only if no Operator.Recover came between them.
+func RecoveryEpoch(term uint64) uint64 { return consensus.RecoveryEpoch(term) }
 
 // ErrDiskFull is the cause of a refusal for lack of space.
 var ErrDiskFull = consensus.ErrDiskFull

@@ -19,11 +19,11 @@ const (
 	snapshotRetry = 500 * time.Millisecond
 	// A copy that brings no bytes for this long is given up, so that a sender
 	// that vanished cannot keep the next one out.
-	copyPatience = 10 * time.Second
+	copyTimeout = 10 * time.Second
 )
 
-// offer is a staged snapshot that the core has decided to install.
-type offer struct {
+// stagedSnapshot is a received snapshot that the core has decided to install.
+type stagedSnapshot struct {
 	staged    *statedb.Staged
 	installed chan struct{}
 }
@@ -110,18 +110,19 @@ func (g *Group) incoming(ctx context.Context) (io.Reader, func()) {
 		w.CloseWithError(err)
 	}()
 	stop := context.AfterFunc(g.ctx, func() { w.CloseWithError(errClosed) })
-	return bufio.NewReader(impatient{r, w}), func() { stop(); r.Close() }
+	return bufio.NewReader(timeoutReader{r, w}), func() { stop(); r.Close() }
 }
 
-type impatient struct {
+// timeoutReader fails a read that gets no bytes within copyTimeout.
+type timeoutReader struct {
 	r *io.PipeReader
 	w *io.PipeWriter
 }
 
-func (i impatient) Read(p []byte) (int, error) {
-	timer := time.AfterFunc(copyPatience, func() { i.w.CloseWithError(errors.New("the sender fell silent")) })
+func (t timeoutReader) Read(p []byte) (int, error) {
+	timer := time.AfterFunc(copyTimeout, func() { t.w.CloseWithError(errors.New("the sender fell silent")) })
 	defer timer.Stop()
-	return i.r.Read(p)
+	return t.r.Read(p)
 }
 
 // receiveSnapshot returns once the snapshot is installed, or proves not to be needed.
@@ -134,7 +135,7 @@ func (g *Group) receiveSnapshot(ctx context.Context, from string) (struct{}, err
 	}
 	return struct{}{}, g.stage(r, func(staged *statedb.Staged) error {
 		var needed bool
-		o := &offer{staged, make(chan struct{})}
+		o := &stagedSnapshot{staged, make(chan struct{})}
 		err := g.with(func(c *consensus.Core) {
 			g.offered = o
 			c.Offer(e, staged.Checkpoint)

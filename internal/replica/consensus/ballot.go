@@ -11,19 +11,19 @@ import (
 // excuseTicks is how long an operator's Recover stays in force.
 const excuseTicks = 600
 
-// eraTerms is more terms than ordinary elections ever use.
-const eraTerms = 1_000_000_000
+// termsPerRecovery is more terms than ordinary elections ever use.
+const termsPerRecovery = 1_000_000_000
 
-// Era is the same for two terms only if no Recover came between them, and so no
+// RecoveryEpoch is the same for two terms only if no Recover came between them, and so no
 // commit can have been lost. Since it is part of the term, every later leader has
 // it, whenever the ballot's winner crashes.
-func Era(term uint64) uint64 { return term / eraTerms }
+func RecoveryEpoch(term uint64) uint64 { return term / termsPerRecovery }
 
 // A ballot is the election that needs no trust, because it needs everyone.
 // First each member votes, in a term above its own and with Raft's log check.
-// Then each confirms, in the same incarnation. Between the rounds, all members
+// Then each confirms, in the same incarnation. Between the phases, all members
 // at once are fenced off from older terms, and none has a better log than the
-// winner. With one round a member could vote, forget it, and go on committing.
+// winner. With one phase a member could vote, forget it, and go on committing.
 type ballot struct {
 	term      uint64
 	needed    [MaxSeats + 1]bool
@@ -31,17 +31,17 @@ type ballot struct {
 	confirmed [MaxSeats + 1]bool
 }
 
-// pledge is this incarnation's vote in a ballot.
-type pledge struct {
+// ballotVote is this incarnation's vote in a ballot.
+type ballotVote struct {
 	term, seat, incarnation uint64 // the last two are the candidate's
 	confirmed               bool
 }
 
-// obstacle is a reason not to start a ballot.
-type obstacle int
+// ballotBlocker is a reason not to start a ballot.
+type ballotBlocker int
 
 const (
-	none obstacle = iota
+	none ballotBlocker = iota
 	trustedMajority
 	missingMember
 	betterCandidate
@@ -60,10 +60,10 @@ func (c *Core) needs(seat uint64) bool {
 
 // ballotObstacle judges from the hellos whether to start a ballot, and gives
 // the highest term in them. A wrong judgement only wastes an election.
-func (c *Core) ballotObstacle() (obstacle, uint64) {
+func (c *Core) ballotObstacle() (ballotBlocker, uint64) {
 	found, term := none, c.hard.Term
 	trusted, empty := 0, 0
-	if c.standing.trusted {
+	if c.trustState.trusted {
 		trusted++
 	}
 	for seat, p := range c.others() {
@@ -97,7 +97,7 @@ func (c *Core) ballotObstacle() (obstacle, uint64) {
 // startBallot campaigns in a term above the given one.
 func (c *Core) startBallot(term uint64) {
 	if c.now < c.election.excusedUntil {
-		term = (Era(term) + 1) * eraTerms
+		term = (RecoveryEpoch(term) + 1) * termsPerRecovery
 	}
 	b := &c.election.ballot
 	*b = ballot{term: term + 2}
@@ -120,7 +120,7 @@ func (c *Core) canvassed(from *peer, m *pb.Message) {
 	c.step(m)
 	c.collect()
 	if c.hard.Vote == m.GetFrom() {
-		c.election.pledge = pledge{m.GetTerm(), m.GetFrom(), from.incarnation, c.config.flaws.oneRound}
+		c.election.ballotVote = ballotVote{m.GetTerm(), m.GetFrom(), from.incarnation, c.config.disabledRules.onePhase}
 	}
 }
 
@@ -151,7 +151,7 @@ func (c *Core) countVote(seat, incarnation uint64, m *pb.Message) {
 		return
 	}
 	for seat := range c.others() {
-		if c.config.flaws.oneRound {
+		if c.config.disabledRules.onePhase {
 			b.confirmed[seat] = b.needed[seat]
 		} else if b.needed[seat] {
 			confirm := c.envelope(kindConfirm, seat, c.addresses[seat-1], &pb.Message{Term: new(b.term)})
@@ -163,7 +163,7 @@ func (c *Core) countVote(seat, incarnation uint64, m *pb.Message) {
 }
 
 func (c *Core) askedToConfirm(seat uint64, from *peer, term uint64) {
-	p := &c.election.pledge
+	p := &c.election.ballotVote
 	if p.term == term && term == c.hard.Term && p.seat == seat && p.incarnation == from.incarnation {
 		p.confirmed = true
 		c.work.Send = append(c.work.Send, c.envelope(kindConfirmed, seat, from.address, &pb.Message{Term: new(term)}))
@@ -178,7 +178,7 @@ func (c *Core) countConfirmation(seat, incarnation, term uint64) {
 	if b.confirmed[seat] = true; b.confirmed != b.needed {
 		return
 	}
-	c.election.pledge = pledge{term, c.seat, c.config.Incarnation, true}
+	c.election.ballotVote = ballotVote{term, c.seat, c.config.Incarnation, true}
 	for seat, needed := range b.needed {
 		if needed {
 			c.step(&pb.Message{Type: pb.MsgVoteResp.Enum(), From: new(uint64(seat)), Term: new(term)})
@@ -189,7 +189,7 @@ func (c *Core) countConfirmation(seat, incarnation, term uint64) {
 // Recover lets a ballot go ahead, for a short while, without the given members
 // and even if most disks are empty. A commit is lost if no member that takes
 // part still holds it. A member that is heard from is not left out. The ballot
-// begins a new Era.
+// begins a new RecoveryEpoch.
 func (c *Core) Recover(dead []string) error {
 	if c.addresses == nil {
 		return nil // an empty replica is never the candidate

@@ -130,7 +130,7 @@ func TestRuleEmptyMajorityWaitsForTheOperator(t *testing.T) {
 	s := asTrusted(t, 3)
 	s.require(!s.canvasses(Position{}, 2, 3), "the only disk left starts no ballot")
 	s.require(s.Recover(nil) == nil && s.canvasses(Position{}, 2, 3), "a recovery starts one")
-	s.require(Era(s.hard.Term) == 1, "a recovery begins an era")
+	s.require(RecoveryEpoch(s.hard.Term) == 1, "a recovery begins an era")
 }
 
 func TestRuleRecoveryLeavesOutOnlyTheNamedAndSilent(t *testing.T) {

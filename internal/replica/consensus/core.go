@@ -17,14 +17,14 @@ const TickEvery = 50 * time.Millisecond
 
 // Durations, in ticks.
 const (
-	beatTicks   = 2   // between heartbeats, and between hellos
-	leaseTicks  = 14  // a follower stands by a silent leader for this long
-	quickTicks  = 7   // or, with QuickFailover, for this long
-	steadyTicks = 100 // once it has followed that leader for this long
-	quorumTicks = 20  // a leader goes on without a majority for this long
-	turnTicks   = 2   // between the campaigns of two seats
-	stallTicks  = 10  // a leader whose disk takes this long gives way
-	never       = -1 << 40
+	heartbeatTicks = 2   // between heartbeats, and between hellos
+	leaseTicks     = 14  // a follower stands by a silent leader for this long
+	quickTicks     = 7   // or, with QuickFailover, for this long
+	steadyTicks    = 100 // once it has followed that leader for this long
+	quorumTicks    = 20  // a leader goes on without a majority for this long
+	turnTicks      = 2   // between the campaigns of two seats
+	stallTicks     = 10  // a leader whose disk takes this long gives way
+	never          = -1 << 40
 )
 
 // Config describes one incarnation of a replica.
@@ -38,18 +38,18 @@ type Config struct {
 	Pipeline int
 	// PacedProposals exempts proposals from Hold.
 	PacedProposals bool
-	// Thrifty defers the appends that no commit needs, until SendDeferred.
-	Thrifty bool
+	// DeferAppends holds back the appends that no commit needs, until SendDeferred.
+	DeferAppends bool
 	// QuickFailover halves the time for which followers stand by a silent leader.
 	QuickFailover bool
 	// PreferLead has a leader without it hand over to this replica.
 	PreferLead bool
 
-	flaws flaws
+	disabledRules disabledRules
 }
 
-// flaws switch safety rules off, so that tests can show each to be needed.
-type flaws struct{ trustAtStart, trustAtCommit, oneRound bool }
+// disabledRules switch safety rules off, so that tests can show each to be needed.
+type disabledRules struct{ trustAtStart, trustAtCommit, onePhase bool }
 
 // Core is one replica's protocol state. It is not safe for concurrent use.
 type Core struct {
@@ -76,20 +76,20 @@ type Core struct {
 	addresses []string    // roster's, with moves: who may be counted
 	seating   uint64      // rises when addresses change
 
-	disk     disk
-	standing standing
-	election election
-	requests requests
-	relays   relays
-	held     bool
-	acks     uint64 // how many have advanced a pursuit
+	disk       disk
+	trustState trustState
+	election   election
+	requests   requests
+	relays     relays
+	held       bool
+	acks       uint64 // how many have advanced a follower's progress
 }
 
 // New starts an incarnation from what its disk holds.
 func New(config Config, stored Stored) *Core {
 	c := &Core{config: config, random: rand.New(rand.NewPCG(config.Incarnation, 0))}
 	c.election.heardLeader, c.disk.stalledAt = never, never
-	c.standing.trusted = config.flaws.trustAtStart
+	c.trustState.trusted = config.disabledRules.trustAtStart
 
 	at := stored.Checkpoint.Position
 	c.roster, c.group, c.last = stored.Checkpoint.Roster, stored.Checkpoint.Roster.Group, at
@@ -118,10 +118,10 @@ func New(config Config, stored Stored) *Core {
 	return c
 }
 
-// quiet drops Raft's logging, and keeps its panics.
-type quiet struct{ *raft.DefaultLogger }
+// silentLogger drops Raft's logging, and keeps its panics.
+type silentLogger struct{ *raft.DefaultLogger }
 
-func (quiet) Infof(string, ...any) {}
+func (silentLogger) Infof(string, ...any) {}
 
 // sit starts Raft in a seat of a group of the given size.
 func (c *Core) sit(group, seat uint64, size int) {
@@ -144,7 +144,7 @@ func (c *Core) sit(group, seat uint64, size int) {
 		MaxInflightBytes:          16 << 20,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
-		Logger:                    quiet{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
+		Logger:                    silentLogger{&raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}},
 	})
 	if err != nil {
 		panic(err) // NewRawNode has no failure but a panic

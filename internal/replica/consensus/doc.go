@@ -16,7 +16,7 @@
 //
 //   - by applying an entry that names its incarnation, which a majority must
 //     have committed without it (trust.go); or
-//   - by taking part in both rounds of an election that needs every member,
+//   - by taking part in both phases of an election that needs every member,
 //     and then holding the winner's log (ballot.go).
 //
 // Raft's timers are never used, since they draw on unseeded randomness.

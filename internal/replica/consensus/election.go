@@ -22,9 +22,9 @@ type election struct {
 	// Until then, the answers to its own pre-vote are ignored.
 	givesWayUntil int64
 
-	strangers    []stranger
+	unknownPeers []unknownPeer
 	ballot       ballot
-	pledge       pledge
+	ballotVote   ballotVote
 	excused      [MaxSeats + 1]bool
 	excusedUntil int64
 
@@ -48,7 +48,7 @@ func (c *Core) lease() int64 {
 	return leaseTicks
 }
 
-func (c *Core) mayCampaign() bool { return c.standing.trusted && c.holds(c.seat, c.config.Address) }
+func (c *Core) mayCampaign() bool { return c.trustState.trusted && c.holds(c.seat, c.config.Address) }
 
 // wait puts the next campaign off. The seats after the last leader's take
 // turns, which avoids split votes, and an unfit replica goes last.
@@ -82,7 +82,7 @@ func (c *Core) Disconnected(address string) {
 // behind it, so it stands in for them, and a hello for their answers. Otherwise an
 // entry that takes a lease to cross the link would depose each leader that sent it.
 func (c *Core) Arriving(address string) {
-	if c.follows(address) && c.now-c.election.heardLeader >= beatTicks {
+	if c.follows(address) && c.now-c.election.heardLeader >= heartbeatTicks {
 		c.election.heardLeader = c.now
 		c.wait(c.lease())
 		c.greet(c.lead, address)
@@ -97,7 +97,7 @@ func (c *Core) tickFollower() {
 	if !c.leaderless() {
 		return
 	}
-	if c.now%beatTicks == 0 {
+	if c.now%heartbeatTicks == 0 {
 		c.greetAll()
 	}
 	// Without its disk a replica could neither vote for itself nor lead.
@@ -108,20 +108,20 @@ func (c *Core) tickFollower() {
 		c.startBallot(term)
 	} else if c.mayCampaign() {
 		_ = c.node.Campaign() // only a pre-vote, so it is cheap to repeat
-		c.election.next = c.now + beatTicks + c.random.Int64N(4*beatTicks)
+		c.election.next = c.now + heartbeatTicks + c.random.Int64N(4*heartbeatTicks)
 	}
 }
 
-// A stranger sent a hello from a seat that the log here does not give it. Its
+// An unknownPeer sent a hello from a seat that the log here does not give it. Its
 // own log may be the better one, so it gets a hello back.
-type stranger struct {
+type unknownPeer struct {
 	seat    uint64
 	address string
 }
 
-func (c *Core) noteStranger(s stranger) {
-	if e := &c.election; len(e.strangers) < 2*MaxSeats && !slices.Contains(e.strangers, s) {
-		e.strangers = append(e.strangers, s)
+func (c *Core) noteUnknownPeer(s unknownPeer) {
+	if e := &c.election; len(e.unknownPeers) < 2*MaxSeats && !slices.Contains(e.unknownPeers, s) {
+		e.unknownPeers = append(e.unknownPeers, s)
 	}
 }
 
@@ -131,10 +131,10 @@ func (c *Core) greetAll() {
 			c.greet(seat, address)
 		}
 	}
-	for _, s := range c.election.strangers {
+	for _, s := range c.election.unknownPeers {
 		c.greet(s.seat, s.address)
 	}
-	c.election.strangers = nil
+	c.election.unknownPeers = nil
 }
 
 // campaigning notes that a real election began, here or for a vote given here.
@@ -142,8 +142,8 @@ func (c *Core) campaigning() { c.election.next = c.now + c.patience() }
 
 func (c *Core) askedToVote(m *pb.Message) {
 	switch {
-	case !c.standing.trusted || !c.leaderless() && string(m.Context) != handOverContext:
-	case m.GetTerm() > c.standing.votesAfter:
+	case !c.trustState.trusted || !c.leaderless() && string(m.Context) != handOverContext:
+	case m.GetTerm() > c.trustState.votesAfter:
 		c.step(m)
 		if m.GetType() == pb.MsgPreVote {
 			c.weighRival(m)

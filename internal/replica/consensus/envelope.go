@@ -13,18 +13,18 @@ type kind uint8
 const (
 	kindRaft      kind = iota
 	kindHello          // the sender's term and log
-	kindCanvass        // the first round of a ballot: Raft is a vote request
-	kindConfirm        // the second round
+	kindCanvass        // the first phase of a ballot: Raft is a vote request
+	kindConfirm        // the second phase
 	kindConfirmed      // its answer
 	kindRelay          // Raft has an entry's term and index, and its proposal's Relay as Context
 	kinds
 )
 
-// condition is what a sender says about itself in every envelope.
-type condition uint8
+// peerFlags is what a sender says about itself in every envelope.
+type peerFlags uint8
 
 const (
-	isTrusted condition = 1 << iota
+	isTrusted peerFlags = 1 << iota
 	isFit               // it would make a good leader
 	isFull              // its disk is nearly full
 	isLeaderless
@@ -44,8 +44,8 @@ type Envelope struct {
 	ToIncarnation   uint64 // as far as the sender knows
 	Raft            *pb.Message
 
-	kind      kind
-	condition condition
+	kind  kind
+	flags peerFlags
 }
 
 // IsSnapshot reports whether e must travel with a copy of the sender's state.
@@ -55,7 +55,7 @@ const headerSize = 5 + 3*8
 
 // Append appends the encoding of e to buf.
 func (e Envelope) Append(buf []byte) []byte {
-	buf = append(buf, byte(e.kind), byte(e.condition), e.Size, e.From, e.To)
+	buf = append(buf, byte(e.kind), byte(e.flags), e.Size, e.From, e.To)
 	for _, n := range [...]uint64{e.Group, e.FromIncarnation, e.ToIncarnation} {
 		buf = binary.BigEndian.AppendUint64(buf, n)
 	}
@@ -73,7 +73,7 @@ func ParseEnvelope(address string, data []byte) (Envelope, error) {
 	}
 	e := Envelope{
 		Address: address,
-		kind:    kind(data[0]), condition: condition(data[1]),
+		kind:    kind(data[0]), flags: peerFlags(data[1]),
 		Size: data[2], From: data[3], To: data[4],
 		Group:           binary.BigEndian.Uint64(data[5:]),
 		FromIncarnation: binary.BigEndian.Uint64(data[13:]),

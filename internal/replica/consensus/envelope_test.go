@@ -6,7 +6,7 @@ import (
 )
 
 func FuzzParseEnvelope(f *testing.F) {
-	w := newWorld(1, 3, flaws{}, nil)
+	w := newWorld(1, 3, disabledRules{}, nil)
 	w.tap = func(p packet) { f.Add(p.envelope.Append(nil)) }
 	w.await("a leader", func() bool { return w.whole(3) })
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -12,18 +12,18 @@ const (
 	unfitTicks  = 40  // after a stall or a resignation, a replica avoids leading for this long
 	yieldTicks  = 6   // how long proposals are held for a successor to catch up
 	keepTicks   = 600 // the log is kept for a silent member for this long, so that a restart needs no snapshot
-	recentTicks = 3 * beatTicks
+	recentTicks = 3 * heartbeatTicks
 )
 
 func (c *Core) tickLeader() {
-	if c.now%beatTicks == 0 {
+	if c.now%heartbeatTicks == 0 {
 		for _, p := range c.others() {
 			p.sentEmpty = false
 		}
 		c.stepLocal(pb.MsgBeat)
 	}
 	support := 0
-	if c.standing.trusted {
+	if c.trustState.trusted {
 		support++
 	}
 	for seat, p := range c.others() {
@@ -50,12 +50,12 @@ func (c *Core) stepDown() {
 func (c *Core) deposed() {
 	for seat, p := range c.others() {
 		c.dropLearner(seat, p)
-		p.pursuit = pursuit{}
+		p.followerProgress = followerProgress{}
 	}
 	e := &c.election
 	e.yieldUntil, e.excusedUntil, e.lastLeader = 0, 0, c.seat
 	c.noteLeadLost()
-	c.wait(beatTicks)
+	c.wait(heartbeatTicks)
 	c.failRequests()
 }
 
@@ -98,8 +98,8 @@ func (c *Core) successor() uint64 {
 			continue
 		}
 		if best == raft.None || cmp.Or(
-			cmp.Compare(p.condition&isFit, c.peers[best].condition&isFit),
-			cmp.Compare(p.condition&wantsLead, c.peers[best].condition&wantsLead),
+			cmp.Compare(p.flags&isFit, c.peers[best].flags&isFit),
+			cmp.Compare(p.flags&wantsLead, c.peers[best].flags&wantsLead),
 			cmp.Compare(progress[seat].Match, progress[best].Match),
 		) > 0 {
 			best = seat

@@ -10,7 +10,7 @@ import (
 // entryOverhead is about what an entry costs in memory besides its data.
 const entryOverhead = 160
 
-func weight(e *pb.Entry) int { return len(e.Data) + entryOverhead }
+func entryBytes(e *pb.Entry) int { return len(e.Data) + entryOverhead }
 
 // stableLog is the tail of the durable log, kept in memory. It is Raft's Storage.
 type stableLog struct {
@@ -50,7 +50,7 @@ func (l *stableLog) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
 	found := l.entries[lo-l.base.Index-1 : hi-l.base.Index-1]
 	var size uint64
 	for i, e := range found {
-		if size += uint64(weight(e)); size > maxSize && i > 0 {
+		if size += uint64(entryBytes(e)); size > maxSize && i > 0 {
 			found = found[:i]
 			break
 		}
@@ -76,12 +76,12 @@ func (l *stableLog) add(entries []*pb.Entry) {
 	}
 	keep := entries[0].GetIndex() - l.base.Index - 1
 	for _, e := range l.entries[keep:] {
-		l.bytes -= weight(e)
+		l.bytes -= entryBytes(e)
 	}
 	clear(l.entries[keep:])
 	l.entries = append(l.entries[:keep], entries...)
 	for _, e := range entries {
-		l.bytes += weight(e)
+		l.bytes += entryBytes(e)
 	}
 }
 
@@ -89,7 +89,7 @@ func (l *stableLog) add(entries []*pb.Entry) {
 func (l *stableLog) trim(through uint64, limit int) {
 	for l.bytes > limit && l.base.Index < min(through, l.applied.Index) {
 		l.base = PositionOf(l.entries[0])
-		l.bytes -= weight(l.entries[0])
+		l.bytes -= entryBytes(l.entries[0])
 		l.entries[0] = nil
 		l.entries = l.entries[1:]
 	}

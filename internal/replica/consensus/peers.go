@@ -16,7 +16,7 @@ const deafTicks = 100
 type peer struct {
 	address     string
 	incarnation uint64
-	condition   condition
+	flags       peerFlags
 	heard       int64
 
 	// From its last hello.
@@ -27,10 +27,10 @@ type peer struct {
 	// Kept by a leader.
 	learner   uint64 // the incarnation that is fed as a learner, if any
 	sentEmpty bool   // an append without entries went out since the last heartbeat
-	pursuit
+	followerProgress
 }
 
-func (p *peer) is(c condition) bool { return p.condition&c == c }
+func (p *peer) is(c peerFlags) bool { return p.flags&c == c }
 
 // others yields every seat but this replica's.
 func (c *Core) others() iter.Seq2[uint64, *peer] {
@@ -81,7 +81,7 @@ func (c *Core) receive(e Envelope) {
 		counted := e.kind == kindConfirmed || e.kind == kindRaft && isResponse(m.GetType())
 		outranks := e.kind == kindRaft && isFromLeader(m.GetType()) && m.GetTerm() >= c.hard.Term
 		if e.kind == kindHello {
-			c.noteStranger(stranger{seat, e.Address})
+			c.noteUnknownPeer(unknownPeer{seat, e.Address})
 			return
 		}
 		if counted || !outranks && !c.leaderless() {
@@ -121,7 +121,7 @@ func (c *Core) hear(e Envelope) *peer {
 	if p.incarnation != e.FromIncarnation {
 		*p = peer{address: e.Address, incarnation: e.FromIncarnation, greeted: never, learner: p.learner}
 	}
-	p.heard, p.condition = c.now, e.condition|p.condition&isTrusted
+	p.heard, p.flags = c.now, e.flags|p.flags&isTrusted
 	if c.role == raft.StateLeader && c.holds(uint64(e.From), e.Address) {
 		c.track(uint64(e.From), p)
 	}
@@ -154,7 +154,7 @@ func (c *Core) follow(m *pb.Message) {
 		c.wait(leaseTicks)
 	}
 	c.step(m)
-	if c.config.flaws.trustAtCommit && m.GetType() == pb.MsgApp && c.log.applied.Index >= m.GetCommit() {
+	if c.config.disabledRules.trustAtCommit && m.GetType() == pb.MsgApp && c.log.applied.Index >= m.GetCommit() {
 		c.trust()
 	}
 }
@@ -202,7 +202,7 @@ func (c *Core) sendRaft(m *pb.Message) {
 	if m.GetType() == pb.MsgVote && m.GetTerm() == c.election.ballot.term {
 		e.kind = kindCanvass
 	}
-	if c.config.Thrifty && m.GetType() == pb.MsgApp && p.is(isTrusted) {
+	if c.config.DeferAppends && m.GetType() == pb.MsgApp && p.is(isTrusted) {
 		c.sendAppend(e)
 		return
 	}
@@ -223,7 +223,7 @@ func (c *Core) envelope(k kind, seat uint64, address string, m *pb.Message) Enve
 	e := Envelope{
 		Address: address, Group: c.group,
 		Size: uint8(len(c.peers) - 1), From: uint8(c.seat), To: uint8(seat),
-		FromIncarnation: c.config.Incarnation, Raft: m, kind: k, condition: c.condition(),
+		FromIncarnation: c.config.Incarnation, Raft: m, kind: k, flags: c.flags(),
 	}
 	if p := &c.peers[seat]; p.address == address {
 		e.ToIncarnation = p.incarnation
@@ -231,9 +231,9 @@ func (c *Core) envelope(k kind, seat uint64, address string, m *pb.Message) Enve
 	return e
 }
 
-func (c *Core) condition() condition {
+func (c *Core) flags() peerFlags {
 	is := canRelay
-	if c.standing.trusted {
+	if c.trustState.trusted {
 		is |= isTrusted
 	}
 	if c.fit() {

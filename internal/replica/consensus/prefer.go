@@ -14,7 +14,7 @@ const (
 
 func (c *Core) asksForLead() bool {
 	e := &c.election
-	return c.config.PreferLead && c.standing.trusted && c.fit() && c.now-e.followedSince >= preferTicks<<e.leadsLost
+	return c.config.PreferLead && c.trustState.trusted && c.fit() && c.now-e.followedSince >= preferTicks<<e.leadsLost
 }
 
 func (c *Core) noteLeadLost() {

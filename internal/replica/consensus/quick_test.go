@@ -72,14 +72,14 @@ func TestLongerStallsOfEveryLeaderCauseOneElectionInFiveSecondsAtMost(t *testing
 	}
 }
 
-func quickChaos(seed uint64, _ flaws, _ func(string, ...any)) *world {
+func quickChaos(seed uint64, _ disabledRules, _ func(string, ...any)) *world {
 	w, _ := steady(seed)
 	return torment(w)
 }
 
 func TestSimulationWithQuickFailover(t *testing.T) {
 	forSeeds(*seedCount/8, func(seed uint64) bool {
-		_, err := try(quickChaos, seed, flaws{}, nil)
+		_, err := try(quickChaos, seed, disabledRules{}, nil)
 		if err != nil {
 			t.Error(err)
 		}

@@ -29,7 +29,7 @@ func (c *Core) startRound() {
 	r := &c.requests
 	if len(r.readers) > 0 && len(r.queued) == 0 && !c.held && len(r.rounds)-r.ended < maxRounds && c.leading() {
 		c.work.Round = true
-		r.rounds, r.readers = append(r.rounds, round{r.readers, r.relayed}), nil
+		r.rounds, r.readers = append(r.rounds, readRound{r.readers, r.relayed}), nil
 		c.node.ReadIndex(nil) // Raft ends rounds in order
 	}
 }
@@ -46,11 +46,11 @@ func (c *Core) answerReads() {
 	r := &c.requests
 	done := c.answerRounds(r.rounds[:r.ended])
 	r.rounds, r.ended = slices.Delete(r.rounds, 0, done), r.ended-done
-	r.riding = slices.Delete(r.riding, 0, c.answerRounds(r.riding))
+	r.piggybacked = slices.Delete(r.piggybacked, 0, c.answerRounds(r.piggybacked))
 }
 
 // answerRounds answers those that the state has caught up with, and counts them.
-func (c *Core) answerRounds(rounds []round) (done int) {
+func (c *Core) answerRounds(rounds []readRound) (done int) {
 	for ; done < len(rounds) && rounds[done].index <= c.log.applied.Index; done++ {
 		for _, tag := range rounds[done].readers {
 			c.answer(tag, nil)

@@ -59,7 +59,7 @@ func (c *Core) relayer(index uint64) (best uint64) {
 	}
 	for seat, p := range c.others() {
 		sent := p.deferred.Raft == nil || p.deferred.Raft.GetIndex() >= index
-		if p.is(isTrusted) && p.is(canRelay) && c.present(seat, recentTicks) && sent && (best == raft.None || c.spare(best)) {
+		if p.is(isTrusted) && p.is(canRelay) && c.present(seat, recentTicks) && sent && (best == raft.None || c.canDefer(best)) {
 			best = seat
 		}
 	}

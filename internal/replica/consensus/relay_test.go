@@ -50,7 +50,7 @@ func TestAFollowerOfAnOlderProgramIsSentNoRelay(t *testing.T) {
 	s := asLeader(t, 3)
 	for seat := range s.others() {
 		old := trustedPeer(seat)
-		old.condition &^= canRelay
+		old.flags &^= canRelay
 		s.ack(old)
 	}
 	s.propose("a")

@@ -55,11 +55,11 @@ type requests struct {
 	unsynced int    // how many of the last pending ones sendRelays has yet to see
 	relayed  uint64 // the last index whose relay was sent
 
-	readers []any   // waiting for a round to begin
-	rounds  []round // in order; the first ended ones have their final index
-	ended   int
-	riding  []round // in order; their round is the commit of a batch
-	reads   int
+	readers     []any       // waiting for a round to begin
+	rounds      []readRound // in order; the first ended ones have their final index
+	ended       int
+	piggybacked []readRound // in order; their round is the commit of a batch
+	reads       int
 }
 
 type proposed struct {
@@ -70,8 +70,8 @@ type proposed struct {
 	relayer uint64 // the seat that was sent it
 }
 
-// round is a quorum round, and the reads that arrived before it began.
-type round struct {
+// readRound is a quorum round, and the reads that arrived before it began.
+type readRound struct {
 	readers []any
 	index   uint64
 }
@@ -100,7 +100,7 @@ func (c *Core) Propose(p Proposal) error {
 func (c *Core) queue(tag any, data, relay []byte) {
 	r, entry := &c.requests, &pb.Entry{Data: data}
 	r.queued = append(r.queued, proposed{tag: tag, entry: entry, relay: relay})
-	r.backlog += weight(entry)
+	r.backlog += entryBytes(entry)
 	c.settle()
 }
 
@@ -167,7 +167,7 @@ func (c *Core) startBatch() {
 	last := c.last.Index + uint64(len(entries))
 	r.batches, c.work.Round = append(r.batches, last), true
 	if len(r.readers) > 0 {
-		r.riding, r.readers = append(r.riding, round{r.readers, last}), nil
+		r.piggybacked, r.readers = append(r.piggybacked, readRound{r.readers, last}), nil
 	}
 	clear(r.queued)
 	r.queued = r.queued[:0]
@@ -181,7 +181,7 @@ func (r *requests) committed(index uint64) proposed {
 	}
 	p := r.pending[0]
 	r.pending[0], r.pending = proposed{}, r.pending[1:]
-	r.backlog, r.unsynced = r.backlog-weight(p.entry), min(r.unsynced, len(r.pending))
+	r.backlog, r.unsynced = r.backlog-entryBytes(p.entry), min(r.unsynced, len(r.pending))
 	return p
 }
 
@@ -194,7 +194,7 @@ func (c *Core) failRequests() {
 	for _, p := range r.queued {
 		c.answer(p.tag, refusal)
 	}
-	for _, round := range slices.Concat(r.rounds, r.riding, []round{{readers: r.readers}}) {
+	for _, round := range slices.Concat(r.rounds, r.piggybacked, []readRound{{readers: r.readers}}) {
 		for _, tag := range round.readers {
 			c.answer(tag, refusal)
 		}

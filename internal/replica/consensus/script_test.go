@@ -29,7 +29,7 @@ const ownIncarnation = 10
 // sender is an incarnation of another member.
 type sender struct {
 	seat, incarnation uint64
-	condition         condition
+	flags             peerFlags
 }
 
 func trustedPeer(seat uint64) sender { return sender{seat, 10 * seat, isTrusted | isFit | canRelay} }
@@ -38,7 +38,7 @@ func trustedPeer(seat uint64) sender { return sender{seat, 10 * seat, isTrusted 
 func restartedPeer(seat, n uint64) sender { return sender{seat, 10*seat + n, isLeaderless | canRelay} }
 
 func (p sender) trusted() sender {
-	p.condition |= isTrusted
+	p.flags |= isTrusted
 	return p
 }
 
@@ -130,7 +130,7 @@ func (s *script) tick(ticks int) {
 func (s *script) from(p sender, k kind, m *pb.Message) Envelope {
 	return Envelope{
 		Address: fmt.Sprint("n", p.seat), Group: s.group, Size: uint8(len(s.addresses)), From: uint8(p.seat), To: 1,
-		FromIncarnation: p.incarnation, ToIncarnation: ownIncarnation, Raft: m, kind: k, condition: p.condition,
+		FromIncarnation: p.incarnation, ToIncarnation: ownIncarnation, Raft: m, kind: k, flags: p.flags,
 	}
 }
 

@@ -17,7 +17,7 @@ type nemesis struct {
 }
 
 // chaos is one whole run: faults, then healing, and then progress is required.
-func chaos(seed uint64, f flaws, trace func(string, ...any)) *world {
+func chaos(seed uint64, f disabledRules, trace func(string, ...any)) *world {
 	return torment(newWorld(seed, []int{3, 5, 3, 3, 5, 3, 5, 3, 3, 5, 3, 3, 5, 3, 7, 1}[seed%16], f, trace))
 }
 
@@ -268,6 +268,6 @@ func (m *nemesis) heal() {
 func (w *world) whole(index uint64, leftOut ...*node) bool {
 	return !slices.ContainsFunc(w.nodes, func(n *node) bool {
 		member := !n.dead && slices.Contains(w.latest.Roster.Addresses, n.address) && !slices.Contains(leftOut, n)
-		return member && (n.core == nil || !n.core.standing.trusted || n.state.Index < index)
+		return member && (n.core == nil || !n.core.trustState.trusted || n.state.Index < index)
 	})
 }

@@ -70,7 +70,7 @@ func (n *node) start() {
 	n.core = New(Config{
 		Address: n.address, Incarnation: n.random.Uint64() | 1,
 		KeepLog: keep, MaxLog: 32 * keep, Pipeline: 1 + n.random.IntN(3), PacedProposals: n.random.IntN(2) == 0,
-		Thrifty: n.random.IntN(2) == 0, QuickFailover: n.quick, flaws: n.flaws,
+		DeferAppends: n.random.IntN(2) == 0, QuickFailover: n.quick, disabledRules: n.disabledRules,
 	}, n.disk.stored())
 	n.log("%s starts at %v, term %d", n.address, n.core.last, n.core.hard.Term)
 	period := tick - 5 + n.random.IntN(11) // clocks are off by up to 10%
@@ -139,8 +139,8 @@ func (n *node) input(core *Core, f func()) {
 	if n.leads() {
 		n.checkLeader(n)
 	}
-	if n.damaged && core.standing.trusted && n.disk.last() == core.last && n.disk.hard.Term == core.hard.Term && core.last.Index > 0 {
-		n.damaged = n.flaws != flaws{} && n.disk.last().Compare(n.lost.last()) < 0 // flawed trust is no cure
+	if n.damaged && core.trustState.trusted && n.disk.last() == core.last && n.disk.hard.Term == core.hard.Term && core.last.Index > 0 {
+		n.damaged = n.disabledRules != disabledRules{} && n.disk.last().Compare(n.lost.last()) < 0 // flawed trust is no cure
 	}
 }
 

@@ -157,7 +157,7 @@ func (o *oracle) checkLeader(n *node) {
 		fail(errTwoLeaders, "%s and %s in term %d", known.config.Address, n.address, c.hard.Term)
 	}
 	o.leaders[c.hard.Term] = c
-	if Era(c.hard.Term) > 0 && !o.recovered {
+	if RecoveryEpoch(c.hard.Term) > 0 && !o.recovered {
 		fail(errWrongAnswer, "term %d is of a new era, with no recovery", c.hard.Term)
 	}
 	n.log("%s leads in term %d", n.address, c.hard.Term)

@@ -36,10 +36,10 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-type scenario func(seed uint64, f flaws, trace func(string, ...any)) *world
+type scenario func(seed uint64, f disabledRules, trace func(string, ...any)) *world
 
 // try runs a scenario, and returns how it failed.
-func try(run scenario, seed uint64, f flaws, trace func(string, ...any)) (w *world, err error) {
+func try(run scenario, seed uint64, f disabledRules, trace func(string, ...any)) (w *world, err error) {
 	defer func() {
 		switch p := recover().(type) {
 		case nil:
@@ -70,14 +70,14 @@ func forSeeds(count uint64, f func(seed uint64) bool) {
 
 func TestSimulation(t *testing.T) {
 	if *replay >= 0 {
-		if _, err := try(chaos, uint64(*replay), flaws{}, t.Logf); err != nil {
+		if _, err := try(chaos, uint64(*replay), disabledRules{}, t.Logf); err != nil {
 			t.Fatal(err)
 		}
 		return
 	}
 	var entries, terms, reads, relays, failures atomic.Uint64
 	forSeeds(*seedCount, func(seed uint64) bool {
-		w, err := try(chaos, seed, flaws{}, nil)
+		w, err := try(chaos, seed, disabledRules{}, nil)
 		if err != nil {
 			t.Error(err)
 			return failures.Add(1) < 5
@@ -95,7 +95,7 @@ func TestSeedReplaysRun(t *testing.T) {
 	for seed := range uint64(16) {
 		var traces [2][]string
 		for i := range traces {
-			chaos(seed, flaws{}, func(format string, args ...any) { traces[i] = append(traces[i], fmt.Sprintf(format, args...)) })
+			chaos(seed, disabledRules{}, func(format string, args ...any) { traces[i] = append(traces[i], fmt.Sprintf(format, args...)) })
 		}
 		if !slices.Equal(traces[0], traces[1]) {
 			t.Errorf("seed %d gave two different runs", seed)
@@ -104,7 +104,7 @@ func TestSeedReplaysRun(t *testing.T) {
 }
 
 func TestSimulationCatchesFlaws(t *testing.T) {
-	for name, f := range map[string]flaws{
+	for name, f := range map[string]disabledRules{
 		"trusted from the start":               {trustAtStart: true},
 		"trusted at the leader's commit index": {trustAtCommit: true},
 	} {
@@ -128,7 +128,7 @@ func TestSimulationCatchesFlaws(t *testing.T) {
 // hellos make a cut-off member start a ballot. Each of the others in turn loses
 // its disk, votes, loses its disk again, and rejoins the group, which has gone
 // on committing. Only one disk is ever missing, yet the candidate gets every vote.
-func strandedCandidate(seed uint64, f flaws, trace func(string, ...any)) *world {
+func strandedCandidate(seed uint64, f disabledRules, trace func(string, ...any)) *world {
 	w := newWorld(seed, 5, f, trace)
 	restart := func(n *node, disk image) {
 		n.crash()
@@ -138,7 +138,7 @@ func strandedCandidate(seed uint64, f flaws, trace func(string, ...any)) *world 
 	w.await("the first election", func() bool { return w.whole(3) })
 	var hellos []packet
 	w.tap = func(p packet) {
-		if p.envelope.kind == kindHello && p.envelope.condition&isLeaderless != 0 {
+		if p.envelope.kind == kindHello && p.envelope.flags&isLeaderless != 0 {
 			hellos = append(hellos, p)
 		}
 	}
@@ -191,10 +191,10 @@ func strandedCandidate(seed uint64, f flaws, trace func(string, ...any)) *world 
 func TestSecondRoundIsNeeded(t *testing.T) {
 	var caught atomic.Int32
 	forSeeds(20, func(seed uint64) bool {
-		if _, err := try(strandedCandidate, seed, flaws{}, nil); err != nil {
+		if _, err := try(strandedCandidate, seed, disabledRules{}, nil); err != nil {
 			t.Error(err)
 		}
-		if _, err := try(strandedCandidate, seed, flaws{oneRound: true}, nil); errors.Is(err, errLostCommit) {
+		if _, err := try(strandedCandidate, seed, disabledRules{onePhase: true}, nil); errors.Is(err, errLostCommit) {
 			caught.Add(1)
 		}
 		return true

@@ -19,12 +19,12 @@ const maxEvents = 200_000
 
 // world is one seeded run: real cores, with a simulated clock, network and disks.
 type world struct {
-	random *rand.Rand
-	flaws  flaws
-	trace  func(string, ...any) // nil unless a run is replayed
-	now    int
-	events events
-	serial int
+	random        *rand.Rand
+	disabledRules disabledRules
+	trace         func(string, ...any) // nil unless a run is replayed
+	now           int
+	events        events
+	serial        int
 
 	quick bool // the cores have Config.QuickFailover
 	size  int
@@ -61,8 +61,8 @@ func (e *events) Pop() any {
 }
 
 // newWorld founds a group, and starts its members and a client.
-func newWorld(seed uint64, size int, f flaws, trace func(string, ...any)) *world {
-	w := &world{random: rand.New(rand.NewPCG(seed, 1)), flaws: f, trace: trace, size: size, slowness: 3}
+func newWorld(seed uint64, size int, f disabledRules, trace func(string, ...any)) *world {
+	w := &world{random: rand.New(rand.NewPCG(seed, 1)), disabledRules: f, trace: trace, size: size, slowness: 3}
 	var addresses []string
 	for seat := range size {
 		addresses = append(addresses, w.addNode(seat+1).address)
@@ -176,7 +176,7 @@ func (p packet) deliver() {
 		if n.trace != nil {
 			e, m := p.envelope, p.envelope.Raft
 			n.log("%s <- %s kind %d %v term %d log %d/%d +%d commit %d reject %v, condition %04b", n.address, p.from.address,
-				e.kind, m.GetType(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), len(m.Entries), m.GetCommit(), m.GetReject(), e.condition)
+				e.kind, m.GetType(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), len(m.Entries), m.GetCommit(), m.GetReject(), e.flags)
 		}
 		if !p.envelope.IsSnapshot() {
 			n.core.Receive(p.envelope)

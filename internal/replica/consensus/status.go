@@ -42,7 +42,7 @@ type Outline struct {
 
 // Outline is cheap enough to call after every input.
 func (c *Core) Outline() Outline {
-	return Outline{c.leading(), c.standing.trusted, c.leader(), c.hard.Term, c.seating}
+	return Outline{c.leading(), c.trustState.trusted, c.leader(), c.hard.Term, c.seating}
 }
 
 func (c *Core) leading() bool { return c.role == raft.StateLeader && c.log.applied.Term == c.hard.Term }
@@ -60,7 +60,7 @@ func (c *Core) leader() string {
 // Status describes this replica.
 func (c *Core) Status() Status {
 	s := Status{
-		Address: c.config.Address, Bootstrapped: c.group != 0, Group: c.group, Trusted: c.standing.trusted,
+		Address: c.config.Address, Bootstrapped: c.group != 0, Group: c.group, Trusted: c.trustState.trusted,
 		Leading: c.leading(), Leader: c.leader(), Term: c.hard.Term, Applied: c.log.applied.Index,
 		Waiting: c.waiting(),
 	}
@@ -89,7 +89,7 @@ func (c *Core) waiting() string {
 		return fmt.Sprintf("its log does not list %s as a member", c.config.Address)
 	case c.leaderless():
 		return c.whyLeaderless()
-	case !c.standing.trusted:
+	case !c.trustState.trusted:
 		return "restarted: catching up before it counts"
 	case c.disk.full:
 		return ErrDiskFull.Error()

@@ -7,7 +7,7 @@ import (
 
 // settled returns a group with no faults and a writer that never rests.
 func settled(seed uint64, size int) (w *world, leader *node) {
-	w = newWorld(seed, size, flaws{}, nil)
+	w = newWorld(seed, size, disabledRules{}, nil)
 	var write func()
 	write = func() {
 		w.after(10, write)

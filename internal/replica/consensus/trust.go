@@ -7,8 +7,8 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// standing is how far this incarnation has come. Trust is never taken back.
-type standing struct {
+// trustState is how far this incarnation has come. Trust is never taken back.
+type trustState struct {
 	trusted    bool
 	votesAfter uint64 // it never votes in this term or an earlier one
 	admittedAt uint64 // the index of a committed entry that names it
@@ -66,29 +66,29 @@ func (c *Core) dropLearner(seat uint64, p *peer) {
 func (c *Core) setRoster(roster Roster, index uint64) {
 	c.roster = roster
 	c.reseat()
-	if c.standing.admittedAt == 0 && roster.Admitted[c.seat-1] == c.config.Incarnation {
-		c.standing.admittedAt = index
+	if c.trustState.admittedAt == 0 && roster.Admitted[c.seat-1] == c.config.Incarnation {
+		c.trustState.admittedAt = index
 	}
 }
 
 func (c *Core) catchUpIfAdmitted() {
-	if s := &c.standing; !s.catchingUp && s.admittedAt != 0 && c.log.applied.Index >= s.admittedAt {
+	if s := &c.trustState; !s.catchingUp && s.admittedAt != 0 && c.log.applied.Index >= s.admittedAt {
 		s.catchingUp, c.work.CatchUp = true, true
 	}
 }
 
 // CaughtUp reports that the work asked for by Work.CatchUp is done.
 func (c *Core) CaughtUp() {
-	if c.standing.catchingUp {
+	if c.trustState.catchingUp {
 		c.trust()
 		c.settle()
 	}
 }
 
 func (c *Core) trust() {
-	if !c.standing.trusted {
-		c.standing.trusted, c.standing.votesAfter = true, c.hard.Term
-		if ack := c.standing.ownAck; ack != nil {
+	if !c.trustState.trusted {
+		c.trustState.trusted, c.trustState.votesAfter = true, c.hard.Term
+		if ack := c.trustState.ownAck; ack != nil {
 			c.step(ack)
 		}
 	}
@@ -102,12 +102,12 @@ func (c *Core) trust() {
 // help, one lost disk would leave nobody else who knew of the move, and a
 // ballot that included the former holder would pass for one of everybody.
 func (c *Core) trustIfElected() {
-	p := &c.election.pledge
+	p := &c.election.ballotVote
 	if p.confirmed && !c.moving(c.seat) && c.last.Term == p.term && c.hard.Term == p.term && c.lead == p.seat {
 		p.confirmed = false
 		c.trust()
-		if c.standing.admittedAt == 0 {
-			c.standing.admittedAt = c.last.Index
+		if c.trustState.admittedAt == 0 {
+			c.trustState.admittedAt = c.last.Index
 		}
 	}
 }

@@ -88,7 +88,7 @@ func TestRuleAcknowledgementsDieWithTheirIncarnation(t *testing.T) {
 func TestRuleSuspectIsNotToldWhatItsSeatHeld(t *testing.T) {
 	s := asLeader(t, 3)
 	s.hello(restartedPeer(3, 1))
-	s.tick(beatTicks)
+	s.tick(heartbeatTicks)
 	s.require(!s.sends(func(e Envelope) bool {
 		return e.To == 3 && e.Raft.GetType() == pb.MsgHeartbeat && e.Raft.GetCommit() > 0
 	}), "only its learner's heartbeats go to a suspect")
@@ -122,7 +122,7 @@ func TestRuleSuspectIsFedOnlyOnceItsAdmissionHasCommitted(t *testing.T) {
 	s := asLeader(t, 3)
 	empty := restartedPeer(3, 1)
 	fed := func() bool {
-		s.tick(beatTicks)
+		s.tick(heartbeatTicks)
 		s.say(empty, kindRaft, pb.MsgHeartbeatResp, 3)
 		refusal := message(pb.MsgAppResp, 3, Position{Index: s.progress()[3].Next - 1})
 		refusal.Reject = new(true)

@@ -163,8 +163,8 @@ func (c *Core) release(w *Write) {
 		switch {
 		case c.isBallotVote(m):
 			c.countVote(c.seat, c.config.Incarnation, m)
-		case m.GetType() == pb.MsgAppResp && !c.standing.trusted:
-			c.standing.ownAck = m
+		case m.GetType() == pb.MsgAppResp && !c.trustState.trusted:
+			c.trustState.ownAck = m
 		case m.GetType() == pb.MsgAppResp && m.GetTerm() == c.hard.Term && c.role == raft.StateLeader:
 			c.requests.synced = m.GetIndex()
 			c.step(m)
@@ -183,7 +183,7 @@ func (c *Core) queueApply(m *pb.Message) {
 	a.Commands = slices.Grow(a.Commands, len(m.Entries))
 	for _, e := range m.Entries {
 		p := c.requests.committed(e.GetIndex())
-		a.bytes, a.awaited = a.bytes+weight(e), a.awaited || p.tag != nil
+		a.bytes, a.awaited = a.bytes+entryBytes(e), a.awaited || p.tag != nil
 		if hasKind(e, entryCommand) {
 			a.Commands = append(a.Commands, Command{e.GetIndex(), e.Data[1:], p.tag, c.wasRelayed(p)})
 			continue
@@ -208,7 +208,7 @@ func (c *Core) startDisk() {
 		return
 	}
 	// Nobody waits for a follower's state, so it applies once a tick, in bulk.
-	if a := d.applies[0]; c.role != raft.StateFollower || a.awaited || !c.standing.trusted || c.now > d.applyAt || a.bytes >= applyBytes {
+	if a := d.applies[0]; c.role != raft.StateFollower || a.awaited || !c.trustState.trusted || c.now > d.applyAt || a.bytes >= applyBytes {
 		c.work.Apply, d.applying, d.applyAt = d.applies[0], true, c.now
 	}
 }

@@ -74,7 +74,7 @@ func Open(config Config) (*Engine, error) {
 		Dir: config.Dir, Address: config.Address, Members: config.Replicas, Role: pki.Store,
 		Dialer: config.Dialer, Server: config.Server, Logger: config.Logger,
 		CacheBytes: cmp.Or(config.CacheBytes, defaultCache), MemtableBytes: generationBytes,
-		PacedProposals: true, Thrifty: true, QuickFailover: true, PreferLead: config.PreferLead, Relay: config.Relay,
+		PacedProposals: true, DeferAppends: true, QuickFailover: true, PreferLead: config.PreferLead, Relay: config.Relay,
 	}, machine)
 	if err != nil {
 		return nil, err

@@ -5,11 +5,11 @@ import (
 	"testing"
 )
 
-// busy returns a thrifty group whose leader proposes every millisecond, and a
+// busy returns a group whose leader defers appends and proposes every millisecond, and a
 // function that runs it and counts the appends that each node is sent.
 func busy(seed uint64, size int) (w *world, leader *node, run func(duration int) (appends []int)) {
 	w, leader = settled(seed, size)
-	w.slowness, leader.core.config.Thrifty, leader.core.config.Pipeline = 1, true, 8
+	w.slowness, leader.core.config.DeferAppends, leader.core.config.Pipeline = 1, true, 8
 	for _, n := range w.nodes {
 		n.core.config.MaxLog = 1 << 30 // with a tiny one, a follower drops appends
 	}

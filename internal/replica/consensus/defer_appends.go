@@ -7,7 +7,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
-// A commit needs only a majority. So a thrifty leader sends each append at once
+// A commit needs only a majority. So with DeferAppends a leader sends each append at once
 // to the followers that are furthest on, just enough of them, and defers those of
 // the rest. They get many appends as one, for one packet and one fsync. To Raft
 // that is a slow network, so safety is not involved.
@@ -19,8 +19,8 @@ import (
 // batches, which has little to save, keeps every follower close.
 const deferBytes = 16 << 10
 
-// pursuit is what a thrifty leader knows of a follower's progress.
-type pursuit struct {
+// followerProgress is what a leader that defers appends knows of a follower's progress.
+type followerProgress struct {
 	acked    uint64 // the highest index
 	ackOrder uint64 // when it was acknowledged, among all acknowledgements
 	deferred Envelope
@@ -34,8 +34,8 @@ func (c *Core) noteAck(p *peer, m *pb.Message) {
 	}
 }
 
-// spare reports whether a majority is ahead of the follower in seat.
-func (c *Core) spare(seat uint64) bool {
+// canDefer reports whether a majority is ahead of the follower in seat.
+func (c *Core) canDefer(seat uint64) bool {
 	p, ahead := &c.peers[seat], 1
 	for other, q := range c.others() {
 		order := cmp.Or(cmp.Compare(q.acked, p.acked), cmp.Compare(p.ackOrder, q.ackOrder))
@@ -51,7 +51,7 @@ func (c *Core) sendAppend(e Envelope) {
 	p, m := &c.peers[e.To], e.Raft
 	size := 0
 	for _, entry := range m.Entries {
-		size += weight(entry)
+		size += entryBytes(entry)
 	}
 	if before := p.deferred; before.Raft != nil && e.continues(before) {
 		m.Index, m.LogTerm = before.Raft.Index, before.Raft.LogTerm
@@ -59,7 +59,7 @@ func (c *Core) sendAppend(e Envelope) {
 	} else {
 		c.sendDeferred(p)
 	}
-	if p.deferred, p.bytes = e, p.bytes+size; p.bytes >= deferBytes || !c.spare(uint64(e.To)) {
+	if p.deferred, p.bytes = e, p.bytes+size; p.bytes >= deferBytes || !c.canDefer(uint64(e.To)) {
 		c.sendDeferred(p)
 	}
 }
