@@ -97,7 +97,8 @@ type Transport struct {
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	x := &exchange{
 		base: cmp.Or(t.Base, http.DefaultTransport), request: request.Clone(request.Context()),
-		giveUp: time.Now().Add(cmp.Or(t.Patience, DefaultPatience)), pause: firstPause, outwaits: t.Patience == 0,
+		giveUp: time.Now().Add(cmp.Or(t.Patience, DefaultPatience)), outwaits: t.Patience == 0,
+		backoff: sleep.Backoff{First: firstPause, Longest: longestPause},
 	}
 	if x.request.Header == nil {
 		x.request.Header = http.Header{}
@@ -166,7 +167,7 @@ type exchange struct {
 	// chainKey is set if the request follows the redirect of one with a key, which has run.
 	chainKey string
 	giveUp   time.Time
-	pause    time.Duration
+	backoff  sleep.Backoff
 	retries  int
 	// outwaits says that giveUp moves on for as long as the key is running.
 	outwaits bool
@@ -198,9 +199,8 @@ var errNoPatience = errors.New("no time is left for another attempt")
 // wait pauses before the next attempt, for a random part longer than it must, so
 // that clients that were refused together do not return together.
 func (x *exchange) wait(atLeast time.Duration) error {
-	pause := max(x.pause, atLeast)
+	pause := max(x.backoff.Next(), atLeast)
 	pause += mathrand.N(pause / 2)
-	x.pause = min(2*x.pause, longestPause)
 	if pause > time.Until(x.giveUp) {
 		return errNoPatience
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
@@ -194,9 +195,9 @@ func (c *course) panicked(err *error, value any) {
 
 // awaitLocalCalls returns once none runs in a module whose replica is withdrawn.
 func (a *Agent) awaitLocalCalls(module int) {
-	const firstPause, lastPause = 100 * time.Microsecond, 20 * time.Millisecond
-	for pause := firstPause; a.graph.Running(module); pause = min(2*pause, lastPause) {
-		time.Sleep(pause)
+	backoff := sleep.Backoff{First: 100 * time.Microsecond, Longest: 20 * time.Millisecond}
+	for a.graph.Running(module) {
+		time.Sleep(backoff.Next())
 	}
 }
 

@@ -54,7 +54,8 @@ func (a *Agent) setDuties(orders control.VersionOrders, slot control.Slot) {
 }
 
 func (a *Agent) perform(ctx context.Context, d duty, modules []int, state *dutyState) {
-	for pause := 10 * time.Millisecond; a.lease.await(ctx); pause = min(2*pause, longestDutyPause) {
+	backoff := sleep.Backoff{First: 10 * time.Millisecond, Longest: longestDutyPause}
+	for a.lease.await(ctx) {
 		var again bool
 		var err error
 		if d.sweep == "" {
@@ -76,7 +77,7 @@ func (a *Agent) perform(ctx context.Context, d duty, modules []int, state *dutyS
 			slog.Warn("cannot finish yet, and will try again", "version", a.era.Load().version, "error", err)
 			sleep.For(ctx, firstPause)
 		}
-		sleep.For(ctx, pause)
+		sleep.For(ctx, backoff.Next())
 	}
 }
 

@@ -119,15 +119,17 @@ func (a *Agent) keepRunning(e *era, module int, replica *host.Replica, task decl
 	}
 	failures := a.taskFailures(module, task)
 	defer failures.end()
-	for pause := firstPause; a.lease.await(ctx); pause = min(2*pause, lastPause) {
+	backoff := sleep.Backoff{First: firstPause, Longest: lastPause}
+	for a.lease.await(ctx) {
 		began := time.Now()
 		lapsed, err := a.runTask(ctx, e, module, replica, task)
 		if ctx.Err() != nil || err == nil && !lapsed {
 			return
 		}
 		if lapsed || time.Since(began) > lastPause {
-			pause = firstPause
+			backoff.Reset()
 		}
+		pause := backoff.Next()
 		if !lapsed {
 			a.logger(e, module).Error("background work failed", "job", task.Job, "error", err, "retry_in", pause)
 			failures.note(err, pause)

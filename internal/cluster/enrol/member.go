@@ -95,7 +95,8 @@ func (m Member) keep(ctx context.Context, role pki.Role, sponsor *pki.Credential
 		}
 		return credential.Replace(fresh.Encode())
 	}
-	for pause := 50 * time.Millisecond; time.Now().After(credential.Expires()); pause = min(2*pause, 2*time.Second) {
+	backoff := sleep.Backoff{First: 50 * time.Millisecond, Longest: 2 * time.Second}
+	for time.Now().After(credential.Expires()) {
 		err := renew()
 		if err == nil {
 			break
@@ -104,7 +105,7 @@ func (m Member) keep(ctx context.Context, role pki.Role, sponsor *pki.Credential
 			return nil, fmt.Errorf("joining the cluster: %w", err)
 		}
 		slog.Warn("waiting for a manager to sign this member's certificate", "cause", err)
-		time.Sleep(pause)
+		time.Sleep(backoff.Next())
 	}
 	go keepFresh(ctx, credential, renew)
 	return credential, nil

@@ -143,7 +143,8 @@ func (l *Ledger) Release(a *Attempt) {
 func (l *Ledger) pursue(ctx context.Context, a *Attempt, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	for pause := 5 * time.Millisecond; ; {
+	backoff := sleep.Backoff{First: 5 * time.Millisecond, Longest: time.Second}
+	for {
 		r, won, err := l.store.Swap(ctx, a.next())
 		switch {
 		case a.observe(r, won, err):
@@ -153,9 +154,8 @@ func (l *Ledger) pursue(ctx context.Context, a *Attempt, limit time.Duration) er
 		case errors.Is(err, kv.ErrInvalid), errors.Is(err, outcome.ErrRefused) && !a.placed:
 			return err
 		}
-		if !sleep.For(ctx, pause) {
+		if !sleep.For(ctx, backoff.Next()) {
 			return err
 		}
-		pause = min(2*pause, time.Second)
 	}
 }

@@ -23,7 +23,8 @@ func (s *Supervisor) fetch(v *version, hash string, beside bool) {
 		return
 	}
 	s.prune()
-	for pause := 50 * time.Millisecond; ; pause = min(2*pause, time.Second) {
+	backoff := sleep.Backoff{First: 50 * time.Millisecond, Longest: time.Second}
+	for {
 		err := s.fetchOnce(v, hash)
 		if path, absent := s.config.Blobs.Path(hash); absent == nil {
 			s.change(func() { v.binary, v.problem = path, "" })
@@ -33,7 +34,7 @@ func (s *Supervisor) fetch(v *version, hash string, beside bool) {
 		if err != nil && !errors.Is(err, outcome.ErrRefused) && !errors.Is(err, outcome.ErrUnknown) {
 			s.change(func() { v.problem = err.Error() })
 		}
-		if !sleep.AtMost(v.ctx, pause+rand.N(pause), v.newSources) {
+		if pause := backoff.Next(); !sleep.AtMost(v.ctx, pause+rand.N(pause), v.newSources) {
 			return
 		}
 	}

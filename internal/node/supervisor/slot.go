@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -54,29 +55,31 @@ func (s *Supervisor) addSlot(v *version, name string) *slot {
 }
 
 func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, version func() control.Version, binary string) {
-	for backoff := firstBackoff; ctx.Err() == nil; backoff = min(2*backoff, longestBackoff) {
+	backoff := sleep.Backoff{First: firstBackoff, Longest: longestBackoff}
+	for ctx.Err() == nil {
 		began := time.Now()
 		err := s.runOnce(sl, version, binary)
 		if ctx.Err() != nil {
 			return
 		}
 		if err == nil {
-			backoff = firstBackoff / 2
+			backoff.Reset()
 			continue
 		}
 		slog.Error("a process has crashed", "version", version(), "slot", sl.name, "cause", err)
 		s.change(func() {
 			if sl.crashes, sl.problem = sl.crashes+1, err.Error(); sl.served {
-				backoff, sl.served = min(backoff, servedBackoff), false
+				backoff.Shorten(servedBackoff)
+				sl.served = false
 			}
 		})
 		if time.Since(began) > steadyAfter {
-			backoff = firstBackoff
+			backoff.Reset()
 		}
 		select {
-		case <-time.After(backoff):
+		case <-time.After(backoff.Next()):
 		case <-sl.reassigned:
-			backoff = firstBackoff / 2
+			backoff.Reset()
 		case <-ctx.Done():
 		}
 	}

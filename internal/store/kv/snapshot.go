@@ -77,8 +77,9 @@ func AwaitSignal(stream io.Reader) error {
 
 // snapshots returns a snapshot of each shard at one instant. The caller closes them.
 func (c *Client) snapshots(ctx context.Context) (snapshots, error) {
-	for attempt, pause := 1, firstPause; ; attempt, pause = attempt+1, min(2*pause, MaxPause) {
-		links := c.routes.Load().links
+	backoff := sleep.Backoff{First: firstPause, Longest: MaxPause}
+	for attempt := 1; ; attempt++ {
+		pause, links := backoff.Next(), c.routes.Load().links
 		if len(links) == 0 {
 			return nil, errNoShards
 		}

@@ -211,13 +211,14 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coale
 		return refusal
 	}
 	giveUp := time.Now().Add(patience)
-	for pause := time.Millisecond; time.Now().Before(giveUp); pause = min(2*pause, 250*time.Millisecond) {
+	backoff := sleep.Backoff{First: time.Millisecond, Longest: 250 * time.Millisecond}
+	for time.Now().Before(giveUp) {
 		news := r.news.Next()
 		for _, l := range r.table.Load().holders[target.Module].links {
 			l.hurry()
 		}
 		began := time.Now()
-		if !sleep.AtMost(ctx, pause, news) {
+		if !sleep.AtMost(ctx, backoff.Next(), news) {
 			return refusal
 		}
 		rpc.NoteQueued(ctx, time.Since(began))
