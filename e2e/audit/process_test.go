@@ -17,14 +17,16 @@ func (r *rig) signalNode(m *local.Member, s syscall.Signal) {
 	must.Pass(r.t, syscall.Kill(m.PID(), s))
 }
 
-func (r *rig) pauseNode(m *local.Member, lasting time.Duration) {
-	r.logf("pause the node of %s for %v", m.Name, lasting)
-	r.signalNode(m, syscall.SIGSTOP)
-	time.Sleep(lasting)
-	r.signalNode(m, syscall.SIGCONT)
+// signalInMidWrite strikes a node that has passed writes on, and has yet to hear that they were applied.
+func (r *rig) signalInMidWrite(m *local.Member, s syscall.Signal) {
+	leader := r.byRole(r.Shards[0])[0]
+	leader.Pause()
+	time.Sleep(180 * time.Millisecond) // too short for an election
+	r.signalNode(m, s)
+	leader.Resume()
 }
 
-// A node wakes with writes in its sockets that its processes have since sent by themselves. Each
+// A process must send a write again by itself, and its node later wakes with the first copy. Each
 // round has a new version, since a process that has given up on its node does not go back.
 func TestNodeStruckWithoutItsProcesses(t *testing.T) {
 	fullOnly(t)
@@ -33,19 +35,17 @@ func TestNodeStruckWithoutItsProcesses(t *testing.T) {
 	for _, build := range []string{"b", "a"} {
 		r.outage("pause each node", func() {
 			for i, m := range r.Machines {
-				r.pauseNode(m, []time.Duration{700, 1300, 3000}[i]*time.Millisecond)
+				r.signalInMidWrite(m, syscall.SIGSTOP)
+				time.Sleep([]time.Duration{3000, 1300, 700}[i] * time.Millisecond)
+				r.signalNode(m, syscall.SIGCONT)
 			}
 		})
 		r.deploy(build)
 	}
-	r.outage("kill a node while it waits for the shard's leader", func() {
-		leader, m := r.byRole(r.Shards[0])[0], r.Machines[0]
-		leader.Pause()
-		time.Sleep(150 * time.Millisecond)
-		r.signalNode(m, syscall.SIGKILL)
-		leader.Resume()
+	r.outage("kill a node", func() {
+		r.signalInMidWrite(r.Machines[0], syscall.SIGKILL)
 		time.Sleep(2 * time.Second)
-		r.strike("kill", m, 0, new(Fault))
+		r.strike("kill", r.Machines[0], 0, new(Fault))
 		time.Sleep(settlerPatience - grace) // for which the keys that it had claimed are still running
 	})
 	r.finish()
