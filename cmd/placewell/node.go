@@ -19,7 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/node"
 	"github.com/placewell/placewell/internal/node/logbook"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/rounds"
+	"github.com/placewell/placewell/internal/transport/batchpoll"
 )
 
 const mib = 1 << 20
@@ -91,7 +91,7 @@ requests before it exits. A second signal ends it at once.`,
 		machine.Address, machine.Gateway = m.address, scheme+net.JoinHostPort(host, fmt.Sprint(gateway.Port))
 		m.Name = machine.Name
 		config.Machine, config.Member = machine, m.Member
-		go rounds.Run(cmd.Context())
+		go batchpoll.Run(cmd.Context())
 		return node.Run(cmd.Context(), config)
 	})
 }

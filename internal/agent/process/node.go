@@ -23,7 +23,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/rounds"
+	"github.com/placewell/placewell/internal/transport/batchpoll"
 	"github.com/placewell/placewell/internal/transport/route"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -88,7 +88,7 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 	go m.tell()
 	go m.report()
 	go m.tellFailures()
-	go rounds.Run(ctx)
+	go batchpoll.Run(ctx)
 	go m.watchdog.Run(context.WithoutCancel(ctx)) // a process that is stopping needs it too
 
 	select {

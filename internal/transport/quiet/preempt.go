@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// longestNap is how long the monitor may sleep while sockets are busy.
-	longestNap = 20 * time.Millisecond
+	// maxMonitorSleep is how long the monitor may sleep while sockets are busy.
+	maxMonitorSleep = 20 * time.Millisecond
 	// Sockets are busy from when that many reads fall in one nap. Until then a
 	// timer would cost more than waking the monitor for each.
 	busyReads = 8
@@ -35,11 +35,11 @@ func stayPreemptible() {
 		return
 	}
 	recent.Lock()
-	if time.Since(recent.since) > longestNap {
+	if time.Since(recent.since) > maxMonitorSleep {
 		recent.since, recent.reads = time.Now(), 0
 	}
 	if recent.reads++; recent.reads >= busyReads && !ticking.Swap(true) {
-		time.AfterFunc(longestNap, tick)
+		time.AfterFunc(maxMonitorSleep, tick)
 	}
 	recent.Unlock()
 	_ = syscall.Close(-1) // any ordinary system call wakes the monitor
@@ -47,7 +47,7 @@ func stayPreemptible() {
 
 func tick() {
 	if used.Swap(false) {
-		time.AfterFunc(longestNap, tick)
+		time.AfterFunc(maxMonitorSleep, tick)
 		return
 	}
 	ticking.Store(false)

@@ -20,7 +20,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/placewell/placewell/internal/transport/rounds"
+	"github.com/placewell/placewell/internal/transport/batchpoll"
 )
 
 // acknowledgedAfter is how long Linux waits for an answer to carry an acknowledgement, less a margin.
@@ -117,7 +117,7 @@ func (c *Conn) Read(p []byte) (int, error) {
 	}
 	stayPreemptible()
 	if t.done > 0 {
-		rounds.NoteRead()
+		batchpoll.NoteRead()
 		c.readAt.Store(int64(time.Since(start)))
 	}
 	return t.done, c.explain("read", err, t.errno)

@@ -7,28 +7,28 @@ import (
 )
 
 const (
-	// gain is the change in weight for each whole machine of CPU above its shape's mean, in each
+	// weightGain is the change in weight for each whole machine of CPU above its shape's mean, in each
 	// report. Calls from others are a third to a half of a machine's work, so a quarter of an error goes at a time.
-	// Passing a request on saves a machine less than a call does, so weights below 0 move by shedGain.
-	gain, shedGain = 0.5, 1.25
-	// A weight lies between leastWeight and mostWeight. Below 0 the machine gets no
+	// Passing a request on saves a machine less than a call does, so weights below 0 move by negativeWeightGain.
+	weightGain, negativeWeightGain = 0.5, 1.25
+	// A weight lies between minWeight and maxWeight. Below 0 the machine gets no
 	// calls, and its gateway passes that part of its own requests on.
-	leastWeight, mostWeight = -0.9, 4
-	// A shape whose machines all use less than relaxed of their CPU has no queue to even out.
-	relaxed = 0.35
-	// Passing a request on costs the fleet a hop, so only a machine above strained does.
-	strained = 0.6
+	minWeight, maxWeight = -0.9, 4
+	// A shape whose machines all use less than lightLoadCPU of their CPU has no queue to even out.
+	lightLoadCPU = 0.35
+	// Passing a request on costs the fleet a hop, so only a machine above forwardAboveCPU does.
+	forwardAboveCPU = 0.6
 	// Weights are published in steps of weightStep, once they are a whole step off.
 	weightStep = 1.0 / 16
 
-	// A saturated machine's CPU does not show how far behind it is. Its weight falls by saturatedGain times
+	// saturatedCPU machine's CPU does not show how far behind it is. Its weight falls by saturatedGain times
 	// the square of the others' spare CPU: by 1.5 when they are 45% busy, and by 0.24 when they are 75% busy.
-	saturated, saturatedGain = 0.95, 6
-	// Work is taken off a machine in one step only if the others stay under roomy. Calls are
+	saturatedCPU, saturatedGain = 0.95, 6
+	// Work is taken off a machine in one step only if the others stay under maxOthersCPU. Calls are
 	// at most callsShare of a machine's work.
-	roomy, callsShare = 0.78, 0.5
-	// leastLoss is the smallest part of its packets for whose loss a machine is avoided.
-	leastLoss = 0.005
+	maxOthersCPU, callsShare = 0.78, 0.5
+	// minLossRate is the smallest part of its packets for whose loss a machine is avoided.
+	minLossRate = 0.005
 )
 
 // Balancer gives each machine a weight, so that the machines of a shape are equally
@@ -61,18 +61,18 @@ func (b *Balancer) Observe(groups [][]Usage) (lossy []string) {
 		}
 		for _, u := range group {
 			w := cmp.Or(b.machines[u.Machine], &weight{exact: 1, published: 1})
-			next, others := w.exact+gain*(mean-u.CPU), (mean*n-u.CPU)/(n-1)
+			next, others := w.exact+weightGain*(mean-u.CPU), (mean*n-u.CPU)/(n-1)
 			switch {
-			case n > 1 && u.Loss > tooLossy && others*(1+callsShare/(n-1)) < roomy:
-				next, w.lossy = leastWeight, true
-			case n > 1 && u.CPU >= saturated && others < roomy:
-				next = min(next, w.exact-saturatedGain*(saturated-others)*(saturated-others))
-			case most < relaxed:
+			case n > 1 && u.Loss > tooLossy && others*(1+callsShare/(n-1)) < maxOthersCPU:
+				next, w.lossy = minWeight, true
+			case n > 1 && u.CPU >= saturatedCPU && others < maxOthersCPU:
+				next = min(next, w.exact-saturatedGain*(saturatedCPU-others)*(saturatedCPU-others))
+			case most < lightLoadCPU:
 				next = w.exact + (1-w.exact)/8
 			case next < 0:
-				next = min(w.exact+shedGain*(max(mean, strained)-u.CPU), 0)
+				next = min(w.exact+negativeWeightGain*(max(mean, forwardAboveCPU)-u.CPU), 0)
 			}
-			w.exact, machines[u.Machine] = min(max(next, leastWeight), mostWeight), w
+			w.exact, machines[u.Machine] = min(max(next, minWeight), maxWeight), w
 			positive += max(w.exact, 0)
 		}
 		for _, u := range group {
@@ -113,7 +113,7 @@ func lossLimit(groups [][]Usage) float64 {
 		return 1
 	}
 	slices.Sort(losses)
-	return max(leastLoss, 4*losses[(len(losses)-1)/2], 0.7*losses[len(losses)-1])
+	return max(minLossRate, 4*losses[(len(losses)-1)/2], 0.7*losses[len(losses)-1])
 }
 
 // Weight returns a machine's weight among the targets of calls, and the part of its

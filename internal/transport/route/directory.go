@@ -31,7 +31,7 @@ type Machine struct {
 type Directory struct {
 	program *control.Program
 	rings   []ring
-	seats   map[string]seat
+	seats   map[string]shapeRank
 	fleet   int
 	given   map[string]*control.Peers
 
@@ -51,8 +51,8 @@ type ring struct {
 	filling bool
 }
 
-// seat is a machine's rank among the machines with its home shape.
-type seat struct {
+// shapeRank is a machine's rank among the machines with its home shape.
+type shapeRank struct {
 	home, rank, of int
 	own            []ownPeer
 	apertures      []aperture // by shape
@@ -81,10 +81,10 @@ func (d *Directory) Update(plan control.Plan, stage control.Stage, machines []Ma
 	rings := make([]ring, len(plan.Routes.Shapes))
 	homes := map[int]int{}
 	names := inRingOrder(plan.Slots)
-	d.seats = make(map[string]seat, len(names))
+	d.seats = make(map[string]shapeRank, len(names))
 	for _, name := range names {
 		home := homeShape(plan.Slots[name])
-		s := seat{home: home, rank: homes[home], apertures: make([]aperture, len(rings))}
+		s := shapeRank{home: home, rank: homes[home], apertures: make([]aperture, len(rings))}
 		homes[home]++
 		for _, slot := range plan.Slots[name] {
 			if slot.Shape == control.NoShape {
@@ -127,7 +127,7 @@ func (d *Directory) Peers(machine string) *control.Peers {
 	s, planned := d.seats[machine]
 	if !planned {
 		const seats = 1 << 10
-		s = seat{home: control.NoShape, rank: int(xxhash.Sum64String(machine) % seats), of: seats}
+		s = shapeRank{home: control.NoShape, rank: int(xxhash.Sum64String(machine) % seats), of: seats}
 	}
 	peers := &control.Peers{ByShape: make([][]control.Peer, len(d.rings)), Home: s.home, Fleet: d.fleet}
 	for shape, r := range d.rings {
@@ -146,7 +146,7 @@ func (d *Directory) Peers(machine string) *control.Peers {
 	return peers
 }
 
-func (r ring) window(s seat, shape int) []control.Peer {
+func (r ring) window(s shapeRank, shape int) []control.Peer {
 	n := len(r.replicas)
 	first, width := s.rank*n/s.of, min(max(window, (2*n+s.of-1)/s.of), widestWindow)
 	if s.apertures != nil && s.apertures[shape].shares != nil {

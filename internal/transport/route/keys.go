@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// mostOwners bounds how many replicas share a hot key. Half or more are only stand-ins.
-	mostOwners = 16
+	// maxOwners bounds how many replicas share a hot key. Half or more are only stand-ins.
+	maxOwners = 16
 	// hotRate is the fleet's calls a second that earn a key one more owner. Each owner that writes
 	// the key's records adds a round trip to every update of them, so a key gets as few as can carry it.
 	hotRate = 1500
@@ -35,14 +35,14 @@ func (r *Router) owners(t *table, module int, key string, tried, into []*link) [
 	// With the module in the hash, one hot key does not fall on one machine twice.
 	holders, hash := t.holders[module].links, mix(xxhash.Sum64String(key)+uint64(module))
 	want, weights := 1, ownerWeights{byMachine: t.steering.Load().Owners}
-	if heat := r.heat[module]; heat != nil {
+	if heat := r.keyFrequency[module]; heat != nil {
 		want, weights.hot = heat.spread(hash, len(holders), t.peers.Fleet)
 	}
 	best := ranked(holders, weights, hash, want, tried, into)
 	if !slices.ContainsFunc(best, (*link).lagging) {
 		return best
 	}
-	best = ranked(holders, weights, hash, min(4*want, mostOwners), tried, into)
+	best = ranked(holders, weights, hash, min(4*want, maxOwners), tried, into)
 	if !slices.ContainsFunc(best, func(l *link) bool { return !l.lagging() }) {
 		return best
 	}
@@ -52,7 +52,7 @@ func (r *Router) owners(t *table, module int, key string, tried, into []*link) [
 
 // ranked appends to into, which is empty, the first want usable links for a hash.
 func ranked(holders []*link, weights ownerWeights, hash uint64, want int, tried, into []*link) []*link {
-	var scores [mostOwners + 1]float64
+	var scores [maxOwners + 1]float64
 	for _, l := range holders {
 		score := weights.claim(l, hash)
 		at := len(into)
@@ -88,7 +88,7 @@ func (w ownerWeights) claim(l *link, hash uint64) float64 {
 		return draw
 	}
 	weight, listed := w.byMachine[l.peer.Machine]
-	if !listed || w.hot && weight > leastOwner {
+	if !listed || w.hot && weight > minOwnerWeight {
 		weight = 1
 	}
 	return float64(weight) / -math.Log(draw)
@@ -101,9 +101,9 @@ func mix(x uint64) uint64 {
 	return x ^ x>>31
 }
 
-// heat estimates how much of a module's traffic each key takes, from one
+// keyFrequency estimates how much of a module's traffic each key takes, from one
 // caller's last few hundred calls. Lost updates only blur the estimate.
-type heat struct {
+type keyFrequency struct {
 	calls  atomic.Uint32
 	cells  [heatCells]atomic.Uint32 // halved every heatPeriod calls
 	halved atomic.Int64             // when, as a clock.Time
@@ -113,7 +113,7 @@ type heat struct {
 // spread counts a call, and returns how many owners its key should have: enough
 // that none gets more than a fair share from it, provided that the key is
 // busy in absolute terms as well. A key is hot from half a fair share.
-func (h *heat) spread(hash uint64, replicas, fleet int) (owners int, hot bool) {
+func (h *keyFrequency) spread(hash uint64, replicas, fleet int) (owners int, hot bool) {
 	count := h.cells[hash%heatCells].Add(1)
 	calls := h.calls.Add(1) % heatPeriod
 	if calls == 0 {
@@ -131,10 +131,10 @@ func (h *heat) spread(hash uint64, replicas, fleet int) (owners int, hot bool) {
 		rate = float64(calls) / max(clock.Now().Sub(clock.Time(h.halved.Load())), time.Second).Seconds()
 	}
 	fleetRate, fairShares := share*rate*float64(fleet), share*float64(replicas)
-	return max(1, int(math.Ceil(min(fairShares, fleetRate/hotRate, mostOwners/2)))), fairShares > 0.5
+	return max(1, int(math.Ceil(min(fairShares, fleetRate/hotRate, maxOwners/2)))), fairShares > 0.5
 }
 
-func (h *heat) halve() {
+func (h *keyFrequency) halve() {
 	now := clock.Now()
 	if before := clock.Time(h.halved.Swap(int64(now))); before != 0 && before < now {
 		h.rate.Store(max(1, int64(heatPeriod/now.Sub(before).Seconds())))

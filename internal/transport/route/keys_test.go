@@ -22,7 +22,7 @@ func TestAHotKeyLeavesItsOwnerOnlyAtTheLeastWeight(t *testing.T) {
 		return machine
 	}
 	first := ownerOfHot()
-	for weight, stays := range map[float32]bool{2 * weightStep: true, leastOwner: false} {
+	for weight, stays := range map[float32]bool{2 * weightStep: true, minOwnerWeight: false} {
 		r.Steer(&control.Steering{Partners: make([][]control.Partner, 3), Owners: map[string]float32{first: weight}})
 		if got := ownerOfHot(); (got == first) != stays {
 			t.Errorf("with %s at a weight of %v, the key is at %s", first, weight, got)

@@ -40,7 +40,7 @@ func queueingOwners(t *testing.T) (r *Router, slow *atomic.Value) {
 		owners = append(owners, queueingReplica(t, fmt.Sprint("owner", i), slow))
 	}
 	r = routerFor(t, testRoutes, nil, nil, owners)
-	r.heat[2] = nil // so that only lag can move a key
+	r.keyFrequency[2] = nil // so that only lag can move a key
 	awaitLinks(t, r)
 	return r, slow
 }

@@ -6,15 +6,15 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// mostOthers is how many replicas Others returns.
-const mostOthers = 4
+// maxOthers is how many replicas Others returns.
+const maxOthers = 4
 
 // Others returns connections to a few of a module's replicas in other processes, and
 // dials more for the next time if there are too few. It reports whether there is any such
 // replica among the peers, answering or not.
 func (r *Router) Others(module int) (conns []*rpc.Conn, exist bool) {
 	links := r.table.Load().holders[module].links
-	first, wanted := xxhash.Sum64String(r.config.Machine), mostOthers
+	first, wanted := xxhash.Sum64String(r.config.Machine), maxOthers
 	for i := 0; i < len(links) && wanted > 0; i++ {
 		l := links[(first+uint64(i))%uint64(len(links))]
 		if l.peer.Incarnation == r.config.Self {

@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// A partner that would get less than sliver of a machine's calls is not worth a link.
-	sliver = 0.08
+	// A partner that would get less than minPartnerShare of a machine's calls is not worth a link.
+	minPartnerShare = 0.08
 	// A share is rounded to this many steps, so that it changes only when that matters.
 	shareSteps = 32
-	// leastOwner is the least weight of an owner of keys, whose cache should stay of some use.
-	leastOwner = 0.1
+	// minOwnerWeight is the least weight of an owner of keys, whose cache should stay of some use.
+	minOwnerWeight = 0.1
 )
 
 // An aperture is the run of a ring's replicas that get one machine's calls, and their shares.
@@ -72,7 +72,7 @@ func (d *Directory) pairAll(routes *control.Routes, stage control.Stage, names [
 				weights[i], _ = d.balancer.Weight(peer.Machine)
 			}
 			if r.keyed && peer.Incarnation != 0 && weights[i] != 1 {
-				owners[peer.Machine] = float32(max(weights[i], leastOwner))
+				owners[peer.Machine] = float32(max(weights[i], minOwnerWeight))
 			}
 		}
 		for i, name := range names {
@@ -111,7 +111,7 @@ func (d *Directory) Steering(machine string) *control.Steering {
 	s.Shed = float32(shed)
 	for shape, a := range d.seats[machine].apertures {
 		for i, share := range a.shares {
-			if peer := d.rings[shape].replicas[a.first+i]; peer.Incarnation != 0 && share >= sliver*slices.Max(a.shares) {
+			if peer := d.rings[shape].replicas[a.first+i]; peer.Incarnation != 0 && share >= minPartnerShare*slices.Max(a.shares) {
 				s.Partners[shape] = append(s.Partners[shape], control.Partner{
 					Incarnation: peer.Incarnation, Weight: float32(math.Ceil(share * shareSteps)),
 				})

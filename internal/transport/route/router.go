@@ -62,11 +62,11 @@ type Target struct {
 
 // Router sends calls to the processes of one version.
 type Router struct {
-	config  Config
-	version atomic.Uint64
-	table   atomic.Pointer[table]
-	heat    []*heat    // by module; nil unless it is keyed
-	news    sleep.Bell // rings when a waiting call should look again
+	config       Config
+	version      atomic.Uint64
+	table        atomic.Pointer[table]
+	keyFrequency []*keyFrequency // by module; nil unless it is keyed
+	news         sleep.Bell      // rings when a waiting call should look again
 
 	mu    sync.Mutex
 	links map[control.Incarnation]*link
@@ -85,10 +85,10 @@ type Router struct {
 func New(config Config) *Router {
 	r := &Router{config: config, links: map[control.Incarnation]*link{}, dropped: map[control.Incarnation]*link{}}
 	r.SetVersion(config.Version)
-	r.heat = make([]*heat, len(config.Program.Modules))
+	r.keyFrequency = make([]*keyFrequency, len(config.Program.Modules))
 	for i, m := range config.Program.Modules {
 		if m.Keyed {
-			r.heat[i] = new(heat)
+			r.keyFrequency[i] = new(keyFrequency)
 		}
 	}
 	t := r.newTable(&control.Routes{}, &control.Peers{}, nil)
@@ -197,7 +197,7 @@ func (r *Router) Silent() []string {
 
 // Owns reports whether a call to a keyed module may stay in this process.
 func (r *Router) Owns(module int, key string) bool {
-	var buffer [mostOwners]*link
+	var buffer [maxOwners]*link
 	owners := r.owners(r.table.Load(), module, key, nil, buffer[:0])
 	return slices.ContainsFunc(owners, func(l *link) bool { return l.peer.Incarnation == r.config.Self })
 }

@@ -207,7 +207,7 @@ func TestKeysHaveOneOwnerUntilTheyAreHot(t *testing.T) {
 			ownerOf(one, fmt.Sprint(i, j))
 		}
 	}
-	if len(used) != 12 || len(hot) < 2 || len(hot) > mostOwners {
+	if len(used) != 12 || len(hot) < 2 || len(hot) > maxOwners {
 		t.Errorf("cold keys used %d owners, and a key with a fifth of the calls %d", len(used), len(hot))
 	}
 }

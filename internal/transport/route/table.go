@@ -75,7 +75,7 @@ func (t *table) delay(route int) time.Duration {
 func (r *Router) pick(target Target, tried []*link) *link {
 	t := r.table.Load()
 	if target.Keyed {
-		var buffer [mostOwners]*link
+		var buffer [maxOwners]*link
 		return leastLoaded(r.owners(t, target.Module, target.Key, tried, buffer[:0]), target.Route, nil)
 	}
 	if shares := t.shares(target); len(shares) > 0 {

@@ -20,9 +20,9 @@ const (
 	settleTime = time.Second
 	// lingerTime is how long a dropped peer's connection is kept, in case it comes back.
 	lingerTime = 10 * time.Second
-	// downPatience is how long a silent peer's calls are waited for once the manager has dropped it too.
+	// droppedPeerTimeout is how long a silent peer's calls are waited for once the manager has dropped it too.
 	// Clients time out soon after, and would blame the healthy gateways through which those calls came.
-	downPatience = 3 * time.Second
+	droppedPeerTimeout = 3 * time.Second
 	// dialGap spaces out dials, since a burst of them delays a small machine's requests.
 	dialGap = 15 * time.Millisecond
 	// warmTime is how long the dials that no call waits for are spread over.
@@ -174,7 +174,7 @@ func (r *Router) settle(t *table, routes *control.Routes) {
 func (r *Router) drop(l *link) {
 	if conn := l.conn.Load(); conn == nil || !conn.Responsive() {
 		if conn != nil {
-			conn.GiveUpAfter(downPatience)
+			conn.GiveUpAfter(droppedPeerTimeout)
 		}
 		l.retire()
 		return

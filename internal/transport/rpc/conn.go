@@ -34,13 +34,13 @@ type Conn struct {
 	// unanswered says that a ping has been out for a tick; see Patience.Probe.
 	unanswered atomic.Bool
 
-	mu      sync.Mutex
-	calls   table[call]
-	lastID  uint32
-	err     error // why no new call is made
-	retired bool
-	watch   watch
-	lag     lag
+	mu       sync.Mutex
+	calls    table[call]
+	lastID   uint32
+	err      error // why no new call is made
+	retired  bool
+	liveness livenessCheck
+	lag      lag
 }
 
 // call is a call under way. Whoever takes it out of Conn.calls settles it.
@@ -76,7 +76,7 @@ func (k *call) Run() { k.conn.abandon(k, k.ctx.Err()) }
 func newConn(s *socket, frames *frameReader, patience Patience) *Conn {
 	c := &Conn{out: newSender(s, kindCancel), done: make(chan struct{})}
 	c.idle.New = newCall
-	c.watch.Patience = patience
+	c.liveness.Patience = patience
 	go c.read(frames)
 	return c
 }

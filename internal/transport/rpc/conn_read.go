@@ -31,7 +31,7 @@ func (c *Conn) read(frames *frameReader) {
 		k.lost = true
 		c.settle(k, err)
 	}
-	c.watch.stop()
+	c.liveness.stop()
 	c.mu.Unlock()
 	close(c.done)
 }

@@ -23,8 +23,8 @@ const (
 	// Clocks are taken to agree if they differ by less than this part of a call's time.
 	// So a clock that is wrong costs a call no more than that.
 	agreedPart = 8
-	// longestFlight is what is allowed for the quickest trip between clocks that disagree.
-	longestFlight = time.Millisecond
+	// maxTransitTime is what is allowed for the quickest trip between clocks that disagree.
+	maxTransitTime = time.Millisecond
 	// readingError covers the moment between a reading of the wall clock and of the monotonic one.
 	readingError = time.Microsecond
 	leastStep    = 100 * time.Millisecond
@@ -57,16 +57,16 @@ func KeepDeadline(ctx context.Context, stamp int64) {
 // the offset between the clocks, which is at most the least growth that was seen lately.
 func transit(growth, least, left time.Duration) time.Duration {
 	harmless := max(left/agreedPart, 0)
-	if least >= 0 && least <= max(harmless, longestFlight) {
+	if least >= 0 && least <= max(harmless, maxTransitTime) {
 		return growth
 	}
-	return growth - least + min(harmless, longestFlight)
+	return growth - least + min(harmless, maxTransitTime)
 }
 
-// recentLeast is the least value of this period and the last. Lost updates only make it greater.
-type recentLeast struct{ period, now, before atomic.Int64 }
+// windowedMin is the least value of this period and the last. Lost updates only make it greater.
+type windowedMin struct{ period, now, before atomic.Int64 }
 
-func (r *recentLeast) note(value, at time.Duration) time.Duration {
+func (r *windowedMin) note(value, at time.Duration) time.Duration {
 	period := int64(at/offsetPeriod) + 2 // never that of the zero value, nor the next
 	switch last := r.period.Load(); {
 	case period == last+1:

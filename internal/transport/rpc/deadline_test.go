@@ -8,7 +8,7 @@ import (
 func TestADeadlineIsKeptWhateverTheClocksSay(t *testing.T) {
 	const quick, slow, left = 100 * time.Microsecond, 300 * time.Millisecond, 2 * time.Second
 	for _, offset := range []time.Duration{0, 3 * time.Millisecond, -3 * time.Millisecond, time.Second, time.Hour, -time.Hour} {
-		var least recentLeast
+		var least windowedMin
 		for i, trip := range []time.Duration{quick, slow, quick, slow, slow} {
 			growth := trip + offset
 			taken := transit(growth, least.note(growth, time.Duration(i)*400*time.Millisecond), left)
@@ -20,7 +20,7 @@ func TestADeadlineIsKeptWhateverTheClocksSay(t *testing.T) {
 }
 
 func TestAnOldOffsetIsForgotten(t *testing.T) {
-	var least recentLeast
+	var least windowedMin
 	least.note(0, 0)
 	if got := least.note(time.Minute, 2*offsetPeriod); got != time.Minute {
 		t.Errorf("after a suspension the offset is %v", got)

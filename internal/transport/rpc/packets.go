@@ -13,8 +13,8 @@ import (
 const (
 	// A link counts as busy once it has had busyAfter batches, or reads.
 	busyAfter = 32
-	// A shorter round trip than leastNetwork stays within a host, where packets are cheap.
-	leastNetwork = 50 * time.Microsecond
+	// A shorter round trip than minNetworkRoundTrip stays within a host, where packets are cheap.
+	minNetworkRoundTrip = 50 * time.Microsecond
 	// One batch in largeEvery is padded to largeBatch bytes, which fills a jumbo frame.
 	largeEvery, largeBatch = 2048, 9000
 	// Linux draws no conclusion from a repeated size below this.
@@ -58,8 +58,8 @@ func (c Coalescing) flags() uint8 { return uint8(min(c.Delay/delayUnit, mostDela
 
 func (h header) delay() time.Duration { return time.Duration(h.flags>>delayShift) * delayUnit }
 
-// thrift is what a sender knows of its link's packets. The sender's mutex guards it.
-type thrift struct {
+// coalescer is what a sender knows of its link's packets. The sender's mutex guards it.
+type coalescer struct {
 	// filler is a kind of frame that the peer ignores.
 	filler kind
 	// roundTrip is 0 unless the link is busy and crosses a network.

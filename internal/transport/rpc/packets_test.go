@@ -67,7 +67,7 @@ func TestAMessageWaitsOnlyWhereItMayFindCompany(t *testing.T) {
 		"a short link":    {roundTrip: leastDelay / 4, delay: delay},
 		"within one host": {delay: delay},
 	} {
-		out := &sender{thrift: thrift{roundTrip: c.roundTrip, gap: c.gap, lastMessage: time.Since(epoch)}}
+		out := &sender{coalescer: coalescer{roundTrip: c.roundTrip, gap: c.gap, lastMessage: time.Since(epoch)}}
 		out.mu.Lock()
 		if waits := out.coalesce(c.delay); waits != c.waits {
 			t.Errorf("%s: waits is %v", name, waits)
@@ -100,7 +100,7 @@ func TestAnUrgentMessageTakesWaitingOnesAlong(t *testing.T) {
 }
 
 func TestNoTwoLargeBatchesInARowHaveOneSize(t *testing.T) {
-	out := &sender{taken: busyAfter + 1, thrift: thrift{roundTrip: time.Millisecond, filler: kindPong}}
+	out := &sender{taken: busyAfter + 1, coalescer: coalescer{roundTrip: time.Millisecond, filler: kindPong}}
 	last := 0
 	for range 5 {
 		size := len(out.prepare(make([]byte, 1000)))

@@ -45,7 +45,7 @@ type sender struct {
 	yielded  time.Duration
 	noYields int // how many more batches are written without one
 
-	thrift
+	coalescer
 
 	// Only the flusher uses these.
 	batch   []byte
@@ -53,7 +53,7 @@ type sender struct {
 }
 
 func newSender(s *socket, filler kind) *sender {
-	out := &sender{socket: s, thrift: thrift{filler: filler}}
+	out := &sender{socket: s, coalescer: coalescer{filler: filler}}
 	out.flushed.L = &out.mu
 	return out
 }

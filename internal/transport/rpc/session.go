@@ -17,7 +17,7 @@ type session struct {
 	out       *sender
 	workers   *workers
 	anonymous bool
-	offset    recentLeast // for KeepDeadline
+	offset    windowedMin // for KeepDeadline
 
 	// Only the reader uses these.
 	parts      map[uint32]*buffer.Buffer // half-received requests; nil if refused

@@ -110,7 +110,7 @@ func (s *socket) Read(p []byte) (int, error) {
 // networkRoundTrip returns the link's round trip, or 0 if that is too short for a network.
 func (s *socket) networkRoundTrip() time.Duration {
 	if conn, ok := s.Conn.(*quiet.Conn); ok && s.secure != nil {
-		if least := conn.LeastRoundTrip(); least >= leastNetwork {
+		if least := conn.LeastRoundTrip(); least >= minNetworkRoundTrip {
 			return least
 		}
 	}

@@ -27,10 +27,10 @@ func (p Patience) or(other Patience) Patience {
 
 const ticksToSuspect = 4
 
-// watch notices a silent server, with one timer for all of a connection's calls.
+// livenessCheck notices a silent server, with one timer for all of a connection's calls.
 // It counts ticks rather than time, so that a pause of this process is not
 // blamed on the other. Conn.mu guards it.
-type watch struct {
+type livenessCheck struct {
 	Patience
 	timer   *time.Timer
 	running bool
@@ -39,12 +39,12 @@ type watch struct {
 	newCall bool // since the last ping
 }
 
-func (w *watch) period() time.Duration {
+func (w *livenessCheck) period() time.Duration {
 	return max(cmp.Or(w.Probe/2, w.Suspect/ticksToSuspect), time.Millisecond)
 }
 
 // pingAfter returns how much silence calls for a ping.
-func (w *watch) pingAfter() time.Duration {
+func (w *livenessCheck) pingAfter() time.Duration {
 	if w.Probe > 0 && w.newCall {
 		return w.Probe
 	}
@@ -52,11 +52,11 @@ func (w *watch) pingAfter() time.Duration {
 }
 
 // untilTick aligns the ticks of all connections, so that they share a wake-up.
-func (w *watch) untilTick() time.Duration {
+func (w *livenessCheck) untilTick() time.Duration {
 	return w.period() - time.Duration(time.Now().UnixNano())%w.period()
 }
 
-func (w *watch) stop() {
+func (w *livenessCheck) stop() {
 	if w.running = false; w.timer != nil {
 		w.timer.Stop()
 	}
@@ -66,11 +66,11 @@ func (w *watch) stop() {
 func (c *Conn) GiveUpAfter(silence time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.watch.GiveUp = silence
+	c.liveness.GiveUp = silence
 }
 
 func (c *Conn) startWatch() {
-	w := &c.watch
+	w := &c.liveness
 	if w.newCall = true; w.running {
 		return
 	}
@@ -98,7 +98,7 @@ func (c *Conn) tick() {
 func (c *Conn) countSilence() (ping, giveUp bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	w := &c.watch
+	w := &c.liveness
 	heard := c.heard.Swap(false)
 	if w.quiet++; heard {
 		w.quiet, w.pinged = 0, false

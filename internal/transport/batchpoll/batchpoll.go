@@ -1,13 +1,13 @@
-// Package rounds makes a process look at its sockets at intervals, and not wake for each
+// Package batchpoll makes a process look at its sockets at intervals, and not wake for each
 // message, whenever messages are many and the cores that it shares with others are nearly
-// used up. A network card moderates its interrupts for the same reasons: a round costs one
+// used up. A network card moderates its interrupts for the same reasons: a poll costs one
 // context switch, and some of its messages share a write. Meanwhile the process keeps only
 // the processors that it needs, since Go wakes a spare one for every message.
 //
-// A message then waits for half a round, which is little beside the queues of so busy
-// a machine. Callers that wait for each answer cannot be starved, since rounds end
-// when they leave the CPU idle or the messages few.
-package rounds
+// A message then waits for half an interval, which is little beside the queues of so busy
+// a machine. Callers that wait for each answer cannot be starved, since batching ends
+// when it leaves the CPU idle or the messages few.
+package batchpoll
 
 import (
 	"context"
@@ -24,30 +24,30 @@ import (
 
 const (
 	reviewEvery = 100 * time.Millisecond
-	// Reviews begin at manyReads in that time, and end below fewReads, with which a round
-	// gathers too few to pay. Rounds themselves make reads fewer.
+	// Reviews begin at manyReads in that time, and end below fewReads, with which a poll
+	// gathers too few to pay. Batching itself makes reads fewer.
 	manyReads, fewReads = 100, 50
 )
 
 var (
 	reads atomic.Uint64
-	// enough is woken after each manyReads, so that an idle process needs no timer.
-	enough = make(chan struct{}, 1)
+	// readsSignal is woken after each manyReads, so that an idle process needs no timer.
+	readsSignal = make(chan struct{}, 1)
 )
 
 // NoteRead counts a read from a socket.
 func NoteRead() {
 	if reads.Add(1)%manyReads == 0 {
-		sleep.Wake(enough)
+		sleep.Wake(readsSignal)
 	}
 }
 
-// Run decides on rounds until ctx ends, or it finds that the system cannot have them.
+// Run turns batching on and off until ctx ends, or it finds that the system does not support it.
 func Run(ctx context.Context) {
 	if runtime.NumCPU() == 1 || !awaitBusy(ctx) {
 		return
 	}
-	m, err := openMachine()
+	m, err := openPoller()
 	if err != nil {
 		return
 	}
@@ -63,7 +63,7 @@ func awaitBusy(ctx context.Context) bool {
 		select {
 		case <-ctx.Done():
 			return false
-		case <-enough:
+		case <-readsSignal:
 		}
 		if time.Since(last) < reviewEvery {
 			return true
@@ -71,15 +71,15 @@ func awaitBusy(ctx context.Context) bool {
 	}
 }
 
-// whileBusy reviews the cadence until reads have become few.
-func whileBusy(ctx context.Context, m *machine) {
+// whileBusy reviews the pollMode until reads have become few.
+func whileBusy(ctx context.Context, m *poller) {
 	defer processor.Confine(0)
-	var c cadence
+	var c pollMode
 	for ticks := cores.Read(); ctx.Err() == nil; {
 		began, readsBefore, usedBefore := time.Now(), reads.Load(), clock.ProcessCPU()
 		var rested time.Duration
 		if processor.Confine(c.processors) {
-			rested = c.keep(m, began.Add(reviewEvery))
+			rested = c.pollUntil(m, began.Add(reviewEvery))
 		} else {
 			c.processors = 0
 			sleep.For(ctx, reviewEvery)
@@ -88,21 +88,21 @@ func whileBusy(ctx context.Context, m *machine) {
 		if float64(reads.Load()-readsBefore) < fewReads*took/float64(reviewEvery) {
 			return
 		}
-		c, ticks = c.next(review{
+		c, ticks = c.next(observation{
 			cores: now.Cores, idle: now.IdleSince(ticks), allowed: processor.Allowed(),
 			used: float64(clock.ProcessCPU()-usedBefore) / took, rested: float64(rested) / took,
 		}), now
 	}
 }
 
-// keep makes rounds on every processor, and returns how long they rested in all.
-func (c cadence) keep(m *machine, until time.Time) time.Duration {
+// pollUntil polls at intervals on every processor, and returns how long they rested in all.
+func (c pollMode) pollUntil(m *poller, until time.Time) time.Duration {
 	var rested atomic.Int64
 	var wg sync.WaitGroup
-	for _, b := range m.bells[:c.processors] {
+	for _, b := range m.eventFDs[:c.processors] {
 		wg.Go(func() {
 			for time.Now().Before(until) {
-				rested.Add(int64(round(b, c.length)))
+				rested.Add(int64(pollOnce(b, c.interval)))
 			}
 		})
 	}
@@ -110,25 +110,25 @@ func (c cadence) keep(m *machine, until time.Time) time.Duration {
 	return time.Duration(rested.Load())
 }
 
-// round lets all that has arrived run, and holds the processor for the time that is
+// pollOnce lets all that has arrived run, and holds the processor for the time that is
 // left, which it returns.
-func round(b *bell, length time.Duration) time.Duration {
+func pollOnce(b *eventFD, interval time.Duration) time.Duration {
 	// A yield that is this quick ran nothing else. The scheduler now and then returns
 	// from one early, so it takes two.
 	const quick = 5 * time.Microsecond
 	began := time.Now()
 	b.awaitPoll()
 	used := time.Since(began)
-	for empty := 0; empty < 2 && used < length; empty++ {
+	for empty := 0; empty < 2 && used < interval; empty++ {
 		before := used
 		runtime.Gosched()
 		if used = time.Since(began); used-before > quick {
 			empty = -1
 		}
 	}
-	if used >= length {
+	if used >= interval {
 		return 0
 	}
-	hold(length - used)
+	hold(interval - used)
 	return time.Since(began) - used
 }

@@ -1,4 +1,4 @@
-package rounds
+package batchpoll
 
 import (
 	"context"
@@ -12,8 +12,8 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 )
 
-func machineWith(t *testing.T, processors int) *machine {
-	before, m := runtime.GOMAXPROCS(processors), must.Get(openMachine())
+func machineWith(t *testing.T, processors int) *poller {
+	before, m := runtime.GOMAXPROCS(processors), must.Get(openPoller())
 	t.Cleanup(func() {
 		m.close()
 		runtime.GOMAXPROCS(before)
@@ -22,12 +22,12 @@ func machineWith(t *testing.T, processors int) *machine {
 }
 
 func TestRoundsLastAndPassEveryMessage(t *testing.T) {
-	for _, processors := range []int{1, mostProcessors} {
-		t.Run(strconv.Itoa(processors), func(t *testing.T) { passMessages(t, cadence{length: longest, processors: processors}) })
+	for _, processors := range []int{1, maxProcessors} {
+		t.Run(strconv.Itoa(processors), func(t *testing.T) { passMessages(t, pollMode{interval: maxInterval, processors: processors}) })
 	}
 }
 
-func passMessages(t *testing.T, c cadence) {
+func passMessages(t *testing.T, c pollMode) {
 	const messages = 50
 	m := machineWith(t, c.processors)
 	from, to, err := os.Pipe()
@@ -43,14 +43,14 @@ func passMessages(t *testing.T, c cadence) {
 	var rested time.Duration
 	for range messages {
 		must.Get(to.Write([]byte{1}))
-		rested += c.keep(m, time.Now().Add(longest))
+		rested += c.pollUntil(m, time.Now().Add(maxInterval))
 	}
 	// Signals cut some rests short.
-	if rested < messages*longest/4 {
-		t.Errorf("in %d rounds of %v the processors rested for %v", messages, longest, rested)
+	if rested < messages*maxInterval/4 {
+		t.Errorf("in %d rounds of %v the processors rested for %v", messages, maxInterval, rested)
 	}
 	for to.Close(); len(received) == 0; {
-		c.keep(m, time.Now().Add(longest))
+		c.pollUntil(m, time.Now().Add(maxInterval))
 	}
 	if n := <-received; n != messages {
 		t.Errorf("%d of %d messages came through", n, messages)

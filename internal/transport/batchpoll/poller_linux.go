@@ -1,4 +1,4 @@
-package rounds
+package batchpoll
 
 import (
 	"os"
@@ -9,17 +9,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// machine is what rounds need of the kernel.
-type machine struct {
-	bells []*bell // one for each processor
+// poller is what batched polling needs of the kernel.
+type poller struct {
+	eventFDs []*eventFD // one for each processor
 }
 
-func openMachine() (*machine, error) {
+func openPoller() (*poller, error) {
 	var err error
-	m := new(machine)
-	for err == nil && len(m.bells) < mostProcessors {
-		b := new(bell)
-		m.bells, err = append(m.bells, b), b.open()
+	m := new(poller)
+	for err == nil && len(m.eventFDs) < maxProcessors {
+		b := new(eventFD)
+		m.eventFDs, err = append(m.eventFDs, b), b.open()
 	}
 	if err != nil {
 		m.close()
@@ -28,36 +28,36 @@ func openMachine() (*machine, error) {
 	return m, nil
 }
 
-func (m *machine) close() {
-	for _, b := range m.bells {
+func (m *poller) close() {
+	for _, b := range m.eventFDs {
 		b.file.Close()
 	}
 }
 
-// bell is an eventfd in Go's poller. Each write to it is a new event.
-type bell struct {
+// eventFD is an eventfd in Go's poller. Each write to it is a new event.
+type eventFD struct {
 	file *os.File
 	raw  syscall.RawConn
 	rung bool
-	step func(fd uintptr) bool // ring, made once
+	step func(fd uintptr) bool // the signal method, made once
 }
 
-func (b *bell) open() error {
+func (b *eventFD) open() error {
 	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err == nil {
-		b.file, b.step = os.NewFile(uintptr(fd), "rounds"), b.ring
+		b.file, b.step = os.NewFile(uintptr(fd), "rounds"), b.signal
 		b.raw, err = b.file.SyscallConn()
 	}
 	return err
 }
 
 // awaitPoll returns once Go has polled the sockets, which it does when nothing can run.
-func (b *bell) awaitPoll() {
+func (b *eventFD) awaitPoll() {
 	b.rung = false
 	_ = b.raw.Read(b.step) // it fails only once closed
 }
 
-func (b *bell) ring(fd uintptr) (heard bool) {
+func (b *eventFD) signal(fd uintptr) (heard bool) {
 	if b.rung {
 		return true
 	}
@@ -68,7 +68,7 @@ func (b *bell) ring(fd uintptr) (heard bool) {
 }
 
 // hold sleeps without telling Go's scheduler, which would give the processor to a
-// thread that polls. A signal only makes the round shorter.
+// thread that polls. A signal only makes the interval shorter.
 func hold(d time.Duration) {
 	left := unix.NsecToTimespec(int64(d))
 	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&left)), 0, 0)
