@@ -536,7 +536,7 @@ In `TestLoseAShardAndGoOnWithoutIt`, 25 attempts were refused as overloaded afte
 The likely cause is that **a gateway goes on shedding after a partial outage, for as long as requests are a little slower than before.** That cluster's history
 was not kept, so the evidence is from [a probe of the limiter's model](patches/overload-after-outage-probe.patch), at a fifth of its capacity. After 7 s in which
 60% of the requests were held up, an added delay of 100 ms left 9 of 12 seeds refusing 10 s later. The outage alone left none, and so did a delay of 500 ms alone.
-`internal/gateway/overload` is as it was at a65e469. This is not fixed, and the audit was not run again.
+`internal/gateway/overload` is as it was at a65e469. It was [cured later](overload-probing.md).
 
 The limiter has two stable states under one delay: a line that is not shedding keeps up its usual rate, and one that is keeps up only half. Three cures failed in the model.
 A floor of the whole usual rate under queues of 200 ms left the 9 seeds as they were. So did a higher floor under 400 ms, which also broke the tests of overload.

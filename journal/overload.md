@@ -316,7 +316,7 @@ With 24 machines on two cores, one run each, recovery took 5.5 s with the old de
 
 ## The exact rules
 
-These are as of ff403fc.
+[Probes and counted retries](overload-probing.md) came after the rest of this page.
 
 Each gateway watches how long each route's requests spend in queues, at any depth of their calls. Waiting for the store
 counts; time that a handler spends working or sleeping does not. When that stays about 100 ms over the usual, the gateway limits the
@@ -338,6 +338,9 @@ A client should honour `Retry-After`, and allow 4 s beyond a route's own time be
   parameters, they get a line of their own. So a saturated owner of a key costs refusals for that key alone.
 - **Retries.** Refusals go out on the half second, by the wall clock. Retries that are sent at once, or exactly after `Retry-After`, come back together,
   and newer requests pass them. This needs the gateways' clocks to agree to some tens of milliseconds; nothing else does.
+- **Counted retries.** In the last stage, requests that say how often they were sent get every fifth turn, the most refused first. Otherwise they count as backlog.
+- **A probe.** After an outage, or after 30 s under 90% of its usual rate, a refusing line tries 1.25 times that rate, and more while the delay holds.
+  It gives up at a delay of 850 ms or after 15 s, and then waits twice as long, up to 4 minutes.
 - **A backlog.** In the last stage, requests that have waited over 1 s take only half the limit while there is a queue, which leaves room for new ones.
 - **A new gateway** starts 128 requests, and four more for each that ends. Any others wait up to 2 s for news, and are refused only if there is a queue.
   So one that restarts during an overload is not swamped.
@@ -347,8 +350,7 @@ A client should honour `Retry-After`, and allow 4 s beyond a route's own time be
 
 - A refusal costs a whole HTTP exchange, and a request that is retried for 10 s is refused three times.
   So at 2× with retries, and at 4×, the rate can fall short of 90% when a request costs 1 ms.
-- Retries keep the load above the capacity for about 7 s after new requests have fallen. A new request that arrives among them is taken for one.
-  The Go client spreads its retries out, for a minute. In a model with only such clients, recovery from 40 s at 2× took that long.
+- Retries keep the load above the capacity for about 7 s after new requests have fallen. Unless they are counted, a new request that arrives among them is taken for one.
 - An outage leaves a backlog, and links resume up to its length later, as TCP backs off. If the backlog then takes over 3 s to clear, some of it is refused.
 - A gateway that starts during an overload takes that queue for the usual delay. Until the overload ends, it serves about twice its share.
 - A waiting request holds a connection and about 32 KiB. Clients that retry for 10 s need 11 s of the excess rate in connections. Once a
@@ -357,7 +359,7 @@ A client should honour `Retry-After`, and allow 4 s beyond a route's own time be
 - A hot key is not found if it is only in a body or a header, or if each gateway sees it less than about once in 2 s. Nor is a
   route limited while fewer than a third of its requests are delayed. The owner's queue can then grow until they time out.
 - Routes that wait long on something outside are limited late. In a model with half the requests sleeping 2 s, p50 at 2× was
-  about 240 ms. Once the load had been at 0.7 for 2 s, answers took up to 0.7 s, or 1.8 s after 4×.
+  under 250 ms, but up to 5 s of work got in before the limit.
 - A delay of more than about 850 ms over the usual is taken for overload even if load is not its cause, as with a very slow disk.
   In a model, a lasting 1.5 s left 25 to 35% of the requests served.
 - A first deploy has no profile, and so carries less until it has been regrouped. The line absorbs about 3 s of the shortfall.
