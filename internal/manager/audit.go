@@ -52,7 +52,7 @@ func sealOf(in kv.Inspection) seal {
 
 // disputed names the tables of which some shard's seal contradicts the log. With
 // all, a shard has no seal, so any table may be affected.
-func disputed(chart *kv.Chart, state *rollout.State) (tables []string, all bool) {
+func disputed(chart *kv.Topology, state *rollout.State) (tables []string, all bool) {
 	promised := state.Data.Promised()
 	for i, in := range chart.Shards {
 		// A shard that is being added has only what the others vouch for.
@@ -63,7 +63,7 @@ func disputed(chart *kv.Chart, state *rollout.State) (tables []string, all bool)
 	return tables, all
 }
 
-func inDispute(chart *kv.Chart, state *rollout.State) bool {
+func inDispute(chart *kv.Topology, state *rollout.State) bool {
 	tables, all := disputed(chart, state)
 	return all || len(tables) > 0
 }
@@ -90,7 +90,7 @@ func sealing(state *rollout.State) func(seal) seal {
 }
 
 // unsealable says why not every shard's seal can be changed, or returns "".
-func unsealable(chart *kv.Chart) string {
+func unsealable(chart *kv.Topology) string {
 	if slices.ContainsFunc(chart.Shards, func(in kv.Inspection) bool { return !in.Answered() }) {
 		return cmp.Or(chart.Fault(), chart.Silence(), "a shard is being set up")
 	}
@@ -211,7 +211,7 @@ func (s *stores) audit(ctx context.Context) error {
 }
 
 // survey returns the sets of forms that the records of the disputed tables have.
-func (s *stores) survey(ctx context.Context, chart *kv.Chart, state *rollout.State) (schema.Holdings, error) {
+func (s *stores) survey(ctx context.Context, chart *kv.Topology, state *rollout.State) (schema.Holdings, error) {
 	tables, all := disputed(chart, state)
 	if all {
 		spaces, err := s.client.Spaces(ctx)
@@ -236,7 +236,7 @@ func (s *stores) survey(ctx context.Context, chart *kv.Chart, state *rollout.Sta
 }
 
 // labelsOf gathers every form that has a name, since records carry only numbers.
-func labelsOf(chart *kv.Chart, state *rollout.State) schema.Holdings {
+func labelsOf(chart *kv.Topology, state *rollout.State) schema.Holdings {
 	labels := schema.Holdings{}
 	for _, build := range state.Builds() {
 		for _, t := range build.Tables {
@@ -252,7 +252,7 @@ func labelsOf(chart *kv.Chart, state *rollout.State) schema.Holdings {
 }
 
 // health describes the store by a chart, which may be nil.
-func (s *stores) health(chart *kv.Chart) (h admin.StoreHealth) {
+func (s *stores) health(chart *kv.Topology) (h admin.StoreHealth) {
 	if chart == nil {
 		return admin.StoreHealth{Reading: s.shards.Load() != nil}
 	}

@@ -12,7 +12,7 @@ type shardNotices struct {
 	leaders []string // of each shard, when it last answered
 }
 
-func (n *shardNotices) update(board *notice.Board, chart *kv.Chart) {
+func (n *shardNotices) update(board *notice.Board, chart *kv.Topology) {
 	for i, in := range chart.Shards {
 		if i == len(n.leaders) {
 			n.leaders = append(n.leaders, "")

@@ -25,7 +25,7 @@ type stores struct {
 	client *kv.Client
 	shards atomic.Pointer[kv.Map]
 	// chart is what the shards last said, and looked rings with each new one.
-	chart  atomic.Pointer[kv.Chart]
+	chart  atomic.Pointer[kv.Topology]
 	looked sleep.Bell
 	// floor has been raised on every shard, and wantedFloor should be.
 	floor, wantedFloor atomic.Uint64

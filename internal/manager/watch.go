@@ -23,17 +23,17 @@ const (
 
 // look asks the shards now, and logs their map if it is later. The chart has no Map
 // if the cluster has no store.
-func (s *stores) look(ctx context.Context) (*kv.Chart, error) {
+func (s *stores) look(ctx context.Context) (*kv.Topology, error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
 	return s.lookFrom(ctx, s.shards.Load())
 }
 
 // lookFrom is look from a given map. The caller holds s.editing.
-func (s *stores) lookFrom(ctx context.Context, known *kv.Map) (*kv.Chart, error) {
-	var chart kv.Chart
+func (s *stores) lookFrom(ctx context.Context, known *kv.Map) (*kv.Topology, error) {
+	var chart kv.Topology
 	if known != nil {
-		chart = kv.DrawChart(known, func(servers []string) kv.Inspection { return s.client.Inspect(ctx, servers) })
+		chart = kv.DiscoverTopology(known, func(servers []string) kv.Inspection { return s.client.Inspect(ctx, servers) })
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -50,7 +50,7 @@ func (s *stores) lookFrom(ctx context.Context, known *kv.Map) (*kv.Chart, error)
 }
 
 // latest returns the last chart, or nil if the map has changed since it was drawn.
-func (s *stores) latest() *kv.Chart {
+func (s *stores) latest() *kv.Topology {
 	if chart := s.chart.Load(); chart != nil && chart.Map == s.shards.Load() {
 		return chart
 	}

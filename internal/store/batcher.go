@@ -106,8 +106,8 @@ func requestsOf(jobs []*job) []*kv.Request {
 	return requests
 }
 
-// keepPace waits until another batch may start.
-func keepPace(bucket *pace.Bucket) {
+// paceBatches waits until another batch may start.
+func paceBatches(bucket *pace.Bucket) {
 	time.Sleep(bucket.Wait(time.Now()))
 	bucket.Spend(time.Now())
 }
@@ -138,7 +138,7 @@ func (s *server) runReads(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case first := <-s.reads:
-			keepPace(&bucket)
+			paceBatches(&bucket)
 			began, jobs := time.Now(), s.reads.take([]*job{first})
 			err := s.view(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
@@ -166,7 +166,7 @@ func (s *server) runWrites(ctx context.Context) {
 			case <-ctx.Done():
 			}
 		}
-		keepPace(&bucket)
+		paceBatches(&bucket)
 	}
 	endAll(left, errClosing)
 }

@@ -43,14 +43,14 @@ type DB struct {
 	*pebble.DB
 	options *pebble.Options
 	staging string
-	gentle  *gentleFS
+	gentle  *throttledFS
 }
 
 // Open opens or creates a database, and returns its checkpoint.
 func Open(o Options) (*DB, consensus.Checkpoint, error) {
 	// Writes wait beyond this many. A large batch that awaits its flush takes about two.
 	const memtables = 8
-	gentle := &gentleFS{FS: o.FS}
+	gentle := &throttledFS{FS: o.FS}
 	options := &pebble.Options{
 		FS:                          gentle,
 		DisableWAL:                  true,

@@ -72,7 +72,7 @@ func TestMapEdits(t *testing.T) {
 
 func TestATicketSettlesOnlyFinishedWrites(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		w := window{oldest: MaxUnsettled - 5, next: MaxUnsettled - 5}
+		w := writeWindow{oldest: MaxUnsettled - 5, next: MaxUnsettled - 5}
 		var open []uint64
 		for _, pick := range rapid.SliceOf(rapid.IntRange(0, 6)).Draw(t, "picks") {
 			if pick < len(open) {
@@ -86,7 +86,7 @@ func TestATicketSettlesOnlyFinishedWrites(t *testing.T) {
 			}
 		}
 	})
-	full := window{next: MaxUnsettled}
+	full := writeWindow{next: MaxUnsettled}
 	if _, err := full.open(1); !errors.Is(err, outcome.ErrRefused) {
 		t.Errorf("a full window gave %v", err)
 	}

@@ -32,7 +32,7 @@ type link struct {
 	incarnation uint64
 	path        atomic.Pointer[path] // nil until one is found
 	direct      atomic.Bool          // it has no proxy, or has left it
-	writes      window
+	writes      writeWindow
 	relays      listener
 	places      chan struct{} // holds a value for each more operation that may be sent
 	history     history

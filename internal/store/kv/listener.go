@@ -22,7 +22,7 @@ const (
 	// and how long it waits to open a stream again.
 	relayPause = time.Second
 	// A stream is checked seldom, since a dead one loses nothing and most are idle.
-	streamPatience = 8 * time.Second
+	streamTimeout = 8 * time.Second
 )
 
 // A listener takes the receipts that a shard's followers relay, which come half a
@@ -115,7 +115,7 @@ func (l *listener) start() {
 // listen takes receipts from one server until its stream ends. It has a connection
 // of its own, because one with a call under way is pinged at its own patience.
 func (l *listener) listen(ctx context.Context, address string, s *streams) {
-	conn, err := l.client.dialer.Dial(ctx, address, rpc.Target{Role: pki.Store, Service: Service, Patience: rpc.Patience{Suspect: streamPatience}})
+	conn, err := l.client.dialer.Dial(ctx, address, rpc.Target{Role: pki.Store, Service: Service, Patience: rpc.Patience{Suspect: streamTimeout}})
 	if err != nil {
 		return
 	}

@@ -12,8 +12,8 @@ import (
 // then too busy to save packets by sharing the node's, and would only pay for the hop.
 const directAfter = 100
 
-// proxyPatience bounds the wait for a node that is paused.
-var proxyPatience = rpc.Patience{GiveUp: time.Second}
+// proxyTimeouts bounds the wait for a node that is paused.
+var proxyTimeouts = rpc.Patience{GiveUp: time.Second}
 
 // A proxy is a process's way to the client of its node.
 type proxy struct {
@@ -24,7 +24,7 @@ type proxy struct {
 // UseProxy has the client reach each shard through the node that serves at address, for as
 // long as it sends that shard little and the node answers. It must precede SetMap.
 func (c *Client) UseProxy(address string) {
-	c.proxy = &proxy{address, rpc.NewPool(c.dialer, rpc.Target{Service: proxyService, Patience: proxyPatience})}
+	c.proxy = &proxy{address, rpc.NewPool(c.dialer, rpc.Target{Service: proxyService, Patience: proxyTimeouts})}
 }
 
 // askProxy returns once the search has ended, or the link must connect by itself.
@@ -50,7 +50,7 @@ func (s *search) askProxy() {
 }
 
 func (p *proxy) resolve(ctx context.Context, d destination) (conn *rpc.Conn, r resolution, err error) {
-	ctx, cancel := context.WithTimeout(ctx, resolveFor+proxyPatience.GiveUp)
+	ctx, cancel := context.WithTimeout(ctx, resolveFor+proxyTimeouts.GiveUp)
 	defer cancel()
 	if conn, err = p.pool.Get(ctx, p.address); err == nil {
 		r, err = opResolve.Call(ctx, conn, d)

@@ -52,26 +52,26 @@ func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker) error {
 
 // holdAll holds no shard unless all can be, so that a refusal leaves the store as it was.
 func (c *Client) holdAll(ctx context.Context, m *Map) error {
-	draw := func() Chart {
-		return DrawChart(m, func(servers []string) Inspection { return c.Inspect(ctx, servers) })
+	draw := func() Topology {
+		return DiscoverTopology(m, func(servers []string) Inspection { return c.Inspect(ctx, servers) })
 	}
-	chart := draw()
-	for end := time.Now().Add(startsWithin); chart.Silence() != "" && time.Now().Before(end) && sleep.For(ctx, maxPause); {
-		chart = draw()
+	topology := draw()
+	for end := time.Now().Add(startsWithin); topology.Silence() != "" && time.Now().Before(end) && sleep.For(ctx, maxPause); {
+		topology = draw()
 	}
-	if silence := chart.Silence(); silence != "" {
+	if silence := topology.Silence(); silence != "" {
 		return fmt.Errorf("%s; start all its servers, empty if their disks are lost, or give up these addresses with `placewell shard forget`", silence)
 	}
-	if chart.Map.size() != m.size() || chart.Map.Generation() != m.Generation() {
+	if topology.Map.size() != m.size() || topology.Map.Generation() != m.Generation() {
 		return fmt.Errorf("%w: the store has a later one; try again", ErrBadMap)
 	}
-	for i, in := range chart.Shards {
+	for i, in := range topology.Shards {
 		if in.Used {
 			return fmt.Errorf("%w, and %s was. A backup is of one instant, so it replaces every shard: "+
-				"stop the servers of each, and start them empty", InUse.Err(), chart.Name(i))
+				"stop the servers of each, and start them empty", InUse.Err(), topology.Name(i))
 		}
 	}
-	for i := range chart.Shards {
+	for i := range topology.Shards {
 		if err := c.Hold(ctx, i); err != nil {
 			return err
 		}

@@ -10,15 +10,15 @@ import (
 // oldest unfinished one. It bounds what the shard remembers of the client.
 const MaxUnsettled = 1 << 14
 
-// A window numbers a client's writes to one shard.
-type window struct {
+// writeWindow numbers a client's writes to one shard.
+type writeWindow struct {
 	mu           sync.Mutex
 	oldest, next uint64
 	// finished has a bit for each write in the window, by sequence.
 	finished [MaxUnsettled / 64]uint64
 }
 
-func (w *window) open(client uint64) (Ticket, error) {
+func (w *writeWindow) open(client uint64) (Ticket, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.next-w.oldest == MaxUnsettled {
@@ -29,7 +29,7 @@ func (w *window) open(client uint64) (Ticket, error) {
 }
 
 // settle records that a write will not be sent again.
-func (w *window) settle(sequence uint64) {
+func (w *writeWindow) settle(sequence uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	word, bit := w.flag(sequence)
@@ -40,6 +40,6 @@ func (w *window) settle(sequence uint64) {
 	}
 }
 
-func (w *window) flag(sequence uint64) (word *uint64, bit uint64) {
+func (w *writeWindow) flag(sequence uint64) (word *uint64, bit uint64) {
 	return &w.finished[sequence%MaxUnsettled/64], 1 << (sequence % 64)
 }

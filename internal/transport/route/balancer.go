@@ -21,7 +21,7 @@ const (
 	// Weights are published in steps of weightStep, once they are a whole step off.
 	weightStep = 1.0 / 16
 
-	// saturatedCPU machine's CPU does not show how far behind it is. Its weight falls by saturatedGain times
+	// At saturatedCPU, a machine's CPU does not show how far behind it is. Its weight falls by saturatedGain times
 	// the square of the others' spare CPU: by 1.5 when they are 45% busy, and by 0.24 when they are 75% busy.
 	saturatedCPU, saturatedGain = 0.95, 6
 	// Work is taken off a machine in one step only if the others stay under maxOthersCPU. Calls are

@@ -33,7 +33,7 @@ func TestStoringRestsOnlyWhileTheNextGenerationIsFarFromFull(t *testing.T) {
 	m := newMachine(1 << 20)
 	var rests []float64
 	for !m.Full() {
-		rests = append(rests, m.leisure())
+		rests = append(rests, m.restRatio())
 		must.Pass(t, m.young.add(field.AppendBytes(field.AppendBytes(nil, "k"), make([]byte, 1<<10)), keyRange{}))
 	}
 	if early, half := rests[len(rests)/10], rests[len(rests)/2]; rests[0] != longestRest || early <= 0 || early >= longestRest || half != 0 {

@@ -12,8 +12,8 @@ import (
 const (
 	// Once a batch's lookups have waited this long for the disk, the rest are made
 	// side by side, by up to lookupWidth goroutines.
-	diskPatience = 200 * time.Microsecond
-	lookupWidth  = 16
+	parallelLookupAfter = 200 * time.Microsecond
+	lookupWidth         = 16
 )
 
 // A lookup is a key that only the database can have, and where its value goes.
@@ -33,7 +33,7 @@ func (l lookup) in(rows *pebble.Iterator) error {
 func lookUp(rows *pebble.Iterator, lookups []lookup) error {
 	rows.ResetStats()
 	for i, l := range lookups {
-		if len(lookups)-i > 1 && rows.Stats().InternalStats.BlockReadDuration > diskPatience {
+		if len(lookups)-i > 1 && rows.Stats().InternalStats.BlockReadDuration > parallelLookupAfter {
 			return lookUpAtOnce(rows, lookups[i:])
 		}
 		if err := l.in(rows); err != nil {

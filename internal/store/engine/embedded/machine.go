@@ -116,9 +116,9 @@ func (m *machine) Full() bool {
 	return m.young.bytes >= m.capacity || m.sealed == nil && m.scanned.Load() == m.young
 }
 
-// leisure is how long storing the sealed generation may rest for each unit of work. It
+// restRatio is how long storing the sealed generation may rest for each unit of work. It
 // falls to nothing well before the young one is full, when commands would have to wait.
-func (m *machine) leisure() float64 {
+func (m *machine) restRatio() float64 {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return longestRest * max(1-4*float64(m.young.bytes)/float64(m.capacity), 0)
@@ -137,7 +137,7 @@ func (m *machine) Seal() (write func(*pebble.Batch) error, stored func()) {
 			// A batch that grows is copied. That can start a collection and then hold it up, and with it every command.
 			batch.SetRepr(make([]byte, batchrepr.HeaderLen, sealed.batchSize())),
 			batch.Set([]byte(stampKey), stamp, nil),
-			sealed.write(batch, func() { rester.Rest(m.leisure()) }),
+			sealed.write(batch, func() { rester.Rest(m.restRatio()) }),
 		)
 	}
 	return write, func() {

@@ -141,11 +141,11 @@ func TestAScanOfManyVersionsSealsThemEarly(t *testing.T) {
 	}
 	_, err := m.Apply(nil, 1, next.encode())
 	must.Pass(t, err)
-	now := moment{machine: m, layers: []layer{{m.young, m.whole}}}
-	if now.scan(&lowest{from: "x", to: "y", limit: 1}); m.Full() {
+	now := memorySnapshot{machine: m, layers: []layer{{m.young, m.whole}}}
+	if now.scan(&lowestRows{from: "x", to: "y", limit: 1}); m.Full() {
 		t.Error("a scan of other rows sealed them")
 	}
-	if now.scan(&lowest{from: "r", to: "s", limit: 1}); !m.Full() {
+	if now.scan(&lowestRows{from: "r", to: "s", limit: 1}); !m.Full() {
 		t.Error("they stay in the way of every later page")
 	}
 }

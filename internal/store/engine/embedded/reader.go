@@ -17,7 +17,7 @@ import (
 type reader struct {
 	engine  *Engine
 	pending []*proposal // oldest first
-	held    moment
+	held    memorySnapshot
 	rows    *pebble.Iterator
 	sought  []byte
 }
@@ -99,8 +99,8 @@ func (r *reader) Range(from, to string, limit, size int) (rows []engine.Row, err
 }
 
 // changes returns the first rows of a range that the database does not show yet.
-func (r *reader) changes(from, to string, limit int) *lowest {
-	l := &lowest{from: from, to: to, limit: limit}
+func (r *reader) changes(from, to string, limit int) *lowestRows {
+	l := &lowestRows{from: from, to: to, limit: limit}
 	for _, p := range slices.Backward(r.pending) {
 		first, _ := p.find(from)
 		for _, row := range p.rows[first:] {
@@ -115,22 +115,22 @@ func (r *reader) changes(from, to string, limit int) *lowest {
 	return l
 }
 
-// lowest collects the rows with from <= key < to, given newest first. It lowers to
+// lowestRows collects the rows with from <= key < to, given newest first. It lowers to
 // so as to keep about limit keys.
-type lowest struct {
+type lowestRows struct {
 	from, to string
 	limit    int
 	rows     []engine.Row
 }
 
-func (l *lowest) add(row engine.Row) {
+func (l *lowestRows) add(row engine.Row) {
 	if l.rows = append(l.rows, row); len(l.rows) > 2*l.limit+64 {
 		l.trim()
 	}
 }
 
 // trim leaves the newest row of each key, in order.
-func (l *lowest) trim() {
+func (l *lowestRows) trim() {
 	slices.SortStableFunc(l.rows, func(a, b engine.Row) int { return cmp.Compare(a.Key, b.Key) })
 	l.rows = slices.CompactFunc(l.rows, func(a, b engine.Row) bool { return a.Key == b.Key })
 	if len(l.rows) > l.limit {

@@ -55,11 +55,11 @@ func TestFlushesAndCompactionsRestOnlyWhileTheyKeepUp(t *testing.T) {
 		} {
 			var m pebble.Metrics
 			m.Levels[0].Sublevels, m.MemTable.Count = c.depth, c.memtables
-			fs := &gentleFS{FS: vfs.NewMem()}
+			fs := &throttledFS{FS: vfs.NewMem()}
 			if !c.closing {
 				fs.db.Store(db.DB)
 			}
-			file := &gentleFile{must.Get(fs.FS.Create("table", c.category)), fs, restFor(c.category, &m), pace.Rested()}
+			file := &throttledFile{must.Get(fs.FS.Create("table", c.category)), fs, restFor(c.category, &m), pace.Rested()}
 			time.Sleep(stint)
 			began := time.Now()
 			must.Get(file.Write([]byte{1}))

@@ -56,17 +56,17 @@ func TestAnyEarlierMapLeadsToTheWholeStore(t *testing.T) {
 			}
 		}
 		known := rapid.SampledFrom(history).Draw(t, "known")
-		chart := DrawChart(known, inspecting(shards))
-		if !slices.EqualFunc(chart.Map.Shards, truth.Shards, SameServers) || chart.Fault()+chart.Silence() != "" {
-			t.Fatalf("the chart has %+v, not %+v: %s%s", chart.Map, truth, chart.Fault(), chart.Silence())
+		topology := DiscoverTopology(known, inspecting(shards))
+		if !slices.EqualFunc(topology.Map.Shards, truth.Shards, SameServers) || topology.Fault()+topology.Silence() != "" {
+			t.Fatalf("the chart has %+v, not %+v: %s%s", topology.Map, truth, topology.Fault(), topology.Silence())
 		}
 		for _, m := range []*Map{known, shards[0].Settings.Map} {
-			if chart.Map.Epoch < m.Epoch || chart.Map.Epoch == m.Epoch && !chart.Map.sameShape(m) {
-				t.Fatalf("%+v does not follow %+v", chart.Map, m)
+			if topology.Map.Epoch < m.Epoch || topology.Map.Epoch == m.Epoch && !topology.Map.sameShape(m) {
+				t.Fatalf("%+v does not follow %+v", topology.Map, m)
 			}
 		}
-		if again := DrawChart(chart.Map, inspecting(shards)); again.Map != chart.Map {
-			t.Fatalf("%+v changed again, to %+v", chart.Map, again.Map)
+		if again := DiscoverTopology(topology.Map, inspecting(shards)); again.Map != topology.Map {
+			t.Fatalf("%+v changed again, to %+v", topology.Map, again.Map)
 		}
 	})
 }
@@ -75,13 +75,13 @@ func TestAnyEarlierMapLeadsToTheWholeStore(t *testing.T) {
 func TestTheShardWithTheRecordsWinsASharedEpoch(t *testing.T) {
 	theirs := &Map{Epoch: 3, Shards: [][]string{{"a"}, {"b"}}, Moving: true}
 	logged := &Map{Epoch: 3, Shards: [][]string{{"a"}, {"c"}}, Moving: true}
-	chart := DrawChart(logged, inspecting([]shardState{
+	topology := DiscoverTopology(logged, inspecting([]shardState{
 		{[]string{"a"}, Inspection{Settings: Settings{Map: theirs, Settled: true}}},
 		{[]string{"b"}, Inspection{Settings: Settings{Map: theirs, Index: 1, Settled: true}}},
 		{[]string{"c"}, Inspection{Settings: Settings{Map: logged, Index: 1}, Lacking: true}},
 	}))
-	if chart.Map.Epoch <= 3 || !chart.Map.sameShape(theirs) || chart.Fault() != "" {
-		t.Errorf("got %+v: %s", chart.Map, chart.Fault())
+	if topology.Map.Epoch <= 3 || !topology.Map.sameShape(theirs) || topology.Fault() != "" {
+		t.Errorf("got %+v: %s", topology.Map, topology.Fault())
 	}
 }
 
@@ -102,8 +102,8 @@ func TestAChartTellsALossFromAMove(t *testing.T) {
 		"giver lost":           {Inspection{Empty: true}, taker, "shard 1 (a) has lost its records"},
 		"taker went back":      {giver(two, true), taker, "shard 2 (b) has lost records that were moved"},
 	} {
-		chart := DrawChart(two, inspecting([]shardState{{[]string{"a"}, c.a}, {[]string{"b"}, c.b}}))
-		if got := chart.Fault(); !strings.HasPrefix(got, c.fault) || c.fault == "" && got != "" {
+		topology := DiscoverTopology(two, inspecting([]shardState{{[]string{"a"}, c.a}, {[]string{"b"}, c.b}}))
+		if got := topology.Fault(); !strings.HasPrefix(got, c.fault) || c.fault == "" && got != "" {
 			t.Errorf("%s: got %q, want %q", name, got, c.fault)
 		}
 	}
@@ -124,7 +124,7 @@ func TestRestoresOfOneBackupShareNoEpoch(t *testing.T) {
 func TestAShardThatIsSetUpWhileOthersAreAskedIsNotLost(t *testing.T) {
 	two := &Map{Epoch: 3, Shards: [][]string{{"a"}, {"b"}}, Moving: true}
 	founded := false
-	chart := DrawChart(two, func(servers []string) Inspection {
+	topology := DiscoverTopology(two, func(servers []string) Inspection {
 		switch {
 		case servers[0] == "a":
 			return Inspection{Settings: Settings{Map: two}}
@@ -134,7 +134,7 @@ func TestAShardThatIsSetUpWhileOthersAreAskedIsNotLost(t *testing.T) {
 		founded = true
 		return Inspection{Empty: true}
 	})
-	if fault := chart.Fault(); fault != "" {
+	if fault := topology.Fault(); fault != "" {
 		t.Error(fault)
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/placewell/placewell/internal/store/engine"
 )
 
-// A moment is what a machine held when a reader was opened.
-type moment struct {
+// memorySnapshot is what a machine held when a reader was opened.
+type memorySnapshot struct {
 	machine *machine
 	stamp   []byte
 	layers  []layer // newest first
@@ -22,13 +22,13 @@ type layer struct {
 	limit int32
 }
 
-// open returns the applied state, as a moment to lay over the database's rows.
+// open returns the applied state, as a memorySnapshot to lay over the database's rows.
 // No generation is sealed or let go meanwhile, so the rows are no newer than the
-// moment, and have all that came before it.
-func (m *machine) open(state pebble.Reader) (moment, *pebble.Iterator, error) {
+// snapshot, and have all that came before it.
+func (m *machine) open(state pebble.Reader) (memorySnapshot, *pebble.Iterator, error) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	now := moment{m, m.stamp, []layer{{m.young, m.whole}}}
+	now := memorySnapshot{m, m.stamp, []layer{{m.young, m.whole}}}
 	if m.sealed != nil {
 		now.layers = append(now.layers, layer{m.sealed, int32(len(m.sealed.versions))})
 	}
@@ -37,7 +37,7 @@ func (m *machine) open(state pebble.Reader) (moment, *pebble.Iterator, error) {
 	return now, rows, err
 }
 
-func (at moment) get(key []byte) (value []byte, found bool) {
+func (at memorySnapshot) get(key []byte) (value []byte, found bool) {
 	at.machine.mu.RLock()
 	defer at.machine.mu.RUnlock()
 	for _, l := range at.layers {
@@ -50,7 +50,7 @@ func (at moment) get(key []byte) (value []byte, found bool) {
 }
 
 // scan goes through every version in the lanes of a range that is not empty.
-func (at moment) scan(into *lowest) {
+func (at memorySnapshot) scan(into *lowestRows) {
 	for _, l := range at.layers {
 		for first := int((into.from + "\x00")[0]); first <= int(into.to[0]); first++ {
 			// What is below their present lengths never changes, so needs no lock.

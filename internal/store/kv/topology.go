@@ -1,0 +1,183 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+)
+
+// A Topology is a store as its own shards describe it. Each shard knows the map that
+// it last obeyed, and its own replicas, so any one leads to the rest. Whoever
+// keeps a map that may be out of date, as restored managers do, discovers the topology
+// before it changes that map.
+type Topology struct {
+	// Map is the one that was known if that is right, or else follows every map met.
+	Map *Map
+	// Shards has the account of each shard of Map.
+	Shards []Inspection
+}
+
+// DiscoverTopology starts from a map that was once right. It calls inspect concurrently.
+func DiscoverTopology(known *Map, inspect func(servers []string) Inspection) Topology {
+	t := Topology{Map: &Map{Epoch: known.Epoch, Shards: slices.Clone(known.Shards), Moving: known.Moving}}
+	for t.inspectRest(inspect); t.grow(); {
+		t.inspectRest(inspect)
+	}
+	latest, disputed := t.Map.Epoch, false
+	for i := range t.Shards {
+		t.locate(i, inspect)
+	}
+	for _, m := range t.maps() {
+		t.Map.Moving = t.Map.Moving && (m.Moving || m.size() < t.Map.size())
+		latest = max(latest, m.Epoch)
+		disputed = disputed || m.Epoch > known.Epoch || m.Epoch == known.Epoch && !m.sameShape(known)
+	}
+	if t.Map.Epoch = latest + 1; !disputed && t.Map.sameShape(known) {
+		t.Map = known
+	}
+	for i := range t.Shards {
+		// Its account may be older than the others': from before it was set up, or the last giver finished.
+		if t.Lost(i) || t.stranded(i) {
+			t.Shards[i] = t.validate(i, inspect(t.Map.Shards[i]))
+		}
+	}
+	return t
+}
+
+func (t *Topology) inspectRest(inspect func([]string) Inspection) {
+	from := len(t.Shards)
+	t.Shards = append(t.Shards, make([]Inspection, t.Map.size()-from)...)
+	var asking sync.WaitGroup
+	for i := from; i < len(t.Shards); i++ {
+		asking.Go(func() { t.Shards[i] = inspect(t.Map.Shards[i]) })
+	}
+	asking.Wait()
+}
+
+// grow takes over a later store, or more shards, from some shard's map.
+func (t *Topology) grow() bool {
+	for _, in := range t.Shards {
+		switch m := in.Settings.Map; {
+		case m == nil:
+		case m.Generation() > t.Map.Generation():
+			t.Map, t.Shards = &Map{Epoch: m.Epoch, Shards: slices.Clone(m.Shards), Moving: m.Moving}, nil
+			return true
+		case m.Generation() == t.Map.Generation() && m.size() > t.Map.size():
+			t.Map.Shards, t.Map.Moving = append(t.Map.Shards, m.Shards[t.Map.size():]...), m.Moving
+			return true
+		}
+	}
+	return false
+}
+
+// locate finds the present addresses of shard i. If the known ones do not lead to
+// its records, those that the other shards know may.
+func (t *Topology) locate(i int, inspect func([]string) Inspection) {
+	t.Shards[i] = t.validate(i, t.Shards[i])
+	whole := func(in Inspection) bool { return in.Answered() && !in.Lacking }
+	tried := [][]string{t.Map.Shards[i]}
+	for _, m := range t.maps() {
+		if whole(t.Shards[i]) || i >= m.size() || slices.ContainsFunc(tried, func(s []string) bool { return SameServers(s, m.Shards[i]) }) {
+			continue
+		}
+		tried = append(tried, m.Shards[i])
+		if other := t.validate(i, inspect(m.Shards[i])); whole(other) {
+			t.Map.Shards[i], t.Shards[i] = m.Shards[i], other
+		}
+	}
+	// The counts differ only in the middle of a replacement.
+	if members := t.Shards[i].Members; len(members) == len(t.Map.Shards[i]) && !SameServers(members, t.Map.Shards[i]) {
+		t.Map.Shards[i] = members
+	}
+}
+
+// validate discards the account of servers that hold something other than shard i.
+func (t *Topology) validate(i int, in Inspection) Inspection {
+	switch s := in.Settings; {
+	case s.Map == nil:
+	case s.Map.Generation() != t.Map.Generation():
+		return Inspection{Problem: "its servers hold a shard of another store"}
+	case s.Index != i:
+		return Inspection{Problem: fmt.Sprintf("its servers hold shard %d", s.Index+1)}
+	}
+	return in
+}
+
+// maps returns the maps that the shards of this store hold.
+func (t *Topology) maps() (maps []*Map) {
+	for _, in := range t.Shards {
+		if m := in.Settings.Map; m != nil && m.Generation() == t.Map.Generation() {
+			maps = append(maps, m)
+		}
+	}
+	return maps
+}
+
+// Lost reports whether shard i is empty, although it has been given records. The
+// newest shard is set up before any other is told of it.
+func (t *Topology) Lost(i int) bool {
+	announced := slices.ContainsFunc(t.maps(), func(m *Map) bool { return m.size() > i })
+	return t.Shards[i].Empty && (announced || !t.Map.Moving || i < t.Map.size()-1)
+}
+
+// stranded reports whether shard i waits for slots that nobody has. Slots move
+// only from older shards, and each of those has given up all that it will.
+func (t *Topology) stranded(i int) bool {
+	in := t.Shards[i]
+	return in.Lacking && !in.Held && !slices.ContainsFunc(t.Shards[:i], func(giver Inspection) bool {
+		return !giver.Settings.Settled || giver.Settings.Map.size() <= i
+	})
+}
+
+// Damaged lists the shards that have lost records for good, in whole or in part.
+func (t *Topology) Damaged() (shards []int) {
+	for i := range t.Shards {
+		if t.Lost(i) || t.stranded(i) {
+			shards = append(shards, i)
+		}
+	}
+	return shards
+}
+
+// AfterLoss tells an operator what can be done about records that a shard has lost.
+const AfterLoss = "go back to a backup with `placewell restore store`, which needs every shard's servers empty, " +
+	"or go on without those records with `placewell shard reset`"
+
+// Fault says what only an operator can mend, and how, or returns "".
+func (t *Topology) Fault() string {
+	if slices.ContainsFunc(t.Shards, func(in Inspection) bool { return in.Held }) {
+		return "the store serves nothing until its restore ends; if `placewell restore store` has stopped, run it again"
+	}
+	damaged := t.Damaged()
+	switch {
+	case damaged == nil:
+		return ""
+	case t.Lost(damaged[0]):
+		return t.Name(damaged[0]) + " has lost its records, since all its servers are empty; " + AfterLoss
+	}
+	return t.Name(damaged[0]) + " has lost records that were moved to it; " + AfterLoss
+}
+
+// Silence names a shard that is not known to be empty and gave no account, or returns "".
+func (t *Topology) Silence() string {
+	for i, in := range t.Shards {
+		if !in.Answered() && !in.Empty {
+			return fmt.Sprintf("%s does not answer: %s", t.Name(i), in.Problem)
+		}
+	}
+	return ""
+}
+
+// Name names shard i as `placewell status` numbers it.
+func (t *Topology) Name(i int) string {
+	return fmt.Sprintf("shard %d (%s)", i+1, strings.Join(t.Map.Shards[i], ","))
+}
+
+// Floor returns the highest version floor of any shard.
+func (t *Topology) Floor() (floor uint64) {
+	for _, in := range t.Shards {
+		floor = max(floor, in.Settings.Floor)
+	}
+	return floor
+}
