@@ -19,6 +19,10 @@ the leader's kernel answers however busy it is. If that fails for 300 ms, the pa
 firewall that has lost the connection's state. From a cut to the new session is therefore about 2 s, or 6 s at worst, of the 7.5 s that a lease has left. A one-way cut stalls TCP in both
 directions, so it is the same case.
 
+That was not enough at first. With 2,000 test nodes joining at once on three cores, handshakes took over 4 s and the starved nodes' own timers ran out, so hundreds tunnelled: leases lapsed by 1.1 and 2.1 s, where
+1.8 and 2.2 s were left without tunnels. Now a handshake under way counts as proof of the path and has its full 10 s, and a timeout that was noticed late is tried again. That left 0.4 and 1.4 s. When all 2,000 reconnected it left
+3.7 and 5.1 s, against 3.5 and 5.4 s without tunnels.
+
 A node goes back once its idle connection to the leader has opened again and answers. The old connection stays for 2 s, since the leader takes a node whose connection ends for dead.
 
 **Resigning.** Raft picks the successor, which may be no better placed, as when each zone reaches only its own manager. So each manager resigns for this at most once in 10 minutes, and not while a
@@ -29,6 +33,8 @@ silent source costs 10 s.
 
 **Results.** No request failed in any of the scenarios of `e2e/scenario/path_test.go`. The longest cuts the leader off from one machine, and from all six, for 11 s at each of five steps of a rollout:
 34,643 requests in each run, all done.
+
+`workloads/faults-partial.json` adds one-way cuts of the leader in each direction, and no request failed in those.
 
 **Left.** A tunnel has one hop, so the node must reach a manager that reaches the leader. Commands that talk to nodes or stores themselves, such as `logs`, need their own path. A cut that strikes in the last second before
 a rollout's instant holds that gateway's requests until it has its tunnel.

@@ -17,20 +17,25 @@ const (
 	// directTime is how long a leader has to answer before its path is doubted, and
 	// acceptTime how long its host then has to accept a connection.
 	directTime, acceptTime = 200 * time.Millisecond, 300 * time.Millisecond
-	// busyTime is the least wait for a leader whose host does accept. It is likely to be
-	// only busy, and a tunnel from each node would cost it a handshake more.
+	// A leader whose host does accept is likely to be only busy, and a tunnel from each node would
+	// cost it a handshake more. It has at least busyTime to end a silence, and probeTimeout to shake hands.
 	busyTime = 3 * time.Second
 	// tunnelEvery is the pause between tries of one tunnel.
 	tunnelEvery = 500 * time.Millisecond
 )
 
 // probeThrough tries again and again to reach a leader through a follower that has named it.
-func (l *links) probeThrough(ctx context.Context, follower, leader string, answers chan<- answer) {
+// Silent says that the leader has stopped answering on a connection that worked.
+func (l *links) probeThrough(ctx context.Context, follower, leader string, silent bool, answers chan<- answer) {
 	if !sleep.For(ctx, directTime) {
 		return
 	}
 	if l.accepts(ctx, leader) {
-		sleep.For(ctx, busyTime+rand.N(busyTime/3))
+		patience := probeTimeout
+		if silent {
+			patience = busyTime
+		}
+		sleep.For(ctx, patience+rand.N(patience/3))
 	}
 	for ctx.Err() == nil {
 		a := answer{address: leader, via: follower}
@@ -50,13 +55,24 @@ func (l *links) probeThrough(ctx context.Context, follower, leader string, answe
 
 // accepts reports whether packets pass both ways. The kernel answers, however busy the manager is.
 func (l *links) accepts(ctx context.Context, address string) bool {
-	ctx, cancel := context.WithTimeout(ctx, acceptTime)
-	defer cancel()
-	conn, err := l.Dialer.Reach(ctx, address)
-	if err == nil {
-		conn.Close()
+	const tries = 3
+	for range tries {
+		if l.addHandshakes(address, 0) > 0 {
+			break
+		}
+		began := time.Now()
+		limited, cancel := context.WithTimeout(ctx, acceptTime)
+		conn, err := l.Dialer.Reach(limited, address)
+		if cancel(); err == nil {
+			conn.Close()
+			break
+		}
+		// A timeout that was noticed late may only show that this process is short of CPU.
+		if time.Since(began) < acceptTime*4/3 {
+			return l.addHandshakes(address, 0) > 0
+		}
 	}
-	return err == nil
+	return true
 }
 
 // openThrough returns a connection to a manager that has just said that it leads, and the one that carries it.

@@ -71,7 +71,7 @@ func (l *links) find(ctx context.Context, hint, avoid string) (answer, error) {
 			}
 			if _, tried := tunnels[[2]string{a.address, a.leader}]; !tried && a.leader != "" && a.leader != a.address {
 				tunnels[[2]string{a.address, a.leader}] = nil
-				go l.probeThrough(ctx, a.address, a.leader, answers)
+				go l.probeThrough(ctx, a.address, a.leader, a.leader == avoid, answers)
 			}
 			first := !latest[a.address].broken
 			latest[a.address] = a

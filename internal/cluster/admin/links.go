@@ -20,18 +20,21 @@ const standbyGap = 5 * time.Second
 // links holds at most one connection to each manager.
 type links struct {
 	Finder
-	mu    sync.Mutex
-	conns map[string]*rpc.Conn // nil once closed
+	mu         sync.Mutex
+	conns      map[string]*rpc.Conn // nil once closed
+	handshakes map[string]int
 }
 
-func newLinks(f Finder) *links { return &links{Finder: f, conns: map[string]*rpc.Conn{}} }
+func newLinks(f Finder) *links {
+	return &links{Finder: f, conns: map[string]*rpc.Conn{}, handshakes: map[string]int{}}
+}
 
 // get returns the connection to address, which it opens if the last has ended.
 func (l *links) get(ctx context.Context, address string) (*rpc.Conn, error) {
 	if conn := l.held(address); conn != nil {
 		return conn, nil
 	}
-	conn, err := l.Dialer.Dial(ctx, address, l.Target)
+	conn, err := l.dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -47,6 +50,24 @@ func (l *links) get(ctx context.Context, address string) (*rpc.Conn, error) {
 	}
 	l.conns[address] = conn
 	return conn, nil
+}
+
+func (l *links) dial(ctx context.Context, address string) (*rpc.Conn, error) {
+	reached, err := l.Dialer.Reach(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	l.addHandshakes(address, 1)
+	defer l.addHandshakes(address, -1)
+	return l.Dialer.Connect(ctx, reached, l.Target)
+}
+
+// addHandshakes changes the count of those under way with a manager, and returns it.
+func (l *links) addHandshakes(address string, n int) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.handshakes[address] += n
+	return l.handshakes[address]
 }
 
 func (l *links) held(address string) *rpc.Conn {
