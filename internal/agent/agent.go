@@ -76,25 +76,25 @@ type Agent struct {
 
 	recursions recursions
 
-	// era is the latest. It and writes, which allows shared data to be written, change under changing.
-	era      atomic.Pointer[era]
-	writes   atomic.Bool
-	changing sync.Mutex
-	// unadoptable, once set, says why the process must not begin another era.
+	// versionState is the latest. It and writes, which allows shared data to be written, change under changing.
+	versionState atomic.Pointer[versionState]
+	writes       atomic.Bool
+	changing     sync.Mutex
+	// unadoptable, once set, says why the process must not take another version number.
 	unadoptable atomic.Pointer[string]
-	// stopping drains every era.
+	// stopping drains every version.
 	stopping context.Context
 	stop     context.CancelFunc
 
-	mu     sync.Mutex
-	duties map[duty]*dutyState
-	dutied sync.WaitGroup
+	mu                sync.Mutex
+	assignments       map[assignment]*assignmentState
+	assignmentWorkers sync.WaitGroup
 }
 
 type method struct {
 	binding        decl.Binding
 	index, module  int
-	request, reply room
+	request, reply bufferSizeHint
 }
 
 // New returns an agent that has no lease and runs no module.
@@ -102,7 +102,7 @@ func New(config Config) *Agent {
 	program := config.Program
 	a := &Agent{
 		config: config, methods: make([]method, len(decl.Declared())),
-		graph: traffic.New(&program.Description), duties: map[duty]*dutyState{},
+		graph: traffic.New(&program.Description), assignments: map[assignment]*assignmentState{},
 		samplers: make([]timing.Sampler, len(program.Routes)),
 	}
 	for i, b := range program.Bindings {
@@ -111,7 +111,7 @@ func New(config Config) *Agent {
 	a.lease.init()
 	a.notices.Changed = config.Changed
 	a.stopping, a.stop = context.WithCancel(context.Background())
-	a.era.Store(newEra(a.stopping, config.Version))
+	a.versionState.Store(newVersionState(a.stopping, config.Version))
 	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate, Begun: beginOperation})
 	a.host = host.New(host.Config{
 		Modules: program.Description.Modules, Draining: a.stopping,
@@ -136,13 +136,13 @@ func (a *Agent) Apply(orders control.VersionOrders) {
 	}
 	// A thread of low priority could hold up the collector, and so every request,
 	// in a process that serves.
-	a.host.Want(slot, a.config.Yield && !a.era.Load().cut.Load())
-	a.setDuties(orders, slot)
+	a.host.Want(slot, a.config.Yield && !a.versionState.Load().cut.Load())
+	a.setAssignments(orders, slot)
 }
 
 // StepDown follows orders only as far as they end a version's work. Calls to it must not overlap Stop.
 func (a *Agent) StepDown(orders control.VersionOrders) {
-	if orders.Stage >= control.Draining && orders.Version == a.era.Load().version {
+	if orders.Stage >= control.Draining && orders.Version == a.versionState.Load().version {
 		a.setStage(orders.Version, orders.Stage)
 	}
 }
@@ -154,9 +154,9 @@ func (a *Agent) Drain() { a.stop() }
 func (a *Agent) Stop() {
 	a.stop()
 	// A standby's modules may write as they close, like those of any version that has served.
-	a.writes.Store(a.era.Load().cut.Load())
-	a.setDuties(control.VersionOrders{}, control.Slot{})
-	a.dutied.Wait()
+	a.writes.Store(a.versionState.Load().cut.Load())
+	a.setAssignments(control.VersionOrders{}, control.Slot{})
+	a.assignmentWorkers.Wait()
 	a.host.Stop()
 	a.session.Close()
 	if tracer := a.config.Program.Tracer; tracer != nil {
@@ -174,7 +174,7 @@ func (a *Agent) Status() control.ProcessStatus {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for d, state := range a.duties {
+	for d, state := range a.assignments {
 		switch {
 		case d.sweep == "":
 			status.Checked = state.done
@@ -191,7 +191,7 @@ func (a *Agent) Status() control.ProcessStatus {
 
 // TakeProfile returns the traffic since it was last called.
 func (a *Agent) TakeProfile() control.Profile {
-	profile := a.graph.Take(a.era.Load().version)
+	profile := a.graph.Take(a.versionState.Load().version)
 	profile.Times = a.takeTimes()
 	return profile
 }
@@ -204,7 +204,7 @@ func (a *Agent) gate(_ context.Context, write bool) error {
 	if !write || a.writes.Load() {
 		return nil
 	}
-	e := a.era.Load()
+	e := a.versionState.Load()
 	if e.draining.Err() != nil && e.cut.Load() {
 		return outcome.Refused("version %d is a standby, and may not write shared data", e.version)
 	}
@@ -235,6 +235,6 @@ func (a *Agent) bound(m *decl.Method) *method {
 
 func (a *Agent) moduleName(module int) string { return a.config.Program.Modules[module].Name }
 
-func (a *Agent) logger(e *era, module int) *slog.Logger {
+func (a *Agent) logger(e *versionState, module int) *slog.Logger {
 	return slog.With("version", e.version, "module", a.moduleName(module))
 }

@@ -16,9 +16,9 @@ import (
 
 // Call runs a method at most once, here or in another process.
 func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (result R, err error) {
-	var c course
-	if err = c.begin(ctx, m); c.ties.any {
-		defer c.ties.release(&err)
+	var c callState
+	if err = c.begin(ctx, m); c.cleanup.any {
+		defer c.cleanup.release(&err)
 	}
 	if err != nil {
 		return result, err
@@ -55,7 +55,7 @@ func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (result R, err e
 }
 
 // run runs a method in the replica that the call has entered.
-func run[A, R any](c *course, f *frame, b *decl.Bound[A, R], arg A) (result R, err error) {
+func run[A, R any](c *callState, f *frame, b *decl.Bound[A, R], arg A) (result R, err error) {
 	defer c.leave(&err)
 	if result, err = b.Run(f, c.replica.Value, arg); err == nil && !b.FlatResult {
 		if result, err = b.Result.Copy(result); err != nil {
@@ -69,7 +69,7 @@ func run[A, R any](c *course, f *frame, b *decl.Bound[A, R], arg A) (result R, e
 	return result, err
 }
 
-func runSampled[A, R any](c *course, b *decl.Bound[A, R], arg A) (R, error) {
+func runSampled[A, R any](c *callState, b *decl.Bound[A, R], arg A) (R, error) {
 	buf := buffer.Get(0)
 	defer buf.Free()
 	// What does not encode is reported by the copies.
@@ -88,22 +88,22 @@ func runSampled[A, R any](c *course, b *decl.Bound[A, R], arg A) (R, error) {
 
 // runApart runs a method on another goroutine, and returns early if its scope ends.
 // The caller has to wait anyway, so it is what ends the scope with its parent.
-func runApart[A, R any](c course, b *decl.Bound[A, R], arg A) (zero R, _ error) {
+func runApart[A, R any](c callState, b *decl.Bound[A, R], arg A) (zero R, _ error) {
 	s := c.scope
 	away := &struct { // one allocation for all
-		course
+		callState
 		frame  frame
 		result R
 		err    error
-	}{course: c, frame: frame{scope: s, node: c.edge.To, depth: c.depth}, err: errExited}
+	}{callState: c, frame: frame{scope: s, node: c.edge.To, depth: c.depth}, err: errExited}
 	s.followCaller()
 	over := s.own.Done()
 	go func() {
 		defer s.own.Cancel()
 		if away.sampled {
-			away.result, away.err = runSampled(&away.course, b, arg)
+			away.result, away.err = runSampled(&away.callState, b, arg)
 		} else {
-			away.result, away.err = run(&away.course, &away.frame, b, arg)
+			away.result, away.err = run(&away.callState, &away.frame, b, arg)
 		}
 	}()
 	select {

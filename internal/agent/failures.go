@@ -17,8 +17,8 @@ import (
 // maxFailedCalls bounds the list of a request's failed calls, which starts again when it is full.
 const maxFailedCalls = 16
 
-// trail is what a request keeps in case it fails. Nothing is formatted until then.
-type trail struct {
+// failureLog is what a request keeps in case it fails. Nothing is formatted until then.
+type failureLog struct {
 	// id is empty outside a request. It lies in room, unless it is longer than a UUID.
 	id   []byte
 	room [40]byte
@@ -34,19 +34,19 @@ type failedCall struct {
 	count  int
 }
 
-func setID[T string | []byte](t *trail, id T) { t.id = append(t.room[:0], id...) }
+func setID[T string | []byte](t *failureLog, id T) { t.id = append(t.room[:0], id...) }
 
 // RequestID returns the ID of the request that ctx works for, or "".
 func RequestID(ctx context.Context) string {
 	if f := frameOf(ctx); f != nil {
-		return string(f.scope.request.trail.id)
+		return string(f.scope.request.failures.id)
 	}
 	return ""
 }
 
-// noteFailed adds the call to its request's trail, unless err is nil. It returns err.
-func (c *course) noteFailed(err error, remote bool, peer string) error {
-	t := &c.scope.request.trail
+// noteFailed adds the call to its request's failureLog, unless err is nil. It returns err.
+func (c *callState) noteFailed(err error, remote bool, peer string) error {
+	t := &c.scope.request.failures
 	if err == nil || len(t.id) == 0 {
 		return err
 	}
@@ -86,11 +86,11 @@ func (w *response) recordRequest(result relay.Result, end ending) {
 }
 
 func (a *Agent) record(f *frame, r failure.Record, cause error) {
-	program, t := &a.config.Program.Description, &f.scope.request.trail
+	program, t := &a.config.Program.Description, &f.scope.request.failures
 	if a.config.Failures == nil || len(t.id) == 0 {
 		return
 	}
-	r.RequestID, r.EndedMicros, r.Version, r.Module = string(t.id), time.Now().UnixMicro(), f.era().version, a.moduleName(f.node.Module)
+	r.RequestID, r.EndedMicros, r.Version, r.Module = string(t.id), time.Now().UnixMicro(), f.versionState().version, a.moduleName(f.node.Module)
 	if route := f.node.Route.Index; route != control.NoRoute {
 		r.Route = program.Routes[route].Pattern
 	}

@@ -34,7 +34,7 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 	end, err := a.admit(ctx, e, a.graph.Route(x.Route).HandlerEntry(route.Module), nil, route.Pattern, func(f *frame, replica *host.Replica) error {
 		w.scope, w.ending, w.handler = f.scope, replica.Ending, replica.Handlers[x.Route]
 		f.scope.request.handler, f.scope.request.exchange, x.Waits = f, x, &f.node.Waits
-		setID(&f.scope.request.trail, x.RequestID())
+		setID(&f.scope.request.failures, x.RequestID())
 		w.startTiming()
 		err := x.Run(f, &f.scope.own, w)
 		if failure := f.scope.request.failure.Load(); failure != nil {
@@ -142,7 +142,7 @@ func (w *response) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 
 func (w *response) openEnded() {
 	if w.unhook == nil {
-		w.unhook = context.AfterFunc(w.scope.era().ending(w.ending), func() {
+		w.unhook = context.AfterFunc(w.scope.versionState().ending(w.ending), func() {
 			time.AfterFunc(streamGrace, func() {
 				w.cutShort.Store(true)
 				w.scope.end()

@@ -17,25 +17,25 @@ var errNoLease = outcome.Refused("this process has no lease")
 // is valid. The timer is there to cancel work that is waiting on something else.
 type processLease struct {
 	until atomic.Int64
-	term  atomic.Pointer[term]
+	term  atomic.Pointer[leaseTerm]
 
 	mu    sync.Mutex
 	timer *time.Timer
 }
 
-// A term is an unbroken time under lease.
-type term struct {
+// A leaseTerm is an unbroken time under lease.
+type leaseTerm struct {
 	// ctx is done when the term is over, and next is closed when another begins.
 	ctx  *lifetime.Context
 	next chan struct{}
 }
 
-func newTerm() *term {
-	return &term{ctx: new(lifetime.Context), next: make(chan struct{})}
+func newLeaseTerm() *leaseTerm {
+	return &leaseTerm{ctx: new(lifetime.Context), next: make(chan struct{})}
 }
 
 func (l *processLease) init() {
-	t := newTerm()
+	t := newLeaseTerm()
 	t.ctx.Cancel()
 	l.term.Store(t)
 	l.timer = time.AfterFunc(time.Hour, l.expire)
@@ -50,7 +50,7 @@ func (a *Agent) Lease(until clock.Time) {
 	l.check() // a renewal must not hide a lapse that a pause kept the timer from seeing
 	if old := l.term.Load(); old.ctx.Err() != nil && clock.Now() < until {
 		defer close(old.next)
-		l.term.Store(newTerm())
+		l.term.Store(newLeaseTerm())
 	}
 	l.until.Store(int64(until))
 	l.check()

@@ -23,7 +23,7 @@ const (
 
 // outside returns a frame for a module's work outside any request. The caller
 // must end its scope.
-func (a *Agent) outside(parent context.Context, e *era, module int) *frame {
+func (a *Agent) outside(parent context.Context, e *versionState, module int) *frame {
 	return a.arrive(parent, e, a.graph.Route(control.NoRoute).HandlerEntry(module).To, nil)
 }
 
@@ -83,7 +83,7 @@ func (a *Agent) close(module int, replica *host.Replica) {
 		return nil
 	})
 	if err != nil {
-		a.logger(a.era.Load(), module).Error("closing the module failed", "error", err)
+		a.logger(a.versionState.Load(), module).Error("closing the module failed", "error", err)
 	}
 }
 
@@ -93,16 +93,16 @@ func (a *Agent) startTasks(module int, replica *host.Replica) {
 		if replica.Enter() {
 			go func() {
 				defer replica.Leave()
-				a.runInEachEra(module, replica, task)
+				a.runInEachVersion(module, replica, task)
 			}()
 		}
 	}
 }
 
-// runInEachEra runs a task again for a rollback that adopts the process, as a new process would.
-func (a *Agent) runInEachEra(module int, replica *host.Replica, task decl.Task) {
+// runInEachVersion runs a task again for a rollback that adopts the process, as a new process would.
+func (a *Agent) runInEachVersion(module int, replica *host.Replica, task decl.Task) {
 	for replica.Ending.Err() == nil {
-		e := a.era.Load()
+		e := a.versionState.Load()
 		a.keepRunning(e, module, replica, task)
 		select {
 		case <-e.superseded:
@@ -111,7 +111,7 @@ func (a *Agent) runInEachEra(module int, replica *host.Replica, task decl.Task) 
 	}
 }
 
-func (a *Agent) keepRunning(e *era, module int, replica *host.Replica, task decl.Task) {
+func (a *Agent) keepRunning(e *versionState, module int, replica *host.Replica, task decl.Task) {
 	ctx := e.ending(replica.Ending)
 	select {
 	case <-e.serving:
@@ -138,7 +138,7 @@ func (a *Agent) keepRunning(e *era, module int, replica *host.Replica, task decl
 	}
 }
 
-func (a *Agent) runTask(ctx context.Context, e *era, module int, replica *host.Replica, task decl.Task) (lapsed bool, err error) {
+func (a *Agent) runTask(ctx context.Context, e *versionState, module int, replica *host.Replica, task decl.Task) (lapsed bool, err error) {
 	f := a.outside(ctx, e, module)
 	defer f.scope.end()
 	run := func(ctx context.Context) error {

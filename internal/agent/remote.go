@@ -13,19 +13,19 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// room is the size with which a method's buffers start, since a buffer that has to
+// bufferSizeHint is the size with which a method's buffers start, since a buffer that has to
 // grow is not taken from the pool. It is that of the smaller of the last two messages,
 // so that one large one does not make each call of a burst hold as much.
-type room struct{ last, size atomic.Int32 }
+type bufferSizeHint struct{ last, size atomic.Int32 }
 
-func (r *room) get() *buffer.Buffer { return buffer.Get(max(4<<10, int(r.size.Load()))) }
+func (r *bufferSizeHint) get() *buffer.Buffer { return buffer.Get(max(4<<10, int(r.size.Load()))) }
 
-func (r *room) free(b *buffer.Buffer) {
+func (r *bufferSizeHint) free(b *buffer.Buffer) {
 	r.note(b.B)
 	b.Free()
 }
 
-func (r *room) note(message []byte) {
+func (r *bufferSizeHint) note(message []byte) {
 	size := int32(len(message) + len(message)/16)
 	if last := r.last.Load(); size != last || size != r.size.Load() {
 		r.last.Store(size)
@@ -33,7 +33,7 @@ func (r *room) note(message []byte) {
 	}
 }
 
-func callRemote[A, R any](c *course, b *decl.Bound[A, R], key string, arg A) (zero R, _ error) {
+func callRemote[A, R any](c *callState, b *decl.Bound[A, R], key string, arg A) (zero R, _ error) {
 	s, to, edge := c.scope, c.to, c.edge
 	values := struct { // one allocation for both
 		arg    A
@@ -43,11 +43,11 @@ func callRemote[A, R any](c *course, b *decl.Bound[A, R], key string, arg A) (ze
 	defer to.request.free(request)
 	defer to.reply.free(reply)
 
-	e := s.era()
+	e := s.versionState()
 	h := header{
 		route: edge.To.Route.Index, method: to.index, version: e.version, cut: e.cut.Load(),
 		depth: c.depth, chain: s.request.chain, deadline: rpc.Stamp(s.parent.Deadline()),
-		metadata: s.metadata, span: s.metadata.encodedSpan(), requestID: s.request.trail.id, timed: c.ties.timed != nil,
+		metadata: s.metadata, span: s.metadata.encodedSpan(), requestID: s.request.failures.id, timed: c.cleanup.timed != nil,
 	}
 	request.B = h.append(request.B)
 	headerSize := len(request.B)
@@ -58,7 +58,7 @@ func callRemote[A, R any](c *course, b *decl.Bound[A, R], key string, arg A) (ze
 	edge.CountRemote()
 	target := route.Target{Route: h.route, Method: to.index, Module: to.module, Keyed: b.Key != nil, Key: key}
 	c.from.Waits.Add(1)
-	result, peer, err := s.send(target, request.B, reply, c.ties.timed)
+	result, peer, err := s.send(target, request.B, reply, c.cleanup.timed)
 	c.from.Waits.Add(-1)
 	if err != nil {
 		return zero, c.noteFailed(s.note(err), true, peer)

@@ -17,8 +17,8 @@ import (
 
 // request is what all of one request's work in this process shares.
 type request struct {
-	// era is nil for work that may outlast any.
-	era *era
+	// versionState is nil for work that may outlast any version number.
+	versionState *versionState
 	// unknown is set once anything in it has had an unknown outcome.
 	unknown atomic.Bool
 	// calls counts those that are under way, which may outlast the handler or method.
@@ -37,7 +37,7 @@ type request struct {
 	// exchange's values, since a method in another process would not.
 	handler  *frame
 	exchange *relay.Exchange
-	trail    trail
+	failures failureLog
 }
 
 // SawUnknown implements outcome.Witness.
@@ -93,9 +93,9 @@ type arrival struct {
 }
 
 // arrive returns the frame of work that enters at node. The caller must end its scope.
-func (a *Agent) arrive(parent context.Context, e *era, node *traffic.Node, md *metadata) *frame {
+func (a *Agent) arrive(parent context.Context, e *versionState, node *traffic.Node, md *metadata) *frame {
 	n := &arrival{scope: scope{agent: a, parent: parent, lease: a.lease.term.Load().ctx, metadata: md}}
-	n.request, n.first, n.shared.era = &n.shared, frame{scope: &n.scope, node: node}, e
+	n.request, n.first, n.shared.versionState = &n.shared, frame{scope: &n.scope, node: node}, e
 	n.shared.chain.tree = rand.Uint64()
 	if node.Calls() {
 		positions := node.Route.Positions()
@@ -140,7 +140,7 @@ func (s *scope) watch() context.Context {
 		s.own.Follow(s.lease, &s.toLease)
 	}
 	if _, ok := s.parent.(lifetime.Holder); ok {
-		s.live = (*bare)(s)
+		s.live = (*bareContext)(s)
 		s.own.Follow(s.parent, &s.toParent)
 		s.bare.Store(&s.own)
 	} else {
@@ -157,7 +157,7 @@ func (s *scope) watch() context.Context {
 // followCaller is watch for a new scope whose caller passes on the parent's end.
 func (s *scope) followCaller() {
 	s.own.Follow(s.lease, &s.toLease)
-	s.live = (*bare)(s)
+	s.live = (*bareContext)(s)
 	s.bare.Store(&s.own)
 	s.watched.Store(&s.live)
 }
@@ -170,16 +170,16 @@ func (s *scope) end() {
 	s.own.Cancel()
 }
 
-// bare is the real context of a scope that needs no standard one.
-type bare scope
+// bareContext is the real context of a scope that needs no standard one.
+type bareContext scope
 
-func (s *bare) Deadline() (time.Time, bool) { return s.parent.Deadline() }
-func (s *bare) Done() <-chan struct{}       { return s.own.Done() }
-func (s *bare) Err() error                  { return s.own.Err() }
-func (s *bare) Lifetime() *lifetime.Context { return &s.own }
-func (s *bare) Value(key any) any           { return s.parent.Value(key) }
+func (s *bareContext) Deadline() (time.Time, bool) { return s.parent.Deadline() }
+func (s *bareContext) Done() <-chan struct{}       { return s.own.Done() }
+func (s *bareContext) Err() error                  { return s.own.Err() }
+func (s *bareContext) Lifetime() *lifetime.Context { return &s.own }
+func (s *bareContext) Value(key any) any           { return s.parent.Value(key) }
 
-func (s *bare) AfterFunc(run func()) (stop func() bool) { return s.own.AfterFunc(run) }
+func (s *bareContext) AfterFunc(run func()) (stop func() bool) { return s.own.AfterFunc(run) }
 
 func (f *frame) Deadline() (time.Time, bool) { return f.scope.parent.Deadline() }
 func (f *frame) Done() <-chan struct{}       { return f.scope.context().Done() }
@@ -188,7 +188,7 @@ func (f *frame) Err() error                  { return f.scope.context().Err() }
 // AfterFunc lets package context attach children without a goroutine for each.
 func (f *frame) AfterFunc(run func()) (stop func() bool) {
 	live := f.scope.context()
-	if bare, ok := live.(*bare); ok {
+	if bare, ok := live.(*bareContext); ok {
 		return bare.AfterFunc(run)
 	}
 	return context.AfterFunc(live, run)

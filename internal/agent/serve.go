@@ -15,8 +15,8 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// mostReplyRoom bounds what a method holds for its reply while it runs, or waits.
-const mostReplyRoom = 256 << 10
+// maxReplyBufferBytes bounds what a method holds for its reply while it runs, or waits.
+const maxReplyBufferBytes = 256 << 10
 
 // Serve is the rpc.Handler of a process's service. It returns a refusal only for
 // work that it did not start: a method's own error goes inside the reply.
@@ -45,7 +45,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 		h.metadata = h.metadata.in(span)
 	}
 	room := &a.methods[b.Contract().ID].reply
-	reply = rpc.RoomFor(ctx, reply, min(int(room.size.Load()), mostReplyRoom))
+	reply = rpc.RoomFor(ctx, reply, min(int(room.size.Load()), maxReplyBufferBytes))
 	var result []byte
 	var served *frame
 	ran := true // a panic leaves it so
@@ -54,7 +54,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	end, err := a.admit(ctx, e, edge, h.metadata, b.Contract().Name, func(f *frame, replica *host.Replica) (err error) {
 		r := f.scope.request
 		served = f
-		if setID(&r.trail, h.requestID); h.timed {
+		if setID(&r.failures, h.requestID); h.timed {
 			f.scope.timed = timing.Start(f.node.Module)
 		}
 		f.depth, r.recursive = h.depth, h.chain.enter(h.method) || h.depth > surelyRecursive
@@ -119,7 +119,7 @@ type ending struct {
 }
 
 // admit runs work that enters the process along edge, or else returns a refusal.
-func (a *Agent) admit(ctx context.Context, e *era, edge *traffic.Edge, md *metadata, what string, work func(*frame, *host.Replica) error) (end ending, _ error) {
+func (a *Agent) admit(ctx context.Context, e *versionState, edge *traffic.Edge, md *metadata, what string, work func(*frame, *host.Replica) error) (end ending, _ error) {
 	if !a.lease.valid() {
 		return ending{}, errNoLease
 	}

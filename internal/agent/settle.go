@@ -61,7 +61,7 @@ func Settle(ctx context.Context, text string, status int, header http.Header, bo
 		return false, err
 	}
 	answer := relay.Answer{Status: status, Header: relay.FieldsOf(withoutFraming(header)), Body: body}
-	settlement, err := ledger.SettleLater(ctx, a.config.Store, token, f.era().version, answer.Append(nil))
+	settlement, err := ledger.SettleLater(ctx, a.config.Store, token, f.versionState().version, answer.Append(nil))
 	if settlement == ledger.StillRunning {
 		err = ErrStillRunning
 	}

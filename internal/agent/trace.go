@@ -30,7 +30,7 @@ func (md *metadata) encodedSpan() string {
 	return md.span.Encode()
 }
 
-func (a *Agent) work(e *era, name string, module int) spans.Work {
+func (a *Agent) work(e *versionState, name string, module int) spans.Work {
 	return spans.Work{Name: name, Module: a.moduleName(module), Version: e.version}
 }
 
@@ -40,7 +40,7 @@ func (a *Agent) traceCall(ctx context.Context, m *decl.Method) spans.Span {
 	if tracer == nil || a.bound(m) == nil {
 		return nil
 	}
-	return tracer.Call(ctx, a.work(frameOf(ctx).era(), m.Name, a.methods[m.ID].module))
+	return tracer.Call(ctx, a.work(frameOf(ctx).versionState(), m.Name, a.methods[m.ID].module))
 }
 
 func endCall(span spans.Span, err error) { span.End(spans.Ending{Outcome: outcomeOf(err), Err: err}) }
@@ -63,7 +63,7 @@ func (w *response) traceRequest(tracer spans.Tracer, r *http.Request) {
 	waited, _ := time.ParseDuration(r.Header.Get(relay.WaitedHeader)) // 0 if the node does not say
 	delete(r.Header, relay.WaitedHeader)
 	route := &a.config.Program.Routes[w.Route]
-	w.span = tracer.Request(a.work(w.scope.era(), route.Pattern, route.Module), r, waited)
+	w.span = tracer.Request(a.work(w.scope.versionState(), route.Pattern, route.Module), r, waited)
 	w.scope.metadata = w.scope.metadata.in(w.span)
 }
 

@@ -33,7 +33,7 @@ func FuzzHeader(f *testing.F) {
 }
 
 func TestOneLargeMessageClaimsNoRoom(t *testing.T) {
-	var r room
+	var r bufferSizeHint
 	for _, step := range []struct{ message, room int }{{160, 0}, {160, 170}, {16 << 20, 170}, {160, 170}, {1600, 170}, {1600, 1700}} {
 		if r.note(make([]byte, step.message)); int(r.size.Load()) != step.room {
 			t.Errorf("after %d bytes the room is %d, not %d", step.message, r.size.Load(), step.room)

@@ -73,8 +73,8 @@ type Host struct {
 	lives        sync.WaitGroup
 	// stopped is set by Stop, which frees the memory of all modules together.
 	stopped atomic.Bool
-	// scales is held while a module is measured, and shared while one is closed.
-	scales sync.RWMutex
+	// measuring is held while a module is measured, and shared while one is closed.
+	measuring sync.RWMutex
 }
 
 type phase uint8
@@ -237,7 +237,7 @@ func (h *Host) start(index int) {
 }
 
 // prepare touches the room for garbage once a version that awaits its cut has all
-// its modules. Modules come in several rounds, each of which moves that room, so it
+// its modules. Modules come in several groups, each of which moves that room, so it
 // waits until the last seems to be over, and gives up if another begins.
 func (h *Host) prepare() {
 	whole := len(h.order) > 0 && !slices.ContainsFunc(h.modules, func(m module) bool {
@@ -302,8 +302,8 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 	if r.drain(); h.config.Drain != nil {
 		h.config.Drain(index)
 	}
-	h.scales.RLock()
-	defer h.scales.RUnlock()
+	h.measuring.RLock()
+	defer h.measuring.RUnlock()
 	end()
 	h.config.Close(index, r)
 	return nil

@@ -26,8 +26,8 @@ type cost struct {
 func (h *Host) open(measure bool, open func() error) (c cost, err error) {
 	var before int64
 	if measure {
-		h.scales.Lock()
-		defer h.scales.Unlock()
+		h.measuring.Lock()
+		defer h.measuring.Unlock()
 		before = liveHeap()
 	}
 	began := time.Now()

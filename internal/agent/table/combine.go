@@ -10,7 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// A writer carries a batch of one key's updates. In each round it runs their edits,
+// A writer carries a batch of one key's updates. In each attempt it runs their edits,
 // in order, on the record that it expects its write to meet, and makes one
 // conditional write. A write that wins proves the expectation, so all the edits take
 // effect at that instant. One that loses returns a better record to start from.
@@ -21,8 +21,8 @@ import (
 const (
 	// maxWaiting bounds the updates that wait for one key.
 	maxWaiting = 1 << 14
-	// roundTimeout bounds a store operation made for several callers.
-	roundTimeout = 10 * time.Second
+	// attemptTimeout bounds a store operation made for several callers.
+	attemptTimeout = 10 * time.Second
 )
 
 var errBusyKey = outcome.Refused("%d updates are already waiting for this key", maxWaiting)
@@ -57,7 +57,7 @@ func (s *Session) submit(key kv.Key, u *update) error {
 	s.mu.Lock()
 	p := s.pipelines[key]
 	if p == nil {
-		p = &pipeline{session: s, key: key, record: s.guesses.get(key), contention: s.guesses.contention[key]}
+		p = &pipeline{session: s, key: key, record: s.cache.get(key), contention: s.cache.contention[key]}
 		s.pipelines[key] = p
 	}
 	if len(p.waiting) >= maxWaiting {
@@ -78,7 +78,7 @@ func (s *Session) submit(key kv.Key, u *update) error {
 	}
 
 	for {
-		if w.round(u.ctx); !w.gather() {
+		if w.attempt(u.ctx); !w.gather() {
 			return u.err
 		}
 		if u.ended {
@@ -95,15 +95,15 @@ func (s *Session) submit(key kv.Key, u *update) error {
 
 func (w *writer) run() {
 	for more := true; more; more = w.gather() {
-		ctx, cancel := context.WithTimeout(w.session.ctx, roundTimeout)
-		w.round(ctx)
+		ctx, cancel := context.WithTimeout(w.session.ctx, attemptTimeout)
+		w.attempt(ctx)
 		cancel()
 	}
 }
 
-// round makes at most one store operation, and leaves in the batch the updates
+// attempt makes at most one store operation, and leaves in the batch the updates
 // that need another.
-func (w *writer) round(ctx context.Context) {
+func (w *writer) attempt(ctx context.Context) {
 	w.editing.Lock()
 	base := w.tip()
 	value, changed := w.runEdits(base.Value)

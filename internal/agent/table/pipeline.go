@@ -82,7 +82,7 @@ func (w *writer) takeWaiting() {
 	w.waiting, w.size, w.followable = w.waiting[taken:], len(w.batch), false
 }
 
-// gather prepares w for another round, and reports false if it should end instead.
+// gather prepares w for another attempt, and reports false if it should end instead.
 func (w *writer) gather() bool {
 	s := w.session
 	s.mu.Lock()
@@ -93,7 +93,7 @@ func (w *writer) gather() bool {
 		if !w.mayStart() {
 			if len(w.writers) == 0 {
 				delete(s.pipelines, w.key)
-				s.guesses.keepContention(w.key, w.contention)
+				s.cache.keepContention(w.key, w.contention)
 			}
 			return false
 		}

@@ -122,11 +122,11 @@ func (d *Declaration) read(forms []form) (any, error) {
 	if start < 0 {
 		return nil, ErrUnknownSchema
 	}
-	return d.climb(forms, start, 0)
+	return d.upgradeForm(forms, start, 0)
 }
 
-// climb converts the form d.forms[from] of a record up to d.forms[to].
-func (d *Declaration) climb(forms []form, from, to int) (any, error) {
+// upgradeForm converts the form d.forms[from] of a record up to d.forms[to].
+func (d *Declaration) upgradeForm(forms []form, from, to int) (any, error) {
 	value, err := d.forms[from].decode(find(forms, d.forms[from].ID).data)
 	for i := from - 1; i >= to && err == nil; i-- {
 		value, err = convert(d.conversions[i].Up, value, d.forms[i], forms)
@@ -144,7 +144,7 @@ func (d *Declaration) refresh(forms []form) ([]form, error) {
 			below = current
 			continue
 		}
-		value, err := d.climb(forms, i+1, i)
+		value, err := d.upgradeForm(forms, i+1, i)
 		if err != nil {
 			return nil, err
 		}

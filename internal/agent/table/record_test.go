@@ -64,15 +64,15 @@ func TestFingerprintsFollowWhatIsStored(t *testing.T) {
 	}
 }
 
-func TestGuessesAreBoundedAndKeepWhatIsInUse(t *testing.T) {
-	var g guesses
+func TestTheCacheIsBoundedAndKeepsWhatIsInUse(t *testing.T) {
+	var g recordCache
 	hot := kv.Key{Name: "hot"}
 	for i := uint64(1); i < 100_000; i++ {
 		g.put(kv.Key{Name: fmt.Sprint(i)}, kv.Record{Revision: i, Value: make([]byte, 16)})
 		if i%5000 == 1 {
 			g.put(hot, kv.Record{Revision: i})
 		}
-		if g.get(hot).Revision == 0 || len(g.young)+len(g.old) > 2*generationBytes/guessOverhead {
+		if g.get(hot).Revision == 0 || len(g.young)+len(g.old) > 2*generationBytes/cacheEntryOverhead {
 			t.Fatalf("after %d keys: %d are kept, and the hot one is %+v", i, len(g.young)+len(g.old), g.get(hot))
 		}
 	}

@@ -36,7 +36,7 @@ type Session struct {
 	declared map[*Declaration]bool
 	policy   atomic.Pointer[schema.Policy]
 	version  atomic.Uint64
-	guesses  guesses
+	cache    recordCache
 	// ctx bounds the writes that are made for several callers.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -115,7 +115,7 @@ func (s *Session) learn(key kv.Key, record kv.Record) kv.Record {
 		record.Value = []byte{}
 	}
 	if !record.Guessed() { // its revision does not say how new it is
-		s.guesses.put(key, record)
+		s.cache.put(key, record)
 	}
 	return record
 }

@@ -15,46 +15,46 @@ import (
 
 const (
 	// checkTimeout bounds one check.
-	checkTimeout     = time.Minute
-	longestDutyPause = 200 * time.Millisecond
+	checkTimeout       = time.Minute
+	maxAssignmentPause = 200 * time.Millisecond
 )
 
-// A duty is work that the manager asks of a process: the sweep of a table, or
+// An assignment is work that the manager asks of a process: the sweep of a table, or
 // else the checks of some modules, which begin again if the modules change.
-type duty struct{ sweep, modules string }
+type assignment struct{ sweep, modules string }
 
-type dutyState struct {
+type assignmentState struct {
 	cancel  context.CancelFunc
 	done    bool
 	problem string
 }
 
-// setDuties starts the duties that orders add, and forgets those that they drop.
-func (a *Agent) setDuties(orders control.VersionOrders, slot control.Slot) {
-	wanted := map[duty]bool{{modules: fmt.Sprint(slot.Modules)}: orders.Check}
+// setAssignments starts the assignments that orders add, and forgets those that they drop.
+func (a *Agent) setAssignments(orders control.VersionOrders, slot control.Slot) {
+	wanted := map[assignment]bool{{modules: fmt.Sprint(slot.Modules)}: orders.Check}
 	for _, table := range orders.Sweep {
-		wanted[duty{sweep: table}] = true
+		wanted[assignment{sweep: table}] = true
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for d, state := range a.duties {
+	for d, state := range a.assignments {
 		if !wanted[d] {
 			state.cancel()
-			delete(a.duties, d)
+			delete(a.assignments, d)
 		}
 	}
 	for d, want := range wanted {
-		if want && a.duties[d] == nil {
+		if want && a.assignments[d] == nil {
 			ctx, cancel := context.WithCancel(context.Background())
-			state := &dutyState{cancel: cancel}
-			a.duties[d] = state
-			a.dutied.Go(func() { a.perform(ctx, d, slot.Modules, state) })
+			state := &assignmentState{cancel: cancel}
+			a.assignments[d] = state
+			a.assignmentWorkers.Go(func() { a.runAssignment(ctx, d, slot.Modules, state) })
 		}
 	}
 }
 
-func (a *Agent) perform(ctx context.Context, d duty, modules []int, state *dutyState) {
-	backoff := sleep.Backoff{First: 10 * time.Millisecond, Longest: longestDutyPause}
+func (a *Agent) runAssignment(ctx context.Context, d assignment, modules []int, state *assignmentState) {
+	backoff := sleep.Backoff{First: 10 * time.Millisecond, Longest: maxAssignmentPause}
 	for a.lease.await(ctx) {
 		var again bool
 		var err error
@@ -74,7 +74,7 @@ func (a *Agent) perform(ctx context.Context, d duty, modules []int, state *dutyS
 			return
 		}
 		if err != nil && ctx.Err() == nil {
-			slog.Warn("cannot finish yet, and will try again", "version", a.era.Load().version, "error", err)
+			slog.Warn("cannot finish yet, and will try again", "version", a.versionState.Load().version, "error", err)
 			sleep.For(ctx, firstPause)
 		}
 		sleep.For(ctx, backoff.Next())
@@ -93,7 +93,7 @@ func (a *Agent) runChecks(ctx context.Context, modules []int) (again bool, _ err
 		for _, check := range a.config.Program.Modules[module].Checks {
 			bounded, cancel := context.WithTimeout(ctx, checkTimeout)
 			edge := a.graph.Route(control.NoRoute).HandlerEntry(module)
-			end, err := a.admit(bounded, a.era.Load(), edge, nil, "it", func(f *frame, replica *host.Replica) error { return check(f, replica.Value) })
+			end, err := a.admit(bounded, a.versionState.Load(), edge, nil, "it", func(f *frame, replica *host.Replica) error { return check(f, replica.Value) })
 			late := bounded.Err() != nil
 			cancel()
 			if err = cmp.Or(err, end.err); err != nil {

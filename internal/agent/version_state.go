@@ -9,10 +9,10 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
-// An era is the time that a process spends under one version number. It has more than one
-// if a rollback adopts it. Work stays in the era in which it began, and every request and call
-// names its era, so a request that outlasts two cuts still sees one version.
-type era struct {
+// versionState is the state of a process under one version number. A process gets another
+// if a rollback adopts it. Work keeps the state under which it began, and every request and call
+// names its version, so a request that outlasts two cuts still sees one version.
+type versionState struct {
 	version control.Version
 	// cut is set once the version's cut is known to have committed, and alone
 	// once every older version is gone.
@@ -21,7 +21,7 @@ type era struct {
 	serving  chan struct{}
 	draining context.Context
 	drain    context.CancelFunc
-	// superseded is closed when a later era has begun.
+	// superseded is closed when the process has taken a later version number.
 	superseded chan struct{}
 
 	mu sync.Mutex
@@ -29,8 +29,8 @@ type era struct {
 	endings map[context.Context]context.Context
 }
 
-func newEra(stopping context.Context, version control.Version) *era {
-	e := &era{
+func newVersionState(stopping context.Context, version control.Version) *versionState {
+	e := &versionState{
 		version: version, serving: make(chan struct{}), superseded: make(chan struct{}),
 		endings: map[context.Context]context.Context{},
 	}
@@ -38,8 +38,8 @@ func newEra(stopping context.Context, version control.Version) *era {
 	return e
 }
 
-// ending returns a context that is done when the era drains or a replica's Ending is done.
-func (e *era) ending(replica context.Context) context.Context {
+// ending returns a context that is done when the version drains or a replica's Ending is done.
+func (e *versionState) ending(replica context.Context) context.Context {
 	if replica.Err() != nil {
 		return replica
 	}
@@ -59,10 +59,10 @@ func (e *era) ending(replica context.Context) context.Context {
 	return e.endings[replica]
 }
 
-// enter returns the era of work that names a version, or the latest if it names 0. With cut,
+// enter returns the state for work that names a version, or the latest if it names 0. With cut,
 // the work proves that version's cut. It may do so before the node's orders have come.
-func (a *Agent) enter(version control.Version, cut bool) *era {
-	if e := a.era.Load(); (version == e.version || version == 0) && (!cut || e.cut.Load()) {
+func (a *Agent) enter(version control.Version, cut bool) *versionState {
+	if e := a.versionState.Load(); (version == e.version || version == 0) && (!cut || e.cut.Load()) {
 		return e
 	}
 	a.changing.Lock()
@@ -70,18 +70,18 @@ func (a *Agent) enter(version control.Version, cut bool) *era {
 	return a.enterLocked(version, cut)
 }
 
-func (a *Agent) enterLocked(version control.Version, cut bool) *era {
-	e := a.era.Load()
+func (a *Agent) enterLocked(version control.Version, cut bool) *versionState {
+	e := a.versionState.Load()
 	switch {
 	case version > e.version:
 		old := e
-		e = newEra(a.stopping, version)
-		a.era.Store(e)
+		e = newVersionState(a.stopping, version)
+		a.versionState.Store(e)
 		old.drain()
 		close(old.superseded)
 	case version != 0 && version < e.version:
 		// The request was admitted before the rollback, by a gateway that had heard of its cut.
-		past := newEra(context.Background(), version)
+		past := newVersionState(context.Background(), version)
 		past.cut.Store(true)
 		past.drain()
 		return past
@@ -97,7 +97,7 @@ func (a *Agent) enterLocked(version control.Version, cut bool) *era {
 func (a *Agent) setStage(version control.Version, stage control.Stage) {
 	a.changing.Lock()
 	defer a.changing.Unlock()
-	if version != 0 && version < a.era.Load().version {
+	if version != 0 && version < a.versionState.Load().version {
 		return
 	}
 	switch e := a.enterLocked(version, stage > control.Starting); stage {
@@ -118,24 +118,24 @@ func (a *Agent) setStage(version control.Version, stage control.Stage) {
 	}
 }
 
-// era returns the era of the frame's work. A module's open function has a context that
-// lasts as long as the module, and so is always in the latest.
-func (f *frame) era() *era { return f.scope.era() }
+// versionState returns the state of the frame's work. A module's open function has a context that
+// lasts as long as the module, and so always has the latest.
+func (f *frame) versionState() *versionState { return f.scope.versionState() }
 
-func (s *scope) era() *era {
-	if e := s.request.era; e != nil {
+func (s *scope) versionState() *versionState {
+	if e := s.request.versionState; e != nil {
 		return e
 	}
-	return s.agent.era.Load()
+	return s.agent.versionState.Load()
 }
 
-// keptEra is era for a caller of the named function. A module that learns its answer outside any
+// retainedVersionState is versionState for a caller of the named function. A module that learns its answer outside any
 // request or task may rely on it for good, so the process can no longer take another number.
-func (f *frame) keptEra(function string) *era {
-	if a := f.scope.agent; f.scope.request.era == nil && a.unadoptable.Load() == nil {
+func (f *frame) retainedVersionState(function string) *versionState {
+	if a := f.scope.agent; f.scope.request.versionState == nil && a.unadoptable.Load() == nil {
 		why := fmt.Sprintf("module %s calls %s with the context of an open function", a.moduleName(f.node.Module), function)
 		a.unadoptable.Store(&why)
 		a.config.Changed()
 	}
-	return f.era()
+	return f.versionState()
 }

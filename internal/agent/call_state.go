@@ -16,11 +16,11 @@ import (
 	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
-// course is the part of a call that does not depend on its types. It is kept out of
+// callState is the part of a call that does not depend on its types. It is kept out of
 // the generic functions, because those are compiled in the caller's package, where
 // nothing of this one is inlined. A plain call's time is mostly that of the functions
 // that it passes through, so they are few.
-type course struct {
+type callState struct {
 	scope *scope
 	to    *method
 	from  *traffic.Node
@@ -30,7 +30,7 @@ type course struct {
 	generation uint32
 	// replica is nil unless the call may stay in the process.
 	replica *host.Replica
-	ties    ties
+	cleanup callCleanup
 	// apart is set if scope is the call's own, and can end before the caller's work
 	// does. The caller must then not have to wait for the method.
 	apart   bool
@@ -39,8 +39,8 @@ type course struct {
 	returned, lasted bool
 }
 
-// ties is what a call must release, however it ends. A plain call has none.
-type ties struct {
+// callCleanup is what a call must release, however it ends. A plain call has none.
+type callCleanup struct {
 	any    bool
 	paused bool // the meter is
 	meter  *traffic.Meter
@@ -51,7 +51,7 @@ type ties struct {
 	recursive *scope
 }
 
-func (t *ties) release(err *error) {
+func (t *callCleanup) release(err *error) {
 	if t.recursive != nil {
 		t.recursive.endRecursiveCall(err)
 	}
@@ -68,7 +68,7 @@ func (t *ties) release(err *error) {
 }
 
 // begin looks for a replica here, or else says why the call is not made.
-func (c *course) begin(ctx context.Context, m *decl.Method) (err error) {
+func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	from, ok := ctx.(*frame)
 	if ok && !from.scope.metadata.traced() && !from.scope.timed.Open() {
 		c.scope = from.scope
@@ -98,26 +98,26 @@ func (c *course) begin(ctx context.Context, m *decl.Method) (err error) {
 		c.edge = from.node.Edge(to.index)
 	}
 	if c.depth = from.depth + 1; c.edge.Recursive || s.request.recursive || c.depth > surelyRecursive {
-		c.ties.any, c.ties.recursive = true, s
+		c.cleanup.any, c.cleanup.recursive = true, s
 		if err := a.recursions.beginCall(s.request.chain.tree, m.Name, c.depth); err != nil {
 			return err
 		}
 	}
-	if c.ties.scope != nil {
+	if c.cleanup.scope != nil {
 		a.noteDeadline(ctx, c.edge.To)
 	}
 	if d := a.config.Divert; c.edge.To.Refusal.Load() != nil || d != nil && d.Armed.Load() && d.Wants(to.index) {
 		c.replica = nil
 	}
 	if from.meter != nil {
-		c.ties.any, c.ties.meter, c.ties.paused = true, from.meter, from.meter.BeginCall(c.edge)
+		c.cleanup.any, c.cleanup.meter, c.cleanup.paused = true, from.meter, from.meter.BeginCall(c.edge)
 	}
 	return nil
 }
 
 // derive finds the caller's frame and the call's scope, for a context that the program
 // has wrapped, or that is traced or timed.
-func (c *course) derive(ctx context.Context, m *decl.Method) (*frame, error) {
+func (c *callState) derive(ctx context.Context, m *decl.Method) (*frame, error) {
 	from := frameOf(ctx)
 	if m == nil {
 		return nil, decl.NotBound(m)
@@ -127,13 +127,13 @@ func (c *course) derive(ctx context.Context, m *decl.Method) (*frame, error) {
 	}
 	outer, md, done := from.scope, metadataOf(ctx), ctx.Done()
 	if span := outer.agent.traceCall(ctx, m); span != nil {
-		md, c.ties.any, c.ties.span = md.in(span), true, span
+		md, c.cleanup.any, c.cleanup.span = md.in(span), true, span
 	}
 	if to := outer.agent.bound(m); to != nil && outer.timed.Open() {
-		c.ties.any, c.ties.timed = true, outer.timed.Child(to.module)
+		c.cleanup.any, c.cleanup.timed = true, outer.timed.Child(to.module)
 	}
 	inherited := done == from.Done()
-	if inherited && md == outer.metadata && c.ties.timed == nil {
+	if inherited && md == outer.metadata && c.cleanup.timed == nil {
 		c.scope = outer
 		return from, nil
 	}
@@ -141,13 +141,13 @@ func (c *course) derive(ctx context.Context, m *decl.Method) (*frame, error) {
 		return nil, fmt.Errorf("calling %s: its metadata is over the limit of %d bytes", m.Name, maxMetadata)
 	}
 	a := outer.agent
-	s := &scope{agent: a, request: outer.request, parent: ctx, lease: a.lease.term.Load().ctx, metadata: md, timed: c.ties.timed}
+	s := &scope{agent: a, request: outer.request, parent: ctx, lease: a.lease.term.Load().ctx, metadata: md, timed: c.cleanup.timed}
 	if c.scope = s; inherited {
 		s.lease = outer.lease
 		s.watched.Store(outer.watched.Load()) // Done has set it
 		s.bare.Store(outer.bare.Load())
 	} else {
-		c.apart, c.ties.any, c.ties.scope = done != nil, true, s
+		c.apart, c.cleanup.any, c.cleanup.scope = done != nil, true, s
 	}
 	return from, nil
 }
@@ -157,7 +157,7 @@ func (c *course) derive(ctx context.Context, m *decl.Method) (*frame, error) {
 //
 // The count is also what holds the replica open: a replica is withdrawn before its
 // drain reads the counts, so either the call sees that, or the drain sees the call.
-func (c *course) enter() *frame {
+func (c *callState) enter() *frame {
 	s := c.scope
 	c.generation = c.edge.Generation()
 	c.sampled = c.edge.Count()
@@ -177,7 +177,7 @@ func (c *course) enter() *frame {
 }
 
 // leave is deferred. It turns a method's panic into its error.
-func (c *course) leave(err *error) {
+func (c *callState) leave(err *error) {
 	if c.lasted = c.scope.lasts() || c.scope.context().Err() == nil; c.lasted {
 		c.edge.Finish(c.generation)
 	} else {
@@ -189,7 +189,7 @@ func (c *course) leave(err *error) {
 	}
 }
 
-func (c *course) panicked(err *error, value any) {
+func (c *callState) panicked(err *error, value any) {
 	*err = travel.Copy(c.scope.frame(c.edge.To, c.depth).panicked(c.to.binding.Contract().Name, value))
 }
 
@@ -203,7 +203,7 @@ func (a *Agent) awaitLocalCalls(module int) {
 
 // failure returns the error of a local call whose method returned err. If its context
 // has ended with late, the caller of another process would have stopped waiting.
-func (c *course) failure(err, late error) error {
+func (c *callState) failure(err, late error) error {
 	if late != nil {
 		err = abandoned(c.to.binding.Contract().Name, late)
 	}
