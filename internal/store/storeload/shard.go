@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime/pprof"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -162,7 +163,7 @@ func (s *shard) startDatabases(cpus string) error {
 	for _, pid := range s.processes() {
 		if cpus != "" {
 			// A backend may have exited since it was listed.
-			_ = exec.Command("taskset", "--pid", "--cpu-list", cpus, pid).Run()
+			_ = exec.Command("taskset", "--pid", "--cpu-list", cpus, strconv.Itoa(pid)).Run()
 		}
 	}
 	return nil

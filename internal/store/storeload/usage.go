@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // usage is what a shard has used so far.
@@ -20,24 +22,27 @@ type usage struct {
 	disk     int64         // of one embedded replica
 }
 
-func (s *shard) processes() (pids []string) {
+func (s *shard) processes() (pids []int) {
 	for _, cmd := range s.servers {
-		pids = append(pids, strconv.Itoa(cmd.Process.Pid))
+		pids = append(pids, cmd.Process.Pid)
 	}
 	for _, database := range s.databases {
 		children, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", database.PID()))
-		pids = append(append(pids, strconv.Itoa(database.PID())), strings.Fields(string(children))...)
+		pids = append(pids, database.PID())
+		for child := range strings.FieldsSeq(string(children)) {
+			if pid, err := strconv.Atoi(child); err == nil {
+				pids = append(pids, pid)
+			}
+		}
 	}
 	return pids
 }
 
-func switches(pid string) (total int64) {
-	threads, _ := filepath.Glob("/proc/" + pid + "/task/*/schedstat")
+func switches(pid int) (total int64) {
+	threads, _ := procfs.AllThreads(pid)
 	for _, thread := range threads {
-		stat, _ := os.ReadFile(thread)
-		var ran, waited, turns int64
-		if _, err := fmt.Sscan(string(stat), &ran, &waited, &turns); err == nil {
-			total += turns
+		if stat, err := thread.Schedstat(); err == nil {
+			total += int64(stat.RunTimeslices)
 		}
 	}
 	return total
@@ -47,18 +52,17 @@ func switches(pid string) (total int64) {
 func (s *shard) usage() usage {
 	u := usage{at: time.Now(), packets: s.meter.packets()}
 	for _, pid := range s.processes() {
-		stat, err := os.ReadFile("/proc/" + pid + "/stat")
+		process, err := procfs.NewProc(pid)
 		if err != nil {
 			continue
 		}
-		fields := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')'):]))
-		number := func(field int) int64 { // as numbered in proc_pid_stat(5)
-			n, _ := strconv.ParseInt(fields[field-2], 10, 64)
-			return n
+		stat, err := process.Stat()
+		if err != nil {
+			continue
 		}
-		u.cpu += time.Duration(number(14)+number(15)+number(16)+number(17)) * 10 * time.Millisecond
+		u.cpu += time.Duration(int(stat.UTime+stat.STime)+stat.CUTime+stat.CSTime) * 10 * time.Millisecond
 		u.switches += switches(pid)
-		u.resident = max(u.resident, number(24)*int64(os.Getpagesize()))
+		u.resident = max(u.resident, int64(stat.ResidentMemory()))
 	}
 	_ = filepath.WalkDir(filepath.Join(s.dir, "server0"), func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil {
