@@ -7,6 +7,11 @@ import "time"
 
 // A Bucket allows one batch for each interval in the long run, and Burst at once
 // after a quiet spell, so that a lone request's steps do not wait.
+//
+// A batch that did not wait empties the bucket but leaves no debt, so that a replica's
+// writes, which skip its bucket, cannot hold up its reads for longer than one interval.
+// The limiter of golang.org/x/time/rate cannot do that: Reserve runs up a debt without
+// bound, and Allow takes nothing from a bucket with less than a whole token.
 type Bucket struct {
 	Every time.Duration
 	Burst int
