@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"github.com/placewell/placewell/internal/base/floats"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/planner/layout"
 	"github.com/placewell/placewell/internal/manager/planner/profile"
@@ -44,11 +45,11 @@ func (p *Planner) arrivals(serving layout.Layout) [][]float64 {
 	// A kind that has not reported would seem to get nothing.
 	const most = 0.9
 	for route, parts := range byRoute {
-		total := sum(parts)
+		total := floats.Sum(parts)
 		for k := 0; total > 0 && k < len(parts); k++ {
 			parts[k] /= total
 		}
-		if requests[route] < enough || sum(even) < most || profile.Distance(parts, even) < uneven {
+		if requests[route] < enough || floats.Sum(even) < most || profile.Distance(parts, even) < uneven {
 			byRoute[route] = nil
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/floats"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/planner/layout"
 )
@@ -171,7 +172,7 @@ func (p *Planner) entryShares(model *layout.Model, home, route, entry int) []con
 		// A share for its own shape would stay on the machine, which is counted apart.
 		stays := r.flows.Stays[route*len(r.serving)+home]
 		weights[home] = 0
-		if total := sum(weights); total > 0 {
+		if total := floats.Sum(weights); total > 0 {
 			for k := range weights {
 				weights[k] *= (1 - stays) / total
 			}
@@ -185,7 +186,7 @@ func (p *Planner) entryShares(model *layout.Model, home, route, entry int) []con
 
 // shares turns weights for kinds into shares for the shapes that hold a module.
 func (p *Planner) shares(module int, weights []float64) (shares []control.Share) {
-	r, total := &p.routing, sum(weights)
+	r, total := &p.routing, floats.Sum(weights)
 	for k, kind := range r.serving {
 		fair := total * float64(kind.Count) / float64(len(p.present))
 		if weights[k] <= min(leastWeight*slices.Max(weights), leastFair*fair) || !kind.Modules.Has(module) {
@@ -199,13 +200,6 @@ func (p *Planner) shares(module int, weights []float64) (shares []control.Share)
 		shares[at].Weight += float32(weights[k] / total)
 	}
 	return shares
-}
-
-func sum(values []float64) (total float64) {
-	for _, value := range values {
-		total += value
-	}
-	return total
 }
 
 // alike reports whether two sets of routes over the same shapes differ only a little.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/floats"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/planner/layout"
 	"github.com/placewell/placewell/internal/manager/planner/profile"
@@ -74,11 +75,11 @@ func (p *Planner) unevenness(matches func(*machine) bool) float64 {
 			busy = append(busy, m.lately.Value/cores(m.info))
 		}
 	}
-	if sum(busy) == 0 {
+	if floats.Sum(busy) == 0 {
 		return 1
 	}
 	slices.Sort(busy)
-	return max(busy[(len(busy)-1)*19/20]*float64(len(busy))/sum(busy), 1)
+	return max(busy[(len(busy)-1)*19/20]*float64(len(busy))/floats.Sum(busy), 1)
 }
 
 func (p *Planner) reporting(m *machine) bool { return m.usage > 0 && p.now.Sub(m.usageAt) < usageLasts }

@@ -3,6 +3,8 @@ package layout
 import (
 	"math"
 	"slices"
+
+	"github.com/placewell/placewell/internal/base/floats"
 )
 
 const (
@@ -53,7 +55,7 @@ func (m *Model) Rebalance(l Layout, earlier *Flows, rounds int) *Flows {
 	better := m.balance(m.use, rounds)
 	before, cpu := m.Busyness(kept, m.share, nil)
 	after, _ := m.Busyness(better, m.share, nil)
-	if sum(kept.Cost)-sum(better.Cost) < feltCost*cpu && slices.Max(before)-slices.Max(after) < feltBusyness/2 &&
+	if floats.Sum(kept.Cost)-floats.Sum(better.Cost) < feltCost*cpu && slices.Max(before)-slices.Max(after) < feltBusyness/2 &&
 		slices.EqualFunc(before, after, func(a, b float64) bool { return math.Abs(a-b) < feltBusyness }) {
 		return kept
 	}
@@ -65,7 +67,7 @@ func (m *Model) balance(use float64, rounds int) *Flows {
 	mean := m.Flows.clone()
 	// Busyness stays relative to that routing, so that waste cannot flatter it.
 	ratios, cpu := m.Busyness(mean, m.share, nil)
-	kinds, power := len(m.layout), sum(m.cores)
+	kinds, power := len(m.layout), floats.Sum(m.cores)
 	prices, change, steps := make([]float64, kinds), make([]float64, kinds), make([]float64, len(m.share))
 	for round := 0; round < rounds && cpu > 0; round++ {
 		for k, ratio := range ratios {

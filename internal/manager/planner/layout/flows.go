@@ -1,5 +1,7 @@
 package layout
 
+import "github.com/placewell/placewell/internal/base/floats"
+
 // Flows says where the work of one request of each route goes. Its tables have a
 // column for each kind of the layout.
 type Flows struct {
@@ -74,7 +76,7 @@ func (m *Model) spread(earlier *Flows) {
 func (m *Model) land(i int, earlier *Flows) {
 	f, n, kinds := &m.Flows, &m.nodes[i], len(m.layout)
 	appeal := func(k int) float64 { return m.appeal(i, k) }
-	if earlier != nil && sum(earlier.Arrivals[i*kinds:(i+1)*kinds]) > tie {
+	if earlier != nil && floats.Sum(earlier.Arrivals[i*kinds:(i+1)*kinds]) > tie {
 		appeal = func(k int) float64 { return earlier.Arrivals[i*kinds+k] }
 	}
 	var total float64

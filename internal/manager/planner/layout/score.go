@@ -1,6 +1,10 @@
 package layout
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/placewell/placewell/internal/base/floats"
+)
 
 // A layout is chosen to keep each kind's CPU within Balanced times the mean, and
 // kept while it is within Tolerable. The gap stops noise from causing moves, and
@@ -111,7 +115,7 @@ func (m *Model) overMixes(loss func(ratios []float64) float64) float64 {
 func (m *Model) surges(buffer []float64) (total float64) {
 	kinds := len(m.layout)
 	usual, cpu := m.Busyness(&m.Flows, m.share, buffer)
-	cores := sum(m.cores)
+	cores := floats.Sum(m.cores)
 	for r := range m.share {
 		var worst float64
 		for k, load := range m.Flows.Load[r*kinds : (r+1)*kinds] {
@@ -144,20 +148,13 @@ func (m *Model) Strain(rounds int) float64 {
 	if len(m.nodes) == 0 {
 		return 0
 	}
-	cheapest := sum(m.Flows.Cost)
+	cheapest := floats.Sum(m.Flows.Cost)
 	m.Flows = *m.balance(full, rounds)
-	calls := sum(m.Flows.Cost) - cheapest
+	calls := floats.Sum(m.Flows.Cost) - cheapest
 	return calls + m.overMixes(func(ratios []float64) float64 {
 		excess := m.excess(ratios)
 		return min(leastExcessCost*excess+m.crowding(ratios), mostExcessCost*excess)
 	})
-}
-
-func sum(values []float64) (total float64) {
-	for _, value := range values {
-		total += value
-	}
-	return total
 }
 
 // RequestCPU returns the CPU of a mean request, after Spread. It is the scale

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/placewell/placewell/internal/base/floats"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -89,7 +90,7 @@ func (f *File) check() error {
 	}
 	figures := slices.Concat(s.MethodCPU, s.MethodOperations, []float64{s.Call, s.Evidence, s.Idle})
 	for _, mix := range s.Regimes {
-		if figures = append(append(figures, mix.Shares...), mix.Absent); len(mix.Shares) != len(s.Routes) || sum(mix.Shares) == 0 {
+		if figures = append(append(figures, mix.Shares...), mix.Absent); len(mix.Shares) != len(s.Routes) || floats.Sum(mix.Shares) == 0 {
 			return errors.New("one of its mixes does not match its routes")
 		}
 	}

@@ -1,6 +1,9 @@
 package profile
 
-import "github.com/placewell/placewell/internal/manager/planner/layout"
+import (
+	"github.com/placewell/placewell/internal/base/floats"
+	"github.com/placewell/placewell/internal/manager/planner/layout"
+)
 
 // meanSeconds is about how far back a Mean looks.
 const meanSeconds = 12
@@ -104,7 +107,7 @@ func (p *Profile) CalibrateModules(traffic *layout.Traffic, flows *layout.Flows,
 	}
 	// An error that all kinds share is CalibrateCall's to correct. What it has left
 	// by the time the means have settled is the modules'.
-	scale := sum(predicted) / sum(used)
+	scale := floats.Sum(predicted) / floats.Sum(used)
 	if c.work.settled() {
 		scale = 1
 	}

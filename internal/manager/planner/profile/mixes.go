@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/placewell/placewell/internal/base/floats"
 	"github.com/placewell/placewell/internal/manager/planner/layout"
 )
 
@@ -53,7 +54,7 @@ func (h *mixHistory) add(rates []float64, seconds float64) {
 		h.rates = slices.Clone(rates)
 	}
 	blend(h.rates, rates, 0.5)
-	total := sum(rates)
+	total := floats.Sum(rates)
 	if total == 0 || h.stillAssumed(total*seconds) {
 		return
 	}
@@ -135,7 +136,7 @@ func (p *Profile) Informed() bool {
 
 // Latest returns the mix of the last few seconds that had requests.
 func (p *Profile) Latest() []float64 {
-	if sum(p.mixes.rates) < 1e-6 || p.mixes.assumed > 0 {
+	if floats.Sum(p.mixes.rates) < 1e-6 || p.mixes.assumed > 0 {
 		return p.mixes.planned(len(p.routes))[0].Shares
 	}
 	return normalised(p.mixes.rates)
@@ -164,16 +165,9 @@ func blend(into, target []float64, part float64) {
 	}
 }
 
-func sum(values []float64) (total float64) {
-	for _, value := range values {
-		total += value
-	}
-	return total
-}
-
 func normalised(values []float64) []float64 {
 	shares := make([]float64, len(values))
-	if total := sum(values); total > 0 {
+	if total := floats.Sum(values); total > 0 {
 		blend(shares, values, 1/total)
 	}
 	return shares

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/floats"
 	"github.com/placewell/placewell/internal/manager/planner/layout"
 )
 
@@ -37,8 +38,8 @@ func (p *Profile) Close(seconds float64) {
 	for r := range p.routes {
 		p.closeRoute(r, &totals, seconds)
 	}
-	before := sum(p.last.rates)
-	totals.steady = math.Abs(sum(totals.rates)-before) < steady*before
+	before := floats.Sum(p.last.rates)
+	totals.steady = math.Abs(floats.Sum(totals.rates)-before) < steady*before
 	p.last = totals
 	p.mixes.add(totals.rates, seconds)
 	p.mixes.noteBurst(p.Failing() > 0 && p.InBurst(), p.Latest(), seconds)
@@ -90,7 +91,7 @@ func (p *Profile) closeRoute(r int, totals *periodTotals, seconds float64) {
 // Failing returns the part of the last period's requests that were not done, or
 // zero if they were few.
 func (p *Profile) Failing() float64 {
-	if arrived := sum(p.last.rates); p.last.done < healthy*arrived {
+	if arrived := floats.Sum(p.last.rates); p.last.done < healthy*arrived {
 		return 1 - p.last.done/arrived
 	}
 	return 0

@@ -3,6 +3,7 @@ package profile
 import (
 	"slices"
 
+	"github.com/placewell/placewell/internal/base/floats"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -126,7 +127,7 @@ func (p *Profile) loadRegimes(regimes []regime, routes []int) {
 				shares[r] = saved.Shares[old]
 			}
 		}
-		if sum(shares) > 0 {
+		if floats.Sum(shares) > 0 {
 			h.regimes = append(h.regimes, regime{normalised(shares), saved.Visits, saved.Absent})
 		}
 	}

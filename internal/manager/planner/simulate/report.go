@@ -3,6 +3,7 @@ package simulate
 import (
 	"math"
 
+	"github.com/placewell/placewell/internal/base/floats"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
@@ -35,7 +36,7 @@ func (f *fabric) shareOut() (parts [][]float64) {
 			even := (work+cpu)/power*m.Cores*m.Speed - (m.busy-m.starting)*m.Speed
 			shares[i] = max(even, leastPart*cpu/float64(len(members)), 1e-12)
 		}
-		all := total(shares)
+		all := floats.Sum(shares)
 		for i, m := range members {
 			shares[i] *= f.skew(s, i) / all
 			m.busy += cpu * shares[i] / m.Speed

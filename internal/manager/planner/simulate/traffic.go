@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/floats"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
@@ -124,10 +125,10 @@ func (f *fabric) targets(module int, shares []control.Share) []float64 {
 			}
 		}
 	}
-	if total(parts) == 0 {
+	if floats.Sum(parts) == 0 {
 		copy(parts, f.holders[module])
 	}
-	all := max(total(parts), 1e-9)
+	all := max(floats.Sum(parts), 1e-9)
 	for s := range parts {
 		parts[s] /= all
 	}
@@ -140,16 +141,9 @@ func (f *fabric) localPart(shape, module int) float64 {
 	case !f.holds[shape][module]:
 		return 0
 	case f.Workload.Modules[module].Sharded:
-		return 1 / max(total(f.holders[module]), 1)
+		return 1 / max(floats.Sum(f.holders[module]), 1)
 	}
 	return 1
-}
-
-func total(values []float64) (sum float64) {
-	for _, value := range values {
-		sum += value
-	}
-	return sum
 }
 
 // noisy draws a count with about the spread of a Poisson process.
@@ -166,7 +160,7 @@ func (c *Cluster) serve() {
 	second := Second{Remote: make([]float64, len(c.Mix)), RouteHops: make([]float64, len(c.Mix))}
 	gateways, requests := make([]float64, len(f.up)), 0.0
 	for r, weight := range c.Mix {
-		if n := float64(c.noisy(c.Rate * weight / total(c.Mix))); n > 0 {
+		if n := float64(c.noisy(c.Rate * weight / floats.Sum(c.Mix))); n > 0 {
 			runs, hops := f.enter(r, n, gateways)
 			remote := f.follow(r, runs)
 			second.Remote[r], second.MeanRemote, second.Hops, requests = remote/n, second.MeanRemote+remote, second.Hops+hops, requests+n
@@ -278,7 +272,7 @@ func (f *fabric) follow(route int, entered []float64) (remote float64) {
 				f.costs[s] = append(f.costs[s], cost{route, from, method, arrivals[method][s]})
 			}
 			f.cpu[s] += n * f.work(method)
-			f.visits[route][s] = max(f.visits[route][s], n/total(entered))
+			f.visits[route][s] = max(f.visits[route][s], n/floats.Sum(entered))
 		}
 		for _, call := range method.Calls {
 			module := f.moduleOf[call.Method.Index]
