@@ -30,7 +30,7 @@ after 15 s. A tighter test than that was tripped by an uneven delay. The mean wo
 
 | seeds of 8 that refuse 10 s after the outage | old | kept |
 | --- | --- | --- |
-| 20% load, delays of 100 to 500 ms, steady or uneven (40 cases) | 0 to 8; some in 32 cases | 0 in 39 cases, and 1 in one, for 2 s more |
+| 20% load, delays of 100 to 500 ms, steady or uneven (40 cases) | 0 to 8; some in 33 cases | 0 in 39 cases, and 1 in one, for 2 s more |
 | 70% load, no retries (10 cases) | 6 to 8 | 0 |
 | 70% load, unmarked retries, up to 200 ms (6 cases) | 6 to 8 | 0 |
 | The same, with 500 ms, or a delay that jumps between 50 and 450 (4 cases) | 7 or 8 | **7 or 8, for 20 s more or longer**; 1 or 2 with the jumps |
@@ -91,4 +91,4 @@ Recovery lasts until the last request that took over 500 ms. **By that measure t
 
 The audit's `TestLoseAShardAndGoOnWithoutIt` passed three runs of three. Its gateways refused nothing in the two whose logs we read, so they did not exercise the probe.
 `TestCutAndLostMachineInAnOverload` is too much for three busy cores: its generator fell behind in three runs of the new limiter and two of three of the old. A fourth new run met a panic in the planner.
-The new limiter did 7,649, 10,063 and 11,299 attempts, and the old 10,192, 10,429 and 13,867. That may be a loss, or the host.
+The new limiter did 7,649, 10,063 and 11,299 attempts, and the old 10,192, 10,429 and 13,867. That may be a loss, or the host. A fifth run, with the planner fixed, passed with 12,393.
