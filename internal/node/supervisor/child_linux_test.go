@@ -86,7 +86,7 @@ func TestAProcessThatStartsDuringAStopIsStoppedAtOnce(t *testing.T) {
 		green := &version{
 			orders: control.VersionOrders{Version: 2, Stage: control.Starting, Slots: []control.Slot{{Name: "0"}, {Name: "1"}}},
 			slots:  map[string]*slot{}, ctx: t.Context(), ordered: t.Context(),
-			budget: &budget{cores: 1, within: startsWithin, owed: time.Second},
+			budget: &cpuBudget{cores: 1, within: startsWithin, owed: time.Second},
 		}
 		s.versions[2], s.orders.Versions = green, []control.VersionOrders{{Version: 1}, green.orders}
 		for i, p := range children {

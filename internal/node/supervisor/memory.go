@@ -6,13 +6,13 @@ import (
 	"github.com/placewell/placewell/internal/node/supervisor/reserve"
 )
 
-// leastHeadroom is the least room for garbage above the modules' live heap.
-const leastHeadroom = 192 << 20
+// minMemoryHeadroom is the least room for garbage above the modules' live heap.
+const minMemoryHeadroom = 192 << 20
 
 // memoryLimit returns the bytes that one version should hold, garbage included.
 func (s *Supervisor) memoryLimit() int64 {
 	modules := s.config.Machine.ModuleMemory
-	return modules + max(modules/8, leastHeadroom)
+	return modules + max(modules/8, minMemoryHeadroom)
 }
 
 // keepReserve starts the goroutine that keeps memory ready for rollouts, until Close.

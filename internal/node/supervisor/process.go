@@ -32,7 +32,7 @@ type process struct {
 	incarnation control.Incarnation
 	address     string
 	cmd         *exec.Cmd
-	lastWords   lastWords
+	exitReason  exitReason
 	usedCPU     time.Duration
 	// statm is the process's file of that name in /proc, or nil if there is none.
 	statm *os.File
@@ -66,7 +66,7 @@ func (s *Supervisor) start(version func() control.Version, binary string) (*proc
 	p.cmd.Env = append(s.limits(), os.Environ()...) // the operator's own settings win
 	p.cmd.Env = append(p.cmd.Env, control.RoleEnv+"="+control.RoleAgent)
 	p.cmd.ExtraFiles = inherited
-	p.cmd.Stdout = io.MultiWriter(s.config.Logs.WriterOf(version), &p.lastWords)
+	p.cmd.Stdout = io.MultiWriter(s.config.Logs.WriterOf(version), &p.exitReason)
 	p.cmd.Stderr = p.cmd.Stdout
 	// Its own group keeps a terminal's Ctrl-C from it, so that the node can drain first.
 	p.cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -99,10 +99,10 @@ func (p *process) wait() error {
 	_ = p.cmd.Wait() // ProcessState says more
 	p.close()
 	p.statm.Close()
-	if p.lastWords.line == "" {
+	if p.exitReason.line == "" {
 		return fmt.Errorf("the process ended with %s", p.cmd.ProcessState)
 	}
-	return fmt.Errorf("the process ended with %s: %s", p.cmd.ProcessState, p.lastWords.line)
+	return fmt.Errorf("the process ended with %s: %s", p.cmd.ProcessState, p.exitReason.line)
 }
 
 func (p *process) status() control.ProcessStatus {

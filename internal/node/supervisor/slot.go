@@ -104,7 +104,7 @@ func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary st
 			err = nil
 		} else if p.cmd.ProcessState.ExitCode() > 0 && sl.ctx.Err() == nil {
 			sl.exits++
-			sl.lastExit = &control.Exit{Module: p.lastWords.blame(sl.version.code, sl.wanted.Modules), Cause: err.Error()}
+			sl.lastExit = &control.Exit{Module: p.exitReason.blame(sl.version.code, sl.wanted.Modules), Cause: err.Error()}
 		}
 	})
 	return err

@@ -28,8 +28,8 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// mostVersions is how many versions may have processes on a machine at once.
-const mostVersions = 2
+// maxVersions is how many versions may have processes on a machine at once.
+const maxVersions = 2
 
 // Config describes the machine.
 type Config struct {
@@ -89,7 +89,7 @@ type version struct {
 	// newSources holds a token when the fetch should try again at once.
 	newSources chan struct{}
 	slots      map[string]*slot
-	budget     *budget         // nil until it is throttled
+	budget     *cpuBudget      // nil until it is throttled
 	ctx        context.Context // ends when the version is no longer wanted
 	drop       context.CancelCauseFunc
 	// ordered ends when the version has left the orders, and so has no request in flight
@@ -168,7 +168,7 @@ func (s *Supervisor) reconcile() {
 			delete(s.versions, orders.Version)
 			v = nil
 		}
-		if v == nil && !s.closed && len(s.versions) < mostVersions && orders.Release != nil {
+		if v == nil && !s.closed && len(s.versions) < maxVersions && orders.Release != nil {
 			v = s.addVersion(orders)
 		}
 		if v == nil {

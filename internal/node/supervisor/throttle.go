@@ -17,15 +17,15 @@ import (
 // tens of milliseconds. So such processes are stopped and continued in short slices,
 // which leaves most of the spare CPU unused.
 const (
-	slice = 3 * time.Millisecond
+	throttleSlice = 3 * time.Millisecond
 	// Processes that have used under idleShare of a core for idleTime are waiting for something.
 	// They are looked at once in idleSlice, since every wake-up is costly on a virtual machine.
 	idleShare, idleTime, idleSlice = 0.05, 50 * time.Millisecond, 15 * time.Millisecond
-	// longestStop is well under the time in which a peer takes silence for a failure.
-	longestStop = 100 * time.Millisecond
+	// maxStop is well under the time in which a peer takes silence for a failure.
+	maxStop = 100 * time.Millisecond
 	// They get what is spare beyond headroom of the machine, since a host stalls one that is over about
-	// two thirds busy. On a fuller machine they get leastShare of it.
-	headroom, leastShare = 0.35, 0.04
+	// two thirds busy. On a fuller machine they get minShare of it.
+	headroom, minShare = 0.35, 0.04
 	// They work up to that, with as much again as they have used so far in each rampTime.
 	// So a little work is spread evenly, and a lot takes only some seconds longer.
 	rampTime = 10 * time.Second
@@ -36,8 +36,8 @@ const (
 	startsWithin, exitsWithin = 90 * time.Second, 30 * time.Second
 )
 
-// budget shares out the CPU of one start or one exit of a version. It is pure.
-type budget struct {
+// cpuBudget shares out the CPU of one start or one exit of a version. It is pure.
+type cpuBudget struct {
 	cores float64
 	// held is how long their work has taken at its share, and within how long it may take.
 	held, within time.Duration
@@ -48,17 +48,17 @@ type budget struct {
 }
 
 // charge returns how long to stop processes that have used some CPU in the time elapsed.
-func (b *budget) charge(used, elapsed time.Duration) time.Duration {
+func (b *cpuBudget) charge(used, elapsed time.Duration) time.Duration {
 	b.spent += used
 	overdue := b.held.Seconds() / b.within.Seconds()
 	earned := min(b.spare-headroom*b.cores, b.spent.Seconds()/rampTime.Seconds())
-	share := max(earned, b.spare-quietSpare*b.cores, b.cores*max(leastShare, overdue*overdue))
+	share := max(earned, b.spare-quietSpare*b.cores, b.cores*max(minShare, overdue*overdue))
 	b.held += time.Duration(float64(used) / share)
 	b.owed = max(b.owed+used-time.Duration(share*float64(elapsed)), 0)
 	if overdue >= 1 {
 		b.owed = 0
 	}
-	return min(time.Duration(float64(b.owed)/share), longestStop)
+	return min(time.Duration(float64(b.owed)/share), maxStop)
 }
 
 func (s *Supervisor) startsBesideAnother(v *version) bool {
@@ -69,7 +69,7 @@ func (s *Supervisor) startsBesideAnother(v *version) bool {
 // their budget, which lasts through all the rounds in which modules are started. One
 // that runs all its modules may be sent a request before the node hears of the cut, so
 // it is never among them. The caller holds mu.
-func (s *Supervisor) background() (processes []*process, b *budget) {
+func (s *Supervisor) background() (processes []*process, b *cpuBudget) {
 	for _, v := range s.versions {
 		retired := errors.Is(context.Cause(v.ctx), errRetired)
 		starting := s.startsBesideAnother(v)
@@ -82,7 +82,7 @@ func (s *Supervisor) background() (processes []*process, b *budget) {
 				within = exitsWithin
 			}
 			if v.budget == nil || v.budget.within != within {
-				v.budget = &budget{cores: s.config.Machine.Cores, within: within}
+				v.budget = &cpuBudget{cores: s.config.Machine.Cores, within: within}
 			}
 			if processes = append(processes, sl.process); b == nil || retired {
 				b = v.budget
@@ -122,14 +122,14 @@ func (s *Supervisor) throttle() {
 		}
 		if charged = now; joined {
 			// Orders reach all machines at once, and their slices should not coincide.
-			stop = max(stop, rand.N(longestStop))
+			stop = max(stop, rand.N(maxStop))
 		}
-		if stopped == nil && stop > slice/4 {
+		if stopped == nil && stop > throttleSlice/4 {
 			until = now.Add(stop)
 		}
 		wait := until.Sub(now)
 		if wait <= 0 {
-			if processes, wait = nil, slice; now.Sub(worked) > idleTime {
+			if processes, wait = nil, throttleSlice; now.Sub(worked) > idleTime {
 				wait = idleSlice
 			}
 		}

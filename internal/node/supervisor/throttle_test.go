@@ -16,10 +16,10 @@ import (
 )
 
 // spin returns how long a process that never rests takes to do some work.
-func spin(b *budget, work time.Duration) (elapsed time.Duration) {
-	for stop := time.Duration(0); work > 0; work -= slice {
-		elapsed += stop + slice
-		stop = b.charge(slice, stop+slice)
+func spin(b *cpuBudget, work time.Duration) (elapsed time.Duration) {
+	for stop := time.Duration(0); work > 0; work -= throttleSlice {
+		elapsed += stop + throttleSlice
+		stop = b.charge(throttleSlice, stop+throttleSlice)
 	}
 	return elapsed
 }
@@ -27,7 +27,7 @@ func spin(b *budget, work time.Duration) (elapsed time.Duration) {
 func TestABusyProcessGetsItsShare(t *testing.T) {
 	const work, within = 4 * time.Second, 1000 * time.Hour
 	rapid.Check(t, func(t *rapid.T) {
-		b := &budget{cores: 1, within: within, spent: rampTime, spare: rapid.Float64Range(-0.2, 1).Draw(t, "spare")}
+		b := &cpuBudget{cores: 1, within: within, spent: rampTime, spare: rapid.Float64Range(-0.2, 1).Draw(t, "spare")}
 		overdue := rapid.Float64Range(0, 1.2).Draw(t, "overdue")
 		b.held = time.Duration(overdue * float64(within))
 		elapsed := spin(b, work)
@@ -48,7 +48,7 @@ func TestLittleWorkIsSpreadThinAndMuchEndsInTime(t *testing.T) {
 		{0.6, 3 * time.Second, 29 * time.Second, 32 * time.Second},
 		{0, 3 * time.Second, 38 * time.Second, 42 * time.Second},
 	} {
-		b := &budget{cores: 1, within: startsWithin, spare: c.spare}
+		b := &cpuBudget{cores: 1, within: startsWithin, spare: c.spare}
 		if took := spin(b, c.work); took < c.least || took > c.most {
 			t.Errorf("%+v: it took %v", c, took)
 		}
@@ -57,7 +57,7 @@ func TestLittleWorkIsSpreadThinAndMuchEndsInTime(t *testing.T) {
 
 func TestWaitingEarnsNoBurst(t *testing.T) {
 	const work = 100 * time.Millisecond
-	fresh, waited := &budget{cores: 1, within: startsWithin}, &budget{cores: 1, within: startsWithin}
+	fresh, waited := &cpuBudget{cores: 1, within: startsWithin}, &cpuBudget{cores: 1, within: startsWithin}
 	if waited.charge(0, time.Minute); spin(waited, work) != spin(fresh, work) {
 		t.Error("a process that has slept for a minute gets another share")
 	}
@@ -65,7 +65,7 @@ func TestWaitingEarnsNoBurst(t *testing.T) {
 
 func TestOnlyAVersionThatStartsBesideAnotherIsStopped(t *testing.T) {
 	f := newFixture(t)
-	budgetNow := func() *budget {
+	budgetNow := func() *cpuBudget {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		_, b := f.background()

@@ -58,7 +58,7 @@ func TestACrashIsTracedToItsModule(t *testing.T) {
 		cmd := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 		cmd.Env = append(os.Environ(), crashEnv+"="+how)
 		report, _ := cmd.CombinedOutput()
-		var w lastWords
+		var w exitReason
 		// The report's first words come in one write, and the rest in any pieces.
 		start := max(strings.Index(string(report), "panic: "), strings.Index(string(report), "fatal error: "), 0)
 		_, _ = w.Write(report[:start])
