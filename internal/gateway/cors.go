@@ -27,11 +27,11 @@ const (
 	maxOriginLength = 300
 )
 
-// grant is what an origin may read. Each allows more than the one before.
-type grant uint8
+// corsGrant is what an origin may read. Each allows more than the one before.
+type corsGrant uint8
 
 const (
-	grantUnknown grant = iota
+	grantUnknown corsGrant = iota
 	grantNothing
 	grantAnonymous // the responses to requests without credentials
 	grantCredentials
@@ -45,7 +45,7 @@ type originGrants struct {
 
 type versionedGrant struct {
 	version control.Version
-	grant   grant
+	grant   corsGrant
 }
 
 func (o *originGrants) get(origin string) versionedGrant {

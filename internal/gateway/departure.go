@@ -10,20 +10,20 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// departureGrace is how old an HTTP/1 request must be before its handler hears that the client
+// disconnectGrace is how old an HTTP/1 request must be before its handler hears that the client
 // has stopped sending. A client that half-closes does so at once, and most requests are over by then.
-const departureGrace = 50 * time.Millisecond
+const disconnectGrace = 50 * time.Millisecond
 
-// departure tells a handler that its HTTP/1 client has stopped sending. That client has either
+// disconnectNotifier tells a handler that its HTTP/1 client has stopped sending. That client has either
 // left or half-closed, and only a write can show which. So the call stays open for the answer.
-type departure struct {
+type disconnectNotifier struct {
 	due  time.Time
 	left atomic.Bool
 	call atomic.Pointer[rpc.Stream]
 }
 
 // Run implements lifetime.Runner, for the end of the client's context.
-func (d *departure) Run() {
+func (d *disconnectNotifier) Run() {
 	time.AfterFunc(time.Until(d.due), func() {
 		d.left.Store(true)
 		if call := d.call.Load(); call != nil {
@@ -41,7 +41,7 @@ func (c *client) Opened(call *rpc.Stream) {
 // followClient passes the end of the client's context on to the handler.
 func (q *request) followClient() {
 	if q.r.ProtoMajor == 1 {
-		q.departure.due = q.arrived.Add(departureGrace)
+		q.departure.due = q.arrived.Add(disconnectGrace)
 		q.toClient.OnEnd(q.r.Context(), &q.departure)
 	} else {
 		q.life.Follow(q.r.Context(), &q.toClient)

@@ -121,7 +121,7 @@ func (g *Gateway) Server() *http.Server {
 		ConnContext:                  withConn,
 		Protocols:                    &protocols,
 		MaxHeaderBytes:               maxHeader,
-		ReadHeaderTimeout:            clientPatience,
+		ReadHeaderTimeout:            clientTimeout,
 		IdleTimeout:                  15 * time.Minute, // longer than a load balancer's, so that it closes first
 		DisableGeneralOptionsHandler: true,
 		ErrorLog:                     slog.NewLogLogger(g.config.Logger.Handler(), slog.LevelDebug),

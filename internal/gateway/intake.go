@@ -19,9 +19,9 @@ const (
 	// are streamed, unless there is a key: then the whole body must be seen first.
 	maxInlineBody = 64 << 10
 	maxKeyedBody  = 8 << 20
-	// clientPatience is how long a client has to send a head, to send a body that
+	// clientTimeout is how long a client has to send a head, to send a body that
 	// is not streamed, or to take a response that is not.
-	clientPatience = 30 * time.Second
+	clientTimeout = 30 * time.Second
 )
 
 // ParseKey returns the key in the values of an Idempotency-Key header, which may be

@@ -47,7 +47,7 @@ func (q *request) write(answer *relay.Answer) {
 		// A small response fits the socket's buffer, and is spared the timer.
 		if len(answer.Body) > 4<<10 {
 			q.holdAnswer(len(answer.Body))
-			_ = http.NewResponseController(q.w).SetWriteDeadline(time.Now().Add(clientPatience)) // as in limitReading
+			_ = http.NewResponseController(q.w).SetWriteDeadline(time.Now().Add(clientTimeout)) // as in limitReading
 		}
 		status := q.setHead(answer.Status, answer.Header)
 		if h := q.w.Header(); !q.r.ProtoAtLeast(1, 1) && len(answer.Body) > 0 && relay.DeclaredLength(h) < 0 {

@@ -46,7 +46,7 @@ type request struct {
 
 	life      lifetime.Context // of its run
 	toClient  lifetime.Link
-	departure departure
+	departure disconnectNotifier
 
 	encoded []byte    // while it is forwarded
 	sent    time.Time // to the last process that was tried
@@ -78,7 +78,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	q := &request{gateway: g, w: w, r: r, outcome: unknown, arrived: time.Now()}
 	defer q.end()
-	q.limitReading(clientPatience)
+	q.limitReading(clientTimeout)
 	entered := q.enter()
 	if !q.name() {
 		q.tell(errBadRequestID)

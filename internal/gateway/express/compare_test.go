@@ -64,7 +64,7 @@ func FuzzRequestsReadAsInNetHTTP(f *testing.F) {
 		"Content-Length : 4\r\n", "Content-Length: 004\r\n", "Content-Length: 4, 4\r\n", "Content-Length: 65540\r\n", "content-length: 0\r\n",
 		"Transfer-Encoding: chunked\r\nContent-Length: 4\r\n", "A: 1\r\n folded\r\n", "A: 1\nContent-Length: 4\r\n", "A: \r\r\n", "A: \x00\r\n",
 		"Host: other\r\n", "Connection: close\r\n", "Connection: keep-alive\r\n", "Pragma: no-cache\r\n", "Expect: 100-continue\r\n",
-		"Trailer: A\r\n", ": 1\r\n", "A: \xff\r\n", "A: " + strings.Repeat("a", firstRoom) + "\r\n",
+		"Trailer: A\r\n", ": 1\r\n", "A: \xff\r\n", "A: " + strings.Repeat("a", initialBufferBytes) + "\r\n",
 	} {
 		for _, split := range []uint8{0, 9, 50} {
 			f.Add("POST /a%20b?c HTTP/1.1\r\nHost: h\r\n"+field+"\r\n0\r\n\r\n", split)
@@ -115,7 +115,7 @@ func TestAResponseLeavesTheLaneWithoutRunningAgain(t *testing.T) {
 			panic(http.ErrAbortHandler)
 		},
 	} {
-		for _, wait := range []time.Duration{0, 2 * lookAfter} {
+		for _, wait := range []time.Duration{0, 2 * watchDisconnectAfter} {
 			t.Run(fmt.Sprint(name, wait), func(t *testing.T) {
 				for _, split := range []int{0, len(post)} {
 					compare(t, func(w http.ResponseWriter, r *http.Request) {

@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// A connection's buffer starts at firstRoom. No request in the lane is over maxRequest.
-	firstRoom, maxRequest = 4 << 10, 16 << 10
-	// bodyPatience is how long the lane waits for a body that follows its head.
-	bodyPatience = 250 * time.Millisecond
+	// A connection's buffer starts at initialBufferBytes. No request in the lane is over maxRequest.
+	initialBufferBytes, maxRequest = 4 << 10, 16 << 10
+	// bodyTimeout is how long the lane waits for a body that follows its head.
+	bodyTimeout = 250 * time.Millisecond
 	// spareLineEnds is how many bytes of line ends old clients may send after a POST, as in net/http.
 	spareLineEnds = 4
 	// The deadline of an idle connection is moved on once it has lost this part of its length.
@@ -29,7 +29,7 @@ type conn struct {
 	net.Conn
 	server *Server
 	tls    *tls.ConnectionState
-	life   connLife
+	life   connContext
 	// busy is set from a request's first byte to its response, and by Shutdown for good.
 	busy atomic.Bool
 	// restedAt is when it was accepted or last answered, since the server's epoch.
@@ -38,19 +38,19 @@ type conn struct {
 	unread []byte
 	// idleSince is when the read deadline was set for idleness, or zero if it is another.
 	idleSince time.Time
-	lookout   lookout
+	watcher   disconnectWatcher
 
 	request request
 	writer  writer
 }
 
-// connLife is the context of a connection's requests.
-type connLife struct {
+// connContext is the context of a connection's requests.
+type connContext struct {
 	lifetime.Context
 	values context.Context
 }
 
-func (l *connLife) Value(key any) any { return l.values.Value(key) }
+func (l *connContext) Value(key any) any { return l.values.Value(key) }
 
 func newConn(s *Server, socket net.Conn) *conn {
 	c := &conn{Conn: socket, server: s}
@@ -73,7 +73,7 @@ func (c *conn) serve() {
 		}
 	}
 	_ = c.SetWriteDeadline(time.Time{})
-	c.unread = make([]byte, 0, firstRoom)
+	c.unread = make([]byte, 0, initialBufferBytes)
 	c.life.values = c.server.connContext(context.WithValue(context.Background(), http.LocalAddrContextKey, c.LocalAddr()), c.Conn)
 	c.request.init(&c.life, c.RemoteAddr().String(), c.tls)
 	for c.arrived() {
@@ -98,7 +98,7 @@ func (c *conn) arrived() bool {
 	if c.request.Method == http.MethodPost {
 		spare = spareLineEnds
 	}
-	for err := c.lookout.join(); err == nil; err = c.read() {
+	for err := c.watcher.join(); err == nil; err = c.read() {
 		for ; spare > 0 && len(c.unread) > 0 && (c.unread[0] == '\r' || c.unread[0] == '\n'); spare-- {
 			c.unread = slices.Delete(c.unread, 0, 1)
 		}
@@ -123,7 +123,7 @@ func (c *conn) takeRequest() bool {
 	size, ok := c.request.parse(c.unread)
 	if ok && size > len(c.unread) {
 		c.unread, c.idleSince = slices.Grow(c.unread, size-len(c.unread)), time.Time{}
-		_ = c.SetReadDeadline(time.Now().Add(bodyPatience))
+		_ = c.SetReadDeadline(time.Now().Add(bodyTimeout))
 		for ok && size > len(c.unread) {
 			ok = c.read() == nil
 		}
@@ -138,14 +138,14 @@ func (c *conn) takeRequest() bool {
 // exchange runs the request, and reports whether the connection may have another.
 func (c *conn) exchange() (keep bool) {
 	if len(c.unread) == 0 { // otherwise the client has sent its next request already
-		c.startLookout()
+		c.watchDisconnect()
 	}
 	returned := false
 	defer func() {
 		if value := recover(); value != nil && value != http.ErrAbortHandler { //nolint:errorlint // as net/http compares it
 			c.server.full.ErrorLog.Printf("panic serving %v: %v\n%s", c.RemoteAddr(), value, debug.Stack())
 		}
-		c.stopLookout()
+		c.stopDisconnectWatch()
 		now := time.Now()
 		if keep = c.writer.finish(returned, now); keep {
 			c.expectIdleness(now)

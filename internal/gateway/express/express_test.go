@@ -143,7 +143,7 @@ func TestTheContextEndsWhenTheClientLeaves(t *testing.T) {
 				time.Sleep(stay)
 				c.Close()
 				left := time.Now()
-				if late := (<-ended).Sub(left); late < 0 || late > lookAfter {
+				if late := (<-ended).Sub(left); late < 0 || late > watchDisconnectAfter {
 					t.Errorf("flush %v, stay %v: it ended %v after the client left", flush, stay, late)
 				}
 			})
@@ -208,7 +208,7 @@ func TestShutdownLetsALateBodyArrive(t *testing.T) {
 			must.Get(io.WriteString(c, strings.TrimSuffix(post, "body")))
 			synctest.Wait()
 			go func() { _ = s.Shutdown(t.Context()) }()
-			time.Sleep(2 * passPatience)
+			time.Sleep(2 * shutdownHeadTimeout)
 			if c.send("body"); !strings.Contains(c.answer(), "close=true") {
 				t.Fatal("the request was dropped, or its connection was promised another")
 			}
@@ -236,7 +236,7 @@ func TestTLS(t *testing.T) {
 	keys.Close()
 	full := standard(func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/flush" {
-			time.Sleep(2 * lookAfter)
+			time.Sleep(2 * watchDisconnectAfter)
 			_ = http.NewResponseController(w).Flush()
 		}
 		fmt.Fprint(w, r.Proto, " tls=", r.TLS != nil && r.TLS.HandshakeComplete, " lane=", inLane(w))

@@ -11,8 +11,8 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 )
 
-// passPatience is how long Shutdown waits for the rest of a head, as net/http does on a new connection.
-const passPatience = 5 * time.Second
+// shutdownHeadTimeout is how long Shutdown waits for the rest of a head, as net/http does on a new connection.
+const shutdownHeadTimeout = 5 * time.Second
 
 // handedOver is the listener from which net/http gets its connections.
 type handedOver struct {
@@ -55,7 +55,7 @@ type handover struct {
 	net.Conn
 	again []byte
 	// first gets net/http's writer for the first request, if the lane is running that.
-	first chan *loan
+	first chan *borrowedWriter
 	// taken ends once a request has reached the handler, or the connection is closed.
 	taken context.Context
 	take  context.CancelFunc
@@ -95,10 +95,10 @@ func (h *handover) CloseWrite() error {
 }
 
 // handOver gives net/http the connection, with read in front of what is unread.
-func (c *conn) handOver(read string, first chan *loan) *handover {
-	c.stopLookout()
+func (c *conn) handOver(read string, first chan *borrowedWriter) *handover {
+	c.stopDisconnectWatch()
 	_ = c.SetReadDeadline(time.Now())
-	_ = c.lookout.join() // any other error comes again
+	_ = c.watcher.join() // any other error comes again
 	_ = c.SetReadDeadline(time.Time{})
 	h := &handover{Conn: c.Conn, again: append([]byte(read), c.unread...), first: first}
 	h.taken, h.take = context.WithCancel(context.Background())
@@ -111,7 +111,7 @@ func (c *conn) handOver(read string, first chan *loan) *handover {
 }
 
 // passOn leaves a request to net/http. It waits for that to begin, since Shutdown drops one that has not.
-func (c *conn) passOn() { sleep.For(c.handOver("", nil).taken, passPatience) }
+func (c *conn) passOn() { sleep.For(c.handOver("", nil).taken, shutdownHeadTimeout) }
 
 type handoverKey struct{}
 

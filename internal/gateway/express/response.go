@@ -75,17 +75,17 @@ func asksToClose(header http.Header) bool {
 	return len(values) == 1 && values[0] == "close"
 }
 
-type second struct {
+type cachedDate struct {
 	unix int64
 	text string
 }
 
-var lastDate atomic.Pointer[second]
+var lastDate atomic.Pointer[cachedDate]
 
 func date(now time.Time) string {
 	last := lastDate.Load()
 	if last == nil || last.unix != now.Unix() {
-		last = &second{now.Unix(), now.UTC().Format(http.TimeFormat)}
+		last = &cachedDate{now.Unix(), now.UTC().Format(http.TimeFormat)}
 		lastDate.Store(last)
 	}
 	return last.text

@@ -9,7 +9,7 @@
 //
 // The handler must keep neither the request, its header nor the writer after it returns.
 // After WriteHeader it may change only trailers. The request's context ends when the
-// client leaves, which is noticed from lookAfter on.
+// client leaves, which is noticed from watchDisconnectAfter on.
 package express
 
 import (

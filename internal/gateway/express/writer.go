@@ -23,7 +23,7 @@ type writer struct {
 	status   int
 	body     *buffer.Buffer
 	deadline time.Time
-	full     *loan
+	full     *borrowedWriter
 }
 
 func (w *writer) Header() http.Header {

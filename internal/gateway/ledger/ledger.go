@@ -24,13 +24,13 @@ const (
 	// MaxAnswer is the size of the largest answer that is stored.
 	MaxAnswer = 512 << 10
 
-	// patience is how long a claim or an answer is tried while the store fails.
-	patience = 10 * time.Second
+	// storeRetryTimeout is how long a claim or an answer is tried while the store fails.
+	storeRetryTimeout = 10 * time.Second
 	// A release holds up its refusal for releaseWait, and then goes on behind it
-	// for releasePatience, unless maxReleases others already do.
-	releaseWait     = time.Second
-	releasePatience = time.Minute
-	maxReleases     = 4096
+	// for releaseRetryTimeout, unless maxReleases others already do.
+	releaseWait         = time.Second
+	releaseRetryTimeout = time.Minute
+	maxReleases         = 4096
 )
 
 // Retention says how long the ledger remembers, from the end of a request.
@@ -76,8 +76,8 @@ func (l *Ledger) Close() {
 // standing is Claimed, the caller must end the attempt with Settle or Release.
 // Every error is a refusal.
 func (l *Ledger) Claim(ctx context.Context, key kv.Key, fingerprint Fingerprint, timeout time.Duration) (*Attempt, Verdict, error) {
-	a := newAttempt(key, fingerprint, rand.Uint64(), timeout+patience, l.retention)
-	if err := l.pursue(ctx, a, patience); err != nil {
+	a := newAttempt(key, fingerprint, rand.Uint64(), timeout+storeRetryTimeout, l.retention)
+	if err := l.writeUntilDecided(ctx, a, storeRetryTimeout); err != nil {
 		l.Release(a)
 		return nil, Verdict{}, outcome.Refused("claim the idempotency key: %s", err.Error())
 	}
@@ -99,7 +99,7 @@ func (l *Ledger) Settle(a *Attempt, version uint64, answer []byte, followers ...
 		answer = nil
 	}
 	a.settle(version, answer, followers...)
-	if err := l.pursue(l.ctx, a, patience); err != nil {
+	if err := l.writeUntilDecided(l.ctx, a, storeRetryTimeout); err != nil {
 		return outcome.Unknown("store the answer: %s", err.Error())
 	}
 	if !a.reached {
@@ -121,13 +121,13 @@ func (l *Ledger) Release(a *Attempt) {
 		l.mu.Unlock()
 		return
 	}
-	limit := releasePatience
+	limit := releaseRetryTimeout
 	if l.releases++; l.releases > maxReleases {
 		limit = releaseWait
 	}
 	l.behind.Go(func() {
 		defer close(done)
-		_ = l.pursue(l.ctx, a, limit) // nobody is left to tell
+		_ = l.writeUntilDecided(l.ctx, a, limit) // nobody is left to tell
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.releases--
@@ -139,8 +139,8 @@ func (l *Ledger) Release(a *Attempt) {
 	}
 }
 
-// pursue writes until the attempt's goal is decided, or limit has passed.
-func (l *Ledger) pursue(ctx context.Context, a *Attempt, limit time.Duration) error {
+// writeUntilDecided writes until the attempt's goal is decided, or limit has passed.
+func (l *Ledger) writeUntilDecided(ctx context.Context, a *Attempt, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	backoff := sleep.Backoff{First: 5 * time.Millisecond, Longest: time.Second}

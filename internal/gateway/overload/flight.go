@@ -6,8 +6,8 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 )
 
-// outage is how long no request may get through before those in flight may be taken for lost.
-const outage = 2 * time.Second
+// outageAfter is how long no request may get through before those in flight may be taken for lost.
+const outageAfter = 2 * time.Second
 
 // flight counts the requests that a line has admitted.
 //
@@ -42,7 +42,7 @@ func (f *flight) end(t *Ticket) {
 
 // hear notes the queue, over the usual, that a request met. It reports whether that ends an outage.
 func (f *flight) hear(t *Ticket, queue time.Duration) (resumed bool) {
-	broken := t.since.Sub(f.lastSound) > outage
+	broken := t.since.Sub(f.lastSound) > outageAfter
 	if queue < shortQueue || queue < longQueue && !broken {
 		f.lastSound = max(f.lastSound, t.since)
 	}

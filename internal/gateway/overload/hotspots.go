@@ -16,8 +16,8 @@ const (
 	// probation is how long all of a trait's requests must be singled out. Those that
 	// a stall held up end sooner than this after one another.
 	probation = 500 * time.Millisecond
-	// memory is how long a trait is watched after the last sign of its queue.
-	memory = 10 * time.Second
+	// traitRetention is how long a trait is watched after the last sign of its queue.
+	traitRetention = 10 * time.Second
 
 	maxTraits   = 8 // of one request
 	maxSuspects = 1024
@@ -64,9 +64,9 @@ func traits(u URL) iter.Seq[uint64] {
 
 func (s *suspect) forgotten() clock.Time {
 	if s.line == nil {
-		return s.last.Add(memory)
+		return s.last.Add(traitRetention)
 	}
-	return max(s.last, s.line.window.until).Add(memory)
+	return max(s.last, s.line.window.until).Add(traitRetention)
 }
 
 // find returns the line of the request's hot spot, if it has one. A line that is
@@ -91,7 +91,7 @@ func (h *hotspots) observe(now clock.Time, v visit, timeout time.Duration, commo
 		h.newest = v
 	}
 	if v.queued > min(longQueue, timeout/2)+2*h.newest.queued {
-		h.until = max(h.until, now.Add(memory))
+		h.until = max(h.until, now.Add(traitRetention))
 		innocent := slices.Collect(traits(h.newest.url))
 		for trait := range traits(v.url) {
 			if !slices.Contains(innocent, trait) {
@@ -118,7 +118,7 @@ func (h *hotspots) accuse(now clock.Time, trait uint64, queued time.Duration, co
 		// What got through the queue stands in for the usual rate. The last is left out, since it ended the count.
 		rate := float64(s.again-1) / now.Sub(s.first).Seconds()
 		s.line = &line{leastLeeway: longQueue - 2*shortQueue, window: window{
-			since: s.first, until: now.Add(calm + 2*queued), wanted: 1, ended: tally{start: now},
+			since: s.first, until: now.Add(limitHoldTime + 2*queued), wanted: 1, ended: tally{start: now},
 			queued: queued, rate: rate, work: common.work, usual: common.usual,
 		}}
 	}

@@ -18,20 +18,20 @@ import (
 )
 
 const (
-	// basePatience outlasts a stall of two seconds, or the election of a store's leader.
-	basePatience = 3 * time.Second
-	// beat divides a second, so that a client which honours Retry-After is back on it.
-	beat = 500 * time.Millisecond
+	// baseQueueTimeout outlasts a stall of two seconds, or the election of a store's leader.
+	baseQueueTimeout = 3 * time.Second
+	// Waits end at multiples of deadlineAlignment. It divides a second, so a client that honours Retry-After returns at one.
+	deadlineAlignment = 500 * time.Millisecond
 )
 
 // Patience is how long a request may wait, on a route with the given timeout.
 //
-// It ends on a beat of the wall clock, so all gateways refuse at about the same
+// It ends at a multiple of deadlineAlignment on the wall clock, so all gateways refuse at about the same
 // instants. Retries then come back together, and are soon behind newer requests.
 // That tells them from first attempts, which nothing in a request does. Clocks
 // that disagree cost only this advantage.
 func Patience(timeout time.Duration, wall time.Time) time.Duration {
-	return min(timeout, wall.Add(basePatience+beat-1).Truncate(beat).Sub(wall))
+	return min(timeout, wall.Add(baseQueueTimeout+deadlineAlignment-1).Truncate(deadlineAlignment).Sub(wall))
 }
 
 // Limiter guards one route. The zero value is ready, and limits nothing.

@@ -8,14 +8,14 @@ import (
 )
 
 const (
-	// A line with a longWait that has stood for this long is no backlog that is clearing.
-	longWait, standing = time.Second, 10 * time.Second
-	// few is a number of waiters, or of clients that leave, that chance explains.
-	few = 4
-	// longestRest bounds the pause between requests, under a limit of less than one.
-	longestRest = 5 * time.Second
-	// scoutEvery is the shortest pause between requests that go over the limit in an outage.
-	scoutEvery = 250 * time.Millisecond
+	// A line with a longWait that has lasted standingQueueAfter is no backlog that is clearing.
+	longWait, standingQueueAfter = time.Second, 10 * time.Second
+	// noiseCount is a number of waiters, or of clients that leave, that chance explains.
+	noiseCount = 4
+	// maxAdmitPause bounds the pause between requests, under a limit of less than one.
+	maxAdmitPause = 5 * time.Second
+	// outageProbeEvery is the shortest pause between requests that go over the limit in an outage.
+	outageProbeEvery = 250 * time.Millisecond
 	// paceGain is how much faster than its limit allows in the long run a shedding line may admit.
 	paceGain = 1.25
 )
@@ -28,7 +28,7 @@ const (
 // promptly, as is everyone who comes after the load has fallen. Requests that say
 // they are retries then get only a share (waiters.go).
 type line struct {
-	// leastLeeway is for a line that has only a guess at its usual rate, and so may
+	// leastLeeway is for a line that has only an estimate of its usual rate, and so may
 	// fail to keep that up through a delay that no limit cures.
 	leastLeeway time.Duration
 
@@ -50,7 +50,7 @@ type line struct {
 func (l *line) enter(now clock.Time, t *Ticket) bool {
 	demand := l.window.arrive(now)
 	if t.ramp.exceeded() {
-		l.window.takeGuess(now, l.flight.count)
+		l.window.setProvisionalLimit(now, l.flight.count)
 	}
 	if l.advance(now, false); l.waiting.len() > 0 || !l.open(now) {
 		return false
@@ -62,21 +62,21 @@ func (l *line) enter(now clock.Time, t *Ticket) bool {
 }
 
 func (l *line) join(now clock.Time, t *Ticket) time.Duration {
-	if l.waiting.add(t); l.window.blind(now) {
-		l.window.until = min(l.window.until, t.expires) // a guess refuses nobody
+	if l.waiting.add(t); l.window.hasProvisionalLimit(now) {
+		l.window.until = min(l.window.until, t.expires) // a provisional limit refuses nobody
 	}
 	return l.untilReview(now, t)
 }
 
 // untilReview spares a long line its timers: others come and go often enough to move it.
 func (l *line) untilReview(now clock.Time, t *Ticket) time.Duration {
-	if l.window.blind(now) {
+	if l.window.hasProvisionalLimit(now) {
 		return l.window.until.Sub(now)
 	}
-	if l.waiting.len() > few {
+	if l.waiting.len() > noiseCount {
 		return t.expires.Sub(now)
 	}
-	return min(t.expires.Sub(now), 2*period)
+	return min(t.expires.Sub(now), 2*adjustInterval)
 }
 
 func (l *line) review(now clock.Time, t *Ticket) time.Duration {
@@ -96,19 +96,19 @@ func (l *line) review(now clock.Time, t *Ticket) time.Duration {
 // expire, but they leave in numbers.
 func (l *line) abandoned(now clock.Time) {
 	if waiting := l.waiting.len(); waiting > 0 {
-		if l.left++; l.left > few+waiting/4 {
+		if l.left++; l.left > noiseCount+waiting/4 {
 			l.shed(now)
 		}
 	}
 }
 
-func (l *line) shed(now clock.Time) { l.shedding, l.shedsUntil = true, now.Add(basePatience) }
+func (l *line) shed(now clock.Time) { l.shedding, l.shedsUntil = true, now.Add(baseQueueTimeout) }
 
 // observe gives leeway for a longer queue until the line sheds. That grows with the wait,
 // so lines that share a bottleneck come to wait equally long, and none sheds early.
 func (l *line) observe(now clock.Time, t *Ticket, queued, timeout time.Duration) {
 	if l.flight.hear(t, queued-l.window.usual) {
-		l.window.ended = tally{start: now.Add(-period)} // only this news counts, and at once
+		l.window.ended = tally{start: now.Add(-adjustInterval)} // only this news counts, and at once
 		l.probe.outages.last = now
 	}
 	s := sample{ahead: t.ahead, rate: t.rate, queued: queued, work: max(now.Sub(t.since)-queued, 0)}
@@ -117,7 +117,7 @@ func (l *line) observe(now clock.Time, t *Ticket, queued, timeout time.Duration)
 	if !l.shedding {
 		leeway = max(leeway, l.waited(now)/4)
 	}
-	if l.window.add(now, s, min(shortQueue-share, timeout/4), leeway) {
+	if l.window.add(now, s, min(shortQueue-demandShareTime, timeout/4), leeway) {
 		l.window.adjust(now, l.shedding, l.waiting.len() > 0)
 	}
 }
@@ -130,7 +130,7 @@ func (l *line) leave(now clock.Time, t *Ticket) {
 		// A limit under one is kept by resting between requests. Hundreds of gateways
 		// with one request each can be too many for the owner of a key.
 		if limit := l.limit(now); limit < 1 {
-			longest := min(now.Sub(l.window.since), longestRest)
+			longest := min(now.Sub(l.window.since), maxAdmitPause)
 			l.restsUntil = now.Add(time.Duration(min(float64(now.Sub(t.since))*(1/limit-1), float64(longest))))
 		}
 	case t.place != nil:
@@ -144,14 +144,14 @@ func (l *line) limit(now clock.Time) float64 {
 }
 
 func (l *line) open(now clock.Time) bool {
-	return !l.window.limited(now) || now >= l.restsUntil && float64(l.flight.count) < l.limit(now) || l.scouts(now)
+	return !l.window.limited(now) || now >= l.restsUntil && float64(l.flight.count) < l.limit(now) || l.shouldProbeOutage(now)
 }
 
-// scouts reports whether a request should go over the limit. If all in flight are stuck, nothing else
-// would bring the news that an outage is over. Scouts come to at most a quarter of the usual rate.
-func (l *line) scouts(now clock.Time) bool {
+// shouldProbeOutage reports whether a request should go over the limit. If all in flight are stuck, nothing else
+// would bring the news that an outage is over. Such probes come to at most a quarter of the usual rate.
+func (l *line) shouldProbeOutage(now clock.Time) bool {
 	idle, w := now.Sub(l.flight.lastStart), &l.window
-	return now.Sub(l.flight.lastSound) > outage+2*w.work && idle > scoutEvery && idle.Seconds()*w.rate > 4
+	return now.Sub(l.flight.lastSound) > outageAfter+2*w.work && idle > outageProbeEvery && idle.Seconds()*w.rate > 4
 }
 
 // waited is the longest wait so far.
@@ -182,21 +182,21 @@ func (l *line) advance(now clock.Time, urgent bool) {
 		return
 	}
 	// Clients allow only so long for the wait and the queue inside together.
-	late := waited+min(l.window.queued, longQueue) > basePatience+beat
-	if late || now.Sub(l.lastShort) > standing {
+	late := waited+min(l.window.queued, longQueue) > baseQueueTimeout+deadlineAlignment
+	if late || now.Sub(l.lastShort) > standingQueueAfter {
 		l.shed(now)
 	}
 	if l.shedding && !l.window.limited(now) {
 		l.window.renew(now, l.flight.count)
 	}
 	limit := l.limit(now)
-	if !urgent && now/clock.Time(period) == l.lastBatch/clock.Time(period) && float64(l.flight.count) > limit/4 {
+	if !urgent && now/clock.Time(adjustInterval) == l.lastBatch/clock.Time(adjustInterval) && float64(l.flight.count) > limit/4 {
 		return
 	}
 	batch := math.Inf(1)
 	if l.shedding {
 		// A slow route that filled its limit at once would go on in waves.
-		batch = paceGain * limit * float64(max(now.Sub(l.lastBatch), period)) / float64(max(l.window.latency, 1))
+		batch = paceGain * limit * float64(max(now.Sub(l.lastBatch), adjustInterval)) / float64(max(l.window.latency, 1))
 	}
 	for ; batch > 0 && l.waiting.len() > 0 && l.open(now); batch-- {
 		t, backlog := l.waiting.oldest(), false

@@ -27,8 +27,8 @@ func (o *outages) observe(now, began clock.Time, delay time.Duration) {
 	switch {
 	case delay <= longQueue:
 		o.lastPrompt = max(o.lastPrompt, began)
-	case delay <= outage:
-	case now.Sub(o.lastEnd) > outage: // a queue moves steadily
+	case delay <= outageAfter:
+	case now.Sub(o.lastEnd) > outageAfter: // a queue moves steadily
 		o.last = now
 	case began < o.lastPrompt: // and in order
 		if o.stuckShare += 1.0 / outageSamples; o.stuckShare > outageShare {

@@ -41,7 +41,7 @@ type bounds struct {
 
 var (
 	goal = bounds{
-		p50: 2 * shortQueue, p95: 3 * shortQueue, backlog: 1.5, slowest: basePatience + time.Second,
+		p50: 2 * shortQueue, p95: 3 * shortQueue, backlog: 1.5, slowest: baseQueueTimeout + time.Second,
 		lateSlowest: 500 * time.Millisecond,
 	}
 	// halfSlow is no goal. A route that sleeps 2 s hears of its queue that much later,
@@ -228,7 +228,7 @@ func TestPatienceEndsOnABeat(t *testing.T) {
 	for _, offset := range []time.Duration{0, 1, 499 * time.Millisecond, 750 * time.Millisecond} {
 		wall := time.Unix(1e9, 0).Add(offset)
 		patience := Patience(timeout, wall)
-		if patience < basePatience || patience >= basePatience+beat || (offset+patience)%beat != 0 {
+		if patience < baseQueueTimeout || patience >= baseQueueTimeout+deadlineAlignment || (offset+patience)%deadlineAlignment != 0 {
 			t.Errorf("%v after a second, patience is %v", offset, patience)
 		}
 		if patience := Patience(time.Second, wall); patience != time.Second {

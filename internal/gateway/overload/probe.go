@@ -70,7 +70,7 @@ func (p *probe) observe(now clock.Time, s sample, w *window, refusing bool) {
 	default:
 		p.prompt.count, p.prompt.queued = p.prompt.count+1, p.prompt.queued+s.queued
 	}
-	if now.Sub(p.prompt.start) >= probeInterval && p.prompt.count+p.late >= few {
+	if now.Sub(p.prompt.start) >= probeInterval && p.prompt.count+p.late >= noiseCount {
 		p.endInterval(now, w, refusing)
 		p.prompt, p.late = tally{start: now}, 0
 	}

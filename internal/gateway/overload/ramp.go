@@ -12,27 +12,29 @@ const (
 //
 // Clients turn to a gateway that starts during an overload, since it alone is not refusing. It has no
 // limit until it hears of the queue, and the more it lets in, the later it hears. So a line that finds
-// the gateway ahead of its ramp takes a guess at a limit. The zero value is ready.
+// the gateway ahead of its ramp sets a provisional limit. The zero value is ready.
 type Ramp struct{ inFlight, ended int }
 
 func (r *Ramp) exceeded() bool { return r.inFlight >= firstFlight+rampGain*r.ended }
 
-// guess is what has become of a window's guess at a limit. It takes only one.
-type guess uint8
+// provisionalState is what has become of a window's provisional limit, which is set at most once.
+type provisionalState uint8
 
 const (
-	notMade guess = iota
-	made
-	borneOut // a queue was seen while it held
-	over
+	provisionalUnused provisionalState = iota
+	provisionalActive
+	provisionalConfirmed // a queue was seen while it held
+	provisionalEnded
 )
 
-// takeGuess limits the window to what it has in flight.
-func (w *window) takeGuess(now clock.Time, inFlight int) {
-	if w.guess == notMade && !w.limited(now) {
-		w.since, w.until, w.wanted, w.guess = now, now.Add(calm), float64(max(inFlight, few)), made
+// setProvisionalLimit limits the window to what it has in flight.
+func (w *window) setProvisionalLimit(now clock.Time, inFlight int) {
+	if w.provisional == provisionalUnused && !w.limited(now) {
+		w.since, w.until, w.wanted, w.provisional = now, now.Add(limitHoldTime), float64(max(inFlight, noiseCount)), provisionalActive
 	}
 }
 
-// blind reports whether there is a limit without any sign of a queue. It may be a slow route's.
-func (w *window) blind(now clock.Time) bool { return w.guess == made && w.limited(now) }
+// hasProvisionalLimit reports whether there is a limit without any sign of a queue. It may be a slow route's.
+func (w *window) hasProvisionalLimit(now clock.Time) bool {
+	return w.provisional == provisionalActive && w.limited(now)
+}

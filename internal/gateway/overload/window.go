@@ -10,22 +10,22 @@ import (
 const (
 	// shortQueue is the time in queues, over the usual, at which the limit aims.
 	shortQueue = 100 * time.Millisecond
-	// share is the part of shortQueue that is given out by demand: each line may have
+	// demandShareTime is the part of shortQueue that is given out by demand: each line may have
 	// that long of its own arrivals in flight. So lines that meet the same queue admit the
 	// same fraction of their requests, and each further multiple of the capacity that is
 	// offered makes the queue this much longer.
-	share = 30 * time.Millisecond
+	demandShareTime = 30 * time.Millisecond
 	// longQueue is the longest delay that is borne for the sake of the usual rate. Some
 	// are not cured by admitting less: a stall, a slow disk, a busy neighbour.
 	longQueue = 850 * time.Millisecond
-	// period is how often the limit is set, from the requests that have ended.
-	period = 50 * time.Millisecond
+	// adjustInterval is how often the limit is set, from the requests that have ended.
+	adjustInterval = 50 * time.Millisecond
 	// maxGrowth bounds what one request can say for a higher limit. So a route is
 	// limited once a third of its requests are stuck, and not for one slow replica.
 	maxGrowth = 1.5
-	// calm is how long a limit outlasts the last sign of a queue. It is shorter than
-	// basePatience, so that a false alarm refuses nobody.
-	calm = 2 * time.Second
+	// limitHoldTime is how long a limit outlasts the last sign of a queue. It is shorter than
+	// baseQueueTimeout, so that a false alarm refuses nobody.
+	limitHoldTime = 2 * time.Second
 	// Demand is the rate of arrivals over about this many seconds.
 	demandSeconds = 2
 	// The usual work is the mean of about this many requests, since a route may mix quick and slow ones.
@@ -37,7 +37,7 @@ const (
 type window struct {
 	since, until clock.Time // there is a limit between them
 	wanted       float64    // in flight, before the share by demand
-	guess        guess
+	provisional  provisionalState
 	ended        tally
 	// The means of the last period.
 	queued, latency time.Duration
@@ -97,7 +97,7 @@ func (w *window) limit(now clock.Time, shedding bool) float64 {
 		return math.Inf(1)
 	}
 	demand, queue := w.demand(now), w.queued-w.usual
-	fair := w.wanted + demand*share.Seconds() + min(byChance(demand*w.work.Seconds()), few)
+	fair := w.wanted + demand*demandShareTime.Seconds() + min(byChance(demand*w.work.Seconds()), noiseCount)
 	// A slow route would take long to regrow, so good news makes room for all its demand at once.
 	// A long usual delay gets no such room: a line that began in an overload takes that for usual.
 	if queue < shortQueue/2 || !shedding && !w.congested {
@@ -106,7 +106,7 @@ func (w *window) limit(now clock.Time, shedding bool) float64 {
 	switch {
 	case shedding:
 		return max(fair, w.carrying(w.rate/2, min(queue, longQueue)))
-	case now.Sub(w.since) > basePatience:
+	case now.Sub(w.since) > baseQueueTimeout:
 		return max(fair, w.carrying(w.rate, min(queue*5/4, longQueue)))
 	}
 	usual := w.carrying(w.rate, longQueue) // it may be only a stall
@@ -119,9 +119,9 @@ func (w *window) limit(now clock.Time, shedding bool) float64 {
 func (w *window) add(now clock.Time, s sample, bearable, leeway time.Duration) bool {
 	t := &w.ended
 	if t.start == 0 {
-		t.start, w.work, w.usual = now, s.work, min(s.queued, basePatience/4)
+		t.start, w.work, w.usual = now, s.work, min(s.queued, baseQueueTimeout/4)
 	}
-	if w.blind(now) && s.queued > shortQueue {
+	if w.hasProvisionalLimit(now) && s.queued > shortQueue {
 		w.hold(now, s.queued)
 	}
 	if s.rate > 0 && s.queued < w.usual+shortQueue {
@@ -133,7 +133,7 @@ func (w *window) add(now clock.Time, s sample, bearable, leeway time.Duration) b
 	scale := min(float64(aim)/float64(max(s.work+s.queued, 1)), maxGrowth)
 	t.count, t.queued, t.work = t.count+1, t.queued+s.queued, t.work+s.work
 	t.scale, t.wanted = t.scale+scale, t.wanted+scale*s.ahead
-	return now.Sub(t.start) >= period
+	return now.Sub(t.start) >= adjustInterval
 }
 
 // adjust ends a period.
@@ -157,19 +157,19 @@ func (w *window) adjust(now clock.Time, shedding, anyWaiting bool) {
 		w.usual = min(w.usual+time.Millisecond/4, queued)
 		return
 	case !limited:
-		if w.since = now; w.guess != notMade {
-			w.guess = over
+		if w.since = now; w.provisional != provisionalUnused {
+			w.provisional = provisionalEnded
 		}
 	case !congested && !shedding && queued < w.usual+shortQueue/2:
-		if w.until = min(w.until, now.Add(calm)); !anyWaiting {
+		if w.until = min(w.until, now.Add(limitHoldTime)); !anyWaiting {
 			w.since = now // the next queue is a new one
-		} else if w.guess == borneOut {
+		} else if w.provisional == provisionalConfirmed {
 			w.hold(now, 0) // what it takes for the usual delay may be the queue of an overload
 		}
 		return
 	}
 	if shedding {
-		queued += min(work, basePatience)
+		queued += min(work, baseQueueTimeout)
 	}
 	w.hold(now, queued)
 }
@@ -177,8 +177,8 @@ func (w *window) adjust(now clock.Time, shedding, anyWaiting bool) {
 // hold keeps the limit after a sign of a queue. Lifting it lets the whole line in, so a gap
 // in the news must not do it. Gaps are as long as the queue, or as the work of a slow route.
 func (w *window) hold(now clock.Time, gap time.Duration) {
-	if w.until = now.Add(calm + 2*gap); w.guess == made {
-		w.guess = borneOut
+	if w.until = now.Add(limitHoldTime + 2*gap); w.provisional == provisionalActive {
+		w.provisional = provisionalConfirmed
 	}
 }
 

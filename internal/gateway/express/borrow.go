@@ -7,8 +7,8 @@ import (
 	"net/http"
 )
 
-// loan is net/http's writer for a request that the lane runs.
-type loan struct {
+// borrowedWriter is net/http's writer for a request that the lane runs.
+type borrowedWriter struct {
 	http.ResponseWriter
 	ctx context.Context
 	// ended is told whether the handler returned, or else panicked.
@@ -16,13 +16,13 @@ type loan struct {
 }
 
 // borrowWriter has net/http read the running request again, only to lend its writer.
-func (c *conn) borrowWriter() *loan {
-	first := make(chan *loan, 1)
+func (c *conn) borrowWriter() *borrowedWriter {
+	first := make(chan *borrowedWriter, 1)
 	h := c.handOver(c.request.head+c.request.content, first)
 	<-h.taken.Done()
 	select {
 	case first <- nil: // the connection has closed, and no writer may come after this
-		return &loan{ResponseWriter: nowhere{}, ctx: h.taken, ended: make(chan bool, 1)}
+		return &borrowedWriter{ResponseWriter: closedWriter{}, ctx: h.taken, ended: make(chan bool, 1)}
 	default:
 		return <-first
 	}
@@ -32,7 +32,7 @@ func (h *handover) lend(w http.ResponseWriter, r *http.Request) {
 	first := h.first
 	h.first = nil
 	_, _ = io.Copy(io.Discard, r.Body) // from memory; net/http sees a client leave only after the body
-	l := &loan{ResponseWriter: w, ctx: r.Context(), ended: make(chan bool, 1)}
+	l := &borrowedWriter{ResponseWriter: w, ctx: r.Context(), ended: make(chan bool, 1)}
 	select {
 	case first <- l:
 		if h.take(); <-l.ended {
@@ -43,9 +43,9 @@ func (h *handover) lend(w http.ResponseWriter, r *http.Request) {
 	panic(http.ErrAbortHandler)
 }
 
-// nowhere is the writer of a connection that has closed.
-type nowhere struct{}
+// closedWriter is the writer of a connection that has closed.
+type closedWriter struct{}
 
-func (nowhere) Header() http.Header       { return http.Header{} }
-func (nowhere) WriteHeader(int)           {}
-func (nowhere) Write([]byte) (int, error) { return 0, net.ErrClosed }
+func (closedWriter) Header() http.Header       { return http.Header{} }
+func (closedWriter) WriteHeader(int)           {}
+func (closedWriter) Write([]byte) (int, error) { return 0, net.ErrClosed }
