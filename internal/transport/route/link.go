@@ -145,7 +145,12 @@ func (l *link) keep(ctx context.Context, delay time.Duration) {
 		}
 		conn, err := l.dial(ctx)
 		if l.dialled.Store(true); err == nil {
-			l.hold(ctx, conn)
+			if l.hold(ctx, conn); conn.ShutDown() {
+				// No other process will have its incarnation.
+				l.silent.Store(true)
+				l.router.standIn()
+				return
+			}
 			delay = 0
 		} else if ctx.Err() == nil && !l.silent.Swap(true) {
 			l.router.standIn()

@@ -88,6 +88,9 @@ func (c *Conn) InFlight() int { return int(c.inFlight.Load()) }
 // open, and the server has not left a ping unanswered.
 func (c *Conn) Responsive() bool { return !c.suspect.Load() && !c.closing.Load() }
 
+// ShutDown reports whether the server has said that it is shutting down.
+func (c *Conn) ShutDown() bool { return errors.Is(c.Err(), errClosing) }
+
 // Done is closed when the connection has ended.
 func (c *Conn) Done() <-chan struct{} { return c.done }
 

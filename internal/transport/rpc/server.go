@@ -32,6 +32,9 @@ type Server struct {
 	Credential *pki.Credential
 	// Version and Incarnation are what a Target may demand.
 	Version, Incarnation uint64
+	// DrainOver, if set, is the most time over which Shutdown spreads telling its callers. Ending a
+	// connection takes half a dozen packets, and a version's processes end all of theirs at once.
+	DrainOver time.Duration
 
 	workers workers
 
@@ -176,11 +179,16 @@ func (s *Server) stop(gently bool) <-chan struct{} {
 	for _, listener := range s.listeners {
 		listener.Close()
 	}
+	const drainAtOnce, drainGap = 16, 20 * time.Millisecond
+	told, gap := 0, min(drainGap, s.DrainOver/time.Duration(len(s.conns)+1))
 	for sock, serving := range s.conns {
-		if gently && serving != nil {
-			serving.drain()
-		} else {
+		switch told++; {
+		case !gently || serving == nil:
 			sock.Close()
+		case gap > 0 && told > drainAtOnce:
+			time.AfterFunc(time.Duration(told-drainAtOnce)*gap, serving.drain)
+		default:
+			serving.drain()
 		}
 	}
 	if s.empty == nil {

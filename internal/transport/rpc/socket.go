@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"os"
 	"sync"
@@ -38,7 +39,10 @@ func newSocket(conn net.Conn) *socket {
 			s.raw = raw
 		}
 	}
-	if _, ok := conn.(*net.TCPConn); ok && s.raw != nil {
+	if tcp, ok := conn.(*net.TCPConn); ok && s.raw != nil {
+		// Go's own 15 s would have a large fleet probe tens of thousands of idle connections in the
+		// same instant. Calls find a dead peer by themselves, so this only frees what it left behind.
+		_ = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Minute + rand.N(2*time.Minute), Interval: 10 * time.Second, Count: 6})
 		// What waits in the kernel cannot be passed by a small call, so keep it short.
 		// Without the option the link is only slower.
 		_ = s.raw.Control(func(fd uintptr) {
