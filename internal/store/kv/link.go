@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/transport/buffer"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -126,7 +127,8 @@ func (l *link) enter(a *attempts) error {
 
 func (l *link) leave() { l.places <- struct{}{} }
 
-var requestBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// requestOverhead is room for a prefix and for all of a request but its value.
+const requestOverhead = MaxSpace + MaxName + 256
 
 // A caller is a path, or a call on one that a follower may answer.
 type caller interface {
@@ -134,11 +136,11 @@ type caller interface {
 }
 
 // exchange makes one call of an operation on records.
-func exchange(ctx context.Context, conn caller, op uint16, prefix []byte, encode func([]byte) []byte) (answer Answer, err error) {
-	buf := requestBuffers.Get().(*[]byte)
-	defer requestBuffers.Put(buf)
-	*buf = encode(append((*buf)[:0], prefix...))
-	reply, err := conn.Call(ctx, op, *buf, nil)
+func exchange(ctx context.Context, conn caller, op uint16, prefix []byte, valueBytes int, encode func([]byte) []byte) (answer Answer, err error) {
+	request := buffer.Get(requestOverhead + valueBytes)
+	defer request.Free()
+	request.B = encode(append(request.B, prefix...))
+	reply, err := conn.Call(ctx, op, request.B, nil)
 	if err == nil {
 		err = answer.Parse(reply)
 	}
@@ -148,7 +150,7 @@ func exchange(ctx context.Context, conn caller, op uint16, prefix []byte, encode
 // ask runs an operation that changes nothing.
 func (l *link) ask(a *attempts, op uint16, encode func([]byte) []byte) (answer Answer, err error) {
 	err = l.do(a, func(p *path) (err error) {
-		answer, err = exchange(a.ctx, p, op, p.prefix, encode)
+		answer, err = exchange(a.ctx, p, op, p.prefix, 0, encode)
 		return err
 	})
 	if err != nil {
@@ -171,7 +173,7 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 		if first := a.deadline.IsZero(); first && p.direct() && l.relays.ready() {
 			answer, err = l.relays.swap(a.ctx, p.conn, r)
 		} else {
-			answer, err = exchange(a.ctx, p, OpSwap, p.prefix, r.Append)
+			answer, err = exchange(a.ctx, p, OpSwap, p.prefix, len(r.Value), r.Append)
 		}
 		if err != nil && !errors.Is(err, outcome.ErrRefused) {
 			r.Try++

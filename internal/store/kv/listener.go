@@ -154,7 +154,7 @@ func (l *listener) swap(ctx context.Context, conn *rpc.Conn, r *Request) (Answer
 	l.mu.Lock()
 	l.waiting[r.Sequence] = call
 	l.mu.Unlock()
-	answer, err := exchange(ctx, call, OpSwapRelayed, nil, r.Append)
+	answer, err := exchange(ctx, call, OpSwapRelayed, nil, len(r.Value), r.Append)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waiting[r.Sequence] != nil && answer.Status == OK && time.Since(began) >= RelayBackstop {

@@ -41,7 +41,7 @@ func BenchmarkProxyHop(b *testing.B) {
 		b.Run(fmt.Sprint("proxied=", i == 1), func(b *testing.B) {
 			b.ReportAllocs()
 			for p := l.path.Load(); b.Loop(); {
-				must.Have(exchange(b.Context(), p, OpSwap, p.prefix, request.Append))(b)
+				must.Have(exchange(b.Context(), p, OpSwap, p.prefix, len(request.Value), request.Append))(b)
 			}
 		})
 	}
