@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/placewell/placewell/internal/base/floats"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -30,7 +31,7 @@ type aperture struct {
 // replicas that it overlaps. So each replica gets just its share, over the fewest links.
 func pair(demands, weights []float64) []aperture {
 	apertures := make([]aperture, len(demands))
-	demand, weight := sum(demands), sum(weights)
+	demand, weight := floats.Sum(demands), floats.Sum(weights)
 	if demand == 0 || weight == 0 {
 		return apertures
 	}
@@ -50,13 +51,6 @@ func pair(demands, weights []float64) []aperture {
 		from = to
 	}
 	return apertures
-}
-
-func sum(values []float64) (total float64) {
-	for _, value := range values {
-		total += value
-	}
-	return total
 }
 
 // pairAll gives each seat its apertures. Names are in ring order.

@@ -9,13 +9,14 @@ import (
 
 	"pgregory.net/rapid"
 
+	"github.com/placewell/placewell/internal/base/floats"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 func TestPairingGivesEachReplicaItsShareOverFewLinks(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		amounts := rapid.SliceOfN(rapid.OneOf(rapid.Just(0.0), rapid.Float64Range(0.05, 4)), 1, 80).Filter(func(s []float64) bool { return sum(s) > 0 })
+		amounts := rapid.SliceOfN(rapid.OneOf(rapid.Just(0.0), rapid.Float64Range(0.05, 4)), 1, 80).Filter(func(s []float64) bool { return floats.Sum(s) > 0 })
 		demands, weights := amounts.Draw(t, "demands"), amounts.Draw(t, "weights")
 		got, links := make([]float64, len(weights)), 0
 		for caller, a := range pair(demands, weights) {
@@ -26,7 +27,7 @@ func TestPairingGivesEachReplicaItsShareOverFewLinks(t *testing.T) {
 			}
 		}
 		for i, weight := range weights {
-			if want := weight / sum(weights) * sum(demands); math.Abs(got[i]-want) > 1e-6 {
+			if want := weight / floats.Sum(weights) * floats.Sum(demands); math.Abs(got[i]-want) > 1e-6 {
 				t.Fatalf("replica %d gets %v, not %v", i, got[i], want)
 			}
 		}
@@ -61,7 +62,7 @@ func TestTheBalancerEvensOutUnequalMachines(t *testing.T) {
 			b.Observe([][]Usage{late})
 			late = next
 		}
-		if _, cpu := use(); slices.Max(cpu) > 1.15*sum(cpu)/float64(len(cpu)) {
+		if _, cpu := use(); slices.Max(cpu) > 1.15*floats.Sum(cpu)/float64(len(cpu)) {
 			t.Fatalf("the machines use %.2f", cpu)
 		}
 	})
