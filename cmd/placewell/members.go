@@ -190,6 +190,7 @@ func storeCommand() *cobra.Command {
 	postgres := cmd.Flags().String("postgres", "", "keep the shard in PostgreSQL, at this connection `string` (default $"+postgresEnv+")")
 	noFailover := cmd.Flags().Bool("postgres-no-failover", false,
 		"promise that no standby is ever promoted in the database's place, so that it may run without a synchronous one")
+	// PreferLead in store.Config says what this gains, why it is off and when to turn it on (journal/store-links.md).
 	preferLead := cmd.Flags().Bool("prefer-lead", false, "bring the shard's lead to this replica, to spread leaders over hosts that shards share")
 	cache := cmd.Flags().Uint32("cache-mib", 256, "the memory for caching an embedded shard's data")
 	return serve(cmd, pki.Store, "7410", func(cmd *cobra.Command, m member) error {

@@ -42,6 +42,10 @@ requests before it exits. A second signal ends it at once.`,
 	flags.Float64Var(&machine.Cores, "cores", float64(runtime.GOMAXPROCS(0)), "the cores that each of its processes may use")
 	memory := flags.Float64("module-memory-mib", 0,
 		"the live heap that one version's modules may hold (default: what lets two versions fit)")
+	// This gives other programs the memory that the node holds for the next version. It is off
+	// because the reserve took booking p99 through a rollout from 172 to 74 ms on virtual machines.
+	// Turn it on where memory that was freed stays cheap to touch, as on bare metal, and the
+	// reserve is unwelcome (journal/warm-memory.md).
 	noReserve := flags.Bool("no-memory-reserve", false,
 		"leave the next version's memory free between rollouts, which makes them slower on a virtual machine")
 	address := flags.String("http", ":8080", "the `address` on which to serve clients")

@@ -45,6 +45,9 @@ this host, since it is run here to list its modules.`,
 	cmd.MarkFlagsMutuallyExclusive("config", "no-config")
 	again := cmd.Flags().Bool("again", false, "make a new version, and so restart every module, even if nothing has changed")
 	judgeFor := cmd.Flags().Duration("judge-for", judge.DefaultWatch, "how long to compare the new version with the old; 0 keeps it whatever it does")
+	// With saved traffic a new cluster takes its peak from the first second, with no regrouping.
+	// It is off because only the operator has such a file. Give one to a cluster that will
+	// start at over 40% of its peak (journal/saved-traffic.md).
 	traffic := cmd.Flags().String("traffic", "", "a `file` from \"placewell traffic\", for which to make the first layout")
 	d := rolloutFlags(cmd)
 	cmd.Flags().StringVar(&d.Commit, "commit", "", "the `revision` to keep in history (default: the one that go build recorded)")

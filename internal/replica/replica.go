@@ -71,15 +71,21 @@ type Config struct {
 	// a log file. The default is 16 MiB.
 	LogBytes int
 	// PacedProposals says that the proposer spaces its commands itself. They then
-	// start at once, and only rounds for reads wait their turn.
+	// start at once, and only rounds for reads wait their turn, which took a write's p50
+	// from 2.8 to 2.1 ms. It is off because nothing else would bound the rounds of a proposer
+	// that does not pace. Shards turn it on (journal/store-speed.md).
 	PacedProposals bool
 	// DeferAppends spares the followers that a commit does not need: they get the log
-	// in bulk, a few milliseconds late. It suits a group that commits all the time.
+	// in bulk, a few milliseconds late, which saves about a sixth of a busy shard's CPU. It is
+	// off because a follower that stalls then delays a commit by up to deferFor. Turn it on
+	// for a group that commits all the time, as shards do (journal/store-cost.md).
 	DeferAppends bool
-	// QuickFailover replaces a silent leader after 0.4 s, not 0.75. It suits a group
-	// that requests wait for, and whose new leader can serve at once.
+	// QuickFailover replaces a silent leader after 0.4 s, not 0.75. It is off because a
+	// shorter stall then causes an election. Turn it on for a group that requests wait for,
+	// and whose new leader can serve at once, as shards do (journal/store-reachability.md).
 	QuickFailover bool
 	// PreferLead brings the lead to this replica, about 10 s after it has joined a leader without it.
+	// store.Config says what that gains and when to turn it on (journal/store-links.md).
 	PreferLead bool
 	// Relay is given the Relay of some proposals that other members made, once they are
 	// committed, and before their proposers know. It must neither wait nor call the group.

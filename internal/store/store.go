@@ -51,7 +51,9 @@ type Config struct {
 
 	// Postgres is the connection string of the shard's database.
 	Postgres string
-	// PostgresNoFailover lets it run without a synchronous standby.
+	// PostgresNoFailover lets it run without a synchronous standby, so that no commit waits
+	// for one. It is off because a standby that is promoted could then lack acknowledged writes.
+	// Turn it on only where none is ever promoted (journal/postgres-durability.md).
 	PostgresNoFailover bool
 }
 

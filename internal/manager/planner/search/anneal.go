@@ -25,6 +25,8 @@ type Options struct {
 	// its cost is estimated, which is many times quicker.
 	Rounds int
 	// Disjoint allows each module in one kind only. start must be such a layout.
+	// It gains nothing: Larkspur then makes 2.5 remote calls, not 1.6. Turn it on only
+	// as a baseline for the search (journal/placement-search.md).
 	Disjoint bool
 	// Rest, if set, is called between steps.
 	Rest func()
