@@ -52,19 +52,19 @@ func sealOf(in kv.Inspection) seal {
 
 // disputed names the tables of which some shard's seal contradicts the log. With
 // all, a shard has no seal, so any table may be affected.
-func disputed(chart *kv.Topology, state *rollout.State) (tables []string, all bool) {
+func disputed(topology *kv.Topology, state *rollout.State) (tables []string, all bool) {
 	promised := state.Data.Promised()
-	for i, in := range chart.Shards {
+	for i, in := range topology.Shards {
 		// A shard that is being added has only what the others vouch for.
-		if s := sealOf(in); in.Answered() && (s.Known || i == 0 || !chart.Map.Moving || i < len(chart.Shards)-1) {
+		if s := sealOf(in); in.Answered() && (s.Known || i == 0 || !topology.Map.Moving || i < len(topology.Shards)-1) {
 			tables, all = append(tables, promised.Differences(s.Holds)...), all || !s.Known
 		}
 	}
 	return tables, all
 }
 
-func inDispute(chart *kv.Topology, state *rollout.State) bool {
-	tables, all := disputed(chart, state)
+func inDispute(topology *kv.Topology, state *rollout.State) bool {
+	tables, all := disputed(topology, state)
 	return all || len(tables) > 0
 }
 
@@ -90,28 +90,28 @@ func sealing(state *rollout.State) func(seal) seal {
 }
 
 // unsealable says why not every shard's seal can be changed, or returns "".
-func unsealable(chart *kv.Topology) string {
-	if slices.ContainsFunc(chart.Shards, func(in kv.Inspection) bool { return !in.Answered() }) {
-		return cmp.Or(chart.Fault(), chart.Silence(), "a shard is being set up")
+func unsealable(topology *kv.Topology) string {
+	if slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool { return !in.Answered() }) {
+		return cmp.Or(topology.Fault(), topology.Silence(), "a shard is being set up")
 	}
-	return chart.Fault()
+	return topology.Fault()
 }
 
 // doubt says why the catalog cannot yet be trusted to judge a build, or returns "".
 // One that reads all that the serving build does can make nothing worse.
 func (s *stores) doubt(state *rollout.State, tables []schema.Table) string {
-	chart := s.latest()
+	topology := s.latest()
 	switch {
 	case !relies(state, tables) || s.shards.Load() == nil:
 		return ""
-	case chart == nil:
+	case topology == nil:
 		return "the managers are asking the store's shards"
-	case chart.Fault() != "":
-		return chart.Fault()
-	case inDispute(chart, state):
-		return cmp.Or(unsealable(chart), readingTables)
-	case state.Restored && !slices.ContainsFunc(chart.Shards, kv.Inspection.Answered):
-		return unsealable(chart)
+	case topology.Fault() != "":
+		return topology.Fault()
+	case inDispute(topology, state):
+		return cmp.Or(unsealable(topology), readingTables)
+	case state.Restored && !slices.ContainsFunc(topology.Shards, kv.Inspection.Answered):
+		return unsealable(topology)
 	}
 	return ""
 }
@@ -120,7 +120,7 @@ func relies(state *rollout.State, tables []schema.Table) bool {
 	return len(tables) > 0 && state.Restored || !schema.ReadsAllOf(tables, state.Serving.Build.Tables)
 }
 
-// permit returns nil once next may be logged after state. The caller holds reign.deciding.
+// permit returns nil once next may be logged after state. The caller holds leaderState.deciding.
 func (s *stores) permit(state, next *rollout.State) error {
 	if queued := state.Active(); queued.Phase == rollout.Queued {
 		build, _ := state.Check(queued.Request) // Whether it passes is what may be in doubt.
@@ -131,37 +131,37 @@ func (s *stores) permit(state, next *rollout.State) error {
 	if s.shards.Load() == nil || state.Data.Promised().Covers(next.Data.Promised()) {
 		return nil
 	}
-	chart := s.latest()
-	if chart == nil {
+	topology := s.latest()
+	if topology == nil {
 		return errors.New("the managers are asking the store's shards")
 	}
-	if why := unsealable(chart); why != "" {
+	if why := unsealable(topology); why != "" {
 		return errors.New("every shard must note the change of schema, and " + why)
 	}
-	if inDispute(chart, state) {
+	if inDispute(topology, state) {
 		return errors.New(readingTables)
 	}
-	ctx, cancel := context.WithTimeout(s.reign.ctx, tellFor)
+	ctx, cancel := context.WithTimeout(s.leaderState.ctx, tellFor)
 	defer cancel()
-	return s.reseal(ctx, slices.Clone(chart.Shards), sealing(next))
+	return s.reseal(ctx, slices.Clone(topology.Shards), sealing(next))
 }
 
 // settle gives the catalog a while to catch up with the store before a deploy is
 // judged by it. It returns the doubt that is left.
 func (s *stores) settle(ctx context.Context, request rollout.Request) (doubt string, err error) {
-	state := s.reign.state()
+	state := s.leaderState.state()
 	build, _ := state.Check(request)
 	if !relies(state, build.Tables) {
 		return "", nil
 	}
-	if _, err := s.look(ctx); err != nil {
+	if _, err := s.discover(ctx); err != nil {
 		return "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, auditWait)
 	defer cancel()
 	for {
-		looked := s.looked.Next()
-		if doubt = s.doubt(s.reign.state(), build.Tables); doubt == "" || !sleep.AtMost(ctx, auditWait, looked) {
+		looked := s.discovered.Next()
+		if doubt = s.doubt(s.leaderState.state(), build.Tables); doubt == "" || !sleep.AtMost(ctx, auditWait, looked) {
 			return doubt, nil
 		}
 	}
@@ -169,27 +169,27 @@ func (s *stores) settle(ctx context.Context, request rollout.Request) (doubt str
 
 // audit reads the tables that are in dispute, and corrects the log and the seals.
 func (s *stores) audit(ctx context.Context) error {
-	r := s.reign
+	r := s.leaderState
 	before := r.state()
-	if chart := s.latest(); chart == nil || unsealable(chart) != "" || !inDispute(chart, before) {
+	if topology := s.latest(); topology == nil || unsealable(topology) != "" || !inDispute(topology, before) {
 		return nil
 	}
-	chart, err := s.look(ctx)
-	if err != nil || unsealable(chart) != "" {
+	topology, err := s.discover(ctx)
+	if err != nil || unsealable(topology) != "" {
 		return err
 	}
 	// A change of schema that was sealed and not yet logged is no dispute.
 	r.deciding.Lock()
 	unchanged := r.state() == before
 	r.deciding.Unlock()
-	if !unchanged || !inDispute(chart, before) {
+	if !unchanged || !inDispute(topology, before) {
 		return nil
 	}
-	shards, mark := slices.Clone(chart.Shards), rand.Uint64()
+	shards, mark := slices.Clone(topology.Shards), rand.Uint64()
 	if err := s.reseal(ctx, shards, func(old seal) seal { old.Survey = mark; return old }); err != nil {
 		return err
 	}
-	found, err := s.survey(ctx, chart, before)
+	found, err := s.survey(ctx, topology, before)
 	if err != nil {
 		return err
 	}
@@ -211,8 +211,8 @@ func (s *stores) audit(ctx context.Context) error {
 }
 
 // survey returns the sets of forms that the records of the disputed tables have.
-func (s *stores) survey(ctx context.Context, chart *kv.Topology, state *rollout.State) (schema.Holdings, error) {
-	tables, all := disputed(chart, state)
+func (s *stores) survey(ctx context.Context, topology *kv.Topology, state *rollout.State) (schema.Holdings, error) {
+	tables, all := disputed(topology, state)
 	if all {
 		spaces, err := s.client.Spaces(ctx)
 		if err != nil {
@@ -221,7 +221,7 @@ func (s *stores) survey(ctx context.Context, chart *kv.Topology, state *rollout.
 		tables = append(tables, slices.DeleteFunc(spaces, func(space string) bool { return !table.IsName(space) })...)
 	}
 	slices.Sort(tables)
-	found, labels := schema.Holdings{}, labelsOf(chart, state)
+	found, labels := schema.Holdings{}, labelsOf(topology, state)
 	for _, name := range slices.Compact(tables) {
 		sets, err := table.Survey(ctx, s.client, name)
 		if err != nil {
@@ -236,14 +236,14 @@ func (s *stores) survey(ctx context.Context, chart *kv.Topology, state *rollout.
 }
 
 // labelsOf gathers every form that has a name, since records carry only numbers.
-func labelsOf(chart *kv.Topology, state *rollout.State) schema.Holdings {
+func labelsOf(topology *kv.Topology, state *rollout.State) schema.Holdings {
 	labels := schema.Holdings{}
 	for _, build := range state.Builds() {
 		for _, t := range build.Tables {
 			labels[t.Name] = append(labels[t.Name], t.Forms)
 		}
 	}
-	for _, in := range chart.Shards {
+	for _, in := range topology.Shards {
 		for name, sets := range sealOf(in).Holds {
 			labels[name] = append(labels[name], sets...)
 		}
@@ -251,13 +251,13 @@ func labelsOf(chart *kv.Topology, state *rollout.State) schema.Holdings {
 	return labels
 }
 
-// health describes the store by a chart, which may be nil.
-func (s *stores) health(chart *kv.Topology) (h admin.StoreHealth) {
-	if chart == nil {
+// health describes the store by a topology, which may be nil.
+func (s *stores) health(topology *kv.Topology) (h admin.StoreHealth) {
+	if topology == nil {
 		return admin.StoreHealth{Reading: s.shards.Load() != nil}
 	}
-	state := s.reign.state()
-	h.Fault, h.Silence, h.Reading = chart.Fault(), chart.Silence(), inDispute(chart, state)
+	state := s.leaderState.state()
+	h.Fault, h.Silence, h.Reading = topology.Fault(), topology.Silence(), inDispute(topology, state)
 	err := state.Data.Check(state.Serving.Build.Tables, true)
 	if err != nil && !h.Reading && state.Active().Phase != rollout.Starting {
 		h.Unreadable = fmt.Sprintf("the managers' latest build does not match the store: %v, or the build that wrote those records", err)

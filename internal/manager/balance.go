@@ -10,7 +10,7 @@ import (
 )
 
 // balance shows the balancer the machines' CPU and loss, grouped by their home shapes in the serving
-// version's plan, once for each round of reports.
+// version's plan, once for each period's reports.
 func (d *dispatcher) balance(plan control.Plan, snapshot fleet.Snapshot) {
 	if plan.Routes == nil || time.Since(d.balanced) < reportEvery(len(snapshot.Nodes)) {
 		return

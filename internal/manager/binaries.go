@@ -17,9 +17,9 @@ import (
 const binariesService = "binaries"
 
 // opHold returns once the manager has durably stored a binary.
-const opHold = rpc.Op[holding, struct{}](1)
+const opHold = rpc.Op[holdRequest, struct{}](1)
 
-type holding struct{ Hash, Source string }
+type holdRequest struct{ Hash, Source string }
 
 const (
 	// keepEvery is how often a manager matches its binaries to its copy of the log.
@@ -31,7 +31,7 @@ const (
 
 func (m *manager) binaryHolder() *rpc.Mux {
 	mux := rpc.NewMux()
-	opHold.Handle(mux, func(ctx context.Context, h holding) (struct{}, error) {
+	opHold.Handle(mux, func(ctx context.Context, h holdRequest) (struct{}, error) {
 		if m.blobs.Renew(h.Hash) == nil {
 			return struct{}{}, nil
 		}
@@ -80,7 +80,7 @@ func (m *manager) askToHold(ctx context.Context, address, hash string) error {
 	conn, err := m.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: binariesService})
 	if err == nil {
 		defer conn.Close()
-		_, err = opHold.Call(ctx, conn, holding{hash, m.Address})
+		_, err = opHold.Call(ctx, conn, holdRequest{hash, m.Address})
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", address, err)

@@ -21,44 +21,44 @@ func (m *manager) commands() *rpc.Mux {
 	mux := rpc.NewMux()
 	admin.OpLeader.Handle(mux, m.whoLeads)
 	m.tunnels.Handle(mux)
-	command(m, mux, admin.OpDeploy, (*reign).deploy)
-	command(m, mux, admin.OpRollbackTo, (*reign).deploy)
-	command(m, mux, admin.OpSettings, (*reign).nextSettings)
-	command(m, mux, admin.OpAwait, (*reign).await)
-	command(m, mux, admin.OpAbort, (*reign).abort)
-	command(m, mux, admin.OpControl, (*reign).control)
-	command(m, mux, admin.OpRemove, (*reign).remove)
-	command(m, mux, admin.OpStatus, (*reign).status)
-	command(m, mux, admin.OpDashboard, (*reign).dashboard)
-	command(m, mux, admin.OpExplain, (*reign).explain)
-	command(m, mux, admin.OpTraffic, (*reign).exportTraffic)
-	command(m, mux, admin.OpExpectTraffic, (*reign).expectTraffic)
-	command(m, mux, admin.OpHistory, func(r *reign, _ context.Context, _ struct{}) ([]admin.Rollout, error) {
+	command(m, mux, admin.OpDeploy, (*leaderState).deploy)
+	command(m, mux, admin.OpRollbackTo, (*leaderState).deploy)
+	command(m, mux, admin.OpSettings, (*leaderState).nextSettings)
+	command(m, mux, admin.OpAwait, (*leaderState).await)
+	command(m, mux, admin.OpAbort, (*leaderState).abort)
+	command(m, mux, admin.OpControl, (*leaderState).control)
+	command(m, mux, admin.OpRemove, (*leaderState).remove)
+	command(m, mux, admin.OpStatus, (*leaderState).status)
+	command(m, mux, admin.OpDashboard, (*leaderState).dashboard)
+	command(m, mux, admin.OpExplain, (*leaderState).explain)
+	command(m, mux, admin.OpTraffic, (*leaderState).exportTraffic)
+	command(m, mux, admin.OpExpectTraffic, (*leaderState).expectTraffic)
+	command(m, mux, admin.OpHistory, func(r *leaderState, _ context.Context, _ struct{}) ([]admin.Rollout, error) {
 		return r.history(), nil
 	})
-	command(m, mux, admin.OpStores, func(r *reign, _ context.Context, _ struct{}) (*kv.Map, error) {
+	command(m, mux, admin.OpStores, func(r *leaderState, _ context.Context, _ struct{}) (*kv.Map, error) {
 		return r.stores.shards.Load(), nil
 	})
-	command(m, mux, admin.OpAddShard, func(r *reign, ctx context.Context, servers []string) (*kv.Map, error) {
+	command(m, mux, admin.OpAddShard, func(r *leaderState, ctx context.Context, servers []string) (*kv.Map, error) {
 		return r.stores.add(ctx, servers)
 	})
-	command(m, mux, admin.OpMoveStore, func(r *reign, ctx context.Context, move [2]string) (*kv.Map, error) {
+	command(m, mux, admin.OpMoveStore, func(r *leaderState, ctx context.Context, move [2]string) (*kv.Map, error) {
 		return r.stores.move(ctx, move[0], move[1])
 	})
-	command(m, mux, admin.OpCheckStore, func(r *reign, ctx context.Context, _ struct{}) (admin.StoreHealth, error) {
-		chart, err := r.stores.look(ctx)
-		return r.stores.health(chart), err
+	command(m, mux, admin.OpCheckStore, func(r *leaderState, ctx context.Context, _ struct{}) (admin.StoreHealth, error) {
+		topology, err := r.stores.discover(ctx)
+		return r.stores.health(topology), err
 	})
-	command(m, mux, admin.OpForgetShards, func(r *reign, _ context.Context, none struct{}) (struct{}, error) {
+	command(m, mux, admin.OpForgetShards, func(r *leaderState, _ context.Context, none struct{}) (struct{}, error) {
 		return none, r.stores.forget()
 	})
-	command(m, mux, admin.OpPrepareRecovery, func(r *reign, ctx context.Context, server string) (struct{}, error) {
+	command(m, mux, admin.OpPrepareRecovery, func(r *leaderState, ctx context.Context, server string) (struct{}, error) {
 		return struct{}{}, r.stores.prepareRecovery(ctx, server)
 	})
-	command(m, mux, admin.OpResetShards, func(r *reign, ctx context.Context, _ struct{}) ([]string, error) {
+	command(m, mux, admin.OpResetShards, func(r *leaderState, ctx context.Context, _ struct{}) ([]string, error) {
 		return r.stores.reset(ctx)
 	})
-	command(m, mux, admin.OpBinaries, func(r *reign, _ context.Context, _ struct{}) ([]string, error) {
+	command(m, mux, admin.OpBinaries, func(r *leaderState, _ context.Context, _ struct{}) ([]string, error) {
 		return r.wantedBinaries()
 	})
 	admin.OpOwnBinaries.Handle(mux, func(context.Context, struct{}) ([]string, error) { return m.wantedBinaries() })
@@ -66,9 +66,9 @@ func (m *manager) commands() *rpc.Mux {
 }
 
 // command serves op after a quorum round, so that a deposed leader answers nothing.
-func command[Req, Resp any](m *manager, mux *rpc.Mux, op rpc.Op[Req, Resp], method func(*reign, context.Context, Req) (Resp, error)) {
-	leading := func(context.Context) (*reign, error) { return m.leading() }
-	op.Handle(mux, within(leading, func(r *reign, ctx context.Context, request Req) (reply Resp, err error) {
+func command[Req, Resp any](m *manager, mux *rpc.Mux, op rpc.Op[Req, Resp], method func(*leaderState, context.Context, Req) (Resp, error)) {
+	leading := func(context.Context) (*leaderState, error) { return m.leading() }
+	op.Handle(mux, within(leading, func(r *leaderState, ctx context.Context, request Req) (reply Resp, err error) {
 		if err := r.confirm(ctx); err != nil {
 			return reply, err
 		}
@@ -76,7 +76,7 @@ func command[Req, Resp any](m *manager, mux *rpc.Mux, op rpc.Op[Req, Resp], meth
 	}))
 }
 
-func (r *reign) control(_ context.Context, change admin.Control) (admin.Controls, error) {
+func (r *leaderState) control(_ context.Context, change admin.Control) (admin.Controls, error) {
 	if !change.Undo {
 		if err := r.checkControl(change); err != nil {
 			return admin.Controls{}, err
@@ -106,7 +106,7 @@ func (r *reign) control(_ context.Context, change admin.Control) (admin.Controls
 	return next, nil
 }
 
-func (r *reign) checkControl(change admin.Control) error {
+func (r *leaderState) checkControl(change admin.Control) error {
 	switch {
 	case change.Freeze:
 		return nil
@@ -141,7 +141,7 @@ func toggle[T comparable](set []T, item T, present bool) []T {
 	return set
 }
 
-func (r *reign) abort(_ context.Context, version control.Version) (admin.Rollout, error) {
+func (r *leaderState) abort(_ context.Context, version control.Version) (admin.Rollout, error) {
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
 	next, err := r.state().Abort(version, time.Now())

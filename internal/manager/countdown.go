@@ -17,7 +17,7 @@ const countdownService = "countdown"
 
 // countdown answers a node, whether this manager leads or follows.
 func (m *manager) countdown(ctx context.Context, green control.Version) (lease.Countdown, error) {
-	if m.reign.Load() != nil {
+	if m.leaderState.Load() != nil {
 		return m.ownCountdown(ctx, green)
 	}
 	return m.countdowns.join(ctx, green)
@@ -38,44 +38,44 @@ func (m *manager) ownCountdown(_ context.Context, green control.Version) (lease.
 	return countdown, nil
 }
 
-// countdownRounds passes the leader's countdowns on. A round answers only the requests that
+// countdownBatcher passes the leader's countdowns on. A batch answers only the requests that
 // came before it began, so the leader's clock is read between each one's send and its receipt.
-type countdownRounds struct {
+type countdownBatcher struct {
 	leaders *rpc.Pool
 	leader  func() string
 
 	mu sync.Mutex
-	// next holds the rounds that have yet to begin, and latest is when the last of them will.
-	next   map[control.Version]*countdownRound
+	// next holds the batches that have yet to begin, and latest is when the last of them will.
+	next   map[control.Version]*countdownBatch
 	latest time.Time
 }
 
-type countdownRound struct {
+type countdownBatch struct {
 	done      chan struct{}
 	countdown lease.Countdown
 	err       error
 }
 
-func (c *countdownRounds) join(ctx context.Context, green control.Version) (lease.Countdown, error) {
+func (c *countdownBatcher) join(ctx context.Context, green control.Version) (lease.Countdown, error) {
 	c.mu.Lock()
-	round := c.next[green]
-	if round == nil {
-		round = &countdownRound{done: make(chan struct{})}
+	batch := c.next[green]
+	if batch == nil {
+		batch = &countdownBatch{done: make(chan struct{})}
 		wait := min(max(time.Until(c.latest)+lease.RoundEvery, 0), lease.RoundEvery)
-		c.next[green], c.latest = round, time.Now().Add(wait)
-		time.AfterFunc(wait, func() { c.run(round, green) })
+		c.next[green], c.latest = batch, time.Now().Add(wait)
+		time.AfterFunc(wait, func() { c.run(batch, green) })
 	}
 	c.mu.Unlock()
 	select {
-	case <-round.done:
-		return round.countdown, round.err
+	case <-batch.done:
+		return batch.countdown, batch.err
 	case <-ctx.Done():
 		return lease.Countdown{}, outcome.Refused("%w", ctx.Err())
 	}
 }
 
-func (c *countdownRounds) run(round *countdownRound, green control.Version) {
-	defer close(round.done)
+func (c *countdownBatcher) run(batch *countdownBatch, green control.Version) {
+	defer close(batch.done)
 	c.mu.Lock()
 	delete(c.next, green)
 	c.mu.Unlock()
@@ -83,7 +83,7 @@ func (c *countdownRounds) run(round *countdownRound, green control.Version) {
 	defer cancel()
 	conn, err := c.leaders.Get(ctx, c.leader())
 	if err == nil {
-		round.countdown, err = lease.Count.Call(ctx, conn, green)
+		batch.countdown, err = lease.Count.Call(ctx, conn, green)
 	}
-	round.err = err
+	batch.err = err
 }

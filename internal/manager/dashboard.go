@@ -9,7 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/planner"
 )
 
-func (r *reign) dashboard(ctx context.Context, reference string) (admin.Document, error) {
+func (r *leaderState) dashboard(ctx context.Context, reference string) (admin.Document, error) {
 	return dashboard.Render(reference, func() (dashboard.View, error) {
 		shards := admin.ShardHealth(ctx, r.Dialer, r.stores.client, r.stores.shards.Load())
 		status, err := r.status(ctx, struct{}{})
@@ -21,7 +21,7 @@ func (r *reign) dashboard(ctx context.Context, reference string) (admin.Document
 }
 
 // countReady counts the processes of each version other than the serving one.
-func (r *reign) countReady(serving uint64) map[uint64]dashboard.Readiness {
+func (r *leaderState) countReady(serving uint64) map[uint64]dashboard.Readiness {
 	versions := map[uint64]dashboard.Readiness{}
 	_, placers := r.running()
 	for _, p := range placers {

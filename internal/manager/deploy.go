@@ -29,7 +29,7 @@ const (
 // awaitTime is the longest that one call waits for a rollout to change, or for machines.
 const awaitTime = 5 * time.Second
 
-func (r *reign) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, error) {
+func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, error) {
 	if d.ID == "" || len(d.ID) > maxID {
 		return admin.Rollout{}, fmt.Errorf("a deploy's id must have 1 to %d bytes", maxID)
 	}
@@ -104,7 +104,7 @@ func (r *reign) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout, erro
 
 // sameBuild compares settings too, if the deploy brings its own, for as long as the
 // build may run again.
-func (r *reign) sameBuild(build rollout.Build, d admin.Deploy) bool {
+func (r *leaderState) sameBuild(build rollout.Build, d admin.Deploy) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	kept := r.releases[build.Origin]
@@ -141,7 +141,7 @@ func buildOf(release control.Release) (rollout.Build, error) {
 
 // rehearse makes a deploy's checks as if its turn came now, with the real
 // planner on the real machines, and says what it would do.
-func (r *reign) rehearse(ctx context.Context, request rollout.Request, release control.Release) (admin.Rollout, error) {
+func (r *leaderState) rehearse(ctx context.Context, request rollout.Request, release control.Release) (admin.Rollout, error) {
 	state := r.state()
 	build, err := state.Check(request)
 	if err != nil {
@@ -173,7 +173,7 @@ func (r *reign) rehearse(ctx context.Context, request rollout.Request, release c
 }
 
 // await returns a rollout once it differs from shown, or after a while.
-func (r *reign) await(ctx context.Context, shown admin.Rollout) (admin.Rollout, error) {
+func (r *leaderState) await(ctx context.Context, shown admin.Rollout) (admin.Rollout, error) {
 	ctx, cancel := context.WithTimeout(ctx, awaitTime)
 	defer cancel()
 	for {
@@ -188,7 +188,7 @@ func (r *reign) await(ctx context.Context, shown admin.Rollout) (admin.Rollout, 
 	}
 }
 
-func (r *reign) describe(version control.Version) (admin.Rollout, error) {
+func (r *leaderState) describe(version control.Version) (admin.Rollout, error) {
 	history := r.history()
 	i := slices.IndexFunc(history, func(each admin.Rollout) bool { return each.Version == version })
 	if i < 0 {
@@ -197,7 +197,7 @@ func (r *reign) describe(version control.Version) (admin.Rollout, error) {
 	return history[i], nil
 }
 
-func (r *reign) history() []admin.Rollout {
+func (r *leaderState) history() []admin.Rollout {
 	r.mu.Lock()
 	state, scheduled, waiting := r.driver.State(), r.driver.Scheduled(), r.waiting
 	r.mu.Unlock()

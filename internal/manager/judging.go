@@ -52,7 +52,7 @@ func (j *judging) progress(active rollout.Rollout) string {
 	return j.waiting
 }
 
-func (r *reign) runJudge() {
+func (r *leaderState) runJudge() {
 	notes, err := notesKey.Get(r.group.State())
 	if err != nil {
 		r.Logger.Warn("judging without the last leader's notes", "cause", err)
@@ -67,7 +67,7 @@ func (r *reign) runJudge() {
 	}
 }
 
-func (r *reign) judgeOnce() error {
+func (r *leaderState) judgeOnce() error {
 	state, placers := r.running()
 	j, green := &r.judging, state.Active()
 	if starting := green.Phase == rollout.Starting && green.JudgeFor > 0; !starting && !green.Unjudged() || len(placers) == 0 {
@@ -117,7 +117,7 @@ func (r *reign) judgeOnce() error {
 }
 
 // conclude logs a verdict. If it is bad, the rollback is in the same entry, so that no leader sees one without the other.
-func (r *reign) conclude(version control.Version, verdict judge.Verdict) error {
+func (r *leaderState) conclude(version control.Version, verdict judge.Verdict) error {
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
 	state := r.state()

@@ -21,7 +21,7 @@ const forgottenKey = records.Key[uint64]("forgotten-stores")
 func (s *stores) forget() error {
 	s.editing.Lock()
 	defer s.editing.Unlock()
-	if err := s.reign.commit(forgetting(s.shards.Load())...); err != nil {
+	if err := s.leaderState.commit(forgetting(s.shards.Load())...); err != nil {
 		return err
 	}
 	s.shards.Store(nil)
@@ -43,21 +43,21 @@ func (s *stores) reset(ctx context.Context) (names []string, err error) {
 	defer s.editing.Unlock()
 	defer s.work.Ring()
 	for i := 0; ; i++ {
-		chart, err := s.lookFrom(ctx, s.shards.Load())
-		if err != nil || i >= len(chart.Shards) {
+		topology, err := s.discoverFrom(ctx, s.shards.Load())
+		if err != nil || i >= len(topology.Shards) {
 			return names, err
 		}
-		if silence := chart.Silence(); silence != "" {
+		if silence := topology.Silence(); silence != "" {
 			return nil, outcome.Refused("every shard must answer, and %s", silence)
 		}
-		if !chart.Shards[i].Held && !slices.Contains(chart.Damaged(), i) {
+		if !topology.Shards[i].Held && !slices.Contains(topology.Damaged(), i) {
 			continue
 		}
 		var kept []kv.Span
-		for _, giver := range chart.Shards[:i] {
+		for _, giver := range topology.Shards[:i] {
 			kept = append(kept, giver.Keeps...)
 		}
-		if chart.Shards[i].Empty {
+		if topology.Shards[i].Empty {
 			if err := s.client.Hold(ctx, i); err != nil {
 				return nil, err
 			}
@@ -65,7 +65,7 @@ func (s *stores) reset(ctx context.Context) (names []string, err error) {
 		if err := s.client.Claim(ctx, i, kept...); err != nil {
 			return nil, err
 		}
-		names = append(names, chart.Name(i))
+		names = append(names, topology.Name(i))
 	}
 }
 
@@ -87,18 +87,18 @@ func (s *stores) prepareRecovery(ctx context.Context, server string) error {
 func (s *stores) endMove(ctx context.Context, server string) (safe time.Time, err error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
-	chart, err := s.lookFrom(ctx, s.shards.Load())
+	topology, err := s.discoverFrom(ctx, s.shards.Load())
 	if err != nil {
 		return safe, err
 	}
-	switch last := len(chart.Shards) - 1; {
-	case last < 1 || slices.Contains(chart.Map.Shards[last], server):
+	switch last := len(topology.Shards) - 1; {
+	case last < 1 || slices.Contains(topology.Map.Shards[last], server):
 		return safe, nil
-	case !chart.Map.Moving || chart.Shards[last].Empty:
-	case !chart.Shards[last].Answered():
-		return safe, outcome.Refused("records are moving to %s, which does not answer; start or recover that one first", chart.Name(last))
+	case !topology.Map.Moving || topology.Shards[last].Empty:
+	case !topology.Shards[last].Answered():
+		return safe, outcome.Refused("records are moving to %s, which does not answer; start or recover that one first", topology.Name(last))
 	default:
-		err = s.replace(chart.Map.Settled(), false)
+		err = s.replace(topology.Map.Settled(), false)
 	}
-	return s.moved.Add(s.reign.state().Lease + kv.Patience), err
+	return s.moved.Add(s.leaderState.state().Lease + kv.Patience), err
 }

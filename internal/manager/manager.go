@@ -2,20 +2,20 @@
 // of packages lease, rollout and planner to the replicated log and to the nodes.
 //
 // Every manager keeps the log and the binaries. The one that leads also has a
-// reign, which holds all soft state and lasts for one term. A reign's jobs run
+// leaderState, which holds all soft state and lasts for one term. Its jobs run
 // side by side, so that none delays a lease:
 //
-//	nodes.go     answers nodes: leases, statuses, reports
-//	roster.go    logs who holds a lease, before the first is granted
-//	census.go    logs the machines, so that a dead one stays listed
-//	tunnels.go   gives up the lead if most nodes have no direct path
-//	conduct.go   steps the active rollout
-//	placer.go    runs one version's planner
-//	orders.go    turns plans into each node's orders
-//	stores.go    installs shards and raises their floors
-//	watch.go     keeps the shard map true to the shards
-//	audit.go     keeps the catalog of schemas true to the records
-//	commands.go  answers operators
+//	nodes.go           answers nodes: leases, statuses, reports
+//	roster.go          logs who holds a lease, before the first is granted
+//	inventory.go       logs the machines, so that a dead one stays listed
+//	tunnels.go         gives up the lead if most nodes have no direct path
+//	rollout_runner.go  steps the active rollout
+//	placer.go          runs one version's planner
+//	orders.go          turns plans into each node's orders
+//	stores.go          installs shards and raises their floors
+//	watch.go           keeps the shard map true to the shards
+//	audit.go           keeps the catalog of schemas true to the records
+//	commands.go        answers operators
 package manager
 
 import (
@@ -77,11 +77,11 @@ type manager struct {
 	group      *replica.Group
 	blobs      *blob.Store
 	tunnels    tunnel.Server
-	countdowns countdownRounds
+	countdowns countdownBatcher
 	// resigned is when watchPaths last gave up the lead.
 	resigned time.Time
-	// reign is nil unless this manager leads.
-	reign atomic.Pointer[reign]
+	// leaderState is nil unless this manager leads.
+	leaderState atomic.Pointer[leaderState]
 	// leadership rings when the answer to admin.OpLeader may have changed.
 	leadership sleep.Bell
 }
@@ -94,7 +94,7 @@ func Run(ctx context.Context, config Config) error {
 	m.tunnels.Dialer, m.tunnels.Leader = m.Dialer, m.followed
 	m.countdowns.leaders = rpc.NewPool(m.Dialer, rpc.Target{Role: pki.Manager, Service: countdownService})
 	defer m.countdowns.leaders.Close()
-	m.countdowns.leader, m.countdowns.next = m.followed, map[control.Version]*countdownRound{}
+	m.countdowns.leader, m.countdowns.next = m.followed, map[control.Version]*countdownBatch{}
 	var err error
 	if m.blobs, err = blob.Open(filepath.Join(m.Dir, "binaries")); err != nil {
 		return err
@@ -146,7 +146,7 @@ func Run(ctx context.Context, config Config) error {
 	return errors.Join(jobs.Wait(), m.group.Close(), server.Close())
 }
 
-// followLeadership runs a reign for each term in which this manager leads.
+// followLeadership runs a leaderState for each term in which this manager leads.
 func (m *manager) followLeadership(ctx context.Context) error {
 	var last uint64
 	for ctx.Err() == nil {
@@ -156,7 +156,7 @@ func (m *manager) followLeadership(ctx context.Context) error {
 			sleep.AtMost(ctx, time.Hour, changed)
 			continue
 		}
-		err := m.rule(ctx, status.Term, status.Term == last)
+		err := m.lead(ctx, status.Term, status.Term == last)
 		if errors.Is(err, records.ErrFormat) {
 			return err
 		}
@@ -167,8 +167,8 @@ func (m *manager) followLeadership(ctx context.Context) error {
 	return nil
 }
 
-// rule runs one reign, and returns why it ended.
-func (m *manager) rule(ctx context.Context, term uint64, again bool) error {
+// lead runs the leader's jobs for one term, and returns why it ended.
+func (m *manager) lead(ctx context.Context, term uint64, again bool) error {
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	go func() {
@@ -181,26 +181,26 @@ func (m *manager) rule(ctx context.Context, term uint64, again bool) error {
 		}
 	}()
 	if again {
-		// Whatever the last reign left undecided comes before this in the log.
+		// Whatever the last leader left undecided comes before this in the log.
 		if err := records.Commit(ctx, m.group, term); err != nil {
 			return err
 		}
 	}
-	r := &reign{manager: m, term: term, ctx: ctx, end: end, deciding: newLock()}
+	r := &leaderState{manager: m, term: term, ctx: ctx, end: end, deciding: newLock()}
 	if err := r.load(); err != nil {
 		return err
 	}
 	m.Logger.Info("leading", "term", term, "serving", r.state().Serving.Version)
-	m.reign.Store(r)
+	m.leaderState.Store(r)
 	m.leadership.Ring()
 	r.run()
-	m.reign.Store(nil)
+	m.leaderState.Store(nil)
 	return context.Cause(ctx)
 }
 
-// leading returns the present reign, or a refusal.
-func (m *manager) leading() (*reign, error) {
-	if r := m.reign.Load(); r != nil && r.ctx.Err() == nil {
+// leading returns the present leaderState, or a refusal.
+func (m *manager) leading() (*leaderState, error) {
+	if r := m.leaderState.Load(); r != nil && r.ctx.Err() == nil {
 		return r, nil
 	}
 	return nil, outcome.Refused("manager %s does not lead", m.Address)

@@ -17,10 +17,10 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// A session is a node's dealings with one reign. When the reign ends, every call
+// A session is a node's dealings with one leader. When its term ends, every call
 // in it is refused, and the node must ask again who leads.
 type session struct {
-	*reign
+	*leaderState
 	link *fleet.Link
 	// told is closed once the node has said who it is.
 	told     chan struct{}
@@ -28,7 +28,7 @@ type session struct {
 }
 
 // acceptNode serves a node's connection, which may have opened long before this
-// manager was elected, and may outlast its reign.
+// manager was elected, and may outlast its term.
 func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
 	c := &nodeConn{manager: m, ctx: conn}
 	c.restart(conn)
@@ -94,13 +94,13 @@ func (m *manager) begin(life context.Context) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{reign: r, link: r.fleet.Connect(), told: make(chan struct{})}
+	s := &session{leaderState: r, link: r.fleet.Connect(), told: make(chan struct{})}
 	context.AfterFunc(life, s.link.Close)
 	return s, nil
 }
 
-// within makes a handler of a method whose receiver belongs to a reign. The
-// method's context ends with the reign.
+// within makes a handler of a method whose receiver belongs to a leaderState. The
+// method's context ends with the leader's term.
 func within[T interface{ context() context.Context }, Req, Resp any](
 	find func(context.Context) (T, error), method func(T, context.Context, Req) (Resp, error),
 ) func(context.Context, Req) (Resp, error) {
@@ -124,7 +124,7 @@ func within[T interface{ context() context.Context }, Req, Resp any](
 
 var errDeposed = outcome.Refused("this manager no longer leads")
 
-func (r *reign) context() context.Context { return r.ctx }
+func (r *leaderState) context() context.Context { return r.ctx }
 
 func (s *session) renew(ctx context.Context, request lease.Request) (lease.Grant, error) {
 	arrived := clock.Now()

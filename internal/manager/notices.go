@@ -12,7 +12,7 @@ import (
 const mostNotices = 1000
 
 // allNotices returns this leader's notices and those of the machines that are up.
-func (r *reign) allNotices(snapshot fleet.Snapshot) []notice.Notice {
+func (r *leaderState) allNotices(snapshot fleet.Snapshot) []notice.Notice {
 	resigned, _ := resignedKey.Get(r.group.State()) // A status is worth having without it.
 	lists := [][]notice.Notice{r.notices.List(), resigned}
 	for _, n := range snapshot.Nodes {

@@ -19,7 +19,7 @@ const reportsPerSecond = 300
 // The dispatcher builds every node's orders from the latest plans and statuses.
 // It never waits for a planner, so a dead machine leaves its peers' lists at once.
 type dispatcher struct {
-	*reign
+	*leaderState
 	versions map[control.Version]*dispatch
 	// began is set once orders have gone out under this leader.
 	began      bool
@@ -35,7 +35,7 @@ type dispatch struct {
 	plan         control.Plan
 	sweeps       []string
 	directory    *route.Directory
-	spread       spread
+	spread       binaryDistribution
 	replacements replace.Scheduler
 }
 
@@ -52,7 +52,7 @@ func (d *dispatcher) pass() time.Duration {
 	common := control.Orders{Stores: d.stores.shards.Load(), Managers: d.members(), ReportEvery: reportEvery(len(snapshot.Nodes))}
 	versions := d.prepare(state, placers, snapshot, common.Managers)
 	d.mu.Lock()
-	chores := d.chores
+	chores := d.assignments
 	common.Recall = d.recall
 	d.mu.Unlock()
 	drained := d.controls.Load().Drained
@@ -118,7 +118,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 	return ready
 }
 
-func (v *dispatch) orders(machine string, chores chores) control.VersionOrders {
+func (v *dispatch) orders(machine string, chores assignments) control.VersionOrders {
 	orders := v.common
 	orders.Slots, orders.Sources = v.plan.Slots[machine], v.spread.sources(machine)
 	orders.Replace = v.replacements.Orders(machine)

@@ -32,10 +32,10 @@ const (
 
 // A placer runs the planner of one version, on a goroutine of its own.
 type placer struct {
-	reign   *reign
-	release *control.Release
-	stop    context.CancelFunc
-	reports chan report
+	leaderState *leaderState
+	release     *control.Release
+	stop        context.CancelFunc
+	reports     chan report
 	// placement is nil until the first step.
 	placement atomic.Pointer[readiness.Placement]
 	// conditions is what the planner last said of modules that misbehave.
@@ -60,7 +60,7 @@ type report struct {
 }
 
 // running returns the logged state, and the placers of its Versions.
-func (r *reign) running() (*rollout.State, []*placer) {
+func (r *leaderState) running() (*rollout.State, []*placer) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.driver.State(), slices.SortedFunc(maps.Values(r.placers), func(a, b *placer) int {
@@ -69,7 +69,7 @@ func (r *reign) running() (*rollout.State, []*placer) {
 }
 
 // matchPlacers gives each version that should run a placer. The caller holds r.mu.
-func (r *reign) matchPlacers() {
+func (r *leaderState) matchPlacers() {
 	if r.placers == nil {
 		return
 	}
@@ -92,9 +92,9 @@ func (r *reign) matchPlacers() {
 
 // startPlacer carries on from the logged plan of the version, or of the one that it
 // adopts, or else inherits blue's.
-func (r *reign) startPlacer(release *control.Release, blue *placer) *placer {
+func (r *leaderState) startPlacer(release *control.Release, blue *placer) *placer {
 	ctx, stop := context.WithCancel(r.ctx)
-	p := &placer{reign: r, release: release, stop: stop, reports: make(chan report, reportQueue)}
+	p := &placer{leaderState: r, release: release, stop: stop, reports: make(chan report, reportQueue)}
 	from := r.plans[release.Version]
 	if adopted := r.plans[release.Adopts]; from == nil && adopted != nil {
 		from = new(*adopted)
@@ -147,7 +147,7 @@ func (p *placer) learn() {
 	if p.ask(func(plan *planner.Planner) { informed = plan.Informed() }); informed {
 		return
 	}
-	state, placers := p.reign.running()
+	state, placers := p.leaderState.running()
 	for _, blue := range placers {
 		if blue == p || blue.release.Version != state.Serving.Version {
 			continue
@@ -180,7 +180,7 @@ func (p *placer) restUntil(changed <-chan struct{}) func() {
 }
 
 func (p *placer) step() time.Duration {
-	r := p.reign
+	r := p.leaderState
 	rest := p.restUntil(r.changed.Next())
 	p.learn()
 	p.mu.Lock()
@@ -237,7 +237,7 @@ func (p *placer) step() time.Duration {
 
 // log stores the planner's state, and deletes that of every version that is gone.
 func (p *placer) log(state *planner.State) error {
-	r := p.reign
+	r := p.leaderState
 	writes := []records.Write{planKeys.Key(p.release.Version).Set(state)}
 	r.mu.Lock()
 	r.plans[p.release.Version] = state

@@ -23,8 +23,8 @@ func (p *placer) survive(step func()) (ended bool) {
 	}
 	defer func() {
 		if cause := recover(); cause != nil {
-			p.reign.Logger.Error("the planner panicked", "version", p.release.Version, "cause", cause, "stack", string(debug.Stack()))
-			p.reign.notices.Record(notice.Subject{Kind: "planner_restarted"},
+			p.leaderState.Logger.Error("the planner panicked", "version", p.release.Version, "cause", cause, "stack", string(debug.Stack()))
+			p.leaderState.notices.Record(notice.Subject{Kind: "planner_restarted"},
 				fmt.Sprintf("the planner of version %d panicked, which is a bug in Placewell; the manager's log has the stack: %v", p.release.Version, cause))
 			p.planner, p.pausedUntil = planner.New(p.release, p.lastState), time.Now().Add(panicPause)
 		}

@@ -13,11 +13,11 @@ import (
 func TestAPlannerThatPanicsGoesOnFromItsLastState(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		release := &control.Release{Version: 3, Program: control.Program{Modules: []control.Module{{Name: "a"}}}}
-		p := &placer{reign: &reign{manager: new(manager)}, release: release, planner: planner.New(release, nil)}
-		p.reign.Logger, p.lastState = slog.New(slog.DiscardHandler), p.planner.State()
+		p := &placer{leaderState: &leaderState{manager: new(manager)}, release: release, planner: planner.New(release, nil)}
+		p.leaderState.Logger, p.lastState = slog.New(slog.DiscardHandler), p.planner.State()
 		p.lastState.Modules[0].Memory = 77
-		if p.survive(func() { panic("a bug") }) || p.planner.State().Modules[0].Memory != 77 || len(p.reign.notices.List()) != 1 {
-			t.Errorf("it has the state %+v, and the notices %v", p.planner.State(), p.reign.notices.List())
+		if p.survive(func() { panic("a bug") }) || p.planner.State().Modules[0].Memory != 77 || len(p.leaderState.notices.List()) != 1 {
+			t.Errorf("it has the state %+v, and the notices %v", p.planner.State(), p.leaderState.notices.List())
 		}
 		if p.survive(func() {}) {
 			t.Error("it did not pause")

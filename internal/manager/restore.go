@@ -12,8 +12,8 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// eraKey holds the replica.RecoveryEpoch in which the last restore was finished.
-const eraKey = records.Key[uint64]("era")
+// restoreEpochKey holds the replica.RecoveryEpoch in which the last restore was finished.
+const restoreEpochKey = records.Key[uint64]("era")
 
 // A restore cannot know which version numbers were used after its backup, by rollouts or
 // by other restores. So it takes a number from the cluster's age, which all backups share
@@ -31,22 +31,22 @@ func highestPossible(remembered control.Version, age time.Duration) control.Vers
 // unfinishedRestore returns nil unless the log may have lost decisions that no
 // leader has made up for. A log that was recovered without some of its disks is
 // as good as a backup: a cut may be missing from it.
-func (r *reign) unfinishedRestore() (*records.Restore, error) {
+func (r *leaderState) unfinishedRestore() (*records.Restore, error) {
 	restore, err1 := records.Restored.Get(r.group.State())
-	era, err2 := eraKey.Get(r.group.State())
-	if restore == nil && era != replica.RecoveryEpoch(r.term) {
+	epoch, err2 := restoreEpochKey.Get(r.group.State())
+	if restore == nil && epoch != replica.RecoveryEpoch(r.term) {
 		restore = &records.Restore{}
 	}
 	return restore, errors.Join(err1, err2)
 }
 
-func (r *reign) finishRestore(state *rollout.State, shards *kv.Map, restore *records.Restore) error {
+func (r *leaderState) finishRestore(state *rollout.State, shards *kv.Map, restore *records.Restore) error {
 	highest := highestPossible(max(state.Last, restore.Above), time.Since(r.Credential.Founded()))
 	writes := []records.Write{
 		rolloutsKey.Set(state.Restore(highest, time.Now())),
 		holderKeys.Key(lease.Stranger).Set("machines from before the restore"),
 		records.Restored.Delete(),
-		eraKey.Set(replica.RecoveryEpoch(r.term)),
+		restoreEpochKey.Set(replica.RecoveryEpoch(r.term)),
 	}
 	if restore.ForgetStores {
 		writes = append(writes, forgetting(shards)...)

@@ -18,7 +18,7 @@ const sameIncident = time.Minute
 
 // aim chooses the build that a rollback restores, given the version that was asked for or 0.
 // If another rollback does that already, it returns that one's version.
-func (r *reign) aim(request *rollout.Request, to control.Version) (repeats control.Version, err error) {
+func (r *leaderState) aim(request *rollout.Request, to control.Version) (repeats control.Version, err error) {
 	state := r.state()
 	if !request.Rollback || state.Find(request.ID).Version != 0 {
 		return 0, nil
@@ -51,11 +51,11 @@ func (r *reign) aim(request *rollout.Request, to control.Version) (repeats contr
 }
 
 // twins reports whether two builds have the same binary and settings.
-func (r *reign) twins(a, b rollout.Build) bool {
+func (r *leaderState) twins(a, b rollout.Build) bool {
 	return a.Binary == b.Binary && bytes.Equal(r.settingsOf(a.Origin), r.settingsOf(b.Origin))
 }
 
-func (r *reign) settingsOf(origin control.Version) []byte {
+func (r *leaderState) settingsOf(origin control.Version) []byte {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if release := r.releases[origin]; release != nil {
@@ -66,7 +66,7 @@ func (r *reign) settingsOf(origin control.Version) []byte {
 
 // changedSettings names the settings in which a request differs from what it follows. A deploy
 // brings the given ones.
-func (r *reign) changedSettings(request rollout.Request, settings []byte) string {
+func (r *leaderState) changedSettings(request rollout.Request, settings []byte) string {
 	state := r.state()
 	_, from := state.NextSettings()
 	switch {

@@ -17,8 +17,8 @@ import (
 // knows exactly whom a drain must wait for. One goroutine writes it, so a holder
 // that returns just as it is being forgotten is deleted first and then added.
 type roster struct {
-	reign *reign
-	asked sleep.Bell
+	leaderState *leaderState
+	asked       sleep.Bell
 
 	mu    sync.Mutex
 	names map[control.Incarnation]string
@@ -32,8 +32,8 @@ type enrolment struct {
 	err   error
 }
 
-func newRoster(r *reign, names map[control.Incarnation]string) *roster {
-	return &roster{reign: r, names: maps.Clone(names)}
+func newRoster(r *leaderState, names map[control.Incarnation]string) *roster {
+	return &roster{leaderState: r, names: maps.Clone(names)}
 }
 
 // enrol returns once the machine's node can be granted a lease.
@@ -62,7 +62,7 @@ func (s *roster) name(id control.Incarnation) string {
 }
 
 func (s *roster) run() {
-	for r := s.reign; r.ctx.Err() == nil; {
+	for r := s.leaderState; r.ctx.Err() == nil; {
 		asked := s.asked.Next()
 		s.forget()
 		s.add()
@@ -83,7 +83,7 @@ func (s *roster) add() {
 	for id, name := range batch.names {
 		writes = append(writes, holderKeys.Key(id).Set(name))
 	}
-	r := s.reign
+	r := s.leaderState
 	if batch.err = r.commit(writes...); batch.err != nil {
 		return
 	}
@@ -100,7 +100,7 @@ func (s *roster) add() {
 // forget deletes the holders that are long gone. If the log refuses, they stay
 // in it, which only makes the next leader wait for them once more.
 func (s *roster) forget() {
-	r := s.reign
+	r := s.leaderState
 	r.mu.Lock()
 	gone := r.driver.Leases.Forget(clock.Now())
 	r.mu.Unlock()

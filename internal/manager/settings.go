@@ -9,7 +9,7 @@ import (
 )
 
 // nextSettings returns the settings that will serve if no queued rollout is dropped.
-func (r *reign) nextSettings(context.Context, struct{}) (admin.Settings, error) {
+func (r *leaderState) nextSettings(context.Context, struct{}) (admin.Settings, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	state := r.driver.State()
@@ -25,7 +25,7 @@ func (r *reign) nextSettings(context.Context, struct{}) (admin.Settings, error) 
 // if it has none of its own. They are taken only now, because a rollout ahead of it
 // may have brought other settings, or been dropped with those that this one expected.
 // The caller holds r.deciding.
-func (r *reign) keepSettings() error {
+func (r *leaderState) keepSettings() error {
 	r.mu.Lock()
 	state := r.driver.State()
 	next := state.Active()

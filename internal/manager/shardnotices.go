@@ -12,8 +12,8 @@ type shardNotices struct {
 	leaders []string // of each shard, when it last answered
 }
 
-func (n *shardNotices) update(board *notice.Board, chart *kv.Topology) {
-	for i, in := range chart.Shards {
+func (n *shardNotices) update(board *notice.Board, topology *kv.Topology) {
+	for i, in := range topology.Shards {
 		if i == len(n.leaders) {
 			n.leaders = append(n.leaders, "")
 		}

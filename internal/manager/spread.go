@@ -17,10 +17,10 @@ const (
 	turnTime = 10 * time.Second
 )
 
-// A spread says where each machine fetches one version's binary. Every machine
+// binaryDistribution says where each machine fetches one version's binary. Every machine
 // that has it becomes a source, so the tree grows fivefold in each wave and is
 // made only of machines that work. A machine has no sources until its turn.
-type spread struct{ turns map[string]turn }
+type binaryDistribution struct{ turns map[string]turn }
 
 type turn struct {
 	began  time.Time
@@ -29,9 +29,9 @@ type turn struct {
 	sources []string
 }
 
-func (s *spread) sources(machine string) []string { return s.turns[machine].sources }
+func (s *binaryDistribution) sources(machine string) []string { return s.turns[machine].sources }
 
-func (s *spread) update(now time.Time, version control.Version, nodes []fleet.Node, managers []string) {
+func (s *binaryDistribution) update(now time.Time, version control.Version, nodes []fleet.Node, managers []string) {
 	var waiting, holders []string
 	busy, via := map[string]int{}, map[string]string{}
 	for _, n := range nodes {

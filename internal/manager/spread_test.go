@@ -19,7 +19,7 @@ func TestBinariesSpreadInWaves(t *testing.T) {
 		status := &control.Status{Machine: control.Machine{Name: name, Address: name}, Versions: []control.VersionStatus{{Version: 1}}}
 		nodes = append(nodes, fleet.Node{Status: status, Up: true})
 	}
-	var s spread
+	var s binaryDistribution
 	waves := 0
 	for now := time.Now(); len(has) < len(managers)+len(nodes); waves++ {
 		s.update(now, 1, nodes, managers)

@@ -15,7 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/planner"
 )
 
-func (r *reign) status(context.Context, struct{}) (admin.Status, error) {
+func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 	state, placers := r.running()
 	status := admin.Status{
 		Leader: r.Address, Serving: state.Serving.Version, Managers: r.replicas(), Stores: r.stores.shards.Load(),
@@ -47,7 +47,7 @@ func (r *reign) status(context.Context, struct{}) (admin.Status, error) {
 	snapshot := r.fleet.Snapshot()
 	notices := r.allNotices(snapshot)
 	status.Notices = notices[:min(len(notices), mostNotices)]
-	for _, n := range r.census.machines(snapshot) {
+	for _, n := range r.inventory.machines(snapshot) {
 		m := describeMachine(n, programs)
 		m.State = r.machineState(n, m, status.Controls.Drained)
 		status.Machines = append(status.Machines, m)
@@ -55,7 +55,7 @@ func (r *reign) status(context.Context, struct{}) (admin.Status, error) {
 	return status, nil
 }
 
-func (r *reign) replicas() []admin.Replica {
+func (r *leaderState) replicas() []admin.Replica {
 	group, _ := r.group.Status()
 	var replicas []admin.Replica
 	for _, member := range group.Members {
@@ -97,7 +97,7 @@ func describeMachine(n fleet.Node, programs map[control.Version]*control.Program
 	return m
 }
 
-func (r *reign) machineState(n fleet.Node, described admin.Machine, drained []string) string {
+func (r *leaderState) machineState(n fleet.Node, described admin.Machine, drained []string) string {
 	if !n.Up {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -116,7 +116,7 @@ func (r *reign) machineState(n fleet.Node, described admin.Machine, drained []st
 }
 
 // serving returns the placer of the version that serves.
-func (r *reign) serving() (*placer, error) {
+func (r *leaderState) serving() (*placer, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if p := r.placers[r.driver.State().Serving.Version]; p != nil {
@@ -125,7 +125,7 @@ func (r *reign) serving() (*placer, error) {
 	return nil, errors.New("no version serves yet")
 }
 
-func (r *reign) explain(_ context.Context, module string) (explanation planner.Explanation, err error) {
+func (r *leaderState) explain(_ context.Context, module string) (explanation planner.Explanation, err error) {
 	p, err := r.serving()
 	if err == nil {
 		p.ask(func(plan *planner.Planner) { explanation, err = plan.Explain(module) })
@@ -135,7 +135,7 @@ func (r *reign) explain(_ context.Context, module string) (explanation planner.E
 
 // tryPlacing plans a release as a rollout would, and throws the plan away. It
 // returns the number of machines used, or why the constraints cannot be met.
-func (r *reign) tryPlacing(ctx context.Context, release *control.Release) (int, error) {
+func (r *leaderState) tryPlacing(ctx context.Context, release *control.Release) (int, error) {
 	snapshot := r.awaitFleet(ctx)
 	if !slices.ContainsFunc(snapshot.Nodes, func(n fleet.Node) bool { return n.Up }) {
 		return 0, errors.New("no machine is up, so the modules have nowhere to start")
@@ -151,7 +151,7 @@ func (r *reign) tryPlacing(ctx context.Context, release *control.Release) (int, 
 }
 
 // awaitFleet gives machines a while to reconnect, since a new leader starts with none.
-func (r *reign) awaitFleet(ctx context.Context) fleet.Snapshot {
+func (r *leaderState) awaitFleet(ctx context.Context) fleet.Snapshot {
 	ctx, cancel := context.WithTimeout(ctx, awaitTime)
 	defer cancel()
 	for {

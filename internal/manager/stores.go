@@ -21,25 +21,25 @@ const storeRetry = 250 * time.Millisecond
 
 // stores keeps the shard map, and makes the shards match it and the version floor.
 type stores struct {
-	reign  *reign
-	client *kv.Client
-	shards atomic.Pointer[kv.Map]
-	// chart is what the shards last said, and looked rings with each new one.
-	chart  atomic.Pointer[kv.Topology]
-	looked sleep.Bell
+	leaderState *leaderState
+	client      *kv.Client
+	shards      atomic.Pointer[kv.Map]
+	// topology is what the shards last said, and discovered rings with each new one.
+	topology   atomic.Pointer[kv.Topology]
+	discovered sleep.Bell
 	// floor has been raised on every shard, and wantedFloor should be.
 	floor, wantedFloor atomic.Uint64
 	work               sleep.Bell
 	// editing is held from reading the map until its successor is logged. It is
-	// never taken with reign.deciding held.
+	// never taken with leaderState.deciding held.
 	editing lock
 	// moved is the latest time at which the map may have been a moving one. Editing guards it.
 	moved   time.Time
 	notices shardNotices // only watch uses it
 }
 
-func newStores(r *reign, shards *kv.Map) *stores {
-	s := &stores{reign: r, editing: newLock(), moved: time.Now()}
+func newStores(r *leaderState, shards *kv.Map) *stores {
+	s := &stores{leaderState: r, editing: newLock(), moved: time.Now()}
 	s.shards.Store(shards)
 	s.client = kv.NewClient(r.Dialer, rand.Uint64())
 	s.client.SetMap(shards)
@@ -58,19 +58,19 @@ func (s *stores) run() {
 	var jobs sync.WaitGroup
 	jobs.Go(func() { s.persist("raising the store's version floor", &s.work, s.raiseFloor) })
 	jobs.Go(func() { s.persist("checking the store's shards", &s.work, s.watch) })
-	jobs.Go(func() { s.persist("adding a shard", &s.looked, s.install) })
-	jobs.Go(func() { s.persist("reading the store's schemas", &s.looked, s.audit) })
+	jobs.Go(func() { s.persist("adding a shard", &s.discovered, s.install) })
+	jobs.Go(func() { s.persist("reading the store's schemas", &s.discovered, s.audit) })
 	jobs.Wait()
 }
 
 // persist runs job at each ring and every lookEvery, and sooner after a failure.
 func (s *stores) persist(what string, bell *sleep.Bell, job func(context.Context) error) {
-	for ctx := s.reign.ctx; ctx.Err() == nil; {
+	for ctx := s.leaderState.ctx; ctx.Err() == nil; {
 		work := bell.Next()
 		if err := job(ctx); err == nil {
 			sleep.AtMost(ctx, lookEvery, work)
 		} else if sleep.For(ctx, storeRetry) {
-			s.reign.Logger.Warn(what, "cause", err)
+			s.leaderState.Logger.Warn(what, "cause", err)
 		}
 	}
 }
@@ -86,30 +86,30 @@ func (s *stores) raiseFloor(ctx context.Context) error {
 		}
 	}
 	s.floor.Store(wanted)
-	s.reign.changed.Ring()
+	s.leaderState.changed.Ring()
 	return nil
 }
 
 // install sets up the shard that is being added, and waits a while for it to fill.
 // It leaves a damaged store alone, since it would take a lost shard for a new one.
 func (s *stores) install(ctx context.Context) error {
-	chart := s.latest()
-	if chart == nil || chart.Map == nil || !chart.Map.Moving || chart.Fault() != "" {
+	topology := s.latest()
+	if topology == nil || topology.Map == nil || !topology.Map.Moving || topology.Fault() != "" {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*kv.Patience)
 	defer cancel()
-	if err := s.client.Install(ctx, chart.Map); errors.Is(err, context.DeadlineExceeded) {
+	if err := s.client.Install(ctx, topology.Map); errors.Is(err, context.DeadlineExceeded) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	s.editing.Lock()
 	defer s.editing.Unlock()
-	if s.shards.Load() != chart.Map {
+	if s.shards.Load() != topology.Map {
 		return nil
 	}
-	return s.replace(chart.Map.Settled(), false)
+	return s.replace(topology.Map.Settled(), false)
 }
 
 // add starts to add a shard, unless the store has it already. Servers that hold
@@ -125,28 +125,28 @@ func (s *stores) add(ctx context.Context, servers []string) (*kv.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	chart, err := s.lookFrom(ctx, known)
+	topology, err := s.discoverFrom(ctx, known)
 	if err != nil {
 		return nil, err
 	}
-	has := chart.Map != nil && slices.ContainsFunc(chart.Map.Shards, func(shard []string) bool { return kv.SameServers(shard, servers) })
+	has := topology.Map != nil && slices.ContainsFunc(topology.Map.Shards, func(shard []string) bool { return kv.SameServers(shard, servers) })
 	switch {
-	case chart.Fault() != "":
-		return nil, errors.New(chart.Fault())
-	case has && chart.Map.Moving:
-		return chart.Map, nil
-	case chart.Silence() != "":
+	case topology.Fault() != "":
+		return nil, errors.New(topology.Fault())
+	case has && topology.Map.Moving:
+		return topology.Map, nil
+	case topology.Silence() != "":
 		// A silent shard may be the only one that knows of a later map.
-		return nil, outcome.Refused("every shard must answer, and %s", chart.Silence())
-	case slices.ContainsFunc(chart.Shards, func(in kv.Inspection) bool { return !in.Settings.Settled }) && !chart.Map.Moving:
+		return nil, outcome.Refused("every shard must answer, and %s", topology.Silence())
+	case slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool { return !in.Settings.Settled }) && !topology.Map.Moving:
 		if !has {
 			return nil, outcome.Refused("records are still moving between the shards")
 		}
-		return &kv.Map{Epoch: chart.Map.Epoch, Shards: chart.Map.Shards, Moving: true}, nil
+		return &kv.Map{Epoch: topology.Map.Epoch, Shards: topology.Map.Shards, Moving: true}, nil
 	case has:
-		return chart.Map, nil
+		return topology.Map, nil
 	}
-	next, err := chart.Map.Add(servers)
+	next, err := topology.Map.Add(servers)
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +154,7 @@ func (s *stores) add(ctx context.Context, servers []string) (*kv.Map, error) {
 	if err := s.client.Probe(ctx, servers); err != nil {
 		return nil, fmt.Errorf("the new shard's servers: %s", err.Error())
 	}
-	return next, s.replace(next, chart.Map == nil)
+	return next, s.replace(next, topology.Map == nil)
 }
 
 // startFrom returns the map from which to look for the store, given what some servers hold.
@@ -172,7 +172,7 @@ func (s *stores) startFrom(held kv.Inspection, servers []string) (*kv.Map, error
 	case known != nil && theirs.Generation() > generation && s.answers():
 		return nil, fmt.Errorf("%s holds a shard of a later store than the one in use; to change to it, first run `placewell shard forget`", servers[0])
 	case known != nil && theirs.Generation() == generation && index < len(known.Shards):
-		if chart := s.latest(); chart != nil && chart.Shards[index].Answered() {
+		if topology := s.latest(); topology != nil && topology.Shards[index].Answered() {
 			return known, nil
 		}
 		theirs = known
@@ -184,25 +184,25 @@ func (s *stores) startFrom(held kv.Inspection, servers []string) (*kv.Map, error
 
 // answers reports whether some shard of the map answered when it was last asked.
 func (s *stores) answers() bool {
-	chart := s.latest()
-	return chart != nil && slices.ContainsFunc(chart.Shards, kv.Inspection.Answered)
+	topology := s.latest()
+	return topology != nil && slices.ContainsFunc(topology.Shards, kv.Inspection.Answered)
 }
 
 // move changes one server's address, unless that has been done.
 func (s *stores) move(ctx context.Context, from, to string) (*kv.Map, error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
-	chart, err := s.lookFrom(ctx, s.shards.Load())
+	topology, err := s.discoverFrom(ctx, s.shards.Load())
 	if err != nil {
 		return nil, err
 	}
-	if chart.Map == nil {
+	if topology.Map == nil {
 		return nil, errors.New("the cluster has no store")
 	}
-	if servers := slices.Concat(chart.Map.Shards...); slices.Contains(servers, to) && !slices.Contains(servers, from) {
-		return chart.Map, nil
+	if servers := slices.Concat(topology.Map.Shards...); slices.Contains(servers, to) && !slices.Contains(servers, from) {
+		return topology.Map, nil
 	}
-	next, err := chart.Map.Replace(from, to)
+	next, err := topology.Map.Replace(from, to)
 	if err != nil {
 		return nil, err
 	}
@@ -214,7 +214,7 @@ func (s *stores) lastEpoch() (uint64, error) {
 	if m := s.shards.Load(); m != nil {
 		return m.Epoch, nil
 	}
-	return forgottenKey.Get(s.reign.group.State())
+	return forgottenKey.Get(s.leaderState.group.State())
 }
 
 // replace gives next its epoch and logs it. With fresh, it begins another store.
@@ -224,8 +224,8 @@ func (s *stores) replace(next *kv.Map, fresh bool) error {
 	if err != nil {
 		return err
 	}
-	next.Stamp(last, time.Since(s.reign.Credential.Founded()), fresh)
-	if err := s.reign.commit(storesKey.Set(next)); err != nil {
+	next.Stamp(last, time.Since(s.leaderState.Credential.Founded()), fresh)
+	if err := s.leaderState.commit(storesKey.Set(next)); err != nil {
 		return err
 	}
 	// The client learns first, so that no floor can miss a shard that nodes use.
@@ -234,6 +234,6 @@ func (s *stores) replace(next *kv.Map, fresh bool) error {
 		s.moved = time.Now()
 	}
 	s.work.Ring()
-	s.reign.changed.Ring()
+	s.leaderState.changed.Ring()
 	return nil
 }

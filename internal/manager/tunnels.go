@@ -31,7 +31,7 @@ func (m *manager) followed() string {
 
 // watchPaths hands over the lead if more machines come through one follower's tunnels than
 // directly. They serve either way, but such a leader is likely to be cut off from the store too.
-func (r *reign) watchPaths() {
+func (r *leaderState) watchPaths() {
 	for wellPlaced := time.Now(); sleep.For(r.ctx, time.Second); {
 		direct, tunnelled, busiest := countPaths(r.fleet.Snapshot())
 		if busiest <= direct {

@@ -21,55 +21,55 @@ const (
 	tellFor = 2 * time.Second
 )
 
-// look asks the shards now, and logs their map if it is later. The chart has no Map
+// discover asks the shards now, and logs their map if it is later. The topology has no Map
 // if the cluster has no store.
-func (s *stores) look(ctx context.Context) (*kv.Topology, error) {
+func (s *stores) discover(ctx context.Context) (*kv.Topology, error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
-	return s.lookFrom(ctx, s.shards.Load())
+	return s.discoverFrom(ctx, s.shards.Load())
 }
 
-// lookFrom is look from a given map. The caller holds s.editing.
-func (s *stores) lookFrom(ctx context.Context, known *kv.Map) (*kv.Topology, error) {
-	var chart kv.Topology
+// discoverFrom is discover from a given map. The caller holds s.editing.
+func (s *stores) discoverFrom(ctx context.Context, known *kv.Map) (*kv.Topology, error) {
+	var topology kv.Topology
 	if known != nil {
-		chart = kv.DiscoverTopology(known, func(servers []string) kv.Inspection { return s.client.Inspect(ctx, servers) })
+		topology = kv.DiscoverTopology(known, func(servers []string) kv.Inspection { return s.client.Inspect(ctx, servers) })
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if chart.Map != s.shards.Load() {
-		if err := s.replace(chart.Map, false); err != nil {
+	if topology.Map != s.shards.Load() {
+		if err := s.replace(topology.Map, false); err != nil {
 			return nil, err
 		}
-		s.reign.Logger.Info("took the shard map from the store", "shards", chart.Map.Shards)
+		s.leaderState.Logger.Info("took the shard map from the store", "shards", topology.Map.Shards)
 	}
-	s.chart.Store(&chart)
-	s.looked.Ring()
-	return &chart, nil
+	s.topology.Store(&topology)
+	s.discovered.Ring()
+	return &topology, nil
 }
 
-// latest returns the last chart, or nil if the map has changed since it was drawn.
+// latest returns the last topology, or nil if the map has changed since it was discovered.
 func (s *stores) latest() *kv.Topology {
-	if chart := s.chart.Load(); chart != nil && chart.Map == s.shards.Load() {
-		return chart
+	if topology := s.topology.Load(); topology != nil && topology.Map == s.shards.Load() {
+		return topology
 	}
 	return nil
 }
 
 // watch looks at the shards, and brings each up to the map and the version floor.
 func (s *stores) watch(ctx context.Context) error {
-	chart, err := s.look(ctx)
+	topology, err := s.discover(ctx)
 	if err != nil {
 		return err
 	}
-	s.notices.update(&s.reign.notices, chart)
-	state, floor := s.reign.state(), chart.Floor()
+	s.notices.update(&s.leaderState.notices, topology)
+	state, floor := s.leaderState.state(), topology.Floor()
 	if floor > state.Serving.Version {
 		// The store has seen versions that the log has not, and would fence all of its.
-		err := s.reign.commit(records.Restored.Set(&records.Restore{Above: floor}))
+		err := s.leaderState.commit(records.Restored.Set(&records.Restore{Above: floor}))
 		if err == nil {
-			s.reign.end(errors.New("the store has seen later versions than the managers"))
+			s.leaderState.end(errors.New("the store has seen later versions than the managers"))
 		}
 		return err
 	}
@@ -78,14 +78,14 @@ func (s *stores) watch(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, tellFor)
 	defer cancel()
-	for i, in := range chart.Shards {
+	for i, in := range topology.Shards {
 		if !in.Answered() || in.Held {
 			continue
 		}
 		want := kv.Settings{Index: i, Floor: floor}
 		// A moving map is given out by install, which keeps to an order.
-		if !chart.Map.Moving && chart.Map.Newer(in.Settings.Map.Epoch) {
-			want.Map = chart.Map
+		if !topology.Map.Moving && topology.Map.Newer(in.Settings.Map.Epoch) {
+			want.Map = topology.Map
 		}
 		if want.Map != nil || in.Settings.Floor < floor {
 			err = errors.Join(err, s.client.Configure(ctx, want))

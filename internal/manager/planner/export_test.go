@@ -42,7 +42,7 @@ func (p *Planner) Replace() {
 	best := search.Improve(model, search.Goal{Current: current, Effort: p.review.effort}, p.random)
 	if model.Score(best) < model.Score(current) {
 		p.adopt(move.Assign(&p.rules, movable(p.members), best), regroup, hurriedShare)
-		p.journey.staggered = false
+		p.migration.staggered = false
 	}
 }
 
@@ -77,7 +77,7 @@ func (d *dwell) accepts(o offer, _ int, seconds float64) bool {
 
 type plainRentOrBuy struct {
 	latest
-	rent rentOrBuy
+	rent skiRental
 }
 
 func (r *plainRentOrBuy) accepts(o offer, machines int, seconds float64) bool {
@@ -92,4 +92,4 @@ func (p *Planner) ScaleEffort(by float64) { p.review.effort = by }
 func (p *Planner) Seek() { p.seek(p.model(), p.wanted(), true, nil) }
 
 // Moving reports whether a move is under way.
-func (p *Planner) Moving() bool { return p.journey.cause != none }
+func (p *Planner) Moving() bool { return p.migration.cause != none }

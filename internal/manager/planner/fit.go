@@ -22,7 +22,7 @@ const (
 func (p *Planner) fit(model *layout.Model, wants []layout.Set, changePrice float64) layout.Layout {
 	l, kindOf := p.layoutOf(wants)
 	// The work is what the kinds would get on an idle fleet, where no call is spent on balance.
-	ratios, cpu := model.Busyness(model.Balance(l.Alike(), roughRounds), model.Shares(), nil)
+	ratios, cpu := model.Busyness(model.Balance(l.Alike(), roughIterations), model.Shares(), nil)
 	work, power := make([]float64, len(l)), make([]float64, len(l))
 	var fleet float64
 	fixed := p.fixed(l)

@@ -42,11 +42,11 @@ type machine struct {
 	seenAt              clock.Time
 	// usage is the cores in use, as of usageAt. It is calm if all of it was
 	// measured after the last disturbance.
-	usage   float64
-	calm    bool
-	usageAt clock.Time
-	lately  profile.Mean // of usage, since the last disturbance
-	pace
+	usage         float64
+	usageIsSteady bool
+	usageAt       clock.Time
+	lately        profile.Mean // of usage, since the last disturbance
+	machineSpeed
 	// requests is those a second that its gateway has lately received, by route.
 	requests []profile.Mean
 	// processes is what it last reported.

@@ -42,7 +42,7 @@ func (p *Planner) planGrowth() {
 		if 2*seen >= g.planned[module] || g.neededAt[module] == 0 {
 			g.neededAt[module] = p.now
 		}
-		busy := !p.live || p.problem != nil || p.journey.cause != none || p.controls.Frozen || p.controls.Rollout || len(p.members) == 0
+		busy := !p.live || p.problem != nil || p.migration.cause != none || p.controls.Frozen || p.controls.Rollout || len(p.members) == 0
 		grown := seen > g.planned[module]+max(leastGrowth, p.rules.Modules[module].Memory/10)
 		if busy || p.now < g.dueAt[module] || !grown && p.now.Sub(g.neededAt[module]) < growthLasts {
 			continue

@@ -183,7 +183,7 @@ func bestDisjoint(model *layout.Model, searches int, effort float64) layout.Layo
 
 // remoteCalls returns a layout's mean remote calls and hops for a request.
 func remoteCalls(model *layout.Model, l layout.Layout) (calls, hops float64) {
-	flows := model.Balance(l, layout.FineRounds)
+	flows := model.Balance(l, layout.FineIterations)
 	for r, share := range model.Shares() {
 		calls, hops = calls+share*flows.Remote[r], hops+share*flows.Hops[r]
 	}

@@ -22,8 +22,8 @@ type offer struct {
 	gain, price float64
 	// overload is the part of requests that fail for lack of CPU meanwhile.
 	overload float64
-	// strained is set if some machine has lately had no CPU to spare for a start.
-	strained bool
+	// cpuSaturated is set if some machine has lately had no CPU to spare for a start.
+	cpuSaturated bool
 }
 
 // paysWithin reports whether a gain that is more than noise earns the price on that
@@ -81,8 +81,8 @@ const (
 	hurriedShare = 0.5
 	// overloadCost is the part of the fleet's time that counts as lost for each unit
 	// by which the busiest machine is overloaded.
-	overloadCost = 4
-	roughRounds  = 16
+	overloadCost    = 4
+	roughIterations = 16
 )
 
 // quote works out how the members would get to target, and at what price.
@@ -97,7 +97,7 @@ func (p *Planner) quote(model *layout.Model, current, target layout.Layout, chan
 	trip := p.rehearse(model, current, o.wants, o.share)
 	if trip.overloads && p.informed {
 		// A slower move also puts off the gain.
-		total := func(r rehearsal) float64 { return r.price + gain*r.seconds*float64(len(members)) }
+		total := func(r moveEstimate) float64 { return r.price + gain*r.seconds*float64(len(members)) }
 		if gentle := p.rehearse(model, current, o.wants, gentleShare); total(gentle) < total(trip) {
 			trip, o.share = gentle, gentleShare
 		}
@@ -114,8 +114,8 @@ func (p *Planner) quote(model *layout.Model, current, target layout.Layout, chan
 	return o, slices.Equal(trip.ends, o.wants)
 }
 
-// rehearsal is how a move would go.
-type rehearsal struct {
+// moveEstimate is how a move would go.
+type moveEstimate struct {
 	ends    []layout.Set
 	seconds float64
 	// price is the machine-seconds that the layouts on its way would lose, to extra
@@ -124,7 +124,7 @@ type rehearsal struct {
 	overloads bool
 }
 
-func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []layout.Set, share float64) (r rehearsal) {
+func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []layout.Set, share float64) (r moveEstimate) {
 	const roundSeconds, safe = 2, 0.9
 	var use float64
 	if total, ok := p.usageOf(everyMachine); ok {
@@ -136,9 +136,9 @@ func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []l
 		ratios, needed := model.Busyness(flows, model.Shares(), nil)
 		return use * needed / cpu * slices.Max(ratios)
 	}
-	bar := max(safe, peak(model.Balance(current, roughRounds)))
+	bar := max(safe, peak(model.Balance(current, roughIterations)))
 	var between layout.Layout
-	pace := move.Pace{Live: true, Share: share, Staggered: p.atEase(), Before: p.rules.Replicas(current)}
+	pace := move.Pace{Live: true, Share: share, Staggered: p.canStagger(), Before: p.rules.Replicas(current)}
 	r.ends = move.Rehearse(&p.rules, movable(p.members), wants, pace, func(machines []*move.Machine) {
 		between = between[:0]
 		for i, m := range machines {
@@ -147,7 +147,7 @@ func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []l
 		loss := max(0, model.Cost(between)-cost) / cpu
 		// Weights are worked out only if the cheapest routing would not do.
 		if model.Spread(); peak(&model.Flows) > bar {
-			if over := peak(model.Balance(between, roughRounds)) - bar; over > 0 {
+			if over := peak(model.Balance(between, roughIterations)) - bar; over > 0 {
 				loss, r.overloads = loss+overloadCost*min(over, 1), true
 			}
 		}

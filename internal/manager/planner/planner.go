@@ -91,7 +91,7 @@ type Planner struct {
 	disturbedAt clock.Time
 	// saturatedAt is when a machine last reported that requests took all its CPU.
 	saturatedAt clock.Time
-	journey     journey
+	migration   migration
 	review      review
 	routing     routing
 	readiness   readiness
@@ -110,7 +110,7 @@ func New(release *control.Release, from *State) *Planner {
 		version: release.Version, program: &release.Program,
 		random:    rand.New(rand.NewPCG(release.Version, 0)),
 		fleet:     fleet{byName: map[string]*machine{}},
-		review:    review{strategy: &rentOrBuy{}, effort: 1},
+		review:    review{strategy: &skiRental{}, effort: 1},
 		readiness: readiness{reason: "no machine is available"},
 		plan:      control.Plan{Routes: &control.Routes{}},
 	}
@@ -175,7 +175,7 @@ func (p *Planner) Step(now clock.Time, machines []Machine, controls Controls) (c
 	p.planGrowth()
 	p.reviewPeriodically()
 	p.advance()
-	if p.controls.Frozen || p.controls.Rollout || p.journey.cause != none || !p.live {
+	if p.controls.Frozen || p.controls.Rollout || p.migration.cause != none || !p.live {
 		p.disturbedAt = now
 	}
 	p.judgeReadiness()

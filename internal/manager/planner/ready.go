@@ -65,7 +65,7 @@ func (p *Planner) lack() (reason string, complete bool) {
 	wanted := p.rules.Replicas(p.wanted())
 	for module, serving := range p.servingReplicas() {
 		need := max(1, int(enoughShare*float64(wanted[module])))
-		if p.journey.cause == regroup {
+		if p.migration.cause == regroup {
 			need = 1 // the move itself sees to capacity
 		}
 		if serving < need {

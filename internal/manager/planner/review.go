@@ -97,22 +97,22 @@ func (p *Planner) reviewPeriodically() {
 	// the layout is failing: it may be the reason for their silence.
 	const tolerableAbsence = 0.02
 	waiting := float64(p.expected) > tolerableAbsence*float64(len(p.members)) && p.informed && p.overload() == 0
-	if why := p.occasion(); why != "" && p.live && p.problem == nil && p.journey.cause == none && len(p.members) > 1 && !waiting {
+	if why := p.replanReason(); why != "" && p.live && p.problem == nil && p.migration.cause == none && len(p.members) > 1 && !waiting {
 		p.consider(why, min(elapsed, 2*profile.Period).Seconds())
 	}
 }
 
-// An occasion is why a better layout is looked for.
-type occasion string
+// replanReason is why a better layout is looked for.
+type replanReason string
 
 const (
-	firstTraffic occasion = "first traffic"
-	secondLook   occasion = "costs measured again"
-	lasting      occasion = "the saving has lasted"
+	firstTraffic replanReason = "first traffic"
+	secondLook   replanReason = "costs measured again"
+	lasting      replanReason = "the saving has lasted"
 )
 
-// occasion returns why to look for a better layout now, or "" if there is no reason.
-func (p *Planner) occasion() occasion {
+// replanReason returns why to look for a better layout now, or "" if there is no reason.
+func (p *Planner) replanReason() replanReason {
 	switch {
 	case p.controls.Frozen:
 		return ""
@@ -123,13 +123,13 @@ func (p *Planner) occasion() occasion {
 		return ""
 	case !p.review.provisional:
 		return lasting
-	case p.now.Sub(p.journey.endedAt) >= settleTime, p.overload() > 0 && p.calm():
+	case p.now.Sub(p.migration.endedAt) >= settleTime, p.overload() > 0 && p.usageIsSteady():
 		return secondLook
 	}
 	return ""
 }
 
-func (p *Planner) consider(why occasion, seconds float64) {
+func (p *Planner) consider(why replanReason, seconds float64) {
 	r, o := &p.review, &p.review.offer
 	model, current := p.model(), p.wanted()
 	score := model.Score(current) / model.RequestCPU()
@@ -150,7 +150,7 @@ func (p *Planner) consider(why occasion, seconds float64) {
 		r.chosenFor = model.Shares()
 	}
 	o.gain, o.overload = p.gain(model, current, why), 0
-	o.strained = p.saturatedAt != 0 && p.now.Sub(p.saturatedAt) < usageLasts
+	o.cpuSaturated = p.saturatedAt != 0 && p.now.Sub(p.saturatedAt) < usageLasts
 	var accept bool
 	switch why {
 	case firstTraffic:
@@ -183,7 +183,7 @@ func (p *Planner) consider(why occasion, seconds float64) {
 
 // gain returns the part of a request's CPU that the offer would save, or 0 if that
 // cannot be told from an error in the costs.
-func (p *Planner) gain(model *layout.Model, current layout.Layout, why occasion) float64 {
+func (p *Planner) gain(model *layout.Model, current layout.Layout, why replanReason) float64 {
 	saving := func(allowance float64) float64 {
 		model.Allowance = allowance
 		after := model.Score(p.review.offer.reached)

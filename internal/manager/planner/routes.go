@@ -127,7 +127,7 @@ func (p *Planner) weigh(earlier *routing) *control.Routes {
 		use = max(total.Used, total.Lately) / total.Available
 		model.Use(use)
 	}
-	r.flows = model.Rebalance(r.serving, earlier.flowsFor(r), layout.FineRounds)
+	r.flows = model.Rebalance(r.serving, earlier.flowsFor(r), layout.FineIterations)
 
 	routes := &control.Routes{Delays: delays(r.flows, use)}
 	for i, node := range r.traffic.Nodes {

@@ -19,9 +19,9 @@ const (
 	mostError = 1.25
 )
 
-// pace is how fast a machine is: the work that it does in a second of CPU, where the
+// machineSpeed is how fast a machine is: the work that it does in a second of CPU, where the
 // mean is 1. Machines of one shape are kept equally busy, so their CPU alone says nothing.
-type pace struct {
+type machineSpeed struct {
 	// speed is as it was last measured, and expected as it was when the layout was chosen.
 	// A kind that uses more CPU than expected may have slow machines or dear modules. The
 	// modules are blamed, and speed takes up at once whatever they do not explain.
@@ -35,7 +35,7 @@ type pace struct {
 // noteWork takes in the work of the report whose usage has just been noted.
 func (m *machine) noteWork(work float64, ran bool, seconds float64) {
 	// A process reports up to a period later than its node, so its first report is only a part.
-	if !m.calm {
+	if !m.usageIsSteady {
 		m.work, m.spent = profile.Mean{}, profile.Mean{}
 	} else if m.ran {
 		m.work.Add(work/seconds, seconds)

@@ -16,12 +16,12 @@ const usageLasts = 15 * time.Second
 
 func (p *Planner) noteUsage(now clock.Time, m *machine, report control.Report) {
 	calm := now.Add(-report.Elapsed) > p.disturbedAt
-	if !calm || !m.calm {
+	if !calm || !m.usageIsSteady {
 		m.lately = profile.Mean{}
 	}
-	m.usage, m.usageAt, m.calm = report.CPU.Seconds()/report.Elapsed.Seconds(), now, calm
+	m.usage, m.usageAt, m.usageIsSteady = report.CPU.Seconds()/report.Elapsed.Seconds(), now, calm
 	m.lately.Add(m.usage, report.Elapsed.Seconds())
-	if m.calm && p.saturated(m) {
+	if m.usageIsSteady && p.saturated(m) {
 		p.saturatedAt = now
 	}
 }
@@ -86,12 +86,12 @@ func (p *Planner) reporting(m *machine) bool { return m.usage > 0 && p.now.Sub(m
 
 func everyMachine(*machine) bool { return true }
 
-// calm reports whether the CPU that machines report went to this layout's requests.
-func (p *Planner) calm() bool {
+// usageIsSteady reports whether the CPU that machines report went to this layout's requests.
+func (p *Planner) usageIsSteady() bool {
 	const most = 0.9
 	calm := 0
 	for _, m := range p.present {
-		if m.calm && m.usageAt > p.disturbedAt || p.now.Sub(m.usageAt) >= usageLasts {
+		if m.usageIsSteady && m.usageAt > p.disturbedAt || p.now.Sub(m.usageAt) >= usageLasts {
 			calm++
 		}
 	}
@@ -102,7 +102,7 @@ func (p *Planner) calm() bool {
 func (p *Planner) calibrate() {
 	r := &p.routing
 	total, ok := p.usageOf(everyMachine)
-	if !ok || r.flows == nil || !p.calm() {
+	if !ok || r.flows == nil || !p.usageIsSteady() {
 		p.profile.Disturb()
 		return
 	}
@@ -135,9 +135,9 @@ func (p *Planner) overload() float64 {
 	return p.profile.Failing()
 }
 
-// strained returns the modules that mostly serve from saturated machines. If that
+// saturatedModules returns the modules that mostly serve from saturated machines. If that
 // is true of most modules, none can be favoured, and it returns none.
-func (p *Planner) strained() (modules layout.Set) {
+func (p *Planner) saturatedModules() (modules layout.Set) {
 	balance := make([]int, len(p.rules.Modules))
 	for _, m := range p.present {
 		vote := -1
@@ -159,17 +159,17 @@ func (p *Planner) strained() (modules layout.Set) {
 	return modules
 }
 
-// atEase reports whether the layout is carrying its traffic, so that a move can take
+// canStagger reports whether the layout is carrying its traffic, so that a move can take
 // its time. Otherwise the layout is itself the trouble, and the quickest way out is
 // the safest.
-func (p *Planner) atEase() bool { return p.informed && p.overload() == 0 }
+func (p *Planner) canStagger() bool { return p.informed && p.overload() == 0 }
 
 // affordableShare returns the part of the machines that may change at once: a third
 // of an idle fleet's, falling to a tenth of one that is half busy.
 func (p *Planner) affordableShare() float64 {
 	const least = 0.1
 	total, ok := p.usageOf(everyMachine)
-	if !ok || !p.atEase() {
+	if !ok || !p.canStagger() {
 		return hurriedShare
 	}
 	return min(max(least+0.8*(0.5-total.Used/total.Available), least), briskShare)

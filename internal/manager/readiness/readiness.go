@@ -49,7 +49,7 @@ type Judge struct {
 	// checked says, for each module, that a replica has passed its checks.
 	checked                     []bool
 	checkers                    []string
-	failing, misfit, straggling spell
+	failing, misfit, straggling holdTimer
 }
 
 // NewJudge returns a judge that has seen nothing.
@@ -57,13 +57,13 @@ func NewJudge(release *control.Release) *Judge {
 	return &Judge{release: release, checked: make([]bool, len(release.Program.Modules))}
 }
 
-// A spell measures how long a condition has held without a break.
-type spell struct {
+// holdTimer measures how long a condition has held without a break.
+type holdTimer struct {
 	on    bool
 	since clock.Time
 }
 
-func (s *spell) lasted(now clock.Time, holds bool, d time.Duration) bool {
+func (s *holdTimer) lasted(now clock.Time, holds bool, d time.Duration) bool {
 	if holds && !s.on {
 		s.since = now
 	}

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// FineRounds of Balance give weights that are good to about 1%.
-	FineRounds = 120
+	// FineIterations of Balance give weights that are good to about 1%.
+	FineIterations = 120
 	// A kind's CPU has the price evenPrice for each unit of busyness, which settles ties, and
 	// busyPrice more for each unit above shedAbove, which keeps room for a burst.
 	evenPrice, busyPrice, shedAbove = 0.02, 10, 1.1
@@ -33,26 +33,26 @@ func (m *Model) price(ratio, use float64) float64 {
 }
 
 // Balance returns the routing for l that costs least, counting both its calls and the
-// price of busy kinds. It is the block Frank-Wolfe method: each round routes everything
+// price of busy kinds. It is the block Frank-Wolfe method: each iteration routes everything
 // by the present prices, and each route goes that way for as far as it gains.
-func (m *Model) Balance(l Layout, rounds int) *Flows {
+func (m *Model) Balance(l Layout, iterations int) *Flows {
 	m.Cost(l)
 	m.Spread()
-	return m.balance(m.use, rounds)
+	return m.balance(m.use, iterations)
 }
 
 // Rebalance is Balance from earlier flows for the same nodes and kinds, which may be nil. Many
 // routings are about as good. It stays near that one, and keeps its choices unless a change
 // would be felt, so that noise neither swings the traffic nor sends new routes to the fleet.
-func (m *Model) Rebalance(l Layout, earlier *Flows, rounds int) *Flows {
+func (m *Model) Rebalance(l Layout, earlier *Flows, iterations int) *Flows {
 	const feltBusyness, feltCost = 0.05, 0.01
 	if earlier == nil {
-		return m.Balance(l, rounds)
+		return m.Balance(l, iterations)
 	}
 	m.Cost(l)
 	m.spread(earlier)
 	kept := m.Flows.clone()
-	better := m.balance(m.use, rounds)
+	better := m.balance(m.use, iterations)
 	before, cpu := m.Busyness(kept, m.share, nil)
 	after, _ := m.Busyness(better, m.share, nil)
 	if floats.Sum(kept.Cost)-floats.Sum(better.Cost) < feltCost*cpu && slices.Max(before)-slices.Max(after) < feltBusyness/2 &&
@@ -63,13 +63,13 @@ func (m *Model) Rebalance(l Layout, earlier *Flows, rounds int) *Flows {
 }
 
 // balance goes on from the routing that Flows holds.
-func (m *Model) balance(use float64, rounds int) *Flows {
+func (m *Model) balance(use float64, iterations int) *Flows {
 	mean := m.Flows.clone()
 	// Busyness stays relative to that routing, so that waste cannot flatter it.
 	ratios, cpu := m.Busyness(mean, m.share, nil)
 	kinds, power := len(m.layout), floats.Sum(m.cores)
 	prices, change, steps := make([]float64, kinds), make([]float64, kinds), make([]float64, len(m.share))
-	for round := 0; round < rounds && cpu > 0; round++ {
+	for iteration := 0; iteration < iterations && cpu > 0; iteration++ {
 		for k, ratio := range ratios {
 			prices[k] = m.price(ratio, use)
 		}

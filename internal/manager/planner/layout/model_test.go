@@ -64,7 +64,7 @@ func TestBalanceSpendsCallsToRelieveABusyKind(t *testing.T) {
 	l := Layout{{Count: 2, Modules: SetOf(0, 1, 2)}, {Count: 1, Modules: SetOf(0, 1)}, {Count: 1, Modules: SetOf(2)}}
 	model.Estimate(l)
 	cheapest, _ := model.Busyness(&model.Flows, model.Shares(), nil)
-	flows := model.Balance(l, FineRounds)
+	flows := model.Balance(l, FineIterations)
 	balanced, _ := model.Busyness(flows, model.Shares(), nil)
 	// Three of the four machines can do the work, at 1.33 times the mean.
 	if slices.Max(cheapest) < 1.8 || slices.Max(balanced) > 1.14+model.Rules.Slack()+0.02 || flows.Remote[0] == 0 {
@@ -75,9 +75,9 @@ func TestBalanceSpendsCallsToRelieveABusyKind(t *testing.T) {
 func TestBalanceDoesNotSwampASmallKind(t *testing.T) {
 	model := NewModel(chain(1000))
 	l := Layout{{Count: 800, Modules: SetOf(0, 1, 2)}, {Count: 199, Modules: SetOf(0)}, {Count: 1, Modules: SetOf(1, 2)}}
-	for rounds := FineRounds - 10; rounds <= FineRounds; rounds++ {
-		if ratios, _ := model.Busyness(model.Balance(l, rounds), model.Shares(), nil); slices.Max(ratios) > 1.3 {
-			t.Errorf("after %d rounds the busyness is %.2f", rounds, ratios)
+	for iterations := FineIterations - 10; iterations <= FineIterations; iterations++ {
+		if ratios, _ := model.Busyness(model.Balance(l, iterations), model.Shares(), nil); slices.Max(ratios) > 1.3 {
+			t.Errorf("after %d rounds the busyness is %.2f", iterations, ratios)
 		}
 	}
 }
@@ -86,9 +86,9 @@ func TestBalanceSpendsMoreCallsOnAFullFleet(t *testing.T) {
 	rules, traffic := chain(100)
 	model := NewModel(rules, traffic)
 	l := Layout{{Count: 90, Modules: SetOf(0, 1, 2)}, {Count: 10, Modules: SetOf(0, 1, 2), Speed: 1.8}}
-	idle := model.Balance(l, FineRounds)
+	idle := model.Balance(l, FineIterations)
 	model.Use(0.85)
-	full := model.Balance(l, FineRounds)
+	full := model.Balance(l, FineIterations)
 	if ratios, _ := model.Busyness(full, model.Shares(), nil); idle.Hops[0] > 0 || full.Hops[0] == 0 || ratios[0] > 1.02 {
 		t.Errorf("%.2f hops when idle, and %.2f when full, for a busyness of %.2f", idle.Hops[0], full.Hops[0], ratios)
 	}

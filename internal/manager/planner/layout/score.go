@@ -135,21 +135,21 @@ func (m *Model) Estimate(l Layout) float64 {
 
 // Score returns all that l costs. Lower is better.
 func (m *Model) Score(l Layout) float64 {
-	const rounds = 40
+	const iterations = 40
 	score := m.Cost(l) + m.Overhead()
 	m.Spread()
-	return score + m.Strain(rounds)
+	return score + m.Strain(iterations)
 }
 
 // Strain returns what the layout costs beyond its cheapest routing when the fleet is full, after
 // Spread: the calls that even its kinds out, and the CPU that the busiest still leaves unused.
 // It includes the Imbalance that no routing cures, and leaves the balanced routing in Flows.
-func (m *Model) Strain(rounds int) float64 {
+func (m *Model) Strain(iterations int) float64 {
 	if len(m.nodes) == 0 {
 		return 0
 	}
 	cheapest := floats.Sum(m.Flows.Cost)
-	m.Flows = *m.balance(full, rounds)
+	m.Flows = *m.balance(full, iterations)
 	calls := floats.Sum(m.Flows.Cost) - cheapest
 	return calls + m.overMixes(func(ratios []float64) float64 {
 		excess := m.excess(ratios)

@@ -39,9 +39,9 @@ type Pace struct {
 	Cordon bool
 	// Before is each module's replicas when the move began.
 	Before []int
-	// Strained holds the modules that are short of capacity. They give up none that
+	// Saturated holds the modules that are short of capacity. They give up none that
 	// they will need, and machines that add to it go first.
-	Strained layout.Set
+	Saturated layout.Set
 	// Elsewhere counts, by module, replicas that may run on machines out of reach.
 	Elsewhere []int
 }
@@ -216,7 +216,7 @@ func (v *mover) floor(module int) int {
 	if v.Before != nil {
 		usual = min(usual, v.Before[module])
 	}
-	if v.Strained.Has(module) {
+	if v.Saturated.Has(module) {
 		return max(1, usual)
 	}
 	return max(1, int(math.Round(float64(usual)*(1-v.Share))))
@@ -232,8 +232,8 @@ func (v *mover) withdrawAll(floor func(module int) int) {
 		}
 	}
 	order := v.machines
-	if !v.Strained.Empty() {
-		relief := func(m *Machine) int { return m.Want.Minus(m.Held).And(v.Strained).Len() }
+	if !v.Saturated.Empty() {
+		relief := func(m *Machine) int { return m.Want.Minus(m.Held).And(v.Saturated).Len() }
 		order = slices.SortedStableFunc(slices.Values(order), func(a, b *Machine) int { return relief(b) - relief(a) })
 	}
 	for _, m := range order {

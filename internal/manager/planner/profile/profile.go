@@ -104,12 +104,12 @@ func (p *Profile) sample(route, method int) *cpuSample {
 	return nil
 }
 
-// add takes in more runs, and lets old ones fade once there are plenty.
+// add takes in more runs, and lets old ones fade beyond maxRuns.
 func (s *cpuSample) add(runs, micros, operations float64) {
-	const plenty = 2000
+	const maxRuns = 2000
 	*s = cpuSample{s.Runs + runs, s.Micros + micros, s.Operations + operations}
-	if s.Runs > plenty {
-		*s = cpuSample{plenty, s.mean() * plenty, s.operations() * plenty}
+	if s.Runs > maxRuns {
+		*s = cpuSample{maxRuns, s.mean() * maxRuns, s.operations() * maxRuns}
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/lease"
 )
 
-// follower passes countdowns on. Each of its rounds answers the requests that came before it began.
+// follower passes countdowns on. Each of its batches answers the requests that came before it began.
 type follower struct {
 	*host
 	waiting map[control.Version][]func(lease.Countdown)

@@ -31,7 +31,7 @@ type managers struct {
 	stuck bool
 }
 
-// leader is one reign. It goes on after it is deposed, for as long as its host lives.
+// leader is one term's leader. It goes on after it is deposed, for as long as its host lives.
 type leader struct {
 	*host
 	term    int

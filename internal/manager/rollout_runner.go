@@ -14,30 +14,30 @@ import (
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
-// How often the conductor looks at the clock, during a rollout and between them.
+// How often the rolloutRunner looks at the clock, during a rollout and between them.
 const (
-	conductEvery = 100 * time.Millisecond
-	tidyEvery    = time.Second
+	rolloutPollEvery = 100 * time.Millisecond
+	idlePollEvery    = time.Second
 )
 
-// chores is the work that only some machines are given for the newest version.
-type chores struct {
+// assignments holds the work that only some machines are given for the newest version.
+type assignments struct {
 	version control.Version
 	// checkers run the program's checks, and sweeper rewrites old records.
 	checkers []string
 	sweeper  string
 }
 
-// The conductor gathers facts for the rollout.Driver, and does what it asks.
-type conductor struct {
-	*reign
+// The rolloutRunner gathers facts for the rollout.Driver, and does what it asks.
+type rolloutRunner struct {
+	*leaderState
 	// judge, maxHold and assigned are all about assigned.version.
 	judge    *readiness.Judge
 	maxHold  time.Duration
-	assigned chores
+	assigned assignments
 }
 
-func (c *conductor) pass() time.Duration {
+func (c *rolloutRunner) pass() time.Duration {
 	facts := c.observe()
 	c.deciding.Lock()
 	defer c.deciding.Unlock()
@@ -70,21 +70,21 @@ func (c *conductor) pass() time.Duration {
 	c.publish(waiting)
 	switch {
 	case action.Wake != 0:
-		return min(action.Wake.Sub(clock.Now()), conductEvery)
+		return min(action.Wake.Sub(clock.Now()), rolloutPollEvery)
 	case waiting != "":
-		return conductEvery
+		return rolloutPollEvery
 	}
-	return tidyEvery
+	return idlePollEvery
 }
 
-func (c *conductor) refused() {
+func (c *rolloutRunner) refused() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.driver.Refused()
 }
 
 // observe gathers the facts about the newest version.
-func (c *conductor) observe() rollout.Facts {
+func (c *rolloutRunner) observe() rollout.Facts {
 	facts := rollout.Facts{StoreFloor: c.stores.floor.Load()}
 	state, placers := c.running()
 	facts.Judging = c.judging.progress(state.Active())
@@ -93,7 +93,7 @@ func (c *conductor) observe() rollout.Facts {
 	}
 	newest := placers[len(placers)-1]
 	if facts.Version = newest.release.Version; facts.Version != c.assigned.version {
-		c.judge, c.maxHold, c.assigned = readiness.NewJudge(newest.release), 0, chores{version: facts.Version}
+		c.judge, c.maxHold, c.assigned = readiness.NewJudge(newest.release), 0, assignments{version: facts.Version}
 	}
 	sweeps := state.Data.Sweeps(facts.Version)
 	if state.Active().Phase == 0 && state.Blue.Version == 0 && len(sweeps) == 0 {
@@ -128,7 +128,7 @@ func (c *conductor) observe() rollout.Facts {
 }
 
 // sweep keeps one working machine as the sweeper, and returns what it has swept.
-func (c *conductor) sweep(snapshot fleet.Snapshot) (swept []string) {
+func (c *rolloutRunner) sweep(snapshot fleet.Snapshot) (swept []string) {
 	var chosen fleet.Node
 	for _, n := range snapshot.Nodes {
 		processes := n.Find(c.assigned.version).Processes
@@ -147,17 +147,17 @@ func (c *conductor) sweep(snapshot fleet.Snapshot) (swept []string) {
 	return swept
 }
 
-func (c *conductor) publish(waiting string) {
+func (c *rolloutRunner) publish(waiting string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	recall := cmp.Or(c.driver.Leases.Recalling(), c.recall)
-	if waiting != c.waiting || recall != c.recall || c.assigned.sweeper != c.chores.sweeper || !slices.Equal(c.assigned.checkers, c.chores.checkers) {
+	if waiting != c.waiting || recall != c.recall || c.assigned.sweeper != c.assignments.sweeper || !slices.Equal(c.assigned.checkers, c.assignments.checkers) {
 		c.changed.Ring()
 	}
-	c.waiting, c.chores, c.recall = waiting, c.assigned, recall
+	c.waiting, c.assignments, c.recall = waiting, c.assigned, recall
 }
 
-func (c *conductor) nameBlockers(holders []control.Incarnation) string {
+func (c *rolloutRunner) nameBlockers(holders []control.Incarnation) string {
 	const most = 3
 	if len(holders) > most {
 		return fmt.Sprintf(" (%d machines)", len(holders))

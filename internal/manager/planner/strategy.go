@@ -14,10 +14,10 @@ type strategy interface {
 	accepts(o offer, machines int, seconds float64) bool
 }
 
-// rentOrBuy moves once the loss paid for staying has reached the price of moving.
+// skiRental is the classic rent-or-buy rule: it moves once the loss paid for staying has reached the price of moving.
 // Each recent move raises the price, since traffic that has just changed is likely
 // to change again.
-type rentOrBuy struct{ loss, recentMoves float64 }
+type skiRental struct{ loss, recentMoves float64 }
 
 const (
 	// idleWhileChanging is the part of its work that a changing machine does not do.
@@ -29,11 +29,11 @@ const (
 	lossSeconds, moveMemorySeconds = 120, 300
 )
 
-func (*rentOrBuy) traffic(p *profile.Profile) *layout.Traffic { return p.Traffic() }
+func (*skiRental) traffic(p *profile.Profile) *layout.Traffic { return p.Traffic() }
 
-func (r *rentOrBuy) accepts(o offer, machines int, seconds float64) bool {
+func (r *skiRental) accepts(o offer, machines int, seconds float64) bool {
 	r.recentMoves *= math.Exp(-seconds / moveMemorySeconds)
-	if o.gain < minGain && (o.strained || !o.paysWithin(quickPayback, machines)) {
+	if o.gain < minGain && (o.cpuSaturated || !o.paysWithin(quickPayback, machines)) {
 		r.loss /= 2
 		return false
 	}

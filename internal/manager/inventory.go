@@ -35,34 +35,34 @@ func listingNumber(name string) uint64 {
 	return hash.Sum64()
 }
 
-// The census logs every machine, so that a dead one stays listed under every leader
+// The machineInventory logs every machine, so that a dead one stays listed under every leader
 // until an operator removes it. Only the status reads it: no rollout or plan can wait for a listing.
-type census struct {
-	reign *reign
+type machineInventory struct {
+	leaderState *leaderState
 	// writing is held from reading listings until their successor has been logged.
 	writing  lock
 	listings atomic.Pointer[map[uint64]listing]
 }
 
-func newCensus(r *reign, listings map[uint64]listing) *census {
-	c := &census{reign: r, writing: newLock()}
+func newCensus(r *leaderState, listings map[uint64]listing) *machineInventory {
+	c := &machineInventory{leaderState: r, writing: newLock()}
 	c.listings.Store(&listings)
 	return c
 }
 
-func (c *census) run() {
-	for sleep.For(c.reign.ctx, time.Second) {
-		if err := c.update(nil); err != nil && c.reign.ctx.Err() == nil {
-			c.reign.Logger.Warn("cannot log the list of machines", "cause", err)
+func (c *machineInventory) run() {
+	for sleep.For(c.leaderState.ctx, time.Second) {
+		if err := c.update(nil); err != nil && c.leaderState.ctx.Err() == nil {
+			c.leaderState.Logger.Warn("cannot log the list of machines", "cause", err)
 		}
 	}
 }
 
 // update matches the log to the fleet, and marks the named machines as having left.
-func (c *census) update(removed []string) error {
+func (c *machineInventory) update(removed []string) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
-	r, before := c.reign, *c.listings.Load()
+	r, before := c.leaderState, *c.listings.Load()
 	after, up := maps.Clone(before), map[uint64]bool{}
 	for _, n := range r.fleet.Snapshot().Nodes {
 		m, number := n.Machine, listingNumber(n.Machine.Name)
@@ -105,8 +105,8 @@ func (c *census) update(removed []string) error {
 
 // retire marks the machines that have left, and deletes and names those that no leader will expect
 // again. Until the roster has let one go, a new leader would list it, and needs to know that it left.
-func (c *census) retire(listings map[uint64]listing, up map[uint64]bool, removed []string) (gone []string) {
-	r, now := c.reign, clock.Now()
+func (c *machineInventory) retire(listings map[uint64]listing, up map[uint64]bool, removed []string) (gone []string) {
+	r, now := c.leaderState, clock.Now()
 	drained := r.controls.Load().Drained
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -127,7 +127,7 @@ func (c *census) retire(listings map[uint64]listing, up map[uint64]bool, removed
 }
 
 // machines returns those to show, in order of name: the fleet's and the dead, without any that has left.
-func (c *census) machines(snapshot fleet.Snapshot) (nodes []fleet.Node) {
+func (c *machineInventory) machines(snapshot fleet.Snapshot) (nodes []fleet.Node) {
 	unseen := maps.Clone(*c.listings.Load())
 	for _, n := range snapshot.Nodes {
 		number := listingNumber(n.Machine.Name)
@@ -151,10 +151,10 @@ func (c *census) machines(snapshot fleet.Snapshot) (nodes []fleet.Node) {
 }
 
 // remove answers admin.OpRemove.
-func (r *reign) remove(ctx context.Context, machines []string) (struct{}, error) {
+func (r *leaderState) remove(ctx context.Context, machines []string) (struct{}, error) {
 	if len(machines) > admin.MostRemoved {
 		return struct{}{}, fmt.Errorf("at most %d machines can be removed at once", admin.MostRemoved)
 	}
 	r.awaitFleet(ctx) // A new leader takes every machine to be down.
-	return struct{}{}, r.census.update(machines)
+	return struct{}{}, r.inventory.update(machines)
 }

@@ -20,12 +20,12 @@ const (
 	regroup
 )
 
-// patience is how long a move may start nothing before it is no longer waited for.
+// stalledMoveTimeout is how long a move may start nothing before it is no longer waited for.
 // A machine that cannot start its modules must not stop all planning.
-const patience = time.Minute
+const stalledMoveTimeout = time.Minute
 
-// journey is the move under way, if any.
-type journey struct {
+// migration is the move under way, if any.
+type migration struct {
 	cause cause
 	// urgent is set if it goes on while placement is frozen.
 	urgent bool
@@ -41,13 +41,13 @@ type journey struct {
 
 // adopt sends each member toward a new set of modules.
 func (p *Planner) adopt(wants []layout.Set, why cause, share float64) {
-	p.journey = journey{
-		cause: why, urgent: why != regroup, first: !p.informed, staggered: why == regroup && p.atEase(),
+	p.migration = migration{
+		cause: why, urgent: why != regroup, first: !p.informed, staggered: why == regroup && p.canStagger(),
 		before: p.servingReplicas(), share: share, progressAt: p.now,
 	}
 	if spare := p.spareShare(); why == regroup && !p.informed && spare > 0 {
 		share = spare
-		p.journey.staggered, p.journey.cordoned, p.journey.share = true, true, spare
+		p.migration.staggered, p.migration.cordoned, p.migration.share = true, true, spare
 	}
 	changing, starts := 0, 0
 	for i, m := range p.members {
@@ -58,7 +58,7 @@ func (p *Planner) adopt(wants []layout.Set, why cause, share float64) {
 		m.Aim(wants[i])
 		m.joined = true
 	}
-	if p.journey.noted = changing > 0; p.journey.noted {
+	if p.migration.noted = changing > 0; p.migration.noted {
 		p.note("%s: %d of %d machines change, %.0f%% at a time, with %d module starts, to %d kinds",
 			why, changing, len(p.members), 100*share, starts, len(p.wanted()))
 	}
@@ -80,13 +80,13 @@ func (p *Planner) servingReplicas() []int {
 }
 
 func (p *Planner) paused() bool {
-	frozen := p.controls.Frozen || p.controls.Rollout && !p.journey.first
-	return frozen && p.journey.cause == regroup && !p.journey.urgent
+	frozen := p.controls.Frozen || p.controls.Rollout && !p.migration.first
+	return frozen && p.migration.cause == regroup && !p.migration.urgent
 }
 
 // advance takes the steps that are safe now.
 func (p *Planner) advance() {
-	j := &p.journey
+	j := &p.migration
 	elsewhere := p.accountForAbsent()
 	if !slices.ContainsFunc(p.present, func(m *machine) bool { return !m.Arrived() }) {
 		p.endJourney()
@@ -102,7 +102,7 @@ func (p *Planner) advance() {
 	}
 	pace := move.Pace{
 		Live: p.live, Paused: p.paused(), Staggered: j.staggered, Cordon: j.cordoned, Share: cmp.Or(j.share, gentleShare),
-		Before: j.before, Elsewhere: elsewhere, Strained: p.strained(),
+		Before: j.before, Elsewhere: elsewhere, Saturated: p.saturatedModules(),
 	}
 	result := move.Advance(&p.rules, movable(p.present), pace, p.now)
 	switch {
@@ -118,17 +118,17 @@ func (p *Planner) advance() {
 	}
 	if result.Stuck && p.placed && elsewhere == nil {
 		p.stayPut()
-	} else if p.now.Sub(j.progressAt) > patience {
+	} else if p.now.Sub(j.progressAt) > stalledMoveTimeout {
 		p.endJourney()
 	}
 }
 
 func (p *Planner) endJourney() {
-	if p.journey.cause != none {
-		if p.journey.noted {
-			p.note("%s has ended", p.journey.cause)
+	if p.migration.cause != none {
+		if p.migration.noted {
+			p.note("%s has ended", p.migration.cause)
 		}
-		p.journey = journey{endedAt: p.now}
+		p.migration = migration{endedAt: p.now}
 	}
 }
 
@@ -175,7 +175,7 @@ func (p *Planner) accountForAbsent() (elsewhere []int) {
 					elsewhere = make([]int, len(replicas))
 				}
 				elsewhere[module]++
-			} else if replicas[module] >= limit || p.journey.cause != none {
+			} else if replicas[module] >= limit || p.migration.cause != none {
 				m.Held.Remove(module)
 				m.Serving.Remove(module)
 			} else {

@@ -36,8 +36,8 @@ const (
 	holderKeys  = records.Family[string]("holder")
 )
 
-// A reign is the soft state of one leader.
-type reign struct {
+// A leaderState is the soft state of one leader.
+type leaderState struct {
 	*manager
 	term uint64
 	ctx  context.Context
@@ -46,14 +46,14 @@ type reign struct {
 	// changed rings whenever anything that a job reads has changed.
 	changed sleep.Bell
 
-	fleet    *fleet.Fleet
-	roster   *roster
-	census   *census
-	traffic  traffic.Meter
-	judging  judging
-	controls atomic.Pointer[admin.Controls]
-	stores   *stores
-	notices  notice.Board
+	fleet     *fleet.Fleet
+	roster    *roster
+	inventory *machineInventory
+	traffic   traffic.Meter
+	judging   judging
+	controls  atomic.Pointer[admin.Controls]
+	stores    *stores
+	notices   notice.Board
 	// oldMoves counts the modules started by the moves of versions that are gone.
 	oldMoves atomic.Uint64
 
@@ -69,14 +69,14 @@ type reign struct {
 	// plans holds what earlier leaders logged.
 	plans map[control.Version]*planner.State
 	// waiting says what the active rollout waits for.
-	waiting string
-	chores  chores
-	// recall is the latest recall of rights. It stays when that ends, which spares a round of orders.
+	waiting     string
+	assignments assignments
+	// recall is the latest recall of rights. It stays when that ends, which spares sending every node new orders.
 	recall lease.Recall
 }
 
 // load reads the log.
-func (r *reign) load() error {
+func (r *leaderState) load() error {
 	log := r.group.State()
 	state, err1 := rolloutsKey.Get(log)
 	controls, err2 := controlsKey.Get(log)
@@ -108,25 +108,25 @@ func (r *reign) load() error {
 	r.driver.RollbackWindow, r.driver.Standby = r.RollbackWindow, min(r.Standby, cmp.Or(r.RollbackWindow, r.Standby))
 	r.releases, r.plans, r.placers = releases, plans, map[control.Version]*placer{}
 	r.controls.Store(&controls)
-	r.roster, r.census, r.stores = newRoster(r, holders), newCensus(r, listings), newStores(r, shards)
+	r.roster, r.inventory, r.stores = newRoster(r, holders), newCensus(r, listings), newStores(r, shards)
 	delete(holders, lease.Stranger)
 	r.fleet = fleet.New(state.Lease, slices.Collect(maps.Values(holders)), r.changed.Ring)
 	return nil
 }
 
-// run returns when the reign has ended and its jobs have stopped.
-func (r *reign) run() {
+// run returns when the leader's term has ended and its jobs have stopped.
+func (r *leaderState) run() {
 	r.mu.Lock()
 	r.matchPlacers()
 	r.mu.Unlock()
 	r.jobs.Go(func() { r.fleet.Run(r.ctx) })
 	r.jobs.Go(r.roster.run)
-	r.jobs.Go(r.census.run)
+	r.jobs.Go(r.inventory.run)
 	r.jobs.Go(r.stores.run)
 	r.jobs.Go(r.watchPaths)
 	r.jobs.Go(r.runJudge)
-	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&conductor{reign: r}).pass) })
-	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&dispatcher{reign: r}).pass) })
+	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&rolloutRunner{leaderState: r}).pass) })
+	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&dispatcher{leaderState: r}).pass) })
 	<-r.ctx.Done()
 	r.mu.Lock() // matchPlacers starts no job after this
 	r.placers = nil
@@ -134,9 +134,9 @@ func (r *reign) run() {
 	r.jobs.Wait()
 }
 
-// commit logs writes. If their fate is unknown the reign ends, since its state
+// commit logs writes. If their fate is unknown the leader's term ends, since its state
 // may no longer be the log's; the next one starts from the log.
-func (r *reign) commit(writes ...records.Write) error {
+func (r *leaderState) commit(writes ...records.Write) error {
 	if r.ctx.Err() != nil {
 		return outcome.Refused("no longer leading: %w", context.Cause(r.ctx))
 	}
@@ -147,8 +147,8 @@ func (r *reign) commit(writes ...records.Write) error {
 	return err
 }
 
-// confirm proves, by a quorum round that begins now, that the reign goes on.
-func (r *reign) confirm(ctx context.Context) error {
+// confirm proves, by a quorum round that begins now, that this manager still leads.
+func (r *leaderState) confirm(ctx context.Context) error {
 	term, err := r.group.Confirm(ctx)
 	if err == nil && (term != r.term || r.ctx.Err() != nil) {
 		return outcome.Refused("manager %s no longer leads", r.Address)
@@ -156,7 +156,7 @@ func (r *reign) confirm(ctx context.Context) error {
 	return err
 }
 
-func (r *reign) state() *rollout.State {
+func (r *leaderState) state() *rollout.State {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.driver.State()
@@ -165,7 +165,7 @@ func (r *reign) state() *rollout.State {
 // advance logs next in place of the present state, with the release of a new
 // build if there is one, and deletes those of builds that can no longer run.
 // The caller holds r.deciding.
-func (r *reign) advance(next *rollout.State, added *control.Release) error {
+func (r *leaderState) advance(next *rollout.State, added *control.Release) error {
 	writes := []records.Write{rolloutsKey.Set(next)}
 	if added != nil {
 		writes = append(writes, releaseKeys.Key(added.Version).Set(added))
