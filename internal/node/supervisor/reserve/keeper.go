@@ -74,15 +74,17 @@ func (k *Keeper) keep(ctx context.Context) error {
 		used     time.Duration // the CPU that it took
 		idle     float64       // the part of the machine that was spare then
 	)
-	auditedAt, auditPause := time.Now(), firstAudit
+	audits := sleep.Backoff{First: firstAudit, Longest: lastAudit}
+	auditAt := time.Now().Add(audits.Next())
 	for {
 		now, usage := time.Now(), k.config.Usage()
-		if now.Sub(auditedAt) >= auditPause {
-			if auditedAt, auditPause = now, min(2*auditPause, lastAudit); blocks.forgetDiscarded() {
+		if !now.Before(auditAt) {
+			if blocks.forgetDiscarded() {
 				p.reported = true
 			} else {
-				auditPause = firstAudit
+				audits.Reset()
 			}
+			auditAt = now.Add(audits.Next())
 		}
 		t := p.decide(now, usage, blocks.size())
 		blocks.shrink(t.most)
