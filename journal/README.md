@@ -15,6 +15,10 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [packets](packets.md) | Where a request's packets went, and how acknowledgements and messages share them |
 | [steering](steering.md) | Pairing machines, and weighing them by their CPU |
 | [pruning](pruning.md) | What each replacement of the standard library earns |
+| [roofline](roofline.md) | What a request must cost on a one-core machine, and what is left to gain |
+| [full-size](full-size.md) | 600 machines at 250,000 requests a second |
+| [sick-machines](sick-machines.md) | Steering around a frozen, slow or lossy machine |
+| [earlier-figures](earlier-figures.md) | Measurements of single parts, with their methods |
 | **Calls** | |
 | [local-call](local-call.md) | Checking the lease and counting a call with no allocation |
 | [codec](codec.md) | Encoding and copying values with no generator |
@@ -23,6 +27,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [transport](transport.md) | Which goroutine writes, lanes for a busy link, and system calls that do no work |
 | [monitor-thread](monitor-thread.md) | Sockets that do not wake Go's monitor thread |
 | [choosing-peers](choosing-peers.md) | Subsets of replicas, owners of keys, and when to dial |
+| [recursion](recursion.md) | A depth that costs a call nothing, stopping a fan-out, and deadlines that do not grow |
+| [stalled-calls](stalled-calls.md) | Finding hung, spinning and leaked calls from counters |
 | **The gateway** | |
 | [ledger](ledger.md) | Running an idempotency key once, in two writes |
 | [express-lane](express-lane.md) | Plain HTTP/1.1 without net/http, and handing it the rest |
@@ -30,6 +36,9 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [handlers](handlers.md) | Comparing handlers with net/http: lengths, half-closes, HTTP/1.0 and temporary files |
 | [resending](resending.md) | Proxies and clients that resend by themselves |
 | [overload](overload.md) | Waiting first, and refusing late; fair shares, retries and hot keys |
+| [overload-probing](overload-probing.md) | Shedding that ends with its cause, and retries that new requests pass |
+| [route-quotas](route-quotas.md) | Limits for each route, and slow clients |
+| [settling-keys](settling-keys.md) | Letting a program answer a key that ended as unknown |
 | **Rollouts and control** | |
 | [scheduled-cut](scheduled-cut.md) | A cut at a set instant, against a barrier |
 | [rollout-simulation](rollout-simulation.md) | Testing leases and cuts under drifting clocks |
@@ -37,6 +46,10 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [quiet-rollout](quiet-rollout.md) | What made each slow second of a rollout, and how it was removed |
 | [rollout-noise](rollout-noise.md) | Five more designs for a quieter rollout, and the ratio with no rollout at all |
 | [warm-memory](warm-memory.md) | Why the node holds green's memory, and why huge pages pay only with it |
+| [free-page-reports](free-page-reports.md) | Why free memory stalls the network, and prefaulting green's heap |
+| [partial-partitions](partial-partitions.md) | Reaching the leading manager through a follower |
+| [replacing-processes](replacing-processes.md) | Turns to restart sick processes, and memory that grows |
+| [crashing-modules](crashing-modules.md) | Finding the module that crashes its process, and isolating it |
 | [standby](standby.md) | Keeping blue warm, and a rollback that adopts it |
 | [judging](judging.md) | Telling a bad build from bad luck, without a canary |
 | [accepted-work](accepted-work.md) | Timers against the routes' own, when green may begin, and kept settings |
@@ -48,6 +61,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [placement-cold-start](placement-cold-start.md) | Placing a program that has never run |
 | [placement-pulses](placement-pulses.md) | A load in pulses, and eight nearly full machines |
 | [placement-speeds](placement-speeds.md) | Unequal machines, and balance on a full fleet |
+| [saved-traffic](saved-traffic.md) | A new cluster's first regrouping, saved traffic, and a first layout under two leaders |
 | **Replication and the store** | |
 | [replica-trust](replica-trust.md) | Replicas that return with an empty or old disk |
 | [replica-speed](replica-speed.md) | What a commit costs |
@@ -57,6 +71,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [store-cost](store-cost.md) | What state costs a request: spare followers, and batches that follow a shortage of cores |
 | [store-expiry](store-expiry.md) | Expiring the ledger without scans |
 | [store-failover](store-failover.md) | Sending a write again, and applying it once |
+| [store-reachability](store-reachability.md) | A shard's leader that is frozen, or cut off from the machines |
+| [store-links](store-links.md) | What a large fleet's links to the store cost |
 | [store-revisions](store-revisions.md) | Revisions that never repeat, even after lost history |
 | [store-backup](store-backup.md) | A backup of one instant, across shards |
 | [store-authority](store-authority.md) | Why the store, and not the managers' log, decides its map and schemas |
@@ -70,10 +86,13 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [lost-binaries](lost-binaries.md) | A recovery that left no manager with the binary |
 | [first-use](first-use.md) | A model-labelled walk through the guides, with wrong input |
 | [observing](observing.md) | Traces, metrics and a dashboard at little cost |
+| [request-ids](request-ids.md) | Why a request failed: a part on each machine, and a log that floods cannot empty |
+| [time-by-module](time-by-module.md) | Timing sampled requests along the calls that they wait for |
 | **Checking** | |
 | [checker](checker.md) | Judging a run from many hosts, and sabotage that proves it can fail |
 | [load-generator](load-generator.md) | An open-loop client that never resends unseen |
 | [fault-trials](fault-trials.md) | The first fault workloads on one host |
+| [fleet-runs](fleet-runs.md) | One command for a run on separate hosts, and the checker at full size |
 | [power-loss](power-loss.md) | Losing unsynced writes on one host |
 | [recovery-simulation](recovery-simulation.md) | Recoveries, restores and moves under real clients, and what that found |
 | [fault-check](fault-check.md) | Model-labelled outside checks of the promises, and the audit that is kept |

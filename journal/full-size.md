@@ -1,0 +1,1 @@
+# 600 machines
