@@ -117,3 +117,9 @@ The test's modules start at once, so its rollouts have far fewer changes than re
 gap, and no others compete with the countdown. A fleet under 28 machines has no gaps.
 
 **Left.** The routes are still sent whole. They do not grow with the fleet, and the gap bounds how often they go.
+
+## Memory over many rollouts
+
+Three managers had held 60, 64, 73 and 78 MiB in the quarters of 200 rollouts. A repeat with heap profiles, which ran out of time after 180, gave 50 MiB after 40 rollouts, 55 after 100, and 58 to 61 from 120 to 180.
+It is no leak in Go: from rollout 70 to 160 each manager's goroutines stayed the same, its heap target moved by at most 0.6 MiB, and between rollouts 10 and 70 no allocation site stood out. We guessed Pebble's cache, which is outside
+Go's heap; over 275 rollouts of one manager it stayed empty, and the memtables stayed at 2 MiB. The cause of the last 2 MiB a manager is not known. The C allocator's arenas are a guess that was not tested.
