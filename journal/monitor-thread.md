@@ -11,7 +11,7 @@ loaded server goes idle between almost every two messages.
 
 1. Leave it.
 2. Make the reads and writes with `RawSyscall`, which does not tell the scheduler. That is safe, since Go's sockets never
-   block. It is `internal/transport/quiet`, under every internal link and the gateway's port. The lease's clock is read the same way.
+   block. It is `internal/transport/rawsock`, under every internal link and the gateway's port. The lease's clock is read the same way.
 
 Both ran at once on 20 one-core machines at peak load, ten each, chosen by an environment variable that was not kept. To repeat
 it, make `quiet.Wrap` return its argument. Every gateway gets the same load; the processes' loads differ by shape.

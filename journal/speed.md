@@ -108,7 +108,7 @@ Then each try of 3 s had one setting, in turn. These are the p99s, in ms, on a s
 
 - **The second choice.** Most of 8 machines have a shape to themselves, so calls were split by weight alone. And the choice within a shape counted all calls under way, among which
   the 2 s charters can outnumber any queue. Both now count calls of the same route. It shortened the backlog at 14,000, and cannot be told from the noise at 13,000.
-- **Rounds** (`internal/transport/rounds`) must be everywhere: it is the others' wake-ups that keep a busy process from its core. So they go by the idle time of the cores, not by the process's own use.
+- **Rounds** (`internal/transport/batchpoll`) must be everywhere: it is the others' wake-ups that keep a busy process from its core. So they go by the idle time of the cores, not by the process's own use.
 - **Their start** was first too slow, and needed more reads than a node makes once it works in rounds. Then it was too eager: from 75% busy, rounds took a booking's p50 at
   9,300 requests/s from 3.5 to 11 ms, and its p99 from 14 to 25. This host is two thirds busy at half of its best rate, since wake-ups are so dear. They now start at 85%.
 - **Not on a single core.** We pinned each machine to a core, as a real one-core machine is. At 10,000 requests/s, the median try's p50 was 3.6 ms without rounds and 8.6 with them,

@@ -185,7 +185,7 @@ know again, under a number above any before, and service returns with that cut.`
 	}
 	return losing(cmd, "writes that only the dead replicas held would be lost, and those must never return", func(ctx context.Context, o operator) error {
 		// A shard's recovery may first have to outwait the clients of a recent move.
-		patience := admin.DefaultPatience + 2*kv.Patience
+		patience := admin.DefaultPatience + 2*kv.RetryTimeout
 		waiting, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("still waiting after %v", patience))
 		defer cancel()
 		if err := o.Recover(waiting, o.args); err != nil {

@@ -35,7 +35,7 @@ func (q *request) takeTurn() (waited bool) {
 		g.mu.Unlock()
 		return false
 	}
-	patience := overload.Patience(q.match.entry.Timeout, time.Now())
+	patience := overload.QueueTimeout(q.match.entry.Timeout, time.Now())
 	defer q.countWaiting(-1)
 	if !q.countWaiting(1) {
 		patience = 0

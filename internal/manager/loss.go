@@ -83,7 +83,7 @@ func (s *stores) prepareRecovery(ctx context.Context, server string) error {
 
 // endMove returns the time after which no client asks a giver first. A node that has
 // not heard of the map by the end of its lease serves nothing, and an operation that
-// began before then is given up after kv.Patience.
+// began before then is given up after kv.RetryTimeout.
 func (s *stores) endMove(ctx context.Context, server string) (safe time.Time, err error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
@@ -100,5 +100,5 @@ func (s *stores) endMove(ctx context.Context, server string) (safe time.Time, er
 	default:
 		err = s.replace(topology.Map.Settled(), false)
 	}
-	return s.moved.Add(s.leaderState.state().Lease + kv.Patience), err
+	return s.moved.Add(s.leaderState.state().Lease + kv.RetryTimeout), err
 }

@@ -97,7 +97,7 @@ func (s *stores) install(ctx context.Context) error {
 	if topology == nil || topology.Map == nil || !topology.Map.Moving || topology.Fault() != "" {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, 2*kv.Patience)
+	ctx, cancel := context.WithTimeout(ctx, 2*kv.RetryTimeout)
 	defer cancel()
 	if err := s.client.Install(ctx, topology.Map); errors.Is(err, context.DeadlineExceeded) {
 		return nil

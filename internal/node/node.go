@@ -31,7 +31,7 @@ import (
 	"github.com/placewell/placewell/internal/node/logbook"
 	"github.com/placewell/placewell/internal/node/supervisor"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/quiet"
+	"github.com/placewell/placewell/internal/transport/rawsock"
 	"github.com/placewell/placewell/internal/transport/route"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -142,7 +142,7 @@ func (n *node) serve(ctx context.Context, members *rpc.Server) error {
 }
 
 func (n *node) clientListener() net.Listener {
-	listener := quiet.Listener{Listener: n.config.Clients}
+	listener := rawsock.Listener{Listener: n.config.Clients}
 	if n.config.TLS == nil {
 		return listener
 	}

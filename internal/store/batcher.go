@@ -218,7 +218,7 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 		cancel()
 		s.written.add(taken, began, err)
 		if relayed {
-			taken = s.backstop.hold(taken)
+			taken = s.heldReplies.hold(taken)
 		}
 		endAll(taken, err)
 		if s.report(err); err == nil && giving {

@@ -65,7 +65,7 @@ func (s *server) operate(call rpc.Taken) bool {
 	case op == kv.OpGet:
 		s.reads.add(j)
 	case j.request.Queue:
-		s.turns.add(j)
+		s.keyTurns.add(j)
 	default:
 		s.writes.add(j)
 	}

@@ -130,19 +130,19 @@ func (s *server) listen(ctx context.Context, client uint64) (none struct{}, err 
 	return none, nil
 }
 
-// A backstop keeps back the leader's replies to writes whose receipts were relayed.
+// heldReplies holds the leader's replies to writes whose receipts were relayed.
 // The zero value is ready.
-type backstop struct {
+type heldReplies struct {
 	mu   sync.Mutex
 	held map[uint64][]*job // by client; a timer runs for each
 }
 
 // hold takes over the jobs that have receipts, and returns the others.
-func (b *backstop) hold(jobs []*job) []*job {
+func (b *heldReplies) hold(jobs []*job) []*job {
 	return slices.DeleteFunc(jobs, func(j *job) bool { return j.hasReceipt() && b.add(j) })
 }
 
-func (b *backstop) add(j *job) bool {
+func (b *heldReplies) add(j *job) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	client := j.request.Client
@@ -159,7 +159,7 @@ func (b *backstop) add(j *job) bool {
 	return true
 }
 
-func (b *backstop) release(client uint64) {
+func (b *heldReplies) release(client uint64) {
 	b.mu.Lock()
 	jobs := b.held[client]
 	delete(b.held, client)

@@ -64,9 +64,9 @@ type server struct {
 	reads, writes queue
 	read, written batches
 	guessed       atomic.Int64
-	turns         turns
+	keyTurns      keyTurns
 	relay         *relay
-	backstop      backstop
+	heldReplies   heldReplies
 	forwarder     forwarder
 	giving        chan struct{} // wakes the mover
 	failing       atomic.Bool
@@ -89,7 +89,7 @@ func Run(ctx context.Context, config Config) error {
 		engine: storage, peers: kv.NewClient(config.Dialer, rand.Uint64()), log: config.Logger, relay: relay,
 		reads: make(queue, maxQueued), writes: make(queue, maxQueued), giving: make(chan struct{}, 1),
 	}
-	s.turns = turns{submit: s.writes.add, lines: map[kv.Key]*line{}}
+	s.keyTurns = keyTurns{submit: s.writes.add, lines: map[kv.Key]*turnQueue{}}
 	s.forwarder.group, _ = storage.(replicated)
 	s.forwarder.pool = kv.NewPool(config.Dialer)
 	s.register(listener)

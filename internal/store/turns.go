@@ -15,7 +15,7 @@ const (
 	turnTail = 4 * time.Millisecond
 )
 
-// turns makes the writers of a contended key go round in order. Left alone, the
+// keyTurns makes the writers of a contended key go round in order. Left alone, the
 // last winner keeps winning: it knows the new revision first.
 //
 // Only the writes of the client whose turn it is are submitted, and they never wait
@@ -23,15 +23,15 @@ const (
 // because the turn lasts until the loser has written again. That write is sure to win,
 // so the next turn begins as soon as it is submitted, and they share a batch.
 // Turns are soft state, and every answer still comes from a batch.
-type turns struct {
+type keyTurns struct {
 	submit func(*job)
 
 	mu    sync.Mutex
-	lines map[kv.Key]*line
+	lines map[kv.Key]*turnQueue
 }
 
-// A line exists while a key has writes running or a turn.
-type line struct {
+// A turnQueue exists while a key has writes running or a turn.
+type turnQueue struct {
 	running int // writes that were submitted, and have neither won nor been answered
 	turn    *turn
 	waiting []*job // of other clients than the turn's; empty unless there is a turn
@@ -60,7 +60,7 @@ func (t *turn) spend(w *kv.Write) bool {
 	return t.back && t.owed == 0
 }
 
-func (l *line) endTurn() {
+func (l *turnQueue) endTurn() {
 	if l.turn != nil && l.turn.lapse != nil {
 		l.turn.lapse.Stop()
 	}
@@ -68,9 +68,9 @@ func (l *line) endTurn() {
 }
 
 // add submits j now or in its turn.
-func (t *turns) add(j *job) {
+func (t *keyTurns) add(j *job) {
 	j.ended = t.ended
-	t.update(j.request.Key, func(l *line) *job {
+	t.update(j.request.Key, func(l *turnQueue) *job {
 		switch client := j.request.Client; {
 		case l.turn == nil:
 			l.turn = &turn{client: client}
@@ -84,7 +84,7 @@ func (t *turns) add(j *job) {
 	})
 }
 
-// decided is called once a batch has decided j. A winner leaves its line then, since
+// decided is called once a batch has decided j. A winner leaves its queue then, since
 // the next write can be decided before this one has committed.
 func (j *job) decided() {
 	if j.ended != nil && j.answer.Status == kv.OK {
@@ -93,9 +93,9 @@ func (j *job) decided() {
 	}
 }
 
-func (t *turns) ended(j *job) {
+func (t *keyTurns) ended(j *job) {
 	key, client := j.request.Key, j.request.Client
-	t.update(key, func(l *line) *job {
+	t.update(key, func(l *turnQueue) *job {
 		l.running--
 		switch lost := j.err == nil && j.answer.Status == kv.Lost; {
 		case l.turn != nil && l.turn.client != client:
@@ -115,8 +115,8 @@ func (t *turns) ended(j *job) {
 	})
 }
 
-func (t *turns) lapse(key kv.Key, held *turn) {
-	t.update(key, func(l *line) *job {
+func (t *keyTurns) lapse(key kv.Key, held *turn) {
+	t.update(key, func(l *turnQueue) *job {
 		if l.turn == held {
 			l.turn = nil
 		}
@@ -124,13 +124,13 @@ func (t *turns) lapse(key kv.Key, held *turn) {
 	})
 }
 
-// update changes a key's line and submits the job that the change returns. If
+// update changes a key's queue and submits the job that the change returns. If
 // the turn is then free, it goes to the first who waits, for all of its writes.
-func (t *turns) update(key kv.Key, change func(*line) *job) {
+func (t *keyTurns) update(key kv.Key, change func(*turnQueue) *job) {
 	t.mu.Lock()
 	l := t.lines[key]
 	if l == nil {
-		l = new(line)
+		l = new(turnQueue)
 		t.lines[key] = l
 	}
 	start := make([]*job, 0, 2)

@@ -12,13 +12,13 @@ import (
 
 // contended is one key behind turns, whose batches take a millisecond.
 type contended struct {
-	turns
+	keyTurns
 	writes queue
 }
 
 func newContended() *contended {
 	c := &contended{writes: make(queue, 100)}
-	c.turns = turns{submit: c.writes.add, lines: map[kv.Key]*line{}}
+	c.keyTurns = keyTurns{submit: c.writes.add, lines: map[kv.Key]*turnQueue{}}
 	go func() {
 		var revision uint64
 		for first := range c.writes {
@@ -110,13 +110,13 @@ func TestATurnLapses(t *testing.T) {
 // A queueing is turns whose test decides each write itself.
 type queueing struct {
 	*testing.T
-	turns
+	keyTurns
 	writes queue
 }
 
 func newQueueing(t *testing.T) *queueing {
 	q := &queueing{T: t, writes: make(queue, 10)}
-	q.turns = turns{submit: q.writes.add, lines: map[kv.Key]*line{}}
+	q.keyTurns = keyTurns{submit: q.writes.add, lines: map[kv.Key]*turnQueue{}}
 	return q
 }
 

@@ -3,7 +3,7 @@
 //
 // While a route's requests meet queues inside the cluster, only so many may be in
 // flight (window.go). The rest wait at the gateway, where nothing of them has run
-// (line.go). Only a request that has waited out its patience is refused, which also
+// (line.go). Only a request that has waited out its QueueTimeout is refused, which also
 // slows the clients that retry. If only the requests for one key meet a queue, only
 // they are limited (hotspots.go). A gateway that has just started is wary (ramp.go),
 // what an outage swallowed is forgotten when that ends (flight.go), and a line that may
@@ -24,13 +24,13 @@ const (
 	deadlineAlignment = 500 * time.Millisecond
 )
 
-// Patience is how long a request may wait, on a route with the given timeout.
+// QueueTimeout is how long a request may wait, on a route with the given timeout.
 //
 // It ends at a multiple of deadlineAlignment on the wall clock, so all gateways refuse at about the same
 // instants. Retries then come back together, and are soon behind newer requests.
 // That tells them from first attempts, which nothing in a request does. Clocks
 // that disagree cost only this advantage.
-func Patience(timeout time.Duration, wall time.Time) time.Duration {
+func QueueTimeout(timeout time.Duration, wall time.Time) time.Duration {
 	return min(timeout, wall.Add(baseQueueTimeout+deadlineAlignment-1).Truncate(deadlineAlignment).Sub(wall))
 }
 
@@ -75,9 +75,9 @@ func (l *Limiter) Enter(now clock.Time, t *Ticket, u URL, ramp *Ramp) bool {
 // Wait puts in line a request that could not Enter, and says how soon to Review it.
 // A later call of any method may admit it, and then calls admitted. Retries is how
 // often its client says that it has sent it before.
-func (l *Limiter) Wait(now clock.Time, t *Ticket, patience time.Duration, retries int, admitted func()) time.Duration {
+func (l *Limiter) Wait(now clock.Time, t *Ticket, queueTimeout time.Duration, retries int, admitted func()) time.Duration {
 	t.retries = min(max(retries, 0), maxRetries)
-	t.since, t.expires, t.admitted = now, now.Add(patience), admitted
+	t.since, t.expires, t.admitted = now, now.Add(queueTimeout), admitted
 	return t.line.join(now, t)
 }
 

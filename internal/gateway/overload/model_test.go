@@ -213,8 +213,8 @@ func (m *model) attempt(j *job) {
 		return
 	}
 	m.second(j.began).waited++
-	patience := Patience(timeout, time.Unix(0, int64(m.now)))
-	m.after(j.limiter.Wait(m.now, &j.ticket, patience, j.retries, start), func() { m.review(j) })
+	queueTimeout := QueueTimeout(timeout, time.Unix(0, int64(m.now)))
+	m.after(j.limiter.Wait(m.now, &j.ticket, queueTimeout, j.retries, start), func() { m.review(j) })
 	if m.patience > 0 {
 		m.after(m.patience, func() {
 			if !j.admitted {

@@ -227,12 +227,12 @@ func TestRetriesYieldToNewRequests(t *testing.T) {
 func TestPatienceEndsOnABeat(t *testing.T) {
 	for _, offset := range []time.Duration{0, 1, 499 * time.Millisecond, 750 * time.Millisecond} {
 		wall := time.Unix(1e9, 0).Add(offset)
-		patience := Patience(timeout, wall)
-		if patience < baseQueueTimeout || patience >= baseQueueTimeout+deadlineAlignment || (offset+patience)%deadlineAlignment != 0 {
-			t.Errorf("%v after a second, patience is %v", offset, patience)
+		queueTimeout := QueueTimeout(timeout, wall)
+		if queueTimeout < baseQueueTimeout || queueTimeout >= baseQueueTimeout+deadlineAlignment || (offset+queueTimeout)%deadlineAlignment != 0 {
+			t.Errorf("%v after a second, patience is %v", offset, queueTimeout)
 		}
-		if patience := Patience(time.Second, wall); patience != time.Second {
-			t.Errorf("with a timeout of a second, patience is %v", patience)
+		if queueTimeout := QueueTimeout(time.Second, wall); queueTimeout != time.Second {
+			t.Errorf("with a timeout of a second, patience is %v", queueTimeout)
 		}
 	}
 }

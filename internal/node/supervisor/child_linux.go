@@ -11,7 +11,7 @@ import (
 
 // cpuOf returns the CPU time of a process, or of this one for 0, or 0 once it has gone.
 // The throttle asks often, and an ordinary system call would each time set Go's monitor
-// thread polling: see package quiet.
+// thread polling: see package rawsock.
 func cpuOf(pid int) time.Duration {
 	const scheduledTime = 2 // see clock_getcpuclockid(3)
 	var used unix.Timespec

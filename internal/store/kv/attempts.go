@@ -28,7 +28,7 @@ func (a *attempts) pause(cause error) error {
 // into it as text only: the outcome of one try is not that of the operation.
 func (a *attempts) wait(ready <-chan struct{}, delay time.Duration, cause error) (wasReady bool, err error) {
 	if a.deadline.IsZero() {
-		a.deadline = time.Now().Add(Patience)
+		a.deadline = time.Now().Add(RetryTimeout)
 	}
 	select {
 	case <-ready:
@@ -43,7 +43,7 @@ func (a *attempts) wait(ready <-chan struct{}, delay time.Duration, cause error)
 	case a.closed.Err() != nil:
 		err = errClosed
 	case time.Until(a.deadline) <= 0:
-		err = fmt.Errorf("gave up after %v (%s)", Patience, cause.Error())
+		err = fmt.Errorf("gave up after %v (%s)", RetryTimeout, cause.Error())
 	}
 	return wasReady, err
 }

@@ -13,9 +13,9 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// Patience is how long an operation waits for a shard to serve again, unless
+// RetryTimeout is how long an operation waits for a shard to serve again, unless
 // its context ends first.
-const Patience = 10 * time.Second
+const RetryTimeout = 10 * time.Second
 
 var (
 	errNoShards = errors.New("the cluster has no store shard yet")
@@ -118,7 +118,7 @@ func (c *Client) Get(ctx context.Context, key Key) (Record, error) {
 }
 
 // Swap implements Store. It sends w again, unchanged, until the shard gives its
-// verdict, so the outcome is unknown only if ctx or Patience runs out first, or
+// verdict, so the outcome is unknown only if ctx or RetryTimeout runs out first, or
 // the shard is replaced meanwhile.
 func (c *Client) Swap(ctx context.Context, w Write) (Record, bool, error) {
 	if err := w.Validate(); err != nil {

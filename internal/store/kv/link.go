@@ -115,7 +115,7 @@ func (l *link) enter(a *attempts) error {
 		return nil
 	default:
 	}
-	taken, err := a.wait(l.places, Patience, errCrowded)
+	taken, err := a.wait(l.places, RetryTimeout, errCrowded)
 	if err != nil {
 		if taken {
 			l.leave()

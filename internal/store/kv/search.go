@@ -63,7 +63,7 @@ func (l *link) search() <-chan struct{} {
 	if l.searched == nil {
 		l.searched, l.problem = make(chan struct{}), errors.New("no server is serving")
 		s := &search{link: l, heard: l.replies.Load()}
-		s.ctx, s.end = context.WithTimeout(l.client.ctx, Patience)
+		s.ctx, s.end = context.WithTimeout(l.client.ctx, RetryTimeout)
 		go s.run(l.servers)
 	}
 	return l.searched

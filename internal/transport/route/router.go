@@ -28,8 +28,8 @@ import (
 const Service = "process"
 
 const (
-	// patience is how long a call waits for a usable peer before it is refused.
-	patience = 3 * time.Second
+	// peerWaitTimeout is how long a call waits for a usable peer before it is refused.
+	peerWaitTimeout = 3 * time.Second
 	// attempts is how many peers a call tries before it pauses.
 	attempts = 4
 )
@@ -210,7 +210,7 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coale
 	if !errors.Is(refusal, outcome.ErrRefused) {
 		return refusal
 	}
-	giveUp := time.Now().Add(patience)
+	giveUp := time.Now().Add(peerWaitTimeout)
 	backoff := sleep.Backoff{First: time.Millisecond, Longest: 250 * time.Millisecond}
 	for time.Now().Before(giveUp) {
 		news := r.news.Next()

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/transport/buffer"
-	"github.com/placewell/placewell/internal/transport/quiet"
+	"github.com/placewell/placewell/internal/transport/rawsock"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,7 +33,7 @@ type socket struct {
 
 // newSocket takes conn over.
 func newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: quiet.Wrap(conn)}
+	s := &socket{Conn: rawsock.Wrap(conn)}
 	if c, ok := s.Conn.(syscall.Conn); ok {
 		if raw, err := c.SyscallConn(); err == nil {
 			s.raw = raw
@@ -47,7 +47,7 @@ func newSocket(conn net.Conn) *socket {
 		// Without the option the link is only slower.
 		_ = s.raw.Control(func(fd uintptr) {
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*bulkLimit)
-			quiet.KeepWindow(fd)
+			rawsock.KeepWindow(fd)
 		})
 	}
 	return s
@@ -106,14 +106,14 @@ func (s *socket) Write(p []byte) (int, error) {
 // Read is for the TLS layer alone.
 func (s *socket) Read(p []byte) (int, error) {
 	if s.reads++; s.reads == busyAfter && s.networkRoundTrip() > 0 {
-		s.Conn.(*quiet.Conn).SpareAcknowledgements()
+		s.Conn.(*rawsock.Conn).SpareAcknowledgements()
 	}
 	return s.Conn.Read(p)
 }
 
 // networkRoundTrip returns the link's round trip, or 0 if that is too short for a network.
 func (s *socket) networkRoundTrip() time.Duration {
-	if conn, ok := s.Conn.(*quiet.Conn); ok && s.secure != nil {
+	if conn, ok := s.Conn.(*rawsock.Conn); ok && s.secure != nil {
 		if least := conn.LeastRoundTrip(); least >= minNetworkRoundTrip {
 			return least
 		}
@@ -143,7 +143,7 @@ func (s *socket) seal(frames []byte) ([]byte, error) {
 
 // tryWrite writes as much of p as the socket takes at once.
 func (s *socket) tryWrite(p []byte) int {
-	if conn, ok := s.Conn.(*quiet.Conn); ok {
+	if conn, ok := s.Conn.(*rawsock.Conn); ok {
 		return conn.TryWrite(p)
 	}
 	return 0

@@ -138,13 +138,13 @@ func (m *Model) Score(l Layout) float64 {
 	const iterations = 40
 	score := m.Cost(l) + m.Overhead()
 	m.Spread()
-	return score + m.Strain(iterations)
+	return score + m.FullLoadCost(iterations)
 }
 
-// Strain returns what the layout costs beyond its cheapest routing when the fleet is full, after
+// FullLoadCost returns what the layout costs beyond its cheapest routing when the fleet is full, after
 // Spread: the calls that even its kinds out, and the CPU that the busiest still leaves unused.
 // It includes the Imbalance that no routing cures, and leaves the balanced routing in Flows.
-func (m *Model) Strain(iterations int) float64 {
+func (m *Model) FullLoadCost(iterations int) float64 {
 	if len(m.nodes) == 0 {
 		return 0
 	}

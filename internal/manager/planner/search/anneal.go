@@ -21,9 +21,9 @@ type Options struct {
 	// adds ChangePrice to a layout's score.
 	Current     layout.Layout
 	ChangePrice float64
-	// Rounds, if set, is how far each layout is balanced before it is judged. Otherwise
+	// Iterations, if set, is how far each layout is balanced before it is judged. Otherwise
 	// its cost is estimated, which is many times quicker.
-	Rounds int
+	Iterations int
 	// Disjoint allows each module in one kind only. start must be such a layout.
 	// It gains nothing: Larkspur then makes 2.5 remote calls, not 1.6. Turn it on only
 	// as a baseline for the search (journal/placement-search.md).
@@ -151,7 +151,7 @@ func (a *annealer) try(bar float64) (float64, bool) {
 		if total := score + a.imbalance(); total <= bar {
 			return total, true
 		}
-		if a.Rounds > 0 || recounts == 2 || !a.recount() {
+		if a.Iterations > 0 || recounts == 2 || !a.recount() {
 			return 0, false
 		}
 	}
@@ -159,11 +159,11 @@ func (a *annealer) try(bar float64) (float64, bool) {
 
 // imbalance returns the cost of the draft's busy kinds. The model must hold its cheapest flows.
 func (a *annealer) imbalance() float64 {
-	if a.Rounds == 0 {
+	if a.Iterations == 0 {
 		return a.model.Imbalance()
 	}
-	a.work += 5 * float64(a.Rounds) * a.pass
-	return a.model.Strain(a.Rounds)
+	a.work += 5 * float64(a.Iterations) * a.pass
+	return a.model.FullLoadCost(a.Iterations)
 }
 
 // accept makes the draft current. The model must hold the draft's flows.

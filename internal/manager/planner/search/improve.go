@@ -83,7 +83,7 @@ func Improve(model *layout.Model, goal Goal, random *rand.Rand) layout.Layout {
 		best = cheapest(model.Estimate, best, Anneal(model, far, near, random))
 	}
 	// To an estimate, a layout that routing can even out looks no better than one that it cannot.
-	near.Effort, near.Heat, near.Rounds = effort*polishEffort, polishHeat, polishIterations
+	near.Effort, near.Heat, near.Iterations = effort*polishEffort, polishHeat, polishIterations
 	best = cheapest(model.Score, known, best, Anneal(model, best, near, random))
 	if len(rules.Modules) <= smallProgram {
 		// Few machines make coarse steps, so the best layout may be one that is poor without routing.

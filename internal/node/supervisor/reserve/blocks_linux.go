@@ -109,7 +109,7 @@ func (b *blocks) grow(size int64, allowed time.Duration, small bool) (used time.
 	return used, nil
 }
 
-// advise and threadTime are raw calls, which do not set Go's monitor thread polling: see package quiet.
+// advise and threadTime are raw calls, which do not set Go's monitor thread polling: see package rawsock.
 
 func advise(memory []byte, advice uintptr) error {
 	if _, _, errno := unix.RawSyscall(unix.SYS_MADVISE, uintptr(unsafe.Pointer(&memory[0])), uintptr(len(memory)), advice); errno != 0 {

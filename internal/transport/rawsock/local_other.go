@@ -1,5 +1,5 @@
 //go:build !linux
 
-package quiet
+package rawsock
 
 func unpolled(s socket) socket { return s }

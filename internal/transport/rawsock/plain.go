@@ -1,6 +1,6 @@
 //go:build !linux || race
 
-package quiet
+package rawsock
 
 import (
 	"errors"

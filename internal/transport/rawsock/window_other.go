@@ -1,6 +1,6 @@
 //go:build !linux
 
-package quiet
+package rawsock
 
 // KeepWindow does nothing, since it relies on how Linux behaves.
 func KeepWindow(uintptr) {}

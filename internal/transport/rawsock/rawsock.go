@@ -1,4 +1,4 @@
-// Package quiet reads and writes sockets without waking Go's monitor thread.
+// Package rawsock reads and writes sockets without waking Go's monitor thread.
 //
 // The monitor sleeps while a process is idle. An ordinary system call wakes it,
 // and it then polls every 20 µs until the process is idle again. A server that
@@ -8,7 +8,7 @@
 //
 // The monitor is also what preempts a goroutine that computes for long. It sleeps
 // no longer than until the next timer, so one is kept near while sockets are busy.
-package quiet
+package rawsock
 
 import (
 	"errors"
@@ -40,7 +40,7 @@ type socket interface {
 	SetWriteDeadline(time.Time) error
 }
 
-// Conn is a connection with quiet reads and writes.
+// Conn is a connection whose reads and writes do not wake the monitor.
 type Conn struct {
 	socket
 	raw     syscall.RawConn

@@ -1,6 +1,6 @@
 //go:build !race
 
-package quiet
+package rawsock
 
 import (
 	"syscall"
