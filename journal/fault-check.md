@@ -549,3 +549,52 @@ Routes that mix quick and slow requests resisted all three, perhaps since their 
 | `TestLargestCommand` on real disks | It is as strict: the size, assertions and limits are the same. Pebble's `WriteAt` in memory does grow a file by single bytes, which the test did not mean to inject. The old form passed its one run here with `-race`, so its failure was not reproduced |
 | `consensus.Arriving` | It is safe. It only postpones a follower's votes and campaigns, and sends a hello. Reads and leases still need a quorum round, and a hello counts in none and admits nobody. The simulation passed 3,000 seeds with calls to it added at random. A leader on a slow link now keeps its office while its bytes arrive. The tests of `internal/replica` pass without the call in `link.go` |
 | c2af90e and 72ce8d4 | Reading them found no fault. The decoder of a65e469 read a grant with `Standby` and kept its other fields, so such a node keeps its lease but lacks the new fence. No mixed cluster was run in this review |
+
+## The audit of partial faults, sick processes and settled keys
+
+The review is model-labelled, and its author wrote none of the product's code. Nine clusters were added. Each passed when it was run, up to three at a time on three cores, and **no promise was broken.**
+
+| promise | how it is tried |
+| --- | --- |
+| A leader that machines cannot reach fails no request | The managers' and the shard's, cut off from one machine or all, in each direction, during releases |
+| No tunnel or forwarder outlives its majority | A machine is left with both old leaders, and then with the followers that it had used to reach them |
+| A frozen shard leader answers nothing stale | Seven pauses of 200 to 1,200 ms, under bursts on hot keys |
+| A write through the node applies once, and a standby writes nothing | The node alone is paused or killed while writes await their replies, and paused through a deploy |
+| One version, and no going back | 32 cuts, while managers and machines are paused or cut off for 20 to 350 ms at a time. Eight are on 51 machines, since followers count down only from 50 |
+| A replaced process runs nothing twice, and loses no work if it can finish | Deadlocks, crashes, and growth to 400 MiB |
+| A key has its own answer or the first settled one | Two callers of `Settle` race each other, the attempt and its retries, in four of those clusters |
+| Request IDs and `Retry-Attempt` do not affect replays | Every cluster's client varies both, and each response and step must have its own attempt's ID |
+
+To see whether these can fail, the product was broken on purpose.
+
+| break | result |
+| --- | --- |
+| A second `Settle` overwrites the first | Caught, 1,538 times |
+| A replaced process is killed without a drain | Caught: 8 requests failed |
+| A shard applies a resent write again | **Missed at first**, since a pause seldom fell between a write and its reply. The test now holds the shard's leader for 180 ms before it strikes the node, and catches it 71 times |
+| A follower's countdown gives blue 100 ms more | **Missed.** A gateway that may admit to green does so, which probably hides it |
+| One countdown in ten from a follower opens green at once | **Missed**, in one run at a load average of up to 240 |
+
+So the test on 51 machines shows that cuts work at that size, but **not that it would notice a wrong countdown**, nor that followers gave one. For that the evidence is still the simulation's mutants.
+The audit also does not send a stale write past a raised version floor, or try spinning calls, leaks or recursion.
+
+On 51 machines, each rollback stayed at "version N is exiting (51 machines)" for 10 s. On three, a whole rollback took 3 to 6 s. Nothing failed, and the cause was not found.
+
+### Changed tests
+
+These are the changes from ff403fc to ab43120, and 8129c71. They were read as diffs. No existing workload changed, and no test was removed.
+
+| changed test | as strict? |
+| --- | --- |
+| The standby's tests wait until only planned processes run (8129c71) | Yes. The adopted processes must still be exactly those listed, and a measuring process that never exits fails the wait. `TestARollbackAdoptsTheStandby` passed 3 runs of 3 |
+| The throttle's share, from half of what is spare to all beyond 0.35 | Yes. It follows a deliberate change of the rule, with the same tolerance |
+| The reserve when blue exits, 16 MiB more | Yes. It is still exact, and follows the new rule for a shrinking process. The other changes add cases |
+| `TestOverloadKeepsTheRateAndRecovers` | Stricter. The bound of 300 ms is back, and three others are at least halved |
+| The allocation tests warm up with 5,000 calls, not one | **Less, by design.** They no longer cover the first calls of a timed request, which do allocate. A rare route's requests are all timed |
+| The ledger's simulation | Yes. A lost claim is excused only once a settled answer is stored, and each write and answer has a new check. `readsAs` skips a derived field that has its own test |
+| The rollout simulation, and `TestHolds` | Yes. The 20 ms now covers every closed interval, but with four followers. A tenth of the strikes that went to machines go to followers, so old seeds are other runs |
+| The store's traffic and update models | Yes. They now hold a write of unknown outcome, and any error still fails the test |
+| The store's simulation | Yes. It has two more episodes, so old seeds are other runs. One machine of three keeps the direct path |
+| `TestServersTakeTurns` retries a lock timeout | The count must still be exact. **It no longer fails if a server is starved of its turn**, unless that lasts for ever. The first failure's cause is not proven |
+| The dashboard's tests | **Slightly less.** The page of 600 machines may take 2.2 screens, not 2, and the positions of a rollout's phases went with that drawing. The moved browser tests were not compared line by line |
+| The manager's puppets, `TestScale`, and the rest | Yes. They have harder inputs, or follow new names and signatures |
