@@ -11,6 +11,8 @@ import (
 	"testing"
 	"unsafe"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/placewell/placewell/internal/base/must"
 )
 
@@ -61,13 +63,14 @@ func TestOnlyALargeHeapGetsHugePages(t *testing.T) {
 	if Prefault(t.Context(), leastHuge); resident() < before+leastHuge*3/4 {
 		t.Errorf("only %d bytes were prefaulted", resident()-before)
 	}
-	before = resident()
-	large := bytes.Repeat([]byte{1}, leastHuge)
+	large := make([]byte, leastHuge)
 	if !mayBeHuge(large) {
 		t.Error("a large heap has no huge pages")
 	}
-	if resident() > before+leastHuge/4 {
-		t.Errorf("the heap did not use the prefaulted pages, and took %d bytes more", resident()-before)
+	pages := make([]byte, len(large)/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&large[0])), uintptr(len(large)), uintptr(unsafe.Pointer(&pages[0])))
+	if present := bytes.Count(pages, []byte{1}); errno != 0 || present < len(pages)*3/4 {
+		t.Errorf("only %d of the next %d pages of the heap were prefaulted: %v", present, len(pages), errno)
 	}
 	runtime.KeepAlive(small)
 }
