@@ -58,6 +58,30 @@ func TestALocalCallAllocatesNothing(t *testing.T) {
 	})
 }
 
+func TestOnlyAFewRequestsAreTimedAndTheirCallsAllocateLittle(t *testing.T) {
+	const requests, maxTimed, maxAllocations = 1000, 100, 3
+	allocations := make(chan float64, 1)
+	front := placewell.Define("front", placewell.New[empty], placewell.Route("/", func(_ *empty, _ http.ResponseWriter, r *http.Request) {
+		allocations <- testing.AllocsPerRun(100, func() { _, _ = move.Call(r.Context(), point{ID: 1}) })
+	}))
+	mover := placewell.Define("point", placewell.New[empty], placewell.Bind(move, (*empty).move))
+	p := placewelltest.Start(t, placewelltest.Together, placewelltest.Config{Modules: []placewell.Module{front, mover}})
+	timed := 0
+	for i := range requests {
+		if got := fetch(t, p.URL); got.outcome != "done" {
+			t.Fatal(got)
+		}
+		if n := <-allocations; n > maxAllocations {
+			t.Fatalf("request %d made %v allocations a call", i, n)
+		} else if n > 0 {
+			timed++
+		}
+	}
+	if t.Logf("the calls of %d requests of %d allocated", timed, requests); timed > maxTimed {
+		t.Errorf("want at most %d", maxTimed)
+	}
+}
+
 func BenchmarkCall(b *testing.B) {
 	type key struct{}
 	for _, c := range []struct {

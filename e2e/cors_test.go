@@ -52,10 +52,10 @@ func TestABrowserReadsEveryOutcome(t *testing.T) {
 		b.expect(fetch("/app/"+name, name, "order"), "200 done")
 		b.expect(fetch("/app/"+name, name, "order"), "200 done 1")
 	}
-	expect(t, c.Machines[0].Gateway+"/finish", fmt.Sprint(3+1+2+2))
 
 	for _, member := range c.Shards[0] {
 		member.Kill()
 	}
 	b.expect(fetch("/brief/ok", "k", ""), "503 refused 1")
+	expect(t, c.Machines[0].Gateway+"/finish", fmt.Sprint(3+1+2+2))
 }

@@ -72,7 +72,7 @@ func TestALargeClusterIsReadableAndStaysCurrent(t *testing.T) {
 	b.expect(`all(".node .name").filter(t => t.scrollWidth > t.clientWidth).length`, 0)
 	b.expect(`[count(".node"), count(".edge"), count(".zone a"), count(".zone .bad"), count("td.route"), count("article")]`,
 		fmt.Sprint("45,", len(view.Edges), ",600,3,6,3"))
-	b.expect(`document.documentElement.scrollHeight < 2.2*innerHeight`, true)
+	b.expect(`document.documentElement.scrollHeight < 2*innerHeight`, true)
 	b.expect(`performance.getEntriesByType("resource").filter(r => !r.name.startsWith(location.origin)).length`, 0)
 
 	b.click(`.node[href="?module=module5"]`)
@@ -108,7 +108,7 @@ func TestUsersTextStaysText(t *testing.T) {
 	b.await(`count(".node.chosen") == 1`)
 	b.expect(`[count(".planted"), count("body script"), typeof ran]`, "0,0,undefined")
 	for _, selector := range []string{
-		"td.route", "#failing", ".condition", "#events .text:last-child",
+		"td.route", "#failing", ".condition", ".notice:last-child", "#events .text:last-child",
 		"article", ".node title", ".members", "#machines td", ".reason",
 	} {
 		b.expect(fmt.Sprintf(`all(%q)[0].textContent.includes(%q)`, selector, markup), true)
@@ -173,6 +173,8 @@ func TestTheFirstScreenTellsOfTroubleAndRollouts(t *testing.T) {
 	b.expect(`text("header dd small")`, "since 5 Jan 02:54:10")
 	b.expect(`text(".when b")`, "5 Jan 02:54:10.000 UTC")
 	b.expect(`text("article:first-of-type h3").startsWith("Version 42 starting") && seen(all("article p")[0])`, true)
+	b.expect(`all("article").map(a => a.innerText.match(/Version \d+|\w+ [\d.]+ s(?! ago)/g).join(", ")).join("|")`,
+		"Version 42, starting 30 s|Version 41, queued 5.0 s, starting 45 s, draining 10 s|Version 40, starting 20 s")
 	b.expect(`text("#queue b")+text("#queue > .quiet")`, "Version 43|Version 44|Version 45|Version 46"+
 		"The queue holds 5 more; placewell history lists them.")
 	b.expect(`text(".slowest").split("|")[3]`, "module3 60%")
@@ -182,14 +184,17 @@ func TestTheFirstScreenTellsOfTroubleAndRollouts(t *testing.T) {
 	b.click(`#down a`)
 	b.await(`text("tr.chosen a") == "web-3" && seen(all("tr.chosen a")[0])`)
 
-	const bar = `[".mark", ".track"].map(end => all(".filled")[0].getBoundingClientRect().right < all(end)[0].getBoundingClientRect().right)`
-	for state, shortOfCutAndEnd := range map[string]string{
-		admin.Starting: "true,true", admin.Scheduled: "true,true", admin.Draining: "false,true",
+	// The bar's two ends and the cut's mark are measured in percent of the track.
+	const bar = `(([track, filled, mark]) => [filled.left, filled.right, mark.left].map(x => Math.round(100*(x-track.left)/track.width)))(
+		[".track", ".filled", ".mark"].map(part => all(part)[0].getBoundingClientRect()))`
+	b.expect(bar, "0,35,80") // Half of the processes are ready.
+	for state, positions := range map[string]string{
+		admin.Starting: "0,70,80", admin.Scheduled: "0,75,80", admin.Draining: "0,90,80",
 	} {
 		view := dashboardtest.Troubled(5, 6, dashboardtest.Plain)
 		view.Rollouts[2].State, view.Readiness[42] = state, dashboard.Readiness{Ready: 6, Planned: 6}
 		b.show(view)
-		b.expect(bar, shortOfCutAndEnd)
+		b.expect(bar, positions)
 	}
 }
 

@@ -598,3 +598,25 @@ These are the changes from ff403fc to ab43120, and 8129c71. They were read as di
 | `TestServersTakeTurns` retries a lock timeout | The count must still be exact. **It no longer fails if a server is starved of its turn**, unless that lasts for ever. The first failure's cause is not proven |
 | The dashboard's tests | **Slightly less.** The page of 600 machines may take 2.2 screens, not 2, and the positions of a rollout's phases went with that drawing. The moved browser tests were not compared line by line |
 | The manager's puppets, `TestScale`, and the rest | Yes. They have harder inputs, or follow new names and signatures |
+
+### The looser tests, made strict again
+
+The review is model-labelled, and its author wrote none of the changes that it covers. It compared the moved browser tests with those of ff403fc line by line.
+
+| test | what it checks now | evidence |
+| --- | --- | --- |
+| `TestServersTakeTurns` | Each lock timeout needs another server's commit of 500 ms or more to excuse it, and a write has three retries | It passes with a sleep of 2 s in one commit. It fails when a server keeps the lock for 1.5 s before its commit |
+| The page of 600 machines | It takes under 2 screens again | Smaller padding took it from 1,848 pixels to 1,764, against a limit of 1,800 |
+| Rollouts on the dashboard | The progress bar's ends and the cut's mark to 1%, the rollouts' order, and their phases' lengths | The old bars of phases are no longer drawn. The order's check had been lost too |
+| `TestUsersTextStaysText` | The notice of a move shows users' markup as text | That notice had dropped out of the list |
+| `TestABrowserReadsEveryOutcome` | The refused request did not run | The move had put the count of runs before the refusal |
+| Allocations | A timed call makes at most 3, at most 100 requests of 1,000 are timed, and only 200 calls of a burst are | Five runs timed 17 to 21 requests. A sampler that never thins out fails |
+
+These are the other changes to tests, from ab43120 to 9c768a2.
+
+| changed test | as strict? |
+| --- | --- |
+| The renames, `floats.Sum`, and a new argument in the proxy's benchmark | Yes. No number or condition in the tests changed |
+| `TestAShutdownTellsManyCallersInTurn` | It is new |
+| `TestNewLeaderKeepsPlacementAndLeases` leaves out `Slot.Heap` | Yes, for placement. It still compares every field that it did at ff403fc. **No test asserts the value of `Slot.Heap`**, before an election or after |
+| `TestOnlyALargeHeapGetsHugePages` asks `mincore` | Yes. Three quarters of the next pages must still be present, now before any write. It fails when `Prefault` starts at the wrong end: 0 pages of 32,768 |

@@ -109,7 +109,8 @@ func TestSlowClientsOfOneRouteLeaveRoomForTheOthers(t *testing.T) {
 			for i := range 20 {
 				time.Sleep(100 * time.Millisecond)
 				body := strings.Repeat("x", 60<<10)
-				response := must.Have(client.Post(node.Gateway+"/do/nothing/other", "", strings.NewReader(body)))(t)
+				response, err := client.Post(node.Gateway+"/do/nothing/other", "", strings.NewReader(body))
+				must.Pass(t, err)
 				echo := must.Have(io.ReadAll(response.Body))(t)
 				if response.Body.Close(); response.StatusCode != http.StatusOK || string(echo) != body {
 					t.Errorf("request %d of another route got %s", i, response.Status)

@@ -97,6 +97,18 @@ func TestOnlyCallsThatCanBearItAreTimed(t *testing.T) {
 	})
 }
 
+func TestABurstOfCallsIsTimedOnlyAtFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root, timed := Start(0), 0
+		for root.Child(1) != nil {
+			timed++
+		}
+		if timed != 200 {
+			t.Errorf("%d calls were timed", timed)
+		}
+	})
+}
+
 func TestTheSamplerTimesRareRoutesWhollyAndBusyOnesFairly(t *testing.T) {
 	var s Sampler
 	report := func(requests int) control.RouteTime {

@@ -9,7 +9,9 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/outcome"
@@ -41,18 +43,25 @@ func open(t *testing.T, url string, noFailover bool) *Engine {
 }
 
 // increment adds one to a counter, as a shard would: it reads, and then commits.
-func increment(ctx context.Context, e *Engine) (err error) {
+func increment(ctx context.Context, e *Engine) error {
+	_, err := timedIncrement(ctx, e)
+	return err
+}
+
+// timedIncrement also says how long the commit took, which leaves out the wait for the lock.
+func timedIncrement(ctx context.Context, e *Engine) (committing time.Duration, err error) {
 	txn, err := e.Begin(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	n, err := counterIn(txn)
 	if err != nil {
 		txn.Abort()
-		return err
+		return 0, err
 	}
+	began := time.Now()
 	txn.Commit(engine.Changes{Rows: []engine.Row{{Key: "n", Value: fmt.Append(nil, n+1)}}}, func(result error) { err = result })
-	return err
+	return time.Since(began), err
 }
 
 func counterIn(r engine.Reader) (int, error) {
@@ -157,7 +166,11 @@ func TestNoWriteIsDoneWithoutTheStandby(t *testing.T) {
 
 func TestServersTakeTurns(t *testing.T) {
 	onEachPath(t, func(t *testing.T, reach func(*localpg.Server) string) {
-		const servers, each = 3, 30
+		// Only a slow commit excuses a lock timeout. A server waits behind two others at most, so one of them
+		// must take about half of the timeout, and three retries outlast two syncs of 2 s.
+		const servers, each, retries = 3, 30, 3
+		const lockWait, slowCommit = 1200 * time.Millisecond, 500 * time.Millisecond
+		var timeouts, excused atomic.Int64
 		url := reach(newPrimary(t))
 		var running sync.WaitGroup
 		for range servers {
@@ -165,10 +178,12 @@ func TestServersTakeTurns(t *testing.T) {
 			running.Go(func() {
 				for range each {
 					_, read := counter(t.Context(), e)
-					written := increment(t.Context(), e)
-					for hasCode(written, lockTimeout) { // Another's commit has met a slow disk, and this one wrote nothing.
-						written = increment(t.Context(), e)
+					committing, written := timedIncrement(t.Context(), e)
+					for try := 0; try < retries && hasCode(written, lockTimeout); try++ {
+						timeouts.Add(1)
+						committing, written = timedIncrement(t.Context(), e)
 					}
+					excused.Add((servers - 1) * int64((committing+lockWait-slowCommit)/lockWait))
 					if err := errors.Join(read, written); err != nil {
 						t.Error(err)
 					}
@@ -176,6 +191,9 @@ func TestServersTakeTurns(t *testing.T) {
 			})
 		}
 		running.Wait()
+		if timeouts.Load() > excused.Load() {
+			t.Errorf("servers missed %d turns, and slow commits explain %d", timeouts.Load(), excused.Load())
+		}
 		e := open(t, url, true)
 		wantCounter(t, e, servers*each)
 
