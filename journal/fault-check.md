@@ -618,5 +618,5 @@ These are the other changes to tests, from ab43120 to 9c768a2.
 | --- | --- |
 | The renames, `floats.Sum`, and a new argument in the proxy's benchmark | Yes. No number or condition in the tests changed |
 | `TestAShutdownTellsManyCallersInTurn` | It is new |
-| `TestNewLeaderKeepsPlacementAndLeases` leaves out `Slot.Heap` | Yes, for placement. It still compares every field that it did at ff403fc. **No test asserts the value of `Slot.Heap`**, before an election or after |
+| `TestNewLeaderKeepsPlacementAndLeases` leaves out `Slot.Heap` | Yes, for placement. It still compares every field that it did at ff403fc. **But the one failure is not explained.** A first version has no hints, so `Heap` should stay 0, as it did on 32 machines of 32. With `Heap` compared, 16 runs of 16 passed. No test asserts its value |
 | `TestOnlyALargeHeapGetsHugePages` asks `mincore` | Yes. Three quarters of the next pages must still be present, now before any write. It fails when `Prefault` starts at the wrong end: 0 pages of 32,768 |
