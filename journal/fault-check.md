@@ -620,3 +620,37 @@ These are the other changes to tests, from ab43120 to 9c768a2.
 | `TestAShutdownTellsManyCallersInTurn` | It is new |
 | `TestNewLeaderKeepsPlacementAndLeases` leaves out `Slot.Heap` | Yes, for placement. It still compares every field that it did at ff403fc. **But the one failure is not explained.** A first version has no hints, so `Heap` should stay 0, as it did on 32 machines of 32. With `Heap` compared, 16 runs of 16 passed. No test asserts its value |
 | `TestOnlyALargeHeapGetsHugePages` asks `mincore` | Yes. Three quarters of the next pages must still be present, now before any write. It fails when `Prefault` starts at the wrong end: 0 pages of 32,768 |
+
+## The audit at 39eb5a3
+
+The review is model-labelled, and its author wrote none of the product's code. **The full audit ran once, unchanged, and failed: 32 of 35 clusters passed.**
+It took 298 s on 18 cores, while other fault runs used the host's other cores and its disk. It made 481,246 attempts, of which 319,659 had no excuse to fail,
+with 144 faults, 8 losses of data and 174 releases. Only the rule of availability was broken, and none of the five numbered promises.
+
+    taskset -c 0-17 go -C e2e test ./audit -count 1 -v -timeout 25m
+
+| failed | attempts | violations | first one logged was sent |
+| --- | --- | --- | --- |
+| `TestShardLeaderFrozenAroundAnElection` | 29,540 | 6,653 | 4.3 s before the first fault |
+| `TestReceiptsWhileAReplicaIsStruck` | 45,454 | 1,850 | 1.1 s before |
+| `TestReceiptsWhileTwoReplicasAreStruck` | 43,129 | 771 | 5.7 s before |
+
+These are the only three clusters with the load on hot keys, at 560 requests/s where the others have 200. The log shows four violations of each, and all 12 waited about 3 s
+and were refused as overloaded. The first two clusters had no attempt end unknown or broken off.
+
+**The likely cause is that 32 clusters at once overload 18 cores, but that is not proven.** The load average was 143. The load generator fell behind too: a cluster with no fault
+made about 75 attempts a second, and the one that ran alone about 250. The first test had passed with no refusal in an earlier, smaller run. The histories were not kept, so we cannot
+tell when the refusals ended, or rule out a slower store or a fault of the limiter. Nothing was run again. So this run does not show that a shard loses a minority under hot keys
+without failing a request, and the "about 10 cores" in the audit's comment and in `.ci/faults` is in doubt.
+
+| not covered by the audit | what checks it |
+| --- | --- |
+| A faulty machine fails only the requests that touch it | The trial. The audit excuses failures anywhere |
+| Lost unsynced writes, PostgreSQL, breaking schemas, upgrades of Placewell | The scenarios and workloads. No test cuts PostgreSQL's power |
+| Clocks that drift, and a wrong countdown from a follower | Only the simulations |
+| Spinning or leaked calls, a shared hang, a crashing module's own process, and leaders that hand over | Other tests under `e2e` |
+| The search for an unnamed crashing module, and longer waits between restarts | Unit tests |
+| Calls leave a saturated or lossy machine within 2 s | Unit tests of the weights, and a workload with those faults. We found no test of the 2 s |
+| The notices `calls_refused`, `crash_search`, `restarts_do_not_help`, `job_restarted`, `route_overloaded` and `packet_loss` | **Nothing that we found**, in a search of the tests for their names and texts |
+
+The audit checks none of the times in [docs/faults.md](../docs/faults.md), and runs on one host.
