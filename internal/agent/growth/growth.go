@@ -2,7 +2,7 @@
 // started, and which of them holds it.
 //
 // The total is exact: the live heap, the stacks, and what has been added outside Go's
-// runtime. Only what lasts is counted, so a burst of large requests is not growth. The
+// runtime. Only what lasts is counted, so a burst or a backlog of requests is not growth. The
 // shares come from the heap profile that Go keeps anyway, and are estimates. A process
 // that has not grown reads a few counters for each Check, and does nothing else.
 package growth
@@ -23,6 +23,9 @@ const (
 	stepBytes, stepParts = 8 << 20, 20
 	// Growth counts once lastingChecks in a row have seen it.
 	lastingChecks = 3
+	// A process has a backlog while it has over twice its usual goroutines, and leastBacklog more.
+	// The usual number is a mean over about usualChecks, so a leak of goroutines is seen in the end.
+	leastBacklog, usualChecks = 64, 64
 	// foreignEvery is the checks from one reading of the kernel's count to the next.
 	foreignEvery = 10
 	// runtimeBytes is the growth that is not held against the only module of a process.
@@ -40,6 +43,7 @@ type Meter struct {
 	foreign, foreignAtStart int64
 	// collections is the count of them at the oldest of the recent checks.
 	collections [lastingChecks]uint64
+	goroutines  float64 // the usual number
 	running     []control.ModuleStatus
 	report      atomic.Pointer[report]
 }
@@ -65,16 +69,21 @@ func (m *Meter) Check(status control.ProcessStatus) (changed bool) {
 	}
 	at := m.checks % lastingChecks
 	m.recent[at], m.collections[at] = m.read(&status)
-	if m.checks++; m.checks < lastingChecks {
-		return false
-	}
 	var reported int64
 	if last := m.report.Load(); last != nil {
 		reported = last.total
 	}
+	if m.backlogged() {
+		// Calls that wait hold memory too. A restart would fail them, and move the backlog to the other replicas.
+		m.recent[at] = min(m.recent[at], reported)
+	}
+	if m.checks++; m.checks < lastingChecks {
+		return false
+	}
 	grown, step := slices.Min(m.recent[:]), max(stepBytes, reported/stepParts)
 	if grown >= leastBytes && grown > reported+step && slices.Min(m.collections[:]) == m.collections[at] {
-		// The live heap is that of the last collection, which may have caught a burst.
+		// The live heap is that of the last collection, which may have caught a burst. Pools take two to empty.
+		runtime.GC()
 		runtime.GC()
 		m.recent[at], m.collections[at] = m.read(&status)
 		grown = min(grown, m.recent[at])
@@ -87,6 +96,16 @@ func (m *Meter) Check(status control.ProcessStatus) (changed bool) {
 		return true
 	}
 	return false
+}
+
+// backlogged takes a count of the goroutines, and reports whether it is far above the usual one.
+func (m *Meter) backlogged() bool {
+	now := float64(runtime.NumGoroutine())
+	if m.goroutines == 0 {
+		m.goroutines = min(now, leastBacklog)
+	}
+	m.goroutines += (now - m.goroutines) / usualChecks
+	return now > 2*m.goroutines+leastBacklog
 }
 
 // Annotate adds the growth to a status.

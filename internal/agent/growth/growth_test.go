@@ -64,6 +64,31 @@ func TestOnlyLastingGrowthIsReported(t *testing.T) {
 	}
 }
 
+func TestABacklogIsNotGrowthUnlessItStays(t *testing.T) {
+	m, release := &Meter{Code: control.Code{}}, make(chan struct{})
+	defer close(release)
+	grownAfter := func(checks int) int64 {
+		status := control.ProcessStatus{Running: []control.ModuleStatus{{Module: 0}}}
+		for range checks {
+			m.Check(control.ProcessStatus{Running: []control.ModuleStatus{{Module: 0}}})
+		}
+		m.Annotate(&status)
+		return status.Grown >> 20
+	}
+	grownAfter(5)
+	for range 400 {
+		request := make([]byte, 256<<10)
+		go func() {
+			<-release
+			runtime.KeepAlive(request)
+		}()
+	}
+	runtime.GC()
+	if soon, later := grownAfter(25), grownAfter(60); soon != 0 || later < 100 {
+		t.Errorf("400 calls that hold 100 MiB count as %d MiB at first, and as %d much later", soon, later)
+	}
+}
+
 func BenchmarkCheck(b *testing.B) {
 	m, status := new(Meter), control.ProcessStatus{Running: make([]control.ModuleStatus, 15)}
 	for b.Loop() {
