@@ -19,7 +19,7 @@ set grid ytics lc "#dddddd"
 set border 3
 set tics nomirror
 END
-  jq -r '.rollouts[0] | ([.at_s, "deploy"], [.at_s + .to_cut_s, "cut"], [.at_s + .to_exit_s, "blue gone"])
+  jq -r '.rollouts[0] | ([.at_s, "deploy"], [.at_s + .to_cut_s, "cut"], [.at_s + .to_exit_s, "drained"])
     | "set arrow from \(.[0]), graph 0 to \(.[0]), graph 1 nohead dt 2 lc \"#666666\"; set label \"\(.[1])\" at \(.[0]), graph 1.05 \(if .[1] == "cut" then "right" else "left" end)"' "$report"
   cat <<END
 set tmargin 2
