@@ -24,7 +24,8 @@ const (
 	// Growth counts once lastingChecks in a row have seen it.
 	lastingChecks = 3
 	// A process has a backlog while it has over twice its usual goroutines, and leastBacklog more.
-	// The usual number is a mean over about usualChecks, so a leak of goroutines is seen in the end.
+	// The usual number is a mean over about usualChecks, in which no count exceeds that bound. So a large backlog
+	// takes minutes to become usual, and a leak of goroutines is seen in the end.
 	leastBacklog, usualChecks = 64, 64
 	// foreignEvery is the checks from one reading of the kernel's count to the next.
 	foreignEvery = 10
@@ -104,8 +105,9 @@ func (m *Meter) backlogged() bool {
 	if m.goroutines == 0 {
 		m.goroutines = min(now, leastBacklog)
 	}
-	m.goroutines += (now - m.goroutines) / usualChecks
-	return now > 2*m.goroutines+leastBacklog
+	most := 2*m.goroutines + leastBacklog
+	m.goroutines += (min(now, most) - m.goroutines) / usualChecks
+	return now > most
 }
 
 // Annotate adds the growth to a status.

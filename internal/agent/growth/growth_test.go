@@ -84,7 +84,7 @@ func TestABacklogIsNotGrowthUnlessItStays(t *testing.T) {
 		}()
 	}
 	runtime.GC()
-	if soon, later := grownAfter(25), grownAfter(60); soon != 0 || later < 100 {
+	if soon, later := grownAfter(60), grownAfter(60); soon != 0 || later < 100 {
 		t.Errorf("400 calls that hold 100 MiB count as %d MiB at first, and as %d much later", soon, later)
 	}
 }
