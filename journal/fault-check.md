@@ -654,3 +654,27 @@ without failing a request, and the "about 10 cores" in the audit's comment and i
 | The notices `calls_refused`, `crash_search`, `restarts_do_not_help`, `job_restarted`, `route_overloaded` and `packet_loss` | **Nothing that we found**, in a search of the tests for their names and texts |
 
 The audit checks none of the times in [docs/faults.md](../docs/faults.md), and runs on one host.
+
+## The audit at 9b35316
+
+The review is model-labelled, and its author wrote none of the product's code. **The full audit ran once, unchanged, and failed: 34 of 35 clusters passed.**
+It took 267 s on all 32 cores, beside one light soak test. The load average rose from 6 to 272. It made 668,850 attempts, of which 442,004 had no excuse to fail,
+with 140 faults, 8 losses of data and 177 releases. It reported no violation, and the three clusters with hot keys passed.
+
+    go -C e2e test ./audit -count 1 -v -timeout 12m
+
+**`TestSickProcessesAreReplaced` failed, because a process that swelled was not replaced before the test gave up.** So its last four faults never ran.
+At 39eb5a3 that process was gone in 23 s. The only changes to the product since then are a28ec47 and 9b35316, which ignore growth while a process has a backlog of goroutines.
+**They may have caused this failure, but that is not proven**, and the host was overloaded too. The audit was not run again.
+Those commits are not claimed to cure the refusals under hot keys, and this run had more cores, so the cause of those is still open.
+
+The other parts of `.ci/faults` ran four at a time on 14 cores, beside the audit at 39eb5a3. Of the 14 workloads 13 passed, and of the scenarios 47 passed, 1 failed and 3 were skipped.
+The 200 rollouts had not ended when this was written. The results below were checked against their logs. Their commits and cores are as reported, and were not checked.
+
+| test | failed | passed |
+| --- | --- | --- |
+| The two `TestReceipts…` tests | In the audit at 39eb5a3 | With that code on 8 cores and on 2, and at ff403fc on 2 |
+| `faults-busy-links` | **Four contended runs of five**, with 10, 47, 248 and 473 violations. All four broke "a machine fails only what touches it", and the last two "service comes back" too. The samples read were refusals for overload | One contended run, and one on a quieter host |
+| `TestPowerLossAtAShardsMajority` | In `.ci/faults`, with 66 violations of "service comes back". The samples were refusals for overload, and no write was lost | On a quieter host, once with the new code and once at cf57977 |
+
+The passes suggest that contention causes the refusals. They do not cancel the failures, and `.ci/faults` has not passed as a whole at either commit.
