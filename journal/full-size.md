@@ -71,7 +71,7 @@ it delays the first packet on a path that has been idle for 30 s. The longer kee
 The fault workload with large calls found that [replacement for memory](replacing-processes.md) could cause a collapse. After a kill, calls that waited held up to 1.6 GiB, which counted as their modules' growth.
 The restarts failed those calls and moved the backlog on, and 1,591 of 3,857 requests were not done. A reading now counts only while the process has no more than twice its usual goroutines.
 Counting calls would be more exact, but goroutines also cover replies that wait for a slow link. A plain mean was not enough, since a backlog of 30,000 raised it within seconds, and two processes were still replaced.
-So each count is capped before it enters the mean. A leak of goroutines becomes usual within some minutes, and is then seen.
+So each count is capped before it enters the mean. That alone hid a real leak for over 150 s in [the audit](fault-check.md), on a busy host. A backlog now explains growth for at most 30 readings in a row.
 
 That workload needs four to five cores, and is close to collapse after its outages. With other trials on the host it failed in most runs, as did `ff403fc` in one of two; the newer code left more requests not done.
 Turning off the watchdog, the pings or replacement did not cure that, so some of the difference is unexplained. On a quiet host it passed, with 125 requests not done, all near a fault.

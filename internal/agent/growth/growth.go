@@ -24,9 +24,10 @@ const (
 	// Growth counts once lastingChecks in a row have seen it.
 	lastingChecks = 3
 	// A process has a backlog while it has over twice its usual goroutines, and leastBacklog more.
-	// The usual number is a mean over about usualChecks, in which no count exceeds that bound. So a large backlog
-	// takes minutes to become usual, and a leak of goroutines is seen in the end.
+	// The usual number is a mean over about usualChecks, in which no count exceeds that bound.
 	leastBacklog, usualChecks = 64, 64
+	// A backlog explains growth for at most backlogChecks in a row, by when its calls have timed out.
+	backlogChecks = 30
 	// foreignEvery is the checks from one reading of the kernel's count to the next.
 	foreignEvery = 10
 	// runtimeBytes is the growth that is not held against the only module of a process.
@@ -45,6 +46,7 @@ type Meter struct {
 	// collections is the count of them at the oldest of the recent checks.
 	collections [lastingChecks]uint64
 	goroutines  float64 // the usual number
+	grownChecks int     // in a row that have read leastBytes or more
 	running     []control.ModuleStatus
 	report      atomic.Pointer[report]
 }
@@ -74,7 +76,10 @@ func (m *Meter) Check(status control.ProcessStatus) (changed bool) {
 	if last := m.report.Load(); last != nil {
 		reported = last.total
 	}
-	if m.backlogged() {
+	if m.grownChecks++; m.recent[at] < leastBytes {
+		m.grownChecks = 0
+	}
+	if m.backlogged() && m.grownChecks <= backlogChecks {
 		// Calls that wait hold memory too. A restart would fail them, and move the backlog to the other replicas.
 		m.recent[at] = min(m.recent[at], reported)
 	}

@@ -84,8 +84,8 @@ func TestABacklogIsNotGrowthUnlessItStays(t *testing.T) {
 		}()
 	}
 	runtime.GC()
-	if soon, later := grownAfter(60), grownAfter(60); soon != 0 || later < 100 {
-		t.Errorf("400 calls that hold 100 MiB count as %d MiB at first, and as %d much later", soon, later)
+	if soon, later := grownAfter(backlogChecks), grownAfter(lastingChecks); soon != 0 || later < 100 {
+		t.Errorf("400 calls that hold 100 MiB count as %d MiB at first, and as %d just after", soon, later)
 	}
 }
 
