@@ -678,3 +678,12 @@ The 200 rollouts had not ended when this was written. The results below were che
 | `TestPowerLossAtAShardsMajority` | In `.ci/faults`, with 66 violations of "service comes back". The samples were refusals for overload, and no write was lost | On a quieter host, once with the new code and once at cf57977 |
 
 The passes suggest that contention causes the refusals. They do not cancel the failures, and `.ci/faults` has not passed as a whole at either commit.
+
+## The audit at 890d102
+
+The full audit ran once, unchanged, at 890d102, which lets a backlog explain growth for only 30 readings: **all 35 clusters passed**, in 217 s on 32 cores, with no violation in 697,612 attempts.
+`TestSickProcessesAreReplaced`, which failed at 9b35316, ran all six of its faults, and **the process that swelled was replaced in 19 s**.
+One pass does not prove what caused that failure, and this run did not include the other parts of `.ci/faults`.
+This record is model-labelled, and its author wrote none of the product's code.
+
+    go -C e2e test ./audit -count 1 -v -timeout 7m
