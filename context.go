@@ -8,8 +8,7 @@ import (
 )
 
 // Version returns the number of the version that runs ctx's work, or 0 if ctx
-// does not come from the runtime. A rollback can give a running module a new number,
-// so do not keep it beyond ctx.
+// does not come from the runtime. A rollback can give a Resumable module a new number.
 func Version(ctx context.Context) uint64 { return agent.Version(ctx) }
 
 // OlderVersionsGone reports whether no older version can run any more. Until
@@ -27,7 +26,7 @@ func Logger(ctx context.Context) *slog.Logger { return agent.Logger(ctx) }
 // Draining returns a channel that is closed when open-ended work in ctx's module
 // should finish, because its version has been replaced or its replica is moving.
 // Server-sent events and WebSockets need not watch it: their ctx ends then.
-// After a rollback the same module may serve again, and new work gets a new channel.
+// After a rollback a Resumable module may serve again, and new work gets a new channel.
 func Draining(ctx context.Context) <-chan struct{} { return agent.Draining(ctx) }
 
 // WithMetadata returns a context whose calls, and the calls that they make, carry

@@ -1,6 +1,6 @@
 package placewell
 
-import "github.com/placewell/placewell/internal/cluster/outcome"
+import "github.com/placewell/placewell/internal/base/outcome"
 
 var (
 	// ErrRefused matches the error of a call or table operation that provably

@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"github.com/placewell/placewell/internal/agent/process"
+	"github.com/placewell/placewell/internal/base/terminal"
 )
 
 // Each sample for the heap profile walks a deep stack, and local calls double what a request
@@ -24,7 +25,7 @@ func init() {
 // file PLACEWELL_CONFIG (default placewell.toml, if there is one).
 func Main(modules ...Module) {
 	if err := process.Run(modules); err != nil {
-		fmt.Fprintln(os.Stderr, "placewell:", err)
+		fmt.Fprintln(terminal.Writer{To: os.Stderr}, "placewell:", err)
 		os.Exit(1)
 	}
 	os.Exit(0)

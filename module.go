@@ -48,6 +48,16 @@ func Isolated() Option {
 	return Option{func(m *decl.Module) { m.Isolated = true }}
 }
 
+// Resumable keeps the module open in a standby, so that a rollback need not open it again.
+// Other modules are closed once their version has drained, and a rollback opens them afresh.
+//
+// Declare it only if the module works in nothing but its methods, routes, Background and Job;
+// remembers nothing that a later version could change, as a cache does; and writes nothing in
+// Close. It must not keep what Version or Draining gave to its open function.
+func Resumable() Option {
+	return Option{func(m *decl.Module) { m.Resumable = true }}
+}
+
 // MaxReplicas lets each version run the module on at most n machines.
 func MaxReplicas(n int) Option {
 	return Option{func(m *decl.Module) {

@@ -71,7 +71,7 @@ func TellCauses() Option {
 // CredentialHeader names a request header that a retry must repeat exactly to get a
 // stored answer, on every route of the program. Every header must already, except those
 // of proxies, tracers and the connection. So it is needed only if the program
-// tells callers apart by one of those, such as X-Forwarded-For or Host.
+// tells callers apart by one of those, such as X-Forwarded-For, or by the port in Host.
 func CredentialHeader(name string) Option {
 	return Option{func(m *decl.Module) {
 		m.CredentialHeaders = append(m.CredentialHeaders, http.CanonicalHeaderKey(name))
@@ -80,7 +80,8 @@ func CredentialHeader(name string) Option {
 
 // AttemptHeader names a request header that may change between retries, on every
 // route of the program, as those of well-known proxies and tracers may. It must not
-// say who the caller is: a stored answer is replayed whatever its value.
+// say who the caller is: a stored answer is replayed whatever its value. A program
+// that serves one site under several names can name Host.
 func AttemptHeader(name string) Option {
 	return Option{func(m *decl.Module) {
 		m.AttemptHeaders = append(m.AttemptHeaders, http.CanonicalHeaderKey(name))

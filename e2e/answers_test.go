@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -106,6 +106,8 @@ func TestWhereTheTimeGoesAndWhatARecordHolds(t *testing.T) {
 	contains(t, c.ok("record", "tally", "sleep"), `"Levies": 1`)
 	contains(t, c.ok("record", "tally", "sleep", "--json"), `"revision"`, `"current": true`)
 	contains(t, c.ok("record", "tally"), `"sleep"`)
+	contains(t, c.ok("export", "tally"), `{"key":"sleep","value":{`, `"Levies":1`)
+	contains(t, c.fails("export", "tallies"), "no such table")
 	contains(t, c.fails("record", "tally", "other"), `has no record with the key "other"`)
 	contains(t, c.fails("record", "tallies"), "no such table")
 	contains(t, c.fails("record", "~ledger", "k"), "no table can be named")

@@ -45,6 +45,9 @@ func (b *tab) do(actions ...chromedp.Action[chromedp.Void]) {
 	must.Pass(b.T, chromedp.Do(b.ctx, actions...))
 }
 
+// narrow gives the tab the screen of a small laptop.
+func (b *tab) narrow() { b.do(chromedp.EmulateViewport(1280, 800)) }
+
 // helpers can be used in every expression. An element is seen if all its text is on the first screen, and
 // within every box around it.
 const helpers = `const all = (selector) => [...document.querySelectorAll(selector)];

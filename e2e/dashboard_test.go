@@ -16,7 +16,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/dashboard"
 	"github.com/placewell/placewell/internal/manager/dashboard/dashboardtest"
 	"github.com/placewell/placewell/internal/manager/dashboard/door"
@@ -88,6 +88,7 @@ func TestALargeClusterIsReadableAndStaysCurrent(t *testing.T) {
 	b.view.Store(nil)
 	b.await(`!stale.hidden`)
 	b.expect(`stale.textContent.includes("no manager leads") && count(".node")`, 45)
+	b.expect(`text("header dd").includes("|unknown|unknown|") && count("header .good")`, 0)
 	b.screenshot("stale")
 	next := dashboardtest.Troubled(200, 1000, dashboardtest.Plain)
 	b.view.Store(&next)
@@ -200,13 +201,15 @@ func TestTheFirstScreenTellsOfTroubleAndRollouts(t *testing.T) {
 
 func TestLongNamesHideNothing(t *testing.T) {
 	t.Parallel()
-	view := dashboardtest.Troubled(20, 6, func(text string) string { return text + "_reconciliation_of_international_bookings" })
+	view := dashboardtest.Troubled(20, 60, func(text string) string { return text + "_reconciliation_of_international_bookings" })
 	b := openDashboard(t, view)
-	for _, width := range []int64{1440, 1150} {
+	for _, width := range []int64{1440, 1280, 1150} {
 		b.do(chromedp.EmulateViewport(width, 900))
 		b.screenshot(fmt.Sprint("long-names-", width))
 		b.expect(`count("#edges a") > 0 && all("#edges a").every(a => unclipped(a) && a.text.endsWith("bookings"))`, true)
 		b.expect(`all(".outcomes").every(unclipped) && text(".outcomes .bad")`, "160 refused")
+		b.expect(`count(".statuses") == 6 && all(".statuses, #machines td").every(unclipped)`, true)
+		b.expectReadable()
 	}
 
 	// One click lists every module that shares a process with this one.

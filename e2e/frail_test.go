@@ -4,18 +4,22 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/url"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -170,4 +174,23 @@ func TestReplicasThatLeakAreReplacedInTurn(t *testing.T) {
 	})
 	contains(t, c.ok("status"), "was replaced: its memory has grown by")
 	t.Logf("%d answers meanwhile\n%s", answers.Load(), c.ok("status"))
+}
+
+func TestALongRequestOutlivesTheReplacementOfItsOnlyReplica(t *testing.T) {
+	t.Parallel()
+	c := startFrail(t, local.Options{Machines: 1})
+	gateway, file := c.Machines[0].Gateway, filepath.Join(t.TempDir(), "finish")
+	first := c.status().processes()[0].PID
+	long := make(chan answer, 1)
+	go func() { long <- send(fresh, http.MethodPost, gateway+"/export/420?until="+url.QueryEscape(file)) }()
+	must.Eventually(t, "a successor serves", func() bool {
+		a := send(fresh, http.MethodPost, gateway+"/grow/0")
+		return a.status == http.StatusOK && !strings.HasPrefix(a.body, fmt.Sprint(first, " "))
+	})
+	time.Sleep(12 * time.Second) // Its gateway keeps a dropped peer for 10 s.
+	must.Pass(t, os.WriteFile(file, nil, 0o600))
+	if a := <-long; a.status != http.StatusOK || a.body != fmt.Sprint(first, 420) {
+		t.Errorf("the long request gave %v", a)
+	}
+	must.Eventually(t, "the replaced process exits", func() bool { return syscall.Kill(first, 0) != nil })
 }

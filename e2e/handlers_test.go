@@ -14,6 +14,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
@@ -63,7 +64,8 @@ func TestHandlersBehaveAsUnderNetHTTP(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { compareAll(t, pair[0], pair[1]) })
 	}
-	t.Run("uploads leave no files", func(t *testing.T) { checkUploads(t, remote) })
+	t.Run("uploads", func(t *testing.T) { checkUploads(t, remote) })
+	t.Run("OPTIONS *", func(t *testing.T) { checkGeneralOptions(t, remote) })
 	t.Run("a deadline ends a write that waits", func(t *testing.T) { checkSlowReader(t, remote) })
 	t.Run("a dead gateway ends no stream cleanly", func(t *testing.T) { checkDeadGateway(t, remote, c.Machines[0]) })
 }
@@ -130,7 +132,7 @@ func compare(t *testing.T, plain, gateway site, protocol string, number int, c h
 	}
 }
 
-// net/http leaves the file of a request that was copied, or whose handler panics.
+// As under net/http, only the file of a request that was copied is left to its handler.
 func checkUploads(t *testing.T, gateway site) {
 	for _, size := range []int{1000, handlers.Huge} {
 		kind, body := handlers.Form(size)
@@ -138,12 +140,20 @@ func checkUploads(t *testing.T, gateway site) {
 			for _, key := range []string{"", rand.Text()} {
 				got := gateway.exchange(handlers.HTTP11, handlers.Case{Header: http.Header{"Content-Type": {kind}}, Body: body}, "/upload?"+query, key)
 				file := got.header.Get("Spilled")
-				if _, err := os.Stat(file); file == "" || !errors.Is(err, fs.ErrNotExist) || string(got.body) != fmt.Sprint(size) {
+				err := os.Remove(file)
+				if removed := errors.Is(err, fs.ErrNotExist); file == "" || removed == strings.Contains(query, "copy") || string(got.body) != fmt.Sprint(size) {
 					t.Errorf("%q with the key %q gave %v, and of its file: %v", query, key, got, err)
 				}
 			}
 		}
 	}
+}
+
+func checkGeneralOptions(t *testing.T, gateway site) {
+	conn := must.Have(gateway.dial(handlers.HTTP11))(t)
+	defer conn.Close()
+	fmt.Fprint(conn, "OPTIONS * HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n")
+	contains(t, string(must.Have(io.ReadAll(conn))(t)), "HTTP/1.1 200 OK", "Content-Length: 0")
 }
 
 func checkSlowReader(t *testing.T, gateway site) {

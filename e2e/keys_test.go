@@ -1,12 +1,17 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"net/http"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
 
+	"github.com/placewell/placewell/client"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/store/localpg"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -47,4 +52,92 @@ func TestKeysWithCurlThroughGatewaysAndProxies(t *testing.T) {
 	}
 	contains(t, order(t, three+"/order?", "order-", alice, "--http2-prior-knowledge"), "run 1: POST /order for alice 200 done")
 	contains(t, c.ok("lookup", "order-redirect=303"), "status 303", "after its redirect", "run 2: GET /receipt")
+
+	// The redirect leads to the client's own URL, as it is in front of a proxy that strips /shop.
+	const back, prefix = "/order?redirect=303&back=/shop", "-HX-Forwarded-Prefix: /shop"
+	contains(t, order(t, one+back, "refreshed", alice, prefix, "--no-location"), "303 done")
+	for _, token := range []string{"-HX-Auth-Token: second", "-HX-Auth-Token: third"} {
+		contains(t, order(t, two+back, "refreshed", token, prefix, "--no-location"), "422 mismatch credentials")
+	}
+	contains(t, order(t, three+"/receipt", "refreshed", alice, "--get"), "run 2: GET /receipt for alice 200 done")
+
+	for _, door := range doors {
+		contains(t, order(t, door+"/order", "tenant", alice, "-HHost: acme.example"), "run 1: POST /order for alice 200 done")
+		contains(t, order(t, door+"/order", "tenant", alice, "-HHost: globex.example"), "422 mismatch credentials")
+	}
+}
+
+// checkLoss increments twenty counters, each under its own key, while the store is to lose writes.
+func checkLoss(t *testing.T, c cluster, lose func()) {
+	url := func(n int) string { return fmt.Sprint(c.Machines[0].Gateway, "/count/", n) }
+	increment := func(via *http.Client, n int) answer {
+		return send(via, http.MethodPost, url(n), client.KeyHeader, fmt.Sprint("key-", n))
+	}
+	const keys = 20
+	for n := range keys {
+		if got := increment(retrying, n); got.body != "1" {
+			t.Fatalf("increment %d gave %v", n, got)
+		}
+	}
+	lose()
+	var unknown int
+	for n := range keys {
+		got := increment(retrying, n)
+		switch count := send(retrying, http.MethodGet, url(n)).body; {
+		case errors.Is(got.err, client.ErrUnknown):
+			unknown++
+		case got.version == 0 || got.body != count: // Only a key that was itself lost may be done, by running again.
+			t.Errorf("retry %d gave %v, and its counter is %s", n, got, count)
+		}
+	}
+	if unknown == 0 {
+		t.Error("no key outlived the loss")
+	}
+	for n := keys; n < 2*keys; n++ {
+		if first, retry := increment(retrying, n), increment(fresh, n); first.body != "1" || retry.body != "1" {
+			t.Errorf("a new key gave %v, and then %v", first, retry)
+		}
+	}
+}
+
+func TestAnAnswerIsUnknownAfterAShardIsRecovered(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 2, Lease: shortLease})
+	c.awaitSettled()
+	survivor, lost := c.Shards[1][0], c.Shards[1][1:]
+	survivor.Kill()
+	checkLoss(t, c, func() {
+		c.wipe(lost...)
+		must.Pass(t, survivor.Start())
+		must.Eventually(t, "the survivor listens", func() bool { return listening(survivor.Address) })
+		c.ok("recover", lost[0].Address, lost[1].Address, "--accept-data-loss")
+	})
+}
+
+func TestAnAnswerIsUnknownAfterAShardIsReset(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{Shards: 2, Lease: shortLease})
+	checkLoss(t, c, func() {
+		c.wipe(c.Shards[0]...)
+		c.ok("shard", "reset", "--accept-data-loss")
+	})
+}
+
+func TestAnAnswerIsUnknownAfterAPostgresShardIsRestored(t *testing.T) {
+	t.Parallel()
+	needDatabase := func() *localpg.Server {
+		server, err := localpg.New("shared_buffers = 16MB")
+		if errors.Is(err, localpg.ErrNotInstalled) && os.Getenv("CI") != "true" {
+			t.Skip(err)
+		}
+		must.Pass(t, err)
+		t.Cleanup(func() { must.Pass(t, server.Close()) })
+		return server
+	}
+	kept, restored := needDatabase(), needDatabase()
+	c := start(t, local.Options{Postgres: []string{kept.URL(kept.Address), restored.URL(restored.Address)}, PostgresNoFailover: true})
+	must.Pass(t, restored.Exec("CREATE TABLE dump AS TABLE placewell_rows"))
+	checkLoss(t, c, func() {
+		must.Pass(t, restored.Exec("DELETE FROM placewell_rows; INSERT INTO placewell_rows TABLE dump"))
+	})
 }

@@ -3,6 +3,8 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -28,7 +30,7 @@ var proxies = map[string]proxy{"nginx": startNginx, "haproxy": startHAProxy}
 // configure copies a file from deploy/ with its example addresses replaced.
 func configure(t *testing.T, name string, gateways []string) (path, address string) {
 	path, address = filepath.Join(t.TempDir(), name), ownBlock()+"100"+gatewayPort
-	text := strings.NewReplacer("10.0.0.100:80", address, "10.0.1.1:8080", hostOf(gateways[0]),
+	text := strings.NewReplacer("10.0.0.100:80", address, "agent-port 8080", "agent-port "+gatewayPort[1:], "10.0.1.1:8080", hostOf(gateways[0]),
 		"10.0.1.2:8080", hostOf(gateways[1]), "10.0.1.3:8080", hostOf(gateways[2]),
 	).Replace(string(must.Get(os.ReadFile("../deploy/" + name))))
 	if strings.Contains(text, " 10.0.") {
@@ -127,6 +129,30 @@ func TestHAProxyLearnsWhichGatewaysRunARoute(t *testing.T) {
 	await("the route goes only to the machines that run it", [3]bool{true, true, false})
 	c.ok("drain", c.Machines[1].Name)
 	await("the route goes to every gateway, since only one machine runs it", [3]bool{true, true, true})
+}
+
+func TestHAProxyFollowsTheGatewaysWeights(t *testing.T) {
+	t.Parallel()
+	needProgram(t, "haproxy")
+	c := start(t, local.Options{Machines: 3})
+	path, address := configure(t, "haproxy.cfg", c.Gateways())
+	admin := strings.TrimSuffix(address, gatewayPort) + ":7499"
+	text := strings.NewReplacer("#> ", "", "global\n", "global\n    stats socket "+admin+" level admin\n").Replace(string(must.Get(os.ReadFile(path))))
+	must.Pass(t, os.WriteFile(path, []byte(text), 0o600))
+	url := runHAProxy(t, path, address)
+	command := func(line string) string {
+		conn := must.Have(net.Dial("tcp", admin))(t)
+		defer conn.Close()
+		fmt.Fprintln(conn, line)
+		return string(must.Have(io.ReadAll(conn))(t))
+	}
+	command("set weight greet/gateway1 0")
+	must.Eventually(t, "HAProxy has the gateway's weight", func() bool {
+		told := send(fresh, http.MethodGet, c.Gateways()[0]+"/.placewell/health?weight&path=/greet").body
+		percent, ok := strings.CutSuffix(told, "%\n")
+		return ok && percent != "0" && strings.HasPrefix(command("get weight greet/gateway1"), percent+" ")
+	})
+	expect(t, url+"/greet", "one")
 }
 
 // facade stands before a gateway, and says that it is healthy whatever it does.

@@ -27,7 +27,7 @@ func TestAFirstDeployStartsFromSavedTraffic(t *testing.T) {
 
 	c := startEmpty(t, local.Options{Machines: 2})
 	must.Eventually(t, "every machine is up", func() bool { return len(c.status().Machines) == 2 })
-	contains(t, c.ok("deploy", frail, "--traffic", file), "100% of the requests", "1 of the 3 routes")
+	contains(t, c.ok("deploy", frail, "--traffic", file), "100% of the requests", "1 of the 4 routes")
 	contains(t, logOf(c.Managers[0]), "the first layout is made for saved traffic")
 	// It has had no request, and yet it knows enough to save.
 	c.ok("traffic", file)

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -134,10 +134,14 @@ func TestARollbackAdoptsTheStandby(t *testing.T) {
 	}
 
 	// The same processes stand by again, until another deploy needs their place.
+	closed := c.beats("closed-good")
 	c.ok(c.release(`name = "next"`)...)
 	c.ok(c.release(`name = "last"`)...)
-	if len(c.pids(3)) > 0 || len(c.pids(4)) == 0 || c.beats("closed-good") == 0 {
+	if len(c.pids(3)) > 0 || len(c.pids(4)) == 0 {
 		t.Errorf("version 4 has not replaced version 3 as the standby:\n%s", c.ok("status"))
+	}
+	if c.beats("closed-good") != closed {
+		t.Error("a standby wrote as it closed")
 	}
 	finish()
 }
@@ -229,14 +233,6 @@ func TestAStandbyEnds(t *testing.T) {
 	}
 	c.rollBack(3)
 	expect(t, c.gateway+"/who", "one 3 3")
-}
-
-func TestAModuleThatRemembersItsVersionIsNotAdopted(t *testing.T) {
-	c := startUnderstudy(t, local.Options{}, "name = \"v\"\nremembers = true")
-	c.ok(c.release(`name = "two"`)...)
-	contains(t, c.ok("history"), "not kept warm", "module front calls Version")
-	c.rollBack(3)
-	expect(t, c.gateway+"/who", "v3 3 3")
 }
 
 // The last deploy's patience is half of the time that a process has to close.

@@ -13,6 +13,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [real-machines](real-machines.md) | What separate one-core machines showed that one host had hidden |
 | [cpu-quota](cpu-quota.md) | Why idle priority did not hide green, and the throttle that does |
 | [packets](packets.md) | Where a request's packets went, and how acknowledgements and messages share them |
+| [datagrams](datagrams.md) | Small messages over UDP, with the TLS stream to repair their loss |
 | [steering](steering.md) | Pairing machines, and weighing them by their CPU |
 | [pruning](pruning.md) | What each replacement of the standard library earns |
 | [roofline](roofline.md) | What a request must cost on a one-core machine, and what is left to gain |
@@ -20,6 +21,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [sick-machines](sick-machines.md) | Steering around a frozen, slow or lossy machine |
 | [earlier-figures](earlier-figures.md) | Measurements of single parts, with their methods |
 | **Calls** | |
+| [process-cost](process-cost.md) | What a request costs the user's process on cold machines, and what shortened it |
 | [local-call](local-call.md) | Checking the lease and counting a call with no allocation |
 | [codec](codec.md) | Encoding and copying values with no generator |
 | [errors-across-processes](errors-across-processes.md) | `errors.Is` and `errors.As` with nothing to register |
@@ -32,11 +34,14 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | **The gateway** | |
 | [ledger](ledger.md) | Running an idempotency key once, in two writes |
 | [express-lane](express-lane.md) | Plain HTTP/1.1 without net/http, and handing it the rest |
+| [gateway-cost](gateway-cost.md) | What a request touches in its gateway on real machines, and how much of that could go |
 | [replays](replays.md) | Who gets a replay, keyed redirects, and CORS |
+| [lost-writes](lost-writes.md) | Answers whose writes may have been lost |
 | [handlers](handlers.md) | Comparing handlers with net/http: lengths, half-closes, HTTP/1.0 and temporary files |
 | [resending](resending.md) | Proxies and clients that resend by themselves |
 | [overload](overload.md) | Waiting first, and refusing late; fair shares, retries and hot keys |
 | [overload-probing](overload-probing.md) | Shedding that ends with its cause, and retries that new requests pass |
+| [overload-feeding](overload-feeding.md) | Clients that time out and dial again; one rule for recovery |
 | [route-quotas](route-quotas.md) | Limits for each route, and slow clients |
 | [settling-keys](settling-keys.md) | Letting a program answer a key that ended as unknown |
 | **Rollouts and control** | |
@@ -45,6 +50,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [starting-modules](starting-modules.md) | Starting and measuring modules beside a version that serves |
 | [quiet-rollout](quiet-rollout.md) | What made each slow second of a rollout, and how it was removed |
 | [rollout-noise](rollout-noise.md) | Five more designs for a quieter rollout, and the ratio with no rollout at all |
+| [background-budget](background-budget.md) | One allowance of CPU for a rollout, set by what requests feel, and where its CPU went |
 | [warm-memory](warm-memory.md) | Why the node holds green's memory, and why huge pages pay only with it |
 | [free-page-reports](free-page-reports.md) | Why free memory stalls the network, and prefaulting green's heap |
 | [partial-partitions](partial-partitions.md) | Reaching the leading manager through a follower |
@@ -54,6 +60,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [judging](judging.md) | Telling a bad build from bad luck, without a canary |
 | [accepted-work](accepted-work.md) | Timers against the routes' own, when green may begin, and kept settings |
 | [schema-changes](schema-changes.md) | Records that two versions share, schemas that return, and values that read back |
+| [stored-formats](stored-formats.md) | Raising formats during an upgrade, and refusing a65e469 |
 | [manager-at-scale](manager-at-scale.md) | One leader and 5,000 nodes |
 | **Placement** | |
 | [placement-search](placement-search.md) | Finding overlapping shapes |
@@ -66,6 +73,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [replica-trust](replica-trust.md) | Replicas that return with an empty or old disk |
 | [replica-speed](replica-speed.md) | What a commit costs |
 | [follower-receipts](follower-receipts.md) | A write in one and a half round trips, against a witness |
+| [write-latency](write-latency.md) | Where a write's time goes on real machines, and a collapse with many clients |
 | [store-batches](store-batches.md) | Where writes are decided, for two engines |
 | [store-speed](store-speed.md) | What an operation costs, and where its tail came from |
 | [store-cost](store-cost.md) | What state costs a request: spare followers, and batches that follow a shortage of cores |
@@ -73,6 +81,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [store-failover](store-failover.md) | Sending a write again, and applying it once |
 | [store-reachability](store-reachability.md) | A shard's leader that is frozen, or cut off from the machines |
 | [store-links](store-links.md) | What a large fleet's links to the store cost |
+| [store-leads](store-leads.md) | Which replica leads a shard |
+| [store-scans](store-scans.md) | Scans that do not slow requests, and which of the store's pacing earns its place |
 | [store-revisions](store-revisions.md) | Revisions that never repeat, even after lost history |
 | [store-backup](store-backup.md) | A backup of one instant, across shards |
 | [store-authority](store-authority.md) | Why the store, and not the managers' log, decides its map and schemas |

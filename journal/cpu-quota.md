@@ -1,6 +1,6 @@
 # Idle priority does not hide green
 
-Most of the work that is throttled here was [later removed](warm-memory.md), with huge pages after all, and the shares changed with it.
+Most of the work that is throttled here was [later removed](warm-memory.md), with huge pages after all, and the shares were replaced by [one budget](background-budget.md).
 
 **Problem.** On real one-core machines at half load, booking p50 doubled and p99 tripled while green opened its modules, though it did so at
 idle priority. [We had blamed](real-machines.md#the-rollout) the host's page faults, and had written off a duty cycle after one trial in which

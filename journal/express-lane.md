@@ -31,6 +31,7 @@ Whether a *response* is plain is known only after its handler has begun. At the 
 with a handler that only lends its writer. That took the place of all code for streams. The connection does not come back, since net/http may have read ahead.
 
 A request gets a goroutine that watches its client only after 50 ms. That read is not interrupted afterwards, but becomes the connection's next.
+The gateway [has since](gateway-cost.md) taken over that decision, and exchanges headers with the lane as lists.
 
 With it, the gateway's timeout and a call's wait use `lifetime` links in place of standard contexts, calls are found without a map, and sockets use `sendto` and `recvfrom`.
 

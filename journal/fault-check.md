@@ -687,3 +687,123 @@ One pass does not prove what caused that failure, and this run did not include t
 This record is model-labelled, and its author wrote none of the product's code.
 
     go -C e2e test ./audit -count 1 -v -timeout 7m
+
+## The audit of datagrams, verdicts and access
+
+The review is model-labelled, and its author wrote none of the product's code. The new tests ran 4 to 10 clusters at a time on four cores of a host with a
+load average of 50 to 170, between 0312b98 and 5e4a41a. Each passed then, and none of the five promises was broken. **Two broken builds were called good in other runs**, as told below.
+Of the older clusters, 22 were run at d56868a, and passed. The whole audit has not been run at once since the new ones were added.
+
+A test that has never failed shows little, so most were also run against v0.5.0, with `Resumable` added to its library as an option that does nothing.
+
+| case | on v0.5.0 |
+| --- | --- |
+| 160 keyed orders that redirect to themselves, each retried four ways | 206 orders too many |
+| One key for two sites or callers, in 19 forms | The other site got the answer |
+| Uploads that end alike, and `OPTIONS *` | 9 files of 18 were deleted; 400 |
+| Rows put back into one of two PostgreSQL shards | Keys replayed `done` for lost writes. **A cached record that overwrites a later write was not seen** |
+| A shard's old servers return to a machine that missed their replacement | 102 violations of "at most once" |
+| A PostgreSQL primary goes silent | **Service returned in time**, in two failovers |
+| A standby's cache, consumer, `Close` and finished background work | All four went wrong |
+| Secrets, escapes, ambiguous settings and a removed machine | All went wrong |
+| A restart for memory under requests of 125 s, and a subprocess of `open` | 12 requests failed; it stayed at `SCHED_IDLE` |
+| Rollbacks with a rotated key, or during a deploy | Both went wrong. Two other tests of rollbacks use a flag that v0.5.0 lacks |
+| 20 of the 30 broken builds | 12 were not rolled back. **It did catch the renamed route, the unheard reports and the lingering process** |
+| Good builds with a cold cache, on paused machines, or with a machine that loses the store | **They stayed**, so these tests do not reproduce its false rollbacks |
+
+In one run, all 30 broken builds were rolled back. From their cut to the rollback's, 29 took 1.0 to 9.3 s. One took 22 s, because a machine had lost the store for
+the first 15. All 9 good builds stayed, with status 0.
+
+**A build that spins for 400 ms in each payment was called good** in a second run, at ae51787, in which the other 29 were rolled back. Its mean latency was 759 ms at first,
+and then stayed between 637 and 658 ms for 14 s, against 64 ms before. The judge said that it was "falling as it warms up". [That has been fixed](judging.md#wrong-guesses), and the case is in the audit again.
+
+**Another broken build was called good** in a run of 13 clusters on two contended cores. It hung a third of its payments, and was "no worse over 103 requests".
+Its clients gave up after 700 ms, so the old version was probably losing many too, but that baseline was not kept. The rule allowed twice the old share.
+A version that loses a fifth of a route can no longer be called good.
+Three deploys timed out in the same run, which is why the site's clusters now run before the others.
+
+### Datagrams
+
+Reading the transport found no way to run a call twice, refuse one that ran, lose an awaited reply or change their order. It found that a lost call whose deadline
+had passed could arrive when its link was next used, however much later. That has been fixed. The notice `packet_loss` counts only TCP segments, and was not tested.
+
+Four clusters lose 1% to all of their datagrams, in one direction or both, or only the large ones. They also repeat and damage them, cut TCP while UDP passes, and lower
+the MTU. A receiver that delivers a duplicate is caught (`.ci/sabotage datagram-twice`), and so is a link that closes on a loss.
+**No datagram first arrives out of order.** The host's kernel has no netem, and does not let a user namespace rewrite packets.
+
+The audit also leaves out builds and disks of earlier releases, which `scripts/check-upgrade` covers, and a certificate that is not yet valid.
+
+### Changed tests
+
+These are the changes from 24081e0 to 3875bd0. The fault tests and simulations were read as diffs, and the other unit tests only in part. No workload file changed.
+
+| changed test | as strict? |
+| --- | --- |
+| `TestADependencyThatFailsNearTheCut` | **No, and it hides a change.** The dependency failed 0.1 s before the cut, or 0.3 or 1 s after it, and now 0.2 s before or 1.5 s after. At the old times, today's judge rolls the good build back in 21 runs of 21 that had to stand. Since then, all but [0.3 s after](judging.md#a-dependency-that-fails-near-the-cut) stand again |
+| The judge's seeds | **No.** CI runs one where it ran three, and `TestANewLeaderKnowsWhichErrorsAreUsual` with its 60 is gone. Both old forms passed at 8b9c7a6, and have been put back |
+| The judge's deadlines | **No.** Three rose: 4 to 5 s, 8 to 9.5 s and 12 to 15 s. Two rare faults have none. Those for hangs, slowness and CPU fell, and there are many more cases. All five have been put back for the old sizes of fleet |
+| `TestEachKindOfGoodBuildStands` | **No.** It is new since 24081e0, but its pause between rollouts with a fault was raised from 30 s to a minute, in the commit that followed two false rollbacks. It is 30 s again |
+| `TestSheddingAgainstADelayEndsWithoutAnOutage` | **Slightly less.** It no longer requires that anything is shed, so it may not reach the state that it is named for. The other tests of overload that were read are stricter |
+| `TestSilence` and `TestNameIsTakenOnlyFromASilentNode` wait 2 s, not 300 ms | They follow a deliberate change, by which a silent machine's work moves later |
+| The audit accepted a doubtful verdict for any deploy | **No**, so it now does only during a fault that may fail requests |
+| The audit and the store's simulation allow `unknown` after an accepted loss | Yes. That is the new rule, and both now also reject `done` for a lost write |
+| The rollout simulation allows four versions | It follows a deliberate change, and has new checks and mutants for it |
+| `TestCutAndLostMachineInAnOverload` deploys with `--urgent` | Yes. A plain deploy now waits out an overload, which a new test requires |
+| The relay tests' clients also send bursts | Yes, they only add load. Consensus now resigns by a hand-over half of the time, so old seeds are other runs |
+| The throttle's tests | They went with the throttle. A start on a busy machine had to end within 42 s, and now waits for room by design |
+| Tests of the store proxy, the held byte, `--prefer-lead`, v0.4.0's members, claimed uploads and same-URL redirects | They went with their mechanisms. The audit still pauses and kills a node without its processes |
+
+## The audit at e5b7be1
+
+The review is model-labelled, and its author wrote none of the product's code. **The full audit ran once, unchanged, and failed: 96 of 97 cases passed.**
+None was skipped or left unfinished, and the checker's own tests passed too. It took 379 s on 32 cores beside a CI run, at a load average of up to 330.
+The 45 clusters that record a history had no violation, so **none of the five promises was seen broken**. They made 805,309 attempts, of which 514,676 had no
+excuse to fail, with 194 faults, 10 losses of data and 209 releases. Of the 30 broken builds 29 were rolled back, and all 9 good ones stayed.
+
+    go -C e2e test ./audit -count 1 -v -timeout 23m
+
+**`TestSite/BrokenSitesAreRolledBack/fails_where_a_machine_loses_store` failed: a build that fails every payment was called doubtful, and went on serving.**
+The deploy ended with status 3 after the usual 10 s. Of 345 payments 29 had failed and 265 still waited, "against 7 of 380 under version 1, which was failing too".
+The test cuts a machine off from the store once the cut is scheduled, which was 0.2 s before it was logged. So the old version lost its last requests, and the judge
+took that for trouble which began before the cut. It then gave its verdict without waiting for the store, which would have returned at 15 s.
+
+The cluster's logs were not kept, but the judge's model gives the same words and nearly the same counts. With nine payments in ten waiting for the store:
+
+| the store is lost | doubtful in 20 seeds; the rest were rolled back |
+| --- | --- |
+| 0.4 s before the cut | 20 |
+| 0.2 s before | 18 |
+| 0.1 s before | 9 |
+| at the cut, or 0.2 s after | 0 |
+
+The judge of 3875bd0 gives the same counts, so the later fixes did not cause this. [The manual](../docs/rollouts.md) allows `doubtful` for trouble that may be the store's.
+So the test demands more than is promised, and races with the cut. It also shows a real limit: a few lost requests just before a cut can keep a wholly broken build
+from being rolled back. Why one machine of three held up three quarters of the payments is not known. The test was neither changed nor run again.
+
+The audit excuses a failure anywhere during a fault that may fail requests, so it does not check that a faulty machine fails only what touches it. It also leaves out overload,
+upgrades of Placewell, unsynced writes, wrong clocks, reordered datagrams, latency and throughput, and more than one host. The rest of `.ci/faults` was not run in this check.
+
+### Changed tests
+
+These are the changes from 3875bd0 to e5b7be1, and some earlier ones to the tests of overload.
+
+| changed test | as strict? |
+| --- | --- |
+| `TestAWriteInDoubtIsUnknownAfterARestoreAndKnownAfterARestart` | Yes, and the old test was at fault. With each batch delayed by 100 ms, the shard dropped the cancelled write, and all four old cases failed as in CI. The new ones passed. Both of its restores fail if the client ignores that the shard was replaced |
+| `TestModuleThatHangsOnOneMachineIsAvoidedAndReplaced` | **No.** It counts replacements and crashes, so it misses a healthy replica that is stopped in any other way. It does now require the successor on the same machine |
+| `TestAWaiterIsRefusedLateAndClaimsNoKey` | **No.** It no longer checks the first waiter's refusal, or counts runs while the keyed request is refused |
+| `TestALeaderSoonStopsAskingTheDatabaseForNewKeys` | **No.** It looks up one key in 32, where it looked up all |
+| `TestAReaderKeepsItsMomentWhileRowsMoveToTheDatabase` | **No.** It writes nothing while a filter is built. A filter that misses the rows stored meanwhile still failed 10 runs of 10, but after a median of 28 cases, not 6. It has a new check after a restart |
+| `TestNonsenseFromANodeStopsNothing` | **Slightly less.** Once any status has said that the node is leaving, it may be told that it was replaced, and try again |
+| `TestEachKindOfGoodBuildStands`, and two of the judge's starved hosts | **No, by design.** A good build on a starved host may now be doubtful. The judge's other tests are as strict or stricter |
+| `TestSheddingDoesNotOutlastAPartialOutage` | It allows no refusal, which is stricter. But it therefore no longer sees shedding end |
+| The two tests of lagging owners, and `TestABusyCallerReturnsSoonerToALaggingServer` | They follow a deliberate change, by which a slow reply moves no key. The first two now wait for the move, and the third is gone |
+| `TestAClientThatLeavesTheLaneIsNoticedWithOrWithoutAKey` takes 300 ms, not 200 | It follows a deliberate change, by which a keyed request's client is watched from 200 ms on, not 100 |
+| `TestCutAndLostMachineInAnOverload` | Yes. It requires a doubtful verdict, where it required success |
+| The dashboard's tests, the gateway's budget, impatient clients, the partner's backlog, saved traffic and the planner's moved tests | Yes, or stricter. `TestQueuedCountsWaitsAtAnyDepthButNotWork` rounds to 20 µs |
+
+## The audit at 94e4c52
+
+The failure above had two causes in the product. The other machines [diverted their failing payments](stalled-calls.md#calls-that-all-fail) to the one without the store, which is why it held up so many.
+And the judge [counted that fault in its baseline](judging.md#a-known-fault-counted-twice). With both fixed and the audit unchanged, it ran once more, whole, in 360 s. All 39 top-level tests passed, and none was skipped.
+The fixes' author made that run, and the fixes have had no second review.

@@ -1,5 +1,8 @@
 # A write in one and a half round trips
 
+The options and figures here are from when links were TCP alone. [Datagrams](datagrams.md) later removed the thresholds, the extra connections and the hold.
+[The last section](#the-exact-rules) gives today's rules.
+
 ## The problem
 
 A booking makes four durable writes in a row. Each went from the client to the leader, to a follower, and back the same way. On separate machines that is 8 of a booking's 14.3
@@ -94,22 +97,24 @@ the episode `lose-relayer`. `TestUpgradeUnderLoad` passed from a65e469. New clie
 
 ## The exact rules
 
-These are as of ff403fc.
+These are as of 60f4dca.
 
 The leader gathers writes into a batch, and the batch is synced on a majority before any of them is answered.
 
 | shard | who answers | round trips |
 | --- | --- | --- |
-| three embedded servers, if the write is applied and its process sends the shard [over 80 writes a second](store-links.md) on a connection of its own | the follower that completes the majority | 1.5 |
+| three embedded servers, if the write is applied at its first try and its process is connected to all three | the follower that completes the majority | 1.5 |
 | any other case on the embedded engine | the leader | 2 |
 
-A busy process keeps one more connection to each of the three servers, on which the follower sends it a *receipt*. The leader's own
-replies follow within 20 ms, several to a packet. So a receipt that is lost costs at most 20 ms, and the process then does without receipts for a second.
-It also does without them while it lacks a connection to any of the three, as during a restart or an upgrade from a65e469.
+A process subscribes at each of the three servers, on its ordinary connections, however seldom it writes. The follower sends it a *receipt* as a datagram.
+The leader's own reply waits in its connection's queue until 1,200 bytes have gathered, or anything else is sent.
+
+A process that has had neither pings the leader, and the answer brings the reply. It pings after 20 ms, or after twice the time of its slowest recent
+operations, [up to 250 ms](write-latency.md#a-slow-leader-stayed-slow). If the reply comes first and that late, the process asks for no more receipts until each server has answered a call.
 
 1. The leader sends an entry and syncs it, side by side.
 2. Once its own sync is over, it sends one follower a *relay*: the entry's term and index, and a message. That follower must be trusted and hold its seat.
 3. The follower gives out the message once it has synced that leader's log as far as the entry.
 
 A relay is not logged or sent again. The leader's reads wait for every entry whose relay it has sent, so they see whatever a follower has announced.
-Groups of other sizes send no relays, and neither does a leader to a follower that runs a65e469.
+Groups of other sizes send no relays.

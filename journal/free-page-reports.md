@@ -16,7 +16,7 @@ So the cost of a report is a stall in proportion to the warm memory that is free
 | change | why | what it gained by itself |
 | --- | --- | --- |
 | Blue frees 8 MiB every 50 ms, not 24, and the node follows with no slack | About 56 MiB were in transit at each report | The reserve is 90 to 100% full as blue exits. It used to need a minute of refilling |
-| Cold memory is taken in small pages on a busy machine | They can be stopped after 64 KiB | Not measured apart from the row above |
+| Cold memory is taken in small pages on a busy machine | They can be stopped after 64 KiB | Not measured apart from the row above. It was a mistake, and was [undone](background-budget.md#where-the-cpu-went) |
 | The throttle gives green only what is spare beyond 35% of the machine | A slow machine went to 95% busy, and lost 18% to its host | With the two above, on 20 one-core machines at 0.9 of peak: 115 ms to 94, from a steady 59 and 58. The cut went from 31 s to 45. One run each |
 | **Green prefaults its heap** at 400 MiB/s, and the node keeps 12 MiB free | A module's own `open` takes 10 GiB/s, and so needed the large lead | On the 40 machines: p99 63 ms to 49, and the worst second 189 to 89, from a steady 33 and 35. The cut came 3 s later. One run each |
 

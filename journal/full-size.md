@@ -4,7 +4,7 @@
 
 **The plan.** Hosts are paid for by the minute, and a run at full size costs as much as a hundred on twenty machines. So we rehearsed at 40 and 152 machines, and fixed what each showed.
 Two-core machines were nodes pinned four to a host of eight cores, which start three times sooner than as many small hosts. A [saved profile](saved-traffic.md) replaced the warm-up.
-The figures are in [docs/scale.md](../docs/scale.md), and [the summaries](runs/full-size.txt) are kept.
+[The summaries](runs/full-size.txt) of those runs are kept, and the current figures are in [docs/scale.md](../docs/scale.md).
 
 ## What each size showed
 
@@ -80,3 +80,22 @@ Turning off the watchdog, the pings or replacement did not cure that, so some of
 
 In one series the rig's own host was badly contended: its cores waited 321 to 1,213 s a run, against under 91 before. [Those runs](runs/rig-contended.txt) were not repeated.
 With unequal machines the rig collapsed, and left 36% of requests not done. The five faults ran at 88% CPU, and one request failed after the service should have been back.
+
+## Again, with datagrams and beside the floor
+
+One more run at full size, at `ac7d7f1`, came straight after [the floor](roofline.md) on the same hosts. The last release did not run beside it, and its two runs met other hosts, so the columns do not show a gain by themselves.
+
+| 600 machines of two cores | v0.5.0's code, two runs | `ac7d7f1` | the floor |
+| --- | --- | --- | --- |
+| booking p99 through the rollout, ms | 134, 153 | 118 | 110, with no rollout |
+| steady booking p50, ms | 34, 52 | 43 | 39 |
+| packets a request | 14.4, 14.1 | 13.2 | 11.0 |
+| all servers' CPU for a request, µs | 2,668, 3,001 | 2,860 | |
+| command to cut, s | 37, 44 | 51 | |
+| longest hold, ms | 19, 43 | 50 | |
+| the rollback's longest hold, ms | 91 | 368 | |
+| the cut of the rollout with faults, s | 55 | 81 | |
+
+The median is 1.09 times the floor's, and the steady p99 is level with it, so on these hosts the goal of 50 ms cannot be met by a cheaper runtime alone. The machines' CPU is 1.31 times the floor's.
+The cuts came later, probably since a new version now [waits for room](background-budget.md). We did not find why the holds grew. The worst second, at 360 ms, was again in the old version's exit.
+The first leading manager moved a shard's lead 24 times in about five minutes, for 36 shards.

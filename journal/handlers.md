@@ -35,9 +35,10 @@ so the socket has `SO_LINGER` 0 from the head until the response is whole. Under
 | --- | --- |
 | Parse the form before the handler | Not built. It breaks `MultipartReader` and proxies |
 | A private `TMPDIR` that is swept | Not built. It moves every temporary file of the program, and a sweep cannot tell whose a file is |
-| **Kept:** when the parser passes the last delimiter, look among the process's open files for one that ends as a part did | Linux only. A file is held until every upload that was being parsed at the time has ended, since two may have the same content |
+| When the parser passes the last delimiter, look among the process's open files for one that ends as a part did | Shipped in v0.5.0, and removed. A form with `quantity=1` claimed and deleted another request's CSV that ended in `1` |
+| **Kept:** remove the files of the request itself, as net/http does | A handler that parses a copy must call `RemoveAll`, as under net/http |
 
-It does not find the file if middleware both copies the request and replaces its body with a buffer. A process that is killed leaves its files.
+A process that is killed leaves its files.
 
 ## Found on the way
 

@@ -42,4 +42,4 @@ have been out of step. A test reproduced it. Such HTTP/1 connections are now clo
 
 The gateway, both ends of the relay and an in-memory store, without sockets or net/http's server, take 10 µs and 34
 allocations for a plain request, and 19 µs and 55 for a keyed one (`go test ./internal/gateway -run xxx -bench . -cpu 1`, on a
-busy AMD EPYC host). The profile is flat. A plain process needs about 290 µs for a Larkspur request, so we left it.
+busy AMD EPYC host). The profile is flat. A plain process needs about 290 µs for a Larkspur request, so we left it. Real machines [later showed](gateway-cost.md) that this cost is many times higher with cold caches.

@@ -4,7 +4,7 @@
 replica open, give the method a context of its own, and allocate nothing. The aim was 25 to 30 ns, to be safely under half of Service
 Weaver's 100 ns. The first version took 37 to 40 ns, and it now takes about **31**, or up to twice that beside a busy sibling thread.
 
-The time-stamp counter and the goroutine's address, which needed assembly, were [later removed](pruning.md).
+The time-stamp counter and the goroutine's address, which needed assembly, were [removed](pruning.md) in v0.5.0 and then [brought back](process-cost.md#the-local-call).
 
 Figures are from a 32-core AMD EPYC virtual machine (Zen 5) on a shared host, unless they say otherwise. The first four sections are about
 the first version, with a load average of 25 to 100.

@@ -316,7 +316,7 @@ With 24 machines on two cores, one run each, recovery took 5.5 s with the old de
 
 ## The exact rules
 
-[Probes and counted retries](overload-probing.md) came after the rest of this page.
+[Probes and counted retries](overload-probing.md) came after the rest of this page, and [one rule for recovery](overload-feeding.md) has since replaced the probes and the rules for outages.
 
 Each gateway watches how long each route's requests spend in queues, at any depth of their calls. Waiting for the store
 counts; time that a handler spends working or sleeping does not. When that stays about 100 ms over the usual, the gateway limits the

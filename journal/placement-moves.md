@@ -72,6 +72,20 @@ What this shows:
   of 2% now counts if it pays within 12 s. That took the second program's p99 under 2 s flips from 109 to 294 ms, by starting modules on
   saturated machines, so it is not done while there are any.
 
+## Moves in an overload
+
+An overload made the loss grow up to 21 times as fast, and set the pace at half the fleet. Both assumed that the layout was the cause. On 160 real machines, with 41% of requests
+failing, the planner moved 116 of them for a gain of 7%. Now it predicts how many requests would still fail, and moves only if that halves them.
+
+**Wrong guess:** that the gain in capacity would tell. In the simulator, with 40 machines and a heavier mix at four or five times the load, a layout with twice the capacity raised the failures.
+The old layout had probably confined the overload to one route. So the load must also nearly fit the new layout.
+
+| seconds' worth of requests lost in a minute, two seeds | before | now |
+| --- | --- | --- |
+| three times the load, which the new layout nearly carries | 9.7, 10.2 | 10.1, 10.2 |
+| four times | 32.4, 37.3 | 26.4, 25.9 |
+| five times | 47.8, 44.5 | 39.5, 38.8 |
+
 ## Nearly full fleets
 
 Larkspur on 4 machines has 735 MiB spare, and a module of 620. Moves deadlock, since each machine waits for memory that

@@ -84,7 +84,18 @@ machine holds 1,600, so two large shapes are forced. A booking makes 3 calls in 
 A dearer charge for each shape took them from 7.6 to 6.9.
 
 Only a load balancer can remove the hops. With HAProxy checking each route's health they fell to 0, and packets from 12.8 to 11.0 a request, but booking p50 went from 33 to 36 ms in that one pair of runs, and the machines ranged from
-26 to 58% busy against 40 to 62. A check that carried a weight, such as HAProxy's agent check, would let the planner balance through it. That needs a port of its own, and was not built.
+26 to 58% busy against 40 to 62.
+
+So the check now carries a weight: the route's runs on one machine of that shape, as a part of the most on any. We had thought that HAProxy's agent check needed a port of its own.
+It reads one line and skips unknown words, so an HTTP status line with the weight as its reason phrase does. These figures are simulated, for 20 equal machines, as means of 6 seeds:
+
+| the load balancer | hops | remote calls | CPU for a request, µs | peak, % |
+| --- | --- | --- | --- | --- |
+| picks any gateway | 0.46 | 1.61 | 1,682 | 74.8 |
+| picks any that keeps the route | 0.01 | 1.64 | 1,556 | 80.6 |
+| follows the weights | 0.00 | 1.54 | 1,517 | 75.5 |
+
+The weights have not been run on real machines.
 
 ## The exact rules
 

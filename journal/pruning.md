@@ -15,8 +15,8 @@ So we timed only `bench/run`, where a part has its best chance. **None of this w
 | `lifetime.FarDeadlines` | [2 µs a request](request-cost.md#kept), or 0.4% | Removed |
 | `uri` | [0.9 µs](request-cost.md#kept) | Removed |
 | rpc's lanes | Nothing: they opened at 40,000 calls a second on one link, and all of Larkspur makes about 20,000 here | Removed |
-| the assembly in `clock` and `agent/goroutine` | About 38 ns a local call, so about 1 µs of a 30-call booking | Removed |
-| the codec's linknames | Roughly 50 ns for each slice that is not raw bytes, and a little for each pointer | Removed |
+| the assembly in `clock` and `agent/goroutine` | About 38 ns a local call, so about 1 µs of a 30-call booking | Removed, and later [brought back](process-cost.md#the-local-call) |
+| the codec's linknames | Roughly 50 ns for each slice that is not raw bytes, and a little for each pointer | Removed, and later [brought back](process-cost.md#kept): they earn 6 µs on a cold machine |
 
 Commit `a65e469` has all that was removed. [This patch](patches/standard-library-only.patch) also does without the three that were kept. The end-to-end suite passes with it.
 

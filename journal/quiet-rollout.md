@@ -241,7 +241,7 @@ length. A smaller share would make it longer, which flatters the ratio and helps
 
 ## The exact rules
 
-These are as of ff403fc.
+These are as of ff403fc. [One budget](background-budget.md) has since replaced the shares and the paces of copying.
 
 | work | pace |
 | --- | --- |

@@ -12,7 +12,7 @@ The process, or its node, says that it is sick. The leading manager gives the tu
 | Each node waits a random time | It cannot know that the other replica is down, or that restarts do not help. |
 | A lock in the store | The store is optional, and a stuck fleet may be waiting for it. |
 | The planner moves the module away and back | That starts it twice, needs spare memory, and leaves the process alive. |
-| Start the successor first | Two copies break `MaxReplicas`, and a process that is short of memory has no room for one. |
+| Start the successor first | Two copies break `MaxReplicas`, and most processes exit within 2 s anyway. See [long requests](#long-requests). |
 | Turns from the manager (kept) | It sees every replica. A node reports a turn until the successor runs, so a new leader needs no log. |
 
 A process refuses calls from the signal on, and a refusal is sent elsewhere, so there is no wait for the callers' tables. `SIGQUIT` at the end of the drain was dropped:
@@ -20,6 +20,14 @@ a dump of 16,000 goroutines would push everything else out of the node's 1 MiB o
 
 One replica of a module is replaced at a time, or one in twenty. In the tests' model, with every successor sick again at once, an hour brings at most 14 restarts on 3 machines and 75 on 600.
 Memory at first had no such pauses, since a leak that waits is killed. But a size that is back at once and then steady was then restarted for ever. So only memory that is still growing goes ahead of them.
+
+## Long requests
+
+The drain was at first cut off after 70 s, or 2 s for a last replica, to keep turns short. That killed a request of 110 s on a route with a timeout of 10 minutes, and the replica that waited meanwhile
+still grew to five times its threshold. A drain of the whole timeout alone would have made the second fault worse.
+
+So a process that is still busy after 2 s gives up its slot, and finishes beside its successor in the memory that is kept for a second version. It takes no calls, so it has stopped growing. Where that is not
+possible, the turn is long, and a replica that grows by half while it waits is replaced out of turn. Refused calls are a better end than the kernel's kill, which would take the long requests with it.
 
 ## Seeing growth
 

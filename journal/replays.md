@@ -36,29 +36,37 @@ Credentials are reported before the request, or a stranger could test guesses at
 
 The exact digest is 12 bytes: 8 for everything, and 4 for the credentials alone, which only choose the wording. Clients never see it.
 
-## Sharing the ledger with v0.4.0
+## Sites
 
-The first design wrote a format 2, which old gateways took for "may have run". No key ran twice, but `TestUpgradeUnderLoad`, which CI did not
-run, found 358 violations, mostly "done became unknown". That had two causes, one in each direction.
-
-**An old gateway could not read a new entry.**
+An outside check of v0.5.0 sent one token and key to `acme.example` and then to `globex.example`, and the second got the first's answer. `Host`
+had been left out so that a retry could name another gateway.
 
 | option | why not |
 | --- | --- |
-| The new digest in format 1's place | Old gateways would say 422 to honest retries. |
-| Format 2 once no old gateway is left | The managers would have to track releases. Until then upgraded gateways would write weak entries, and leak them. |
-| A second record for the new digest | It doubles the writes. |
-| Part of the random attempt number as the digest | 64 bits cannot both keep attempts apart and guard an answer. |
-| **Format 1, with an extension where old gateways ignore it** | Chosen. It is the name of a `Placewell-` header in the answer, or follows the head if there is no answer. |
+| The host as part of the key's name | The second tenant's request would run, but so would a retry under another name of the same site. |
+| Compare `Host` whole | A retry at another gateway's address would be a mismatch. |
+| Compare only `Host` | Many proxies replace it, and put the client's in `X-Forwarded-Host` or `Forwarded`. |
+| **Compare the names in all of those and any forwarded path, but not addresses or the machine's own name** | Chosen. Clients that reach one site under several names lose replays until the program declares `AttemptHeader("Host")`. |
 
-The extension outlives the answer, so a key grew from 46 to 77 bytes. Trimming it off would let a stranger test guesses at a body. A release
-that need not serve beside v0.4.0 can drop 29 of those bytes. The property test caught a first version that lost the extension of a trimmed answer with many headers.
+## Formats
 
-**A new gateway withheld an old entry's answer from a retry without credentials.** Such a record does not say whether its request had an
-undeclared credential, so that retry is byte for byte the request of a caller who left A's token out. No rule can serve one and refuse the other.
-Withholding failed every retry of a program without authentication, so the answer is now given, unless it sets a cookie or forbids shared caching. A
-request with a header that could be a credential is still refused, since B with a token of its own is the likely accident. What remains is an old
-gateway's unmarked answer, for its 10 minutes, which that gateway would have given to anyone. Declaring the header before the upgrade closes both gaps.
+v0.5.0 kept format 1 so that gateways of v0.4.0 could replay its entries, and hid the new digest in the name of a header. It also guessed
+whether an entry of v0.4.0 could be replayed, from the retry's headers and the answer's cookies. The guess gave a caller with no token another's
+answer. Those entries do not say who their caller was, so they are now `unknown` to everyone, and the guess is deleted.
+
+Format 2 has a place for each field, and a key takes 32 bytes in place of 77. Older readers take it for "may have run".
+
+| when to write format 2 | why not |
+| --- | --- |
+| Always | This was tried between v0.4.0 and v0.5.0, and the upgrade test found 358 violations, mostly "done became unknown". A program of v0.5.0 also reads entries itself, in `Settle`. |
+| Once every node is upgraded | That program would still be running. |
+| **For programs that were built with this release's library** | Chosen. The request's format in package `relay` follows the same rule. |
+
+For older programs the gateway writes format 1, with the extension after the head. v0.5.0 reads that form, but sees that a client was told
+`unknown` only in the other one. So such a request is stored as a claim that has lapsed, and its replay lacks the version and the cause.
+
+An entry of v0.5.0 does not say which site it was for. It is withheld from every retry that names one. It is still given to a retry with the same
+credentials that names only an address, because otherwise no answer would outlive an upgrade.
 
 ## Redirects
 
@@ -69,10 +77,16 @@ gateway's unmarked answer, for its 10 minutes, which that gateway would have giv
 | Free the key after a redirect | The handler that redirected has had its effect. |
 | **A chain of records, each naming the requests that may follow** | Chosen. It costs a plain keyed request nothing. Hop n costs n-1 more trips to the store. |
 
-Followers are stored as fingerprints beside the key, so they outlive the answer and a relative `Location` needs no stored URL. They do not include
-credentials, since redirects set cookies and clients drop headers. Two traps were found by reasoning. `curl -X POST -L` keeps the method after a
-303, so that must be allowed, but not to the same URL, where it is a retry. And "any GET may come back from another site" would let a
-keyed GET's retry with a new token run again, so it applies only after other methods.
+The requests that may follow are stored as digests beside the key, so they outlive the answer and a relative `Location` needs no stored URL. They
+do not include credentials, since redirects set cookies and clients drop headers.
+
+v0.5.0 also matched a follower through `X-Forwarded-Prefix`, `X-Forwarded-Host` and `X-Forwarded-Proto`. A POST to `/orders` with the prefix
+`/shop` answered 303 to `/shop/orders`, and two retries with refreshed tokens passed for its next hops: three orders. A 307 to the same URL, or
+a loop through a second one, had the same fault with no header at all. We had reasoned about each redirect alone, and that was the mistake.
+
+Now no header is read. Each redirect also stores its own method and URL, and a request that has those of any earlier hop never runs. The cost is
+that a keyed request cannot follow a redirect to the same path on another host, or a 307 behind a proxy that strips a prefix. Links that v0.5.0
+stored lack their own URL, so they lead to no new run.
 
 The Go client used to give each hop a new key, and reported a refused second hop as "nothing ran". Hops now share the key, and that error is `ErrUnknown`.
 
@@ -103,13 +117,3 @@ that the newest version has allowed each origin, on any route. The first row tha
 | passed a preflight, perhaps at another gateway: the request has `Sec-Fetch-Mode: cors`, and a key, a JSON body, or a method such as `PUT` | that origin, with credentials |
 | has been allowed without credentials | that origin, without credentials |
 | has had no answer from this gateway | `*`, which browsers do not accept for a request with credentials |
-
-Releases up to a65e469 compared only `Authorization`, `Cookie`, `X-Api-Key` and the declared headers, and did not record whether a request had others.
-Their keys never run again. While one of their answers is kept, an upgraded gateway compares what they did, and then:
-
-| the retry | gets |
-| --- | --- |
-| has a key that `CallerHeader` scopes | the answer |
-| has another header that could be a credential: any that is compared, beyond the likes of `Accept`, `Content-Type` and `User-Agent` | `unknown` |
-| has the first attempt's `Authorization` or `CredentialHeader` | the answer |
-| has neither | the answer, unless it sets a cookie or is marked `private` or `no-store` in `Cache-Control`; then `unknown` |

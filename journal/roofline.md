@@ -1,38 +1,56 @@
 # How far a one-core machine can go
 
-**Problem.** The goals ask for 1.5 times the peak under a p99 of 50 ms, and we had stopped well short without knowing how much was left to gain.
+**Problem.** The goals ask for a short tail and little CPU, on hosts whose speed varies by a factor of two from day to day. We needed to know how much was left to gain.
 
-**Method.** `perf` on five of twenty real one-core machines at peak (`ff403fc`, on a day when the hosts were fast), beside the whole core's time from `/proc/stat`.
-A machine was 44% busy at 417 requests/s, which is 1,050 µs a request.
+## The wrong guess
 
-| part | µs a request | can the runtime change it? |
-| --- | --- | --- |
-| the network's tunnel and interrupts, for 12.6 packets | 550 | only by sending fewer |
-| the modules' own work | 155 | no |
-| the kernel in our processes: switches, `epoll` and sockets | 210 | only with fewer messages |
-| our Go code, with TLS, the codec and the collector | 135 | yes |
+Our first roofline was arithmetic on one profile. A machine spent 1,050 µs on a request: 550 in the network's tunnel and interrupts, 155 in the modules' work, 210 in the kernel for our processes, and 135 in our Go code.
+We counted 11.6 packets as the least that the call graph needs, measured 11.3 to 12.6, and concluded that little was left.
 
-No function of ours had over 0.7% of its process. Making all our Go code free would gain 13%, and halving it 6%. So we did not tune it further.
+That took our own design as given. It assumed TLS streams, a store proxy in the node, and a leader that answers most writes. So it could not show what another design would reach.
 
-**The least packets.** A request needs 2 for its client, 2.2 for its 1.1 store operations, and 4 for each of 1.4 remote calls and about 0.45 hops, which the memory limit and
-random gateways force. That is 11.6 with no acknowledgement at all and no message sharing a packet. We measure 11.3 to 12.6, by how busy the fleet is.
-To go lower, messages must wait for each other. A machine sends one every 0.5 ms, over about eight links, so halving their packets takes a wait of about 4 ms at each of a booking's 14 messages.
-Sending everything through one relay would need only 1.5 ms, but adds a hop to each message, and the relay pays for the same packets. By arithmetic it gains about 10% of the CPU and lengthens a booking by half. It was not built.
+## The measured floor
 
-**The least wait.** A booking needs 11.4 round trips in sequence where followers answer its writes, and about 13.4 in a fleet so large that [they do not](store-links.md).
-At the 1.0 to 2.5 ms of these hosts, that is 11 to 33 ms.
-[A witness](follower-receipts.md) gives 9.1 round trips, for more packets and a worse tail.
+[The floor](../bench/floor/README.md) sends the same messages and does the same work with no runtime, and designs take turns on the same hosts.
+On twenty machines at 0.75 of peak, a design like ours had a booking median of 44 ms. With datagrams and a follower that answers, it had 34, and without a separate gateway, 29.
+That led to [datagrams](datagrams.md) and the changes to [writes](write-latency.md).
 
-**The hosts.** They stall a machine that is over about 70% busy, and their speed varies by a factor of two from day to day, and by a third within an hour. One commit, `ff403fc`, at peak on twenty machines:
+| the floor, with `udp,chain,wait=2ms` | load | booking p50, ms | p99 | packets a request | machines' CPU, µs |
+| --- | --- | --- | --- | --- | --- |
+| 20 machines of one core, two runs | 0.75 | 30, 34 | 148, 83 | 10.3 | 1,954, 1,759 |
+| 160 machines of one core | 0.5 | 26 to 28 | 68, 124 | 11.5 | about 2,150 |
+| the same | 0.75 | 32 to 35 | 132 to 135 | | about 1,900 |
+| 600 machines of two cores | 1 | 39 | 110 | 11.0 | 1,785 |
 
-| mean CPU | steady booking p99, ms | through a rollout | v0.4.0 through a rollout, in turn with it |
+So on these hosts even a program with no runtime misses a p99 of 50 ms. They stall a machine that is over about 70% busy, and their own agent takes a burst of CPU every 2 s.
+
+## Where our request's CPU goes
+
+`perf` on twenty one-core machines at 0.75 of peak, in one run of each.
+
+| µs a request | `24081e0` | `0e43d8e` | can the runtime change it? |
 | --- | --- | --- | --- |
-| 44% | 20 | 30 | |
-| 52% | 28 | 47 | 111 and 230 |
-| 59%, with `perf` on seven machines | 30 | 67 | |
-| 78 to 83%, the day before, at a commit with the same request path | 202 to 237 | 398 to 667 | overloaded |
+| the modules' own work | 302 | 298 | no |
+| our Go code in the program's processes | 308 | 272 | yes |
+| our Go code in the node | 202 | 156 | yes |
+| the kernel in our processes | 284 | 249 | only with fewer messages |
+| the network's tunnel | 477 | 468 | only with fewer packets |
+| the rest of the kernel | 238 | 221 | the same |
+| all | 1,814 | 1,665 | |
 
-So a p99 of 50 ms through a rollout needs a mean under about 55%, and which side of that the peak falls on is decided by the hosts. Carrying 1.5 times the peak there needs 880 µs a request.
-The packets and the modules alone take 705 on the best day.
+The floor's Go code takes about 150 µs, against our 428. That is most of the gap that is left, which is about a fifth of the floor's CPU.
+The profile is flat: a function takes 0.5 to 1 µs, probably because its code and data have left the caches between one request and the next. So we tried what helps cold code.
 
-**What is left** is the difference between a rollout and the steady state ([free pages](free-page-reports.md), [connections](full-size.md)), and a load balancer that [knows the routes](placement-speeds.md#hops).
+| idea | gain by itself | kept? |
+| --- | --- | --- |
+| Profile-guided optimization | 0 to 2% | No. It is within the noise, and every user's build would need a profile |
+| Huge pages for the code and the heap ([patch](patches/huge-text.patch)) | about 1.5% | No. It is within the noise, and costs memory in each process |
+| `SCHED_BATCH`, so that a woken process does not preempt another | about 2%, in one run | No. One run cannot tell that from noise |
+| Touching the hot code before a request needs it | none | No |
+
+## What is left
+
+- **The separate gateway** costs about 140 µs and 5 ms in the floor. It is what lets clients' connections outlive a version.
+- **Packets** rose from about 11.1 to 11.7 or more during the later work. We suspect the tighter bound at which a call leaves a backed-up partner (`30786e8`), but have not checked.
+- **A relay** through which a machine sends everything would let more messages share packets, but adds a hop to each. By arithmetic it gains about 10% of the CPU and lengthens a booking by half. It was not built.
+- **A rollout** still raises the tail ([the budget](background-budget.md)).

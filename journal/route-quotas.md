@@ -19,8 +19,8 @@ handlers, had every route refused, and 4,000 slow downloads took 3.5 GiB. We loo
   equal parts would leave one of 200 routes only 40. With the extra quarter, a lone route has exactly what it had.
 - **The route is matched before the body is read**, since unfinished uploads filled the gateway too. The match is used again if the request gets that version.
   `BenchmarkRequest` took 12.7 µs against 12.8, 13.0 against 13.4, and 8.8 against 8.6, with the same 24 allocations and 144 more bytes.
-- **Narrow streams are chosen by the gateway**, in a flag of the call. A receiver cannot do it alone, since the first window is sent unasked. A program of v0.4.0 ignores the flag, and
-  gives credit only for 64 KiB at a time. So uploads keep a window of that size. A stream stays narrow for life; we did not build windows that grow.
+- **Narrow streams are chosen by the gateway**, in a flag of the call. A receiver cannot do it alone, since the first window is sent unasked. Both directions have a window of 16 KiB.
+  Uploads had 64 KiB while programs of v0.4.0 were supported, and the figures below were measured with that. A stream stays narrow for life; we did not build windows that grow.
 - **Refusing by bytes alone** bounded the memory, but served only 700 slow readers of a 224 KiB page. Streaming early serves all 4,000. The price is that a
   failure can then only break such a response off.
 - Whole answers that waited for the link held 459 MiB in the program. So a large hold counts until its reply has been sent.
@@ -43,6 +43,9 @@ The old ones are of one run in which all clients came at once, and include about
 
 A fast client of a crowded route pays for the narrow stream. Over loopback, in one run, a download ran at 147 MiB/s against 991, and an echoed upload at 123 against 566.
 A program built with v0.4.0 carried both whole behind the new gateway. It keeps its wide buffers. Closing idle connections has a unit test, but was not tried on a cluster.
+
+Fifty routes with 60 slow downloads each stayed under every route's bound, and took 2.3 GiB. Streams are now also narrow once the gateway has 256 requests or holds 32 MiB,
+apart from two for each route. In one run, 3,000 such downloads were all served, in 265 MiB of the node and 208 of its programs.
 
 ## Not bounded by the 512 MiB
 

@@ -64,6 +64,19 @@ One gateway of three was sent a route in which one handler in five never returne
 three processes were replaced in turn. None of 5,520 requests to another route of the same module failed, and the slowest took 28 ms. Before the gateway
 limited each route's share, 1,385 of 5,518 failed: calls that are not yet overdue fill a gateway before any is known to have leaked.
 
+## Calls that all fail
+
+A replica that failed every call at once kept its share for ever, since its calls did finish, and quickly. The reasons against judging it from its callers are those above.
+So the same detector counts errors, asks the same replicas, and uses the same refusal.
+
+The runtime cannot tell a broken replica's error from the right answer to a bad input, so three rules stand in for that. One success clears a replica. A keyed method needs
+four failing keys. And a diversion is a trial: if the others' rate of errors rises by about a third of what was diverted, it is undone. Only up to four replicas are asked, so in
+a large fleet a stream of bad inputs that is one replica's only traffic may stay diverted until it ends. Its calls then cost a hop, but they move only once.
+
+**A replica that only waits was taken for an idle one.** [The audit](fault-check.md) released a build that failed every payment, while one machine of three had lost the store. That machine's calls waited,
+so they had neither stalled nor failed, and the other two sent it all their payments. Each then hung for 10 s. A replica now says when it has calls under way and none has finished for 0.4 s, and such a replica cannot
+start a diversion. It does not end one either, or a slow method's calls would move to and fro. Counting those waits as a stall was the other option, but it would blame a hung module's callers.
+
 ## Left as it is
 
 A method that has deadlocked on every replica looks like a hung dependency, and is only reported. Restarting one replica to find out was considered; with

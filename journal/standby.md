@@ -14,11 +14,28 @@ version, every connection proves its version, and the requests of the old number
   routers change their number in place. Before that entry nothing has changed, and after it the version is like any other: a node that missed it starts fresh processes.
   Each request and call carries its version, one byte, so one that outlasts both cuts keeps its own.
 
-**The fence.** A standby refuses writes in the process, and the store's floor rises only when it exits. Raising the floor at once would have refused the writes that modules
-make as they close, and would have made the standby of an overtaken drain a second mechanism. A process that misses the order loses its lease, as before.
+**Only what says that it can resume stays open.** At first every module stood by. An outside check then found four faults, all absent with `--standby 0`: a `Close` that overwrote
+an acknowledged value, a write-through cache that answered its old value for good, a consumer that took half of the messages, and background work that ran twice. The runtime cannot see
+any of these, so guessing from calls to `Version` and `Draining` was deleted, and a module now declares `Resumable`.
 
-**What cannot be adopted.** A module that reads `Version` when it opens may report the old number for ever, and one that watches `Draining` from there has shut down. The agent
-notices both, and the rollback is then a cold one. A module that does the same from inside a request is not noticed.
+| What a standby does with the other modules | Why it lost or won |
+| --- | --- |
+| It stops any process that holds one. | One small cache would cost the rollback the start of every large module beside it. |
+| The manager takes them out of the plan. | The planner would repair the gap, and every connection would close and open again. |
+| The process closes them, and reopens them before the rollback's cut (kept). | It lists them as running, so the plan and the connections stay. A process that missed the order reopens them when it is adopted. |
+
+A program with no resumable module has no standby, which covers every build of v0.5.0's library.
+
+**The fence.** A standby refuses writes in the process, and the store's floor rises only when it exits. A module that closes for the standby may write until the lease that its process
+held at that moment ends, which is the rule for a version that exits. A resumable module may never write again under that version. A process that misses the order loses its lease.
+
+**A rollback waits for nothing that it can do without.** With at most two versions, a rollback with no standby waited 26 to 60 s for the older version's longest request, and a fix waited
+84 s behind stuck background work. Killing those requests would break a promise, so a rollback and the deploy after it start beside them, where a machine has the memory.
+A rollback also goes on without a module that does not open. The process lists it as running and refuses its calls, because a process is sent work only once it lists its whole shape.
+The risk is a module that still worked in the bad version and cannot open in the earlier one. The command names it, and the rollback can be undone.
+
+**Settings.** A rollback used to restore them, and so brought back a revoked key. Keeping the serving file whole fails whenever the bad build added a setting, since unknown settings are errors.
+So each binary lists the settings that it knows, and a rollback keeps the serving values of those. A new field inside a nested table is not noticed, and then needs `--with-settings`.
 
 **A dead machine.** The drain waited for a silent gateway's longest route timeout, in case it was still answering. But a gateway checks its lease before every reply, so it
 is owed nothing once that has ended. The drain now waits for the lease alone, and a holder leaves the logged roster one lease later, which is what a new leader starts from.
@@ -34,5 +51,8 @@ must therefore wait for the last cut's instant; without that wait the simulation
 | adopted, a machine dead, a drain and a deploy overtaken | adopted, just after the leader was killed | started afresh, a small program |
 | --- | --- | --- |
 | 0.47 s | 0.70 and 0.72 s | 1.6 s |
+
+With one of two modules reopened, the rollback served after 0.52 s, and with no standby after 0.9 to 1.2 s, even beside an older version's unfinished request or a stuck one
+(`go test -C e2e -run 'Standby|Rollback|Stuck' -v`, 3 machines on 4 cores).
 
 It has not been measured on separate machines, or with a large program.

@@ -4,7 +4,7 @@
 
 **Problem.** Green touches 1.6 GB when it starts, on the core where blue is serving.
 
-`go test -bench Pace ./internal/agent/host` pins both to one core. Blue gets a request every 2.4 ms that takes 1.5 ms of CPU, and green opens 16
+`go test -bench Pace ./internal/agent/host`, at 24081e0, pins both to one core. Blue gets a request every 2.4 ms that takes 1.5 ms of CPU, and green opens 16
 modules of 100 MiB. Two runs each, on a shared AMD EPYC virtual machine:
 
 | Green's `open` runs at | Blue's p50, ms | Blue's p99, ms | Green's start, s |
@@ -24,6 +24,8 @@ tell. An unprivileged thread cannot leave that class again, so `open` runs on a 
 - **Not covered:** goroutines that `open` starts, and the collector, run at normal priority. A module with many pointers will cost blue more
   than this benchmark shows.
 
+**Idle priority was later removed.** Subprocesses and C threads inherit it from `open`, and stayed at it for good. The [node's pacing](cpu-quota.md) had made it redundant before the cut.
+
 ## A module that opens in a process that serves
 
 **Problem.** On real one-core machines a re-placement took p99 to 0.9 s for 4 s. Go gives each `open` turns of 10 ms or more with the
@@ -37,6 +39,9 @@ that the kernel shares out the core. It runs at nice 10 and not `SCHED_IDLE`, si
 | --- | --- | --- | --- |
 | as any goroutine | 180, 182, 183 | 335, 332, 366 | 1.06, 1.05, 1.10 |
 | **on its own P, at nice 10** | 1.5, 2.0, 2.5 | 16, 18, 21 | 0.98, 1.01, 1.08 |
+
+Niceness is inherited too. Dropping it would have been the plainest cure, but on a loaded host with cold memory that took this benchmark's p50 from 2.9 ms to 788. So the process gives the usual niceness back to
+whatever `open` has started, and does not lower it where the kernel would forbid that.
 
 This was not repeated on real machines, where the host's page faults stop the whole core, whatever the priority.
 

@@ -11,7 +11,7 @@ The two pull apart: fewer peers means fewer ways round a slow one.
 - *A deterministic aperture with weights* (kept). The manager lays a shape's callers on a line, each as long as its demand, and the replicas on the same line, each as long as its
   weight. A caller's partners are those that it overlaps, which is one or two. Every replica gets just its share, over the fewest links.
 
-**Three speeds of control.** Within milliseconds, a call leaves a partner that is lagging or backed up, for any other replica. Each second, an integral controller in the manager moves
+**Three speeds of control.** Within milliseconds, a call leaves a partner that is backed up or has not answered a ping, for any other replica. Each second, an integral controller in the manager moves
 the weights until the machines of a shape are equally busy. The same weights share out keys, by weighted rendezvous hashing, and below zero they make a gateway pass its own
 requests on. Over tens of seconds [the planner](placement-speeds.md) puts the modules that cannot be shared out on fast machines.
 
@@ -22,7 +22,7 @@ The weights belong to the machine and not to the version, so green is paired and
 - The first run on real machines showed no gain from pairing. The manager compared orders without the new field, so no node had been sent it.
 - A gain of 0.7 made the weights swing, and 0.5 does not. Calls from others are only a third to a half of a machine's work, and that part differs by shape.
 - A slow reply used to mark a link as lagging for 20 times its wait. With two partners, one stall of the host then scattered a machine's calls for seconds, and the packets
-  that this added caused the next stall. A busy caller now stays away for about one wait, and twice as long each time that it finds the same.
+  that this added caused the next stall. A busy caller then stayed away for about one wait, and twice as long each time that it found the same. The marks were [later removed](sick-machines.md#remembering-slow-replies-earned-nothing).
 - Speeds were taken to be fixed. They differ by a factor of two, and also drift within seconds, so a figure measured once would not do.
 
 **Result,** on the same 20 real machines, one run each. The later rows include the other work on [memory](warm-memory.md), commits and placement.
@@ -38,7 +38,7 @@ Above about 70% busy, these hosts stall a machine for tens of milliseconds whate
 
 ## What is left, and what did not help
 
-The [final figures](../docs/scale.md) miss the goal by far. Samples of each machine's CPU, second by second through a rollout, showed these causes.
+The [final figures](runs/20-machines-old-and-new.txt) miss the goal by far. Samples of each machine's CPU, second by second through a rollout, showed these causes.
 
 - **A new link took every burst for a stall.** Its mean of calls under way began at zero and needed 128 calls, so for 3 s after a cut calls left their partners, and packets rose by a
   quarter. The mean now starts from the first calls. In the next run packets rose by 7% for one second.

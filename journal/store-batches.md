@@ -94,4 +94,4 @@ A shard's servers take turns by a lock, so a second adds availability, not speed
 A shard's tail comes from a shortage of cores before anything else, so leave about a third of them idle. Storing recent rows, flushing and
 compacting them all go in stints of half a millisecond. Their rests are up to 12 times as long, and shrink if they fall behind.
 
-A busy server starts a batch every millisecond, and up to 16 may be committing at once.
+A server starts a batch at most [every half to one millisecond](write-latency.md), by its size, and up to 32 may be committing at once.

@@ -45,3 +45,18 @@ transaction, reads included, writes to the log and waits for the standby itself.
 `idle_in_transaction_session_timeout` frees the lock of a stalled server, but a session that stops between two statements
 of a pipeline is not idle. A server that has waited 1.2 s for the lock now ends such a holder. My first test of that
 stalled inside the first statement, where the idle timeout still applies, and so passed without reaching the new code.
+
+### A silent primary
+
+After a promotion the shard stayed down for 16 s in 8 of 21 failovers. pgx closes a connection that timed out in the background: it dials the
+same host to cancel the statement, for up to 15 s, and its pool keeps the connection's place meanwhile. Eight timeouts filled the pool. A failed
+connection is now taken out of the pool at once, and the pool's own ping, which fails the same way, is off. A larger pool would only have taken longer to fill.
+
+With one server, 16 busy clients and a proxy that went silent, the first write after the promotion took 14.4 to 17.9 s in 12 runs, and now takes
+0.4 to 3.9 s. My first three attempts did not reproduce it, because they had a second server whose pool was nearly empty.
+
+## A new list of servers
+
+A search ran for up to 10 s with the list that it began with, and a path outlived the map that named its server. Old servers that came back
+with an old copy of the shard were then used. Now a changed list ends the search and closes the path. A process tells its node which map it has,
+and connects by itself if the node's is older.

@@ -1,5 +1,15 @@
 # The links between 600 machines and 24 shards
 
+## Today
+
+Every process connects to every store server by itself, and its writes and their receipts go as [datagrams](datagrams.md). A quiet link then costs what a busy one does,
+so the threshold for receipts and the node's proxy, both described below, are gone.
+
+At 3,500 writes a second on real machines, a leader moved 1.96 packets for each write with 600 clients, and 1.89 with 40. About half were to and from its followers.
+Its host spent 379 and 378 µs. What many clients did add was [a ping for each slow write](write-latency.md#a-slow-leader-stayed-slow).
+
+The next four sections were measured over TCP alone.
+
 ## The problem
 
 Every client opened a connection to all three servers of every shard, and green did so again in each rollout. And a link to one of 24 shards carries a 24th of the traffic.
@@ -15,7 +25,7 @@ One run of 12 s each.
 | receipts from 80 | 2.74 | | 2.43 | 2.25 | 2.17 | 2.65 | |
 
 We expected quiet links to be the dearest. They cost at most 0.45 more than a fleet of 20 pays, which is 5% of a request's 11 packets. The dearest were those just busy enough for receipts,
-which is where the owners of keys would be at full size. So receipts now begin at 80 writes a second. Most writes of a large fleet therefore take two round trips, and not one and a half.
+which is where the owners of keys would be at full size. So receipts were made to begin at 80 writes a second. Most writes of a large fleet therefore took two round trips, and not one and a half.
 
 ## Options
 
@@ -52,8 +62,7 @@ The floor is two packets for each write, so the leader is within about a fifth o
 | 16 | 4.0 | 4.8 | over 8 |
 | 24 | 3.0 | 3.8 | 6.7 |
 
-These are estimates. They show why `--prefer-lead` exists: an election that leaves two leaders on one host fills it. The server that prefers the lead asks for it after 10 s, and waits
-twice as long after each loss, so that a sick one does not keep taking it back. It is off by default, since only the operator knows which servers share a host.
+These are estimates. They show that two leaders fill a host, which is why [the managers spread them](store-leads.md).
 
 ## One key
 

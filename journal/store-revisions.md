@@ -35,5 +35,19 @@ programs are protected too. The cost is that revisions, and the ids of alarms an
 | Ages | A shard's time goes back with it, so an age stays at most the true one |
 | Ledger claims | A request that claimed before a backup and ended after the restore stored `done` for lost writes. A restore now renumbers records that have a lifetime, and an answer no longer follows its claim to a new revision |
 
-I first assumed that the start time of PostgreSQL changes whenever its rows go back. A dump can be loaded into a running server, so
-the clock's name also has the table's file number.
+## Rows that are put back into a running database
+
+The skip still rested on noticing. I first assumed that PostgreSQL's start time changes whenever its rows go back, and then that the
+table's file number does. `DELETE` followed by `INSERT` changes neither, and an outside check lost a write that way.
+
+| option | why not |
+| --- | --- |
+| Another sign, such as the head row's `xmin` | One more way of noticing, which the next kind of restore defeats |
+| The server remembers its last commit | Two servers share a database, and the other may have made the lost commits |
+| A random skip in every batch | At 1,000 batches a second a skip can be only about 2^24, so one stale write in 16 million would win |
+| Random revisions | They stop rising, as above |
+| **The counter keeps pace with the clock** | |
+
+Each 50 µs has a block of 8,192 revisions. Old rows bring back an old counter with its old reading, so the next batch lands in the block of the present
+moment. No format changed. What is left: if the database's clock goes back too with no restart, as when a virtual machine's memory is restored, a
+stale write wins when the same key is written again in the very same 50 µs.

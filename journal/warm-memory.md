@@ -76,7 +76,7 @@ No run had a cgroup's limit.
 
 ## The exact rules
 
-These are as of ff403fc.
+These are as of ff403fc. Filling now draws on [the node's budget](background-budget.md).
 
 | | |
 | --- | --- |

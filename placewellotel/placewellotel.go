@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"go.opentelemetry.io/otel/attribute"
-	"go.opentelemetry.io/otel/propagation"
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/placewell/placewell"
@@ -54,7 +53,7 @@ func (t *tracer) Request(work spans.Work, r *http.Request, waited time.Duration)
 	now := time.Now()
 	arrived := trace.WithTimestamp(now.Add(-waited))
 	path := work.Name[max(0, strings.IndexByte(work.Name, '/')):]
-	parent := continued(propagation.HeaderCarrier(r.Header))
+	parent := continued(&carrier{parent: strings.Join(r.Header.Values(parentKey), ","), state: strings.Join(r.Header.Values(stateKey), ",")})
 	s := t.start(parent, work, asServer, arrived,
 		trace.WithAttributes(attribute.String("http.request.method", r.Method), attribute.String("http.route", path)))
 	if s.Sampled() {

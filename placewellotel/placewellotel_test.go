@@ -93,7 +93,7 @@ func underEachLayout(t *testing.T, body func(traced)) {
 func (p traced) get(path, parent, state string) string {
 	p.exporter.Reset()
 	r, _ := http.NewRequest(http.MethodGet, p.URL+path, nil)
-	r.Header = http.Header{"Traceparent": {parent}, "Tracestate": {state}, "Placewell-Waited": {"1h"}}
+	r.Header = http.Header{"Traceparent": {parent}, "Tracestate": strings.Split(state, ","), "Placewell-Waited": {"1h"}}
 	response, err := http.DefaultClient.Do(r)
 	if err != nil {
 		p.Fatal(err)
@@ -146,10 +146,10 @@ var noParent = trace.SpanID{}.String()
 func TestATraceIsTheSameWhereverModulesRun(t *testing.T) {
 	underEachLayout(t, func(p traced) {
 		for range 50 {
-			answer := p.get("/quote/tea", "00-"+traceID+"-"+clientSpan+"-01", "vendor=x")
+			answer := p.get("/quote/tea", "00-"+traceID+"-"+clientSpan+"-01", "vendor=x,other=y")
 			p.expect(clientSpan, whole)
 			spans := p.exporter.GetSpans()
-			if !strings.HasPrefix(answer, "00-"+traceID) || !strings.HasSuffix(answer, "-01 vendor=x") {
+			if !strings.HasPrefix(answer, "00-"+traceID) || !strings.HasSuffix(answer, "-01 vendor=x,other=y") {
 				p.Fatalf("the innermost method would send %q", answer)
 			}
 			want, fixed := map[placewelltest.Layout]int{placewelltest.Together: 6, placewelltest.Apart: 8}[p.layout]
@@ -173,9 +173,9 @@ func TestFailuresMarkTheirSpans(t *testing.T) {
 
 func TestAnUnsampledTraceTravelsAndRecordsNothing(t *testing.T) {
 	underEachLayout(t, func(p traced) {
-		answer := p.get("/quote/tea", "00-"+traceID+"-"+clientSpan+"-00", "vendor=x")
+		answer := p.get("/quote/tea", "00-"+traceID+"-"+clientSpan+"-00", "vendor=x,other=y")
 		if spans := p.exporter.GetSpans(); len(spans) > 0 || !strings.HasPrefix(answer, "00-"+traceID) ||
-			!strings.HasSuffix(answer, "-00 vendor=x") {
+			!strings.HasSuffix(answer, "-00 vendor=x,other=y") {
 			p.Errorf("%d spans, and the innermost method would send %q", len(spans), answer)
 		}
 	})

@@ -30,6 +30,9 @@ import (
 // Update then returns the zero value and no error.
 var ErrDelete = table.ErrDelete
 
+// ErrBadCursor is the cause of Scan's error if its cursor is malformed.
+var ErrBadCursor = table.ErrBadCursor
+
 type declaration = table.Declaration
 
 // A Table maps string keys of up to 1 KiB to values of type T, of up to 1 MiB.
@@ -75,4 +78,28 @@ func (t *Table[T]) Delete(ctx context.Context, key string) error {
 // Update has returned.
 func (t *Table[T]) Update(ctx context.Context, key string, change func(value *T, exists bool) error) (T, error) {
 	return table.Update(ctx, t.declaration, key, change)
+}
+
+// An Entry is a key and its value.
+type Entry[T any] struct {
+	Key   string
+	Value T
+}
+
+// Scan returns a page of up to limit records, and the cursor of the next page.
+// The first page has the cursor "", and after the last one next is "". A page
+// also ends once it has 4 MiB, so a short page need not be the last.
+//
+// The order is fixed, but is not that of the keys. A scan is no snapshot: each
+// record that exists from its start to its end appears exactly once, with a value
+// that it had meanwhile, and any other appears at most once. A cursor is safe in a
+// URL, holds the page's last key, and stays valid in any process and version.
+func (t *Table[T]) Scan(ctx context.Context, cursor string, limit int) (page []Entry[T], next string, err error) {
+	next, err = table.Scan(ctx, t.declaration, cursor, limit, func(key string, value T) {
+		page = append(page, Entry[T]{key, value})
+	})
+	if err != nil {
+		return nil, "", err
+	}
+	return page, next, nil
 }

@@ -3,16 +3,18 @@ package state_test
 import (
 	"database/sql"
 	"errors"
+	"maps"
 	"math"
 	"math/big"
 	"net/netip"
 	"reflect"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -147,5 +149,57 @@ func TestMistakesAreNamed(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
+	}
+}
+
+func TestScanGivesEachRecordOnceWhileTheTableChanges(t *testing.T) {
+	numbers, other := statetest.NewTable[int]("numbers"), statetest.NewTable[int]("other")
+	ctx := statetest.NewStore(t).Deploy(numbers, other).Context()
+	if page, next, err := numbers.Scan(ctx, "", 10); page != nil || next != "" || err != nil {
+		t.Fatalf("an empty table gave %v, %q, %v", page, next, err)
+	}
+	want := map[string]int{"": -1, "\xff\x00": -2, strings.Repeat("k", 1024): -3}
+	for n := range 47 {
+		want[strconv.Itoa(n)] = n
+	}
+	must.Pass(t, other.Put(ctx, "elsewhere", 1))
+	for _, limit := range []int{1, 7, 50, 51} {
+		for key, n := range want {
+			must.Pass(t, numbers.Put(ctx, key, n))
+		}
+		got, pages := map[string]int{}, 0
+		for cursor, more := "", true; more; more = cursor != "" {
+			page, next, err := numbers.Scan(ctx, cursor, limit)
+			must.Pass(t, err)
+			for _, e := range page {
+				got[e.Key] += e.Value
+				must.Pass(t, numbers.Delete(ctx, e.Key))
+			}
+			cursor, pages = next, pages+1
+		}
+		if !maps.Equal(got, want) || pages != (len(want)+limit-1)/limit {
+			t.Errorf("with a limit of %d, %d pages gave %v", limit, pages, got)
+		}
+	}
+	for _, cursor := range []string{"x", "k!", "k" + strings.Repeat("A", 2000)} {
+		if _, _, err := numbers.Scan(ctx, cursor, 1); !errors.Is(err, state.ErrBadCursor) {
+			t.Errorf("the cursor %.10q gave %v", cursor, err)
+		}
+	}
+	if _, _, err := numbers.Scan(ctx, "", 0); err == nil {
+		t.Error("a limit of 0 was accepted")
+	}
+}
+
+func TestAPageOfLargeRecordsEndsEarly(t *testing.T) {
+	blobs := statetest.NewTable[[]byte]("blobs")
+	ctx := statetest.NewStore(t).Deploy(blobs).Context()
+	for n := range 8 {
+		must.Pass(t, blobs.Put(ctx, strconv.Itoa(n), make([]byte, 1_000_000)))
+	}
+	first, next, err := blobs.Scan(ctx, "", 100)
+	rest, end, _ := blobs.Scan(ctx, next, 100)
+	if len(first) != 5 || len(rest) != 3 || end != "" || err != nil {
+		t.Errorf("the pages have %d and %d records, and end with %q, %v", len(first), len(rest), end, err)
 	}
 }

@@ -1,6 +1,6 @@
-// Overload measures a cluster of real processes past its capacity. It finds the
-// best rate, and then sends the workload's phases with that rate as load 1.
-// journal/overload.md has its figures.
+// Overload pushes a running cluster past its capacity, and checks that it keeps working and recovers.
+// It finds the best rate, and then for each run holds 70% of that, sets off a trigger for 10 s,
+// and goes on at 70%. `bench/rig/rig --triggers` runs it, and journal/overload.md has its figures.
 package main
 
 import (
@@ -9,36 +9,52 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
 	"os"
-	"os/signal"
-	"path/filepath"
 	"runtime/debug"
-	"syscall"
+	"strconv"
+	"strings"
 	"time"
 
-	"github.com/placewell/placewell/bench/system"
-	"github.com/placewell/placewell/internal/trial/load"
-	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
+const (
+	usualLoad                  = 0.7
+	before, triggered, after   = 3 * time.Second, 10 * time.Second, 10 * time.Second
+	leastGoodput, mostRecovery = 0.8, 3 * time.Second
+)
+
+// thefts are the triggers that take CPU from the machines, at a load.
+var thefts = map[string]struct {
+	take, every time.Duration
+	load        float64
+}{
+	"half":   {2 * time.Millisecond, 4 * time.Millisecond, usualLoad},
+	"stalls": {60 * time.Millisecond, 500 * time.Millisecond, 0.6},
+}
+
 var (
-	source   = flag.String("source", ".", "the bench `directory` of the checkout to measure")
-	file     = flag.String("workload", "../workloads/overload.json", "a workload `file` of three phases: before, overload, after")
-	cores    = flag.Int("cores", 2, "cores for the whole cluster")
-	machines = flag.Int("machines", 2, "machines, which share those cores")
-	times    = flag.Float64("load", 0, "the load of the second phase, in place of the file's")
-	cpu      = flag.Float64("cpu", 1, "multiplies the methods' CPU time; retrying clients need descriptors for 11 s of the best rate")
-	retry    = flag.Bool("retry", false, "retry a refusal for 10 s, as the trial's clients do")
-	count    = flag.Bool("count", false, "with -retry, say in a header how often a request has been tried, as the Go client does")
+	file     = flag.String("workload", "", "the workload `file` that the cluster runs; its first mix is used")
+	gateways = flag.String("gateways", "", "the gateways' URLs, with commas between")
+	steal    = flag.String("steal", "", "while this `file` exists, the machines lose their CPU for its first number of seconds in every second number")
+	refusals = flag.Float64("refusals", math.Inf(1), "how many refusals the machines' CPU could give in a second, if it did nothing else")
+	warmUp   = flag.Duration("warm-up", 25*time.Second, "how long the cluster is given to settle on a layout")
 	verbose  = flag.Bool("v", false, "print each second")
 )
 
 func main() {
+	flag.Usage = func() {
+		fmt.Fprint(os.Stderr, `usage: overload FLAGS CLIENTS:TRIGGER...
+CLIENTS is impatient (net/http, which gives up after 1 s and then tries twice more), retrying (the same, and
+after a refusal's Retry-After too), or trial (the trial's own). TRIGGER is a multiple of the best rate, half (of the CPU),
+or stalls (of 60 ms, twice a second; the cluster can hold that, so nothing may be refused).
+`)
+		flag.PrintDefaults()
+	}
 	flag.Parse()
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	err := run(ctx)
-	if stop(); err != nil {
+	debug.SetGCPercent(400) // the clients' own collections would count as latency
+	if err := run(context.Background()); err != nil {
 		log.Fatal(err)
 	}
 }
@@ -48,54 +64,70 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if len(w.Traffic.Phases) != 3 {
-		return errors.New("the workload must have three phases")
-	}
-	if *times > 0 {
-		w.Traffic.Phases[1].Load = *times
-	}
-	for _, method := range w.Methods {
-		method.CPUMicros *= *cpu
-	}
-	host := system.Host{GOGC: 100}
-	if host.Source, err = filepath.Abs(*source); err != nil {
-		return err
-	}
-	if err := host.Divide(ctx, *cores); err != nil {
-		return err
-	}
-	debug.SetGCPercent(400) // the clients' own collections would count as latency
-	var remove func()
-	if host.Dir, remove, err = local.TempDir("overload-"); err != nil {
-		return err
-	}
-	defer remove()
-	s, err := host.Start(ctx, w, system.Placewell(*machines))
-	if err != nil {
-		return err
-	}
-	defer s.Close()
-	client, err := load.NewClient(s.Gateways[0])
-	if err != nil {
-		return err
-	}
-	defer client.Close()
-
-	best := bestRate(ctx, s.Gateways[0], w)
+	urls := strings.Split(*gateways, ",")
+	closedRate(ctx, urls, w, 16, *warmUp)
+	best := closedRate(ctx, urls, w, 128, 6*time.Second)
 	if best == 0 {
 		return errors.New("no request was answered")
 	}
-	if *verbose {
-		fmt.Printf("load 1 is %.0f requests/s\n", best)
+	fmt.Printf("The best rate is %.0f requests/s.\n", best)
+	var missed []string
+	for i, name := range flag.Args() {
+		for range 20 { // the cluster may not have recovered from the last run
+			if closedRate(ctx, urls, w, 64, 1500*time.Millisecond) > best/2 {
+				break
+			}
+		}
+		r, err := runOne(ctx, urls, *w, best, name, "run"+strconv.Itoa(i))
+		if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+		if *verbose {
+			r.printSeconds()
+		}
+		fmt.Printf("%-15s %v\n", name, r)
+		if r.goodput() < leastGoodput || r.recovery() > mostRecovery || r.unleased > 0 || r.refusedNeedlessly() {
+			missed = append(missed, name)
+		}
 	}
-	result := newResult(w, best)
-	client.Origin, client.Once, client.CountsRetries = time.Now(), !*retry, *count
-	stopWatching := result.watch(ctx, client.Origin, s.Gateways[0])
-	err = client.Send(ctx, w, load.Traffic{Rate: best, Seed: 1, Run: "phases"}, result.add)
-	stopWatching()
-	if *verbose {
-		result.printSeconds()
+	if len(missed) > 0 {
+		return fmt.Errorf("a goal was missed in %s", strings.Join(missed, ", "))
 	}
-	fmt.Println(result)
-	return errors.Join(err, ctx.Err())
+	return nil
+}
+
+// runOne sends the three phases of one run. Id starts its requests' IDs.
+func runOne(ctx context.Context, urls []string, w workload.Workload, best float64, name, id string) (*result, error) {
+	clients, trigger, _ := strings.Cut(name, ":")
+	send, ok := senders[clients]
+	if !ok {
+		return nil, fmt.Errorf("there are no clients named %q", clients)
+	}
+	r, load := &result{seconds: map[int]*second{}, speed: 1}, usualLoad
+	if theft, ok := thefts[trigger]; ok {
+		r.speed = 1 - theft.take.Seconds()/theft.every.Seconds()
+		load = min(load, theft.load)
+		if err := os.WriteFile(*steal+".next", fmt.Appendln(nil, theft.take.Seconds(), theft.every.Seconds()), 0o600); err != nil {
+			return nil, fmt.Errorf("-steal: %w", err)
+		}
+		// The directory has just been written to, so these do not fail.
+		time.AfterFunc(before, func() { _ = os.Rename(*steal+".next", *steal) })
+		time.AfterFunc(before+triggered, func() { _ = os.Remove(*steal) })
+	} else {
+		var err error
+		if load, err = strconv.ParseFloat(trigger, 64); err != nil || load <= 0 {
+			return nil, fmt.Errorf("%q is no trigger", trigger)
+		}
+	}
+	// The CPU goes to answers, and to one refusal for each request that gets none.
+	cost := best / *refusals
+	r.holdable = load <= usualLoad*r.speed
+	r.best, r.possible = best, best*min(load, (r.speed-load*cost)/(1-cost))
+	mix := w.Traffic.Phases[0].Mix
+	w.Traffic.Phases = []workload.Phase{
+		{Seconds: before.Seconds(), Load: usualLoad, Mix: mix},
+		{Seconds: triggered.Seconds(), Load: load, Mix: mix},
+		{Seconds: after.Seconds(), Load: usualLoad, Mix: mix},
+	}
+	return r, send(ctx, urls, &w, best, id, r.add)
 }

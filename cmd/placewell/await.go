@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 func awaitCommand() *cobra.Command {
@@ -48,6 +48,8 @@ func (o operator) atWork(ctx context.Context, name string) error {
 		switch state := s.Machines[i].State; {
 		case state != admin.MachineUp && (state != admin.MachineDrained || !slices.Contains(s.Controls.Drained, name)):
 			return fmt.Errorf("%s is %s", name, state)
+		case s.Machines[i].Problem != "":
+			return fmt.Errorf("%s cannot run the program: %s", name, s.Machines[i].Problem)
 		case s.Pending != "":
 			return errors.New(s.Pending)
 		}

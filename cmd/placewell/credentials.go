@@ -7,13 +7,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/cluster/enrol"
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 func initCommand() *cobra.Command {
@@ -25,7 +26,8 @@ func initCommand() *cobra.Command {
   manager.json  for each manager; it holds the key that signs certificates
   store.json    a join token for each store server
   node.json     a join token for each machine
-  admin.json    for operators; whoever holds it can run code on the cluster`,
+  admin.json    for operators; whoever holds it can run code on the cluster
+  viewer.json   for those who only watch: status, history and the dashboard`,
 		Args: cobra.ExactArgs(1),
 	}
 	managers := cmd.Flags().StringSlice("managers", nil, "the `addresses` of the managers: 1, 3, 5 or 7")
@@ -65,10 +67,13 @@ func credentialCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "credential ROLE FILE --credential manager.json",
 		Short: "Make another credential file: a fresh join token, or an operator's",
-		Args:  cobra.ExactArgs(2),
+		Long: `Make another credential file. ROLE is node or store for a fresh join token, admin for
+an operator, or viewer for one who may only see the cluster's state and dashboard.`,
+		Args: cobra.ExactArgs(2),
 	}
 	source := cmd.Flags().String("credential", "manager.json", "a manager's `file`, which holds the signing key")
 	managers := cmd.Flags().StringSlice("managers", nil, "the managers' `addresses`, if they have changed")
+	name := cmd.Flags().String("name", "", "the `name` by which an operator's credential can be revoked (default: FILE without its extension)")
 	life := cmd.Flags().Duration("token-life", enrol.TokenLife, "how long a join token lasts")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if *life <= 0 {
@@ -85,7 +90,9 @@ func credentialCommand() *cobra.Command {
 		if len(*managers) > 0 {
 			from.Managers = *managers
 		}
-		file, err := enrol.NewFile(authority, pki.Role(args[0]), from.Managers, *life)
+		role := pki.Role(args[0])
+		holder := cmp.Or(*name, strings.TrimSuffix(filepath.Base(args[1]), filepath.Ext(args[1])))
+		file, err := enrol.NewNamedFile(authority, role, holder, from.Managers, *life)
 		if err != nil {
 			return err
 		}
@@ -93,6 +100,9 @@ func credentialCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), "wrote", args[1])
+		if role.Operator() {
+			fmt.Fprintf(cmd.OutOrStdout(), "if it is lost, run `placewell revoke %s %s`\n", role, holder)
+		}
 		return nil
 	}
 	return cmd

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 const (

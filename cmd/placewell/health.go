@@ -8,8 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // leaderWait is how long status looks for a leader before it says why there is none.
@@ -24,16 +25,32 @@ type clusterStatus struct {
 // clusterStatus returns at least the managers' own states, with the error if none leads.
 func (o operator) clusterStatus(ctx context.Context) (s clusterStatus, err error) {
 	o.Patience = leaderWait
-	if s.Status, err = o.Status(ctx); errors.Is(err, admin.ErrOtherCluster) {
+	if s.Status, err = o.Status(ctx); errors.Is(err, admin.ErrOtherCluster) || errors.Is(err, pki.ErrRevoked) {
 		return s, err
 	} else if err != nil {
 		s.Managers = o.Replicas(ctx)
 		return s, partial{fmt.Errorf("no manager leads: %s", adviseOn(s.Managers))}
 	}
+	if len(s.Managers) > 0 && !slices.ContainsFunc(s.Managers, func(r admin.Replica) bool { return r.Release != "" }) {
+		s.Managers = o.Replicas(ctx) // A leader that is not upgraded yet does not know their releases.
+	}
 	store := kv.NewClient(o.Dialer, 0)
 	defer store.Close()
 	s.Shards = admin.ShardHealth(ctx, o.Dialer, store, s.Stores)
 	return s, nil
+}
+
+// releases counts the members that run each release of Placewell, as in "on v0.6.0".
+func (s clusterStatus) releases() map[string]uint64 {
+	members := map[string]uint64{}
+	for _, r := range slices.Concat(s.Managers, slices.Concat(s.Shards...)) {
+		members["on "+r.Release]++
+	}
+	for _, m := range s.Machines {
+		members["on "+m.Release]++
+	}
+	delete(members, "on ") // These are away.
+	return members
 }
 
 // adviseOn says what to do about managers that have no leader.
@@ -46,19 +63,21 @@ func adviseOn(managers []admin.Replica) string {
 		return "none answers; check that they run, and that this host can reach them"
 	case every("empty", "unreachable"):
 		return "those that answer are empty; for a new cluster, start them all and run `placewell bootstrap`"
+	case every("leader", "follower", "catching up"):
+		return "all answer, and are electing one; if that lasts, check that they can reach one another"
 	}
 	return "nodes stop serving when their leases end; start the missing managers, or see `placewell recover --help`"
 }
 
 func showReplicas(out io.Writer, s clusterStatus) {
-	t := newTable(out, "GROUP", "ADDRESS", "STATE", "NOTE")
+	t := newTable(out, "GROUP", "ADDRESS", "STATE", "RELEASE", "NOTE")
 	defer t.end()
 	for _, r := range s.Managers {
-		t.row("managers", r.Address, r.State, r.Waiting)
+		t.row("managers", r.Address, r.State, r.Release, r.Waiting)
 	}
 	for i, shard := range s.Shards {
 		for _, r := range shard {
-			t.row(fmt.Sprint("shard ", i+1), r.Address, r.State, r.Waiting)
+			t.row(fmt.Sprint("shard ", i+1), r.Address, r.State, r.Release, r.Waiting)
 		}
 	}
 }

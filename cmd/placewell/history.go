@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 // dirty follows a commit if the source had changes that were not in it.

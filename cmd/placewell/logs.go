@@ -11,7 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/base/terminal"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/node/logbook"
 )
 
@@ -86,7 +87,7 @@ func (f *fleetLogs) next(ctx context.Context, machines []admin.Machine, q logboo
 	})
 	for i, m := range machines {
 		if errs[i] != nil && !f.failing[m.Name] && ctx.Err() == nil {
-			fmt.Fprintf(os.Stderr, "no logs from %s: %v\n", printable(m.Name), errs[i])
+			fmt.Fprintf(terminal.Writer{To: os.Stderr}, "no logs from %s: %v\n", printable(m.Name), errs[i])
 		}
 		f.failing[m.Name] = errs[i] != nil
 		for _, line := range answers[i] {

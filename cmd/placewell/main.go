@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -10,13 +11,20 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/placewell/placewell/internal/base/redact"
+	"github.com/placewell/placewell/internal/base/terminal"
 )
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	if err := rootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "placewell:", err)
+		// An error may quote an argument, and that may be a connection string in the wrong place.
+		fmt.Fprintln(terminal.Writer{To: os.Stderr}, "placewell:", redact.Credentials(err.Error()))
+		if errors.Is(err, errDoubtful) {
+			os.Exit(doubtfulStatus)
+		}
 		os.Exit(1)
 	}
 }
@@ -28,6 +36,9 @@ func rootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	// Every command prints through these, so none can pass on a program's escape sequences.
+	root.SetOut(terminal.Writer{To: os.Stdout})
+	root.SetErr(terminal.Writer{To: os.Stderr})
 	if info, ok := debug.ReadBuildInfo(); ok {
 		root.Version = info.Main.Version
 	}
@@ -42,10 +53,10 @@ func rootCommand() *cobra.Command {
 	group("Start a cluster", upCommand(), initCommand(), managerCommand(), storeCommand(), nodeCommand(), bootstrapCommand())
 	group("Release", deployCommand(), rollbackCommand(), abortCommand(), historyCommand())
 	group("Look", statusCommand(), dashboardCommand(), explainCommand(), logsCommand(),
-		whyCommand(), latencyCommand(), lookupCommand(), recordCommand(), profileCommand())
+		whyCommand(), latencyCommand(), lookupCommand(), recordCommand(), exportCommand(), profileCommand())
 	group("Steer placement", freezeCommand(), drainCommand(), apartCommand(), trafficCommand())
 	group("Maintain", awaitCommand(), shardCommand(), replaceCommand(), removeCommand(),
-		recoverCommand(), backupCommand(), restoreCommand(), credentialCommand())
+		recoverCommand(), backupCommand(), restoreCommand(), credentialCommand(), revokeCommand())
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see `%s --help`", err, cmd.CommandPath())
 	})

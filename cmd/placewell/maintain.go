@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/enrol"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -71,8 +71,8 @@ func resetCommand() *cobra.Command {
 		Long: `Let shards that have lost records serve again without them.
 
 First start the lost servers, empty, at their old addresses. The other shards keep
-their records, so the store is no longer of one instant: a key may replay an answer
-whose write is gone. To avoid that, use "restore store" instead.`,
+their records, so the store is no longer of one instant, and a retry of an earlier
+request is told "unknown". To avoid that, use "restore store" instead.`,
 		Args: cobra.NoArgs,
 	}, "the lost records would read as if they had never been written", func(ctx context.Context, o operator) error {
 		names, err := o.ResetShards(ctx)
@@ -191,6 +191,18 @@ know again, under a number above any before, and service returns with that cut.`
 		if err := o.Recover(waiting, o.args); err != nil {
 			return err
 		}
+		o.awaitLosses(ctx)
 		return o.reportStore(ctx, "the group has a leader again")
 	})
+}
+
+// awaitLosses gives a recovered shard time to stop the others from replaying their answers.
+// It goes on by itself if one is down, and reportStore then names that one.
+func (o operator) awaitLosses(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	if store, err := o.store(ctx); err == nil {
+		defer store.Close()
+		store.AwaitLosses(ctx)
+	}
 }

@@ -16,14 +16,17 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
+	"github.com/placewell/placewell/internal/agent/garbage"
 	"github.com/placewell/placewell/internal/base/metrics"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/cluster/lease"
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store"
+	"github.com/placewell/placewell/internal/transport/datagram"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -79,6 +82,9 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 			}
 			defer scrapes.Close()
 			m.metrics = new(metrics.Registry)
+			m.metrics.Add(func(p metrics.Page) {
+				p.Gauge("build_info", "Always 1. Its label is the release of Placewell that this server runs.", 1, "release", release.Current.String())
+			})
 			go func() {
 				if err := m.metrics.Serve(scrapes); err != nil {
 					slog.Error("metrics are no longer served", "cause", err)
@@ -190,19 +196,18 @@ func storeCommand() *cobra.Command {
 	postgres := cmd.Flags().String("postgres", "", "keep the shard in PostgreSQL, at this connection `string` (default $"+postgresEnv+")")
 	noFailover := cmd.Flags().Bool("postgres-no-failover", false,
 		"promise that no standby is ever promoted in the database's place, so that it may run without a synchronous one")
-	// PreferLead in store.Config says what this gains, why it is off and when to turn it on (journal/store-links.md).
-	preferLead := cmd.Flags().Bool("prefer-lead", false, "bring the shard's lead to this replica, to spread leaders over hosts that shards share")
+	cmd.Flags().BoolFunc("prefer-lead", "", func(string) error {
+		return errors.New("it has been removed, since the managers now spread the shards' leaders over their hosts; leave it out")
+	})
+	_ = cmd.Flags().MarkHidden("prefer-lead") // It exists.
 	cache := cmd.Flags().Uint32("cache-mib", 256, "the memory for caching an embedded shard's data")
 	return serve(cmd, pki.Store, "7410", func(cmd *cobra.Command, m member) error {
-		database := cmp.Or(*postgres, os.Getenv(postgresEnv))
+		database := strings.TrimSpace(cmp.Or(*postgres, os.Getenv(postgresEnv)))
 		if (database == "") == (len(*replicas) == 0) {
 			return errors.New("give either --replicas or --postgres")
 		}
 		if *noFailover && database == "" {
 			return errors.New("--postgres-no-failover goes with --postgres, not with --replicas")
-		}
-		if *preferLead && database != "" {
-			return errors.New("--prefer-lead goes with --replicas, not with --postgres")
 		}
 		if err := m.checkSeat(*replicas, "--replicas"); err != nil {
 			return err
@@ -211,10 +216,21 @@ func storeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		blocklist, err := enrol.OpenBlocklist(m.Dir, credential)
+		if err != nil {
+			return err
+		}
+		datagrams := datagram.ListenBeside(m.listener)
+		defer datagrams.Close()
+		dialer := &rpc.Dialer{Credential: credential, From: m.From, Datagrams: datagrams}
+		if err := blocklist.CatchUp(cmd.Context(), dialer, m.Managers()); err != nil {
+			return err
+		}
+		garbage.Limit() // Most of a large shard's heap is its filter of keys, which has no pointers.
 		return store.Run(cmd.Context(), store.Config{
 			Dir: filepath.Join(m.Dir, "shard"), Listener: m.listener, Address: m.address, Replicas: *replicas, Postgres: database,
-			PostgresNoFailover: *noFailover, PreferLead: *preferLead, CacheBytes: int64(*cache) * mib, Metrics: m.metrics,
-			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From},
+			PostgresNoFailover: *noFailover, CacheBytes: int64(*cache) * mib, Metrics: m.metrics,
+			Credential: credential, Dialer: dialer, Register: blocklist.Serve,
 		})
 	})
 }

@@ -14,12 +14,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/node"
 	"github.com/placewell/placewell/internal/node/logbook"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/batchpoll"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 const mib = 1 << 20
@@ -71,7 +71,7 @@ requests before it exits. A second signal ends it at once.`,
 				return err
 			}
 		}
-		config := node.Config{Members: m.listener, Retention: retention, Notice: *notice, Metrics: m.metrics, Logs: logbook.New(os.Stderr)}
+		config := node.Config{Members: m.listener, Retention: retention, Notice: *notice, Metrics: m.metrics, Logs: logbook.New(cmd.ErrOrStderr())}
 		config.NoReserve = *noReserve
 		slog.SetDefault(slog.New(slog.NewTextHandler(config.Logs.Writer(0), nil)))
 		scheme := "http://"

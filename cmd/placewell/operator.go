@@ -9,13 +9,15 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/enrol"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -25,6 +27,9 @@ const (
 	localCredential = ".placewell/admin.json"
 )
 
+// viewerCommands only spares a viewer a slow or obscure failure. It is the members that enforce the role.
+var viewerCommands = []string{"status", "dashboard", "history", "explain", "latency", "await", "traffic", "shard locate"}
+
 // operator is one run of an operator's command.
 type operator struct {
 	*admin.Client
@@ -32,7 +37,7 @@ type operator struct {
 	out  io.Writer
 }
 
-// operate makes cmd an operator's command: one that needs an admin credential.
+// operate makes cmd an operator's command: one that needs an admin's credential, or a viewer's if it only reads.
 func operate(cmd *cobra.Command, run func(context.Context, operator) error) *cobra.Command {
 	path := cmd.Flags().String("credential", "", "the operator's `file` (default $"+credentialEnv+", or else "+localCredential+")")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -41,13 +46,17 @@ func operate(cmd *cobra.Command, run func(context.Context, operator) error) *cob
 			return err
 		}
 		defer client.Close()
+		name := strings.TrimPrefix(cmd.CommandPath(), "placewell ")
+		if client.Dialer.Credential.Identity().Role == pki.Viewer && !slices.Contains(viewerCommands, name) {
+			return fmt.Errorf("%w\na viewer may run: %s", admin.ErrReadOnly, strings.Join(viewerCommands, ", "))
+		}
 		return run(cmd.Context(), operator{client, args, cmd.OutOrStdout()})
 	}
 	return cmd
 }
 
 func connect(path string) (*admin.Client, error) {
-	file, err := enrol.Load(path, pki.Admin)
+	file, err := enrol.Load(path, pki.Admin, pki.Viewer)
 	if path == localCredential && errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.New("no cluster is named: pass --credential admin.json, set $" + credentialEnv +
 			", or run `placewell up` in this directory")
@@ -59,11 +68,11 @@ func connect(path string) (*admin.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	if credential.Identity().Role != pki.Admin {
+	if !credential.Identity().Role.Operator() {
 		return nil, fmt.Errorf("the certificate in %s is not an operator's", path)
 	}
 	if ended := credential.Expires(); time.Now().After(ended) {
-		return nil, fmt.Errorf("%s expired on %s; make another with `placewell credential admin`", path, ended.Format(time.DateOnly))
+		return nil, fmt.Errorf("%s expired on %s; make another with `placewell credential %s`", path, ended.Format(time.DateOnly), file.Role)
 	}
 	return &admin.Client{Dialer: &rpc.Dialer{Credential: credential}, Managers: file.Managers}, nil
 }

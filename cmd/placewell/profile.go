@@ -1,19 +1,23 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
-	"github.com/placewell/placewell/internal/base/profiling"
-	"github.com/placewell/placewell/internal/cluster/admin"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/profiling"
 )
 
 func profileCommand() *cobra.Command {
@@ -45,7 +49,7 @@ func profileCommand() *cobra.Command {
 			return profiling.Fetch(ctx, o.Dialer, role, address, request, out)
 		}
 		if *path == "-" {
-			return fetch(ctx, o.out)
+			return printProfile(ctx, o.out, request.Kind, fetch)
 		}
 		file := cmp.Or(*path, map[string]string{"trace": "trace.out", "stacks": "stacks.txt"}[request.Kind], request.Kind+".pprof")
 		if err := writeWhole(ctx, file, fetch); err != nil {
@@ -102,4 +106,18 @@ func (c processChoice) on(machine admin.Machine) (address string, err error) {
 			machine.Name, c.module, c.version)
 	}
 	return "", fmt.Errorf("%s has no process of version %d", machine.Name, c.version)
+}
+
+// printProfile writes a profile to the standard output. Only stacks are text, and a terminal is given nothing else.
+func printProfile(ctx context.Context, text io.Writer, kind string, fetch func(context.Context, io.Writer) error) error {
+	if kind == "stacks" {
+		var stacks bytes.Buffer
+		err := fetch(ctx, &stacks)
+		_, unwritten := stacks.WriteTo(text)
+		return cmp.Or(err, unwritten)
+	}
+	if _, err := unix.IoctlGetWinsize(int(os.Stdout.Fd()), unix.TIOCGWINSZ); err == nil {
+		return errors.New("this kind of profile is not text; send it to a file or a pipe")
+	}
+	return fetch(ctx, os.Stdout)
 }

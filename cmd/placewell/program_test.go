@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 func TestBinaryMustSuitTheMachines(t *testing.T) {

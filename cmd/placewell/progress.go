@@ -8,11 +8,16 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 // quietFor is the least time between two lines about one state of a rollout.
 const quietFor = time.Second
+
+// errDoubtful ends a deploy with doubtfulStatus, by which a script can tell that the new version still serves.
+var errDoubtful = errors.New("serves, but could not be called good")
+
+const doubtfulStatus = 3
 
 // follow prints a line for each step of a rollout, and for what it waits for.
 func follow(ctx context.Context, out io.Writer, dryRun bool, roll func(progress func(admin.Rollout)) (admin.Rollout, error)) error {
@@ -25,10 +30,14 @@ func follow(ctx context.Context, out io.Writer, dryRun bool, roll func(progress 
 		return fmt.Errorf("interrupted, but the rollout of version %d goes on; `placewell abort` drops it before its cut", r.Version)
 	case err == nil && dryRun:
 		fmt.Fprintf(out, "every check passed; it would be version %d\n%s\n", r.Version, printable(r.Reason))
+	case err == nil && r.Undone != 0 && !r.Rollback:
+		return fmt.Errorf("version %d does not serve: it was overtaken by a rollback, version %d", r.Version, r.Undone)
 	case err == nil && r.Undone != 0:
 		fmt.Fprintf(out, "warning: version %d was overtaken by a rollback, version %d\n", r.Version, r.Undone)
 	case err == nil && r.Verdict == admin.Doubtful:
-		fmt.Fprintf(out, "warning: version %d stands, but look into this: %s\n", r.Version, printable(r.Evidence))
+		return fmt.Errorf("version %d %w: %s\nlook into it; `placewell rollback` goes back", r.Version, errDoubtful, printable(r.Evidence))
+	case err == nil && r.Verdict == admin.Untested:
+		fmt.Fprintf(out, "version %d serves, but is untested: %s\nthe managers go on watching it, and `placewell status` will show any trouble\n", r.Version, printable(r.Evidence))
 	case err == nil && r.Verdict != "":
 		fmt.Fprintf(out, "version %d stands: %s\n", r.Version, printable(r.Evidence))
 	}

@@ -8,11 +8,9 @@ import (
 	"io"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
-	agenttable "github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -42,11 +40,13 @@ func recordCommand() *cobra.Command {
 		Short: "Print a record of a table, or some of the table's keys",
 		Long: `Print a record as JSON, as its last writer stored it. The read is linearizable, and
 needs neither the program nor its types. Bytes are in base64. --json adds the revision
-and the forms that the record has for other versions. Without a key, list a few keys.`,
+and the forms that the record has for other versions. Without a key, list a few keys.
+"placewell export" prints them all.`,
 		Args: cobra.RangeArgs(1, 2),
 	}, func(ctx context.Context, o operator) (r storedRecord, _ error) {
-		if r.Table = o.args[0]; !agenttable.IsName(r.Table) {
-			return r, fmt.Errorf("no table can be named %q; use the name given to state.NewTable", r.Table)
+		r.Table = o.args[0]
+		if err := checkTableName(r.Table); err != nil {
+			return r, err
 		}
 		store, err := o.store(ctx)
 		if err != nil {
@@ -71,9 +71,9 @@ func (r *storedRecord) read(ctx context.Context, store kv.Store, key string) err
 	if record.Revision == 0 {
 		return fmt.Errorf("table %q has no record with the key %q; `placewell record %[1]s` lists some keys", r.Table, key)
 	}
-	forms, err := agenttable.Inspect(record.Value)
-	if err != nil || len(forms) == 0 {
-		return fmt.Errorf("the record has %d bytes, which cannot be read: %w", len(record.Value), err)
+	forms, err := inspectRecord(record.Value)
+	if err != nil {
+		return err
 	}
 	r.Key, r.Revision, r.Value = key, record.Revision, forms[0].Value
 	for _, f := range forms {
@@ -94,7 +94,7 @@ func (r *storedRecord) listKeys(ctx context.Context, store kv.Store) error {
 	case err != nil && !errors.Is(err, enough):
 		return err
 	case len(r.Keys) == 0:
-		return fmt.Errorf("table %q has no records, or there is no such table", r.Table)
+		return noRecords(r.Table)
 	}
 	slices.Sort(r.Keys)
 	return nil
@@ -105,13 +105,9 @@ func showRecord(out io.Writer, r storedRecord) {
 		fmt.Fprintln(out, strconv.Quote(key))
 	}
 	if r.Keys == nil {
-		var text strings.Builder
-		encoder := json.NewEncoder(&text)
+		encoder := json.NewEncoder(out)
 		encoder.SetEscapeHTML(false)
 		encoder.SetIndent("", "  ")
 		_ = encoder.Encode(r.Value) // Inspect gives only what encodes
-		for line := range strings.Lines(text.String()) {
-			fmt.Fprintln(out, printable(strings.TrimSuffix(line, "\n")))
-		}
 	}
 }

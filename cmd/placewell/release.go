@@ -4,20 +4,15 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"os/user"
-	"strconv"
 	"strings"
-	"sync"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/judge"
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
@@ -28,19 +23,22 @@ func deployCommand() *cobra.Command {
 		Short: "Roll out a binary, or the main package in a directory",
 		Long: `Roll out a binary, or the main package in a directory.
 
-It returns once the new version has been judged against the old. The status is 1,
-with the reason, if it is dropped before its cut, or is judged bad and rolled back.
+It returns once the new version has been judged against the old. The status is 0
+if it is good, or if the program has too few requests to tell. It is 1, with the
+reason, if it is dropped before its cut, or is judged bad and rolled back. It is 3
+if it serves, but could not be called good.
+
 One given during another rollout follows it. One that repeats the latest, with the
 same binary and settings, starts nothing and waits for that.
 
-The settings are those of --config, or else of placewell.toml in the program's
-directory. With neither, the serving version's settings are kept.
+The settings are those of --config. Without it, the serving version's settings are
+kept, and a placewell.toml in the program's directory is not read.
 
 A directory is built for the machines' platform. A binary must suit both them and
 this host, since it is run here to list its modules.`,
 		Args: cobra.ExactArgs(1),
 	}
-	config := cmd.Flags().String("config", "", "the program's settings `file` (default: "+defaultConfig+" in its directory, or else those that serve)")
+	config := cmd.Flags().String("config", "", "the program's settings `file` (default: those that serve)")
 	noConfig := cmd.Flags().Bool("no-config", false, "clear the settings, so that every module has its defaults")
 	cmd.MarkFlagsMutuallyExclusive("config", "no-config")
 	again := cmd.Flags().Bool("again", false, "make a new version, and so restart every module, even if nothing has changed")
@@ -50,6 +48,11 @@ this host, since it is run here to list its modules.`,
 	// start at over 40% of its peak (journal/saved-traffic.md).
 	traffic := cmd.Flags().String("traffic", "", "a `file` from \"placewell traffic\", for which to make the first layout")
 	d := rolloutFlags(cmd)
+	cmd.Flags().StringArrayVar(&d.Exempt, "expect-change", nil,
+		"a route's `pattern` whose errors or latency are meant to change, or signal:NAME, job:NAME or background:MODULE; may be repeated")
+	// An urgent deploy gets through a fleet that is overloaded, at a cost to its requests. That is why it
+	// is off. Give it when the new version is the cure for the overload (journal/background-budget.md).
+	cmd.Flags().BoolVar(&d.Urgent, "urgent", false, "do not wait for room in a busy or overloaded fleet; requests may be slowed or refused")
 	cmd.Flags().StringVar(&d.Commit, "commit", "", "the `revision` to keep in history (default: the one that go build recorded)")
 	return operate(cmd, func(ctx context.Context, o operator) error {
 		if d.JudgeFor = cmp.Or(*judgeFor, -1); *judgeFor < 0 || *judgeFor > judge.LongestWatch {
@@ -78,9 +81,12 @@ this host, since it is run here to list its modules.`,
 		if err != nil {
 			return fmt.Errorf("reading the cluster's settings: %w", err)
 		}
-		chosen, err := chooseSettings(o.args[0], *config, *noConfig, before)
+		chosen, err := chooseSettings(*config, *noConfig, before)
 		if err != nil {
 			return err
+		}
+		if unused := developerSettings(o.args[0]); chosen.keep && unused != "" {
+			fmt.Fprintf(o.out, "note: %s is not deployed unless --config names it\n", unused)
 		}
 		p, err := prepare(ctx, o.out, o.args[0], chosen, scratch, platform)
 		if err != nil {
@@ -132,54 +138,15 @@ func (o operator) nameRollout(ctx context.Context, d *admin.Deploy, p program, b
 		return false, nil
 	}
 	d.ID = latest.ID
+	if latest.Verdict == admin.Doubtful || latest.Verdict == admin.Bad {
+		return d.DryRun, nil // following it gives a retry the same status
+	}
 	if latest.State == admin.Done {
 		fmt.Fprintf(o.out, "nothing to do: version %d serves this binary with these settings (--again restarts it)\n", latest.Version)
 		return true, nil
 	}
 	fmt.Fprintf(o.out, "version %d, with this binary and these settings, is under way already\n", latest.Version)
 	return d.DryRun, nil
-}
-
-func rollbackCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "rollback [VERSION]",
-		Short: "Roll out an earlier build, as a new version",
-		Long: `Roll out the binary and settings that VERSION ran, as a new version.
-
-With no VERSION it restores the latest earlier build that differs from the one that
-serves and was not judged bad. It never goes back twice: if a rollback is under way
-or serves, going further back needs a VERSION. --dry-run says what it would restore.`,
-		Args: cobra.MaximumNArgs(1),
-	}
-	d := rolloutFlags(cmd)
-	return operate(cmd, func(ctx context.Context, o operator) (err error) {
-		if len(o.args) > 0 {
-			if d.To, err = strconv.ParseUint(strings.TrimPrefix(o.args[0], "v"), 10, 64); err != nil || d.To == 0 {
-				return fmt.Errorf("%q is not a version; `placewell history` lists them", o.args[0])
-			}
-		}
-		d.ID = cmp.Or(d.ID, rand.Text())
-		return follow(ctx, o.out, d.DryRun, func(progress func(admin.Rollout)) (admin.Rollout, error) {
-			var once sync.Once
-			announce := func(r admin.Rollout) { once.Do(func() { announceRollback(o.out, r, d.ID) }) }
-			r, err := o.Rollback(ctx, *d, func(r admin.Rollout) { announce(r); progress(r) })
-			if err == nil {
-				announce(r)
-			}
-			return r, err
-		})
-	})
-}
-
-func announceRollback(out io.Writer, r admin.Rollout, id string) {
-	if r.ID != id {
-		fmt.Fprintf(out, "nothing new to do: version %d is that rollback, asked for by %s at %s; to go further back, name a version\n",
-			r.Version, printable(cmp.Or(r.By, "someone")), r.Requested.Local().Format(time.TimeOnly))
-	}
-	if r.Restores != 0 {
-		fmt.Fprintf(out, "version %d restores the build of version %d: binary %.12s, commit %s, settings: %s\n",
-			r.Version, r.Restores, r.Binary, shortCommit(r.Commit), printable(cmp.Or(r.Settings, "no change")))
-	}
 }
 
 func rolloutFlags(cmd *cobra.Command) *admin.Deploy {

@@ -2,11 +2,14 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/base/textfile"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 const defaultConfig = "placewell.toml"
@@ -22,26 +25,38 @@ type settings struct {
 	before admin.Settings
 }
 
-// chooseSettings takes, in this order: none if the operator said so, the named file,
-// the default file in the program's directory, and those that the cluster has.
-func chooseSettings(source, file string, none bool, before admin.Settings) (s settings, err error) {
-	s = settings{file: file, before: before}
-	if none {
-		return s, nil
+// chooseSettings takes none if the operator said so, or the named file, or else those that the cluster
+// has. It takes no file that was not named, since the one in a program's directory is a developer's.
+func chooseSettings(file string, none bool, before admin.Settings) (settings, error) {
+	switch {
+	case none:
+		return settings{before: before}, nil
+	case file == "":
+		return settings{text: before.Text, keep: true, before: before}, nil
+	case strings.ContainsAny(file, "\n=") && !exists(file):
+		return settings{}, errors.New("--config takes the path of a file, and not the settings themselves")
 	}
-	if file == "" {
-		if info, err := os.Stat(source); err != nil || !info.IsDir() {
-			source = filepath.Dir(source)
-		}
-		s.file = filepath.Join(source, defaultConfig)
-		if _, err := os.Lstat(s.file); os.IsNotExist(err) {
-			return settings{text: before.Text, keep: true, before: before}, nil
-		}
+	text, err := textfile.Read(file)
+	if err != nil {
+		return settings{}, fmt.Errorf("settings: %w", err)
 	}
-	if s.text, err = os.ReadFile(s.file); err != nil {
-		return s, fmt.Errorf("settings: %w", err)
+	return settings{text: text, file: file, before: before}, nil
+}
+
+// developerSettings returns the path of the file that `go run` would read for a program, or "" if there is none.
+func developerSettings(source string) string {
+	if info, err := os.Stat(source); err != nil || !info.IsDir() {
+		source = filepath.Dir(source)
 	}
-	return s, nil
+	if path := filepath.Join(source, defaultConfig); exists(path) {
+		return path
+	}
+	return ""
+}
+
+func exists(path string) bool {
+	_, err := os.Lstat(path)
+	return err == nil
 }
 
 // String says where the settings come from and which ones change. It holds no value,
@@ -53,7 +68,7 @@ func (s settings) String() string {
 	case s.keep && len(s.text) > 0:
 		return fmt.Sprintf("kept from version %d (--config replaces them, and --no-config clears them)", s.before.Version)
 	case s.keep:
-		return "the defaults; the cluster has none to keep, and there is no --config or " + defaultConfig
+		return "the defaults; the cluster has none to keep, and there is no --config"
 	}
 	source := cmp.Or(s.file, "the defaults")
 	if s.before.Version == 0 {

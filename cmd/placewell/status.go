@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/planner"
 )
 
@@ -25,7 +25,7 @@ func statusCommand() *cobra.Command {
 		return o.clusterStatus(ctx)
 	}, func(out io.Writer, s clusterStatus) {
 		if s.Leader != "" {
-			showSummary(out, s.Status)
+			showSummary(out, s)
 		}
 		showNotices(out, s.Notices, *everyMachine)
 		showReplicas(out, s)
@@ -36,7 +36,7 @@ func statusCommand() *cobra.Command {
 	})
 }
 
-func showSummary(out io.Writer, s admin.Status) {
+func showSummary(out io.Writer, s clusterStatus) {
 	if s.Serving == 0 {
 		fmt.Fprintln(out, "serving   nothing yet")
 	} else {
@@ -58,6 +58,7 @@ func showSummary(out io.Writer, s admin.Status) {
 		states[m.State]++
 	}
 	fmt.Fprintln(out, "machines ", counts(states))
+	fmt.Fprintln(out, "members  ", printable(counts(s.releases())))
 	showControls(out, s.Controls)
 	if s.Pending != "" {
 		fmt.Fprintln(out, "moving   ", printable(s.Pending))
@@ -69,7 +70,7 @@ func showSummary(out io.Writer, s admin.Status) {
 }
 
 func showMachines(out io.Writer, machines []admin.Machine, all bool) {
-	t := newTable(out, "MACHINE", "STATE", "CPU", "GATEWAY", "MODULES BY PROCESS", "PROBLEM")
+	t := newTable(out, "MACHINE", "STATE", "RELEASE", "CPU", "GATEWAY", "MODULES BY PROCESS", "PROBLEM")
 	defer t.end()
 	for _, m := range machines {
 		var processes []string
@@ -77,7 +78,7 @@ func showMachines(out io.Writer, machines []admin.Machine, all bool) {
 			processes = append(processes, fmt.Sprintf("v%d: %d", p.Version, len(p.Modules)))
 		}
 		if problem := m.Trouble(); all || m.State != admin.MachineUp || problem != "" {
-			t.row(m.Name, m.State, fmt.Sprintf("%.0f%%", 100*m.CPU), m.Gateway, strings.Join(processes, ", "), problem)
+			t.row(m.Name, m.State, m.Release, fmt.Sprintf("%.0f%%", 100*m.CPU), m.Gateway, strings.Join(processes, ", "), problem)
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 // steer makes cmd set one of the operator's controls, or with --undo clear it.
@@ -70,17 +70,6 @@ func drainCommand() *cobra.Command {
 			return controls, err
 		}
 		return controls, o.awaitDrained(ctx, machine)
-	})
-}
-
-func removeCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "remove MACHINE...", Short: "Take dead machines off the list", Args: cobra.MinimumNArgs(1)}
-	return operate(cmd, func(ctx context.Context, o operator) error {
-		err := o.Remove(ctx, o.args...)
-		if err == nil {
-			fmt.Fprintln(o.out, "removed:", printable(strings.Join(o.args, " ")))
-		}
-		return err
 	})
 }
 

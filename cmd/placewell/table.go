@@ -37,7 +37,7 @@ func (t *table) end() {
 	}
 }
 
-// printable keeps text from a program from steering the operator's terminal.
+// printable keeps text from a program on one line, so that it cannot pass for a row of the command's own.
 func printable(text string) string {
 	return strings.Map(func(r rune) rune {
 		if unicode.IsControl(r) {

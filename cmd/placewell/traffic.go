@@ -9,7 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/base/textfile"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/planner/profile"
 )
 
@@ -60,8 +61,12 @@ func readTraffic(path string) (*profile.File, error) {
 		return nil, err
 	}
 	defer f.Close()
+	saved, err := io.ReadAll(io.LimitReader(f, maxTrafficBytes))
+	if err != nil {
+		return nil, err
+	}
 	file := new(profile.File)
-	if err := json.NewDecoder(io.LimitReader(f, maxTrafficBytes)).Decode(file); err != nil {
+	if err := json.Unmarshal(textfile.Decode(saved), file); err != nil {
 		return nil, fmt.Errorf("it is not JSON of up to %d MiB from `placewell traffic`: %w", maxTrafficBytes>>20, err)
 	}
 	return file, nil

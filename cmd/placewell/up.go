@@ -73,8 +73,8 @@ given in this directory meanwhile go to this cluster. Its data ends with it.`,
 		if len(args) == 1 {
 			deploy := rootCommand()
 			words := []string{"deploy", "--credential", cluster.Credential()}
-			if *config != "" {
-				words = append(words, "--config", *config)
+			if file := cmp.Or(*config, developerSettings(args[0])); file != "" {
+				words = append(words, "--config", file)
 			}
 			deploy.SetArgs(append(words, "--", args[0]))
 			if err := deploy.ExecuteContext(cmd.Context()); err != nil {

@@ -104,6 +104,9 @@ func (c *checker) checkSteps(a Attempt) {
 		if e.What == wire.Refused && e.Step != wire.TableStep && c.logged(a.Name, e.Step, wire.Began) > 0 {
 			c.report("outcomes", "%v ran step %d, whose caller was told that it was refused", a, e.Step)
 		}
+		if e.What == wire.Garbled {
+			c.report("outcomes", "%v had a garbled call or reply at step %d", a, e.Step)
+		}
 		if a.Outcome == failed && e.At > a.End {
 			c.report("outcomes", "%v had not stopped: %+v", a, e)
 		}
@@ -172,6 +175,7 @@ func (c *checker) checkKey(attempts []Attempt) {
 			case b.Outcome == wanted && (b.Role == stranger || b.Answer == a.Answer):
 			case b.Outcome != refused && b.Outcome != unknown && b.Outcome != broken:
 				c.report("replays", "%v was followed by %v", a, b)
+			case b.Outcome == unknown && slices.ContainsFunc(c.Losses, func(l Loss) bool { return l.endsAnswer(origin, b.Span) }):
 			case !c.excused(b.Span) && !c.excused(a.Span):
 				c.report("availability", "%v was followed by %v", a, b)
 			}

@@ -58,7 +58,7 @@ func TestCheckerCatchesDoctoredHistories(t *testing.T) {
 	const s = time.Second
 	outage := []Fault{{Span: Span{9 * s, 10 * s}}}
 	// The loss may take the second append, and not the first.
-	loss := []Loss{{Safe: 2 * s, Struck: 8 * s, Consistent: true}}
+	loss := []Loss{{Safe: 2 * s, Struck: 8 * s}}
 	standby := []Release{{Span{5 * s, 30 * s}, "a", "old"}}
 	for name, c := range map[string]struct {
 		rule   string
@@ -87,6 +87,7 @@ func TestCheckerCatchesDoctoredHistories(t *testing.T) {
 		"an answer changes":           {"replays", func(h *History) { h.replay(2, 10).Answer.Value = "other" }},
 		"a refused request ran":       {"outcomes", func(h *History) { h.Faults = outage; h.run("x", 10, 2, wire.List, "").end(refused) }},
 		"a refused call ran":          {"outcomes", func(h *History) { h.note("b", 1, wire.Refused, 2*s) }},
+		"a call is garbled":           {"outcomes", func(h *History) { h.note("b", 1, wire.Garbled, 2*s) }},
 		"done did not run":            {"outcomes", func(h *History) { h.Events = h.Events[:len(h.Events)-1] }},
 		"another request's answer":    {"outcomes", func(h *History) { h.Attempts[2].Answer.Order = "a" }},
 		"a failure in an outage":      {"", func(h *History) { h.Faults = outage; h.run("x", 10, 2, wire.Put, "").end(failed) }},

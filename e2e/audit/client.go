@@ -44,6 +44,7 @@ func (r *Recorder) newName() string { return strconv.FormatInt(r.names.Add(1), 3
 // Send makes one new attempt of the request in like, records it, and returns it.
 func (r *Recorder) Send(like Attempt, role, gateway string) Attempt {
 	a := Attempt{Name: r.newName(), Role: role, Order: like.Order, Keyed: like.Keyed, Caller: like.Caller, CallerIn: like.CallerIn, Gateway: gateway}
+	a.Site = like.Site
 	if a.SentID = a.Name; rand.N(2) == 0 {
 		a.SentID = "own-" + a.Name
 	}
@@ -80,6 +81,9 @@ func (r *Recorder) exchange(a *Attempt) error {
 	}
 	if a.Keyed {
 		request.Header.Set("Idempotency-Key", "order-"+a.Order.ID)
+	}
+	if a.Site != "" {
+		request.Host = a.Site
 	}
 	if a.Caller != "" {
 		request.Header.Set(a.CallerIn, a.Caller)

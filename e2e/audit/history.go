@@ -49,7 +49,8 @@ type Attempt struct {
 	Keyed      bool
 	// Caller is the credential, which is sent in the header CallerIn.
 	Caller, CallerIn string
-	Gateway          string
+	// Site, if set, is sent as the Host in place of the gateway's address.
+	Site, Gateway string
 	// SentID is the request ID that the client chose, and GotID the one in the response.
 	SentID, GotID string
 	// Earlier is how many attempts the client says that it has made.
@@ -88,8 +89,14 @@ type Fault struct {
 // what starts after Struck meets only the state that was recovered.
 type Loss struct {
 	Safe, Struck time.Duration
-	// Consistent is set if keys and tables go back to one instant.
-	Consistent bool
+	// Mended is when the operator's command returned, after which earlier answers may be
+	// unknown. It is 0 if keys and tables went back to one instant.
+	Mended time.Duration
+}
+
+// endsAnswer reports whether the loss may have made the answer of first unknown to retry.
+func (l Loss) endsAnswer(first, retry Span) bool {
+	return first.Start < l.Mended && retry.End > l.Struck
 }
 
 // separates reports whether the loss may have undone earlier before later ended.

@@ -34,6 +34,8 @@ type Load struct {
 	Phones atomic.Bool
 	// Settling makes some keyed requests race two calls of placewell.Settle.
 	Settling atomic.Bool
+	// Padded gives some module calls and their replies a size of up to 48 KiB.
+	Padded atomic.Bool
 
 	// prefix starts each key, and burst is how many requests are sent at once.
 	prefix  string
@@ -94,6 +96,9 @@ func (l *Load) Run(ctx context.Context, perSecond int) {
 func (l *Load) draw() (Attempt, *record) {
 	ops := []string{wire.Append, wire.Append, wire.Append, wire.Append, wire.List, wire.List, wire.Put, wire.Put, wire.Get, wire.Get, wire.Get, wire.Delete}
 	order := wire.Order{Op: ops[l.random.IntN(len(ops))], Hops: l.random.IntN(3), Fail: l.random.IntN(100) == 0}
+	if l.Padded.Load() && l.random.IntN(3) == 0 {
+		order.Padding = l.random.IntN(3 << (9 + l.random.IntN(6)))
+	}
 	family := fmt.Sprint(l.prefix, "list", l.ranks.Uint64())
 	if order.OnList() {
 		order.Phone = l.Phones.Load() && l.random.IntN(2) == 0
@@ -148,6 +153,9 @@ func (l *Load) converse(ctx context.Context, request Attempt, followUp int) Atte
 		l.Send(request, stranger, l.Gateway())
 	case 5:
 		request.Caller = ""
+		l.Send(request, stranger, l.Gateway())
+	case 6:
+		request.Site = "other.example"
 		l.Send(request, stranger, l.Gateway())
 	}
 	return got

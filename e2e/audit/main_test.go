@@ -60,8 +60,12 @@ func buildAndRun() error {
 	tests := exec.Command(os.Args[0], os.Args[1:]...)
 	tests.Stdout, tests.Stderr, tests.Env = os.Stdout, os.Stderr, append(os.Environ(), binariesVariable+"="+dir)
 	tests.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWUSER, Pdeathsig: syscall.SIGKILL}
-	tests.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
-	tests.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
+	users := 1
+	if os.Geteuid() == 0 && !testing.Short() { // PostgreSQL must run as another user, and only root may map one.
+		users, tests.SysProcAttr.GidMappingsEnableSetgroups = 1<<16, true
+	}
+	tests.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: users}}
+	tests.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: users}}
 	if err := local.Spawn(tests); err != nil {
 		return fmt.Errorf("making a user and network namespace: %w", err)
 	}
@@ -84,7 +88,7 @@ func build(dir string) error {
 		run("go", "-C", checkout, "build", "-buildvcs=false", "-o", dir, "./cmd/placewell")); err != nil {
 		return err
 	}
-	names := []string{"a", "b", "c", wire.Bad, "d", wire.Flaky, "drop", "bare", "readd", "patient"}
+	names := []string{"a", "b", "c", wire.Bad, "d", wire.Flaky, "drop", "bare", "readd", "patient", "mixed"}
 	if testing.Short() {
 		names = names[:4]
 	}
@@ -92,6 +96,11 @@ func build(dir string) error {
 	for _, name := range names {
 		builds.Go(func() error {
 			return run("go", "build", modfile, "-buildvcs=false", "-ldflags", "-s -X main.build="+name, "-o", filepath.Join(dir, name), "./app")
+		})
+	}
+	for _, name := range []string{wire.Old, wire.New, wire.Renamed} {
+		builds.Go(func() error {
+			return run("go", "build", modfile, "-buildvcs=false", "-ldflags", "-s -X main.build="+name, "-o", filepath.Join(dir, name), "./site")
 		})
 	}
 	return builds.Wait()

@@ -40,34 +40,66 @@ var directions = []string{"both ways", "inwards", "outwards"}
 // filters numbers the tables of rules, since the tests share one network.
 var filters atomic.Int32
 
-// cut loses the packets between one side and some peers, in one of directions.
-func (r *rig) cut(direction string, side, peers []*local.Member) (heal func()) {
-	// An IPv4 header has the source at this offset, and the destination right after it.
-	const addressesAt = 12
-	var filter nftables.Conn
-	table := filter.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: fmt.Sprint("cut", filters.Add(1))})
-	chain := filter.AddChain(&nftables.Chain{Table: table, Name: "cut", Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw})
-	drop := func(from, to *local.Member) {
-		pair := slices.Concat(from.IP.AsSlice(), to.IP.AsSlice())
-		filter.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: []expr.Any{
-			&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: addressesAt, Len: uint32(len(pair)), DestRegister: 1},
-			&expr.Cmp{Register: 1, Data: pair},
-			&expr.Verdict{Kind: expr.VerdictDrop},
-		}})
+// These are offsets in an IPv4 header. The destination follows the source.
+const flagsAt, protocolAt, sourceAt, destinationAt = 6, 9, 12, 16
+
+// A rule is the conditions that a packet must meet, and then what is done to it.
+type rule = []expr.Any
+
+var drop = rule{&expr.Verdict{Kind: expr.VerdictDrop}}
+
+func headerHas(offset uint32, value ...byte) rule {
+	return rule{
+		&expr.Payload{Base: expr.PayloadBaseNetworkHeader, Offset: offset, Len: uint32(len(value)), DestRegister: 1},
+		&expr.Cmp{Register: 1, Data: value},
 	}
+}
+
+// chance is met by so many packets in a hundred.
+func chance(percent byte) rule {
+	return rule{
+		&expr.Numgen{Register: 1, Modulus: 100, Type: unix.NFT_NG_RANDOM},
+		&expr.Byteorder{SourceRegister: 1, DestRegister: 1, Op: expr.ByteorderHton, Len: 4, Size: 4},
+		&expr.Cmp{Op: expr.CmpOpLt, Register: 1, Data: []byte{0, 0, 0, percent}},
+	}
+}
+
+// between returns the conditions for the packets between one side and some peers, in one of directions.
+func between(direction string, side, peers []*local.Member) (paths []rule) {
 	for _, m := range side {
 		for _, peer := range peers {
 			if direction != "inwards" {
-				drop(m, peer)
+				paths = append(paths, headerHas(sourceAt, slices.Concat(m.IP.AsSlice(), peer.IP.AsSlice())...))
 			}
 			if direction != "outwards" {
-				drop(peer, m)
+				paths = append(paths, headerHas(sourceAt, slices.Concat(peer.IP.AsSlice(), m.IP.AsSlice())...))
 			}
 		}
 	}
+	return paths
+}
+
+// filter does something to the packets on some paths that meet a condition. Lifting it returns their number.
+func (r *rig) filter(paths []rule, condition, action rule) (lift func() (packets uint64)) {
+	var filter nftables.Conn
+	table := filter.AddTable(&nftables.Table{Family: nftables.TableFamilyIPv4, Name: fmt.Sprint("cut", filters.Add(1))})
+	chain := filter.AddChain(&nftables.Chain{Table: table, Name: "cut", Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw})
+	counter := filter.AddObj(&nftables.CounterObj{Table: table, Name: "met"})
+	count := rule{&expr.Objref{Type: int(nftables.ObjTypeCounter), Name: "met"}}
+	for _, path := range paths {
+		filter.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: slices.Concat(path, condition, count, action)})
+	}
 	must.Pass(r.t, filter.Flush())
-	return func() {
+	return func() uint64 {
+		met := must.Have(filter.GetObject(counter))(r.t)
 		filter.DelTable(table)
 		must.Pass(r.t, filter.Flush())
+		return met.(*nftables.CounterObj).Packets
 	}
+}
+
+// cut loses the packets between one side and some peers, in one of directions.
+func (r *rig) cut(direction string, side, peers []*local.Member) (heal func()) {
+	lift := r.filter(between(direction, side, peers), nil, drop)
+	return func() { lift() }
 }

@@ -43,10 +43,12 @@ func (r *rig) await(what string, holds func() bool) {
 
 type replica struct{ Address, State, Waiting string }
 
+type machine struct{ Name, State string }
+
 type status struct {
 	Managers []replica
 	Shards   [][]replica
-	Machines []struct{ Name, State string }
+	Machines []machine
 	Rollouts []struct{ State, Reason string }
 }
 
@@ -67,7 +69,7 @@ func (r *rig) settle() (leaders []string) {
 		leaders = nil
 		for _, member := range slices.Concat(append(s.Shards, s.Managers)...) {
 			switch member.State {
-			case "leader":
+			case "leader", "reachable": // the second is the only server of a PostgreSQL shard
 				leaders = append(leaders, member.Address)
 				working++
 			case "follower":
@@ -113,7 +115,14 @@ func (r *rig) endRelease() {
 func (r *rig) release(build string, args ...string) error {
 	r.t.Helper()
 	r.endRelease()
+	began := wire.Now()
 	err := r.try(args...)
+	// Only a fault that may fail requests excuses doubt. The version serves, and is held to every promise.
+	r.With(func(h *History) {
+		if err != nil && strings.Contains(err.Error(), "serves, but could not be called good") && h.excused(Span{began, wire.Now()}) {
+			err = nil
+		}
+	})
 	if err == nil {
 		r.released(Release{Build: build})
 	}

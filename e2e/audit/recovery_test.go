@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/e2e/audit/wire"
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -19,6 +20,10 @@ func (r *rig) lose(loss Loss, members ...*local.Member) {
 	loss.Struck = wire.Now()
 	r.With(func(h *History) { h.Losses = append(h.Losses, loss) })
 	r.boot(members...)
+}
+
+func (r *rig) noteMended() {
+	r.With(func(h *History) { h.Losses[len(h.Losses)-1].Mended = wire.Now() })
 }
 
 func (r *rig) recover(lost []*local.Member) {
@@ -35,8 +40,16 @@ func (r *rig) recoverShard(shard []*local.Member, meanwhile, afterwards func()) 
 		r.lose(Loss{Safe: safe}, members[:2]...)
 		r.boot(members[2])
 		r.recover(members[:2])
+		r.noteMended()
 		afterwards()
 	})
+}
+
+// appendAll has one machine append to some lists, one request after another.
+func (r *rig) appendAll(machine int, prefix string, keys, times int) {
+	for i := range keys * times {
+		r.Send(r.Request(wire.Order{Op: wire.Append, Key: fmt.Sprint(prefix, i/times)}), first, r.Machines[machine].Gateway)
+	}
 }
 
 // One machine has records in its cache that the survivor never had. If the shard counted its
@@ -45,15 +58,10 @@ func (r *rig) recoverShard(shard []*local.Member, meanwhile, afterwards func()) 
 func TestRecoverShardBehindACache(t *testing.T) {
 	r := start(t, "a", 1)
 	r.stopLoad()
-	appendAll := func(machine int, prefix string, keys, times int) {
-		for i := range keys * times {
-			r.Send(r.Request(wire.Order{Op: wire.Append, Key: fmt.Sprint(prefix, i/times)}), first, r.Machines[machine].Gateway)
-		}
-	}
-	r.recoverShard(r.Shards[0], func() { appendAll(0, "cached", 80, 2) }, func() {
-		appendAll(1, "start", 30, 1)
-		appendAll(1, "cached", 80, 1)
-		appendAll(0, "cached", 80, 1)
+	r.recoverShard(r.Shards[0], func() { r.appendAll(0, "cached", 80, 2) }, func() {
+		r.appendAll(1, "start", 30, 1)
+		r.appendAll(1, "cached", 80, 1)
+		r.appendAll(0, "cached", 80, 1)
 		r.startLoad()
 	})
 	r.finish()
@@ -107,12 +115,52 @@ func TestAddShardsWhileReplicasFail(t *testing.T) {
 	r.finish()
 }
 
+// A machine hears nothing while every server of a shard is replaced. The old servers then
+// return with the disks that they had before, and believe that they are the shard.
+func TestReplacedServersReturnToAMachineThatMissedIt(t *testing.T) {
+	fullOnly(t)
+	r := start(t, "a", 1)
+	old := slices.Clone(r.Shards[0])
+	t.Cleanup(func() { kill(old...) })
+	for _, m := range old {
+		r.fault(Fault{Name: "copy the disk of " + m.Name, Harmless: true}, func(*Fault) { r.copyDisk(m) })
+		r.settle()
+	}
+	r.outage("replace a whole shard behind a machine's back", func() {
+		deaf := r.Machines[:1]
+		hear := r.cut("both ways", deaf, slices.Concat(r.Managers, r.Machines[1:]))
+		reachOld := r.cut("both ways", deaf, old)
+		leaseEnd := time.After(longestLease + time.Second)
+		for i, m := range old {
+			successor := r.NewMember("store", m.Name+"-successor")
+			r.Shards[0][i] = successor
+			successor.AddFlags("--replicas", local.Addresses(r.Shards[0]))
+			r.boot(successor)
+			r.do("replace", m.Address, successor.Address)
+			r.destroy(m)
+		}
+		// They reach nobody who could tell them that they were replaced.
+		r.cut("both ways", old, slices.Concat(r.Managers, r.Shards[0]))
+		for _, m := range old {
+			must.Pass(t, run("cp", "-a", m.Dir+".old", m.Dir))
+		}
+		r.boot(old...)
+		<-leaseEnd
+		hear()
+		r.await("the machine is back", func() bool {
+			return !slices.ContainsFunc(r.status().Machines, func(m machine) bool { return m.State != "up" })
+		})
+		reachOld()
+	})
+	r.finish()
+}
+
 // backUpStore takes a backup during a burst of keyed writes, and returns what restoring it may lose.
 func (r *rig) backUpStore() Loss {
 	burst := background(r.burst)
 	defer burst()
 	time.Sleep(500 * time.Millisecond)
-	loss := Loss{Safe: wire.Now(), Consistent: true}
+	loss := Loss{Safe: wire.Now()}
 	r.do("backup", "store", r.file("store.backup"))
 	return loss
 }
@@ -144,6 +192,7 @@ func TestLoseAShardAndGoOnWithoutIt(t *testing.T) {
 	r.outage("lose a shard", func() {
 		r.lose(Loss{}, r.Shards[1]...)
 		r.do("shard", "reset", "--accept-data-loss")
+		r.noteMended()
 	})
 	r.deploy("b")
 	r.finish()

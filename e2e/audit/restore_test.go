@@ -143,6 +143,7 @@ func TestLongRequestsOutliveADrainARestartAndADeploy(t *testing.T) {
 		"drain":   func(r *rig) { r.do("drain", r.Machines[0].Name) },
 		"restart": func(r *rig) { r.restartMachine(r.Machines[0]) },
 		"deploy":  func(r *rig) { r.deploy("b") },
+		"memory":  func(r *rig) { r.sicken(wire.Swell, 1) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := start(t, "patient", 1)

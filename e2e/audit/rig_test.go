@@ -40,15 +40,22 @@ func start(t *testing.T, build string, shards int, managerFlags ...string) *rig 
 }
 
 func startFleet(t *testing.T, build string, shards, machines int, managerFlags ...string) *rig {
-	dir := t.TempDir()
+	return startAs(t, build, local.Options{Managers: 3, Shards: shards, Machines: machines, ManagerFlags: managerFlags})
+}
+
+// newRig starts a cluster with nothing deployed, whose history is not judged.
+func newRig(t *testing.T, o local.Options) *rig {
+	o.Binary, o.Dir, o.Cores, o.ModuleMemoryMiB = binary("placewell"), t.TempDir(), 2, 256
 	if *keep != "" {
-		dir = filepath.Join(*keep, t.Name())
+		o.Dir = filepath.Join(*keep, t.Name())
 	}
-	cluster, err := local.Start(t.Context(), local.Options{
-		Binary: binary("placewell"), Dir: dir, Managers: 3, Shards: shards, Machines: machines, Cores: 2, ModuleMemoryMiB: 256, ManagerFlags: managerFlags,
-	})
+	cluster, err := local.Start(t.Context(), o)
 	must.Pass(t, err)
-	r := &rig{Cluster: cluster, Load: NewLoad(*seed, cluster.Gateways()), t: t, stopLoad: func() {}}
+	return &rig{Cluster: cluster, Load: NewLoad(*seed, cluster.Gateways()), t: t, stopLoad: func() {}}
+}
+
+func startAs(t *testing.T, build string, o local.Options) *rig {
+	r := newRig(t, o)
 	t.Cleanup(func() {
 		r.stopLoad()
 		r.Close()
@@ -113,7 +120,9 @@ func (r *rig) finish() {
 	records := map[wire.Order]bool{}
 	r.With(func(h *History) {
 		for _, a := range h.Attempts {
-			nearLoss := slices.ContainsFunc(h.Losses, func(l Loss) bool { return (a.End - l.Safe).Abs() < time.Second })
+			nearLoss := slices.ContainsFunc(h.Losses, func(l Loss) bool {
+				return (a.End-l.Safe).Abs() < time.Second || a.End > l.Safe && a.Start < l.Mended
+			})
 			if a.Keyed && a.Role == first && (nearLoss || !a.final() && a.Order.Sleep == 0) {
 				again = append(again, a)
 			}

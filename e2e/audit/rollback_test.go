@@ -31,31 +31,37 @@ func (r *rig) awaitCut(from uint64) {
 	}
 }
 
-// standBy deploys d, so that c becomes the standby.
+// firstBuild returns the build to which these tests go back.
+func (r *rig) firstBuild() (build string) {
+	r.With(func(h *History) { build = h.Releases[0].Build })
+	return build
+}
+
+// standBy deploys d, so that the first build becomes the standby.
 func (r *rig) standBy() {
 	r.endRelease()
 	if err := r.try(r.deployment("d", "--judge-for", "1s")...); err != nil {
 		r.t.Errorf("a good release failed: %v", err)
 		return
 	}
-	r.released(Release{Build: "d", Standby: "c"})
+	r.released(Release{Build: "d", Standby: r.firstBuild()})
 }
 
 func (r *rig) rollBack() {
-	if err := r.release("c", "rollback"); err != nil {
+	if err := r.release(r.firstBuild(), "rollback"); err != nil {
 		r.t.Errorf("a rollback failed: %v", err)
 	}
 }
 
-// awaitJob waits until c runs its job again. It reports whether that version has a
+// awaitJob waits until the first build runs its job again. It reports whether that version has a
 // process that worked for an earlier one.
 func (r *rig) awaitJob() (adopted bool) {
 	r.t.Helper()
 	var chores []wire.Event
-	job, began := -1, wire.Now()
+	job, began, build := -1, wire.Now(), r.firstBuild()
 	r.await("the job runs again", func() bool {
 		_, chores = r.logged()
-		job = slices.IndexFunc(chores, func(e wire.Event) bool { return e.What == wire.RanJob && e.Build == "c" && e.At > began })
+		job = slices.IndexFunc(chores, func(e wire.Event) bool { return e.What == wire.RanJob && e.Build == build && e.At > began })
 		return job >= 0
 	})
 	earlier := map[int]bool{}
@@ -89,9 +95,10 @@ func (r *rig) strikeIn(command func(), after time.Duration, how string, m *local
 func TestMachineStruckInAWarmRollback(t *testing.T) {
 	fullOnly(t)
 	t.Parallel()
-	for _, how := range []string{"pause", "kill", "cut off"} {
+	for how, build := range map[string]string{"pause": "c", "kill": "c", "cut off": "c", "pause mixed": "mixed"} {
 		t.Run(how, func(t *testing.T) {
-			r := start(t, "c", 1)
+			how = strings.TrimSuffix(how, " mixed")
+			r := start(t, build, 1)
 			r.strikeIn(r.standBy, 0, how, r.Machines[0], 2*longestLease)
 			r.strikeIn(r.rollBack, 0, how, r.Machines[1], 2*time.Second)
 			r.awaitJob()

@@ -98,10 +98,10 @@ func (c *checker) contradicts(a, b operation) bool {
 }
 
 // undone reports whether a loss may have taken what a saw before b ended. A replay
-// after a consistent restore vouches that it has not.
+// after the loss was mended vouches that it has not.
 func (c *checker) undone(a, b operation) bool {
 	return slices.ContainsFunc(c.Losses, func(l Loss) bool {
-		return l.separates(a.Span, b.Span) && (!l.Consistent || a.replayed < l.Struck)
+		return l.separates(a.Span, b.Span) && a.replayed < max(l.Struck, l.Mended)
 	})
 }
 

@@ -37,19 +37,32 @@ type front struct {
 	Greeting string
 	// Broken fails the module's check, and Stuck keeps it from opening.
 	Broken, Stuck bool
+	// Slow makes it take two seconds to open, and two to pass its check.
+	Slow bool
 	// Failing makes /greet answer 500, and Crashing makes it end the process.
 	Failing, Crashing bool
+	// Database makes it fail to open, with an error that quotes the value and clears a terminal.
+	Database string
 }
 
 func openFront(ctx context.Context, settings front) (*front, error) {
+	if settings.Slow {
+		time.Sleep(2 * time.Second)
+	}
 	if settings.Stuck {
 		return nil, errors.New("the database is away")
+	}
+	if settings.Database != "" {
+		return nil, errors.New("\x1b[2J\u009b2Jcannot reach " + settings.Database)
 	}
 	placewell.Logger(ctx).Info("front is open")
 	return &settings, nil
 }
 
 func (f *front) check(context.Context) error {
+	if f.Slow {
+		time.Sleep(2 * time.Second)
+	}
 	if f.Broken {
 		return errors.New("two and two make five")
 	}

@@ -3,12 +3,14 @@
 package scenario
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -45,10 +47,11 @@ var slowClient = net.Dialer{Control: func(_, _ string, c syscall.RawConn) error 
 const arrivingTogether = 100
 
 // crowd sends the message on connections that stay open until the test ends. It reads only the statuses, if those.
+// A # in the message becomes each of 50 numbers in turn.
 func crowd(t *testing.T, node *local.Member, message []byte, wantStatuses bool) (statuses []string) {
 	var conns []net.Conn
 	var sending sync.WaitGroup
-	for range arrivingTogether {
+	for i := range arrivingTogether {
 		conn := must.Have(slowClient.Dial("tcp", strings.TrimPrefix(node.Gateway, "http://")))(t)
 		t.Cleanup(func() { conn.Close() })
 		conns = append(conns, conn)
@@ -56,7 +59,7 @@ func crowd(t *testing.T, node *local.Member, message []byte, wantStatuses bool) 
 		if len(message) > 64<<10 {
 			must.Pass(t, conn.SetWriteDeadline(time.Now().Add(time.Second)))
 		}
-		sending.Go(func() { _, _ = conn.Write(message) }) // the gateway may refuse it, or stop reading
+		sending.Go(func() { _, _ = conn.Write(bytes.Replace(message, []byte("#"), []byte(strconv.Itoa(i%50)), 1)) }) // the gateway may refuse it, or stop reading
 	}
 	sending.Wait()
 	for _, conn := range conns {
@@ -83,6 +86,8 @@ func TestSlowClientsOfOneRouteLeaveRoomForTheOthers(t *testing.T) {
 		{name: "downloads", request: "GET /download HTTP/1.1", clients: 4000, held: 4000, status: "200"},
 		{name: "event streams", request: "GET /events HTTP/1.1", clients: 8300, held: 8192, status: "200"},
 		{name: "large pages", request: "GET /page HTTP/1.1", clients: 4000, held: 4000, status: "200"},
+		{name: "downloads of 50 routes", request: "GET /download/# HTTP/1.1", clients: 3000, held: 3000, status: "200"},
+		{name: "large pages of 50 routes", request: "GET /page/# HTTP/1.1", clients: 3000, held: 3000, status: "200"},
 		{name: "upgrades", request: "GET /socket HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: echo", clients: 4000, held: 4000, status: "101"},
 		{name: "small uploads", request: "POST /upload HTTP/1.1\r\nContent-Length: 2048", clients: 8300, bodyKiB: 1},
 		{name: "keyed uploads", request: "POST /upload HTTP/1.1\r\nContent-Length: 8000000\r\nIdempotency-Key: k", clients: 300, bodyKiB: 1000},

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/trial/check"
 	"github.com/placewell/placewell/internal/trial/fault"
 	"github.com/placewell/placewell/internal/trial/local"

@@ -6,21 +6,46 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/trial/fault"
+	"github.com/placewell/placewell/internal/trial/report"
 	"github.com/placewell/placewell/internal/trial/synth"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
+
+const calm, burst, retries = 8, 35, 12 // seconds
 
 // Requests wait at the gateways through a cut and the loss of a machine. Any may be
 // refused, but none may run twice, on the old version too late, or after its refusal.
 // Their connections take most of the process's descriptors, so it runs alone.
 func TestCutAndLostMachineInAnOverload(t *testing.T) {
-	const calm, burst, retries = 8, 35, 12 // seconds
-	l := newLoneTrial(t, 0, rolloutAt(calm+2, workload.Convertible))
+	deploy := rolloutAt(calm+2, workload.Convertible)
+	deploy["urgent"] = true
+	r := throughAnOverload(t, deploy)
+	rollout := r.Rollouts[0]
+	if rollout.At+rollout.ToCut > calm+burst {
+		t.Error("the cut was not made in an overload")
+	}
+	// A version that loses most of its requests must be neither called good nor blamed for the overload.
+	if !strings.Contains(rollout.Error, "serves, but could not be called good") {
+		t.Errorf("the deploy did not end in doubt: %+v", rollout)
+	}
+}
+
+func TestADeployWaitsOutAnOverload(t *testing.T) {
+	r := throughAnOverload(t, rolloutAt(calm+2, workload.Convertible))
+	if rollout := r.Rollouts[0]; rollout.Error != "" || !(rollout.At+rollout.ToCut > calm+burst) {
+		t.Errorf("the overload ended at %d s, and the rollout was %+v", calm+burst, rollout)
+	}
+}
+
+// throughAnOverload runs a deploy while far too many requests come, and a machine is lost.
+func throughAnOverload(t *testing.T, deploy object) *report.Report {
+	l := newLoneTrial(t, 0, deploy)
 	var w object
 	must.Pass(t, json.Unmarshal(l.File, &w))
 	w["modules"].([]any)[1].(object)["methods"].([]any)[0].(object)["cpu_us"] = 8000 // every request calls it
@@ -39,8 +64,8 @@ func TestCutAndLostMachineInAnOverload(t *testing.T) {
 			return errors.Join(until(calm+10), in.Hold(ctx, workload.Kill, 3*time.Second, in.Cluster.Machines[0]), until(calm+burst+retries))
 		})
 	})
-	allDone(t, r)
-	if rollout := r.Rollouts[0]; rollout.At+rollout.ToCut > calm+burst || r.NotDone < r.Requests/10 {
-		t.Error("the cut was not made in an overload")
+	if r.NotDone < r.Requests/10 {
+		t.Error("there was no overload")
 	}
+	return r
 }

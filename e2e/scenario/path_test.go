@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/trial/fault"
 	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/synth"

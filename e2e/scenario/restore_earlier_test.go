@@ -3,9 +3,6 @@
 package scenario
 
 import (
-	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -13,53 +10,109 @@ import (
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
-// The disks, the backups and the programs are of an earlier release, whose shards
-// have no seal and were not told of every map.
-func TestRestoresOfWhatAnEarlierReleaseStored(t *testing.T) {
-	if *earlier == "" {
-		t.Skip("run scripts/check-upgrade, or give -earlier DIR")
+func forEachRelease(t *testing.T, test func(*rig, *release)) {
+	t.Parallel()
+	for _, e := range []*release{previous, retired} {
+		t.Run(e.name, func(t *testing.T) { test(newEarlierRig(t, e), e) })
 	}
-	upgrade, dir := filepath.Join(os.Getenv(binariesEnv), "placewell"), t.TempDir()
-	const unruly = "./internal/scenario/testdata/unruly"
-	for name, pkg := range map[string]string{"placewell": "./cmd/placewell", "old": unruly, "both": unruly, "new": unruly} {
-		build := exec.Command("go", "build", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name), pkg)
-		build.Dir, build.Stderr = *earlier, t.Output()
-		must.Pass(t, build.Run())
-	}
-	t.Setenv(binariesEnv, dir)
-	r := newRig(t, local.Options{Machines: 2, Lease: shortLease, ManagerFlags: []string{"--rollback-window=1s"}})
-	r.count(1, 1)
+}
+
+// Every member is stopped, and started on this release with its disk.
+func TestUpgradeOpensEarlierDisks(t *testing.T) {
+	forEachRelease(t, func(r *rig, e *release) {
+		r.sweep()
+		r.ok("freeze")
+		r.count(1, 2)
+		before := r.status()
+		r.restartOn(today(), r.Members()...)
+		for _, m := range slices.Concat(r.Managers, r.Shards[0]) {
+			r.ok("await", m.Address)
+		}
+		after := r.status()
+		if after.Serving != before.Serving || len(after.Rollouts) != len(before.Rollouts) || !after.Controls.Frozen {
+			r.t.Fatalf("the status was %+v, and is %+v", before, after)
+		}
+		r.ok("freeze", "--undo")
+		if e == retired {
+			refusesRetiredBuilds(r)
+		}
+		r.awaitService()
+		r.count(1, 3)
+		must.Pass(r.t, r.deploy(today()+"/new"))
+		r.count(1, 4)
+		isClosedTo(r, e)
+	})
+}
+
+// refusesRetiredBuilds starts with a build of v0.4.0 as the one that serves, and ends with today's.
+func refusesRetiredBuilds(r *rig) {
+	r.awaitProblem("a65e469")
+	r.awaitProblem("the build is refused")
+	r.says(r.deploy(r.binary("both")), "a65e469", "build it again")
+	r.says(r.deploy(today()+"/new"), "contacts", "could erase", "a65e469")
+	must.Pass(r.t, r.deploy(today()+"/both"))
+	r.says(r.try("rollback"), "a65e469")
+}
+
+// isClosedTo checks that an earlier release refuses the disks and backups of an upgraded cluster.
+func isClosedTo(r *rig, e *release) {
 	r.backUp("managers", "managers")
 	r.backUp("store", "store")
-	second := r.newShard("second")
-	r.ok("shard", "add", addressesOf(second))
-	heir := r.newStores([]string{"heir"}, second[1:]...)[0]
-	r.ok("replace", second[0].Address, heir.Address)
-	second[0].Kill()
-	r.sweep()
-
-	stores := slices.Concat(r.Shards[0], second[1:], []*local.Member{heir})
-	for _, m := range slices.Concat(r.Members(), stores) {
-		m.Kill()
-	}
-	must.Pass(t, os.Remove(r.binary("placewell")))
-	must.Pass(t, os.Symlink(upgrade, r.binary("placewell")))
-	r.start(slices.Concat(stores, r.Machines)...)
-	r.empty(r.Managers...)
-	_ = r.restore("managers", "managers") // It gives the verdict only if the shards have their leaders by then.
-	r.awaitProblem("counters")
-	must.Pass(t, r.deploy(r.binary("new")))
-	r.awaitService()
-	r.count(1, 2)
-
 	for _, m := range r.Machines {
 		m.Kill()
 	}
-	r.ok("shard", "forget", "--accept-data-loss")
-	r.ok("shard", "add", addressesOf(r.newShard("other")))
-	r.says(r.restore("store", "store"), "counters", "state.From")
-	r.start(r.Machines...)
-	r.sweep()
-	must.Pass(t, r.deploy(r.binary("new")))
-	r.count(1, 2)
+	servers := slices.Concat(r.Managers, r.Shards[0])
+	r.restartOn(e.binaries(r.t), servers...)
+	r.awaitLog("unknown format of the managers' state", r.Managers...)
+	r.awaitLog("has format 2", r.Shards[0]...)
+	r.says(r.restore("managers", "managers"), "its format is 2")
+
+	// They have harmed nothing.
+	r.restartOn(today(), r.Members()...)
+	r.awaitService()
+	r.count(1, 5)
+	r.install(e.binaries(r.t), "placewell")
+	r.says(r.restore("store", "store"), "store backup 1")
+}
+
+// The stores' disks and the backups are of an earlier release. The shards of v0.4.0
+// have no seal, and were not told of every map.
+func TestUpgradeRestoresEarlierBackups(t *testing.T) {
+	forEachRelease(t, func(r *rig, e *release) {
+		r.backUp("managers", "managers")
+		r.backUp("store", "store")
+		second := r.newShard("second")
+		r.ok("shard", "add", addressesOf(second))
+		heir := r.newStores([]string{"heir"}, second[1:]...)[0]
+		r.ok("replace", second[0].Address, heir.Address)
+		second[0].Kill()
+		r.sweep()
+
+		stores := slices.Concat(r.Shards[0], second[1:], []*local.Member{heir})
+		for _, m := range slices.Concat(r.Members(), stores) {
+			m.Kill()
+		}
+		r.install(today(), "placewell")
+		if e == retired {
+			r.install(today(), shapes...)
+		}
+		r.start(slices.Concat(stores, r.Machines)...)
+		r.empty(r.Managers...)
+		_ = r.restore("managers", "managers") // It gives the verdict only if the shards have their leaders by then.
+		r.awaitProblem("counters")
+		must.Pass(r.t, r.deploy(r.binary("new")))
+		r.awaitService()
+		r.count(1, 2)
+
+		for _, m := range r.Machines {
+			m.Kill()
+		}
+		r.ok("shard", "forget", "--accept-data-loss")
+		r.ok("shard", "add", addressesOf(r.newShard("other")))
+		r.says(r.restore("store", "store"), "counters", "state.From")
+		r.start(r.Machines...)
+		r.sweep()
+		must.Pass(r.t, r.deploy(r.binary("new")))
+		r.count(1, 2)
+	})
 }

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -37,6 +37,8 @@ type rig struct {
 	*local.Cluster
 	t    *testing.T
 	turn atomic.Int64
+	// binaries is the directory with the placewell command and the programs.
+	binaries string
 }
 
 func newRig(t *testing.T, o local.Options) *rig {
@@ -48,7 +50,14 @@ func newRig(t *testing.T, o local.Options) *rig {
 
 // newEmptyRig returns a rig with nothing deployed.
 func newEmptyRig(t *testing.T, o local.Options) *rig {
-	r := &rig{t: t}
+	r := &rig{t: t, binaries: os.Getenv(binariesEnv)}
+	r.begin(o)
+	return r
+}
+
+// begin starts the cluster.
+func (r *rig) begin(o local.Options) {
+	t := r.t
 	o.Binary, o.Cores = r.binary("placewell"), 1
 	r.Cluster = must.Have(local.Start(t.Context(), o))(t)
 	t.Cleanup(func() {
@@ -62,10 +71,9 @@ func newEmptyRig(t *testing.T, o local.Options) *rig {
 	})
 	must.Pass(t, os.WriteFile(r.file("config"), fmt.Appendf(nil, "[worker]\nDir = %q\n", r.Dir), 0o600))
 	must.Eventually(t, "every machine is up", func() bool { return len(r.status().Machines) == len(r.Machines) })
-	return r
 }
 
-func (r *rig) binary(name string) string { return filepath.Join(os.Getenv(binariesEnv), name) }
+func (r *rig) binary(name string) string { return filepath.Join(r.binaries, name) }
 func (r *rig) file(name string) string   { return filepath.Join(r.Dir, name) }
 
 func (r *rig) run(args ...string) ([]byte, error) {

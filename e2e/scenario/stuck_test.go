@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"regexp"
 	"slices"
@@ -23,7 +24,7 @@ import (
 // newSicklyRig returns three machines that serve sickly.
 func newSicklyRig(t *testing.T) *rig {
 	r := newEmptyRig(t, local.Options{Machines: 3})
-	must.Pass(t, os.WriteFile(r.file("config"), fmt.Appendf(nil, "shop.Dir = %[1]q\npricing.Dir = %[1]q\ntariffs.Dir = %[1]q\n", r.Dir), 0o600))
+	must.Pass(t, os.WriteFile(r.file("config"), fmt.Appendf(nil, "shop.Dir = %[1]q\npricing.Dir = %[1]q\ndepot.Dir = %[1]q\ntariffs.Dir = %[1]q\n", r.Dir), 0o600))
 	must.Pass(t, r.deploy(r.binary("sickly")))
 	for _, gateway := range r.Gateways() {
 		must.Eventually(t, gateway+" serves", func() bool { return send(gateway+"/remote").outcome == "done" })
@@ -36,17 +37,36 @@ func (r *rig) tell(who any, order string) {
 	must.Pass(r.t, os.WriteFile(r.file(fmt.Sprint(who)), []byte(order), 0o600))
 }
 
-// pids lists the processes that run a module.
-func (r *rig) pids(module string) (pids []int) {
+// replicas returns the id of the process that runs a module, by machine.
+func (r *rig) replicas(module string) map[string]int {
+	pids := map[string]int{}
 	for _, m := range r.status().Machines {
 		for _, p := range m.Processes {
 			if slices.Contains(p.Modules, module) {
-				pids = append(pids, p.PID)
+				pids[m.Name] = p.PID
 			}
 		}
 	}
-	slices.Sort(pids)
 	return pids
+}
+
+// pids lists the processes that run a module.
+func (r *rig) pids(module string) []int {
+	return slices.Sorted(maps.Values(r.replicas(module)))
+}
+
+// restarts counts the processes that were replaced or crashed. Comparing process ids would not
+// do, since the planner starts and stops replicas by itself during a version's first seconds.
+func (r *rig) restarts() (count int) {
+	for _, m := range r.Managers {
+		count += strings.Count(string(must.Have(os.ReadFile(m.Log))(r.t)), "replacing a process")
+	}
+	for _, m := range r.status().Machines {
+		for _, p := range m.Processes {
+			count += p.Crashes
+		}
+	}
+	return count
 }
 
 func (r *rig) notices(kinds ...string) []notice.Notice {
@@ -109,12 +129,20 @@ func TestModuleThatHangsOnOneMachineIsAvoidedAndReplaced(t *testing.T) {
 		t.Run(c.order+c.path, func(t *testing.T) {
 			t.Parallel()
 			r := newSicklyRig(t)
-			before := r.pids(c.module)
 			stop, stopOther := r.openLoop(c.path, 10*time.Millisecond), r.openLoop("/sleep/0s", 20*time.Millisecond)
 			time.Sleep(time.Second)
 			victim := must.Have(strconv.Atoi(r.send(c.path).body))(t)
 			r.tell(victim, c.order)
 			struck := time.Now()
+			var home string
+			must.Eventually(t, "the status shows the process", func() bool {
+				for machine, pid := range r.replicas(c.module) {
+					if pid == victim {
+						home = machine
+					}
+				}
+				return home != ""
+			})
 			var avoided time.Duration
 			must.Eventually(t, "the process is replaced", func() bool {
 				for _, n := range r.notices("calls_stalled", "calls_leaked", "calls_diverted", "calls_spinning") {
@@ -125,8 +153,8 @@ func TestModuleThatHangsOnOneMachineIsAvoidedAndReplaced(t *testing.T) {
 						avoided = n.Since.Sub(struck)
 					}
 				}
-				now := r.pids(c.module)
-				return len(now) == len(before) && !slices.Contains(now, victim)
+				successor := r.replicas(c.module)[home]
+				return successor != 0 && successor != victim
 			})
 			replaced := time.Since(struck)
 			time.Sleep(time.Second)
@@ -137,8 +165,8 @@ func TestModuleThatHangsOnOneMachineIsAvoidedAndReplaced(t *testing.T) {
 			if avoided == 0 || last > avoided+time.Second || others > 0 {
 				t.Error("requests went on failing")
 			}
-			if now := r.pids(c.module); len(slices.DeleteFunc(before, func(pid int) bool { return slices.Contains(now, pid) })) != 1 {
-				t.Error("a healthy process was replaced too")
+			if restarts := r.restarts(); restarts != 1 {
+				t.Errorf("%d processes were replaced or crashed, and only one was sick", restarts)
 			}
 			if logs := string(must.Have(r.run("logs", "--lines", "2000"))(t)); !strings.Contains(logs, "(*sickly).quote") {
 				t.Error("the logs do not show where the calls hung")

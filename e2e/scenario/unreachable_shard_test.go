@@ -11,9 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/trial/fault"
-	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/synth"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
@@ -45,19 +43,4 @@ func TestAShardLeaderThatMachinesCannotReachFailsNothing(t *testing.T) {
 		}
 		return errors.Join(cut(1, "cannot reach its leader "+leader.Address), cut(len(in.Cluster.Machines), "its lead went from "+leader.Address))
 	}))
-}
-
-func TestTheLeadOfAShardGoesToTheServerThatPrefersIt(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, local.Options{Machines: 1})
-	preferring := r.Shards[0][2]
-	preferring.Kill()
-	preferring.AddFlags("--prefer-lead")
-	r.start(preferring)
-	must.Eventually(t, "the status tells of the move", func() bool {
-		if got := r.send("/contact/k?name=first"); got.outcome != "done" {
-			t.Fatalf("got %+v", got)
-		}
-		return strings.Contains(r.ok("status"), " to "+preferring.Address)
-	})
 }

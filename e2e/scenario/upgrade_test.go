@@ -5,36 +5,38 @@ package scenario
 import (
 	"context"
 	"errors"
-	"flag"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/trial/fault"
+	"github.com/placewell/placewell/internal/trial/local"
 	"github.com/placewell/placewell/internal/trial/program"
 	"github.com/placewell/placewell/internal/trial/synth"
 	"github.com/placewell/placewell/internal/trial/workload"
 )
 
-var earlier = flag.String("earlier", "", "a checkout of an earlier release, for the tests of upgrades")
-
-// The servers and the first build are of an earlier release. Each server is restarted
-// on this one, as docs/operations.md says. No fault is recorded, so nothing may fail.
+// The servers and the first build are of the previous release. Each server is restarted
+// on this one, as docs/operations.md says. No fault is recorded, so nothing may fail,
+// and nothing may alarm the operator.
 func TestUpgradeUnderLoad(t *testing.T) {
-	if *earlier == "" {
-		t.Skip("run scripts/check-upgrade, or give -earlier DIR")
-	}
+	source := previous.source(t)
 	l := newTrial(t, 130, rolloutAt(105, workload.Convertible))
+	cores.Lock()
+	defer cores.Unlock()
 	must.Pass(t, l.Compile(t.Context()))
 	in := func(names ...string) string { return filepath.Join(l.Dir, filepath.Join(names...)) }
 	must.Pass(t, os.WriteFile(in("workload.json"), l.File, 0o600))
 	build := exec.Command("go", "run", "./cmd/trial", "build", in("workload.json"), in("earlier"), "--audit-dir", in("audit"))
-	build.Dir, build.Stderr = *earlier, t.Output()
+	build.Dir, build.Stderr = source, t.Output()
 	command := in("bin", program.Command)
 	must.Pass(t, errors.Join(build.Run(), os.Rename(command, in("upgrade")),
 		os.Rename(in("earlier", program.Command), command), os.Rename(in("earlier", "b1"), in("bin", "b1"))))
@@ -44,7 +46,10 @@ func TestUpgradeUnderLoad(t *testing.T) {
 			return err
 		}
 		c := faults.Cluster
-		for _, m := range slices.Concat(c.Managers, c.Shards[0], c.Machines) {
+		stopWatching := watchForAlarms(ctx, t, c)
+		defer stopWatching()
+		members := slices.Concat(c.Managers, c.Shards[0], c.Machines)
+		for _, m := range members {
 			name := m.Address
 			if m.Gateway != "" {
 				name = m.Name
@@ -52,10 +57,17 @@ func TestUpgradeUnderLoad(t *testing.T) {
 			if err := errors.Join(m.Stop(), m.Start()); err != nil {
 				return err
 			}
-			if _, err := c.Run(ctx, "await", name); err != nil {
+			said, err := c.Run(ctx, "await", name)
+			if err != nil {
 				return err
 			}
+			if strings.Contains(string(said), "recover") {
+				t.Errorf("await %s suggested a recovery:\n%s", name, said)
+			}
 			faults.Operator.Say("%s is upgraded", m.Name)
+		}
+		if status, err := c.Run(ctx, "status"); !strings.Contains(string(status), fmt.Sprintf("members   %d on v0.6.0\n", len(members))) {
+			t.Errorf("the status does not show every member as upgraded (%v):\n%s", err, status)
 		}
 		return reach(ctx, faults, 2, admin.Done)
 	}
@@ -63,4 +75,84 @@ func TestUpgradeUnderLoad(t *testing.T) {
 	if r.Print(l.Out); r.Violations > 0 || r.Behind != "" {
 		t.Fail()
 	}
+}
+
+// watchForAlarms fails the test at the first status that reports a problem, until stop is called.
+func watchForAlarms(ctx context.Context, t *testing.T, c *local.Cluster) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		for synth.Sleep(ctx, 200*time.Millisecond) == nil {
+			status, err := c.Run(ctx, "status")
+			text := string(status)
+			if ctx.Err() == nil && (err != nil || strings.Contains(text, "\nPROBLEM") || strings.Contains(text, "recover")) {
+				t.Errorf("a false alarm (%v):\n%s", err, text)
+				return
+			}
+		}
+	})
+	return func() { cancel(); watching.Wait() }
+}
+
+// The lead of each group goes to its one upgraded member and back, with a deploy under each leader.
+func TestUpgradeThatStopsHalfWay(t *testing.T) {
+	r := newEarlierRig(t, previous)
+	manager, store := r.Managers[0], r.Shards[0][0]
+	r.restartOn(today(), manager, store)
+	r.ok("await", manager.Address)
+	r.ok("await", store.Address)
+	r.install(previous.binaries(t), "placewell")
+	r.giveLead(manager, r.Managers)
+	r.giveLead(store, r.Shards[0])
+	must.Pass(t, r.deploy(r.binary("both")))
+	r.count(1, 2)
+	r.install(today(), "placewell")
+	if status := r.ok("status"); !strings.Contains(status, "6 on v0.5.0, 2 on v0.6.0") {
+		t.Errorf("the status does not show the releases:\n%s", status)
+	}
+
+	// No format has been raised, so both can go back with their disks.
+	r.restartOn(previous.binaries(t), manager, store)
+	r.ok("await", manager.Address)
+	r.ok("await", store.Address)
+	r.awaitSweep()
+	must.Pass(t, r.deploy(r.binary("new")))
+	r.count(1, 3)
+}
+
+// giveLead restarts the other members of a group in turn, until the chosen one leads.
+func (r *rig) giveLead(chosen *local.Member, group []*local.Member) {
+	must.Eventually(r.t, chosen.Name+" leads", func() bool {
+		for line := range strings.Lines(r.ok("status")) {
+			for _, m := range group {
+				if !strings.Contains(strings.Join(strings.Fields(line), " "), m.Address+" leader") {
+					continue
+				}
+				if m == chosen {
+					return true
+				}
+				must.Pass(r.t, errors.Join(m.Stop(), m.Start()))
+				r.ok("await", m.Address)
+			}
+		}
+		return false
+	})
+}
+
+// One member of each kind is upgraded straight from v0.4.0, and then all the managers.
+func TestUpgradeRefusesRetiredMembers(t *testing.T) {
+	r := newEarlierRig(t, retired)
+	manager, store := r.Managers[0], r.Shards[0][0]
+	r.restartOn(today(), manager, store)
+	r.awaitLog("a65e469", manager)
+	r.awaitLog("a65e469", store)
+	r.says(r.try("await", manager.Address, "--timeout=2s"), "a65e469")
+	r.awaitService()
+	r.count(1, 2)
+	r.restartOn(today(), r.Machines[1])
+	r.awaitLog("the leading manager runs Placewell release v0.4.0", r.Machines[1])
+
+	r.restartOn(today(), r.Managers...)
+	r.awaitProblem(r.Shards[0][1].Address + " runs Placewell release v0.4.0")
+	r.awaitProblem(fmt.Sprintf("the node %q runs Placewell release v0.4.0", r.Machines[0].Name))
 }

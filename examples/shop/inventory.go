@@ -28,8 +28,9 @@ var sales = state.NewTable[sale]("sales")
 
 type sale struct{ Count int }
 
-// Calls for one item go to one replica, which combines their writes.
-var inventory = placewell.DefineWith("inventory", openStock,
+// Calls for one item go to one replica, which combines their writes. It keeps nothing but
+// its settings, so it can stay open for a quick rollback.
+var inventory = placewell.DefineWith("inventory", openStock, placewell.Resumable(),
 	placewell.BindKeyed(Reserve, (*stock).Reserve, func(h Hold) string { return h.Item }))
 
 // stockSettings is the [inventory] table of placewell.toml.

@@ -9,7 +9,8 @@ import (
 	"github.com/placewell/placewell"
 )
 
-var orders = placewell.Define("orders", placewell.New[desk], placewell.Route("POST /orders/{item}", (*desk).Order))
+var orders = placewell.Define("orders", placewell.New[desk], placewell.Resumable(),
+	placewell.Route("POST /orders/{item}", (*desk).Order))
 
 type desk struct{}
 

@@ -23,9 +23,8 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/route"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -47,7 +46,7 @@ type Config struct {
 	Failures *failure.Book
 	// Divert is for tests, and may be nil.
 	Divert *Diversion
-	// Yield makes modules that start before the cut use only spare CPU, and later
+	// Yield makes modules that start before the cut take their memory at an even pace, and later
 	// ones give way to requests. It is for an agent that has its process to itself.
 	Yield bool
 	// Changed is called when Status may have changed. It must not block.
@@ -64,8 +63,9 @@ type Diversion struct {
 // Agent runs the modules of one process.
 type Agent struct {
 	config Config
-	// methods is indexed by decl.Method.ID.
+	// methods is in the order of the program, and byID is indexed by decl.Method.ID.
 	methods []method
+	byID    []*method
 	host    *host.Host
 	graph   *traffic.Graph
 	session *table.Session
@@ -73,15 +73,15 @@ type Agent struct {
 	samplers []timing.Sampler
 	lease    processLease
 	notices  notice.Board
+	signals  signals
 
 	recursions recursions
 
-	// versionState is the latest. It and writes, which allows shared data to be written, change under changing.
-	versionState atomic.Pointer[versionState]
-	writes       atomic.Bool
-	changing     sync.Mutex
-	// unadoptable, once set, says why the process must not take another version number.
-	unadoptable atomic.Pointer[string]
+	// versionState is the latest. Next is that of a rollback for which a standby has woken. Writes lets
+	// resumable modules write shared data. All three change under changing.
+	versionState, next atomic.Pointer[versionState]
+	writes             atomic.Bool
+	changing           sync.Mutex
 	// stopping drains every version.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -93,6 +93,7 @@ type Agent struct {
 
 type method struct {
 	binding        decl.Binding
+	name           string
 	index, module  int
 	request, reply bufferSizeHint
 }
@@ -101,12 +102,13 @@ type method struct {
 func New(config Config) *Agent {
 	program := config.Program
 	a := &Agent{
-		config: config, methods: make([]method, len(decl.Declared())),
+		config: config, methods: make([]method, len(program.Bindings)), byID: make([]*method, len(decl.Declared())),
 		graph: traffic.New(&program.Description), assignments: map[assignment]*assignmentState{},
 		samplers: make([]timing.Sampler, len(program.Routes)),
 	}
 	for i, b := range program.Bindings {
-		a.methods[b.Contract().ID] = method{binding: b, index: i, module: program.Description.Methods[i].Module}
+		a.methods[i] = method{binding: b, name: b.Contract().Name, index: i, module: program.Description.Methods[i].Module}
+		a.byID[b.Contract().ID] = &a.methods[i]
 	}
 	a.lease.init()
 	a.notices.Changed = config.Changed
@@ -114,7 +116,7 @@ func New(config Config) *Agent {
 	a.versionState.Store(newVersionState(a.stopping, config.Version))
 	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate, Begun: beginOperation})
 	a.host = host.New(host.Config{
-		Modules: program.Description.Modules, Draining: a.stopping,
+		Modules: program.Description.Modules, Resumable: program.Description.Resumable, Draining: a.stopping,
 		Open: a.open, Started: a.startTasks, Drain: a.awaitLocalCalls, Close: a.close,
 		OwnsProcess: config.Yield, Changed: config.Changed,
 	})
@@ -130,6 +132,8 @@ func (a *Agent) Apply(orders control.VersionOrders) {
 		a.session.SetVersion(orders.Version)
 	}
 	a.setStage(orders.Version, orders.Stage)
+	a.host.Excuse(orders.OpenWithin)
+	a.wake(orders.Wake)
 	var slot control.Slot
 	if len(orders.Slots) > 0 {
 		slot = orders.Slots[0]
@@ -153,8 +157,6 @@ func (a *Agent) Drain() { a.stop() }
 // Stop drains and closes every module.
 func (a *Agent) Stop() {
 	a.stop()
-	// A standby's modules may write as they close, like those of any version that has served.
-	a.writes.Store(a.versionState.Load().cut.Load())
 	a.setAssignments(control.VersionOrders{}, control.Slot{})
 	a.assignmentWorkers.Wait()
 	a.host.Stop()
@@ -167,11 +169,7 @@ func (a *Agent) Stop() {
 
 // Status returns what the agent knows of its process's status.
 func (a *Agent) Status() control.ProcessStatus {
-	status := a.host.Status()
-	status.Notices = a.notices.List()
-	if why := a.unadoptable.Load(); why != nil {
-		status.Unadoptable = *why
-	}
+	status := a.moduleStatus()
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for d, state := range a.assignments {
@@ -192,23 +190,8 @@ func (a *Agent) Status() control.ProcessStatus {
 // TakeProfile returns the traffic since it was last called.
 func (a *Agent) TakeProfile() control.Profile {
 	profile := a.graph.Take(a.versionState.Load().version)
-	profile.Times = a.takeTimes()
+	profile.Times, profile.Signals = a.takeTimes(), a.signals.take()
 	return profile
-}
-
-// gate decides whether shared data may be used now.
-func (a *Agent) gate(_ context.Context, write bool) error {
-	if !a.lease.valid() {
-		return errNoLease
-	}
-	if !write || a.writes.Load() {
-		return nil
-	}
-	e := a.versionState.Load()
-	if e.draining.Err() != nil && e.cut.Load() {
-		return outcome.Refused("version %d is a standby, and may not write shared data", e.version)
-	}
-	return outcome.Refused("version %d may not write shared data before its cut", e.version)
 }
 
 // beginOperation charges a table's operation to the run that makes it.
@@ -220,17 +203,15 @@ func beginOperation(ctx context.Context) (waits *atomic.Int32, timed *timing.Spa
 	if f.meter != nil {
 		f.meter.CountOperation()
 	}
-	return &f.node.Waits, f.scope.timed.Child(control.InStore)
+	return &f.at.Node.Waits, f.scope.timed.Child(control.InStore)
 }
 
 // bound returns nil unless a module of the program binds m.
 func (a *Agent) bound(m *decl.Method) *method {
-	if m != nil && uint(m.ID) < uint(len(a.methods)) {
-		if to := &a.methods[m.ID]; to.binding != nil {
-			return to
-		}
+	if m == nil || m.ID >= len(a.byID) {
+		return nil
 	}
-	return nil
+	return a.byID[m.ID]
 }
 
 func (a *Agent) moduleName(module int) string { return a.config.Program.Modules[module].Name }

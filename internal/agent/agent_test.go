@@ -19,10 +19,10 @@ import (
 	"github.com/placewell/placewell/internal/agent/settings"
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/route"
 	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/state"
 )

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/host"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 const (
@@ -93,12 +93,12 @@ func (a *Agent) runChecks(ctx context.Context, modules []int) (again bool, _ err
 		for _, check := range a.config.Program.Modules[module].Checks {
 			bounded, cancel := context.WithTimeout(ctx, checkTimeout)
 			edge := a.graph.Route(control.NoRoute).HandlerEntry(module)
-			end, err := a.admit(bounded, a.versionState.Load(), edge, nil, "it", func(f *frame, replica *host.Replica) error { return check(f, replica.Value) })
+			end, err := a.admit(bounded, a.versionState.Load(), edge, 0, "it", func(f *frame, replica *host.Replica) error { return check(f, replica.Value) })
 			late := bounded.Err() != nil
 			cancel()
 			if err = cmp.Or(err, end.err); err != nil {
 				again = !late && (outcome.Retryable(err) || end.unknown || end.lapsed)
-				return again, fmt.Errorf("a check of module %s failed: %w", a.moduleName(module), err)
+				return again, fmt.Errorf("a check of module %s failed: %w", a.moduleName(module), a.config.Settings.Hide(err))
 			}
 		}
 	}

@@ -10,23 +10,25 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/travel"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/buffer"
 )
 
 // Call runs a method at most once, here or in another process.
 func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (result R, err error) {
 	var c callState
-	if err = c.begin(ctx, m); c.cleanup.any {
+	err = c.begin(ctx, m)
+	if c.cleanup.any {
 		defer c.cleanup.release(&err)
 	}
 	if err != nil {
 		return result, err
 	}
-	b := c.to.binding.(*decl.Bound[A, R])
+	b := c.site.Binding.(*decl.Bound[A, R])
 	var key string
 	if b.Key != nil {
-		if key = b.Key(arg); c.replica != nil && !c.scope.agent.config.Router.Owns(c.to.module, key) {
+		key = b.Key(arg)
+		if c.replica != nil && !c.scope.agent.config.Router.Owns(int(c.site.Module), key) {
 			c.replica = nil
 		}
 	}
@@ -46,6 +48,9 @@ func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (result R, err e
 		result, err = runSampled(&c, b, arg)
 	}
 	if err != nil || !c.lasted {
+		if b.Key != nil {
+			c.site.Node.Errors.NoteKey(key)
+		}
 		if err = c.failure(err, c.scope.context().Err()); err != nil {
 			var zero R
 			return zero, err
@@ -75,14 +80,14 @@ func runSampled[A, R any](c *callState, b *decl.Bound[A, R], arg A) (R, error) {
 	// What does not encode is reported by the copies.
 	buf.B, _ = b.Arg.Append(buf.B, &arg)
 	result, err := func() (R, error) {
-		f := c.scope.metered(c.edge.To, c.depth)
+		f := c.scope.metered(c.site.To, c.depth)
 		defer f.meter.Stop()
 		return run(c, f, b, arg)
 	}()
 	if err == nil {
 		buf.B, _ = b.Result.Append(buf.B, &result)
 	}
-	c.edge.SampleLocalBytes(len(buf.B))
+	c.site.Edge.SampleLocalBytes(len(buf.B))
 	return result, err
 }
 
@@ -95,7 +100,7 @@ func runApart[A, R any](c callState, b *decl.Bound[A, R], arg A) (zero R, _ erro
 		frame  frame
 		result R
 		err    error
-	}{callState: c, frame: frame{scope: s, node: c.edge.To, depth: c.depth}, err: errExited}
+	}{callState: c, frame: frame{scope: s, at: c.site.To, depth: c.depth}, err: errExited}
 	s.followCaller()
 	over := s.own.Done()
 	go func() {
@@ -135,7 +140,7 @@ func (s *scope) note(err error) error {
 // it as an error. It must be called while the stack is still there.
 func (f *frame) panicked(what string, value any) error {
 	if value != http.ErrAbortHandler { //nolint:errorlint // as net/http compares it
-		Logger(f).Error(what+" panicked", "panic", value, "stack", string(debug.Stack()))
+		Logger(f).Error(what+" panicked", "panic", f.scope.agent.config.Settings.HideText(fmt.Sprint(value)), "stack", string(debug.Stack()))
 	}
 	if cause, ok := value.(error); ok {
 		return fmt.Errorf("%s %w: %w", what, outcome.ErrPanicked, cause)

@@ -12,8 +12,8 @@ import (
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 // callState is the part of a call that does not depend on its types. It is kept out of
@@ -22,9 +22,8 @@ import (
 // that it passes through, so they are few.
 type callState struct {
 	scope *scope
-	to    *method
-	from  *traffic.Node
-	edge  *traffic.Edge
+	from  *frame
+	site  *traffic.Site
 	depth int
 	// generation is the edge's, from when the call was counted.
 	generation uint32
@@ -35,6 +34,8 @@ type callState struct {
 	// does. The caller must then not have to wait for the method.
 	apart   bool
 	sampled bool
+	// counted is set if it is among its request's calls.
+	counted bool
 	// returned is set if the method did, and lasted if scope is known to have outlasted it.
 	returned, lasted bool
 }
@@ -77,40 +78,49 @@ func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	}
 	s := c.scope
 	a := s.agent
-	to := a.bound(m)
-	if to == nil {
-		return decl.NotBound(m)
+	site := from.at.Site(m)
+	if site == nil {
+		to := a.bound(m)
+		if to == nil {
+			return decl.NotBound(m)
+		}
+		site = from.at.AddSite(to.binding, to.index, a.host.Replica(to.module) != nil)
+	}
+	c.from, c.site, c.depth = from, site, from.depth+1
+	if d := a.config.Divert; site.Node.Refusal.Load() == nil && (d == nil || !d.Armed.Load() || !d.Wants(int(site.Method))) {
+		c.replica = a.host.Replica(int(site.Module))
 	}
 	if !clock.Before(a.lease.end()) && !a.lease.valid() {
 		return errNoLease
 	}
 	if !s.lasts() {
-		live := s.parent // runApart needs no standard context
-		if !c.apart {
-			live = s.context()
-		}
-		if err := live.Err(); err != nil {
-			return outcome.Refused("%s was not started: %w", m.Name, err)
+		if err := c.checkScope(); err != nil {
+			return err
 		}
 	}
-	c.to, c.from, c.edge, c.replica = to, from.node, from.node.Known(to.index), a.host.Replica(to.module)
-	if c.edge == nil {
-		c.edge = from.node.Edge(to.index)
-	}
-	if c.depth = from.depth + 1; c.edge.Recursive || s.request.recursive || c.depth > surelyRecursive {
+	if site.Recursive || s.request.recursive || c.depth > surelyRecursive {
 		c.cleanup.any, c.cleanup.recursive = true, s
 		if err := a.recursions.beginCall(s.request.chain.tree, m.Name, c.depth); err != nil {
 			return err
 		}
 	}
 	if c.cleanup.scope != nil {
-		a.noteDeadline(ctx, c.edge.To)
-	}
-	if d := a.config.Divert; c.edge.To.Refusal.Load() != nil || d != nil && d.Armed.Load() && d.Wants(to.index) {
-		c.replica = nil
+		a.noteDeadline(ctx, site.Node)
 	}
 	if from.meter != nil {
-		c.cleanup.any, c.cleanup.meter, c.cleanup.paused = true, from.meter, from.meter.BeginCall(c.edge)
+		c.cleanup.any, c.cleanup.meter, c.cleanup.paused = true, from.meter, from.meter.BeginCall(site.Edge)
+	}
+	return nil
+}
+
+// checkScope refuses the call if its scope has ended.
+func (c *callState) checkScope() error {
+	live := c.scope.parent // runApart needs no standard context
+	if !c.apart {
+		live = c.scope.context()
+	}
+	if err := live.Err(); err != nil {
+		return outcome.Refused("%s was not started: %w", c.site.Contract.Name, err)
 	}
 	return nil
 }
@@ -142,7 +152,8 @@ func (c *callState) derive(ctx context.Context, m *decl.Method) (*frame, error) 
 	}
 	a := outer.agent
 	s := &scope{agent: a, request: outer.request, parent: ctx, lease: a.lease.term.Load().ctx, metadata: md, timed: c.cleanup.timed}
-	if c.scope = s; inherited {
+	c.scope = s
+	if inherited {
 		s.lease = outer.lease
 		s.watched.Store(outer.watched.Load()) // Done has set it
 		s.bare.Store(outer.bare.Load())
@@ -158,39 +169,48 @@ func (c *callState) derive(ctx context.Context, m *decl.Method) (*frame, error) 
 // The count is also what holds the replica open: a replica is withdrawn before its
 // drain reads the counts, so either the call sees that, or the drain sees the call.
 func (c *callState) enter() *frame {
-	s := c.scope
-	c.generation = c.edge.Generation()
-	c.sampled = c.edge.Count()
-	if c.replica == nil || c.replica != s.agent.host.Replica(c.to.module) {
+	s, site := c.scope, c.site
+	c.generation = site.Edge.Generation()
+	c.sampled = site.Edge.Count()
+	if c.replica == nil || c.replica != s.agent.host.Replica(int(site.Module)) {
 		c.replica = nil
-		c.edge.Leave(c.generation)
+		site.Edge.Leave(c.generation)
 		return nil
 	}
-	s.request.calls.Add(1)
+	if c.apart || !s.request.owner.IsCurrent() {
+		c.counted = true
+		s.request.calls.Add(1)
+	}
 	if c.apart || c.sampled {
 		return nil
 	}
-	if at := c.edge.To.PositionAt(c.depth); at < uint(len(s.frames)) { // as s.frame, which is not inlined
-		return &s.frames[at]
+	if uint(site.Frame) < uint(len(s.frames)) { // as s.frame, without a look at the position
+		return &s.frames[site.Frame]
 	}
-	return s.frame(c.edge.To, c.depth)
+	return s.frame(site.To, c.depth)
 }
 
 // leave is deferred. It turns a method's panic into its error.
 func (c *callState) leave(err *error) {
-	if c.lasted = c.scope.lasts() || c.scope.context().Err() == nil; c.lasted {
-		c.edge.Finish(c.generation)
+	c.lasted = c.scope.lasts() || c.scope.context().Err() == nil
+	if c.lasted {
+		if *err != nil || !c.returned {
+			c.scope.request.countError(c.site.Node)
+		}
+		c.site.Edge.Finish(c.generation)
 	} else {
-		c.edge.Abandon(c.generation)
+		c.site.Edge.Abandon(c.generation)
 	}
-	c.scope.request.calls.Add(-1)
+	if c.counted {
+		c.scope.request.calls.Add(-1)
+	}
 	if !c.returned {
 		c.panicked(err, recover())
 	}
 }
 
 func (c *callState) panicked(err *error, value any) {
-	*err = travel.Copy(c.scope.frame(c.edge.To, c.depth).panicked(c.to.binding.Contract().Name, value))
+	*err = travel.Copy(c.scope.frame(c.site.To, c.depth).panicked(c.site.Contract.Name, value))
 }
 
 // awaitLocalCalls returns once none runs in a module whose replica is withdrawn.
@@ -205,7 +225,7 @@ func (a *Agent) awaitLocalCalls(module int) {
 // has ended with late, the caller of another process would have stopped waiting.
 func (c *callState) failure(err, late error) error {
 	if late != nil {
-		err = abandoned(c.to.binding.Contract().Name, late)
+		err = abandoned(c.site.Contract.Name, late)
 	}
 	return c.scope.note(c.noteFailed(err, false, ""))
 }

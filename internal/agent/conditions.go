@@ -30,6 +30,8 @@ func (c conditions) describe(s *watched, full bool) {
 		c.add(s.notice("calls_stalled", "%s have stopped finishing here, so other replicas take them"))
 	case s.Stalled():
 		c.add(s.notice("calls_stalled", "%s have stopped finishing, and too few other replicas do better to take them"))
+	case s.Failing():
+		c.add(s.notice("calls_failing", "%s all fail here and not elsewhere, so other replicas take them"))
 	}
 	switch {
 	case full:

@@ -53,7 +53,7 @@ func Metadata(ctx context.Context, key string) string { return metadataOf(ctx).a
 // Version returns the version that runs ctx's work, or 0.
 func Version(ctx context.Context) uint64 {
 	if f := frameOf(ctx); f != nil {
-		return f.retainedVersionState("Version").version
+		return f.versionState().version
 	}
 	return 0
 }
@@ -67,7 +67,7 @@ func OlderVersionsGone(ctx context.Context) bool {
 // Logger returns the default logger, with the version, module and request of ctx.
 func Logger(ctx context.Context) *slog.Logger {
 	if f := frameOf(ctx); f != nil {
-		logger := f.scope.agent.logger(f.versionState(), f.node.Module)
+		logger := f.scope.agent.logger(f.versionState(), f.at.Node.Module)
 		if id := RequestID(f); id != "" {
 			return logger.With("request_id", id)
 		}
@@ -80,7 +80,7 @@ func Logger(ctx context.Context) *slog.Logger {
 // open-ended work. It is nil if ctx has no replica.
 func Draining(ctx context.Context) <-chan struct{} {
 	if f := frameOf(ctx); f != nil {
-		return f.retainedVersionState("Draining").ending(f.scope.agent.host.Ending(f.node.Module)).Done()
+		return f.versionState().ending(f.scope.agent.host.Ending(f.at.Node.Module)).Done()
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/transport/relay"
@@ -50,7 +51,7 @@ func (c *callState) noteFailed(err error, remote bool, peer string) error {
 	if err == nil || len(t.id) == 0 {
 		return err
 	}
-	for call := (&failedCall{method: c.to.index, err: err, remote: remote, peer: peer}); ; {
+	for call := (&failedCall{method: int(c.site.Method), err: err, remote: remote, peer: peer}); ; {
 		last := t.last.Load()
 		if call.before, call.count = nil, 1; last != nil && last.count < maxFailedCalls {
 			call.before, call.count = last, last.count+1
@@ -61,6 +62,9 @@ func (c *callState) noteFailed(err error, remote bool, peer string) error {
 	}
 }
 
+// countError counts a run's failure. It is the run's own unless one of the request's calls has failed.
+func (r *request) countError(node *traffic.Node) { node.Errors.Count(r.failures.last.Load() == nil) }
+
 // recordCall keeps this process's part of a request, if a call that it served has failed. Whether the
 // request will fail is not known here, and its caller may be gone.
 func (a *Agent) recordCall(f *frame, end ending) {
@@ -68,7 +72,7 @@ func (a *Agent) recordCall(f *frame, end ending) {
 		return
 	}
 	err := cmp.Or(end.err, errNoLease)
-	method := a.config.Program.Description.Methods[f.node.Method].Name
+	method := a.config.Program.Description.Methods[f.at.Node.Method].Name
 	a.record(f, failure.Record{Method: method, Outcome: outcomeOf(err)}, err)
 }
 
@@ -90,8 +94,8 @@ func (a *Agent) record(f *frame, r failure.Record, cause error) {
 	if a.config.Failures == nil || len(t.id) == 0 {
 		return
 	}
-	r.RequestID, r.EndedMicros, r.Version, r.Module = string(t.id), time.Now().UnixMicro(), f.versionState().version, a.moduleName(f.node.Module)
-	if route := f.node.Route.Index; route != control.NoRoute {
+	r.RequestID, r.EndedMicros, r.Version, r.Module = string(t.id), time.Now().UnixMicro(), f.versionState().version, a.moduleName(f.at.Node.Module)
+	if route := f.at.Node.Route.Index; route != control.NoRoute {
 		r.Route = program.Routes[route].Pattern
 	}
 	// Package fmt survives an Error method that panics.

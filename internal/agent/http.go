@@ -13,7 +13,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/spans"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -23,6 +23,9 @@ const streamGrace = 3 * time.Second
 
 var errCutShort = errors.New("the stream was ended because its replica was stopping")
 
+// errOwnStatus has admit count a handler's own 5xx answer as a failure. The answer stands.
+var errOwnStatus = errors.New("the handler answered with a server error")
+
 func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.Result, _ error) {
 	routes := a.config.Program.Routes
 	if x.Route < 0 || x.Route >= len(routes) {
@@ -31,11 +34,12 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 	e := a.enter(x.Version(), true)
 	route := &routes[x.Route]
 	w := &response{Exchange: x}
-	end, err := a.admit(ctx, e, a.graph.Route(x.Route).HandlerEntry(route.Module), nil, route.Pattern, func(f *frame, replica *host.Replica) error {
+	end, err := a.admit(ctx, e, a.graph.Route(x.Route).HandlerEntry(route.Module), 0, route.Pattern, func(f *frame, replica *host.Replica) error {
 		w.scope, w.ending, w.handler = f.scope, replica.Ending, replica.Handlers[x.Route]
-		f.scope.request.handler, f.scope.request.exchange, x.Waits = f, x, &f.node.Waits
+		f.scope.request.handler, f.scope.request.exchange, x.Waits = f, x, &f.at.Node.Waits
 		setID(&f.scope.request.failures, x.RequestID())
 		w.startTiming()
+		w.keyParam = route.KeyParam
 		err := x.Run(f, &f.scope.own, w)
 		if failure := f.scope.request.failure.Load(); failure != nil {
 			return *failure
@@ -43,8 +47,14 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 		if err != nil && f.Err() == nil {
 			Logger(f).Warn("request failed", "route", route.Pattern, "error", err)
 		}
+		if err == nil && w.status >= http.StatusInternalServerError {
+			return errOwnStatus
+		}
 		return err
 	})
+	if end.err == errOwnStatus { //nolint:errorlint // it is never wrapped
+		end.err = nil
+	}
 	if w.unhook != nil {
 		w.unhook()
 	}
@@ -109,6 +119,9 @@ type response struct {
 	cutShort atomic.Bool
 	// method is noted before the handler can change the request.
 	method string
+	// keyParam is the route's, and returned is set if the handler did not panic.
+	keyParam string
+	returned bool
 }
 
 func (w *response) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
@@ -116,7 +129,17 @@ func (w *response) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 		w.traceRequest(tracer, r)
 	}
 	w.keyed, w.method = r.Header["Idempotency-Key"] != nil, r.Method
+	if w.keyParam != "" {
+		defer w.noteKeyIfFailed(r)
+	}
 	w.handler.ServeHTTP(w, r)
+	w.returned = true
+}
+
+func (w *response) noteKeyIfFailed(r *http.Request) {
+	if !w.returned || w.status >= http.StatusInternalServerError || w.scope.request.failure.Load() != nil {
+		w.scope.request.handler.at.Node.Errors.NoteKey(cmp.Or(r.PathValue(w.keyParam), r.URL.Query().Get(w.keyParam)))
+	}
 }
 
 func (w *response) WriteHeader(status int) {

@@ -24,24 +24,24 @@ const (
 // outside returns a frame for a module's work outside any request. The caller
 // must end its scope.
 func (a *Agent) outside(parent context.Context, e *versionState, module int) *frame {
-	return a.arrive(parent, e, a.graph.Route(control.NoRoute).HandlerEntry(module).To, nil)
+	return a.arrive(parent, e, a.graph.Route(control.NoRoute).HandlerEntry(module).To, 0)
 }
 
 // Context returns a context, derived from parent, in which calls can be made and
 // tables used as if by the first module. It lasts as long as parent.
-func (a *Agent) Context(parent context.Context) context.Context { return a.unleased(parent, 0) }
+func (a *Agent) Context(parent context.Context) context.Context { return a.unleased(parent, nil, 0) }
 
 // unleased is outside for a context that a lapse of the lease does not end, though
 // its calls are refused meanwhile.
-func (a *Agent) unleased(parent context.Context, module int) *frame {
-	f := a.outside(parent, nil, module)
+func (a *Agent) unleased(parent context.Context, e *versionState, module int) *frame {
+	f := a.outside(parent, e, module)
 	f.scope.lease = new(lifetime.Context)
 	return f
 }
 
 func (a *Agent) open(ctx context.Context, module int, replica *host.Replica) error {
 	program := a.config.Program
-	f := a.unleased(ctx, module)
+	f := a.unleased(ctx, a.opensFor(module), module)
 	err := f.guard("its open function", func() error {
 		config, err := a.config.Settings.For(module)
 		if err == nil {
@@ -53,7 +53,7 @@ func (a *Agent) open(ctx context.Context, module int, replica *host.Replica) err
 		return err
 	})
 	if err != nil {
-		return err
+		return a.config.Settings.Hide(err)
 	}
 	replica.Handlers = map[int]http.Handler{}
 	for i, r := range program.Routes {
@@ -66,14 +66,14 @@ func (a *Agent) open(ctx context.Context, module int, replica *host.Replica) err
 		})
 		if err != nil {
 			a.close(module, replica)
-			return err
+			return a.config.Settings.Hide(err)
 		}
 	}
 	return nil
 }
 
 func (a *Agent) close(module int, replica *host.Replica) {
-	err := a.unleased(context.Background(), module).guard("Close", func() error {
+	err := a.unleased(context.Background(), nil, module).guard("Close", func() error {
 		switch value := replica.Value.(type) {
 		case io.Closer:
 			return value.Close()
@@ -83,27 +83,35 @@ func (a *Agent) close(module int, replica *host.Replica) {
 		return nil
 	})
 	if err != nil {
-		a.logger(a.versionState.Load(), module).Error("closing the module failed", "error", err)
+		a.logger(a.versionState.Load(), module).Error("closing the module failed", "error", a.config.Settings.Hide(err))
 	}
 }
 
 // startTasks starts a replica's background work, which its drain then waits for.
 func (a *Agent) startTasks(module int, replica *host.Replica) {
+	e := a.opensFor(module)
 	for _, task := range a.config.Program.Modules[module].Tasks {
 		if replica.Enter() {
 			go func() {
 				defer replica.Leave()
-				a.runInEachVersion(module, replica, task)
+				if e == nil {
+					a.runInEachVersion(module, replica, task)
+				} else {
+					a.keepRunning(e, module, replica, task)
+				}
 			}()
 		}
 	}
 }
 
-// runInEachVersion runs a task again for a rollback that adopts the process, as a new process would.
+// runInEachVersion runs a resumable module's task again when a rollback adopts the process,
+// unless it had finished by itself.
 func (a *Agent) runInEachVersion(module int, replica *host.Replica, task decl.Task) {
 	for replica.Ending.Err() == nil {
 		e := a.versionState.Load()
-		a.keepRunning(e, module, replica, task)
+		if a.keepRunning(e, module, replica, task) {
+			return
+		}
 		select {
 		case <-e.superseded:
 		case <-replica.Ending.Done():
@@ -111,7 +119,8 @@ func (a *Agent) runInEachVersion(module int, replica *host.Replica, task decl.Ta
 	}
 }
 
-func (a *Agent) keepRunning(e *versionState, module int, replica *host.Replica, task decl.Task) {
+// keepRunning runs a task while its version serves. It reports whether the task finished by itself.
+func (a *Agent) keepRunning(e *versionState, module int, replica *host.Replica, task decl.Task) (finished bool) {
 	ctx := e.ending(replica.Ending)
 	select {
 	case <-e.serving:
@@ -124,7 +133,7 @@ func (a *Agent) keepRunning(e *versionState, module int, replica *host.Replica, 
 		began := time.Now()
 		lapsed, err := a.runTask(ctx, e, module, replica, task)
 		if ctx.Err() != nil || err == nil && !lapsed {
-			return
+			return ctx.Err() == nil
 		}
 		if lapsed || time.Since(began) > lastPause {
 			backoff.Reset()
@@ -136,6 +145,7 @@ func (a *Agent) keepRunning(e *versionState, module int, replica *host.Replica, 
 		}
 		sleep.For(ctx, pause)
 	}
+	return false
 }
 
 func (a *Agent) runTask(ctx context.Context, e *versionState, module int, replica *host.Replica, task decl.Task) (lapsed bool, err error) {
@@ -151,5 +161,5 @@ func (a *Agent) runTask(ctx context.Context, e *versionState, module int, replic
 	} else {
 		err = job.Run(f, a.config.Store, e.version, task.Job, run)
 	}
-	return f.scope.lease.Err() != nil, err
+	return f.scope.lease.Err() != nil, a.config.Settings.Hide(err)
 }

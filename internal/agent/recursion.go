@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // Every tree of calls is finite, with or without a deadline. Depth alone would not make

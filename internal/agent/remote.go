@@ -7,23 +7,19 @@ import (
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/travel"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/transport/buffer"
-	"github.com/placewell/placewell/internal/transport/route"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
+
+// leastRoom is the smallest buffer for a call and its reply.
+const leastRoom = 4 << 10
 
 // bufferSizeHint is the size with which a method's buffers start, since a buffer that has to
 // grow is not taken from the pool. It is that of the smaller of the last two messages,
 // so that one large one does not make each call of a burst hold as much.
 type bufferSizeHint struct{ last, size atomic.Int32 }
-
-func (r *bufferSizeHint) get() *buffer.Buffer { return buffer.Get(max(4<<10, int(r.size.Load()))) }
-
-func (r *bufferSizeHint) free(b *buffer.Buffer) {
-	r.note(b.B)
-	b.Free()
-}
 
 func (r *bufferSizeHint) note(message []byte) {
 	size := int32(len(message) + len(message)/16)
@@ -33,56 +29,71 @@ func (r *bufferSizeHint) note(message []byte) {
 	}
 }
 
-func callRemote[A, R any](c *callState, b *decl.Bound[A, R], key string, arg A) (zero R, _ error) {
-	s, to, edge := c.scope, c.to, c.edge
-	values := struct { // one allocation for both
-		arg    A
-		result R
-	}{arg: arg}
-	request, reply := to.request.get(), to.reply.get()
-	defer to.request.free(request)
-	defer to.reply.free(reply)
+func callRemote[A, R any](c *callState, b *decl.Bound[A, R], key string, arg A) (result R, err error) {
+	to := &c.scope.agent.methods[c.site.Method]
+	request := buffer.Get(max(leastRoom, int(to.request.size.Load())))
+	defer request.Free()
+	request.B = c.appendHeader(request.B)
+	headerSize := len(request.B)
+	if request.B, err = b.Arg.Append(request.B, &arg); err != nil {
+		return result, b.BadArg(err)
+	}
+	sent, room := request.B, request // a small reply follows the request in its buffer
+	to.request.note(sent)
+	if expected := int(to.reply.size.Load()); expected > cap(sent)-len(sent) || len(sent) > leastRoom {
+		room = buffer.Get(expected)
+		defer room.Free()
+	}
+	reply, err := c.exchange(sent, room, b.Key != nil, key)
+	if err != nil {
+		return result, err
+	}
+	to.reply.note(reply)
+	c.site.Edge.SampleBytes(len(sent) - headerSize + len(reply))
+	if err := b.Result.Decode(reply, &result); err != nil {
+		return result, b.BadResult(err)
+	}
+	return result, nil
+}
 
-	e := s.versionState()
+func (c *callState) appendHeader(buf []byte) []byte {
+	s, e := c.scope, c.scope.versionState()
 	h := header{
-		route: edge.To.Route.Index, method: to.index, version: e.version, cut: e.cut.Load(),
+		route: c.site.Node.Route.Index, method: int(c.site.Method), version: e.version, cut: e.cut.Load(),
 		depth: c.depth, chain: s.request.chain, deadline: rpc.Stamp(s.parent.Deadline()),
 		metadata: s.metadata, span: s.metadata.encodedSpan(), requestID: s.request.failures.id, timed: c.cleanup.timed != nil,
 	}
-	request.B = h.append(request.B)
-	headerSize := len(request.B)
-	var err error
-	if request.B, err = b.Arg.Append(request.B, &values.arg); err != nil {
-		return zero, b.BadArg(err)
-	}
-	edge.CountRemote()
-	target := route.Target{Route: h.route, Method: to.index, Module: to.module, Keyed: b.Key != nil, Key: key}
-	c.from.Waits.Add(1)
-	result, peer, err := s.send(target, request.B, reply, c.cleanup.timed)
-	c.from.Waits.Add(-1)
-	if err != nil {
-		return zero, c.noteFailed(s.note(err), true, peer)
-	}
-	edge.SampleBytes(len(request.B) - headerSize + len(result))
-	if err := b.Result.Decode(result, &values.result); err != nil {
-		return zero, b.BadResult(err)
-	}
-	return values.result, nil
+	return h.append(buf)
 }
 
-// send makes a call in another process. It returns the encoded result, which lies
-// in reply, or the call's error, and then the machine that gave no answer, if one did not.
-func (s *scope) send(target route.Target, request []byte, reply *buffer.Buffer, timed *timing.Span) (_ []byte, peer string, _ error) {
+// exchange counts and sends a call that leaves the process, and returns its encoded result.
+func (c *callState) exchange(request []byte, room *buffer.Buffer, keyed bool, key string) ([]byte, error) {
+	site, waits := c.site, &c.from.at.Node.Waits
+	site.Edge.CountRemote()
+	target := route.Target{Route: site.Node.Route.Index, Method: int(site.Method), Module: int(site.Module), Keyed: keyed, Key: key}
+	waits.Add(1)
+	result, peer, err := c.scope.send(target, request, room, c.cleanup.timed)
+	waits.Add(-1)
+	if err != nil {
+		return nil, c.noteFailed(c.scope.note(err), true, peer)
+	}
+	return result, nil
+}
+
+// send makes a call in another process, and appends the reply to room. It returns the
+// encoded result, or the call's error, and then the machine that gave no answer, if one did not.
+func (s *scope) send(target route.Target, request []byte, room *buffer.Buffer, timed *timing.Span) (_ []byte, peer string, _ error) {
 	a, ctx := s.agent, s.context()
 	s.request.calls.Add(1)
 	defer s.request.calls.Add(-1)
+	size := len(room.B)
 	err := a.config.Router.Do(ctx, target, func(conn rpc.Coalescing, _ bool) error {
 		if !a.lease.valid() { // the router may have waited
 			return errNoLease
 		}
-		answer, err := conn.Call(ctx, opCall, request, reply.B[:0])
+		filled, err := conn.Call(ctx, opCall, request, room.B[:size])
 		if err == nil {
-			reply.B = answer
+			room.B = filled
 		}
 		return err
 	})
@@ -92,10 +103,11 @@ func (s *scope) send(target route.Target, request []byte, reply *buffer.Buffer, 
 		}
 		return nil, route.MachineOf(err), s.explain(err)
 	}
-	if len(reply.B) == 0 {
+	reply := room.B[size:]
+	if len(reply) == 0 {
 		return nil, "", outcome.Unknown("the reply was empty")
 	}
-	body, flags := reply.B[:len(reply.B)-1], reply.B[len(reply.B)-1]
+	body, flags := reply[:len(reply)-1], reply[len(reply)-1]
 	if timed != nil {
 		var ok bool
 		if body, ok = timed.CutFrom(body); !ok {

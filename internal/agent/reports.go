@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/stall"
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/transport/field"
 )
 
 // opReport asks another replica for its stall.Report. The request is the subject's method + 1
-// and route, and the reply is the flags and the patience. As for opCall, both ends are one build.
+// and route, and the reply is the flags, the patience and the rate's bits. As for opCall, both ends are one build.
 const opReport = 17
 
 // reportTimeout is long, since a process whose calls spin is slow to read an answer.
@@ -41,7 +41,7 @@ func (w *Watchdog) Serve(ctx context.Context, op uint16, request, reply []byte) 
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	report := w.subject(subject, module).Report()
-	return field.AppendUints(reply, field.Flags(report.Blocked, report.Working), uint64(report.Patience)), nil
+	return field.AppendUints(reply, field.Flags(report.Blocked, report.Working, report.Failing, report.Waiting), uint64(report.Patience), math.Float64bits(report.FailureRate)), nil
 }
 
 // ask tells a subject's detector what other replicas say.
@@ -61,8 +61,10 @@ func (w *Watchdog) ask(ctx context.Context, subject stall.Subject, s *watched) {
 	for range conns {
 		var report stall.Report
 		in := field.Read(<-replies)
-		in.Flags(&report.Blocked, &report.Working)
-		if report.Patience = time.Duration(in.Int(math.MaxInt)); in.End() == nil {
+		in.Flags(&report.Blocked, &report.Working, &report.Failing, &report.Waiting)
+		report.Patience = time.Duration(in.Int(math.MaxInt))
+		report.FailureRate = math.Float64frombits(in.Uint())
+		if in.End() == nil {
 			reports = append(reports, report)
 		}
 	}

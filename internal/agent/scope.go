@@ -7,11 +7,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/base/lifetime"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -21,8 +22,10 @@ type request struct {
 	versionState *versionState
 	// unknown is set once anything in it has had an unknown outcome.
 	unknown atomic.Bool
-	// calls counts those that are under way, which may outlast the handler or method.
+	// calls counts those under way that may outlast the handler or method. It leaves out the local
+	// calls of owner, which is the goroutine that runs the handler or method, if that is known.
 	calls atomic.Int32
+	owner goroutine.ID
 	chain chain
 	// recursive is set if the work came from another process along a cycle, and
 	// ranAway once a recursion within it has passed a bound.
@@ -53,7 +56,7 @@ type scope struct {
 	metadata *metadata
 	// timed is nil unless the request is sampled, and is set before the scope is used.
 	timed *timing.Span
-	// frames has a frame for each position that the route had when the scope began.
+	// frames has one for each of the Frames that its entry had when the scope began.
 	// They are made together, so that a call allocates nothing.
 	frames []frame
 
@@ -75,7 +78,7 @@ type scope struct {
 // frame is the context of a method or handler. It is immutable.
 type frame struct {
 	scope *scope
-	node  *traffic.Node
+	at    *traffic.Position
 	// depth is how many calls lie between it and its handler or task.
 	depth int
 	// meter is set if this run is sampled.
@@ -92,28 +95,29 @@ type arrival struct {
 	shared request
 }
 
-// arrive returns the frame of work that enters at node. The caller must end its scope.
-func (a *Agent) arrive(parent context.Context, e *versionState, node *traffic.Node, md *metadata) *frame {
-	n := &arrival{scope: scope{agent: a, parent: parent, lease: a.lease.term.Load().ctx, metadata: md}}
-	n.request, n.first, n.shared.versionState = &n.shared, frame{scope: &n.scope, node: node}, e
-	n.shared.chain.tree = rand.Uint64()
-	if node.Calls() {
-		positions := node.Route.Positions()
-		n.frames = make([]frame, len(positions))
-		for i, each := range positions {
-			n.frames[i] = frame{scope: &n.scope, node: each.Node, depth: each.Depth}
+// arrive returns the frame of work that enters at node, depth calls below its handler or task.
+// The caller must end its scope.
+func (a *Agent) arrive(parent context.Context, e *versionState, node *traffic.Node, depth int) *frame {
+	n := new(arrival)
+	n.agent, n.request, n.parent, n.lease = a, &n.shared, parent, a.lease.term.Load().ctx
+	n.first = frame{scope: &n.scope, at: &node.Entry.Position, depth: depth}
+	n.shared.versionState, n.shared.chain.tree = e, rand.Uint64()
+	if below := node.Entry.Frames(); len(below) > 0 {
+		n.frames = make([]frame, len(below))
+		for i, each := range below {
+			f := &n.frames[i]
+			f.scope, f.at, f.depth = &n.scope, each.Position, depth+each.Depth
 		}
 	}
 	return &n.first
 }
 
-// frame returns the context for a run of node.
-func (s *scope) frame(node *traffic.Node, depth int) *frame {
-	if at := node.PositionAt(depth); at < uint(len(s.frames)) {
-		return &s.frames[at]
+// frame returns the context for a run at a position.
+func (s *scope) frame(at *traffic.Position, depth int) *frame {
+	if i := at.Frame(); uint(i) < uint(len(s.frames)) {
+		return &s.frames[i]
 	}
-	node.AddPosition(depth)
-	return &frame{scope: s, node: node, depth: depth}
+	return &frame{scope: s, at: at, depth: depth}
 }
 
 // context returns the real context that stands behind the scope's frames.
@@ -223,9 +227,8 @@ func frameOf(ctx context.Context) *frame {
 	return f
 }
 
-// metered returns a frame for a sampled run of node, on the calling goroutine,
+// metered returns a frame for a sampled run at a position, on the calling goroutine,
 // which must stop its meter.
-func (s *scope) metered(node *traffic.Node, depth int) *frame {
-	node.AddPosition(depth)
-	return &frame{scope: s, node: node, depth: depth, meter: node.Start()}
+func (s *scope) metered(at *traffic.Position, depth int) *frame {
+	return &frame{scope: s, at: at, depth: depth, meter: at.Node.Start()}
 }

@@ -5,12 +5,13 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/agent/host"
 	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/traffic"
 	"github.com/placewell/placewell/internal/agent/travel"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/relay"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -25,6 +26,7 @@ func (a *Agent) Serve(ctx context.Context, op uint16, request, reply []byte) ([]
 	case opCall:
 		return a.serveCall(ctx, request, reply)
 	case relay.Op:
+		rpc.KeepDeadline(ctx, 0)
 		return relay.Serve(ctx, request, reply, a.serveHTTP)
 	}
 	return nil, outcome.Refused("a process has no operation %d", op)
@@ -38,31 +40,35 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	}
 	rpc.KeepDeadline(ctx, h.deadline)
 	e := a.enter(h.version, h.cut)
-	b := program.Bindings[h.method]
+	if e == nil {
+		return nil, outcome.Refused("this process has not heard of version %d", h.version)
+	}
+	m := &a.methods[h.method]
 	var span spans.Span
 	if h.span != "" && program.Tracer != nil {
-		span = program.Tracer.Serve(a.work(e, b.Contract().Name, program.Description.Methods[h.method].Module), h.span)
+		span = program.Tracer.Serve(a.work(e, m.name, m.module), h.span)
 		h.metadata = h.metadata.in(span)
 	}
-	room := &a.methods[b.Contract().ID].reply
-	reply = rpc.RoomFor(ctx, reply, min(int(room.size.Load()), maxReplyBufferBytes))
+	reply = rpc.RoomFor(ctx, reply, min(int(m.reply.size.Load()), maxReplyBufferBytes))
 	var result []byte
 	var served *frame
 	ran := true // a panic leaves it so
 	edge := a.graph.Route(h.route).Entry(h.method)
 	a.noteDeadline(ctx, edge.To)
-	end, err := a.admit(ctx, e, edge, h.metadata, b.Contract().Name, func(f *frame, replica *host.Replica) (err error) {
+	end, err := a.admit(ctx, e, edge, h.depth, m.name, func(f *frame, replica *host.Replica) (err error) {
 		r := f.scope.request
-		served = f
-		if setID(&r.failures, h.requestID); h.timed {
-			f.scope.timed = timing.Start(f.node.Module)
+		served, f.scope.metadata = f, h.metadata
+		setID(&r.failures, h.requestID)
+		if h.timed {
+			f.scope.timed = timing.Start(m.module)
 		}
-		f.depth, r.recursive = h.depth, h.chain.enter(h.method) || h.depth > surelyRecursive
-		if r.chain = h.chain; r.recursive {
+		r.recursive = h.chain.enter(h.method) || h.depth > surelyRecursive
+		r.chain = h.chain
+		if r.recursive {
 			a.recursions.arrive(h.chain.tree)
 			defer a.recursions.leave(h.chain.tree, 0)
 		}
-		result, ran, err = b.Serve(f, replica.Value, arg, reply)
+		result, ran, err = m.binding.Serve(f, replica.Value, arg, reply, &edge.To.Errors)
 		return err
 	})
 	if span != nil {
@@ -70,7 +76,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	}
 	if end.late != nil && ran {
 		// The caller has the same deadline, but its timer may not have fired yet.
-		end.err = abandoned(b.Contract().Name, end.late)
+		end.err = abandoned(m.name, end.late)
 	}
 	a.recordCall(served, end)
 	var flags byte
@@ -80,7 +86,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	case !ran:
 		return nil, end.err
 	case end.lapsed:
-		return nil, a.locate(outcome.Unknown("the process lost its lease while it ran %s", b.Contract().Name))
+		return nil, a.locate(outcome.Unknown("the process lost its lease while it ran %s", m.name))
 	case end.err != nil:
 		result, flags = travel.Append(reply, a.locate(end.err)), replyError
 	}
@@ -90,7 +96,8 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	if end.ranAway {
 		flags |= replyRanAway
 	}
-	if room.note(result); h.timed {
+	m.reply.note(result)
+	if h.timed {
 		result = served.scope.timed.AppendTo(result)
 	}
 	return append(result, flags), nil
@@ -119,7 +126,7 @@ type ending struct {
 }
 
 // admit runs work that enters the process along edge, or else returns a refusal.
-func (a *Agent) admit(ctx context.Context, e *versionState, edge *traffic.Edge, md *metadata, what string, work func(*frame, *host.Replica) error) (end ending, _ error) {
+func (a *Agent) admit(ctx context.Context, e *versionState, edge *traffic.Edge, depth int, what string, work func(*frame, *host.Replica) error) (end ending, _ error) {
 	if !a.lease.valid() {
 		return ending{}, errNoLease
 	}
@@ -131,19 +138,23 @@ func (a *Agent) admit(ctx context.Context, e *versionState, edge *traffic.Edge, 
 		return ending{}, outcome.Refused("module %s does not run in this process", a.moduleName(edge.To.Module))
 	}
 	defer replica.Leave()
-	f := a.arrive(ctx, e, edge.To, md)
+	f := a.arrive(ctx, e, edge.To, depth)
 	s := f.scope
 	defer s.end()
+	s.request.owner = goroutine.Current()
 	generation := edge.Generation()
 	defer func() {
 		if end.late == nil && s.own.Err() == nil {
+			if end.err != nil {
+				s.request.countError(edge.To)
+			}
 			edge.Finish(generation)
 		} else {
 			edge.Abandon(generation)
 		}
 	}()
 	if edge.Count() {
-		f = s.metered(edge.To, 0)
+		f = s.metered(f.at, depth)
 		defer f.meter.Stop()
 	}
 	err := f.guard(what, func() error { return work(f, replica) })

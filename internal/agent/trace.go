@@ -9,7 +9,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/spans"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -40,7 +40,7 @@ func (a *Agent) traceCall(ctx context.Context, m *decl.Method) spans.Span {
 	if tracer == nil || a.bound(m) == nil {
 		return nil
 	}
-	return tracer.Call(ctx, a.work(frameOf(ctx).versionState(), m.Name, a.methods[m.ID].module))
+	return tracer.Call(ctx, a.work(frameOf(ctx).versionState(), m.Name, a.bound(m).module))
 }
 
 func endCall(span spans.Span, err error) { span.End(spans.Ending{Outcome: outcomeOf(err), Err: err}) }

@@ -2,10 +2,10 @@ package agent
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"sync/atomic"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -17,6 +17,10 @@ type versionState struct {
 	// cut is set once the version's cut is known to have committed, and alone
 	// once every older version is gone.
 	cut, alone atomic.Bool
+	// standby is set once the version has drained and stands by. Its modules that cannot resume
+	// may write until closeBy, as they close.
+	standby atomic.Bool
+	closeBy clock.Time
 	// serving is closed when the node says that the cut has happened.
 	serving  chan struct{}
 	draining context.Context
@@ -61,12 +65,20 @@ func (e *versionState) ending(replica context.Context) context.Context {
 
 // enter returns the state for work that names a version, or the latest if it names 0. With cut,
 // the work proves that version's cut. It may do so before the node's orders have come.
+// Without, it gets nil if it names a version that this process has not heard of.
 func (a *Agent) enter(version control.Version, cut bool) *versionState {
 	if e := a.versionState.Load(); (version == e.version || version == 0) && (!cut || e.cut.Load()) {
 		return e
 	}
 	a.changing.Lock()
 	defer a.changing.Unlock()
+	if version > a.versionState.Load().version && !cut {
+		// The rollback may yet be dropped, so the process does not take its number.
+		if next := a.next.Load(); next != nil && next.version == version {
+			return next
+		}
+		return nil
+	}
 	return a.enterLocked(version, cut)
 }
 
@@ -74,11 +86,7 @@ func (a *Agent) enterLocked(version control.Version, cut bool) *versionState {
 	e := a.versionState.Load()
 	switch {
 	case version > e.version:
-		old := e
-		e = newVersionState(a.stopping, version)
-		a.versionState.Store(e)
-		old.drain()
-		close(old.superseded)
+		e = a.adopt(version)
 	case version != 0 && version < e.version:
 		// The request was admitted before the rollback, by a gateway that had heard of its cut.
 		past := newVersionState(context.Background(), version)
@@ -111,15 +119,14 @@ func (a *Agent) setStage(version control.Version, stage control.Stage) {
 			close(e.serving)
 		}
 	case control.Standby:
-		a.writes.Store(false)
-		fallthrough
+		a.standBy(e, a.lease.end())
 	case control.Draining:
 		e.drain()
 	}
 }
 
-// versionState returns the state of the frame's work. A module's open function has a context that
-// lasts as long as the module, and so always has the latest.
+// versionState returns the state of the frame's work. A resumable module's open function has a context
+// that may outlast any version, and so always has the latest.
 func (f *frame) versionState() *versionState { return f.scope.versionState() }
 
 func (s *scope) versionState() *versionState {
@@ -127,15 +134,4 @@ func (s *scope) versionState() *versionState {
 		return e
 	}
 	return s.agent.versionState.Load()
-}
-
-// retainedVersionState is versionState for a caller of the named function. A module that learns its answer outside any
-// request or task may rely on it for good, so the process can no longer take another number.
-func (f *frame) retainedVersionState(function string) *versionState {
-	if a := f.scope.agent; f.scope.request.versionState == nil && a.unadoptable.Load() == nil {
-		why := fmt.Sprintf("module %s calls %s with the context of an open function", a.moduleName(f.node.Module), function)
-		a.unadoptable.Store(&why)
-		a.config.Changed()
-	}
-	return f.versionState()
 }

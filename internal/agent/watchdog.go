@@ -14,10 +14,10 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/stall"
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -59,9 +59,9 @@ type watched struct {
 	// module is its index, and leaked the count in the last sample.
 	module, leaked int
 	// heldUp is how long its leaked calls have kept its module from closing.
-	heldUp            time.Duration
-	stalled, full     error
-	diverting, asking bool
+	heldUp                 time.Duration
+	stalled, failing, full error
+	diverting, asking      bool
 }
 
 // NewWatchdog returns the agent's watchdog, which does nothing until Run. There may be only one.
@@ -142,6 +142,7 @@ func (w *Watchdog) subject(subject stall.Subject, module int) *watched {
 		s.name = "calls of " + program.Methods[subject.Method].Name
 	}
 	s.stalled = w.agent.locate(outcome.Refused("%s have stalled in this process", s.name))
+	s.failing = w.agent.locate(outcome.Refused("%s all fail in this process", s.name))
 	s.full = w.agent.locate(outcome.Refused("too many %s have not returned in this process", s.name))
 	w.subjects[subject] = s
 	return s
@@ -158,11 +159,14 @@ func (w *Watchdog) refuse(s *watched, nodes []stall.Node) (full bool) {
 		var refusal *error
 		switch {
 		case node.Full:
-			if refusal, full = &s.full, true; s.Probing() {
-				node.Probe.Store(true)
-			}
+			refusal, full = &s.full, true
 		case s.diverting:
 			refusal = &s.stalled
+		case s.Failing():
+			refusal = &s.failing
+		}
+		if s.Probing() && refusal != nil && refusal != &s.stalled {
+			node.Probe.Store(true)
 		}
 		if node.Refusal.Load() != refusal { // a store would take the line from the processors that read it
 			node.Refusal.Store(refusal)

@@ -4,8 +4,8 @@ import (
 	"errors"
 
 	"github.com/placewell/placewell/internal/agent/spans"
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/transport/field"
 )
 
 // opCall is the rpc operation of a module call. Both ends are one build, which

@@ -65,9 +65,6 @@ func (g *Gateway) pin(ctx context.Context) (*version, clock.Time) {
 			if v.inFlight++; now > arrived {
 				g.holds, g.held = g.holds+1, g.held+now.Sub(arrived)
 			}
-			if v.firstPinned == 0 {
-				v.firstPinned = now
-			}
 			if g.lastPinned.Load() != v {
 				g.lastPinned.Store(v)
 			}

@@ -7,9 +7,9 @@ import (
 )
 
 // attemptHeaders describe how one attempt travelled, and not who sent it. Every other
-// header is taken for a credential. They are named one by one, never by a prefix,
-// because the same products put identity under the same prefixes: X-Forwarded-User,
-// X-Forwarded-Client-Cert, Cf-Access-Jwt-Assertion, X-Amzn-Oidc-Data, X-Envoy-Peer-Metadata.
+// header is taken for a credential, and site.go compares those that name a site. They
+// are named one by one, never by a prefix, because the same products put identity under the same
+// prefixes: X-Forwarded-User, X-Forwarded-Client-Cert, Cf-Access-Jwt-Assertion, X-Amzn-Oidc-Data, X-Envoy-Peer-Metadata.
 var attemptHeaders = headerSet(
 	// The connection, the framing, and what caches add.
 	`Idempotency-Key Connection Proxy-Connection Keep-Alive Te Trailer Transfer-Encoding Content-Length Expect

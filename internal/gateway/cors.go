@@ -71,19 +71,20 @@ func (o *originGrants) note(origin string, seen versionedGrant) {
 	}
 }
 
-// shareAnswer is given the header of a handler's answer. It notes what that grants, and
+// shareAnswer notes what the head of a handler's answer grants, and
 // lets a page that may read the answer read the gateway's headers too.
-func (q *request) shareAnswer(h http.Header) {
-	origin, allowed := firstValue(q.r.Header, "Origin"), firstValue(h, allowOriginHeader)
+func (q *request) shareAnswer() {
+	origin, allowed := q.header.Joined("Origin"), q.head.Joined(allowOriginHeader)
 	if allowed != "" && q.r.Method != http.MethodOptions {
-		h[exposeHeadersHeader] = []string{strings.Join(append(slices.Clip(h[exposeHeadersHeader]), ownHeaders), ", ")}
+		exposed := append(slices.Clip(q.head.Values(exposeHeadersHeader)), ownHeaders)
+		q.head = q.head.Set(exposeHeadersHeader, []string{strings.Join(exposed, ", ")})
 	}
-	if origin == "" || h[VersionHeader] == nil { // a replay may be an older version's word
+	if origin == "" || !q.namesVersion { // a replay may be an older version's word
 		return
 	}
 	seen := versionedGrant{q.version.number, grantNothing}
 	switch {
-	case allowed == origin && firstValue(h, allowCredentialsHeader) == "true":
+	case allowed == origin && q.head.Joined(allowCredentialsHeader) == "true":
 		seen.grant = grantCredentials
 	case allowed == origin, allowed == "*":
 		seen.grant = grantAnonymous
@@ -94,7 +95,7 @@ func (q *request) shareAnswer(h http.Header) {
 // shareNotice lets the page that sent the request read a notice. It reports whether
 // the page may be one that the program does not allow, which must not be told causes.
 func (q *request) shareNotice() (stranger bool) {
-	origin := firstValue(q.r.Header, "Origin")
+	origin := q.header.Joined("Origin")
 	if origin == "" {
 		return false
 	}
@@ -103,7 +104,7 @@ func (q *request) shareNotice() (stranger bool) {
 	switch {
 	case granted == grantNothing: // it has no CORS for this origin, or leaves that to a proxy
 		return false
-	case granted == grantCredentials, passedPreflight(q.r):
+	case granted == grantCredentials, q.passedPreflight():
 		h.Set(allowOriginHeader, origin)
 		h.Set(allowCredentialsHeader, "true")
 	case granted == grantAnonymous:
@@ -118,24 +119,16 @@ func (q *request) shareNotice() (stranger bool) {
 // passedPreflight reports whether a browser sent the request, and could do so only
 // once the program had allowed its origin, and its credentials if it has any. That
 // preflight may have gone to another gateway.
-func passedPreflight(r *http.Request) bool {
-	if firstValue(r.Header, "Sec-Fetch-Mode") != "cors" {
+func (q *request) passedPreflight() bool {
+	if q.header.Joined("Sec-Fetch-Mode") != "cors" {
 		return false
 	}
-	switch r.Method {
+	switch q.r.Method {
 	case http.MethodOptions:
 		return false
 	case http.MethodGet, http.MethodHead, http.MethodPost:
-		mediaType, _, _ := strings.Cut(firstValue(r.Header, "Content-Type"), ";")
-		return r.Header["Idempotency-Key"] != nil || mediaType == "application/json"
+		mediaType, _, _ := strings.Cut(q.header.Joined("Content-Type"), ";")
+		return q.header.Values("Idempotency-Key") != nil || mediaType == "application/json"
 	}
 	return true
-}
-
-// firstValue is Header.Get for a name that is canonical already.
-func firstValue(h http.Header, name string) string {
-	if values := h[name]; len(values) > 0 {
-		return values[0]
-	}
-	return ""
 }

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/failure"
-	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/route"
 )
 
 // maxQuotedBody is how much of a handler's own error is kept, in bytes.
@@ -32,7 +32,7 @@ func (q *request) recordBreak(err error) {
 // recordStatus keeps the gateway's part of an error that the handler itself has answered with.
 func (q *request) recordStatus() {
 	var cause string
-	if text := strings.TrimSpace(string(q.reply.Body[:min(len(q.reply.Body), maxQuotedBody)])); text != "" && firstValue(q.w.Header(), "Content-Encoding") == "" {
+	if text := strings.TrimSpace(string(q.reply.Body[:min(len(q.reply.Body), maxQuotedBody)])); text != "" && q.head.Joined("Content-Encoding") == "" {
 		cause = "the handler answered: " + text
 	}
 	q.record(done, cause, "")
@@ -41,7 +41,7 @@ func (q *request) recordStatus() {
 func (q *request) record(outcome outcomeName, cause, peer string) {
 	now := time.Now()
 	r := failure.Record{
-		RequestID: q.id.String(), EndedMicros: now.UnixMicro(), TookMicros: now.Sub(q.arrived).Microseconds(),
+		RequestID: q.id[0], EndedMicros: now.UnixMicro(), TookMicros: now.Sub(q.arrived).Microseconds(),
 		Outcome: outcome.String(), Status: q.status, Cause: cause, Path: q.r.URL.Path, Key: q.key, Peer: peer,
 	}
 	if q.version != nil {

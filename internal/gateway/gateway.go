@@ -7,6 +7,7 @@
 //     cut passes (admission.go).
 //  3. It is matched to a route of that version (version.go). If the route is
 //     overloaded, it is unpinned, waits its turn, and goes back to step 2 (waiting.go).
+//     If the machine is behind with its own packets, it is refused (egress.go).
 //  4. Its key is claimed in the ledger (keyed.go), and it is relayed to a process (serve.go).
 //  5. Its answer is stored, the lease is read again, and the client is told (reply.go).
 //
@@ -18,6 +19,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"net/http"
 	"runtime"
 	"sync"
@@ -25,6 +27,8 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/cores"
+	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/failure"
@@ -32,8 +36,8 @@ import (
 	notices "github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/gateway/overload"
+	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/route"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -47,7 +51,9 @@ type Config struct {
 	MaxRequests int
 	// Changed is called when Drained may have changed. It must not block.
 	Changed func()
-	Logger  *slog.Logger
+	// Throttle is called with true every few milliseconds while new connections should be kept out, and then once with false.
+	Throttle func(bool)
+	Logger   *slog.Logger
 	// Notices is the node's, or nil.
 	Notices *notices.Board
 	// Failures keeps the gateway's part of each request that is not done, or has a status of 500 or more.
@@ -59,14 +65,16 @@ type Config struct {
 // Router reaches the processes of one version, as route.Router does.
 type Router interface {
 	Do(ctx context.Context, target route.Target, send func(conn rpc.Coalescing, sameMachine bool) error) error
-	// Keeps reports whether requests for the target mostly stay on this machine.
-	Keeps(target route.Target) bool
+	// Intake is this machine's weight for the target, up to 1. It is 0 if such requests mostly go elsewhere.
+	Intake(target route.Target) float32
 }
 
-// Gateway is an http.Handler. It refuses everything until it is given rights.
+// Gateway is an http.Handler and an express.Handler. It refuses everything until it is given rights.
 type Gateway struct {
 	config    Config
 	before    func(clock.Time) bool // is Now() < t, mostly without a system call
+	stateOf   func(*net.TCPConn) (_ socketState, open bool)
+	readCores func() cores.Ticks
 	ledger    *ledger.Ledger
 	requests  atomic.Int64 // in the gateway
 	bodyBytes atomic.Int64 // that they hold
@@ -74,8 +82,12 @@ type Gateway struct {
 	openEnded atomic.Int64 // event streams and upgrades among the requests
 	leaving   atomic.Bool
 	lastLog   atomic.Int64
+	egress    egress
 	origins   originGrants
 	unrouted  [len(outcomeNames)]atomic.Uint64
+
+	// These hold the requests that are running, without and with a key, until they turn out to be slow.
+	plain, keyed lifetime.SlowList
 
 	unroutedUsage usage
 	lastPinned    atomic.Pointer[version] // or the first that was added
@@ -89,7 +101,7 @@ type Gateway struct {
 	holds   uint64
 	held    time.Duration
 	closing *time.Timer // runs when the older version is closed for good
-	ramp    overload.Ramp
+	gate    overload.Gate
 }
 
 // New returns a gateway without versions.
@@ -99,13 +111,17 @@ func New(config Config) *Gateway {
 	if config.Changed == nil {
 		config.Changed = func() {}
 	}
+	if config.Throttle == nil {
+		config.Throttle = func(bool) {}
+	}
 	before := func(t clock.Time) bool { return config.Now() < t }
 	if config.Now == nil {
 		config.Now, before = clock.Now, clock.Before
 	}
 	return &Gateway{
-		config: config, before: before, ledger: ledger.New(config.Store, config.Retention),
+		config: config, before: before, stateOf: stateOf, readCores: cores.Read, ledger: ledger.New(config.Store, config.Retention),
 		versions: map[control.Version]*version{},
+		plain:    lifetime.SlowList{Delay: disconnectGrace}, keyed: lifetime.SlowList{Delay: slowKeyed},
 	}
 }
 
@@ -117,18 +133,18 @@ func (g *Gateway) Server() *http.Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler:                      g,
-		ConnContext:                  withConn,
-		Protocols:                    &protocols,
-		MaxHeaderBytes:               maxHeader,
-		ReadHeaderTimeout:            clientTimeout,
-		IdleTimeout:                  15 * time.Minute, // longer than a load balancer's, so that it closes first
-		DisableGeneralOptionsHandler: true,
-		ErrorLog:                     slog.NewLogLogger(g.config.Logger.Handler(), slog.LevelDebug),
+		Handler:           g,
+		ConnContext:       withConn,
+		Protocols:         &protocols,
+		MaxHeaderBytes:    maxHeader,
+		ReadHeaderTimeout: clientTimeout,
+		IdleTimeout:       15 * time.Minute, // longer than a load balancer's, so that it closes first
+		ErrorLog:          slog.NewLogLogger(g.config.Logger.Handler(), slog.LevelDebug),
 	}
 }
 
-// SetLeaving fails the health check from now on. Requests are still served.
+// SetLeaving fails the health check from now on. Requests are still served, but each response
+// is the last on its connection. Closing an idle one instead would race with its next request.
 func (g *Gateway) SetLeaving() { g.leaving.Store(true) }
 
 // Close takes away the gateway's rights and stops its background work. Shut its

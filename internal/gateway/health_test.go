@@ -11,6 +11,7 @@ func TestTheHealthCheckSaysWhichRoutesRunHere(t *testing.T) {
 	r := newRig(t, func(http.ResponseWriter, *http.Request) {})
 	r.expect(r.post(HealthPath+"?path=/app/a/b", ""), 200, "done")
 	r.expect(r.post(HealthPath+"?method=POST&path=/only", ""), 421, "refused")
+	r.expect(r.post(HealthPath+"?weight&method=POST&path=/only", ""), 421, "refused")
 	for _, unrouted := range []string{"path=/only", "path=/none", "path=", "path=app", "path=/app/a/../b", "method=CONNECT&path=%00"} {
 		r.expect(r.post(HealthPath+"?"+unrouted, ""), 404, "refused")
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/header"
 )
 
 // headerRoles is what a program declares of its headers. The names are canonical.
@@ -15,8 +16,6 @@ type headerRoles struct {
 	caller      string
 	credentials []string
 	perAttempt  []string
-	// coarse are the headers that gateways of v0.4.0 compare, in their order.
-	coarse []string
 }
 
 func rolesOf(program *control.Program) headerRoles {
@@ -27,10 +26,7 @@ func rolesOf(program *control.Program) headerRoles {
 		}
 		return names
 	}
-	credentials := canonical(program.CredentialHeaders)
-	coarse := append([]string{"Authorization", "Cookie", "X-Api-Key"}, credentials...)
-	slices.Sort(coarse)
-	return headerRoles{http.CanonicalHeaderKey(program.CallerHeader), credentials, canonical(program.AttemptHeaders), slices.Compact(coarse)}
+	return headerRoles{http.CanonicalHeaderKey(program.CallerHeader), canonical(program.CredentialHeaders), canonical(program.AttemptHeaders)}
 }
 
 // compared reports whether a retry must repeat a header or trailer.
@@ -48,36 +44,38 @@ type identity struct {
 	sum    ledger.BodySum
 }
 
-func (q *request) identify() identity {
-	return identity{request: q, caller: strings.Join(q.r.Header[q.version.headers.caller], "\n"), sum: ledger.SumOf(q.bodyRead())}
+// errManyCallers rejects a caller that comes on several lines. A proxy may join them on a
+// retry, which would then be another caller's request, and run again.
+var errManyCallers = rejection(http.StatusBadRequest, "the header that names the caller is given more than once")
+
+// identify reports false if the request names more than one caller.
+func (q *request) identify() (id identity, ok bool) {
+	name := q.version.headers.caller
+	return identity{request: q, caller: q.header.Joined(name), sum: ledger.SumOf(q.bodyRead())}, len(q.header.Values(name)) <= 1
 }
 
 func (id *identity) ledgerKey() kv.Key { return ledger.Key(id.caller, id.key) }
 
 // fingerprint is what a retry must repeat. It leaves out the given cookies.
 func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
-	var room [32]string
-	target := id.appendTarget(room[:0])
-	asked := id.sum.Digest(target...)
-	coarse := asked
-	if all := id.appendCoarseCredentials(target); len(all) > len(target) {
-		coarse = id.sum.Digest(all...)
-	}
+	var room [16]string
+	asked := id.sum.Digest(id.appendTarget(room[:0])...)
 	parts := append(room[:0], id.key)
 	if id.caller == "" {
 		if slices.Contains(id.version.headers.credentials, "Host") {
 			parts = append(parts, id.r.Host)
 		}
 		// No field has an empty name, so no header can pass for a trailer.
-		parts = append(id.appendCredentials(parts, id.r.Header, without), "", "")
-		parts = id.appendCredentials(parts, id.r.Trailer, without)
+		parts = append(id.appendCredentials(parts, id.header, without), "", "")
+		if len(id.r.Trailer) > 0 {
+			parts = id.appendCredentials(parts, header.Of(id.r.Trailer, nil), without)
+		}
 	}
-	return ledger.Fingerprint{Exact: asked.From(parts...), Coarse: coarse}
+	return asked.From(id.appendSite(parts)...)
 }
 
 func (id *identity) appendTarget(parts []string) []string {
 	parts = append(parts, id.key, id.r.Method, id.r.URL.EscapedPath(), id.r.URL.RawQuery)
-	// Host counts only if the route has one, since a retry may name another gateway.
 	if e := id.match.entry; e != nil && e.namesHost {
 		parts = append(parts, id.r.Host)
 	}
@@ -86,18 +84,14 @@ func (id *identity) appendTarget(parts []string) []string {
 
 // appendCredentials adds names and values, in a form that is the same however
 // proxies and versions of HTTP order, split and join them.
-func (id *identity) appendCredentials(parts []string, fields http.Header, withoutCookies []string) []string {
-	names := make([]string, 0, 16)
-	for name, values := range fields {
-		if len(values) > 0 && id.version.headers.compared(name) {
-			names = append(names, name)
+func (id *identity) appendCredentials(parts []string, fields header.List, withoutCookies []string) []string {
+	for _, f := range fields {
+		if len(f.Values) == 0 || !id.version.headers.compared(f.Name) {
+			continue
 		}
-	}
-	slices.Sort(names)
-	for _, name := range names {
-		switch value := strings.Join(fields[name], ", "); {
+		switch name, value := f.Name, strings.Join(f.Values, ", "); {
 		case name == "Cookie":
-			parts = appendCookies(parts, fields[name], withoutCookies)
+			parts = appendCookies(parts, f.Values, withoutCookies)
 		case name == "User-Agent" && !slices.Contains(id.version.headers.credentials, name):
 			parts = appendProducts(parts, value)
 		default:

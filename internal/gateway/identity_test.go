@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"encoding/hex"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,9 +13,6 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/lease"
-	"github.com/placewell/placewell/internal/gateway/ledger"
-	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 func private(w http.ResponseWriter, _ *http.Request) {
@@ -102,7 +98,7 @@ func TestAnHonestRetryIsReplayedHoweverItTravels(t *testing.T) {
 	r.expect(send(append(steady, "Traceparent", "first", "X-Forwarded-For", "first")...), 200, "done")
 	for name := range strings.FieldsSeq(`traceparent tracestate baggage b3 X-B3-TraceId X-B3-ParentSpanId uber-trace-id X-Amzn-Trace-Id
 		X-Cloud-Trace-Context sentry-trace x-datadog-trace-id x-datadog-parent-id elastic-apm-traceparent ot-tracer-spanid Request-Id
-		X-Request-ID X-Correlation-ID X-Acme-Trace-Id x-ms-client-request-id X-Forwarded-For X-Forwarded-Proto X-Forwarded-Host Forwarded
+		X-Request-ID X-Correlation-ID X-Acme-Trace-Id x-ms-client-request-id X-Forwarded-For X-Forwarded-Proto Forwarded
 		Via X-Real-IP CF-Ray CF-Connecting-IP X-Amz-Cf-Id Fastly-FF X-Azure-Ref X-Request-Start x-envoy-attempt-count
 		x-envoy-expected-rq-timeout-ms amz-sdk-request X-Stainless-Retry-Count X-Retry-Count Retry-Attempt grpc-previous-rpc-attempts
 		grpc-timeout Connection Accept-Encoding TE Expect Priority Date Referer`) {
@@ -181,76 +177,58 @@ func TestAMismatchTellsAStrangerNothingOfTheRequest(t *testing.T) {
 	r.expectWithheld(r.post("/only", "order", keyHeader, "k", "Authorization", "bob"), "credentials")
 }
 
-// releasedKeys are the records that v0.4.0 stored for POST /only with the body "order", the
-// rig's program and the handler private, each under the key of its name.
-var releasedKeys = map[string]struct {
-	headers  []string
-	replayed bool
-	head     string
-}{
-	"bearer":     {[]string{"Authorization", "alice"}, true, "01039408a36547235ee2d70653c835f50520adaa88fa"},
-	"declared":   {[]string{"X-Token", "alice"}, true, "01032a23302e5d8e50924e4458ae0c4b5f7a32e1b0f3"},
-	"scoped":     {[]string{"X-Tenant", "alice", "X-Auth-Token", "alice"}, true, "0103b687096bba0f933f859a87497b2d930c5c82a0af"},
-	"undeclared": {[]string{"X-Auth-Token", "alice"}, false, "0103de81b819bff5d72b1cf366210f3be05fd4ed3ad9"},
-	"shared":     {[]string{"X-Api-Key", "app", "X-Auth-Token", "alice"}, false, "01032f555168735390f6de79b46483f7e3355c33c9d6"},
-	"proxied":    {[]string{"Authorization", "proxy", "X-Forwarded-User", "alice"}, false, "01034ac62a72b7c3f7d5d421f9d72ef3e65ecea1516c"},
-}
-
-// releasedTail is the version and the answer, which follow each head.
-const releasedTail = "0100000000000000010000c801010a5365742d436f6f6b6965011873657373696f6e3d7365637265743b20487474704f6e6c7900736563726574"
-
-func TestKeysOfAnEarlierReleaseNeverRunAgainAndGiveCookiesOnlyToANamedCaller(t *testing.T) {
+func TestAnAnswerGoesOnlyToItsOwnSite(t *testing.T) {
 	r := newRig(t, private)
-	for key, c := range releasedKeys {
-		send := func(headers ...string) *httptest.ResponseRecorder {
-			return r.post("/only", "order", append(slices.Clone(headers), keyHeader, key, "Traceparent", "new", "Accept", "*/*")...)
-		}
-		scope, strangers := "", [][]string{nil, {"X-Auth-Token", "bob"}, {"X-Api-Key", "app"}, {"Authorization", "proxy", "X-Forwarded-User", "bob"}}
-		if key == "scoped" {
-			scope, strangers = "alice", nil // whose keys are other records
-		}
-		_, _, err := r.store.Swap(t.Context(), kv.Write{Key: ledger.Key(scope, key), Value: must.Get(hex.DecodeString(c.head + releasedTail))})
-		must.Pass(t, err)
-		if c.replayed {
-			r.expect(send(c.headers...), 200, "done", OriginalVersionHeader, "1", "Set-Cookie", "session=secret; HttpOnly")
-		} else {
-			r.expect(send(c.headers...), 504, "unknown", "Set-Cookie", "")
-		}
-		for _, stranger := range strangers {
-			if w := send(stranger...); w.Header().Get(OutcomeHeader) == "done" || w.Header().Get(MismatchHeader) == "request" {
-				t.Errorf("with the key %s, %v got %v", key, stranger, w)
+	const gateway = "http://10.0.0.1:8080/only"
+	sites := [][]string{
+		{gateway},
+		{"http://acme.example/only"},
+		{"http://globex.example/only"},
+		{"http://acme/only"},
+		{gateway, "X-Forwarded-Host", "initech.example"},
+		{gateway, "X-Forwarded-Host", "initech.example", "X-Forwarded-Host", "hooli.example"},
+		{gateway, "Forwarded", "for=10.0.0.9", "Forwarded", `for=10.0.0.8; Host="hooli.example:443"`},
+		{"http://acme.example/only", "X-Forwarded-Host", "globex.example"},
+		{"http://globex.example/only", "X-Forwarded-Host", "acme.example"},
+		{"http://acme.example/only", "X-Forwarded-Prefix", "/eu"},
+		{"http://acme.example/only", "X-Forwarded-Prefix", "/eu", "X-Forwarded-Prefix", "/shop"},
+	}
+	for _, caller := range []string{"Authorization", "X-Tenant"} {
+		for i, first := range sites {
+			send := func(site []string) *httptest.ResponseRecorder {
+				return r.post(site[0], "order", slices.Concat(site[1:], []string{keyHeader, fmt.Sprint(i), caller, "alice"})...)
 			}
+			r.expect(send(first), 200, "done")
+			for _, other := range slices.Delete(slices.Clone(sites), i, i+1) {
+				r.expectWithheld(send(other), "credentials")
+			}
+			r.expect(send(first), 200, "done", OriginalVersionHeader, "1")
 		}
 	}
-	r.expectRuns(0)
+	r.expectRuns(int32(2 * len(sites)))
 }
 
-func TestAnEarlierReleasesAnswerIsReplayedWithoutCredentialsUnlessItIsPersonal(t *testing.T) {
-	const key = "undeclared" // Its head is also that of a request without headers.
-	for caching, replayed := range map[string]bool{"": true, "no-cache": true, "max-age=5, Private": false, "no-store": false} {
-		r := newRig(t, private)
-		answer := relay.Answer{Status: 200, Header: relay.FieldsOf(http.Header{"Cache-Control": {caching}}), Body: []byte("booked")}
-		head := must.Get(hex.DecodeString(releasedKeys[key].head + releasedTail[:16]))
-		_, _, err := r.store.Swap(t.Context(), kv.Write{Key: ledger.Key("", key), Value: answer.Append(head)})
-		must.Pass(t, err)
-		if w := r.post("/only", "order", keyHeader, key, "User-Agent", "curl"); (w.Body.String() == "booked") != replayed {
-			t.Errorf("with Cache-Control %q, a retry got %v", caching, w)
-		}
-		r.expect(r.post("/only", "order", keyHeader, key, "X-Auth-Token", "bob"), 504, "unknown")
-		r.expectWithheld(r.post("/only", "order", keyHeader, key, "Cookie", "session=bob"), "credentials")
-		r.expectRuns(0)
+func TestARetryMayReachItsSiteByAnyGateway(t *testing.T) {
+	r := undeclaredRig(t, private)
+	for _, host := range []string{"10.0.0.1:8080", "10.0.0.2", "[::1]:8080", "localhost:8081", machineName() + ":8080"} {
+		r.expect(r.post("http://"+host+"/only", "order", keyHeader, "direct"), 200, "done")
+		r.expect(r.post("http://"+host+"/only", "order", keyHeader, "named", "X-Forwarded-Host", "acme.example"), 200, "done")
 	}
+	r.expect(r.post("http://ACME.example.:8080/only", "order", keyHeader, "named"), 200, "done")
+	r.expect(r.post("http://acme.example/only", "order", keyHeader, "named", "Forwarded", "host=acme.example;proto=https"), 200, "done")
+	r.expectRuns(2)
+
+	aliased := newRig(t, private)
+	aliased.declare(private, func() { aliased.program.AttemptHeaders = []string{"host"} })
+	for _, host := range []string{"one.example", "two.example"} {
+		aliased.expect(aliased.post("http://"+host+"/only", "order", keyHeader, "k"), 200, "done")
+	}
+	aliased.expectRuns(1)
 }
 
-func TestAKeyIsStoredWithTheHeadThatAnEarlierReleaseExpects(t *testing.T) {
+func TestACallerOnSeveralLinesIsRejected(t *testing.T) {
 	r := newRig(t, private)
-	for key, c := range releasedKeys {
-		scope := map[string]string{"scoped": "alice"}[key]
-		r.expect(r.post("/only", "order", append(slices.Clone(c.headers), keyHeader, key)...), 200, "done")
-		got := hex.EncodeToString(must.Get(r.store.Get(t.Context(), ledger.Key(scope, key))).Value)
-		// The attempt, which is random, lies between the state and the digest.
-		if want := c.head + releasedTail[:16]; got[:4] != want[:4] || !strings.HasPrefix(got[20:], want[20:]) {
-			t.Errorf("the key %s is stored as %s, want a head like %s", key, got, want)
-		}
-	}
+	r.expect(r.post("/only", "order", keyHeader, "k", "X-Tenant", "a, b"), 200, "done")
+	r.expect(r.post("/only", "order", keyHeader, "k", "X-Tenant", "a", "X-Tenant", "b"), 400, "refused", RetryableHeader, "false")
+	r.expectRuns(1)
 }

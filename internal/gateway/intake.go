@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/transport/buffer"
+	"github.com/placewell/placewell/internal/transport/header"
 )
 
 // The limits on what a client sends.
@@ -70,10 +71,10 @@ func unquote(text string) (string, error) {
 // takeIn checks the request and reads what must be read before it is admitted,
 // so that a slow client holds neither a version nor a key.
 func (q *request) takeIn() (problem notice, ok bool) {
-	dropOwnHeaders(q.r.Header)
+	q.header = withoutOwnHeaders(q.header)
 	dropOwnHeaders(q.r.Trailer)
 	var err error
-	if q.key, err = ParseKey(q.r.Header["Idempotency-Key"]); err != nil {
+	if q.key, err = ParseKey(q.header.Values("Idempotency-Key")); err != nil {
 		return rejection(http.StatusBadRequest, "bad Idempotency-Key: "+err.Error()), false
 	}
 	switch size := q.r.ContentLength; {
@@ -94,7 +95,7 @@ var errBodyTooLarge = rejection(http.StatusRequestEntityTooLarge,
 // limitReading bounds the wait for the body, which net/http also reads when nobody
 // else has. It lifts the deadline at the body's end.
 func (q *request) limitReading(d time.Duration) {
-	if q.r.ContentLength != 0 {
+	if q.r.ContentLength != 0 && q.lane == nil {
 		// A writer without deadlines is a test's, or belongs to a server with its own.
 		_ = http.NewResponseController(q.w).SetReadDeadline(time.Now().Add(d))
 	}
@@ -133,10 +134,23 @@ func (q *request) bodyRead() []byte {
 // spell a name in any case, or as a trailer.
 func isOwnHeader(name string) bool {
 	name = strings.TrimPrefix(name, http.TrailerPrefix)
-	return len(name) >= len(headerPrefix) && strings.EqualFold(name[:len(headerPrefix)], headerPrefix)
+	return len(name) >= len(headerPrefix) && name[len(headerPrefix)-1] == '-' && strings.EqualFold(name[:len(headerPrefix)], headerPrefix)
+}
+
+func withoutOwnHeaders(l header.List) header.List {
+	kept := l[:0]
+	for _, f := range l {
+		if !isOwnHeader(f.Name) {
+			kept = append(kept, f)
+		}
+	}
+	return kept
 }
 
 func dropOwnHeaders(h http.Header) {
+	if len(h) == 0 { // even an empty map is dear to range over
+		return
+	}
 	for name := range h {
 		if isOwnHeader(name) {
 			delete(h, name)

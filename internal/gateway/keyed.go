@@ -6,13 +6,25 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // unroutedTimeout bounds a keyed request that has no route to give it a timeout.
 const unroutedTimeout = 10 * time.Second
+
+func builtWithV05(program *control.Program) bool { return program.Release < release.Current }
+
+// ledgerFormat returns the format in which the version's program can settle its keys.
+func (v *version) ledgerFormat() ledger.Format {
+	if v.builtWithV05 {
+		return ledger.FormatV05
+	}
+	return ledger.FormatCurrent
+}
 
 // serveUnrouted answers for the version's mux. An older version may have had the
 // route, so a key is looked up first.
@@ -22,9 +34,13 @@ func (q *request) serveUnrouted() {
 		q.deliver(answer, nil)
 		return
 	}
-	id := q.identify()
-	q.life.Until = time.Now().Add(unroutedTimeout)
-	defer q.life.Cancel()
+	id, ok := q.identify()
+	if !ok {
+		q.tell(errManyCallers)
+		return
+	}
+	q.startLife(time.Now(), unroutedTimeout)
+	defer q.endLife()
 	found, err := id.locate(&q.life, unroutedTimeout)
 	switch standing := found.verdict.Standing; {
 	case err != nil:
@@ -34,7 +50,7 @@ func (q *request) serveUnrouted() {
 		q.deliver(answer, nil)
 	case standing == ledger.Claimed:
 		stored := answer.Append(nil)
-		q.deliver(answer, q.gateway.ledger.Settle(found.attempt, q.version.number, stored, id.followers(stored)...))
+		q.deliver(answer, q.gateway.ledger.Settle(found.attempt, q.version.number, stored, id.links(stored)...))
 	default:
 		q.replay(found)
 	}
@@ -43,11 +59,15 @@ func (q *request) serveUnrouted() {
 // serveKeyed goes on if the client leaves, so that its retry finds the answer.
 func (q *request) serveKeyed() {
 	book, timeout := q.gateway.ledger, q.match.entry.Timeout
-	id := q.identify()
-	ctx, began := &q.life, q.now()
-	ctx.Until = began.Add(timeout)
-	defer ctx.Cancel()
-	found, err := id.locate(ctx, timeout)
+	id, ok := q.identify()
+	if !ok {
+		q.tell(errManyCallers)
+		return
+	}
+	began := q.now()
+	q.startLife(began, timeout)
+	defer q.endLife()
+	found, err := id.locate(&q.life, timeout)
 	claiming := time.Since(began)
 	if err != nil {
 		q.queued, q.measured = claiming, true
@@ -65,7 +85,7 @@ func (q *request) serveKeyed() {
 		book.Release(found.attempt)
 	} else {
 		stored := q.toStore(err)
-		err = cmp.Or(err, book.Settle(found.attempt, q.version.number, stored, id.followers(stored)...))
+		err = cmp.Or(err, book.Settle(found.attempt, q.version.number, stored, id.links(stored)...))
 	}
 	q.inLedger = claiming + time.Since(began)
 	q.queued += q.inLedger // the store is a queue like any other

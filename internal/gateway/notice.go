@@ -5,7 +5,8 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/transport/header"
 )
 
 // The headers that the gateway sets. No client or handler can.
@@ -92,7 +93,7 @@ var (
 )
 
 // tell writes a notice in answer to a request with the given header.
-func tell(w http.ResponseWriter, asked http.Header, n notice) {
+func tell(w http.ResponseWriter, asked header.List, n notice) {
 	h := w.Header()
 	h.Set(OutcomeHeader, n.outcome.String())
 	if n.retryable != "" {
@@ -104,12 +105,12 @@ func tell(w http.ResponseWriter, asked http.Header, n notice) {
 	if n.status == http.StatusServiceUnavailable || n.outcome == running {
 		h.Set("Retry-After", "1")
 	}
-	if kind := asked.Get("Content-Type"); strings.HasPrefix(kind, "application/grpc") {
+	if kind := asked.Values("Content-Type"); len(kind) > 0 && strings.HasPrefix(kind[0], "application/grpc") {
 		code := grpcCodes[n.outcome]
 		if n.retryable == "false" {
 			code = grpcCodes[mismatch]
 		}
-		h.Set("Content-Type", kind)
+		h.Set("Content-Type", kind[0])
 		h.Set("Grpc-Status", code)
 		h.Set("Grpc-Message", n.text)
 		return
@@ -133,7 +134,11 @@ func (q *request) tell(n notice) {
 	if q.r.ProtoMajor == 1 && q.r.Context().Err() != nil {
 		q.w.Header().Set("Connection", "close")
 	}
-	tell(q.w, q.r.Header, n)
+	q.w.Header().Set(RequestIDHeader, q.id[0])
+	if q.namesVersion {
+		q.w.Header()[VersionHeader] = q.version.inHeader
+	}
+	tell(q.w, q.header, n)
 }
 
 func (q *request) fail(n notice, cause error) {

@@ -10,9 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
-	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/relay"
@@ -83,7 +83,7 @@ func TestOnlyTheSameRequestGetsAReplay(t *testing.T) {
 	r.expect(r.post("/only", "b", keyHeader, "k", "X-Tenant", "two"), 200, "done", VersionHeader, "1")
 }
 
-func TestAKeyIsTiedToItsHostOnlyIfTheRouteIs(t *testing.T) {
+func TestAKeyIsTiedToItsHostWhetherOrNotTheRouteIs(t *testing.T) {
 	r := newRig(t, echo)
 	r.program.Routes = []control.Route{
 		{Pattern: "POST a.test/", Timeout: routeTimeout},
@@ -94,7 +94,7 @@ func TestAKeyIsTiedToItsHostOnlyIfTheRouteIs(t *testing.T) {
 	r.expect(r.post("http://a.test/", "", keyHeader, "k"), 200, "done")
 	r.expect(r.post("http://b.test/", "", keyHeader, "k"), 422, "mismatch")
 	r.expect(r.post("http://one.test/", "", keyHeader, "other"), 200, "done")
-	r.expect(r.post("http://two.test/", "", keyHeader, "other"), 200, "done", OriginalVersionHeader, "2")
+	r.expect(r.post("http://two.test/", "", keyHeader, "other"), 422, "mismatch")
 }
 
 func TestAKeyThroughItsLife(t *testing.T) {

@@ -13,6 +13,8 @@ const (
 	// wideStreams is how many requests a route may have in the gateway before the streams of
 	// further ones are narrow. A wide stream is faster, but holds 0.5 MiB here if its client is slow.
 	wideStreams = 64
+	// All routes together may have wideStreamsInAll, or hold wideBytesInAll. Beyond that each has only leastWideStreams.
+	wideStreamsInAll, wideBytesInAll, leastWideStreams = 256, 32 << 20, 2
 	// refusalNoticeEvery spaces the notices about a route's refusals, since each is a message to the manager.
 	refusalNoticeEvery = 10 * time.Second
 )
@@ -99,11 +101,20 @@ func (q *request) countWaiting(delta int64) bool {
 }
 
 // crowded reports whether the request's stream, if it comes to have one, should hold little memory.
-func (q *request) crowded() bool { return q.usage.requests.Load()-q.usage.waiting.Load() > wideStreams }
+func (q *request) crowded() bool {
+	running := q.usage.requests.Load() - q.usage.waiting.Load()
+	if running <= leastWideStreams {
+		return false
+	}
+	g := q.gateway
+	return running > wideStreams || g.requests.Load()-g.waiting.Load() > wideStreamsInAll || g.bodyBytes.Load() > wideBytesInAll
+}
 
 // shortOfRoom reports whether the route's large responses should be streamed, and not come whole.
 // That serves ten times as many slow clients before any is refused.
-func (q *request) shortOfRoom() bool { return q.usage.bytes.Load() > maxHeldBytes/4 && q.crowded() }
+func (q *request) shortOfRoom() bool {
+	return q.gateway.bodyBytes.Load() > maxHeldBytes/4 && q.crowded()
+}
 
 // noteRefusal tells the operator why the route's requests are being refused.
 func (q *request) noteRefusal(kind, text string) {

@@ -13,12 +13,14 @@ import (
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
-// Clients repeat the Idempotency-Key when they follow a redirect. So a key names a
-// chain of records in the ledger, one for each hop. A redirect is stored with its
-// followers, the requests that it can lead to, and only one of those may claim the next
-// record. A follower's credentials are its own, since a redirect may set a cookie or
-// lead to another host. That gives nothing away: the program authenticates each hop
-// that runs, and each record is replayed only to the credentials that claimed it.
+// Clients repeat the Idempotency-Key when they follow a redirect. So a key names a chain
+// of records in the ledger, one for each hop, and each method and URL runs at most once in it.
+//
+// A request with the method and URL of an earlier hop is that hop's retry, whatever its
+// host, headers and body. Any other may claim the next record only if the last redirect
+// leads to it. No header takes part in either decision, so none can turn a retry into a
+// new run. A later hop may have other credentials, since a redirect may set a cookie.
+// The program authenticates it, and its record is replayed only to those credentials.
 
 // maxHops bounds a chain. Go follows 10 redirects, browsers 20 and curl 50.
 const maxHops = 51
@@ -36,11 +38,12 @@ type hop struct {
 func (id *identity) locate(ctx context.Context, timeout time.Duration) (hop, error) {
 	book, key, fingerprint := id.gateway.ledger, id.ledgerKey(), id.fingerprint()
 	var passed []ledger.Verdict
-	for mayClaim := id.match.entry != nil; len(passed) < maxHops; {
+	mayClaim, isRetry := id.match.entry != nil, false
+	for len(passed) < maxHops {
 		var h hop
 		var err error
 		if mayClaim {
-			h.attempt, h.verdict, err = book.Claim(ctx, key, fingerprint, timeout)
+			h.attempt, h.verdict, err = book.Claim(ctx, key, fingerprint, timeout, id.version.ledgerFormat())
 		} else {
 			h.verdict, err = book.Look(ctx, key, fingerprint)
 		}
@@ -50,18 +53,13 @@ func (id *identity) locate(ctx context.Context, timeout time.Duration) (hop, err
 			return h, err
 		case found.Standing == ledger.Free && len(passed) > 0:
 			return id.lastResort(passed, fingerprint), nil
-		case found.Legacy():
-			return hop{verdict: id.judgeLegacy(found)}, nil
-		// A request that differs from this record's only in its origin is the next hop, not a retry.
-		case found.Redirected() && found.LeadsTo(id.atOrigin(originOf(id.url()))):
-			mayClaim = true
 		case found.Standing != ledger.Mismatch:
 			return h, nil
 		case !found.Redirected():
 			return id.lastResort(append(passed, found), fingerprint), nil
-		default:
-			mayClaim = id.follows(found)
 		}
+		isRetry = isRetry || found.HasLink(id.ownLink())
+		mayClaim = !isRetry && id.follows(found)
 		passed, key = append(passed, found), found.Next(key)
 	}
 	return id.lastResort(passed, fingerprint), nil
@@ -76,13 +74,14 @@ const maxNewCookies = 6
 // may have had some of them already, as when an answer only prolongs a session.
 func (id *identity) lastResort(chain []ledger.Verdict, fingerprint ledger.Fingerprint) hop {
 	h := hop{verdict: ledger.Verdict{Standing: ledger.Mismatch}, sameCaller: true}
-	sent := strings.Join(id.r.Header["Cookie"], ";")
+	sent := strings.Join(id.header.Values("Cookie"), ";")
 	subsets := [][]string{nil}
 	for _, record := range slices.Backward(chain) {
 		answer, _ := relay.DecodeAnswer(record.ForOwner().Answer) // one that is not kept has no header
 		for _, line := range valuesOf(answer.Header, "Set-Cookie") {
 			cookie, _, _ := strings.Cut(line, ";")
-			if cookie = strings.TrimSpace(cookie); strings.Contains(sent, cookie) && len(subsets) < 1<<maxNewCookies {
+			cookie = strings.TrimSpace(cookie)
+			if strings.Contains(sent, cookie) && len(subsets) < 1<<maxNewCookies {
 				for _, subset := range subsets {
 					subsets = append(subsets, append(slices.Clip(subset), cookie))
 				}
@@ -98,8 +97,9 @@ func (id *identity) lastResort(chain []ledger.Verdict, fingerprint ledger.Finger
 	return h
 }
 
-// followers returns the requests that a client may send on being given an encoded answer.
-func (id *identity) followers(encoded []byte) []ledger.Digest {
+// links returns what is stored with an encoded answer if that is a redirect: the request's own
+// link, and one for each request that a client may send next.
+func (id *identity) links(encoded []byte) []ledger.Digest {
 	answer, err := relay.DecodeAnswer(encoded)
 	if err != nil || !isRedirect(answer.Status) {
 		return nil
@@ -108,65 +108,41 @@ func (id *identity) followers(encoded []byte) []ledger.Digest {
 	if len(location) == 0 {
 		return nil
 	}
-	from, method := id.url(), id.r.Method
-	to, err := from.Parse(strings.TrimSpace(location[0]))
+	to, err := id.r.URL.Parse(strings.TrimSpace(location[0])) // clients follow the first
 	if err != nil {
 		return nil
 	}
-	var all []ledger.Digest
-	target, origin := targetOf(to), originOf(to)
-	sameTarget, sameOrigin := target == targetOf(from), origin == originOf(from)
-	keepsMethod := answer.Status == http.StatusTemporaryRedirect || answer.Status == http.StatusPermanentRedirect
-	if !keepsMethod {
-		all = append(all, id.follower(ledger.BodySum{}, http.MethodGet, target))
+	method, target, noBody := id.r.Method, targetOf(to), ledger.BodySum{}
+	// Some clients keep the method after 301 to 303 too, with or without the body.
+	all := []ledger.Digest{id.ownLink(), id.linkTo(method, target, id.sum)}
+	if answer.Status != http.StatusTemporaryRedirect && answer.Status != http.StatusPermanentRedirect {
+		all = append(all, id.linkTo(method, target, noBody), id.linkTo(http.MethodGet, target, noBody))
 	}
-	// After 301 to 303, some clients keep the method too, with or without the body. To
-	// the same target that would be a retry, which must not run.
-	if !keepsMethod && !sameTarget {
-		all = append(all, id.follower(ledger.BodySum{}, method, target))
-	}
-	if keepsMethod || !sameTarget {
-		all = append(all, id.follower(id.sum, method, target))
-	}
-	if !sameOrigin && method != http.MethodGet { // after a GET, its own retry would pass for this
-		all = append(all, id.follower(ledger.BodySum{}, http.MethodGet, anyTarget))
-	}
-	if !sameOrigin && sameTarget && (keepsMethod || method == http.MethodGet) {
-		all = append(all, id.atOrigin(origin))
+	if method != http.MethodGet {
+		all = append(all, id.linkTo(http.MethodGet, anyTarget, noBody))
 	}
 	return all
 }
 
-// anyTarget stands for wherever another site, such as a payment page, sends a client back to.
+// anyTarget lets any GET follow the redirect of another method, whose retry it cannot be.
+// A proxy may rewrite the path, and another site, such as a payment page, chooses where
+// the client returns.
 const anyTarget = ""
 
 // follows reports whether a stored redirect leads to this request.
 func (id *identity) follows(redirect ledger.Verdict) bool {
-	// A program behind a proxy that strips a prefix puts it back in its redirects.
-	prefix := strings.TrimSuffix(id.r.Header.Get("X-Forwarded-Prefix"), "/")
-	target := targetOf(id.r.URL)
-	leadsTo := func(target string) bool { return redirect.LeadsTo(id.follower(id.sum, id.r.Method, target)) }
-	return leadsTo(target) || leadsTo(prefix+target) || leadsTo(anyTarget)
+	return redirect.HasLink(id.linkTo(id.r.Method, targetOf(id.r.URL), id.sum)) || redirect.HasLink(id.linkTo(id.r.Method, anyTarget, id.sum))
 }
 
-func (id *identity) follower(body ledger.BodySum, method, target string) ledger.Digest {
-	return body.Digest(id.key, method, target)
+// ownLink stands for every request with this one's method and URL.
+func (id *identity) ownLink() ledger.Digest {
+	return ledger.BodySum{}.Digest("from", id.key, id.r.Method, targetOf(id.r.URL))
 }
 
-// atOrigin is the follower that is this very request, sent to the given origin.
-func (id *identity) atOrigin(origin string) ledger.Digest {
-	return id.sum.Digest(id.key, id.r.Method, targetOf(id.r.URL), origin)
-}
-
-// url returns the request's URL as its client has it.
-func (id *identity) url() *url.URL {
-	r, u := id.r, *id.r.URL
-	if u.Scheme = "http"; r.TLS != nil || r.Header.Get("X-Forwarded-Proto") == "https" {
-		u.Scheme = "https"
-	}
-	host, _, _ := strings.Cut(r.Header.Get("X-Forwarded-Host"), ",")
-	u.Host = cmp.Or(host, r.Host)
-	return &u
+// linkTo stands for a request that may be the next hop. It matches no link that v0.5.0
+// stored, because those come without their request's own, and so could let a retry run.
+func (id *identity) linkTo(method, target string, body ledger.BodySum) ledger.Digest {
+	return body.Digest("to", id.key, method, target)
 }
 
 // targetOf returns a path and query without escapes, which clients add as they see fit.
@@ -176,14 +152,6 @@ func targetOf(u *url.URL) string {
 		query = u.RawQuery
 	}
 	return cmp.Or(u.Path, "/") + "?" + query
-}
-
-func originOf(u *url.URL) string {
-	usualPort := ":80"
-	if u.Scheme == "https" {
-		usualPort = ":443"
-	}
-	return u.Scheme + "://" + strings.TrimSuffix(strings.ToLower(u.Host), usualPort)
 }
 
 func isRedirect(status int) bool { return status/100 == 3 && status != http.StatusNotModified }

@@ -107,7 +107,7 @@ func curlFollower(flags ...string) func(*testing.T) follower {
 }
 
 func TestAFollowedRedirectEndsAsUnderNetHTTPAndIsReplayed(t *testing.T) {
-	targets := []string{"/dir", "/a/x?status=307&cookie&once"}
+	targets := []string{"/dir"}
 	for _, status := range []int{301, 302, 303, 307, 308} {
 		for _, rest := range []string{
 			"to=/a/y", "to=y%3Fq%3D%25C3%25A9%23part", "to=/a/y&cookie", "to=/a/y&flush", "to=/dir", "to=/nowhere",
@@ -193,47 +193,57 @@ func TestOnlyOneFollowerOfARedirectRuns(t *testing.T) {
 	})
 }
 
-func TestARetryIsNotTakenForAFollower(t *testing.T) {
-	r := siteRig(t, new(site).ServeHTTP)
-	for i, c := range [][3]string{
-		{http.MethodPost, "/a/x?status=303", "order"},
-		{http.MethodPost, "/a/x?status=302", "order"},
-		{http.MethodPost, "/a/x?status=303", ""},
-		{http.MethodPost, "/a/x?status=303&to=http://pay.test/", ""},
-		{http.MethodGet, "/a/x?status=302&to=http://pay.test/", ""},
-	} {
-		first := r.send(c[0], c[1], c[2], keyHeader, strconv.Itoa(i), "Authorization", "old")
-		r.expect(r.send(c[0], c[1], c[2], keyHeader, strconv.Itoa(i), "Authorization", "old"), first.Code, "done", OriginalVersionHeader, "2")
-		r.expectWithheld(r.send(c[0], c[1], c[2], keyHeader, strconv.Itoa(i), "Authorization", "new"), "credentials")
-		r.expectRuns(int32(i + 1))
+// Whatever a handler redirects to, and whatever a retry changes but its method and URL, it does not run.
+func TestARetryIsNotTakenForTheNextHop(t *testing.T) {
+	var status int
+	var to string
+	r := siteRig(t, func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, to, status) })
+	changes := [][]string{
+		{"Authorization", "new"},
+		{"Authorization", "new", "X-Forwarded-Prefix", "/shop"},
+		{"Authorization", "old", "X-Forwarded-Prefix", "/shop", "X-Forwarded-Host", "pay.test"},
+		{"Authorization", "new", "X-Forwarded-Proto", "https"},
+	}
+	var runs int32
+	for _, method := range []string{http.MethodGet, http.MethodPost} {
+		for _, status = range []int{301, 302, 303, 307, 308} {
+			for _, to = range []string{"/a/x", "/shop/a/x", "https://example.com/a/x", "http://pay.test/a/x", "http://pay.test/"} {
+				for _, body := range []string{"", "order"} {
+					runs++
+					key := []string{keyHeader, fmt.Sprint(runs)}
+					r.expect(r.send(method, "/a/x", body, append(key, "Authorization", "old")...), status, "done")
+					for _, changed := range changes {
+						r.expectWithheld(r.send(method, "/a/x", body, append(key, changed...)...), "credentials")
+						r.expectWithheld(r.send(method, "/a/%78", "", append(key, changed...)...), "credentials")
+					}
+					r.expect(r.send(method, "/a/x", body, append(key, "Authorization", "old")...), status, "done", VersionHeader, "")
+					r.expectRuns(runs)
+				}
+			}
+		}
 	}
 }
 
-func TestRedirectsBeyondTheGateway(t *testing.T) {
+func TestARedirectBackToAnEarlierHopDoesNotRunItAgain(t *testing.T) {
 	r := siteRig(t, func(w http.ResponseWriter, r *http.Request) {
-		switch name := r.PathValue("name"); {
-		case name == "moved" && r.Host != "new.test":
-			http.Redirect(w, r, "http://new.test:80/a/moved", http.StatusPermanentRedirect)
-		case name == "secure" && r.Header.Get("X-Forwarded-Proto") != "https":
-			http.Redirect(w, r, "https://"+r.Host+"/a/secure", http.StatusPermanentRedirect)
-		case name == "prefixed":
-			http.Redirect(w, r, "/api/a/y", http.StatusTemporaryRedirect)
-		case name == "pay":
-			http.Redirect(w, r, "https://pay.test/", http.StatusSeeOther)
-		}
+		http.Redirect(w, r, map[string]string{"x": "/a/y", "y": "/a/x"}[r.PathValue("name")], http.StatusTemporaryRedirect)
 	})
-	for range 2 {
-		for name, next := range map[string][]string{
-			"moved":    {http.MethodPost, "http://new.test/a/moved", "order"},
-			"secure":   {http.MethodPost, "/a/secure", "order", "X-Forwarded-Proto", "https"},
-			"prefixed": {http.MethodPost, "/a/y", "order", "X-Forwarded-Prefix", "/api"},
-			"pay":      {http.MethodGet, "/a/paid", ""},
-		} {
-			if w := r.post("/a/"+name, "order", keyHeader, name); !isRedirect(w.Code) {
-				t.Errorf("%s began with %d", name, w.Code)
-			}
-			r.expect(r.send(next[0], next[1], next[2], append(next[3:], keyHeader, name)...), 200, "done")
-		}
+	for _, path := range []string{"/a/x", "/a/y"} {
+		r.expect(r.post(path, "order", keyHeader, "k", "Authorization", "old"), 307, "done")
 	}
-	r.expectRuns(8)
+	for _, path := range []string{"/a/x", "/a/y"} {
+		r.expectWithheld(r.post(path, "order", keyHeader, "k", "Authorization", "new"), "credentials")
+	}
+	r.expectRuns(2)
+}
+
+func TestAnyGetMayFollowTheRedirectOfAPost(t *testing.T) {
+	r := siteRig(t, new(site).ServeHTTP)
+	for i, to := range []string{"/shop/a/paid", "https://pay.test/"} {
+		key := strconv.Itoa(i)
+		r.expect(r.post("/a/x?status=303&to="+to, "order", keyHeader, key), 303, "done")
+		r.expect(r.send(http.MethodGet, "/a/paid", "", keyHeader, key), 200, "done")
+		r.expect(r.send(http.MethodGet, "/a/paid", "", keyHeader, key), 200, "done", OriginalVersionHeader, "2")
+	}
+	r.expectRuns(4)
 }

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -21,15 +21,13 @@ func (q *request) deliver(answer *relay.Answer, err error) {
 	case errors.Is(err, outcome.ErrRefused):
 		q.fail(errNoProcess, err)
 	case err != nil:
-		q.setVersion()
+		q.namesVersion = true
 		q.fail(errUnknown, err)
 	default:
-		q.setVersion()
+		q.namesVersion = true
 		q.write(answer)
 	}
 }
-
-func (q *request) setVersion() { q.w.Header()[VersionHeader] = q.version.inHeader }
 
 // write sends a whole answer.
 func (q *request) write(answer *relay.Answer) {
@@ -43,47 +41,50 @@ func (q *request) write(answer *relay.Answer) {
 	case answer.Outcome != relay.Done || answer.Status == 0:
 		q.tell(errUnknown.because(answer.Cause))
 	default:
-		q.outcome = done
-		// A small response fits the socket's buffer, and is spared the timer.
-		if len(answer.Body) > 4<<10 {
-			q.holdAnswer(len(answer.Body))
-			_ = http.NewResponseController(q.w).SetWriteDeadline(time.Now().Add(clientTimeout)) // as in limitReading
-		}
-		status := q.setHead(answer.Status, answer.Header)
-		if h := q.w.Header(); !q.r.ProtoAtLeast(1, 1) && len(answer.Body) > 0 && relay.DeclaredLength(h) < 0 {
-			// HTTP/1.0 has no other way to tell a whole body from one that was cut off.
-			h.Set("Content-Length", strconv.Itoa(len(answer.Body)))
-		}
-		q.w.WriteHeader(status)
-		_, _ = q.w.Write(answer.Body) // fails only if the client has gone
-		q.setTrailer(answer.Trailer)
+		q.writeDone(answer)
 	}
 }
 
-// setHead adopts a handler's header, and returns the status to send. Proxies send
+func (q *request) writeDone(answer *relay.Answer) {
+	q.outcome = done
+	// A small response fits the socket's buffer, and is spared the timer.
+	if len(answer.Body) > 4<<10 {
+		q.holdAnswer(len(answer.Body))
+		_ = http.NewResponseController(q.w).SetWriteDeadline(time.Now().Add(clientTimeout)) // as in limitReading
+	}
+	status := q.makeHead(answer.Status, answer.Header)
+	if q.lane != nil && len(answer.Trailer) == 0 && q.lane.Respond(status, q.head, answer.Body) {
+		return
+	}
+	h := q.w.Header()
+	q.head.CopyTo(h)
+	if !q.r.ProtoAtLeast(1, 1) && len(answer.Body) > 0 && relay.DeclaredLength(h) < 0 {
+		// HTTP/1.0 has no other way to tell a whole body from one that was cut off.
+		h.Set("Content-Length", strconv.Itoa(len(answer.Body)))
+	}
+	q.w.WriteHeader(status)
+	_, _ = q.w.Write(answer.Body) // fails only if the client has gone
+	q.setTrailer(answer.Trailer)
+}
+
+// makeHead sets head from a handler's header, and returns the status to send. Proxies send
 // a request again after a 503, so a handler's own is never passed on.
-func (q *request) setHead(status int, header relay.Fields) int {
-	h := q.adoptHeader(header)
-	h[OutcomeHeader] = outcomeNames[done : done+1 : done+1]
-	q.shareAnswer(h)
+func (q *request) makeHead(status int, fields relay.Fields) int {
+	q.head = withoutOwnHeaders(fields.List(q.head, q.headValues))
+	q.head = q.head.Set(OutcomeHeader, outcomeNames[done:done+1:done+1]).Set(RequestIDHeader, q.id[:])
+	if q.namesVersion {
+		q.head = q.head.Set(VersionHeader, q.version.inHeader)
+	}
+	q.shareAnswer()
 	if status == http.StatusServiceUnavailable {
-		h.Set(HandlerStatusHeader, strconv.Itoa(status))
+		q.head = q.head.Set(HandlerStatusHeader, []string{strconv.Itoa(status)})
 		status = http.StatusInternalServerError
 	}
-	if q.status = status; status >= http.StatusInternalServerError {
+	q.status = status
+	if status >= http.StatusInternalServerError {
 		q.recordStatus()
 	}
 	return status
-}
-
-func (q *request) adoptHeader(header relay.Fields) http.Header {
-	h := q.w.Header()
-	for name, values := range header.All {
-		if !isOwnHeader(name) {
-			h[name] = values
-		}
-	}
-	return h
 }
 
 // setTrailer follows the body.

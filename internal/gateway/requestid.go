@@ -1,12 +1,11 @@
 package gateway
 
 import (
-	"encoding/binary"
-	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"unsafe"
+
+	"github.com/placewell/placewell/internal/transport/buffer"
 )
 
 const (
@@ -21,32 +20,25 @@ const (
 var errBadRequestID = rejection(http.StatusBadRequest,
 	fmt.Sprintf("bad %s: it must have 1 to %d letters, digits or any of -_.:/+=", RequestIDHeader, maxRequestID))
 
-// requestID has room for an ID and its header's values, so that naming a request allocates nothing.
-type requestID struct {
-	values [1]string
-	drawn  [16]byte // never changes once values refers to it
-}
-
-func (id *requestID) String() string { return id.values[0] }
-
 // name gives the request its caller's ID, or else a random one. It reports false if the caller
 // chose a bad one. A proxy's was not meant for the gateway, so a bad one is only passed over.
 func (q *request) name() (ok bool) {
-	id := &q.id
-	chosen, isChosen := q.r.Header[RequestIDHeader]
+	chosen := q.header.Values(RequestIDHeader)
+	isChosen := chosen != nil
 	if !isChosen {
-		chosen = q.r.Header[proxyIDHeader]
+		chosen = q.header.Values(proxyIDHeader)
 	}
-	if ok = len(chosen) == 1 && ValidRequestID(chosen[0]); ok {
-		id.values[0] = chosen[0]
-	} else {
-		var random [8]byte
-		binary.LittleEndian.PutUint64(random[:], rand.Uint64())
-		hex.Encode(id.drawn[:], random[:])
-		id.values[0] = unsafe.String(&id.drawn[0], len(id.drawn))
+	if len(chosen) == 1 && ValidRequestID(chosen[0]) {
+		q.id[0] = chosen[0]
+		return true
 	}
-	q.w.Header()[RequestIDHeader] = id.values[:]
-	return ok || !isChosen
+	var digits [16]byte
+	random := rand.Uint64()
+	for i := range digits {
+		digits[i] = "0123456789abcdef"[random>>(4*i)&15]
+	}
+	q.id[0] = buffer.Text(digits[:])
+	return !isChosen
 }
 
 // ValidRequestID reports whether text may be an ID. One needs no quoting in a log or a shell.

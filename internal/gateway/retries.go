@@ -1,8 +1,9 @@
 package gateway
 
 import (
-	"net/http"
 	"strconv"
+
+	"github.com/placewell/placewell/internal/transport/header"
 )
 
 // retryCounters are the headers in which clients and proxies count attempts, each with its value on the first.
@@ -13,10 +14,10 @@ var retryCounters = [...]struct {
 }{{"Retry-Attempt", 0}, {"Grpc-Previous-Rpc-Attempts", 0}, {"X-Stainless-Retry-Count", 0}, {"X-Envoy-Attempt-Count", 1}}
 
 // retriesOf returns how often a request says that it has been sent before. A count that is no number is 0.
-func retriesOf(h http.Header) (retries int) {
+func retriesOf(h header.List) (retries int) {
 	for _, counter := range retryCounters {
-		if values := h[counter.header]; len(values) > 0 {
-			if n, err := strconv.ParseUint(values[0], 10, 16); err == nil {
+		for _, line := range h.Values(counter.header) {
+			if n, err := strconv.ParseUint(line, 10, 16); err == nil {
 				retries += max(int(n)-counter.first, 0)
 			}
 		}

@@ -3,6 +3,8 @@ package gateway
 import (
 	"net/http"
 	"testing"
+
+	"github.com/placewell/placewell/internal/transport/header"
 )
 
 func TestRetriesAreReadFromCounters(t *testing.T) {
@@ -12,7 +14,7 @@ func TestRetriesAreReadFromCounters(t *testing.T) {
 		2: {"X-Stainless-Retry-Count": {"2"}},
 		3: {"Grpc-Previous-Rpc-Attempts": {"2"}, "X-Envoy-Attempt-Count": {"2"}},
 	} {
-		if got := retriesOf(h); got != want {
+		if got := retriesOf(header.Of(h, nil)); got != want {
 			t.Errorf("%v counts %d retries, want %d", h, got, want)
 		}
 	}

@@ -15,13 +15,14 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
-	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/gateway/express"
+	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/relay"
-	"github.com/placewell/placewell/internal/transport/route"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -64,7 +65,7 @@ func newRig(t testing.TB, handler http.HandlerFunc) *rig {
 		Routes: []control.Route{
 			{Pattern: "/app/{name}/{rest...}", Timeout: routeTimeout}, {Pattern: "POST /only", Timeout: routeTimeout},
 		},
-		CallerHeader: "x-tenant", CredentialHeaders: []string{"x-token"},
+		CallerHeader: "x-tenant", CredentialHeaders: []string{"x-token"}, Release: release.Current,
 	}
 	r.Gateway = New(Config{Store: r.store, Now: r.now, Changed: func() { r.changes.Add(1) }, Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(r.Close)
@@ -117,7 +118,7 @@ func (r *rig) add(number control.Version, handler http.HandlerFunc) {
 type twice struct{ conn *rpc.Conn }
 
 // Keeps says that only the first route runs on this machine.
-func (twice) Keeps(target route.Target) bool { return target.Route == 0 }
+func (twice) Intake(target route.Target) float32 { return map[int]float32{0: 0.4}[target.Route] }
 
 func (r twice) Do(_ context.Context, _ route.Target, send func(rpc.Coalescing, bool) error) error {
 	if err := send(rpc.Coalescing{Conn: r.conn}, true); !outcome.Retryable(err) {
@@ -172,7 +173,7 @@ func (r *rig) expectRuns(want int32) {
 // listen serves on loopback, and returns the address and a client that speaks
 // the given major version of HTTP.
 func (r *rig) listen(major int) (string, *http.Client) {
-	listener, server := must.Get(net.Listen("tcp", "127.0.0.1:0")), express.New(r.Server())
+	listener, server := must.Get(net.Listen("tcp", "127.0.0.1:0")), express.New(r.Server(), r)
 	go func() { _ = server.Serve(listener) }()
 	transport := &http.Transport{Protocols: new(http.Protocols)}
 	transport.Protocols.SetHTTP1(major == 1)

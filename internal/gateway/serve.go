@@ -3,80 +3,53 @@ package gateway
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/base/lifetime"
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/gateway/ledger"
-	"github.com/placewell/placewell/internal/gateway/overload"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/transport/buffer"
+	"github.com/placewell/placewell/internal/transport/header"
 	"github.com/placewell/placewell/internal/transport/relay"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
+// usualReply is the size of the largest reply that is read into reused memory. HTTP/2 copies a body of
+// that size, but may still be reading a larger one when a failed Write returns.
+const usualReply = 4 << 10
+
 var errLeaseLost = errors.New("the machine's lease has ended")
-
-// request is one request on its way through the gateway.
-type request struct {
-	gateway *Gateway
-	w       http.ResponseWriter
-	r       *http.Request
-	arrived time.Time
-	id      requestID
-
-	key     string
-	attempt *ledger.Attempt // once the key is claimed
-	body    *buffer.Buffer  // nil if there is none, or it is streamed
-
-	// These are set by enter. The last two are nil unless it found a route.
-	usage        *usage
-	heldBytes    int
-	earlyVersion *version
-	earlyEntry   *entry
-
-	version *version
-	pinned  clock.Time
-	match   match
-
-	limiter *overload.Limiter // nil until it has a route
-	ticket  overload.Ticket   // in flight until it ends or starts to stream
-	waited  time.Duration     // for its turn
-
-	life      lifetime.Context // of its run
-	toClient  lifetime.Link
-	departure disconnectNotifier
-
-	encoded []byte    // while it is forwarded
-	sent    time.Time // to the last process that was tried
-	reply   relay.Reply
-
-	queued time.Duration
-	// inLedger is the time of its claim and answer, and inHandler is known only if it was sampled.
-	inLedger, inHandler time.Duration
-
-	status int     // of the response, once its head is known
-	stream *stream // nil unless some of the response was streamed
-
-	// The small fields lie together, which keeps the whole in a smaller size class.
-	outcome      outcomeName
-	bodyStreamed bool
-	continued    bool // the client has been sent 100 Continue
-	turnedAway   bool // its turn never came
-	narrow       bool // its stream is
-	hopped       bool
-	measured     bool // queued is known
-	openEnded    bool // it is an event stream or an upgrade
-}
 
 // ServeHTTP serves a client's request.
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.URL.Path == HealthPath {
-		g.health(w, r)
+	q := requests.Get().(*request)
+	q.gateway, q.w, q.r, q.header = g, w, r, header.Of(r.Header, make(header.List, 0, len(r.Header)))
+	if addr, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr); ok {
+		q.local = addr.AddrPort()
+	}
+	q.serve()
+	q.free()
+}
+
+// ServeExpress is ServeHTTP for a request in the lane.
+func (g *Gateway) ServeExpress(x *express.Exchange) {
+	q := requests.Get().(*request)
+	q.gateway, q.w, q.lane, q.r, q.header, q.local = g, x, x, &x.Request, x.Fields, x.LocalAddr()
+	q.serve()
+	q.free()
+}
+
+func (q *request) serve() {
+	if q.gateway.leaving.Load() && q.header.Values("Upgrade") == nil {
+		q.w.Header().Set("Connection", "close") // on HTTP/2, this sends GOAWAY
+	}
+	if q.r.URL.Path == HealthPath {
+		q.gateway.health(q.w, q.r)
 		return
 	}
-	q := &request{gateway: g, w: w, r: r, outcome: unknown, arrived: time.Now()}
+	q.outcome, q.arrived = unknown, time.Now()
 	defer q.end()
 	q.limitReading(clientTimeout)
 	entered := q.enter()
@@ -103,7 +76,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		q.serveUnrouted()
 	case q.turnedAway:
 		if q.r.Context().Err() == nil {
-			q.noteRefusal("route_overloaded", "Requests were refused after waiting for their turn, because the route's requests meet long queues.")
+			q.noteRefusal("route_overloaded", "Requests were refused, because the route's requests meet long queues or the machine is behind with its packets.")
 		}
 		q.tell(errOverloaded)
 	case q.key == "":
@@ -130,27 +103,37 @@ func (q *request) end() {
 		return
 	}
 	gone := q.outcome != done && q.r.Context().Err() != nil || q.stream == nil && q.departure.left.Load()
+	former := q.formerPattern()
 	g.mu.Lock()
-	now := g.config.Now()
+	now := q.endedAt()
+	q.countFate(now, gone)
+	if former != "" {
+		q.version.countUnrouted(former, now)
+	}
 	if e := q.match.entry; e != nil {
 		e.count(q.outcome, q.hopped, q.key != "", q.waited+now.Sub(q.pinned))
-		e.countRun(q, gone)
+		e.traffic.statuses.Count(q.status)
+		e.total.statuses.Count(q.status)
 		e.countTime(q, q.waited+now.Sub(q.pinned))
-		if q.measured && q.ticket.InFlight() {
-			q.limiter.Observe(now, &q.ticket, q.queued, e.Timeout)
-		}
 	}
 	if q.limiter != nil {
-		if gone {
-			q.limiter.Abandoned(now, &q.ticket)
-		}
-		q.limiter.Leave(now, &q.ticket)
+		q.leaveLimiter(now)
 	}
 	drained := q.version != nil && g.unpin(q.version, now)
 	g.mu.Unlock()
+	g.sampleEgress(now, q)
 	if drained {
 		g.config.Changed()
 	}
+}
+
+// endedAt returns the time on the clock of the rights. Reading that is a system call, which only a request
+// that may end a drain needs. For any other the time is only counted. The caller holds Gateway.mu.
+func (q *request) endedAt() clock.Time {
+	if q.began.IsZero() || q.version.number < q.gateway.rights.Newer.Version {
+		return q.gateway.config.Now()
+	}
+	return q.pinned.Add(time.Since(q.began))
 }
 
 // now is time.Now at half the cost, since it does not read the wall clock.
@@ -158,10 +141,8 @@ func (q *request) now() time.Time { return q.arrived.Add(time.Since(q.arrived)) 
 
 func (q *request) servePlain() {
 	began := q.now()
-	q.life.Until = began.Add(q.match.entry.Timeout)
-	q.followClient()
-	defer q.life.Cancel()
-	defer q.toClient.Break()
+	q.startLife(began, q.match.entry.Timeout)
+	defer q.endLife()
 	err := q.forward(began)
 	q.deliver(&q.reply.Answer, err)
 }
@@ -174,15 +155,17 @@ func (q *request) forward(began time.Time) error {
 		q.limitReading(e.Timeout)
 	}
 	if q.version.traced {
-		q.r.Header.Set(relay.WaitedHeader, time.Since(q.arrived).String())
+		q.header = q.header.Set(relay.WaitedHeader, []string{time.Since(q.arrived).String()})
 	}
-	encoded := buffer.Get(len(q.bodyRead()) + 512)
-	defer encoded.Free()
 	relayed := relay.Request{Version: q.version.number, Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead(), Streamed: q.bodyStreamed}
-	relayed.ID, relayed.Token, relayed.StreamsEarly = q.id.String(), q.attempt.Token(), q.shortOfRoom()
-	encoded.B = relayed.Append(encoded.B)
-	q.encoded = encoded.B
-	err := q.version.router.Do(&q.life, e.target(q.r), q.send)
+	relayed.ID, relayed.Token, relayed.StreamsEarly = q.id[0], q.attempt.Token(), q.shortOfRoom()
+	relayed.Header, relayed.Local, relayed.ForV05 = q.header, q.local, q.version.builtWithV05
+	q.encoded = relayed.Append(buffer.Grow(q.encoded, len(relayed.Body)+512))
+	if q.replyRoom == nil {
+		q.replyRoom = make([]byte, 0, usualReply)
+	}
+	err := q.version.router.Do(&q.life, e.target(q.r), q.sendFunc)
+	q.encoded = buffer.Reuse(q.encoded)
 	switch {
 	case q.stream != nil:
 	case err == nil:
@@ -195,8 +178,13 @@ func (q *request) forward(began time.Time) error {
 }
 
 func (q *request) send(conn rpc.Coalescing, sameMachine bool) (err error) {
+	call := &q.call
+	if !q.sent.IsZero() {
+		call = new(relay.Call)
+	}
 	q.hopped, q.narrow, q.sent = !sameMachine, q.crowded(), q.now()
-	q.reply, err = relay.Forward(&q.life, conn, q.encoded, (*client)(q), q.narrow)
+	call.Request, call.Room, call.Narrow = q.encoded, q.replyRoom, q.narrow
+	q.reply, err = call.Forward(&q.life, conn, (*client)(q))
 	q.noteTimed()
 	return err
 }

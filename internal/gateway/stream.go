@@ -69,7 +69,7 @@ func (c *client) Interim(status int, header relay.Fields) error {
 	}
 	final := c.w.Header().Clone()
 	clear(c.w.Header())
-	(*request)(c).adoptHeader(header)
+	withoutOwnHeaders(header.List(nil, nil)).CopyTo(c.w.Header())
 	_ = c.control().SetWriteDeadline(c.deadline())
 	c.w.WriteHeader(status)
 	_ = c.control().SetWriteDeadline(time.Time{})
@@ -80,7 +80,8 @@ func (c *client) Interim(status int, header relay.Fields) error {
 }
 
 func (c *client) Body() (io.Reader, func() http.Header) {
-	if c.r.ProtoMajor == 1 && c.r.Header.Get("Expect") != "" && c.stream == nil && !c.continued {
+	c.shared = true
+	if c.r.ProtoMajor == 1 && c.header.Joined("Expect") != "" && c.stream == nil && !c.continued {
 		// net/http would send this from the goroutine that reads, in a race with other interim responses.
 		_ = c.Interim(http.StatusContinue, relay.Fields{})
 	}
@@ -95,13 +96,15 @@ func (c *client) begin(status int, header relay.Fields) (int, error) {
 		return 0, errLeaseLost
 	}
 	q := (*request)(c)
-	q.endTurn()
-	if q.setVersion(); q.narrow {
+	q.namesVersion, q.shared = true, true
+	if q.narrow {
 		limitUnsent(q.r)
 	}
 	c.stream = &stream{to: c.w, owed: -1}
-	status = q.setHead(status, header)
+	status = q.makeHead(status, header)
+	q.head.CopyTo(q.w.Header())
 	q.noteIfOpenEnded(status)
+	q.endTurn()
 	return status, nil
 }
 

@@ -31,6 +31,9 @@ type RouteTotals struct {
 	Time    time.Duration
 }
 
+// TurnedAway counts the requests that have been refused before they had a route, as all are without a lease.
+func (g *Gateway) TurnedAway() uint64 { return g.unrouted[refused].Load() }
+
 // Totals takes nothing away from TakeProfiles.
 func (g *Gateway) Totals() Totals {
 	var unrouted traffic

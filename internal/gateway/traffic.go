@@ -15,8 +15,6 @@ type traffic struct {
 	outcomes              [len(outcomeNames)]uint64
 	latency               [control.LatencyBuckets]uint64
 	statuses              control.Statuses
-	runs                  control.Runs
-	queued                time.Duration
 	outside               control.GatewayTime
 }
 
@@ -41,7 +39,7 @@ func (t *traffic) count(outcome outcomeName, hopped, keyed bool, latency time.Du
 
 func (t *traffic) report(route int) control.RouteTraffic {
 	r := control.RouteTraffic{Route: route, Requests: t.requests, Hops: t.hops, Keyed: t.keyed, Outcomes: map[string]uint64{}}
-	r.Statuses, r.Runs, r.Queued = t.statuses, t.runs, t.queued
+	r.Statuses = t.statuses
 	if t.outside.Samples > 0 {
 		r.Outside = new(t.outside)
 	}
@@ -64,15 +62,20 @@ func (g *Gateway) TakeProfiles() []control.Profile {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	var profiles []control.Profile
+	now := g.config.Now()
 	for _, v := range g.versions {
 		profile := control.Profile{Version: v.number, InFlight: v.inFlight}
+		for pattern, a := range v.unrouted {
+			profile.Accounts = a.take(profile.Accounts, pattern, now)
+		}
 		for _, e := range v.entries {
+			profile.Accounts = e.account.take(profile.Accounts, e.Pattern, now)
 			if e.traffic.requests > 0 {
 				profile.Routes = append(profile.Routes, e.traffic.report(e.index))
 				e.traffic = traffic{}
 			}
 		}
-		if len(profile.Routes) > 0 || profile.InFlight > 0 {
+		if len(profile.Routes) > 0 || len(profile.Accounts) > 0 || profile.InFlight > 0 {
 			profiles = append(profiles, profile)
 		}
 	}

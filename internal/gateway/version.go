@@ -9,11 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway/overload"
-	"github.com/placewell/placewell/internal/transport/relay"
-	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/route"
 )
 
 // version is a release as the gateway serves it.
@@ -21,17 +19,22 @@ type version struct {
 	number   control.Version
 	inHeader []string // number, as the values of VersionHeader
 	router   Router
-	mux      *http.ServeMux
+	mux      *routeTable
 	entries  []*entry
 	traced   bool
 	// tellsCauses is as in control.Program.
 	tellsCauses bool
 	headers     headerRoles
+	// former holds the routes of the version that served when this one was added, if any did.
+	former *routeTable
+	// builtWithV05 says that its program reads only that release's requests and ledger entries.
+	builtWithV05 bool
 
 	// Gateway.mu guards these.
-	inFlight    int
-	maxHold     time.Duration
-	firstPinned clock.Time
+	inFlight int
+	maxHold  time.Duration
+	// unrouted counts the requests that only former has a route for, by its pattern.
+	unrouted map[string]*account
 }
 
 // entry is one route of a version.
@@ -47,6 +50,7 @@ type entry struct {
 	limiter *overload.Limiter
 	total   *traffic
 	traffic traffic
+	account account
 }
 
 var wildcard = regexp.MustCompile(`\{([^$.{}]+)(?:\.\.\.)?\}`)
@@ -56,15 +60,17 @@ var wildcard = regexp.MustCompile(`\{([^$.{}]+)(?:\.\.\.)?\}`)
 func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 	program := &release.Program
 	v := &version{
-		number: release.Version, router: router, mux: http.NewServeMux(), traced: program.Traced, tellsCauses: program.TellCauses,
+		number: release.Version, router: router, mux: new(routeTable), traced: program.Traced, tellsCauses: program.TellCauses,
 		inHeader: []string{strconv.FormatUint(release.Version, 10)},
-		headers:  rolesOf(program),
+		headers:  rolesOf(program), unrouted: map[string]*account{},
+		builtWithV05: builtWithV05(program),
 	}
 	for _, r := range program.Routes {
 		if err := v.addRoute(r); err != nil {
 			return fmt.Errorf("route %q of version %d: %w", r.Pattern, v.number, err)
 		}
 	}
+	v.mux.noteFixedPaths(v.entries)
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.versions[v.number] != nil {
@@ -72,6 +78,9 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 	}
 	for _, other := range g.versions {
 		v.shareRoutes(other)
+	}
+	if serving := g.versions[g.rights.Newer.Version]; serving != nil {
+		v.former = serving.mux
 	}
 	g.versions[v.number] = v
 	g.lastPinned.CompareAndSwap(nil, v)
@@ -130,31 +139,4 @@ func (e *entry) target(r *http.Request) route.Target {
 		t.Key = r.URL.Query().Get(e.KeyParam)
 	}
 	return t
-}
-
-// match is given to a version's ServeMux. It ends up with either the route, or
-// the mux's own answer: not found, method not allowed, or a redirect.
-type match struct {
-	entry  *entry
-	status int
-	header http.Header
-	body   []byte
-}
-
-func (m *match) answer() *relay.Answer {
-	return &relay.Answer{Status: m.status, Header: relay.FieldsOf(m.header), Body: m.body}
-}
-
-func (m *match) Header() http.Header {
-	if m.header == nil {
-		m.header = http.Header{}
-	}
-	return m.header
-}
-
-func (m *match) WriteHeader(status int) { m.status = status }
-
-func (m *match) Write(p []byte) (int, error) {
-	m.body = append(m.body, p...)
-	return len(p), nil
 }

@@ -29,9 +29,11 @@ func (q *request) route() bool {
 func (q *request) takeTurn() (waited bool) {
 	g := q.gateway
 	q.limiter = q.match.entry.limiter
+	began := q.pinned
+	g.watchEgress(began)
 	g.mu.Lock()
-	began := g.config.Now()
-	if q.limiter.Enter(began, &q.ticket, overload.URL{Path: q.r.URL.Path, Query: q.r.URL.RawQuery}, &g.ramp) {
+	q.cohort = q.match.entry.account.arrive(began)
+	if q.limiter.Enter(began, &q.ticket, overload.URL{Path: q.r.URL.Path, Query: q.r.URL.RawQuery}, &g.gate) {
 		g.mu.Unlock()
 		return false
 	}
@@ -41,19 +43,23 @@ func (q *request) takeTurn() (waited bool) {
 		patience = 0
 	}
 	turn := make(chan struct{})
-	pause := q.limiter.Wait(began, &q.ticket, patience, retriesOf(q.r.Header), func() { close(turn) })
+	pause := q.limiter.Wait(began, &q.ticket, patience, retriesOf(q.header), func() { close(turn) })
+	if pause == 0 {
+		g.mu.Unlock()
+		q.turnedAway = true
+		return false
+	}
 	drained := g.unpin(q.version, began)
 	q.version = nil
 	g.mu.Unlock()
 	if drained {
 		g.config.Changed()
 	}
-	for {
-		sleep.AtMost(q.r.Context(), pause, turn)
-		if pause = q.review(began); pause == 0 {
-			return true
-		}
+	for pause > 0 {
+		sleep.AtMost(q.contextFor(pause), pause, turn)
+		pause = q.review(began)
 	}
+	return true
 }
 
 // review returns how much longer to wait before the next, or 0 if the wait is over.
@@ -71,16 +77,46 @@ func (q *request) review(began clock.Time) (pause time.Duration) {
 	return pause
 }
 
+// leaveLimiter tells the limiter how the request went. The caller holds Gateway.mu.
+func (q *request) leaveLimiter(now clock.Time) {
+	if q.measured && q.ticket.InFlight() && q.match.entry != nil {
+		q.limiter.Observe(now, &q.ticket, q.queued, q.match.entry.Timeout)
+	}
+	if q.stream == nil && q.r.Context().Err() != nil {
+		// Only a reply tells a queue from a handler that hangs.
+		q.limiter.Abandoned(now, &q.ticket, q.reply.Queued+q.inLedger)
+	}
+	q.limiter.Leave(now, &q.ticket)
+}
+
 // endTurn gives up the request's place in flight once its client sets the pace.
 // However long it then stays open, it is in no queue.
 func (q *request) endTurn() {
 	g := q.gateway
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if now := g.config.Now(); q.ticket.InFlight() {
+	now := g.config.Now()
+	q.countHead(now)
+	if q.ticket.InFlight() {
 		if q.measured && q.match.entry != nil {
 			q.limiter.Observe(now, &q.ticket, q.queued, q.match.entry.Timeout)
 		}
 		q.limiter.Leave(now, &q.ticket)
 	}
+}
+
+// TakeQueueing returns the queueing that the gateway's requests have shown since the last call.
+func (g *Gateway) TakeQueueing() overload.Reading {
+	reading := overload.Reading{Waiting: int(g.waiting.Load())}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.gate.Hurried(g.config.Now()) {
+		reading.Waiting++
+	}
+	for _, v := range g.versions {
+		for _, e := range v.entries {
+			e.limiter.AddReading(&reading)
+		}
+	}
+	return reading
 }

@@ -44,19 +44,23 @@ func TestAWaiterIsServedWhenItsTurnComes(t *testing.T) {
 func TestAWaiterIsRefusedLateAndClaimsNoKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)
-		waiter := r.crowd(10 * time.Second)
+		r.crowd(10 * time.Second)
 		time.Sleep(100 * time.Millisecond)
-		began, runs := time.Now(), r.runs.Load()
+		for range 20 { // these take the places of requests that have run too long to count
+			r.start("/app/10s/")
+		}
+		synctest.Wait()
+		began := time.Now()
 		keyed := r.start("/app/0s/", "Idempotency-Key", "k")
 		r.expect(<-r.start("/only"), http.StatusOK, "done") // other routes go on
-		r.expect(<-waiter, http.StatusServiceUnavailable, "refused")
 		r.expect(<-keyed, http.StatusServiceUnavailable, "refused")
 		if waited := time.Since(began); waited != 3400*time.Millisecond { // on the next half second
 			t.Errorf("refused after %v", waited)
 		}
-		r.expectRuns(runs + 1)
-		time.Sleep(10 * time.Second)
+		time.Sleep(20 * time.Second)
+		runs := r.runs.Load()
 		r.expect(r.post("/app/0s/", "", "Idempotency-Key", "k"), http.StatusOK, "done", VersionHeader, "1")
+		r.expectRuns(runs + 1)
 	})
 }
 
@@ -139,5 +143,20 @@ func TestANewGatewayDelaysAFloodButRefusesNoneOnAGuess(t *testing.T) {
 		for _, answer := range answers {
 			r.expect(<-answer, http.StatusOK, "done")
 		}
+	})
+}
+
+func TestQueueingIsReadOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, napping)
+		r.add(2, napping)
+		r.crowd(time.Second)
+		if got := r.TakeQueueing(); got.Requests != 2 || got.Queued.Round(time.Second) != 2*time.Second || got.Waiting != 1 {
+			t.Errorf("after a quick request and one that waited twice for the store, it is %+v", got)
+		}
+		if got := r.TakeQueueing(); got.Requests != 0 || got.Queued != 0 {
+			t.Errorf("read again, it is %+v", got)
+		}
+		time.Sleep(time.Minute)
 	})
 }

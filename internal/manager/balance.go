@@ -6,7 +6,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/fleet"
-	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/route"
 )
 
 // balance shows the balancer the machines' CPU and loss, grouped by their home shapes in the serving

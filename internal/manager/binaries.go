@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 

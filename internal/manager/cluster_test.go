@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/manager"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -130,7 +130,7 @@ func (c *cluster) stopLeader() (address string) {
 
 // build returns a program whose routes each call a chain of modules.
 func build(modules int, config string) admin.Deploy {
-	program := control.Program{Protocol: control.Protocol}
+	program := control.Program{Protocol: control.Protocol, Adoptable: true}
 	for i := range modules {
 		program.Modules = append(program.Modules, control.Module{Name: fmt.Sprint("m", i)})
 		program.Methods = append(program.Methods, control.Method{Name: fmt.Sprintf("m%d.Run", i), Module: i})

@@ -7,14 +7,26 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // maxControls bounds the pairs kept apart, and the drained machines.
 const maxControls = 5000
+
+// acceptOperator gives an admin every command, and a viewer those that only read.
+func (m *manager) acceptOperator() func(context.Context, rpc.Peer) rpc.Handler {
+	mux := m.commands()
+	return func(_ context.Context, peer rpc.Peer) rpc.Handler {
+		if peer.Role == pki.Viewer {
+			return mux.Only(admin.ReadOnly, admin.ErrReadOnly)
+		}
+		return mux.Serve
+	}
+}
 
 // commands returns the operators' service.
 func (m *manager) commands() *rpc.Mux {
@@ -28,6 +40,7 @@ func (m *manager) commands() *rpc.Mux {
 	command(m, mux, admin.OpAbort, (*leaderState).abort)
 	command(m, mux, admin.OpControl, (*leaderState).control)
 	command(m, mux, admin.OpRemove, (*leaderState).remove)
+	command(m, mux, admin.OpRevoke, (*leaderState).revoke)
 	command(m, mux, admin.OpStatus, (*leaderState).status)
 	command(m, mux, admin.OpDashboard, (*leaderState).dashboard)
 	command(m, mux, admin.OpExplain, (*leaderState).explain)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/dashboard"
 	"github.com/placewell/placewell/internal/manager/planner"
 )
@@ -15,12 +15,14 @@ func (r *leaderState) dashboard(ctx context.Context, reference string) (admin.Do
 		status, err := r.status(ctx, struct{}{})
 		now := time.Now()
 		return dashboard.View{
-			Status: status, Now: now, Shards: shards, History: r.traffic.History(now), Readiness: r.countReady(status.Serving),
+			Status: status, Now: now, Shards: shards, Readiness: r.countReady(status.Serving),
+			History: r.traffic.History(now), TurnedAway: r.traffic.TurnedAway(now),
 		}, err
 	})
 }
 
-// countReady counts the processes of each version other than the serving one.
+// countReady counts the processes of each version other than the serving one. A version whose memory
+// is being measured has no plan yet, so it is left out.
 func (r *leaderState) countReady(serving uint64) map[uint64]dashboard.Readiness {
 	versions := map[uint64]dashboard.Readiness{}
 	_, placers := r.running()
@@ -30,6 +32,9 @@ func (r *leaderState) countReady(serving uint64) map[uint64]dashboard.Readiness 
 		}
 		var summary planner.Summary
 		p.ask(func(plan *planner.Planner) { summary = plan.Summary() })
+		if summary.Measuring {
+			continue
+		}
 		var count dashboard.Readiness
 		for _, shape := range summary.Shapes {
 			count.Ready, count.Planned = count.Ready+shape.Ready, count.Planned+shape.Processes

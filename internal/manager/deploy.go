@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/judge"
 	"github.com/placewell/placewell/internal/manager/planner/layout"
 	"github.com/placewell/placewell/internal/manager/rollout"
@@ -39,62 +39,79 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 	if d.JudgeFor > judge.LongestWatch {
 		return admin.Rollout{}, fmt.Errorf("a version can be judged for at most %v", judge.LongestWatch)
 	}
-	request := rollout.Request{
-		ID: d.ID, Rollback: d.Rollback, AllowBreaking: d.AllowBreaking, KeepSettings: d.KeepSettings && !d.Rollback, Patience: d.Patience,
-		JudgeFor: max(cmp.Or(d.JudgeFor, judge.DefaultWatch), 0), Note: rollout.Note{By: d.By, Message: d.Message},
-	}
-	repeats, err := r.aim(&request, d.To)
-	switch {
-	case err != nil:
+	if err := r.checkExempt(d.Exempt, d.Release.Program); err != nil {
 		return admin.Rollout{}, err
-	case repeats != 0 && d.DryRun:
-		return admin.Rollout{}, fmt.Errorf("it would start nothing, since version %d is that rollback", repeats)
-	case repeats != 0:
-		return r.describe(repeats)
 	}
-	if !d.Rollback {
-		if request.Build, err = buildOf(d.Release); err != nil {
-			return admin.Rollout{}, fmt.Errorf("this binary cannot be deployed: %w", err)
-		}
-		request.Build.Commit = d.Commit
-	}
-	if doubt, err := r.stores.settle(ctx, request); err != nil {
-		return admin.Rollout{}, err
-	} else if _, stale := r.state().Check(request); doubt != "" && (d.DryRun || stale != nil) && r.state().Find(d.ID).Version == 0 {
-		return admin.Rollout{}, fmt.Errorf("it is not yet known whether this build can read the store: %s", doubt)
-	}
-	if d.DryRun {
-		return r.rehearse(ctx, request, d.Release)
-	}
-	if !d.Rollback {
-		if err := r.replicate(ctx, d.Release.Binary); err != nil {
+	if d.Urgent {
+		if err := r.requireUpgraded("an urgent deploy"); err != nil {
 			return admin.Rollout{}, err
 		}
+	}
+	request := rollout.Request{
+		ID: d.ID, Rollback: d.Rollback, AllowBreaking: d.AllowBreaking, KeepSettings: d.KeepSettings && !d.Rollback, Patience: d.Patience,
+		JudgeFor: max(cmp.Or(d.JudgeFor, judge.DefaultWatch), 0), Exempt: d.Exempt, Urgent: d.Urgent, Note: rollout.Note{By: d.By, Message: d.Message},
+	}
+	if d.Rollback {
+		return r.rollBack(ctx, request, d)
+	}
+	var err error
+	request.Build, err = buildOf(d.Release)
+	if err == nil && r.state().Active().Phase == 0 { // Behind another rollout, its turn decides.
+		err = r.checkSuccessor(request.Build.Tables)
+	}
+	if err != nil {
+		return admin.Rollout{}, fmt.Errorf("this binary cannot be deployed: %w", err)
+	}
+	request.Build.Commit = d.Commit
+	if err := r.awaitSchemas(ctx, request, d.DryRun); err != nil {
+		return admin.Rollout{}, err
+	}
+	if d.DryRun {
+		request.Note.Settings = r.changedSettings(request, d.Release.Config)
+		return r.rehearse(ctx, request, d.Release)
+	}
+	if err := r.replicate(ctx, d.Release.Binary); err != nil {
+		return admin.Rollout{}, err
 	}
 
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
-	state := r.state()
-	if known := state.Find(d.ID); known.Version != 0 {
-		if known.Rollback != d.Rollback || !d.Rollback && !r.sameBuild(known.Build, d) {
-			return admin.Rollout{}, fmt.Errorf("the id %q was used for version %d, which is something else", d.ID, known.Version)
+	if known := r.state().Find(d.ID); known.Version != 0 {
+		if known.Rollback || !r.sameBuild(known.Build, d) {
+			return admin.Rollout{}, idInUse(known)
 		}
 		return r.describe(known.Version)
 	}
-	// Another rollback may have come since it was aimed.
-	if repeats, err = r.aim(&request, d.To); err != nil {
-		return admin.Rollout{}, err
-	} else if repeats != 0 {
-		return r.describe(repeats)
-	}
 	request.Note.Settings = r.changedSettings(request, d.Release.Config)
-	next, err := state.Submit(request, time.Now())
+	return r.submit(request, d.Release)
+}
+
+func idInUse(known rollout.Rollout) error {
+	return fmt.Errorf("the id %q was used for version %d, which is something else", known.ID, known.Version)
+}
+
+// awaitSchemas gives the catalog time to learn what the store holds. It fails if the request's fate would depend on that.
+func (r *leaderState) awaitSchemas(ctx context.Context, request rollout.Request, dryRun bool) error {
+	doubt, err := r.stores.settle(ctx, request)
+	if err != nil {
+		return err
+	}
+	state := r.state()
+	if _, stale := state.Check(request); doubt != "" && (dryRun || stale != nil) && state.Find(request.ID).Version == 0 {
+		return fmt.Errorf("it is not yet known whether this build can read the store: %s", doubt)
+	}
+	return nil
+}
+
+// submit queues a request, and stores its release unless an earlier build has that. The caller holds r.deciding.
+func (r *leaderState) submit(request rollout.Request, release control.Release) (admin.Rollout, error) {
+	next, err := r.state().Submit(request, time.Now())
 	if err != nil {
 		return admin.Rollout{}, err
 	}
 	var added *control.Release
-	if !d.Rollback {
-		added, d.Release.Version = &d.Release, next.Last
+	if next.Find(request.ID).Build.Origin == next.Last {
+		added, release.Version = &release, next.Last
 	}
 	if err := r.advance(next, added); err != nil {
 		return admin.Rollout{}, err
@@ -115,7 +132,7 @@ func (r *leaderState) sameBuild(build rollout.Build, d admin.Deploy) bool {
 func buildOf(release control.Release) (rollout.Build, error) {
 	program := release.Program
 	build := rollout.Build{Binary: release.Binary, Tables: program.Tables}
-	var problems []error
+	problems := []error{program.CheckLibrary()}
 	require := func(ok bool, format string, args ...any) {
 		if !ok {
 			problems = append(problems, fmt.Errorf(format, args...))
@@ -147,15 +164,6 @@ func (r *leaderState) rehearse(ctx context.Context, request rollout.Request, rel
 	if err != nil {
 		return admin.Rollout{}, err
 	}
-	if request.Rollback {
-		r.mu.Lock()
-		earlier := r.releases[build.Origin]
-		r.mu.Unlock()
-		if earlier == nil {
-			return admin.Rollout{}, rollout.ErrNoEarlierBuild
-		}
-		release = *earlier
-	}
 	release.Version = state.Last + 1
 	machines, err := r.tryPlacing(ctx, &release)
 	if err != nil {
@@ -167,7 +175,7 @@ func (r *leaderState) rehearse(ctx context.Context, request rollout.Request, rel
 	}
 	return admin.Rollout{
 		ID: request.ID, Version: release.Version, Binary: build.Binary, Rollback: request.Rollback,
-		Restores: request.Target, Commit: build.Commit, Settings: r.changedSettings(request, release.Config),
+		Restores: request.Target, Commit: build.Commit, Settings: request.Note.Settings,
 		State: admin.Queued, Reason: reason, Requested: time.Now(),
 	}, nil
 }
@@ -204,8 +212,8 @@ func (r *leaderState) history() []admin.Rollout {
 	active := state.Active().Version
 	history := make([]admin.Rollout, len(state.Rollouts))
 	for i, each := range state.Rollouts {
-		if each.Rollback && each.Phase == rollout.Queued {
-			each.Build, _ = state.Check(each.Request) // if it cannot run, its turn will say why
+		if each.Phase == rollout.Queued {
+			each.Build = state.BuildOf(each.Request)
 		}
 		history[i] = admin.Rollout{
 			ID: each.ID, Version: each.Version, Binary: each.Build.Binary, Rollback: each.Rollback,
@@ -216,11 +224,11 @@ func (r *leaderState) history() []admin.Rollout {
 			Drained: each.Drained, Retired: each.Retired, Gone: each.Gone,
 		}
 		if each.Rollback {
-			history[i].Restores = each.Build.Origin
+			history[i].Restores = cmp.Or(each.Target, each.Build.Origin)
 		}
 		switch shown := &history[i]; {
 		case each.Version != active && each.Phase == rollout.Queued:
-			shown.Reason = fmt.Sprintf("behind version %d", active)
+			shown.Reason = behind(history[slices.IndexFunc(history, func(h admin.Rollout) bool { return h.Version == active })])
 		case each.Version != active:
 		case scheduled:
 			shown.State, shown.Reason = admin.Scheduled, waiting
@@ -231,4 +239,13 @@ func (r *leaderState) history() []admin.Rollout {
 		}
 	}
 	return history
+}
+
+// behind says what a queued rollout waits for.
+func behind(active admin.Rollout) string {
+	reason := fmt.Sprintf("waiting for version %d, which is %s", active.Version, active.State)
+	if active.Reason == "" {
+		return reason
+	}
+	return reason + ": " + active.Reason
 }

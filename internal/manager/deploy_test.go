@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 func (c *cluster) mentions(text any, want string) {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/planner/profile"
 	"github.com/placewell/placewell/internal/manager/records"

@@ -8,11 +8,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/blob"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -121,7 +122,7 @@ func TestReplacedManagerHoldsTheBinaries(t *testing.T) {
 	c.startManager(fresh)
 	c.ok(c.Replace(t.Context(), old, fresh))
 	c.eventually("it follows", func() bool {
-		return slices.Contains(c.status().Managers, admin.Replica{Address: fresh, State: "follower"})
+		return slices.Contains(c.status().Managers, admin.Replica{Address: fresh, State: "follower", Release: release.Current.String()})
 	})
 	c.equal(must(blob.Open(filepath.Join(c.dirs[fresh], "binaries")))(t).Has(hash), true)
 	c.eventually("nodes learn of it", func() (known bool) {

@@ -12,10 +12,11 @@ import (
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // listingKeys is numbered by a hash of the machine's name.
@@ -58,7 +59,7 @@ func (c *machineInventory) run() {
 	}
 }
 
-// update matches the log to the fleet, and marks the named machines as having left.
+// update matches the log to the fleet, and revokes the named machines and marks them as having left.
 func (c *machineInventory) update(removed []string) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
@@ -73,12 +74,19 @@ func (c *machineInventory) update(removed []string) error {
 			after[number] = listing{m.Name, m.Address, m.Gateway, m.Zone, m.Platform, m.Incarnation, left}
 		}
 	}
+	var subjects []pki.Subject
 	for _, name := range removed {
+		subjects = append(subjects, pki.Named(pki.Node, name))
 		switch number := listingNumber(name); {
 		case after[number].Name != name || name == "":
 			return fmt.Errorf("no machine is named %q", name)
 		case up[number]:
 			return fmt.Errorf("%s is up; stop its node, and it leaves the list by itself", name)
+		}
+	}
+	if len(subjects) > 0 {
+		if err := r.revoker.log(subjects...); err != nil {
+			return err
 		}
 	}
 	gone := c.retire(after, up, removed)
@@ -154,6 +162,9 @@ func (c *machineInventory) machines(snapshot fleet.Snapshot) (nodes []fleet.Node
 func (r *leaderState) remove(ctx context.Context, machines []string) (struct{}, error) {
 	if len(machines) > admin.MostRemoved {
 		return struct{}{}, fmt.Errorf("at most %d machines can be removed at once", admin.MostRemoved)
+	}
+	if err := r.requireUpgraded("removing a machine, which revokes it,"); err != nil {
+		return struct{}{}, err
 	}
 	r.awaitFleet(ctx) // A new leader takes every machine to be down.
 	return struct{}{}, r.inventory.update(machines)

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 // listed returns each machine's name and state.

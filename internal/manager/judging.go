@@ -2,14 +2,13 @@ package manager
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/judge"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
@@ -19,37 +18,49 @@ import (
 const notesKey = records.Key[judge.Notes]("judge")
 
 const (
-	judgeEvery = 100 * time.Millisecond
-	// noteEvery is how stale the logged notes may become after a cut. Before it they may be three times so.
-	noteEvery = time.Second
+	// judgeEvery is how often the judge looks until its verdict, and recheckEvery how often after it.
+	judgeEvery, recheckEvery = 200 * time.Millisecond, time.Second
+	// The notes are logged every noteEvery, until the old version's last reports are noteFor old.
+	noteEvery, noteFor = 2 * time.Second, 10 * time.Second
 )
+
+// regressed is the condition of a version that has done worse than the one before, since its verdict.
+var regressed = notice.Subject{Kind: "release_regressed"}
 
 // judging hands the reports and the fleet to a judge.Judge, and acts on its verdicts. The
 // zero value is ready.
 type judging struct {
 	mu    sync.Mutex
 	judge judge.Judge
-	// waiting says why there is no verdict yet.
-	waiting string
-	// noted is when the notes were last logged, and notedOf for which version. Only the job uses them.
-	noted   time.Time
-	notedOf control.Version
+	// waiting says why there is no verdict on watched yet, and regression how it has done worse since.
+	watched             control.Version
+	waiting, regression string
+	// Only the job uses these, which say when the notes were last logged, and when it last rechecked.
+	noted, rechecked time.Time
 }
 
-func (j *judging) report(program *control.Program, profile control.Profile, cpu time.Duration) {
+func (j *judging) report(machine control.Machine, report control.Report, placers []*placer) {
+	report.Profiles = accounted(machine, report.Profiles, placers)
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.judge.Report(clock.Now(), program, profile, cpu)
+	j.judge.Report(clock.Now(), machine.Name, report)
 }
 
 // progress returns what the verdict on a rollout waits for, or "".
 func (j *judging) progress(active rollout.Rollout) string {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if !active.Unjudged() || j.judge.Watching() != active.Version {
+	if !active.Unjudged() || j.watched != active.Version {
 		return ""
 	}
 	return j.waiting
+}
+
+// hasRegressed reports whether the version that serves is doing worse than the one before, after its verdict.
+func (j *judging) hasRegressed() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.regression != ""
 }
 
 func (r *leaderState) runJudge() {
@@ -67,53 +78,106 @@ func (r *leaderState) runJudge() {
 	}
 }
 
+// watchedRollout returns the deploy that the judge should follow, or the zero value. That is one which is
+// starting, or else the one that serves, until the version before has gone and a standby would have too.
+// One that has regressed is followed until it recovers, so that its notice does not end while it is true.
+func (r *leaderState) watchedRollout(state *rollout.State) rollout.Rollout {
+	if active := state.Active(); active.Phase == rollout.Starting && active.JudgeFor > 0 || active.Unjudged() {
+		return active
+	}
+	for _, each := range state.Rollouts {
+		lately := state.Standby || time.Since(each.Cut) < rollout.DefaultStandby || r.judging.hasRegressed()
+		if each.Version == state.Serving.Version && each.Verdict != "" && lately {
+			return each
+		}
+	}
+	return rollout.Rollout{}
+}
+
 func (r *leaderState) judgeOnce() error {
 	state, placers := r.running()
-	j, green := &r.judging, state.Active()
-	if starting := green.Phase == rollout.Starting && green.JudgeFor > 0; !starting && !green.Unjudged() || len(placers) == 0 {
-		j.mu.Lock()
-		defer j.mu.Unlock()
-		j.judge.Rest(state.Serving.Version)
+	j, green := &r.judging, r.watchedRollout(state)
+	var release *control.Release
+	for _, p := range placers {
+		if p.release.Version == green.Version {
+			release = p.release
+		}
+	}
+	if release == nil {
+		r.follow(judge.Watch{Blue: state.Serving.Version})
 		return nil
 	}
 	if green.Unjudged() && r.twins(state.Serving.Build, state.Earlier[len(state.Earlier)-1]) {
 		return r.conclude(green.Version, judge.Verdict{Result: judge.Good, Text: "its binary and settings are those of the version before"})
 	}
+	watch := judge.Watch{Blue: state.Before(green.Version), Green: green.Version, Length: green.JudgeFor, Exempt: green.Exempt}
+	for _, route := range release.Program.Routes {
+		watch.Routes = append(watch.Routes, route.Pattern)
+	}
+	r.follow(watch)
+	if green.Verdict != "" && time.Since(j.rechecked) < recheckEvery {
+		return nil
+	}
 	snapshot := r.fleet.Snapshot()
 	if snapshot.Partial {
 		return nil
 	}
-	now, blue := clock.Now(), state.Before(green.Version)
-	seen := observeFleet(snapshot.Nodes, blue, placers[len(placers)-1].release)
-	seen.Missing = seen.Missing && green.Unjudged() // until the cut, modules are still starting
+	seen := observeFleet(snapshot.Nodes, watch.Blue, release)
 	seen.Outage = r.stores.health(r.stores.latest()).Problem() != ""
-
-	var verdict judge.Verdict
-	var notes judge.Notes
-	j.mu.Lock()
-	j.judge.Observe(now, seen)
-	every := 3 * noteEvery
-	if green.Unjudged() {
-		if j.judge.Watching() != green.Version {
-			// The cut is logged a moment ahead. The bound is for a cut by another leader's clock.
-			j.judge.Begin(now.Add(min(max(time.Until(green.Cut), 0), time.Second)), blue, green.Version, green.JudgeFor)
-			j.noted = time.Time{}
-		}
-		verdict, every = j.judge.Decide(now), noteEvery
-		j.waiting = verdict.Text
-	}
-	if time.Since(j.noted) >= every || j.notedOf != green.Version {
-		notes, j.noted, j.notedOf = j.judge.Notes(now, blue, green.Version), time.Now(), green.Version
-	}
-	j.mu.Unlock()
-
+	verdict, notes := j.look(green, seen)
 	switch {
+	case green.Verdict != "":
+		r.tellRegression(watch, verdict.Text)
 	case verdict.Result != "":
 		return r.conclude(green.Version, verdict)
-	case len(notes.Baseline.Routes) > 0 || len(notes.Runs) > 0:
+	case len(notes.Usual.Routes) > 0:
 		return r.commit(notesKey.Set(notes))
 	}
 	return nil
+}
+
+func (r *leaderState) follow(watch judge.Watch) {
+	j := &r.judging
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.judge.Follow(watch)
+	if j.watched != watch.Green {
+		j.watched, j.waiting, j.regression, j.noted = watch.Green, "", "", time.Time{}
+		r.notices.Clear(regressed)
+	}
+}
+
+// look returns the verdict so far, whose text after a verdict is the regression, and the notes if they are due.
+func (j *judging) look(green rollout.Rollout, seen judge.Fleet) (verdict judge.Verdict, notes judge.Notes) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	now := clock.Now()
+	if !green.Cut.IsZero() {
+		// The cut is logged a moment ahead. The bound is for a cut by another leader's clock.
+		j.judge.Cut(now.Add(min(max(time.Until(green.Cut), 0), time.Second)))
+	}
+	j.judge.Observe(now, seen)
+	switch {
+	case green.Verdict != "":
+		j.regression, j.rechecked = j.judge.Recheck(now), time.Now()
+		return judge.Verdict{Text: j.regression}, notes
+	case green.Unjudged():
+		verdict = j.judge.Decide(now)
+	}
+	justCut := j.waiting == "" && green.Unjudged()
+	j.waiting = verdict.Text
+	if justCut || time.Since(j.noted) >= noteEvery && (green.Cut.IsZero() || time.Since(green.Cut) < noteFor) {
+		notes, j.noted = j.judge.Notes(now), time.Now()
+	}
+	return verdict, notes
+}
+
+func (r *leaderState) tellRegression(watch judge.Watch, regression string) {
+	if regression == "" {
+		r.notices.Clear(regressed)
+		return
+	}
+	r.notices.Raise(regressed, fmt.Sprintf("version %d is doing worse than version %d did, and `placewell rollback` goes back: %s", watch.Green, watch.Blue, regression))
 }
 
 // conclude logs a verdict. If it is bad, the rollback is in the same entry, so that no leader sees one without the other.
@@ -140,34 +204,4 @@ func (r *leaderState) conclude(version control.Version, verdict judge.Verdict) e
 	}
 	r.Logger.Info("verdict", "version", version, "result", verdict.Result, "evidence", verdict.Text)
 	return r.advance(next, nil)
-}
-
-// observeFleet describes the machines as they concern the newest release.
-func observeFleet(nodes []fleet.Node, older control.Version, newest *control.Release) judge.Fleet {
-	seen, suspected := judge.Fleet{Version: newest.Version}, map[string]bool{}
-	for _, n := range nodes {
-		for _, name := range n.Silent {
-			suspected[name] = suspected[name] || n.Up
-		}
-	}
-	runs := make([]bool, len(newest.Program.Modules))
-	for _, n := range nodes {
-		m := judge.Machine{Name: n.Machine.Name, Up: n.Up, Suspected: suspected[n.Machine.Name]}
-		for _, p := range n.Find(older).Processes {
-			m.OlderExits += p.Exits
-		}
-		for _, p := range n.Find(newest.Version).Processes {
-			if m.Exits, m.Kills = m.Exits+p.Exits, m.Kills+p.Crashes-p.Exits; p.Problem != "" {
-				m.Problem = p.Problem
-			}
-			for _, running := range p.Running {
-				if m.Up && !m.Suspected && running.Module >= 0 && running.Module < len(runs) {
-					runs[running.Module] = true
-				}
-			}
-		}
-		seen.Machines = append(seen.Machines, m)
-	}
-	seen.Missing = slices.Contains(runs, false)
-	return seen
 }

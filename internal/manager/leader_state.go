@@ -10,12 +10,12 @@ import (
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -48,12 +48,15 @@ type leaderState struct {
 
 	fleet     *fleet.Fleet
 	roster    *roster
+	revoker   *revoker
 	inventory *machineInventory
 	traffic   traffic.Meter
 	judging   judging
 	controls  atomic.Pointer[admin.Controls]
 	stores    *stores
 	notices   notice.Board
+	// raised says that the log is in this release's format.
+	raised atomic.Bool
 	// oldMoves counts the modules started by the moves of versions that are gone.
 	oldMoves atomic.Uint64
 
@@ -86,7 +89,9 @@ func (r *leaderState) load() error {
 	releases, err6 := releaseKeys.All(log)
 	plans, err7 := planKeys.All(log)
 	listings, err8 := listingKeys.All(log)
-	if err := errors.Join(err1, err2, err3, err4, err5, err6, err7, err8); err != nil {
+	raised, errRaised := upgradedKey.Get(log)
+	r.raised.Store(raised)
+	if err := errors.Join(errRaised, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
 		return err
 	}
 	if state == nil {
@@ -109,8 +114,10 @@ func (r *leaderState) load() error {
 	r.releases, r.plans, r.placers = releases, plans, map[control.Version]*placer{}
 	r.controls.Store(&controls)
 	r.roster, r.inventory, r.stores = newRoster(r, holders), newCensus(r, listings), newStores(r, shards)
+	r.revoker = newRevoker(r)
 	delete(holders, lease.Stranger)
 	r.fleet = fleet.New(state.Lease, slices.Collect(maps.Values(holders)), r.changed.Ring)
+	_ = r.requireUpgraded("") // A new cluster is upgraded before its first command. Otherwise awaitUpgrade tries again.
 	return nil
 }
 
@@ -120,7 +127,9 @@ func (r *leaderState) run() {
 	r.matchPlacers()
 	r.mu.Unlock()
 	r.jobs.Go(func() { r.fleet.Run(r.ctx) })
+	r.jobs.Go(r.awaitUpgrade)
 	r.jobs.Go(r.roster.run)
+	r.jobs.Go(r.revoker.run)
 	r.jobs.Go(r.inventory.run)
 	r.jobs.Go(r.stores.run)
 	r.jobs.Go(r.watchPaths)
@@ -136,11 +145,13 @@ func (r *leaderState) run() {
 
 // commit logs writes. If their fate is unknown the leader's term ends, since its state
 // may no longer be the log's; the next one starts from the log.
-func (r *leaderState) commit(writes ...records.Write) error {
+func (r *leaderState) commit(writes ...records.Write) error { return r.commitAs(r.format(), writes...) }
+
+func (r *leaderState) commitAs(format records.Format, writes ...records.Write) error {
 	if r.ctx.Err() != nil {
 		return outcome.Refused("no longer leading: %w", context.Cause(r.ctx))
 	}
-	err := records.Commit(r.ctx, r.group, r.term, writes...)
+	err := records.Commit(r.ctx, r.group, r.term, format, writes...)
 	if errors.Is(err, outcome.ErrUnknown) {
 		r.end(err)
 	}

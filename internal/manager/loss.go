@@ -3,11 +3,12 @@ package manager
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -52,6 +53,15 @@ func (s *stores) reset(ctx context.Context) (names []string, err error) {
 		}
 		if !topology.Shards[i].Held && !slices.Contains(topology.Damaged(), i) {
 			continue
+		}
+		// The other shards must stop replaying answers before this one serves without their writes.
+		loss := kv.Loss{Shard: i, ID: rand.Uint64() | 1}
+		for to, other := range topology.Shards {
+			if other.Answered() {
+				if err := s.client.ReportLoss(ctx, to, loss); err != nil {
+					return nil, err
+				}
+			}
 		}
 		var kept []kv.Span
 		for _, giver := range topology.Shards[:i] {

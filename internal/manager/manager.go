@@ -15,6 +15,8 @@
 //	stores.go          installs shards and raises their floors
 //	watch.go           keeps the shard map true to the shards
 //	audit.go           keeps the catalog of schemas true to the records
+//	upgrade.go         raises the log's format once every manager is upgraded
+//	revoke.go          logs revocations, and takes them to managers and stores
 //	commands.go        answers operators
 package manager
 
@@ -32,17 +34,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/base/metrics"
-	"github.com/placewell/placewell/internal/base/profiling"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/blob"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/cluster/lease"
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/cluster/tunnel"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/profiling"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -76,6 +79,7 @@ type manager struct {
 	Config
 	group      *replica.Group
 	blobs      *blob.Store
+	blocklist  *enrol.Blocklist
 	tunnels    tunnel.Server
 	countdowns countdownBatcher
 	// resigned is when watchPaths last gave up the lead.
@@ -99,6 +103,9 @@ func Run(ctx context.Context, config Config) error {
 	if m.blobs, err = blob.Open(filepath.Join(m.Dir, "binaries")); err != nil {
 		return err
 	}
+	if m.blocklist, err = enrol.OpenBlocklist(m.Dir, m.Credential); err != nil {
+		return err
+	}
 	server := &rpc.Server{Credential: m.Credential}
 	opened := make(chan struct{})
 	m.group, err = replica.Open(replica.Config{
@@ -116,9 +123,10 @@ func Run(ctx context.Context, config Config) error {
 
 	m.Metrics.Add(m.measure)
 	m.blobs.Serve(server)
+	m.blocklist.Serve(server)
 	profiling.Serve(ctx, server)
 	server.Handle(control.FleetService, []pki.Role{pki.Node}, m.acceptNode)
-	server.Handle(admin.Service, []pki.Role{pki.Admin}, m.commands().Accept)
+	server.Handle(admin.Service, []pki.Role{pki.Admin, pki.Viewer}, m.acceptOperator())
 	server.Handle(binariesService, []pki.Role{pki.Manager}, m.binaryHolder().Accept)
 	counts := rpc.NewMux()
 	lease.Count.Handle(counts, m.ownCountdown)
@@ -182,7 +190,7 @@ func (m *manager) lead(ctx context.Context, term uint64, again bool) error {
 	}()
 	if again {
 		// Whatever the last leader left undecided comes before this in the log.
-		if err := records.Commit(ctx, m.group, term); err != nil {
+		if err := records.Commit(ctx, m.group, term, records.Original); err != nil {
 			return err
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"cmp"
 
 	"github.com/placewell/placewell/internal/base/metrics"
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 // measure leaves the cluster's figures to the leader, so that sums are not doubled.
@@ -21,6 +21,7 @@ func (m *manager) measure(p metrics.Page) {
 	}
 	p.Gauge("serving_version", "The version whose cut came last, or 0.", float64(s.Serving))
 	measureRollouts(p, s.Rollouts)
+	p.Flag("release_regressed", "Whether the version that serves has been doing worse than the one before, since its verdict.", r.judging.hasRegressed())
 	measurePlacement(p, s)
 	conditions, actions := notice.Count(r.allNotices(r.fleet.Snapshot()))
 	for kind, n := range conditions {
@@ -63,9 +64,15 @@ func measureRollouts(p metrics.Page, history []admin.Rollout) {
 }
 
 func measurePlacement(p metrics.Page, s admin.Status) {
-	states := map[string]float64{}
+	states, releases := map[string]float64{}, map[string]float64{}
 	for _, m := range s.Machines {
 		states[m.State]++
+		if m.Release != "" {
+			releases[m.Release]++
+		}
+	}
+	for name, n := range releases {
+		p.Gauge("machines_by_release", "Machines that are up, by the release of Placewell that their node runs.", n, "release", name)
 	}
 	for _, state := range []string{
 		admin.MachineUp, admin.MachineSilent, admin.MachineExpired, admin.MachineDraining, admin.MachineDrained,

@@ -9,10 +9,11 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -29,7 +30,7 @@ type session struct {
 
 // acceptNode serves a node's connection, which may have opened long before this
 // manager was elected, and may outlast its term.
-func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
+func (m *manager) acceptNode(conn context.Context, peer rpc.Peer) rpc.Handler {
 	c := &nodeConn{manager: m, ctx: conn}
 	c.restart(conn)
 	mux := rpc.NewMux()
@@ -39,11 +40,13 @@ func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
 	})
 	control.TellStatus.Handle(mux, within(c.session, (*session).tell))
 	rpc.Op[uint64, cbor.RawMessage](control.WatchOrders).Handle(mux, within(c.session, (*session).watch))
-	rpc.Op[uint64, cbor.RawMessage](control.WatchPatches).Handle(mux, within(c.session, (*session).watchPatches))
 	control.SendReport.Handle(mux, within(c.session, (*session).report))
 	lease.Renew.Handle(mux, within(c.session, (*session).renew))
 	lease.Count.Handle(mux, m.countdown)
 	m.tunnels.Handle(mux)
+	if peer.Release < release.Current {
+		return m.refuseRetiredNodes(mux.Serve)
+	}
 	return mux.Serve
 }
 
@@ -168,11 +171,7 @@ func (s *session) tell(_ context.Context, status control.Status) (control.None, 
 }
 
 func (s *session) watch(ctx context.Context, last uint64) (cbor.RawMessage, error) {
-	return s.link.Watch(ctx, last, false)
-}
-
-func (s *session) watchPatches(ctx context.Context, last uint64) (cbor.RawMessage, error) {
-	return s.link.Watch(ctx, last, true)
+	return s.link.Watch(ctx, last)
 }
 
 func (s *session) report(_ context.Context, report control.Report) (control.None, error) {
@@ -181,15 +180,16 @@ func (s *session) report(_ context.Context, report control.Report) (control.None
 		return control.None{}, nil
 	}
 	s.link.Measure(report)
+	s.traffic.AddTurnedAway(time.Now(), report.TurnedAway)
 	_, placers := s.running()
 	for _, p := range placers {
 		p.observe(machine.Name, report)
 		for _, profile := range report.Profiles {
 			if profile.Version == p.release.Version {
 				s.traffic.Add(time.Now(), &p.release.Program, profile)
-				s.judging.report(&p.release.Program, profile, report.CPU)
 			}
 		}
 	}
+	s.judging.report(machine, report, placers)
 	return control.None{}, nil
 }

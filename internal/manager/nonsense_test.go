@@ -3,14 +3,16 @@ package manager_test
 import (
 	"math"
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
 	"pgregory.net/rapid"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -22,6 +24,7 @@ func TestNonsenseFromANodeStopsNothing(t *testing.T) {
 	wait := c.begin("b2", build(12, ""))
 	conn := must(c.nodeDialer.Dial(t.Context(), c.addresses[0], rpc.Target{Role: pki.Manager, Service: control.FleetService}))(t)
 	defer conn.Close()
+	left := false
 
 	config := rapid.MakeConfig{Types: map[reflect.Type]*rapid.Generator[any]{
 		reflect.TypeFor[int]():     rapid.OneOf(rapid.IntRange(-3, 14), rapid.Int()).AsAny(),
@@ -33,7 +36,16 @@ func TestNonsenseFromANodeStopsNothing(t *testing.T) {
 	for seed := range 200 {
 		status := statuses.Example(seed)
 		status.Machine.Name, status.Machine.Incarnation = "odd", 1
-		must(control.TellStatus.Call(t.Context(), conn, status))(t)
+		_, err := control.TellStatus.Call(t.Context(), conn, status)
+		if left && err != nil && strings.Contains(err.Error(), fleet.ErrReplaced.Error()) {
+			// A machine that says it is leaving and then falls silent is forgotten. Like a node, it begins a new session.
+			must(admin.OpLeader.Call(t.Context(), conn, admin.Leadership{}))(t)
+			_, err = control.TellStatus.Call(t.Context(), conn, status)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		left = left || status.Leaving
 		must(control.SendReport.Call(t.Context(), conn, reports.Example(seed)))(t)
 		time.Sleep(10 * time.Millisecond) // for the leader's jobs to look at it
 		c.status()

@@ -10,7 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/replace"
 	"github.com/placewell/placewell/internal/manager/rollout"
-	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/route"
 )
 
 // reportsPerSecond bounds the reports of a large fleet.
@@ -50,6 +50,7 @@ func (d *dispatcher) pass() time.Duration {
 	d.began = true
 
 	common := control.Orders{Stores: d.stores.shards.Load(), Managers: d.members(), ReportEvery: reportEvery(len(snapshot.Nodes))}
+	common.Revoked = d.Credential.Revocations()
 	versions := d.prepare(state, placers, snapshot, common.Managers)
 	d.mu.Lock()
 	chores := d.assignments
@@ -102,6 +103,8 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		}
 		v.plan, v.sweeps = placement.Plan, state.Data.Sweeps(staged.Version)
 		v.common.Stage, v.common.Routes = staged.Stage, v.plan.Routes
+		v.common.Wake, v.common.OpenWithin = state.Opening(staged)
+		v.common.Urgent = staged.Stage == control.Starting && state.Active().IsUrgent()
 		if staged.Version == state.Serving.Version {
 			d.balance(v.plan, snapshot)
 		}

@@ -195,7 +195,7 @@ func (p *placer) step() time.Duration {
 	}
 	controls, rollouts := r.controls.Load(), r.state()
 	asked := planner.Controls{
-		Frozen: controls.Frozen || p.release.Version == rollouts.Blue.Version, Rollout: rollouts.Active().Phase != 0,
+		Frozen: controls.Frozen || p.release.Version < rollouts.Serving.Version, Rollout: heldByRollout(rollouts, p.release.Version, snapshot.Nodes),
 		Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease), Rest: rest,
 	}
 	machines := placeable(p.release, snapshot, controls.Drained)
@@ -235,6 +235,16 @@ func (p *placer) step() time.Duration {
 	return stepEvery
 }
 
+// heldByRollout reports whether a rollout keeps a version's modules where they are. One that
+// waits for room lets the serving version's move, since a better layout may be what makes room.
+func heldByRollout(state *rollout.State, version control.Version, nodes []fleet.Node) bool {
+	active := state.Active()
+	if active.Phase == rollout.Starting && !active.IsUrgent() && version == state.Serving.Version {
+		return !readiness.Overloaded(nodes)
+	}
+	return active.Phase != 0
+}
+
 // log stores the planner's state, and deletes that of every version that is gone.
 func (p *placer) log(state *planner.State) error {
 	r := p.leaderState
@@ -258,7 +268,7 @@ func placeable(release *control.Release, snapshot fleet.Snapshot, drained []stri
 	for _, n := range snapshot.Nodes {
 		if status := n.Of(release); n.Up && status.Problem == "" && plausible(release, status) {
 			machines = append(machines, planner.Machine{
-				Machine: n.Machine, Processes: status.Processes, Draining: emptying(n, drained),
+				Machine: n.Machine, Processes: status.Processes, Draining: emptying(n, drained), Slowed: n.Slowed || n.Overloaded,
 			})
 		}
 	}

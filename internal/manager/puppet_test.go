@@ -11,12 +11,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/node/leasing"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -234,8 +235,15 @@ func (p *puppet) report() control.Report {
 		latency := make([]uint64, control.LatencyBucket(5*time.Millisecond)+1)
 		latency[len(latency)-1] = requests
 		t := control.RouteTraffic{Route: route, Requests: requests, Latency: latency, Outcomes: map[string]uint64{"done": requests}}
-		if t.Runs.All[0], t.Statuses[1] = requests, requests; string(v.Release.Config) == answers500 {
-			t.Runs.Errors[0], t.Statuses = requests, control.Statuses{4: requests}
+		t.Statuses[1] = requests
+		ended := control.Tally{Count: [control.Fates]uint64{control.Answered: requests}}
+		if string(v.Release.Config) == answers500 {
+			t.Statuses, ended.Count = control.Statuses{4: requests}, [control.Fates]uint64{control.Failed: requests}
+		}
+		// A gateway of v0.5.0 keeps no accounts.
+		if p.machine.Release >= release.Current {
+			cohorts := []control.Cohort{{Oldest: every / 2, Ended: ended}}
+			profile.Accounts = append(profile.Accounts, control.Account{Pattern: v.Release.Program.Routes[route].Pattern, Cohorts: cohorts})
 		}
 		profile.Routes = append(profile.Routes, t)
 	}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 func (c *cluster) startManagers(addresses ...string) {

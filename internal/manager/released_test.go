@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/testing/released"
 )
 

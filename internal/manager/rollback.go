@@ -3,12 +3,14 @@ package manager
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
@@ -16,36 +18,123 @@ import (
 // A later one is an error. Neither goes further back, since whoever gave it may not know of the first.
 const sameIncident = time.Minute
 
-// aim chooses the build that a rollback restores, given the version that was asked for or 0.
-// If another rollback does that already, it returns that one's version.
-func (r *leaderState) aim(request *rollout.Request, to control.Version) (repeats control.Version, err error) {
+// aimed is what a rollback command will do.
+type aimed struct {
+	// repeats, if set, is a rollback that does the same already. The rest is then empty.
+	repeats control.Version
+	request rollout.Request
+	release control.Release
+}
+
+// rollBack carries out a rollback command. When it returns, no deploy that came before it can be cut to.
+func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d admin.Deploy) (admin.Rollout, error) {
+	a, err := r.aim(request, d)
+	if err == nil && a.repeats == 0 {
+		err = r.awaitSchemas(ctx, a.request, d.DryRun)
+	}
+	switch {
+	case d.DryRun && a.repeats != 0:
+		return admin.Rollout{}, fmt.Errorf("it would start nothing, since version %d is that rollback; it would drop any deploy that waits", a.repeats)
+	case d.DryRun && err == nil:
+		return r.rehearse(ctx, a.request, a.release)
+	}
+
+	r.deciding.Lock()
+	defer r.deciding.Unlock()
 	state := r.state()
-	if !request.Rollback || state.Find(request.ID).Version != 0 {
-		return 0, nil
+	switch known := state.Find(d.ID); {
+	case known.Rollback:
+		return r.describe(known.Version)
+	case known.Version != 0:
+		return admin.Rollout{}, idInUse(known)
+	case err != nil:
+		return admin.Rollout{}, err
+	}
+	a, err = r.aim(request, d) // Another rollout may have come meanwhile.
+	if err != nil {
+		return admin.Rollout{}, err
+	}
+	if a.repeats == 0 {
+		return r.submit(a.request, a.release)
+	}
+	if next := state.DropDeploys(a.repeats, time.Now()); next != state {
+		if err := r.advance(next, nil); err != nil {
+			return admin.Rollout{}, err
+		}
+	}
+	return r.describe(a.repeats)
+}
+
+// aim chooses the binary and the settings that a rollback restores.
+//
+// The serving settings stay, since they may hold a credential that has replaced a revoked one. The
+// target's are restored only if they were asked for, are all that differs, or are those that the
+// serving rollback left, which is then being undone.
+func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err error) {
+	state := r.state()
+	if request.Target, err = r.target(state, d.To); err != nil {
+		return a, err
+	}
+	if undoing := state.Undoing(); undoing.Version != 0 {
+		same := request.Target == state.BuildOf(undoing.Request).Origin
+		if same || request.Target == undoing.Target && !d.WithSettings {
+			return aimed{repeats: undoing.Version}, nil
+		}
+	}
+	if err := r.checkLibrary(request.Target); err != nil {
+		return a, fmt.Errorf("the build of version %d cannot be restored: %w", request.Target, err)
+	}
+	r.mu.Lock()
+	earlier, serving := r.releases[request.Target], r.releases[state.Serving.Build.Origin]
+	r.mu.Unlock()
+	build := state.BuildOf(request)
+	if earlier == nil || serving == nil || build.Origin == 0 {
+		return a, fmt.Errorf("the build of version %d serves now; `placewell abort` drops a rollback that is leaving it", request.Target)
+	}
+
+	a = aimed{request: request, release: *earlier}
+	var kept []string
+	if !d.WithSettings && earlier.Binary != serving.Binary && !state.Undoes(request.Target) {
+		if a.release.Config, kept, err = admin.CarrySettings(serving, earlier); err != nil {
+			return a, err
+		}
+	}
+	var notes []string
+	if len(kept) > 0 {
+		a.request.Build = build
+		a.request.Build.Origin = state.Last + 1
+		notes = append(notes, admin.NotRestored+strings.Join(kept, ", "))
+	}
+	if changes := admin.ChangedSettings(serving.Config, a.release.Config); changes != "" {
+		notes = append(notes, changes)
+	}
+	a.request.Note.Settings = fmt.Sprintf("%.*s", maxNote, strings.Join(notes, "; "))
+	return a, nil
+}
+
+// target returns the origin of the build that a rollback goes to, given the version that was asked for or 0.
+func (r *leaderState) target(state *rollout.State, to control.Version) (control.Version, error) {
+	if to != 0 {
+		return state.OriginOf(to)
 	}
 	undoing := state.Undoing()
-	if to != 0 {
-		if request.Target, err = state.OriginOf(to); err == nil && request.Target == cmp.Or(undoing.Target, undoing.Build.Origin) {
-			return undoing.Version, nil
-		}
-		return 0, err
-	}
-	if undoing.Version != 0 && (undoing.Phase < rollout.Done || time.Since(undoing.Ended) < sameIncident) {
-		return undoing.Version, nil
+	restored := cmp.Or(undoing.Target, state.BuildOf(undoing.Request).Origin)
+	// A rollback that is given while a deploy waits is meant to stop that deploy.
+	if undoing.Version != 0 && (state.Active().Version != 0 || time.Since(undoing.Ended) < sameIncident) {
+		return restored, nil
 	}
 	for _, build := range slices.Backward(state.Earlier) {
 		switch {
-		case build.Bad || r.twins(build, state.Serving.Build):
+		case build.Bad || build.Origin == restored || r.twins(build, state.Serving.Build):
 		case undoing.Version != 0:
 			return 0, fmt.Errorf("version %d is a rollback already, to the build of version %d; `placewell rollback %d` goes further back",
-				undoing.Version, undoing.Build.Origin, build.Origin)
+				undoing.Version, restored, build.Origin)
 		default:
-			request.Target = build.Origin
-			return 0, nil
+			return build.Origin, nil
 		}
 	}
 	if len(state.Earlier) > 0 {
-		return 0, fmt.Errorf("%w but ones that were judged bad or are the same as that which serves; name a version to restore it anyway", rollout.ErrNoEarlierBuild)
+		return 0, fmt.Errorf("%w but ones that were rolled back or are the same as that which serves; name a version to restore it anyway", rollout.ErrNoEarlierBuild)
 	}
 	return 0, rollout.ErrNoEarlierBuild
 }

@@ -45,6 +45,7 @@ func (c *rolloutRunner) pass() time.Duration {
 		return 0
 	}
 	c.mu.Lock()
+	c.driver.Overlaps = c.upgraded()
 	action := c.driver.Step(clock.Now(), time.Now(), facts)
 	c.mu.Unlock()
 
@@ -92,8 +93,12 @@ func (c *rolloutRunner) observe() rollout.Facts {
 		return facts
 	}
 	newest := placers[len(placers)-1]
-	if facts.Version = newest.release.Version; facts.Version != c.assigned.version {
+	facts.Version = newest.release.Version
+	if facts.Version != c.assigned.version {
 		c.judge, c.maxHold, c.assigned = readiness.NewJudge(newest.release), 0, assignments{version: facts.Version}
+		if active := state.Active(); active.Version == facts.Version && active.Rollback {
+			c.judge.ForRollback()
+		}
 	}
 	sweeps := state.Data.Sweeps(facts.Version)
 	if state.Active().Phase == 0 && state.Blue.Version == 0 && len(sweeps) == 0 {
@@ -105,11 +110,14 @@ func (c *rolloutRunner) observe() rollout.Facts {
 		c.maxHold = max(c.maxHold, n.Find(facts.Version).MaxHold)
 	}
 	if blue := placers[0]; blue.release.Version == state.Blue.Version {
-		facts.Blue = readiness.OfBlue(blue.release, blue.placement.Load(), snapshot)
+		facts.Blue = readiness.OfBlue(blue.release, blue.placement.Load(), snapshot, state.Adopting().Version)
 		facts.Blue.Waiting = cmp.Or(facts.Blue.Waiting, c.stores.doubt(state, blue.release.Program.Tables))
 	}
 	facts.MaxHold, c.assigned.checkers = c.maxHold, nil
+	refusal := cmp.Or(newest.release.Program.CheckLibrary(), c.checkSuccessor(newest.release.Program.Tables))
 	switch placement := newest.placement.Load(); {
+	case refusal != nil && facts.Version != state.Serving.Version:
+		facts.Failed = refusal.Error()
 	case snapshot.Partial:
 		facts.Waiting = "machines are reconnecting"
 	case facts.Version == state.Serving.Version:
@@ -117,8 +125,10 @@ func (c *rolloutRunner) observe() rollout.Facts {
 	case placement == nil:
 		facts.Waiting = "planning"
 	default:
+		c.judge.Urgent = state.Active().IsUrgent()
 		verdict := c.judge.Judge(clock.Now(), *placement, snapshot.Nodes)
-		facts.Ready, facts.Waiting, facts.Failed = verdict.Ready, verdict.Waiting, verdict.Failed
+		facts.Ready, facts.Waiting, facts.Failed, facts.Warning = verdict.Ready, verdict.Waiting, verdict.Failed, verdict.Warning
+		facts.Slowed, facts.Overloaded = verdict.Slowed, verdict.Overloaded
 		c.assigned.checkers = verdict.Checkers
 		if doubt := c.stores.doubt(state, newest.release.Program.Tables); doubt != "" && state.Active().Phase == rollout.Starting {
 			facts.Ready, facts.Waiting = false, doubt

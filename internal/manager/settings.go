@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"context"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
 

@@ -3,7 +3,7 @@ package manager_test
 import (
 	"testing"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 func TestKeptSettingsAreThoseThatServeAtTheTurn(t *testing.T) {

@@ -4,13 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/planner"
 )
@@ -44,6 +46,12 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 			status.Shapes = append(status.Shapes, admin.Shape{Modules: s.Modules, Replicas: s.Processes, Ready: s.Ready, Memory: s.Memory})
 		}
 	}
+	if err := r.checkLibrary(state.Serving.Build.Origin); err != nil && !state.Restored {
+		status.Problem = fmt.Sprintf("upgraded nodes refuse version %d, since %v, and deploy it", state.Serving.Version, err)
+	}
+	if !r.stores.silenceLasts() {
+		status.Store.Silence = ""
+	}
 	snapshot := r.fleet.Snapshot()
 	notices := r.allNotices(snapshot)
 	status.Notices = notices[:min(len(notices), mostNotices)]
@@ -68,7 +76,14 @@ func (r *leaderState) replicas() []admin.Replica {
 		case !member.Trusted:
 			state = "catching up"
 		}
-		replicas = append(replicas, admin.Replica{Address: member.Address, State: state})
+		described := admin.Replica{Address: member.Address, State: state}
+		if member.Release != nil {
+			described.Release = member.Release.String()
+		}
+		if described.Release == release.Retired.String() {
+			described.Waiting = release.RefuseMember(member.Address).Error()
+		}
+		replicas = append(replicas, described)
 	}
 	return replicas
 }
@@ -81,11 +96,13 @@ func describeMachine(n fleet.Node, programs map[control.Version]*control.Program
 	if !n.Up {
 		return m
 	}
-	m.CPU = n.CPU
+	m.CPU, m.Release = n.CPU, n.Machine.Release.String()
 	for _, v := range n.Versions {
 		m.Problem = cmp.Or(m.Problem, v.Problem)
 		for _, p := range v.Processes {
-			process := admin.Process{Version: v.Version, PID: p.PID, Address: p.Address, Crashes: p.Crashes, Problem: p.Problem}
+			process := admin.Process{
+				Version: v.Version, PID: p.PID, Address: p.Address, Crashes: p.Crashes, LastCrash: p.LastCrash, Problem: p.Problem,
+			}
 			for _, running := range p.Running {
 				if program := programs[v.Version]; program != nil && running.Module >= 0 && running.Module < len(program.Modules) {
 					process.Modules = append(process.Modules, program.Modules[running.Module].Name)
@@ -135,7 +152,7 @@ func (r *leaderState) explain(_ context.Context, module string) (explanation pla
 
 // tryPlacing plans a release as a rollout would, and throws the plan away. It
 // returns the number of machines used, or why the constraints cannot be met.
-func (r *leaderState) tryPlacing(ctx context.Context, release *control.Release) (int, error) {
+func (r *leaderState) tryPlacing(ctx context.Context, build *control.Release) (int, error) {
 	snapshot := r.awaitFleet(ctx)
 	if !slices.ContainsFunc(snapshot.Nodes, func(n fleet.Node) bool { return n.Up }) {
 		return 0, errors.New("no machine is up, so the modules have nowhere to start")
@@ -144,8 +161,8 @@ func (r *leaderState) tryPlacing(ctx context.Context, release *control.Release) 
 	if blue, err := r.serving(); err == nil {
 		blue.ask(func(plan *planner.Planner) { from = plan.State() })
 	}
-	controls, trial := r.controls.Load(), planner.New(release, from)
-	machines := placeable(release, snapshot, controls.Drained)
+	controls, trial := r.controls.Load(), planner.New(build, from)
+	machines := placeable(build, snapshot, controls.Drained)
 	plan, _ := trial.Step(clock.Now(), machines, planner.Controls{Frozen: true, Apart: controls.Apart})
 	return len(plan.Slots), trial.Problem()
 }

@@ -10,9 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -27,6 +27,8 @@ type stores struct {
 	// topology is what the shards last said, and discovered rings with each new one.
 	topology   atomic.Pointer[kv.Topology]
 	discovered sleep.Bell
+	// silentSince is when the shards stopped all answering, or nil.
+	silentSince atomic.Pointer[time.Time]
 	// floor has been raised on every shard, and wantedFloor should be.
 	floor, wantedFloor atomic.Uint64
 	work               sleep.Bell
@@ -60,6 +62,7 @@ func (s *stores) run() {
 	jobs.Go(func() { s.persist("checking the store's shards", &s.work, s.watch) })
 	jobs.Go(func() { s.persist("adding a shard", &s.discovered, s.install) })
 	jobs.Go(func() { s.persist("reading the store's schemas", &s.discovered, s.audit) })
+	jobs.Go(s.balanceLeads)
 	jobs.Wait()
 }
 

@@ -3,8 +3,10 @@ package manager
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -19,6 +21,8 @@ const (
 	lookEvery = time.Second
 	// tellFor bounds one command to a shard that has just answered.
 	tellFor = 2 * time.Second
+	// electionTime is longer than a healthy shard takes to replace its leader.
+	electionTime = 2 * time.Second
 )
 
 // discover asks the shards now, and logs their map if it is later. The topology has no Map
@@ -44,6 +48,11 @@ func (s *stores) discoverFrom(ctx context.Context, known *kv.Map) (*kv.Topology,
 		}
 		s.leaderState.Logger.Info("took the shard map from the store", "shards", topology.Map.Shards)
 	}
+	if topology.Silence() == "" {
+		s.silentSince.Store(nil)
+	} else {
+		s.silentSince.CompareAndSwap(nil, new(time.Now()))
+	}
 	s.topology.Store(&topology)
 	s.discovered.Ring()
 	return &topology, nil
@@ -57,7 +66,13 @@ func (s *stores) latest() *kv.Topology {
 	return nil
 }
 
-// watch looks at the shards, and brings each up to the map and the version floor.
+// silenceLasts reports whether some shard has been silent for longer than a restart explains.
+func (s *stores) silenceLasts() bool {
+	since := s.silentSince.Load()
+	return since != nil && time.Since(*since) > electionTime
+}
+
+// watch looks at the shards, and brings each up to the map, the version floor and the format.
 func (s *stores) watch(ctx context.Context) error {
 	topology, err := s.discover(ctx)
 	if err != nil {
@@ -87,9 +102,21 @@ func (s *stores) watch(ctx context.Context) error {
 		if !topology.Map.Moving && topology.Map.Newer(in.Settings.Map.Epoch) {
 			want.Map = topology.Map
 		}
-		if want.Map != nil || in.Settings.Floor < floor {
+		want.Upgraded = !in.Settings.Upgraded && s.allUpgraded(ctx, slices.Concat(topology.Map.Shards[i], in.Members))
+		if want.Map != nil || want.Upgraded || in.Settings.Floor < floor {
 			err = errors.Join(err, s.client.Configure(ctx, want))
 		}
 	}
 	return err
+}
+
+// allUpgraded reports whether each of a shard's servers answers, and runs this release.
+func (s *stores) allUpgraded(ctx context.Context, servers []string) bool {
+	// A server that is away must leave time for the commands to the shards.
+	ctx, cancel := context.WithTimeout(ctx, tellFor/10)
+	defer cancel()
+	return !slices.ContainsFunc(servers, func(address string) bool {
+		runs, err := s.client.Release(ctx, address)
+		return err != nil || runs < release.Current
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/http"
 	"slices"
 	"time"
 
@@ -29,14 +28,6 @@ const (
 	transit = 250 * time.Millisecond
 )
 
-// ListenForClients opens a port that leave can close gently. Go would choose
-// Multipath TCP where the kernel has it, and such a socket takes no filter.
-func ListenForClients(ctx context.Context, address string) (net.Listener, error) {
-	var config net.ListenConfig
-	config.SetMultipathTCP(false)
-	return config.Listen(ctx, "tcp", address)
-}
-
 // leave stops serving clients without failing a request. A client cannot tell
 // whether a request ran if its connection breaks, so each step makes sure that
 // nothing is on its way before the next closes anything.
@@ -49,10 +40,7 @@ func (n *node) leave(clients *express.Server) {
 	n.awaitMove()
 	<-noticed
 
-	// Closing a listener resets the handshakes that are under way.
-	if err := ignoreNewConnections(n.config.Clients); err != nil {
-		slog.Warn("connections that are being opened may be reset", "cause", err)
-	}
+	n.config.Clients.leave()
 	time.Sleep(transit)
 	n.config.Clients.Close()
 	// Shutdown drops, unanswered, a request that it finds unread.
@@ -113,15 +101,4 @@ func (n *node) awaitMove() {
 			return
 		}
 	}
-}
-
-// lastOnConnection makes each response of a leaving node the last on its
-// connection. Closing an idle one instead would race with its next request.
-func (n *node) lastOnConnection(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if n.leaving.Load() && r.Header.Get("Upgrade") == "" {
-			w.Header().Set("Connection", "close") // on HTTP/2, this sends GOAWAY
-		}
-		next.ServeHTTP(w, r)
-	})
 }

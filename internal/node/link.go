@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"reflect"
@@ -10,11 +11,15 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/placewell/placewell/internal/base/cores"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/enrol"
+	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -37,6 +42,10 @@ func (n *node) followManager(ctx context.Context) {
 			last = ""
 		})
 	}, func(err error) {
+		if errors.Is(err, pki.ErrRevoked) {
+			// The text leaves out which manager said so, or it would not be seen to repeat.
+			err = errors.New("this machine has been removed or revoked; " + enrol.RejoinAdvice)
+		}
 		if repeats++; err.Error() != last {
 			last, repeats = err.Error(), 0
 			slog.Warn("no link to a leading manager", "cause", err)
@@ -62,6 +71,11 @@ func (n *node) setPath(via string) {
 // session runs the link over one connection, until any call on it fails.
 func (n *node) session(ctx context.Context, link admin.Link, accepted func()) error {
 	conn := link.Leader
+	if conn.Release() == release.Previous {
+		if _, err := lease.Count.Call(ctx, conn, 0); lease.Count.LackedBy(err) {
+			return release.RefuseMember("the leading manager")
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		status := n.status()
@@ -109,6 +123,7 @@ func (n *node) tellChanges(ctx context.Context, conn *rpc.Conn, told control.Sta
 
 func (n *node) report(ctx context.Context, conn *rpc.Conn) error {
 	since, used, counted := time.Now(), n.supervisor.CPU(), countSegments()
+	ownBefore, ticksBefore := n.supervisor.OwnCPU(), cores.Read()
 	// The first wait is random, so that a fleet that reconnects together reports apart.
 	for part := 0.5 + rand.Float64(); ; part = 1 {
 		n.mu.Lock()
@@ -118,11 +133,16 @@ func (n *node) report(ctx context.Context, conn *rpc.Conn) error {
 			return ctx.Err()
 		}
 		now, cpu, count := time.Now(), n.supervisor.CPU(), countSegments()
+		own, ticks := n.supervisor.OwnCPU(), cores.Read()
 		report := control.Report{
 			Elapsed: now.Sub(since), CPU: cpu - used, Loss: count.lossSince(counted),
+			OwnCPU: max(own-ownBefore, 0), Busy: float32(1 - ticks.IdleSince(ticksBefore)), NoStore: n.store.Unreachable(),
 			Profiles: append(n.supervisor.TakeProfiles(), n.gateway.TakeProfiles()...),
 		}
+		turnedAway := n.gateway.TurnedAway()
+		report.TurnedAway = turnedAway - n.turnedAway.Swap(turnedAway)
 		since, used, counted = now, cpu, count
+		ownBefore, ticksBefore = own, ticks
 		if _, err := control.SendReport.Call(ctx, conn, report); err != nil {
 			return err
 		}

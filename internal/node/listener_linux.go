@@ -2,36 +2,56 @@ package node
 
 import (
 	"errors"
+	"math"
 	"net"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// ignoreNewConnections makes a TCP listener drop the first packet of each new
-// handshake, and still finish those that have begun. A client sends that packet
-// again in a second, and is refused if the listener has closed by then.
-func ignoreNewConnections(listener net.Listener) error {
+// setPortState changes what a TCP listener does with new handshakes. Ignoring them
+// still finishes those that have begun, and refusing them resets those.
+func setPortState(listener net.Listener, state portState) error {
 	const flagsOffset, syn, ack = 13, 0x02, 0x10 // in the TCP header
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS, K: flagsOffset},
 		{Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: syn | ack},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: syn, Jf: 1},
 		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
-		{Code: unix.BPF_RET | unix.BPF_K, K: ^uint32(0)},
+		{Code: unix.BPF_RET | unix.BPF_K, K: math.MaxUint32},
 	}
-	socket, ok := listener.(syscall.Conn)
-	if !ok {
-		return errors.ErrUnsupported
+	if state != ignoring {
+		filter = filter[len(filter)-1:]
 	}
-	raw, err := socket.SyscallConn()
+	return withDescriptor(listener, func(fd int) error {
+		if state == refusing {
+			return unix.Shutdown(fd, unix.SHUT_RD)
+		}
+		program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+		attached := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
+		return errors.Join(attached, unix.Listen(fd, math.MaxInt32)) // the kernel lowers that to its own limit, which Go asks for too
+	})
+}
+
+// ignoredConnections returns how many packets a listener has dropped, or 0 if that is not known.
+func ignoredConnections(listener net.Listener) int {
+	var info [unix.SK_MEMINFO_VARS]uint32
+	size := uint32(unsafe.Sizeof(info))
+	_ = withDescriptor(listener, func(fd int) error {
+		_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+			uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+		return nil
+	})
+	return int(info[unix.SK_MEMINFO_DROPS])
+}
+
+func withDescriptor(listener net.Listener, use func(fd int) error) error {
+	raw, err := listener.(syscall.Conn).SyscallConn()
 	if err != nil {
 		return err
 	}
-	var attached error
-	err = raw.Control(func(fd uintptr) {
-		program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-		attached = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
-	})
-	return errors.Join(err, attached)
+	var used error
+	err = raw.Control(func(fd uintptr) { used = use(int(fd)) })
+	return errors.Join(err, used)
 }

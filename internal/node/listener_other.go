@@ -7,4 +7,6 @@ import (
 	"net"
 )
 
-func ignoreNewConnections(net.Listener) error { return errors.ErrUnsupported }
+func setPortState(net.Listener, portState) error { return errors.ErrUnsupported }
+
+func ignoredConnections(net.Listener) int { return 0 }

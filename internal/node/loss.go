@@ -1,31 +1,48 @@
 package node
 
-import "github.com/prometheus/procfs"
+import (
+	"github.com/prometheus/procfs"
 
-// leastLost is how many segments must go astray in one report before that counts as loss.
-const leastLost = 10
+	"github.com/placewell/placewell/internal/transport/datagram"
+)
 
-// segments counts the host's TCP segments, and those that were sent again or arrived after a gap.
-type segments struct{ all, lost float64 }
+// leastLost is how many packets of one kind must go astray in one report before that counts as loss.
+const leastLost = 8
 
-// countSegments returns zero on a system that keeps no such counts.
+// segments counts the node's own datagrams and the host's TCP segments. They are judged apart,
+// since links turn from one to the other under loss, and either may be a small part of the whole.
+type segments struct{ datagrams, tcp packetCounts }
+
+type packetCounts struct{ all, lost float64 }
+
 func countSegments() segments {
+	all, lost := datagram.Counts()
+	return segments{datagrams: packetCounts{float64(all), float64(lost)}, tcp: countTCP()}
+}
+
+// countTCP takes as lost the segments that were sent again or arrived after a gap. It leaves out those that
+// the peer turned out to have, which a stall causes. It returns zero on a system that keeps no such counts.
+func countTCP() packetCounts {
 	self, err := procfs.Self()
 	if err != nil {
-		return segments{}
+		return packetCounts{}
 	}
 	snmp, _ := self.Snmp() // a counter that cannot be read is nil
 	netstat, _ := self.Netstat()
-	if snmp.InSegs == nil || snmp.OutSegs == nil || snmp.RetransSegs == nil || netstat.TCPOFOQueue == nil {
-		return segments{}
+	if snmp.InSegs == nil || snmp.OutSegs == nil || snmp.RetransSegs == nil || netstat.TCPOFOQueue == nil || netstat.TCPDSACKRecv == nil {
+		return packetCounts{}
 	}
-	return segments{all: *snmp.InSegs + *snmp.OutSegs, lost: *snmp.RetransSegs + *netstat.TCPOFOQueue}
+	return packetCounts{all: *snmp.InSegs + *snmp.OutSegs, lost: *snmp.RetransSegs + *netstat.TCPOFOQueue - *netstat.TCPDSACKRecv}
 }
 
-// lossSince returns the part of the segments since before that were lost.
+// lossSince returns the part of the packets since before that were lost, for the kind that fared worse.
 func (s segments) lossSince(before segments) float32 {
-	if s.lost-before.lost < leastLost || s.all <= before.all {
+	return max(s.datagrams.lossSince(before.datagrams), s.tcp.lossSince(before.tcp))
+}
+
+func (c packetCounts) lossSince(before packetCounts) float32 {
+	if c.lost-before.lost < leastLost || c.all <= before.all {
 		return 0
 	}
-	return float32(min((s.lost-before.lost)/(s.all-before.all), 1))
+	return float32(min((c.lost-before.lost)/(c.all-before.all), 1))
 }

@@ -17,7 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/base/metrics"
-	"github.com/placewell/placewell/internal/base/profiling"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/blob"
 	"github.com/placewell/placewell/internal/cluster/control"
@@ -30,19 +30,22 @@ import (
 	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/node/logbook"
 	"github.com/placewell/placewell/internal/node/supervisor"
+	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/datagram"
+	"github.com/placewell/placewell/internal/transport/profiling"
 	"github.com/placewell/placewell/internal/transport/rawsock"
-	"github.com/placewell/placewell/internal/transport/route"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // Config describes a node.
 type Config struct {
-	// Machine is complete but for its incarnation and Adopts.
+	// Machine is complete but for its incarnation and release.
 	Machine control.Machine
 	Member  enrol.Member
 	// Members accepts other members' connections, and Clients HTTP requests.
-	Members, Clients net.Listener
+	Members net.Listener
+	Clients *Port
 	// TLS, if set, is for clients.
 	TLS       *tls.Config
 	Retention ledger.Retention
@@ -57,6 +60,7 @@ type Config struct {
 type node struct {
 	config     Config
 	dialer     *rpc.Dialer
+	blocklist  *enrol.Blocklist
 	store      *kv.Client
 	gateway    *gateway.Gateway
 	supervisor *supervisor.Supervisor
@@ -65,6 +69,9 @@ type node struct {
 	// changed holds a token while the status may differ from the last one sent.
 	changed            chan struct{}
 	leaving, connected atomic.Bool
+	// turnedAway is the gateway's count as of the last report. It outlasts a connection,
+	// so that the next leader hears of the requests that were refused while none led.
+	turnedAway atomic.Uint64
 
 	mu      sync.Mutex
 	orders  control.Orders
@@ -75,7 +82,7 @@ type node struct {
 // Run runs a node until ctx ends. It then hands its work to other machines, so
 // that stopping it fails no request.
 func Run(ctx context.Context, config Config) error {
-	config.Machine.Incarnation, config.Machine.Adopts = rand.Uint64()|1, true
+	config.Machine.Incarnation, config.Machine.Release = rand.Uint64()|1, release.Current
 	credential, err := config.Member.Join(ctx)
 	if err != nil {
 		return err
@@ -84,27 +91,30 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
+	blocklist, err := enrol.OpenBlocklist(config.Member.Dir, credential)
+	if err != nil {
+		return err
+	}
 	blobs, err := blob.Open(filepath.Join(config.Member.Dir, "binaries"))
 	if err != nil {
 		return err
 	}
-	blobs.BesideRequests = true
+	datagrams := datagram.ListenBeside(config.Members)
+	defer datagrams.Close()
 	n := &node{
-		config: config, dialer: &rpc.Dialer{Credential: credential, From: config.Member.From},
+		config: config, blocklist: blocklist, dialer: &rpc.Dialer{Credential: credential, From: config.Member.From, Datagrams: datagrams},
 		changed: make(chan struct{}, 1), routers: map[control.Version]*route.Router{},
 	}
 	n.notices.Changed = n.notify
 	n.store = kv.NewClient(n.dialer, config.Machine.Incarnation)
 	defer n.store.Close()
-	storeProxy, stopProxy, err := n.serveStoreProxy()
-	if err != nil {
-		return err
-	}
-	defer stopProxy()
-	n.gateway = gateway.New(gateway.Config{Store: n.store, Failures: config.Logs.Failures, Retention: config.Retention, Notices: &n.notices, Changed: n.notify})
+	n.gateway = gateway.New(gateway.Config{
+		Store: n.store, Failures: config.Logs.Failures, Retention: config.Retention, Notices: &n.notices, Changed: n.notify,
+		Throttle: config.Clients.throttle,
+	})
 	defer n.gateway.Close()
 	n.supervisor = supervisor.New(supervisor.Config{
-		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer, StoreProxy: storeProxy,
+		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer, Queueing: n.gateway.TakeQueueing,
 		Blobs: blobs, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Notices: &n.notices, Changed: n.notify,
 	})
 	n.lease = leasing.New(config.Machine.Incarnation, func(rights lease.Rights) {
@@ -121,9 +131,7 @@ func Run(ctx context.Context, config Config) error {
 }
 
 func (n *node) serve(ctx context.Context, members *rpc.Server) error {
-	full := n.gateway.Server()
-	full.Handler = n.lastOnConnection(full.Handler)
-	clients := express.New(full)
+	clients := express.New(n.gateway.Server(), n.gateway)
 	// The link outlives ctx, since draining needs both orders and the lease.
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)

@@ -6,13 +6,17 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/route"
 )
 
 // apply makes the gateway and the supervisor follow whole orders.
 func (n *node) apply(orders control.Orders) {
 	n.lease.Notice(orders.Recall)
 	orders.Recall = 0 // processes have no use for it, and need not be woken
+	if err := n.blocklist.Add(orders.Revoked); err != nil {
+		slog.Warn("the revocations hold only until this node restarts", "cause", err)
+	}
+	orders.Revoked = n.dialer.Credential.Revocations() // a restored leader may know fewer than this node does
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	previous := n.orders
@@ -78,6 +82,7 @@ func (n *node) status() control.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	status := control.Status{Machine: n.config.Machine, Versions: n.supervisor.Status(), Leaving: n.leaving.Load(), Via: n.via}
+	status.Slowed, status.Overloaded = n.supervisor.Room()
 	for _, v := range n.orders.Versions {
 		if status.Oldest == 0 || v.Version < status.Oldest {
 			status.Oldest = v.Version
@@ -87,14 +92,19 @@ func (n *node) status() control.Status {
 	for i := range status.Versions {
 		v := &status.Versions[i]
 		v.Drained, v.MaxHold = n.gateway.Drained(v.Version), n.gateway.MaxHold(v.Version)
+		var silent []string
 		if router := n.routers[v.Version]; router != nil {
-			v.Connected = router.Connected()
-			status.Silent = append(status.Silent, router.Silent()...)
+			v.Connected, silent = router.Connected(), router.Silent()
 		}
 		for j := range v.Processes {
-			status.Silent = append(status.Silent, v.Processes[j].Silent...)
-			notices = append(notices, v.Processes[j].Notices...)
-			v.Processes[j].Silent, v.Processes[j].Notices = nil, nil
+			p := &v.Processes[j]
+			silent, notices = slices.Concat(silent, p.Silent), append(notices, p.Notices...)
+			// The leader must know whose work keeps failing, which the machine's notices do not say.
+			p.Silent, p.Notices = nil, slices.DeleteFunc(slices.Clone(p.Notices), func(n notice.Notice) bool { return !n.Restart() })
+		}
+		// The peers of a version that takes no requests may be paused or have exited, which says nothing of their machines.
+		if stage := n.orders.Find(v.Version).Stage; stage > control.Starting && stage < control.Standby {
+			status.Silent = append(status.Silent, silent...)
 		}
 	}
 	status.Notices = notice.Merge(notice.Most, notices)

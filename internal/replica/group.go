@@ -14,9 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/pace"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/nospace"
 	"github.com/placewell/placewell/internal/replica/statedb"
@@ -60,7 +61,8 @@ type Group struct {
 	outline  consensus.Outline
 	changed  sleep.Bell
 	links    map[string]*link
-	sending  map[string]bool // addresses to which a snapshot is under way
+	sending  map[string]bool           // addresses to which a snapshot is under way
+	releases map[string]release.Number // by the address of each member that has been heard
 	offered  *stagedSnapshot
 	closing  bool
 	founding bool // the core is about to be replaced, so it must hear nothing
@@ -82,6 +84,7 @@ func Open(config Config, machine Machine) (*Group, error) {
 		config: config, machine: machine, bufferState: bufferState{storing: make(chan struct{}, 1)},
 		writes: make(chan *consensus.Write, 1), applies: make(chan *consensus.Apply, 1),
 		links: map[string]*link{}, sending: map[string]bool{},
+		releases: map[string]release.Number{config.Address: release.Current},
 	}
 	g.bufferState.buffer, _ = machine.(Buffer)
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
@@ -137,7 +140,7 @@ func (g *Group) newCore(stored consensus.Stored) *consensus.Core {
 		Address: g.config.Address, Incarnation: newID(),
 		KeepLog: g.config.LogBytes, MaxLog: catchUpLogFactor * g.config.LogBytes,
 		Pipeline: cmp.Or(g.config.pipeline, defaultPipeline), PacedProposals: g.config.PacedProposals,
-		DeferAppends: g.config.DeferAppends, QuickFailover: g.config.QuickFailover, PreferLead: g.config.PreferLead,
+		DeferAppends: g.config.DeferAppends, QuickFailover: g.config.QuickFailover,
 	}, stored)
 }
 
@@ -235,7 +238,7 @@ func (g *Group) State() pebble.Reader { return g.db.DB }
 func (g *Group) Status() (Status, <-chan struct{}) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	status := g.core.Status()
+	status := g.status()
 	status.Leading = status.Leading && g.ctx.Err() == nil
 	return status, g.changed.Next()
 }
@@ -244,6 +247,12 @@ func (g *Group) Status() (Status, <-chan struct{}) {
 func (g *Group) Resign() (yielding bool) {
 	_ = g.with(func(c *consensus.Core) { yielding = c.Status().Leading && c.Resign() })
 	return yielding
+}
+
+// HandOver makes a leader hand over to the member at address, or refuses. It does not wait.
+func (g *Group) HandOver(address string) (refusal error) {
+	stopped := g.with(func(c *consensus.Core) { refusal = c.HandOver(address) })
+	return cmp.Or(stopped, refusal)
 }
 
 // Done is closed when the replica has stopped; Close then gives the reason.

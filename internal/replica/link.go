@@ -3,9 +3,11 @@ package replica
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
@@ -165,14 +167,23 @@ func readEnvelope(r io.Reader, from string, buf []byte) (consensus.Envelope, []b
 }
 
 // receive serves the other end of a link.
-func (g *Group) receive(ctx context.Context, from string) (struct{}, error) {
+func (g *Group) receive(ctx context.Context, from string, runs release.Number) (struct{}, error) {
 	defer g.with(func(c *consensus.Core) { c.Disconnected(from) }) //nolint:errcheck // a stopped replica need not know
 	var arrived bytes.Buffer
 	var buf []byte
+	noted := false
 	return struct{}{}, rpc.Consume(ctx, func(more []byte) (err error) {
 		for arrived.Write(more); err == nil && frame.Ready(arrived.Bytes(), maxEnvelope); {
 			var e consensus.Envelope
-			if e, buf, err = readEnvelope(&arrived, from, buf); err == nil {
+			e, buf, err = readEnvelope(&arrived, from, buf)
+			if !noted {
+				if errors.Is(err, release.ErrRetired) {
+					runs = release.Retired
+				}
+				g.locked(func() { g.noteRelease(from, runs) })
+				noted = true
+			}
+			if err == nil {
 				err = g.with(func(c *consensus.Core) {
 					if !g.founding {
 						c.Receive(e)

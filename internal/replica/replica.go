@@ -23,9 +23,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/statedb"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -84,9 +84,6 @@ type Config struct {
 	// shorter stall then causes an election. Turn it on for a group that requests wait for,
 	// and whose new leader can serve at once, as shards do (journal/store-reachability.md).
 	QuickFailover bool
-	// PreferLead brings the lead to this replica, about 10 s after it has joined a leader without it.
-	// store.Config says what that gains and when to turn it on (journal/store-links.md).
-	PreferLead bool
 	// Relay is given the Relay of some proposals that other members made, once they are
 	// committed, and before their proposers know. It must neither wait nor call the group.
 	Relay  func([]byte)

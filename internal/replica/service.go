@@ -7,10 +7,10 @@ import (
 	"io"
 	"slices"
 
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/replica/wal"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -52,10 +52,12 @@ type replacement struct{ From, To string }
 const restoreGap = 1 << 40
 
 func (g *Group) serve() {
-	members := rpc.NewMux()
-	opEnvelopes.Handle(members, g.receive)
-	opSnapshot.Handle(members, g.receiveSnapshot)
-	g.config.Server.Handle(memberService, []pki.Role{g.config.Role}, members.Accept)
+	g.config.Server.Handle(memberService, []pki.Role{g.config.Role}, func(_ context.Context, peer rpc.Peer) rpc.Handler {
+		member := rpc.NewMux()
+		opEnvelopes.Handle(member, func(ctx context.Context, from string) (struct{}, error) { return g.receive(ctx, from, peer.Release) })
+		opSnapshot.Handle(member, g.receiveSnapshot)
+		return member.Serve
+	})
 
 	operators := rpc.NewMux()
 	opDescribe.Handle(operators, g.describe)
@@ -63,13 +65,19 @@ func (g *Group) serve() {
 	opRecover.Handle(operators, g.recover)
 	opReplace.Handle(operators, g.replace)
 	opBackup.Handle(operators, g.backup)
-	g.config.Server.Handle(operatorService, []pki.Role{pki.Admin, pki.Manager, g.config.Role}, operators.Accept)
+	roles := []pki.Role{pki.Admin, pki.Viewer, pki.Manager, g.config.Role}
+	g.config.Server.Handle(operatorService, roles, func(_ context.Context, peer rpc.Peer) rpc.Handler {
+		if peer.Role == pki.Viewer {
+			return operators.Only(func(op uint16) bool { return op == uint16(opDescribe) }, errors.New("a viewer cannot change or copy a replica"))
+		}
+		return operators.Serve
+	})
 }
 
 func sorted(addresses []string) []string { return slices.Sorted(slices.Values(addresses)) }
 
 func (g *Group) describe(context.Context, struct{}) (d description, err error) {
-	err = g.with(func(c *consensus.Core) { d = description{c.Status(), sorted(g.config.Members)} })
+	err = g.with(func(*consensus.Core) { d = description{g.status(), sorted(g.config.Members)} })
 	return d, err
 }
 

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -242,7 +242,7 @@ func TestARequestThatOutlivesARestoreStoresNoAnswer(t *testing.T) {
 	reached := &struct{ kv.Store }{c.store()}
 	keys := ledger.New(reached, ledger.Retention{})
 	defer keys.Close()
-	attempt, _, err := keys.Claim(t.Context(), key, fingerprint, time.Hour)
+	attempt, _, err := keys.Claim(t.Context(), key, fingerprint, time.Hour, ledger.FormatCurrent)
 	must.Pass(t, err)
 	var backup bytes.Buffer
 	must.Pass(t, c.client(pki.Admin).Backup(t.Context(), &backup))

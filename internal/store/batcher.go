@@ -6,8 +6,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/pace"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
@@ -19,10 +20,12 @@ const (
 	maxQueued = 1 << 16
 	// maxBatch is the most requests in one transaction.
 	maxBatch = 2048
-	// In the long run, batches of writes are batchEvery apart, and so are each
+	// In the long run, batches of writes are up to batchEvery apart, and so are each
 	// reader's. After a quiet spell, batchBurst need not wait.
 	batchEvery = time.Millisecond
 	batchBurst = 8
+	// A batch of busyBatch writes shows that the shard's cores matter more than a write's wait.
+	busyBatch = 16
 	// stallAfter is how long a transaction may take before its clients are told to
 	// try another server.
 	stallAfter = 2 * time.Second
@@ -41,6 +44,7 @@ type job struct {
 	change  func(*shard.Batch) // in place of request
 	answer  kv.Answer
 	relay   bool // its client listens for a follower's word
+	relayed bool // a follower has been given its receipt
 	err     error
 	// ended, if set, is called first. Then done, if set, is closed; otherwise
 	// call is answered and the job is used again.
@@ -65,7 +69,11 @@ func endAll(jobs []*job, err error) {
 			continue
 		}
 		reply = j.answer.Append(reply[:0])
-		replies.Add(j.call, reply, err)
+		if j.relayed {
+			replies.Defer(j.call, reply)
+		} else {
+			replies.Add(j.call, reply, err)
+		}
 		*j = job{}
 		spareJobs.Put(j)
 	}
@@ -157,7 +165,7 @@ func (s *server) runWrites(ctx context.Context) {
 	defer tick.Stop()
 	var left []*job
 	bucket := pace.Bucket{Every: batchEvery, Burst: batchBurst}
-	for backlog := false; ctx.Err() == nil; left, backlog = s.runBatch(ctx, left) {
+	for backlog := false; ctx.Err() == nil; {
 		if len(left) == 0 && !backlog {
 			select {
 			case first := <-s.writes:
@@ -167,8 +175,16 @@ func (s *server) runWrites(ctx context.Context) {
 			}
 		}
 		paceBatches(&bucket)
+		bucket.Every = intervalAfter(len(left) + len(s.writes))
+		left, backlog = s.runBatch(ctx, left)
 	}
 	endAll(left, errClosing)
+}
+
+// intervalAfter returns how far apart batches of so many writes should be. Small ones
+// are half as far apart as large ones, which takes a quarter of batchEvery off a write.
+func intervalAfter(writes int) time.Duration {
+	return batchEvery * time.Duration(busyBatch+min(writes, busyBatch)) / (2 * busyBatch)
 }
 
 // runBatch commits jobs and whichever others are waiting. It returns those that
@@ -185,6 +201,7 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 		return nil, false
 	}
 	batch := shard.NewBatch(txn, requestsOf(jobs))
+	batch.CheckHistory(time.Duration(s.witnessed.Load()))
 	var taken, guessed []*job
 	for left = jobs; len(left) > 0 && batch.Room(); left = left[1:] {
 		switch j := left[0]; {
@@ -203,6 +220,7 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 		}
 	}
 	changes, idle, err := batch.Finish()
+	changes.Upgraded = batch.Settings().Upgraded
 	s.guessed.Add(int64(len(guessed)))
 	endAll(guessed, refusal(err))
 	if err != nil || idle && len(taken) == 0 {
@@ -213,16 +231,24 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 		endAll(taken, refusal(err))
 		return left, false
 	}
-	giving := batch.Giving()
+	giving, now := batch.Giving(), batch.Time()
+	_, lossUntold := batch.UntoldLoss()
 	commit(txn, changes, taken, func(relayed bool, err error) {
 		cancel()
+		if err == nil {
+			s.witnessed.Store(int64(now))
+		}
 		s.written.add(taken, began, err)
-		if relayed {
-			taken = s.heldReplies.hold(taken)
+		for _, j := range taken {
+			j.relayed = relayed && j.hasReceipt()
 		}
 		endAll(taken, err)
-		if s.report(err); err == nil && giving {
+		s.report(err)
+		if err == nil && giving {
 			s.wakeMover()
+		}
+		if err == nil && lossUntold {
+			sleep.Wake(s.lossUntold)
 		}
 	})
 	return left, batch.Backlog()

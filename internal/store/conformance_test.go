@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -249,6 +250,18 @@ func (s subject) testScan(t *testing.T) {
 	fill(t, s, "scan2", 10)
 	wantContents(t, s, "scan", want)
 	wantContents(t, s, "none", nil)
+	var all []string
+	list := func(into *[]string) func(string, kv.Record) error {
+		return func(name string, _ kv.Record) error { *into = append(*into, name); return nil }
+	}
+	must.Pass(t, s.Scan(t.Context(), "scan", list(&all)))
+	for _, at := range []int{0, 700, 1400, 1499} {
+		var rest []string
+		must.Pass(t, s.ScanAfter(t.Context(), kv.Key{Space: "scan", Name: all[at]}, list(&rest)))
+		if !slices.Equal(rest, all[at+1:]) {
+			t.Errorf("%d records follow number %d of %d", len(rest), at+1, len(all))
+		}
+	}
 	enough := errors.New("enough")
 	if err := s.Scan(t.Context(), "scan", func(string, kv.Record) error { return enough }); !errors.Is(err, enough) {
 		t.Errorf("got %v, want the visitor's error", err)

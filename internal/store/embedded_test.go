@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -29,7 +29,7 @@ func TestLosingTheLeaderFailsNothing(t *testing.T) {
 			c := newCluster(t)
 			servers := c.addShard(3, "")
 			leader := c.serving(servers).host()
-			tr := startTraffic(t, c.store)
+			tr := startTraffic(t, c.busyStore)
 			awaitRelays(t, servers)
 			tr.advance(30)
 			c.network.block(func(from, to string) bool { return rule(leader, from, to) })

@@ -3,12 +3,13 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -22,11 +23,14 @@ func (s *server) register(server *rpc.Server) {
 	for _, mux := range []*rpc.Mux{records, all} {
 		mux.Handle(kv.OpList, s.list)
 		kv.OpAwait.Handle(mux, s.await)
-		kv.OpListen.Handle(mux, s.listen)
+		kv.OpCheckLoss.Handle(mux, s.checkLoss)
+		kv.OpSubscribe.Handle(mux, s.relay.subscribe)
 		kv.Forwarded(kv.OpAwait).Handle(mux, s.forwarder.await)
-		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList)
+		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, uint16(kv.OpCheckLoss))
 	}
 	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpLoad), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
+	s.forwarder.offer(all, uint16(kv.OpLoss))
+	kv.OpLoss.Handle(all, s.hearOfLoss)
 	kv.OpSpaces.Handle(all, s.spaces)
 	kv.OpSnapshot.Handle(all, s.snapshot)
 	kv.OpConfigure.Handle(all, s.configure)
@@ -38,10 +42,13 @@ func (s *server) register(server *rpc.Server) {
 		return none, s.engine.Found(ctx)
 	})
 	s.registerUpkeep(all)
-	roles := []pki.Role{pki.Process, pki.Node, pki.Store, pki.Manager, pki.Admin}
+	roles := []pki.Role{pki.Process, pki.Node, pki.Store, pki.Manager, pki.Admin, pki.Viewer}
 	server.Handle(kv.Service, roles, func(_ context.Context, peer rpc.Peer) rpc.Handler {
 		if peer.Role == pki.Process || peer.Role == pki.Node {
 			return records.Serve
+		}
+		if peer.Role == pki.Viewer {
+			return all.Only(func(op uint16) bool { return op == uint16(kv.OpDescribe) }, errors.New("a viewer cannot read or write records"))
 		}
 		return all.Serve
 	})
@@ -70,18 +77,6 @@ func (s *server) operate(call rpc.Taken) bool {
 		s.writes.add(j)
 	}
 	return true
-}
-
-func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]byte, error) {
-	var listing kv.Listing
-	if err := listing.Parse(request); err != nil {
-		return nil, refusal(err)
-	}
-	var answer kv.Answer
-	if err := s.view(ctx, nil, func(v *shard.View) { answer = v.List(listing) }); err != nil {
-		return nil, err
-	}
-	return answer.Append(reply), nil
 }
 
 func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) {

@@ -14,12 +14,16 @@ import (
 type replicated interface {
 	Status() replica.Status
 	Resign() bool
+	HandOver(address string) error
 }
 
 // registerUpkeep offers the operations with which managers and operators inspect and restore a shard.
 func (s *server) registerUpkeep(mux *rpc.Mux) {
 	kv.OpInspect.Handle(mux, s.inspect)
 	kv.Forwarded(kv.OpInspect).Handle(mux, s.forwarder.inspect)
+	if group, ok := s.engine.(replicated); ok {
+		registerLeads(mux, group)
+	}
 	kv.OpHold.Handle(mux, s.hold)
 	kv.OpReseal.Handle(mux, func(ctx context.Context, change kv.Reseal) (replaced bool, err error) {
 		err = s.change(ctx, func(b *shard.Batch) { replaced = b.Reseal(change) })

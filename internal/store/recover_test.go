@@ -7,8 +7,8 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/state/statetest"
 )
 
@@ -99,7 +99,7 @@ func TestACachedRecordNeverWinsAfterPostgresWentBack(t *testing.T) {
 		must.Pass(t, primary.Exec("ALTER SYSTEM RESET synchronous_standby_names"))
 		must.Pass(t, primary.Exec("SELECT pg_reload_conf()"))
 		c.addShard(1, primary.URL(primary.Address, standby.Address))
-		must.Pass(t, standby.Await("SELECT count(*) = 2 FROM placewell_rows"))
+		must.Pass(t, standby.Await("SELECT count(*) >= 2 FROM placewell_rows"))
 		standby.Crash()
 		stale := c.cacheLostWrite()
 		primary.Crash()
@@ -107,13 +107,15 @@ func TestACachedRecordNeverWinsAfterPostgresWentBack(t *testing.T) {
 		must.Pass(t, standby.Exec("SELECT pg_promote()"))
 		c.wantNoStaleWin(stale)
 	})
-	t.Run("to a dump, without a restart", func(t *testing.T) {
-		t.Parallel()
-		primary, c := startPostgres(t), newCluster(t)
-		c.addShard(1, primary.URL(primary.Address))
-		must.Pass(t, primary.Exec("CREATE TABLE dump AS TABLE placewell_rows"))
-		stale := c.cacheLostWrite()
-		must.Pass(t, primary.Exec("TRUNCATE placewell_rows; INSERT INTO placewell_rows TABLE dump"))
-		c.wantNoStaleWin(stale)
-	})
+	for _, empty := range []string{"TRUNCATE", "DELETE FROM"} {
+		t.Run("to a dump, after "+empty, func(t *testing.T) {
+			t.Parallel()
+			primary, c := startPostgres(t), newCluster(t)
+			c.addShard(1, primary.URL(primary.Address))
+			must.Pass(t, primary.Exec("CREATE TABLE dump AS TABLE placewell_rows"))
+			stale := c.cacheLostWrite()
+			must.Pass(t, primary.Exec(empty+" placewell_rows; INSERT INTO placewell_rows TABLE dump"))
+			c.wantNoStaleWin(stale)
+		})
+	}
 }

@@ -5,9 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -15,14 +13,10 @@ import (
 
 // The follower that completes a batch's majority sends each client the receipts
 // for its writes, which saves them the way back through the leader. The leader's
-// replies follow as a backstop, late enough for many to share a packet.
+// replies are a backstop, and wait until they fill a packet or the client pings.
 
-const (
-	// relayQueue is how many batches of receipts may wait to be sent. More are dropped.
-	relayQueue = 64
-	// maxHeld is how many replies are kept back for one client. Each is a call under way.
-	maxHeld = 256
-)
+// relayQueue is how many batches of receipts may wait to be sent. More are dropped.
+const relayQueue = 64
 
 // hasReceipt reports whether a follower may answer j.
 func (j *job) hasReceipt() bool { return j.relay && j.answer.Status == kv.OK }
@@ -56,7 +50,7 @@ type relay struct {
 }
 
 type listener struct {
-	tryWrite func([]byte) bool
+	rpc.Notifier
 	receipts []byte // only run uses these two
 	count    int64
 }
@@ -98,7 +92,7 @@ func (r *relay) run(ctx context.Context) {
 			r.mu.Unlock()
 		}
 		for _, l := range due {
-			if l.tryWrite(l.receipts) {
+			if l.TryNotify(l.receipts) {
 				r.sent.Add(l.count)
 			}
 			l.receipts, l.count = l.receipts[:0], 0
@@ -107,62 +101,22 @@ func (r *relay) run(ctx context.Context) {
 	}
 }
 
-// listen serves kv.OpListen. A client's new stream takes the place of its last.
-func (s *server) listen(ctx context.Context, client uint64) (none struct{}, err error) {
-	r, l := s.relay, &listener{tryWrite: rpc.TryWriter(ctx)}
-	if l.tryWrite == nil {
-		return none, outcome.Refused("listening needs a stream")
-	}
-	r.mu.Lock()
-	r.listeners[client] = l
-	r.mu.Unlock()
-	if l.tryWrite(kv.Receipt{}.Append(nil)) {
-		select {
-		case <-ctx.Done():
-		case <-s.working.Done():
-		}
-	}
+// subscribe serves kv.OpSubscribe. A client's new connection takes the place of its last.
+func (r *relay) subscribe(ctx context.Context, client uint64) (none struct{}, _ error) {
+	notifier := rpc.NotifierOf(ctx)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.listeners[client] == l {
-		delete(r.listeners, client)
+	if old := r.listeners[client]; old != nil && old.Notifier == notifier {
+		return none, nil
 	}
+	l := &listener{Notifier: notifier}
+	r.listeners[client] = l
+	context.AfterFunc(notifier.Context(), func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.listeners[client] == l {
+			delete(r.listeners, client)
+		}
+	})
 	return none, nil
-}
-
-// heldReplies holds the leader's replies to writes whose receipts were relayed.
-// The zero value is ready.
-type heldReplies struct {
-	mu   sync.Mutex
-	held map[uint64][]*job // by client; a timer runs for each
-}
-
-// hold takes over the jobs that have receipts, and returns the others.
-func (b *heldReplies) hold(jobs []*job) []*job {
-	return slices.DeleteFunc(jobs, func(j *job) bool { return j.hasReceipt() && b.add(j) })
-}
-
-func (b *heldReplies) add(j *job) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	client := j.request.Client
-	switch len(b.held[client]) {
-	case maxHeld:
-		return false
-	case 0:
-		time.AfterFunc(kv.RelayBackstop, func() { b.release(client) })
-	}
-	if b.held == nil {
-		b.held = map[uint64][]*job{}
-	}
-	b.held[client] = append(b.held[client], j)
-	return true
-}
-
-func (b *heldReplies) release(client uint64) {
-	b.mu.Lock()
-	jobs := b.held[client]
-	delete(b.held, client)
-	b.mu.Unlock()
-	endAll(jobs, nil)
 }

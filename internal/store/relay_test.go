@@ -3,18 +3,49 @@ package store_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/metrics/metricstest"
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // relayed returns how many writes s has answered as a follower.
 func (s *server) relayed() float64 {
 	return metricstest.Counter(s.t, s.config.Metrics, "placewell_store_relayed_total")
+}
+
+// busyStore returns a client that writes often enough to ask for receipts, however slow the host.
+// Callers that wait for each answer cannot ensure that, so it also sends bursts of writes. Each of
+// those is conditional on the last one's revision, and so checks that one's receipt.
+func (c *cluster) busyStore() kv.Store {
+	client, writes := c.store(), make([]kv.Write, 12)
+	for i := range writes {
+		writes[i].Key = kv.Key{Space: "busy", Name: fmt.Sprint(rand.Uint64())}
+	}
+	var bursts sync.WaitGroup
+	bursts.Go(func() {
+		for !c.t.Failed() && sleep.For(c.t.Context(), 50*time.Millisecond) {
+			var burst sync.WaitGroup
+			for i := range writes {
+				burst.Go(func() {
+					written, won, err := client.Swap(context.Background(), writes[i])
+					if !won {
+						c.t.Errorf("a write without a rival gave %+v, %v", written, err)
+					}
+					writes[i].If = written.Revision
+				})
+			}
+			burst.Wait()
+		}
+	})
+	c.t.Cleanup(bursts.Wait)
+	return client
 }
 
 // awaitRelays returns a follower once it has answered more writes.
@@ -38,7 +69,7 @@ func awaitRelays(t *testing.T, servers []*server) (relayer *server) {
 func TestAWriteNeedsNoReplyFromTheLeader(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
-	servers, s := c.addShard(3, ""), c.store()
+	servers, s := c.addShard(3, ""), c.busyStore()
 	tr := startTraffic(t, func() kv.Store { return s })
 	tries := 0
 	must.Eventually(t, "a write is answered while the leader is unheard", func() bool {
@@ -71,7 +102,7 @@ func TestLosingTheFollowerThatAnswersFailsNothing(t *testing.T) {
 			t.Parallel()
 			c := newCluster(t)
 			servers := c.addShard(3, "")
-			tr := startTraffic(t, c.store)
+			tr := startTraffic(t, c.busyStore)
 			follower := awaitRelays(t, servers).host()
 			c.network.block(func(from, to string) bool { return rule(follower, from, to) })
 			tr.advance(100)
@@ -86,7 +117,7 @@ func TestRelayingResumesAfterAFollowerLosesItsDisk(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	servers := c.addShard(3, "")
-	tr := startTraffic(t, c.store)
+	tr := startTraffic(t, c.busyStore)
 	follower := awaitRelays(t, servers)
 	follower.stop()
 	tr.advance(30)

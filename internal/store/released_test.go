@@ -9,11 +9,11 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/testing/released"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/state/statetest"
 )
 
@@ -47,7 +47,7 @@ func writeShard(t *testing.T) (dir, address string) {
 	defer keys.Close()
 	for i := range releasedRecords {
 		must.Pass(t, prices.Put(ctx, fmt.Sprint(i), price{i, []string{"tea"}}))
-		attempt, _, err := keys.Claim(ctx, ledger.Key("", fmt.Sprint(i)), ledger.NewFingerprint(nil, "POST"), time.Second)
+		attempt, _, err := keys.Claim(ctx, ledger.Key("", fmt.Sprint(i)), ledger.NewFingerprint(nil, "POST"), time.Second, ledger.FormatCurrent)
 		must.Pass(t, err)
 		must.Pass(t, keys.Settle(attempt, 3, []byte(releasedAnswer(i))))
 		if i == releasedRecords/2 {
@@ -75,14 +75,13 @@ func checkShard(t *testing.T, dir, address string) {
 	defer only.stop()
 	c.shards = must.Get(c.shards.Add([]string{only.config.Listener.Addr().String()})).Settled()
 	s := c.store()
-	ctx, keys := session(t, s), ledger.New(s, ledger.Retention{})
-	defer keys.Close()
+	ctx := session(t, s)
 	for i := range releasedRecords {
 		p, found, err := prices.Get(ctx, fmt.Sprint(i))
 		if must.Pass(t, err); found != (i > 0) || found && fmt.Sprint(p) != fmt.Sprint(price{i, []string{"tea"}}) {
 			t.Errorf("price %d is %v, found: %v", i, p, found)
 		}
-		v := must.Get(keys.Look(ctx, ledger.Key("", fmt.Sprint(i)), ledger.NewFingerprint(nil, "POST")))
+		v := must.Get(ledger.Inspect(ctx, s, ledger.Key("", fmt.Sprint(i))))[0]
 		if v.Standing != ledger.Answered || v.Version != 3 || string(v.Answer) != releasedAnswer(i) {
 			t.Errorf("the ledger says of key %d: %+v", i, v)
 		}

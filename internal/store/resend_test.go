@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // A backup has the write but not the shard's memory of it. Told that the write had lost
@@ -29,9 +29,20 @@ func TestAWriteInDoubtIsUnknownAfterARestoreAndKnownAfterARestart(t *testing.T) 
 				c := newCluster(t)
 				only, admin := c.addShard(1, databases[0])[0], c.client(pki.Admin)
 				var deaf atomic.Bool
+				stopped := make(chan struct{})
 				detour := *c.shards
 				detour.Shards = [][]string{{proxy(t, only.host(), func() string { return only.config.Address }, func(string) filter {
-					return func(_ []byte, isReply bool) bool { return !isReply || !deaf.Load() }
+					return func(data []byte, isReply bool) bool {
+						if !deaf.Load() || !isReply && len(data) > 0 {
+							return true
+						}
+						// The connection must outlast the write, though the answer to a probe may come first.
+						select {
+						case <-stopped:
+						case <-t.Context().Done():
+						}
+						return false
+					}
 				})}}
 				writer := kv.NewClient(c.dialer(pki.Process, clientHost), rand.Uint64())
 				defer writer.Close()
@@ -51,6 +62,7 @@ func TestAWriteInDoubtIsUnknownAfterARestoreAndKnownAfterARestart(t *testing.T) 
 				var backup bytes.Buffer
 				must.Pass(t, admin.Backup(t.Context(), &backup))
 				only.stop()
+				close(stopped)
 				if event == "restore" {
 					only.config.Postgres = databases[1]
 					must.Pass(t, os.RemoveAll(only.config.Dir))

@@ -2,8 +2,8 @@
 // batches, has package shard decide them, and has an engine make them durable.
 //
 // One goroutine runs the batches of writes, a few run those of reads, one sends
-// receipts, and one moves slots to a new shard. A server holds no state that matters:
-// after any failure, clients send their writes again, to whichever server then serves.
+// receipts, one moves slots to a new shard, and one reports lost writes. A server holds no state that
+// matters: after any failure, clients send their writes again, to whichever server then serves.
 package store
 
 import (
@@ -17,12 +17,12 @@ import (
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/base/metrics"
-	"github.com/placewell/placewell/internal/base/profiling"
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/engine/embedded"
 	"github.com/placewell/placewell/internal/store/engine/postgres"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/profiling"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -33,9 +33,11 @@ const readers = 2
 type Config struct {
 	Listener   net.Listener
 	Credential *pki.Credential
-	Dialer     *rpc.Dialer
+	Dialer     *rpc.Dialer  // its port for datagrams is the server's too
 	Logger     *slog.Logger // default slog.Default()
 	Metrics    *metrics.Registry
+	// Register, if set, adds other services to the server.
+	Register func(*rpc.Server)
 
 	// Replicas are the addresses of an embedded shard's servers, and Address is
 	// this one's. Dir holds its data.
@@ -43,11 +45,6 @@ type Config struct {
 	Address, Dir string
 	// CacheBytes sizes the embedded engine's block cache. The default is 256 MiB.
 	CacheBytes int64
-	// PreferLead brings an embedded shard's lead to this server. A leader takes several times
-	// a follower's CPU, so set it on one server of each shard where shards share hosts. It is
-	// off because only the operator knows which do, and each return of the lead is a short
-	// pause (journal/store-links.md).
-	PreferLead bool
 
 	// Postgres is the connection string of the shard's database.
 	Postgres string
@@ -65,10 +62,12 @@ type server struct {
 	read, written batches
 	guessed       atomic.Int64
 	keyTurns      keyTurns
+	listTurn      listTurn
 	relay         *relay
-	heldReplies   heldReplies
 	forwarder     forwarder
 	giving        chan struct{} // wakes the mover
+	lossUntold    chan struct{} // wakes runLossReports
+	witnessed     atomic.Int64  // the shard's time in the last batch that this server committed
 	failing       atomic.Bool
 	snapshots     atomic.Int32    // that are open
 	working       context.Context // ends before the engine is closed
@@ -79,7 +78,7 @@ type server struct {
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	listener := &rpc.Server{Credential: config.Credential}
+	listener := &rpc.Server{Credential: config.Credential, Datagrams: config.Dialer.Datagrams}
 	relay := newRelay()
 	storage, err := open(config, listener, relay)
 	if err != nil {
@@ -87,12 +86,16 @@ func Run(ctx context.Context, config Config) error {
 	}
 	s := &server{
 		engine: storage, peers: kv.NewClient(config.Dialer, rand.Uint64()), log: config.Logger, relay: relay,
-		reads: make(queue, maxQueued), writes: make(queue, maxQueued), giving: make(chan struct{}, 1),
+		reads: make(queue, maxQueued), writes: make(queue, maxQueued), giving: make(chan struct{}, 1), lossUntold: make(chan struct{}, 1),
 	}
 	s.keyTurns = keyTurns{submit: s.writes.add, lines: map[kv.Key]*turnQueue{}}
+	s.listTurn = newListTurn()
 	s.forwarder.group, _ = storage.(replicated)
 	s.forwarder.pool = kv.NewPool(config.Dialer)
 	s.register(listener)
+	if config.Register != nil {
+		config.Register(listener)
+	}
 	config.Metrics.Add(s.measure)
 	profiling.Serve(ctx, listener)
 	return s.serve(ctx, listener, config.Listener)
@@ -106,7 +109,7 @@ func open(config Config, listener *rpc.Server, relay *relay) (engine.Engine, err
 		return postgres.Open(postgres.Config{Connection: config.Postgres, NoFailover: config.PostgresNoFailover, Logger: config.Logger})
 	}
 	return embedded.Open(embedded.Config{
-		Dir: config.Dir, Address: config.Address, Replicas: config.Replicas, CacheBytes: config.CacheBytes, PreferLead: config.PreferLead,
+		Dir: config.Dir, Address: config.Address, Replicas: config.Replicas, CacheBytes: config.CacheBytes,
 		Dialer: config.Dialer, Server: listener, Logger: config.Logger, Relay: relay.take,
 	})
 }
@@ -120,6 +123,7 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 		loops.Go(func() { s.runReads(work) })
 	}
 	others.Go(func() { s.runMover(work) })
+	others.Go(func() { s.runLossReports(work) })
 	others.Go(func() { s.relay.run(work) })
 	others.Go(func() { s.runHandOvers(work) })
 	broken := make(chan error, 1)

@@ -18,12 +18,17 @@ const beat = 50 * time.Millisecond
 var strays = state.NewTable[time.Duration]("strays")
 
 // hasChores reports whether the build works outside its requests.
-func hasChores() bool { return slices.Contains([]string{"c", "d", wire.Bad, wire.Flaky}, build) }
+func hasChores() bool {
+	return slices.Contains([]string{"c", "mixed", "d", wire.Bad, wire.Flaky}, build)
+}
 
 // withChores adds background work to each module, and a job to the first.
 func withChores(step int, options ...placewell.Option) []placewell.Option {
 	if !hasChores() {
 		return options
+	}
+	if build != "mixed" || step != 1 { // The mixed build's standby closes one module.
+		options = append(options, placewell.Resumable())
 	}
 	if step == 0 {
 		options = append(options, placewell.Job("audit", chore(wire.RanJob)))
@@ -49,7 +54,6 @@ func chore(what string) func(*module, context.Context) error {
 }
 
 // stray tries to write for as long as the replica lives, whatever its version's stage.
-// It does not ask for its version, since a module that does so cannot stand by.
 func (m *module) stray(ctx context.Context) {
 	for ; ctx.Err() == nil; time.Sleep(beat / 5) {
 		if since := wire.Now(); strays.Put(ctx, fmt.Sprint(os.Getpid(), "-", m.step), since) == nil {

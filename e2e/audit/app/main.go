@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"time"
@@ -19,6 +20,16 @@ var build string
 type work struct {
 	Order   wire.Order
 	Attempt string
+	Padding string
+}
+
+// padding differs from one attempt to the next, and from one part of itself to another.
+func (w work) padding() string {
+	var text []byte
+	for len(text) < w.Order.Padding {
+		text = fmt.Append(text, w.Attempt, ":", len(text), " ")
+	}
+	return string(text)
 }
 
 var hops = []placewell.Contract[work, wire.Answer]{
@@ -71,8 +82,11 @@ func (m *module) pass(ctx context.Context, w work) (answer wire.Answer, err erro
 		time.Sleep(w.Order.Sleep)
 		m.note(ctx, w, next, wire.Began)
 		answer, err = operate(ctx, w)
+		answer.Padding = w.Padding
 	}
 	switch {
+	case err == nil && answer.Padding != w.padding():
+		m.note(ctx, w, next, wire.Garbled)
 	case errors.Is(err, placewell.ErrRefused):
 		m.note(ctx, w, next, wire.Refused)
 	case errors.Is(err, placewell.ErrUnknown):
@@ -91,6 +105,7 @@ func (m *module) serve(w http.ResponseWriter, r *http.Request) {
 		placewell.Fail(w, r, err)
 		return
 	}
+	job.Padding = job.padding()
 	answer, err := m.pass(r.Context(), job)
 	if err == nil && job.Order.FailsOn(build) {
 		err = errors.New("failing as ordered")

@@ -44,6 +44,8 @@ type Order struct {
 	Settles bool `json:",omitempty"`
 	// Sicken is what befalls the replica that runs the last hop.
 	Sicken string `json:",omitempty"`
+	// Padding is how many more bytes each module call and its reply carry.
+	Padding int `json:",omitempty"`
 }
 
 // The sicknesses. Each lasts as long as its process.
@@ -75,11 +77,15 @@ type Answer struct {
 	Skipped bool `json:",omitempty"`
 	// Settler names the settlement that made this answer, which then has no attempt.
 	Settler string `json:",omitempty"`
+	// Padding travels only between modules.
+	Padding string `json:"-"`
 }
 
-// The events of a step. Began is logged by the step, and the others by whoever called it.
+// The events of a step. Began is logged by the step, and Refused and Unknown by whoever
+// called it. Garbled is logged by whoever gets other padding than was sent.
 const (
 	Began   = "began"
+	Garbled = "garbled"
 	Refused = "refused"
 	Unknown = "unknown"
 )

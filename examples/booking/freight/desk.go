@@ -22,7 +22,7 @@ import (
 // Modules is the whole program.
 var Modules = []placewell.Module{deskModule, shipsModule, bankModule, booksModule}
 
-var deskModule = placewell.Define("desk", placewell.New[desk],
+var deskModule = placewell.Define("desk", placewell.New[desk], placewell.Resumable(),
 	placewell.Route("POST /bookings/{voyage}", (*desk).book, placewell.Timeout(5*time.Second)),
 	placewell.Job("sweeper", (*desk).sweep))
 

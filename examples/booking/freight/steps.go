@@ -53,9 +53,9 @@ type (
 )
 
 var (
-	shipsModule = placewell.Define("ships", placewell.New[ships], placewell.Bind(Reserve, (*ships).reserve))
-	bankModule  = placewell.Define("bank", placewell.New[bank], placewell.Bind(Charge, (*bank).charge))
-	booksModule = placewell.Define("books", placewell.New[books], placewell.Bind(Record, (*books).record))
+	shipsModule = placewell.Define("ships", placewell.New[ships], placewell.Resumable(), placewell.Bind(Reserve, (*ships).reserve))
+	bankModule  = placewell.Define("bank", placewell.New[bank], placewell.Resumable(), placewell.Bind(Charge, (*bank).charge))
+	booksModule = placewell.Define("books", placewell.New[books], placewell.Resumable(), placewell.Bind(Record, (*books).record))
 )
 
 // reserve need not remember a refusal, since a full voyage stays full. If places could be

@@ -16,7 +16,6 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
-	"sync"
 	"unsafe"
 )
 
@@ -41,11 +40,7 @@ var (
 
 // Codec encodes, decodes and copies values of type T. It is safe for
 // concurrent use.
-type Codec[T any] struct {
-	program *program
-	flat    bool
-	scratch sync.Pool // of zeroed *T
-}
+type Codec[T any] struct{ program *program }
 
 // For returns the codec of T, or an error that gives the path to the part of T
 // that cannot travel.
@@ -54,23 +49,35 @@ func For[T any]() (*Codec[T], error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Codec[T]{program: p, flat: p.flat(), scratch: sync.Pool{New: func() any { return new(T) }}}, nil
+	return &Codec[T]{p}, nil
 }
 
 // Flat reports whether assignment is already a full copy of a T.
-func (c *Codec[T]) Flat() bool { return c.flat }
+func (c *Codec[T]) Flat() bool { return c.program.flat() }
 
 // Append adds the encoding of *v to buf. On error it returns buf as it was.
 func (c *Codec[T]) Append(buf []byte, v *T) ([]byte, error) {
-	return encode(buf, c.program, unsafe.Pointer(v))
+	if c.program.linked {
+		return encode(buf, c.program, stay(v))
+	}
+	work := c.borrow(v)
+	defer c.giveBack(work)
+	return encode(buf, c.program, unsafe.Pointer(work))
 }
 
 // Decode replaces *v with the value that data encodes, or with the zero value
 // on error. The result shares no memory with data.
-func (c *Codec[T]) Decode(data []byte, v *T) error {
+func (c *Codec[T]) Decode(data []byte, v *T) (err error) {
 	var zero T
 	*v = zero
-	err := decode(data, c.program, unsafe.Pointer(v))
+	if c.program.linked {
+		err = decode(data, c.program, stay(v))
+	} else {
+		work := c.borrow(v)
+		err = decode(data, c.program, unsafe.Pointer(work))
+		*v = *work
+		c.giveBack(work)
+	}
 	if err != nil {
 		*v = zero
 	}
@@ -78,31 +85,37 @@ func (c *Codec[T]) Decode(data []byte, v *T) error {
 }
 
 // Copy returns a value that shares nothing mutable with v.
-func (c *Codec[T]) Copy(v T) (T, error) {
-	if c.flat {
-		return v, nil
+func (c *Codec[T]) Copy(v T) (zero T, err error) {
+	if c.program.linked {
+		err = detach(c.program, stay(&v))
+	} else {
+		work := c.borrow(&v)
+		err = detach(c.program, unsafe.Pointer(work))
+		v = *work
+		c.giveBack(work)
 	}
-	if !c.program.linked {
-		return c.copyPooled(v)
-	}
-	if err := detachLinked(c.program, unsafe.Pointer(&v)); err != nil {
-		var zero T
+	if err != nil {
 		return zero, err
 	}
 	return v, nil
 }
 
-func (c *Codec[T]) copyPooled(v T) (result T, err error) {
-	// Working in pooled memory keeps v from escaping to the heap.
-	var zero T
-	work := c.scratch.Get().(*T)
-	*work = v
-	if err = detach(c.program, unsafe.Pointer(work)); err == nil {
-		result = *work
+// borrow returns a shallow copy of *v in pooled memory, for a walk that may give its address to
+// other code. The assignment also makes the compiler keep all that *v points to on the heap,
+// which every walk needs.
+func (c *Codec[T]) borrow(v *T) *T {
+	work, ok := c.program.scratch.Get().(*T)
+	if !ok {
+		work = new(T)
 	}
+	*work = *v
+	return work
+}
+
+func (c *Codec[T]) giveBack(work *T) {
+	var zero T
 	*work = zero
-	c.scratch.Put(work)
-	return result, err
+	c.program.scratch.Put(work)
 }
 
 // Dynamic is a Codec for a type that is known only at run time.

@@ -16,19 +16,6 @@ func detach(p *program, v unsafe.Pointer) error {
 	return c.err
 }
 
-// detachLinked is detach for a linked program. It does not make v escape to the heap.
-func detachLinked(p *program, v unsafe.Pointer) error {
-	var c copier
-	for i := range p.shared {
-		if o := &p.shared[i]; o.code == opSlice {
-			c.slice(o, unsafe.Add(v, o.offset))
-		} else {
-			c.pointer(o, (*unsafe.Pointer)(unsafe.Add(v, o.offset)))
-		}
-	}
-	return c.err
-}
-
 func (c *copier) values(p *program, first unsafe.Pointer, n int) {
 	if p.flat() {
 		return
@@ -67,7 +54,7 @@ func (c *copier) slice(o *op, at unsafe.Pointer) {
 	if s.data == nil || !c.enter(s.len, o.elem.size) {
 		return
 	}
-	o.elem.cloneSlice(s)
+	*s = sliceHeader{o.elem.clone(s.data, s.len), s.len, s.len}
 	c.values(o.elem, s.data, s.len)
 	c.leave()
 }
@@ -76,7 +63,7 @@ func (c *copier) pointer(o *op, at *unsafe.Pointer) {
 	if *at == nil || !c.enter(1, o.elem.size) {
 		return
 	}
-	*at = o.elem.clone(*at)
+	*at = o.elem.clone(*at, 1)
 	c.values(o.elem, *at, 1)
 	c.leave()
 }

@@ -36,7 +36,8 @@ func decode(data []byte, p *program, v unsafe.Pointer) error {
 			d.stringBytes = min(int(binary.LittleEndian.Uint32(header)), len(data))
 		}
 	}
-	if d.values(p, v, 1); d.next != len(data) {
+	d.values(p, v, 1)
+	if d.next != len(data) {
 		d.corrupt("bytes are left over")
 	}
 	return d.err
@@ -68,27 +69,38 @@ func (d *decoder) number() int {
 	return int(n)
 }
 
-// values reads n neighbouring values. It is the hot loop.
+// values reads n neighbouring values. It is the hot loop: it handles the common leaves
+// itself, and meanwhile keeps its place in the input and in the chunk in registers.
 func (d *decoder) values(p *program, first unsafe.Pointer, n int) {
+	ops, size, next, used := p.ops, p.size, d.next, d.used
 	for i := range uintptr(n) {
-		for j := range p.ops {
-			o := &p.ops[j]
-			at := unsafe.Add(first, i*p.size+o.offset)
-			rest := d.data[d.next:]
-			switch {
-			case o.code == opBytes && o.length <= len(rest):
-				move(at, unsafe.Pointer(&rest[0]), o.length)
-				d.next += o.length
-			case o.code == opString && len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < min(len(rest), len(d.chunk)-d.used+1):
-				d.next += 1 + int(rest[0])
-				*(*string)(at) = d.carve(rest[1 : 1+int(rest[0])])
-			default:
-				if d.leaf(o, at); d.err != nil {
-					return
-				}
+		for j := range ops {
+			o := &ops[j]
+			at, left := unsafe.Add(first, i*size+o.offset), len(d.data)-next
+			if o.code == opBytes && o.length <= left {
+				move(at, unsafe.Pointer(&d.data[next]), o.length)
+				next += o.length
+				continue
 			}
+			if o.code == opString && left > 0 && int(d.data[next]) < min(0x80, left, len(d.chunk)-used+1) {
+				length := int(d.data[next])
+				if length > 0 { // the value is zero already
+					text := &d.chunk[used]
+					move(unsafe.Pointer(text), unsafe.Pointer(&d.data[next+1]), length)
+					*(*string)(at) = unsafe.String(text, length)
+				}
+				next, used = next+1+length, used+length
+				continue
+			}
+			d.next, d.used = next, used
+			d.leaf(o, at)
+			if d.err != nil {
+				return
+			}
+			next, used = d.next, d.used
 		}
 	}
+	d.next, d.used = next, used
 }
 
 // carve returns text as a string in the chunk, which must have room for it.
@@ -164,7 +176,9 @@ func (d *decoder) slice(o *op, at unsafe.Pointer) {
 		return
 	}
 	if !o.elem.raw {
-		d.values(o.elem, o.elem.makeSlice((*sliceHeader)(at), n).UnsafePointer(), n)
+		first := o.elem.allocate(n)
+		*(*sliceHeader)(at) = sliceHeader{first, n, n}
+		d.values(o.elem, first, n)
 	} else if memory, ok := d.take(n * int(o.elem.size)); ok {
 		*(*sliceHeader)(at) = sliceHeader{cloneBytes(memory), n, n}
 	}
@@ -177,7 +191,7 @@ func (d *decoder) pointer(o *op, at unsafe.Pointer) {
 		return
 	}
 	if n == 1 {
-		fresh := reflect.New(o.elem.typ).UnsafePointer()
+		fresh := o.elem.allocate(1)
 		*(*unsafe.Pointer)(at) = fresh
 		d.values(o.elem, fresh, 1)
 	} else {

@@ -5,6 +5,17 @@ import (
 	"unsafe"
 )
 
+// Package reflect checks its arguments at each step, which costs more than a small
+// allocation. These are the runtime's functions beneath it, whose names and types Go
+// has promised to keep (go.dev/issue/67401).
+
+//go:linkname newArray reflect.unsafe_NewArray
+func newArray(typ unsafe.Pointer, n int) unsafe.Pointer
+
+//go:linkname copyElements reflect.typedslicecopy
+//go:noescape
+func copyElements(typ unsafe.Pointer, to, from sliceHeader) int
+
 // sliceHeader is the layout of every slice.
 type sliceHeader struct {
 	data     unsafe.Pointer
@@ -14,40 +25,20 @@ type sliceHeader struct {
 // face is the layout of an interface.
 type face struct{ typ, data unsafe.Pointer }
 
-// makeSlice makes s a slice of n zero values, which is never nil. Growing it in place
-// spares the header that reflect.MakeSlice would allocate.
-func (p *program) makeSlice(s *sliceHeader, n int) reflect.Value {
-	*s = sliceHeader{data: unsafe.Pointer(new(struct{}))}
-	slice := p.several.value(unsafe.Pointer(s))
-	slice.Grow(n)
-	s.len, s.cap = n, n
-	return slice
-}
+// runtimeType returns the runtime's description of t.
+func runtimeType(t reflect.Type) unsafe.Pointer { return (*face)(unsafe.Pointer(&t)).data }
 
-// allocate returns n neighbouring zero values.
-func (p *program) allocate(n int) unsafe.Pointer {
-	var s sliceHeader
-	return p.makeSlice(&s, n).UnsafePointer()
-}
+// allocate returns n neighbouring zero values. The result is never nil.
+func (p *program) allocate(n int) unsafe.Pointer { return newArray(runtimeType(p.typ), n) }
 
-// cloneSlice replaces s with a shallow copy, which is never nil.
-func (p *program) cloneSlice(s *sliceHeader) {
-	old := *s
+// clone returns a shallow copy of n neighbouring values. The result is never nil.
+func (p *program) clone(first unsafe.Pointer, n int) unsafe.Pointer {
 	if p.raw {
-		*s = sliceHeader{cloneBytes(unsafe.Slice((*byte)(old.data), old.len*int(p.size))), old.len, old.len}
-	} else {
-		reflect.Copy(p.makeSlice(s, old.len), p.several.value(unsafe.Pointer(&old)))
+		return cloneBytes(unsafe.Slice((*byte)(first), n*int(p.size)))
 	}
-}
-
-// clone returns a shallow copy of one value.
-func (p *program) clone(at unsafe.Pointer) unsafe.Pointer {
-	if p.raw {
-		return cloneBytes(unsafe.Slice((*byte)(at), p.size))
-	}
-	fresh := reflect.New(p.typ)
-	fresh.Elem().Set(p.one.value(at))
-	return fresh.UnsafePointer()
+	fresh := p.allocate(n)
+	copyElements(runtimeType(p.typ), sliceHeader{fresh, n, n}, sliceHeader{first, n, n})
+	return fresh
 }
 
 // cloneBytes copies raw values, which saves clearing their memory first. Go aligns
@@ -58,13 +49,17 @@ func cloneBytes(memory []byte) unsafe.Pointer {
 	return unsafe.Pointer(unsafe.SliceData(fresh))
 }
 
+// stay returns v without making the compiler move *v to the heap. Its result must not be
+// stored outside the stack, which holds for every walk of a linked program.
+func stay[T any](v *T) unsafe.Pointer {
+	address := uintptr(unsafe.Pointer(v))
+	return *(*unsafe.Pointer)(unsafe.Pointer(&address))
+}
+
 // A view makes reflect's values of one type. It is the type of a pointer to that.
 type view struct{ pointerType unsafe.Pointer }
 
-func viewOf(t reflect.Type) view {
-	pointer := reflect.Zero(reflect.PointerTo(t)).Interface()
-	return view{(*face)(unsafe.Pointer(&pointer)).typ}
-}
+func viewOf(t reflect.Type) view { return view{runtimeType(reflect.PointerTo(t))} }
 
 // value returns what is at p, which can be set even if its field is unexported.
 // It is reflect.NewAt without the search for the pointer's type in a shared map.

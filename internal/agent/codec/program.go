@@ -3,6 +3,7 @@ package codec
 import (
 	"reflect"
 	"slices"
+	"sync"
 )
 
 // The wire format. A count is a uvarint: 0 for nil, else the length plus one.
@@ -22,9 +23,7 @@ import (
 type program struct {
 	typ  reflect.Type
 	size uintptr
-	// one views a value, and several a slice of them.
-	one, several view
-	ops          []op
+	ops  []op
 	// shared holds the ops whose memory an assignment does not copy.
 	shared []op
 	// linked is set if those are all slices and pointers.
@@ -35,10 +34,12 @@ type program struct {
 	raw bool
 	// strings is set if a value may reach a string.
 	strings bool
+	// scratch holds pointers to zero values, for Codec.borrow.
+	scratch sync.Pool
 }
 
 func newProgram(t reflect.Type) *program {
-	return &program{typ: t, size: t.Size(), one: viewOf(t), several: viewOf(reflect.SliceOf(t))}
+	return &program{typ: t, size: t.Size()}
 }
 
 type opCode uint8

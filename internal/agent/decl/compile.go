@@ -10,6 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -33,7 +34,7 @@ func Compile(modules []*Module) (*Program, error) {
 	}
 	tables, err := table.Declared()
 	c := compiler{problems: []error{err}, owners: map[string]string{}, mux: http.NewServeMux()}
-	c.Description = control.Program{Protocol: control.Protocol, Adoptable: true, Tables: tables, Code: codeOf(modules)}
+	c.Description = control.Program{Protocol: control.Protocol, Release: release.Current, Adoptable: true, Tables: tables, Code: codeOf(modules)}
 	for _, m := range modules {
 		c.add(m)
 	}
@@ -83,6 +84,9 @@ func (c *compiler) add(m *Module) {
 	index := len(c.Modules)
 	c.Modules = append(c.Modules, m)
 	c.Description.Modules = append(c.Description.Modules, m.Module)
+	if m.Resumable {
+		c.Description.Resumable = append(c.Description.Resumable, index)
+	}
 
 	problems := slices.Clone(m.Problems)
 	if !moduleName.MatchString(m.Name) || utf8.RuneCountInString(m.Name) > 64 {

@@ -23,6 +23,8 @@ type Module struct {
 	// module takes none.
 	NewConfig func() any
 	Open      func(ctx context.Context, config any) (impl any, err error)
+	// Resumable keeps it open in a standby.
+	Resumable bool
 
 	Bindings []Binding
 	Routes   []Route

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/placewell/placewell/internal/agent/codec"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // Method is a declared contract.
@@ -44,36 +44,42 @@ func Declared() []*Method {
 type Binding interface {
 	Contract() *Method
 	// Serve decodes an argument, runs the method and appends its result to reply.
-	// ran is false if the argument did not decode.
-	Serve(ctx context.Context, impl any, request, reply []byte) (_ []byte, ran bool, err error)
+	// ran is false if the argument did not decode. failed is told the key of a call that fails.
+	Serve(ctx context.Context, impl any, request, reply []byte, failed KeyLog) (_ []byte, ran bool, err error)
 	problem() error
 }
 
+// KeyLog notes keys.
+type KeyLog interface{ NoteKey(key string) }
+
 // Bound is a contract with its implementation.
 type Bound[A, R any] struct {
-	method *Method
-	err    error
-
 	Run func(ctx context.Context, impl any, arg A) (R, error)
 	// Key is nil unless calls go to the key's owner.
 	Key    func(A) string
-	Arg    *codec.Codec[A]
-	Result *codec.Codec[R]
+	Arg    codec.Codec[A]
+	Result codec.Codec[R]
 	// FlatArg and FlatResult are set if assignment makes a full copy.
 	FlatArg, FlatResult bool
+
+	method *Method
+	err    error
 }
 
 // Bind returns a binding. Compile reports it if A or R cannot travel.
 func Bind[A, R any](m *Method, run func(context.Context, any, A) (R, error), key func(A) string) *Bound[A, R] {
 	b := &Bound[A, R]{method: m, Run: run, Key: key}
-	var err error
-	if b.Arg, err = codec.For[A](); err != nil {
+	arg, err := codec.For[A]()
+	if err != nil {
 		b.err = fmt.Errorf("the argument of %s: %w", m.Name, err)
-	} else if b.Result, err = codec.For[R](); err != nil {
-		b.err = fmt.Errorf("the result of %s: %w", m.Name, err)
-	} else {
-		b.FlatArg, b.FlatResult = b.Arg.Flat(), b.Result.Flat()
+		return b
 	}
+	result, err := codec.For[R]()
+	if err != nil {
+		b.err = fmt.Errorf("the result of %s: %w", m.Name, err)
+		return b
+	}
+	b.Arg, b.Result, b.FlatArg, b.FlatResult = *arg, *result, arg.Flat(), result.Flat()
 	return b
 }
 
@@ -83,21 +89,29 @@ func (b *Bound[A, R]) Contract() *Method { return b.method }
 func (b *Bound[A, R]) problem() error { return b.err }
 
 // Serve implements Binding.
-func (b *Bound[A, R]) Serve(ctx context.Context, impl any, request, reply []byte) ([]byte, bool, error) {
-	var values struct { // one allocation for both
-		arg    A
-		result R
-	}
-	err := b.Arg.Decode(request, &values.arg)
+func (b *Bound[A, R]) Serve(ctx context.Context, impl any, request, reply []byte, failed KeyLog) ([]byte, bool, error) {
+	var arg A
+	err := b.Arg.Decode(request, &arg)
 	if err != nil {
 		return nil, false, outcome.Refused("%w", b.BadArg(err))
 	}
-	if values.result, err = b.Run(ctx, impl, values.arg); err != nil {
+	succeeded := false
+	if b.Key != nil {
+		key := b.Key(arg)
+		defer func() {
+			if !succeeded {
+				failed.NoteKey(key)
+			}
+		}()
+	}
+	result, err := b.Run(ctx, impl, arg)
+	if err != nil {
 		return nil, true, err
 	}
-	if reply, err = b.Result.Append(reply, &values.result); err != nil {
+	if reply, err = b.Result.Append(reply, &result); err != nil {
 		return nil, true, b.BadResult(err)
 	}
+	succeeded = true
 	return reply, true, nil
 }
 

@@ -49,6 +49,8 @@ func hugePagesNeedAdvice() bool {
 // adviseHeap grows the heap's address range, and leaves it as garbage. Go maps each new
 // part afresh, which would drop advice given ahead, but never maps a part again.
 func adviseHeap(size int64) {
+	unused.mu.Lock()
+	defer unused.mu.Unlock()
 	var steps [][]byte
 	for range size / growthStep {
 		step := make([]byte, growthStep)

@@ -15,10 +15,9 @@ const prefaultEvery, prefaultWithin = 10 * time.Millisecond, 5 * time.Second
 
 // unused is the heap's range that Expect has advised. Go fills it from the lowest address.
 var unused struct {
-	// steps holds the address of each growthStep, in order. Only Expect writes it, before it returns.
-	steps []uintptr
-
 	mu sync.Mutex
+	// steps holds the address of each growthStep, in order. It is empty if the heap is too small to advise.
+	steps []uintptr
 	// faulted counts the steps that Prefault has done.
 	faulted int
 }
@@ -29,9 +28,6 @@ var unused struct {
 // A module that fills its own memory takes 10 GiB a second. The node would have to keep free whatever
 // it might take between two looks, and a hypervisor that is told of so much stalls the machine's network.
 func Prefault(ctx context.Context, heap int64) {
-	if heap < leastHuge {
-		return
-	}
 	unused.mu.Lock()
 	defer unused.mu.Unlock()
 	steps := min(int(heap/growthStep), len(unused.steps))

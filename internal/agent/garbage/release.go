@@ -1,9 +1,12 @@
 package garbage
 
 import (
+	"context"
 	"runtime"
 	"runtime/debug"
 	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
 )
 
 const (
@@ -13,11 +16,11 @@ const (
 	releaseEvery                = 50 * time.Millisecond
 )
 
-// Release gives the heap's garbage back to the kernel in steps, for a process that is
-// about to exit. Its node takes each step's pages for its reserve, which costs far more
-// than freeing them, and must be done before the hypervisor hears that they are free.
-func Release() {
-	defer debug.FreeOSMemory()
+// Release gives the heap's garbage back to the kernel in steps, for a process that has closed
+// its modules. Its node takes each step's pages for its reserve, which costs far more than
+// freeing them, and must be done before the hypervisor hears that they are free. If ctx ends,
+// the rest is kept for the modules that are about to open.
+func Release(ctx context.Context) {
 	// A second collection would set Go's scavenger freeing it, in far larger steps.
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	runtime.GC()
@@ -26,12 +29,15 @@ func Release() {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(-1))
 	for range mostReleases {
 		if free() < 2*step {
-			return
+			break
 		}
 		// Go has no call that frees only a part. But when it allocates a span while
 		// over its memory limit, it first frees the excess.
 		debug.SetMemoryLimit(int64(read("/memory/classes/total:bytes")-read("/memory/classes/heap/released:bytes")) - step)
 		runtime.KeepAlive(make([]byte, touchStep))
-		time.Sleep(releaseEvery)
+		if !sleep.For(ctx, releaseEvery) {
+			return
+		}
 	}
+	debug.FreeOSMemory()
 }

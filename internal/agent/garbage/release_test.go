@@ -19,7 +19,7 @@ func TestReleaseFreesTheHeapInSteps(t *testing.T) {
 	debug.FreeOSMemory() // It ends the collection that the table began, which is to find it live.
 	runtime.KeepAlive(table)
 	synctest.Test(t, func(t *testing.T) {
-		go Release()
+		go Release(t.Context())
 		var steps []int64
 		for before := held(); len(steps) < heap/leastReleased; time.Sleep(releaseEvery) {
 			synctest.Wait()

@@ -12,12 +12,17 @@ import (
 	"runtime/metrics"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
+// CheckEvery is how often Check must be called. The meter counts its spans of time in checks.
+const CheckEvery = time.Second
+
 const (
-	// leastBytes is the least growth that is reported. Connections and requests hold less.
+	// leastBytes is the least growth that is reported, of a process or of a module. Connections and
+	// requests hold less, and making room for what they hold would split modules that call each other.
 	leastBytes = 32 << 20
 	// The report changes when the growth has changed by stepBytes and by one part in stepParts.
 	stepBytes, stepParts = 8 << 20, 20
@@ -57,7 +62,6 @@ type report struct {
 }
 
 // Check takes a reading, given the process's status, and reports whether Annotate has news.
-// It should be called about once a second.
 func (m *Meter) Check(status control.ProcessStatus) (changed bool) {
 	// The memory of a module that starts or stops is not known, and is garbage afterwards.
 	if len(status.Busy) > 0 || !slices.Equal(status.Running, m.running) {
@@ -76,14 +80,16 @@ func (m *Meter) Check(status control.ProcessStatus) (changed bool) {
 	if last := m.report.Load(); last != nil {
 		reported = last.total
 	}
-	if m.grownChecks++; m.recent[at] < leastBytes {
+	m.grownChecks++
+	if m.recent[at] < leastBytes {
 		m.grownChecks = 0
 	}
 	if m.backlogged() && m.grownChecks <= backlogChecks {
 		// Calls that wait hold memory too. A restart would fail them, and move the backlog to the other replicas.
 		m.recent[at] = min(m.recent[at], reported)
 	}
-	if m.checks++; m.checks < lastingChecks {
+	m.checks++
+	if m.checks < lastingChecks {
 		return false
 	}
 	grown, step := slices.Min(m.recent[:]), max(stepBytes, reported/stepParts)
@@ -143,7 +149,8 @@ func (m *Meter) share(grown int64) map[int]int64 {
 		total += bytes
 	}
 	for module, bytes := range shares {
-		if shares[module] = int64(float64(bytes) * min(1, float64(grown)/float64(total))); shares[module] < stepBytes {
+		shares[module] = int64(float64(bytes) * min(1, float64(grown)/float64(total)))
+		if shares[module] < leastBytes {
 			delete(shares, module)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"runtime"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/placewell/placewell/internal/agent/garbage"
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -26,6 +28,21 @@ func TestAnOpenBesideRequestsBorrowsAProcessor(t *testing.T) {
 	await(t, h, 1)
 	if during, after := h.Replica(0).Value, runtime.GOMAXPROCS(0); during != usual+1 || after != usual {
 		t.Errorf("%d processors before, %v during and %d after", usual, during, after)
+	}
+}
+
+func TestASubprocessOfOpenHasTheUsualPriority(t *testing.T) {
+	usual := must.Get(unix.SchedGetAttr(0, 0))
+	for _, beforeCut := range []bool{true, false} {
+		child := exec.CommandContext(t.Context(), "sleep", "60")
+		child.SysProcAttr = &unix.SysProcAttr{Setsid: true}
+		h := newHost(t, func(context.Context, int, *Replica) error { return child.Start() }, nil)
+		h.config.OwnsProcess = true
+		h.Want(sized(0), beforeCut)
+		await(t, h, 1)
+		if got := must.Get(unix.SchedGetAttr(child.Process.Pid, 0)); got.Policy != usual.Policy || got.Nice != usual.Nice {
+			t.Errorf("with beforeCut %v, it has policy %d and niceness %d", beforeCut, got.Policy, got.Nice)
+		}
 	}
 }
 

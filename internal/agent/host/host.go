@@ -37,12 +37,14 @@ const settleTime = 300 * time.Millisecond
 // Config is what a Host needs from its agent.
 type Config struct {
 	Modules []control.Module
+	// Resumable lists the modules that stay open in a standby.
+	Resumable []int
 	// Draining is done once the version takes no new requests.
 	Draining context.Context
 	// Open fills in a replica. Its ctx ends if the module is no longer wanted
 	// before Open returns, and otherwise after the replica's calls have drained.
 	Open func(ctx context.Context, module int, r *Replica) error
-	// Started is told when a replica takes calls, and Close when it has drained.
+	// Started is told when a replica takes calls, and must not block. Close is told when it has drained.
 	Started, Close func(module int, r *Replica)
 	// Drain, if set, waits for the calls that did not Enter a replica, once
 	// Host.Replica no longer returns it.
@@ -70,7 +72,13 @@ type Host struct {
 	hurry  context.CancelFunc
 	// stopTouching is set while every wanted module runs, and no other.
 	stopTouching context.CancelFunc
-	lives        sync.WaitGroup
+	// stopReleasing is set once a standby has closed its modules, until it wakes.
+	stopReleasing context.CancelFunc
+	lives         sync.WaitGroup
+	// asleep keeps the modules that cannot resume closed. It is set only while standby is.
+	standby, asleep bool
+	// openWithin, if set, is how long a module may take to open before it counts as down.
+	openWithin time.Duration
 	// stopped is set by Stop, which frees the memory of all modules together.
 	stopped atomic.Bool
 	// measuring is held while a module is measured, and shared while one is closed.
@@ -97,6 +105,11 @@ type module struct {
 	measuring bool
 	startTime time.Duration
 
+	// down is set if the version goes on without the module, until that opens.
+	down bool
+	// stuck is set once the module has been too slow to close for a standby.
+	stuck bool
+
 	problem error
 	retry   time.Duration
 	resting *time.Timer
@@ -122,7 +135,7 @@ func (h *Host) Ending(module int) context.Context {
 }
 
 // Want makes the host run the slot's modules, and no others. Until gentle has
-// once been false, it opens them with CPU that nothing else on the machine wants.
+// once been false, it prepares their memory at an even pace.
 func (h *Host) Want(slot control.Slot, gentle bool) {
 	if !gentle {
 		h.hurry()
@@ -140,19 +153,26 @@ func (h *Host) Want(slot control.Slot, gentle bool) {
 		}
 		for index := range h.modules {
 			m := &h.modules[index]
-			if m.wanted = slices.Contains(h.order, index); m.wanted {
-				continue
-			}
-			if m.resting != nil {
-				m.resting.Stop()
-			}
-			m.problem, m.retry, m.resting = nil, 0, nil
-			if m.phase != absent {
-				m.phase, h.holes = stopping, true
-				m.dismiss()
+			m.wanted = slices.Contains(h.order, index)
+			if !m.wanted {
+				h.dismiss(index)
 			}
 		}
 	})
+}
+
+// dismiss ends a module's present life, and forgets its failures. No call enters it afterwards.
+func (h *Host) dismiss(index int) {
+	m := &h.modules[index]
+	if m.resting != nil {
+		m.resting.Stop()
+	}
+	m.problem, m.retry, m.resting, m.down = nil, 0, nil, false
+	if m.phase != absent {
+		m.phase, h.holes = stopping, true
+		h.serving[index].Store(nil)
+		m.dismiss()
+	}
 }
 
 // Stop stops every module, and waits until they have closed and their memory is free.
@@ -162,25 +182,37 @@ func (h *Host) Stop() {
 	h.lives.Wait()
 	if h.config.OwnsProcess {
 		// An exit would free it too, but in one burst that the node cannot slow down.
-		garbage.Release()
+		garbage.Release(context.Background())
 	} else {
 		debug.FreeOSMemory()
 	}
 }
 
 // Status fills in what runs, what is busy, and why a module did not start.
+//
+// A module that is down, or closed for a standby, is listed as running. So it keeps its place in the
+// plan, and its process keeps its connections and the work of its other modules. Its own calls are refused.
 func (h *Host) Status() (status control.ProcessStatus) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for index, m := range h.modules {
-		switch m.phase {
-		case running:
-			status.Running = append(status.Running, control.ModuleStatus{Module: index, Memory: m.size, StartTime: m.startTime})
-		case opening, stopping:
+		name := h.config.Modules[index].Name
+		listed := control.ModuleStatus{Module: index, Memory: m.size, StartTime: m.startTime}
+		switch {
+		case m.down:
+			listed.Down = fmt.Sprintf("module %s does not open: %v", name, m.problem)
+			status.Running = append(status.Running, listed)
+		case m.phase == running, m.wanted && h.standby && !h.resumes(index):
+			status.Running = append(status.Running, listed)
+		case m.phase != absent:
 			status.Busy = append(status.Busy, index)
 		}
-		if m.problem != nil && status.Problem == "" {
-			status.Problem = fmt.Sprintf("module %s did not start: %v", h.config.Modules[index].Name, m.problem)
+		if m.stuck {
+			status.Unadoptable = fmt.Sprintf("module %s has not closed after %v", name, closeWithin)
+		}
+		// A problem would get the version dropped, so one that is about to be excused is not reported.
+		if m.problem != nil && !m.down && h.openWithin == 0 && status.Problem == "" {
+			status.Problem = fmt.Sprintf("module %s did not start: %v", name, m.problem)
 		}
 	}
 	return status
@@ -191,6 +223,7 @@ func (h *Host) change(edit func()) {
 	edit()
 	h.reconcile()
 	h.prepare()
+	h.release()
 	h.mu.Unlock()
 	h.config.Changed()
 }
@@ -202,14 +235,14 @@ func (h *Host) reconcile() {
 	unmeasured := -1
 	for _, index := range h.order {
 		switch m := &h.modules[index]; {
-		case m.phase != absent || m.resting != nil:
-		case m.size > 0:
+		case m.phase != absent || m.resting != nil || h.asleep && !h.resumes(index):
+		case m.size > 0 || m.down:
 			h.start(index)
 		case unmeasured < 0:
 			unmeasured = index
 		}
 	}
-	if unmeasured >= 0 && !slices.ContainsFunc(h.modules, func(m module) bool { return m.phase == opening }) {
+	if unmeasured >= 0 && !slices.ContainsFunc(h.modules, func(m module) bool { return m.phase == opening && !m.down }) {
 		h.modules[unmeasured].measuring = true
 		h.start(unmeasured)
 	}
@@ -223,15 +256,16 @@ func (h *Host) start(index int) {
 	h.lives.Go(func() {
 		defer dismiss()
 		err := h.live(wanted, index, measure)
-		if !h.stopped.Load() {
+		if !h.freesTogether() {
 			debug.FreeOSMemory()
 		}
 		h.change(func() {
 			if err != nil && m.phase != stopping {
+				m.down = m.down || h.openWithin > 0 && m.problem != nil // one failure may be chance
 				m.problem, m.retry = err, min(max(2*m.retry, firstRetry), lastRetry)
 				m.resting = time.AfterFunc(m.retry, func() { h.change(func() { m.resting = nil }) })
 			}
-			m.phase, m.measuring = absent, false
+			m.phase, m.measuring, m.stuck = absent, false, false
 		})
 	})
 }
@@ -279,27 +313,27 @@ func (h *Host) live(wanted context.Context, index int, measure bool) error {
 		}
 	}
 	abandon := context.AfterFunc(wanted, end)
-	cost, err := h.open(measure, func() error { return h.config.Open(life, index, r) })
+	cost, err := h.openInTime(index, measure, func() error { return h.config.Open(life, index, r) })
 	if err != nil {
 		return err
 	}
 	if abandon() {
-		h.serving[index].Store(r)
-		h.config.Started(index, r)
 		h.change(func() {
 			m := &h.modules[index]
 			if m.phase == opening {
 				m.phase = running
+				h.serving[index].Store(r)
+				h.config.Started(index, r)
 			}
-			if measure {
+			if m.measuring {
 				m.size = cost.memory
 			}
-			m.measuring, m.startTime, m.problem, m.retry = false, cost.time, nil, 0
+			m.measuring, m.startTime, m.problem, m.retry, m.down = false, cost.time, nil, 0, false
 		})
 		<-wanted.Done()
-		h.serving[index].Store(nil)
 	}
-	if r.drain(); h.config.Drain != nil {
+	r.drain()
+	if h.config.Drain != nil {
 		h.config.Drain(index)
 	}
 	h.measuring.RLock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"slices"
 	"strings"
@@ -247,6 +248,41 @@ func TestGarbageIsTouchedOnceTheModulesHaveSettled(t *testing.T) {
 		}
 		if want := []uint64{0, 0, 1, 0, 0}; !slices.Equal(got, want) {
 			t.Errorf("touches after each step: %v, want %v", got, want)
+		}
+	})
+}
+
+func TestAStandbyFreesItsMemoryInStepsUntilItWakes(t *testing.T) {
+	const size = 128 << 20
+	unreleased := func() uint64 {
+		sample := []metrics.Sample{{Name: "/memory/classes/heap/free:bytes"}}
+		metrics.Read(sample)
+		return sample[0].Value.Uint64()
+	}
+	limit := debug.SetMemoryLimit(-1)
+	synctest.Test(t, func(t *testing.T) {
+		h := newHost(t, func(_ context.Context, _ int, r *Replica) error {
+			r.Value = make([]byte, size)
+			return nil
+		}, nil)
+		h.config.OwnsProcess = true
+		h.Want(control.Slot{Modules: []int{0}, Sizes: []int64{1}}, false)
+		synctest.Wait()
+		debug.FreeOSMemory()
+		h.Sleep()
+		synctest.Wait()
+		if held := unreleased(); held < size/2 {
+			t.Errorf("all but %d bytes were freed at once", held)
+		}
+		h.Wake()
+		synctest.Wait()
+		if got := debug.SetMemoryLimit(-1); got != limit {
+			t.Errorf("its modules open under a memory limit of %d", got)
+		}
+		h.Sleep()
+		time.Sleep(time.Minute)
+		if held := unreleased(); held > size/8 {
+			t.Errorf("it keeps %d bytes", held)
 		}
 	})
 }

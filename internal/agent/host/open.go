@@ -1,7 +1,6 @@
 package host
 
 import (
-	"context"
 	"errors"
 	"math"
 	"runtime"
@@ -11,30 +10,25 @@ import (
 	"github.com/placewell/placewell/internal/base/processor"
 )
 
-// gentleFor bounds how long an open makes do with spare CPU. An old version that
-// leaves none must not keep its own fix from being deployed. It is long, because
-// the machines that reach it are the busiest, which can least afford full priority.
-const gentleFor = 2 * time.Minute
-
 // cost is what starting a replica took.
 type cost struct {
 	memory int64
 	time   time.Duration
 }
 
-// open runs a module's open function, and measures it.
+// open runs a module's open function, and measures it. For that, the caller holds h.measuring.
 func (h *Host) open(measure bool, open func() error) (c cost, err error) {
 	var before int64
 	if measure {
-		h.measuring.Lock()
-		defer h.measuring.Unlock()
 		before = liveHeap()
 	}
 	began := time.Now()
 	if h.config.OwnsProcess && h.gentle.Err() != nil {
-		err = runAside(h.gentle, func() error { return besideRequests(open) })
+		// Go would give open turns of 10 ms or more with the requests. On a processor of
+		// its own, the kernel decides, and prefers them. Before the cut, the node paces the whole process.
+		err = runAside(func() error { return processor.Lend(func() error { return yield(open) }) })
 	} else {
-		err = runAside(h.gentle, open)
+		err = runAside(open)
 	}
 	c.time = time.Since(began)
 	if measure && err == nil {
@@ -43,44 +37,16 @@ func (h *Host) open(measure bool, open func() error) (c cost, err error) {
 	return c, err
 }
 
-// runAside runs open on a goroutine of its own, with only spare CPU while gentle lasts.
-func runAside(gentle context.Context, open func() error) (err error) {
+// runAside runs open on a goroutine of its own, which it may end.
+func runAside(open func() error) (err error) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		if gentle.Err() == nil {
-			// The thread is never unlocked, so it ends with the goroutine, and
-			// nothing that serves ever runs at its priority.
-			runtime.LockOSThread()
-			patient, hurry := context.WithTimeout(gentle, gentleFor)
-			restore, restored := make(chan func(), 1), make(chan struct{})
-			go func() {
-				defer close(restored)
-				<-patient.Done()
-				(<-restore)()
-			}()
-			restore <- yieldCPU()
-			defer func() {
-				hurry()
-				<-restored // the thread's id must not be used once it has ended
-			}()
-		}
 		err = errors.New("its open function called runtime.Goexit")
 		err = open()
 	}()
 	<-done
 	return err
-}
-
-// besideRequests runs open in a process that serves. Go would give it turns of
-// 10 ms or more with the requests; on a processor of its own, the kernel decides,
-// and prefers them. It keeps some share, since a collection must wait for it.
-func besideRequests(open func() error) error {
-	runtime.LockOSThread() // for good, as in runAside
-	return processor.Lend(func() error {
-		lowerPriority()
-		return open()
-	})
 }
 
 // liveHeap returns the least of a few readings. The first collection only ages

@@ -2,6 +2,4 @@
 
 package host
 
-func yieldCPU() (restore func()) { return func() {} }
-
-func lowerPriority() {}
+func yield(work func() error) error { return work() }

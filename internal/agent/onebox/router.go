@@ -7,8 +7,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -36,7 +36,7 @@ func (r router) Owns(module int, key string) bool {
 	return owner((*r.box.holders.Load())[module], key) == r.self
 }
 
-func (router) Keeps(route.Target) bool { return true }
+func (router) Intake(route.Target) float32 { return 1 }
 
 func (r router) Do(_ context.Context, target route.Target, send func(rpc.Coalescing, bool) error) error {
 	if intercept := r.box.config.Intercept; intercept != nil && r.self >= 0 {

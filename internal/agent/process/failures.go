@@ -29,6 +29,6 @@ func (m *member) tellFailures() {
 
 func (m *member) sendFailures() {
 	if records := m.failures.Take(); len(records) > 0 {
-		_, _ = failure.Send.Call(context.Background(), m.node, records) // an older node does not take them
+		_, _ = failure.Send.Call(context.Background(), m.node, records) // It fails only if the node has gone.
 	}
 }

@@ -17,14 +17,15 @@ import (
 	"github.com/placewell/placewell/internal/agent/garbage"
 	"github.com/placewell/placewell/internal/agent/growth"
 	"github.com/placewell/placewell/internal/agent/settings"
-	"github.com/placewell/placewell/internal/base/profiling"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/failure"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/batchpoll"
-	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/transport/datagram"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/profiling"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -68,7 +69,7 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 	if err != nil {
 		return fmt.Errorf("connecting to the node: %w", err)
 	}
-	m, orders, err := join(ctx, node, program)
+	m, orders, err := join(ctx, node, program, datagram.ListenBeside(peers))
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil
@@ -87,6 +88,7 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 	go func() { failed <- m.follow(orders) }()
 	go m.tell()
 	go m.report()
+	go m.watchGrowth()
 	go m.tellFailures()
 	go batchpoll.Run(ctx)
 	go m.watchdog.Run(context.WithoutCancel(ctx)) // a process that is stopping needs it too
@@ -122,7 +124,7 @@ func inherit[T any](fd uintptr, open func(*os.File) (T, error)) (T, error) {
 }
 
 // join makes the member from the node's first orders, which it returns.
-func join(ctx context.Context, node *rpc.Conn, program *decl.Program) (*member, control.ProcessOrders, error) {
+func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams *datagram.Port) (*member, control.ProcessOrders, error) {
 	var orders control.ProcessOrders
 	setup, err := control.StartProcess.Call(ctx, node, control.None{})
 	if err == nil {
@@ -148,11 +150,9 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program) (*member, 
 	if m.credential, err = pki.Decode(orders.Credential); err != nil {
 		return nil, orders, err
 	}
-	dialer := &rpc.Dialer{Credential: m.credential, From: setup.DialFrom}
+	dialer := &rpc.Dialer{Credential: m.credential, From: setup.DialFrom, Datagrams: datagrams}
+	m.credential.Revoke(orders.Revoked)
 	m.store = kv.NewClient(dialer, setup.Incarnation)
-	if setup.StoreProxy != "" {
-		m.store.UseProxy(setup.StoreProxy)
-	}
 	m.router = route.New(route.Config{
 		Dialer: dialer, Version: release.Version, Program: &program.Description,
 		Machine: setup.Machine, Self: setup.Incarnation, Changed: m.touch,
@@ -163,7 +163,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program) (*member, 
 		Store: m.store, Router: m.router, Failures: m.failures, Yield: true, Changed: m.touch,
 	})
 	m.watchdog = m.agent.NewWatchdog(m.router)
-	m.server = &rpc.Server{Credential: m.credential, Version: release.Version, Incarnation: setup.Incarnation, DrainOver: 6 * time.Second}
+	m.server = &rpc.Server{Credential: m.credential, Datagrams: datagrams, Version: release.Version, Incarnation: setup.Incarnation, DrainOver: 6 * time.Second}
 	m.server.Handle(route.Service, []pki.Role{pki.Node, pki.Process}, func(context.Context, rpc.Peer) rpc.Handler { return m.watchdog.Serve })
 	profiling.Serve(ctx, m.server)
 	return m, orders, nil
@@ -196,6 +196,9 @@ func (m *member) apply(old, now control.ProcessOrders) {
 		if err := m.credential.Replace(now.Credential); err != nil {
 			slog.Error("the node sent a credential that cannot be used", "error", err)
 		}
+	}
+	if now.Revoked != old.Revoked {
+		m.credential.Revoke(now.Revoked)
 	}
 	if now.Stores != old.Stores {
 		m.store.SetMap(now.Stores)
@@ -252,6 +255,13 @@ func (m *member) report() {
 		}
 		time.Sleep(every)
 		m.sendProfile()
+	}
+}
+
+// watchGrowth has its own period, since that of reports grows with the fleet.
+func (m *member) watchGrowth() {
+	for m.node.Err() == nil {
+		time.Sleep(growth.CheckEvery)
 		if m.growth.Check(m.agent.Status()) {
 			m.touch()
 		}
@@ -259,7 +269,9 @@ func (m *member) report() {
 }
 
 func (m *member) sendProfile() {
-	if profile := m.agent.TakeProfile(); len(profile.Edges)+len(profile.Costs)+len(profile.Times) > 0 {
+	profile := m.agent.TakeProfile()
+	profile.NoStore = m.store.Unreachable()
+	if profile.NoStore || len(profile.Edges)+len(profile.Costs)+len(profile.Times)+len(profile.Signals) > 0 {
 		_, _ = control.SendProfile.Call(context.Background(), m.node, profile) // losing one is harmless
 	}
 }

@@ -50,7 +50,9 @@ func describe(program *decl.Program) error {
 	}
 	out := os.NewFile(control.ControlFD, "description")
 	defer out.Close()
-	return json.NewEncoder(out).Encode(program.Description)
+	description := program.Description
+	description.Settings = settings.Names(program.Modules)
+	return json.NewEncoder(out).Encode(description)
 }
 
 // readSettings reads the file that the environment names, or else the fallback

@@ -10,11 +10,11 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/placewell/placewell/internal/agent/decl"
+	"github.com/placewell/placewell/internal/base/textfile"
 )
 
 // MaxSize is the size of the largest file.
@@ -24,6 +24,7 @@ const MaxSize = 1 << 20
 type Values struct {
 	modules []*decl.Module
 	tables  [][]byte
+	secrets []secret
 }
 
 // Parse checks text against what the modules declare.
@@ -32,15 +33,20 @@ func Parse(text []byte, modules []*decl.Module) (*Values, error) {
 		return nil, fmt.Errorf("settings: the file is larger than %d bytes", MaxSize)
 	}
 	var file map[string]any
-	if err := toml.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &file); err != nil {
+	if err := toml.Unmarshal(textfile.Decode(text), &file); err != nil {
+		// The parser's own errors quote parts of the file.
+		problem := "this is not valid TOML; check that text is in quotes, and that each number and date is in range"
+		if strings.Contains(err.Error(), " already ") {
+			problem = "a key or a table is given twice"
+		}
 		if syntax, ok := errors.AsType[*toml.DecodeError](err); ok {
 			line, column := syntax.Position()
-			return nil, fmt.Errorf("settings: line %d, column %d: %w", line, column, err)
+			return nil, fmt.Errorf("settings: line %d, column %d: %s", line, column, problem)
 		}
-		return nil, fmt.Errorf("settings: %w", err)
+		return nil, errors.New("settings: " + problem)
 	}
 
-	v := &Values{modules: modules, tables: make([][]byte, len(modules))}
+	v := &Values{modules: modules, tables: make([][]byte, len(modules)), secrets: secretsOf(file)}
 	var problems []error
 	var names []string
 	for i, m := range modules {
@@ -77,7 +83,7 @@ func (v *Values) read(module int, value any) (err error) {
 			return err
 		}
 		if v.tables[module], err = toml.Marshal(table); err != nil {
-			return err
+			return errors.New("they hold a value that TOML cannot express")
 		}
 	}
 	_, err = v.For(module)
@@ -85,7 +91,12 @@ func (v *Values) read(module int, value any) (err error) {
 }
 
 // For returns a new copy of a module's configuration, or nil if it takes none.
-func (v *Values) For(module int) (any, error) {
+func (v *Values) For(module int) (_ any, err error) {
+	defer func() {
+		if value := recover(); value != nil {
+			err = v.Hide(fmt.Errorf("checking them panicked: %v", value))
+		}
+	}()
 	newConfig := v.modules[module].NewConfig
 	if newConfig == nil {
 		return nil, nil
@@ -96,71 +107,12 @@ func (v *Values) For(module int) (any, error) {
 	}
 	if err := toml.NewDecoder(bytes.NewReader(v.tables[module])).DisallowUnknownFields().Decode(config); err != nil {
 		if bad, ok := errors.AsType[*toml.DecodeError](err); ok && len(bad.Key()) > 0 {
-			err = fmt.Errorf("%s: %w", strings.Join(bad.Key(), "."), err)
+			return nil, fmt.Errorf("%s does not fit the type %T", bad.Key()[0], config)
 		}
-		return nil, err
+		return nil, fmt.Errorf("they do not fit the type %T", config)
 	}
 	if c, ok := config.(interface{ Validate() error }); ok {
-		return config, c.Validate()
+		return config, v.Hide(c.Validate())
 	}
 	return config, nil
-}
-
-// fit returns an error for each key in a value that t has no field for. TOML has no
-// durations, so it replaces text such as "5s" that is meant for one with nanoseconds.
-func fit(value *any, t reflect.Type, path string) (problems []error) {
-	for t.Kind() == reflect.Pointer || t.Kind() == reflect.Slice || t.Kind() == reflect.Array {
-		t = t.Elem()
-	}
-	switch v := (*value).(type) {
-	case string:
-		if t == reflect.TypeFor[time.Duration]() {
-			d, err := time.ParseDuration(v)
-			if err != nil {
-				return []error{fmt.Errorf(`%s must be a duration, such as "1m30s"`, strings.TrimSuffix(path, "."))}
-			}
-			*value = int64(d)
-		}
-	case []any:
-		for i := range v {
-			problems = append(problems, fit(&v[i], t, path)...)
-		}
-	case map[string]any:
-		if t.Kind() == reflect.Map || t.Kind() == reflect.Struct {
-			problems = fitTable(v, t, path)
-		}
-	}
-	return problems
-}
-
-func fitTable(table map[string]any, t reflect.Type, path string) (problems []error) {
-	for _, key := range slices.Sorted(maps.Keys(table)) {
-		var inner reflect.Type
-		if t.Kind() == reflect.Map {
-			inner = t.Elem()
-		} else if inner = fields(t)[strings.ToLower(key)]; inner == nil {
-			hint := suggest(key, slices.Sorted(maps.Keys(fields(t))))
-			problems = append(problems, fmt.Errorf("no setting is named %q%s", path+key, hint))
-			continue
-		}
-		value := table[key]
-		problems = append(problems, fit(&value, inner, path+key+".")...)
-		table[key] = value
-	}
-	return problems
-}
-
-// fields returns the types of a struct's fields by their TOML names in lower case.
-func fields(t reflect.Type) map[string]reflect.Type {
-	types := map[string]reflect.Type{}
-	for _, f := range reflect.VisibleFields(t) {
-		name, _, _ := strings.Cut(f.Tag.Get("toml"), ",")
-		if name == "" && !f.Anonymous {
-			name = f.Name
-		}
-		if f.IsExported() && name != "" && name != "-" {
-			types[strings.ToLower(name)] = f.Type
-		}
-	}
-	return types
 }

@@ -30,6 +30,9 @@ type Sample struct {
 	// Entered and Finished count since the process began. A call that returns after its
 	// context has ended has not finished.
 	Entered, Finished uint64
+	// Failed counts the finished calls that failed, and OwnFailed those of them that followed no other
+	// call's failure. FailedKeys has a bit for each key that has failed since the last sample.
+	Failed, OwnFailed, FailedKeys uint64
 	// Running counts the calls under way that wait for no other call, nor for the store or a
 	// client. So the callers of a hung method are not blamed. Leaked counts those of them
 	// that have outlasted their route's timeout.
@@ -104,6 +107,8 @@ func (c *Census) Take(elapsed time.Duration) map[Subject]Sample {
 		if timeout := c.timeout(node); running > 0 && (s.Timeout == 0 || timeout < s.Timeout) {
 			s.Timeout = timeout
 		}
+		failed, own, keys := node.Errors.Take()
+		s.Failed, s.OwnFailed, s.FailedKeys = s.Failed+failed, s.OwnFailed+own, s.FailedKeys|keys
 		s.Oldest = max(s.Oldest, t.oldest)
 		s.Nodes = append(s.Nodes, Node{node, leaked >= maxLeaked || t.fromOutside >= maxEntered})
 		samples[subject] = s

@@ -1,4 +1,4 @@
-// Package stall finds the methods and handlers whose calls have stopped ending, and says
+// Package stall finds the methods and handlers whose calls have stopped ending, or all fail, and says
 // what their process should do. A [Census] reads the counters that calls keep anyway, and a
 // [Detector], which is pure, follows one subject.
 //
@@ -35,18 +35,23 @@ const (
 	retryAfter = 10 * time.Second
 	// A subject whose calls give up, rather than leak, is stuck when it stalls after so many retries.
 	mostRetries = 2
-	// probeEvery bounds how fast a full subject can go on leaking.
+	// probeEvery bounds how fast a full subject can go on leaking, and a failing one failing.
 	probeEvery = 5 * time.Second
 	// pileSize is how many leaked calls of one subject are worth a restart.
 	pileSize = 256
 )
 
-// Report is what a replica says of a subject to one whose calls have stalled.
+// Report is what a replica says of a subject to one whose calls stall or fail.
 type Report struct {
 	// Blocked is set if its own calls seem to be stalling, and Working if one finished recently.
 	Blocked, Working bool
+	// Waiting is set if it has calls under way, whatever they wait for, and none has finished for a while.
+	Waiting bool
 	// Patience is 0 if no call has ever finished there.
 	Patience time.Duration
+	// Failing is set if most of its recent calls failed, and FailureRate is how many do in a second.
+	Failing     bool
+	FailureRate float64
 }
 
 // Detector follows one subject in one process. The zero value is ready.
@@ -74,6 +79,7 @@ type Detector struct {
 	diverting, piledUp, probing bool
 	sinceProbe                  time.Duration
 	spin                        spin
+	failing                     failing
 	idle                        time.Duration
 	retries                     int
 }
@@ -101,10 +107,13 @@ func (d *Detector) Observe(s Sample, elapsed time.Duration) {
 	default:
 		d.idle += elapsed
 	}
-	if d.sinceProbe += elapsed; d.probing {
-		d.sinceProbe = elapsed
+	d.failing.observe(s, elapsed)
+	needsProbes := s.full() || d.Failing()
+	if d.probing || !needsProbes {
+		d.sinceProbe = 0
 	}
-	d.probing = s.full() && d.sinceProbe >= probeEvery
+	d.sinceProbe += elapsed
+	d.probing = needsProbes && d.sinceProbe >= probeEvery
 	d.spin.observe(s, elapsed, d.quiet, d.patience())
 	d.piledUp = (s.Leaked >= pileSize || s.Leaked > 0 && d.Spinning()) && (d.piledUp || d.sumCalls > 0 && d.quiet < d.patience())
 	d.decide()
@@ -155,7 +164,9 @@ func (d *Detector) patience() time.Duration {
 
 // Asking reports whether the other replicas should be asked. That begins before the
 // subject has stalled, so that their answers are there when it does.
-func (d *Detector) Asking() bool {
+func (d *Detector) Asking() bool { return d.stalling() || d.failing.asking() }
+
+func (d *Detector) stalling() bool {
 	return d.diverting || d.quiet >= max(d.ownPatience(), d.floor())*d.fewness()/2
 }
 
@@ -168,7 +179,8 @@ func (d *Detector) fewness() time.Duration {
 
 // Hear takes the reports of the other replicas that answered, and whether this is the only one.
 func (d *Detector) Hear(peers []Report, alone bool) {
-	if !d.Asking() {
+	d.failing.hear(peers)
+	if !d.stalling() {
 		return
 	}
 	d.peers, d.alone = peers, alone
@@ -203,6 +215,9 @@ func (d *Detector) Stalled() bool {
 // Diverting reports whether new calls should be refused here, so that another replica takes them.
 func (d *Detector) Diverting() bool { return d.diverting }
 
+// Failing reports whether new calls should be refused here, since all fail while other replicas' do not.
+func (d *Detector) Failing() bool { return d.failing.diverting }
+
 // Stuck reports whether the subject has stalled for good, and a restart would cure it: it works
 // in another process, or there is no other.
 func (d *Detector) Stuck() bool {
@@ -221,8 +236,8 @@ func (d *Detector) Stuck() bool {
 	return false
 }
 
-// Probing reports, at one tick in each probeEvery, that a full subject should take one call all the
-// same. Only so can it learn that new calls would finish, and that a restart would help.
+// Probing reports, at one tick in each probeEvery, that a full or failing subject should take one call
+// all the same. Only so can it learn that new calls would succeed.
 func (d *Detector) Probing() bool { return d.probing }
 
 // Leaking reports whether leaked calls have piled up, or spin, while other calls went on finishing.
@@ -234,6 +249,8 @@ func (d *Detector) Report() Report {
 	return Report{
 		Blocked:  d.diverting || d.last.full() || d.quiet >= max(2*Tick, patience/4),
 		Working:  patience > 0 && d.sinceFinish < recently,
+		Waiting:  min(d.last.Oldest, d.sinceFinish) >= 2*Tick,
 		Patience: patience,
+		Failing:  d.failing.mostly(), FailureRate: d.failing.failureRate,
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/table"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/state/statetest"
 )
 

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 )

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/table"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/table"
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math"
 	"math/big"
+	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -70,7 +72,9 @@ func plainValue(data []byte) (any, error) {
 		return cbor.Diagnose(data)
 	}
 	switch v := value.(type) {
-	case nil, bool, string, uint64, int64, time.Time:
+	case string:
+		return plainText(v), nil
+	case nil, bool, uint64, int64, time.Time:
 		return v, nil
 	case big.Int:
 		return &v, nil
@@ -82,6 +86,14 @@ func plainValue(data []byte) (any, error) {
 		}
 	}
 	return cbor.Diagnose(data)
+}
+
+// plainText quotes a string that is not UTF-8 as Go would, since JSON would replace its bytes.
+func plainText(s string) string {
+	if utf8.ValidString(s) {
+		return s
+	}
+	return strconv.Quote(s)
 }
 
 func plainMap(data []byte) (map[string]any, error) {
@@ -97,7 +109,7 @@ func plainMap(data []byte) (map[string]any, error) {
 			name, err = cbor.Diagnose([]byte(key))
 		}
 		if err == nil {
-			values[name], err = plainValue(item)
+			values[plainText(name)], err = plainValue(item)
 		}
 		if err != nil {
 			return nil, err

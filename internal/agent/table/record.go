@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/field"
 )
 
 // A stored record:
@@ -21,8 +21,9 @@ import (
 // The current forms, which the last write produced, come first. The stale ones
 // follow, most recently written first, and are only ever input to a merge.
 //
-// A stamp is laid out as a stale form of the schema stampID, so that a build which
-// knows nothing of stamps carries it along. It holds a version, as a uvarint.
+// A stamp is laid out as a stale form of the schema stampID. It holds a version, as a uvarint.
+// Stamps did not raise the format: builds of v0.5.0 read only this one, and those that
+// would ignore a stamp are refused.
 const (
 	recordFormat = 1
 	stampID      = schema.ID(0)

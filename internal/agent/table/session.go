@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/agent/timing"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 )

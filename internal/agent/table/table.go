@@ -28,15 +28,21 @@ func Get[T any](ctx context.Context, d *Declaration, key string) (value T, found
 	if err != nil || record.Revision == 0 {
 		return value, false, d.fail(ctx, key, err)
 	}
-	forms, err := parseRecord(record.Value)
+	value, err = decode[T](d, record.Value)
+	return value, err == nil, d.fail(ctx, key, err)
+}
+
+// decode returns the value of a stored record in d's own form.
+func decode[T any](d *Declaration, record []byte) (value T, err error) {
+	forms, err := parseRecord(record)
 	if err != nil {
-		return value, false, d.fail(ctx, key, err)
+		return value, err
 	}
 	v, err := d.read(forms)
 	if err != nil {
-		return value, false, d.fail(ctx, key, err)
+		return value, err
 	}
-	return *v.(*T), true, nil
+	return *v.(*T), nil
 }
 
 // Put replaces the record of key, with all its forms.

@@ -28,25 +28,25 @@ type Graph struct {
 
 // Route holds the nodes of one route.
 type Route struct {
-	Index     int
-	graph     *Graph
-	nodes     list[*Node]
-	positions list[Position]
+	Index int
+	graph *Graph
+	nodes list[*Node]
 	// outside is the caller of work that enters the process.
 	outside Node
 }
 
 // Node is one method, or one module's handler or task, within one route.
 type Node struct {
+	// Refusal, while it is set, keeps new calls from running in this process.
+	Refusal atomic.Pointer[error]
+	// Entry is the position of its runs that come from outside the process.
+	Entry Entry
+
 	Route *Route
 	// Method is control.Handler for a handler or task.
 	Method, Module int
 	edges          list[link]
-	// positions holds, by depth, one more than an index in Route.Positions, or 0.
-	positions [positionDepths]atomic.Uint32
 
-	// Refusal, while it is set, keeps new calls from running in this process.
-	Refusal atomic.Pointer[error]
 	// Probe lets one call from another process pass the refusal.
 	Probe atomic.Bool
 	// Unbounded is set once a run has been allowed to outlast the route's timeout.
@@ -62,6 +62,7 @@ type Node struct {
 	metering atomic.Int32
 	// excused counts the runs that are still to go unmetered, though a sample is due.
 	excused atomic.Int64
+	Errors  Errors
 }
 
 type link struct {
@@ -71,14 +72,16 @@ type link struct {
 
 // Edge counts the calls from one node to another.
 type Edge struct {
-	To *Node
-	// Recursive is set if the edge closed a cycle. Every cycle within the process has one such.
-	Recursive bool
-
-	calls, remote atomic.Uint64
-	endings
+	// A call touches only the first 64 bytes.
+	To    *Node
+	calls atomic.Uint64
 	// sampleAt is the count of calls at which the next sample is due.
-	sampleAt       atomic.Uint64
+	sampleAt atomic.Uint64
+	endings
+	// recursive is set if the edge closed a cycle. Every cycle within the process has one such.
+	recursive bool
+
+	remote         atomic.Uint64
 	bytes, overlap ratio
 	// reported is calls at the last profile.
 	reported uint64
@@ -106,11 +109,7 @@ func (r *Route) Entry(method int) *Edge { return r.outside.Edge(method) }
 // HandlerEntry returns the edge by which a module's handler or task is entered.
 func (r *Route) HandlerEntry(module int) *Edge { return r.outside.Edge(^module) }
 
-// Calls reports whether the node has ever made a call.
-func (n *Node) Calls() bool { return len(n.edges.load()) > 0 }
-
-// Known returns the edge to a method, or nil if there is none yet. It is inlined.
-func (n *Node) Known(method int) *Edge {
+func (n *Node) known(method int) *Edge {
 	for _, l := range n.edges.load() {
 		if l.to == method {
 			return l.edge
@@ -121,13 +120,13 @@ func (n *Node) Known(method int) *Edge {
 
 // Edge returns the edge to a method, or to the handler of a module given its complement.
 func (n *Node) Edge(to int) *Edge {
-	if e := n.Known(to); e != nil {
+	if e := n.known(to); e != nil {
 		return e
 	}
 	g := n.Route.graph
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if e := n.Known(to); e != nil {
+	if e := n.known(to); e != nil {
 		return e
 	}
 	e := new(Edge)
@@ -136,9 +135,23 @@ func (n *Node) Edge(to int) *Edge {
 	} else {
 		e.To = n.Route.node(to, g.program.Methods[to].Module)
 	}
-	e.Recursive = e.To.reaches(n, map[*Node]bool{})
+	e.recursive = e.To.reaches(n, map[*Node]bool{})
 	n.edges.add(link{to, e})
 	return e
+}
+
+// reaches reports whether a chain of known edges leads from n to target.
+func (n *Node) reaches(target *Node, seen map[*Node]bool) bool {
+	if n == target || seen[n] {
+		return n == target
+	}
+	seen[n] = true
+	for _, l := range n.edges.load() {
+		if l.edge.To.reaches(target, seen) {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *Route) node(method, module int) *Node {
@@ -148,6 +161,7 @@ func (r *Route) node(method, module int) *Node {
 		}
 	}
 	n := &Node{Route: r, Method: method, Module: module}
+	n.Entry.Node, n.Entry.entry = n, &n.Entry
 	n.excused.Store(rand.Int64N(r.graph.FirstWithin))
 	r.nodes.add(n)
 	return n

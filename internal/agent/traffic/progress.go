@@ -33,7 +33,8 @@ func (e *Edge) Abandon(generation uint32) { e.end(&e.abandoned, generation) }
 func (e *Edge) Leave(generation uint32) { e.end(&e.left, generation) }
 
 func (e *Edge) end(how *atomic.Uint64, generation uint32) {
-	if how.Add(1); generation != e.generation.Load() {
+	how.Add(1)
+	if generation != e.generation.Load() {
 		e.endedMarked.Add(1)
 	}
 }

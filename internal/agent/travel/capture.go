@@ -8,7 +8,7 @@ import (
 	"runtime"
 	"slices"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // A value is the copy of part of an error. Its type is known from where it lies, and

@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"sync"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // link is one error of a tree. It is immutable.

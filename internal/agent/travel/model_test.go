@@ -27,7 +27,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // These are errors as users write them.

@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // returned is the error that a caller gets for a whole tree. os.IsTimeout, and the usual

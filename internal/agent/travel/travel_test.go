@@ -17,7 +17,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/codec"
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 var (

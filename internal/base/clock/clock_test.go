@@ -34,6 +34,24 @@ func TestBeforeSeesAPause(t *testing.T) {
 	}
 }
 
+// A suspend moves the wall clock on while the counter may stand still, and a pause during which the
+// wall clock is set back does the opposite. Either way the reading is a minute older than it seems to the other.
+func TestBeforeTrustsNoReadingThatOneClockShowsToBeOld(t *testing.T) {
+	for name, age := range map[string]func(){
+		"a suspend":               func() { reading.wall.Add(-int64(time.Minute)) },
+		"a pause and a step back": func() { reading.ticks.Add(^uint64(longTickWindow)) },
+	} {
+		deadline := Now().Add(-time.Second)
+		Before(Now()) // takes a reading
+		reading.time.Add(-int64(time.Minute))
+		reading.confirmed.Add(^uint64(tickWindow))
+		age()
+		if Before(deadline) {
+			t.Errorf("after %s, a deadline that has passed seems to be ahead", name)
+		}
+	}
+}
+
 func BenchmarkNow(b *testing.B) {
 	for b.Loop() {
 		Now()

@@ -13,7 +13,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
 )
 
 const (

@@ -203,23 +203,26 @@ func (c *Context) watch() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.state.CompareAndSwap(unwatched, watched) && left > 0 {
-		c.timer = time.AfterFunc(left, func() { c.end(expired) })
+		c.startTimer(left)
 	}
 }
 
-func (c *Context) end(reason int32) {
+func (c *Context) startTimer(left time.Duration) {
+	c.timer = time.AfterFunc(left, func() { c.end(expired) })
+}
+
+// end reports whether this call ended c, and did so before any timer of its own fired.
+func (c *Context) end(reason int32) (first bool) {
 	c.mu.Lock()
 	if c.state.Load() > watched {
 		c.mu.Unlock()
-		return
+		return false
 	}
 	c.state.Store(reason)
 	if c.done != nil {
 		close(c.done)
 	}
-	if c.timer != nil {
-		c.timer.Stop()
-	}
+	first = c.timer == nil || c.timer.Stop()
 	l := c.links
 	c.links = nil
 	c.mu.Unlock()
@@ -233,4 +236,5 @@ func (c *Context) end(reason int32) {
 		}
 		l = older
 	}
+	return first
 }

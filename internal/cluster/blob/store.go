@@ -4,6 +4,7 @@
 package blob
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -31,9 +32,9 @@ var hashPattern = regexp.MustCompile(`^[0-9a-f]{64}$`)
 
 // Store is a directory of executables.
 type Store struct {
-	// BesideRequests is for a process that serves them: executables arrive more slowly, and
-	// waits for the disk get a processor of their own. Set it before the first use.
-	BesideRequests bool
+	// Budget, if set, paces the executables that arrive, and gives waits for the disk a processor
+	// of their own. It is for a process that serves requests. Set it before the first use.
+	Budget Budget
 
 	dir, incoming string
 
@@ -69,16 +70,16 @@ func (s *Store) Has(hash string) bool {
 }
 
 // Put stores an executable durably and returns its hash.
-func (s *Store) Put(r io.Reader) (string, error) { return s.put(r, "") }
+func (s *Store) Put(r io.Reader) (string, error) { return s.put(context.Background(), r, "", "") }
 
 // put is Put, but keeps nothing unless the hash is want, if that is set.
-func (s *Store) put(r io.Reader, want string) (string, error) {
+func (s *Store) put(ctx context.Context, r io.Reader, want, source string) (string, error) {
 	file, err := os.CreateTemp(s.incoming, "")
 	if err != nil {
 		return "", err
 	}
 	defer os.Remove(file.Name())
-	hash, err := Hash(io.TeeReader(r, s.newTrickle(file)))
+	hash, err := Hash(io.TeeReader(r, s.newTrickle(ctx, file, source)))
 	if err == nil && want != "" && hash != want {
 		err = fmt.Errorf("received %.12s instead of %.12s", hash, want)
 	}
@@ -101,7 +102,7 @@ func (s *Store) install(file *os.File, hash string) error {
 
 // onDisk runs work that waits for the disk, without making requests wait too.
 func (s *Store) onDisk(work func() error) error {
-	if s.BesideRequests {
+	if s.Budget != nil {
 		return processor.Lend(work)
 	}
 	return work()

@@ -7,8 +7,8 @@ import (
 	"io"
 	"os"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -31,7 +31,7 @@ func (s *Store) Serve(server *rpc.Server) {
 	s.ServeDownloads(server)
 	mux := rpc.NewMux()
 	upload.Handle(mux, func(ctx context.Context, hash string) (none, error) {
-		_, err := s.put(rpc.StreamOf(ctx), hash)
+		_, err := s.put(ctx, rpc.StreamOf(ctx), hash, "")
 		return none{}, err
 	})
 	server.Handle(writeService, []pki.Role{pki.Admin}, mux.Accept)
@@ -79,7 +79,7 @@ func (s *Store) fetch(ctx context.Context, dialer *rpc.Dialer, role pki.Role, ha
 		return err
 	}
 	defer stream.Close()
-	_, err = s.put(stream, hash)
+	_, err = s.put(ctx, stream, hash, source)
 	return err
 }
 

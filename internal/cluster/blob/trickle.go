@@ -1,50 +1,63 @@
 package blob
 
 import (
+	"context"
+	"net/netip"
 	"os"
 	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
 )
 
 const (
 	// piece is how much is taken in between pauses. Smaller ones cost more in wake-ups
 	// than they save in delay.
 	piece = 256 << 10
-	// An executable arrives beside others at up to fastRate bytes a second. At full
-	// speed, decrypting and hashing it would take a core. Beside requests it begins at
-	// slowRate, and speeds up only if it is large: to all that has come, in each rampTime.
-	slowRate, fastRate = 2 << 20, 16 << 20
-	rampTime           = 3 * time.Second
+	// pieceCPU is about what it costs to decrypt, hash and write a piece, and networkCPU what
+	// it costs a small virtual machine to receive one from another.
+	pieceCPU, networkCPU = 750 * time.Microsecond, 2250 * time.Microsecond
+	// piecePause keeps a manager to 64 MiB a second, so that a log on the same disk is not held up.
+	piecePause = 4 * time.Millisecond
 )
 
-// trickle writes a file at a limited rate, and sends it to its disk meanwhile, so that
-// a log on the same disk never waits for all of it.
-type trickle struct {
-	file *os.File
-	// leastRate is in bytes a second, or 0 for no limit.
-	leastRate       float64
-	written, passed int64
-	rested          time.Time
+// A Budget shares out the CPU that a machine's requests can spare.
+type Budget interface {
+	Spend(cpu time.Duration)
+	// Wait returns once more work may be done, or ctx ends.
+	Wait(ctx context.Context)
 }
 
-// newTrickle sets no limit for a store's first executable, since nothing serves yet.
-func (s *Store) newTrickle(file *os.File) *trickle {
-	t := &trickle{file: file, rested: time.Now()}
-	if others, _ := os.ReadDir(s.dir); len(others) > 0 {
-		if t.leastRate = fastRate; s.BesideRequests {
-			t.leastRate = slowRate
-		}
+// trickle writes a file piece by piece, and sends it to its disk meanwhile, so that
+// a log on the same disk never waits for all of it.
+type trickle struct {
+	file            *os.File
+	pause           func()
+	written, passed int64
+}
+
+// newTrickle paces a file that comes from source, which is an address or empty.
+func (s *Store) newTrickle(ctx context.Context, file *os.File, source string) *trickle {
+	cpu := pieceCPU + networkCPU
+	if address, err := netip.ParseAddrPort(source); source == "" || err == nil && address.Addr().IsLoopback() {
+		cpu = pieceCPU
 	}
-	return t
+	return &trickle{file: file, pause: func() {
+		if s.Budget == nil {
+			sleep.For(ctx, piecePause)
+			return
+		}
+		s.Budget.Spend(cpu)
+		s.Budget.Wait(ctx)
+	}}
 }
 
 func (t *trickle) Write(p []byte) (int, error) {
 	n, err := t.file.Write(p)
 	t.written += int64(n)
-	if fresh := t.written - t.passed; t.leastRate > 0 && fresh >= piece {
+	if fresh := t.written - t.passed; fresh >= piece {
 		startWriteback(t.file, t.passed, fresh)
-		rate := min(max(float64(t.written)/rampTime.Seconds(), t.leastRate), fastRate)
-		time.Sleep(time.Duration(float64(fresh)/rate*float64(time.Second)) - time.Since(t.rested))
-		t.passed, t.rested = t.written, time.Now()
+		t.passed = t.written
+		t.pause()
 	}
 	return n, err
 }

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,26 +10,25 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 )
 
-func TestOnlyLaterBinariesArriveSlowly(t *testing.T) {
-	for _, c := range []struct {
-		besideRequests bool
-		mib            int
-		least, most    time.Duration
-	}{
-		{false, 8, 450 * time.Millisecond, 550 * time.Millisecond},
-		{true, 8, 3700 * time.Millisecond, 4000 * time.Millisecond},
-		{true, 64, 9 * time.Second, 11 * time.Second},
-	} {
+// hundredth gives a hundredth of a core.
+type hundredth struct{ owed time.Duration }
+
+func (b *hundredth) Spend(cpu time.Duration) { b.owed += cpu }
+
+func (b *hundredth) Wait(context.Context) {
+	time.Sleep(100 * b.owed)
+	b.owed = 0
+}
+
+func TestABinaryArrivesAsFastAsItsBudgetAllows(t *testing.T) {
+	const pieces = 8
+	for budget, want := range map[Budget]time.Duration{nil: pieces * piecePause, new(hundredth): 100 * pieces * pieceCPU} {
 		synctest.Test(t, func(t *testing.T) {
-			store := must.Get(Open(t.TempDir()))
-			store.BesideRequests = c.besideRequests
-			put := func(mib int) time.Duration {
-				began := time.Now()
-				must.Get(store.Put(bytes.NewReader(make([]byte, mib<<20))))
-				return time.Since(began)
-			}
-			if first, second := put(1), put(c.mib); first != 0 || second < c.least || second > c.most {
-				t.Errorf("%+v: the first took %v, and the second %v", c, first, second)
+			store, began := must.Get(Open(t.TempDir())), time.Now()
+			store.Budget = budget
+			must.Get(store.Put(bytes.NewReader(make([]byte, pieces*piece))))
+			if took := time.Since(began); took != want {
+				t.Errorf("it took %v, not %v", took, want)
 			}
 		})
 	}

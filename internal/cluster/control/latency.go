@@ -2,6 +2,7 @@ package control
 
 import (
 	"math"
+	"math/bits"
 	"time"
 )
 
@@ -14,9 +15,20 @@ const (
 
 // LatencyBucket returns the bucket in which a request that took d is counted.
 func LatencyBucket(d time.Duration) int {
-	doublings := math.Log2(float64(max(d, latencyBase)) / float64(latencyBase))
-	return min(int(math.Ceil(doublings*bucketsPerDoubling)), LatencyBuckets-1)
+	doublings := bits.Len64(uint64(max(d, latencyBase)/latencyBase)) - 1
+	bucket := min(doublings*bucketsPerDoubling, LatencyBuckets-1)
+	for bucket < LatencyBuckets-1 && d > latencyBounds[bucket] {
+		bucket++
+	}
+	return bucket
 }
+
+var latencyBounds = func() (bounds [LatencyBuckets]time.Duration) {
+	for bucket := range bounds {
+		bounds[bucket] = LatencyBound(bucket)
+	}
+	return bounds
+}()
 
 // LatencyBound returns the longest latency that falls in a bucket.
 func LatencyBound(bucket int) time.Duration {

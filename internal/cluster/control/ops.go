@@ -22,21 +22,15 @@ var (
 	// TellStatus comes first on each connection, and again on each change.
 	TellStatus = rpc.Op[Status, None](1)
 	// WatchOrders waits for orders newer than the given sequence, 0 at first. They
-	// leave out what the previous reply on this connection held.
+	// leave out or patch what the previous reply on this connection held.
 	WatchOrders = rpc.Op[uint64, Orders](2)
-	// WatchPatches is WatchOrders for a node that gives each reply to Orders.Patched.
-	WatchPatches = rpc.Op[uint64, Orders](9)
 	// SendReport delivers measurements.
 	SendReport = rpc.Op[Report, None](3)
 )
 
 // NextOrders waits for the orders that follow have, which is the zero value at first, and returns them whole.
 func NextOrders(ctx context.Context, leader *rpc.Conn, have Orders) (Orders, error) {
-	watch := WatchOrders
-	if have.Patches {
-		watch = WatchPatches
-	}
-	orders, err := watch.Call(ctx, leader, have.Sequence)
+	orders, err := WatchOrders.Call(ctx, leader, have.Sequence)
 	if err != nil {
 		return orders, err
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // Stage is how far a version has come. It never decides admission: only a
@@ -36,8 +37,8 @@ type Orders struct {
 	ReportEvery time.Duration
 	// Recall, when it changes, tells the node to renew its lease at once. It is a lease.Recall.
 	Recall uint64 `cbor:",omitempty"`
-	// Patches says that the leader answers WatchPatches.
-	Patches bool `cbor:",omitempty"`
+	// Revoked lists the certificates that the node and its processes must turn away.
+	Revoked *pki.Revocations `cbor:",omitempty"`
 }
 
 // VersionOrders is what the manager wants of one version on one node.
@@ -47,19 +48,26 @@ type VersionOrders struct {
 	// Sources are addresses from which to fetch the binary, best first.
 	Sources []string
 	Slots   []Slot
+	// Urgent starts the version even if requests have no CPU to spare.
+	Urgent bool `cbor:",omitempty"`
 	// Check asks this node's processes to run the program's own checks.
 	Check bool
 	// Sweep names tables whose old records its first process should rewrite.
 	Sweep []string
 	// Replace lists the processes whose turn it is to be replaced.
 	Replace []Replacement `cbor:",omitempty"`
+	// Wake, if set, is the rollback for which a standby should open the modules that it closed.
+	Wake Version `cbor:",omitempty"`
+	// OpenWithin is set until the cut of a rollback, which goes on without a module that
+	// fails to open or takes longer than this.
+	OpenWithin time.Duration `cbor:",omitempty"`
 
 	Release  *Release
 	Routes   *Routes
 	Peers    *Peers
 	Steering *Steering
 	Data     *schema.Policy
-	// Patch is set only in a reply of WatchPatches.
+	// Patch is set only in a reply of WatchOrders.
 	Patch *Patch `cbor:",omitempty"`
 }
 
@@ -69,8 +77,6 @@ type Setup struct {
 	Incarnation Incarnation
 	// DialFrom is the local IP address of outgoing connections, or empty.
 	DialFrom string
-	// StoreProxy is where the node offers its links to the store. A node of v0.4.0 leaves it empty.
-	StoreProxy string
 }
 
 // ProcessOrders is all that a node wants of one of its processes. Orders holds
@@ -101,6 +107,7 @@ func (o Orders) Find(v Version) VersionOrders {
 
 func (o Orders) combine(previous Orders, omit bool) Orders {
 	o.Stores = part(o.Stores, previous.Stores, omit)
+	o.Revoked = part(o.Revoked, previous.Revoked, omit)
 	o.Versions = append([]VersionOrders(nil), o.Versions...)
 	for i := range o.Versions {
 		v := &o.Versions[i]

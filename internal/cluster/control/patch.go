@@ -75,7 +75,7 @@ func DiffOwners(old, now map[string]float32) *OwnersPatch {
 
 var errBadPatch = errors.New("the orders patch a part that the previous orders lack")
 
-// Patched is Over for a reply of WatchPatches. It changes the parts of o, which must not be shared yet.
+// Patched is Over for a reply of WatchOrders. It changes the parts of o, which must not be shared yet.
 func (o Orders) Patched(previous Orders) (Orders, error) {
 	for i := range o.Versions {
 		v := &o.Versions[i]

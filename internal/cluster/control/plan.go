@@ -54,6 +54,9 @@ type Shape struct {
 	// Demand says how many requests and calls one machine with this home shape sends to
 	// each shape, apart from those that go by their keys. Only the proportions count.
 	Demand []Share
+	// Intake says, for each route, how many of its requests one machine with this home shape runs,
+	// as a part of the most that any runs. A load balancer that follows it saves the hops.
+	Intake []float32
 }
 
 // CallRoute directs the calls of one method within the requests of one route.

@@ -7,8 +7,10 @@
 package control
 
 import (
+	"fmt"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/schema"
 )
 
@@ -49,10 +51,12 @@ const (
 // Program is what a binary declares.
 type Program struct {
 	Protocol int
-	Modules  []Module
-	Methods  []Method
-	Routes   []Route
-	Tables   []schema.Table
+	// Release is that of the library with which it was built.
+	Release release.Number `cbor:",omitempty" json:",omitempty"`
+	Modules []Module
+	Methods []Method
+	Routes  []Route
+	Tables  []schema.Table
 	// CallerHeader, if set, names a request header that holds a stable identity of
 	// the caller. Idempotency keys are then the caller's own, whatever its credentials.
 	CallerHeader string
@@ -66,11 +70,26 @@ type Program struct {
 	Traced bool
 	// TellCauses lets clients read why their requests were not done.
 	TellCauses bool
-	// Adoptable says that its processes can stand by, and go on as a later version.
+	// Adoptable is set by every library but that of release.Retired.
 	Adoptable bool
+	// Resumable lists the modules that stay open in a standby. With none, the program has no standby.
+	Resumable []int `cbor:",omitempty" json:",omitempty"`
+	// Settings names the settings that it knows, as MODULE.setting. A build of v0.5.0's library lists none.
+	Settings []string `cbor:",omitempty" json:",omitempty"`
 	// Code says which module a function belongs to.
 	Code Code `cbor:",omitempty" json:",omitempty"`
 }
+
+// CheckLibrary returns an error if the program was built with a library that is refused.
+func (p *Program) CheckLibrary() error {
+	if p.Adoptable {
+		return nil
+	}
+	return fmt.Errorf("it was built with the library of Placewell %w; build it again with %s", release.ErrRetired, release.Current)
+}
+
+// Reopens reports whether a standby closes some module, which a rollback must open again.
+func (p *Program) Reopens() bool { return len(p.Resumable) < len(p.Modules) }
 
 // ModuleName returns the name of a module, or "" if there is no such.
 func (p *Program) ModuleName(module int) string {

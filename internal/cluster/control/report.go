@@ -15,21 +15,40 @@ type Report struct {
 	// CPU is the busy time of the machine or, if the node shares its host, what the
 	// node and its processes used.
 	CPU time.Duration
+	// OwnCPU is what the node and its processes used, whatever else ran. Busy is the share of the time of
+	// their cores that was not idle.
+	OwnCPU time.Duration `cbor:",omitempty"`
+	Busy   float32       `cbor:",omitempty"`
+	// NoStore says that the node cannot reach some shard.
+	NoStore bool `cbor:",omitempty"`
 	// Loss is the part of its host's TCP segments that were lost.
 	Loss     float32 `cbor:",omitempty"`
 	Profiles []Profile
+	// TurnedAway counts the requests that the gateway refused before they had a route, and so a version.
+	TurnedAway uint64 `cbor:",omitempty"`
 }
 
-// Profile is the traffic of one version. A process fills in Edges, Costs and Times, and
-// a gateway Routes. Profiles are merged by appending their lists.
+// Profile is the traffic of one version. A process fills in Edges, Costs, Times, Signals and NoStore, and
+// a gateway the rest. Profiles are merged by appending their lists.
 type Profile struct {
 	Version Version
 	Routes  []RouteTraffic
 	Edges   []Edge
 	Costs   []Cost
 	Times   []RouteTime `cbor:",omitempty"`
+	Signals []Signal    `cbor:",omitempty"`
+	// NoStore says that a process cannot reach some shard.
+	NoStore bool `cbor:",omitempty"`
+	// Accounts is missing from the reports of v0.5.0.
+	Accounts []Account `cbor:",omitempty"`
 	// InFlight counts the requests that the gateway has yet to finish.
 	InFlight int `cbor:",omitempty"`
+}
+
+// Signal says how often a program has counted an event of its own.
+type Signal struct {
+	Name  string
+	Count uint64
 }
 
 // RouteTraffic counts the requests that a gateway pinned to the version.
@@ -45,9 +64,6 @@ type RouteTraffic struct {
 	// Latency counts them by LatencyBucket, without trailing zeros.
 	Latency  []uint64
 	Statuses Statuses
-	Runs     Runs
-	// Queued adds up their time in queues, at the gateway and beyond it.
-	Queued time.Duration
 	// Outside is nil unless their processes timed some of them.
 	Outside *GatewayTime `cbor:",omitempty"`
 }

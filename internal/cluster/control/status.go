@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/notice"
 )
 
@@ -20,8 +21,8 @@ type Machine struct {
 	Platform string
 	// ModuleMemory is the live heap, in bytes, that one version may hold here.
 	ModuleMemory int64
-	// Adopts says that the node follows Release.Adopts.
-	Adopts bool
+	// Release is the release of Placewell that the node runs.
+	Release release.Number
 }
 
 // Status is the whole state of a node. It is sent first on each connection to
@@ -36,6 +37,9 @@ type Status struct {
 	Silent []string
 	// Leaving is set while the node shuts down, so that work is moved away.
 	Leaving bool
+	// Slowed is set while requests leave its background work only a little CPU, and Overloaded while they leave none.
+	Slowed     bool `cbor:",omitempty"`
+	Overloaded bool `cbor:",omitempty"`
 	// Via is the manager through which the node reaches the leader, if it has no direct path.
 	Via string `cbor:",omitempty"`
 	// Notices holds those of the node and of its processes.
@@ -67,6 +71,8 @@ type ProcessStatus struct {
 	Address     string
 	PID         int
 	Crashes     int
+	// LastCrash is the time of the latest of the Crashes, by the node's clock.
+	LastCrash time.Time `cbor:",omitzero"`
 	// Exits counts the crashes that no signal caused, such as panics. The node fills it in too.
 	Exits int `cbor:",omitempty"`
 	// LastExit describes the latest of the Exits. The node fills it in too.
@@ -86,6 +92,8 @@ type ProcessStatus struct {
 	Checked bool
 	// Unadoptable says why the process cannot go on as a later version.
 	Unadoptable string `cbor:",omitempty"`
+	// Awake is the rollback for which a standby has opened all its modules.
+	Awake Version `cbor:",omitempty"`
 	// Swept names the tables whose sweep it has finished.
 	Swept []string
 	// Silent names machines that have stopped answering this process.
@@ -123,6 +131,8 @@ type ModuleStatus struct {
 	// Memory is its live heap in bytes, when it started.
 	Memory    int64
 	StartTime time.Duration
+	// Down, if set, says why the module has not opened. A rollback has gone on without it.
+	Down string `cbor:",omitempty"`
 	// Grown is the part of the process's Grown that was traced to the module.
 	Grown int64 `cbor:",omitempty"`
 }

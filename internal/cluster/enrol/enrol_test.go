@@ -1,7 +1,10 @@
 package enrol
 
 import (
+	"crypto/rand"
+	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"net"
 	"os"
 	"path/filepath"
@@ -10,7 +13,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -82,7 +85,8 @@ func TestFiles(t *testing.T) {
 		t.Errorf("the wrong role: %v", err)
 	}
 	fromWindows := "\ufeff" + strings.ReplaceAll(string(must.Get(os.ReadFile(path))), "\n", "\r\n")
-	if got, err := parse([]byte(fromWindows), pki.Admin); err != nil || got.PEM != file.PEM {
+	must.Pass(t, os.WriteFile(path, []byte(fromWindows), 0o600))
+	if got, err := Load(path, pki.Admin); err != nil || got.PEM != file.PEM {
 		t.Errorf("saved on Windows: %v", err)
 	}
 }
@@ -127,6 +131,35 @@ func TestCheckAddresses(t *testing.T) {
 	} {
 		if err := CheckAddresses(strings.Split(list, ",")); (err == nil) != valid {
 			t.Errorf("%q gave %v", list, err)
+		}
+	}
+}
+
+// A manager of v0.5.0 whose date was ahead signed such certificates.
+func TestACertificateThatIsNotYetValidIsReplaced(t *testing.T) {
+	authority, managers, _ := manager(t)
+	rootBlock, rest := pem.Decode(authority.Encode())
+	keyBlock, _ := pem.Decode(rest)
+	root := must.Get(x509.ParseCertificate(rootBlock.Bytes))
+	early := must.Get(authority.Anonymous().Obtain(func(public []byte) ([]byte, error) {
+		template := must.Get(x509.ParseCertificate(must.Get(authority.Sign(pki.Node, "n1", 0, public))))
+		template.NotBefore = time.Now().Add(8 * 24 * time.Hour)
+		return x509.CreateCertificate(rand.Reader, template, root, template.PublicKey, must.Get(x509.ParsePKCS8PrivateKey(keyBlock.Bytes)))
+	}))
+	m := Member{File: must.Get(NewFile(authority, pki.Node, managers, time.Hour)), Dir: t.TempDir(), Name: "n1"}
+	must.Pass(t, os.WriteFile(filepath.Join(m.Dir, "node.pem"), early.Encode(), 0o600))
+	node := must.Have(m.Join(t.Context()))(t)
+	must.Have(m.JoinProcesses(t.Context(), node))(t)
+	if early.Valid() || !node.Valid() {
+		t.Error("the node kept the certificate")
+	}
+}
+
+func TestACredentialGivenAsTextIsNotQuoted(t *testing.T) {
+	file := must.Get(NewFile(must.Get(pki.NewAuthority()), pki.Node, []string{"a:1"}, time.Hour))
+	for _, text := range []string{string(must.Get(json.Marshal(file))), file.Token} {
+		if _, err := Load(text, pki.Node); err == nil || strings.Contains(err.Error(), file.Token) {
+			t.Errorf("got %v", err)
 		}
 	}
 }

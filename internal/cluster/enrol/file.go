@@ -1,12 +1,11 @@
 // Package enrol gets each member of a cluster its certificate, and keeps it fresh.
 //
-// A cluster starts as four files. A manager's holds the signing key and an
+// A cluster starts as five files. A manager's holds the signing key and an
 // operator's a certificate. A node's or a store's holds only a join token, the
 // same for every machine, which the machine trades for a certificate of its own.
 package enrol
 
 import (
-	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,16 +17,20 @@ import (
 	"unicode"
 
 	"github.com/placewell/placewell/internal/base/durable"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/base/textfile"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 const format = 1
+
+// longestPath is under the length of any credential that was encoded in base64.
+const longestPath = 512
 
 // TokenLife is how long a join token lasts by default.
 const TokenLife = 30 * 24 * time.Hour
 
 // Roles lists the roles that have a file.
-var Roles = []pki.Role{pki.Manager, pki.Store, pki.Node, pki.Admin}
+var Roles = []pki.Role{pki.Manager, pki.Store, pki.Node, pki.Admin, pki.Viewer}
 
 // File is a credential file.
 type File struct {
@@ -38,16 +41,24 @@ type File struct {
 	PEM      string   `json:"pem"`
 }
 
+// FirstOperator is the name in the operators' files that a cluster starts with.
+const FirstOperator = "operator"
+
 // NewFile returns the file for a role. A token in it lasts for tokenLife.
 func NewFile(authority *pki.Authority, role pki.Role, managers []string, tokenLife time.Duration) (File, error) {
+	return NewNamedFile(authority, role, FirstOperator, managers, tokenLife)
+}
+
+// NewNamedFile is NewFile with the name by which an operator's certificate can be revoked.
+func NewNamedFile(authority *pki.Authority, role pki.Role, name string, managers []string, tokenLife time.Duration) (File, error) {
 	f := File{Format: format, Role: role, Managers: managers}
 	switch role {
 	case pki.Manager:
 		f.PEM = string(authority.Encode())
 	case pki.Node, pki.Store:
 		f.PEM, f.Token = string(authority.Anonymous().Encode()), authority.Token(role, time.Now().Add(tokenLife))
-	case pki.Admin:
-		credential, err := authority.Issue(role, "operator")
+	case pki.Admin, pki.Viewer:
+		credential, err := authority.Issue(role, name)
 		if err != nil {
 			return File{}, err
 		}
@@ -78,29 +89,37 @@ func CheckAddresses(addresses []string) error {
 	return nil
 }
 
-// Load reads the file at path, which must be for role.
-func Load(path string, role pki.Role) (File, error) {
-	text, err := os.ReadFile(path)
+// Load reads the file at path, which must be for one of the roles.
+func Load(path string, roles ...pki.Role) (File, error) {
+	// An error names the path, so a secret that was given in its place must not get that far.
+	likeText := strings.ContainsAny(path, "{\n") || strings.HasPrefix(path, "pw1.") || len(path) > longestPath
+	if _, absent := os.Stat(path); likeText && absent != nil {
+		return File{}, errors.New("a credential must be named by the path of its file, and not given as text")
+	}
+	text, err := textfile.Read(path)
 	if err != nil {
 		return File{}, fmt.Errorf("reading the credential: %w", err)
 	}
-	f, err := parse(text, role)
+	f, err := parse(text, roles...)
 	if err != nil {
 		return File{}, fmt.Errorf("credential %s: %w", path, err)
 	}
 	return f, nil
 }
 
-func parse(text []byte, role pki.Role) (File, error) {
+func parse(text []byte, roles ...pki.Role) (File, error) {
 	var f File
-	if err := json.Unmarshal(bytes.TrimPrefix(text, []byte("\ufeff")), &f); err != nil {
+	if err := json.Unmarshal(text, &f); err != nil {
+		if syntax, ok := errors.AsType[*json.SyntaxError](err); ok { // its text quotes the file
+			err = fmt.Errorf("it stops being JSON at byte %d", syntax.Offset)
+		}
 		return f, fmt.Errorf("it is not a file from `placewell init`: %w", err)
 	}
 	if f.Format != format {
 		return f, fmt.Errorf("it has format %d, and this Placewell reads format %d", f.Format, format)
 	}
-	if f.Role != role {
-		return f, fmt.Errorf("it is for the role %q; this command needs %s.json", f.Role, role)
+	if !slices.Contains(roles, f.Role) {
+		return f, fmt.Errorf("it is for the role %q; this command needs %s.json", f.Role, roles[0])
 	}
 	if _, err := pki.Decode([]byte(f.PEM)); err != nil {
 		return f, err

@@ -16,16 +16,16 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/placewell/placewell/internal/base/durable"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 const (
 	// A certificate is renewed once a third of its life has passed.
 	renewWithin = pki.Life * 2 / 3
-	checkEvery  = time.Hour
+	checkEvery  = time.Minute
 	askTimeout  = 5 * time.Second
 )
 
@@ -96,12 +96,14 @@ func (m Member) keep(ctx context.Context, role pki.Role, sponsor *pki.Credential
 		return credential.Replace(fresh.Encode())
 	}
 	backoff := sleep.Backoff{First: 50 * time.Millisecond, Longest: 2 * time.Second}
-	for time.Now().After(credential.Expires()) {
+	// Processes that kept an earlier generation than their node's would stay revoked after it had joined again.
+	for !credential.Valid() || credential.Identity().Generation != sponsor.Identity().Generation {
 		err := renew()
 		if err == nil {
 			break
 		}
-		if !errors.Is(err, outcome.ErrRefused) && !errors.Is(err, outcome.ErrUnknown) || ctx.Err() != nil {
+		unanswered := errors.Is(err, outcome.ErrRefused) || errors.Is(err, outcome.ErrUnknown)
+		if !unanswered || errors.Is(err, pki.ErrRevoked) || ctx.Err() != nil {
 			return nil, fmt.Errorf("joining the cluster: %w", err)
 		}
 		slog.Warn("waiting for a manager to sign this member's certificate", "cause", err)
@@ -135,7 +137,7 @@ func (m Member) load(path string, role pki.Role) (*pki.Credential, error) {
 
 // ask has any manager certify a new key.
 func (m Member) ask(ctx context.Context, sponsor *pki.Credential, role pki.Role) (_ *pki.Credential, err error) {
-	if time.Now().After(sponsor.Expires()) {
+	if !sponsor.Valid() {
 		if sponsor, err = m.File.Credential(); err != nil {
 			return nil, err
 		}
@@ -143,7 +145,8 @@ func (m Member) ask(ctx context.Context, sponsor *pki.Credential, role pki.Role)
 	dialer, managers := &rpc.Dialer{Credential: sponsor, From: m.From}, m.Managers()
 	return sponsor.Obtain(func(public []byte) (der []byte, err error) {
 		for _, i := range rand.Perm(len(managers)) {
-			if der, err = askOne(ctx, dialer, managers[i], request{role, m.Name, public, m.File.Token}); err == nil {
+			der, err = callOnce(ctx, dialer, managers[i], service, sign, request{role, m.Name, public, m.File.Token})
+			if err == nil {
 				break
 			}
 		}
@@ -151,15 +154,16 @@ func (m Member) ask(ctx context.Context, sponsor *pki.Credential, role pki.Role)
 	})
 }
 
-func askOne(ctx context.Context, dialer *rpc.Dialer, address string, r request) ([]byte, error) {
+// callOnce makes one call to a manager, on a connection of its own.
+func callOnce[Req, Resp any](ctx context.Context, dialer *rpc.Dialer, address, service string, op rpc.Op[Req, Resp], r Req) (reply Resp, err error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	conn, err := dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: service})
 	if err != nil {
-		return nil, err
+		return reply, err
 	}
 	defer conn.Close()
-	return sign.Call(ctx, conn, r)
+	return op.Call(ctx, conn, r)
 }
 
 // SelfSigned returns a manager's credential, and keeps it fresh until ctx ends.
@@ -179,10 +183,10 @@ func SelfSigned(ctx context.Context, authority *pki.Authority, name string) (*pk
 	return credential, nil
 }
 
-// keepFresh calls renew whenever the credential is getting old, until ctx ends.
+// keepFresh calls renew whenever the credential is getting old or is not valid, until ctx ends.
 func keepFresh(ctx context.Context, credential *pki.Credential, renew func() error) {
 	for ctx.Err() == nil {
-		if time.Until(credential.Expires()) < renewWithin {
+		if !credential.Valid() || time.Until(credential.Expires()) < renewWithin {
 			if err := renew(); err != nil {
 				slog.Warn("cannot renew a certificate", "expires", credential.Expires(), "cause", err)
 			}

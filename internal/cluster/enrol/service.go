@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -30,7 +30,14 @@ func Serve(server *rpc.Server, authority *pki.Authority) {
 			if err := permit(authority, peer.Identity, r); err != nil {
 				return nil, err
 			}
-			return authority.Sign(r.Role, r.Name, r.PublicKey)
+			if peer.Role != "" {
+				return authority.Sign(r.Role, r.Name, peer.Generation, r.PublicKey)
+			}
+			revoked := server.Credential.Revocations()
+			if revoked.Count(pki.TokenSubject(r.Token)) > 0 {
+				return nil, fmt.Errorf("the join token has been revoked; make another with `placewell credential %s`", r.Role)
+			}
+			return authority.Sign(r.Role, r.Name, revoked.Count(pki.Named(r.Role, r.Name)), r.PublicKey)
 		})
 		return mux.Serve
 	})

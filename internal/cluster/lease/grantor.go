@@ -58,7 +58,7 @@ type record struct {
 	told control.Version
 	// The holder has said that all versions up to these are drained, and exited.
 	drained, exited control.Version
-	// yields is set by a request of a holder that follows recalls, until it misses one.
+	// yields is set by each of its requests, and cleared when it misses a recall.
 	yields bool
 }
 
@@ -107,7 +107,7 @@ func (g *Grantor) Grant(arrived, now clock.Time, request Request) (Grant, bool) 
 		Pace: time.Duration(len(g.holders)) * pacePerHolder,
 	}
 	end := arrived.Add(Stretch(g.length))
-	r.lease, r.yields = max(r.lease, end), request.Yields
+	r.lease, r.yields = max(r.lease, end), true
 	if g.serving == 0 || g.restored {
 		return grant, true
 	}

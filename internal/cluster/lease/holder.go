@@ -52,7 +52,7 @@ func (h *Holder) Rights() Rights { return h.rights }
 
 // Ask returns a request, which must not be sent before now.
 func (h *Holder) Ask(now clock.Time) Request {
-	request := Request{Holder: h.self, Sent: now, Yields: true, Yielded: h.yielded}
+	request := Request{Holder: h.self, Sent: now, Yielded: h.yielded}
 	if h.counting(now) {
 		request.Countdown = h.countsTo
 	}

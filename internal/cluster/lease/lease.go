@@ -37,8 +37,7 @@ type Request struct {
 	Holder control.Incarnation
 	// Sent is the request's nonce. Only its holder reads it as a time.
 	Sent clock.Time
-	// Yields says that the holder follows recalls, and Yielded names the last that it did.
-	Yields  bool   `cbor:",omitempty"`
+	// Yielded names the last recall that the holder followed.
 	Yielded Recall `cbor:",omitempty"`
 	// Countdown, if set, says that the holder wants only the Countdown to that version's cut.
 	Countdown control.Version `cbor:"-"`

@@ -48,6 +48,9 @@ type Notice struct {
 // Action reports whether n is an action, and not a condition.
 func (n Notice) Action() bool { return n.Times > 0 }
 
+// Restart reports whether n counts the failures of a job or of background work.
+func (n Notice) Restart() bool { return n.Kind == "job_restarted" || n.Kind == "background_restarted" }
+
 // Board holds one member's notices. It is safe for concurrent use, the zero value
 // is ready, and a nil one ignores everything.
 type Board struct {

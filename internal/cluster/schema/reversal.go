@@ -31,6 +31,16 @@ func (t Table) contested(protected func(newer, older ID) bool) []ID {
 	return ids
 }
 
+// Reversed names a table whose declaration reverses the one in others, or returns "".
+func Reversed(tables, others []Table) string {
+	for _, t := range tables {
+		if other, _ := (Release{Tables: others}).table(t.Name); t.contested(other.reverses) != nil {
+			return t.Name
+		}
+	}
+	return ""
+}
+
 // reversedBy returns the releases that reverse some pair of t's forms.
 func (c *Catalog) reversedBy(t Table) []Release {
 	return slices.DeleteFunc(slices.Clone(c.Releases), func(r Release) bool {

@@ -11,7 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -34,6 +34,9 @@ type Server struct {
 
 	open atomic.Int64
 }
+
+// Opens reports whether an operation opens a tunnel.
+func Opens(op uint16) bool { return op == uint16(opOpen) }
 
 // Handle lets the callers of a service open tunnels.
 func (s *Server) Handle(mux *rpc.Mux) {

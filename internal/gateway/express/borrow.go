@@ -16,9 +16,9 @@ type borrowedWriter struct {
 }
 
 // borrowWriter has net/http read the running request again, only to lend its writer.
-func (c *conn) borrowWriter() *borrowedWriter {
+func (c *conn) borrowWriter(request string) *borrowedWriter {
 	first := make(chan *borrowedWriter, 1)
-	h := c.handOver(c.request.head+c.request.content, first)
+	h := c.handOver(request, first)
 	<-h.taken.Done()
 	select {
 	case first <- nil: // the connection has closed, and no writer may come after this

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/placewell/placewell/internal/transport/header"
 )
 
 func describe(w http.ResponseWriter, r *http.Request) {
@@ -47,7 +49,7 @@ func compare(t *testing.T, handler http.HandlerFunc, input string, split int) {
 			})
 			var s server = full
 			if i == 1 {
-				s = New(full)
+				s = withLane(full)
 			}
 			answers[i] = transcript(t, s, input, split)
 		})
@@ -73,6 +75,9 @@ func FuzzRequestsReadAsInNetHTTP(f *testing.F) {
 	for _, input := range []string{
 		get + post + get, post + "\r\n" + get, get + "\r\n" + get, "GET / HTTP/1.0\r\n\r\n", "GET / HTTP/1.1\r\n\r\n", "GET / HTTP/1.1\nHost: h\n\n",
 		"GET //a/%zz HTTP/1.1\r\nHost: h\r\n\r\n", "GET http://a/ HTTP/1.1\r\nHost: h\r\n\r\n", "GET /a b HTTP/1.1\r\nHost: h\r\n\r\n", "\r\n\r\n",
+		"GET /a? HTTP/1.1\r\nHost: h\r\n\r\n", "GET /a?b c HTTP/1.1\r\nHost: h\r\n\r\n", "GET //a/.._-??%#\x7f HTTP/1.1\r\nHost: h\r\n\r\n",
+		"GET /a#b?c HTTP/1.1\r\nHost: h\r\n\r\n", "GET /[`@{?#% HTTP/1.1\r\nHost: h\r\nB: 1\r\nA-1b: 2\r\nb: 3\r\nA-1B: 4\r\n\r\n",
+		"GET / HTTP/1.1\r\nHost: h\r\n" + strings.Repeat("A: b\r\n", maxFields+1) + "\r\n",
 	} {
 		f.Add(input, uint8(0))
 		f.Add(input, uint8(len(post)-2))
@@ -94,13 +99,20 @@ func FuzzResponsesWrittenAsInNetHTTP(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, status uint16, name, value, body string) {
-		compare(t, func(w http.ResponseWriter, _ *http.Request) {
-			if w.Header()[name] = nil; value != "" {
-				w.Header()[name] = []string{value}
-			}
-			w.WriteHeader(max(int(status)%1000, 102))
-			_, _ = io.WriteString(w, body)
-		}, get+get, 0)
+		fields, code := header.List{{Name: name}}, max(int(status)%1000, 102)
+		if value != "" {
+			fields[0].Values = []string{value}
+		}
+		for _, whole := range []bool{false, true} {
+			compare(t, func(w http.ResponseWriter, _ *http.Request) {
+				if x, ok := w.(*Exchange); ok && whole && x.Respond(code, fields, []byte(body)) {
+					return
+				}
+				fields.CopyTo(w.Header())
+				w.WriteHeader(code)
+				_, _ = io.WriteString(w, body)
+			}, get+get, 0)
+		}
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/netip"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
@@ -39,9 +40,11 @@ type conn struct {
 	// idleSince is when the read deadline was set for idleness, or zero if it is another.
 	idleSince time.Time
 	watcher   disconnectWatcher
+	afterPost bool
 
-	request request
-	writer  writer
+	// blank is what all of its requests have in common.
+	blank *http.Request
+	local netip.AddrPort
 }
 
 // connContext is the context of a connection's requests.
@@ -55,7 +58,6 @@ func (l *connContext) Value(key any) any { return l.values.Value(key) }
 func newConn(s *Server, socket net.Conn) *conn {
 	c := &conn{Conn: socket, server: s}
 	c.restedAt.Store(int64(time.Since(s.epoch)))
-	c.writer.conn, c.writer.header = c, http.Header{}
 	return c
 }
 
@@ -66,7 +68,8 @@ func (c *conn) serve() {
 	if secure, ok := c.Conn.(*tls.Conn); ok {
 		err := secure.Handshake()
 		state := secure.ConnectionState()
-		if c.tls = &state; err != nil || state.NegotiatedProtocol == "h2" {
+		c.tls = &state
+		if err != nil || state.NegotiatedProtocol == "h2" {
 			_ = c.SetDeadline(time.Time{})
 			c.server.handed.give(secure)
 			return
@@ -75,17 +78,19 @@ func (c *conn) serve() {
 	_ = c.SetWriteDeadline(time.Time{})
 	c.unread = make([]byte, 0, initialBufferBytes)
 	c.life.values = c.server.connContext(context.WithValue(context.Background(), http.LocalAddrContextKey, c.LocalAddr()), c.Conn)
-	c.request.init(&c.life, c.RemoteAddr().String(), c.tls)
+	c.blank = (&http.Request{
+		Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Body: http.NoBody, RemoteAddr: c.RemoteAddr().String(), TLS: c.tls,
+	}).WithContext(&c.life)
+	if addr, ok := c.LocalAddr().(*net.TCPAddr); ok {
+		c.local = addr.AddrPort()
+	}
 	for c.arrived() {
-		if !c.takeRequest() {
-			c.passOn()
+		keep, handedOver := c.exchange()
+		if handedOver {
 			return
 		}
-		keep := c.exchange()
-		if c.writer.full != nil {
-			return
-		}
-		if c.busy.Store(false); !keep || c.server.closing.Load() {
+		c.busy.Store(false)
+		if !keep || c.server.closing.Load() {
 			break
 		}
 	}
@@ -95,7 +100,7 @@ func (c *conn) serve() {
 // arrived waits for the first bytes of a request.
 func (c *conn) arrived() bool {
 	spare := 0
-	if c.request.Method == http.MethodPost {
+	if c.afterPost {
 		spare = spareLineEnds
 	}
 	for err := c.watcher.join(); err == nil; err = c.read() {
@@ -112,15 +117,16 @@ func (c *conn) arrived() bool {
 // read adds to unread, which must have room.
 func (c *conn) read() error {
 	n, err := c.Read(c.unread[len(c.unread):cap(c.unread)])
-	if c.unread = c.unread[:len(c.unread)+n]; n > 0 {
+	c.unread = c.unread[:len(c.unread)+n]
+	if n > 0 {
 		return nil
 	}
 	return err
 }
 
 // takeRequest moves a whole, plain request out of unread, or else leaves that as it came.
-func (c *conn) takeRequest() bool {
-	size, ok := c.request.parse(c.unread)
+func (c *conn) takeRequest(x *Exchange) bool {
+	size, ok := x.parse(c.unread)
 	if ok && size > len(c.unread) {
 		c.unread, c.idleSince = slices.Grow(c.unread, size-len(c.unread)), time.Time{}
 		_ = c.SetReadDeadline(time.Now().Add(bodyTimeout))
@@ -129,31 +135,44 @@ func (c *conn) takeRequest() bool {
 		}
 	}
 	if ok {
-		c.request.takeBody(c.unread[:size])
+		x.takeBody(c.unread[:size])
 		c.unread = c.unread[:copy(c.unread, c.unread[size:])]
+		c.afterPost = x.Request.Method == http.MethodPost
 	}
 	return ok
 }
 
-// exchange runs the request, and reports whether the connection may have another.
-func (c *conn) exchange() (keep bool) {
-	if len(c.unread) == 0 { // otherwise the client has sent its next request already
-		c.watchDisconnect()
+// exchange serves the request that has begun to arrive. It reports whether the lane may
+// read another, and if not, whether that is because net/http has the connection.
+func (c *conn) exchange() (keep, handedOver bool) {
+	x := newExchange(c)
+	defer x.free()
+	if !c.takeRequest(x) {
+		c.passOn()
+		return false, true
 	}
-	returned := false
+	c.watcher.allow(len(c.unread) == 0) // otherwise the client has sent its next request already
+	returned := c.run(x)
+	c.watcher.allow(false)
+	keep = x.finish(returned)
+	if keep {
+		c.expectIdleness(x.respondedAt)
+	}
+	return keep, x.full != nil
+}
+
+// run reports whether the handler returned, and did not panic.
+func (c *conn) run(x *Exchange) (returned bool) {
 	defer func() {
+		if returned {
+			return
+		}
 		if value := recover(); value != nil && value != http.ErrAbortHandler { //nolint:errorlint // as net/http compares it
 			c.server.full.ErrorLog.Printf("panic serving %v: %v\n%s", c.RemoteAddr(), value, debug.Stack())
 		}
-		c.stopDisconnectWatch()
-		now := time.Now()
-		if keep = c.writer.finish(returned, now); keep {
-			c.expectIdleness(now)
-		}
 	}()
-	c.server.handler.ServeHTTP(&c.writer, &c.request.Request)
-	returned = true
-	return false
+	c.server.lane.ServeExpress(x)
+	return true
 }
 
 func (c *conn) expectIdleness(now time.Time) {

@@ -7,68 +7,50 @@ import (
 	"time"
 )
 
-// watchDisconnectAfter is how long a request runs before a goroutine watches for its client to disconnect.
-const watchDisconnectAfter = 50 * time.Millisecond
-
 // disconnectWatcher reads a connection while a slow request runs, to learn if the client leaves. The
 // read is not interrupted when the request ends, but becomes the connection's next.
 type disconnectWatcher struct {
-	timer  *time.Timer
-	result chan error
-
 	mu sync.Mutex
-	// wanted is set while a request may get a background read, and reading from when it
-	// has one until the result is taken. Only that read touches unread meanwhile.
-	wanted, reading bool
+	// allowed is set while a request may get a background read.
+	allowed bool
+	// result is set from when it has one until the result is taken. Only that read touches unread
+	// meanwhile. While no read is allowed, the connection's goroutine may use result without the lock.
+	result chan error
 }
 
-func (c *conn) watchDisconnect() {
-	l := &c.watcher
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.wanted = true; l.timer == nil {
-		l.timer, l.result = time.AfterFunc(watchDisconnectAfter, c.readForDisconnect), make(chan error, 1)
-	} else {
-		l.timer.Reset(watchDisconnectAfter)
-	}
+func (w *disconnectWatcher) allow(allowed bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.allowed = allowed
 }
 
-// stopDisconnectWatch lets no background read begin. The connection's goroutine may then use reading without the lock.
-func (c *conn) stopDisconnectWatch() {
-	l := &c.watcher
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.wanted {
-		l.wanted = false
-		l.timer.Stop()
-	}
-}
-
-func (c *conn) readForDisconnect() {
-	l := &c.watcher
-	l.mu.Lock()
-	if !l.wanted {
-		l.mu.Unlock()
+// WatchClient makes the request's context end when its client leaves. That takes a goroutine,
+// so it is for a request that has turned out to be slow. Any goroutine may call it while the handler runs.
+func (x *Exchange) WatchClient() {
+	c, w := x.conn, &x.conn.watcher
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.allowed {
 		return
 	}
-	l.wanted, l.reading, c.idleSince = false, true, time.Time{}
+	result := make(chan error, 1)
+	w.allowed, w.result, c.idleSince = false, result, time.Time{}
 	_ = c.SetReadDeadline(time.Time{})
-	l.mu.Unlock()
-	err := c.read()
-	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-		c.life.Cancel()
-	}
-	l.result <- err
+	go func() {
+		err := c.read()
+		if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			c.life.Cancel()
+		}
+		result <- err
+	}()
 }
 
 // join waits for the background read, if there is one.
-func (l *disconnectWatcher) join() error {
-	if !l.reading {
+func (w *disconnectWatcher) join() error {
+	if w.result == nil {
 		return nil
 	}
-	err := <-l.result
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.reading = false
+	err := <-w.result
+	w.result = nil
 	return err
 }

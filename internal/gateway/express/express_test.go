@@ -18,6 +18,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/base/must"
 )
 
@@ -31,6 +32,27 @@ const (
 func standard(handler http.HandlerFunc) *http.Server {
 	return &http.Server{Handler: handler, ReadHeaderTimeout: headTimeout, IdleTimeout: idleTimeout, ErrorLog: log.New(io.Discard, "", 0)}
 }
+
+const watchDisconnectAfter = 50 * time.Millisecond
+
+// adapted runs an ordinary handler in the lane, and watches the client of a slow request.
+type adapted struct{ http.Handler }
+
+func (a adapted) ServeExpress(x *Exchange) {
+	x.Request.Header = http.Header{}
+	x.Fields.CopyTo(x.Request.Header)
+	var entry lifetime.SlowEntry
+	slow := lifetime.SlowList{Delay: watchDisconnectAfter}
+	slow.Add(&entry, time.Now(), watching{x})
+	defer slow.Remove(&entry)
+	a.ServeHTTP(x, &x.Request)
+}
+
+type watching struct{ *Exchange }
+
+func (w watching) Run() { w.WatchClient() }
+
+func withLane(full *http.Server) *Server { return New(full, adapted{full.Handler}) }
 
 type server interface {
 	Serve(net.Listener) error
@@ -76,13 +98,13 @@ func (c client) closed() bool {
 }
 
 func inLane(w http.ResponseWriter) bool {
-	_, ok := w.(*writer)
+	_, ok := w.(*Exchange)
 	return ok
 }
 
 func TestPlainRequestsStayInTheLaneUntilItIdles(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := connect(t, New(standard(func(w http.ResponseWriter, r *http.Request) {
+		c := connect(t, withLane(standard(func(w http.ResponseWriter, r *http.Request) {
 			time.Sleep(must.Get(time.ParseDuration(r.URL.RawQuery)))
 			fmt.Fprint(w, inLane(w) && r.Context().Err() == nil)
 		})))
@@ -103,7 +125,7 @@ func TestPlainRequestsStayInTheLaneUntilItIdles(t *testing.T) {
 func TestAClientThatSendsNoHeadIsDropped(t *testing.T) {
 	for _, sent := range []string{"", get[:20]} {
 		synctest.Test(t, func(t *testing.T) {
-			c, began := connect(t, New(standard(describe))), time.Now()
+			c, began := connect(t, withLane(standard(describe))), time.Now()
 			if sent != "" {
 				c.send(sent)
 			}
@@ -116,7 +138,7 @@ func TestAClientThatSendsNoHeadIsDropped(t *testing.T) {
 
 func TestAClientThatTakesNoResponseIsDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := connect(t, New(standard(func(w http.ResponseWriter, _ *http.Request) {
+		c := connect(t, withLane(standard(func(w http.ResponseWriter, _ *http.Request) {
 			_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(time.Second))
 		})))
 		c.send(get)
@@ -131,7 +153,7 @@ func TestTheContextEndsWhenTheClientLeaves(t *testing.T) {
 		for _, stay := range []time.Duration{0, time.Hour} {
 			synctest.Test(t, func(t *testing.T) {
 				ended := make(chan time.Time, 1)
-				c := connect(t, New(standard(func(w http.ResponseWriter, r *http.Request) {
+				c := connect(t, withLane(standard(func(w http.ResponseWriter, r *http.Request) {
 					if flush {
 						_ = http.NewResponseController(w).Flush()
 					}
@@ -153,7 +175,7 @@ func TestTheContextEndsWhenTheClientLeaves(t *testing.T) {
 
 func TestHijackGetsWhatTheClientSentMeanwhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := connect(t, New(standard(func(w http.ResponseWriter, _ *http.Request) {
+		c := connect(t, withLane(standard(func(w http.ResponseWriter, _ *http.Request) {
 			time.Sleep(time.Second)
 			conn, buffered, _ := http.NewResponseController(w).Hijack()
 			defer conn.Close()
@@ -170,7 +192,7 @@ func TestHijackGetsWhatTheClientSentMeanwhile(t *testing.T) {
 func TestShutdownLetsARequestFinishEvenInNetHTTP(t *testing.T) {
 	for _, flush := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			s := New(standard(func(w http.ResponseWriter, _ *http.Request) {
+			s := withLane(standard(func(w http.ResponseWriter, _ *http.Request) {
 				if time.Sleep(time.Minute); flush {
 					_ = http.NewResponseController(w).Flush()
 				}
@@ -203,7 +225,7 @@ func TestShutdownLetsARequestFinishEvenInNetHTTP(t *testing.T) {
 func TestShutdownLetsALateBodyArrive(t *testing.T) {
 	for range 100 { // a lost race would show only now and then
 		synctest.Test(t, func(t *testing.T) {
-			s := New(standard(describe))
+			s := withLane(standard(describe))
 			c := connect(t, s)
 			must.Get(io.WriteString(c, strings.TrimSuffix(post, "body")))
 			synctest.Wait()
@@ -219,7 +241,7 @@ func TestShutdownLetsALateBodyArrive(t *testing.T) {
 func TestCloseFreesARequestThatNeedsNetHTTP(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		failure := make(chan error)
-		s := New(standard(func(w http.ResponseWriter, r *http.Request) {
+		s := withLane(standard(func(w http.ResponseWriter, r *http.Request) {
 			<-r.Context().Done()
 			failure <- http.NewResponseController(w).Flush()
 		}))
@@ -241,7 +263,7 @@ func TestTLS(t *testing.T) {
 		}
 		fmt.Fprint(w, r.Proto, " tls=", r.TLS != nil && r.TLS.HandshakeComplete, " lane=", inLane(w))
 	})
-	s, listener := New(full), must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	s, listener := withLane(full), must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	go func() {
 		_ = s.Serve(tls.NewListener(listener, &tls.Config{Certificates: keys.TLS.Certificates, NextProtos: []string{"h2", "http/1.1"}}))
 	}()
@@ -288,7 +310,7 @@ func (s starved) Serve(l net.Listener) error { return s.Server.Serve(&scarce{l, 
 
 func TestAFailureToAcceptPasses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := connect(t, starved{New(standard(describe))})
+		c := connect(t, starved{withLane(standard(describe))})
 		if c.send(get); !strings.HasPrefix(c.answer(), "200") {
 			t.Error("no answer")
 		}

@@ -96,7 +96,7 @@ func (h *handover) CloseWrite() error {
 
 // handOver gives net/http the connection, with read in front of what is unread.
 func (c *conn) handOver(read string, first chan *borrowedWriter) *handover {
-	c.stopDisconnectWatch()
+	c.watcher.allow(false)
 	_ = c.SetReadDeadline(time.Now())
 	_ = c.watcher.join() // any other error comes again
 	_ = c.SetReadDeadline(time.Time{})

@@ -15,7 +15,7 @@ func TestTheLongestIdleMakeRoomForNewConnections(t *testing.T) {
 	t.Parallel()
 	const inLane, inFull = "GET / HTTP/1.1\r\nHost: a\r\n\r\n", "POST / HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n"
 	release := make(chan struct{})
-	server := New(&http.Server{ReadHeaderTimeout: time.Hour, IdleTimeout: time.Hour, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	server := withLane(&http.Server{ReadHeaderTimeout: time.Hour, IdleTimeout: time.Hour, Handler: http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.Host == "busy" {
 			<-release
 		}

@@ -2,78 +2,104 @@ package express
 
 import (
 	"bytes"
-	"context"
-	"crypto/tls"
 	"net/http"
 	"net/textproto"
-	"net/url"
 	"strconv"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/placewell/placewell/internal/transport/buffer"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
-// request is the memory of a connection's present request.
-type request struct {
-	http.Request
-	// blank is what all of the connection's requests have in common.
-	blank *http.Request
-	// head and content are as they came, in case net/http must read them again.
-	head, content string
-	body          body
-	values        []string
-}
+// maxFields bounds the cost of keeping a header in order.
+const maxFields = 100
 
 type body struct{ strings.Reader }
 
 func (*body) Close() error { return nil }
 
-func (r *request) init(ctx context.Context, client string, secure *tls.ConnectionState) {
-	r.blank = (&http.Request{
-		Proto: "HTTP/1.1", ProtoMajor: 1, ProtoMinor: 1, Header: http.Header{}, Body: http.NoBody, RemoteAddr: client, TLS: secure,
-	}).WithContext(ctx)
-}
-
 // parse reads the head at the start of b, and returns the size of the whole request. It
 // reports false unless the head is complete, and so plain that it has only one reading.
-func (r *request) parse(b []byte) (size int, ok bool) {
+func (x *Exchange) parse(b []byte) (size int, ok bool) {
 	const end = "\r\n\r\n"
-	if size = bytes.Index(b, []byte(end)) + len(end); size < len(end) {
+	size = bytes.Index(b, []byte(end)) + len(end)
+	if size < len(end) {
 		return 0, false
 	}
-	r.Request, r.head, r.values = *r.blank, string(b[:size]), r.values[:0]
-	clear(r.Header)
-	line, rest, _ := strings.Cut(r.head, "\r\n")
-	for ok = r.parseTarget(line); ok && rest != "\r\n"; ok = r.parseField(line) {
-		line, rest, _ = strings.Cut(rest, "\r\n")
+	x.head = buffer.Text(b[:size])
+	line, rest := cutLine(x.head)
+	for ok = x.parseRequestLine(line); ok && rest != "\r\n"; ok = x.parseField(line) {
+		line, rest = cutLine(rest)
 	}
-	size += int(r.ContentLength)
-	return size, ok && r.Host != "" && size <= maxRequest
+	size += int(x.Request.ContentLength)
+	return size, ok && x.Request.Host != "" && size <= maxRequest
 }
 
-func (r *request) parseTarget(line string) bool {
+// cutLine is given at least one line end. A line that ends in a bare LF comes back empty, and so is never plain.
+func cutLine(s string) (line, rest string) {
+	end := strings.IndexByte(s, '\n')
+	if end == 0 || s[end-1] != '\r' {
+		return "", ""
+	}
+	return s[:end-1], s[end+1:]
+}
+
+func (x *Exchange) parseRequestLine(line string) bool {
+	r := &x.Request
 	line, ok := strings.CutSuffix(line, " HTTP/1.1")
-	r.Method, r.RequestURI, _ = strings.Cut(line, " ")
+	space := strings.IndexByte(line, ' ')
+	if !ok || space < 0 {
+		return false
+	}
+	r.Method, r.RequestURI = line[:space], line[space+1:]
 	switch r.Method {
 	case http.MethodGet, http.MethodPost, http.MethodPut, http.MethodPatch, http.MethodDelete:
 	default:
 		return false
 	}
-	if !ok || !strings.HasPrefix(r.RequestURI, "/") || strings.Contains(r.RequestURI, " ") {
+	if !strings.HasPrefix(r.RequestURI, "/") || strings.IndexByte(r.RequestURI, ' ') >= 0 {
 		return false
 	}
 	var err error
-	r.URL, err = url.ParseRequestURI(r.RequestURI)
+	r.URL, err = relay.ParseTarget(r.Method, r.RequestURI, &x.url)
 	return err == nil
 }
 
-func (r *request) parseField(line string) bool {
-	name, value, ok := strings.Cut(line, ":")
-	if !ok || !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+// isUsualName reports whether a field's name is canonical, and has only letters, digits and hyphens.
+func isUsualName(name string) bool {
+	first := byte('A')
+	for i := range len(name) {
+		switch c := name[i]; {
+		case c == '-':
+			first = 'A'
+		case c-first < 26, c-'0' < 10:
+			first = 'a'
+		default:
+			return false
+		}
+	}
+	return name != ""
+}
+
+func (x *Exchange) parseField(line string) bool {
+	r, colon := &x.Request, strings.IndexByte(line, ':')
+	if colon < 0 || len(x.values) == maxFields {
 		return false
 	}
-	name, value = textproto.CanonicalMIMEHeaderKey(name), textproto.TrimString(value)
-	earlier := r.Header[name]
+	name, value := line[:colon], line[colon+1:]
+	if !httpguts.ValidHeaderFieldValue(value) {
+		return false
+	}
+	if !isUsualName(name) {
+		if !httpguts.ValidHeaderFieldName(name) {
+			return false
+		}
+		name = textproto.CanonicalMIMEHeaderKey(name)
+	}
+	value = textproto.TrimString(value)
+	earlier, ok := x.Fields.Values(name), true
 	switch name {
 	case "Host":
 		first := r.Host == ""
@@ -87,19 +113,21 @@ func (r *request) parseField(line string) bool {
 	case "Transfer-Encoding", "Trailer", "Expect", "Upgrade", "Pragma": // net/http acts on these
 		return false
 	}
-	if r.values = append(r.values, value); earlier == nil {
-		n := len(r.values)
-		r.Header[name] = r.values[n-1 : n : n]
-	} else {
-		r.Header[name] = append(earlier, value)
+	x.values = append(x.values, value)
+	n := len(x.values)
+	values := x.values[n-1 : n : n]
+	if earlier != nil {
+		values = append(earlier, value)
 	}
+	x.Fields = x.Fields.Set(name, values)
 	return ok
 }
 
 // takeBody is given the whole request.
-func (r *request) takeBody(whole []byte) {
-	if r.content = string(whole[len(r.head):]); r.content != "" {
-		r.body.Reset(r.content)
-		r.Body = &r.body
+func (x *Exchange) takeBody(whole []byte) {
+	if len(whole) > len(x.head) {
+		x.content = buffer.Text(whole[len(x.head):])
+		x.body.Reset(x.content)
+		x.Request.Body = &x.body
 	}
 }

@@ -2,49 +2,44 @@ package express
 
 import (
 	"net/http"
-	"slices"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/placewell/placewell/internal/transport/header"
 )
 
 // appendResponse appends what net/http would send for a whole response, except that it always
 // gives the length. It reports false for a response that is not plain.
-func appendResponse(b []byte, status int, header http.Header, body []byte, now time.Time) ([]byte, bool) {
+func appendResponse(b []byte, status int, fields header.List, body []byte, now time.Time) ([]byte, bool) {
 	reason := http.StatusText(status)
 	bodyless := status == http.StatusNoContent || status == http.StatusNotModified
 	if status < http.StatusOK || reason == "" || bodyless && len(body) > 0 {
 		return b, false
 	}
-	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(status), 10)
-	b = append(append(append(b, ' '), reason...), "\r\n"...)
-
-	names := make([]string, 0, 16)
-	for name := range header {
-		names = append(names, name)
-	}
-	slices.Sort(names)
+	b = append(append(b, "HTTP/1.1 "...), byte('0'+status/100), byte('0'+status/10%10), byte('0'+status%10), ' ')
+	b = append(append(b, reason...), "\r\n"...)
 	needsType, needsLength, needsDate := len(body) > 0, !bodyless, true
-	for _, name := range names {
-		values, plain := header[name], true
+	for _, f := range fields {
+		name, values, plain := f.Name, f.Values, true
 		switch name {
 		case "Content-Type":
 			needsType, plain = false, status != http.StatusNotModified
 		case "Content-Encoding":
-			needsType = needsType && header.Get(name) == ""
+			needsType = needsType && (len(values) == 0 || values[0] == "")
 		case "Content-Length":
 			needsLength, plain = false, !bodyless && len(values) == 1 && values[0] == strconv.Itoa(len(body))
 		case "Date":
 			needsDate = false
 		case "Connection":
-			plain = asksToClose(header)
+			plain = len(values) == 1 && values[0] == "close"
 		case "Transfer-Encoding", "Trailer":
 			plain = false
 		}
 		// A name with http.TrailerPrefix is not valid either.
-		if !plain || !httpguts.ValidHeaderFieldName(name) || name != http.CanonicalHeaderKey(name) {
+		if !plain || !isUsualName(name) && (!httpguts.ValidHeaderFieldName(name) || name != http.CanonicalHeaderKey(name)) {
 			return b, false
 		}
 		for _, value := range values {
@@ -68,11 +63,6 @@ func appendResponse(b []byte, status int, header http.Header, body []byte, now t
 
 func appendField(b []byte, name, value string) []byte {
 	return append(append(append(append(b, name...), ": "...), value...), "\r\n"...)
-}
-
-func asksToClose(header http.Header) bool {
-	values := header["Connection"]
-	return len(values) == 1 && values[0] == "close"
 }
 
 type cachedDate struct {

@@ -7,9 +7,8 @@
 // request or in the middle of a response, the connection goes to net/http for good,
 // which reads the request again from its first byte.
 //
-// The handler must keep neither the request, its header nor the writer after it returns.
-// After WriteHeader it may change only trailers. The request's context ends when the
-// client leaves, which is noticed from watchDisconnectAfter on.
+// The handler may keep the strings of an Exchange after it returns, and nothing else of it.
+// After WriteHeader it may change only trailers.
 package express
 
 import (
@@ -29,6 +28,7 @@ const acceptPause = 20 * time.Millisecond
 type Server struct {
 	full    *http.Server
 	handler http.Handler
+	lane    Handler
 	handed  *handedOver
 	closing atomic.Bool
 	serving sync.WaitGroup
@@ -47,10 +47,10 @@ type Server struct {
 	conns       map[*conn]struct{}
 }
 
-// New takes over full. Of its timeouts, only ReadHeaderTimeout and IdleTimeout may be set,
-// and both must be. Its ConnState is replaced.
-func New(full *http.Server) *Server {
-	s := &Server{full: full, handler: full.Handler, handed: newHandedOver(), conns: map[*conn]struct{}{}}
+// New takes over full, whose handler must treat a request as lane does. Of its timeouts, only
+// ReadHeaderTimeout and IdleTimeout may be set, and both must be. Its ConnState is replaced.
+func New(full *http.Server, lane Handler) *Server {
+	s := &Server{full: full, handler: full.Handler, lane: lane, handed: newHandedOver(), conns: map[*conn]struct{}{}}
 	if s.connContext = full.ConnContext; s.connContext == nil {
 		s.connContext = func(ctx context.Context, _ net.Conn) context.Context { return ctx }
 	}

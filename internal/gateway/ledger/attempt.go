@@ -4,7 +4,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -37,8 +37,9 @@ func newAttempt(key kv.Key, fingerprint Fingerprint, id uint64, limit time.Durat
 }
 
 // settle turns a claim that was won to storing its answer.
-func (a *Attempt) settle(version uint64, answer []byte, followers ...Digest) {
-	a.goal.state, a.goal.number, a.goal.answer, a.goal.followers, a.reached = settled, version, answer, followers, false
+func (a *Attempt) settle(version uint64, answer []byte, links ...Digest) {
+	a.goal.state, a.goal.number, a.reached = settled, version, false
+	a.goal.answer, a.goal.unknown, a.goal.links = answer, tellsUnknown(answer), links
 }
 
 // release turns to freeing the key. The request must not have run, now or later.
@@ -70,7 +71,7 @@ func (a *Attempt) observe(r kv.Record, won bool, err error) (decided bool) {
 		return true
 	case own && found.state == running && a.goal.state == released:
 		// Only a release may not know its claim's revision. For an answer, another
-		// revision means a restore, which has lost what the request wrote.
+		// revision means that the store has lost writes, perhaps the request's.
 		a.revision = r.Revision
 		return false
 	case a.goal.state != running:

@@ -20,22 +20,15 @@ func Key(scope, key string) kv.Key {
 // Digest stands for a request. Clients never see one, so each guess at a match costs them a request.
 type Digest [12]byte
 
-// Fingerprint tells a retry from another request with the same key.
-type Fingerprint struct {
-	// Exact covers all that a retry must repeat.
-	Exact Digest
-	// Coarse covers only what gateways of v0.4.0 compare. It is stored for them, and
-	// decides only if one of them wrote the entry.
-	Coarse Digest
-}
+// Fingerprint covers all that a retry must repeat.
+type Fingerprint Digest
 
-// callerAt is where the part of an exact digest begins that depends on credentials alone.
+// callerAt is where the part of a fingerprint begins that depends on credentials alone.
 const callerAt = 8
 
 // NewFingerprint covers a body, and whatever else a retry must repeat.
 func NewFingerprint(body []byte, parts ...string) Fingerprint {
-	d := SumOf(body).Digest(parts...)
-	return Fingerprint{Exact: d, Coarse: d}
+	return Fingerprint(SumOf(body).Digest(parts...))
 }
 
 // BodySum stands for a body, which is then hashed once for any number of digests.
@@ -54,22 +47,26 @@ func SumOf(body []byte) BodySum {
 func (b BodySum) Digest(parts ...string) Digest {
 	sum := digest(parts...)
 	if b != (BodySum{}) {
-		sum = sha256.Sum256(append(sum[:], b[:]...))
+		sum = sumOfPair(sum[:], b[:])
 	}
 	return Digest(sum[:])
 }
 
-// From returns the digest of d's request when it is sent with these credentials.
+// From returns the fingerprint of d's request when it is sent with these credentials.
 // Its end depends only on them, so that a mismatch can be put down to one or the other.
-func (d Digest) From(credentials ...string) Digest {
+func (d Digest) From(credentials ...string) Fingerprint {
 	caller := digest(credentials...)
-	sum := sha256.Sum256(append(d[:], caller[:]...))
+	sum := sumOfPair(d[:], caller[:])
 	copy(sum[callerAt:], caller[:])
-	return Digest(sum[:])
+	return Fingerprint(sum[:])
+}
+
+func sumOfPair(first, second []byte) [sha256.Size]byte {
+	return sha256.Sum256(append(append(make([]byte, 0, 2*sha256.Size), first...), second...))
 }
 
 func digest(parts ...string) [sha256.Size]byte {
-	b := make([]byte, 0, 1024)
+	b := make([]byte, 0, 256)
 	for _, part := range parts {
 		b = append(binary.AppendUvarint(b, uint64(len(part))), part...)
 	}

@@ -15,8 +15,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/lifetime"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -31,6 +32,10 @@ const (
 	releaseWait         = time.Second
 	releaseRetryTimeout = time.Minute
 	maxReleases         = 4096
+	// lossWait is how long a replay waits for a shard to say that it has lost nothing.
+	lossWait = time.Second
+	// slowWrite is how long a write runs before its time limit gets a timer.
+	slowWrite = 500 * time.Millisecond
 )
 
 // Retention says how long the ledger remembers, from the end of a request.
@@ -48,8 +53,8 @@ var DefaultRetention = Retention{Answers: 10 * time.Minute, Keys: 6 * time.Hour}
 type Ledger struct {
 	store     kv.Store
 	retention Retention
-	ctx       context.Context
-	cancel    context.CancelFunc
+	life      lifetime.Context // ends with Close
+	slow      lifetime.SlowList
 
 	mu       sync.Mutex
 	releases int
@@ -60,14 +65,13 @@ type Ledger struct {
 func New(store kv.Store, keep Retention) *Ledger {
 	keep.Answers = cmp.Or(keep.Answers, DefaultRetention.Answers)
 	keep.Keys = max(cmp.Or(keep.Keys, DefaultRetention.Keys), keep.Answers)
-	ctx, cancel := context.WithCancel(context.Background())
-	return &Ledger{store: store, retention: keep, ctx: ctx, cancel: cancel}
+	return &Ledger{store: store, retention: keep, slow: lifetime.SlowList{Delay: slowWrite}}
 }
 
 // Close gives up the writes that are still being tried.
 func (l *Ledger) Close() {
 	l.mu.Lock()
-	l.cancel()
+	l.life.Cancel()
 	l.mu.Unlock()
 	l.behind.Wait()
 }
@@ -75,35 +79,59 @@ func (l *Ledger) Close() {
 // Claim tries to take key for a request that will end within timeout. If the
 // standing is Claimed, the caller must end the attempt with Settle or Release.
 // Every error is a refusal.
-func (l *Ledger) Claim(ctx context.Context, key kv.Key, fingerprint Fingerprint, timeout time.Duration) (*Attempt, Verdict, error) {
+func (l *Ledger) Claim(ctx context.Context, key kv.Key, fingerprint Fingerprint, timeout time.Duration, format Format) (*Attempt, Verdict, error) {
 	a := newAttempt(key, fingerprint, rand.Uint64(), timeout+storeRetryTimeout, l.retention)
+	a.goal.format = format
 	if err := l.writeUntilDecided(ctx, a, storeRetryTimeout); err != nil {
 		l.Release(a)
 		return nil, Verdict{}, outcome.Refused("claim the idempotency key: %s", err.Error())
 	}
-	return a, a.verdict, nil
+	verdict, err := l.confirm(ctx, key, fingerprint, a.verdict)
+	return a, verdict, err
 }
 
 // Look says what is known of key, without claiming it.
 func (l *Ledger) Look(ctx context.Context, key kv.Key, fingerprint Fingerprint) (Verdict, error) {
 	r, err := l.store.Get(ctx, key)
-	return judge(r, fingerprint), err
+	if err != nil {
+		return Verdict{}, err
+	}
+	return l.confirm(ctx, key, fingerprint, judge(r, fingerprint))
+}
+
+// confirm reads a stored answer again, once the store has dropped any whose writes it has lost.
+// Only a store with several shards in PostgreSQL needs that, and only a retry meets an answer.
+func (l *Ledger) confirm(ctx context.Context, key kv.Key, fingerprint Fingerprint, v Verdict) (Verdict, error) {
+	store, ok := l.store.(*kv.Client)
+	if !ok || len(v.found.answer) == 0 {
+		return v, nil
+	}
+	waiting, cancel := context.WithTimeout(ctx, lossWait)
+	defer cancel()
+	if !store.AwaitSilentLosses(waiting) {
+		return v, nil
+	}
+	r, err := store.Get(ctx, key)
+	if again := judge(r, fingerprint); again.Standing != Free {
+		return again, err
+	}
+	return Verdict{Standing: Unknown}, err
 }
 
 // Settle records that version ran the request. If answer is empty or over
 // MaxAnswer, retries are told Unknown. After an error they may be too. No error
-// is a refusal, since the request has run. If the answer is a redirect, followers
-// are the requests to which it may lead.
-func (l *Ledger) Settle(a *Attempt, version uint64, answer []byte, followers ...Digest) error {
+// is a refusal, since the request has run. The links of a redirect are kept for as
+// long as its key, and let the gateway tell which request may follow it.
+func (l *Ledger) Settle(a *Attempt, version uint64, answer []byte, links ...Digest) error {
 	if len(answer) > MaxAnswer {
 		answer = nil
 	}
-	a.settle(version, answer, followers...)
-	if err := l.writeUntilDecided(l.ctx, a, storeRetryTimeout); err != nil {
+	a.settle(version, answer, links...)
+	if err := l.writeUntilDecided(&l.life, a, storeRetryTimeout); err != nil {
 		return outcome.Unknown("store the answer: %s", err.Error())
 	}
 	if !a.reached {
-		return outcome.Unknown("the claim on the idempotency key has expired")
+		return outcome.Unknown("the claim on the idempotency key has expired, or the store has lost writes since it was made")
 	}
 	return nil
 }
@@ -117,17 +145,18 @@ func (l *Ledger) Release(a *Attempt) {
 	a.release()
 	done := make(chan struct{})
 	l.mu.Lock()
-	if l.ctx.Err() != nil {
+	if l.life.Err() != nil {
 		l.mu.Unlock()
 		return
 	}
 	limit := releaseRetryTimeout
-	if l.releases++; l.releases > maxReleases {
+	l.releases++
+	if l.releases > maxReleases {
 		limit = releaseWait
 	}
 	l.behind.Go(func() {
 		defer close(done)
-		_ = l.writeUntilDecided(l.ctx, a, limit) // nobody is left to tell
+		_ = l.writeUntilDecided(&l.life, a, limit) // nobody is left to tell
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.releases--
@@ -139,10 +168,31 @@ func (l *Ledger) Release(a *Attempt) {
 	}
 }
 
+// writeContext bounds the writes toward one goal.
+type writeContext struct {
+	lifetime.Timeout
+	toParent lifetime.Link
+}
+
+var writeContexts = sync.Pool{New: func() any { return new(writeContext) }}
+
+func (c *writeContext) finish() {
+	parted := c.toParent.Break()
+	if c.Finish() && parted {
+		*c = writeContext{}
+		writeContexts.Put(c)
+	}
+}
+
 // writeUntilDecided writes until the attempt's goal is decided, or limit has passed.
-func (l *Ledger) writeUntilDecided(ctx context.Context, a *Attempt, limit time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
+func (l *Ledger) writeUntilDecided(parent context.Context, a *Attempt, limit time.Duration) error {
+	ctx, now := writeContexts.Get().(*writeContext), time.Now()
+	if deadline, ok := parent.Deadline(); ok {
+		limit = min(limit, deadline.Sub(now))
+	}
+	ctx.Start(&l.slow, now, limit)
+	ctx.Follow(parent, &ctx.toParent)
+	defer ctx.finish()
 	backoff := sleep.Backoff{First: 5 * time.Millisecond, Longest: time.Second}
 	for {
 		r, won, err := l.store.Swap(ctx, a.next())

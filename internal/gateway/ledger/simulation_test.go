@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -75,7 +75,7 @@ func (w *world) chance(percent int) bool { return w.faulty && w.random.IntN(100)
 
 func (w *world) begin(fingerprint byte) *try {
 	w.lastID++
-	t := &try{Attempt: newAttempt(kv.Key{}, Fingerprint{Exact: Digest{fingerprint}}, w.lastID, simLimit, simRetention)}
+	t := &try{Attempt: newAttempt(kv.Key{}, Fingerprint{fingerprint}, w.lastID, simLimit, simRetention)}
 	w.tries = append(w.tries, t)
 	return t
 }

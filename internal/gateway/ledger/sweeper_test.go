@@ -113,7 +113,7 @@ func (w *world) sweepAtLast() {
 	if w.quiesce(); w.sweep() != Settled {
 		w.violate("after the faults the program cannot settle the key")
 	}
-	w.begin(w.ran.goal.fingerprint.Exact[0])
+	w.begin(w.ran.goal.fingerprint[0])
 	w.begin(9)
 	w.quiesce()
 }
@@ -128,15 +128,14 @@ func TestSimulationCatchesABrokenSettlement(t *testing.T) {
 		value, _ = e.encode()
 		return value
 	}
-	unknown := (&relay.Answer{Result: relay.Result{Outcome: relay.Unknown}}).Append(nil)
 	for name, broken := range map[string]sweeper{
 		"an unconditional write":    {corrupt: func(_ kv.Record, w *kv.Write) { w.Always = true }},
 		"the gateway's own attempt": {corrupt: func(_ kv.Record, w *kv.Write) { w.Value = rewrite(w.Value, func(e *entry) { e.attempt = ^e.attempt }) }},
 		"another fingerprint": {corrupt: func(_ kv.Record, w *kv.Write) {
-			w.Value = rewrite(w.Value, func(e *entry) { e.fingerprint.Exact[0] ^= 1 })
+			w.Value = rewrite(w.Value, func(e *entry) { e.fingerprint[0] ^= 1 })
 		}},
 		"no wait for the attempt":     {mislead: func(r *kv.Record) { r.Age = simLimit }},
-		"every answer may be changed": {mislead: func(r *kv.Record) { r.Value = rewrite(r.Value, func(e *entry) { e.answer = unknown }) }},
+		"every answer may be changed": {mislead: func(r *kv.Record) { r.Value = rewrite(r.Value, func(e *entry) { e.unknown = e.state == settled }) }},
 	} {
 		violations := make([]string, 500)
 		for seed := range violations {

@@ -48,15 +48,23 @@ func judge(r kv.Record, fingerprint Fingerprint) Verdict {
 // For returns what a request with another fingerprint would have been told. The key
 // must not have been Free or Claimed.
 func (v Verdict) For(fingerprint Fingerprint) Verdict {
+	switch e := v.found; {
+	case e.state == 0 || e.ownerless: // no request can prove that it is this one's retry
+		return Verdict{Standing: Unknown, found: e, age: v.age}
+	case e.fingerprint != fingerprint:
+		return Verdict{Standing: Mismatch, found: e, age: v.age}
+	}
+	return v.ForOwner()
+}
+
+// ForOwner returns what is known of the request that used the key. It is not for a client.
+func (v Verdict) ForOwner() Verdict {
 	e := v.found
 	v = Verdict{Standing: Unknown, found: e, age: v.age}
 	switch {
-	case e.state == 0: // it was unreadable
-	case e.legacy && e.fingerprint.Coarse != fingerprint.Coarse, !e.legacy && e.fingerprint.Exact != fingerprint.Exact:
-		v.Standing = Mismatch
 	case e.state == running && v.age < time.Duration(e.number):
 		v.Standing = Running
-	case e.state == running:
+	case e.state != settled:
 	case len(e.answer) == 0:
 		v.Version = e.number
 	default:
@@ -65,28 +73,19 @@ func (v Verdict) For(fingerprint Fingerprint) Verdict {
 	return v
 }
 
-// ForOwner returns what the request that used the key would have been told.
-func (v Verdict) ForOwner() Verdict { return v.For(v.found.fingerprint) }
-
-// Legacy reports whether the key was stored by v0.4.0 or earlier, so that only the
-// coarse digest was compared.
-func (v Verdict) Legacy() bool { return v.found.legacy }
-
 // SameCaller reports whether the key is known to have been used with the credentials
 // of fingerprint. It is for wording a mismatch, and too weak to guard an answer.
 func (v Verdict) SameCaller(fingerprint Fingerprint) bool {
-	return !v.Legacy() && bytes.Equal(v.found.fingerprint.Exact[callerAt:], fingerprint.Exact[callerAt:])
+	return bytes.Equal(v.found.fingerprint[callerAt:], fingerprint[callerAt:])
 }
 
-// Redirected reports whether Settle was given followers.
-func (v Verdict) Redirected() bool { return len(v.found.followers) > 0 }
+// Redirected reports whether Settle was given links.
+func (v Verdict) Redirected() bool { return len(v.found.links) > 0 }
 
-// LeadsTo reports whether Settle was given this follower.
-func (v Verdict) LeadsTo(follower Digest) bool {
-	return slices.Contains(v.found.followers, follower)
-}
+// HasLink reports whether Settle was given this link.
+func (v Verdict) HasLink(link Digest) bool { return slices.Contains(v.found.links, link) }
 
-// Next names the one record that all followers share, given the key that v is about.
+// Next names the record of the hop that follows a redirect, given the key that v is about.
 // It depends on the attempt, so a key that expires and is used again starts a new chain.
 func (v Verdict) Next(key kv.Key) kv.Key {
 	sum := digest(key.Name, strconv.FormatUint(v.found.attempt, 10), "next") // Key hashes only two parts

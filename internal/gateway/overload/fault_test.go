@@ -50,9 +50,9 @@ func TestSheddingEndsWithAnOutage(t *testing.T) {
 
 func TestAGuessEndsBeforeAShortPatience(t *testing.T) {
 	var l Limiter
-	var ramp Ramp
+	var gate Gate
 	ticket := new(Ticket)
-	for l.Enter(origin, ticket, URL{}, &ramp) {
+	for l.Enter(origin, ticket, URL{}, &gate) {
 		ticket = new(Ticket)
 	}
 	pause := l.Wait(origin, ticket, 300*time.Millisecond, 0, func() {})

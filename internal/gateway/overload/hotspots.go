@@ -114,12 +114,14 @@ func (h *hotspots) accuse(now clock.Time, trait uint64, queued time.Duration, co
 		h.suspects[trait] = &suspect{first: now, last: now}
 		return
 	}
-	if s.last, s.again = now, s.again+1; s.line == nil && now.Sub(s.first) >= probation {
+	s.last = now
+	s.again++
+	if s.line == nil && now.Sub(s.first) >= probation {
 		// What got through the queue stands in for the usual rate. The last is left out, since it ended the count.
 		rate := float64(s.again-1) / now.Sub(s.first).Seconds()
-		s.line = &line{leastLeeway: longQueue - 2*shortQueue, window: window{
+		s.line = &line{window: window{
 			since: s.first, until: now.Add(limitHoldTime + 2*queued), wanted: 1, ended: tally{start: now},
-			queued: queued, rate: rate, work: common.work, usual: common.usual,
+			queued: queued, rate: rate, floor: rate, work: common.work, usual: common.usual,
 		}}
 	}
 }

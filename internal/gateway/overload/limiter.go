@@ -1,13 +1,13 @@
 // Package overload keeps a gateway from starting more requests than the cluster
 // can carry. It is pure: it is handed the time.
 //
-// While a route's requests meet queues inside the cluster, only so many may be in
-// flight (window.go). The rest wait at the gateway, where nothing of them has run
-// (line.go). Only a request that has waited out its QueueTimeout is refused, which also
-// slows the clients that retry. If only the requests for one key meet a queue, only
-// they are limited (hotspots.go). A gateway that has just started is wary (ramp.go),
-// what an outage swallowed is forgotten when that ends (flight.go), and a line that may
-// be refusing for no reason tries admitting more (probe.go).
+// Its one signal is the time that requests spend in queues, and its one action is to limit how
+// many of a route's requests are in flight (window.go). The rest wait at the gateway, where nothing
+// of them has run, and are refused once they have waited out their QueueTimeout (line.go). When waiting would
+// do harm, they are refused at once (gate.go).
+// If only the requests for one key meet a queue, they get a line of their own (hotspots.go).
+//
+// A line that limits nothing costs a request a few additions: no allocation, timer or reading of the clock.
 package overload
 
 import (
@@ -24,7 +24,7 @@ const (
 	deadlineAlignment = 500 * time.Millisecond
 )
 
-// QueueTimeout is how long a request may wait, on a route with the given timeout.
+// QueueTimeout is the longest that a request may wait, on a route with the given timeout.
 //
 // It ends at a multiple of deadlineAlignment on the wall clock, so all gateways refuse at about the same
 // instants. Retries then come back together, and are soon behind newer requests.
@@ -38,6 +38,24 @@ func QueueTimeout(timeout time.Duration, wall time.Time) time.Duration {
 type Limiter struct {
 	common   line
 	hotspots hotspots
+	reading  Reading
+}
+
+// Reading is the queueing that requests have shown.
+type Reading struct {
+	// Requests counts those that have ended, and Queued adds up their time in queues beyond
+	// the gateway, at any depth. That includes the network and the store, so it is never 0.
+	Requests int
+	Queued   time.Duration
+	// Waiting is how many requests now wait for their turn, because a route is overloaded. It is at least 1 in a hurry.
+	Waiting int
+}
+
+// AddReading adds to sum what the limiter has seen since the last call.
+func (l *Limiter) AddReading(sum *Reading) {
+	sum.Requests += l.reading.Requests
+	sum.Queued += l.reading.Queued
+	l.reading = Reading{}
 }
 
 // URL is the part of a request by which hot spots are found. Query is not decoded.
@@ -45,40 +63,41 @@ type URL struct{ Path, Query string }
 
 // Ticket is one request's place in a Limiter.
 type Ticket struct {
-	url   URL
-	line  *line
-	ramp  *Ramp
-	since clock.Time // when it began to wait, and then when it was admitted
-
-	// While it waits.
-	place, retryPlace *list.Element
-	retries           int
-	expires           clock.Time
-	admitted          func()
+	url              URL
+	line             *line
+	arrived, started clock.Time
+	waiter           *waiter    // nil unless it waits
+	testedUntil      clock.Time // if it is refused, and is held first to test its client's patience
 
 	// While it is in flight. See sample.
 	ahead, rate float64
-	number      int // see flight
+}
+
+// waiter is the part of a Ticket that only a request which waits has.
+type waiter struct {
+	place, retryPlace *list.Element
+	retries           int
+	expires           clock.Time
+	over              func()
 }
 
 // InFlight reports whether the request has been admitted, and has not left.
 func (t *Ticket) InFlight() bool { return t.ahead > 0 }
 
-// Enter reports whether a request for u may start now. If not, it may Wait. Ramp is its gateway's.
-func (l *Limiter) Enter(now clock.Time, t *Ticket, u URL, ramp *Ramp) bool {
-	if t.url, t.ramp, t.line = u, ramp, l.hotspots.find(now, u); t.line == nil {
+// Enter reports whether a request for u may start now. If not, it must Wait. Gate is its gateway's.
+func (l *Limiter) Enter(now clock.Time, t *Ticket, u URL, gate *Gate) bool {
+	t.url, t.arrived, t.line = u, now, l.hotspots.find(now, u)
+	if t.line == nil {
 		t.line = &l.common
 	}
-	return t.line.enter(now, t)
+	return t.line.enter(now, t, gate)
 }
 
-// Wait puts in line a request that could not Enter, and says how soon to Review it.
-// A later call of any method may admit it, and then calls admitted. Retries is how
-// often its client says that it has sent it before.
-func (l *Limiter) Wait(now clock.Time, t *Ticket, queueTimeout time.Duration, retries int, admitted func()) time.Duration {
-	t.retries = min(max(retries, 0), maxRetries)
-	t.since, t.expires, t.admitted = now, now.Add(queueTimeout), admitted
-	return t.line.join(now, t)
+// Wait puts in line a request that could not Enter, and says how soon to Review it, or 0 if it must be refused
+// now. A later call of any method may end its wait, and then calls over. Retries is how often its client
+// says that it has sent it before.
+func (l *Limiter) Wait(now clock.Time, t *Ticket, queueTimeout time.Duration, retries int, over func()) time.Duration {
+	return t.line.join(now, t, waiter{retries: min(max(retries, 0), maxRetries), expires: now.Add(queueTimeout), over: over})
 }
 
 // Review says how soon to review a waiting request again, or 0 if its wait is over.
@@ -88,17 +107,18 @@ func (l *Limiter) Review(now clock.Time, t *Ticket) time.Duration { return t.lin
 // Observe learns from a request in flight, whose work has ended after it spent
 // queued in queues. Timeout is its route's.
 func (l *Limiter) Observe(now clock.Time, t *Ticket, queued, timeout time.Duration) {
-	if queued > longQueue && !t.line.flight.counts(t) {
-		return // news of an outage that is over
-	}
+	l.reading.Requests++
+	l.reading.Queued += queued
 	t.line.observe(now, t, queued, timeout)
 	if t.line == &l.common {
-		l.hotspots.observe(now, visit{t.url, t.since, queued}, timeout, &l.common.window)
+		l.hotspots.observe(now, visit{t.url, t.started, queued}, timeout, &l.common.window)
 	}
 }
 
-// Abandoned counts a request whose client has left.
-func (l *Limiter) Abandoned(now clock.Time, t *Ticket) { t.line.abandoned(now) }
+// Abandoned counts a request whose client has left. Queued is how long its reply said that it had queued.
+func (l *Limiter) Abandoned(now clock.Time, t *Ticket, queued time.Duration) {
+	t.line.abandoned(now, t, queued)
+}
 
 // Leave gives up whatever place a request has, in flight or in line.
 func (l *Limiter) Leave(now clock.Time, t *Ticket) { t.line.leave(now, t) }

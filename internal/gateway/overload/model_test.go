@@ -53,7 +53,7 @@ type job struct {
 	limiter                       *Limiter
 	ticket                        Ticket
 	url                           URL
-	hot, admitted                 bool
+	hot                           bool
 	route, hop, retries           int
 	began, entered                clock.Time
 	work, queued, asleep, delayed time.Duration
@@ -61,7 +61,7 @@ type job struct {
 
 type gateway struct {
 	limiters     [routes]Limiter
-	ramp         Ramp
+	gate         Gate
 	avoidedUntil clock.Time
 }
 
@@ -74,7 +74,7 @@ type processor struct {
 // second sums up one second. The counts of attempts, and latencies, are of the
 // requests that came in it. Latencies leave out sleep.
 type second struct {
-	done, ownerDone, otherDone, gaveUp int
+	done, ownerDone, otherDone, gaveUp, left int
 	// Waited and refused count attempts. Bystanders are the refused that had no hot key.
 	waited, refused, bystanders int
 	latencies                   []time.Duration
@@ -87,7 +87,7 @@ type second struct {
 func sum(seconds []second) (all second) {
 	for _, s := range seconds {
 		all = second{
-			all.done + s.done, all.ownerDone + s.ownerDone, all.otherDone + s.otherDone, all.gaveUp + s.gaveUp,
+			all.done + s.done, all.ownerDone + s.ownerDone, all.otherDone + s.otherDone, all.gaveUp + s.gaveUp, all.left + s.left,
 			all.waited + s.waited, all.refused + s.refused, all.bystanders + s.bystanders,
 			append(all.latencies, s.latencies...), append(all.answered, s.answered...),
 			max(all.inFlight, s.inFlight), max(all.atOwner, s.atOwner),
@@ -200,7 +200,7 @@ func (m *model) attempt(j *job) {
 	j.gateway = m.pick()
 	j.limiter, j.ticket = &j.gateway.limiters[j.route], Ticket{}
 	start := func() {
-		m.inFlight, j.admitted = m.inFlight+1, true
+		m.inFlight++
 		if m.lost == nil || m.lost(m.now.Sub(origin)) == 0 || m.spared > 0 && m.random.Float64() < m.spared {
 			m.enqueue(j)
 			return
@@ -208,30 +208,45 @@ func (m *model) attempt(j *job) {
 		j.queued = step + time.Duration((1+m.random.Float64())/2*m.lost(m.now.Sub(origin))*float64(time.Second))
 		m.after(j.queued, func() { m.enqueue(j) })
 	}
-	if j.limiter.Enter(m.now, &j.ticket, j.url, &j.gateway.ramp) {
+	if j.limiter.Enter(m.now, &j.ticket, j.url, &j.gateway.gate) {
 		start()
 		return
 	}
 	m.second(j.began).waited++
+	waits := true
+	over := func() {
+		waits = false
+		if j.ticket.InFlight() {
+			start()
+		} else {
+			m.refuse(j)
+		}
+	}
 	queueTimeout := QueueTimeout(timeout, time.Unix(0, int64(m.now)))
-	m.after(j.limiter.Wait(m.now, &j.ticket, queueTimeout, j.retries, start), func() { m.review(j) })
+	pause := j.limiter.Wait(m.now, &j.ticket, queueTimeout, j.retries, over)
+	if pause == 0 {
+		over()
+		return
+	}
+	m.after(pause, func() { m.review(j, &waits, over) })
 	if m.patience > 0 {
 		m.after(m.patience, func() {
-			if !j.admitted {
+			if waits {
+				waits = false
 				m.abandon(j)
 			}
 		})
 	}
 }
 
-func (m *model) review(j *job) {
-	if j.admitted {
+func (m *model) review(j *job, waits *bool, over func()) {
+	if !*waits {
 		return
 	}
 	if d := j.limiter.Review(m.now, &j.ticket); d > 0 {
-		m.after(d, func() { m.review(j) })
-	} else if !j.admitted {
-		m.refuse(j)
+		m.after(d, func() { m.review(j, waits, over) })
+	} else if *waits {
+		over()
 	}
 }
 
@@ -266,7 +281,8 @@ func (m *model) callAgain() {
 const retryWithin = 50 * time.Millisecond
 
 func (m *model) abandon(j *job) {
-	j.limiter.Abandoned(m.now, &j.ticket)
+	m.second(m.now).left++
+	j.limiter.Abandoned(m.now, &j.ticket, j.queued)
 	j.limiter.Leave(m.now, &j.ticket)
 }
 

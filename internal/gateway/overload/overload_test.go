@@ -97,15 +97,37 @@ func (b bounds) String() string {
 		b.p50, b.p95, b.backlog, b.slowest, b.lateSlowest, 100*b.lateRefused)
 }
 
-func TestImpatientClientsDoNotHideOverload(t *testing.T) {
+// A client that leaves costs a connection, so once some have, the rest must be answered in time.
+func TestImpatientClientsAreRefusedBeforeTheyLeave(t *testing.T) {
 	t.Parallel()
-	s := scenario{capacity: 600, gateways: 1, hops: 4, patience: time.Second, load: during(5, 99, 2, 0.7), speed: always(1)}
-	done := 0
-	for _, r := range s.run(0, 35)[15:] {
-		done += r.done
+	for name, s := range map[string]scenario{
+		"twice the load":  {load: during(5, 35, 2, 0.7), speed: always(1)},
+		"thrice the load": {load: during(5, 35, 3, 0.7), speed: always(1)},
+		"half the CPU":    {load: always(0.7), speed: during(5, 35, 0.5, 1)},
+	} {
+		s.capacity, s.gateways, s.hops, s.patience = 600, 2, 4, time.Second
+		record := s.run(0, 45)
+		onset, steady, late := sum(record[5:15]), sum(record[15:35]), sum(record[37:])
+		possible := s.capacity * s.speed(10*time.Second)
+		first, rate := float64(onset.done)/10/possible, float64(steady.done)/20/possible
+		if first < 0.8 || rate < 0.95 || steady.left > steady.done/20 || late.refused+late.left > 0 {
+			t.Errorf("%s: the rate was %.2f and then %.2f; %d left, and 2 s after it %d more, with %d refused",
+				name, first, rate, steady.left, late.left, late.refused)
+		}
 	}
-	if rate := float64(done) / 20 / s.capacity; rate < 0.9 {
-		t.Errorf("the rate is %.2f of capacity", rate)
+}
+
+// Each request meets a delay with a mean of 100 ms and a p99 of 460, and the processor stalls for 60 ms in every 500.
+func TestNothingIsRefusedOnSlowHosts(t *testing.T) {
+	t.Parallel()
+	for name, s := range clusters {
+		s.load, s.disk, s.jitter, s.patience = during(0, 8, 0.15, 0.75), always(100), true, 4*time.Second
+		s.speed = func(at time.Duration) float64 {
+			return min(float64(at%(500*time.Millisecond)/(60*time.Millisecond)), 1)
+		}
+		if all := sum(s.run(0, 30)); all.refused > 0 {
+			t.Errorf("%s refused %d", name, all.refused)
+		}
 	}
 }
 

@@ -24,21 +24,25 @@ type waiters struct {
 func (w *waiters) len() int { return w.all.Len() }
 
 func (w *waiters) add(t *Ticket) {
-	t.place, t.retryPlace = w.all.PushBack(t), w.byRetries[t.retries].PushBack(t)
+	t.waiter.place, t.waiter.retryPlace = w.all.PushBack(t), w.byRetries[t.waiter.retries].PushBack(t)
 }
 
-func (w *waiters) remove(t *Ticket) {
-	w.all.Remove(t.place)
-	w.byRetries[t.retries].Remove(t.retryPlace)
-	t.place, t.retryPlace = nil, nil
+// remove ends a request's wait.
+func (w *waiters) remove(t *Ticket) *waiter {
+	was := t.waiter
+	w.all.Remove(was.place)
+	w.byRetries[was.retries].Remove(was.retryPlace)
+	t.waiter = nil
+	return was
 }
 
 // take removes a request that is admitted.
-func (w *waiters) take(t *Ticket) {
-	if w.sinceRetry++; t.retries > 0 {
+func (w *waiters) take(t *Ticket) *waiter {
+	w.sinceRetry++
+	if t.waiter.retries > 0 {
 		w.sinceRetry = 0
 	}
-	w.remove(t)
+	return w.remove(t)
 }
 
 // oldest must not be called with nobody waiting, and neither must nextWhileShedding.
@@ -59,7 +63,7 @@ func (w *waiters) nextWhileShedding(now clock.Time) (next *Ticket, backlog bool)
 	switch {
 	case retry != nil && w.sinceRetry >= retryTurn-1:
 		return retry, false
-	case first != nil && now.Sub(first.since) <= longWait:
+	case first != nil && now.Sub(first.arrived) <= longWait:
 		return first, false
 	case retry != nil:
 		return retry, true

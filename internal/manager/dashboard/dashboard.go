@@ -15,7 +15,7 @@ import (
 	"path"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/traffic"
 )
 
@@ -27,7 +27,9 @@ type View struct {
 	Shards [][]admin.Replica
 	// History is keyed by a route's pattern.
 	History map[string][]traffic.Point
-	// Readiness is keyed by version, and holds those that do not serve.
+	// TurnedAway holds the requests that were refused before they had a route.
+	TurnedAway admin.Route
+	// Readiness is keyed by version, and holds those that have a plan and do not serve.
 	Readiness map[uint64]Readiness
 }
 
@@ -40,7 +42,7 @@ var assets embed.FS
 var (
 	templates = template.Must(template.New("").Funcs(template.FuncMap{
 		"amount": amount, "millis": millis, "percent": percent, "mebibytes": mebibytes, "roughly": roughly,
-		"instant": instant, "short": short, "tone": tone,
+		"instant": instant, "short": short, "tone": tone, "tally": tally,
 		"ordinal": func(index int) int { return index + 1 },
 	}).ParseFS(assets, "assets/*.html"))
 	staticTypes = map[string]string{".css": "text/css; charset=utf-8", ".js": "text/javascript; charset=utf-8", ".svg": "image/svg+xml"}

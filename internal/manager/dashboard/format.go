@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 // amount gives about three digits.
@@ -20,6 +20,14 @@ func amount(x float64) string {
 		return fmt.Sprintf("%.0f", x)
 	}
 	return fmt.Sprintf("%.1f", x)
+}
+
+// tally is exact while that takes little room.
+func tally(n uint64) string {
+	if n < 100_000 {
+		return fmt.Sprint(n)
+	}
+	return amount(float64(n))
 }
 
 func millis(ms float64) string {
@@ -61,12 +69,12 @@ func short(n int, text string) string {
 	return text
 }
 
-// tone is the style for the state of a machine, a replica or a rollout.
+// tone is the style for the state of a machine, a replica or a rollout, or for a verdict.
 func tone(state string) string {
 	switch state {
-	case admin.MachineUp, admin.Done, "leader", "follower", admin.Reachable:
+	case admin.MachineUp, admin.Done, admin.Good, "leader", "follower", admin.Reachable:
 		return "good"
-	case admin.MachineSilent, admin.MachineExpired, admin.Dropped, "unreachable":
+	case admin.MachineSilent, admin.MachineExpired, admin.Dropped, rolledBack, admin.Bad, regressed, "unreachable", "refused":
 		return "bad"
 	}
 	return "warn"

@@ -3,8 +3,9 @@ package dashboard
 import (
 	"cmp"
 	"slices"
+	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 const (
@@ -31,10 +32,16 @@ type fleet struct {
 type affected struct {
 	Count, Unnamed int
 	Named          []machine
+	// Latest is the one that crashed last, or else the first.
+	Latest machine
 }
 
 func (a *affected) add(m machine) {
-	if a.Count++; len(a.Named) < namedMachines {
+	if a.Count == 0 || m.LastCrash.After(a.Latest.LastCrash) {
+		a.Latest = m
+	}
+	a.Count++
+	if len(a.Named) < namedMachines {
 		a.Named = append(a.Named, m)
 	} else {
 		a.Unnamed++
@@ -62,6 +69,7 @@ type machine struct {
 	// Heat is its CPU, from 0 to heatLevels-1.
 	Heat          int
 	Faded, Chosen bool
+	LastCrash     time.Time
 }
 
 // urgency puts the machine in focus first, and then the worst.
@@ -86,7 +94,8 @@ func newFleet(machines []admin.Machine, f focus) (all fleet) {
 		}
 		all.noteTrouble(m)
 		z := &all.Zones[len(all.Zones)-1]
-		if z.Machines = append(z.Machines, m); m.urgency() < untroubled {
+		z.Machines = append(z.Machines, m)
+		if m.urgency() < untroubled {
 			troubled++
 		}
 	}
@@ -101,5 +110,10 @@ func newFleet(machines []admin.Machine, f focus) (all fleet) {
 func newMachine(m admin.Machine, f focus) machine {
 	described := machine{Machine: m, Heat: min(int(m.CPU*heatLevels), heatLevels-1), Chosen: m.Name == f.Machine}
 	described.Faded = f.modules != nil && !slices.ContainsFunc(m.Processes, func(p admin.Process) bool { return !f.fades(p.Modules) })
+	for _, p := range m.Processes {
+		if p.LastCrash.After(described.LastCrash) {
+			described.LastCrash = p.LastCrash
+		}
+	}
 	return described
 }

@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 // mates lists the modules that are in Shared of one module's Total processes.

@@ -12,11 +12,13 @@ const (
 	// topConditions is how many conditions are repeated at the top of the page.
 	topConditions = 3
 	listedNotices = 100
+	// releaseRegressed is the one condition that calls for a rollback, so older ones must not hide it.
+	releaseRegressed = "release_regressed"
 )
 
 // events holds the standing conditions and the runtime's own actions.
 type events struct {
-	// Conditions counts the conditions, Top has the oldest, and Below counts the others.
+	// Conditions counts the conditions, Top has the gravest and then the oldest, and Below counts the others.
 	Conditions, Below int
 	Top, Listed       []event
 	Unlisted          int
@@ -25,7 +27,7 @@ type events struct {
 // event is the first of the notices that several machines share. Times is their sum.
 type event struct {
 	notice.Notice
-	About         string
+	About, Tone   string
 	OtherMachines int
 	Age           time.Duration
 }
@@ -38,12 +40,16 @@ func newEvents(v View) (all events) {
 			e.Times += other.Times
 		}
 		if !e.Action() {
-			if all.Conditions++; len(all.Top) < topConditions {
-				all.Top = append(all.Top, e)
-			}
+			e.Tone = "warn"
+			all.Conditions++
 		}
-		all.Listed = append(all.Listed, e)
+		at := len(all.Listed)
+		if e.Kind == releaseRegressed {
+			e.Tone, at = "bad", 0
+		}
+		all.Listed = slices.Insert(all.Listed, at, e)
 	}
+	all.Top = all.Listed[:min(all.Conditions, topConditions)]
 	all.Below, all.Unlisted = all.Conditions-len(all.Top), max(0, len(all.Listed)-listedNotices)
 	all.Listed = all.Listed[:len(all.Listed)-all.Unlisted]
 	return all

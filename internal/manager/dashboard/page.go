@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 // page is what the templates are given.
@@ -70,18 +70,15 @@ func newPage(v View, query url.Values) page {
 	p.Graph, p.Fleet = newGraph(v.Edges, p.Groups, p.Focus), newFleet(v.Machines, p.Focus)
 	p.Traffic, p.Timeline = newRouteTable(v, p.Focus), newTimeline(v)
 	p.Mates, p.Events = matesOf(p.Focus.Module, v.Shapes), newEvents(v)
-	p.Figures = figures(v, p.Fleet, p.Events.Conditions)
+	p.Figures = p.figures()
 	return p
 }
 
-func figures(v View, f fleet, conditions int) []figure {
-	var rate, requests, notDone, up float64
+func (p page) figures() []figure {
+	v, f, conditions := p.View, p.Fleet, p.Events.Conditions
+	var rate, up float64
 	for _, r := range v.Routes {
 		rate += r.Recent.PerSecond
-		for _, n := range r.Recent.Outcomes {
-			requests += float64(n)
-		}
-		notDone += sumOf(mishaps(r.Recent.Outcomes))
 	}
 	for _, m := range v.Machines {
 		if m.State == admin.MachineUp {
@@ -102,17 +99,15 @@ func figures(v View, f fleet, conditions int) []figure {
 		programs.Value, programs.Tone = fmt.Sprint("failing on ", n), "bad"
 	} else if n := f.Crashed.Count; n > 0 {
 		programs.Value, programs.Tone = fmt.Sprint("crashed on ", n), "warn"
+	} else if len(p.Traffic.Failing) > 0 {
+		programs.Value, programs.Tone = "running", ""
 	}
 	standing := figure{Label: "Conditions", Value: "none", Tone: "good"}
 	if conditions > 0 {
-		standing.Value, standing.Tone = strconv.Itoa(conditions), "warn"
-	}
-	missed := figure{Label: "Not done", Value: "none", Tone: "good"}
-	if notDone > 0 {
-		missed.Value, missed.Tone = percent(notDone/requests), "bad"
+		standing.Value, standing.Tone = strconv.Itoa(conditions), p.Events.Top[0].Tone
 	}
 	return []figure{
-		serving, {Label: "Requests a second", Value: amount(rate)}, missed, programs, standing,
+		serving, {Label: "Requests a second", Value: amount(rate)}, p.Traffic.Failures.figure(), programs, standing,
 		share("Machines up", int(up), len(v.Machines)), healthy("Managers", v.Managers),
 		healthy("Store servers", slices.Concat(v.Shards...)),
 	}

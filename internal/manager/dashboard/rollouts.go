@@ -4,12 +4,22 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 const (
 	shownQueued = 4
-	shownEnded  = 3
+	// Versions that served and dropped deploys are bounded apart, so that no number of
+	// dropped ones hides the version that serves, or the one that was rolled back.
+	shownServed  = 3
+	shownDropped = 2
+)
+
+// These take the place of a rollout's state, and of its verdict.
+const (
+	rolledBack = "rolled back"
+	regressed  = "regressed"
 )
 
 // The marks on an active rollout's progress bar, in percent. The bar passes cutMark
@@ -23,14 +33,15 @@ const (
 
 // timeline holds every active rollout, the next in the queue, and the latest to end.
 type timeline struct {
-	Active, Ended []rolloutEntry
-	Queued        []admin.Rollout
-	MoreQueued    int
+	Active, Ended           []rolloutEntry
+	Queued                  []admin.Rollout
+	MoreQueued, MoreDropped int
 }
 
 type rolloutEntry struct {
 	admin.Rollout
 	Ago    time.Duration
+	Serves bool
 	Phases []phase
 	// Processes is set while the version starts. Filled and CutMark are places on
 	// the progress bar, and are 0 for a rollout that has ended.
@@ -44,16 +55,30 @@ type phase struct {
 }
 
 func newTimeline(v View) (t timeline) {
+	var served, dropped int
+	// successor is the version whose cut came next.
+	var successor admin.Rollout
 	for _, r := range slices.Backward(v.Rollouts) {
-		switch r.State {
-		case admin.Queued:
-			t.Queued = slices.Insert(t.Queued, 0, r)
-		case admin.Done, admin.Dropped:
-			if len(t.Ended) < shownEnded {
-				t.Ended = append(t.Ended, newRolloutEntry(r, v))
+		if !r.Cut.IsZero() {
+			if successor.Rollback {
+				r.Undone = successor.Version
 			}
-		default:
+			successor = r
+		}
+		switch {
+		case r.State == admin.Queued:
+			t.Queued = slices.Insert(t.Queued, 0, r)
+		case r.State != admin.Done && r.State != admin.Dropped:
 			t.Active = append(t.Active, newRolloutEntry(r, v))
+		case served == shownServed:
+		case r.State == admin.Done:
+			served++
+			t.Ended = append(t.Ended, newRolloutEntry(r, v))
+		case dropped < shownDropped:
+			dropped++
+			t.Ended = append(t.Ended, newRolloutEntry(r, v))
+		default:
+			t.MoreDropped++
 		}
 	}
 	t.MoreQueued = max(0, len(t.Queued)-shownQueued)
@@ -63,7 +88,13 @@ func newTimeline(v View) (t timeline) {
 
 func newRolloutEntry(r admin.Rollout, v View) rolloutEntry {
 	const shortestPhase = 50 * time.Millisecond
-	entry := rolloutEntry{Rollout: r, Ago: v.Now.Sub(r.Requested)}
+	entry := rolloutEntry{Rollout: r, Ago: v.Now.Sub(r.Requested), Serves: r.Version == v.Serving}
+	if r.Undone != 0 {
+		entry.State = rolledBack
+	}
+	if entry.Serves && slices.ContainsFunc(v.Notices, func(n notice.Notice) bool { return n.Kind == releaseRegressed }) {
+		entry.Verdict, entry.Evidence = regressed, ""
+	}
 	end := orNow(r.Ended, v.Now)
 	cut := orNow(r.Cut, end)
 	bounds := []time.Time{r.Requested, orNow(r.Started, cut), cut, end}

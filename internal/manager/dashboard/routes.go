@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -8,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/traffic"
 )
 
@@ -20,7 +21,10 @@ type routeTable struct {
 	// Window is the time that they cover, up to now.
 	Window   time.Duration
 	Rollouts []band
-	Rows     []routeRow
+	// Rows has the routes in trouble first, and Failing the worst of them.
+	Rows, Failing []routeRow
+	// Failures adds up all the routes.
+	Failures failures
 }
 
 // band is a rollout on the time axis. Cut is negative if it is not in view.
@@ -38,6 +42,7 @@ type routeRow struct {
 	admin.Route
 	// Lately and Ever list the outcomes other than done.
 	Lately, Ever []mishap
+	Failures     failures
 	// These are SVG paths.
 	P50, P99, Rate, NotDone string
 	PeakMS, PeakRate        float64
@@ -62,23 +67,16 @@ func timeParts(t *admin.RouteTime) (parts []timePart) {
 
 type mishap struct {
 	Outcome string
-	Count   float64
+	Count   uint64
 }
 
 func mishaps(outcomes map[string]uint64) (all []mishap) {
 	for _, outcome := range slices.Sorted(maps.Keys(outcomes)) {
 		if outcome != "done" {
-			all = append(all, mishap{outcome, float64(outcomes[outcome])})
+			all = append(all, mishap{outcome, outcomes[outcome]})
 		}
 	}
 	return all
-}
-
-func sumOf(all []mishap) (sum float64) {
-	for _, m := range all {
-		sum += m.Count
-	}
-	return sum
 }
 
 func newRouteTable(v View, f focus) routeTable {
@@ -96,15 +94,32 @@ func newRouteTable(v View, f focus) routeTable {
 	}
 	labelled := math.Inf(1)
 	for i, b := range slices.Backward(t.Rollouts) {
-		if t.Rollouts[i].Crowded = labelled-b.Cut < labelWidth; b.Cut >= 0 && !t.Rollouts[i].Crowded {
+		t.Rollouts[i].Crowded = labelled-b.Cut < labelWidth
+		if b.Cut >= 0 && !t.Rollouts[i].Crowded {
 			labelled = b.Cut
 		}
 	}
-	for _, r := range v.Routes {
+	routes := v.Routes
+	if v.TurnedAway.Requests > 0 {
+		routes = append(slices.Clip(routes), v.TurnedAway)
+	}
+	for _, r := range routes {
 		row := routeRow{Route: r, Lately: mishaps(r.Recent.Outcomes), Ever: mishaps(r.Outcomes)}
 		row.Chosen, row.Parts = r.Pattern == f.Route, timeParts(r.Time)
+		row.Failures = failuresOf(r.Recent, v.History[r.Pattern], v.Now)
 		row.chart(v.History[r.Pattern], x)
+		t.Failures.add(row.Failures)
+		if r.Pattern == traffic.NoRoute {
+			// This row is the last and holds only failures, so its share is taken of all the requests.
+			row.Failures.Requests = t.Failures.Requests
+		}
 		t.Rows = append(t.Rows, row)
+	}
+	slices.SortStableFunc(t.Rows, func(a, b routeRow) int { return cmp.Compare(b.Failures.gravity(), a.Failures.gravity()) })
+	for _, row := range t.Rows[:min(len(t.Rows), namedRoutes)] {
+		if row.Failures.Share() >= alarmingShare {
+			t.Failing = append(t.Failing, row)
+		}
 	}
 	return t
 }
@@ -124,6 +139,8 @@ func (row *routeRow) chart(points []traffic.Point, x func(time.Time) float64) {
 		leastMishap = 12
 	)
 	rate := func(requests uint64) float64 { return float64(requests) / traffic.Step.Seconds() }
+	// The recent figures include the step that is not yet a point.
+	row.PeakMS = row.Recent.P99MS
 	for _, p := range points {
 		row.PeakMS, row.PeakRate = max(row.PeakMS, p.P99MS), max(row.PeakRate, rate(p.Requests))
 	}
@@ -140,8 +157,10 @@ func (row *routeRow) chart(points []traffic.Point, x func(time.Time) float64) {
 		bar := func(path *strings.Builder, height float64) {
 			fmt.Fprintf(path, "M%.2f 100V%.0fH%.2fV100z", left, 100-height, right)
 		}
-		line(&p50, p.P50MS)
-		line(&p99, p.P99MS)
+		if p.P99MS > 0 {
+			line(&p50, p.P50MS)
+			line(&p99, p.P99MS)
+		}
 		bar(&all, headroom*rate(p.Requests)/row.PeakRate)
 		if p.NotDone > 0 {
 			bar(&notDone, max(leastMishap, headroom*rate(p.NotDone)/row.PeakRate))

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 func TestALargeFleetListsItsTroubleFirst(t *testing.T) {

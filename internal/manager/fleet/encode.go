@@ -30,7 +30,6 @@ type (
 
 func (e *encoder) encode(orders, base control.Orders) (cbor.RawMessage, error) {
 	wire := wireOrders{Orders: orders}
-	wire.Patches = true
 	for _, v := range orders.Versions {
 		e.patch(&v, base.Find(v.Version))
 		release, err := shared(e, v.Release)

@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// answerTime is how long a node that others call silent has to answer.
-	answerTime = 250 * time.Millisecond
+	// answerTime is how long a node that others call silent has to answer. Callers avoid it meanwhile. A busy machine can
+	// take over a second, and giving its work to others would then overload them too.
+	answerTime = 2 * time.Second
 	tick       = 50 * time.Millisecond
 	// forgetAfter is how long a machine that is down stays in snapshots.
 	forgetAfter = time.Hour

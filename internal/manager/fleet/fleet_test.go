@@ -9,8 +9,8 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 const lease = 10 * time.Second
@@ -73,8 +73,9 @@ func TestSilence(t *testing.T) {
 		if err := a.Tell(status("a", 1, "b", "c", "unknown")); err != nil {
 			f.Fatal(err)
 		}
-		f.after(300*time.Millisecond, []*Link{c}, "acd")
-		f.after(3*time.Second, []*Link{a, b, c}, "abc")
+		f.after(1500*time.Millisecond, nil, "abcd") // a busy machine is slow to answer
+		f.after(550*time.Millisecond, []*Link{c}, "acd")
+		f.after(1250*time.Millisecond, []*Link{a, b, c}, "abc")
 		d.Hear()
 		c.Close()
 		f.after(0, nil, "abd")
@@ -117,11 +118,11 @@ func TestNameIsTakenOnlyFromASilentNode(t *testing.T) {
 		if err := f.Connect().Tell(status("a", 2)); !errors.Is(err, outcome.ErrRefused) {
 			f.Fatal(err)
 		}
-		f.after(300*time.Millisecond, []*Link{b}, "b")
+		f.after(answerTime+tick, []*Link{b}, "b")
 		if err := f.Connect().Tell(status("a", 2)); err != nil {
 			f.Fatal(err)
 		}
-		if _, err := old.Watch(f.Context(), 0, false); !errors.Is(err, ErrReplaced) {
+		if _, err := old.Watch(f.Context(), 0); !errors.Is(err, ErrReplaced) {
 			f.Fatal(err)
 		}
 		old.Close()
@@ -138,7 +139,7 @@ func TestOrdersAreDeltasUnlessAReplyWasLost(t *testing.T) {
 			f.Snapshot().Nodes[0].Order(orders)
 			f.Snapshot().Nodes[0].Order(orders)
 			var sent control.Orders
-			encoded, err := l.Watch(f.Context(), last, false)
+			encoded, err := l.Watch(f.Context(), last)
 			err = errors.Join(err, cbor.Unmarshal(encoded, &sent))
 			got = append(got, fmt.Sprint(sent.Sequence, sent.Versions[0].Release != nil, err))
 		}

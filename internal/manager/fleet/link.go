@@ -7,9 +7,9 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/cluster/outcome"
 )
 
 // maxName is the length of the longest machine name.
@@ -131,8 +131,8 @@ func (l *Link) Measure(report control.Report) {
 }
 
 // Watch waits for orders later than those with the sequence last, and returns
-// them encoded, without the parts that the node has, and with patches if it takes them. One call may wait at a time.
-func (l *Link) Watch(ctx context.Context, last uint64, patches bool) (cbor.RawMessage, error) {
+// them encoded, without the parts that the node has. One call may wait at a time.
+func (l *Link) Watch(ctx context.Context, last uint64) (cbor.RawMessage, error) {
 	l.Hear()
 	for ctx.Err() == nil {
 		news, err := l.news(last)
@@ -147,7 +147,7 @@ func (l *Link) Watch(ctx context.Context, last uint64, patches bool) (cbor.RawMe
 		}
 		select {
 		case e := <-turn:
-			orders, err := e.encode(l.collect(last, patches))
+			orders, err := e.encode(l.collect(last))
 			turn <- e
 			return orders, err
 		case <-wake:
@@ -167,15 +167,13 @@ func (l *Link) news(last uint64) (bool, error) {
 }
 
 // collect returns the orders to send, and those against which they may be patched.
-func (l *Link) collect(last uint64, patches bool) (orders, base control.Orders) {
+func (l *Link) collect(last uint64) (orders, base control.Orders) {
 	l.fleet.mu.Lock()
 	defer l.fleet.mu.Unlock()
 	if last != l.sent.Sequence {
 		l.sent = control.Orders{} // the last reply was lost
 	}
-	if orders = l.wanted.Since(l.sent); patches {
-		base = l.sent
-	}
+	orders, base = l.wanted.Since(l.sent), l.sent
 	l.sent = l.wanted
 	return orders, base
 }

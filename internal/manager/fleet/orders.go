@@ -63,12 +63,13 @@ func sameButForAdvice(a, b control.VersionOrders) bool {
 }
 
 func same(a, b control.Orders, versions func(a, b control.VersionOrders) bool) bool {
-	return a.Stores == b.Stores && a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded && a.Recall == b.Recall &&
+	return a.Stores == b.Stores && a.Revoked == b.Revoked &&
+		a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded && a.Recall == b.Recall &&
 		slices.Equal(a.Managers, b.Managers) && slices.EqualFunc(a.Versions, b.Versions, versions)
 }
 
 func sameVersion(a, b control.VersionOrders) bool {
-	return a.Version == b.Version && a.Stage == b.Stage && a.Check == b.Check &&
+	return a.Version == b.Version && a.Stage == b.Stage && a.Check == b.Check && a.Wake == b.Wake && a.OpenWithin == b.OpenWithin &&
 		a.Release == b.Release && a.Routes == b.Routes && a.Peers == b.Peers && a.Steering == b.Steering && a.Data == b.Data &&
 		slices.Equal(a.Sources, b.Sources) && slices.Equal(a.Sweep, b.Sweep) && slices.Equal(a.Replace, b.Replace) &&
 		slices.EqualFunc(a.Slots, b.Slots, func(a, b control.Slot) bool {

@@ -116,7 +116,7 @@ func TestALargeFleetsOrdersKeepAGap(t *testing.T) {
 			step.change()
 			began := time.Now()
 			f.Snapshot().Nodes[0].Order(control.Orders{Versions: []control.VersionOrders{v}})
-			must.Have(l.Watch(f.Context(), sequence, true))(f.T)
+			must.Have(l.Watch(f.Context(), sequence))(f.T)
 			if sequence++; time.Since(began) < step.wait || time.Since(began) > step.wait+min(step.wait, tick) {
 				t.Errorf("%s waited %v, not %v", step.name, time.Since(began), step.wait)
 			}

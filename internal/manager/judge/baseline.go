@@ -1,108 +1,121 @@
 package judge
 
 import (
+	"math"
 	"slices"
 	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 const (
-	// window is the number of seconds over which each of a baseline's worst figures is taken.
-	window = 3
-	// recentSeconds is how many count as its last.
-	recentSeconds = 10
+	// recentSlots is how many of a route's slots count as recent.
+	recentSlots = 20
+	// Of the last recentSlots before the cut, busySlots have requests in a program that is in use,
+	// and steadySlots in one whose traffic cannot have paused by chance.
+	busySlots, steadySlots = 4, 14
+	// never is the patience with a route that is not known to answer.
+	never = time.Duration(math.MaxInt64)
 )
 
-// Baseline is how the old version did. Most figures are the worst of any few seconds in its
-// last minute of traffic, which includes the disturbance of the new version's start.
+// Baseline is how the old version did, in about its last minute.
 type Baseline struct {
+	// Routes is keyed by routeKey.
 	Routes map[string]Usual
-	// Rate is the requests a second, and Refused the share of them that were refused.
-	Rate, Refused float64
-	// Failing is the share of errors among all the runs of its last seconds.
-	Failing float64
-	// Rising says that some route had lately begun to fail.
-	Rising bool
-	// Queued is a request's mean time in queues, and CPU the machines' for each good answer.
-	Queued, CPU time.Duration
-	InFlight    int
+	// Work has only the signals that came regularly.
+	Work         Work
+	Busy, Steady bool
 }
 
-// Usual is how the old version did on one route.
+// Usual is how the old version did on one route. Recent is the end of All, and Last the end of Recent.
 type Usual struct {
-	// Ran and Errors count all its runs.
-	Ran, Errors uint64
-	// Worst is its highest share of errors. It is 1 if the route was beginning to fail at the cut.
-	Worst float64
-	// Rate is its requests a second, over its last seconds.
-	Rate   float64
-	Median time.Duration
+	All, Recent, Last Requests
+	// LongPolls says that its clients wait long before they give up, if they have at all.
+	LongPolls bool
 }
 
-// baseline sums the record up. A rise in errors is measured against an earlier leader's runs too,
-// since a new leader may have seen none but the last.
-func (r *record) baseline(earlier Baseline) Baseline {
-	b := Baseline{Routes: map[string]Usual{}}
-	for pattern, runs := range r.runs {
-		b.Routes[pattern] = Usual{Ran: total(runs.All[:]), Errors: total(runs.Errors[:])}
-	}
-	if len(r.seconds) == 0 {
-		return b
-	}
-	since := func(index int) []*second {
-		at, _ := slices.BinarySearchFunc(r.seconds, index, func(s *second, index int) int { return s.index - index })
-		return r.seconds[at:]
-	}
-	last := r.seconds[len(r.seconds)-1].index
-	for _, first := range since(last - memory) {
-		rest := since(first.index)
-		sum := merge(rest[:len(rest)-len(since(first.index+window))])
-		b.Rate, b.Refused = max(b.Rate, float64(sum.all.requests)/window), max(b.Refused, share(sum.all.refused, sum.all.requests))
-		b.Queued, b.InFlight = max(b.Queued, sum.all.meanQueued()), max(b.InFlight, sum.inFlight)
-		for pattern, c := range sum.routes {
-			u := b.Routes[pattern]
-			u.Worst, u.Median = max(u.Worst, share(c.errors, c.ran)), max(u.Median, c.quantile(0.5))
-			b.Routes[pattern] = u
-		}
-	}
-	recent := merge(since(last - recentSeconds))
-	b.Failing, b.CPU = share(recent.all.errors, recent.all.ran), recent.cpuPerAnswer()
-	for pattern, c := range recent.routes {
-		u := b.Routes[pattern]
-		u.Rate = float64(c.requests) / recentSeconds
-		b.Routes[pattern], b.Rising = u, b.Rising || u.roseTo(c, earlier.Routes[pattern])
-	}
+func (u *Usual) add(other Usual) {
+	u.All.add(&other.All)
+	u.Recent.add(&other.Recent)
+	u.Last.add(&other.Last)
+	u.LongPolls = u.LongPolls || other.LongPolls
+}
 
-	// Trouble that began just before the cut shows in only a part of the last requests.
-	for pattern, c := range merge(since(last - 1)).routes {
-		u := b.Routes[pattern]
-		if u.roseTo(c, earlier.Routes[pattern]) {
-			u.Worst, b.Rising = 1, true
+// patience returns how long a request may wait before it counts as lost, on a route that gave
+// these answers. Hardly any of them can have taken so long.
+func patience(ended Requests) time.Duration {
+	took := latencies(ended)
+	if took.n == 0 {
+		return never
+	}
+	return time.Second + time.Duration((1.5*took.mean()+4*took.deviation())*float64(time.Second))
+}
+
+// baseline leaves out the slots that were struck by a known fault, which say nothing of what is usual.
+func (r *record) baseline(now, cut clock.Time, struck func(slot) bool) Baseline {
+	b, used, end := Baseline{Routes: map[string]Usual{}, Work: total(r.work)}, map[slot]bool{}, slotOf(cut)
+	for key, l := range r.ledgers(now, func(_ string, ended Requests) time.Duration { return patience(ended) }) {
+		usual := slices.DeleteFunc(slices.Clone(l.slots), func(each timed[Requests]) bool { return struck(each.slot) })
+		if len(usual) == 0 {
+			usual = l.slots
 		}
-		u.Median = max(u.Median, c.quantile(0.9))
-		b.Routes[pattern] = u
+		u := Usual{All: sum(usual), Recent: sum(usual.last(recentSlots))}
+		u.LongPolls = 2*l.polls > l.abandoned || l.abandoned == 0 && u.All.Overdue > 0
+		for n := 2; n <= recentSlots && u.Last.arrived() < 3; n++ {
+			u.Last = sum(usual.last(n))
+		}
+		b.Routes[key] = u
+		for _, each := range l.slots.between(end-recentSlots, end+1) {
+			used[each.slot] = true
+		}
+	}
+	b.Busy, b.Steady = len(used) >= busySlots, len(used) >= steadySlots && (used[end] || used[end-1] || used[end-2])
+	for name := range b.Work.Signals {
+		if !regular(r.work, name) {
+			delete(b.Work.Signals, name)
+		}
 	}
 	return b
 }
 
-// roseTo reports whether the route's latest runs had far more errors than those before.
-func (u Usual) roseTo(latest *counts, earlier Usual) bool {
-	before := share(earlier.Errors+u.Errors-min(latest.errors, u.Errors), earlier.Ran+u.Ran-min(latest.ran, u.Ran))
-	return atLeast(latest.errors, latest.ran, 2*before+1e-4) < 1e-3
+// regular reports whether a signal came in nearly every few seconds. One that comes in bursts is
+// missing from most watches.
+func regular(work timeline[Work], signal string) bool {
+	var periods, missed int
+	for from := work[0].slot; from <= work[len(work)-1].slot; from += slotsIn(signalPeriod) {
+		period := total(work.between(from, from+slotsIn(signalPeriod)))
+		if period.Answered == 0 {
+			continue
+		}
+		periods++
+		if period.Signals[signal] == 0 {
+			missed++
+		}
+	}
+	return missed <= 1+periods/5
 }
 
 // inherit adds what an earlier leader saw of the same version.
-func (b *Baseline) inherit(old Baseline) {
-	for pattern, o := range old.Routes {
-		u := b.Routes[pattern]
-		b.Routes[pattern] = Usual{u.Ran + o.Ran, u.Errors + o.Errors, max(u.Worst, o.Worst), max(u.Rate, o.Rate), max(u.Median, o.Median)}
+func (b *Baseline) inherit(earlier Baseline) {
+	for key, old := range earlier.Routes {
+		u := b.Routes[key]
+		if u.Last.arrived() > 0 {
+			old.Last = Requests{}
+		}
+		u.add(old)
+		b.Routes[key] = u
 	}
-	b.Rate, b.Refused, b.Failing = max(b.Rate, old.Rate), max(b.Refused, old.Refused), max(b.Failing, old.Failing)
-	b.Rising = b.Rising || old.Rising
-	b.Queued, b.CPU, b.InFlight = max(b.Queued, old.Queued), max(b.CPU, old.CPU), max(b.InFlight, old.InFlight)
+	b.Work.add(earlier.Work)
+	b.Busy, b.Steady = b.Busy || earlier.Busy, b.Steady || earlier.Steady
 }
 
-// limit returns the highest share of errors that is not worse than usual. It allows for
-// the chance that few runs hid some, so it is 1 for a route that had none.
-func (u Usual) limit() float64 {
-	return min(1, u.Worst+min(u.Worst, (1-u.Worst)/2)+3/float64(max(u.Ran, 1))+leastRise)
+// failing returns the share of all its recent requests that failed. Abandoned ones are left
+// out, since they are the usual end of a long poll.
+func (b *Baseline) failing() float64 {
+	var all Requests
+	for _, u := range b.Routes {
+		all.add(&u.Recent)
+	}
+	return count(all, all.Ended.Count[control.Failed]+all.Overdue).mean()
 }

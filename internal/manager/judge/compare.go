@@ -8,26 +8,18 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
-const (
-	// A request is slow if it takes slowFactor times the old median, and slowMargin more.
-	slowFactor, slowMargin = 3, 100 * time.Millisecond
-	// A route must be slow for slowSeconds, or for costlySeconds if its requests wait in queues.
-	slowSeconds, costlySeconds = 8, 20
-	// leastSample is the fewest requests from which a median is taken.
-	leastSample = 20
-	// leastExits is the number of crashes that prove a fault.
-	leastExits = 3
-	// staleAfter is how long a sign of trouble stays a reason to go on watching.
-	staleAfter = 20 * time.Second
-)
+// recheckSpan is how far back the judge looks after the verdict.
+const recheckSpan = time.Minute
 
 // weight is how much a finding says against a version.
 type weight uint8
 
 const (
-	unexplained weight = iota + 1 // something is wrong, and the version cannot be blamed
+	remarked    weight = iota + 1 // it is over or ending, or the evidence shows that it is not the version's
+	unexplained                   // the version cannot be blamed for it, nor cleared, and more time will not tell
 	suspected                     // more time may tell
 	proven
 )
@@ -35,114 +27,160 @@ const (
 type finding struct {
 	weight weight
 	text   string
+	// subject is what a deploy would name, in order to exempt it.
+	subject string
+	// late says that it began after a clean start, and early that it is known to have begun with the cut.
+	late, early bool
 }
 
 // comparison is one look at the evidence.
 type comparison struct {
-	watch
-	now      clock.Time
-	usual    Baseline
-	record   *record
-	troubles *troubles
+	*Judge
+	now     clock.Time
+	usual   Baseline
+	green   *record
+	ledgers map[string]*ledger
+	// all accounts for all of green's requests, which arrived from slot first to slot latest.
+	all           Requests
+	first, latest slot
+	// replaced is the sum of the routes that only blue has.
+	replaced Usual
+	// rising says that some route had begun to do worse just before the cut.
+	rising bool
+	// costly says that green needs far more CPU than blue, and frugal that it needs no more.
+	costly, frugal bool
+	conditions     map[slot]conditions
 }
 
-// sample is one second of one route.
-type sample struct {
-	*counts
-	*second
-	// excuse is the share of requests that faults may have failed, and congested says that
-	// requests queued or were refused more than under the old version.
-	excuse    float64
-	congested bool
+func (j *Judge) compare(now clock.Time) *comparison {
+	c := &comparison{Judge: j, now: now, usual: j.baseline(now), green: j.record(j.watch.Green), first: slotOf(now), conditions: map[slot]conditions{}}
+	gone := maps.Clone(c.usual.Routes)
+	for _, pattern := range j.watch.Routes {
+		delete(gone, routeKey(pattern))
+	}
+	for _, u := range gone {
+		c.replaced.add(u)
+	}
+	lately, grace := total(c.green.work.last(recentSlots)), time.Duration(0)
+	c.costly, c.frugal = c.cost(lately)
+	if queued := ratio(lately.Queued, lately.Timed); c.congests(queued) || lately.Shed > 0 && !c.costly {
+		grace = longestTurn + time.Duration(queued*float64(time.Second))
+	}
+	// A request that is only as slow as green's answers is not lost, and counts when it has its own.
+	c.ledgers = c.green.ledgers(now, func(key string, ended Requests) time.Duration {
+		before, own := patience(c.before(key).All), patience(ended)
+		switch {
+		case before == never:
+			return never
+		case own == never:
+			return before + grace
+		}
+		return max(before, own) + grace
+	})
+	for _, l := range c.ledgers {
+		if j.decided {
+			l.slots = l.slots.between(slotOf(now.Add(-recheckSpan)), slotOf(now)+1)
+		}
+		if len(l.slots) > 0 {
+			requests := sum(l.slots)
+			c.all.add(&requests)
+			c.first, c.latest = min(c.first, l.slots[0].slot), max(c.latest, l.slots[len(l.slots)-1].slot)
+		}
+	}
+	return c
+}
+
+// before returns what a route's requests got from blue. Those of a route with a new pattern went to
+// the routes that are gone, if any are.
+func (c *comparison) before(key string) Usual {
+	if u, ok := c.usual.Routes[key]; ok {
+		return u
+	}
+	return c.replaced
+}
+
+func (c *comparison) exempt(subject string) bool {
+	return slices.ContainsFunc(c.watch.Exempt, func(named string) bool { return SameRoute(named, subject) })
 }
 
 func (c *comparison) findings() []finding {
-	routes := map[string][]sample{}
-	for _, s := range c.record.seconds {
-		excuse := c.troubles.excuse(c.record.start(s))
-		congested := s.all.meanQueued() > 2*c.usual.Queued+10*time.Millisecond ||
-			share(s.all.refused, s.all.requests) > 2*c.usual.Refused+leastRise && len(c.troubles.exits) == 0
-		for pattern, counts := range s.routes {
-			routes[pattern] = append(routes[pattern], sample{counts, s, excuse, congested})
+	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(c.ledgers)), func(key string) bool { return c.exempt(c.ledgers[key].pattern) })
+	findings := slices.Concat([]finding{c.crashes()}, c.tasks())
+	for _, s := range []*sign{lost, rejected, slow} {
+		heaviest, affected := weight(0), 0
+		for _, key := range keys {
+			if s.measure(sum(c.ledgers[key].slots)).sum > 0 {
+				affected++
+			}
+			f := c.weigh(c.series(s, key))
+			findings, heaviest = append(findings, f), max(heaviest, f.weight)
+		}
+		// Routes that have too few requests to show anything alone may do so together.
+		if s != slow && affected > 1 && heaviest != proven {
+			if f := c.weigh(c.series(s, keys...)); f.weight == proven || heaviest == 0 {
+				findings = append(findings, f)
+			}
 		}
 	}
-	findings := append([]finding{c.crashes(), c.backlog()}, c.errors(routes)...)
-	for _, pattern := range slices.Sorted(maps.Keys(routes)) {
-		findings = append(findings, c.latency(pattern, routes[pattern]))
+	// Trouble that began before the cut or well after it may be a dependency's. If so, it may also
+	// have struck the routes that had too few requests to show when it began.
+	if c.rising || slices.ContainsFunc(findings, func(f finding) bool { return f.late }) {
+		for i := range findings {
+			if f := &findings[i]; f.weight == proven && !f.early {
+				f.weight, f.text = unexplained, f.text+", and the cause may lie outside it"
+			}
+		}
 	}
-	return findings
+	for _, key := range keys {
+		if !slices.ContainsFunc(findings, func(f finding) bool { return f.subject == c.ledgers[key].pattern && f.weight > remarked }) {
+			findings = append(findings, cmp.Or(c.unanswered(key), c.largeLoss(key)))
+		}
+	}
+	return append(findings, c.signals(findings)...)
 }
 
-// suspicion returns the weight of an unproven finding whose latest evidence is of the given time.
-func (c *comparison) suspicion(latest clock.Time) weight {
-	if c.now.Sub(latest) > staleAfter {
-		return unexplained
-	}
-	return suspected
-}
-
-// crashes blames the version for exits on several machines, since one machine may be at fault.
-func (c *comparison) crashes() finding {
-	t, exits := c.troubles, 0
-	for _, n := range t.exits {
-		exits += n
-	}
-	text := fmt.Sprintf("its processes crashed %d times on %d machines (%.200s)", exits, len(t.exits), cmp.Or(t.lastWords, "see their logs"))
+// unanswered keeps a route that has yet to answer from passing for one that is no worse than before.
+func (c *comparison) unanswered(key string) finding {
+	l, before := c.ledgers[key], c.before(key).All
+	now := sum(l.slots)
+	failed := count(now, now.Ended.Count[control.Failed]+now.Overdue)
 	switch {
-	case exits <= t.olderExits:
-		return finding{}
-	case exits >= leastExits+2*t.olderExits && len(t.exits) >= min(2, len(t.machines)):
-		return finding{proven, text}
+	case failed.sum >= leastEvents && 2*failed.sum > float64(c.all.arrived()) && lost.limits(c.before(key)).doubt >= failed.mean():
+		return finding{weight: unexplained, text: fmt.Sprintf("%.100s: %s under version %d, which was failing too", l.pattern, lost.describe(now, before), c.watch.Blue)}
+	case now.Waiting > 0 && now.Ended == (control.Tally{}) && (before.arrived() == 0 || l.patience < overtime):
+		return finding{weight: suspected, text: fmt.Sprintf("%.100s: %d requests are waiting, and none has been answered", l.pattern, now.Waiting)}
 	}
-	return finding{c.suspicion(t.lastExit), text}
+	return finding{}
 }
 
-// backlog keeps the watch open for requests that hang, which count only when they end.
-func (c *comparison) backlog() finding {
-	seconds := c.record.seconds
-	last := merge(seconds[max(0, len(seconds)-2):])
-	if len(seconds) == 0 || c.record.index(c.now)-seconds[len(seconds)-1].index > window ||
-		last.inFlight <= 4*c.usual.InFlight+leastErrors || uint64(last.inFlight) < last.all.requests {
-		return finding{}
-	}
-	return finding{suspected, fmt.Sprintf("%d requests are in flight, against at most %d under version %d", last.inFlight, c.usual.InFlight, c.blue)}
-}
-
-// latency blames the version only if most of a route's requests were slow in every second.
-// A rollout at peak raises the tail of a good version too, and so does overload. A route
-// with few requests is left alone, since it cannot show when it became slow.
-func (c *comparison) latency(pattern string, samples []sample) finding {
-	usual := c.usual.Routes[pattern]
-	if usual.Median == 0 || usual.Rate < leastErrors {
-		return finding{}
-	}
-	bound := slowFactor*usual.Median + slowMargin
-	var whole counts
-	var seconds float64
-	for i, s := range samples {
-		if (i == 0 || s.requests >= leastErrors) && 2*s.slowerThan(bound) < s.requests {
-			return finding{}
+// series measures some routes' requests by a sign, slot by slot.
+func (c *comparison) series(s *sign, keys ...string) series {
+	all := series{sign: s}
+	var points timeline[point]
+	for _, key := range keys {
+		l, before := c.ledgers[key], c.before(key)
+		all.ledgers = append(all.ledgers, l)
+		all.before.add(&before.All)
+		limits := s.limits(before)
+		c.rising = c.rising || limits.rising
+		// Fast ends overtake slow ones. So the last few slots are left out until their requests have ended,
+		// and any request that is still waiting after that counts in the version's favour.
+		unsettled := func(r Requests) bool { return 20*r.Waiting > r.arrived() }
+		slots := l.slots
+		for len(slots) > 0 && unsettled(slots[len(slots)-1].value) && c.now.Sub(slots[len(slots)-1].slot.time()) < min(l.patience, DefaultWatch)+2*time.Second {
+			slots = slots[:len(slots)-1]
 		}
-		whole.add(s.counts)
-		// Queues are the version's doing if it needs far more CPU for no more traffic.
-		costly := s.cpuPerAnswer() > c.usual.CPU*5/2 && float64(s.all.requests) < 1.5*c.usual.Rate
-		switch {
-		case s.excuse >= 0.5:
-		case !s.congested && s.meanQueued() < bound/3:
-			seconds++
-		case costly:
-			seconds += float64(slowSeconds) / costlySeconds
+		for _, each := range slots {
+			r, seen := each.value, s.measure(each.value)
+			if seen.n == 0 || s == slow && unsettled(r) {
+				continue
+			}
+			p := points.at(each.slot)
+			p.requests.add(&r)
+			p.limit += limits.doubt * seen.n
+			p.allowed += s.allow(limits.blame, r, c.conditionsAt(each.slot)) * seen.n
 		}
 	}
-	text := fmt.Sprintf("%.100s: its median latency is %v, against at most %v under version %d",
-		pattern, whole.quantile(0.5).Round(time.Millisecond), usual.Median.Round(100*time.Microsecond), c.blue)
-	switch {
-	case share(whole.slowerThan(bound), whole.requests) < 0.75:
-		return finding{}
-	case seconds >= slowSeconds && whole.requests >= leastSample:
-		return finding{proven, text}
-	case seconds == 0:
-		return finding{unexplained, text}
-	}
-	return finding{c.suspicion(c.record.start(samples[len(samples)-1].second)), text}
+	all.points = points
+	return all
 }

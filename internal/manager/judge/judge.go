@@ -1,13 +1,18 @@
-// Package judge compares a version that has just been cut to with the one before it. It is
-// pure: it is handed the nodes' reports, the state of the fleet and the time.
+// Package judge compares a version that has been cut to with the one before it. It is pure: it
+// is handed the nodes' reports, the state of the fleet and the time.
 //
-// The two versions never serve side by side, so a bad build can be told from bad luck only by
-// when the trouble began and by what else happened then. Taking back a good build is the worse
-// mistake. So a finding must be too large for chance, must have begun with the cut, must last,
-// and must exceed what lost machines and overload can explain.
+// It has one rule. Every request that arrived after the cut is accounted for, whether it was
+// answered, failed, was abandoned, is still waiting or is no longer routed, and is compared with
+// what the same requests got before. The two versions never serve side by side, so a difference
+// is the build's only if it looks like a build's: it is there from the first requests, on all
+// machines, it does not shrink, and it exceeds what the faults of the moment can explain.
+//
+// A difference that cannot be blamed on the build is never ignored, and neither is silence.
+// "Good" takes answers that the gateways have reported.
 package judge
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,21 +28,29 @@ const (
 	DefaultWatch = 10 * time.Second
 	// LongestWatch is the most that a deploy may ask for.
 	LongestWatch = 10 * time.Minute
-	// overtime is how much longer a watch may last while something looks wrong.
+	// overtime is how much longer a watch may last while something looks wrong, or evidence is lacking.
 	overtime = 50 * time.Second
-	// idleAfter ends the watch of a version that has had no request, unless a longer watch was asked for.
-	idleAfter = 2 * time.Second
-	// maxFindings bounds the routes that a verdict names.
+	// idleWatch replaces DefaultWatch if neither version has requests. It outlasts the start of a job.
+	idleWatch = 3 * time.Second
+	// leastAnswers is the evidence that a good verdict needs. It is awaited while requests
+	// keep coming, which means no more than longestLull apart.
+	leastAnswers = 20
+	longestLull  = 5 * time.Second
+	// leastOutage is the share of requests by which the old version must have been worse, for a rollback to it to be withheld.
+	leastOutage = 0.1
+	// maxFindings bounds the findings that a verdict names.
 	maxFindings = 3
 )
 
 // Result is how a watch has ended. The zero value means that it goes on. Its values are stored.
 type Result string
 
-// The results.
+// The results. Only a bad version is rolled back.
 const (
 	Good Result = "good"
-	// Doubtful is a version that stands, although something was wrong while it served.
+	// Untested is a version of a program that has too few requests to tell, of which none went wrong.
+	Untested Result = "untested"
+	// Doubtful is a version that cannot be blamed, and cannot be called good either.
 	Doubtful Result = "doubtful"
 	Bad      Result = "bad"
 )
@@ -48,135 +61,198 @@ type Verdict struct {
 	Text   string
 }
 
+// Watch says which version is judged, and how.
+type Watch struct {
+	Blue, Green control.Version
+	Length      time.Duration
+	// Routes holds green's patterns.
+	Routes []string
+	// Exempt names what is meant to change: patterns, "signal:NAME", "job:NAME" and "background:MODULE".
+	Exempt []string
+}
+
 // Notes is what a leader logs during a rollout, so that its successor can go on judging.
 type Notes struct {
 	Blue, Green control.Version
-	Baseline    Baseline
-	// Runs holds green's, by route.
-	Runs map[string]control.Runs
+	Usual       Baseline
 }
 
 // Judge is one leader's memory of the traffic. The zero value is ready. It is not safe
 // for concurrent use.
 type Judge struct {
-	// Inherited holds an earlier leader's notes. It must be set before Notes or Decide is called.
+	// Inherited holds an earlier leader's notes.
 	Inherited Notes
 
 	records  map[control.Version]*record
+	watch    Watch
 	troubles troubles
-	watch    watch
+	// began is when green began to serve, or 0, and decided says that it has had its verdict.
+	began   clock.Time
+	decided bool
+	// heard is how much time each machine's reports have covered since began.
+	heard map[string]time.Duration
 }
 
-// watch is the judging of one version.
-type watch struct {
-	blue, green control.Version
-	began       clock.Time
-	length      time.Duration
-}
-
-// Report counts a gateway's profile of a version that runs program, and the CPU that its
-// machine used meanwhile.
-func (j *Judge) Report(now clock.Time, program *control.Program, profile control.Profile, cpu time.Duration) {
-	if len(profile.Routes) == 0 && profile.InFlight == 0 {
-		return
+// Report counts a machine's report.
+func (j *Judge) Report(now clock.Time, machine string, report control.Report) {
+	if j.began != 0 && now > j.began {
+		j.heard[machine] += report.Elapsed
 	}
-	r := j.record(profile.Version, now)
-	r.add(now, program, profile, cpu)
-	if profile.Version != j.watch.green {
-		r.trim()
+	lostStore := func(p control.Profile) bool { return p.NoStore }
+	if j.watch.Green != 0 && (report.NoStore || slices.ContainsFunc(report.Profiles, lostStore)) {
+		j.troubles.note(trouble{machine: machine, noStore: true, from: now.Add(-report.Elapsed), to: now})
 	}
-}
-
-// Observe notes the state of the fleet. It should be called several times a second, from
-// before the cut until the verdict.
-func (j *Judge) Observe(now clock.Time, fleet Fleet) { j.troubles.observe(now, fleet) }
-
-// Watching returns the version that is being judged, or 0.
-func (j *Judge) Watching() control.Version { return j.watch.green }
-
-// Begin starts to judge green, which serves from the given time on.
-func (j *Judge) Begin(at clock.Time, blue, green control.Version, length time.Duration) {
-	j.watch = watch{blue, green, at, length}
-	j.record(blue, at).closed = at
-	clear(j.troubles.exits) // those before the cut did not keep it from being ready
-	r := j.record(green, at)
-	if j.Inherited.Green == green {
-		for pattern, runs := range j.Inherited.Runs {
-			r.addRuns(pattern, runs)
+	for _, profile := range report.Profiles {
+		if len(profile.Accounts) > 0 || len(profile.Signals) > 0 {
+			j.record(profile.Version)
+		}
+	}
+	for version, r := range j.records {
+		watched := version == j.watch.Green
+		r.add(now, machine, version, report, watched)
+		// Blue's work ends at the cut, and green's begins there.
+		if serves := j.began != 0 && now > j.began; version > j.watch.Green || watched == serves {
+			r.addWork(now, version, report)
+		}
+		if !watched || j.decided {
+			r.trim()
 		}
 	}
 }
 
-// Rest ends any watch, and forgets all but the recent traffic of the version that serves.
-func (j *Judge) Rest(serving control.Version) {
-	j.watch, j.troubles = watch{}, troubles{}
-	maps.DeleteFunc(j.records, func(v control.Version, _ *record) bool { return v < serving })
-}
-
-// Notes returns what a successor would need in order to judge green.
-func (j *Judge) Notes(now clock.Time, blue, green control.Version) Notes {
-	notes := Notes{Blue: blue, Green: green, Baseline: j.baseline(now, blue)}
-	if r := j.records[green]; r != nil {
-		notes.Runs = maps.Clone(r.runs)
+// Follow starts a watch, unless that is under way. It should begin while green starts. With
+// no green, it only forgets the versions before blue.
+func (j *Judge) Follow(w Watch) {
+	maps.DeleteFunc(j.records, func(v control.Version, _ *record) bool { return v < w.Blue })
+	if w.Green != j.watch.Green {
+		j.watch, j.troubles, j.began, j.decided, j.heard = w, troubles{}, 0, false, map[string]time.Duration{}
 	}
-	return notes
 }
 
-// Decide returns the verdict so far.
+// Observe notes the state of the fleet. It should be called several times a second during a watch.
+func (j *Judge) Observe(now clock.Time, fleet Fleet) { j.troubles.observe(now, fleet, j.began != 0) }
+
+// Cut says that green serves from the given time on. Only the first call counts.
+func (j *Judge) Cut(at clock.Time) { j.began = cmp.Or(j.began, at) }
+
+// Notes returns what a successor would need in order to go on with the watch.
+func (j *Judge) Notes(now clock.Time) Notes {
+	return Notes{Blue: j.watch.Blue, Green: j.watch.Green, Usual: j.baseline(now)}
+}
+
+// Decide returns the verdict so far. Cut must have been called.
 func (j *Judge) Decide(now clock.Time) Verdict {
-	w := j.watch
-	c := comparison{watch: w, now: now, usual: j.baseline(now, w.blue), record: j.records[w.green], troubles: &j.troubles}
-	findings := c.findings()
-	texts := func(of ...weight) string {
-		var all []string
-		for _, f := range findings {
-			if slices.Contains(of, f.weight) {
-				all = append(all, f.text)
-			}
-		}
-		if len(all) > maxFindings {
-			all = append(all[:maxFindings], fmt.Sprintf("and %d more", len(all)-maxFindings))
-		}
-		return strings.Join(all, "; ")
+	c := j.compare(now)
+	findings, blue := c.findings(), j.watch.Blue
+	age, length := now.Sub(j.began), j.watch.Length
+	patient := j.patient(now)
+	if c.all.arrived() == 0 && !c.usual.Busy && length <= DefaultWatch {
+		length = min(length, idleWatch)
 	}
-	age, all := now.Sub(w.began), c.record.sum()
-	proof, suspicion, doubt := texts(proven), texts(suspected), texts(suspected, unexplained)
-	switch {
-	case proof != "" && c.usual.Failing > 1.5*share(all.errors, all.ran)+leastRise:
-		return Verdict{Doubtful, fmt.Sprintf("%s; but version %d failed more, %s of all requests", proof, w.blue, percent(c.usual.Failing))}
+	proof, suspicion, doubt := describe(findings, proven), describe(findings, suspected), describe(findings, suspected, unexplained)
+	answers, unheard := c.all.Ended.Count[control.Answered], j.unheard(length)
+	if len(c.usual.Routes) > 0 { // otherwise nothing says that rejections are right
+		answers += c.all.Ended.Count[control.Rejected]
+	}
+	scant := fmt.Sprintf("it has answered %d requests, and %d are needed to call it good", answers, leastAnswers)
+	switch failing := c.usual.failing(); {
+	case proof != "" && failing > 1.5*failures(c.all).mean()+leastOutage:
+		return awaiting(age < length, fmt.Sprintf("%s; but version %d failed more, %.3g%% of all requests", proof, blue, 100*failing))
 	case proof != "":
-		return Verdict{Bad, proof}
-	case suspicion != "" && age < w.length+overtime:
+		return Verdict{Bad, describe(findings, proven, suspected) + advice(findings)}
+	case suspicion != "" && patient:
 		return Verdict{Text: "judging: " + suspicion}
-	case all.requests == 0 && doubt == "" && (age >= w.length || age >= idleAfter && w.length <= DefaultWatch):
-		return Verdict{Good, "it had no requests to be judged by"}
-	case age < w.length:
-		return Verdict{Text: fmt.Sprintf("judging it against version %d", w.blue)}
+	case age < length:
+		return Verdict{Text: fmt.Sprintf("judging it against version %d", blue)}
 	case doubt != "":
 		return Verdict{Doubtful, doubt}
-	}
-	return Verdict{Good, fmt.Sprintf("no worse than version %d over %d requests", w.blue, all.requests)}
-}
-
-func (j *Judge) baseline(now clock.Time, blue control.Version) Baseline {
-	r := j.record(blue, now)
-	if r.summary == nil {
-		var earlier Baseline
-		if j.Inherited.Blue == blue {
-			earlier = j.Inherited.Baseline
+	case 2*unheard >= len(j.troubles.machines) || unheard > j.troubles.down() && answers < leastAnswers:
+		return awaiting(patient, fmt.Sprintf("%d of %d machines have not reported on it", unheard, len(j.troubles.machines)))
+	case answers >= leastAnswers:
+		text := fmt.Sprintf("no worse than version %d over %d requests", blue, c.all.arrived())
+		if remarks := describe(findings, remarked); remarks != "" {
+			text += ", apart from " + remarks
 		}
-		r.summary = new(r.baseline(earlier))
-		r.summary.inherit(earlier)
+		return Verdict{Good, text}
+	case c.usual.Steady:
+		return awaiting(patient, fmt.Sprintf("%s; version %d had steady traffic until the cut", scant, blue))
+	case patient && c.all.arrived() > 0 && now.Sub(c.latest.time()) < longestLull:
+		return awaiting(true, scant)
 	}
-	return *r.summary
+	return Verdict{Untested, scant}
 }
 
-func (j *Judge) record(version control.Version, now clock.Time) *record {
+// patient reports whether the watch may still go on.
+func (j *Judge) patient(now clock.Time) bool { return now.Sub(j.began) < j.watch.Length+overtime }
+
+func awaiting(patient bool, lack string) Verdict {
+	if patient {
+		return Verdict{Text: "judging: " + lack}
+	}
+	return Verdict{Doubtful, lack}
+}
+
+// Recheck says how green has lately been worse than blue, or "". It is for after the verdict,
+// when no rollback hangs on it, so it does not ask when the trouble began.
+func (j *Judge) Recheck(now clock.Time) string {
+	j.decided = true
+	return describe(j.compare(now).findings(), proven)
+}
+
+// unheard counts the machines whose reports do not cover a watch. The last second may be on its way.
+func (j *Judge) unheard(length time.Duration) (n int) {
+	for name := range j.troubles.machines {
+		if j.heard[name] <= max(length-1500*time.Millisecond, 0) {
+			n++
+		}
+	}
+	return n
+}
+
+func (j *Judge) baseline(now clock.Time) Baseline {
+	b := j.record(j.watch.Blue).baseline(now, min(cmp.Or(j.began, now), now), j.troubles.lostStore)
+	if j.Inherited.Blue == j.watch.Blue {
+		b.inherit(j.Inherited.Usual)
+	}
+	return b
+}
+
+func (j *Judge) record(version control.Version) *record {
 	if j.records == nil {
 		j.records = map[control.Version]*record{}
 	}
 	if j.records[version] == nil {
-		j.records[version] = &record{origin: now, runs: map[string]control.Runs{}}
+		j.records[version] = &record{routes: map[string]*route{}, waiting: map[string]backlog{}}
 	}
 	return j.records[version]
+}
+
+func describe(findings []finding, weights ...weight) string {
+	var all []string
+	for _, w := range weights {
+		for _, f := range findings {
+			if f.weight == w {
+				all = append(all, f.text)
+			}
+		}
+	}
+	if len(all) > maxFindings {
+		all = append(all[:maxFindings], fmt.Sprintf("and %d more", len(all)-maxFindings))
+	}
+	return strings.Join(all, "; ")
+}
+
+// advice tells how to deploy a version whose changes are meant.
+func advice(findings []finding) string {
+	var flags []string
+	for _, f := range findings {
+		flag := "--expect-change '" + strings.ReplaceAll(f.subject, "'", `'\''`) + "'"
+		if f.weight >= suspected && f.subject != "" && !slices.Contains(flags, flag) && len(flags) < maxFindings {
+			flags = append(flags, flag)
+		}
+	}
+	if flags == nil {
+		return ""
+	}
+	return "; if that is meant, deploy again with " + strings.Join(flags, " ")
 }

@@ -1,6 +1,8 @@
 package judge
 
 import (
+	"cmp"
+	"regexp"
 	"slices"
 	"time"
 
@@ -8,134 +10,254 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
-// memory is how many seconds of a version's traffic are kept, unless it is being judged.
-const memory = 60
+const (
+	slotLength = 500 * time.Millisecond
+	// memory is how many slots are kept of each route, unless its version awaits a verdict. Only
+	// those with requests count, so a rare route is remembered for longer than a busy one.
+	memory = 120
+	// backlogLasts is how long a machine's word on its waiting requests holds, if it says no more.
+	backlogLasts = 10 * time.Second
+	// longPoll is a wait that no client of an ordinary route puts up with often.
+	longPoll = 5 * time.Second
+	// mostSignals bounds the names that a version's processes can make the leader keep.
+	mostSignals = 100
+)
 
-// record is the traffic of one version.
-type record struct {
-	// origin is the start of second 0. Once the version has been replaced, closed is the
-	// time of that, and later reports count as if they had come then.
-	origin, closed clock.Time
-	// seconds holds those in which a report came, oldest first.
-	seconds []*second
-	// runs holds every run that was ever reported, by route.
-	runs map[string]control.Runs
-	// summary is the baseline, or nil if a report has come since that was worked out.
-	summary *Baseline
+// slot numbers the periods of slotLength on the leader's clock.
+type slot int64
+
+func slotOf(t clock.Time) slot         { return slot(time.Duration(t) / slotLength) }
+func slotsIn(d time.Duration) slot     { return slot(d / slotLength) }
+func (s slot) time() clock.Time        { return clock.Time(time.Duration(s) * slotLength) }
+func (s slot) duration() time.Duration { return time.Duration(s) * slotLength }
+
+// timeline holds a value for some slots, oldest first.
+type timeline[T any] []timed[T]
+
+type timed[T any] struct {
+	slot  slot
+	value T
 }
 
-// second is what was reported within one second.
-type second struct {
-	index  int
-	routes map[string]*counts
-	all    counts
-	// inFlight and cpu are sums over the reports.
-	inFlight int
-	cpu      time.Duration
+func (t timeline[T]) find(s slot) (int, bool) {
+	return slices.BinarySearchFunc(t, s, func(each timed[T], s slot) int { return cmp.Compare(each.slot, s) })
 }
 
-type counts struct {
-	requests, refused, ran, errors uint64
-	queued                         time.Duration
-	latency                        [control.LatencyBuckets]uint64
-}
-
-func (r *record) add(now clock.Time, program *control.Program, profile control.Profile, cpu time.Duration) {
-	if r.summary = nil; r.closed != 0 && now > r.closed {
-		now, cpu, profile.InFlight = r.closed, 0, 0
+// at returns a slot's value, which it adds if there is none.
+func (t *timeline[T]) at(s slot) *T {
+	i, found := t.find(s)
+	if !found {
+		*t = slices.Insert(*t, i, timed[T]{slot: s})
 	}
-	if index := r.index(now); len(r.seconds) == 0 || r.seconds[len(r.seconds)-1].index < index {
-		r.seconds = append(r.seconds, &second{index: index, routes: map[string]*counts{}})
+	return &(*t)[i].value
+}
+
+// between returns the slots from one up to, but without, another.
+func (t timeline[T]) between(from, to slot) timeline[T] {
+	first, _ := t.find(from)
+	end, _ := t.find(max(from, to))
+	return t[first:end]
+}
+
+func (t timeline[T]) last(n int) timeline[T] { return t[max(len(t)-n, 0):] }
+
+// Requests accounts for some requests. Those that have not ended are Overdue, or else Waiting.
+type Requests struct {
+	Ended            control.Tally
+	Waiting, Overdue uint64
+}
+
+func (r *Requests) add(other *Requests) {
+	r.Ended.Add(&other.Ended)
+	r.Waiting += other.Waiting
+	r.Overdue += other.Overdue
+}
+
+func (r Requests) arrived() uint64 {
+	n := r.Waiting + r.Overdue
+	for _, count := range r.Ended.Count {
+		n += count
 	}
-	s := r.seconds[len(r.seconds)-1]
-	s.inFlight, s.cpu = s.inFlight+profile.InFlight, s.cpu+cpu
-	for _, t := range profile.Routes {
-		// A gateway of an earlier release counts neither statuses nor runs, so it is left out.
-		if t.Route < 0 || t.Route >= len(program.Routes) || t.Statuses == (control.Statuses{}) {
-			continue
-		}
-		c := counts{requests: t.Requests, refused: t.Outcomes["refused"], ran: total(t.Runs.All[:]), errors: total(t.Runs.Errors[:]), queued: t.Queued}
-		copy(c.latency[:], t.Latency)
-		pattern := program.Routes[t.Route].Pattern
-		if s.routes[pattern] == nil {
-			s.routes[pattern] = &counts{}
-		}
-		s.routes[pattern].add(&c)
-		s.all.add(&c)
-		r.addRuns(pattern, t.Runs)
-	}
+	return n
 }
 
-func (r *record) addRuns(pattern string, more control.Runs) {
-	runs := r.runs[pattern]
-	for age := range control.Ages {
-		runs.All[age] += more.All[age]
-		runs.Errors[age] += more.Errors[age]
-	}
-	r.runs[pattern] = runs
-}
-
-// trim forgets the seconds that are long before the last one with traffic.
-func (r *record) trim() {
-	oldest := r.seconds[len(r.seconds)-1].index - memory
-	r.seconds = slices.DeleteFunc(r.seconds, func(s *second) bool { return s.index < oldest })
-}
-
-func (r *record) index(at clock.Time) int { return int(max(at.Sub(r.origin), 0) / time.Second) }
-
-func (r *record) start(s *second) clock.Time {
-	return r.origin.Add(time.Duration(s.index) * time.Second)
-}
-
-func (r *record) sum() (all counts) {
-	for _, s := range r.seconds {
-		all.add(&s.all)
+func sum(t timeline[Requests]) (all Requests) {
+	for i := range t {
+		all.add(&t[i].value)
 	}
 	return all
 }
 
-// merge adds up seconds, except that inFlight is their highest.
-func merge(seconds []*second) second {
-	sum := second{routes: map[string]*counts{}}
-	for _, s := range seconds {
-		sum.all.add(&s.all)
-		sum.inFlight, sum.cpu = max(sum.inFlight, s.inFlight), sum.cpu+s.cpu
-		for pattern, c := range s.routes {
-			if sum.routes[pattern] == nil {
-				sum.routes[pattern] = &counts{}
+// record is the traffic of one version.
+type record struct {
+	// routes is keyed by routeKey.
+	routes map[string]*route
+	// waiting holds each machine's latest word on the requests that have not ended.
+	waiting map[string]backlog
+	// work is by the time of the reports.
+	work timeline[Work]
+}
+
+type route struct {
+	pattern string
+	// ended is by the time of arrival. For a version that is watched, byMachine holds the same by gateway.
+	ended     timeline[Requests]
+	byMachine map[string]*control.Tally
+	// abandoned counts the requests that their clients gave up, and polls those of them that had waited for longPoll.
+	abandoned, polls uint64
+}
+
+type backlog struct {
+	reported clock.Time
+	cohorts  []waiters
+}
+
+type waiters struct {
+	route *route
+	slot  slot
+	count uint64
+	age   time.Duration
+}
+
+var wildcardName = regexp.MustCompile(`\{[^$.{}]+`)
+
+// routeKey is the same for two patterns that differ only in the names of their wildcards.
+func routeKey(pattern string) string { return wildcardName.ReplaceAllLiteralString(pattern, "{") }
+
+// SameRoute reports whether two patterns match the same requests.
+func SameRoute(a, b string) bool { return routeKey(a) == routeKey(b) }
+
+func (r *record) add(now clock.Time, machine string, version control.Version, report control.Report, watched bool) {
+	waiting := backlog{reported: now}
+	for _, profile := range report.Profiles {
+		if profile.Version != version {
+			continue
+		}
+		for _, account := range profile.Accounts {
+			route := r.route(account.Pattern)
+			for _, c := range account.Cohorts {
+				arrival := slotOf(now.Add(-max(c.Oldest, 0)))
+				route.ended.at(arrival).Ended.Add(&c.Ended)
+				route.abandoned += c.Ended.Count[control.Abandoned]
+				if c.Youngest >= longPoll {
+					route.polls += c.Ended.Count[control.Abandoned]
+				}
+				if c.Waiting > 0 {
+					waiting.cohorts = append(waiting.cohorts, waiters{route, arrival, c.Waiting, c.Youngest})
+				}
+				if watched {
+					route.byMachine[machine] = cmp.Or(route.byMachine[machine], new(control.Tally))
+					route.byMachine[machine].Add(&c.Ended)
+				}
 			}
-			sum.routes[pattern].add(c)
 		}
 	}
-	return sum
-}
-
-func (c *counts) add(other *counts) {
-	c.requests, c.refused = c.requests+other.requests, c.refused+other.refused
-	c.ran, c.errors, c.queued = c.ran+other.ran, c.errors+other.errors, c.queued+other.queued
-	for bucket, n := range other.latency {
-		c.latency[bucket] += n
+	r.waiting[machine] = waiting
+	if waiting.cohorts == nil {
+		delete(r.waiting, machine)
 	}
 }
 
-func (c *counts) quantile(q float64) time.Duration { return control.LatencyQuantile(c.latency[:], q) }
-
-// slowerThan counts the requests that certainly took longer than d.
-func (c *counts) slowerThan(d time.Duration) uint64 {
-	return total(c.latency[control.LatencyBucket(d)+1:])
-}
-
-// meanQueued is a request's mean time in queues.
-func (c *counts) meanQueued() time.Duration { return c.queued / time.Duration(max(c.requests, 1)) }
-
-// cpuPerAnswer is the machines' CPU for each run without an error.
-func (s *second) cpuPerAnswer() time.Duration {
-	return s.cpu / time.Duration(max(s.all.ran-min(s.all.errors, s.all.ran), 1))
-}
-
-func total(counts []uint64) (sum uint64) {
-	for _, n := range counts {
-		sum += n
+func (r *record) route(pattern string) *route {
+	key := routeKey(pattern)
+	if r.routes[key] == nil {
+		r.routes[key] = &route{pattern: pattern, byMachine: map[string]*control.Tally{}}
 	}
-	return sum
+	return r.routes[key]
+}
+
+func (r *record) trim() {
+	r.work = r.work.last(memory)
+	for _, route := range r.routes {
+		route.ended = route.ended.last(memory)
+	}
+}
+
+// ledger is a route's whole account at one moment.
+type ledger struct {
+	*route
+	slots timeline[Requests]
+	// patience is the age at which a request is overdue, and overdue counts those by gateway.
+	patience time.Duration
+	overdue  map[string]uint64
+}
+
+// ledgers joins the requests that have ended with those that have not, by routeKey.
+func (r *record) ledgers(now clock.Time, patience func(key string, ended Requests) time.Duration) map[string]*ledger {
+	byKey, byRoute := map[string]*ledger{}, map[*route]*ledger{}
+	for key, route := range r.routes {
+		l := &ledger{route, slices.Clone(route.ended), patience(key, sum(route.ended)), map[string]uint64{}}
+		byKey[key], byRoute[route] = l, l
+	}
+	for machine, waiting := range r.waiting {
+		if now.Sub(waiting.reported) > backlogLasts {
+			continue
+		}
+		for _, w := range waiting.cohorts {
+			l := byRoute[w.route]
+			if w.age < l.patience {
+				l.slots.at(w.slot).Waiting += w.count
+				continue
+			}
+			l.slots.at(w.slot).Overdue += w.count
+			l.overdue[machine] += w.count
+		}
+	}
+	return byKey
+}
+
+// Work adds up reports on a version. Its times are in seconds.
+type Work struct {
+	// Elapsed is the machines' time, CPU what their nodes and processes used in it, and Busy
+	// the part of it in which their cores were not idle.
+	Elapsed, CPU, Busy float64
+	// Ran counts the requests that have ended, except the Shed. Queued adds up the waits of the Timed.
+	Ran, Shed, Answered, Timed, Queued float64
+	Signals                            map[string]float64
+}
+
+func (w *Work) add(other Work) {
+	w.Elapsed, w.CPU, w.Busy = w.Elapsed+other.Elapsed, w.CPU+other.CPU, w.Busy+other.Busy
+	w.Ran, w.Timed, w.Queued = w.Ran+other.Ran, w.Timed+other.Timed, w.Queued+other.Queued
+	w.Answered, w.Shed = w.Answered+other.Answered, w.Shed+other.Shed
+	for name, n := range other.Signals {
+		w.signal(name, n)
+	}
+}
+
+func (w *Work) signal(name string, n float64) {
+	if w.Signals == nil {
+		w.Signals = map[string]float64{}
+	}
+	if len(w.Signals) < mostSignals || w.Signals[name] > 0 {
+		w.Signals[name] += n
+	}
+}
+
+func total(t timeline[Work]) (all Work) {
+	for _, each := range t {
+		all.add(each.value)
+	}
+	return all
+}
+
+func (r *record) addWork(now clock.Time, version control.Version, report control.Report) {
+	elapsed := report.Elapsed.Seconds()
+	work := r.work.at(slotOf(now))
+	work.add(Work{Elapsed: elapsed, CPU: report.OwnCPU.Seconds(), Busy: float64(report.Busy) * elapsed})
+	for _, profile := range report.Profiles {
+		if profile.Version != version {
+			continue
+		}
+		for _, signal := range profile.Signals {
+			work.signal(signal.Name, float64(signal.Count))
+		}
+		for _, account := range profile.Accounts {
+			for _, c := range account.Cohorts {
+				ran := Requests{Ended: c.Ended}.arrived() - c.Ended.Count[control.Shed]
+				work.Shed += float64(c.Ended.Count[control.Shed])
+				work.add(Work{Ran: float64(ran), Answered: float64(c.Ended.Count[control.Answered]), Timed: float64(c.Ended.Timed), Queued: c.Ended.Queued})
+			}
+		}
+	}
 }

@@ -5,25 +5,30 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 const (
 	// A fault fails requests from up to noticeTime before it is seen until settleTime after.
-	noticeTime = 2 * time.Second
-	settleTime = 3 * time.Second
+	noticeTime, settleTime = 2 * time.Second, 2 * time.Second
 	// reach is how many times its share of the fleet's requests one machine can fail, since a
 	// request visits several.
 	reach = 10
+	// Requests are congested if they wait twice as long in queues as before, and leastQueue seconds more.
+	// At a wait of fullQueue, nearly all of them may time out.
+	leastQueue, fullQueue = 0.01, 0.25
+	// longestTurn is how long a gateway may keep a request waiting for its turn.
+	longestTurn = 4 * time.Second
+	// saturated is the busy share of cores that have no time to spare.
+	saturated = 0.85
 )
 
-// Fleet is the state of the machines, as it concerns the newest version.
+// Fleet is the state of the machines, as it concerns the version that is watched.
 type Fleet struct {
-	Version  control.Version
 	Machines []Machine
+	Tasks    []Task
 	// Outage says that the store is in trouble.
 	Outage bool
-	// Missing says that some module runs on no machine that answers.
+	// Missing says that some module runs on no machine that is up.
 	Missing bool
 }
 
@@ -33,7 +38,7 @@ type Machine struct {
 	Up   bool
 	// Suspected says that another machine finds it silent.
 	Suspected bool
-	// Exits counts the crashes of the newest version that it caused itself, and Kills the others.
+	// Exits counts the version's processes that ended with an error, and Kills those that a signal ended.
 	Exits, Kills int
 	// OlderExits is Exits for the version before.
 	OlderExits int
@@ -41,70 +46,153 @@ type Machine struct {
 	Problem string
 }
 
-// troubles remembers what befell the fleet, apart from the program's own doing. A machine
-// that stays down is no trouble, since it gets no work.
+// troubles remembers what befell the fleet during a watch. A machine that stays down is no trouble,
+// since it gets no work.
 type troubles struct {
-	version  control.Version
+	// machines holds those that have been up.
 	machines map[string]Machine
 	events   []trouble
-	// exits counts the newest version's crashes on each machine, and olderExits the version before's on all.
-	exits      map[string]int
-	olderExits int
-	lastExit   clock.Time
-	lastWords  string
+	crashes  crashes
+	tasks    map[string]task
 }
 
 // trouble lasted from one time to another. With no machine, it concerned them all.
 type trouble struct {
-	machine  string
+	machine string
+	// noStore says that the machine could not reach the store. Calls go on coming to it, so it may fail them all.
+	noStore  bool
 	from, to clock.Time
 }
 
-func (t *troubles) observe(now clock.Time, fleet Fleet) {
-	if t.version != fleet.Version {
-		*t = troubles{version: fleet.Version, exits: map[string]int{}}
+// covers reports whether the trouble may have failed the requests of a slot.
+func (e trouble) covers(s slot) bool {
+	return s >= slotOf(e.from.Add(-noticeTime)) && s <= slotOf(e.to.Add(settleTime))
+}
+
+// lostStore reports whether some machine was without the store in a slot.
+func (t *troubles) lostStore(s slot) bool {
+	return slices.ContainsFunc(t.events, func(e trouble) bool { return e.noStore && e.covers(s) })
+}
+
+func (t *troubles) observe(now clock.Time, fleet Fleet, serving bool) {
+	first := t.machines == nil
+	if first {
+		t.machines, t.tasks = map[string]Machine{}, map[string]task{}
 	}
-	machines, older := make(map[string]Machine, len(fleet.Machines)), 0
+	older := 0
 	for _, m := range fleet.Machines {
 		was, known := t.machines[m.Name]
-		if m.Up && m.Suspected || t.machines != nil && (m.Up != was.Up || m.Kills > was.Kills) {
-			t.note(now, m.Name)
+		if !known && !m.Up {
+			continue
 		}
-		if known && m.Exits > was.Exits {
-			t.exits[m.Name], t.lastExit = t.exits[m.Name]+m.Exits-was.Exits, now
+		// Crashes before the cut did not keep the version from being ready.
+		if known && serving {
+			t.crashes.note(now, was, m)
 		}
-		if t.exits[m.Name] > 0 && m.Problem != "" {
-			t.lastWords = m.Problem
+		// A machine on which the version crashes falls silent for that reason.
+		if t.crashes.on[m.Name].exits == 0 && (m.Up && m.Suspected || !first && (m.Up != was.Up || m.Kills > was.Kills)) {
+			t.note(trouble{machine: m.Name, from: now, to: now})
 		}
-		machines[m.Name], older = m, older+m.OlderExits
+		t.machines[m.Name], older = m, older+m.OlderExits
 	}
-	t.machines, t.olderExits = machines, max(t.olderExits, older)
-	if fleet.Outage || fleet.Missing && len(t.exits) == 0 {
-		t.note(now, "")
+	t.crashes.older = max(t.crashes.older, older)
+	t.noteTasks(now, fleet.Tasks)
+	// A module is missing through no fault of the version's only if its machines are down. If all
+	// seem so, it is the leader that is cut off.
+	up := len(t.machines) - t.down()
+	if fleet.Outage || serving && fleet.Missing && up > 0 && up < len(fleet.Machines) {
+		t.note(trouble{from: now, to: now})
+	}
+	if first { // a new leader cannot know for how long they have lasted
+		for i := range t.events {
+			t.events[i].from = 0
+		}
 	}
 }
 
-func (t *troubles) note(now clock.Time, machine string) {
+func (t *troubles) down() (n int) {
+	for _, m := range t.machines {
+		if !m.Up {
+			n++
+		}
+	}
+	return n
+}
+
+func (t *troubles) note(next trouble) {
 	for i, e := range slices.Backward(t.events) {
-		if e.machine == machine && now.Sub(e.to) < settleTime {
-			t.events[i].to = now
+		if e.machine == next.machine && next.from.Sub(e.to) < noticeTime+settleTime {
+			t.events[i].to, t.events[i].noStore = next.to, e.noStore || next.noStore
 			return
 		}
 	}
-	t.events = append(t.events, trouble{machine, now, now})
+	t.events = append(t.events, next)
 }
 
-// excuse returns the share of requests that faults may have failed in the second that began at start.
-func (t *troubles) excuse(start clock.Time) float64 {
-	struck := 0
-	for _, e := range t.events {
+// conditions are those that the requests of one slot met, whatever their version's code.
+type conditions struct {
+	// faults is the share of requests that troubles may have failed, and noStore the share of machines without the store.
+	faults, noStore float64
+	// queued is the mean wait in queues, in seconds. If that is far more than before, and the version's own
+	// need for CPU is not the reason, they were congested, and a share of them may have been timeouts.
+	queued, timeouts float64
+	congested        bool
+	// starved says that the congestion came from a shortage of CPU, which other programs or more requests had caused.
+	starved bool
+	// costly says that the version needs far more CPU than the one before.
+	costly bool
+}
+
+func (c *comparison) conditionsAt(s slot) conditions {
+	now, known := c.conditions[s]
+	if known {
+		return now
+	}
+	struck, most := 0.0, nearlyAll
+	for _, e := range c.troubles.events {
 		switch {
-		case start.Add(time.Second+noticeTime) < e.from || start > e.to.Add(settleTime):
+		case !e.covers(s):
 		case e.machine == "":
-			return 1
+			now.faults = 1
 		default:
-			struck++
+			share := 1 / float64(max(len(c.troubles.machines), 1))
+			struck += share
+			if e.noStore {
+				now.noStore, most = now.noStore+share, 1
+			}
 		}
 	}
-	return min(nearlyAll, reach*share(uint64(struck), uint64(len(t.machines))))
+	now.faults = max(now.faults, min(reach*struck, most))
+
+	var queued, timed, busy, elapsed float64
+	for _, each := range c.green.work.between(s, s+slotsIn(3*time.Second)) {
+		w := &each.value
+		queued, timed, busy, elapsed = queued+w.Queued, timed+w.Timed, busy+w.Busy, elapsed+w.Elapsed
+	}
+	now.queued, now.costly = ratio(queued, timed), c.costly
+	if c.congests(now.queued) {
+		now.congested, now.timeouts = true, min(now.queued/fullQueue, nearlyAll)
+		now.starved = ratio(busy, elapsed) > saturated && c.frugal
+	}
+	c.conditions[s] = now
+	return now
+}
+
+// congests reports whether a mean wait in queues is congestion, of which the version is not the cause.
+func (c *comparison) congests(queued float64) bool {
+	return queued > min(2*ratio(c.usual.Work.Queued, c.usual.Work.Timed)+leastQueue, fullQueue/2) && !c.costly
+}
+
+// cost compares the CPU that green has lately used with blue's. Both are the nodes' own, and leave out the rest
+// of the host. A version that is starved uses no more in all, and one that is overloaded no more for each request.
+func (c *comparison) cost(lately Work) (costly, frugal bool) {
+	before, begun := c.usual.Work, lately.Ran
+	for _, machine := range c.green.waiting {
+		for _, w := range machine.cohorts {
+			begun += float64(w.count)
+		}
+	}
+	inAll := ratio(ratio(lately.CPU, lately.Elapsed), ratio(before.CPU, before.Elapsed))
+	forEach := ratio(ratio(lately.CPU, begun), ratio(before.CPU, before.Ran))
+	return inAll > 1.1 && forEach > 2.5, inAll < 1.1 || forEach < 1.5
 }

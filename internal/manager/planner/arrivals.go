@@ -1,6 +1,8 @@
 package planner
 
 import (
+	"slices"
+
 	"github.com/placewell/placewell/internal/base/floats"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/planner/layout"
@@ -54,4 +56,25 @@ func (p *Planner) arrivals(serving layout.Layout) [][]float64 {
 		}
 	}
 	return byRoute
+}
+
+// intake returns a serving kind's control.Shape.Intake.
+func (p *Planner) intake(home int) []float32 {
+	r := &p.routing
+	byRoute := make([]float32, len(r.traffic.Entries))
+	for route, entry := range r.traffic.Entries {
+		each := make([]float64, len(r.serving))
+		for k, kind := range r.serving {
+			each[k] = r.flows.Runs[entry*len(r.serving)+k] / float64(kind.Count)
+		}
+		if most := slices.Max(each); most > 0 {
+			byRoute[route] = float32(each[home] / most)
+		}
+	}
+	return byRoute
+}
+
+func intakeAlike(a, b float32) bool {
+	const noticeableIntake = 0.1
+	return max(a-b, b-a) < noticeableIntake
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/planner/layout"
 	"github.com/placewell/placewell/internal/manager/planner/simulate"
-	"github.com/placewell/placewell/internal/trial/workload"
 )
 
 // Larkspur's phases.
@@ -208,52 +207,6 @@ func TestANewLeaderCarriesOn(t *testing.T) {
 	}
 }
 
-// edited returns Larkspur with a change to its modules.
-func edited(t *testing.T, edit func(w *workload.Workload)) *workload.Workload {
-	w := larkspur(t)
-	edit(w)
-	return reparsed(t, w)
-}
-
-func TestTheNextVersionInherits(t *testing.T) {
-	t.Parallel()
-	c := settled(t, 30)
-	state, remote := throughLog(t, c.Planner.State()), c.Last.MeanRemote
-	c.Controls.Frozen = true
-	for name, edit := range map[string]func(w *workload.Workload){
-		"same":      func(*workload.Workload) {},
-		"reordered": func(w *workload.Workload) { slices.Reverse(w.Modules) },
-		"grown":     func(w *workload.Workload) { w.Modules[moduleIndex(c, "network")].MemoryMiB = 840 },
-		"added": func(w *workload.Workload) {
-			w.Modules = append(w.Modules, &workload.Module{Name: "extra", MemoryMiB: 900, Methods: []*workload.Method{{Name: "run"}}})
-		},
-		"removed": func(w *workload.Workload) {
-			w.Modules = slices.Delete(w.Modules, 5, 6)
-			w.Routes[5].Entry = "auth.check"
-		},
-	} {
-		c.Workload = larkspur(t)
-		c.Deploy(edited(t, edit), state)
-		c.Planner.ScaleEffort(quick)
-		if serve(t, c, time.Second); c.Last.MeanRemote > remote+1 {
-			t.Errorf("%s: the first requests make %.2f remote calls, against %.2f before", name, c.Last.MeanRemote, remote)
-		}
-	}
-}
-
-func TestAVersionOfTheSameSizeKeepsTheLayout(t *testing.T) {
-	t.Parallel()
-	c := settled(t, 12)
-	c.Controls.Frozen = true
-	c.SetPhase(burstMix) // for which a search would find a better one
-	c.Run(2 * time.Minute)
-	before := placement(c)
-	c.Deploy(larkspur(t), throughLog(t, c.Planner.State()))
-	if serve(t, c, time.Second); !reflect.DeepEqual(before, placement(c)) {
-		t.Errorf("the placement went from %v to %v", before, placement(c))
-	}
-}
-
 func TestNonsenseInReportsIsIgnored(t *testing.T) {
 	t.Parallel()
 	c := serve(t, newCluster(generate(t, simulate.Spec{Seed: 1, Modules: 12, Machines: 2}), 6, 1), 0)
@@ -323,33 +276,6 @@ func upset(t *testing.T, c *simulate.Cluster, which int, m *simulate.Machine) {
 	}
 }
 
-func TestARolloutFreezesAllButTheFirstRegrouping(t *testing.T) {
-	t.Parallel()
-	c := newCluster(larkspur(t), 20, 1)
-	c.Controls.Rollout = true
-	if serve(t, c, 30*time.Second); c.Last.MeanRemote > 2.5 {
-		t.Errorf("the first layout was kept: %+v", c.Last)
-	}
-	before := c.Planner.Summary().Starts
-	c.SetPhase(burstMix)
-	if c.Run(2 * time.Minute); c.Planner.Summary().Starts != before {
-		t.Errorf("starts went from %+v to %+v", before, c.Planner.Summary().Starts)
-	}
-}
-
-func TestAVersionLearnsWhatAnotherSawSinceItBegan(t *testing.T) {
-	t.Parallel()
-	blue := serve(t, newCluster(larkspur(t), 20, 1), 10*time.Second)
-	green := newCluster(larkspur(t), 20, 1)
-	green.Rate = 0
-	serve(t, green, 0).Planner.Learn(blue.Planner.State())
-	green.Run(30 * time.Second)
-	green.Rate = blue.Rate
-	if green.Run(time.Second); green.Last.MeanRemote > 2.5 {
-		t.Errorf("its first requests: %+v", green.Last)
-	}
-}
-
 func TestAFewEarlyRequestsDecideNothing(t *testing.T) {
 	t.Parallel()
 	c := measuredCosts(newCluster(larkspur(t), 60, 1))
@@ -374,5 +300,20 @@ func TestAFleetThatIsEvenlyOverloadedStaysPut(t *testing.T) {
 	c.Rate *= 5
 	if c.Run(time.Minute); c.Last.Failed == 0 || c.Planner.Summary().Starts != before {
 		t.Errorf("%+v, after %q", c.Last, c.Planner.TakeNotes())
+	}
+}
+
+func TestAnOverloadIsRegroupedOnlyIfThatCuresIt(t *testing.T) {
+	t.Parallel()
+	for load, curable := range map[float64]bool{3: true, 5: false} {
+		c := settled(t, 40)
+		c.Planner.ScaleEffort(quick)
+		before := c.Planner.Summary().Starts
+		c.Rate *= load
+		c.SetPhase(burstMix)
+		c.Run(time.Minute)
+		if moved := c.Planner.Summary().Starts != before; moved != curable || curable != (c.Last.Failed < 0.1) {
+			t.Errorf("at %v times the load, %.2f of requests fail after %q", load, c.Last.Failed, c.Planner.TakeNotes())
+		}
 	}
 }

@@ -49,8 +49,9 @@ type machine struct {
 	machineSpeed
 	// requests is those a second that its gateway has lately received, by route.
 	requests []profile.Mean
-	// processes is what it last reported.
+	// processes is what it last reported, and slowedAt when it last reported being slowed.
 	processes []control.ProcessStatus
+	slowedAt  clock.Time
 	// doubled holds the modules that it is told to run in two processes, while they switch.
 	// runningAside holds those that run in the one that is not theirs, and withheld those
 	// that may not start in theirs until they have left the other.
@@ -98,6 +99,9 @@ func (p *Planner) readFleet(machines []Machine, controls Controls) bool {
 			m.known, m.Held, m.Serving = true, m.Running.Or(m.Occupied.And(m.Want)), m.Running
 		}
 		m.seenAt = p.now
+		if in.Slowed {
+			m.slowedAt = p.now
+		}
 	}
 	expected := 0
 	for _, m := range p.all {

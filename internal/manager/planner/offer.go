@@ -32,6 +32,44 @@ func (o offer) paysWithin(seconds float64, machines int) bool {
 	return o.gain >= leastGain && o.gain*float64(machines)*seconds >= o.price
 }
 
+// affordablePace returns the part of the fleet that may change at once for the offer, or 0 if none may.
+func (p *Planner) affordablePace(model *layout.Model, current layout.Layout, why replanReason) float64 {
+	o, failing := &p.review.offer, p.overload()
+	total, ok := p.usageOf(everyMachine)
+	switch {
+	case failing == 0 && o.share == hurriedShare: // the overload in which it was found has ended
+		return p.affordableShare()
+	// A layout that was made without traffic is left at once, since costs measured under it predict little.
+	case failing == 0 || !ok || why != lasting && o.gain >= largeGain:
+		return o.share
+	}
+	before := peakCPU(model, model.Balance(current, roughIterations))
+	after := peakCPU(model, model.Balance(o.reached, roughIterations))
+	load := p.profile.Arriving() * model.Traffic.Call * after / total.Available
+	return min(o.share, paceInOverload(failing, before/after, load))
+}
+
+// paceInOverload is given the part of requests that fail, the factor by which a new layout would raise
+// the capacity, and the load as a part of that new capacity. A move takes CPU when there is none to
+// spare, and may spread the overload to routes that were spared. So it must save at least half of
+// the failing requests, and it hurries only for a large gain.
+func paceInOverload(failing, capacity, load float64) (share float64) {
+	stillFailing := max(1-(1-failing)*capacity, 1-1/load)
+	switch {
+	case stillFailing > failing/2:
+		return 0
+	case capacity < 1+largeGain:
+		return gentleShare
+	}
+	return hurriedShare
+}
+
+// peakCPU returns what a request would cost if every machine were as busy as the busiest kind.
+func peakCPU(model *layout.Model, flows *layout.Flows) float64 {
+	ratios, needed := model.Busyness(flows, model.Shares(), nil)
+	return needed * slices.Max(ratios)
+}
+
 // savesCalls reports whether the offer has clearly fewer remote calls and hops. Those
 // are counted, so no error in the fitted costs can make it seem so.
 func (o offer) savesCalls(model *layout.Model, current layout.Layout) bool {
@@ -132,10 +170,7 @@ func (p *Planner) rehearse(model *layout.Model, current layout.Layout, wants []l
 	}
 	model.Estimate(current)
 	cost, cpu := model.Cost(current), model.RequestCPU()
-	peak := func(flows *layout.Flows) float64 {
-		ratios, needed := model.Busyness(flows, model.Shares(), nil)
-		return use * needed / cpu * slices.Max(ratios)
-	}
+	peak := func(flows *layout.Flows) float64 { return use * peakCPU(model, flows) / cpu }
 	bar := max(safe, peak(model.Balance(current, roughIterations)))
 	var between layout.Layout
 	pace := move.Pace{Live: true, Share: share, Staggered: p.canStagger(), Before: p.rules.Replicas(current)}

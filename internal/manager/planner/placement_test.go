@@ -113,6 +113,14 @@ func TestImpossibleConstraintsAreExplainedUntilMachinesJoin(t *testing.T) {
 		`no machine has the label "gpu" that module auth`: func(c *simulate.Cluster) {
 			c.Release.Program.Modules[moduleIndex(c, "auth")].Label = "gpu"
 		},
+		"at most 15 isolated modules, so these 16 need 2 machines": func(c *simulate.Cluster) {
+			c.Machines[0].Labels = []string{"gpu"}
+			for i := range 16 {
+				module := &c.Release.Program.Modules[i]
+				module.Isolated, module.Label = true, "gpu"
+			}
+			replan(c, nil)
+		},
 		"module network holds 620.0 MiB": func(c *simulate.Cluster) {
 			for _, m := range c.Machines {
 				m.ModuleMemory = 600 << 20

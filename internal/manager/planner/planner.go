@@ -34,6 +34,8 @@ type Machine struct {
 	Processes []control.ProcessStatus
 	// Draining asks for its modules to be moved elsewhere.
 	Draining bool
+	// Slowed says that requests leave it little CPU for starting modules.
+	Slowed bool
 }
 
 // Controls is what the manager and the operator ask of placement.

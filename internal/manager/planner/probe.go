@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -18,6 +19,9 @@ const (
 	// inPlacePatience is how long a module waits, after the last was measured, for a
 	// machine that is going to run it anyway.
 	inPlacePatience = 5 * time.Second
+	// slowedPatience takes its place while a machine that measures is giving way to requests. Another
+	// would be no quicker, and would have to drop its own modules and start them again.
+	slowedPatience = 2 * time.Minute
 )
 
 // probe gives each idle machine one module of unknown size. Nothing else runs
@@ -26,7 +30,10 @@ const (
 // Sizes from another version are only hints, since any module may have grown. They
 // let most modules be measured where they will stay, beside others.
 func (p *Planner) probe() {
-	p.problem = nil
+	p.problem = p.rules.CheckIsolated()
+	if p.problem != nil {
+		return
+	}
 	copies := make([]int, len(p.rules.Modules))
 	var allowed layout.Set
 	for _, m := range p.members {
@@ -44,6 +51,8 @@ func (p *Planner) probe() {
 		p.probeAlone(p.members[0])
 		return
 	}
+	patient := p.patient()
+	var started []*machine
 	for _, m := range p.members {
 		if !m.Want.And(p.unsized).Empty() {
 			continue
@@ -54,27 +63,58 @@ func (p *Planner) probe() {
 			continue
 		}
 		next := p.nextProbe(m, copies)
-		if next < 0 || p.awaitsItsPlace(next, copies) {
+		if next < 0 || patient && p.awaitsItsPlace(next, copies) {
 			continue
 		}
-		if m.Occupied.Empty() && m.Held.Empty() {
+		switch {
+		case m.Occupied.Empty() && m.Held.Empty():
 			m.Aim(layout.SetOf(next))
 			copies[next]++
-		} else {
+		case p.hints[next] == 0:
 			m.Aim(layout.Set{})
+		default:
+			started = append(started, m)
 		}
 	}
-	if !slices.ContainsFunc(p.unsized.List(), func(module int) bool { return copies[module] == 0 }) {
-		p.startAhead()
+	emptied := p.emptyFewest(started, copies, patient)
+	if patient && !slices.ContainsFunc(p.unsized.List(), func(module int) bool { return copies[module] == 0 }) {
+		p.startAhead(emptied)
 	}
+}
+
+// emptyFewest empties machines for the modules that can be measured only alone, and returns them. Whatever a
+// machine drops it must start again, so those that have started least go first, and no more than are needed.
+func (p *Planner) emptyFewest(machines []*machine, copies []int, patient bool) (emptied []*machine) {
+	slices.SortStableFunc(machines, func(a, b *machine) int { return cmp.Compare(p.rules.Memory(a.Want), p.rules.Memory(b.Want)) })
+	for _, m := range machines {
+		if next := p.nextProbe(m, copies); next >= 0 && (!patient || !p.awaitsItsPlace(next, copies)) {
+			if !m.Want.Empty() {
+				p.note("machine %s drops %d modules, to measure %s alone", m.Name, m.Want.Len(), p.rules.Modules[next].Name)
+			}
+			m.Aim(layout.Set{})
+			copies[next]++
+			emptied = append(emptied, m)
+		}
+	}
+	return emptied
+}
+
+// patient reports whether modules should go on waiting for the machines that ran them in the last version.
+func (p *Planner) patient() bool {
+	if p.now.Sub(p.probedAt) > slowedPatience {
+		return false
+	}
+	return p.now.Sub(p.probedAt) <= inPlacePatience || slices.ContainsFunc(p.members, func(m *machine) bool {
+		return m.slowedAt != 0 && p.now.Sub(m.slowedAt) <= inPlacePatience && !m.Want.And(p.unsized).Empty()
+	})
 }
 
 // startAhead lets machines with nothing left to measure start, all at once, those of
 // their earlier modules whose size is known.
-func (p *Planner) startAhead() {
+func (p *Planner) startAhead(emptied []*machine) {
 	for _, m := range p.members {
 		ahead := m.Want.Or(p.earlier[m.Name].Minus(p.unsized))
-		if ahead != m.Want && m.Want.And(p.unsized).Empty() && p.rules.Fits(m.Class, ahead) && p.now.Sub(p.probedAt) <= inPlacePatience {
+		if ahead != m.Want && !slices.Contains(emptied, m) && m.Want.And(p.unsized).Empty() && p.rules.Fits(m.Class, ahead) {
 			m.Aim(ahead)
 		}
 	}
@@ -100,7 +140,7 @@ func (p *Planner) nextInPlace(m *machine, copies []int) int {
 // awaitsItsPlace reports whether a module is being measured, or soon may be, on a
 // machine that ran it in the last version.
 func (p *Planner) awaitsItsPlace(module int, copies []int) bool {
-	if p.hints[module] == 0 || p.now.Sub(p.probedAt) > inPlacePatience {
+	if p.hints[module] == 0 {
 		return false
 	}
 	return copies[module] > 0 || slices.ContainsFunc(p.members, func(m *machine) bool {

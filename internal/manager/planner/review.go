@@ -151,11 +151,13 @@ func (p *Planner) consider(why replanReason, seconds float64) {
 	}
 	o.gain, o.overload = p.gain(model, current, why), 0
 	o.cpuSaturated = p.saturatedAt != 0 && p.now.Sub(p.saturatedAt) < usageLasts
+	share := p.affordablePace(model, current, why)
 	var accept bool
-	switch why {
-	case firstTraffic:
+	switch {
+	case share == 0:
+	case why == firstTraffic:
 		accept = o.gain > 0
-	case secondLook:
+	case why == secondLook:
 		accept = o.paysWithin(quickPayback, len(p.members))
 		if !p.steady(model, current) || o.savesCalls(model, current) {
 			accept = accept || o.gain >= minGain && o.paysWithin(lossSeconds, len(p.members)) || o.gain >= leastGain && p.overload() > 0
@@ -170,7 +172,7 @@ func (p *Planner) consider(why replanReason, seconds float64) {
 		r.chosenFor = model.Shares()
 		p.note("regrouping to gain %.0f%% at a price of %.0f machine-seconds (%s; the busiest kind has %.2f times the mean CPU; %.0f%% of requests fail; a call costs %.0f µs)",
 			100*o.gain, o.price, why, p.busiest(current), 100*p.overload(), model.Traffic.Call)
-		p.adopt(o.wants, regroup, o.share)
+		p.adopt(o.wants, regroup, share)
 	}
 	if accept || why == firstTraffic {
 		p.expectSpeeds()

@@ -148,7 +148,7 @@ func (p *Planner) weigh(earlier *routing) *control.Routes {
 			shape.Entries = append(shape.Entries, p.entryShares(model, home, route, entry))
 		}
 		if home >= 0 {
-			shape.Demand = p.demand(model, home)
+			shape.Demand, shape.Intake = p.demand(model, home), p.intake(home)
 		}
 		routes.Shapes = append(routes.Shapes, shape)
 	}
@@ -207,7 +207,7 @@ func alike(a, b *control.Routes) bool {
 	return delaysAlike(a.Delays, b.Delays) && slices.EqualFunc(a.Calls, b.Calls, func(x, y control.CallRoute) bool {
 		return x.Route == y.Route && x.Method == y.Method && sharesAlike(x.Shares, y.Shares)
 	}) && slices.EqualFunc(a.Shapes, b.Shapes, func(x, y control.Shape) bool {
-		return slices.EqualFunc(x.Entries, y.Entries, sharesAlike)
+		return slices.EqualFunc(x.Entries, y.Entries, sharesAlike) && slices.EqualFunc(x.Intake, y.Intake, intakeAlike)
 	})
 }
 

@@ -145,6 +145,24 @@ func TestWeightsAllowForABalancerThatSteersRoutes(t *testing.T) {
 	}
 }
 
+func TestABalancerThatFollowsTheIntakeEvensOutTheMachines(t *testing.T) {
+	t.Parallel()
+	peaks := map[bool]float64{}
+	for _, weighted := range []bool{false, true} {
+		c := onPackets(larkspur(t), 20, 1, 0)
+		c.Steered, c.Weighted = true, weighted
+		c.Planner.ScaleEffort(0.15)
+		full := warmUp(t, c)
+		peaks[weighted] = full.Peak
+		if full.Hops > 0.1 {
+			t.Errorf("weighted %v: %+v", weighted, full)
+		}
+	}
+	if peaks[true] >= peaks[false] {
+		t.Errorf("the busiest machine used %.2f with the weights, and %.2f without", peaks[true], peaks[false])
+	}
+}
+
 func TestNoisyReportsSeldomChangeTheRoutes(t *testing.T) {
 	t.Parallel()
 	c := onPackets(larkspur(t), 12, 1, 0.33)

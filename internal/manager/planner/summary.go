@@ -26,6 +26,8 @@ type Summary struct {
 	Starts Starts        `json:"starts"`
 	// Pending says what a move under way is waiting for.
 	Pending string `json:"pending,omitempty"`
+	// Measuring is set until the modules' sizes are known. Shapes then describes only the processes that measure them.
+	Measuring bool `json:"measuring,omitempty"`
 	// Problem says why the constraints cannot be met.
 	Problem string `json:"problem,omitempty"`
 }
@@ -60,6 +62,7 @@ type EdgeSummary struct {
 // Summary describes placement as of the last Step.
 func (p *Planner) Summary() Summary {
 	s := Summary{Shapes: p.shapeSummaries(), Starts: p.starts, Pending: p.pending(p.rules.Everything())}
+	s.Measuring = !p.placed && !p.unsized.Empty()
 	if p.problem != nil {
 		s.Problem = p.problem.Error()
 	}

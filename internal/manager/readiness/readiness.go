@@ -23,6 +23,9 @@ const (
 	// one in stragglerShare, or a single one of at least three.
 	stragglerTime  = 10 * time.Second
 	stragglerShare = 10
+	// That time does not run while one of them is giving way to requests, up to slowedTime.
+	// Such a machine is working, and a cut would move its load to the others.
+	slowedTime = 2 * time.Minute
 )
 
 // Placement is the planner's latest word on a version.
@@ -39,22 +42,38 @@ type Placement struct {
 type Verdict struct {
 	Ready           bool
 	Waiting, Failed string
+	// Warning names the modules without which a rollback would serve.
+	Warning string
+	// Slowed is set while a machine that is not ready has little CPU to spare for the version,
+	// and Overloaded while the version must wait for room. Neither is the version's fault.
+	Slowed, Overloaded bool
 	// Checkers are the machines that should run the program's own checks.
 	Checkers []string
 }
 
 // Judge follows one version. It is not safe for concurrent use.
 type Judge struct {
+	// Urgent lets the version be cut to in an overloaded fleet.
+	Urgent bool
+
 	release *control.Release
 	// checked says, for each module, that a replica has passed its checks.
-	checked                     []bool
-	checkers                    []string
-	failing, misfit, straggling holdTimer
+	checked                             []bool
+	checkers                            []string
+	failing, misfit, straggling, slowed holdTimer
 }
 
 // NewJudge returns a judge that has seen nothing.
 func NewJudge(release *control.Release) *Judge {
 	return &Judge{release: release, checked: make([]bool, len(release.Program.Modules))}
+}
+
+// ForRollback makes the judge skip the program's checks. The build has served, so one that
+// fails now tells of an outage elsewhere, which must not keep a bad build serving.
+func (j *Judge) ForRollback() {
+	for module := range j.checked {
+		j.checked[module] = true
+	}
 }
 
 // holdTimer measures how long a condition has held without a break.
@@ -73,8 +92,9 @@ func (s *holdTimer) lasted(now clock.Time, holds bool, d time.Duration) bool {
 
 // machine is what a working node was asked to run of the version, and does.
 type machine struct {
-	name  string
-	slots []control.Slot
+	name   string
+	slots  []control.Slot
+	slowed bool
 	control.VersionStatus
 }
 
@@ -91,12 +111,20 @@ func (m machine) process(slot string) control.ProcessStatus {
 func (j *Judge) Judge(now clock.Time, placement Placement, nodes []fleet.Node) Verdict {
 	machines := working(j.release, placement, nodes)
 	failure := cmp.Or(j.startFailure(machines), j.checkFailure(machines))
+	warning, total := outage(&j.release.Program, machines)
+	if total {
+		failure = "it could serve no route: " + warning
+	}
 	behind, example := stragglers(machines)
-	failed := j.failing.lasted(now, failure != "", failTime)
+	v := j.room(machines, nodes)
+	// An open or a check may time out only because it has had no CPU.
+	failed := j.failing.lasted(now, failure != "" && !v.Overloaded, failTime)
 	misfits := j.misfit.lasted(now, placement.Misfit != "" && !placement.Ready && len(machines) > 0, misfitTime)
-	excused := j.straggling.lasted(now, placement.Ready && areFew(behind, len(machines)), stragglerTime)
+	few := placement.Ready && areFew(behind, len(machines))
+	stuck := j.straggling.lasted(now, few && !v.Slowed, stragglerTime)
+	tooSlow := j.slowed.lasted(now, few, slowedTime)
 
-	var v Verdict
+	v.Warning = warning
 	switch {
 	case failed:
 		v.Failed = failure
@@ -104,25 +132,54 @@ func (j *Judge) Judge(now clock.Time, placement Placement, nodes []fleet.Node) V
 		v.Failed = placement.Misfit
 	case len(machines) == 0:
 		v.Waiting = "no machine has joined"
+	case v.Overloaded:
+		v.Waiting = "waiting for room, since the fleet is overloaded"
 	case failure != "":
 		v.Waiting = failure
 	case !placement.Ready:
 		v.Waiting = cmp.Or(placement.Misfit, placement.Missing)
-	case behind > 0 && !excused:
+	case behind > 0 && !stuck && !tooSlow:
 		v.Waiting = notReady(behind, len(machines), example)
 	case !j.check(machines):
 		v.Waiting = "running the program's checks"
 	default:
 		v.Ready = true
 	}
+	if v.Waiting != "" && v.Slowed && !v.Overloaded {
+		v.Waiting += " (waiting for room beside requests)"
+	}
 	v.Checkers = j.checkers
 	return v
+}
+
+// room returns a verdict that says only how much CPU requests leave for the version.
+func (j *Judge) room(machines []machine, nodes []fleet.Node) Verdict {
+	if j.Urgent {
+		return Verdict{}
+	}
+	slowed := slices.ContainsFunc(machines, func(m machine) bool { return m.slowed && m.lag() != "" })
+	return Verdict{Slowed: slowed, Overloaded: Overloaded(nodes)}
+}
+
+// Overloaded reports whether more than a few of the working machines are.
+func Overloaded(nodes []fleet.Node) bool {
+	var overloaded, all int
+	for _, n := range nodes {
+		if !n.Up || n.Leaving {
+			continue
+		}
+		all++
+		if n.Overloaded {
+			overloaded++
+		}
+	}
+	return !areFew(overloaded, all)
 }
 
 func working(release *control.Release, placement Placement, nodes []fleet.Node) (machines []machine) {
 	for _, n := range nodes {
 		if name := n.Machine.Name; n.Up && !n.Leaving {
-			machines = append(machines, machine{name, placement.Plan.Slots[name], n.Find(release.Version)})
+			machines = append(machines, machine{name, placement.Plan.Slots[name], n.Slowed || n.Overloaded, n.Find(release.Version)})
 		}
 	}
 	return machines
@@ -222,9 +279,8 @@ func (j *Judge) check(machines []machine) bool {
 func stragglers(machines []machine) (count int, example string) {
 	for _, m := range machines {
 		if lag := m.lag(); lag != "" {
-			if count++; count == 1 {
-				example = m.name + " " + lag
-			}
+			count++
+			example = cmp.Or(example, m.name+" "+lag)
 		}
 	}
 	return count, example

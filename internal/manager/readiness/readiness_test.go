@@ -39,23 +39,67 @@ func TestVerdicts(t *testing.T) {
 		"every check fails":     {on(all, refute), "", "waiting: it fails on 20", "failed: it fails on 20"},
 		"nothing fits":          {on(none, nil), "too big", "waiting: too big", "failed: too big"},
 	} {
-		// Even machines run module 0 and odd ones module 1.
-		placement := Placement{Plan: control.Plan{Slots: map[string][]control.Slot{}}, Ready: c.misfit == "", Misfit: c.misfit}
-		var nodes []fleet.Node
-		for i := range 20 {
-			process := control.ProcessStatus{Running: []control.ModuleStatus{{Module: i % 2}}, Connected: true, Checked: true}
-			v := control.VersionStatus{Version: 1, HasBinary: true, Connected: true, Processes: []control.ProcessStatus{process}}
-			c.change(i, &v)
-			status := &control.Status{Machine: control.Machine{Name: fmt.Sprint("n", i)}, Versions: []control.VersionStatus{v}}
-			nodes = append(nodes, fleet.Node{Status: status, Up: true})
-			placement.Plan.Slots[status.Machine.Name] = []control.Slot{{Modules: []int{i % 2}}}
-		}
+		placement, nodes := twenty(c.change)
+		placement.Ready, placement.Misfit = c.misfit == "", c.misfit
 		judge := NewJudge(&control.Release{Version: 1, Program: control.Program{Modules: make([]control.Module, 2)}})
 		for i, want := range []string{c.soon, c.later} {
 			now := clock.Time(time.Duration(i) * time.Minute)
 			judge.Judge(now, placement, nodes) // picks the checkers
 			if got := describe(judge.Judge(now, placement, nodes)); !strings.Contains(got, want) || want == "ready" && got != want {
 				t.Errorf("%s, after %d minutes: got %q, want %q", name, i, got, want)
+			}
+		}
+	}
+}
+
+// twenty returns a fleet whose even machines run module 0, and whose odd ones module 1.
+func twenty(change func(machine int, v *control.VersionStatus)) (placement Placement, nodes []fleet.Node) {
+	placement = Placement{Plan: control.Plan{Slots: map[string][]control.Slot{}}, Ready: true}
+	for i := range 20 {
+		process := control.ProcessStatus{Running: []control.ModuleStatus{{Module: i % 2}}, Connected: true, Checked: true}
+		v := control.VersionStatus{Version: 1, HasBinary: true, Connected: true, Processes: []control.ProcessStatus{process}}
+		change(i, &v)
+		status := &control.Status{Machine: control.Machine{Name: fmt.Sprint("n", i)}, Versions: []control.VersionStatus{v}}
+		nodes = append(nodes, fleet.Node{Status: status, Up: true})
+		placement.Plan.Slots[status.Machine.Name] = []control.Slot{{Modules: []int{i % 2}}}
+	}
+	return placement, nodes
+}
+
+func TestAVersionWaitsForRoom(t *testing.T) {
+	const room = "waiting: waiting for room"
+	for name, c := range map[string]struct {
+		// The first so many machines are each of these.
+		overloaded, slowed, behind, broken int
+		urgent                             bool
+		// These are the verdicts after 1 and 10 minutes.
+		soon, later string
+	}{
+		"the fleet is overloaded":     {overloaded: 3, soon: room, later: room},
+		"and opens fail meanwhile":    {overloaded: 20, broken: 20, soon: room, later: room},
+		"but it is urgent":            {overloaded: 20, urgent: true, soon: "ready", later: "ready"},
+		"two machines are overloaded": {overloaded: 2, soon: "ready", later: "ready"},
+		"one is behind for requests":  {slowed: 1, behind: 1, soon: "(waiting for room beside requests)", later: "ready"},
+	} {
+		placement, nodes := twenty(func(i int, v *control.VersionStatus) {
+			v.HasBinary = i >= c.behind
+			if i < c.broken {
+				v.Processes[0].Problem = "timed out"
+			}
+		})
+		for i, n := range nodes {
+			n.Overloaded, n.Slowed = i < c.overloaded, i < c.slowed
+		}
+		judge := NewJudge(&control.Release{Version: 1, Program: control.Program{Modules: make([]control.Module, 2)}})
+		judge.Urgent = c.urgent
+		at := func(d time.Duration) string {
+			judge.Judge(clock.Time(d), placement, nodes) // picks the checkers
+			return describe(judge.Judge(clock.Time(d), placement, nodes))
+		}
+		at(0)
+		for i, got := range []string{at(time.Minute), at(10 * time.Minute)} {
+			if want := []string{c.soon, c.later}[i]; !strings.Contains(got, want) || want == "ready" && got != want {
+				t.Errorf("%s: got %q, want %q", name, got, want)
 			}
 		}
 	}

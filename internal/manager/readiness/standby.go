@@ -3,27 +3,28 @@ package readiness
 import (
 	"cmp"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
-// OfBlue says whether a rollback could adopt the processes of the version before the latest cut.
-// They have served, so it runs no checks, and it does not wait for the last few machines.
-func OfBlue(release *control.Release, placement *Placement, snapshot fleet.Snapshot) rollout.BlueFacts {
-	if !release.Program.Adoptable {
+// OfBlue says whether a rollback could adopt the processes of the version before the latest cut. Wake is
+// that rollback, or 0. They have served, so it runs no checks, and it does not wait for the last few machines.
+func OfBlue(release *control.Release, placement *Placement, snapshot fleet.Snapshot, wake control.Version) rollout.BlueFacts {
+	if len(release.Program.Resumable) == 0 {
 		return rollout.BlueFacts{}
 	}
+	facts := rollout.BlueFacts{Adoptable: true, Reopens: release.Program.Reopens()}
 	if snapshot.Partial || placement == nil {
-		return rollout.BlueFacts{Adoptable: true, Waiting: "machines are reconnecting"}
+		facts.Waiting = "machines are reconnecting"
+		return facts
 	}
 	for _, n := range snapshot.Nodes {
-		if n.Up && !n.Machine.Adopts {
-			return rollout.BlueFacts{Why: fmt.Sprintf("the node on %s is of an earlier release", n.Machine.Name)}
-		}
 		if n.Oldest > release.Version {
-			return rollout.BlueFacts{} // a manager of an earlier release has stopped it
+			return rollout.BlueFacts{} // This node has stopped it for good.
 		}
 		for _, p := range n.Find(release.Version).Processes {
 			if p.Unadoptable != "" {
@@ -31,11 +32,63 @@ func OfBlue(release *control.Release, placement *Placement, snapshot fleet.Snaps
 			}
 		}
 	}
-	facts, machines := rollout.BlueFacts{Adoptable: true}, working(release, *placement, snapshot.Nodes)
-	if behind, example := stragglers(machines); !placement.Ready {
+	machines := working(release, *placement, snapshot.Nodes)
+	behind, example := stragglers(machines)
+	switch {
+	case !placement.Ready:
 		facts.Waiting = cmp.Or(placement.Misfit, placement.Missing, "planning")
-	} else if !areFew(behind, len(machines)) {
+	case !areFew(behind, len(machines)):
 		facts.Waiting = notReady(behind, len(machines), example)
+	case facts.Reopens:
+		facts.Waiting = waking(&release.Program, machines, wake)
+	}
+	var total bool
+	facts.Warning, total = outage(&release.Program, machines)
+	if total {
+		return rollout.BlueFacts{Why: facts.Warning}
 	}
 	return facts
+}
+
+// waking says what a standby has yet to open for a rollback, or returns "".
+func waking(program *control.Program, machines []machine, wake control.Version) string {
+	open, behind := make([]bool, len(program.Modules)), 0
+	for _, m := range machines {
+		asleep := func(slot control.Slot) bool { return wake == 0 || m.process(slot.Name).Awake != wake }
+		if slices.ContainsFunc(m.slots, asleep) {
+			behind++
+			continue
+		}
+		for _, slot := range m.slots {
+			for _, module := range slot.Modules {
+				open[module] = true
+			}
+		}
+	}
+	if areFew(behind, len(machines)) && !slices.Contains(open, false) {
+		return ""
+	}
+	return fmt.Sprintf("%d of %d machines are opening the modules that cannot resume", behind, len(machines))
+}
+
+// outage names the modules that are down wherever they are placed. It is total if no route is left.
+func outage(program *control.Program, machines []machine) (warning string, total bool) {
+	up, down := map[int]bool{}, map[int]string{}
+	for _, m := range machines {
+		for _, p := range m.Processes {
+			for _, running := range p.Running {
+				up[running.Module] = up[running.Module] || running.Down == ""
+				down[running.Module] = running.Down
+			}
+		}
+	}
+	isDown := func(module int) bool { return down[module] != "" && !up[module] }
+	var causes []string
+	for module := range program.Modules {
+		if isDown(module) {
+			causes = append(causes, down[module])
+		}
+	}
+	served := slices.ContainsFunc(program.Routes, func(r control.Route) bool { return !isDown(r.Module) })
+	return strings.Join(causes, "; "), len(causes) > 0 && !served
 }

@@ -13,12 +13,20 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/replica"
 )
 
-// format is the version of commands and values. Fields may be added freely.
-const format = 1
+// Format is the first byte of a command and of a value. All formats are encoded alike. A
+// later one says that the state may hold keys and fields that an earlier reader would drop.
+type Format byte
+
+const (
+	// Original is the only format that v0.5.0 and earlier releases read.
+	Original Format = 1
+	// Current must be raised by each release that adds a key or a field.
+	Current Format = 2
+)
 
 // ErrFormat marks a command or value that this build cannot read.
 var ErrFormat = errors.New("unknown format of the managers' state")
@@ -87,19 +95,24 @@ func (f Family[T]) All(state pebble.Reader) (map[uint64]T, error) {
 }
 
 // Command encodes writes that are to be applied together.
-func Command(writes ...Write) ([]byte, error) {
+func Command(format Format, writes ...Write) ([]byte, error) {
 	for _, w := range writes {
 		if w.err != nil {
 			return nil, fmt.Errorf("encoding %s: %w", w.Key, w.err)
 		}
+		if len(w.Value) > 0 {
+			w.Value[0] = byte(format)
+		}
 	}
-	return Encode(writes)
+	command, err := Encode(writes)
+	command[0] = byte(format)
+	return command, err
 }
 
 // Commit logs writes if group leads in term. Unless the error matches
 // outcome.ErrUnknown, they have been applied or never will be.
-func Commit(ctx context.Context, group *replica.Group, term uint64, writes ...Write) error {
-	command, err := Command(writes...)
+func Commit(ctx context.Context, group *replica.Group, term uint64, format Format, writes ...Write) error {
+	command, err := Command(format, writes...)
 	if err != nil {
 		return err
 	}
@@ -122,7 +135,7 @@ func (Machine) Restore(pebble.Reader) error { return nil }
 // Apply implements replica.Machine. A command of a later format stops the
 // replica, since skipping it would make this one diverge from newer builds.
 func (Machine) Apply(state *pebble.Batch, _ uint64, command []byte) (any, error) {
-	if len(command) > 0 && command[0] > format {
+	if len(command) > 0 && Format(command[0]) > Current {
 		return nil, fmt.Errorf("%w: upgrade this manager", ErrFormat)
 	}
 	var writes []Write
@@ -145,10 +158,10 @@ func (Machine) Apply(state *pebble.Batch, _ uint64, command []byte) (any, error)
 	return nil, err
 }
 
-// Encode returns a value as the log stores it.
+// Encode returns a value in the Original format.
 func Encode(value any) ([]byte, error) {
 	encoded, err := encoding.Marshal(value)
-	return append([]byte{format}, encoded...), err
+	return append([]byte{byte(Original)}, encoded...), err
 }
 
 // Decode reverses Encode.
@@ -158,7 +171,7 @@ func Decode[T any](encoded []byte) (value T, err error) {
 }
 
 func decode(encoded []byte, value any) error {
-	if len(encoded) == 0 || encoded[0] != format {
+	if len(encoded) == 0 || Format(encoded[0]) < Original || Format(encoded[0]) > Current {
 		return ErrFormat
 	}
 	return decoding.Unmarshal(encoded[1:], value)

@@ -21,7 +21,7 @@ func open(t testing.TB) *pebble.DB {
 }
 
 func command(t testing.TB, writes ...Write) []byte {
-	encoded, err := Command(writes...)
+	encoded, err := Command(Current, writes...)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -47,7 +47,7 @@ func TestWritesAreReadBack(t *testing.T) {
 }
 
 func TestLaterFormatStopsTheReplica(t *testing.T) {
-	if _, err := (Machine{}).Apply(open(t).NewIndexedBatch(), 1, []byte{format + 1}); !errors.Is(err, ErrFormat) {
+	if _, err := (Machine{}).Apply(open(t).NewIndexedBatch(), 1, []byte{byte(Current) + 1}); !errors.Is(err, ErrFormat) {
 		t.Fatal(err)
 	}
 }

@@ -5,7 +5,8 @@
 // replaced at a time, and its turn lasts until its successor runs. So a successor that
 // cannot start stops the replacements. A fault that comes back after a restart is given
 // longer and longer pauses, which hold for the whole fleet once it has come back on two
-// processes. Memory that is still growing is the exception, since the process would be killed.
+// processes. Memory that is still growing gets no pause, since the process would be killed. For
+// the same reason, a process that has grown by half while it waited goes ahead without a turn.
 //
 // All of this is soft state. A new leader learns from the nodes which turns are under way.
 package replace
@@ -31,12 +32,9 @@ const (
 	firstPause, lastPause = 10 * time.Second, 10 * time.Minute
 	// peerPatience is how long a process waits for its module's other replicas to start.
 	peerPatience = time.Minute
-
 	// A process exits as soon as it has finished its requests. It has as long as their
-	// timeouts allow, up to longestDrain, and then closeTime to close its modules.
-	longestDrain, closeTime = time.Minute, 10 * time.Second
-	// lastReplicaDrain is all that a module's last replica has, since nothing serves that module meanwhile.
-	lastReplicaDrain = 2 * time.Second
+	// timeouts allow, and then closeTime to close its modules.
+	closeTime = 10 * time.Second
 )
 
 // Process is a process on a machine that is up.
@@ -61,10 +59,10 @@ type turn struct {
 	seenAt clock.Time
 }
 
-// onset is when a process was first seen to be sick, and how much it had grown by then.
+// onset is when a process was first seen to be sick, and the bytes that it held then.
 type onset struct {
-	at    clock.Time
-	grown int64
+	at   clock.Time
+	held int64
 }
 
 // backoff spaces out the turns of one slot, or of one fault.
@@ -114,7 +112,7 @@ func (s *Scheduler) Step(now clock.Time, processes []Process) (begun []Process) 
 		if s.stillGrowing(p) {
 			shared, widespread = backoff{}, false
 		}
-		allowed, last := counts.allow(p, now.Sub(s.onsets[p.Incarnation].at) > peerPatience)
+		allowed := s.runaway(p) || counts.allow(p, now.Sub(s.onsets[p.Incarnation].at) > peerPatience)
 		if !allowed || now.Sub(own.at) < own.pause || now.Sub(shared.at) < shared.pause {
 			continue
 		}
@@ -122,7 +120,7 @@ func (s *Scheduler) Step(now clock.Time, processes []Process) (begun []Process) 
 			s.byFault[fault] = shared.next(fault, now)
 		}
 		s.bySlot[p.slot()] = own.next(fault, now)
-		s.turns[p.slot()] = turn{control.Replacement{Process: p.Incarnation, Drain: s.drainTime(last)}, now}
+		s.turns[p.slot()] = turn{control.Replacement{Process: p.Incarnation, Drain: s.LongestRequest + closeTime}, now}
 		counts.takeOut(p)
 		begun = append(begun, p)
 	}
@@ -158,7 +156,7 @@ func (s *Scheduler) observe(now clock.Time, processes []Process) (sick []Process
 			t.seenAt = now
 			s.turns[p.slot()] = t
 		} else if p.Sick != nil && p.Incarnation != 0 {
-			onsets[p.Incarnation], present[p.fault()] = cmp.Or(s.onsets[p.Incarnation], onset{now, p.Grown}), true
+			onsets[p.Incarnation], present[p.fault()] = cmp.Or(s.onsets[p.Incarnation], onset{now, p.Held()}), true
 			sick = append(sick, p)
 		}
 	}
@@ -179,14 +177,12 @@ func (s *Scheduler) relapsed(p Process) bool {
 }
 
 func (s *Scheduler) stillGrowing(p Process) bool {
-	return p.Sick.Kind == control.OverMemory && p.Grown > s.onsets[p.Incarnation].grown
+	return p.Sick.Kind == control.OverMemory && p.Held() > s.onsets[p.Incarnation].held
 }
 
-func (s *Scheduler) drainTime(lastReplica bool) time.Duration {
-	if lastReplica {
-		return lastReplicaDrain
-	}
-	return min(s.LongestRequest, longestDrain) + closeTime
+// runaway reports whether a process has grown by half since it asked to be replaced for its memory.
+func (s *Scheduler) runaway(p Process) bool {
+	return p.Sick.Kind == control.OverMemory && 2*p.Held() > 3*s.onsets[p.Incarnation].held
 }
 
 func (p Process) slot() slot   { return slot{p.Machine, p.Slot} }
@@ -201,7 +197,8 @@ func (s *Scheduler) count(processes []Process) replicas {
 	for _, p := range processes {
 		_, hasTurn := s.turns[p.slot()]
 		for _, module := range p.Modules {
-			if r.planned[module]++; hasTurn {
+			r.planned[module]++
+			if hasTurn {
 				r.replacing[module]++
 			} else if p.runs(module) {
 				r.serving[module]++
@@ -215,21 +212,21 @@ func (p Process) runs(module int) bool {
 	return slices.ContainsFunc(p.Running, func(m control.ModuleStatus) bool { return m.Module == module })
 }
 
-// allow reports whether p's modules can spare it now, and whether one of them would have no replica meanwhile.
-func (r replicas) allow(p Process, overdue bool) (allowed, last bool) {
+// allow reports whether p's modules can spare it now.
+func (r replicas) allow(p Process, overdue bool) bool {
 	for _, module := range p.Modules {
 		alone := p.runs(module) && r.serving[module] == 1
 		if r.replacing[module] >= max(1, r.planned[module]/replicasPerTurn) || alone && r.planned[module] > 1 && !overdue {
-			return false, false
+			return false
 		}
-		last = last || alone
 	}
-	return true, last
+	return true
 }
 
 func (r replicas) takeOut(p Process) {
 	for _, module := range p.Modules {
-		if r.replacing[module]++; p.runs(module) {
+		r.replacing[module]++
+		if p.runs(module) {
 			r.serving[module]--
 		}
 	}

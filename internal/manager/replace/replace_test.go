@@ -11,6 +11,8 @@ import (
 
 const tick, startTime = 250 * time.Millisecond, 3 * time.Second
 
+const size = 256 << 20
+
 // fleet has one process on each machine, which runs module 0 and obeys the scheduler.
 type fleet struct {
 	Scheduler
@@ -29,7 +31,7 @@ type fleet struct {
 func newFleet(machines, sick int, kind control.SicknessKind) *fleet {
 	f := &fleet{now: clock.Time(24 * time.Hour), readyAt: map[string]clock.Time{}}
 	for i := range machines {
-		status := &control.ProcessStatus{Slot: "main", Incarnation: uint64(1+i) << 32, Running: []control.ModuleStatus{{}}}
+		status := &control.ProcessStatus{Slot: "main", Incarnation: uint64(1+i) << 32, Running: []control.ModuleStatus{{Memory: size}}}
 		if i < sick {
 			status.Sick = &control.Sickness{Kind: kind}
 		}
@@ -49,7 +51,7 @@ func (f *fleet) run(d time.Duration) {
 				f.restarts++
 			}
 			if p.Replacing && f.now >= f.readyAt[p.Machine] && !f.broken {
-				p.Replacing, p.Running, p.Sick = false, []control.ModuleStatus{{}}, f.relapse
+				p.Replacing, p.Running, p.Sick = false, []control.ModuleStatus{{Memory: size}}, f.relapse
 			}
 			p.Grown += f.leak
 			out += 1 - len(p.Running)
@@ -111,8 +113,32 @@ func TestTheLastReplicaWaitsForOneThatIsStarting(t *testing.T) {
 	if f.run(peerPatience / 2); f.restarts != 0 {
 		t.Fatal("it was stopped")
 	}
-	f.processes[1].Running = []control.ModuleStatus{{}}
+	f.processes[1].Running = []control.ModuleStatus{{Memory: size}}
 	if f.run(tick); f.restarts != 1 || f.Orders("m0")[0].Drain < f.LongestRequest {
 		t.Errorf("its orders are %+v", f.Orders("m0"))
+	}
+}
+
+func TestEveryReplicaHasItsLongestTimeoutToFinish(t *testing.T) {
+	for _, machines := range []int{1, 2} {
+		f := newFleet(machines, 1, control.OverMemory)
+		f.LongestRequest = 10 * time.Minute
+		if f.run(tick); f.Orders("m0")[0].Drain < f.LongestRequest {
+			t.Errorf("one of %d replicas is ordered %+v", machines, f.Orders("m0"))
+		}
+	}
+}
+
+func TestAReplicaThatWaitsForItsTurnGrowsByAtMostHalf(t *testing.T) {
+	f := newFleet(2, 2, control.OverMemory)
+	f.broken, f.leak = true, 1<<20
+	for f.restarts < 2 {
+		if held := f.processes[1].Held(); held > size*3/2+f.leak {
+			t.Fatalf("it holds %d MiB, and still waits", held>>20)
+		}
+		f.run(tick)
+	}
+	if waited := f.now.Sub(clock.Time(24 * time.Hour)); waited < 30*time.Second {
+		t.Errorf("it waited for only %v", waited)
 	}
 }

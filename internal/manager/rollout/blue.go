@@ -3,6 +3,7 @@ package rollout
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
@@ -13,7 +14,7 @@ import (
 // and not to a rollout, because a standby outlasts its rollout and a rollback may end that early.
 //
 // Invariant: until blue retires, its processes are leased and the store takes its writes. So a
-// rollback to its build can adopt them, even while they finish requests, and need only be cut to.
+// rollback to its build can adopt them. If every module can resume, it may do so even while they finish requests.
 
 // DefaultStandby is how long blue is kept warm after its drain.
 const DefaultStandby = 5 * time.Minute
@@ -32,54 +33,106 @@ type BlueFacts struct {
 	// Adoptable says that they can take a later version's number. If not, Why may say why.
 	Adoptable bool
 	Why       string
-	// Waiting, if set, says why they could not serve now.
-	Waiting string
+	// Reopens says that some modules cannot resume. Those close after the drain, and must open afresh.
+	Reopens bool
+	// Waiting, if set, says why they could not serve now, and Warning what they would serve without.
+	Waiting, Warning string
 }
 
 // blueRuns reports whether the latest cut has yet to be followed by blue's retirement.
 func (s *State) blueRuns() bool { return s.Floor < s.Serving.Version }
 
-// mayGoBack reports whether blue runs a build that a rollback could return to. The
-// build that a rollback has left is not one.
+// leaving returns the versions that have served and have not been told to exit, oldest first.
+func (s *State) leaving() []Running {
+	if !s.blueRuns() || s.Blue.Version == 0 {
+		return nil
+	}
+	return append(slices.Clip(s.Older), s.Blue)
+}
+
+// inIncident reports whether the version that serves is a rollback.
+func (s *State) inIncident() bool { return s.rollout(s.Serving.Version).Rollback }
+
+// mayGoBack reports whether blue's processes could be kept for a rollback. Those of a build
+// that a rollback has left are not, nor are any while an older version has yet to be fenced.
 func (s *State) mayGoBack() bool {
-	return s.blueRuns() && s.Blue.Build.Origin != 0 && !s.rollout(s.Serving.Version).Rollback &&
+	return s.blueRuns() && s.Blue.Build.Origin != 0 && !s.inIncident() && len(s.Older) == 0 &&
 		s.Data.Check(s.Blue.Build.Tables, false) == nil
 }
 
-// adopts reports whether the queued rollout r should take over blue's processes.
-func (d *Driver) adopts(now clock.Time, r Rollout, blue BlueFacts) bool {
-	if !r.Rollback || !blue.Adoptable || blue.Waiting != "" && now.Sub(d.since) >= adoptionPatience {
+// Adopting returns the queued rollback that blue's processes could serve, or the zero value.
+func (s *State) Adopting() Rollout {
+	r := s.Active()
+	if r.Phase != Queued || !r.Rollback || !s.mayGoBack() || s.BuildOf(r.Request).Origin != s.Blue.Build.Origin {
+		return Rollout{}
+	}
+	return r
+}
+
+// Opening returns the Wake and OpenWithin of a version's orders.
+func (s *State) Opening(v Staged) (wake control.Version, within time.Duration) {
+	if r := s.Adopting(); r.Version != 0 && v.Stage == control.Standby {
+		return r.Version, s.OpenWithin(r)
+	}
+	if r := s.Active(); r.Rollback && v.Stage == control.Starting {
+		return 0, s.OpenWithin(r)
+	}
+	return 0, 0
+}
+
+// adopts reports whether the active rollout should take over blue's processes.
+func (d *Driver) adopts(now clock.Time, blue BlueFacts) bool {
+	r := d.state.Adopting()
+	// A module that cannot resume is reopened in place, so its old requests must have ended.
+	if r.Version == 0 || !blue.Adoptable || blue.Reopens && !d.state.Standby {
 		return false
 	}
-	build, err := d.state.Check(r.Request)
-	return err == nil && build.Origin == d.state.Blue.Build.Origin && d.state.mayGoBack()
+	patience := adoptionPatience
+	if blue.Reopens {
+		patience += d.state.OpenWithin(r)
+	}
+	return blue.Waiting == "" || now.Sub(d.since) < patience
 }
 
-// adopting cuts to a rollback that is still queued, since it has nothing to start.
-func (d *Driver) adopting(now clock.Time, wall time.Time, r Rollout, facts Facts) Action {
-	// A grant says when the newer of two versions opens, but not when the older does.
-	if opens := d.Leases.Opens(); now < opens {
-		return Action{Wake: opens, Waiting: "the last cut is logged"}
-	}
-	if action, waits := d.awaitCut(now, facts.Blue.Waiting == ""); waits {
-		action.Waiting = cmp.Or(action.Waiting, facts.Blue.Waiting)
+// adopting cuts to a rollback that is still queued, since it has no process to start.
+func (d *Driver) adopting(now clock.Time, wall time.Time, r Rollout, blue BlueFacts) Action {
+	if action, waits := d.awaitCut(now, blue.Waiting == ""); waits {
+		action.Waiting = cmp.Or(action.Waiting, blue.Waiting)
 		return action
 	}
-	return Action{Commit: d.state.adopt(r, wall, d.wallOfCut(now, wall))}
+	return Action{Commit: d.state.adopt(r, blue.Warning, wall, d.wallOfCut(now, wall))}
 }
 
-// draining waits for blue's last request.
+// startsEarly reports whether a queued rollout may start before blue is gone. A rollback may, and so
+// may the fix that follows it, since a bad build serves or a fault stands for as long as they wait.
+func (d *Driver) startsEarly(r Rollout) bool {
+	s := d.state
+	if !d.Overlaps || s.Standby || len(s.Older) >= MaxOlder || !r.Rollback && !s.inIncident() {
+		return false
+	}
+	_, err := s.Check(r.Request) // its tables may need blue to be gone
+	return err == nil
+}
+
+// draining waits for the last request of blue, and of any older version.
 func (d *Driver) draining(now clock.Time, wall time.Time, facts Facts) Action {
 	s, opens := d.state, d.Leases.Opens()
 	if now < opens {
 		return Action{Wake: opens, Waiting: "the cut is logged"}
 	}
-	timeout := s.Blue.Build.Timeout
+	var timeout time.Duration
+	for _, old := range s.leaving() {
+		timeout = max(timeout, old.Build.Timeout)
+	}
 	if s.Serving.Adopted != 0 {
 		timeout = max(timeout, s.Serving.Build.Timeout) // the adopted version's drain was overtaken
 	}
 	if busy := d.Leases.Draining(now, s.Blue.Version, timeout); len(busy) > 0 {
-		return Action{Waiting: fmt.Sprintf("version %d has requests in flight", s.Blue.Version), Blockers: busy}
+		which := fmt.Sprint("version ", s.Blue.Version)
+		if len(s.Older) > 0 {
+			which += " or an older one"
+		}
+		return Action{Waiting: which + " has requests in flight", Blockers: busy}
 	}
 	if untold := d.Leases.Untold(now); len(untold) > 0 && now.Sub(opens) < tellTime {
 		return Action{Waiting: "gateways have yet to hear of the cut", Blockers: untold}
@@ -123,9 +176,9 @@ func (d *Driver) retiring(now clock.Time, wall time.Time, facts Facts) Action {
 }
 
 // adopt starts a rollback and cuts to it in one step. Blue's processes become its own.
-func (s *State) adopt(queued Rollout, wall, cut time.Time) *State {
-	next := s.start(queued, wall).cut(queued.Version, cut)
-	next.Serving.Adopted = s.Blue.Version
+func (s *State) adopt(queued Rollout, warning string, wall, cut time.Time) *State {
+	next := s.start(queued, wall).cut(queued.Version, warning, cut)
+	next.Serving.Adopted, next.Older = s.Blue.Version, nil
 	return next
 }
 
@@ -152,7 +205,7 @@ func (s *State) retire(facts Facts, wall time.Time) *State {
 		if !r.Rollback && facts.Blue.Why != "" {
 			r.Reason = cmp.Or(r.Reason, fmt.Sprintf("version %d is not kept warm: %s", s.Blue.Version, facts.Blue.Why))
 		}
-		s.Floor, s.Standby = s.Serving.Version, false
+		s.Floor, s.Standby, s.Older = s.Serving.Version, false, nil
 		r.MaxHold, r.Retired = max(r.MaxHold, facts.MaxHold), wall
 	})
 }
@@ -166,23 +219,6 @@ func (s *State) bury(facts Facts, wall time.Time) *State {
 		}
 		if r.Phase == Retiring && facts.Judging == "" {
 			r.finish(facts.MaxHold, wall)
-		}
-	})
-}
-
-// overtake ends every deploy that is ahead of the rollback with the given version. One that has
-// not been cut to is dropped, since it could no longer follow under its number.
-func (s *State) overtake(rollback control.Version, wall time.Time) *State {
-	return s.edit(0, func(s *State, _ *Rollout) {
-		for i := range s.Rollouts {
-			switch r := &s.Rollouts[i]; {
-			case r.Phase == Draining || r.Phase == Retiring:
-				r.finish(0, wall)
-				r.Undone = rollback
-			case r.Phase < Draining && !r.Rollback:
-				s.Data.Drop(r.Version)
-				r.end(Dropped, fmt.Sprintf("overtaken by a rollback, version %d", rollback), wall)
-			}
 		}
 	})
 }

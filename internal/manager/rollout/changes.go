@@ -14,7 +14,7 @@ const DefaultPatience = 5 * time.Minute
 // ErrNoEarlierBuild is the reason for refusing a rollback with nowhere to go.
 var ErrNoEarlierBuild = errors.New("there is no earlier build to roll back to")
 
-// Submit queues a request as version Last+1. A rollback overtakes every deploy. If no rollout is ahead of it, what
+// Submit queues a request as version Last+1. A rollback overtakes every other rollout. If none is ahead of it, what
 // would drop it at its turn is an error now. One with a known ID changes nothing.
 func (s *State) Submit(request Request, wall time.Time) (*State, error) {
 	if s.Find(request.ID).Version != 0 {
@@ -34,7 +34,7 @@ func (s *State) Submit(request Request, wall time.Time) (*State, error) {
 	return s.edit(0, func(s *State, _ *Rollout) {
 		s.Last++
 		if request.Rollback {
-			request.Build, request.JudgeFor = Build{}, 0
+			request.JudgeFor = 0
 		} else if request.Build.Origin == 0 {
 			request.Build.Origin = s.Last
 		}
@@ -48,13 +48,9 @@ func (s *State) Submit(request Request, wall time.Time) (*State, error) {
 // Check returns the build that a request would run if its turn came now, or why
 // it may not.
 func (s *State) Check(request Request) (Build, error) {
-	build := request.Build
-	if request.Rollback {
-		target := s.earlier(request.Target)
-		if target < 0 {
-			return Build{}, ErrNoEarlierBuild
-		}
-		build = s.Earlier[target]
+	build := s.BuildOf(request)
+	if request.Rollback && build.Origin == 0 {
+		return Build{}, ErrNoEarlierBuild
 	}
 	return build, s.Data.Check(build.Tables, request.AllowBreaking)
 }
@@ -87,7 +83,7 @@ func (s *State) Restore(highest control.Version, wall time.Time) *State {
 		s.Last = max(s.Last, highest) + 1
 		// The backup's floor would lease versions that have since been declared gone.
 		s.Serving.Version, s.Floor, s.Blue, s.Standby, s.Restored = s.Last, s.Last, Running{}, false, true
-		s.Serving.Adopted = 0
+		s.Serving.Adopted, s.Older = 0, nil
 		if served.Origin != 0 {
 			s.Last++
 			again := Request{ID: fmt.Sprint("restore-", s.Last), Build: served, Patience: DefaultPatience}
@@ -103,7 +99,8 @@ func (s *State) start(queued Rollout, wall time.Time) *State {
 		if err == nil {
 			err = s.Data.Admit(r.Version, build.Tables, r.AllowBreaking)
 		}
-		if r.Build = build; err != nil {
+		r.Build = build
+		if err != nil {
 			r.end(Dropped, err.Error(), wall)
 			return
 		}
@@ -118,23 +115,21 @@ func (s *State) drop(version control.Version, reason string, wall time.Time) *St
 	})
 }
 
-func (s *State) cut(version control.Version, wall time.Time) *State {
+// cut makes a version the one that serves. The warning, if any, stays with its rollout.
+func (s *State) cut(version control.Version, warning string, wall time.Time) *State {
 	return s.edit(version, func(s *State, r *Rollout) {
-		switch old := s.Serving.Build; {
-		case r.Rollback:
-			s.Earlier = s.Earlier[:s.earlier(r.Build.Origin)]
-		case old.Origin != 0 && old.Origin != r.Build.Origin:
-			s.Earlier = append(s.Earlier, old)
-			s.Earlier = s.Earlier[max(len(s.Earlier)-(MaxBuilds-1), 0):]
-		default:
+		if old := s.Serving.Build; old.Origin != 0 && old.Origin != r.Build.Origin {
+			s.keep(old, r)
+		} else {
 			r.JudgeFor = 0 // there is nothing to go back to
 		}
+		s.Older = s.leaving()
 		s.Blue, s.Serving, s.Standby = s.Serving, Running{Version: version, Build: r.Build}, false
 		if s.Restored {
 			s.Restored, s.Blue.Build = false, Build{Timeout: s.Blue.Build.Timeout}
 		}
 		s.Data.Cut(version)
-		r.Phase, r.Cut = Draining, wall
+		r.Phase, r.Reason, r.Cut = Draining, warning, wall
 	})
 }
 

@@ -20,12 +20,14 @@ const waitParts = 10
 
 // Facts is what the leader has observed. It may be stale.
 type Facts struct {
-	// Version is the newest version that nodes run. The next five are about it.
+	// Version is the newest version that nodes run. The fields up to Swept are about it.
 	Version control.Version
 	Ready   bool
-	// Waiting says why it is not ready, and Failed why it never will be.
-	Waiting, Failed string
-	MaxHold         time.Duration
+	// Waiting says why it is not ready, Failed why it never will be, and Warning what it would serve without.
+	Waiting, Failed, Warning string
+	MaxHold                  time.Duration
+	// Slowed and Overloaded say that requests leave little CPU for its start, or none.
+	Slowed, Overloaded bool
 	// Swept names the tables whose sweep it has finished.
 	Swept []string
 	// Judging, if set, says why the version that serves may yet be rolled back without
@@ -61,12 +63,16 @@ type Driver struct {
 	RollbackWindow time.Duration
 	// Standby is how long blue is kept warm after its drain. It may be 0.
 	Standby time.Duration
+	// Overlaps lets State.Older be used. It must not be set while a manager that would forget it may lead.
+	Overlaps bool
 
 	state *State
 	// since is when this leader first saw the active rollout in its present phase.
 	since clock.Time
 	// waitBegan is when the wait that State.Waited measures would have begun on this leader's clock.
 	waitBegan clock.Time
+	// excusedUntil is when waitBegan was last put off, or could have been.
+	excusedUntil clock.Time
 	// While a cut is scheduled, cutAt is its instant.
 	scheduled bool
 	cutAt     clock.Time
@@ -89,7 +95,8 @@ func NewDriver(now clock.Time, state *State, roster []control.Incarnation) *Driv
 }
 
 func (d *Driver) setState(state *State) {
-	if d.state = state; state.Standby {
+	d.state = state
+	if state.Standby {
 		d.Leases.StandBy(state.Blue.Version)
 	}
 }
@@ -125,22 +132,25 @@ func (d *Driver) Refused() { d.lift() }
 // Step decides what to do next. The wall time is only recorded.
 func (d *Driver) Step(now clock.Time, wall time.Time, facts Facts) Action {
 	s, r := d.state, d.state.Active()
-	switch {
-	case r.Phase == Starting && facts.Version != r.Version:
-		return d.starting(now, wall, r, Facts{Waiting: "planning"})
-	case r.Phase == Starting:
-		return d.starting(now, wall, r, facts)
-	case facts.Version != s.Serving.Version:
+	if r.Phase == Starting {
+		return d.startingBeside(now, wall, r, facts)
+	}
+	if facts.Version != s.Serving.Version {
 		facts = Facts{StoreFloor: facts.StoreFloor}
 	}
 	if r.Unjudged() {
 		facts.Judging = cmp.Or(facts.Judging, "judging")
 	}
-	if r.Phase == Queued && d.adopts(now, r, facts.Blue) {
-		return d.adopting(now, wall, r, facts)
+	if d.adopts(now, facts.Blue) {
+		return d.adopting(now, wall, r, facts.Blue)
 	}
 	d.lift()
 	switch {
+	case r.Phase == Queued && d.startsEarly(r):
+		return Action{Commit: s.start(r, wall)}
+	case r.Phase > Starting && r.Rollback && s.unfinished() > 1 && facts.Judging == "":
+		// A rollback has done its work once it serves, so the fix behind it takes its turn.
+		return Action{Commit: s.edit(r.Version, func(_ *State, r *Rollout) { r.finish(facts.MaxHold, wall) })}
 	case s.Standby:
 		return d.standingBy(now, wall, r, facts)
 	case s.blueRuns():
@@ -153,14 +163,35 @@ func (d *Driver) Step(now clock.Time, wall time.Time, facts Facts) Action {
 	return Action{Commit: d.tidy(now, facts)}
 }
 
+// startingBeside starts green. If blue is still there it goes on leaving, since a machine may need its memory.
+func (d *Driver) startingBeside(now clock.Time, wall time.Time, r Rollout, facts Facts) Action {
+	ofStore := Facts{StoreFloor: facts.StoreFloor}
+	if facts.Version != r.Version {
+		facts = Facts{Waiting: "planning"}
+	}
+	action := d.starting(now, wall, r, facts)
+	var blue Action
+	switch {
+	case action.Commit != nil || d.scheduled:
+		return action
+	case d.state.blueRuns():
+		blue = d.draining(now, wall, ofStore)
+	case d.state.Blue.Version != 0:
+		blue = d.retiring(now, wall, ofStore)
+	}
+	action.Commit, action.RaiseFloor = blue.Commit, blue.RaiseFloor
+	return action
+}
+
 func (d *Driver) starting(now clock.Time, wall time.Time, r Rollout, facts Facts) Action {
 	if facts.Failed != "" {
 		return Action{Commit: d.state.drop(r.Version, facts.Failed, wall)}
 	}
+	d.excuse(now, facts)
 	action, waits := d.awaitCut(now, facts.Ready)
 	switch {
 	case !waits:
-		return Action{Commit: d.state.cut(r.Version, d.wallOfCut(now, wall))}
+		return Action{Commit: d.state.cut(r.Version, facts.Warning, d.wallOfCut(now, wall))}
 	case d.scheduled:
 		return action
 	case d.waited(now) >= r.Patience:
@@ -170,8 +201,25 @@ func (d *Driver) starting(now clock.Time, wall time.Time, r Rollout, facts Facts
 	return Action{Commit: d.noteWait(now, r.Patience), Waiting: facts.Waiting}
 }
 
+// excuse takes the time in which green gave way to requests off its wait. A tenth of the time
+// in which it was only slowed still counts, so that an open that spins is dropped in the end.
+func (d *Driver) excuse(now clock.Time, facts Facts) {
+	elapsed := now.Sub(max(d.excusedUntil, d.waitBegan, d.since))
+	d.excusedUntil = now
+	switch {
+	case facts.Overloaded:
+		d.waitBegan = d.waitBegan.Add(elapsed)
+	case facts.Slowed:
+		d.waitBegan = d.waitBegan.Add(elapsed * 9 / 10)
+	}
+}
+
 // awaitCut schedules a cut, or calls it off. Unless it waits, the cut is to be logged now.
 func (d *Driver) awaitCut(now clock.Time, ready bool) (_ Action, waits bool) {
+	// A grant says when the newer of two versions opens, but not when the older does.
+	if opens := d.Leases.Opens(); now < opens {
+		return Action{Wake: opens, Waiting: "the last cut is logged"}, true
+	}
 	if ready {
 		d.schedule(now)
 	}
@@ -236,9 +284,7 @@ func (d *Driver) tidy(now clock.Time, facts Facts) *State {
 	windows := d.state.Data.Windows()
 	gone := make(map[control.Version]clock.Time, len(windows))
 	for _, version := range windows {
-		if gone[version] = d.gone[version]; gone[version] == 0 {
-			gone[version] = now
-		}
+		gone[version] = cmp.Or(d.gone[version], now)
 	}
 	d.gone = gone
 	if len(windows) > 0 && now.Sub(gone[windows[0]]) >= cmp.Or(d.RollbackWindow, schema.RollbackWindow) {

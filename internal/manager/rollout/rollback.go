@@ -1,11 +1,16 @@
 package rollout
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
 )
+
+// openMargin is what a rollback allows a module to open in, however quick its build once was.
+const openMargin = 3 * time.Second
 
 // Note is what people are told of a rollout. No decision depends on it.
 type Note struct {
@@ -50,12 +55,15 @@ func (s *State) Undoing() Rollout {
 	return Rollout{}
 }
 
+// Undoes reports whether going to the build with an origin undoes the rollback that serves.
+func (s *State) Undoes(origin control.Version) bool {
+	return s.inIncident() && s.earlier(origin) == len(s.Earlier)-1
+}
+
 // OriginOf returns the origin of the build that a version ran, or why it cannot be gone back to.
 func (s *State) OriginOf(version control.Version) (control.Version, error) {
-	origin, r := version, s.rollout(version)
-	if r.Build.Origin != 0 {
-		origin = r.Build.Origin
-	}
+	r := s.rollout(version)
+	origin := cmp.Or(r.Build.Origin, version)
 	switch {
 	case s.earlier(origin) >= 0 || origin == s.Serving.Build.Origin && s.Undoing().Version == s.Serving.Version:
 		return origin, nil
@@ -66,7 +74,82 @@ func (s *State) OriginOf(version control.Version) (control.Version, error) {
 	case r.Cut.IsZero():
 		return 0, fmt.Errorf("version %d has never served", version)
 	}
-	return 0, fmt.Errorf("the build of version %d is no longer kept, since it was rolled back or is over %d builds old; deploy it again", version, MaxBuilds-1)
+	return 0, fmt.Errorf("the build of version %d is no longer kept, since %d others have served after it; deploy it again", version, MaxBuilds)
+}
+
+// BuildOf returns the build that a request runs. It is the zero value for a rollback with nowhere to go.
+func (s *State) BuildOf(request Request) Build {
+	if !request.Rollback || request.Build.Origin != 0 {
+		return request.Build
+	}
+	target := s.earlier(request.Target)
+	if target < 0 {
+		return Build{}
+	}
+	build := s.Earlier[target]
+	build.Bad = false
+	return build
+}
+
+// OpenWithin returns how long a module of a rollback may wait in its open function, before the rollback goes
+// on without it. That is well over what the whole build needed when it was deployed, and what the serving one did.
+func (s *State) OpenWithin(rollback Rollout) time.Duration {
+	var longest time.Duration
+	for _, origin := range []control.Version{cmp.Or(rollback.Target, s.BuildOf(rollback.Request).Origin), s.Serving.Version} {
+		r := s.rollout(origin)
+		if r.Cut.IsZero() {
+			return rollback.Patience / 4 // history has forgotten it
+		}
+		longest = max(longest, r.Cut.Sub(r.Started))
+	}
+	return openMargin + 2*longest
+}
+
+// DropDeploys drops every deploy that has not been cut to, for a rollback that is given again.
+// It returns s if there is none.
+func (s *State) DropDeploys(rollback control.Version, wall time.Time) *State {
+	next := s
+	for _, r := range s.Rollouts {
+		if r.Phase < Draining && !r.Rollback {
+			next = next.drop(r.Version, overtakenBy(rollback), wall)
+		}
+	}
+	return next
+}
+
+// overtake ends every rollout that is ahead of the rollback with the given version. One that has
+// not been cut to is dropped, since it could no longer follow under its number.
+func (s *State) overtake(rollback control.Version, wall time.Time) *State {
+	return s.edit(0, func(s *State, _ *Rollout) {
+		for i := range s.Rollouts {
+			switch r := &s.Rollouts[i]; r.Phase {
+			case Draining, Retiring:
+				r.finish(0, wall)
+				r.Undone = rollback
+			case Queued, Starting:
+				s.Data.Drop(r.Version)
+				r.end(Dropped, overtakenBy(rollback), wall)
+			}
+		}
+	})
+}
+
+func overtakenBy(rollback control.Version) string {
+	return fmt.Sprintf("overtaken by a rollback, version %d", rollback)
+}
+
+// keep adds the build that r replaces to Earlier. A rollback loses no build, so that it can be
+// undone. It marks those that it passes over, so that no later one returns to them unasked.
+func (s *State) keep(old Build, r *Rollout) {
+	target := s.earlier(r.Target)
+	s.Earlier = append(s.Earlier, old)
+	if r.Rollback {
+		for i := target + 1; i < len(s.Earlier); i++ {
+			s.Earlier[i].Bad = true
+		}
+	}
+	s.Earlier = slices.DeleteFunc(s.Earlier, func(b Build) bool { return b.Origin == r.Build.Origin })
+	s.Earlier = s.Earlier[max(len(s.Earlier)-(MaxBuilds-1), 0):]
 }
 
 // earlier returns the place in Earlier of the build with an origin, or -1. Origin 0 means the latest.

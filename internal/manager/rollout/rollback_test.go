@@ -35,8 +35,10 @@ func TestRollbacksRestoreTheirTargetAndDeploysAwaitTheirVerdict(t *testing.T) {
 		for i := range rapid.IntRange(1, 20).Draw(t, "commands") {
 			request := rollout.Request{ID: fmt.Sprint(i), JudgeFor: time.Second}
 			judged := len(stack) > 0
-			if keep := rapid.IntRange(1, 2*rollout.MaxBuilds).Draw(t, "keep"); keep < len(stack) {
-				request.Rollback, request.Target, stack, judged = true, stack[keep-1], stack[:keep], false
+			if pick := rapid.IntRange(1, 2*rollout.MaxBuilds).Draw(t, "pick"); pick < len(stack) {
+				// A rollback loses no build.
+				request.Rollback, request.Target, judged = true, stack[pick-1], false
+				stack = append(slices.Delete(stack, pick-1, pick), request.Target)
 			} else {
 				stack = append(stack, d.State().Last+1)
 				stack = stack[max(len(stack)-rollout.MaxBuilds, 0):]

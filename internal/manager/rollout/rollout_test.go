@@ -77,7 +77,7 @@ func TestStateStaysBounded(t *testing.T) {
 	}
 }
 
-func TestQueuedRollbackGoesBackFromTheRollbackAheadOfIt(t *testing.T) {
+func TestTwoRollbacksThatMeetGoBackOnce(t *testing.T) {
 	f := newFixture(t)
 	f.submit(Request{Build: Build{Binary: "a"}})
 	f.submit(Request{Build: Build{Binary: "b"}})
@@ -85,9 +85,9 @@ func TestQueuedRollbackGoesBackFromTheRollbackAheadOfIt(t *testing.T) {
 	f.submit(Request{Rollback: true})
 	f.submit(Request{Rollback: true})
 	f.settle()
-	last := f.state.Rollouts[3]
-	if got := f.state.Serving; got.Version != 3 || got.Build.Binary != "a" || last.Reason != ErrNoEarlierBuild.Error() {
-		t.Fatalf("%+v serves, and the last rollout is %+v", got, last)
+	first := f.state.Rollouts[2]
+	if got := f.state.Serving; got.Version != 4 || got.Build.Binary != "a" || first.Phase != Dropped {
+		t.Fatalf("%+v serves, and the first rollback is %+v", got, first)
 	}
 }
 
@@ -117,6 +117,27 @@ func TestSweepWaitsForTheRollbackWindow(t *testing.T) {
 		f.now = f.now.Add(step.wait)
 		if f.settle(step.swept...); !slices.Equal(f.state.Data.Sweeps(2), step.want) {
 			t.Fatalf("%+v: the sweeps are %v", step, f.state.Data.Sweeps(2))
+		}
+	}
+}
+
+func TestGreenIsNotDroppedForGivingWayToRequests(t *testing.T) {
+	const patience, never = time.Minute, 2 * time.Hour
+	for _, c := range []struct {
+		facts Facts
+		want  time.Duration
+	}{{Facts{}, patience}, {Facts{Slowed: true}, 10 * patience}, {Facts{Slowed: true, Overloaded: true}, never}} {
+		f := newFixture(t)
+		f.submit(Request{Build: Build{Binary: "b"}, Patience: patience})
+		c.facts.Version = 1
+		var waited time.Duration
+		for ; waited < never && f.state.Active().Phase != 0; waited += time.Second {
+			if action := f.Step(f.now.Add(waited), time.Time{}, c.facts); action.Commit != nil {
+				f.Committed(f.now.Add(waited), action.Commit)
+			}
+		}
+		if (waited - c.want).Abs() > 2*time.Second {
+			t.Errorf("with %+v it waited for %v, not %v", c.facts, waited, c.want)
 		}
 	}
 }

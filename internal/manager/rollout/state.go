@@ -2,16 +2,20 @@
 // exit. It is pure. State is what the managers log, and changes only by making a
 // new State; a Driver is one leader's soft state, and says what to log next.
 //
-// At most one rollout is active, so at most two versions run:
+// At most one rollout is active:
 //
 //	Queued → Starting → Draining → Retiring → Done
 //	   └────────┴→ Dropped
 //
 // The step into Draining is the cut, which cannot be undone. A rollout skips Retiring if
 // blue is kept as a standby, and a rollback that adopts blue's processes skips Starting.
+//
+// Two versions run at most, except in an incident: a rollback, and the deploy that follows
+// one, start without waiting for older versions to leave.
 package rollout
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +28,7 @@ const (
 	MaxQueued = 16  // rollouts that have not ended
 	MaxEnded  = 100 // ended rollouts, whose IDs are still recognized
 	MaxBuilds = 8   // the serving build and those that rollbacks can reach
+	MaxOlder  = 2   // versions before blue that still have requests in flight
 )
 
 // Phase is how far a rollout has come. Its values are stored.
@@ -49,27 +54,34 @@ type Build struct {
 	Tables  []schema.Table
 	// Commit is the revision of its source, if that is known.
 	Commit string `cbor:",omitempty"`
-	// Bad says that it was judged so.
+	// Bad says that it was judged so, or that a rollback left it. A rollback goes to it only by name.
 	Bad bool `cbor:",omitempty"`
 }
 
 // Request is a deploy or a rollback.
 type Request struct {
 	ID string
-	// Build is chosen for a rollback when its turn comes.
+	// Build is empty for a rollback until its turn comes, unless that runs its target's binary with other settings.
 	Build         Build
 	Rollback      bool
 	AllowBreaking bool
 	// KeepSettings gives the build the settings that serve when its turn comes.
 	KeepSettings bool
+	// Urgent starts green, and cuts to it, even if the fleet is overloaded.
+	Urgent bool `cbor:",omitempty"`
 	// Patience is how long green may take to become ready.
 	Patience time.Duration
 	// Target is the origin of the build that a rollback restores. If it is 0, that is the latest.
 	Target control.Version `cbor:",omitempty"`
 	// JudgeFor is how long the version is to be compared with the one before. If it is 0, it is not.
 	JudgeFor time.Duration `cbor:",omitempty"`
-	Note     Note
+	// Exempt names what is meant to change, as judge.Watch does.
+	Exempt []string `cbor:",omitempty"`
+	Note   Note
 }
+
+// IsUrgent reports whether the version must not wait for room.
+func (r Request) IsUrgent() bool { return r.Urgent || r.Rollback }
 
 // Rollout is a Request and its history. Its times are only for people to read.
 type Rollout struct {
@@ -105,6 +117,8 @@ type State struct {
 	// Serving is the version of the latest cut. Blue is the one before it, until
 	// it is gone.
 	Serving, Blue Running
+	// Older holds the versions before Blue whose drain a later cut has overtaken. They retire with Blue.
+	Older []Running `cbor:",omitempty"`
 	// Standby is set while Blue has drained and is kept warm for a rollback.
 	Standby bool
 	// Waited is how long green has been starting, or else blue standing by, as last logged.
@@ -114,7 +128,7 @@ type State struct {
 	// Restored is set from a restore until the next cut. Serving then stands for
 	// whatever ran last, and is neither run nor admitted.
 	Restored bool
-	// Earlier is the stack of builds that rollbacks go back to, latest last.
+	// Earlier holds the other builds that have served, which a rollback can restore, latest last.
 	Earlier []Build
 	// Rollouts is in order of version.
 	Rollouts []Rollout
@@ -141,11 +155,13 @@ type Staged struct {
 func (s *State) Versions() []Staged {
 	var versions []Staged
 	active := s.Active()
-	switch {
-	case s.Standby:
-		versions = append(versions, Staged{s.Blue, control.Standby})
-	case s.blueRuns() && s.Blue.Build.Origin != 0:
-		versions = append(versions, Staged{s.Blue, control.Draining})
+	for _, old := range s.leaving() {
+		switch {
+		case s.Standby:
+			versions = append(versions, Staged{old, control.Standby})
+		case old.Build.Origin != 0:
+			versions = append(versions, Staged{old, control.Draining})
+		}
 	}
 	switch {
 	case s.Serving.Version == 0 || s.Restored:
@@ -163,28 +179,13 @@ func (s *State) Versions() []Staged {
 // NextSettings returns the version that will serve if no rollout is dropped, and the
 // origin of the build whose settings it will have. The origin is 0 if there is none.
 func (s *State) NextSettings() (version, origin control.Version) {
-	var earlier []control.Version
-	for _, build := range s.Earlier {
-		earlier = append(earlier, build.Origin)
-	}
 	version, origin = s.Serving.Version, s.Serving.Build.Origin
 	for _, r := range s.Rollouts {
-		target := len(earlier) - 1
-		if r.Target != 0 {
-			target = slices.Index(earlier, r.Target)
-		}
-		switch {
-		case r.Phase > Starting || r.Rollback && target < 0:
+		if r.Phase > Starting {
 			continue
-		case r.Rollback:
-			origin, earlier = earlier[target], earlier[:target]
-		case r.Build.Origin != origin:
-			if origin != 0 {
-				earlier = append(earlier, origin)
-			}
-			if !r.KeepSettings {
-				origin = r.Build.Origin
-			}
+		}
+		if !r.KeepSettings {
+			origin = cmp.Or(s.BuildOf(r.Request).Origin, origin)
 		}
 		version = r.Version
 	}
@@ -194,6 +195,9 @@ func (s *State) NextSettings() (version, origin control.Version) {
 // Builds returns every build that runs or may yet run. Some may be listed twice.
 func (s *State) Builds() []Build {
 	builds := append([]Build{s.Serving.Build, s.Blue.Build}, s.Earlier...)
+	for _, old := range s.Older {
+		builds = append(builds, old.Build)
+	}
 	for _, r := range s.Rollouts {
 		if r.Phase < Done {
 			builds = append(builds, r.Build)
@@ -233,7 +237,8 @@ func (s *State) edit(version control.Version, change func(*State, *Rollout)) *St
 	if i := slices.IndexFunc(next.Rollouts, func(r Rollout) bool { return r.Version == version }); i >= 0 {
 		r = &next.Rollouts[i]
 	}
-	if change(&next, r); next.waitingFor() != s.waitingFor() {
+	change(&next, r)
+	if next.waitingFor() != s.waitingFor() {
 		next.Waited = 0
 	}
 	for excess := len(next.Rollouts) - next.unfinished() - MaxEnded; excess > 0 && next.Rollouts[0].Phase >= Done; excess-- {

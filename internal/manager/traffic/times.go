@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 // timePeriod is half of the longest time that a route's samples cover.
@@ -30,7 +30,8 @@ var placeKinds = map[int]string{control.InNetwork: admin.InNetwork, control.InSt
 
 func (t *times) sums(now time.Time) *timeSums {
 	if age := now.Sub(t.began); age >= timePeriod {
-		if t.before, t.latest, t.began = t.latest, (timeSums{ms: map[admin.TimePart]float64{}}), now; age >= 2*timePeriod {
+		t.before, t.latest, t.began = t.latest, timeSums{ms: map[admin.TimePart]float64{}}, now
+		if age >= 2*timePeriod {
 			t.before = timeSums{}
 		}
 	}
@@ -70,7 +71,8 @@ func (t *times) describe() *admin.RouteTime {
 	}
 	described := &admin.RouteTime{Samples: t.before.samples + t.latest.samples, Latest: t.ended}
 	for part, ms := range means {
-		if part.MS = ms; ms > 0 {
+		if ms > 0 {
+			part.MS = ms
 			described.Parts, described.MeanMS = append(described.Parts, part), described.MeanMS+ms
 		}
 	}

@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 const (
@@ -17,6 +17,8 @@ const (
 	period = 10 * time.Second
 	// maxOutcomes bounds the kinds of outcome that are counted for a route.
 	maxOutcomes = 16
+	// NoRoute stands for a pattern in the counts of the requests that were refused before they had a route.
+	NoRoute = ""
 )
 
 // Meter is safe for concurrent use. The zero value is ready.
@@ -72,12 +74,31 @@ func (m *Meter) Add(now time.Time, program *control.Program, profile control.Pro
 	}
 }
 
+// AddTurnedAway counts requests that a gateway refused before they had a route. Those of an
+// outage of the managers arrive together when it ends.
+func (m *Meter) AddTurnedAway(now time.Time, requests uint64) {
+	if requests == 0 {
+		return
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.roll(now)
+	m.step(now)
+	r := m.named(NoRoute)
+	for _, c := range []*counts{&r.total, &r.latest, &r.step} {
+		c.add(requests, 0, map[string]uint64{"refused": requests}, nil)
+	}
+}
+
 // route returns the counts of a program's route, or some that are not kept if it has no such route.
 func (m *Meter) route(program *control.Program, index int) *route {
 	if index < 0 || index >= len(program.Routes) {
 		return &route{}
 	}
-	pattern := program.Routes[index].Pattern
+	return m.named(program.Routes[index].Pattern)
+}
+
+func (m *Meter) named(pattern string) *route {
 	if m.routes[pattern] == nil {
 		m.routes[pattern] = &route{}
 	}
@@ -89,7 +110,7 @@ func (m *Meter) Keep(programs []*control.Program) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	maps.DeleteFunc(m.routes, func(pattern string, _ *route) bool {
-		return !slices.ContainsFunc(programs, func(p *control.Program) bool {
+		return pattern != NoRoute && !slices.ContainsFunc(programs, func(p *control.Program) bool {
 			return slices.ContainsFunc(p.Routes, func(r control.Route) bool { return r.Pattern == pattern })
 		})
 	})
@@ -102,17 +123,29 @@ func (m *Meter) Routes(now time.Time, program *control.Program) []admin.Route {
 	m.roll(now)
 	var routes []admin.Route
 	for _, declared := range program.Routes {
-		var r route
-		if known := m.routes[declared.Pattern]; known != nil {
-			r = *known
-		}
-		routes = append(routes, admin.Route{
-			Pattern: declared.Pattern, Requests: r.total.requests, RemoteCalls: r.total.remote,
-			GatewayHops: r.total.hops, Outcomes: maps.Clone(r.total.outcomes), Statuses: r.total.statuses.ByClass(),
-			Recent: r.recent(now.Sub(m.beganBefore)), Time: r.times.describe(),
-		})
+		routes = append(routes, m.describe(now, declared.Pattern))
 	}
 	return routes
+}
+
+// TurnedAway describes the requests that were refused before they had a route.
+func (m *Meter) TurnedAway(now time.Time) admin.Route {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.roll(now)
+	return m.describe(now, NoRoute)
+}
+
+func (m *Meter) describe(now time.Time, pattern string) admin.Route {
+	var r route
+	if known := m.routes[pattern]; known != nil {
+		r = *known
+	}
+	return admin.Route{
+		Pattern: pattern, Requests: r.total.requests, RemoteCalls: r.total.remote,
+		GatewayHops: r.total.hops, Outcomes: maps.Clone(r.total.outcomes), Statuses: r.total.statuses.ByClass(),
+		Recent: r.recent(now.Sub(m.beganBefore)), Time: r.times.describe(),
+	}
 }
 
 // roll starts a new period if the latest is over.
@@ -126,11 +159,13 @@ func (m *Meter) roll(now time.Time) {
 	default:
 		m.beganBefore = now
 	}
-	if m.began = now; m.routes == nil {
+	m.began = now
+	if m.routes == nil {
 		m.routes = map[string]*route{}
 	}
 	for _, r := range m.routes {
-		if r.before, r.latest = r.latest, (counts{}); age >= 2*period {
+		r.before, r.latest = r.latest, counts{}
+		if age >= 2*period {
 			r.before = counts{}
 		}
 	}

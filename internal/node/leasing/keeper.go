@@ -3,7 +3,6 @@ package leasing
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
-	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -45,11 +43,11 @@ func (k *Keeper) Renew(ctx context.Context, leader *rpc.Conn, followers func() [
 			calls.Go(func() error { return k.renew(ctx, leader, request) })
 		} else {
 			// Each goes to another follower than the last, so one that has failed costs little.
-			first := leader
+			asked := leader
 			if others := followers(); delegates && len(others) > 0 {
-				first = others[turn%uint(len(others))]
+				asked = others[turn%uint(len(others))]
 			}
-			calls.Go(func() error { k.count(ctx, first, leader, request); return nil })
+			calls.Go(func() error { k.count(ctx, asked, request); return nil })
 		}
 		k.awaitDue(ctx)
 	}
@@ -65,11 +63,8 @@ func (k *Keeper) renew(ctx context.Context, leader *rpc.Conn, request lease.Requ
 }
 
 // count ends no session if it fails, since that only lengthens a hold.
-func (k *Keeper) count(ctx context.Context, first, leader *rpc.Conn, request lease.Request) {
-	countdown, err := lease.Count.Call(ctx, first, request.Countdown)
-	if first != leader && errors.Is(err, outcome.ErrRefused) { // It may be of an older release.
-		countdown, err = lease.Count.Call(ctx, leader, request.Countdown)
-	}
+func (k *Keeper) count(ctx context.Context, manager *rpc.Conn, request lease.Request) {
+	countdown, err := lease.Count.Call(ctx, manager, request.Countdown)
 	if err == nil {
 		k.take(func(now clock.Time) { k.holder.Tighten(now, request, countdown) })
 	}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/fairlog"
 	"github.com/placewell/placewell/internal/cluster/failure"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/fairlog"
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
 )
 
 // troubleCapacity bounds the bytes of the warnings and errors that are kept beyond the latest lines.

@@ -46,7 +46,7 @@ func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() contr
 	})
 	mux := rpc.NewMux()
 	control.StartProcess.Handle(mux, func(context.Context, control.None) (control.Setup, error) {
-		return control.Setup{Machine: s.config.Machine.Name, Incarnation: p.incarnation, DialFrom: s.config.Dialer.From, StoreProxy: s.config.StoreProxy}, nil
+		return control.Setup{Machine: s.config.Machine.Name, Incarnation: p.incarnation, DialFrom: s.config.Dialer.From}, nil
 	})
 	control.WatchProcess.Handle(mux, c.watch)
 	control.TellProcess.Handle(mux, func(_ context.Context, status control.ProcessStatus) (control.None, error) {

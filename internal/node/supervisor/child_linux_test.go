@@ -13,8 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/blob"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 func needPidfd(t *testing.T) {
@@ -60,7 +61,7 @@ func TestAnEarlierExitIsSeenAndLeftToReap(t *testing.T) {
 	}
 }
 
-func TestAProcessThatStartsDuringAStopIsStoppedAtOnce(t *testing.T) {
+func TestWithNoBudgetGreenGetsOnlyASliceASecondUntilItsCut(t *testing.T) {
 	var children [2]*process
 	for i := range children {
 		children[i] = &process{cmd: exec.Command("sleep", "600")}
@@ -68,7 +69,7 @@ func TestAProcessThatStartsDuringAStopIsStoppedAtOnce(t *testing.T) {
 		must.Pass(t, children[i].cmd.Start())
 		defer func() { _, _ = children[i].cmd.Process.Kill(), children[i].cmd.Wait() }()
 	}
-	synctest.Test(t, func(t *testing.T) { // its time stands still, so no stop ends by itself
+	synctest.Test(t, func(t *testing.T) { // its time stands still, except in Sleep
 		expect := func(p *process, change int) {
 			t.Helper()
 			synctest.Wait()
@@ -82,16 +83,25 @@ func TestAProcessThatStartsDuringAStopIsStoppedAtOnce(t *testing.T) {
 			t.Errorf("process %d has not had the change %#x", slices.Index(children[:], p), change)
 		}
 		credential := must.Get(must.Get(pki.NewAuthority()).Issue(pki.Process, "n"))
-		s := New(Config{Machine: control.Machine{Cores: 1}, Credential: credential, NoReserve: true, Changed: func() {}})
+		s := New(Config{Machine: control.Machine{Cores: 1}, Credential: credential, NoReserve: true, Changed: func() {}, Blobs: new(blob.Store)})
+		s.budget = overloaded()
+		time.Sleep(time.Minute)
 		green := &version{
 			orders: control.VersionOrders{Version: 2, Stage: control.Starting, Slots: []control.Slot{{Name: "0"}, {Name: "1"}}},
 			slots:  map[string]*slot{}, ctx: t.Context(), ordered: t.Context(),
-			budget: &cpuBudget{cores: 1, within: startsWithin, owed: time.Second},
 		}
 		s.versions[2], s.orders.Versions = green, []control.VersionOrders{{Version: 1}, green.orders}
 		for i, p := range children {
 			starting := &slot{process: p, ctx: t.Context(), wanted: control.Slot{Modules: []int{i}}}
 			s.change(func() { green.slots[strconv.Itoa(i)] = starting })
+			expect(p, unix.WSTOPPED)
+		}
+		time.Sleep(startingStop)
+		for _, p := range children {
+			expect(p, unix.WCONTINUED)
+		}
+		time.Sleep(slice)
+		for _, p := range children {
 			expect(p, unix.WSTOPPED)
 		}
 		s.change(func() { s.orders.Versions[1].Stage = control.Serving })

@@ -5,10 +5,54 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/cores"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/node/supervisor/budget"
 )
 
 // CPU returns the time that the machine has been busy so far.
 func (s *Supervisor) CPU() time.Duration { return s.meter() }
+
+// OwnCPU is CPU without what other programs on the machine have used.
+func (s *Supervisor) OwnCPU() time.Duration { return s.ownCPU() }
+
+// Room reports whether requests leave background work only a little CPU, and whether they leave none.
+func (s *Supervisor) Room() (slowed, overloaded bool) { return s.budget.State() }
+
+func (s *Supervisor) newBudget() *budget.Budget {
+	ticks, own := cores.Read(), s.ownCPU()
+	return budget.New(s.config.Machine.Cores, float64(ticks.Cores), func() budget.Sample {
+		ticksBefore, ownBefore := ticks, own
+		ticks, own = cores.Read(), s.ownCPU()
+		seen := s.config.Queueing()
+		return budget.Sample{
+			Requests: seen.Requests, Queued: seen.Queued, Held: seen.Waiting > 0, Called: s.called.Swap(false),
+			Idle: ticks.IdleSince(ticksBefore), Own: own - ownBefore, Fleet: s.fleetSize(),
+		}
+	})
+}
+
+func (s *Supervisor) fleetSize() (machines int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, v := range s.orders.Versions {
+		if v.Peers != nil {
+			machines = max(machines, v.Peers.Fleet)
+		}
+	}
+	return machines
+}
+
+// urgent reports whether the machine is behind with a version that requests need now: one that
+// serves already, or one whose start the manager has called urgent. The caller holds mu.
+func (s *Supervisor) urgent() bool {
+	for _, v := range s.versions {
+		starting := v.orders.Stage == control.Starting
+		if v.ctx.Err() == nil && (starting && v.orders.Urgent || !starting && v.binary == "") {
+			return true
+		}
+	}
+	return false
+}
 
 // ownCPU returns the time that the node and all its processes have used so far.
 func (s *Supervisor) ownCPU() time.Duration {
@@ -17,8 +61,8 @@ func (s *Supervisor) ownCPU() time.Duration {
 	total := s.exitedCPU + cpuOf(0)
 	for _, v := range s.versions {
 		for _, sl := range v.slots {
-			if sl.process != nil {
-				total += sl.process.cpu()
+			for _, p := range sl.processes() {
+				total += p.cpu()
 			}
 		}
 	}

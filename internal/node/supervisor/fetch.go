@@ -7,19 +7,18 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
-// stagger is the most that a fetch waits beside another version. The fleet's machines
-// would otherwise connect, and later start the process, in the same few milliseconds,
-// and a request would meet that at each of its hops. A binary that is here does not wait.
-const stagger = 500 * time.Millisecond
-
 // fetch gets a version's binary, trying again for as long as the version is wanted.
-func (s *Supervisor) fetch(v *version, hash string, beside bool) {
-	if beside && !s.config.Blobs.Has(hash) && !sleep.For(v.ctx, rand.N(stagger)) {
+func (s *Supervisor) fetch(v *version, hash string) {
+	s.mu.Lock()
+	refusal := v.orders.Release.Program.CheckLibrary()
+	s.mu.Unlock()
+	if refusal != nil {
+		s.change(func() { v.problem = "the build is refused, since " + refusal.Error() })
 		return
 	}
 	s.prune()

@@ -17,7 +17,7 @@ func (s *Supervisor) memoryLimit() int64 {
 
 // keepReserve starts the goroutine that keeps memory ready for rollouts, until Close.
 func (s *Supervisor) keepReserve() {
-	s.reserve = reserve.New(reserve.Config{Cores: s.config.Machine.Cores, Limit: s.memoryLimit(), Usage: s.memoryUsage, CPU: s.CPU})
+	s.reserve = reserve.New(reserve.Config{Cores: s.config.Machine.Cores, Limit: s.memoryLimit(), Usage: s.memoryUsage, Budget: s.budget})
 	var ctx context.Context
 	ctx, s.freeReserve = context.WithCancel(context.Background())
 	if !s.config.NoReserve {
@@ -30,18 +30,17 @@ func (s *Supervisor) Reserved() int64 { return s.reserve.Held() }
 
 func (s *Supervisor) memoryUsage() (u reserve.Usage) {
 	s.mu.Lock()
-	u.Paced = len(s.versions) > 1
-	u.Changing = u.Paced
 	byVersion := map[*version][]*process{}
 	for _, v := range s.versions {
+		u.Changing = u.Changing || v.orders.Wake != 0
+		u.Paced = u.Paced || v.leaving() || s.startsBesideAnother(v)
 		for _, sl := range v.slots {
 			u.Changing = u.Changing || sl.process == nil || !sl.ready()
-			if sl.process != nil {
-				byVersion[v] = append(byVersion[v], sl.process)
-			}
+			byVersion[v] = append(byVersion[v], sl.processes()...)
 		}
 	}
 	s.mu.Unlock()
+	u.Changing = u.Changing || u.Paced
 	for _, processes := range byVersion {
 		var held int64
 		for _, p := range processes {

@@ -14,8 +14,6 @@ func continueIfOrphaned(*syscall.SysProcAttr) {}
 
 func (*process) setExpendable(bool) {}
 
-func (*process) yield() {}
-
 func awaitExit(int) {}
 
 func cpuOf(int) time.Duration { return 0 }

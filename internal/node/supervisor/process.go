@@ -15,7 +15,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/processor"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/transport/route"
+	"github.com/placewell/placewell/internal/route"
 )
 
 const (
@@ -39,12 +39,16 @@ type process struct {
 	// replaced is set, under the supervisor's mutex, when drain is sent the time that it has to stop.
 	replaced bool
 	drain    chan time.Duration
+	// lingers is set, under the same mutex, once a replaced process has outlasted handOverAfter.
+	lingers bool
+	// vacated is sent why the process gave up its slot, or nil if it was replaced.
+	vacated chan error
 }
 
 // start runs the binary. The node opens its sockets, so that their addresses are
 // known, and connections to them queue, from the first instant.
 func (s *Supervisor) start(version func() control.Version, binary string) (*process, error) {
-	p := &process{incarnation: rand.Uint64() | 1, drain: make(chan time.Duration, 1)}
+	p := &process{incarnation: rand.Uint64() | 1, drain: make(chan time.Duration, 1), vacated: make(chan error, 1)}
 	var inherited []*os.File
 	defer func() {
 		for _, f := range inherited {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"syscall"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 )
+
+// handOverAfter is how long a replaced process has its slot to itself. Most have exited by then.
+const handOverAfter = 2 * time.Second
 
 // beginReplacements follows the manager's orders to replace a version's processes. An order
 // names one run of a process, so it can be repeated safely. The caller holds s.mu.
@@ -29,10 +33,32 @@ func (s *Supervisor) beginReplacements(v *version) {
 	}
 }
 
+// handOver lets a successor start beside a replaced process that still has requests to finish, so
+// that a long request keeps neither the module down nor the other replicas from their turns. It
+// does so only while the memory of a second version is free for it, and never for a module that
+// limits its copies. The caller holds s.mu.
+func (s *Supervisor) handOver(v *version) {
+	for _, other := range s.versions {
+		if other != v && other.orders.Stage != control.Standby {
+			return
+		}
+	}
+	limited := func(module int) bool {
+		modules := v.orders.Release.Program.Modules
+		return module < len(modules) && modules[module].MaxReplicas > 0
+	}
+	for _, sl := range v.slots {
+		if p := sl.process; p != nil && p.lingers && sl.predecessor == nil && !slices.ContainsFunc(sl.wanted.Modules, limited) {
+			sl.predecessor, sl.process = p, nil
+			p.vacated <- nil
+		}
+	}
+}
+
 // stopWhenReplaced asks a process to stop once its turn has come, and kills it if it does
 // not. From the signal on it refuses new calls, so callers that have yet to hear send them
 // elsewhere. It returns when running ends, which is when the process has exited.
-func stopWhenReplaced(running context.Context, p *process) {
+func (s *Supervisor) stopWhenReplaced(running context.Context, p *process) {
 	var drain time.Duration
 	select {
 	case drain = <-p.drain:
@@ -40,6 +66,8 @@ func stopWhenReplaced(running context.Context, p *process) {
 		return
 	}
 	_ = p.cmd.Process.Signal(syscall.SIGTERM) // it may have exited
+	lingering := time.AfterFunc(handOverAfter, func() { s.change(func() { p.lingers = true }) })
+	defer lingering.Stop()
 	if sleep.For(running, drain) {
 		slog.Warn("killing a replaced process that has not finished its work", "pid", p.cmd.Process.Pid, "after", drain)
 		_ = p.cmd.Process.Kill() // it may have exited
@@ -66,9 +94,10 @@ func (s *Supervisor) overMemory(sl *slot) *control.Sickness {
 			continue
 		}
 		status := other.process.reported()
-		if held += status.Held(); status.Grown > own.Grown {
+		if status.Grown > own.Grown {
 			return nil
 		}
+		held += status.Held()
 	}
 	if held <= s.replaceAbove() {
 		return nil

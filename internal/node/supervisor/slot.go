@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -27,11 +28,16 @@ type slot struct {
 	// wanted is the slot as it was last ordered. It stays when the slot is dropped.
 	wanted  control.Slot
 	process *process // nil between runs
+	// predecessor is a replaced process that is finishing its requests beside its successor, or nil.
+	predecessor *process
+	// runs counts the processes that have yet to be reaped.
+	runs    sync.WaitGroup
 	crashes int
 	exits   int // the crashes that no signal caused
 	// lastExit describes the latest of those.
-	lastExit *control.Exit
-	problem  string
+	lastExit  *control.Exit
+	lastCrash time.Time
+	problem   string
 	// served is set if the process that has just exited was ready.
 	served bool
 	// replacing is set from the order to replace the process until its successor is ready.
@@ -49,6 +55,7 @@ func (s *Supervisor) addSlot(v *version, name string) *slot {
 	binary := v.binary
 	s.running.Go(func() {
 		s.keepRunning(ctx, sl, v.number.Load, binary)
+		sl.runs.Wait()
 		s.change(func() { delete(v.slots, name) })
 	})
 	return sl
@@ -68,7 +75,10 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, version func() c
 		}
 		slog.Error("a process has crashed", "version", version(), "slot", sl.name, "cause", err)
 		s.change(func() {
-			if sl.crashes, sl.problem = sl.crashes+1, err.Error(); sl.served {
+			sl.crashes++
+			sl.lastCrash = time.Now()
+			sl.problem = err.Error()
+			if sl.served {
 				backoff.Shorten(servedBackoff)
 				sl.served = false
 			}
@@ -85,7 +95,7 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, version func() c
 	}
 }
 
-// runOnce runs a process until it exits, and returns why it did, or nil if it was replaced.
+// runOnce runs a process until it gives up the slot, and returns why it exited, or nil if it was replaced.
 func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary string) error {
 	p, err := s.start(version, binary)
 	if err != nil {
@@ -94,20 +104,36 @@ func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary st
 	s.change(func() { sl.process = p })
 	running, exited := context.WithCancel(context.Background())
 	s.running.Go(func() { s.stopWhenDropped(running, p, sl) })
-	s.running.Go(func() { stopWhenReplaced(running, p) })
-	err = p.wait()
-	exited()
-	s.change(func() {
-		s.exitedCPU += p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
-		sl.served = !p.replaced && sl.ready()
-		if sl.process = nil; p.replaced {
-			err = nil
-		} else if p.cmd.ProcessState.ExitCode() > 0 && sl.ctx.Err() == nil {
-			sl.exits++
-			sl.lastExit = &control.Exit{Module: p.exitReason.blame(sl.version.code, sl.wanted.Modules), Cause: err.Error()}
-		}
+	s.running.Go(func() { s.stopWhenReplaced(running, p) })
+	sl.runs.Go(func() {
+		cause := p.wait()
+		exited()
+		s.change(func() { s.reap(sl, p, cause) })
 	})
-	return err
+	return <-p.vacated
+}
+
+// reap records a process's exit. The caller holds s.mu.
+func (s *Supervisor) reap(sl *slot, p *process, cause error) {
+	s.exitedCPU += p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
+	if p == sl.predecessor {
+		sl.predecessor = nil
+		return
+	}
+	sl.served = !p.replaced && sl.ready()
+	sl.process = nil
+	if p.replaced {
+		cause = nil
+	} else if p.cmd.ProcessState.ExitCode() > 0 && sl.ctx.Err() == nil {
+		sl.exits++
+		sl.lastExit = &control.Exit{Module: p.exitReason.blame(sl.version.code, sl.wanted.Modules), Cause: cause.Error()}
+	}
+	p.vacated <- cause
+}
+
+// processes returns those of the slot that are alive.
+func (sl *slot) processes() []*process {
+	return slices.DeleteFunc([]*process{sl.process, sl.predecessor}, func(p *process) bool { return p == nil })
 }
 
 // ready reports whether the slot's process runs its modules and no others. It goes by
@@ -130,6 +156,7 @@ func (s *Supervisor) slotStatus(sl *slot) control.ProcessStatus {
 		sl.replacing = sl.replacing && (sl.process.replaced || !sl.ready())
 	}
 	status.Slot, status.Crashes, status.Exits, status.LastExit = sl.name, sl.crashes, sl.exits, sl.lastExit
+	status.LastCrash = sl.lastCrash
 	status.Sick, status.Replacing = s.sickness(sl), sl.replacing
 	return status
 }

@@ -40,12 +40,20 @@ func listen(network, address string) (*os.File, error) {
 	return listener.(interface{ File() (*os.File, error) }).File()
 }
 
-// listenAfter listens on the first free one of the ports after that of address.
+// listenAfter listens on the first one of the ports after that of address which is free for UDP too.
+// A process that is stopping keeps its UDP port for longer than its listener.
 func listenAfter(address string) (*os.File, int, error) {
 	host, text, _ := net.SplitHostPort(address)
 	base, _ := strconv.Atoi(text)
 	for port := base + 1; port <= base+Ports; port++ {
-		file, err := listen("tcp", net.JoinHostPort(host, strconv.Itoa(port)))
+		candidate := net.JoinHostPort(host, strconv.Itoa(port))
+		datagrams, err := net.ListenPacket("udp", candidate)
+		if errors.Is(err, syscall.EADDRINUSE) {
+			continue
+		} else if err == nil {
+			datagrams.Close()
+		}
+		file, err := listen("tcp", candidate)
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			return file, port, err
 		}

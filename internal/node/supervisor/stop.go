@@ -11,8 +11,12 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
-// droppedGrace is how long a version that was never cut to may take to exit, if another waits.
-const droppedGrace = time.Second
+// How long a version may take to exit, if another waits for its memory. One that has served gets
+// long enough for a gentle exit, and has lost its lease by then.
+const (
+	droppedGrace = time.Second
+	retiredGrace = 12 * time.Second
+)
 
 // errRetired is why a process stops when another version goes on serving.
 var errRetired = errors.New("the version has been retired")
@@ -28,9 +32,6 @@ func (s *Supervisor) stopWhenDropped(running context.Context, p *process, sl *sl
 	case <-running.Done():
 		return
 	}
-	if errors.Is(context.Cause(sl.ctx), errRetired) {
-		p.yield()
-	}
 	_ = p.cmd.Process.Signal(syscall.SIGTERM) // it may have exited
 	if !errors.Is(context.Cause(sl.ctx), errRetired) {
 		select {
@@ -43,7 +44,7 @@ func (s *Supervisor) stopWhenDropped(running context.Context, p *process, sl *sl
 	select {
 	case <-time.After(s.closeTimeout):
 	case <-sl.version.inTheWay:
-		sleep.For(running, droppedGrace-time.Since(asked))
+		sleep.For(running, min(sl.version.grace, s.closeTimeout)-time.Since(asked))
 	case <-running.Done():
 	}
 	if running.Err() == nil {
@@ -52,16 +53,20 @@ func (s *Supervisor) stopWhenDropped(running context.Context, p *process, sl *sl
 	}
 }
 
-// makeRoom hurries the exit of a version that was dropped before its cut. It has served
-// nobody, so an open function or a check that hangs need not hold up the next deploy.
+// makeRoom hurries the exit of the versions that are no longer ordered. They have no request in flight,
+// and an open function, background work or Close that hangs must not hold up the next version.
 func (s *Supervisor) makeRoom() {
 	for _, v := range s.versions {
-		if v.ordered.Err() == nil || v.orders.Stage != control.Starting {
+		if v.ordered.Err() == nil {
 			continue
 		}
 		select {
 		case <-v.inTheWay:
 		default:
+			v.grace = retiredGrace
+			if v.orders.Stage == control.Starting {
+				v.grace = droppedGrace
+			}
 			close(v.inTheWay)
 		}
 	}

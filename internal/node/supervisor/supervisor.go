@@ -22,14 +22,13 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/node/logbook"
+	"github.com/placewell/placewell/internal/node/supervisor/budget"
 	"github.com/placewell/placewell/internal/node/supervisor/reserve"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
-
-// maxVersions is how many versions may have processes on a machine at once.
-const maxVersions = 2
 
 // Config describes the machine.
 type Config struct {
@@ -41,8 +40,8 @@ type Config struct {
 	Logs   *logbook.Book
 	// Credential is the one that processes are given.
 	Credential *pki.Credential
-	// StoreProxy is passed on in control.Setup.
-	StoreProxy string
+	// Queueing returns what the gateway's requests have shown since its last call.
+	Queueing func() overload.Reading
 	// NoReserve leaves the memory that a rollout needs free between rollouts.
 	NoReserve bool
 	// Notices is the node's, or nil.
@@ -59,7 +58,10 @@ type Supervisor struct {
 	// closeTimeout is control.CloseTimeout, except in tests.
 	closeTimeout time.Duration
 	// changed wakes the throttle, so that no process works unseen while it stops others.
-	changed     chan struct{}
+	changed chan struct{}
+	budget  *budget.Budget
+	// called is set when a process that serves reports calls, until the budget has seen that.
+	called      atomic.Bool
 	reserve     *reserve.Keeper
 	freeReserve context.CancelFunc
 
@@ -89,15 +91,19 @@ type version struct {
 	// newSources holds a token when the fetch should try again at once.
 	newSources chan struct{}
 	slots      map[string]*slot
-	budget     *cpuBudget      // nil until it is throttled
-	ctx        context.Context // ends when the version is no longer wanted
-	drop       context.CancelCauseFunc
+	// leavingSince is when it became a standby, or was retired if that is set. Otherwise it is zero.
+	leavingSince time.Time
+	retired      bool
+	ctx          context.Context // ends when the version is no longer wanted
+	drop         context.CancelCauseFunc
 	// ordered ends when the version has left the orders, and so has no request in flight
 	// anywhere. It outlasts ctx if the supervisor is closed.
 	ordered context.Context
 	unorder context.CancelFunc
-	// inTheWay is closed if the version was dropped before its cut, and another waits for its place.
+	// inTheWay is closed if the version has left the orders, and another waits for its place.
+	// It then has grace to exit.
 	inTheWay chan struct{}
+	grace    time.Duration
 }
 
 // New returns a supervisor with no orders.
@@ -107,6 +113,8 @@ func New(config Config) *Supervisor {
 		versions: map[control.Version]*version{}, profiles: map[control.Version]*control.Profile{},
 	}
 	s.meter = cpuMeter(config.Machine.Cores, s.ownCPU)
+	s.budget = s.newBudget()
+	config.Blobs.Budget = s.budget
 	s.keepReserve()
 	return s
 }
@@ -134,7 +142,8 @@ func (s *Supervisor) change(edit func()) {
 	s.mu.Lock()
 	edit()
 	s.reconcile()
-	if processes, _ := s.background(); len(processes) > 0 && !s.throttling {
+	s.budget.SetUrgent(s.urgent())
+	if len(s.background().all) > 0 && !s.throttling {
 		s.throttling = true
 		s.running.Go(s.throttle)
 	}
@@ -168,7 +177,7 @@ func (s *Supervisor) reconcile() {
 			delete(s.versions, orders.Version)
 			v = nil
 		}
-		if v == nil && !s.closed && len(s.versions) < maxVersions && orders.Release != nil {
+		if v == nil && !s.closed && s.hasRoom() && orders.Release != nil {
 			v = s.addVersion(orders)
 		}
 		if v == nil {
@@ -178,17 +187,22 @@ func (s *Supervisor) reconcile() {
 			if !slices.Equal(v.orders.Sources, orders.Sources) && len(v.newSources) == 0 {
 				v.newSources <- struct{}{}
 			}
+			if orders.Wake != v.orders.Wake {
+				s.reserve.Expect()
+			}
 			v.orders = orders
 			s.reconcileSlots(v)
 			s.beginReplacements(v)
+			s.handOver(v)
 		}
 	}
 	// A process that is stopping may have requests to finish for as long as their timeouts,
 	// so it needs the lease, its peers and the shard map like any other.
 	for _, v := range s.versions {
+		s.noteLeaving(v)
 		for _, sl := range v.slots {
-			if sl.process != nil {
-				sl.process.order(s.processOrders(v, sl.wanted))
+			for _, p := range sl.processes() {
+				p.order(s.processOrders(v, sl.wanted))
 			}
 		}
 	}
@@ -204,8 +218,7 @@ func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
 	v.ordered, v.unorder = context.WithCancel(context.Background())
 	v.ctx, v.drop = context.WithCancelCause(context.Background())
 	s.versions[orders.Version] = v
-	beside := len(s.versions) > 1
-	s.running.Go(func() { s.fetch(v, orders.Release.Binary, beside) })
+	s.running.Go(func() { s.fetch(v, orders.Release.Binary) })
 	return v
 }
 
@@ -305,9 +318,13 @@ func (s *Supervisor) TakeProfiles() []control.Profile {
 func (s *Supervisor) addProfile(version control.Version, p control.Profile) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if s.orders.Find(version).Stage != control.Starting {
+		s.called.Store(true)
+	}
 	if sum := s.profiles[version]; sum != nil {
 		p.Edges, p.Costs = append(sum.Edges, p.Edges...), append(sum.Costs, p.Costs...)
-		p.Times = append(sum.Times, p.Times...)
+		p.Times, p.Signals = append(sum.Times, p.Times...), append(sum.Signals, p.Signals...)
+		p.NoStore = p.NoStore || sum.NoStore
 	}
 	p.Version = version
 	s.profiles[version] = &p

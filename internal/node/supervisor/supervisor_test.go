@@ -19,8 +19,9 @@ import (
 	"github.com/placewell/placewell/internal/cluster/blob"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/node/logbook"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -93,6 +94,7 @@ func newFixture(t *testing.T) fixture {
 		Machine: control.Machine{Name: "n", Address: "127.0.0.1:1", Cores: 1}, Listen: listener.Addr().String(),
 		Dialer: &rpc.Dialer{Credential: must.Get(authority.Issue(pki.Node, "n"))}, Credential: must.Get(authority.Issue(pki.Process, "n")),
 		Blobs: must.Get(blob.Open(t.TempDir())), Logs: logbook.New(io.Discard), Changed: func() {},
+		Queueing: func() overload.Reading { return overload.Reading{} },
 	})
 	t.Cleanup(s.Close)
 	return fixture{s, t, must.Get(source.Put(self)), listener.Addr().String()}
@@ -101,7 +103,7 @@ func newFixture(t *testing.T) fixture {
 func (f fixture) version(number control.Version, stage control.Stage, modules ...int) control.VersionOrders {
 	return control.VersionOrders{
 		Version: number, Stage: stage, Sources: []string{f.source}, Slots: []control.Slot{{Name: "main", Modules: modules}},
-		Release: &control.Release{Version: number, Binary: f.hash},
+		Release: &control.Release{Version: number, Binary: f.hash, Program: control.Program{Adoptable: true}},
 	}
 }
 
@@ -164,9 +166,19 @@ func TestACrashIsExplainedAndRestarted(t *testing.T) {
 	}
 }
 
-func TestAThirdVersionWaitsForTheFirstToExit(t *testing.T) {
+func TestAThirdVersionThatFitsStartsAtOnce(t *testing.T) {
 	f := newFixture(t)
-	f.order(f.version(1, control.Draining, lingerer), f.version(2, control.Serving, 1))
+	f.order(f.version(1, control.Draining, 1), f.version(2, control.Serving, 1), f.version(3, control.Starting, 1))
+	for version := range control.Version(3) {
+		f.await(version+1, running(1))
+	}
+}
+
+func TestAThirdVersionThatDoesNotFitWaitsForTheFirstToExit(t *testing.T) {
+	f := newFixture(t)
+	large := f.version(1, control.Draining, lingerer)
+	large.Slots[0].Heap = f.config.Machine.ModuleMemory + 1
+	f.order(large, f.version(2, control.Serving, 1))
 	oldest := f.await(1, running(1))
 	f.await(2, running(1))
 	f.order(f.version(2, control.Alone, 1, 2), f.version(3, control.Starting, 1))

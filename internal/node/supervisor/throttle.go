@@ -3,137 +3,130 @@ package supervisor
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"syscall"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
-// Idle priority does not hide a version that is starting or exiting. A container's
-// or a hypervisor's quota counts that time too, and then stops the whole machine for
-// tens of milliseconds. So such processes are stopped and continued in short slices,
-// which leaves most of the spare CPU unused.
+// A module's open and Close are the user's code, and cannot be paced from inside. So the node
+// charges the CPU of a version that is starting or leaving to its budget, and stops those
+// processes with a signal while the budget rests.
 const (
-	throttleSlice = 3 * time.Millisecond
+	// slice is how long they run between two looks at their CPU.
+	slice = 3 * time.Millisecond
 	// Processes that have used under idleShare of a core for idleTime are waiting for something.
 	// They are looked at once in idleSlice, since every wake-up is costly on a virtual machine.
 	idleShare, idleTime, idleSlice = 0.05, 50 * time.Millisecond, 15 * time.Millisecond
-	// maxStop is well under the time in which a peer takes silence for a failure.
-	maxStop = 100 * time.Millisecond
-	// They get what is spare beyond headroom of the machine, since a host stalls one that is over about
-	// two thirds busy. On a fuller machine they get minShare of it.
-	headroom, minShare = 0.35, 0.04
-	// They work up to that, with as much again as they have used so far in each rampTime.
-	// So a little work is spread evenly, and a lot takes only some seconds longer.
-	rampTime = 10 * time.Second
-	// Whatever is spare beyond quietSpare of the machine is theirs at once.
-	quietSpare = 0.65
-	// Their share also grows with the square of the time for which they have been held to it,
-	// and is the whole machine after these. Time in which they wait for something else earns no burst.
-	startsWithin, exitsWithin = 90 * time.Second, 30 * time.Second
+	// watchEvery is how often processes are charged if none of them may be stopped.
+	watchEvery = 100 * time.Millisecond
+	// Even with no budget, a starting process gets a slice after startingStop, so that it keeps its
+	// connections. One that is leaving has deadlines to close its modules by. It gets a slice
+	// after leavingStop, and is left alone after leavingTime.
+	startingStop, leavingStop, leavingTime = time.Second, 150 * time.Millisecond, 30 * time.Second
 )
 
-// cpuBudget shares out the CPU of one start or one exit of a version. It is pure.
-type cpuBudget struct {
-	cores float64
-	// held is how long their work has taken at its share, and within how long it may take.
-	held, within time.Duration
-	// spare is the cores that the rest of the machine lately left.
-	spare float64
-	// spent is the CPU that they have used, and owed the part that was beyond their share.
-	spent, owed time.Duration
-}
-
-// charge returns how long to stop processes that have used some CPU in the time elapsed.
-func (b *cpuBudget) charge(used, elapsed time.Duration) time.Duration {
-	b.spent += used
-	overdue := b.held.Seconds() / b.within.Seconds()
-	earned := min(b.spare-headroom*b.cores, b.spent.Seconds()/rampTime.Seconds())
-	share := max(earned, b.spare-quietSpare*b.cores, b.cores*max(minShare, overdue*overdue))
-	b.held += time.Duration(float64(used) / share)
-	b.owed = max(b.owed+used-time.Duration(share*float64(elapsed)), 0)
-	if overdue >= 1 {
-		b.owed = 0
-	}
-	return min(time.Duration(float64(b.owed)/share), maxStop)
+// background is the processes that serve nobody while another version does.
+type background struct {
+	// All are charged, and those that are stoppable may be stopped for up to longestStop at a time.
+	all, stoppable []*process
+	longestStop    time.Duration
 }
 
 func (s *Supervisor) startsBesideAnother(v *version) bool {
 	return v.orders.Stage == control.Starting && len(s.orders.Versions) > 1 && v.ctx.Err() == nil
 }
 
-// background returns the processes that serve nobody while another version does, and
-// their budget, which lasts through all the rounds in which modules are started. One
-// that runs all its modules may be sent a request before the node hears of the cut, so
-// it is never among them. The caller holds mu.
-func (s *Supervisor) background() (processes []*process, b *cpuBudget) {
+// noteLeaving records when a version became a standby, or was retired. A standby that a rollback
+// wakes is no longer leaving. The caller holds mu.
+func (s *Supervisor) noteLeaving(v *version) {
+	retired := errors.Is(context.Cause(v.ctx), errRetired)
+	switch {
+	case !retired && (v.ctx.Err() != nil || s.stage(v) != control.Standby || v.orders.Wake != 0):
+		v.leavingSince = time.Time{}
+	case v.leavingSince.IsZero() || retired != v.retired:
+		v.leavingSince = time.Now()
+	}
+	v.retired = retired
+}
+
+// leaving reports whether a version's exit is paced. One that another waits for has only
+// seconds to close its modules before it is killed, so it is not.
+func (v *version) leaving() bool { return time.Since(v.leavingSince) < leavingTime && v.grace == 0 }
+
+// background returns the work of this moment. A starting process that runs all its modules may be
+// sent a request before the node hears of the cut, so it is never stopped. The caller holds mu.
+func (s *Supervisor) background() background {
+	b := background{longestStop: startingStop}
 	for _, v := range s.versions {
-		retired := errors.Is(context.Cause(v.ctx), errRetired)
-		starting := s.startsBesideAnother(v)
+		leaving := v.leaving()
+		if !leaving && !s.startsBesideAnother(v) {
+			continue
+		}
 		for _, sl := range v.slots {
-			if sl.process == nil || !retired && (!starting || sl.ready()) {
+			if sl.process == nil {
 				continue
 			}
-			within := startsWithin
-			if retired {
-				within = exitsWithin
+			b.all = append(b.all, sl.process)
+			if leaving || !sl.ready() {
+				b.stoppable = append(b.stoppable, sl.process)
 			}
-			if v.budget == nil || v.budget.within != within {
-				v.budget = &cpuBudget{cores: s.config.Machine.Cores, within: within}
-			}
-			if processes = append(processes, sl.process); b == nil || retired {
-				b = v.budget
+			if leaving {
+				b.longestStop = leavingStop
 			}
 		}
 	}
-	return processes, b
+	return b
 }
 
-// throttle holds the background processes to their budget, until there are none.
-// No other goroutine charges a budget.
+// throttle holds the background processes to the budget, until there are none.
 func (s *Supervisor) throttle() {
 	var (
-		seen    map[*process]time.Duration
-		stopped []*process
-		until   time.Time // when they go on
-		worked  time.Time // when they last did work, or may have been given some
+		seen            map[*process]time.Duration
+		stopped         []*process
+		looked, ran     time.Time // when they were last looked at, and last running
+		worked, resumed time.Time // when they last did work or may have been given some, and were last continued
 	)
-	charged, spare := time.Now(), cores.Spare{Cores: s.config.Machine.Cores, Busy: s.CPU}
 	for {
 		s.mu.Lock()
-		processes, b := s.background()
-		s.throttling = len(processes) > 0
+		b := s.background()
+		s.throttling = len(b.all) > 0
 		s.mu.Unlock()
-		if len(processes) == 0 {
+		if len(b.all) == 0 {
 			stopOnly(nil, stopped)
 			return
 		}
 		var used time.Duration
-		var joined bool
-		seen, used, joined = usedSince(seen, processes)
+		seen, used = usedSince(seen, b.all)
+		s.budget.Spend(used)
 		now := time.Now()
-		b.spare = spare.After(now, used)
-		stop := b.charge(used, now.Sub(charged))
-		if joined || stopped != nil || used.Seconds() > idleShare*now.Sub(charged).Seconds() {
+		if len(stopped) > 0 || used.Seconds() > idleShare*now.Sub(looked).Seconds() {
 			worked = now
 		}
-		if charged = now; joined {
-			// Orders reach all machines at once, and their slices should not coincide.
-			stop = max(stop, rand.N(maxStop))
+		if len(stopped) == 0 {
+			ran = now
 		}
-		if stopped == nil && stop > throttleSlice/4 {
-			until = now.Add(stop)
+		looked = now
+
+		wait := watchEvery
+		if len(b.stoppable) > 0 {
+			wait = min(s.budget.Rest(), b.longestStop-now.Sub(ran))
 		}
-		wait := until.Sub(now)
-		if wait <= 0 {
-			if processes, wait = nil, throttleSlice; now.Sub(worked) > idleTime {
+		if wait <= 0 || now.Sub(resumed) < slice {
+			if len(stopped) > 0 {
+				resumed = now
+			}
+			b.stoppable, wait = nil, slice
+			if now.Sub(worked) > idleTime {
 				wait = idleSlice
 			}
 		}
-		stopped = stopOnly(processes, stopped)
+		if len(stopped) > 0 && b.longestStop == startingStop {
+			// A process that takes memory as it goes on must find some free, however long it has rested.
+			s.reserve.Expect()
+		}
+		stopped = stopOnly(b.stoppable, stopped)
 		select {
 		case <-time.After(wait):
 		case <-s.changed:
@@ -142,19 +135,16 @@ func (s *Supervisor) throttle() {
 	}
 }
 
-// usedSince reads the CPU time of processes. It returns what they have used since the
-// readings before, and whether any is not among those.
-func usedSince(before map[*process]time.Duration, processes []*process) (now map[*process]time.Duration, used time.Duration, joined bool) {
+// usedSince reads the CPU time of processes. It returns what they have used since the readings before.
+func usedSince(before map[*process]time.Duration, processes []*process) (now map[*process]time.Duration, used time.Duration) {
 	now = map[*process]time.Duration{}
 	for _, p := range processes {
 		now[p] = cpuOf(p.cmd.Process.Pid)
 		if was, known := before[p]; known {
 			used += max(now[p]-was, 0)
-		} else {
-			joined = true
 		}
 	}
-	return now, used, joined
+	return now, used
 }
 
 // stopOnly stops processes, and returns them. Any others that were stopped go on.

@@ -42,8 +42,6 @@ type Config struct {
 	DeferAppends bool
 	// QuickFailover halves the time for which followers stand by a silent leader.
 	QuickFailover bool
-	// PreferLead has a leader without it hand over to this replica.
-	PreferLead bool
 
 	disabledRules disabledRules
 }
@@ -160,6 +158,9 @@ func (c *Core) Tick() {
 	}
 	if c.disk.waited(c.now) >= stallTicks/2 {
 		c.disk.stalledAt = c.now
+	}
+	if !c.leaderless() {
+		c.election.hadLeader = c.now
 	}
 	if c.role == raft.StateLeader {
 		c.tickLeader()

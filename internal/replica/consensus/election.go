@@ -13,6 +13,7 @@ const handOverContext = "CampaignTransfer"
 // election holds the timers and promises that decide who leads.
 type election struct {
 	heardLeader int64
+	hadLeader   int64  // the last tick at which it led or followed
 	lastLeader  uint64 // a seat
 	// followedSince is when the leader of followedTerm was first heard.
 	followedTerm  uint64
@@ -28,10 +29,10 @@ type election struct {
 	excused      [MaxSeats + 1]bool
 	excusedUntil int64
 
-	leadsLost   int // lately, for PreferLead
 	ledSince    int64
 	resignUntil int64
-	yieldUntil  int64 // proposals are held until then, for a successor to catch up
+	yieldUntil  int64  // proposals are held until then, for a successor to catch up
+	heir        uint64 // the seat that HandOver chose for that yield, if any
 }
 
 // leaderless reports whether this replica would help to elect another.

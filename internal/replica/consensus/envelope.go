@@ -6,6 +6,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/placewell/placewell/internal/base/release"
 )
 
 type kind uint8
@@ -28,8 +30,8 @@ const (
 	isFit               // it would make a good leader
 	isFull              // its disk is nearly full
 	isLeaderless
-	canRelay // it can parse kindRelay
-	wantsLead
+	notRetired // every release sets it but release.Retired
+	// The next bit is ignored. Servers of v0.5.0 set it to ask for the lead.
 )
 
 // Envelope is a message between two members.
@@ -85,6 +87,9 @@ func ParseEnvelope(address string, data []byte) (Envelope, error) {
 	}
 	if !e.wellFormed() {
 		return Envelope{}, errEnvelope
+	}
+	if e.flags&notRetired == 0 {
+		return Envelope{}, release.RefuseMember(address)
 	}
 	return e, nil
 }

@@ -2,10 +2,13 @@ package consensus
 
 import (
 	"cmp"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 const (
@@ -13,6 +16,8 @@ const (
 	yieldTicks  = 6   // how long proposals are held for a successor to catch up
 	keepTicks   = 600 // the log is kept for a silent member for this long, so that a restart needs no snapshot
 	recentTicks = 3 * heartbeatTicks
+	// nearEntries is how far behind a follower may be, for a hand-over to it to be short.
+	nearEntries = 64
 )
 
 func (c *Core) tickLeader() {
@@ -34,7 +39,7 @@ func (c *Core) tickLeader() {
 	e := &c.election
 	if support < c.majority() && c.now-e.ledSince > quorumTicks {
 		c.stepDown()
-	} else if c.disk.full || c.disk.waited(c.now) >= stallTicks || c.now < e.resignUntil || c.askedForLead() {
+	} else if c.disk.full || c.disk.waited(c.now) >= stallTicks || c.now < e.resignUntil {
 		c.startYield()
 	}
 }
@@ -54,7 +59,6 @@ func (c *Core) deposed() {
 	}
 	e := &c.election
 	e.yieldUntil, e.excusedUntil, e.lastLeader = 0, 0, c.seat
-	c.noteLeadLost()
 	c.wait(heartbeatTicks)
 	c.failRequests()
 }
@@ -74,17 +78,41 @@ func (c *Core) Resign() bool {
 	return true
 }
 
+// HandOver makes a leader hand over to the member at address. Unlike Resign it is a matter of
+// choice, so it is refused unless that member can take over at once, and it is tried only once.
+func (c *Core) HandOver(address string) error {
+	e, seat := &c.election, uint64(slices.Index(c.addresses, address)+1)
+	switch {
+	case !c.leading():
+		return c.notLeader()
+	case seat == raft.None || seat == c.seat:
+		return outcome.Refused("%s is not one of the followers", address)
+	case !c.present(seat, recentTicks) || !c.peers[seat].is(isTrusted|isFit) || c.progress()[seat].Match+nearEntries < c.last.Index:
+		return outcome.Refused("%s is not ready to lead", address)
+	case c.successor() == raft.None:
+		return outcome.Refused("too few followers are up to elect %s", address)
+	case c.yieldedLately():
+		return outcome.Refused("another hand-over has just been tried")
+	}
+	e.yieldUntil, e.heir = c.now+yieldTicks, seat
+	c.SendDeferred()
+	c.settle()
+	return nil
+}
+
+func (c *Core) yieldedLately() bool {
+	return c.election.yieldUntil != 0 && c.now < c.election.yieldUntil+yieldTicks
+}
+
 // startYield begins a hand-over. One that fails is not tried again at once,
 // so that it cannot keep proposals out for good.
 func (c *Core) startYield() {
-	if e := &c.election; c.now >= e.yieldUntil+yieldTicks || e.yieldUntil == 0 {
-		if c.successor() != raft.None {
-			e.yieldUntil = c.now + yieldTicks
-		}
+	if !c.yieldedLately() && c.successor() != raft.None {
+		c.election.yieldUntil, c.election.heir = c.now+yieldTicks, raft.None
 	}
 }
 
-// successor returns the fit follower that wants the lead or has the longest log, if the
+// successor returns the fit follower that has the longest log, if the
 // followers could elect it alone. A leader with a bad disk is better than none, and than
 // another like it; but one that resigns will take an unfit successor.
 func (c *Core) successor() uint64 {
@@ -99,7 +127,6 @@ func (c *Core) successor() uint64 {
 		}
 		if best == raft.None || cmp.Or(
 			cmp.Compare(p.flags&isFit, c.peers[best].flags&isFit),
-			cmp.Compare(p.flags&wantsLead, c.peers[best].flags&wantsLead),
 			cmp.Compare(progress[seat].Match, progress[best].Match),
 		) > 0 {
 			best = seat
@@ -117,7 +144,7 @@ func (c *Core) handOver() {
 	if c.now >= c.election.yieldUntil {
 		return
 	}
-	to := c.successor()
+	to := cmp.Or(c.election.heir, c.successor())
 	drained := len(c.requests.pending) == 0 || c.disk.waited(c.now) >= stallTicks
 	if to == raft.None || !drained || c.progress()[to].Match < c.last.Index {
 		return

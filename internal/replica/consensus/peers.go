@@ -232,7 +232,7 @@ func (c *Core) envelope(k kind, seat uint64, address string, m *pb.Message) Enve
 }
 
 func (c *Core) flags() peerFlags {
-	is := canRelay
+	is := notRetired
 	if c.trustState.trusted {
 		is |= isTrusted
 	}
@@ -244,9 +244,6 @@ func (c *Core) flags() peerFlags {
 	}
 	if c.leaderless() {
 		is |= isLeaderless
-	}
-	if c.asksForLead() {
-		is |= wantsLead
 	}
 	return is
 }

@@ -52,14 +52,14 @@ func (c *Core) sendRelays() {
 	}
 }
 
-// relayer returns the follower that is likely to commit the entry at index, if it can relay.
+// relayer returns the follower that is likely to commit the entry at index.
 func (c *Core) relayer(index uint64) (best uint64) {
 	if c.majority() != 2 {
 		return raft.None
 	}
 	for seat, p := range c.others() {
 		sent := p.deferred.Raft == nil || p.deferred.Raft.GetIndex() >= index
-		if p.is(isTrusted) && p.is(canRelay) && c.present(seat, recentTicks) && sent && (best == raft.None || c.canDefer(best)) {
+		if p.is(isTrusted) && c.present(seat, recentTicks) && sent && (best == raft.None || c.canDefer(best)) {
 			best = seat
 		}
 	}

@@ -46,17 +46,6 @@ func TestRuleRelayGoesOnlyToAFollowerThatCompletesAMajority(t *testing.T) {
 	s.require(!s.sends(ofKind(kindRelay)), "a seat's former holder is not counted")
 }
 
-func TestAFollowerOfAnOlderProgramIsSentNoRelay(t *testing.T) {
-	s := asLeader(t, 3)
-	for seat := range s.others() {
-		old := trustedPeer(seat)
-		old.flags &^= canRelay
-		s.ack(old)
-	}
-	s.propose("a")
-	s.require(!s.sends(ofKind(kindRelay)), "it would end its link")
-}
-
 func TestRuleRelayWaitsForTheFollowersDisk(t *testing.T) {
 	s, leader := asTrusted(t, 3), trustedPeer(2)
 	s.writesStall = true

@@ -32,10 +32,12 @@ type sender struct {
 	flags             peerFlags
 }
 
-func trustedPeer(seat uint64) sender { return sender{seat, 10 * seat, isTrusted | isFit | canRelay} }
+func trustedPeer(seat uint64) sender { return sender{seat, 10 * seat, isTrusted | isFit | notRetired} }
 
 // restartedPeer is the suspect that holds seat after its nth restart.
-func restartedPeer(seat, n uint64) sender { return sender{seat, 10*seat + n, isLeaderless | canRelay} }
+func restartedPeer(seat, n uint64) sender {
+	return sender{seat, 10*seat + n, isLeaderless | notRetired}
+}
 
 func (p sender) trusted() sender {
 	p.flags |= isTrusted

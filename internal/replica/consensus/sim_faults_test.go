@@ -200,7 +200,14 @@ func (m *nemesis) pause(n *node) { n.pausedUntil = m.now + m.span() }
 
 func (m *nemesis) stall(n *node) { n.stalledUntil = m.now + m.span() }
 
-func (m *nemesis) resign(n *node) { n.input(n.core, func() { n.core.Resign() }) }
+// resign has a replica give up the lead, to any follower or, at odd times, to the next member.
+func (m *nemesis) resign(n *node) {
+	n.input(n.core, func() {
+		if m.now%2 == 0 || n.core.HandOver(m.nodes[(n.id+1)%len(m.nodes)].address) != nil {
+			n.core.Resign()
+		}
+	})
+}
 
 func (m *nemesis) fill(n *node) {
 	n.input(n.core, func() {

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // The ways in which a run can fail.

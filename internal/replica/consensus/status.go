@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/placewell/placewell/internal/base/release"
 )
 
 // Status is a replica's view of its group.
@@ -21,15 +23,17 @@ type Status struct {
 	Term    uint64
 	Applied uint64
 	Members []Member
-	Waiting string // why there is no leader or no trust, for an operator
+	Waiting string         // why there is no leader or no trust, for an operator
+	Release release.Number // what it runs
 }
 
 // Member is one member of a group, as another sees it.
 type Member struct {
 	Address string
-	Heard   bool   // within the last second; only a leader hears everyone
-	Trusted bool   // by its own last message
-	Match   uint64 // how much of the log it holds; known only to the leader
+	Heard   bool            // within the last second; only a leader hears everyone
+	Trusted bool            // by its own last message
+	Match   uint64          // how much of the log it holds; known only to the leader
+	Release *release.Number // what it ran when it was last heard, or nil
 }
 
 // Outline is a comparable value that changes when Status does, apart from
@@ -97,16 +101,26 @@ func (c *Core) waiting() string {
 	return ""
 }
 
+// silentTicks is how long a group must lack a leader, and a member be silent, before an operator is
+// told how to go on without that member. Followers do not hear each other while they have a leader.
+const silentTicks = 200
+
 func (c *Core) whyLeaderless() string {
 	switch obstacle, _ := c.ballotObstacle(); obstacle {
 	case missingMember:
-		var missing []string
+		var missing, silent []string
 		for seat := range c.others() {
 			if !c.greeted(seat) && c.needs(seat) {
 				missing = append(missing, c.addresses[seat-1])
+				if c.now-c.election.hadLeader > silentTicks && !c.present(seat, silentTicks) {
+					silent = append(silent, c.addresses[seat-1])
+				}
 			}
 		}
-		return "no trusted majority: waiting for " + strings.Join(missing, ", ") + " (if dead for good, recover without them)"
+		if silent == nil {
+			return "waiting for " + strings.Join(missing, ", ") + " to answer"
+		}
+		return "no trusted majority: waiting for " + strings.Join(silent, ", ") + " (if dead for good, recover without them)"
 	case emptyMajority:
 		return "most members lost their disks, and perhaps commits: recover without them to go on from what is left"
 	default:

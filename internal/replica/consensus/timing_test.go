@@ -99,3 +99,29 @@ func TestCommitCostsOneMessageEachWay(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestAHandOverGoesToTheChosenFollowerOrIsRefused(t *testing.T) {
+	for seed := range uint64(40) {
+		w, leader := settled(seed, 3+2*int(seed%2))
+		heir := w.nodes[(leader.id+1+int(seed/2)%(len(w.nodes)-1))%len(w.nodes)]
+		handOver := func(from *node, to string) (err error) {
+			from.input(from.core, func() { err = from.core.HandOver(to) })
+			return err
+		}
+		w.run(second)
+		if handOver(leader, leader.address) == nil || handOver(leader, "stranger") == nil || handOver(heir, leader.address) == nil {
+			t.Fatalf("seed %d: a hand-over that makes no sense was accepted", seed)
+		}
+		term := leader.core.hard.Term
+		if err := handOver(leader, heir.address); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		if w.run(100); !heir.leads() || heir.core.hard.Term != term+1 {
+			t.Fatalf("seed %d: after 100 ms the term went from %d to %d, and the heir leads: %v", seed, term, heir.core.hard.Term, heir.leads())
+		}
+		w.isolate(leader, true)
+		if w.run(second); handOver(heir, leader.address) == nil {
+			t.Fatalf("seed %d: a hand-over to a silent member was accepted", seed)
+		}
+	}
+}

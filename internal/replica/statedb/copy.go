@@ -12,9 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
-	"github.com/placewell/placewell/internal/transport/field"
 )
 
 // A copy, which is both a snapshot and a backup, is its magic, a frame with the

@@ -8,9 +8,9 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
-	"github.com/placewell/placewell/internal/transport/field"
 )
 
 // A segment is its magic, a frame with the valid length of the segment before

@@ -37,7 +37,8 @@ type Log struct {
 	dir         string
 	segmentSize int64
 
-	file   vfs.File // the last segment
+	file   vfs.File  // the last segment
+	writer io.Writer // appends to file
 	number uint64
 	length int64
 	hard   consensus.Hard
@@ -142,7 +143,7 @@ func (l *Log) Append(r Record) error {
 // write syncs what is in buf, followed by r.
 func (l *Log) write(r Record) error {
 	l.buf = frame.Append(l.buf, l.number, r.append)
-	if _, err := l.file.WriteAt(l.buf, l.length); err != nil {
+	if _, err := l.writer.Write(l.buf); err != nil {
 		return err
 	}
 	l.length += int64(len(l.buf))
@@ -182,6 +183,11 @@ func (l *Log) roll() error {
 	}
 	l.buf = appendHeader(nil, l.number+1, l.length)
 	l.file, l.number, l.length, l.begun = file, l.number+1, 0, time.Now()
+	if l.grows {
+		l.writer = io.NewOffsetWriter(file, 0)
+	} else {
+		l.writer = newDirectWriter(file)
+	}
 	if err := l.write(Record{Hard: l.hard}); err != nil {
 		return err
 	}

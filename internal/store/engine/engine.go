@@ -83,12 +83,20 @@ type Snapshot interface {
 }
 
 // A Reading is the time on some clock. Only those of one clock can be compared.
-// Whenever committed transactions may have been lost, the engine must go on with a
-// Clock that no shard has had before, since that is what keeps revisions unique.
+// A clock must not go back in time together with the rows, since it is what keeps
+// revisions unique. One that starts again needs a Clock that no shard has had before.
 type Reading struct {
 	Clock uint64
 	Time  time.Duration
+	// Lineage changes if the engine knows that committed transactions may have been lost.
+	// It is 0 while the engine needs the row OriginKey, and lacks it.
+	Lineage uint64
+	// MayRewind says that a new Clock may come with older rows and the same Lineage.
+	MayRewind bool
 }
+
+// OriginKey is a row that is written only once, so that an engine can tell if it is put back from a copy.
+const OriginKey = "o"
 
 // MaxChanges is the most bytes that the Changes of a transaction may hold.
 const MaxChanges = 4<<20 - 64<<10
@@ -100,4 +108,6 @@ type Changes struct {
 	// The rows with DropFrom <= key < DropTo are deleted. No key in that range may
 	// be read or written again.
 	DropFrom, DropTo string
+	// Upgraded says that servers of earlier releases cannot read the rows.
+	Upgraded bool
 }

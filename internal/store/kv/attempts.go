@@ -12,6 +12,7 @@ const maxPause = 100 * time.Millisecond
 // attempts paces the tries of one operation, and ends them.
 type attempts struct {
 	ctx, closed context.Context
+	began       time.Time
 	deadline    time.Time // zero until something has gone wrong
 	delay       time.Duration
 }

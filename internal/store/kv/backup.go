@@ -16,8 +16,11 @@ import (
 // A backup is backupHeader, then frames of a length, a running checksum and an
 // encoded Page, then an empty frame.
 const (
-	backupHeader = "placewell store backup 1\n"
-	maxFrame     = 3 * MaxValue
+	backupHeader = "placewell store backup 2\n"
+	// A backup with earlierHeader has the same layout. The number rose since
+	// earlier releases would misread the ledger's entries and the records.
+	earlierHeader = "placewell store backup 1\n"
+	maxFrame      = 3 * MaxValue
 )
 
 // ErrBadBackup marks a backup that is damaged, cut short or of another format.
@@ -75,7 +78,7 @@ func (c *Client) Spaces(ctx context.Context) ([]string, error) {
 func readBackup(backup io.Reader, visit func(*Page) error) error {
 	in := bufio.NewReader(backup)
 	header := make([]byte, len(backupHeader))
-	if _, err := io.ReadFull(in, header); err != nil || string(header) != backupHeader {
+	if _, err := io.ReadFull(in, header); err != nil || string(header) != backupHeader && string(header) != earlierHeader {
 		return fmt.Errorf("%w: it does not start with %q", ErrBadBackup, backupHeader)
 	}
 	var sum uint32

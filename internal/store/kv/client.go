@@ -8,8 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -27,7 +27,6 @@ var (
 type Client struct {
 	dialer *rpc.Dialer
 	pool   *rpc.Pool
-	proxy  *proxy          // or nil
 	ctx    context.Context // ends with Close
 	cancel context.CancelFunc
 
@@ -51,17 +50,21 @@ type routes struct {
 // NewClient returns a client with no map. No other client of the cluster may
 // ever have the same incarnation.
 func NewClient(dialer *rpc.Dialer, incarnation uint64) *Client {
-	c := &Client{incarnation: incarnation, dialer: dialer, pool: NewPool(dialer)}
+	c := &Client{incarnation: incarnation, dialer: dialer}
+	c.pool = newPool(dialer, c.receiveReceipts)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.routes.Store(&routes{})
 	return c
 }
 
 // NewPool returns a pool of connections to shard servers.
-func NewPool(dialer *rpc.Dialer) *rpc.Pool {
+func NewPool(dialer *rpc.Dialer) *rpc.Pool { return newPool(dialer, nil) }
+
+func newPool(dialer *rpc.Dialer, onNotice func([]byte)) *rpc.Pool {
+	// The probe fetches a reply whose datagram or receipt was lost.
 	// Giving up on a silent server is safe, since its writes are sent again.
-	patience := rpc.Patience{GiveUp: 1500 * time.Millisecond}
-	return rpc.NewPool(dialer, rpc.Target{Role: pki.Store, Service: Service, Patience: patience})
+	patience := rpc.Patience{Probe: 20 * time.Millisecond, GiveUp: 1500 * time.Millisecond}
+	return rpc.NewPool(dialer, rpc.Target{Role: pki.Store, Service: Service, Patience: patience, OnNotice: onNotice})
 }
 
 // SetMap adopts m if it is valid and newer than the client's map, and starts to
@@ -77,6 +80,9 @@ func (c *Client) SetMap(m *Map) {
 	if len(kept) > 0 && m.Generation() != old.Generation() {
 		// This is another store. New links number their writes afresh, so they need a new name.
 		kept, c.incarnation = nil, rand.Uint64()
+		for _, l := range old.links {
+			l.retire(m.Epoch)
+		}
 	}
 	if len(m.Shards) < len(kept) {
 		return
@@ -91,7 +97,8 @@ func (c *Client) SetMap(m *Map) {
 		if r.links[i] == nil {
 			r.links[i] = newLink(c, m.Generation(), i)
 		}
-		r.links[i].setServers(servers)
+		r.links[i].setServers(servers, m.Epoch)
+		r.links[i].search()
 	}
 	c.routes.Store(r)
 }
@@ -100,9 +107,6 @@ func (c *Client) SetMap(m *Map) {
 func (c *Client) Close() {
 	c.cancel()
 	c.pool.Close()
-	if c.proxy != nil {
-		c.proxy.pool.Close()
-	}
 }
 
 // Get implements Store.
@@ -110,9 +114,10 @@ func (c *Client) Get(ctx context.Context, key Key) (Record, error) {
 	if err := key.Validate(); err != nil {
 		return Record{}, err
 	}
-	answer, err := c.atOwner(ctx, Slot(key.Name), func(a *attempts, l *link, epoch uint64) (Answer, error) {
+	a := c.newAttempts(ctx)
+	answer, err := c.atOwner(&a, Slot(key.Name), func(l *link, epoch uint64) (Answer, error) {
 		request := Request{Epoch: epoch, Write: Write{Key: key}}
-		return l.ask(a, OpGet, request.Append)
+		return l.ask(&a, OpGet, request.Append)
 	})
 	return answer.Record, err
 }
@@ -124,18 +129,22 @@ func (c *Client) Swap(ctx context.Context, w Write) (Record, bool, error) {
 	if err := w.Validate(); err != nil {
 		return Record{}, false, err
 	}
-	answer, err := c.atOwner(ctx, Slot(w.Key.Name), func(a *attempts, l *link, epoch uint64) (Answer, error) {
-		return l.write(a, &Request{Epoch: epoch, Write: w})
+	a := c.newAttempts(ctx)
+	answer, err := c.atOwner(&a, Slot(w.Key.Name), func(l *link, epoch uint64) (Answer, error) {
+		return l.write(&a, &Request{Epoch: epoch, Write: w})
 	})
 	return answer.Record, err == nil && answer.Status == OK, err
+}
+
+func (c *Client) newAttempts(ctx context.Context) attempts {
+	return attempts{ctx: ctx, closed: c.ctx, began: time.Now()}
 }
 
 // atOwner runs an operation at the shard that owns slot. It turns to another
 // shard only after the verdict Elsewhere, so a write is in doubt at one at most,
 // and what shards remember of writes need not move with their slots.
-func (c *Client) atOwner(ctx context.Context, slot int, run func(*attempts, *link, uint64) (Answer, error)) (Answer, error) {
-	defer rpc.NoteQueuedSince(ctx, time.Now()) // the store is a queue like any other
-	a := attempts{ctx: ctx, closed: c.ctx}
+func (c *Client) atOwner(a *attempts, slot int, run func(l *link, epoch uint64) (Answer, error)) (Answer, error) {
+	defer rpc.NoteQueuedSince(a.ctx, a.began) // the store is a queue like any other
 	for {
 		r := c.routes.Load()
 		if len(r.links) == 0 {
@@ -146,10 +155,10 @@ func (c *Client) atOwner(ctx context.Context, slot int, run func(*attempts, *lin
 			shard = r.owner[slot]
 		}
 		l := r.links[shard]
-		if err := l.enter(&a); err != nil {
+		if err := l.enter(a); err != nil {
 			return Answer{}, err
 		}
-		answer, err := run(&a, l, r.Epoch)
+		answer, err := run(l, r.Epoch)
 		l.leave()
 		switch {
 		case err != nil:

@@ -10,8 +10,7 @@ import (
 // Another leader may then give that revision to another value. So a guess names
 // the value too, by a digest that stands in for the revision.
 //
-// No revision reaches guessBit, so to a server that knows nothing of guesses, a
-// write on one simply loses.
+// No revision reaches guessBit.
 const guessBit = 1 << 63
 
 // Guess returns r as a guess. A write on its Revision wins only over r itself.

@@ -17,15 +17,9 @@ type history struct {
 // It is called with mu held.
 func (l *link) noteHistory(d Description) {
 	h := &l.history
-	if d.Group == 0 && d.Database == "" {
-		return
-	}
 	if known := h.group != 0 || h.database != ""; known && (d.Group != h.group || d.Database != h.database) {
-		// No write that has read the new count may reach the old shard. A proxy
-		// has closed its own connection to that.
-		if old := l.path.Swap(nil); old != nil && !old.proxied() {
-			old.conn.Close()
-		}
+		// No write that has read the new count may reach the old shard.
+		l.dropPath()
 		h.breaks.Add(1)
 	}
 	h.group, h.database = d.Group, d.Database

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -76,6 +77,9 @@ func (c *Client) Inspect(ctx context.Context, servers []string) Inspection {
 		asked = append(asked, address)
 		go func() {
 			reply, err := callServer(ctx, c, address, OpInspect)
+			if OpInspect.LackedBy(err) {
+				err = release.RefuseMember(address)
+			}
 			if err != nil {
 				reply = Inspection{Problem: err.Error()}
 			} else if !reply.Answered() && reply.Leader != "" {

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // The limits on a record.
@@ -82,9 +82,11 @@ type Store interface {
 	// as a Get. A winner gets no Value back, and revision 0 after a delete. Swap keeps
 	// no reference to w.Value, and a returned Value is the caller's own.
 	Swap(ctx context.Context, w Write) (Record, bool, error)
-	// Scan visits every record that is in space for the whole scan, once.
-	// An error from visit ends it and is returned as it is.
+	// Scan visits every record that is in space for the whole scan, once, in order of slot
+	// and name. An error from visit ends it and is returned as it is.
 	Scan(ctx context.Context, space string, visit func(name string, r Record) error) error
+	// ScanAfter is the part of a Scan that follows a key, whether or not that has a record.
+	ScanAfter(ctx context.Context, after Key, visit func(name string, r Record) error) error
 }
 
 // Validate reports whether k is within the limits.

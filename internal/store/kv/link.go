@@ -5,11 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/buffer"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -18,10 +19,13 @@ const (
 	// maxUnderWay is how many operations a client sends to one shard at once. The
 	// rest wait in the client, where they cost an overloaded shard nothing.
 	maxUnderWay = 512
+	// shardShift is where a link's incarnation differs from its client's.
+	shardShift = 56
 )
 
 var (
 	errClosed  = errors.New("the client is closed")
+	errRetired = errors.New("the store has been replaced by another")
 	errCrowded = errors.New("too many operations are waiting")
 )
 
@@ -32,7 +36,7 @@ type link struct {
 	shard       int
 	incarnation uint64
 	path        atomic.Pointer[path] // nil until one is found
-	direct      atomic.Bool          // it has no proxy, or has left it
+	retired     atomic.Bool          // the client's map is of another store
 	writes      writeWindow
 	relays      listener
 	places      chan struct{} // holds a value for each more operation that may be sent
@@ -43,22 +47,19 @@ type link struct {
 	replies, repliesBefore atomic.Uint64
 	timer                  *time.Timer
 
-	mu       sync.Mutex
-	servers  []string
-	searched chan struct{} // closed when the running search ends; nil without one
-	problem  error         // the latest that a search met
-	// countProxied counts the replies since countedFrom, before which there were countedBefore.
-	countedFrom   time.Time
-	countedBefore uint64
+	mu        sync.Mutex
+	servers   []string
+	epoch     uint64  // of the map that first named those
+	searching *search // or nil
+	problem   error   // the latest that a search met
 }
 
 func newLink(client *Client, generation uint64, shard int) *link {
 	// Each link has a name of its own, so that no receipt can pass for another shard's.
 	l := &link{
-		client: client, generation: generation, shard: shard, incarnation: client.incarnation ^ uint64(shard)<<56,
+		client: client, generation: generation, shard: shard, incarnation: client.incarnation ^ uint64(shard)<<shardShift,
 		places: make(chan struct{}, maxUnderWay),
 	}
-	l.direct.Store(client.proxy == nil)
 	l.relays.client, l.relays.incarnation = client, l.incarnation
 	for range maxUnderWay {
 		l.leave()
@@ -68,21 +69,47 @@ func newLink(client *Client, generation uint64, shard int) *link {
 	return l
 }
 
-func (l *link) setServers(servers []string) {
-	l.mu.Lock()
-	l.servers = servers
-	l.mu.Unlock()
+// setServers takes the shard's servers from a map. Once it returns, the link sends nothing
+// to any others. Those may come back with an old copy of the shard, and believe that they serve it.
+func (l *link) setServers(servers []string, epoch uint64) {
 	l.relays.setServers(servers)
-	l.search()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if slices.Equal(servers, l.servers) {
+		return
+	}
+	l.servers, l.epoch = servers, epoch
+	if l.searching != nil {
+		l.searching.end()
+	}
+	if p := l.path.Load(); p != nil && !slices.Contains(servers, p.server) {
+		l.dropPath()
+	}
+}
+
+// retire fails the link's operations, since its shard belongs to a store that was given up.
+func (l *link) retire(epoch uint64) {
+	l.retired.Store(true)
+	l.setServers(nil, epoch)
+}
+
+// dropPath has the calls that wait on the link's connection sent again.
+func (l *link) dropPath() {
+	if old := l.path.Swap(nil); old != nil {
+		old.conn.Close()
+	}
 }
 
 // do calls try on the serving member until it succeeds. Its error matches no outcome.
 func (l *link) do(a *attempts, try func(*path) error) error {
 	for {
 		var err error
-		if p := l.path.Load(); p == nil {
+		switch p := l.path.Load(); {
+		case l.retired.Load():
+			err = errRetired
+		case p == nil:
 			_, err = a.wait(l.search(), maxPause, l.lastProblem())
-		} else {
+		default:
 			err = try(p)
 			if l.noteOutcome(a.ctx, p, err); err == nil {
 				return nil
@@ -100,9 +127,6 @@ func (l *link) noteOutcome(ctx context.Context, p *path, err error) {
 	if err == nil {
 		l.replies.Add(1)
 	} else if ctx.Err() == nil {
-		if p.proxied() && p.conn.Err() != nil {
-			l.direct.Store(true) // The node is paused, or gone.
-		}
 		l.path.CompareAndSwap(p, nil)
 	}
 }
@@ -127,20 +151,15 @@ func (l *link) enter(a *attempts) error {
 
 func (l *link) leave() { l.places <- struct{}{} }
 
-// requestOverhead is room for a prefix and for all of a request but its value.
+// requestOverhead is room for all of a request but its value.
 const requestOverhead = MaxSpace + MaxName + 256
 
-// A caller is a path, or a call on one that a follower may answer.
-type caller interface {
-	Call(ctx context.Context, op uint16, request, reply []byte) ([]byte, error)
-}
-
 // exchange makes one call of an operation on records.
-func exchange(ctx context.Context, conn caller, op uint16, prefix []byte, valueBytes int, encode func([]byte) []byte) (answer Answer, err error) {
+func exchange(ctx context.Context, p *path, op uint16, valueBytes int, encode func([]byte) []byte) (answer Answer, err error) {
 	request := buffer.Get(requestOverhead + valueBytes)
 	defer request.Free()
-	request.B = encode(append(request.B, prefix...))
-	reply, err := conn.Call(ctx, op, request.B, nil)
+	request.B = encode(request.B)
+	reply, err := p.Call(ctx, op, request.B, nil)
 	if err == nil {
 		err = answer.Parse(reply)
 	}
@@ -150,7 +169,7 @@ func exchange(ctx context.Context, conn caller, op uint16, prefix []byte, valueB
 // ask runs an operation that changes nothing.
 func (l *link) ask(a *attempts, op uint16, encode func([]byte) []byte) (answer Answer, err error) {
 	err = l.do(a, func(p *path) (err error) {
-		answer, err = exchange(a.ctx, p, op, p.prefix, 0, encode)
+		answer, err = exchange(a.ctx, p, op, 0, encode)
 		return err
 	})
 	if err != nil {
@@ -170,10 +189,10 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 		if forgotten = r.Try > 0 && l.history.breaks.Load() != breaks; forgotten {
 			return nil
 		}
-		if first := a.deadline.IsZero(); first && p.direct() && l.relays.ready() {
-			answer, err = l.relays.swap(a.ctx, p.conn, r)
+		if first := a.deadline.IsZero(); first && p.via == 0 && l.relays.offered.Load() {
+			answer, err = l.relays.swap(a, p, r, p.conn.Probe())
 		} else {
-			answer, err = exchange(a.ctx, p, OpSwap, p.prefix, len(r.Value), r.Append)
+			answer, err = exchange(a.ctx, p, OpSwap, len(r.Value), r.Append)
 		}
 		if err != nil && !errors.Is(err, outcome.ErrRefused) {
 			r.Try++

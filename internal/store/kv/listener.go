@@ -8,44 +8,37 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/buffer"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-const (
-	// A link is busy while its writes are on average under busyGap apart. On a quieter one,
-	// each receipt would cost about a packet more (journal/store-links.md).
-	busyGap = 12 * time.Millisecond
-	// listenFor is how long the streams outlast the last write of a busy link.
-	listenFor = 10 * time.Second
-	// relayPause is how long a client does without receipts after one has not come,
-	// and how long it waits to open a stream again.
-	relayPause = time.Second
-	// A stream is checked seldom, since a dead one loses nothing and most are idle.
-	streamTimeout = 8 * time.Second
-)
+// resubscribeAfter is how long a client waits to subscribe again.
+const resubscribeAfter = time.Second
 
-// A listener takes the receipts that a shard's followers relay, which come half a
-// round trip before the leader's replies could. Nothing depends on them, since the
-// leader replies too.
+// A listener takes the receipts that a shard's followers relay, which come half a round trip
+// before the leader's replies could. Nothing depends on them, since a ping fetches the leader's reply.
 type listener struct {
 	client      *Client
 	incarnation uint64
 	offered     atomic.Bool // by the server that was last found serving
 
-	mu          sync.Mutex
-	servers     []string
-	streams     *streams               // nil unless the link was lately busy
-	waiting     map[uint64]*rpc.Detour // by sequence
-	lastWrite   time.Time
-	gap         time.Duration // the mean between writes
-	pausedUntil time.Time
+	mu            sync.Mutex
+	servers       []string
+	subscriptions *subscriptions // nil until a write needs them
+	waiting       []expected     // about in order of sequence
 }
 
-// streams are those to one list of servers.
-type streams struct {
+// expected is a write that has asked for a receipt.
+type expected struct {
+	sequence uint64
+	call     *rpc.Detour
+	received bool
+	revision uint64
+}
+
+// subscriptions are those to one list of servers.
+type subscriptions struct {
 	stop context.CancelFunc
-	idle *time.Timer
 	// listener.mu guards these.
 	open    map[*rpc.Conn]bool
 	probing int
@@ -54,82 +47,71 @@ type streams struct {
 func (l *listener) setServers(servers []string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !slices.Equal(servers, l.servers) {
-		l.servers = servers
-		l.stop()
+	if slices.Equal(servers, l.servers) {
+		return
+	}
+	l.servers = servers
+	if l.subscriptions != nil {
+		l.subscriptions.stop()
+		l.subscriptions = nil
 	}
 }
 
-// stop is called with mu held.
-func (l *listener) stop() {
-	if l.streams != nil {
-		l.streams.idle.Stop()
-		l.streams.stop()
-		l.streams = nil
-	}
-}
-
-// ready counts a write, and reports whether it should ask for a receipt. That takes
-// a stream to every server, which also shows that each knows of receipts.
-func (l *listener) ready() bool {
-	if !l.offered.Load() {
-		return false
-	}
+// expect returns the call for a write that should ask for a receipt, or else nil. That
+// takes a subscription at every server, which also shows that each knows of receipts.
+func (l *listener) expect(conn *rpc.Conn, sequence uint64) *rpc.Detour {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := time.Now()
-	if l.lastWrite.IsZero() {
-		l.gap, l.waiting = 2*busyGap, map[uint64]*rpc.Detour{}
-	}
-	l.gap, l.lastWrite = l.gap+(min(now.Sub(l.lastWrite), 4*busyGap)-l.gap)/16, now
-	if l.gap >= busyGap {
-		return false
-	}
-	if l.streams == nil {
+	if l.subscriptions == nil {
 		l.start()
 	}
-	l.streams.idle.Reset(listenFor)
-	return len(l.streams.open) == len(l.servers) && l.streams.probing == 0 && now.After(l.pausedUntil)
+	if s := l.subscriptions; len(s.open) < len(l.servers) || s.probing > 0 {
+		return nil
+	}
+	call := conn.NewDetour()
+	l.waiting = append(l.waiting, expected{sequence: sequence, call: call})
+	return call
 }
 
 // start is called with mu held.
 func (l *listener) start() {
 	ctx, stop := context.WithCancel(l.client.ctx)
-	s := &streams{stop: stop, open: map[*rpc.Conn]bool{}}
-	l.streams, s.idle = s, time.AfterFunc(listenFor, func() {
-		l.mu.Lock()
-		defer l.mu.Unlock()
-		if l.streams == s {
-			l.stop()
-		}
-	})
+	s := &subscriptions{stop: stop, open: map[*rpc.Conn]bool{}}
+	l.subscriptions = s
 	for _, address := range l.servers {
 		go func() {
-			for live := true; live; live = sleep.For(ctx, relayPause) {
-				l.listen(ctx, address, s)
+			for live := true; live; live = sleep.For(ctx, resubscribeAfter) {
+				l.subscribe(ctx, address, s)
 			}
 		}()
 	}
 }
 
-// listen takes receipts from one server until its stream ends. It has a connection
-// of its own, because one with a call under way is pinged at its own patience.
-func (l *listener) listen(ctx context.Context, address string, s *streams) {
-	conn, err := l.client.dialer.Dial(ctx, address, rpc.Target{Role: pki.Store, Service: Service, Patience: rpc.Patience{Suspect: streamTimeout}})
+// subscribe returns when the subscription ends, as it does with its connection.
+func (l *listener) subscribe(ctx context.Context, address string, s *subscriptions) {
+	conn, err := l.client.pool.Get(ctx, address)
+	if err == nil {
+		_, err = OpSubscribe.Call(ctx, conn, l.incarnation)
+	}
 	if err != nil {
 		return
 	}
-	defer conn.Close()
-	stream, err := OpListen.Open(ctx, conn, l.incarnation)
-	if err != nil {
-		return
+	l.locked(func() { s.open[conn] = true })
+	defer l.locked(func() { delete(s.open, conn) })
+	select {
+	case <-conn.Done():
+	case <-ctx.Done():
 	}
-	defer stream.Close()
-	if stream.AwaitData() {
-		l.locked(func() { s.open[conn] = true })
-		defer l.locked(func() { delete(s.open, conn) })
-		_ = stream.Consume(func(b []byte) error { return ReadReceipts(b, l.receive) }) // Any end is the same.
-	}
+}
+
+// receiveReceipts takes a server's notice.
+func (c *Client) receiveReceipts(notice []byte) {
+	links := c.routes.Load().links
+	_ = ReadReceipts(notice, func(r Receipt) { // The leader's reply stands in for one that is malformed.
+		if shard := (r.Client ^ links[0].incarnation) >> shardShift; shard < uint64(len(links)) {
+			links[shard].relays.receive(r)
+		}
+	})
 }
 
 func (l *listener) receive(r Receipt) {
@@ -137,46 +119,60 @@ func (l *listener) receive(r Receipt) {
 		return
 	}
 	l.mu.Lock()
-	call := l.waiting[r.Sequence]
-	delete(l.waiting, r.Sequence)
-	l.pausedUntil = time.Time{} // A receipt that seemed lost was only late.
-	l.mu.Unlock()
-	if call != nil {
-		var buf [16]byte
-		answer := Answer{Record: Record{Revision: r.Revision}}
-		call.Answer(answer.Append(buf[:0]))
+	defer l.mu.Unlock()
+	if at := l.find(r.Sequence); at >= 0 {
+		w := &l.waiting[at]
+		w.received, w.revision = true, r.Revision
+		w.call.Answer(nil)
 	}
 }
 
-// swap sends a write once, and returns the receipt or the reply, whichever comes first.
-func (l *listener) swap(ctx context.Context, conn *rpc.Conn, r *Request) (Answer, error) {
-	call, began := conn.NewDetour(), time.Now()
-	l.mu.Lock()
-	l.waiting[r.Sequence] = call
-	l.mu.Unlock()
-	answer, err := exchange(ctx, call, OpSwapRelayed, nil, len(r.Value), r.Append)
+// find is called with mu held.
+func (l *listener) find(sequence uint64) int {
+	return slices.IndexFunc(l.waiting, func(w expected) bool { return w.sequence == sequence })
+}
+
+// swap sends a write once to the leader, and returns the receipt or the reply, whichever comes first.
+// The receipt has been missed if the reply is first, and so late that a ping may have fetched it.
+func (l *listener) swap(a *attempts, p *path, r *Request, probe time.Duration) (answer Answer, err error) {
+	call := l.expect(p.conn, r.Sequence)
+	if call == nil {
+		return exchange(a.ctx, p, OpSwap, len(r.Value), r.Append)
+	}
+	defer call.Free()
+	request := buffer.Get(requestOverhead + len(r.Value))
+	request.B = r.Append(request.B)
+	reply, err := call.Call(a.ctx, OpSwapRelayed, request.B, nil)
+	request.Free()
+
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.waiting[r.Sequence] != nil && answer.Status == OK && time.Since(began) >= RelayBackstop {
+	at := l.find(r.Sequence)
+	w := l.waiting[at]
+	l.waiting = slices.Delete(l.waiting, at, at+1)
+	if w.received {
+		return Answer{Record: Record{Revision: w.revision}}, nil
+	}
+	if err == nil {
+		err = answer.Parse(reply)
+	}
+	if answer.Status == OK && time.Since(a.began) >= probe {
 		l.noteMissed()
 	}
-	delete(l.waiting, r.Sequence)
 	return answer, err
 }
 
-// noteMissed is told of a write whose receipt did not come, and is called with mu held.
-// A stream that has been cut still looks open, so the client asks for no more receipts
-// until each server has answered on its stream's connection.
+// noteMissed is called with mu held. A connection that has been cut still looks
+// open, so the client asks for no more receipts until each server has answered again.
 func (l *listener) noteMissed() {
-	l.pausedUntil = time.Now().Add(relayPause)
-	s := l.streams
+	s := l.subscriptions
 	if s == nil || s.probing > 0 {
 		return
 	}
 	for conn := range s.open {
 		s.probing++
 		go func() {
-			_, _ = OpListen.Call(l.client.ctx, conn, 0) // It is refused, since it is no stream.
+			_, _ = OpSubscribe.Call(l.client.ctx, conn, l.incarnation) // A silent server's connection is closed.
 			l.locked(func() { s.probing-- })
 		}()
 	}

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -20,10 +19,6 @@ func (c *Client) Probe(ctx context.Context, servers []string) error {
 	var database string
 	for i, address := range servers {
 		d, err := c.Describe(ctx, address)
-		// A server's first connection to its database can time out on a busy host.
-		for retries := 0; retries < 2 && errors.As(err, new(*rpc.Error)); retries++ {
-			d, err = c.Describe(ctx, address)
-		}
 		if i == 0 {
 			database = d.Database
 		}

@@ -2,11 +2,13 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // reclaimSample is how many records each write to a Memory checks for expiry.
@@ -65,21 +67,34 @@ func (m *Memory) Swap(ctx context.Context, w Write) (Record, bool, error) {
 
 // Scan implements Store.
 func (m *Memory) Scan(ctx context.Context, space string, visit func(name string, r Record) error) error {
-	if err := admissible(ctx, Key{Space: space}.Validate()); err != nil {
+	return m.scan(ctx, Listing{From: Key{Space: space}}, visit)
+}
+
+// ScanAfter implements Store.
+func (m *Memory) ScanAfter(ctx context.Context, after Key, visit func(name string, r Record) error) error {
+	return m.scan(ctx, ListAfter(after), visit)
+}
+
+func (m *Memory) scan(ctx context.Context, from Listing, visit func(name string, r Record) error) error {
+	if err := admissible(ctx, Key{Space: from.From.Space}.Validate()); err != nil {
 		return err
 	}
-	var keys []Key
+	order := func(a, b Listing) int {
+		return cmp.Or(cmp.Compare(a.Slot, b.Slot), cmp.Compare(a.From.Name, b.From.Name))
+	}
+	var places []Listing
 	m.mu.Lock()
 	for key := range m.records {
-		if key.Space == space {
-			keys = append(keys, key)
+		if place := (Listing{From: key, Slot: Slot(key.Name)}); key.Space == from.From.Space && order(place, from) >= 0 {
+			places = append(places, place)
 		}
 	}
 	m.mu.Unlock()
-	for _, key := range keys {
-		r, err := m.Get(ctx, key)
+	slices.SortFunc(places, order)
+	for _, place := range places {
+		r, err := m.Get(ctx, place.From)
 		if r.Revision != 0 {
-			err = visit(key.Name, r)
+			err = visit(place.From.Name, r)
 		}
 		if err != nil {
 			return err

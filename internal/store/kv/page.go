@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // A Listing asks for the records of a space in order of slot and name, starting
@@ -16,6 +16,11 @@ type Listing struct {
 	Epoch uint64
 	From  Key
 	Slot  int
+}
+
+// ListAfter returns the listing of the records that follow key.
+func ListAfter(key Key) Listing {
+	return Listing{From: Key{Space: key.Space, Name: key.Name + "\x00"}, Slot: Slot(key.Name)}
 }
 
 // A Page is some records of one space.
@@ -78,7 +83,16 @@ func (p *Page) Parse(b []byte) error {
 
 // Scan implements Store.
 func (c *Client) Scan(ctx context.Context, space string, visit func(name string, r Record) error) error {
-	return c.pages(ctx, space, func(p *Page) error {
+	return c.scan(ctx, Listing{From: Key{Space: space}}, visit)
+}
+
+// ScanAfter implements Store.
+func (c *Client) ScanAfter(ctx context.Context, after Key, visit func(name string, r Record) error) error {
+	return c.scan(ctx, ListAfter(after), visit)
+}
+
+func (c *Client) scan(ctx context.Context, from Listing, visit func(name string, r Record) error) error {
+	return c.pages(ctx, from, func(p *Page) error {
 		for _, e := range p.Entries {
 			if err := visit(e.Name, e.Record); err != nil {
 				return err
@@ -90,16 +104,17 @@ func (c *Client) Scan(ctx context.Context, space string, visit func(name string,
 
 // pages walks the slots in order and reads each from its owner of the moment,
 // so it meets every record once even while slots move.
-func (c *Client) pages(ctx context.Context, space string, visit func(*Page) error) error {
-	page := Page{Next: Listing{From: Key{Space: space}}}
-	if err := page.Next.From.Validate(); err != nil {
+func (c *Client) pages(ctx context.Context, from Listing, visit func(*Page) error) error {
+	page := Page{Next: from}
+	if err := (Key{Space: from.From.Space}).Validate(); err != nil {
 		return err
 	}
 	for page.Next.Slot < Slots {
 		first := page.Next.Slot
-		answer, err := c.atOwner(ctx, first, func(a *attempts, l *link, epoch uint64) (Answer, error) {
+		a := c.newAttempts(ctx)
+		answer, err := c.atOwner(&a, first, func(l *link, epoch uint64) (Answer, error) {
 			page.Next.Epoch = epoch
-			return l.ask(a, OpList, page.Next.Append)
+			return l.ask(&a, OpList, page.Next.Append)
 		})
 		if err != nil {
 			return err

@@ -13,7 +13,7 @@ import (
 
 // These bits are added to an operation's number.
 const (
-	// ToLeader asks a follower to forward the call. A server of v0.4.0 refuses it.
+	// ToLeader asks a follower to forward the call.
 	ToLeader uint16 = 1 << 15
 	// FromFollower marks an OpGet or an OpSwap that was forwarded.
 	FromFollower uint16 = 1 << 14
@@ -31,21 +31,15 @@ const (
 // A path is a connection that leads to a shard's serving member.
 type path struct {
 	conn *rpc.Conn
+	// server is the address at which conn ends.
+	server string
 	// via is ToLeader if conn ends at a follower, and otherwise 0.
 	via uint16
-	// prefix goes before each request, if conn ends at a proxy. Such a conn is shared by all links.
-	prefix []byte
 
 	// retryAt is when to look for a direct path, if via is set.
 	found, retryAt time.Time
 	description    Description
-	breaks         uint64 // the link's, when it was found
 }
-
-func (p *path) proxied() bool { return p.prefix != nil }
-
-// direct reports whether conn ends at the serving member.
-func (p *path) direct() bool { return p.via == 0 && !p.proxied() }
 
 // Call is Conn.Call at the serving member.
 func (p *path) Call(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -16,8 +16,8 @@ const (
 	OpGet uint16 = iota + 1
 	OpSwap
 	OpList
-	// OpSwapRelayed is OpSwap from a client that has OpListen open at every server. If
-	// the write is applied, the reply may come up to RelayBackstop late.
+	// OpSwapRelayed is OpSwap from a client that has subscribed at every server. If
+	// a receipt was relayed for the write, its reply is deferred, as by rpc.Replies.Defer.
 	OpSwapRelayed
 )
 
@@ -44,12 +44,14 @@ type Description struct {
 	Replicas []string
 	Database string
 	// Group, in the reply to OpAwait, identifies an embedded shard. Like Database,
-	// it is new whenever the servers start empty. Servers of v0.4.0 leave it out.
+	// it is new whenever the servers start empty.
 	Group uint64
 	// Used means that it is, or was, a shard of some cluster.
 	Used bool
-	// Relays, in the reply to OpAwait, means that its followers may relay receipts.
-	Relays bool
+	// Receipts, in the reply to OpAwait, means that its followers may relay them.
+	Receipts bool
+	// Retired is a field that only a server of release.Retired sets, in the reply to OpAwait.
+	Retired bool `cbor:"Guesses,omitempty"`
 }
 
 // Spaces is the reply to OpSpaces. Names need not be text.
@@ -64,6 +66,9 @@ type Settings struct {
 	Map   *Map
 	Index int
 	Floor uint64
+	// Upgraded says that every server of the shard runs release.Current, so that its rows are
+	// in a format which earlier servers refuse. Only then may they hold a part that is new.
+	Upgraded bool
 	// Settled, in a reply, means that the shard owns just what Map gives it.
 	Settled bool
 }

@@ -1,19 +1,13 @@
 package kv
 
 import (
-	"time"
-
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// OpListen opens a stream on which a server sends the receipts that it learns of
-// for the given client. It first sends a Receipt for no client, and never splits one.
-const OpListen = rpc.Op[uint64, struct{}](16)
-
-// RelayBackstop is the longest that a leader keeps back the reply to a write whose
-// receipt a follower has probably sent. A client's replies of that long share a packet.
-const RelayBackstop = 20 * time.Millisecond
+// OpSubscribe has a server send the receipts that it learns of for the given client, as
+// notices on the same connection, for as long as that lasts.
+const OpSubscribe = rpc.Op[uint64, struct{}](18)
 
 // A Receipt says that the write with a ticket was applied, and is durable.
 type Receipt struct{ Client, Sequence, Revision uint64 }

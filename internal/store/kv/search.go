@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 )
 
@@ -13,6 +14,7 @@ const (
 	// quietFor is how long operations wait without any reply before the client asks
 	// whether another server serves. Asking gives up nothing, so it can be early. It
 	// must be: one request meets a lost leader through several clients in turn.
+	// On a slow shard the probe's wait takes its place, since asking costs every server a call.
 	quietFor = 100 * time.Millisecond
 	// precedence is the head start that a server has over the next in its shard
 	// when both can serve. Clients that share a server share its batches.
@@ -23,7 +25,11 @@ const (
 func (l *link) watch() {
 	if !l.watching.Load() && !l.watching.Swap(true) {
 		l.repliesBefore.Store(l.replies.Load())
-		l.timer.Reset(quietFor)
+		wait := quietFor
+		if p := l.path.Load(); p != nil {
+			wait = max(wait, p.conn.Probe())
+		}
+		l.timer.Reset(wait)
 	}
 }
 
@@ -34,22 +40,17 @@ func (l *link) check() {
 	if waiting {
 		l.watch()
 	}
-	switch p := l.path.Load(); {
-	case p != nil && p.proxied():
-		// The proxy sees to a quiet shard.
-		if l.countProxied(); l.direct.Load() {
-			l.search()
-		}
-	case waiting && quiet, p != nil && p.via != 0 && time.Now().After(p.retryAt):
+	if p := l.path.Load(); waiting && quiet || p != nil && p.via != 0 && time.Now().After(p.retryAt) {
 		l.search()
 	}
 }
 
-// A search is one look for a path to the serving member.
+// A search is one look for a path to the serving member. A new list of servers ends it.
 type search struct {
 	*link
 	ctx   context.Context
 	end   context.CancelFunc
+	since uint64 // the epoch of its list of servers
 	heard uint64 // the link's replies when it began
 }
 
@@ -60,27 +61,20 @@ type search struct {
 func (l *link) search() <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.searched == nil {
-		l.searched, l.problem = make(chan struct{}), errors.New("no server is serving")
-		s := &search{link: l, heard: l.replies.Load()}
+	if l.searching == nil || l.searching.ctx.Err() != nil {
+		s := &search{link: l, since: l.epoch, heard: l.replies.Load()}
 		s.ctx, s.end = context.WithTimeout(l.client.ctx, RetryTimeout)
+		l.searching, l.problem = s, errors.New("no server is serving")
 		go s.run(l.servers)
 	}
-	return l.searched
+	return l.searching.ctx.Done()
 }
 
 func (s *search) run(servers []string) {
-	if s.askProxy(); s.ctx.Err() == nil {
-		s.askAll(servers, 0)
-		if sleep.For(s.ctx, forwardAfter) && !s.keepPath() {
-			s.askAll(servers, ToLeader)
-		}
+	s.askAll(servers, 0)
+	if sleep.For(s.ctx, forwardAfter) && !s.keepPath() {
+		s.askAll(servers, ToLeader)
 	}
-	<-s.ctx.Done()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	close(s.searched)
-	s.searched = nil
 }
 
 // keepPath ends the search if the link's path has carried a reply since it began.
@@ -119,9 +113,12 @@ func (s *search) await(rank int, address string, via uint16) {
 	a := attempts{ctx: s.ctx, closed: s.ctx}
 	for {
 		conn, err := s.client.pool.Get(s.ctx, address)
-		p := &path{conn: conn, via: via}
+		p := &path{conn: conn, server: address, via: via}
 		if err == nil {
 			p.description, err = callOn(s.ctx, p, OpAwait, struct{}{})
+		}
+		if p.description.Retired {
+			err = release.RefuseMember("the server")
 		}
 		if err == nil {
 			if p.description.Database != "" {
@@ -149,9 +146,9 @@ func (s *search) adopt(p *path) {
 		return
 	}
 	s.noteHistory(p.description)
-	s.relays.offered.Store(p.description.Relays)
-	p.found, p.breaks = time.Now(), s.history.breaks.Load()
-	if old := s.path.Swap(p); old != nil && old.conn != p.conn && !old.proxied() {
+	s.relays.offered.Store(p.description.Receipts)
+	p.found = time.Now()
+	if old := s.path.Swap(p); old != nil && old.conn != p.conn {
 		old.conn.Close() // What waits on it is sent again, along p.
 	}
 	s.end()

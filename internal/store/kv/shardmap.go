@@ -7,8 +7,9 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
 )
 
 const (
@@ -168,7 +169,8 @@ func (m *Map) Spans(shard int) (spans []Span) {
 func Slot(name string) int {
 	// The multiplication breaks up the CRC's linearity, which would otherwise
 	// crowd names that differ in a few digits.
-	return int(crc32.ChecksumIEEE([]byte(name)) * 0x9e3779b1 >> 16)
+	unchanged := unsafe.Slice(unsafe.StringData(name), len(name)) // A copy would be on the heap.
+	return int(crc32.ChecksumIEEE(unchanged) * 0x9e3779b1 >> 16)
 }
 
 var ownerTables sync.Map // by number of shards

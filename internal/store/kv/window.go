@@ -3,7 +3,7 @@ package kv
 import (
 	"sync"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // MaxUnsettled is how far a client's newest write to a shard may be ahead of its

@@ -26,6 +26,7 @@ const (
 // counts only once the Changes from Finish have been committed, unless it is a guess.
 type Batch struct {
 	*View
+	before   head // as the batch found it
 	full     bool
 	changed  []string // keys, some more than once
 	size     int      // of the changes
@@ -39,11 +40,12 @@ type Batch struct {
 func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 	b := &Batch{
 		View: NewView(txn, writes), full: txn.Full(), changed: make([]string, 0, 8+3*len(writes)),
-		counted: uncounted, sessions: map[uint64]*session{}, alarms: map[millis][]byte{},
+		sessions: map[uint64]*session{}, alarms: map[millis][]byte{},
 	}
+	b.before = b.head
 	reading := txn.Clock()
+	b.paceRevisions(reading)
 	if reading.Clock == b.head.reading.Clock {
-		b.counted = b.head.revision
 		// A clock may run 10% fast.
 		b.head.now += min(max(reading.Time-b.head.reading.Time, 0), maxStep) * 10 / 11
 	}

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
 )
 
 // An alarm deletes a row without reading it, since a row that old is in no cache.

@@ -7,7 +7,9 @@
 //
 //	c                    settings: map, floor and owned slots
 //	h                    head: format, revision counter, time, progress of expiry
+//	l                    losses: which records a loss of writes has overtaken
 //	m                    the managers' seal
+//	o                    engine.OriginKey
 //	r space slot name    a record
 //	s client             a session: the verdicts that a client may ask for again
 //	t time id            a tail: the part of a value that is gone at that time
@@ -22,17 +24,19 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/field"
 )
 
-// format is the version of everything in this package's rows.
-const format = 1
+// The versions of everything in this package's rows. A shard has originalFormat, which is all that
+// v0.5.0 and earlier releases read, until the managers say that each of its servers is upgraded.
+const originalFormat, currentFormat = 1, 2
 
 const (
 	settingsKey = "c"
 	headKey     = "h"
+	lossesKey   = "l"
 	recordTag   = "r"
 	sessionTag  = "s"
 	tailTag     = "t"
@@ -77,6 +81,7 @@ func after(tag string) string { return string(rune(tag[0] + 1)) }
 
 // head is the row that every transaction rewrites.
 type head struct {
+	format uint64
 	// revision is the latest given out. Tails and alarms take their ids from it.
 	revision uint64
 	// now is the shard's time: the sum of intervals that some server saw pass. It
@@ -97,19 +102,20 @@ func (h *head) hasTails() bool { return h.tailsTo != 0 && h.tailsFrom <= h.tails
 const origin = 10 * kv.MaxExpiry
 
 func (h *head) append(buf []byte) []byte {
-	buf = field.AppendUints(buf, format, h.revision, uint64(h.now), h.reading.Clock, uint64(h.reading.Time),
+	buf = field.AppendUints(buf, h.format, h.revision, uint64(h.now), h.reading.Clock, uint64(h.reading.Time),
 		h.tailsFrom, h.tailsTo, field.Flags(h.used))
 	return field.AppendBytes(buf, h.nextAlarm)
 }
 
 func (h *head) parse(b []byte) error {
 	if b == nil {
-		*h = head{now: origin}
+		*h = head{format: originalFormat, now: origin}
 		return nil
 	}
 	in := field.Read(b)
-	if found := in.Uint(); found != format {
-		return fmt.Errorf("the shard has format %d, and this program knows only %d", found, format)
+	h.format = in.Uint()
+	if h.format < originalFormat || h.format > currentFormat {
+		return fmt.Errorf("the shard has format %d, and this program knows only up to %d", h.format, currentFormat)
 	}
 	h.revision, h.now = in.Uint(), time.Duration(in.Uint())
 	h.reading = engine.Reading{Clock: in.Uint(), Time: time.Duration(in.Uint())}

@@ -36,7 +36,11 @@ func TestNoRevisionIsGivenTwice(t *testing.T) {
 			},
 			"tick":    func(*rapid.T) { tb.pass(time.Millisecond) },
 			"recover": func(t *rapid.T) { reopen(earlier(t)) },
-			"wipe":    func(*rapid.T) { empty() },
+			"put back unnoticed": func(t *rapid.T) {
+				tb.rows = maps.Clone(earlier(t))
+				tb.reading.Time += rapid.SampledFrom([]time.Duration{revisionTick, time.Second, 2 * maxPaced}).Draw(t, "after")
+			},
+			"wipe": func(*rapid.T) { empty() },
 			"restore": func(t *rapid.T) {
 				tb.rows = earlier(t)
 				page := NewView(tb, nil).Page(kv.Listing{From: kv.Key{Space: key.Space}}, kv.Slots)

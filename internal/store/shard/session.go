@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/field"
 )
 
 // SessionLife is the least that a shard remembers a client after its last write. No

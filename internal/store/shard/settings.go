@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/field"
 )
 
 // settings is the row that changes only on the manager's orders and in moves.
@@ -49,6 +51,27 @@ func (s *settings) append(buf []byte) []byte {
 	return buf
 }
 
+// lastSettings spares each batch the parsing of a row that seldom changes, and grows with the
+// number of shards. Nothing changes a map or a set of spans in place, so copies may share them.
+var lastSettings atomic.Pointer[parsedSettings]
+
+type parsedSettings struct {
+	row []byte
+	settings
+}
+
+func readSettings(row []byte) (settings, error) {
+	if last := lastSettings.Load(); last != nil && bytes.Equal(last.row, row) {
+		return last.settings, nil
+	}
+	parsed := &parsedSettings{row: bytes.Clone(row)}
+	err := parsed.parse(row)
+	if err == nil {
+		lastSettings.Store(parsed)
+	}
+	return parsed.settings, err
+}
+
 func (s *settings) parse(b []byte) (err error) {
 	if b == nil {
 		return nil
@@ -76,12 +99,13 @@ func (b *Batch) saveSettings() {
 // Settings returns the shard's settings.
 func (v *View) Settings() kv.Settings {
 	s := &v.settings
-	return kv.Settings{Map: s.shards, Index: s.index, Floor: s.floor, Settled: s.settled}
+	return kv.Settings{Map: s.shards, Index: s.index, Floor: s.floor, Settled: s.settled, Upgraded: v.head.format == currentFormat}
 }
 
 // Configure takes whatever in want is later than what the shard has.
 func (b *Batch) Configure(want kv.Settings) error {
 	s := &b.settings
+	wasAlone := b.Alone()
 	if want.Map != nil {
 		if err := want.Map.Validate(); err != nil {
 			return err
@@ -111,6 +135,13 @@ func (b *Batch) Configure(want kv.Settings) error {
 		default:
 			s.shards = want.Map
 		}
+	}
+	if want.Upgraded {
+		b.head.format = currentFormat
+	}
+	// A lone shard that did not see the second being added has gone back to before that.
+	if wasAlone && !b.Alone() && (!want.Map.Moving || len(want.Map.Shards) > 2) {
+		b.lose()
 	}
 	s.floor = max(s.floor, want.Floor)
 	b.saveSettings()

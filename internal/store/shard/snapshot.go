@@ -24,7 +24,7 @@ func Copy(reader engine.Reader, visit func(*kv.Page) error) error {
 		for _, span := range held {
 			for next := (kv.Listing{From: kv.Key{Space: space}, Slot: span.From}); next.Slot < span.To; {
 				// A view keeps the rows that it has read, so each page gets a new one.
-				v := &View{reader: reader, rows: map[string][]byte{}, head: whole.head, err: whole.err}
+				v := &View{reader: reader, rows: map[string][]byte{}, head: whole.head, losses: whole.losses, err: whole.err}
 				page := v.Page(next, span.To)
 				if v.err == nil && len(page.Entries) > 0 {
 					v.err = visit(&page)

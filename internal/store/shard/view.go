@@ -22,13 +22,14 @@ type View struct {
 	rows     map[string][]byte
 	head     head
 	settings settings
+	losses   losses
 	err      error
 }
 
 // NewView reads the shard's own rows, and in the same trip those that the
 // requests will need.
 func NewView(reader engine.Reader, requests []*kv.Request) *View {
-	keys := append(make([]string, 0, 2+2*len(requests)), headKey, settingsKey)
+	keys := append(make([]string, 0, 3+2*len(requests)), headKey, settingsKey, lossesKey)
 	for i, r := range requests {
 		keys = append(keys, recordKey(r.Key))
 		if r.Client != 0 && (i == 0 || r.Client != requests[i-1].Client) {
@@ -38,7 +39,10 @@ func NewView(reader engine.Reader, requests []*kv.Request) *View {
 	v := &View{reader: reader, rows: make(map[string][]byte, len(keys))}
 	v.fetch(keys)
 	v.check(headKey, v.head.parse(v.rows[headKey]))
-	v.check(settingsKey, v.settings.parse(v.rows[settingsKey]))
+	var err error
+	v.settings, err = readSettings(v.rows[settingsKey])
+	v.check(settingsKey, err)
+	v.check(lossesKey, v.losses.parse(v.rows[lossesKey]))
 	return v
 }
 
@@ -90,9 +94,10 @@ func (v *View) stored(key string) (s stored) {
 
 func (v *View) now() millis { return millis(v.head.now / time.Millisecond) }
 
-// visible returns what expiry has left of s, without its tail.
+// visible returns what expiry and losses have left of s, without its tail.
 func (v *View) visible(s stored) kv.Record {
-	return s.expiry.At(kv.Record{Revision: s.revision, Value: s.value}, duration(v.now()-min(v.now(), s.written)))
+	age := duration(v.now() - min(v.now(), s.written))
+	return v.losses.apply(s, s.expiry.At(kv.Record{Revision: s.revision, Value: s.value}, age))
 }
 
 // tailKey returns the key of the tail of s, or "" if it has none any more.
@@ -106,7 +111,7 @@ func (v *View) tailKey(s stored) string {
 // record returns what expiry has left of s.
 func (v *View) record(s stored) kv.Record {
 	r := v.visible(s)
-	if key := v.tailKey(s); key != "" {
+	if key := v.tailKey(s); key != "" && !v.losses.trims(s) {
 		tail := v.row(key)
 		if len(tail) != s.tailSize {
 			v.check(key, fmt.Errorf("it has %d bytes, not %d", len(tail), s.tailSize))

@@ -56,11 +56,12 @@ func (w *world) readBack(ctx context.Context, reader string, store kv.Store) err
 		request int
 	}
 	var (
-		writes  = w.model.ended()
-		reads   errgroup.Group
-		mu      sync.Mutex
-		copies  = map[effect]int{}
-		present = map[string]bool{}
+		writes   = w.model.ended()
+		reads    errgroup.Group
+		mu       sync.Mutex
+		copies   = map[effect]int{}
+		present  = map[string]bool{}
+		replayed = map[int]bool{}
 	)
 	found := func(k kind, requests ...int) {
 		mu.Lock()
@@ -92,9 +93,13 @@ func (w *world) readBack(ctx context.Context, reader string, store kv.Store) err
 			if verdict.Standing != ledger.Free {
 				found(claim, x.request)
 			}
-			if verdict.Standing == ledger.Answered {
+			// Only a recovery or a reset may leave a settled key without its answer.
+			if verdict.Standing == ledger.Answered || verdict.Version != 0 && x.began.Before(w.lossAccepted) {
 				found(answer, x.request)
 			}
+			mu.Lock()
+			defer mu.Unlock()
+			replayed[x.request] = verdict.Standing == ledger.Answered
 			return err
 		})
 	}
@@ -102,6 +107,11 @@ func (w *world) readBack(ctx context.Context, reader string, store kv.Store) err
 		return fmt.Errorf("unreadable record: %s: %w", reader, err)
 	}
 	w.model.judge(reader, writes, func(x write) int { return copies[effect{x.kind, x.request}] })
+	for _, x := range writes {
+		if x.kind == answer && replayed[x.request] && copies[effect{booking, x.request}] == 0 {
+			w.model.violate("false answer: %s is told that request %d is done, and lacks its booking", reader, x.request)
+		}
+	}
 
 	visits := map[string]int{}
 	if err := store.Scan(ctx, "bookings", func(name string, _ kv.Record) error { visits[name]++; return nil }); err != nil {

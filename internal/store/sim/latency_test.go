@@ -17,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/state/statetest"
 )
 
@@ -86,10 +87,8 @@ func (w *world) startProcess(writes *atomic.Int64) context.Context {
 }
 
 func (w *world) startProcessAt(address string, writes *atomic.Int64) context.Context {
-	node, shards := w.startNode(w.network.join(w.Context(), address, w.latency)), must.Have(w.operator().Stores(w.Context()))(w)
-	client := w.newProcess(node)
-	node.SetMap(shards)
-	client.SetMap(shards)
+	client := w.newClient(pki.Process, w.network.join(w.Context(), address, w.latency))
+	client.SetMap(must.Have(w.operator().Stores(w.Context()))(w))
 	session := table.NewSession(table.Config{Store: counted{client, writes}, Tables: []table.Any{counters}})
 	w.Cleanup(session.Close)
 	return context.WithValue(w.Context(), table.SessionKey{}, session)

@@ -9,10 +9,10 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/admin"
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/state/statetest"
 )
 
@@ -42,7 +42,7 @@ func ledgerKey(request int) kv.Key { return ledger.Key("", fmt.Sprint(request)) 
 // A machine is a gateway's ledger and a process's tables, which follow the managers' map.
 type machine struct {
 	name   string
-	node   *node
+	node   *kv.Client
 	client *kv.Client // the process's
 	ledger *ledger.Ledger
 	model  *model
@@ -58,12 +58,8 @@ func withTables(ctx context.Context, store kv.Store) (_ context.Context, end fun
 func (w *world) startMachines() {
 	for i := range machines {
 		h := w.network.join(w.Context(), fmt.Sprint("machine-", i), nearby)
-		m := &machine{name: h.address, node: w.startNode(h), model: w.model}
-		// The first machine's one client stands for a process that has no proxy.
-		if m.client = m.node.Client; i > 0 {
-			m.client = w.newProcess(m.node)
-		}
-		m.ledger = ledger.New(m.node.Client, ledger.Retention{})
+		m := &machine{name: h.address, node: w.newClient(pki.Node, h), client: w.newClient(pki.Process, h), model: w.model}
+		m.ledger = ledger.New(m.node, ledger.Retention{})
 		ctx, endSession := withTables(h.alive, watched{m.client, w.model})
 		managers := &admin.Client{Dialer: w.dialer(pki.Admin, h), Managers: addresses(w.managers)}
 
@@ -92,7 +88,7 @@ func (w *world) startMachines() {
 			h.kill()
 			endSession()
 			m.client.Close()
-			m.node.stop()
+			m.node.Close()
 			m.ledger.Close()
 			running.Wait()
 			managers.Close()
@@ -154,7 +150,7 @@ func (m *machine) book(ctx context.Context, room string, keyed bool, work func()
 	var attempt *ledger.Attempt
 	err := m.model.record(write{kind: claim, request: request, name: key.Name, machine: m.name}, func() (err error) {
 		var verdict ledger.Verdict
-		if attempt, verdict, err = m.ledger.Claim(ctx, key, ledger.Fingerprint{}, requestTimeout); err == nil && verdict.Standing != ledger.Claimed {
+		if attempt, verdict, err = m.ledger.Claim(ctx, key, ledger.Fingerprint{}, requestTimeout, ledger.FormatCurrent); err == nil && verdict.Standing != ledger.Claimed {
 			m.model.violate("the new key of request %d has the standing %d", request, verdict.Standing)
 		}
 		return err

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -34,6 +35,7 @@ type host struct {
 	alive    context.Context
 	kill     context.CancelFunc
 	incoming chan net.Conn
+	sent     atomic.Int64 // packets
 }
 
 func newNetwork(seed uint64) *network {
@@ -121,6 +123,7 @@ func (n *network) carry(open context.Context, from, to *host, in, out net.Conn) 
 			if err != nil {
 				return
 			}
+			from.sent.Add(1)
 			packets <- packet{bytes.Clone(buf[:size]), time.Now().Add(n.delay(from, to))}
 		}
 	}()

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/admin"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 const (
@@ -57,6 +57,7 @@ func (w *world) reset() {
 		_, err := w.operator().ResetShards(ctx)
 		return err
 	})
+	w.lossAccepted = time.Now()
 }
 
 func (w *world) awaitTrusted(group []*server) {
@@ -117,6 +118,12 @@ func (w *world) outlive(group []*server, meanwhile func()) (from, to time.Time) 
 
 func (w *world) recover(lost []*server) {
 	w.do(fmt.Sprint("recover ", addresses(lost)), func(ctx context.Context) error { return w.operator().Recover(ctx, addresses(lost)) })
+	if lost[0].role == pki.Store {
+		w.do("wait until every shard knows", func(ctx context.Context) error {
+			return w.withStore(ctx, func(store *kv.Client) error { store.AwaitLosses(ctx); return nil })
+		})
+		w.lossAccepted = time.Now()
+	}
 }
 
 // serve lets the clients write for long enough that a group elects a new leader.

@@ -64,7 +64,6 @@ var episodes = []episode{
 		w.loseShard()
 	}},
 	{"lose-forwarder", (*world).loseForwarder},
-	{"pause-node", (*world).pauseNode},
 }
 
 func TestProcedures(t *testing.T) {

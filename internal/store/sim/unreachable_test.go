@@ -16,8 +16,8 @@ import (
 
 	"github.com/placewell/placewell/internal/base/metrics/metricstest"
 	"github.com/placewell/placewell/internal/base/sleep"
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 func isMachine(address string) bool { return strings.HasPrefix(address, "machine-") }
@@ -37,8 +37,6 @@ func fromOneMachine(server, machine, from, to string) bool {
 func unheardByMachines(server, _, from, to string) bool { return from == server && isMachine(to) }
 func deafToMachines(server, _, from, to string) bool    { return to == server && isMachine(from) }
 func fromEveryone(server, _, from, to string) bool      { return from == server || to == server }
-
-func pausedNode(_, machine, _, to string) bool { return to == nodeOf(machine) }
 
 func (w *world) sever(how cut, s *server, machine string) {
 	w.network.sever(func(from, to string) bool { return how(s.address, machine, from, to) })
@@ -137,7 +135,7 @@ func (l *watchedLoad) over(span time.Duration) []time.Duration {
 
 // The times here are simulated, so they test the protocol's timers, not a machine.
 func TestAHalfReachableServerCostsOneShortWait(t *testing.T) {
-	const usual = 15 * time.Millisecond // which is under kv.RelayBackstop
+	const usual = 15 * time.Millisecond // which is sooner than a ping fetches a reply
 	for name, c := range map[string]struct {
 		how                 cut
 		follower, handsOver bool
@@ -149,7 +147,6 @@ func TestAHalfReachableServerCostsOneShortWait(t *testing.T) {
 		"leader cut off from one":        {how: fromOneMachine, longest: 600 * time.Millisecond},
 		"leader frozen":                  {how: fromEveryone, longest: 600 * time.Millisecond},
 		"follower cut off from machines": {how: fromEveryMachine, follower: true, longest: 50 * time.Millisecond},
-		"node paused":                    {how: pausedNode, longest: 1300 * time.Millisecond},
 		"follower frozen":                {how: fromEveryone, follower: true, longest: 50 * time.Millisecond},
 	} {
 		if *seeds == 1 && !c.handsOver {

@@ -17,11 +17,11 @@ import (
 
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/admin"
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/manager"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -51,6 +51,8 @@ type world struct {
 	adminDialer    *rpc.Dialer
 	managerBackups []string
 	storeBackups   []storeBackup
+	// lossAccepted is when a recovery or reset of a shard last ended.
+	lossAccepted time.Time
 }
 
 // A server is a manager or a store replica, which keeps its address when it restarts.

@@ -8,7 +8,10 @@ import (
 	mathrand "math/rand/v2"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -90,6 +93,8 @@ func (l *load) run(ctx context.Context) error {
 			_, err := s.Get(context.Background(), common())
 			l.note(due, err)
 		}
+	case "scan":
+		return l.scan(ctx)
 	case "hot":
 		return l.contend(ctx)
 	default:
@@ -156,4 +161,26 @@ func (l *load) contend(ctx context.Context) error {
 	}
 	clients.Wait()
 	return l.failed
+}
+
+// scan has some clients read the whole table again and again, as exports would.
+func (l *load) scan(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, l.duration)
+	defer cancel()
+	var records atomic.Int64
+	var scans errgroup.Group
+	for _, s := range l.stores[:min(l.scans, len(l.stores))] {
+		scans.Go(func() (err error) {
+			for err == nil {
+				err = s.Scan(ctx, "load", func(string, kv.Record) error { records.Add(1); return nil })
+			}
+			if ctx.Err() != nil {
+				return nil
+			}
+			return err
+		})
+	}
+	err := scans.Wait()
+	fmt.Printf("scans read %.0f records a second\n", float64(records.Load())/l.duration.Seconds())
+	return err
 }

@@ -20,7 +20,7 @@ import (
 
 type options struct {
 	workload, beside, engine, fault, cpus, profile string
-	rate, clients, size, cache                     int
+	rate, clients, size, cache, scans              int
 	duration, every, trim, keep, wake              time.Duration
 	fair                                           bool
 }
@@ -28,7 +28,7 @@ type options struct {
 func main() {
 	var o options
 	flag.StringVar(&o.workload, "workload", "ledger",
-		"ledger (a claim, then its answer), insert, overwrite, read, or hot (each client swaps one key, as fast as it can)")
+		"ledger (a claim, then its answer), insert, overwrite, read, scan, or hot (each client swaps one key, as fast as it can)")
 	flag.StringVar(&o.beside, "beside", "", "a second workload, at the same rate, of which only the CPU is counted")
 	flag.StringVar(&o.engine, "engine", "embedded",
 		"embedded (three replicas) or postgres (two servers, a primary and a synchronous standby)")
@@ -38,6 +38,7 @@ func main() {
 	flag.StringVar(&o.profile, "profile", "", "directory for the servers' CPU profiles")
 	flag.IntVar(&o.rate, "rate", 50000, "operations a second")
 	flag.IntVar(&o.clients, "clients", 16, "clients, each with its own connections")
+	flag.IntVar(&o.scans, "scans", 1, "how many clients scan, in that workload")
 	flag.IntVar(&o.size, "size", 200, "bytes in a value")
 	flag.IntVar(&o.cache, "cache-mib", 256, "each embedded server's cache")
 	flag.DurationVar(&o.duration, "duration", 30*time.Second, "length of the run")

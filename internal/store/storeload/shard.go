@@ -17,10 +17,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/pki"
 	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 

@@ -84,8 +84,25 @@ func TestAUsersBinaryLinksNoServer(t *testing.T) {
 	for _, path := range linked {
 		own, ours := strings.CutPrefix(path, module+"/internal/")
 		if libraries.MatchString(path) || ours && own != "store/kv" && within(own,
-			"manager", "replica", "store", "node", "trial", "base/metrics", "cluster/blob", "cluster/enrol", "cluster/admin") {
+			"manager", "replica", "store", "node", "trial", "base/metrics", "cluster/blob", "cluster/enrol") {
 			t.Errorf("a user's binary links %s", path)
+		}
+	}
+}
+
+func TestAFolderImportsOnlyThoseBelowIt(t *testing.T) {
+	layers := []string{"trial", "base", "transport", "replica", "store", "cluster", "route", "gateway", "agent", "manager", "node", "testing"}
+	layer := func(path string) int {
+		return slices.IndexFunc(layers, func(name string) bool { return within(path, "internal/"+name) })
+	}
+	for _, s := range sources(t, "internal") {
+		if layer(s.path) < 0 {
+			t.Errorf("%s is in no layer", s.path)
+		}
+		for _, path := range s.imports() {
+			if !s.isTest() && layer(path) > layer(s.path) {
+				t.Errorf("%s imports %s, which is above it", s.path, path)
+			}
 		}
 	}
 }
@@ -97,7 +114,7 @@ func TestDecisionsArePure(t *testing.T) {
 	impure := regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|clock\.(Now|Before)|` +
 		`rand\.(Int|Uint|Float|N|Norm|Exp|Perm|Shuffle|Read|Text)(\d+)?(N|Float64)?)$`)
 	for _, s := range sources(t, "internal/cluster/schema", "internal/gateway/ledger", "internal/gateway/overload", "internal/cluster/lease",
-		"internal/manager/rollout", "internal/manager/planner", "internal/replica/consensus", "internal/manager/judge", "internal/manager/replace") {
+		"internal/manager/rollout", "internal/manager/planner", "internal/replica/consensus", "internal/manager/judge", "internal/manager/leads", "internal/manager/replace") {
 		if s.isTest() || within(s.path, edges...) {
 			continue
 		}

@@ -52,5 +52,14 @@ func Grow(b []byte, n int) []byte {
 // Append is append, with room from Grow.
 func Append(b, more []byte) []byte { return append(Grow(b, len(more)), more...) }
 
+// Reuse empties a slice that its owner keeps for its next message. One that has grown large is given back instead.
+func Reuse(b []byte) []byte {
+	if cap(b) > 8<<10 {
+		Recycle(b)
+		return nil
+	}
+	return b[:0]
+}
+
 // Recycle is Free, for a slice that has left its Buffer.
 func Recycle(b []byte) { (&Buffer{B: b}).Free() }

@@ -3,6 +3,7 @@ package buffer_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/transport/buffer"
@@ -24,6 +25,22 @@ func TestAppendIsAsAppend(t *testing.T) {
 		got[i], want[i] = buffer.Append(got[i], more), append(want[i], more...)
 		if !bytes.Equal(got[i], want[i]) {
 			t.Fatalf("slice %d differs at a length of %d", i, len(want[i]))
+		}
+	}
+}
+
+func TestATextNeverChanges(t *testing.T) {
+	var texts []string
+	source := make([]byte, 3000)
+	for size := range source {
+		for i := range size {
+			source[i] = byte(size)
+		}
+		texts = append(texts, buffer.Text(source[:size]))
+	}
+	for size, text := range texts {
+		if text != strings.Repeat(string([]byte{byte(size)}), size) {
+			t.Fatalf("the text of %d bytes has changed", size)
 		}
 	}
 }

@@ -45,12 +45,13 @@ type Conn struct {
 	socket
 	raw     syscall.RawConn
 	in, out transfer
+	// direct is the descriptor, or -1 once Close has begun. Its mutex is held while it is in use.
+	direct struct {
+		sync.Mutex
+		fd int
+	}
 	// readAt is when a read last brought bytes, as a time since start, or 0 once they are answered.
 	readAt atomic.Int64
-	// These belong to SpareAcknowledgements.
-	held       bool
-	charged    int
-	unanswered atomic.Uint32
 }
 
 // transfer holds the state of one direction, so that a call allocates nothing.
@@ -59,7 +60,6 @@ type transfer struct {
 	step  func(fd uintptr) (finished bool)
 	bytes []byte
 	done  int
-	wait  bool
 	errno syscall.Errno
 }
 
@@ -76,11 +76,15 @@ func Wrap(conn net.Conn) net.Conn {
 		return conn
 	}
 	c := &Conn{socket: s, raw: raw}
+	if raw.Control(func(fd uintptr) { c.direct.fd = int(fd) }) != nil {
+		c.direct.fd = -1
+	}
 	c.in.step, c.out.step = c.in.readStep, c.out.writeStep
 	return c
 }
 
 // NetConn returns the TCP connection behind c, for its options, or else nil.
+// Whoever closes that, and not c, must not use TryWrite afterwards.
 func (c *Conn) NetConn() net.Conn {
 	conn, _ := c.socket.(net.Conn)
 	return conn
@@ -99,7 +103,7 @@ func (t *transfer) writeStep(fd uintptr) bool {
 		n, t.errno = write(fd, t.bytes[t.done:])
 		t.done += n
 	}
-	return t.errno != syscall.EAGAIN || !t.wait
+	return t.errno != syscall.EAGAIN
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
@@ -123,26 +127,42 @@ func (c *Conn) Read(p []byte) (int, error) {
 	return t.done, c.explain("read", err, t.errno)
 }
 
-func (c *Conn) Write(p []byte) (int, error) { return c.write(p, true) }
-
-// TryWrite writes as much of p as the socket takes at once.
-func (c *Conn) TryWrite(p []byte) int {
-	n, _ := c.write(p, false) // the next Write meets the same error
-	return n
-}
-
-func (c *Conn) write(p []byte, wait bool) (int, error) {
+func (c *Conn) Write(p []byte) (int, error) {
 	t := &c.out
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.bytes, t.done, t.errno, t.wait = p, 0, 0, wait
-	c.unanswered.Store(0)
+	t.bytes, t.done, t.errno = p, 0, 0
 	err := c.raw.Write(t.step)
 	t.bytes = nil
-	if at := c.readAt.Swap(0); at != 0 && time.Since(start)-time.Duration(at) > acknowledgedAfter {
+	c.noteAnswered()
+	return t.done, c.explain("write", err, t.errno)
+}
+
+// TryWrite writes as much of p as the socket takes at once. Since it never waits, it
+// goes round Go's poller and heeds no deadline. It must not overlap another write.
+func (c *Conn) TryWrite(p []byte) (n int) {
+	c.direct.Lock()
+	if c.direct.fd >= 0 && len(p) > 0 {
+		n, _ = write(uintptr(c.direct.fd), p) // the next Write meets an error too
+	}
+	c.direct.Unlock()
+	c.noteAnswered()
+	return n
+}
+
+func (c *Conn) noteAnswered() {
+	at := c.readAt.Swap(0)
+	if at != 0 && time.Since(start)-time.Duration(at) > acknowledgedAfter {
 		_ = c.raw.Control(delayAcknowledgements) // it fails only once closed
 	}
-	return t.done, c.explain("write", err, t.errno)
+}
+
+// Close waits for a TryWrite, whose descriptor might otherwise be another socket's by the time that it is used.
+func (c *Conn) Close() error {
+	c.direct.Lock()
+	c.direct.fd = -1
+	c.direct.Unlock()
+	return c.socket.Close()
 }
 
 // explain gives an error the form that it has in package net, on which net/http relies.

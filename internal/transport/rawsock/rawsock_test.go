@@ -77,3 +77,17 @@ func TestAPeerThatClosesEndsAStuckWrite(t *testing.T) {
 		}
 	})
 }
+
+func TestTryWriteAfterCloseReachesNoOtherSocket(t *testing.T) {
+	eachPair(t, func(t *testing.T, a *Conn, _ net.Conn) {
+		a.Close()
+		_, _, stop, err := pair("tcp") // which takes the descriptors that are free
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stop()
+		if n := a.TryWrite([]byte("late")); n != 0 || a.direct.fd != -1 {
+			t.Errorf("it wrote %d bytes to descriptor %d", n, a.direct.fd)
+		}
+	})
+}

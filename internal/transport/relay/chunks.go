@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/transport/buffer"
-	"github.com/placewell/placewell/internal/transport/field"
 )
 
 // A stream is a series of chunks: a kind, a length and that many bytes.

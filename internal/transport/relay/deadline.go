@@ -30,7 +30,11 @@ func (d *deadline) set(at time.Time, wake func()) {
 	}
 }
 
-func (d *deadline) clear() { d.set(time.Time{}, nil) }
+func (d *deadline) clear() {
+	if d.current.Load() != nil {
+		d.set(time.Time{}, nil)
+	}
+}
 
 func (d *deadline) passed() bool {
 	a := d.current.Load()

@@ -7,18 +7,11 @@ import (
 	"net/http"
 	"net/netip"
 
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
 )
 
-// detailsName is the path wildcard under which connDetails travel. No pattern can have it,
-// so a program that does not know it keeps the value where no handler looks. Fields may be
-// added at the end, and neither side need know the other's release.
-const detailsName = ""
-
-// connDetails is what a gateway tells of the client's connection.
+// connDetails is what a gateway tells of the client's connection and the request's run.
 type connDetails struct {
-	// takesInterim is set if the gateway knows chunkInterim, as all do that send details.
-	takesInterim bool
 	localAddr    string // a netip.AddrPort in binary, or empty
 	version      uint64
 	id, token    string
@@ -33,11 +26,12 @@ const TookTrailer = "Placewell-Took"
 func appendDetails(b []byte, request *Request) []byte {
 	r := request.HTTP
 	var local []byte
-	if addr, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr); ok {
-		local, _ = addr.AddrPort().AppendBinary(make([]byte, 0, 32)) // never fails
+	if request.Local.IsValid() {
+		local, _ = request.Local.AppendBinary(make([]byte, 0, 32)) // never fails
 	}
 	details := field.AppendUints(make([]byte, 0, 160), field.Flags(r.Close, len(r.TransferEncoding) > 0, r.TLS != nil && r.TLS.DidResume))
-	if details = field.AppendBytes(details, local); r.TLS != nil {
+	details = field.AppendBytes(details, local)
+	if r.TLS != nil {
 		details = field.AppendUints(details, uint64(r.TLS.CipherSuite), uint64(r.TLS.CurveID))
 		details = field.AppendBytes(details, r.TLS.NegotiatedProtocol)
 	}
@@ -46,37 +40,32 @@ func appendDetails(b []byte, request *Request) []byte {
 	if request.Token != [tokenSize]byte{} {
 		token = request.Token[:]
 	}
-	if details = field.AppendBytes(details, token); request.StreamsEarly {
-		details = field.AppendUints(details, 1)
-	}
+	details = field.AppendUints(field.AppendBytes(details, token), field.Flags(request.StreamsEarly))
 	return field.AppendBytes(b, details)
 }
 
 func (h *received) decodeDetails(d decoder) {
 	var chunked, resumed bool
-	if d.Flags(&h.Close, &chunked, &resumed); chunked {
+	d.Flags(&h.Close, &chunked, &resumed)
+	if chunked {
 		h.TransferEncoding = []string{"chunked"}
 	}
-	if h.takesInterim, h.localAddr = true, d.text(); h.TLS != nil {
+	h.localAddr = d.text()
+	if h.TLS != nil {
 		h.TLS.DidResume, h.TLS.CipherSuite = resumed, uint16(d.Int(math.MaxUint16))
 		h.TLS.CurveID, h.TLS.NegotiatedProtocol = tls.CurveID(d.Int(math.MaxUint16)), d.text()
 	}
-	if d.More() {
-		h.version = d.Uint()
-	}
-	if d.More() {
-		h.id, h.token = d.text(), d.text()
-	}
-	h.streamsEarly = d.More() && d.Uint()&1 != 0
+	h.version, h.id, h.token = d.Uint(), d.text(), d.text()
+	h.streamsEarly = d.More() && d.Uint()&1 != 0 // v0.5.0 leaves it out if it is false
 }
 
-// RequestID returns the request's ID, or "" if its gateway does not say.
+// RequestID returns the request's ID.
 func (x *Exchange) RequestID() string { return x.request.id }
 
 // Token returns the bytes of the request's ledger.Token, or "" if it has none.
 func (x *Exchange) Token() string { return x.request.token }
 
-// Version returns the version that the request is pinned to, or 0 if its gateway does not say.
+// Version returns the version that the request is pinned to.
 func (x *Exchange) Version() uint64 { return x.request.version }
 
 // gatewayAddr returns the address that the client connected to, or an empty one.

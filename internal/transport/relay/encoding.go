@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/transport/buffer"
+	"github.com/placewell/placewell/internal/transport/header"
 )
 
 // usualNames bounds the room that is made for a header before it has been read.
@@ -18,11 +20,28 @@ func appendNumber(b []byte, n int) []byte { return binary.AppendUvarint(b, uint6
 // to leave a header out.
 func appendHeader(b []byte, h http.Header) []byte {
 	b = appendNumber(b, len(h))
+	if len(h) == 0 { // even an empty map is dear to range over
+		return b
+	}
 	for name, values := range h {
-		b = appendNumber(field.AppendBytes(b, name), len(values))
-		for _, value := range values {
-			b = field.AppendBytes(b, value)
-		}
+		b = appendField(b, name, values)
+	}
+	return b
+}
+
+// appendList gives the encoding of appendHeader.
+func appendList(b []byte, l header.List) []byte {
+	b = appendNumber(b, len(l))
+	for _, f := range l {
+		b = appendField(b, f.Name, f.Values)
+	}
+	return b
+}
+
+func appendField(b []byte, name string, values []string) []byte {
+	b = appendNumber(field.AppendBytes(b, name), len(values))
+	for _, value := range values {
+		b = field.AppendBytes(b, value)
 	}
 	return b
 }
@@ -44,6 +63,17 @@ func (f Fields) All(yield func(string, []string) bool) {
 	d.each(d.count(), yield)
 }
 
+// List returns the fields, in the memory of room and values if they fit. They share none with f.
+func (f Fields) List(room header.List, values []string) header.List {
+	l, d := room[:0], decoder{Reader: field.Read(f.encoded), copied: buffer.Text(f.encoded), room: values[:0]}
+	d.each(d.count(), func(name string, values []string) bool {
+		l = append(l, header.Field{Name: name, Values: values})
+		return true
+	})
+	l.Sort()
+	return l
+}
+
 func (f Fields) append(b []byte) []byte {
 	if len(f.encoded) == 0 {
 		return appendNumber(b, 0)
@@ -51,10 +81,10 @@ func (f Fields) append(b []byte) []byte {
 	return append(b, f.encoded...)
 }
 
-// checkFormat returns nil if b starts as this build's requests and answers do.
-func checkFormat(b []byte) error {
-	if len(b) == 0 || b[0] != format {
-		return fmt.Errorf("it is not in format %d, which this build reads", format)
+// checkFormat returns nil if b begins with a format from 1 to newest.
+func checkFormat(b []byte, newest byte) error {
+	if len(b) == 0 || b[0] == 0 || b[0] > newest {
+		return fmt.Errorf("its format is unknown to this build, which reads up to format %d", newest)
 	}
 	return nil
 }

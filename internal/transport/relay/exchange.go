@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/lifetime"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/buffer"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -97,7 +97,7 @@ func (x *Exchange) Run(ctx context.Context, life *lifetime.Context, handler http
 		r.Body = x.body
 		x.inputOpen.Store(true)
 	}
-	defer removeTempFiles(r, watchUpload(r))
+	defer removeTempFiles(r)
 	rpc.OnInterrupt(x.call, (*interruption)(x))
 	handler.ServeHTTP(x, r)
 	if x.tunnel != nil {
@@ -107,18 +107,28 @@ func (x *Exchange) Run(ctx context.Context, life *lifetime.Context, handler http
 	return x.checkWhole()
 }
 
+// removeTempFiles deletes the files of a form that was parsed on r itself. As under net/http,
+// a handler that parses a copy of its request must remove the copy's files.
+func removeTempFiles(r *http.Request) {
+	if r.MultipartForm != nil {
+		_ = r.MultipartForm.RemoveAll() // the handler may have moved or removed them
+	}
+}
+
 // interruption is an exchange as the lifetime.Runner for its call's interruption.
 type interruption Exchange
 
 func (x *interruption) Run() {
-	if x.interrupted.Store(true); !x.inputOpen.Load() {
+	x.interrupted.Store(true)
+	if !x.inputOpen.Load() {
 		x.life.Cancel()
 	}
 }
 
 // inputEnded is called when the handler has read all that it will get from the client.
 func (x *Exchange) inputEnded() {
-	if x.inputOpen.Store(false); x.interrupted.Load() {
+	x.inputOpen.Store(false)
+	if x.interrupted.Load() {
 		x.life.Cancel()
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -45,15 +45,21 @@ type Reply struct {
 	Queued time.Duration
 }
 
-// Forward sends an encoded Request to a process. Every error matches either
+// Call is one attempt to have a process run a request.
+type Call struct {
+	// Request is encoded. The reply is appended to Room, and its answer refers to that.
+	Request, Room []byte
+	// Narrow makes what is streamed slower, and hold far less memory at both ends.
+	Narrow bool
+
+	stream rpc.Stream
+}
+
+// Forward makes the call, and may be used once. Every error matches either
 // outcome.ErrUnknown or, and then client was not used, outcome.ErrRefused.
-// Narrow makes what is streamed slower, and hold far less memory at both ends.
-func Forward(ctx context.Context, conn rpc.Coalescing, request []byte, client Client, narrow bool) (Reply, error) {
-	open := rpc.Coalescing.Open
-	if narrow {
-		open = rpc.Coalescing.OpenNarrow
-	}
-	stream, err := open(conn, ctx, Op, request)
+func (c *Call) Forward(ctx context.Context, conn rpc.Coalescing, client Client) (Reply, error) {
+	stream := &c.stream
+	err := conn.Open(ctx, stream, Op, c.Request, c.Room, c.Narrow)
 	if err != nil {
 		return Reply{}, err
 	}
@@ -61,7 +67,7 @@ func Forward(ctx context.Context, conn rpc.Coalescing, request []byte, client Cl
 	client.Opened(stream)
 	used := stream.AwaitData()
 	if used {
-		f := forwarder{stream: stream, client: client, narrow: narrow}
+		f := forwarder{stream: stream, client: client, narrow: c.Narrow}
 		if err := f.run(); err != nil {
 			return Reply{}, outcome.Unknown("%s", err.Error())
 		}

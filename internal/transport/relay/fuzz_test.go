@@ -9,6 +9,8 @@ import (
 	"net/http/httptest"
 	"reflect"
 	"testing"
+
+	"github.com/placewell/placewell/internal/transport/header"
 )
 
 // Whole exchanges are tested through the gateway, with real clients.
@@ -18,7 +20,7 @@ func TestARequestSurvivesItsBuffer(t *testing.T) {
 	sent.Header = http.Header{"One": {"1"}, "Two": {"2", ""}}
 	sent.Pattern, sent.ContentLength = "/{id}", 4
 	sent.SetPathValue("id", "a/b")
-	b := (&Request{Route: 3, HTTP: sent, Wildcards: []string{"id"}, Body: []byte("body")}).Append(nil)
+	b := (&Request{Route: 3, HTTP: sent, Header: header.Of(sent.Header, nil), Wildcards: []string{"id"}, Body: []byte("body")}).Append(nil)
 	var got received
 	route, streamed, err := got.decode(b)
 	if route != 3 || streamed || err != nil {
@@ -41,13 +43,13 @@ func TestARequestSurvivesItsBuffer(t *testing.T) {
 func FuzzRequest(f *testing.F) {
 	seed := httptest.NewRequest(http.MethodPost, "https://host/path?q", nil)
 	seed.Header.Set("Name", "value")
-	f.Add((&Request{HTTP: seed, Wildcards: []string{"id"}, Body: []byte("body")}).Append(nil))
+	f.Add((&Request{HTTP: seed, Header: header.Of(seed.Header, nil), Wildcards: []string{"id"}, Body: []byte("body")}).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var first, second received
 		if _, _, err := first.decode(b); err != nil {
 			return
 		}
-		_, _, err := second.decode((&Request{HTTP: &first.Request}).Append(nil))
+		_, _, err := second.decode((&Request{HTTP: &first.Request, Header: header.Of(first.Header, nil)}).Append(nil))
 		if err != nil || !reflect.DeepEqual(first.Header, second.Header) || first.URL.String() != second.URL.String() {
 			t.Fatalf("%v became %v, %v", first.Request, second.Request, err)
 		}

@@ -11,7 +11,7 @@ import (
 	"os"
 	"sync"
 
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
 )
 
 // receive passes what the client sends to write, and returns the trailer.

@@ -1,5 +1,5 @@
 // Package relay carries one HTTP exchange over one rpc call, between a gateway
-// ([Forward]) and the process that runs the handler ([Serve]).
+// ([Call.Forward]) and the process that runs the handler ([Serve]).
 //
 // An ordinary exchange is one frame each way: the call holds the request, and
 // its reply holds the whole [Answer]. The call's stream is used only for a body
@@ -13,7 +13,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
 )
 
 // Op is the rpc operation that Serve answers. Those below 16 are kept for relay.
@@ -27,9 +27,15 @@ const WaitedHeader = "Placewell-Waited"
 // returns. Only until then can a failure still replace the response.
 const MaxBuffered = 256 << 10
 
-// format is the first byte of a request and of an answer. A node and its
+// The formats, each of which is the first byte of what it describes. A node and its
 // processes may be different builds, and answers are stored.
-const format = 1
+const (
+	answerFormat  = 1
+	requestFormat = 2
+	// requestFormatV05 is what the gateways and programs of v0.5.0 speak. It differs in
+	// having the details as the value of a first wildcard, whose name is empty.
+	requestFormatV05 = 1
+)
 
 // Outcome is how a request that ran has ended. The values are stored.
 type Outcome uint8
@@ -68,7 +74,7 @@ func (a *Answer) Append(b []byte) []byte {
 }
 
 func appendResult(b []byte, r Result) []byte {
-	return append(b, format, byte(r.Outcome), byte(field.Flags(r.Retryable)))
+	return append(b, answerFormat, byte(r.Outcome), byte(field.Flags(r.Retryable)))
 }
 
 func (a *Answer) appendTail(b []byte) []byte {
@@ -77,7 +83,7 @@ func (a *Answer) appendTail(b []byte) []byte {
 
 // DecodeAnswer reverses Append. The header and the body are parts of b.
 func DecodeAnswer(b []byte) (Answer, error) {
-	if err := checkFormat(b); err != nil {
+	if err := checkFormat(b, answerFormat); err != nil {
 		return Answer{}, fmt.Errorf("malformed answer: %w", err)
 	}
 	d := decoder{Reader: field.Read(b[1:])}

@@ -1,21 +1,21 @@
 package relay
 
 import (
-	"bytes"
-	"crypto/tls"
 	"fmt"
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/transport/header"
 )
 
-// These are as v0.4.0 encodes them. The request is split where its path values begin.
+// These are as v0.4.0 and v0.5.0 encode them. Their requests differ in what follows the head.
 const (
 	releasedHead   = "\x01\x00\x03\x03PUT\x12https://host/a?q=1\bHTTP/1.1\x04host\x0e192.0.2.1:1234\x05/{id}\x05\x01\x83\x06\x04host\x01\x03One\x01\x011\x00"
-	releasedTail   = "\x02id\x01abody"
+	requestOfV04   = releasedHead + "\x01\x02id\x01abody"
+	requestOfV05   = releasedHead + "\x02\x00\r\x00\x00\x00\x00\x00\a\x04name\x00\x01\x02id\x01abody"
 	releasedAnswer = "\x01\x00\x00\xc9\x01\x01\x01A\x01\x011\x01\x01B\x01\x012body"
 )
 
@@ -27,28 +27,28 @@ func TestAReleasedAnswerIsStillTheEncoding(t *testing.T) {
 	}
 }
 
-func TestAReleasedGatewayIsServedAndSentNoInterimResponse(t *testing.T) {
+func TestAGatewayOfV05IsServedAndOneOfV04IsRefusedByName(t *testing.T) {
 	var x Exchange
-	route, _, err := x.request.decode([]byte(releasedHead + "\x01" + releasedTail))
-	if route != 3 || err != nil || x.request.PathValue("id") != "a" || x.Value(http.LocalAddrContextKey) == nil {
-		t.Fatal(route, err, x.request.Request)
+	route, _, err := x.request.decode([]byte(requestOfV05))
+	if route != 3 || err != nil || x.request.PathValue("id") != "a" || x.Version() != 7 || x.RequestID() != "name" {
+		t.Fatal(route, err, x.request.connDetails)
 	}
-	var sent bytes.Buffer
-	x.stream = &sent
-	if x.WriteHeader(http.StatusEarlyHints); sent.Len() > 0 {
-		t.Errorf("it was sent %q", sent.String())
+	if _, _, err := new(received).decode([]byte(requestOfV04)); !strings.Contains(fmt.Sprint(err), "v0.4.0") {
+		t.Errorf("a request of v0.4.0 gave %v", err)
 	}
 }
 
-func TestAReleasedProgramSeesOnlyOneMorePathValue(t *testing.T) {
+func TestOnlyAProgramOfV05IsSentItsFormat(t *testing.T) {
 	r := httptest.NewRequest(http.MethodPut, "https://host/a?q=1", nil)
 	r.Header, r.Pattern, r.ContentLength = http.Header{"One": {"1"}}, "/{id}", 4
-	r.TLS.CipherSuite = tls.TLS_AES_128_GCM_SHA256
 	r.SetPathValue("id", "a")
-	b := (&Request{Route: 3, HTTP: r, Wildcards: []string{"id"}, Body: []byte("body")}).Append(nil)
-	rest, ok := bytes.CutPrefix(b, []byte(releasedHead+"\x02\x00"))
-	after := field.Read(rest)
-	if after.Bytes(); !ok || string(after.Rest()) != releasedTail {
+	request := Request{Version: 7, ID: "name", Route: 3, HTTP: r, Wildcards: []string{"id"}, Body: []byte("body"), StreamsEarly: true}
+	request.Header = header.Of(r.Header, nil)
+	if b := request.Append(nil); checkFormat(b, requestFormatV05) == nil {
+		t.Errorf("an older reader would accept %q", b)
+	}
+	request.ForV05 = true
+	if b := request.Append(nil); string(b) != requestOfV05 {
 		t.Errorf("the request is %q", b)
 	}
 }

@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strings"
 	"sync/atomic"
 
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/transport/header"
 )
 
 // Request is a request at the gateway, matched to a route.
@@ -18,7 +20,11 @@ type Request struct {
 	// Version is the one that it is pinned to, which may not be the only one that its process runs.
 	Version uint64
 	Route   int
-	HTTP    *http.Request
+	// Of HTTP, the header is not used. Header stands for it.
+	HTTP   *http.Request
+	Header header.List
+	// Local is the address that the client connected to, if that is known.
+	Local netip.AddrPort
 	// Wildcards names the wildcards of the route's pattern.
 	Wildcards []string
 	// Body is the whole body, unless Streamed says that it is still in HTTP.Body.
@@ -29,21 +35,32 @@ type Request struct {
 	// ID names the request. Token is its ledger.Token, or zero if it has no key.
 	ID    string
 	Token [tokenSize]byte
+	// ForV05 says that the program was built with v0.5.0, and reads only that release's format.
+	ForV05 bool
 }
 
 // Append encodes the request for Forward.
 func (r *Request) Append(b []byte) []byte {
-	h := r.HTTP
+	h, format := r.HTTP, byte(requestFormat)
+	if r.ForV05 {
+		format = requestFormatV05
+	}
 	b = appendNumber(append(b, format, byte(field.Flags(r.Streamed))), r.Route)
 	for _, text := range [...]string{h.Method, h.RequestURI, h.Proto, h.Host, h.RemoteAddr, h.Pattern} {
 		b = field.AppendBytes(b, text)
 	}
 	b = appendNumber(b, int(h.ContentLength+1))
-	if b = append(b, byte(field.Flags(h.TLS != nil))); h.TLS != nil {
+	b = append(b, byte(field.Flags(h.TLS != nil)))
+	if h.TLS != nil {
 		b = field.AppendBytes(appendNumber(b, int(h.TLS.Version)), h.TLS.ServerName)
 	}
-	b = appendHeader(appendHeader(b, h.Header), h.Trailer)
-	b = appendDetails(field.AppendBytes(appendNumber(b, len(r.Wildcards)+1), detailsName), r)
+	b = appendHeader(appendList(b, r.Header), h.Trailer)
+	if r.ForV05 {
+		b = field.AppendBytes(appendNumber(b, len(r.Wildcards)+1), "")
+	} else {
+		b = appendNumber(b, len(r.Wildcards))
+	}
+	b = appendDetails(b, r)
 	for _, name := range r.Wildcards {
 		b = field.AppendBytes(field.AppendBytes(b, name), h.PathValue(name))
 	}
@@ -53,6 +70,7 @@ func (r *Request) Append(b []byte) []byte {
 // received is a request in its process, with room for the parts of a usual one.
 type received struct {
 	http.Request
+	url    url.URL
 	body   wholeBody
 	values [4]string
 	connDetails
@@ -79,7 +97,7 @@ func (b *wholeBody) Close() error {
 // decode fills in h, which then shares no memory with b: a handler may keep its
 // request after it returns.
 func (h *received) decode(b []byte) (route int, streamed bool, err error) {
-	if err := checkFormat(b); err != nil {
+	if err := checkFormat(b, requestFormat); err != nil {
 		return 0, false, fmt.Errorf("malformed request: %w", err)
 	}
 	d := decoder{Reader: field.Read(b[1:]), copied: string(b), room: h.values[:0]}
@@ -92,15 +110,20 @@ func (h *received) decode(b []byte) (route int, streamed bool, err error) {
 	if d.Int(1) == 1 {
 		h.TLS = &tls.ConnectionState{HandshakeComplete: true, Version: uint16(d.Int(math.MaxUint16)), ServerName: d.text()}
 	}
-	if h.Header, h.Trailer = d.header(), d.header(); h.Header == nil {
+	h.Header, h.Trailer = d.header(), d.header()
+	if h.Header == nil {
 		h.Header = http.Header{}
 	}
-	for n := d.count(); n > 0 && !d.Failed(); n-- {
-		if name := d.text(); name == detailsName {
-			h.decodeDetails(d.part())
-		} else {
-			h.SetPathValue(name, d.text())
+	wildcards := d.count()
+	if b[0] == requestFormatV05 {
+		if wildcards == 0 || d.text() != "" {
+			return 0, false, errors.New("the request comes from a gateway of v0.4.0, which this build does not serve")
 		}
+		wildcards--
+	}
+	h.decodeDetails(d.part())
+	for ; wildcards > 0 && !d.Failed(); wildcards-- {
+		h.SetPathValue(d.text(), d.text())
 	}
 	if d.Failed() {
 		return 0, false, errors.New("malformed request")
@@ -109,10 +132,6 @@ func (h *received) decode(b []byte) (route int, streamed bool, err error) {
 		h.body.text.Reset(d.copied[len(b)-d.Left():])
 		h.Body = &h.body
 	}
-	if h.Method == http.MethodConnect && !strings.HasPrefix(h.RequestURI, "/") {
-		h.URL = &url.URL{Host: h.RequestURI}
-	} else {
-		h.URL, err = url.ParseRequestURI(h.RequestURI)
-	}
+	h.URL, err = ParseTarget(h.Method, h.RequestURI, &h.url)
 	return route, streamed, err
 }

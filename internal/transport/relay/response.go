@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/transport/buffer"
-	"github.com/placewell/placewell/internal/transport/field"
 )
 
 // BodyAllowed reports whether a response with this status may have a body.
@@ -50,7 +50,7 @@ func (x *Exchange) WriteHeader(status int) {
 		panic(fmt.Sprintf("invalid WriteHeader code %d", status))
 	case status >= http.StatusOK || status == http.StatusSwitchingProtocols:
 		x.fixHead(status)
-	case x.request.takesInterim:
+	default:
 		x.sendInTime(appendChunk(nil, chunkInterim, appendHead(nil, status, x.header)))
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 func TestEveryCallerGetsItsOwnReply(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/lifetime"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 var (
@@ -23,14 +23,15 @@ var (
 // Conn is the calling end of a connection. It is safe for concurrent use, and
 // once it has failed it stays so.
 type Conn struct {
-	out       *sender
-	done      chan struct{}
-	idle      sync.Pool // of *call
-	inFlight  atomic.Int32
-	lagsUntil atomic.Int64 // a time.Duration since epoch, or 0
-	heard     atomic.Bool  // a frame has come since the watch last looked
-	suspect   atomic.Bool  // the server is silent
-	closing   atomic.Bool  // err is set
+	out      *sender
+	done     chan struct{}
+	onNotice func([]byte)
+	idle     sync.Pool // of *call
+	detours  sync.Pool // of *Detour
+	inFlight atomic.Int32
+	heard    atomic.Bool // a frame has come since the watch last looked
+	suspect  atomic.Bool // the server is silent
+	closing  atomic.Bool // err is set
 	// unanswered says that a ping has been out for a tick; see Patience.Probe.
 	unanswered atomic.Bool
 
@@ -40,7 +41,6 @@ type Conn struct {
 	err      error // why no new call is made
 	retired  bool
 	liveness livenessCheck
-	lag      lag
 }
 
 // call is a call under way. Whoever takes it out of Conn.calls settles it.
@@ -73,8 +73,8 @@ func (k *call) follow(ctx context.Context, c *Conn) {
 // Run implements lifetime.Runner.
 func (k *call) Run() { k.conn.abandon(k, k.ctx.Err()) }
 
-func newConn(s *socket, frames *frameReader, patience Patience) *Conn {
-	c := &Conn{out: newSender(s, kindCancel), done: make(chan struct{})}
+func newConn(s *socket, frames *frameReader, patience Patience, onNotice func([]byte)) *Conn {
+	c := &Conn{out: newSender(s), done: make(chan struct{}), onNotice: onNotice}
 	c.idle.New = newCall
 	c.liveness.Patience = patience
 	go c.read(frames)
@@ -146,9 +146,6 @@ func (c *Conn) call(ctx context.Context, h header, request, reply []byte) ([]byt
 	}
 	if k.err == nil {
 		NoteQueued(ctx, k.queued())
-		c.mu.Lock()
-		c.noteLag(k)
-		c.mu.Unlock()
 	}
 	return c.result(k)
 }
@@ -215,8 +212,7 @@ func (c *Conn) register(k *call) (others bool, err error) {
 		k.pipe.id = k.id
 	}
 	c.calls.add(k.id, k)
-	c.startWatch()
-	c.lag.noteSent(k.sent)
+	c.startWatch(k.sent)
 	return c.inFlight.Add(1) > 1, nil
 }
 
@@ -242,8 +238,12 @@ func (c *Conn) abandon(k *call, cause error) {
 	}
 	c.mu.Unlock()
 	// A handler has the deadline, and should see it pass rather than be cancelled.
-	if waiting && !errors.Is(cause, context.DeadlineExceeded) {
+	switch {
+	case !waiting:
+	case !errors.Is(cause, context.DeadlineExceeded):
 		c.out.control(header{kind: kindCancel, id: id}, nil)
+	case c.out.socket.lane != nil:
+		c.out.repair() // or a lost call would arrive when the link is next used, however much later
 	}
 }
 

@@ -10,14 +10,7 @@ import (
 
 // read is the goroutine of the connection. When it stops, it settles every call.
 func (c *Conn) read(frames *frameReader) {
-	var err error
-	for err == nil {
-		var h header
-		var payload []byte
-		if h, payload, err = frames.next(); err == nil {
-			err = c.receive(h, payload)
-		}
-	}
+	err := readFrames(c.out, frames, c.receive)
 	if errors.Is(err, io.EOF) {
 		err = errHungUp // not to be taken for the end of a stream
 	}
@@ -50,6 +43,11 @@ func (c *Conn) receive(h header, payload []byte) error {
 		return nil
 	case kindGoodbye:
 		return errGoodbye
+	case kindNotice:
+		if c.onNotice != nil {
+			c.onNotice(payload)
+		}
+		return nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -80,7 +78,9 @@ func (c *Conn) receiveReply(k *call, h header, payload []byte) error {
 	k.reply = append(k.reply, payload...)
 	if !more {
 		k.ran = time.Duration(h.number)
+		sent := k.sent // k is its caller's again once it is settled
 		c.settle(k, nil)
+		c.noteAnswer(sent)
 	}
 	return nil
 }

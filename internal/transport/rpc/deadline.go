@@ -31,26 +31,38 @@ const (
 	// offsetPeriod is how long an offset is remembered, at least. It is short because a
 	// machine that is suspended changes the offset.
 	offsetPeriod = time.Second
+	// slowAfter is how long a call runs before a deadline that is far off gets its timer.
+	slowAfter = 500 * time.Millisecond
 )
 
-// KeepDeadline moves the deadline of a handler's ctx back to its caller's, given the Stamp
-// of that. It must be called before anything waits on ctx.
+// KeepDeadline moves the deadline of a handler's ctx back to its caller's, given the Stamp of that,
+// or 0. The deadline is then final, and a quick handler needs no timer for it. It must be called
+// at most once, and before anything waits on ctx.
 func KeepDeadline(ctx context.Context, stamp int64) {
 	k, ok := ctx.(*served)
-	if !ok || stamp == 0 || k.Until.IsZero() {
+	if !ok || k.Until.IsZero() {
 		return
 	}
+	until := k.Until
+	if stamp != 0 {
+		until = k.callersDeadline(stamp)
+	}
+	left := until.Sub(epoch) - k.began
+	k.session.mu.Lock() // the session may be looking at its calls
+	defer k.session.mu.Unlock()
+	k.Start(k.session.slow, until.Add(-left), left)
+}
+
+func (k *served) callersDeadline(stamp int64) time.Time {
 	growth := time.Duration(Stamp(k.Until, true) - stamp)
 	left := k.Until.Sub(epoch) - k.began
 	until := k.Until.Add(-transit(growth, k.session.offset.note(growth, k.began), left) - readingError)
 	// Each reading of the time pairs the wall clock with the monotonic one a little differently.
 	// Unless the wall clock has been stepped, the deadline shows the stamp's pairing.
 	if stamped := epoch.Add(until.Sub(epoch)); stamped.Round(0).Sub(until.Round(0)).Abs() < leastStep {
-		until = stamped
+		return stamped
 	}
-	k.session.mu.Lock() // the session may be looking at its calls
-	defer k.session.mu.Unlock()
-	k.Until = until
+	return until
 }
 
 // transit returns how much of a deadline's growth came from the call's trip. The rest is

@@ -6,10 +6,25 @@ import "context"
 type Detour struct {
 	conn *Conn
 	call call
+	// shared says that the end of a context may yet refer to call.
+	shared bool
 }
 
 // NewDetour returns a call that has yet to be made.
-func (c *Conn) NewDetour() *Detour { return &Detour{c, call{done: make(chan struct{}, 1)}} }
+func (c *Conn) NewDetour() *Detour {
+	if d, ok := c.detours.Get().(*Detour); ok {
+		return d
+	}
+	return &Detour{conn: c, call: call{done: make(chan struct{}, 1)}}
+}
+
+// Free lets d be used again. Call and Answer must have returned, and must not follow.
+func (d *Detour) Free() {
+	if !d.shared {
+		d.call = call{done: d.call.done}
+		d.conn.detours.Put(d)
+	}
+}
 
 // Call is Conn.Call, and may be used once.
 func (d *Detour) Call(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
@@ -17,7 +32,7 @@ func (d *Detour) Call(ctx context.Context, op uint16, request, reply []byte) ([]
 	if err := d.conn.start(ctx, &d.call, header{kind: kindCall, op: op}, request); err != nil {
 		return nil, err
 	}
-	d.conn.await(ctx, &d.call)
+	d.shared = !d.conn.await(ctx, &d.call)
 	return d.conn.result(&d.call)
 }
 
@@ -29,6 +44,9 @@ func (d *Detour) Answer(reply []byte) {
 	defer c.mu.Unlock()
 	if c.calls.get(k.id) == k {
 		k.reply = append(k.reply[:len(k.reply)-k.size], reply...)
+		c.liveness.detoured = true
+		sent := k.sent // k is its caller's again once it is settled
 		c.settle(k, nil)
+		c.noteAnswer(sent)
 	}
 }

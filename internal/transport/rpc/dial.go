@@ -9,8 +9,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/transport/datagram"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // protocol is the version of the frames and the greeting.
@@ -21,7 +23,14 @@ type hello struct {
 	Protocol             int
 	Service              string
 	Version, Incarnation uint64
+	// Release is the client's. The server gives its own as the number of its reply.
+	Release release.Number
+	// Lane offers datagrams. The server accepts with an offer of its own, as its reply.
+	Lane []byte `cbor:",omitempty"`
 }
+
+// Release returns the release of Placewell that the server runs.
+func (c *Conn) Release() release.Number { return c.out.socket.release }
 
 // Target says what must be at the other end of a connection.
 type Target struct {
@@ -32,6 +41,8 @@ type Target struct {
 	Version, Incarnation uint64
 	// Patience overrides the dialer's.
 	Patience Patience
+	// OnNotice, if set, takes what a [Notifier] sends. It must not wait for anything, or keep the bytes.
+	OnNotice func(notice []byte)
 }
 
 // Dialer opens connections. The zero value can open only local ones.
@@ -40,6 +51,8 @@ type Dialer struct {
 	// From is the local IP address of TCP connections, or empty for any.
 	From     string
 	Patience Patience
+	// Datagrams, if set, carries the small messages to servers that have such a port too.
+	Datagrams *datagram.Port
 	// Network, if set, opens connections in place of the system. Simulations and tunnels set it.
 	Network func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -81,18 +94,21 @@ func (d *Dialer) Reach(ctx context.Context, address string) (net.Conn, error) {
 func (d *Dialer) Connect(ctx context.Context, conn net.Conn, target Target) (*Conn, error) {
 	s := newSocket(conn)
 	stop := context.AfterFunc(ctx, func() { s.Close() })
-	frames, err := d.greet(s, target)
+	lane := newLane(d.Datagrams, s)
+	frames, accepted, err := d.greet(s, target, lane.offer())
 	if !stop() {
 		err = ctx.Err()
 	}
 	if err != nil {
 		s.Close()
+		lane.close()
 		return nil, outcome.Refused("connect to %s at %s: %w", target.Service, s.RemoteAddr(), err)
 	}
-	return newConn(s, frames, target.Patience.or(d.Patience).or(defaultPatience)), nil
+	lane.join(accepted, true)
+	return newConn(s, frames, target.Patience.or(d.Patience).or(defaultPatience), target.OnNotice), nil
 }
 
-func (d *Dialer) greet(s *socket, target Target) (*frameReader, error) {
+func (d *Dialer) greet(s *socket, target Target, offer []byte) (_ *frameReader, accepted []byte, _ error) {
 	err := s.SetDeadline(time.Now().Add(openTimeout))
 	switch {
 	case err != nil:
@@ -104,24 +120,31 @@ func (d *Dialer) greet(s *socket, target Target) (*frameReader, error) {
 		err = s.startTLS(tls.Client, d.Credential.ClientTLS(target.Role))
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	greeting, err := encoding.Marshal(hello{protocol, target.Service, target.Version, target.Incarnation})
+	if err := s.guard(d.Credential); err != nil {
+		// This must not match pki.ErrRevoked, which tells a caller that its own certificate is revoked.
+		return nil, nil, errors.New(err.Error())
+	}
+	greeting, err := encoding.Marshal(hello{protocol, target.Service, target.Version, target.Incarnation, release.Current, offer})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if err := s.writeFrame(header{kind: kindHello}, greeting); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	frames := s.frames()
 	h, payload, err := frames.next()
 	switch {
 	case err != nil:
-		return nil, err
+		return nil, nil, err
 	case h.kind != kindReply:
-		return nil, fmt.Errorf("the greeting was answered by a frame of kind %d", h.kind)
+		return nil, nil, fmt.Errorf("the greeting was answered by a frame of kind %d", h.kind)
+	case h.op == statusRevoked:
+		return nil, nil, &Error{Text: string(payload), status: statusRevoked}
 	case h.op != statusOK:
-		return nil, &Error{Text: string(payload), status: statusFailed}
+		return nil, nil, &Error{Text: string(payload), status: statusFailed}
 	}
-	return frames, s.SetDeadline(time.Time{})
+	s.release = release.Number(h.number)
+	return frames, payload, s.SetDeadline(time.Time{})
 }

@@ -13,15 +13,6 @@ import (
 // nothing and reports false.
 func (s *Stream) TryWrite(b []byte) bool { return !s.writeDone && s.pipe.tryWrite(b) }
 
-// TryWriter returns the TryWrite of the stream of a handler's ctx, or nil if it has
-// none. Any goroutine may use it.
-func TryWriter(ctx context.Context) func([]byte) bool {
-	if stream, ok := StreamOf(ctx).(handlerStream); ok {
-		return stream.pipe.tryWrite
-	}
-	return nil
-}
-
 func (p *pipe) tryWrite(b []byte) bool {
 	if len(b) > maxPayload {
 		return false

@@ -11,10 +11,13 @@
 // service, and may demand a program version and an incarnation. A service whose
 // messages change meaning takes a new name.
 //
+// If both ends of a TCP connection have a [datagram.Port], small batches of frames go as datagrams,
+// in order with the rest. Nothing else changes, since the peer still gets every frame once.
+//
 // # Goroutines
 //
 // Each end of a connection has one goroutine, which reads and never waits for
-// anything else. Whoever queues a frame on an idle connection also writes it,
+// anything else, and takes turns with that of the port. Whoever queues a frame on an idle connection also writes it,
 // without blocking; a goroutine is started only when the socket is full or other
 // frames keep coming. Handlers run on workers that the server reuses,
 // unless the service intercepts its calls.

@@ -32,6 +32,9 @@ const (
 	kindPong                    // shows that the server is alive
 	kindClosing                 // the server starts no more calls
 	kindGoodbye                 // it has answered every call that it started
+	kindRepair                  // datagrams' bytes again; see lane.go
+	kindLoss                    // a datagram was lost
+	kindNotice                  // a message from the server that belongs to no call
 )
 
 const (
@@ -40,11 +43,9 @@ const (
 	flagMore = 1 << iota
 	// flagStream marks a call that was made by Open.
 	flagStream
-	// flagWaiting marks a kindCancel whose caller still takes the reply. A server that
-	// does not know the flag cancels the call, and replies all the same.
+	// flagWaiting marks a kindCancel whose caller still takes the reply.
 	flagWaiting
-	// flagNarrow marks a stream that should hold little memory; see narrowReplyWindow. A server
-	// that does not know the flag uses the whole window, which the caller still accepts.
+	// flagNarrow marks a stream that should hold little memory; see narrowWindow.
 	flagNarrow
 )
 
@@ -71,6 +72,8 @@ type frameReader struct {
 	from       io.Reader
 	buf        []byte
 	start, end int
+	// consumed counts the bytes of the frames that were returned.
+	consumed uint64
 }
 
 // next returns a frame, whose payload is valid until the following call.
@@ -88,13 +91,18 @@ func (r *frameReader) next() (header, []byte, error) {
 	}
 	b := r.buf[r.start : r.start+size]
 	r.start += size
+	r.consumed += uint64(size)
+	return parseHeader(b), b[headerSize:], nil
+}
+
+func parseHeader(b []byte) header {
 	return header{
 		kind:   kind(b[4]),
 		flags:  b[5],
 		op:     binary.LittleEndian.Uint16(b[6:]),
 		id:     binary.LittleEndian.Uint32(b[8:]),
 		number: int64(binary.LittleEndian.Uint64(b[12:])),
-	}, b[headerSize:], nil
+	}
 }
 
 // fill reads until at least size bytes are waiting.

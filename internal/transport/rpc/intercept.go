@@ -56,6 +56,17 @@ func (r *Replies) Add(t Taken, reply []byte, err error) {
 	s.finish(k)
 }
 
+// Defer is Add for a call whose caller has most likely had its answer by a [Detour]. The reply gets no packet of its
+// own. It leaves with the connection's next message, which may be the answer to a ping, or once many have gathered.
+func (r *Replies) Defer(t Taken, reply []byte) {
+	k, s := t.call, t.call.session
+	if s.out.postpone(k.answer(reply, nil)) {
+		s.finish(k)
+	} else {
+		r.Add(t, reply, nil)
+	}
+}
+
 // Flush sends the answers.
 func (r *Replies) Flush() {
 	rest := r.senders
@@ -72,16 +83,28 @@ func flushEach(senders []*sender) {
 }
 
 // hold queues a message without writing it, if that needs no wait. If it is the
-// first since the queue was empty, the caller must call flush.
+// first that the queue holds so, the caller must call flush.
 func (s *sender) hold(h header, payload []byte) (queued, first bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(payload) > maxPayload || len(s.queue) >= messageLimit || s.err != nil {
 		return false, false
 	}
-	first = len(s.queue) == 0 || s.due != 0
+	first, s.promised = !s.promised, true
 	s.queue = appendFrame(s.queue, h, payload)
 	return true, first
+}
+
+// postpone queues a message that nobody will flush, unless the queue would no longer fit a packet.
+func (s *sender) postpone(h header, payload []byte) (queued bool) {
+	const mostPostponed = 1200
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.queue)+headerSize+len(payload) > mostPostponed || s.err != nil {
+		return false
+	}
+	s.queue = appendFrame(s.queue, h, payload)
+	return true
 }
 
 func (s *sender) flush() {

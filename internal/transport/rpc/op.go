@@ -3,11 +3,12 @@ package rpc
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // Typed messages nest at most 32 deep. A string may hold any bytes, as in Go.
@@ -18,9 +19,17 @@ var (
 	}.DecMode())
 )
 
+const noOperation = "the service has no operation %d"
+
 // Op is an operation's number within its service, together with the types of its
 // messages. They travel as CBOR with field names, so builds may differ.
 type Op[Req, Resp any] uint16
+
+// LackedBy reports whether err is the answer of a server that does not have the operation.
+// It goes by the text, which is all that released servers give.
+func (o Op[Req, Resp]) LackedBy(err error) bool {
+	return err != nil && strings.HasSuffix(err.Error(), fmt.Sprintf(noOperation, o))
+}
 
 // Call is Conn.Call with typed messages.
 func (o Op[Req, Resp]) Call(ctx context.Context, conn *Conn, req Req) (Resp, error) {
@@ -81,9 +90,19 @@ func (m *Mux) Handle(op uint16, handler Handler) {
 func (m *Mux) Serve(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
 	handler := m.handlers[op]
 	if handler == nil {
-		return nil, outcome.Refused("the service has no operation %d", op)
+		return nil, outcome.Refused(noOperation, op)
 	}
 	return handler(ctx, op, request, reply)
+}
+
+// Only returns a handler that serves the operations that are allowed, and fails the others with denial.
+func (m *Mux) Only(allowed func(op uint16) bool, denial error) Handler {
+	return func(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
+		if !allowed(op) {
+			return nil, denial
+		}
+		return m.Serve(ctx, op, request, reply)
+	}
 }
 
 // Accept suits Server.Handle, for a service that treats all connections alike.

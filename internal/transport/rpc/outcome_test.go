@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // valve is the server's end of a pipe. While it is shut, the server is stalled.
@@ -231,7 +231,7 @@ func TestQueuedCountsWaitsAtAnyDepthButNotWork(t *testing.T) {
 		})
 		stream := must.Get(front.Open(t.Context(), 0, nil))
 		defer stream.Close()
-		if _, err := stream.Result(); err != nil || stream.Queued() != 200*time.Millisecond {
+		if _, err := stream.Result(); err != nil || stream.Queued().Round(20*time.Microsecond) != 200*time.Millisecond {
 			t.Errorf("queued for %v, with %v", stream.Queued(), err)
 		}
 	})

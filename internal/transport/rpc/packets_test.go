@@ -12,10 +12,8 @@ import (
 // acrossANetwork returns a connection whose ends take it for a busy one with the given round trip.
 func acrossANetwork(t *testing.T, roundTrip time.Duration, handler Handler) (*Conn, [2]*sender) {
 	conn, server := connect(t, "tcp", handler)
-	for range 2 * busyAfter {
-		if _, err := conn.Call(t.Context(), 0, nil, nil); err != nil {
-			t.Fatal(err)
-		}
+	if _, err := conn.Call(t.Context(), 0, nil, nil); err != nil {
+		t.Fatal(err)
 	}
 	ends := [2]*sender{conn.out}
 	server.mu.Lock()
@@ -37,7 +35,7 @@ func (s *sender) batches() uint64 {
 	return s.taken
 }
 
-func TestDelayedAndPaddedCallsGetTheirOwnReplies(t *testing.T) {
+func TestDelayedCallsGetTheirOwnReplies(t *testing.T) {
 	conn, _ := acrossANetwork(t, 2*time.Millisecond, echo)
 	var wg sync.WaitGroup
 	for seed := range uint64(8) {
@@ -96,34 +94,5 @@ func TestAnUrgentMessageTakesWaitingOnesAlong(t *testing.T) {
 	}
 	if ops := <-started + <-started; ops != 3 || out.batches() != before+1 {
 		t.Errorf("operations that add up to %d took %d batches", ops, out.batches()-before)
-	}
-}
-
-func TestNoTwoLargeBatchesInARowHaveOneSize(t *testing.T) {
-	out := &sender{taken: busyAfter + 1, coalescer: coalescer{roundTrip: time.Millisecond, filler: kindPong}}
-	last := 0
-	for range 5 {
-		size := len(out.prepare(make([]byte, 1000)))
-		if size == last || size > 1000+headerSize {
-			t.Errorf("a batch of %d bytes follows one of %d", size, last)
-		}
-		last = size
-	}
-}
-
-func TestABusyCallerReturnsSoonerToALaggingServer(t *testing.T) {
-	const queued = 2 * lagThreshold
-	// away returns how long a connection lags after that many slow calls, each sent after the last was answered.
-	away := func(gap time.Duration, slowCalls int) time.Duration {
-		c := &Conn{lag: lag{gap: gap}}
-		for range slowCalls {
-			c.lag.markedAt = -time.Hour
-			c.noteLag(&call{sent: time.Since(epoch) - queued})
-		}
-		return time.Duration(c.lagsUntil.Load()) - c.lag.markedAt
-	}
-	busy, again, quiet := away(time.Millisecond, 1), away(time.Millisecond, 3), away(time.Second, 1)
-	if busy < queued || again < 4*queued || quiet < lagFactor*queued || busy >= again || again >= quiet {
-		t.Errorf("a busy caller stays away for %v, and for %v the third time; a quiet one for %v", busy, again, quiet)
 	}
 }

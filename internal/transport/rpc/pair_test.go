@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
-var networks = []string{"tcp", "unix", "pipe"}
+var networks = []string{"tcp", "unix", "pipe", "datagrams", "lossy"}
 
 func echo(_ context.Context, _ uint16, request, reply []byte) ([]byte, error) {
 	return append(reply, request...), nil
@@ -48,11 +48,14 @@ func listen(server *Server, network string) (string, *pki.Authority) {
 func connect(t testing.TB, network string, handler Handler) (*Conn, *Server) {
 	server := newServer(t, handler)
 	var conn *Conn
-	if network == "pipe" {
+	switch network {
+	case "pipe":
 		near, far := net.Pipe()
 		go server.ServeConn(far)
 		conn = must.Get(new(Dialer).Connect(t.Context(), near, testTarget))
-	} else {
+	case "datagrams", "lossy":
+		conn = connectWithLane(t, server, network == "lossy")
+	default:
 		address, authority := listen(server, network)
 		dialer := Dialer{Credential: must.Get(authority.Issue(pki.Node, "client"))}
 		conn = must.Get(dialer.Dial(t.Context(), address, testTarget))

@@ -13,9 +13,8 @@ import (
 const (
 	// window is how many unread bytes each direction of a stream may hold.
 	window = 256 << 10
-	// The ends of a narrow stream send less than that. A server of v0.4.0 gives credit
-	// only for a quarter of the window, so its caller must be able to send so much.
-	narrowReplyWindow, narrowRequestWindow = 16 << 10, window / 4
+	// narrowWindow is the same for a narrow stream. A server of v0.5.0 gives credit only for this much at a time.
+	narrowWindow = 16 << 10
 )
 
 var (
@@ -88,7 +87,7 @@ func (p *pipe) write(ctx context.Context, b []byte) (int, error) {
 	for written < len(b) {
 		n, err := p.spend(min(len(b)-written, maxPayload))
 		if err == nil {
-			_, err = p.out.frame(ctx, header{kind: kindData, id: p.id}, b[written:written+n], bulkLimit, false)
+			_, err = p.out.message(ctx, header{kind: kindData, id: p.id}, b[written:written+n], false)
 		}
 		if err != nil {
 			return written, err

@@ -5,7 +5,7 @@ import (
 	"net"
 	"sync"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // Pool keeps one connection for each address, all to the same kind of target.

@@ -16,34 +16,41 @@ const (
 	controlLimit = 8 << 20  // for what cannot wait; past it the link is dropped
 )
 
-// A yield that takes maxYield costs more than the writes that it saves, and the
-// next yieldPause batches go without.
+// A yield delays its message, so it must earn its place. After one that gathered no other
+// message, or took maxYield, so many batches go without: twice as many each time, up to longestYieldPause.
 const (
-	maxYield   = 3 * time.Millisecond
-	yieldPause = 8
+	maxYield          = 3 * time.Millisecond
+	longestYieldPause = 16
 )
 
 var errBacklog = errors.New("the peer does not read what it is sent")
 
 // sender writes the frames of one connection in numbered batches. At most one
 // goroutine is the flusher, and while frames are queued there is one, or a Replies
-// that has yet to be flushed, or a timer.
+// that has yet to be flushed, or a timer, unless all of them were deferred.
 type sender struct {
 	socket *socket
 
 	mu       sync.Mutex
 	queue    []byte
-	taken    uint64        // the last batch given to the flusher; the queue is the next
-	left     uint64        // the last batch of which the socket took any byte
-	flushing bool          // there is a flusher
-	flushed  sync.Cond     // flushing became false
-	room     chan struct{} // if not nil, closed when the queue is next emptied
-	err      error         // why nothing more is accepted
+	taken    uint64    // the last batch given to the flusher; the queue is the next
+	left     uint64    // the last batch of which the socket took any byte
+	flushing bool      // there is a flusher
+	flushed  sync.Cond // flushing became false
+	err      error     // why nothing more is accepted
+
+	promised    bool // a Replies will flush the queue
+	streamOnly  bool // the queue must not go as datagrams
+	acknowledge bool // the lane owes an acknowledgement
+
+	// These wait for room in the queue (blocked.go).
+	bulk, messages blockedSenders
 
 	// The flusher may be yielding, since yielded, and then anyone may take its place.
 	yielding bool
 	yielded  time.Duration
-	noYields int // how many more batches are written without one
+	// noYields is how many more batches are written without one, of the latest pause.
+	noYields, yieldPause int
 
 	coalescer
 
@@ -52,56 +59,48 @@ type sender struct {
 	written int
 }
 
-func newSender(s *socket, filler kind) *sender {
-	out := &sender{socket: s, coalescer: coalescer{filler: filler}}
+func newSender(s *socket) *sender {
+	out := &sender{socket: s}
+	out.roundTrip, _ = s.path()
 	out.flushed.L = &out.mu
+	out.bulk.limit, out.messages.limit = bulkLimit, messageLimit
 	return out
 }
 
-// message queues a call or a reply, and returns the batch of its last frame.
-// After an error that frame was not queued. See frame for busy.
-func (s *sender) message(ctx context.Context, h header, payload []byte, busy bool) (uint64, error) {
-	limit := messageLimit
-	part := h
-	part.flags |= flagMore
-	part.number = int64(len(payload))
-	for ; len(payload) > maxPayload; payload = payload[maxPayload:] {
-		limit = bulkLimit
-		if _, err := s.frame(ctx, part, payload[:maxPayload], limit, false); err != nil {
-			return 0, err
-		}
-	}
-	return s.frame(ctx, h, payload, limit, busy)
-}
-
-// frame queues a frame once fewer than limit bytes are ahead of it. Busy says
-// that other calls are under way: then the goroutines that are ready run first,
+// message queues a call, a reply or a stream's bytes, and returns the batch of its last frame.
+// After an error that frame was not queued.
+//
+// Busy says that other calls are under way: then the goroutines that are ready run first,
 // so that their frames share the write. On one core nothing else batches them.
-func (s *sender) frame(ctx context.Context, h header, payload []byte, limit int, busy bool) (uint64, error) {
+func (s *sender) message(ctx context.Context, h header, payload []byte, busy bool) (batch uint64, err error) {
+	m, line := outgoing{header: h, rest: payload, size: len(payload)}, &s.messages
+	if len(payload) > maxPayload || h.kind == kindData {
+		line = &s.bulk
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for len(s.queue) >= limit && s.err == nil {
-		if err := s.awaitRoom(ctx); err != nil {
-			return 0, err
+	for last := false; !last; {
+		if s.err != nil {
+			return 0, s.err
 		}
-	}
-	if s.err != nil {
-		return 0, s.err
-	}
-	s.queue = appendFrame(s.queue, h, payload)
-	batch := s.taken + 1
-	switch {
-	case s.coalesce(h.delay()):
-	case s.flushing && (!s.yielding || time.Since(epoch)-s.yielded < maxYield):
-	case !s.flushing && busy && s.noYields == 0:
-		s.yieldAndFlush()
-	default:
-		s.flushOnce()
+		if len(s.queue) >= line.limit {
+			return s.awaitRoom(ctx, line, m)
+		}
+		s.queue, last = m.appendNext(s.queue)
+		batch = s.taken + 1
+		switch {
+		case s.coalesce(h.delay()):
+		case s.flushing && (!s.yielding || time.Since(epoch)-s.yielded < maxYield):
+		case !s.flushing && busy && last && s.noYields == 0:
+			s.yieldAndFlush()
+		default:
+			s.flushOnce()
+		}
 	}
 	return batch, nil
 }
 
-// control queues a small frame and never waits.
+// control queues a small frame and never waits. It goes on the stream, where it cannot be lost.
 func (s *sender) control(h header, payload []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -111,7 +110,7 @@ func (s *sender) control(h header, payload []byte) {
 	if s.err != nil {
 		return
 	}
-	s.queue = appendFrame(s.queue, h, payload)
+	s.queue, s.streamOnly = appendFrame(s.queue, h, payload), true
 	if !s.flushing || s.yielding {
 		s.flushOnce()
 	}
@@ -137,34 +136,14 @@ func (s *sender) neverLeft(batch uint64) bool {
 
 // The methods below are called with mu held, and may release it meanwhile.
 
-func (s *sender) awaitRoom(ctx context.Context) error {
-	if s.room == nil {
-		s.room = make(chan struct{})
-	}
-	room := s.room
-	s.mu.Unlock()
-	defer s.mu.Lock()
-	select {
-	case <-room:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (s *sender) makeRoom() {
-	if s.room != nil {
-		close(s.room)
-		s.room = nil
-	}
-}
-
 // fail accepts no more frames. The reader gets a moment before it fails too,
 // since answers and a goodbye may still be waiting in the socket.
 func (s *sender) fail(err error) {
 	if s.err == nil {
 		s.err = err
-		s.makeRoom()
+		s.expire()
+		s.bulk.fail(err)
+		s.messages.fail(err)
 		_ = s.socket.SetReadDeadline(time.Now().Add(linger)) // fails only if closed
 	}
 }
@@ -172,14 +151,20 @@ func (s *sender) fail(err error) {
 // yieldAndFlush lets the goroutines that are ready add their frames. If they turn
 // out to have long work, the next sender takes over, and yields stop for a while.
 func (s *sender) yieldAndFlush() {
-	began, batch := time.Since(epoch), s.taken
+	began, batch, queued := time.Since(epoch), s.taken, len(s.queue)
 	s.flushing, s.yielding, s.yielded = true, true, began
 	s.mu.Unlock()
 	runtime.Gosched()
 	s.mu.Lock()
-	if time.Since(epoch)-began >= maxYield {
-		s.noYields = yieldPause
+	switch {
+	case time.Since(epoch)-began >= maxYield:
+		s.yieldPause = longestYieldPause
+	case s.taken == batch && len(s.queue) == queued:
+		s.yieldPause = min(2*s.yieldPause+1, longestYieldPause)
+	default:
+		s.yieldPause = 0
 	}
+	s.noYields = s.yieldPause
 	if s.yielding && s.taken == batch {
 		s.flushOnce()
 	}
@@ -208,7 +193,7 @@ func (s *sender) drain() {
 }
 
 func (s *sender) hasWork() bool {
-	return s.err == nil && (len(s.queue) > 0 || s.written < len(s.batch))
+	return s.err == nil && (len(s.queue) > 0 || s.acknowledge || s.written < len(s.batch))
 }
 
 func (s *sender) rest() {
@@ -219,28 +204,42 @@ func (s *sender) rest() {
 
 // write goes on with the unfinished batch, or else begins the next.
 func (s *sender) write(block bool) {
-	fresh := s.written == len(s.batch)
+	fresh, streamOnly, acknowledge := s.written == len(s.batch), s.streamOnly, s.acknowledge
 	if fresh {
 		s.taken++
-		s.batch, s.queue, s.written = s.prepare(s.queue), s.batch[:0], 0
-		s.makeRoom()
+		s.endWait()
+		s.promised, s.streamOnly, s.acknowledge = false, false, false
+		s.batch, s.queue, s.written = s.queue, s.batch[:0], 0
+		s.queue = s.bulk.fill(s.queue, s.taken+1)
+		s.queue = s.messages.fill(s.queue, s.taken+1)
 	}
 	s.mu.Unlock()
 	var n int
 	var err error
-	if fresh {
-		s.batch, err = s.socket.seal(s.batch)
-	}
-	if err == nil && block {
-		n, err = s.socket.Conn.Write(s.batch[s.written:])
-	} else if err == nil {
-		n = s.socket.tryWrite(s.batch)
+	if lane := s.socket.lane; fresh && lane != nil && lane.send(s.batch, streamOnly, acknowledge) {
+		n = len(s.batch)
+	} else {
+		n, err = s.stream(fresh, block)
 	}
 	s.mu.Lock()
-	if s.written += n; n > 0 {
+	s.written += n
+	if n > 0 {
 		s.left = s.taken
 	}
 	if err != nil {
 		s.fail(err)
 	}
+}
+
+// stream writes the rest of the batch to the socket. It is called without mu.
+func (s *sender) stream(fresh, block bool) (n int, err error) {
+	if fresh {
+		if s.batch, err = s.socket.seal(s.batch); err != nil {
+			return 0, err
+		}
+	}
+	if block {
+		return s.socket.Conn.Write(s.batch[s.written:])
+	}
+	return s.socket.tryWrite(s.batch), nil
 }

@@ -13,7 +13,7 @@ type servedKey struct{}
 
 // served is a call at the server, and the context of its handler.
 type served struct {
-	lifetime.Context
+	lifetime.Timeout
 	session    *session
 	id         uint32
 	op         uint16
@@ -21,7 +21,7 @@ type served struct {
 	narrow     bool
 	delay      uint8 // the flags that say how long its reply may wait
 	request    *buffer.Buffer
-	scratch    *buffer.Buffer // behind the handler's reply
+	scratch    *buffer.Buffer // behind the handler's reply, unless that lies after the request
 	began      time.Duration
 	afterReply func()
 
@@ -43,9 +43,15 @@ func RoomFor(ctx context.Context, reply []byte, size int) []byte {
 	if !ok || size <= cap(reply) {
 		return reply
 	}
-	k.scratch.Free()
+	k.freeScratch()
 	k.scratch = buffer.Get(size)
 	return k.scratch.B
+}
+
+func (k *served) freeScratch() {
+	if k.scratch != nil {
+		k.scratch.Free()
+	}
 }
 
 // AfterReply has f called once the handler's reply is on its way and its memory is free, which
@@ -96,7 +102,7 @@ func (k *served) stream() *pipe {
 		k.pipe = new(pipe)
 		k.pipe.init(k.session.out, k.id)
 		if k.narrow {
-			k.pipe.sendWindow, k.pipe.creditStep = narrowReplyWindow, narrowRequestWindow/4
+			k.pipe.sendWindow, k.pipe.creditStep = narrowWindow, narrowWindow/2
 		}
 	}
 	return k.pipe

@@ -7,8 +7,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/base/lifetime"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/buffer"
+	"github.com/placewell/placewell/internal/transport/datagram"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // Handler runs one call. It may append its answer to reply, or return bytes of
@@ -23,6 +26,8 @@ type Peer struct {
 	pki.Identity
 	// Local is set for a process of this user on this machine.
 	Local bool
+	// Release is the release of Placewell that it runs.
+	Release release.Number
 }
 
 // Server serves named services on any number of listeners. Its fields must not
@@ -30,6 +35,8 @@ type Peer struct {
 type Server struct {
 	// Credential is needed for all but local connections.
 	Credential *pki.Credential
+	// Datagrams, if set, carries the small messages of callers that have such a port too.
+	Datagrams *datagram.Port
 	// Version and Incarnation are what a Target may demand.
 	Version, Incarnation uint64
 	// DrainOver, if set, is the most time over which Shutdown spreads telling its callers. Ending a
@@ -37,6 +44,8 @@ type Server struct {
 	DrainOver time.Duration
 
 	workers workers
+	// slow holds the calls whose deadlines have no timer yet.
+	slow lifetime.SlowList
 
 	mu        sync.Mutex
 	services  map[string]service
@@ -68,6 +77,7 @@ func (s *Server) Handle(name string, roles []pki.Role, accept func(context.Conte
 	defer s.mu.Unlock()
 	if s.services == nil {
 		s.services = map[string]service{}
+		s.slow.Delay = slowAfter
 	}
 	s.services[name] = service{roles: roles, accept: accept}
 }
@@ -114,11 +124,11 @@ func (s *Server) ServeConn(conn net.Conn) {
 		return
 	}
 	serving := &session{
-		out: newSender(sock, kindPong), binding: bound, workers: &s.workers,
+		life: ctx, out: newSender(sock), binding: bound, workers: &s.workers, slow: &s.slow,
 		anonymous: !peer.Local && peer.Role == "",
 		parts:     map[uint32]*buffer.Buffer{},
 	}
-	serving.out.control(header{kind: kindReply}, nil)
+	serving.out.control(header{kind: kindReply, number: int64(release.Current)}, sock.lane.offer())
 	if !s.track(sock, serving) {
 		serving.drain()
 	}

@@ -4,18 +4,25 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/lifetime"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/buffer"
 )
+
+// replyRoom is the least that a request's buffer has to spare, for the reply.
+const replyRoom = 512
 
 // session is the serving end of a connection.
 type session struct {
 	binding
+	life      context.Context // ends with the connection
 	out       *sender
 	workers   *workers
+	slow      *lifetime.SlowList
 	anonymous bool
 	offset    windowedMin // for KeepDeadline
 
@@ -32,12 +39,7 @@ type session struct {
 
 // read serves the connection until it ends, and then cancels its calls.
 func (s *session) read(frames *frameReader) {
-	for {
-		h, payload, err := frames.next()
-		if err != nil || s.receive(h, payload) != nil {
-			break
-		}
-	}
+	_ = readFrames(s.out, frames, s.receive) // the caller finds out by itself
 	s.out.stop()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -76,7 +78,11 @@ func (s *session) find(id uint32) *served {
 }
 
 func (s *session) takeParts(id uint32) (request *buffer.Buffer, begun bool) {
-	if request, begun = s.parts[id]; request != nil {
+	if len(s.parts) == 0 {
+		return nil, false
+	}
+	request, begun = s.parts[id]
+	if request != nil {
 		s.assembling -= cap(request.B)
 	}
 	delete(s.parts, id)
@@ -89,7 +95,7 @@ func (s *session) receiveCall(h header, payload []byte) error {
 	switch {
 	case begun:
 	case !more:
-		request = buffer.Get(len(payload))
+		request = buffer.Get(len(payload) + replyRoom)
 	case h.number <= 0 || h.number > MaxMessage || len(s.parts) >= MaxCalls:
 		return errors.New("a request is over the limits")
 	case !s.anonymous && s.assembling+int(h.number) <= maxAssembling:
@@ -103,7 +109,8 @@ func (s *session) receiveCall(h header, payload []byte) error {
 	}
 	switch {
 	case more:
-		if s.parts[h.id] = request; request != nil {
+		s.parts[h.id] = request
+		if request != nil {
 			s.assembling += cap(request.B)
 		}
 	case request == nil:
@@ -152,13 +159,13 @@ func (s *session) admit(k *served) (bool, error) {
 
 // serve runs a call on a worker.
 func (s *session) serve(k *served) {
-	k.scratch = buffer.Get(len(k.request.B))
 	k.began = time.Since(epoch)
 	var reply []byte
 	err := errNoReturn
 	defer func() { // so that a handler that calls runtime.Goexit is answered for
 		s.reply(k.answer(reply, err))
-		if k.scratch.Free(); k.afterReply != nil {
+		k.freeScratch()
+		if k.afterReply != nil {
 			k.afterReply()
 		}
 		s.finish(k)
@@ -166,7 +173,8 @@ func (s *session) serve(k *served) {
 	if ended := k.Err(); ended != nil {
 		err = outcome.Refused("%w", ended)
 	} else {
-		reply, err = s.handler(k, k.op, k.request.B, k.scratch.B)
+		request := k.request.B
+		reply, err = s.handler(k, k.op, slices.Clip(request), request[len(request):])
 	}
 }
 
@@ -174,7 +182,7 @@ var errNoReturn = outcome.Unknown("the handler did not return")
 
 // answer ends the call's context, and returns the message that carries its result.
 func (k *served) answer(reply []byte, err error) (header, []byte) {
-	k.Cancel()
+	k.Finish()
 	if err == nil && len(reply) > MaxMessage {
 		err = fmt.Errorf("a reply of %d bytes is over the limit of %d", len(reply), MaxMessage)
 	}

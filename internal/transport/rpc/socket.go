@@ -8,10 +8,13 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/buffer"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rawsock"
 
 	"golang.org/x/sys/unix"
@@ -21,9 +24,13 @@ import (
 // TLS and collects its records, so that a whole batch leaves in one system call.
 type socket struct {
 	net.Conn
-	raw    syscall.RawConn // nil if the connection has no descriptor
-	secure *tls.Conn       // nil if the link is plain
-	reads  int             // by the TLS layer
+	raw     syscall.RawConn // nil if the connection has no descriptor
+	secure  *tls.Conn       // nil if the link is plain
+	lane    *lane           // nil unless both ends have a port for datagrams
+	sealed  uint64          // how many bytes of frames it has encrypted
+	release release.Number  // the server's, once a client has been greeted
+	// guardedBy closes the socket if its peer is revoked.
+	guardedBy atomic.Pointer[pki.Credential]
 
 	// The TLS layer may write while it reads, so these need a lock.
 	mu         sync.Mutex
@@ -47,7 +54,6 @@ func newSocket(conn net.Conn) *socket {
 		// Without the option the link is only slower.
 		_ = s.raw.Control(func(fd uintptr) {
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 2*bulkLimit)
-			rawsock.KeepWindow(fd)
 		})
 	}
 	return s
@@ -92,6 +98,23 @@ func (s *socket) startTLS(side func(net.Conn, *tls.Config) *tls.Conn, config *tl
 	return nil
 }
 
+// guard returns an error if the peer's certificate is revoked, and otherwise has the socket closed when it is.
+func (s *socket) guard(own *pki.Credential) error {
+	if s.secure == nil {
+		return nil
+	}
+	s.guardedBy.Store(own)
+	return own.Admit(s, pki.PeerIdentity(s.secure.ConnectionState()))
+}
+
+// Close may be called more than once, and from any goroutine.
+func (s *socket) Close() error {
+	if own := s.guardedBy.Load(); own != nil {
+		own.Release(s)
+	}
+	return s.Conn.Close()
+}
+
 // Write is for the TLS layer alone.
 func (s *socket) Write(p []byte) (int, error) {
 	s.mu.Lock()
@@ -103,22 +126,12 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// Read is for the TLS layer alone.
-func (s *socket) Read(p []byte) (int, error) {
-	if s.reads++; s.reads == busyAfter && s.networkRoundTrip() > 0 {
-		s.Conn.(*rawsock.Conn).SpareAcknowledgements()
+// path is rawsock.Conn.Path.
+func (s *socket) path() (roundTrip time.Duration, segmentSize int) {
+	if conn, ok := s.Conn.(*rawsock.Conn); ok {
+		return conn.Path()
 	}
-	return s.Conn.Read(p)
-}
-
-// networkRoundTrip returns the link's round trip, or 0 if that is too short for a network.
-func (s *socket) networkRoundTrip() time.Duration {
-	if conn, ok := s.Conn.(*rawsock.Conn); ok && s.secure != nil {
-		if least := conn.LeastRoundTrip(); least >= minNetworkRoundTrip {
-			return least
-		}
-	}
-	return 0
+	return 0, 0
 }
 
 func (s *socket) frames() *frameReader {
@@ -133,6 +146,7 @@ func (s *socket) seal(frames []byte) ([]byte, error) {
 	if s.secure == nil {
 		return frames, nil
 	}
+	s.sealed += uint64(len(frames))
 	_, err := s.secure.Write(frames)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -3,7 +3,8 @@ package rpc
 import (
 	"errors"
 
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // The statuses of a reply. Unless it is statusOK, the payload is an error's text.
@@ -12,6 +13,7 @@ const (
 	statusFailed
 	statusRefused
 	statusUnknown
+	statusRevoked // only for a greeting
 )
 
 // Error is an error that the other end returned. It keeps the text, and whether
@@ -26,7 +28,8 @@ func (e *Error) Error() string { return e.Text }
 // Is matches the error's outcome.
 func (e *Error) Is(target error) bool {
 	return e.status == statusRefused && target == outcome.ErrRefused ||
-		e.status == statusUnknown && target == outcome.ErrUnknown
+		e.status == statusUnknown && target == outcome.ErrUnknown ||
+		e.status == statusRevoked && target == pki.ErrRevoked
 }
 
 // errorFrame returns the reply that ends call id with err.

@@ -18,20 +18,24 @@ type Stream struct {
 // server, so a refusal may come later. Every error of its own is a refusal. The
 // call is bound to ctx, and the caller must Close it.
 func (c *Conn) Open(ctx context.Context, op uint16, request []byte) (*Stream, error) {
-	return c.open(ctx, header{kind: kindCall, flags: flagStream, op: op}, request)
-}
-
-func (c *Conn) open(ctx context.Context, h header, request []byte) (*Stream, error) {
 	s := new(Stream)
-	s.pipe.init(c.out, 0)
-	if s.call.pipe = &s.pipe; h.flags&flagNarrow != 0 {
-		s.pipe.sendWindow, s.pipe.creditStep = narrowRequestWindow, narrowReplyWindow/2
-	}
-	if err := c.start(ctx, &s.call, h, request); err != nil {
+	if err := c.open(ctx, s, header{kind: kindCall, flags: flagStream, op: op}, request); err != nil {
 		return nil, err
 	}
-	s.call.follow(ctx, c)
 	return s, nil
+}
+
+func (c *Conn) open(ctx context.Context, s *Stream, h header, request []byte) error {
+	s.pipe.init(c.out, 0)
+	s.call.pipe = &s.pipe
+	if h.flags&flagNarrow != 0 {
+		s.pipe.sendWindow, s.pipe.creditStep = narrowWindow, narrowWindow/2
+	}
+	if err := c.start(ctx, &s.call, h, request); err != nil {
+		return err
+	}
+	s.call.follow(ctx, c)
+	return nil
 }
 
 // Read returns what the handler wrote, and then io.EOF if the handler succeeded,
@@ -98,7 +102,8 @@ func (s *Stream) Interrupt() {
 	}
 }
 
-// Close cancels the call, unless it has ended.
+// Close cancels the call, unless it has ended. The connection then refers to s
+// no longer, provided that the call's context has not ended.
 func (s *Stream) Close() error {
 	s.call.link.Break()
 	s.call.conn.abandon(&s.call, context.Canceled)
@@ -117,7 +122,7 @@ func StreamOf(ctx context.Context) io.ReadWriter {
 	return handlerStream{k, p}
 }
 
-// Narrow reports whether the caller used Coalescing.OpenNarrow, given the handler's context.
+// Narrow reports whether the caller asked for a narrow stream, given the handler's context.
 func Narrow(ctx context.Context) bool {
 	k, ok := ctx.Value(servedKey{}).(*served)
 	return ok && k.narrow

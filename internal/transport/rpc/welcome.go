@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // welcome learns who has connected and what for. It tells a peer why it is
@@ -23,11 +23,26 @@ func (s *Server) welcome(ctx context.Context, sock *socket) (Peer, *frameReader,
 	if err != nil {
 		return peer, nil, binding{}, err
 	}
-	bound, err := s.admit(ctx, peer, h, payload)
+	if err := sock.guard(s.Credential); err != nil {
+		return peer, nil, binding{}, errors.Join(err, sock.writeFrame(header{kind: kindReply, op: statusRevoked}, []byte(err.Error())))
+	}
+	var asked hello
+	var bound binding
+	if h.kind != kindHello || decoding.Unmarshal(payload, &asked) != nil {
+		err = errors.New("the first frame is not a greeting")
+	} else {
+		bound, err = s.admit(ctx, peer, asked)
+	}
 	if err != nil {
 		return peer, nil, binding{}, errors.Join(err, sock.writeFrame(errorFrame(0, err)))
 	}
-	return peer, frames, bound, sock.SetDeadline(time.Time{})
+	if err := sock.SetDeadline(time.Time{}); err != nil {
+		return peer, nil, binding{}, err
+	}
+	if peer.Role != "" {
+		newLane(s.Datagrams, sock).join(asked.Lane, false)
+	}
+	return peer, frames, bound, nil
 }
 
 func (s *Server) identify(sock *socket) (Peer, error) {
@@ -48,11 +63,7 @@ func (s *Server) identify(sock *socket) (Peer, error) {
 	return peer, nil
 }
 
-func (s *Server) admit(ctx context.Context, peer Peer, h header, payload []byte) (binding, error) {
-	var asked hello
-	if h.kind != kindHello || decoding.Unmarshal(payload, &asked) != nil {
-		return binding{}, errors.New("the first frame is not a greeting")
-	}
+func (s *Server) admit(ctx context.Context, peer Peer, asked hello) (binding, error) {
 	s.mu.Lock()
 	offered, ok := s.services[asked.Service]
 	runs := asked.Version == 0 || asked.Version == s.Version || slices.Contains(s.later, asked.Version)
@@ -69,9 +80,13 @@ func (s *Server) admit(ctx context.Context, peer Peer, h header, payload []byte)
 	case asked.Incarnation != 0 && asked.Incarnation != s.Incarnation:
 		return binding{}, fmt.Errorf("the server is incarnation %x, not %x", s.Incarnation, asked.Incarnation)
 	}
+	peer.Release = asked.Release
 	handler := offered.accept(ctx, peer)
 	if handler == nil {
 		return binding{}, fmt.Errorf("service %q does not take this connection", asked.Service)
+	}
+	if peer.Role == pki.Viewer {
+		return binding{handler: handler}, nil // an interceptor would bypass the handler, which limits what a viewer may do
 	}
 	return binding{handler, offered.intercept}, nil
 }

@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 func TestAConnectionMustProveEverything(t *testing.T) {

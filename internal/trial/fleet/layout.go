@@ -121,7 +121,6 @@ func (l *Layout) place(c *local.Cluster, ips []netip.Addr, here int, w *workload
 		}
 		c.Managers = append(c.Managers, add(host, managerRole, fmt.Sprint("manager", i+1), l.ManagerFlags))
 	}
-	// Successive hosts lead successive shards.
 	for i := range l.Shards {
 		var shard []*local.Member
 		for j := range local.ShardReplicas {
@@ -131,7 +130,6 @@ func (l *Layout) place(c *local.Cluster, ips []netip.Addr, here int, w *workload
 		for _, m := range shard {
 			m.AddFlags("--replicas", local.Addresses(shard))
 		}
-		shard[0].AddFlags("--prefer-lead")
 		c.Shards = append(c.Shards, shard)
 	}
 	flags := append([]string{"--module-memory-mib", strconv.FormatFloat(w.Machine.ModuleMemoryMiB, 'f', -1, 64)}, l.NodeFlags...)

@@ -141,7 +141,11 @@ func (o *Operator) give(ctx context.Context, n int, e workload.Event, build prog
 	if e.Do == workload.Rollout && e.Schema == workload.Breaking {
 		args = append(args, "--allow-breaking")
 	}
-	if o.Say("%s", what); err == nil {
+	if e.Do == workload.Rollout && e.Urgent {
+		args = append(args, "--urgent")
+	}
+	o.Say("%s", what)
+	if err == nil {
 		_, err = o.Run(ctx, args...)
 	}
 	o.mu.Lock()

@@ -60,6 +60,8 @@ type Event struct {
 	AtS    float64 `json:"at_s"`
 	Do     string  `json:"do"`
 	Schema string  `json:"schema"`
+	// Urgent deploys a rollout even into an overload.
+	Urgent bool `json:"urgent"`
 	// Target is as in the file, and Who is its meaning.
 	Target string `json:"target"`
 	Who    Target `json:"-"`

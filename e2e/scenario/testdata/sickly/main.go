@@ -1,7 +1,8 @@
-// Sickly is a program whose calls hang, spin, leak or recurse, in the processes that are told to.
+// Sickly is a program whose calls hang, spin, leak, fail or recurse, in the processes that are told to.
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -16,12 +18,13 @@ import (
 )
 
 var (
-	quote       = placewell.Method[string, int]("pricing.Quote")
-	quoteApart  = placewell.Method[string, int]("tariffs.Quote")
-	ping        = placewell.Method[time.Time, int]("shop.Ping")
-	pong        = placewell.Method[time.Time, int]("tariffs.Pong")
-	errGrew     = errors.New("the deadline grew")
-	errJobFails = errors.New("told to fail")
+	quote      = placewell.Method[string, int]("pricing.Quote")
+	quoteApart = placewell.Method[string, int]("tariffs.Quote")
+	stock      = placewell.Method[string, int]("depot.Stock")
+	ping       = placewell.Method[time.Time, int]("shop.Ping")
+	pong       = placewell.Method[time.Time, int]("tariffs.Pong")
+	errGrew    = errors.New("the deadline grew")
+	errToldTo  = errors.New("told to fail")
 )
 
 // sickly obeys the file in Dir that is named after its process's id, or else the file "all".
@@ -49,8 +52,13 @@ func openSickly(ctx context.Context, config sicklyConfig) (*sickly, error) {
 }
 
 // quote returns the process's id, unless it has been told to do something else.
-func (s *sickly) quote(context.Context, string) (int, error) {
+func (s *sickly) quote(_ context.Context, item string) (int, error) {
+	if strings.HasPrefix(item, "bad") {
+		return 0, fmt.Errorf("process %d has no such item", os.Getpid())
+	}
 	switch *s.order.Load() {
+	case "error":
+		return 0, errToldTo
 	case "deadlock":
 		select {}
 	case "spin":
@@ -77,7 +85,7 @@ func (s *sickly) leak(http.ResponseWriter, *http.Request) {
 func (s *sickly) job(ctx context.Context) error {
 	for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		if *s.order.Load() == "fail" {
-			return errJobFails
+			return errToldTo
 		}
 	}
 	return nil
@@ -105,6 +113,21 @@ func answer[A any](method placewell.Contract[A, int], arg A) func(*sickly, http.
 	}
 }
 
+// item passes on the path's item, or else one of many.
+func item(method placewell.Contract[string, int]) func(*sickly, http.ResponseWriter, *http.Request) {
+	return func(s *sickly, w http.ResponseWriter, r *http.Request) {
+		answer(method, cmp.Or(r.PathValue("item"), fmt.Sprint(s.calls.Add(1))))(s, w, r)
+	}
+}
+
+// page is a handler that fails by itself.
+func (s *sickly) page(w http.ResponseWriter, _ *http.Request) {
+	if *s.order.Load() == "error" {
+		w.WriteHeader(http.StatusBadGateway)
+	}
+	fmt.Fprint(w, os.Getpid())
+}
+
 // sleep takes as long as the path says, and with "stream" it answers first.
 func (*sickly) sleep(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Query().Has("stream") {
@@ -123,9 +146,13 @@ func main() {
 			placewell.Route("/remote", answer(quoteApart, ""), timeout),
 			placewell.Route("/patient", answer(quote, "")),
 			placewell.Route("/recurse", answer(ping, time.Now().Add(time.Hour))),
+			placewell.Route("/quote/{item...}", item(quote)),
+			placewell.Route("/stock/{item...}", item(stock)),
+			placewell.Route("/page", (*sickly).page),
 			placewell.Route("/leak", (*sickly).leak, timeout),
 			placewell.Route("/sleep/{for}", (*sickly).sleep),
 			placewell.Route("/long/{for}", (*sickly).sleep, placewell.Timeout(10*time.Minute))),
 		placewell.DefineWith("pricing", openSickly, placewell.Bind(quote, (*sickly).quote), placewell.Job("reprice", (*sickly).job)),
+		placewell.DefineWith("depot", openSickly, placewell.BindKeyed(stock, (*sickly).quote, func(item string) string { return item })),
 		placewell.DefineWith("tariffs", openSickly, placewell.Isolated(), placewell.Bind(quoteApart, (*sickly).quote), placewell.Bind(pong, bounce(ping))))
 }

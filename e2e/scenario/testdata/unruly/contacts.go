@@ -44,9 +44,13 @@ func contacts() func(*front, http.ResponseWriter, *http.Request) {
 }
 
 // serveContact answers any error with 409. With "await", it first waits until the
-// contact of that key has been written.
+// contact of that key has been written. With "cursor", it lists a page of keys after the next cursor.
 func serveContact[T comparable](table *state.Table[T], change func(*T, *http.Request)) func(*front, http.ResponseWriter, *http.Request) {
 	return func(_ *front, w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("cursor") {
+			listContacts(table, w, r)
+			return
+		}
 		for key := r.FormValue("await"); key != ""; time.Sleep(20 * time.Millisecond) {
 			if _, exists, err := table.Get(r.Context(), key); exists || err != nil {
 				break
@@ -60,5 +64,17 @@ func serveContact[T comparable](table *state.Table[T], change func(*T, *http.Req
 			return
 		}
 		fmt.Fprint(w, placewell.Version(ctx), contact)
+	}
+}
+
+func listContacts[T any](table *state.Table[T], w http.ResponseWriter, r *http.Request) {
+	page, next, err := table.Scan(r.Context(), r.FormValue("cursor"), 30)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusConflict)
+		return
+	}
+	fmt.Fprint(w, next)
+	for _, entry := range page {
+		fmt.Fprint(w, " ", entry.Key)
 	}
 }

@@ -15,6 +15,9 @@ function warn(reason) {
   const stale = document.getElementById("stale");
   stale.hidden = !reason;
   stale.textContent = reason ? `This page has not been updated since ${received.toISOString().slice(11, 19)} UTC: ${reason}` : "";
+  // Nothing is known of the cluster now, so the last figures must not pass for good news.
+  // The first is the version that served, which is still worth knowing.
+  if (reason) all("header dd").slice(1).forEach((figure) => Object.assign(figure, { textContent: "unknown", className: "quiet" }));
 }
 
 async function fetchPage() {

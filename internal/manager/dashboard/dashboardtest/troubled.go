@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/dashboard"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/traffic"
@@ -28,7 +28,7 @@ func Troubled(modules, machines int, text func(string) string) dashboard.View {
 	}
 	v.Serving, v.Stores, v.Pending = 41, &kv.Map{}, text("12 machines are changing: starting module7")
 	v.Managers = []admin.Replica{
-		{Address: "10.0.0.1:7400", State: "leader"}, {Address: "10.0.0.2:7400", State: "follower"},
+		{Address: "10.0.0.1:7400", State: "leader", Release: "v0.6.0"}, {Address: "10.0.0.2:7400", State: "follower", Release: "v0.5.0"},
 		{Address: "10.0.0.3:7400", State: "catching up"},
 	}
 	v.Shards = [][]admin.Replica{{
@@ -79,8 +79,10 @@ func Troubled(modules, machines int, text func(string) string) dashboard.View {
 		outcomes := map[string]uint64{"done": 800_000}
 		r := admin.Route{
 			Pattern: text(fmt.Sprint("POST /route", i, "/{id}")), Outcomes: outcomes,
-			Recent: admin.Recent{PerSecond: 41_000, P50MS: 8, P99MS: 32, RemoteCalls: 2.4, Outcomes: outcomes},
+			Recent:   admin.Recent{PerSecond: 41_000, P50MS: 8, P99MS: 32, RemoteCalls: 2.4, Outcomes: outcomes},
+			Statuses: map[string]uint64{"2xx": 790_000, "4xx": 10_000},
 		}
+		r.Recent.Statuses = r.Statuses
 		r.Time = &admin.RouteTime{Samples: 120, Latest: now, MeanMS: 10, Parts: []admin.TimePart{
 			{Kind: admin.InModule, Module: name(i), MS: 6}, {Kind: admin.InNetwork, MS: 2.5}, {Kind: admin.InStore, MS: 1.5},
 		}}
@@ -96,7 +98,8 @@ func Troubled(modules, machines int, text func(string) string) dashboard.View {
 	for i := range machines {
 		m := admin.Machine{
 			Name: text(fmt.Sprint("web-", i)), Zone: text(fmt.Sprint("zone-", i%3)),
-			Gateway: text(fmt.Sprintf("http://10.1.%d.%d:8080", i/250, i%250)), State: admin.MachineUp, CPU: 0.3 + 0.55*random.Float64(),
+			Gateway: text(fmt.Sprintf("http://10.1.%d.%d:8080", i/250, i%250)), Release: "v0.6.0",
+			State: admin.MachineUp, CPU: 0.3 + 0.55*random.Float64(),
 		}
 		m.Processes = []admin.Process{{Version: 41, Modules: v.Shapes[i%8].Modules}, {Version: 42}}
 		switch i % 199 {
@@ -104,6 +107,7 @@ func Troubled(modules, machines int, text func(string) string) dashboard.View {
 			m.State, m.CPU, m.Processes = admin.MachineSilent, 0, nil
 		case 50:
 			m.Processes[1].Crashes, m.Processes[1].Problem = 2, text("the process ended with exit status 2")
+			m.Processes[1].LastCrash = ago(10 + i)
 		}
 		v.Machines = append(v.Machines, m)
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/placewell/placewell/internal/cluster/admin"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 func TestOnlyTheOperatorsBrowserIsAnswered(t *testing.T) {

@@ -123,6 +123,32 @@ func (r *Rules) Fits(class int, modules Set) bool {
 	return isolated <= MaxIsolated
 }
 
+// CheckIsolated returns an error if some isolated modules are too many for the machines that may run them.
+func (r *Rules) CheckIsolated() error {
+	var isolated Set
+	for m, module := range r.Modules {
+		if module.Isolated {
+			isolated.Add(m)
+		}
+	}
+	for m := range isolated.All() {
+		// The rivals are those that may run nowhere that m may not.
+		rivals, machines := isolated, 0
+		for _, class := range r.Classes {
+			if class.Allowed.Has(m) {
+				machines += class.Machines
+			} else if class.Machines > 0 {
+				rivals = rivals.Minus(class.Allowed)
+			}
+		}
+		if need := (rivals.Len() + MaxIsolated - 1) / MaxIsolated; machines > 0 && need > machines {
+			return fmt.Errorf("a machine runs at most %d isolated modules, so these %d need %d machines, and only %d may run them; add a machine, or isolate fewer",
+				MaxIsolated, rivals.Len(), need, machines)
+		}
+	}
+	return nil
+}
+
 // Replicas returns the number of machines that run each module.
 func (r *Rules) Replicas(l Layout) []int {
 	replicas := make([]int, len(r.Modules))

@@ -97,6 +97,9 @@ func (p *Profile) Failing() float64 {
 	return 0
 }
 
+// Arriving returns the requests a second that arrived in the last period, whether or not they were served.
+func (p *Profile) Arriving() float64 { return floats.Sum(p.last.rates) }
+
 // uncensored estimates the calls that a run would make if no request of the route
 // ended early. That is at least those seen, and at most those seen for each request
 // that was done. Most calls are made a whole number of times, so it is not taken

@@ -82,7 +82,7 @@ func diagnose(rules *layout.Rules) error {
 		return fmt.Errorf("the modules hold %s in all, but the %d machines give a version only %s; add machines or memory",
 			mib(need), rules.Machines(), mib(rules.Capacity()))
 	}
-	return nil
+	return rules.CheckIsolated()
 }
 
 func mib(bytes int64) string { return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20)) }

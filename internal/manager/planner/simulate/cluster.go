@@ -55,7 +55,8 @@ type Cluster struct {
 	// Staggered makes the machines report at different instants of a second.
 	Staggered bool
 	// Steered sends each route only to the gateways that keep most of it, if there are any.
-	Steered bool
+	// Weighted then follows their shapes' Intake.
+	Steered, Weighted bool
 	// Leaderless leaves the machines to go on with the last plan.
 	Leaderless bool
 	// MayLose excuses modules that nothing serves, as after a fault.

@@ -1,7 +1,6 @@
 package simulate
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -212,21 +211,30 @@ func (c *Cluster) serve() {
 // runs on each shape, and the hops.
 func (f *fabric) enter(route int, requests float64, gateways []float64) (runs []float64, hops float64) {
 	runs = make([]float64, len(f.members))
-	byHome, suited := map[int][]float64{}, 0
-	suits := func(home int) bool { return f.Steered && byHome[home][home] >= 0.5 }
+	byHome, suited := map[int][]float64{}, 0.0
+	weight := func(home int) float64 {
+		if !f.Steered || byHome[home][home] < 0.5 {
+			return 0
+		}
+		if intake := f.Plan.Routes.Shapes[home].Intake; f.Weighted && route < len(intake) {
+			return max(float64(intake[route]), 0.01)
+		}
+		return 1
+	}
 	for _, home := range f.homes {
 		if byHome[home] == nil {
 			byHome[home] = f.entryTargets(home, route)
 		}
-		if suits(home) {
-			suited++
-		}
+		suited += weight(home)
 	}
-	each := requests / float64(cmp.Or(suited, len(f.up)))
 	keyed := f.Workload.Routes[route].Keyed
 	var entered float64
 	for i, home := range f.homes {
-		if suited > 0 && !suits(home) {
+		each := requests / float64(len(f.up))
+		if suited > 0 {
+			each = requests * weight(home) / suited
+		}
+		if each == 0 {
 			continue
 		}
 		// The counts add up to the requests, however few those are.

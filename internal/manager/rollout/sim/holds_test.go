@@ -79,12 +79,11 @@ func TestOnlyASilentGatewayDelaysACut(t *testing.T) {
 		fault func(*world)
 		most  time.Duration
 	}{
-		"healthy":     {func(*world) {}, time.Second},
-		"long dead":   {func(w *world) { w.nodes[0].dead = true; w.runFor(2*length, nil) }, time.Second},
-		"paused":      {func(w *world) { w.nodes[0].pausedUntil = w.now + 2*time.Second }, 5 * time.Second},
-		"just dead":   {func(w *world) { w.nodes[0].dead = true }, lease.Stretch(length) * 10 / 9},
-		"new leader":  {func(w *world) { w.log.leader.dead = true; w.elect(); w.runFor(length/2, nil) }, time.Second},
-		"an old node": {func(w *world) { w.nodes[0].old = true; w.runFor(length, nil) }, lease.Stretch(length) * 10 / 9},
+		"healthy":    {func(*world) {}, time.Second},
+		"long dead":  {func(w *world) { w.nodes[0].dead = true; w.runFor(2*length, nil) }, time.Second},
+		"paused":     {func(w *world) { w.nodes[0].pausedUntil = w.now + 2*time.Second }, 5 * time.Second},
+		"just dead":  {func(w *world) { w.nodes[0].dead = true }, lease.Stretch(length) * 10 / 9},
+		"new leader": {func(w *world) { w.log.leader.dead = true; w.elect(); w.runFor(length/2, nil) }, time.Second},
 	} {
 		w := newWorld(1, length, holdMachines)
 		w.runFor(time.Minute, w.deploy(false))

@@ -81,7 +81,13 @@ func (w *world) judgeKnown(state *rollout.State) {
 func (w *world) judgeCommit(next *rollout.State) {
 	j, state := &w.judge, w.log.state
 	w.require(next.Serving.Version >= state.Serving.Version && next.Floor >= state.Floor, "control: the log went back")
-	w.require(len(next.Versions()) <= 2, "more than two versions are to run")
+	inIncident := next.Active().Rollback || wentBack(next) || len(next.Older) > 0
+	w.require(len(next.Versions()) <= 2 || inIncident && len(next.Versions()) <= 2+rollout.MaxOlder, "%d versions are to run", len(next.Versions()))
+	for _, old := range state.Versions() {
+		runs := func(v rollout.Staged) bool { return v.Version == old.Version || v.Adopted == old.Version }
+		w.require(old.Stage == control.Starting || old.Version < next.Floor || slices.ContainsFunc(next.Versions(), runs),
+			"drain: %d leaves the orders before it is retired", old.Version)
+	}
 	w.judgeBlue(state, next)
 	for _, r := range next.Rollouts {
 		was := state.Find(r.ID)
@@ -100,7 +106,7 @@ func (w *world) judgeCommit(next *rollout.State) {
 			j.cuts++
 		}
 		if was.Version == 0 && r.Rollback {
-			w.require(next.Active().Rollback && next.Active().Phase < rollout.Draining, "overtaking: a rollback waits for %d", next.Active().Version)
+			w.require(next.Active().Version == r.Version, "overtaking: a rollback waits for %d", next.Active().Version)
 		}
 	}
 }
@@ -115,8 +121,9 @@ func (w *world) judgeBlue(state, next *rollout.State) {
 		w.require(next.Serving.Adopted == blue.Version && next.Serving.Build.Origin == blue.Build.Origin,
 			"one version: %d adopts the processes of another build", next.Serving.Version)
 		w.require(blue.Version >= state.Floor, "gone: %d is adopted after it was told to exit", blue.Version)
+		w.require(state.Standby || !w.log.reopens, "standby: the modules of %d are reopened before it has drained", blue.Version)
 	case next.Serving.Version != state.Serving.Version:
-		w.require(blue.Version == 0, "gone: %d is forgotten at a cut", blue.Version)
+		w.require(blue.Version == 0 || next.Active().Rollback || wentBack(state), "gone: a deploy is cut to beside %d", blue.Version)
 	case next.Standby && !state.Standby, next.Floor > state.Floor:
 		if next.Standby {
 			j.stoodBy[blue.Version] = w.now
@@ -137,6 +144,10 @@ func (w *world) judgeBlue(state, next *rollout.State) {
 	for _, v := range next.Versions() {
 		w.require(v.Stage != control.Alone || next.Blue.Version == 0, "gone: %d is told that it is alone too early", v.Version)
 	}
-	wentBack := slices.ContainsFunc(next.Rollouts, func(r rollout.Rollout) bool { return r.Version == next.Serving.Version && r.Rollback })
-	w.require(!next.Standby || !wentBack, "standby: a build that was rolled back is kept")
+	w.require(!next.Standby || !wentBack(next), "standby: a build that was rolled back is kept")
+}
+
+// wentBack reports whether the version that serves is a rollback.
+func wentBack(state *rollout.State) bool {
+	return slices.ContainsFunc(state.Rollouts, func(r rollout.Rollout) bool { return r.Version == state.Serving.Version && r.Rollback })
 }

@@ -24,9 +24,10 @@ type managers struct {
 	wanted []rollout.Request
 	// flaky makes the log refuse some proposals, and green flap or fail.
 	flaky bool
-	// standby is each leader's setting. With cold, the program cannot be adopted.
-	standby time.Duration
-	cold    bool
+	// standby is each leader's setting. With cold, the program cannot be adopted. With reopens,
+	// it can only once it has drained.
+	standby       time.Duration
+	cold, reopens bool
 	// stuck keeps green from ever being ready.
 	stuck bool
 }
@@ -58,7 +59,7 @@ func (w *world) elect() *leader {
 	w.log.terms++
 	l := &leader{host: w.newHost(), term: w.log.terms, enrolling: map[control.Incarnation]bool{}}
 	l.driver = rollout.NewDriver(l.clock(), w.log.state, slices.Sorted(maps.Keys(w.log.roster)))
-	l.driver.Standby = w.log.standby
+	l.driver.Standby, l.driver.Overlaps = w.log.standby, true
 	w.judgeKnown(w.log.state)
 	w.log.leader = l
 	w.note("leader %d is elected, clock rate %d", l.term, l.rate)
@@ -186,7 +187,7 @@ func (l *leader) facts() rollout.Facts {
 	if active := state.Active(); active.Phase == rollout.Starting {
 		facts.Version = active.Version
 	}
-	facts.Blue.Adoptable = !l.log.cold
+	facts.Blue.Adoptable, facts.Blue.Reopens = !l.log.cold, l.log.reopens
 	if l.log.flaky {
 		if facts.Ready = l.chance(0.8); l.chance(0.005) {
 			facts.Failed = "a module failed"

@@ -30,8 +30,6 @@ type node struct {
 	edges [3]alarm
 	// quiet makes its requests end at once, except at an edge, so that it is mostly idle.
 	quiet bool
-	// old makes it a node from before recalls.
-	old bool
 	// admitted holds the span of true time in which it admitted to each version.
 	admitted map[control.Version]*span
 	// longestHold is the longest that the gateway was closed. It is held if it has been since lastAdmitted.
@@ -61,7 +59,6 @@ func (n *node) ask() {
 		n.leader, n.orders = n.log.leader, 0
 	}
 	request, sent := n.holder.Ask(n.clock()), n.now
-	request.Yields = request.Yields && !n.old
 	if l := n.leader; l != nil && request.Countdown != 0 {
 		n.count(request)
 	} else if l != nil {
@@ -78,9 +75,6 @@ func (n *node) notice(recall lease.Recall) {
 }
 
 func (n *node) takeGrant(grant lease.Grant) {
-	if n.old {
-		grant.Recall, grant.Counts = 0, false
-	}
 	n.take(func() { n.holder.Take(n.clock(), grant) })
 }
 
@@ -148,7 +142,7 @@ func (n *node) obey(from *leader, sequence int, versions []rollout.Staged) {
 		if v.Version < n.oldest {
 			continue
 		}
-		if i := slices.Index(n.versions, v.Adopted); i >= 0 && !n.old && slices.Contains(before, v.Adopted) {
+		if i := slices.Index(n.versions, v.Adopted); i >= 0 && slices.Contains(before, v.Adopted) {
 			n.versions[i] = v.Version
 		}
 		if n.ordered = append(n.ordered, v.Version); !slices.Contains(n.versions, v.Version) {

@@ -29,6 +29,7 @@ func newWorld(seed uint64, length time.Duration, machines int) *world {
 	w := &world{Rand: rand.New(rand.NewPCG(seed, 0)), weather: calm}
 	w.log = managers{state: &rollout.State{Lease: length}, roster: map[control.Incarnation]bool{}}
 	w.log.standby, w.log.cold = time.Duration(seed%7)*length, seed%11 == 0
+	w.log.reopens = seed%5 == 2
 	w.judge = judge{
 		timeouts:  map[control.Version]time.Duration{},
 		stoodBy:   map[control.Version]time.Duration{},
@@ -94,7 +95,7 @@ func (s *storm) strike() {
 		s.note("node %d restarts", i)
 		s.nodes[i].dead = true
 		s.nodes[i] = s.newNode()
-		victim, s.nodes[i].old = s.nodes[i].host, s.chance(0.1)
+		victim = s.nodes[i].host
 	case 3, 4:
 		s.changeLeader(d)
 	case 5:

@@ -66,6 +66,21 @@ func TestARollbackOvertakesADrainAndADeploy(t *testing.T) {
 	}
 }
 
+func TestARollbackWithNoStandbyAndItsFixWaitForNoDrain(t *testing.T) {
+	w := servingWorld(rollout.DefaultStandby, true)
+	w.deployWithTimeout(time.Hour)
+	w.within(t, time.Second, "the cut", func() bool { return w.judge.newest == 2 })
+	w.runFor(2*time.Second, nil)
+	w.deploy(true)
+	w.within(t, time.Second, "the rollback", func() bool { return w.judge.newest == 3 })
+	done := w.deploy(false)
+	w.within(t, 2*time.Second, "the fix", func() bool { return w.judge.newest == 4 })
+	if versions := w.log.state.Versions(); len(versions) != 4 {
+		t.Fatalf("only %+v run, though requests of up to an hour are in flight", versions)
+	}
+	w.within(t, 2*time.Hour, "the drain", done)
+}
+
 func TestADeadMachineHoldsUpADrainForOneLease(t *testing.T) {
 	for _, cold := range []bool{false, true} {
 		w := servingWorld(rollout.DefaultStandby, cold)

@@ -19,10 +19,6 @@ type blocks struct {
 	// all lists every block. The first held of them have been given pages.
 	all  [][]byte
 	held int
-	// touched is how many bytes of the next block have been given pages.
-	touched int
-	// huge is the advice for a block that is taken in one fault.
-	huge uintptr
 }
 
 func mapBlocks(capacity int64) (*blocks, error) {
@@ -34,15 +30,15 @@ func mapBlocks(capacity int64) (*blocks, error) {
 	if err != nil {
 		return nil, fmt.Errorf("mmap: %w", err)
 	}
-	var huge uintptr = unix.MADV_HUGEPAGE
+	huge := unix.MADV_HUGEPAGE
 	if os.Getpagesize() != 4<<10 {
 		huge = unix.MADV_NOHUGEPAGE // one touch would take more than the block that is made discardable
 	}
-	for _, advice := range []int{unix.MADV_DONTDUMP, unix.MADV_DONTFORK} {
+	for _, advice := range []int{huge, unix.MADV_DONTDUMP, unix.MADV_DONTFORK} {
 		_ = unix.Madvise(mapping, advice) // the reserve works without any of them
 	}
 	start := -uintptr(unsafe.Pointer(&mapping[0])) % blockSize
-	return &blocks{mapping: mapping, huge: huge, all: slices.Collect(slices.Chunk(mapping[start:], blockSize))}, nil
+	return &blocks{mapping: mapping, all: slices.Collect(slices.Chunk(mapping[start:], blockSize))}, nil
 }
 
 func (b *blocks) size() int64 { return int64(b.held) * blockSize }
@@ -58,10 +54,6 @@ func (b *blocks) shrink(size int64) {
 
 // free moves a block that is held to just after those that are.
 func (b *blocks) free(i int) {
-	if b.touched > 0 {
-		_ = advise(b.all[b.held], unix.MADV_DONTNEED) // at worst one block is not counted
-		b.touched = 0
-	}
 	_ = advise(b.all[i], unix.MADV_DONTNEED) // the kernel can still discard it
 	b.held--
 	b.all[i], b.all[b.held] = b.all[b.held], b.all[i]
@@ -81,30 +73,22 @@ func (b *blocks) forgetDiscarded() bool {
 }
 
 // grow takes blocks until size bytes are held, or it has used the CPU that is allowed.
-// It returns the CPU that it used. In small pages it may stop within a block, which a huge page's fault cannot.
-func (b *blocks) grow(size int64, allowed time.Duration, small bool) (used time.Duration, err error) {
-	const step = 64 << 10
-	pages := b.huge
-	if small {
-		pages = unix.MADV_NOHUGEPAGE
-	}
+// It returns the CPU that it used.
+//
+// Each block is one huge page, since that is what a process will ask for. Small pages would
+// seldom merge into one again when they are freed, and the process would get cold ones.
+func (b *blocks) grow(size int64, allowed time.Duration) (used time.Duration, err error) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	for began := threadTime(); b.size() < size && used < allowed; used = threadTime() - began {
 		block := b.all[b.held]
-		if b.touched == 0 {
-			_ = advise(block, pages) // the reserve works with either size
-		}
-		for end := b.touched + step; b.touched < blockSize && (b.touched < end || !small); b.touched += os.Getpagesize() {
-			block[b.touched] = 1
-		}
-		if b.touched < blockSize {
-			continue
+		for i := 0; i < blockSize; i += os.Getpagesize() {
+			block[i] = 1
 		}
 		if err := advise(block, unix.MADV_FREE); err != nil {
 			return used, fmt.Errorf("MADV_FREE: %w", err)
 		}
-		b.held, b.touched = b.held+1, 0
+		b.held++
 	}
 	return used, nil
 }

@@ -19,7 +19,7 @@ func (*blocks) unmap() {}
 
 func (*blocks) shrink(int64) {}
 
-func (*blocks) grow(int64, time.Duration, bool) (time.Duration, error) { return 0, nil }
+func (*blocks) grow(int64, time.Duration) (time.Duration, error) { return 0, nil }
 
 func (*blocks) forgetDiscarded() bool { return false }
 

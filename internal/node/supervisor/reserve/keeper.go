@@ -7,16 +7,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/node/supervisor/budget"
 )
 
 const (
-	// The reserve is filled for a stint, and then rests so as to keep to its share of a core.
-	stint = time.Millisecond
-	// A huge page that the hypervisor must supply stops its core for about 7 ms, and nothing can
-	// interrupt that. So unless this much of the machine is spare, such memory is taken in small pages.
-	mostlyIdle = 0.7
+	// The reserve is filled for a stint at a time. Pages that have just been freed are cheap only until
+	// they are reported, so they do not wait for the budget, and requests get freshRest between stints.
+	stint, freshRest = time.Millisecond, 3 * time.Millisecond
 	// Blocks that the kernel has discarded are looked for, and replaced, after a pause that doubles
 	// between these bounds while any are found. A container that is too small loses some every time.
 	firstAudit, lastAudit = 5 * time.Second, 10 * time.Minute
@@ -29,8 +27,8 @@ type Config struct {
 	Limit int64
 	// Usage returns what the processes hold now.
 	Usage func() Usage
-	// CPU returns the time that the machine has been busy so far.
-	CPU func() time.Duration
+	// Budget is charged for filling the reserve.
+	Budget *budget.Budget
 }
 
 // Keeper holds a machine's reserve.
@@ -68,12 +66,6 @@ func (k *Keeper) keep(ctx context.Context) error {
 		return err
 	}
 	defer blocks.unmap()
-	spare := cores.Spare{Cores: k.config.Cores, Busy: k.config.CPU}
-	var (
-		filledAt time.Time     // when the last stint began
-		used     time.Duration // the CPU that it took
-		idle     float64       // the part of the machine that was spare then
-	)
 	audits := sleep.Backoff{First: firstAudit, Longest: lastAudit}
 	auditAt := time.Now().Add(audits.Next())
 	for {
@@ -88,21 +80,12 @@ func (k *Keeper) keep(ctx context.Context) error {
 		}
 		t := p.decide(now, usage, blocks.size())
 		blocks.shrink(t.most)
-		rest := func() time.Duration {
-			return time.Duration(float64(used)/fillShare(idle, t.fresh)) - time.Since(filledAt)
-		}
-		if before := blocks.size(); before < t.least && hasFreeMemory() {
-			if rest() <= 0 {
-				small := !t.fresh && idle < mostlyIdle
-				if used, err = blocks.grow(t.least, stint, small); err != nil {
-					return err
-				}
-				if t.fresh {
-					p.took(blocks.size()-before, used)
-				}
-				filledAt, idle = now, spare.After(now, used)/k.config.Cores
+		if blocks.size() < t.least && hasFreeMemory() {
+			rest, err := k.fill(blocks, &p, t)
+			if err != nil {
+				return err
 			}
-			t.next = min(t.next, rest())
+			t.next = min(t.next, rest)
 		}
 		k.held.Store(blocks.size())
 		k.peak.Store(p.peak)
@@ -114,4 +97,24 @@ func (k *Keeper) keep(ctx context.Context) error {
 			return nil
 		}
 	}
+}
+
+// fill adds to the reserve for one stint, if it may, and returns how long to rest.
+func (k *Keeper) fill(blocks *blocks, p *policy, t target) (rest time.Duration, _ error) {
+	if !t.fresh {
+		if rest := k.config.Budget.Rest(); rest > 0 {
+			return rest, nil
+		}
+	}
+	before := blocks.size()
+	used, err := blocks.grow(t.least, stint)
+	k.config.Budget.Spend(used)
+	if !t.fresh {
+		return 0, err
+	}
+	p.took(blocks.size()-before, used)
+	if blocks.size() >= t.least {
+		return t.next, err
+	}
+	return freshRest, err
 }

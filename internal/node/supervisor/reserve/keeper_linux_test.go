@@ -8,11 +8,13 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/node/supervisor/budget"
 )
 
 // discardable returns the resident bytes of this process that the kernel may drop with no I/O.
@@ -34,7 +36,7 @@ func TestTheKernelMayDiscardAllOfTheReserve(t *testing.T) {
 	}
 	var usage atomic.Pointer[Usage]
 	usage.Store(&Usage{Largest: version, Total: version})
-	k := New(Config{Cores: 1, Limit: version, Usage: func() Usage { return *usage.Load() }, CPU: func() time.Duration { return 0 }})
+	k := New(Config{Cores: 1, Limit: version, Usage: func() Usage { return *usage.Load() }, Budget: budget.New(1, 1, func() budget.Sample { return budget.Sample{Idle: 1} })})
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { k.Run(ctx) })
@@ -60,7 +62,7 @@ func TestDiscardedBlocksAreReplaced(t *testing.T) {
 	const size = 8 * blockSize
 	b := must.Get(mapBlocks(size))
 	defer b.unmap()
-	if must.Get(b.grow(size, time.Hour, false)); b.forgetDiscarded() {
+	if must.Get(b.grow(size, time.Hour)); b.forgetDiscarded() {
 		t.Fatal("blocks were lost with no pressure")
 	}
 	for _, i := range []int{0, 3, 7} {
@@ -69,24 +71,22 @@ func TestDiscardedBlocksAreReplaced(t *testing.T) {
 	if !b.forgetDiscarded() || b.size() != 5*blockSize {
 		t.Fatalf("%d blocks of 8 are counted after 3 were lost", b.held)
 	}
-	if must.Get(b.grow(size, time.Hour, true)); b.forgetDiscarded() || b.size() != size || discardable(t) > size {
+	if must.Get(b.grow(size, time.Hour)); b.forgetDiscarded() || b.size() != size || discardable(t) > size {
 		t.Errorf("%d blocks are held, and %d bytes are resident", b.held, discardable(t))
 	}
 }
 
-func TestSmallPagesAreTakenInShortSteps(t *testing.T) {
-	const size = 2 * blockSize
-	b := must.Get(mapBlocks(size))
-	defer b.unmap()
-	steps := 0
-	for ; b.size() < size; steps++ {
-		must.Get(b.grow(size, time.Nanosecond, true))
-	}
-	if steps < 32 || b.forgetDiscarded() {
-		t.Errorf("two blocks took %d steps, and %d are held", steps, b.held)
-	}
-	must.Get(b.grow(size+blockSize, time.Nanosecond, true))
-	if b.shrink(0); b.touched != 0 || discardable(t) != 0 {
-		t.Errorf("%d bytes of a block and %d of others outlive the reserve", b.touched, discardable(t))
-	}
+func TestOnlyFreshPagesAreTakenOnAnOverloadedMachine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := New(Config{Budget: budget.New(1, 1, func() budget.Sample { return budget.Sample{Held: true} })})
+		time.Sleep(time.Minute)
+		b := must.Get(mapBlocks(blockSize))
+		defer b.unmap()
+		for _, fresh := range []bool{false, true} {
+			rest := must.Get(k.fill(b, &policy{}, target{least: blockSize, fresh: fresh, next: time.Second}))
+			if taken := b.size() > 0; taken != fresh || rest <= 0 {
+				t.Errorf("with fresh %v, it took %d bytes and rests for %v", fresh, b.size(), rest)
+			}
+		}
+	})
 }

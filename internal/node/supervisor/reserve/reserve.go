@@ -53,8 +53,8 @@ type policy struct {
 	limit, lead int64
 	// outrun counts how often a paced process has used up its lead, since it began to grow.
 	outrun int
-	// peak is what a version needs. It stands still while the processes change, so that
-	// whatever they take then comes out of the reserve.
+	// peak is what a version needs. It stands still during a rollout, so that whatever green takes comes
+	// out of the reserve. It follows a first version as that starts, when the machine is likely to be idle.
 	peak   int64
 	peakAt time.Time
 	// total is what the processes held when that last changed by half a block.
@@ -78,7 +78,7 @@ type target struct {
 }
 
 func (p *policy) decide(now time.Time, u Usage, held int64) target {
-	if !u.Changing && (u.Largest >= p.peak || now.Sub(p.peakAt) > peakTime) {
+	if !u.Paced && u.Largest >= p.peak || !u.Changing && now.Sub(p.peakAt) > peakTime {
 		p.peak, p.peakAt = min(u.Largest, p.limit), now
 	}
 	if now.Sub(p.grewAt) >= leadTime {
@@ -117,7 +117,8 @@ func (p *policy) decide(now time.Time, u Usage, held int64) target {
 		// A reserve that is short is spent first, so that none of it goes unused.
 		t.most = p.backed - p.leadFor(u) - u.Total
 	}
-	if t.least = t.most - slack; u.Changing {
+	t.least = t.most - slack
+	if u.Paced {
 		// Pages that the hypervisor must supply can wait until the machine has less to do.
 		t.least = min(t.least, p.backed-u.Total)
 	}
@@ -149,15 +150,4 @@ func (p *policy) took(bytes int64, used time.Duration) {
 	if p.slowBlocks >= enough {
 		p.slowBlocks, p.reported = 0, true
 	}
-}
-
-// fillShare returns the share of a core with which to fill the reserve, given the part
-// of the machine that is spare. Fresh pages are cheap, and must be taken before they are
-// reported. Others cost fifty times as much, and get only what a machine can well spare.
-func fillShare(spare float64, fresh bool) float64 {
-	const leftSpare, leastShare, freshShare = 0.45, 0.015, 0.2
-	if fresh {
-		return max(spare-leftSpare, freshShare)
-	}
-	return max(spare-leftSpare, leastShare)
 }

@@ -97,16 +97,16 @@ func TestTheReserveNeverMakesMoreThanTwoVersions(t *testing.T) {
 	})
 }
 
-func TestOnlyFreshPagesAreTakenQuicklyOnABusyMachine(t *testing.T) {
+func TestPagesAreFreshOnlyUntilTheyAreReported(t *testing.T) {
 	m := newMachine()
 	m.wait(1000)
 	m.after(time.Second, true, 1000, 1000)
 	m.room = 0
 	m.after(time.Second, true, 0, 1000)
-	fresh := fillShare(0.2, m.fresh)
+	fresh := m.fresh
 	m.wait(1000)
-	if stale, idle := fillShare(0.2, m.fresh), fillShare(1, m.fresh); stale > 0.02 || fresh < 4*stale || idle < fresh {
-		t.Errorf("the shares are %v for fresh pages, %v for others, and %v on an idle machine", fresh, stale, idle)
+	if !fresh || m.fresh {
+		t.Errorf("they are fresh at once: %v, and later: %v", fresh, m.fresh)
 	}
 }
 

@@ -15,18 +15,18 @@ import (
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/base/metrics"
-	"github.com/placewell/placewell/internal/cluster/outcome"
-	"github.com/placewell/placewell/internal/cluster/pki"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 const (
 	// depth is how many transactions may be running or committing. A batch never waits
 	// for a commit that takes less than this many intervals between batches.
-	depth = 16
+	depth = 32
 
 	defaultCache = 256 << 20
 	// generationBytes of commands are applied in memory, and then stored as one.
@@ -40,7 +40,6 @@ type Config struct {
 	Dir, Address string
 	Replicas     []string
 	CacheBytes   int64
-	PreferLead   bool
 	Dialer       *rpc.Dialer
 	Server       *rpc.Server
 	Logger       *slog.Logger
@@ -57,6 +56,9 @@ type Engine struct {
 	places    chan struct{} // holds a value for each transaction under way
 	fullUntil atomic.Int64  // a clock.Time
 
+	missesLeft atomic.Int64 // until the next filter is built
+	filtering  atomic.Bool  // one is being built
+
 	// These belong to the running transaction.
 	chain         *chain
 	clock         uint64 // is drawn afresh in each term, as a recovery starts a new one
@@ -69,17 +71,19 @@ type Engine struct {
 
 // Open starts the replica.
 func Open(config Config) (*Engine, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
 	machine := newMachine(generationBytes)
 	group, err := replica.Open(replica.Config{
 		Dir: config.Dir, Address: config.Address, Members: config.Replicas, Role: pki.Store,
 		Dialer: config.Dialer, Server: config.Server, Logger: config.Logger,
 		CacheBytes: cmp.Or(config.CacheBytes, defaultCache), MemtableBytes: generationBytes,
-		PacedProposals: true, DeferAppends: true, QuickFailover: true, PreferLead: config.PreferLead, Relay: config.Relay,
+		PacedProposals: true, DeferAppends: true, QuickFailover: true, Relay: config.Relay,
 	}, machine)
 	if err != nil {
 		return nil, err
 	}
 	e := &Engine{config: config, group: group, machine: machine, places: make(chan struct{}, depth)}
+	e.missesLeft.Store(leastMisses)
 	e.status, e.statusChanged = group.Status()
 	return e, nil
 }
@@ -111,7 +115,7 @@ func (e *Engine) Await(ctx context.Context) (kv.Description, error) {
 		status, changed := e.group.Status()
 		if status.Leading {
 			_, err := e.group.Confirm(ctx)
-			return kv.Description{Relays: len(status.Members) == 3}, err
+			return kv.Description{Receipts: len(status.Members) == 3}, err
 		}
 		select {
 		case <-changed:
@@ -133,6 +137,7 @@ func (e *Engine) View(ctx context.Context, read func(engine.Reader) error) error
 		return err
 	}
 	defer r.close()
+	r.held.summary = summary{}
 	return read(r)
 }
 

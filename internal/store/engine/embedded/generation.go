@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/placewell/placewell/internal/transport/field"
+	"github.com/placewell/placewell/internal/base/field"
 )
 
 // An index starts small, since a quiet shard seals a few rows at a time. Once

@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/transport/field"
 )
 
 func TestIndexGrowsOnlyWhenItMustAndKeepsEveryMoment(t *testing.T) {

@@ -11,15 +11,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/pace"
-	"github.com/placewell/placewell/internal/cluster/outcome"
 	"github.com/placewell/placewell/internal/store/engine"
-	"github.com/placewell/placewell/internal/transport/field"
 )
 
 const (
-	// commandFormat is the first field of every command.
-	commandFormat = 1
+	// The first field of every command is its format. Both are laid out alike. A replica of an
+	// earlier release stops at upgradedFormat, or it might lead a shard whose rows it cannot read.
+	originalFormat, upgradedFormat = 1, 2
 	// stampKey holds the stamp of the last command applied. No row has this key.
 	stampKey = "\x00stamp"
 	// longLane is how many versions a scan may pass before their generation is
@@ -43,7 +44,11 @@ func (c *command) encode() []byte {
 	for _, row := range c.Rows {
 		size += len(row.Key) + len(row.Value) + 5
 	}
-	buf := field.AppendUints(make([]byte, 0, size), commandFormat)
+	format := uint64(originalFormat)
+	if c.Upgraded {
+		format = upgradedFormat
+	}
+	buf := field.AppendUints(make([]byte, 0, size), format)
 	buf = field.AppendBytes(field.AppendBytes(buf, c.base), c.stamp)
 	buf = field.AppendBytes(field.AppendBytes(buf, c.DropFrom), c.DropTo)
 	for _, row := range c.Rows {
@@ -65,24 +70,28 @@ type machine struct {
 	stamp         []byte
 	young, sealed *generation // sealed is nil unless it is being stored
 	whole         int32       // young's versions below it are of whole commands
+	summary       summary
+	nextFilter    *filter // nil unless it is being built
 }
 
 // newMachine varies the capacity, so that replicas do not flush and compact in step.
 func newMachine(capacity int) *machine {
-	return &machine{capacity: capacity*3/4 + rand.IntN(capacity/2), young: newGeneration()}
+	return &machine{capacity: capacity*3/4 + rand.IntN(capacity/2), young: newGeneration(), summary: summary{short: new(shortRows)}}
 }
 
 // Restore implements replica.Machine.
 func (m *machine) Restore(state pebble.Reader) error {
-	stamp, closer, err := state.Get([]byte(stampKey))
-	if err == nil {
-		defer closer.Close()
-	} else if !errors.Is(err, pebble.ErrNotFound) {
+	stamp, err := readRow(state, []byte(stampKey))
+	if err != nil {
+		return err
+	}
+	short, err := readShortRows(state)
+	if err != nil {
 		return err
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.stamp = bytes.Clone(stamp)
+	m.stamp, m.summary, m.nextFilter = stamp, summary{short: short}, nil
 	return nil
 }
 
@@ -90,8 +99,8 @@ func (m *machine) Restore(state pebble.Reader) error {
 // commands, and to skip one that others apply would split the shard.
 func (m *machine) Apply(_ *pebble.Batch, index uint64, encoded []byte) (any, error) {
 	in := field.Read(encoded)
-	if format := in.Uint(); format != commandFormat {
-		return nil, fmt.Errorf("command %d has format %d, and this program knows only %d", index, format, commandFormat)
+	if format := in.Uint(); format != originalFormat && format != upgradedFormat {
+		return nil, fmt.Errorf("command %d has format %d, and this program knows only up to %d", index, format, upgradedFormat)
 	}
 	base, stamp, drop := in.Bytes(), in.Bytes(), keyRange{string(in.Bytes()), string(in.Bytes())}
 	if in.Failed() {
@@ -140,10 +149,5 @@ func (m *machine) Seal() (write func(*pebble.Batch) error, stored func()) {
 			sealed.write(batch, func() { rester.Rest(m.restRatio()) }),
 		)
 	}
-	return write, func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.sealed = nil
-		m.scanned.Store(nil)
-	}
+	return write, m.stored
 }

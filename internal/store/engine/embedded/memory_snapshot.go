@@ -14,6 +14,7 @@ type memorySnapshot struct {
 	machine *machine
 	stamp   []byte
 	layers  []layer // newest first
+	summary summary
 }
 
 // A layer is the versions of a generation below a limit.
@@ -28,7 +29,7 @@ type layer struct {
 func (m *machine) open(state pebble.Reader) (memorySnapshot, *pebble.Iterator, error) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	now := memorySnapshot{m, m.stamp, []layer{{m.young, m.whole}}}
+	now := memorySnapshot{m, m.stamp, []layer{{m.young, m.whole}}, m.summary}
 	if m.sealed != nil {
 		now.layers = append(now.layers, layer{m.sealed, int32(len(m.sealed.versions))})
 	}
@@ -46,7 +47,7 @@ func (at memorySnapshot) get(key []byte) (value []byte, found bool) {
 			return value, true
 		}
 	}
-	return nil, false
+	return at.summary.get(key)
 }
 
 // scan goes through every version in the lanes of a range that is not empty.

@@ -78,12 +78,35 @@ func (b *bench) advance(*rapid.T) {
 		restarted := newMachine(generationBytes)
 		must.Pass(b, restarted.Restore(b.db))
 		r := b.openOn(restarted)
+		if values := must.Have(r.Get([]string{"a"}))(b); !slices.Equal(values[0], want["a"]) {
+			b.Fatalf("after a restart a is %q, want %q", values[0], want["a"])
+		}
 		rows, err := r.Range("a", "z", 1000, 1<<20)
 		must.Pass(b, err)
 		if !slices.Equal(restarted.stamp, stamp) || !reflect.DeepEqual(rows, between(want, "a", "z", 1000)) {
 			b.Fatalf("the database has %v at %q, want %v at %q", rows, restarted.stamp, want, stamp)
 		}
 	}
+}
+
+// filter builds a filter, while rows go on moving to the database.
+func (b *bench) filter(*rapid.T) {
+	move := func() {
+		for range rapid.IntRange(0, 2).Draw(b.T, "steps") {
+			b.advance(nil)
+		}
+	}
+	_, err := b.machine.buildFilter(func(visit func([]byte)) error {
+		move()
+		rows, err := b.db.NewIter(nil)
+		must.Pass(b, err)
+		move()
+		for more := rows.First(); more; more = rows.Next() {
+			visit(rows.Key())
+		}
+		return rows.Close()
+	})
+	must.Pass(b, err)
 }
 
 func (b *bench) openOn(m *machine) *reader {
@@ -130,7 +153,7 @@ func TestAReaderKeepsItsMomentWhileRowsMoveToTheDatabase(t *testing.T) {
 		must.Pass(rt, err)
 		rt.Cleanup(func() { must.Pass(rt, db.Close()) })
 		b := &bench{T: rt, db: db, machine: newMachine(generationBytes), model: map[string][]byte{}}
-		rt.Repeat(map[string]func(*rapid.T){"apply": b.apply, "advance": b.advance, "read": b.read})
+		rt.Repeat(map[string]func(*rapid.T){"apply": b.apply, "advance": b.advance, "read": b.read, "filter": b.filter})
 	})
 }
 

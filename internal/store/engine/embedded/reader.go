@@ -20,6 +20,7 @@ type reader struct {
 	held    memorySnapshot
 	rows    *pebble.Iterator
 	sought  []byte
+	misses  int // lookups that the database had no row for
 }
 
 func (e *Engine) newReader(pending []*proposal) (*reader, error) {
@@ -43,17 +44,27 @@ func (r *reader) close() {
 
 // Get implements engine.Reader.
 func (r *reader) Get(keys []string) ([][]byte, error) {
-	values, lookups := make([][]byte, len(keys)), make([]lookup, 0, len(keys))
+	values := make([][]byte, len(keys))
+	var lookups []lookup
 	for i, key := range keys {
 		var found bool
 		if values[i], found = r.changed(key); !found {
 			lookups = append(lookups, lookup{[]byte(key), &values[i]})
 		}
 	}
-	return values, lookUp(r.rows, lookups)
+	if len(lookups) == 0 {
+		return values, nil
+	}
+	err := lookUp(r.rows, lookups)
+	for _, l := range lookups {
+		if *l.value == nil {
+			r.misses++
+		}
+	}
+	return values, err
 }
 
-// changed finds a row that the database may not show yet.
+// changed finds a row without the database, which may not show it yet.
 func (r *reader) changed(key string) (value []byte, found bool) {
 	for _, p := range slices.Backward(r.pending) {
 		if at, found := p.find(key); found {

@@ -10,3 +10,6 @@ func (e *Engine) Status() replica.Status {
 
 // Resign has this server hand over the lead, and reports whether another can take it.
 func (e *Engine) Resign() bool { return e.group.Resign() }
+
+// HandOver has this server hand over the lead to the one at address, or refuses.
+func (e *Engine) HandOver(address string) error { return e.group.HandOver(address) }

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/engine"
-	"github.com/placewell/placewell/internal/transport/field"
 )
 
 // fullFor is how long the engine takes no new data after its disk refused some.
@@ -66,7 +66,7 @@ func (e *Engine) begin(ctx context.Context) (*txn, error) {
 }
 
 func (t *txn) Clock() engine.Reading {
-	return engine.Reading{Clock: t.engine.clock, Time: time.Duration(clock.Now())}
+	return engine.Reading{Clock: t.engine.clock, Time: time.Duration(clock.Now()), Lineage: 1 + replica.RecoveryEpoch(t.chain.term)}
 }
 
 func (t *txn) Full() bool { return t.full }
@@ -84,6 +84,7 @@ func (t *txn) Commit(changes engine.Changes, done func(error)) {
 // does not look at the stamp first.
 func (t *txn) CommitAndRelay(changes engine.Changes, message []byte, done func(relayed bool, err error)) {
 	t.close()
+	t.engine.noteMisses(t.misses)
 	if !t.chain.proven {
 		message = nil
 	}

@@ -32,6 +32,8 @@ const (
 	connections = 8
 	// connectTimeout, for each host, applies unless the connection string has one.
 	connectTimeout = time.Second
+	// connectTries allows for a busy host, where a connection can take longer than that.
+	connectTries = 3
 	// provenFor is how long a commit shows that the server can serve.
 	provenFor = 500 * time.Millisecond
 )
@@ -73,7 +75,7 @@ type Engine struct {
 
 // Open checks the connection string. The database need not be up yet.
 func Open(c Config) (*Engine, error) {
-	config, err := pgxpool.ParseConfig(c.Connection)
+	config, err := parseConnection(c.Connection)
 	if err != nil {
 		return nil, err
 	}
@@ -90,6 +92,8 @@ func Open(c Config) (*Engine, error) {
 	config.PrepareConn = func(_ context.Context, conn *pgx.Conn) (bool, error) {
 		return conn.PgConn().CustomData()[replaceKey] == nil, nil
 	}
+	// A failed ping would keep its connection's place, which txn.release avoids.
+	config.ShouldPing = func(context.Context, pgxpool.ShouldPingParams) bool { return false }
 	each := config.ConnConfig
 	each.ValidateConnect, each.OnNotice = pgconn.ValidateConnectTargetSessionAttrsReadWrite, noteWarning
 	if each.ConnectTimeout == 0 {
@@ -97,6 +101,17 @@ func Open(c Config) (*Engine, error) {
 	}
 	e.pool, err = pgxpool.NewWithConfig(context.Background(), config)
 	return e, err
+}
+
+// connect takes a connection from the pool, and tries again if a new one timed out.
+func (e *Engine) connect(ctx context.Context) (conn *pgxpool.Conn, err error) {
+	for range connectTries {
+		conn, err = e.pool.Acquire(ctx)
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			break
+		}
+	}
+	return conn, err
 }
 
 // replaceKey marks a connection that must not be used.
@@ -109,7 +124,10 @@ func (e *Engine) prepare(ctx context.Context, conn *pgx.Conn) error {
 		pid    uint32
 		exists bool
 	)
-	err := conn.QueryRow(ctx, `SELECT pg_backend_pid()::oid, to_regclass('placewell_shard') IS NOT NULL`,
+	// The pool sets no deadline, and the host may go silent at any moment.
+	asking, cancel := context.WithTimeout(ctx, conn.Config().ConnectTimeout)
+	defer cancel()
+	err := conn.QueryRow(asking, `SELECT pg_backend_pid()::oid, to_regclass('placewell_shard') IS NOT NULL`,
 		pgx.QueryExecModeExec).Scan(&pid, &exists)
 	if err != nil {
 		return err
@@ -140,7 +158,7 @@ func (e *Engine) Describe(ctx context.Context) (d kv.Description, err error) {
 	if err != nil {
 		return d, err
 	}
-	defer t.conn.Release()
+	defer t.release()
 	t.unsent.Queue(`SELECT id, EXISTS (SELECT FROM placewell_rows) FROM placewell_shard`).QueryRow(func(row pgx.Row) error {
 		return row.Scan(&d.Database, &d.Used)
 	})

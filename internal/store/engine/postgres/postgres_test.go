@@ -10,11 +10,12 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/localpg"
 )
@@ -272,4 +273,57 @@ func TestAPromotedStandbyNeedsOneOfItsOwn(t *testing.T) {
 	wantRefusal(t, e, "no synchronous standby")
 	started(standby.NewStandby())(t)
 	wantCounter(t, e, 1)
+}
+
+// freeze stops a process of a server that the test has started, until thaw or the test's end.
+func freeze(t *testing.T, pid int) (thaw func()) {
+	must.Pass(t, syscall.Kill(pid, syscall.SIGSTOP))
+	thaw = sync.OnceFunc(func() { must.Pass(t, syscall.Kill(pid, syscall.SIGCONT)) })
+	t.Cleanup(thaw)
+	return thaw
+}
+
+func TestConnectionsToASilentPrimaryLeaveThePool(t *testing.T) {
+	t.Parallel()
+	primary := newPrimary(t)
+	standby := started(primary.NewStandby())(t)
+	e := open(t, primary.URL(primary.Address, standby.Address), true)
+	ctx, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	var stuck sync.WaitGroup
+	var txns []engine.Txn
+	for range connections {
+		txns = append(txns, must.Have(e.Begin(ctx))(t))
+	}
+	freeze(t, primary.PID())
+	for _, each := range txns {
+		freeze(t, int(each.(*txn).conn.Conn().PgConn().PID()))
+		stuck.Go(func() {
+			if _, err := counterIn(each); err == nil {
+				t.Error("a frozen database answered")
+			}
+			each.Abort()
+		})
+	}
+	time.AfterFunc(100*time.Millisecond, giveUp)
+	stuck.Wait()
+	must.Pass(t, standby.Exec("SELECT pg_promote()"))
+	if held := e.pool.Stat().TotalConns(); held != 0 {
+		t.Errorf("%d failed connections keep their places", held)
+	}
+	must.Pass(t, increment(t.Context(), e))
+}
+
+func TestASlowFirstConnectionIsTriedAgain(t *testing.T) {
+	t.Parallel()
+	primary := newPrimary(t)
+	e := open(t, primary.URL(primary.Address), true)
+	thaw, described := freeze(t, primary.PID()), make(chan error, 1)
+	go func() {
+		_, err := e.Describe(t.Context())
+		described <- err
+	}()
+	must.Eventually(t, "the first connection times out", func() bool { return e.pool.Stat().NewConnsCount() > 1 || len(described) > 0 })
+	thaw()
+	must.Pass(t, <-described)
 }

@@ -2,7 +2,6 @@ package postgres
 
 import (
 	"context"
-	"math/bits"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -10,7 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/cluster/outcome"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/engine"
 )
 
@@ -19,8 +18,11 @@ import (
 const fullFor = time.Second
 
 const (
-	lockRows  = `SELECT pg_advisory_xact_lock('placewell_rows'::regclass::oid::bigint)`
-	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp(), pg_relation_filenode('placewell_rows')`
+	lockRows = `SELECT pg_advisory_xact_lock('placewell_rows'::regclass::oid::bigint)`
+	// readClock also reads which transaction wrote the origin. That changes when a dump is loaded,
+	// but not when the database starts from older files, or a standby that lagged is promoted.
+	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp(),
+		coalesce((SELECT xmin::text::bigint FROM placewell_rows WHERE key = '` + engine.OriginKey + `'), 0)`
 	// evictStalled ends a session that has the lock and waits for its own server in
 	// the middle of a message, which no timeout of PostgreSQL covers.
 	evictStalled = `SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
@@ -51,7 +53,7 @@ type txn struct {
 }
 
 func (e *Engine) begin(ctx context.Context, isolation string) (*txn, error) {
-	conn, err := e.pool.Acquire(ctx)
+	conn, err := e.connect(ctx)
 	if err != nil {
 		return nil, outcome.Refused("%w", err)
 	}
@@ -87,10 +89,9 @@ func (e *Engine) Begin(ctx context.Context) (engine.Txn, error) {
 	t.unsent.Queue(lockRows)
 	t.unsent.Queue(readClock).QueryRow(func(row pgx.Row) error {
 		var started, now time.Time
-		var file uint32
-		err := row.Scan(&started, &now, &file)
-		// Older rows come back with a new start of the database, or from a dump into a new file.
-		t.reading = engine.Reading{Clock: uint64(started.UnixMicro()) ^ bits.Reverse64(uint64(file)), Time: now.Sub(started)}
+		var origin uint64
+		err := row.Scan(&started, &now, &origin)
+		t.reading = engine.Reading{Clock: uint64(started.UnixMicro()), Time: now.Sub(started), Lineage: origin, MayRewind: true}
 		return err
 	})
 	return t, nil
@@ -146,8 +147,17 @@ func (t *txn) Clock() engine.Reading { return t.reading }
 func (t *txn) Full() bool { return int64(clock.Now()) < t.engine.fullUntil.Load() }
 
 func (t *txn) Abort() {
-	// If this fails, Release closes the connection, which has the same effect.
+	// If this fails, release closes the connection, which has the same effect.
 	_, _ = t.conn.Exec(t.ctx, "ROLLBACK")
+	t.release()
+}
+
+// release gives the connection back. One that has failed leaves the pool at once. The driver
+// spends up to 15 s on closing a connection to a silent host, and would keep its place that long.
+func (t *txn) release() {
+	if t.conn.Conn().IsClosed() {
+		t.conn.Hijack()
+	}
 	t.conn.Release()
 }
 
@@ -186,7 +196,7 @@ func noteWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
 // If the standby is taken out of the settings, the wait ends with no warning at
 // all, so the settings are read once more after it.
 func (t *txn) commit() error {
-	defer t.conn.Release()
+	defer t.release()
 	notes := t.conn.Conn().PgConn().CustomData()
 	delete(notes, warningKey)
 	t.unsent.Queue("COMMIT")

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+
+	agenttable "github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/terminal"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/state/statetest"
+)
+
+func TestAnExportLosesNothingAndSaysWhatItLacks(t *testing.T) {
+	notes, store := statetest.NewTable[string]("notes"), kv.NewMemory()
+	session := agenttable.NewSession(agenttable.Config{Store: store, Tables: []agenttable.Any{notes}})
+	defer session.Close()
+	ctx := context.WithValue(t.Context(), agenttable.SessionKey{}, session)
+	long := strings.Repeat("€", 5000)
+	for key, note := range map[string]string{"": "<a>\n", "\xff": "\xfe", "\x1b[2J": "\u009b\x7f", "long": long} {
+		must.Pass(t, notes.Put(ctx, key, note))
+	}
+	_, _, err := store.Swap(ctx, kv.Write{Key: kv.Key{Space: "notes", Name: "broken"}, Value: []byte("?")})
+	must.Pass(t, err)
+
+	var out strings.Builder
+	if err := export(ctx, store, "notes", terminal.Writer{To: &out}); err == nil || !strings.Contains(err.Error(), `key "broken"`) {
+		t.Errorf("the export gave %v", err)
+	}
+	want := []string{
+		`{"key":"","value":"<a>\n"}`,
+		`{"key":"\u001b[2J","value":"\u009b\u007f"}`,
+		`{"key":"long","value":"` + long + `"}`,
+		`{"key_base64":"/w==","value":"\"\\xfe\""}`,
+	}
+	if got := slices.Sorted(strings.FieldsSeq(out.String())); !slices.Equal(got, want) {
+		t.Errorf("got %.80q, want %.80q", got, want)
+	}
+}

@@ -1,0 +1,70 @@
+package agent_test
+
+import (
+	"context"
+	"testing"
+
+	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// flusher cannot resume, and writes as it closes.
+type flusher struct {
+	opened context.Context
+	closes chan<- error
+}
+
+func (f *flusher) Close() { f.closes <- write(f.opened) }
+
+// startFlusher serves version 7. It returns the version of each open, and the result of each Close's write.
+func startFlusher(t *testing.T) (p *process, opens chan uint64, closes chan error) {
+	opens, closes = make(chan uint64, 8), make(chan error, 8)
+	open := func(ctx context.Context) (*flusher, error) {
+		opens <- placewell.Version(ctx)
+		return &flusher{context.WithoutCancel(ctx), closes}, nil
+	}
+	p = start(t, kv.NewMemory(), module(inner, write, placewell.Resumable()), placewell.Define("flusher", open))
+	p.run(control.VersionOrders{Version: 7, Stage: control.Alone}, 0, 1)
+	<-opens
+	return p, opens, closes
+}
+
+func TestAProcessThatHearsLateOfItsStandbyWritesNothing(t *testing.T) {
+	p, _, closes := startFlusher(t)
+	standby := control.VersionOrders{Version: 7, Stage: control.Standby}
+	p.Lease(clock.Now())
+	// Its Close may run before the lease is renewed or after. It must be refused either way.
+	p.StepDown(standby)
+	p.Lease(1 << 62)
+	if <-closes == nil {
+		t.Error("its Close wrote")
+	}
+}
+
+func TestAProcessThatMissedItsStandbyReopensWhenAdopted(t *testing.T) {
+	p, opens, closes := startFlusher(t)
+	p.run(control.VersionOrders{Version: 9, Stage: control.Serving}, 0, 1)
+	if err, version := <-closes, <-opens; err == nil || version != 9 {
+		t.Errorf("the old replica's write gave %v, and the new one opened for version %d", err, version)
+	}
+}
+
+func TestADroppedRollbackLeavesNothingOpen(t *testing.T) {
+	p, opens, closes := startFlusher(t)
+	standby := control.VersionOrders{Version: 7, Stage: control.Standby}
+	p.run(standby, 0, 1)
+	must.Pass(t, <-closes)
+	for _, rollback := range []uint64{9, 10} {
+		woken := standby
+		woken.Wake = rollback
+		p.run(woken, 0, 1)
+		must.Eventually(t, "it is awake", func() bool { return p.Status().Awake == rollback })
+		p.run(standby, 0, 1)
+		if version, err := <-opens, <-closes; version != rollback || err == nil || p.Status().Awake != 0 {
+			t.Errorf("for rollback %d it opened as version %d, and its write gave %v", rollback, version, err)
+		}
+	}
+}

@@ -1,0 +1,21 @@
+// Package redact takes credentials out of text that is about to be shown or logged.
+// It is the second line of defence: an error should not quote a secret to begin with.
+package redact
+
+import "regexp"
+
+// In each pattern, the first group comes before the secret and the second after it.
+var patterns = []*regexp.Regexp{
+	regexp.MustCompile(`(://[^\s:/@"]*:)[^\s"]+(@)`),
+	regexp.MustCompile(`(?i)(password\s*=\s*)(?:'(?:[^'\\]|\\.)*'|[^\s&"]+)()`),
+	regexp.MustCompile(`(\bpw1\.\w+\.\d+\.)[0-9a-f]+()`),
+	regexp.MustCompile(`(-----BEGIN [A-Z ]*PRIVATE KEY-----)[^-]*()`),
+}
+
+// Credentials hides the passwords of URLs and connection strings, join tokens and private keys.
+func Credentials(text string) string {
+	for _, pattern := range patterns {
+		text = pattern.ReplaceAllString(text, "${1}[hidden]${2}")
+	}
+	return text
+}

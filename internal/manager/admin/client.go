@@ -1,0 +1,174 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/manager/planner"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// DefaultPatience is how long a command goes on trying without an answer.
+const DefaultPatience = 30 * time.Second
+
+// Client gives commands to a cluster. It finds the leading manager, and follows
+// a change of leader in the middle of a command. One that it cannot reach, it reaches through
+// a follower. It is safe for concurrent use.
+type Client struct {
+	// Dialer holds an admin credential.
+	Dialer   *rpc.Dialer
+	Managers []string
+	// Patience replaces DefaultPatience.
+	Patience time.Duration
+
+	mu sync.Mutex
+	// link keeps the leader's address after its connection has been dropped.
+	link answer
+}
+
+// Close drops the connection to the leader.
+func (c *Client) Close() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.hangUp()
+}
+
+// hangUp is called with mu held.
+func (c *Client) hangUp() {
+	for _, conn := range []*rpc.Conn{c.link.conn, c.link.carrier} {
+		if conn != nil {
+			conn.Close()
+		}
+	}
+	c.link = answer{address: c.link.address}
+}
+
+// Status returns the state of the cluster.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return call(ctx, c, OpStatus, struct{}{})
+}
+
+// Dashboard returns the document at a relative URL of the dashboard.
+func (c *Client) Dashboard(ctx context.Context, reference string) (Document, error) {
+	return call(ctx, c, OpDashboard, reference)
+}
+
+// History returns the latest rollouts, oldest first.
+func (c *Client) History(ctx context.Context) ([]Rollout, error) {
+	return call(ctx, c, OpHistory, struct{}{})
+}
+
+// Explain says why a module of the serving version is where it is.
+func (c *Client) Explain(ctx context.Context, module string) (planner.Explanation, error) {
+	return call(ctx, c, OpExplain, module)
+}
+
+// Freeze forbids, or allows again, every move but repairs and drains.
+func (c *Client) Freeze(ctx context.Context, on bool) (Controls, error) {
+	return call(ctx, c, OpControl, Control{Freeze: true, Undo: !on})
+}
+
+// KeepApart forbids, or allows again, two modules to share a process.
+func (c *Client) KeepApart(ctx context.Context, a, b string, on bool) (Controls, error) {
+	return call(ctx, c, OpControl, Control{Apart: [2]string{a, b}, Undo: !on})
+}
+
+// Drain has every module moved off a machine, or lets it run modules again. It
+// returns at once; Status shows the machine as drained when it is empty.
+func (c *Client) Drain(ctx context.Context, machine string, on bool) (Controls, error) {
+	return call(ctx, c, OpControl, Control{Drain: machine, Undo: !on})
+}
+
+// Remove takes machines that are down off the list, and revokes their certificates.
+func (c *Client) Remove(ctx context.Context, machines ...string) error {
+	_, err := call(ctx, c, OpRemove, machines)
+	return err
+}
+
+// Stores returns the shard map, which is nil until a shard has been added.
+func (c *Client) Stores(ctx context.Context) (*kv.Map, error) {
+	return call(ctx, c, OpStores, struct{}{})
+}
+
+// AddShard adds running, empty store servers as a shard, and returns once its
+// share of the data has moved to it. The store serves throughout.
+func (c *Client) AddShard(ctx context.Context, servers []string) error {
+	stores, err := call(ctx, c, OpAddShard, servers)
+	for err == nil && stores.Moving {
+		if !sleep.For(ctx, probeEvery) {
+			return ctx.Err()
+		}
+		stores, err = call(ctx, c, OpAddShard, servers) // It fails if a shard is lost meanwhile.
+	}
+	return err
+}
+
+func call[Req, Resp any](ctx context.Context, c *Client, op rpc.Op[Req, Resp], request Req) (reply Resp, err error) {
+	err = c.withLeader(ctx, func(conn *rpc.Conn, _ string) error {
+		reply, err = op.Call(ctx, conn, request)
+		return err
+	})
+	return reply, err
+}
+
+// withLeader repeats do until a leader has given it a definite answer.
+func (c *Client) withLeader(ctx context.Context, do func(conn *rpc.Conn, leader string) error) error {
+	patience := cmp.Or(c.Patience, DefaultPatience)
+	var giveUp time.Time
+	for {
+		conn, leader, err := c.connect(ctx, patience)
+		if err != nil {
+			return err
+		}
+		err = do(conn, leader)
+		if !unanswered(err) {
+			return err
+		}
+		c.drop(conn)
+		if giveUp.IsZero() {
+			giveUp = time.Now().Add(patience)
+		}
+		if time.Now().After(giveUp) || !sleep.For(ctx, probeEvery) {
+			return err
+		}
+	}
+}
+
+// unanswered reports whether err is not a leader's verdict.
+func unanswered(err error) bool {
+	return errors.Is(err, outcome.ErrRefused) || errors.Is(err, outcome.ErrUnknown)
+}
+
+func (c *Client) connect(ctx context.Context, patience time.Duration) (*rpc.Conn, string, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.link.conn == nil {
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		target := rpc.Target{Role: pki.Manager, Service: Service}
+		managers := newLinks(Finder{Dialer: c.Dialer, Target: target, Managers: func() []string { return c.Managers }})
+		found, err := managers.find(ctx, c.link.address, "")
+		managers.close(found.conn, found.carrier)
+		if err != nil {
+			return nil, "", err
+		}
+		c.link = found
+	}
+	return c.link.conn, c.link.address, nil
+}
+
+func (c *Client) drop(conn *rpc.Conn) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	conn.Close()
+	if c.link.conn == conn {
+		c.hangUp()
+	}
+}

@@ -1,0 +1,67 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+func TestAnElectionOpensNoConnection(t *testing.T) {
+	credential := must.Get(must.Get(pki.NewAuthority()).Issue(pki.Manager, "test"))
+	const opWho = rpc.Op[struct{}, int32](1)
+	var addresses []string
+	var listeners []net.Listener
+	for range 3 {
+		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+		listeners, addresses = append(listeners, listener), append(addresses, listener.Addr().String())
+	}
+	var leader, opened atomic.Int32
+	for i, listener := range listeners {
+		mux, server := rpc.NewMux(), &rpc.Server{Credential: credential}
+		OpLeader.Handle(mux, func(context.Context, Leadership) (Leadership, error) {
+			now := leader.Load()
+			return Leadership{Leading: now == int32(i), Leader: addresses[now]}, nil
+		})
+		opWho.Handle(mux, func(context.Context, struct{}) (int32, error) { return int32(i), nil })
+		server.Handle("fleet", []pki.Role{pki.Manager}, func(context.Context, rpc.Peer) rpc.Handler {
+			opened.Add(1)
+			return mux.Serve
+		})
+		go func() { _ = server.Serve(listener) }()
+		defer server.Close()
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	finder := Finder{
+		Dialer: &rpc.Dialer{Credential: credential},
+		Target: rpc.Target{Role: pki.Manager, Service: "fleet"}, Managers: func() []string { return addresses },
+	}
+	successors := []int32{1, 1, 2, 0} // one is elected twice running
+	var before int32
+	finder.Follow(ctx, func(ctx context.Context, link Link) error {
+		if who, err := opWho.Call(ctx, link.Leader, struct{}{}); err != nil || who != leader.Load() {
+			t.Errorf("a session with manager %d while %d leads: %v", who, leader.Load(), err)
+		}
+		for ; before < int32(len(addresses)) && ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			before = opened.Load()
+		}
+		if len(successors) == 0 {
+			cancel()
+			return nil
+		}
+		leader.Store(successors[0])
+		successors = successors[1:]
+		return errors.New("deposed")
+	}, func(error) {})
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) || opened.Load() != before {
+		t.Errorf("%d connections before the elections and %d after; %d never happened", before, opened.Load(), len(successors))
+	}
+}

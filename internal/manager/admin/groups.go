@@ -1,0 +1,118 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
+)
+
+// Bootstrap founds the cluster. Every manager must be running and empty. If it
+// exists already, the error is replica.ErrBootstrapped.
+func (c *Client) Bootstrap(ctx context.Context) error {
+	return replica.Bootstrap(ctx, c.Dialer, pki.Manager, c.Managers)
+}
+
+// Replicas asks each manager for its own state. It needs no leader.
+func (c *Client) Replicas(ctx context.Context) []Replica {
+	return Describe(c.group(pki.Manager, c.Managers).Statuses(ctx))
+}
+
+// Describe summarizes the states of a group's members.
+func Describe(statuses []replica.Status) []Replica {
+	var replicas []Replica
+	for _, s := range statuses {
+		r := Replica{Address: s.Address, State: "follower", Release: s.Release.String(), Waiting: s.Waiting}
+		switch {
+		case s.Leading:
+			r.State = "leader"
+		case s.Unreachable:
+			r.State, r.Release = "unreachable", ""
+		case !s.Bootstrapped:
+			r.State = "empty"
+		case !s.Trusted:
+			r.State = "catching up"
+		}
+		replicas = append(replicas, r)
+	}
+	return replicas
+}
+
+// Replace gives the seat of the manager or store replica at old to an empty one
+// that runs at fresh. Nodes learn the new address by themselves.
+func (c *Client) Replace(ctx context.Context, old, fresh string) error {
+	role, members, err := c.groupOf(ctx, old, fresh)
+	if err != nil {
+		return err
+	}
+	// Finding the leader also finds a path to it. If there is none, the group says why.
+	_, _, _ = c.connect(ctx, busyTime)
+	if err := c.group(role, members).Replace(ctx, old, fresh); err != nil {
+		return err
+	}
+	if role == pki.Store {
+		_, err = call(ctx, c, OpMoveStore, [2]string{old, fresh})
+	}
+	return err
+}
+
+// Recover ends a group's wait for members that are dead for good, all of which
+// belong to the managers or to one shard. Writes that only they held are lost.
+func (c *Client) Recover(ctx context.Context, dead []string) error {
+	if len(dead) == 0 {
+		return errors.New("name the members that are dead")
+	}
+	role, members, err := c.groupOf(ctx, dead[0])
+	if err != nil {
+		return err
+	}
+	if role == pki.Store {
+		mayHaveDisk := func(s replica.Status) bool {
+			return s.Bootstrapped || s.Unreachable && !slices.Contains(dead, s.Address)
+		}
+		if !slices.ContainsFunc(c.group(role, members).Statuses(ctx), mayHaveDisk) {
+			return errors.New("the shard has no disk left to recover from; start its servers empty, and " + kv.AfterLoss)
+		}
+		if _, err := call(ctx, c, OpPrepareRecovery, dead[0]); err != nil {
+			return err
+		}
+	}
+	return c.group(role, members).Recover(ctx, dead)
+}
+
+// groupOf finds the group with a member at address, or the shard in which that has
+// already given its seat to a successor. For a manager it needs no leader.
+func (c *Client) groupOf(ctx context.Context, address string, successors ...string) (pki.Role, []string, error) {
+	managers := slices.Clone(c.Managers)
+	for _, s := range c.group(pki.Manager, c.Managers).Statuses(ctx) {
+		for _, member := range s.Members {
+			if !slices.Contains(managers, member.Address) {
+				managers = append(managers, member.Address)
+			}
+		}
+	}
+	if slices.Contains(managers, address) {
+		return pki.Manager, managers, nil
+	}
+	stores, err := c.Stores(ctx)
+	if err != nil {
+		return "", nil, err
+	}
+	for _, sought := range append([]string{address}, successors...) {
+		for _, servers := range cmp.Or(stores, &kv.Map{}).Shards {
+			if slices.Contains(servers, sought) {
+				return pki.Store, servers, nil
+			}
+		}
+	}
+	return "", nil, fmt.Errorf("%s is neither a manager nor a store server", address)
+}
+
+func (c *Client) group(role pki.Role, members []string) replica.Operator {
+	return replica.Operator{Dialer: c.dialer(), Role: role, Members: members}
+}

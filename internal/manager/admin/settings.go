@@ -1,0 +1,71 @@
+package admin
+
+import (
+	"context"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/pelletier/go-toml/v2"
+
+	"github.com/placewell/placewell/internal/base/textfile"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// OpSettings returns the settings that a deploy which was queued now would keep.
+const OpSettings = rpc.Op[struct{}, Settings](30)
+
+// Settings is the settings file of a version. The zero value means that no version
+// serves or is on its way.
+type Settings struct {
+	Version uint64
+	// Pending says that the version has not been cut to, so it may yet be dropped.
+	Pending bool
+	Text    []byte
+}
+
+// Settings returns the settings that will serve once every queued rollout is done.
+func (c *Client) Settings(ctx context.Context) (Settings, error) {
+	return call(ctx, c, OpSettings, struct{}{})
+}
+
+// ChangedSettings names the settings that differ between two files.
+func ChangedSettings(before, after []byte) string {
+	was, is := flatten(before), flatten(after)
+	names := map[string][]string{}
+	for name, value := range is {
+		if old, had := was[name]; !had {
+			names["adds"] = append(names["adds"], name)
+		} else if !reflect.DeepEqual(old, value) {
+			names["changes"] = append(names["changes"], name)
+		}
+		delete(was, name)
+	}
+	names["removes"] = slices.Collect(maps.Keys(was))
+	var parts []string
+	for _, verb := range []string{"removes", "changes", "adds"} {
+		if slices.Sort(names[verb]); len(names[verb]) > 0 {
+			parts = append(parts, verb+" "+strings.Join(names[verb], ", "))
+		}
+	}
+	return strings.Join(parts, "; ")
+}
+
+// flatten returns a file's values by MODULE.SETTING. It goes no deeper, since the keys
+// of a map may be secrets too.
+func flatten(text []byte) map[string]any {
+	values := map[string]any{}
+	for module, table := range tables(text) {
+		for name, value := range table {
+			values[module+"."+strings.ToLower(name)] = value
+		}
+	}
+	return values
+}
+
+// tables returns a file's values by module and setting.
+func tables(text []byte) (modules map[string]map[string]any) {
+	_ = toml.Unmarshal(textfile.Decode(text), &modules) // a program has accepted the file
+	return modules
+}

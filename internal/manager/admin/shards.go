@@ -1,0 +1,95 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// shardPatience is how long a store server has to describe itself.
+const shardPatience = time.Second
+
+// Reachable is the state of a store server on PostgreSQL, which is no replica.
+const Reachable = "reachable"
+
+// ShardHealth asks every server in a map, which may be nil, for its state.
+func ShardHealth(ctx context.Context, dialer *rpc.Dialer, store *kv.Client, stores *kv.Map) [][]Replica {
+	if stores == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, shardPatience)
+	defer cancel()
+	ask := func(address string) Replica {
+		described, err := store.Describe(ctx, address)
+		runs := release.Previous
+		if err == nil {
+			runs, err = store.Release(ctx, address)
+		}
+		switch {
+		case err != nil:
+			return Replica{Address: address, State: "unreachable", Waiting: err.Error()}
+		case runs == release.Retired:
+			return Replica{Address: address, State: "refused", Release: runs.String(), Waiting: release.RefuseMember(address).Error()}
+		case described.Database != "":
+			return Replica{Address: address, State: Reachable, Release: runs.String()}
+		}
+		return Describe(replica.Operator{Dialer: dialer, Role: pki.Store, Members: []string{address}}.Statuses(ctx))[0]
+	}
+	shards := make([][]Replica, len(stores.Shards))
+	var asking sync.WaitGroup
+	for i, servers := range stores.Shards {
+		shards[i] = make([]Replica, len(servers))
+		for j, address := range servers {
+			asking.Go(func() { shards[i][j] = ask(address) })
+		}
+	}
+	asking.Wait()
+	return shards
+}
+
+// StoreHealth is what the leading manager has learnt from the store itself.
+type StoreHealth struct {
+	// Fault says which records are lost, or that a restore has not ended, and what to do.
+	Fault string `json:"fault,omitempty"`
+	// Unreadable says which records the latest build cannot read, and what to do.
+	Unreadable string `json:"unreadable,omitempty"`
+	// Silence names a shard that does not answer.
+	Silence string `json:"silence,omitempty"`
+	// Reading is set while it is not known which schemas the records have.
+	Reading bool `json:"reading,omitempty"`
+}
+
+// Problem returns the gravest thing that is wrong, or "".
+func (h StoreHealth) Problem() string { return cmp.Or(h.Fault, h.Unreadable, h.Silence) }
+
+// AwaitStore returns once the managers know the store's map and schemas, or have met a problem.
+func (c *Client) AwaitStore(ctx context.Context) (StoreHealth, error) {
+	for {
+		health, err := call(ctx, c, OpCheckStore, struct{}{})
+		if err != nil || !health.Reading || health.Problem() != "" {
+			return health, err
+		}
+		if !sleep.For(ctx, probeEvery) {
+			return health, ctx.Err()
+		}
+	}
+}
+
+// ForgetShards gives up the store, so that another can be added. It changes no shard.
+func (c *Client) ForgetShards(ctx context.Context) error {
+	_, err := call(ctx, c, OpForgetShards, struct{}{})
+	return err
+}
+
+// ResetShards has every shard that has lost records serve again without them, and names those.
+func (c *Client) ResetShards(ctx context.Context) ([]string, error) {
+	return call(ctx, c, OpResetShards, struct{}{})
+}

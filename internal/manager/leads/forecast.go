@@ -1,0 +1,112 @@
+package leads
+
+import (
+	"slices"
+
+	"github.com/placewell/placewell/internal/base/clock"
+)
+
+// A forecast is the hosts' load as it will be after the moves that one step has chosen so far.
+type forecast struct {
+	now    clock.Time
+	groups [][]*server // by shard; nil once the shard has moved
+	// leastCores is the least that a lead is taken to need.
+	leastCores float64
+	// usualSideLoad is the median leader's.
+	usualSideLoad float64
+	// extra is, for each host, the cores that its readings do not show: what is set aside for
+	// leads that use less than leastCores, and what the chosen moves bring or take.
+	extra map[*host]float64
+	// own is, for each host, the cores that its servers use.
+	own map[*host]float64
+}
+
+func newForecast(now clock.Time, groups [][]*server) *forecast {
+	f := &forecast{now: now, groups: groups, extra: map[*host]float64{}, own: map[*host]float64{}}
+	cores, servers := 0, 0
+	for _, group := range groups {
+		for _, s := range group {
+			f.own[s.host] += s.usage.Own
+			cores += s.usage.Cores
+			servers += min(s.usage.Cores, 1)
+		}
+	}
+	f.leastCores = leastCost * float64(cores) / float64(max(servers, 1))
+	var sideLoads []float64
+	for _, group := range groups {
+		if leader := leaderOf(group); leader != nil {
+			f.extra[leader.host] += max(f.leastCores-leader.usage.Own, 0)
+			if len(leader.readings) > 0 {
+				sideLoads = append(sideLoads, f.sideLoad(leader))
+			}
+		}
+	}
+	if len(sideLoads) > 0 {
+		slices.Sort(sideLoads)
+		f.usualSideLoad = sideLoads[(len(sideLoads)-1)/2]
+	}
+	return f
+}
+
+// cost returns the cores that a follower would use in addition, if it led.
+func (f *forecast) cost(leader, follower *server) float64 {
+	return max(max(leader.usage.Own, f.leastCores)-follower.usage.Own, 0)
+}
+
+// sideLoad returns the load of a server's host beyond its servers' own CPU, as a multiple of that.
+// The kernel and the network work for a server too, and a busier host is stalled more.
+func (f *forecast) sideLoad(s *server) float64 {
+	if f.own[s.host] == 0 {
+		return 0
+	}
+	return min(max(s.median(f.now)*float64(s.usage.Cores)/f.own[s.host]-1, 0), mostSideLoad)
+}
+
+// sideCost returns the cores of side load that a lead takes along. That is as much as most leaders
+// have, since what one has beyond that is its host's fault. The follower's bounds it where leaders are few.
+func (f *forecast) sideCost(leader, follower *server) float64 {
+	return min(f.usualSideLoad, f.sideLoad(follower)) * max(leader.usage.Own-follower.usage.Own, 0)
+}
+
+// bestMove returns the move that lowers a shard's load the most, if any does by the margin.
+func (f *forecast) bestMove() (best Move, found bool) {
+	bestGain := margin
+	for shard, group := range f.groups {
+		from := leaderOf(group)
+		if from == nil || !from.watchedFor(f.now, shortWindow) {
+			continue
+		}
+		for _, to := range group {
+			if to == from || !to.usage.CanLead || !to.watchedFor(f.now, shortWindow) {
+				continue
+			}
+			before, after := f.compare(from, to)
+			after += (f.extra[to.host] + f.cost(from, to) + f.sideCost(from, to)) / float64(to.usage.Cores)
+			before += f.extra[from.host] / float64(from.usage.Cores)
+			after = max(after, to.host.remembered(f.now))
+			returns := to.host.memory > 0 && f.now.Sub(to.host.lost) < longestMemory
+			if before-after > bestGain && (!returns || before-after > returnShare*before) {
+				best, found, bestGain = Move{shard, from.address, to.address, before, after}, true, before-after
+			}
+		}
+	}
+	return best, found
+}
+
+// compare returns the measured loads of a leader and a follower. Until their medians
+// are known, the leader has its best recent reading and the follower its worst.
+func (f *forecast) compare(leader, follower *server) (leaders, followers float64) {
+	if leader.watchedFor(f.now, longWindow) && follower.watchedFor(f.now, longWindow) {
+		return leader.median(f.now), follower.median(f.now)
+	}
+	leaders, _ = leader.extremes(f.now)
+	_, followers = follower.extremes(f.now)
+	return leaders, followers
+}
+
+func (f *forecast) apply(shard int, from, to *server) {
+	cost := f.cost(from, to) + f.sideCost(from, to)
+	f.extra[from.host] -= cost
+	f.extra[to.host] += cost
+	f.groups[shard] = nil
+}

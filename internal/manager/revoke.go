@@ -1,0 +1,150 @@
+package manager
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/enrol"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// revokedKey makes revocations as durable as any decision, and puts them in backups.
+const revokedKey = records.Key[*pki.Revocations]("revoked")
+
+const (
+	// spreadEvery is how often the leader exchanges lists with every manager and store, and spreadFor how long each has to answer.
+	spreadEvery, spreadFor = time.Second, 2 * time.Second
+	// maxRevoked bounds the list, which is logged and sent whole.
+	maxRevoked = 20_000
+)
+
+// The revoker logs revocations, and takes them to every manager and store. Nodes get them with their orders.
+// It also logs what those members know and the log does not, so that restoring an old backup undoes no revocation.
+type revoker struct {
+	*leaderState
+	managers, storeServers *rpc.Pool
+	// logging is held from reading the log's list until its successor has been logged.
+	logging lock
+}
+
+func newRevoker(r *leaderState) *revoker {
+	pool := func(role pki.Role) *rpc.Pool {
+		return rpc.NewPool(r.Dialer, rpc.Target{Role: role, Service: enrol.RevocationService})
+	}
+	return &revoker{leaderState: r, managers: pool(pki.Manager), storeServers: pool(pki.Store), logging: newLock()}
+}
+
+// enforceLogged makes this manager enforce what its copy of the log has revoked.
+func (m *manager) enforceLogged() error {
+	logged, err := revokedKey.Get(m.group.State())
+	m.Credential.Revoke(logged)
+	return err
+}
+
+func (v *revoker) run() {
+	defer v.managers.Close()
+	defer v.storeServers.Close()
+	var logged *pki.Revocations
+	for v.ctx.Err() == nil {
+		v.spread(v.ctx)
+		if known := v.Credential.Revocations(); known != logged {
+			if err := v.log(); err == nil {
+				logged = known
+			} else if v.ctx.Err() == nil {
+				v.Logger.Warn("cannot log the revocations", "cause", err)
+			}
+		}
+		sleep.For(v.ctx, spreadEvery)
+	}
+}
+
+// log records all that this manager knows to be revoked, and the subjects too. It then enforces the result.
+func (v *revoker) log(subjects ...pki.Subject) error {
+	v.logging.Lock()
+	defer v.logging.Unlock()
+	logged, err := revokedKey.Get(v.group.State())
+	if err != nil {
+		return err
+	}
+	next := logged.Merge(v.Credential.Revocations())
+	next = next.Merge(next.Raised(subjects...))
+	if len(subjects) > 0 && len(next.Counts) > maxRevoked {
+		return fmt.Errorf("a cluster can hold at most %d revocations", maxRevoked)
+	}
+	if next != logged {
+		if err := v.commit(revokedKey.Set(next)); err != nil {
+			return err
+		}
+	}
+	v.Credential.Revoke(next)
+	v.changed.Ring()
+	return nil
+}
+
+// spread exchanges lists with every manager, this one included, and every store. It returns those that did not confirm.
+func (v *revoker) spread(ctx context.Context) (missed []string) {
+	ctx, cancel := context.WithTimeout(ctx, spreadFor)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	exchange := func(pool *rpc.Pool, addresses []string) {
+		for _, address := range addresses {
+			calls.Go(func() {
+				if err := v.exchange(ctx, pool, address); err != nil {
+					mu.Lock()
+					defer mu.Unlock()
+					missed = append(missed, fmt.Sprintf("%s (%v)", address, err))
+				}
+			})
+		}
+	}
+	exchange(v.managers, v.members())
+	exchange(v.storeServers, v.stores.servers())
+	calls.Wait()
+	slices.Sort(missed)
+	return missed
+}
+
+func (v *revoker) exchange(ctx context.Context, pool *rpc.Pool, address string) error {
+	if address == v.Address {
+		return v.blocklist.Add(nil)
+	}
+	conn, err := pool.Get(ctx, address)
+	if err != nil {
+		return err
+	}
+	theirs, err := enrol.Exchange.Call(ctx, conn, v.Credential.Revocations())
+	v.Credential.Revoke(theirs)
+	return err
+}
+
+// servers returns the address of every server in the shard map.
+func (s *stores) servers() []string {
+	if shards := s.shards.Load(); shards != nil {
+		return slices.Concat(shards.Shards...)
+	}
+	return nil
+}
+
+// revoke answers admin.OpRevoke.
+func (r *leaderState) revoke(ctx context.Context, subjects []pki.Subject) (admin.Revoked, error) {
+	if err := r.requireUpgraded("revoking a credential"); err != nil {
+		return admin.Revoked{}, err
+	}
+	for _, address := range r.stores.servers() {
+		if slices.Contains(subjects, pki.Named(pki.Store, address)) {
+			return admin.Revoked{}, fmt.Errorf("%s still serves a shard; first give its seat to another with `placewell replace`", address)
+		}
+	}
+	if err := r.revoker.log(subjects...); err != nil {
+		return admin.Revoked{}, err
+	}
+	return admin.Revoked{Missed: r.revoker.spread(ctx)}, nil
+}

@@ -1,0 +1,84 @@
+package manager
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/leads"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// usageGrace is how long a server's usage may be late. One that is slower still misses a round.
+const usageGrace = 500 * time.Millisecond
+
+// balanceLeads moves the shards' leads as package leads decides, while this manager leads.
+func (s *stores) balanceLeads() {
+	var balancer leads.Balancer
+	ctx := s.leaderState.ctx
+	for next := time.Now(); sleep.For(ctx, time.Until(next)); {
+		next = time.Now().Add(kv.UsagePeriod)
+		var shards [][]string
+		if m := s.shards.Load(); m != nil {
+			shards = m.Shards
+		}
+		usage := s.readUsage(ctx, slices.Concat(shards...))
+		for _, move := range balancer.Step(clock.Now(), shards, usage) {
+			s.handOver(ctx, move)
+		}
+		s.noticeShortage(balancer.Short(clock.Now()))
+	}
+}
+
+// readUsage leaves out the servers that are silent, and those that refuse: PostgreSQL's have no lead.
+func (s *stores) readUsage(ctx context.Context, servers []string) map[string]kv.Usage {
+	ctx, cancel := context.WithTimeout(ctx, kv.UsagePeriod+usageGrace)
+	defer cancel()
+	var (
+		asking sync.WaitGroup
+		mu     sync.Mutex
+		all    = map[string]kv.Usage{}
+	)
+	for _, address := range servers {
+		asking.Go(func() {
+			if usage, err := s.client.Usage(ctx, address); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				all[address] = usage
+			}
+		})
+	}
+	asking.Wait()
+	return all
+}
+
+func (s *stores) handOver(ctx context.Context, move leads.Move) {
+	ctx, cancel := context.WithTimeout(ctx, usageGrace)
+	defer cancel()
+	log := s.leaderState.Logger.With("shard", move.Shard+1, "from", move.From, "to", move.To)
+	if err := s.client.HandOver(ctx, move.From, move.To); err != nil {
+		log.Warn("a shard's lead could not move", "cause", err)
+		return
+	}
+	log.Info("moving a shard's lead", "load", fmt.Sprintf("%.2f", move.Before), "expected", fmt.Sprintf("%.2f", move.After))
+}
+
+func (s *stores) noticeShortage(shards []int) {
+	subject := notice.Subject{Kind: "store_needs_hosts"}
+	if len(shards) == 0 {
+		s.leaderState.notices.Clear(subject)
+		return
+	}
+	var names []string
+	for _, shard := range shards {
+		names = append(names, fmt.Sprint("shard ", shard+1))
+	}
+	s.leaderState.notices.Raise(subject, "the store needs more hosts; add a shard on new ones, or move replicas to them with `placewell replace`. "+
+		"These have a leader that is short of CPU, and no replica with clearly more to spare: "+strings.Join(names, ", "))
+}

@@ -1,0 +1,118 @@
+// Package budget gives a node one allowance of CPU for all the work that no request waits for:
+// fetching a binary, starting a version, filling the reserve of memory, and ending a version.
+//
+// A low priority would not hide that work. A container's or a hypervisor's quota counts it too,
+// and then stops the whole machine for tens of milliseconds. So every kind of work says what it
+// has spent, and all of them rest while the node is in debt.
+//
+// The allowance is a small part of the spare CPU. It falls when requests queue for longer than
+// usual, and is nothing while the machine is overloaded. Nothing raises it as time passes, since
+// a rollout may be delayed and a request may not.
+package budget
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+)
+
+const (
+	// sampleEvery is the least time between samples, and so the longest rest before asking again.
+	sampleEvery = 200 * time.Millisecond
+	// Work rests once it owes leastDebt, since each rest costs wake-ups. Work that cannot
+	// rest runs up no more than mostDebt.
+	leastDebt, mostDebt = 2 * time.Millisecond, 100 * time.Millisecond
+	// Work counts as slowed for slowedHold after it has had to rest on under slowShare of the machine.
+	slowShare, slowedHold = 0.5, 5 * time.Second
+)
+
+// Budget is one node's allowance. It has no goroutine, and takes samples as it is used.
+type Budget struct {
+	sample func() Sample
+
+	urgent atomic.Bool
+
+	mu     sync.Mutex
+	policy policy
+	// spent is the CPU that work has used since sampled.
+	sampled time.Time
+	spent   time.Duration
+	// As of settled, share is the cores that work may use, and owed the CPU that it has used
+	// beyond that. Resting lasts until all of that is paid.
+	share    float64
+	owed     time.Duration
+	settled  time.Time
+	resting  bool
+	slowedAt time.Time
+}
+
+// New returns the budget of a machine that was given some of its host's cores. Sample must
+// return what has happened since its last call, and must not use the budget.
+func New(cores, hostCores float64, sample func() Sample) *Budget {
+	now := time.Now()
+	p := policy{cores: cores, hostCores: max(hostCores, cores), usualSpare: 1, quietFor: quietTime}
+	return &Budget{sample: sample, policy: p, share: cores, sampled: now, settled: now}
+}
+
+// SetUrgent says whether the work must get done even on an overloaded machine. It never blocks.
+func (b *Budget) SetUrgent(urgent bool) { b.urgent.Store(urgent) }
+
+// Spend charges the CPU that some work has used.
+func (b *Budget) Spend(cpu time.Duration) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.spent += cpu
+	b.owed += cpu
+	b.settle()
+}
+
+// Rest returns 0 if work may go on, or else how soon to ask again.
+func (b *Budget) Rest() time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.settle()
+	if !b.resting {
+		return 0
+	}
+	if b.share < slowShare*b.policy.owned() {
+		b.slowedAt = b.settled
+	}
+	if b.owed.Seconds() >= b.share*sampleEvery.Seconds() {
+		return sampleEvery
+	}
+	return max(time.Duration(float64(b.owed)/b.share), time.Millisecond)
+}
+
+// Wait returns once work may go on, or ctx ends.
+func (b *Budget) Wait(ctx context.Context) {
+	for rest := b.Rest(); rest > 0 && sleep.For(ctx, rest); {
+		rest = b.Rest()
+	}
+}
+
+// State reports whether work has lately been held to a small share, and whether the machine is
+// overloaded. It should be called about once a second, so that the usual queueing is known.
+func (b *Budget) State() (slowed, overloaded bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.settle()
+	return b.settled.Sub(b.slowedAt) < slowedHold, b.policy.overloadedFor > 0
+}
+
+func (b *Budget) settle() {
+	now := time.Now()
+	paid := time.Duration(b.share * float64(now.Sub(b.settled)))
+	b.owed, b.settled = min(max(b.owed-paid, 0), mostDebt), now
+	if elapsed := now.Sub(b.sampled); elapsed >= sampleEvery {
+		b.policy.observe(b.sample(), elapsed, b.spent)
+		b.sampled, b.spent = now, 0
+	}
+	b.share = b.policy.share(b.urgent.Load())
+	if b.share >= b.policy.cores {
+		b.owed = 0
+	}
+	b.resting = b.share == 0 || b.owed >= leastDebt || b.resting && b.owed > 0
+}

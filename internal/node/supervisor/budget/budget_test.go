@@ -1,0 +1,172 @@
+package budget
+
+import (
+	"context"
+	"math"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// machine has one core, and steady traffic that a test may change between phases.
+type machine struct {
+	*Budget
+	rate, busy float64
+	queued     time.Duration
+	held       bool
+
+	mu        sync.Mutex
+	sampledAt time.Time
+	worked    time.Duration
+}
+
+func newMachine(busy float64, queued time.Duration) *machine {
+	m := &machine{rate: 400, busy: busy, queued: queued, sampledAt: time.Now()}
+	m.Budget = New(1, 1, func() Sample {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		elapsed, worked := time.Since(m.sampledAt), m.worked
+		m.sampledAt, m.worked = time.Now(), 0
+		requests := int(m.rate * elapsed.Seconds())
+		own := time.Duration(m.busy*float64(elapsed)) + worked
+		return Sample{Requests: requests, Queued: time.Duration(requests) * m.queued, Held: m.held, Called: m.busy > 0, Idle: max(1-own.Seconds()/elapsed.Seconds(), 0), Own: own}
+	})
+	for range 60 {
+		time.Sleep(time.Second)
+		m.State()
+	}
+	return m
+}
+
+// work runs that many jobs that never end for some time, and returns the part of the core that they got together.
+func (m *machine) work(jobs int, d time.Duration) float64 {
+	const step = time.Millisecond
+	ctx, stop := context.WithTimeout(context.Background(), d)
+	defer stop()
+	var total time.Duration
+	var running sync.WaitGroup
+	for range jobs {
+		running.Go(func() {
+			for m.Wait(ctx); ctx.Err() == nil; m.Wait(ctx) {
+				time.Sleep(step)
+				m.mu.Lock()
+				m.worked += step
+				total += step
+				m.mu.Unlock()
+				m.Spend(step)
+			}
+		})
+	}
+	running.Wait()
+	return total.Seconds() / d.Seconds()
+}
+
+func expect(t *testing.T, what string, got, want float64) {
+	t.Helper()
+	if math.Abs(got-want) > want/10 {
+		t.Errorf("%s, work got %.4f of the core, not %.4f", what, got, want)
+	}
+}
+
+func TestAllWorkSharesATenthOfTheSpareCPUHoweverLongItLasts(t *testing.T) {
+	for busy, want := range map[float64]float64{0.4: 0.06, 0.7: 0.03, 0.95: leastShare} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newMachine(busy, 20*time.Millisecond)
+			expect(t, "at first", m.work(1, 2*time.Minute), want)
+			expect(t, "with three jobs, later", m.work(3, time.Minute), want)
+			if slowed, overloaded := m.State(); !slowed || overloaded {
+				t.Errorf("slowed is %v and overloaded %v", slowed, overloaded)
+			}
+		})
+	}
+}
+
+func TestWorkGivesWayToAQueueUntilThatIsUsual(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(0.7, 20*time.Millisecond)
+		m.queued *= 3
+		m.work(1, time.Second)
+		expect(t, "while requests queue", m.work(1, 10*time.Second), 0)
+		m.work(1, 2*time.Minute)
+		expect(t, "once they always do", m.work(1, time.Minute), 0.03)
+	})
+}
+
+func TestOnlyUrgentWorkGoesOnInAnOverload(t *testing.T) {
+	for name, overload := range map[string]func(*machine){
+		"requests are held back": func(m *machine) { m.held = true },
+		"they queue for long":    func(m *machine) { m.queued = 400 * time.Millisecond },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			m := newMachine(0.9, 20*time.Millisecond)
+			overload(m)
+			m.work(1, 2*time.Second)
+			expect(t, name, m.work(1, 10*time.Minute), 0)
+			if _, overloaded := m.State(); !overloaded {
+				t.Errorf("when %s, the machine is not overloaded", name)
+			}
+			m.SetUrgent(true)
+			expect(t, "when it is urgent", m.work(1, 10*time.Second), urgentShare)
+			m.SetUrgent(false)
+			m.held, m.queued = false, 20*time.Millisecond
+			m.work(1, 5*time.Second)
+			expect(t, "afterwards", m.work(1, 10*time.Second), leastShare)
+		})
+	}
+}
+
+func TestIdleCoresAreUsedEvenIfRequestsAreStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(0.02, time.Millisecond)
+		m.held, m.queued = true, time.Second
+		m.work(1, 5*time.Second)
+		expect(t, "later", m.work(1, 10*time.Second), 0.9)
+	})
+}
+
+func TestAMachineWithNoRequestsHasNoLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(0.7, 20*time.Millisecond)
+		m.rate = 0
+		m.work(1, 5*time.Second)
+		expect(t, "while it takes calls from other machines", m.work(1, 10*time.Second), 0.03)
+		m.busy = 0
+		m.work(1, 2*quietTime)
+		expect(t, "with nothing to do", m.work(1, time.Second), 1)
+	})
+}
+
+// settled returns the policy of a node with all of its host's cores, after an hour in which it used own of them and the host used busy.
+func settled(hostCores, own, busy float64, fleet int) *policy {
+	p := &policy{cores: hostCores, hostCores: hostCores, usualSpare: 1}
+	p.observe(Sample{Requests: 1000, Idle: 1 - busy/hostCores, Own: time.Duration(own * float64(time.Hour)), Fleet: fleet}, time.Hour, 0)
+	return p
+}
+
+func TestNodesOnOneHostShareItsSpareCPU(t *testing.T) {
+	expect(t, "with 300 nodes", 300*settled(32, 8.0/300, 16, 300).share(false), 16*spareShare/2/ownPart)
+	expect(t, "with one of 300, beside the kernel's work", settled(32, 8, 16, 300).share(false), 16*spareShare)
+	expect(t, "with one of 3, beside another program", settled(32, 0.01, 16, 3).share(false), 16*spareShare/3)
+}
+
+func TestWorkGetsTheCPUThatTheBalancerFrees(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(0.7, 20*time.Millisecond)
+		m.work(1, 5*time.Second)
+		m.busy = 0.6
+		m.work(1, time.Minute)
+		expect(t, "with fewer calls", m.work(1, time.Minute), 0.14)
+		for range 60 {
+			time.Sleep(time.Second)
+			m.State()
+		}
+		expect(t, "in the next rollout", m.work(1, time.Minute), 0.04)
+	})
+	synctest.Test(t, func(t *testing.T) {
+		m := newMachine(0.9, 20*time.Millisecond)
+		m.work(1, 5*time.Second)
+		m.busy = 0.75
+		expect(t, "when its peers have no room", m.work(1, time.Minute), 0.025)
+	})
+}

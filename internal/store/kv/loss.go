@@ -1,0 +1,102 @@
+package kv
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// A record that is trimmed with age, as the ledger's are, may vouch for writes in any shard.
+// So a shard that has lost writes tells all the others. Each then trims those records at
+// once and gives them new revisions, and whoever holds one sees that it was interrupted.
+
+var (
+	// OpLoss tells a shard that another has lost writes, and returns its map. It is harmless to repeat.
+	OpLoss = rpc.Op[Loss, Settings](34)
+	// OpCheckLoss has a shard check its own history, and reports whether it has lost writes
+	// that another has yet to be told of. The request is the number of shards in the client's map.
+	OpCheckLoss = rpc.Op[int, bool](44)
+)
+
+// A Loss is one occasion on which a shard lost writes. Its ID is not zero.
+type Loss struct {
+	Shard int
+	ID    uint64
+}
+
+// ReportLoss tells one shard of the client's map about a loss, and adopts that shard's map.
+func (c *Client) ReportLoss(ctx context.Context, to int, loss Loss) error {
+	has, err := callShard(ctx, c, to, OpLoss, loss)
+	c.SetMap(has.Map)
+	return err
+}
+
+// ReportLossToAll also tells the shards that the client learns of on the way, since the
+// shard with the loss may have forgotten that they were added.
+func (c *Client) ReportLossToAll(ctx context.Context, loss Loss) error {
+	for told := 0; told < len(c.routes.Load().links); {
+		var group errgroup.Group
+		for known := len(c.routes.Load().links); told < known; told++ {
+			to := told
+			group.Go(func() error { return c.ReportLoss(ctx, to, loss) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AwaitLosses returns once every shard knows of all that any has lost so far, or ctx ends.
+func (c *Client) AwaitLosses(ctx context.Context) { awaitLosses(ctx, c.routes.Load().links) }
+
+// AwaitSilentLosses is AwaitLosses for the shards whose rows can be replaced while they
+// serve, which are those in PostgreSQL. It reports whether there were any, and so whether
+// an earlier read may be out of date.
+func (c *Client) AwaitSilentLosses(ctx context.Context) (asked bool) {
+	links := c.routes.Load().links
+	if len(links) < 2 { // a lone shard's records go back in time together
+		return false
+	}
+	links = slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return !l.inDatabase() })
+	awaitLosses(ctx, links)
+	return len(links) > 0
+}
+
+func awaitLosses(ctx context.Context, links []*link) {
+	var asking sync.WaitGroup
+	for _, l := range links {
+		asking.Go(func() { l.awaitLossTold(ctx) })
+	}
+	asking.Wait()
+}
+
+func (l *link) inDatabase() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.history.database != ""
+}
+
+// awaitLossTold gives up on a shard that is down, which has lost nothing until it serves again.
+func (l *link) awaitLossTold(ctx context.Context) {
+	const pollEvery = 10 * time.Millisecond
+	for {
+		var untold bool
+		err := l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(p *path) (err error) {
+			if p.conn.Release() >= release.Current { // a server of v0.5.0 reports no losses
+				untold, err = callOn(ctx, p, OpCheckLoss, len(l.client.routes.Load().links))
+			}
+			return err
+		})
+		if err != nil || !untold || !sleep.For(ctx, pollEvery) {
+			return
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package kv
+
+import (
+	"context"
+	"time"
+
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// UsagePeriod is how long a server measures its usage for.
+const UsagePeriod = time.Second
+
+var (
+	// OpUsage measures for UsagePeriod. Any server of an embedded shard answers it.
+	OpUsage = rpc.Op[struct{}, Usage](35)
+	// OpHandOver asks a leader to hand over to the member with the given address. It does
+	// not wait for that, and is refused if the member cannot take over at once.
+	OpHandOver = rpc.Op[string, struct{}](36)
+)
+
+// Usage is what a server and its host have to spare.
+type Usage struct {
+	// CanLead means that it counts in its group's quorum, and has room on its disk.
+	Leading, CanLead bool
+	// Cores is how many the server may run on, and Busy is the share of their time that was
+	// not idle, whoever took it. Own is how many of them the server used.
+	Cores     int
+	Busy, Own float64
+	// Stalled is the share of the time in which the server was kept from running.
+	Stalled float64
+}
+
+// Usage asks one server for its usage.
+func (c *Client) Usage(ctx context.Context, address string) (Usage, error) {
+	return callServer(ctx, c, address, OpUsage)
+}
+
+// HandOver asks the leader of a shard to hand over to another of its servers.
+func (c *Client) HandOver(ctx context.Context, leader, successor string) error {
+	conn, err := c.pool.Get(ctx, leader)
+	if err == nil {
+		_, err = OpHandOver.Call(ctx, conn, successor)
+	}
+	return err
+}

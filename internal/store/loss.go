@@ -1,0 +1,63 @@
+package store
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
+)
+
+// runLossReports tells the other shards of a loss whenever a batch finds one that is untold.
+// That mark is in the shard, so whichever server serves next goes on.
+func (s *server) runLossReports(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.lossUntold:
+		}
+		if err := s.reportLoss(ctx); err != nil {
+			s.log.Warn("telling the other shards of lost writes failed, and will be tried again", "error", err)
+			sleep.For(ctx, shard.TickEvery)
+		}
+	}
+}
+
+func (s *server) reportLoss(ctx context.Context) error {
+	var (
+		loss   kv.Loss
+		untold bool
+		shards *kv.Map
+	)
+	err := s.view(ctx, nil, func(v *shard.View) {
+		loss, untold = v.UntoldLoss()
+		shards = v.Settings().Map
+	})
+	if err != nil || !untold {
+		return err
+	}
+	s.peers.SetMap(shards)
+	if err := s.peers.ReportLossToAll(ctx, loss); err != nil {
+		return err
+	}
+	s.log.Warn("this shard may have lost writes, so the answers that were stored until now are no longer replayed")
+	return s.change(ctx, func(b *shard.Batch) { b.LossTold(loss) })
+}
+
+func (s *server) hearOfLoss(ctx context.Context, loss kv.Loss) (has kv.Settings, err error) {
+	var rejected error
+	err = s.change(ctx, func(b *shard.Batch) { rejected, has = b.HearOfLoss(loss), b.Settings() })
+	return has, cmp.Or(err, rejected)
+}
+
+// checkLoss needs a batch, since only that checks the shard's history.
+func (s *server) checkLoss(ctx context.Context, shards int) (untold bool, err error) {
+	err = s.change(ctx, func(b *shard.Batch) {
+		_, untold = b.UntoldLoss()
+		// A shard that wrongly takes itself to be alone reports its loss once the managers correct it.
+		untold = untold || shards > 1 && b.Alone()
+	})
+	return untold, err
+}

@@ -1,0 +1,141 @@
+package store_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/localpg"
+	"github.com/placewell/placewell/internal/transport/pki"
+)
+
+// keysInUse is a ledger with answers in every shard, and with requests that are still running.
+type keysInUse struct {
+	t       *testing.T
+	client  *kv.Client
+	book    *ledger.Ledger
+	answers []kv.Key
+	running []*ledger.Attempt
+}
+
+func (c *cluster) useKeys(prefix string) *keysInUse {
+	client := c.client(pki.Node)
+	k := &keysInUse{t: c.t, client: client, book: ledger.New(client, ledger.Retention{})}
+	c.t.Cleanup(k.book.Close)
+	for i := range 24 {
+		key := ledger.Key(prefix, fmt.Sprint(i))
+		attempt, _, err := k.book.Claim(c.t.Context(), key, ledger.Fingerprint{}, time.Hour, ledger.FormatCurrent)
+		must.Pass(c.t, err)
+		if i%3 == 0 {
+			k.running = append(k.running, attempt)
+			continue
+		}
+		k.answers = append(k.answers, key)
+		must.Pass(c.t, k.book.Settle(attempt, 1, []byte(strings.Repeat("done", i)))) // the longer ones have tails
+	}
+	return k
+}
+
+// want checks what retries are told, and whether the running requests can still store answers.
+func (k *keysInUse) want(retries ledger.Standing, runningEnd bool) {
+	k.t.Helper()
+	k.client.AwaitLosses(k.t.Context())
+	for _, key := range k.answers {
+		if v := must.Have(k.book.Look(k.t.Context(), key, ledger.Fingerprint{}))(k.t); v.Standing != retries {
+			k.t.Fatalf("a retry is told %+v, want the standing %d", v, retries)
+		}
+	}
+	for _, attempt := range k.running {
+		if err := k.book.Settle(attempt, 1, []byte("done")); (err == nil) != runningEnd {
+			k.t.Fatalf("storing the answer of a running request gave %v", err)
+		}
+	}
+}
+
+func TestARecoveryEndsTheAnswersOfEveryShard(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	recovered, other := c.addShard(3, ""), c.addShard(1, "")[0]
+	before := c.useKeys("before")
+	c.serving(recovered).stop()
+	before.want(ledger.Answered, true) // an election loses nothing
+
+	for _, s := range recovered {
+		s.stop()
+		s.start()
+	}
+	before = c.useKeys("again")
+	survivor := c.serving(recovered)
+	survivor.stop()
+	other.stop() // it is told when it returns
+	c.recoverFrom(survivor, recovered)
+	other.start()
+	before.want(ledger.Unknown, false)
+	var backup bytes.Buffer
+	must.Pass(t, c.client(pki.Admin).Backup(t.Context(), &backup))
+	if bytes.Contains(backup.Bytes(), []byte("donedone")) {
+		t.Error("a backup would bring the answers back")
+	}
+	c.useKeys("after").want(ledger.Answered, true)
+}
+
+func TestALoneShardKeepsTheAnswersThatOutliveItsRecovery(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	servers := c.addShard(3, "")
+	before, survivor := c.useKeys("before"), c.serving(servers)
+	survivor.stop()
+	c.recoverFrom(survivor, servers)
+	before.want(ledger.Answered, false)
+}
+
+func TestOnlyAPostgresShardThatMayHaveGoneBackEndsAnswers(t *testing.T) {
+	t.Parallel()
+	const putBack = "DELETE FROM placewell_rows; INSERT INTO placewell_rows TABLE dump"
+	// Without the lock, a batch that is under way would write the newer head again, and nothing would go back.
+	const rewind = `SELECT pg_advisory_xact_lock('placewell_rows'::regclass::oid::bigint);
+		UPDATE placewell_rows r SET value = d.value FROM older d WHERE r.key = d.key`
+	restart := func(database *localpg.Server) error {
+		database.Crash()
+		return database.Start()
+	}
+	run := func(statement string) func(*localpg.Server) error {
+		return func(database *localpg.Server) error { return database.Exec(statement) }
+	}
+	for name, test := range map[string]struct {
+		event       func(*localpg.Server) error
+		serverStops bool
+		want        ledger.Standing
+	}{
+		"a dump":                 {run(putBack), false, ledger.Unknown},
+		"a dump, unwatched":      {run(putBack), true, ledger.Unknown},
+		"an older head":          {run(rewind), false, ledger.Unknown},
+		"a restart, unwatched":   {restart, true, ledger.Unknown},
+		"a restart":              {restart, false, ledger.Answered},
+		"a rewrite of the table": {run("VACUUM (FULL, FREEZE) placewell_rows"), true, ledger.Answered},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database, c := startPostgres(t), newCluster(t)
+			server := c.addShard(1, database.URL(database.Address))[0]
+			c.addShard(1, "")
+			must.Pass(t, database.Exec("CREATE TABLE older AS SELECT * FROM placewell_rows WHERE key = 'h'"))
+			before := c.useKeys("before")
+			must.Pass(t, database.Exec("CREATE TABLE dump AS TABLE placewell_rows"))
+			if test.serverStops {
+				server.stop()
+			}
+			must.Pass(t, test.event(database))
+			if test.serverStops {
+				server.start()
+			}
+			before.want(test.want, test.want == ledger.Answered)
+			c.useKeys("after").want(ledger.Answered, true)
+		})
+	}
+}

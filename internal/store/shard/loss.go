@@ -1,0 +1,139 @@
+package shard
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// losses is the row that says which records a loss of writes has overtaken; see kv.OpLoss.
+// Reads apply it, so a loss rewrites no record. It concerns only records with a TrimAfter.
+type losses struct {
+	// lineage is the last that the engine gave, or 0.
+	lineage uint64
+	// Records that were written before renumberedTo have the given revision in place of
+	// their own. Those written before trimmedTo are trimmed too.
+	revision                uint64
+	renumberedTo, trimmedTo millis
+	// untold is set until every shard has heard of this one's last loss.
+	untold bool
+	// heard has the ID of each shard's last loss.
+	heard []uint64
+}
+
+func (l *losses) renumbers(s stored) bool {
+	return s.expiry.TrimAfter > 0 && s.written < l.renumberedTo
+}
+func (l *losses) trims(s stored) bool { return s.expiry.TrimAfter > 0 && s.written < l.trimmedTo }
+
+// apply returns what the losses have left of r, which is what expiry has left of s.
+func (l *losses) apply(s stored, r kv.Record) kv.Record {
+	if r.Revision != 0 && l.renumbers(s) {
+		r.Revision = l.revision
+	}
+	if l.trims(s) {
+		r.Value = r.Value[:min(s.expiry.TrimTo, len(r.Value))]
+	}
+	return r
+}
+
+func (l *losses) parse(b []byte) error {
+	if b == nil {
+		return nil
+	}
+	in := field.Read(b)
+	l.lineage, l.revision, l.renumberedTo, l.trimmedTo = in.Uint(), in.Uint(), in.Uint(), in.Uint()
+	in.Flags(&l.untold)
+	for in.More() {
+		l.heard = append(l.heard, in.Uint())
+	}
+	return in.End()
+}
+
+func (b *Batch) saveLosses() {
+	l := &b.losses
+	row := field.AppendUints(nil, l.lineage, l.revision, l.renumberedTo, l.trimmedTo, field.Flags(l.untold))
+	b.set(lossesKey, field.AppendUints(row, l.heard...))
+}
+
+// CheckHistory notes a loss if the rows may lack a committed batch. It must come before
+// the batch's requests. Witnessed is the Time of the last batch that this server has
+// committed, or 0. Without one, nothing vouches for an engine that has started again.
+func (b *Batch) CheckHistory(witnessed time.Duration) {
+	l, reading := &b.losses, b.head.reading
+	lost := b.before.now < witnessed ||
+		l.lineage != 0 && reading.Lineage != l.lineage ||
+		witnessed == 0 && reading.MayRewind && reading.Clock != b.before.reading.Clock
+	if l.lineage != reading.Lineage {
+		l.lineage = reading.Lineage
+		b.saveLosses()
+	}
+	if b.settings.shards == nil {
+		return
+	}
+	if reading.Lineage == 0 {
+		b.set(engine.OriginKey, []byte{1})
+	}
+	if lost {
+		// If only some rows went back, the others may be later than the head.
+		b.head.now = max(b.head.now, witnessed)
+		b.lose()
+	}
+}
+
+// lose keeps the answers of a lone shard, since its records have gone back together.
+func (b *Batch) lose() {
+	b.losses.untold = !b.Alone()
+	b.overtake(kv.Loss{Shard: b.settings.index, ID: b.nextID()}, !b.Alone())
+}
+
+// Alone reports whether the shard's map has no other.
+func (v *View) Alone() bool { return v.settings.shards != nil && len(v.settings.shards.Shards) == 1 }
+
+// Time returns the shard's time, which only falls if it loses a batch.
+func (v *View) Time() time.Duration { return v.head.now }
+
+// HearOfLoss takes note of a shard's loss, unless it has done so already.
+func (b *Batch) HearOfLoss(loss kv.Loss) error {
+	if loss.Shard < 0 || loss.Shard >= kv.MaxShards || loss.ID == 0 {
+		return fmt.Errorf("%+v is not a valid loss", loss)
+	}
+	if heard := b.losses.heard; loss.Shard >= len(heard) || heard[loss.Shard] != loss.ID {
+		b.overtake(loss, true)
+	}
+	return nil
+}
+
+// overtake steps the time, so that it parts the records written so far from all later ones.
+func (b *Batch) overtake(loss kv.Loss, trim bool) {
+	l := &b.losses
+	b.head.now += time.Millisecond
+	l.revision, l.renumberedTo = b.nextID(), ceil(b.head.now)
+	if trim {
+		l.trimmedTo = l.renumberedTo
+	}
+	for len(l.heard) <= loss.Shard {
+		l.heard = append(l.heard, 0)
+	}
+	l.heard[loss.Shard] = loss.ID
+	b.saveLosses()
+}
+
+// UntoldLoss returns the shard's last loss, if some other shard may not have heard of it.
+func (v *View) UntoldLoss() (loss kv.Loss, untold bool) {
+	if index := v.settings.index; v.losses.untold && index < len(v.losses.heard) {
+		return kv.Loss{Shard: index, ID: v.losses.heard[index]}, true
+	}
+	return kv.Loss{}, false
+}
+
+// LossTold records that every shard has heard of a loss.
+func (b *Batch) LossTold(loss kv.Loss) {
+	if last, untold := b.UntoldLoss(); untold && last == loss {
+		b.losses.untold = false
+		b.saveLosses()
+	}
+}

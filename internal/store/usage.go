@@ -1,0 +1,51 @@
+package store
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/cores"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// A server measures how much it is stalled by how many of its timers ring late. That shows a
+// hypervisor, a CPU quota and a crowded core alike, and on a follower as well as on a leader.
+const (
+	// probeEvery is no divisor of the usual periods of quotas and schedulers.
+	probeEvery = 17 * time.Millisecond
+	// Go's timers ring up to a millisecond late by themselves.
+	probeLate = 1500 * time.Microsecond
+)
+
+// registerLeads offers the operations with which the managers place an embedded shard's lead.
+func registerLeads(mux *rpc.Mux, group replicated) {
+	kv.OpUsage.Handle(mux, func(ctx context.Context, _ struct{}) (kv.Usage, error) {
+		usage := measureUsage(ctx)
+		status := group.Status()
+		usage.Leading, usage.CanLead = status.Leading, status.Waiting == ""
+		return usage, ctx.Err()
+	})
+	kv.OpHandOver.Handle(mux, func(_ context.Context, successor string) (none struct{}, _ error) {
+		return none, group.HandOver(successor)
+	})
+}
+
+func measureUsage(ctx context.Context) kv.Usage {
+	const probes = kv.UsagePeriod / probeEvery
+	began, ticks, used := time.Now(), cores.Read(), clock.ProcessCPU()
+	late := 0
+	for probe := range probes {
+		due := began.Add((probe + 1) * probeEvery)
+		if sleep.For(ctx, time.Until(due)) && time.Since(due) > probeLate {
+			late++
+		}
+	}
+	return kv.Usage{
+		Cores: runtime.NumCPU(), Busy: 1 - cores.Read().IdleSince(ticks),
+		Own: float64(clock.ProcessCPU()-used) / float64(time.Since(began)), Stalled: float64(late) / float64(probes),
+	}
+}

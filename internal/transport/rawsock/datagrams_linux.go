@@ -1,0 +1,93 @@
+package rawsock
+
+import (
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/placewell/placewell/internal/transport/batchpoll"
+)
+
+// datagramsPerRead is how many one system call may bring.
+const datagramsPerRead = 16
+
+// message is the kernel's struct mmsghdr.
+type message struct {
+	header unix.Msghdr
+	size   uint32
+}
+
+// ordering tells the race detector that a datagram is read after it was written.
+var ordering atomic.Uint32
+
+// Receive gives take each datagram, cut to size, until the socket is closed. Take must not keep the bytes.
+//
+// It stays in one call on the poller, which then remembers any arrival after the last read.
+// So a read that brings fewer than it could needs no second one to find the socket empty.
+func (d *Datagrams) Receive(size int, take func(datagram []byte)) {
+	room := make([]byte, datagramsPerRead*size)
+	vectors, messages := make([]unix.Iovec, datagramsPerRead), make([]message, datagramsPerRead)
+	for i := range messages {
+		vectors[i].Base = &room[i*size]
+		vectors[i].SetLen(size)
+		messages[i].header.Iov = &vectors[i]
+		messages[i].header.SetIovlen(1)
+	}
+	// A full read leaves the call, so that a flood cannot keep the socket from closing.
+	read := func(fd uintptr) (more bool) {
+		n, _, errno := syscall.RawSyscall6(unix.SYS_RECVMMSG, fd, uintptr(unsafe.Pointer(&messages[0])), datagramsPerRead, 0, 0, 0)
+		if errno != 0 {
+			return errno != syscall.EAGAIN
+		}
+		if raceDetector {
+			ordering.Load()
+		}
+		stayPreemptible()
+		batchpoll.NoteRead()
+		for i := range int(n) {
+			take(room[i*size:][:messages[i].size])
+		}
+		return n == datagramsPerRead
+	}
+	for err := d.raw.Read(read); err == nil; {
+		err = d.raw.Read(read)
+	}
+}
+
+// Writer returns a function that sends a datagram to an address. It never waits, and drops what the
+// kernel does not take. Calls of one such function must not overlap.
+func (d *Datagrams) Writer(to netip.AddrPort) func(datagram []byte) {
+	w := &datagramWriter{address: socketAddress(to, d.conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Is4())}
+	send := w.send
+	return func(datagram []byte) {
+		w.datagram = datagram
+		_ = d.raw.Control(send) // it fails only once closed
+	}
+}
+
+type datagramWriter struct{ address, datagram []byte }
+
+func (w *datagramWriter) send(fd uintptr) {
+	if raceDetector {
+		ordering.Add(1)
+	}
+	_, _, _ = syscall.RawSyscall6(unix.SYS_SENDTO, fd, uintptr(unsafe.Pointer(&w.datagram[0])), uintptr(len(w.datagram)), 0,
+		uintptr(unsafe.Pointer(&w.address[0])), uintptr(len(w.address)))
+}
+
+// socketAddress returns the kernel's sockaddr_in, or its sockaddr_in6 unless the socket and the address are both IPv4.
+func socketAddress(to netip.AddrPort, socketIs4 bool) []byte {
+	head := func(family uint16) []byte {
+		return binary.BigEndian.AppendUint16(binary.NativeEndian.AppendUint16(nil, family), to.Port())
+	}
+	if ip := to.Addr().Unmap(); socketIs4 && ip.Is4() {
+		return append(append(head(unix.AF_INET), ip.AsSlice()...), make([]byte, 8)...)
+	}
+	ip, flow, scope := to.Addr().As16(), make([]byte, 4), make([]byte, 4)
+	return append(append(append(head(unix.AF_INET6), flow...), ip[:]...), scope...)
+}

@@ -1,0 +1,59 @@
+# Which replica leads a shard
+
+## The problem
+
+On 300 machines, with 21 shards on 42 hosts, 18 leaders' hosts were 76 to 92% busy while most other store hosts were under 50%. One leader stayed on
+a host that lost a quarter of its time to its hypervisor. `--prefer-lead` let an operator fix the leads in advance, which knows nothing of either.
+
+## Options
+
+Only the last was built.
+
+| option | why not |
+| --- | --- |
+| Each shard decides alone, from loads in its heartbeats | Two shards that share hosts see the same idle one, and both move there. Stopping that needs random delays, and so slow moves |
+| Equal counts of leads on each host | Hosts differ, and it does nothing about a slow one |
+| Move when commits get slow | That also happens for a slow follower or network, and says nothing of where to go |
+| **The leading manager reads every server's load, and moves leads by one rule** | No lead moves while the managers are down, which costs only speed |
+
+The rule is in package `leads`. A server's load is its host's busy share, plus twice the share of its timers that ring over 1.5 ms late. A lead moves when the
+follower's load, with the lead's CPU added, would be 0.15 under the leader's.
+
+- **Late timers, and not the kernel's count of stolen time.** That count grows with a host's own demand, so a follower on a bad host looks well. It also misses quotas.
+- **A lead counts as at least a quarter of an average host,** so that an idle store is spread too. I first added that amount to the measured CPU. On paper, a full host
+  with one lead then looked no worse than a 70% busy one with two.
+- **A host is an address.** The kernel's boot id would also join containers on one machine, but virtual machines that start from one snapshot may share it. Servers that
+  share cores under different addresses all report the same busy share, so they cause no move.
+
+## What went wrong
+
+- **Best against worst.** At first a leader was judged by its best reading of 3.5 s, and a follower by its worst. With three shards on three addresses of a busy host,
+  the leads took 33 s to spread in one run, and had not after 60 s in the next: the noise was as large as the difference. With medians of 12 s they took 17 to 18 s in three runs.
+- **Stale medians.** In the simulation a lead then moved *to* a host that had just become slow, whose median still looked good. A median is now kept within the last 3.5 s.
+- **Memory for each server.** A host that was slow for 6 s of every 12 caused 23 moves in an hour, since each of its three servers had to learn that. Hosts
+  now remember, for 1, 4, 16 and then 60 minutes, and the test allows 12.
+
+## Measured
+
+`TestTheLeadLeavesASlowServerAndFailsNothing` stops a leader's process for 10 ms of every 20, under keyed writes. In two runs `status` told of the move after 5.7 and 5.9 s,
+no request failed, and the slowest took 48 ms. With three shards on three single cores, three busy loops on one core moved its lead after 4 s, and nothing else moved in the next
+95 s.
+
+## Limits
+
+The rule makes one move at a time, so it misses a chain in which one shard would have to make room for another. It does not see a disk that is slow but does not stall.
+A new leading manager forgets the hosts' faults.
+
+## Load that follows a lead
+
+On 160 real machines, with 16 shards on 32 hosts of two cores, the rule moved leads 61 times in one run of 140 s. Two shards moved to one host in the same second, and booking p99 was 2 to 6 s for the next eight.
+The forecast added only the leader's own CPU to the new host. But the network's work and the late timers follow a lead too, so every other host looked better than it turned out to be.
+The simulation had left that out. With it, 16 leads moved 91 times in five minutes.
+
+| option | moves in that simulation | the other tests |
+| --- | --- | --- |
+| Take all of a host's other load to follow the lead, and give a host one lead in a step | 17 (one seed) | A lead no longer left a slow host, and a large host filled late |
+| **Take as much to follow as the median leader has (kept)** | 14 to 31 | pass |
+
+On the same machines that gave 47 moves, and a p99 through the rollout of 878 ms in place of 2,717. Most of those moves went back to an earlier host, for a gain just over the margin.
+A host that has lost a lead within the hour must therefore now lower the load by 35% as well. Asking that of every move kept leads from spreading.
