@@ -1,0 +1,29 @@
+// Package knownbug marks a test as an expected failure. The test runs and shows
+// a bug that the README's known issues describe, and the suite still passes.
+//
+// A test's set-up fails it in the usual way. Only the check of the right
+// behaviour is handed to this package, as an error that is nil if it held.
+package knownbug
+
+import "testing"
+
+// Expect passes if wrong is not nil. Once the bug is fixed it fails the test,
+// so that the mark and the known issue are removed along with the bug.
+func Expect(t testing.TB, name string, wrong error) {
+	t.Helper()
+	if wrong == nil {
+		t.Errorf("the known bug %s did not show: assert the right behaviour, and remove it from the README", name)
+		return
+	}
+	t.Logf("expected failure, %s: %v", name, wrong)
+}
+
+// ExpectRace is Expect for a bug that shows only in some runs. It never fails the test.
+func ExpectRace(t testing.TB, name string, wrong error) {
+	t.Helper()
+	if wrong == nil {
+		t.Logf("the known bug %s did not show in this run", name)
+		return
+	}
+	Expect(t, name, wrong)
+}
