@@ -63,14 +63,23 @@ func TestOnlyALargeHeapGetsHugePages(t *testing.T) {
 	if Prefault(t.Context(), leastHuge); resident() < before+leastHuge*3/4 {
 		t.Errorf("only %d bytes were prefaulted", resident()-before)
 	}
-	large := make([]byte, leastHuge)
-	if !mayBeHuge(large) {
+	// The heap grows in pieces. One large object would skip the prefaulted pages
+	// below any span that the Go runtime has put among them for itself.
+	const piece = 1 << 20
+	var large [leastHuge / piece][]byte
+	present, pages := 0, make([]byte, piece/os.Getpagesize())
+	for i := range large {
+		large[i] = make([]byte, piece)
+		if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&large[i][0])), piece, uintptr(unsafe.Pointer(&pages[0]))); errno != 0 {
+			t.Fatal(errno)
+		}
+		present += bytes.Count(pages, []byte{1})
+	}
+	if !mayBeHuge(large[len(large)-1]) {
 		t.Error("a large heap has no huge pages")
 	}
-	pages := make([]byte, len(large)/os.Getpagesize())
-	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&large[0])), uintptr(len(large)), uintptr(unsafe.Pointer(&pages[0])))
-	if present := bytes.Count(pages, []byte{1}); errno != 0 || present < len(pages)*3/4 {
-		t.Errorf("only %d of the next %d pages of the heap were prefaulted: %v", present, len(pages), errno)
+	if all := len(large) * len(pages); present < all*3/4 {
+		t.Errorf("only %d of the next %d pages of the heap were prefaulted", present, all)
 	}
 	runtime.KeepAlive(small)
 }
