@@ -142,9 +142,10 @@ func TestOneModulesOutageDoesNotBlockARollback(t *testing.T) {
 				expect(t, m.Gateway+"/who", "warm old")
 			}
 			contains(t, c.ok("status"), "module cache does not open")
+			must.Eventually(t, "it has a notice", func() bool { return c.status().noticed("module_down", "cache") })
 			c.write("database", "")
 			must.Eventually(t, "the module is back", func() bool { return c.get("/value?set=5") == "5" })
-			must.Eventually(t, "its notice has gone", func() bool { return len(c.status().Notices) == 0 })
+			must.Eventually(t, "its notice has gone", func() bool { return !c.status().noticed("module_down", "cache") })
 		})
 	}
 }

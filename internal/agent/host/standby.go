@@ -8,20 +8,12 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/garbage"
-	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/sleep"
 )
 
 // closeWithin is how long a module may take to close for a standby. One that takes longer may
 // still be working, and could not be reopened in time, so the process is no use to a rollback.
 const closeWithin = 5 * time.Second
-
-const (
-	// idleCPU is the most that a process uses in a second while it only waits.
-	idleCPU = 20 * time.Millisecond
-	// mostExtensions is how many more seconds an open gets while its process is not idle. The work may be another module's.
-	mostExtensions = 120
-)
 
 func (h *Host) resumes(module int) bool { return slices.Contains(h.config.Resumable, module) }
 
@@ -92,7 +84,7 @@ func (h *Host) Excuse(openWithin time.Duration) {
 	h.openWithin = openWithin
 }
 
-// openInTime runs open. If that hangs, the module is down, and holds up no other.
+// openInTime runs open. If that outlasts openWithin, the module is down until it returns, and holds up no other.
 func (h *Host) openInTime(index int, measure bool, open func() error) (cost, error) {
 	release := func() {}
 	if measure {
@@ -109,7 +101,7 @@ func (h *Host) openInTime(index int, measure bool, open func() error) (cost, err
 	opens, returned := context.WithCancel(context.Background())
 	defer returned()
 	go func() {
-		if !hangs(opens, within) {
+		if !sleep.For(opens, within) {
 			return
 		}
 		release()
@@ -121,20 +113,4 @@ func (h *Host) openInTime(index int, measure bool, open func() error) (cost, err
 		})
 	}()
 	return h.open(measure, open)
-}
-
-// hangs reports whether opens lasts longer than within, and until the process is idle. An open
-// that still computes is not waiting for anything, and may only be slow because the machine is busy.
-func hangs(opens context.Context, within time.Duration) bool {
-	sleep.For(opens, within-time.Second)
-	for range mostExtensions {
-		before := clock.ProcessCPU()
-		if !sleep.For(opens, time.Second) {
-			return false
-		}
-		if clock.ProcessCPU()-before < idleCPU {
-			break
-		}
-	}
-	return true
 }

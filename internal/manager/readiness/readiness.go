@@ -17,6 +17,8 @@ import (
 const (
 	// failTime is how long a failure must last, so that a retry may cure it.
 	failTime = 2 * time.Second
+	// outageTime takes its place for a rollback that could serve no route, whose modules may only be slow to open.
+	outageTime = 2 * time.Minute
 	// misfitTime is how long the constraints may stay unmet while machines join.
 	misfitTime = 20 * time.Second
 	// stragglerTime is how long the last few machines are waited for. They are
@@ -112,13 +114,14 @@ func (j *Judge) Judge(now clock.Time, placement Placement, nodes []fleet.Node) V
 	machines := working(j.release, placement, nodes)
 	failure := cmp.Or(j.startFailure(machines), j.checkFailure(machines))
 	warning, total := outage(&j.release.Program, machines)
+	patience := failTime
 	if total {
-		failure = "it could serve no route: " + warning
+		failure, patience = "it could serve no route: "+warning, outageTime
 	}
 	behind, example := stragglers(machines)
 	v := j.room(machines, nodes)
 	// An open or a check may time out only because it has had no CPU.
-	failed := j.failing.lasted(now, failure != "" && !v.Overloaded, failTime)
+	failed := j.failing.lasted(now, failure != "" && !v.Overloaded, patience)
 	misfits := j.misfit.lasted(now, placement.Misfit != "" && !placement.Ready && len(machines) > 0, misfitTime)
 	few := placement.Ready && areFew(behind, len(machines))
 	stuck := j.straggling.lasted(now, few && !v.Slowed, stragglerTime)

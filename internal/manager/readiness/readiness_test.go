@@ -105,6 +105,16 @@ func TestAVersionWaitsForRoom(t *testing.T) {
 	}
 }
 
+func TestARollbackWithNoRouteLeftWaitsForASlowOpen(t *testing.T) {
+	placement, nodes := twenty(func(_ int, v *control.VersionStatus) { v.Processes[0].Running[0].Down = "it has not returned" })
+	judge := NewJudge(&control.Release{Version: 1, Program: control.Program{Modules: make([]control.Module, 2)}})
+	for minutes, want := range []string{"waiting: it could serve no route", "waiting: it could serve no route", "failed: it could serve no route"} {
+		if got := describe(judge.Judge(clock.Time(time.Duration(minutes)*time.Minute), placement, nodes)); !strings.HasPrefix(got, want) {
+			t.Errorf("after %d minutes: got %q, want %q", minutes, got, want)
+		}
+	}
+}
+
 func describe(v Verdict) string {
 	switch {
 	case v.Ready:
