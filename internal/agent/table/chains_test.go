@@ -1,11 +1,13 @@
 package table_test
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -16,58 +18,12 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// A fieldSet is a schema, written as the letters of its integer fields. There are
-// few of them, so that a chain of changes often comes back to one.
-type fieldSet string
-
-var fieldSets = []fieldSet{"N", "NP", "NE", "NPE"}
-
-var setters = map[fieldSet]func(context.Context, *table.Declaration, string, rune, int) (reflect.Value, error){
-	"N": setField[struct{ N int }], "NP": setField[struct{ N, P int }],
-	"NE": setField[struct{ N, E int }], "NPE": setField[struct{ N, P, E int }],
-}
-
-// setField updates one field of a record, and returns the value that it had.
-func setField[T any](ctx context.Context, d *table.Declaration, key string, field rune, to int) (reflect.Value, error) {
-	var before T
-	_, err := table.Update(ctx, d, key, func(value *T, _ bool) error {
-		before = *value
-		reflect.ValueOf(value).Elem().FieldByName(string(field)).SetInt(int64(to))
-		return nil
-	})
-	return reflect.ValueOf(before), err
-}
-
-func (s fieldSet) has(field rune) bool { return strings.ContainsRune(string(s), field) }
-
-func (s fieldSet) typ() reflect.Type {
-	var fields []reflect.StructField
-	for _, name := range s {
-		fields = append(fields, reflect.StructField{Name: string(name), Type: reflect.TypeFor[int]()})
-	}
-	return reflect.StructOf(fields)
-}
-
-// convertTo follows the rule for conversions: it takes from previous just the
-// fields that the other form lacks.
-func (s fieldSet) convertTo(from, previous any) any {
-	to := reflect.New(s.typ())
-	if previous != nil {
-		to.Elem().Set(reflect.ValueOf(previous).Elem())
-	}
-	for f, value := range reflect.ValueOf(from).Elem().Fields() {
-		if field := to.Elem().FieldByName(f.Name); field.IsValid() {
-			field.Set(value)
-		}
-	}
-	return to.Interface()
-}
-
 // A deployed is one version, and every policy that it has been sent.
 type deployed struct {
+	build
 	number   uint64
-	first    uint64     // the number under which its build was first deployed
-	chain    []fieldSet // newest first
+	first    uint64 // the number under which its build was first deployed
+	breaking bool   // the operator had to consent to it
 	table    *table.Declaration
 	session  *table.Session
 	policies []*schema.Policy
@@ -80,41 +36,65 @@ type chainModel struct {
 	random      *rand.Rand
 	store       *kv.Memory
 	catalog     schema.Catalog
-	previous    *deployed // the version before green
-	blue, green *deployed // blue is nil once it is gone
+	previous    *deployed   // the version before green
+	blue, green *deployed   // blue is nil once it is gone
+	open        []*deployed // the versions that no window's end and no consent has put out of reach
 	// allowed has one value for a field, unless its removal has become final or it
 	// has just been added. ever has all the values that it has had.
 	allowed, ever [3]map[rune][]int
 	// undone holds the fields whose version has been rolled back.
-	undone  map[rune]bool
-	writes  int
-	history []string
+	undone map[rune]bool
+	// served lists the schemas that have served, without immediate repeats.
+	served []fieldSet
+	// prompt gives each version its policy at once. Otherwise one may write an old form after the sweep.
+	prompt bool
+	// wentBack is set once a version has served that does not know the schema before it.
+	wentBack bool
+	writes   int
+	history  []string
 }
 
 func (m *chainModel) logf(format string, args ...any) {
 	m.history = append(m.history, fmt.Sprintf(format, args...))
 }
 
-func (m *chainModel) deploy(chain []fieldSet) bool {
-	options := table.Options{Private: true}
-	for i, old := range chain[1:] {
-		options.From = append(options.From, table.Conversion{Old: old.typ(), New: chain[i].typ(), Up: chain[i].convertTo, Down: old.convertTo})
-	}
-	v := &deployed{number: 1, chain: chain, table: table.Declare("t", chain[0].typ(), options)}
+func (m *chainModel) fatalf(format string, args ...any) {
+	m.t.Fatalf("%s\n%s", fmt.Sprintf(format, args...), strings.Join(m.history, "\n"))
+}
+
+// deploy cuts to a build, unless the catalog refuses it. A rollback gives the number under which it first served.
+func (m *chainModel) deploy(b build, first uint64, consent bool) bool {
+	v := &deployed{build: b, number: 1, table: b.declare()}
 	if m.green != nil {
 		v.number = m.green.number + 1
 	}
+	v.first = cmp.Or(first, v.number)
 	tables := []table.Any{v.table}
-	if m.drain(); m.catalog.Admit(v.number, must.Get(table.Describe(tables)), false) != nil {
+	described := must.Get(table.Describe(tables))
+	m.drain()
+	if v.breaking = m.catalog.Check(described, false) != nil; m.catalog.Admit(v.number, described, consent) != nil {
 		return false
 	}
-	m.logf("version %d is %v", v.number, chain)
+	m.logf("version %d, first deployed as %d, is %+v", v.number, v.first, b)
 	v.session = table.NewSession(table.Config{Store: m.store, Version: v.number, Tables: tables})
 	m.t.Cleanup(v.session.Close)
 	m.previous, m.blue, m.green = m.green, m.green, v
 	m.sendPolicies()
+	if m.blue != nil && v.first < m.blue.first {
+		m.catalog.RollBack(v.number)
+	}
 	m.catalog.Cut(v.number)
 	m.sendPolicies()
+	if v.breaking {
+		m.logf("the operator consents")
+		m.open = nil
+		m.release()
+	}
+	if m.blue != nil && b.own != m.blue.own {
+		m.wentBack = m.wentBack || v.first < v.number || !slices.ContainsFunc(b.steps, func(s step) bool { return s.from == m.blue.own })
+	}
+	m.open = m.open[max(0, len(m.open)-7):] // The catalog keeps only so many windows open.
+	m.open, m.served = append(m.open, v), slices.Compact(append(m.served, b.own))
 	return true
 }
 
@@ -140,8 +120,14 @@ func (m *chainModel) settle() {
 	m.logf("the window closes")
 	m.catalog.CloseWindow(m.green.number)
 	m.sendPolicies()
+	m.open = []*deployed{m.green}
+	m.release()
+}
+
+// release lets the fields that green has removed lose their values.
+func (m *chainModel) release() {
 	for _, field := range "PE" {
-		if !m.green.chain[0].has(field) && !m.undone[field] {
+		if !m.green.own.has(field) && (!m.undone[field] || m.green.breaking) {
 			for _, fields := range m.allowed {
 				fields[field] = append(fields[field], 0)
 			}
@@ -158,21 +144,37 @@ func (m *chainModel) sweep() {
 	}
 }
 
-// change deploys a new schema, which converts from some of the present ones.
-func (m *chainModel) change() {
-	own, older := fieldSets[m.random.IntN(len(fieldSets))], m.green.chain
-	older = older[:1+m.random.IntN(len(older))]
-	if i := slices.Index(older, own); i == 0 {
-		older = older[1:]
-	} else if i > 0 {
-		older = older[:i] // a declaration has each schema once
+// draw returns a build such as a programmer might make of green's.
+func (m *chainModel) draw() build {
+	if m.previous != nil && m.random.IntN(5) == 0 {
+		return m.previous.build // The last commit is reverted.
 	}
-	if !m.deploy(append([]fieldSet{own}, older...)) {
+	own := fieldSets[m.random.IntN(len(fieldSets))]
+	oneWay := m.random.IntN(6) == 0
+	next := step{from: m.green.own, oneWay: oneWay, forgetsUp: oneWay, forgetsDown: m.random.IntN(4) == 0}
+	steps := slices.Concat([]step{next}, m.green.steps[:m.random.IntN(1+len(m.green.steps))])
+	if m.random.IntN(5) == 0 {
+		steps = steps[1:] // The type is edited in place.
+	}
+	switch i := slices.IndexFunc(steps, func(s step) bool { return s.from == own }); {
+	case i == 0:
+		steps = steps[1:]
+	case i > 0:
+		steps = steps[:i] // a declaration has each schema once
+	}
+	if len(steps) > 0 && own == m.green.own && oneWay {
+		steps[0].oneWay = true // The way down is deleted.
+	}
+	return build{own, steps}
+}
+
+// change deploys a new build.
+func (m *chainModel) change() {
+	if b := m.draw(); m.green.bypasses(b.own) || !m.deploy(b, 0, m.random.IntN(2) == 0) {
 		return
 	}
-	m.green.first = m.green.number
-	for _, field := range own {
-		if delete(m.undone, field); !m.blue.chain[0].has(field) {
+	for _, field := range m.green.own {
+		if delete(m.undone, field); !m.blue.own.has(field) {
 			// A field that is added may find a value that an earlier one of its name left.
 			for key, fields := range m.allowed {
 				fields[field] = slices.Clone(m.ever[key][field])
@@ -184,40 +186,83 @@ func (m *chainModel) change() {
 // goBack deploys the version before, which is a rollback or undoes one.
 func (m *chainModel) goBack() {
 	target := m.previous
-	open := m.blue != nil || slices.Contains(m.catalog.Windows(), target.number)
-	if !m.deploy(target.chain) {
-		if open {
-			m.t.Fatalf("version %d is refused within its window\n%s", target.number, strings.Join(m.history, "\n"))
+	if !m.deploy(target.build, target.first, false) {
+		if slices.Contains(m.open, target) {
+			m.fatalf("version %d is refused within its window", target.number)
 		}
 		return
 	}
-	m.green.first = target.first
-	for _, field := range m.blue.chain[0] + target.chain[0] {
-		m.undone[field] = !target.chain[0].has(field) && target.first < m.blue.first
+	for _, field := range m.blue.own + target.own {
+		m.undone[field] = !target.own.has(field) && target.first < m.blue.first
 	}
+}
+
+// checkWindows requires that each version within its window can read what is written.
+func (m *chainModel) checkWindows() {
+	for _, v := range m.open {
+		ctx := context.WithValue(m.t.Context(), table.SessionKey{}, v.session)
+		for key := range m.allowed {
+			if err := getters[v.own](ctx, v.table, fmt.Sprint(key)); err != nil {
+				m.fatalf("version %d is within its window, and gets: %v", v.number, err)
+			}
+		}
+	}
+}
+
+// checkSwept requires that a table with nothing left to sweep holds no removed field,
+// unless a change has been undone and its fields are kept.
+func (m *chainModel) checkSwept() {
+	if len(m.open) > 1 || m.blue != nil || len(m.catalog.Windows())+len(m.catalog.Sweeps(m.green.number)) > 0 || !m.onlyForwards() {
+		return
+	}
+	m.logf("all is swept")
+	for _, field := range "PE" {
+		for key := range m.allowed {
+			if !m.green.own.has(field) && len(m.green.steps) > 0 {
+				m.allowed[key][field], m.ever[key][field] = []int{0}, []int{0}
+			}
+		}
+	}
+}
+
+// onlyForwards reports whether each version so far converted from the one before, and none made a change twice.
+func (m *chainModel) onlyForwards() bool {
+	for i := 2; i < len(m.served); i++ {
+		if slices.Contains(m.served[:i-1], m.served[i]) && i < len(m.served)-1 {
+			return false
+		}
+	}
+	return m.prompt && !m.wentBack
 }
 
 // use checks a record as v sees it, and perhaps sets one field, under any policy
 // that v has ever had.
 func (m *chainModel) use(v *deployed) {
+	if m.prompt {
+		v.policies = v.policies[len(v.policies)-1:]
+	}
 	v.session.SetPolicy(v.policies[m.random.IntN(len(v.policies))])
 	ctx, key := context.WithValue(m.t.Context(), table.SessionKey{}, v.session), m.random.IntN(len(m.allowed))
-	own := v.chain[0]
-	set := rune(own[m.random.IntN(len(own))])
+	set := rune(v.own[m.random.IntN(len(v.own))])
 	m.writes++
 	m.logf("version %d sets %c of record %d to %d", v.number, set, key, m.writes)
-	before, err := setters[own](ctx, v.table, fmt.Sprint(key), set, m.writes)
-	if err != nil {
-		m.t.Fatalf("%v\n%s", err, strings.Join(m.history, "\n"))
+	before, err := setters[v.own](ctx, v.table, fmt.Sprint(key), set, m.writes)
+	if errors.Is(err, table.ErrUnknownSchema) && v == m.blue && m.green.breaking {
+		return
+	} else if err != nil {
+		m.fatalf("%v", err)
 	}
-	for _, field := range own {
+	for _, field := range v.own {
 		got := int(before.FieldByName(string(field)).Int())
 		if !slices.Contains(m.allowed[key][field], got) {
-			m.t.Fatalf("%c was %d, and should be among %v\n%s", field, got, m.allowed[key][field], strings.Join(m.history, "\n"))
+			m.fatalf("%c was %d, and should be among %v", field, got, m.allowed[key][field])
 		}
 		m.allowed[key][field] = []int{got}
 	}
 	m.allowed[key][set], m.ever[key][set] = []int{m.writes}, append(m.ever[key][set], m.writes)
+	if m.green.breaking {
+		m.release()
+	}
 }
 
 func (m *chainModel) step() {
@@ -232,6 +277,8 @@ func (m *chainModel) step() {
 		m.settle()
 	case n == 5:
 		m.sweep()
+		m.checkSwept()
+		m.checkWindows()
 	case n < 11 && m.blue != nil:
 		m.use(m.blue)
 	default:
@@ -239,17 +286,20 @@ func (m *chainModel) step() {
 	}
 }
 
+var chains = flag.Uint64("chains", 1000, "how many chains of schemas to draw")
+
 func TestNoFieldIsLostOverRandomChainsOfSchemas(t *testing.T) {
-	for seed := range uint64(600) {
-		m := &chainModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), store: kv.NewMemory(), undone: map[rune]bool{}}
-		m.logf("seed %d", seed)
-		for key := range m.allowed {
-			m.allowed[key] = map[rune][]int{'N': {0}, 'P': {0}, 'E': {0}}
-			m.ever[key] = maps.Clone(m.allowed[key])
-		}
-		m.deploy([]fieldSet{fieldSets[m.random.IntN(len(fieldSets))]})
-		for range 10 + seed%200 {
-			m.step()
-		}
+	for seed := range *chains {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := &chainModel{t: t, random: rand.New(rand.NewPCG(seed, 0)), store: kv.NewMemory(), undone: map[rune]bool{}, prompt: seed%3 == 0}
+			for key := range m.allowed {
+				m.allowed[key] = map[rune][]int{'N': {0}, 'P': {0}, 'E': {0}}
+				m.ever[key] = maps.Clone(m.allowed[key])
+			}
+			m.deploy(build{own: fieldSets[m.random.IntN(len(fieldSets))]}, 0, false)
+			for range 10 + seed%200 {
+				m.step()
+			}
+		})
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"slices"
+	"strings"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -44,8 +46,8 @@ func newFormat(t reflect.Type, number uint64) (*format, error) {
 		return nil, err
 	}
 	hash := sha256.Sum256(fmt.Appendf(nil, "%d %s", number, shape))
-	f := &format{typ: t, encoder: *encoders{}.of(t, t.String()), marshals: w.marshals}
-	f.Form = schema.Form{ID: schema.ID(binary.BigEndian.Uint64(hash[:])), Label: t.String()}
+	f := &format{typ: t, encoder: *encoders{}.of(t, t.String()), marshals: len(w.opaque) > 0}
+	f.Form = schema.Form{ID: schema.ID(binary.BigEndian.Uint64(hash[:])), Label: t.String(), Opaque: strings.Join(slices.Compact(w.opaque), ", ")}
 	if number != 0 {
 		f.Label += fmt.Sprintf(" number %d", number)
 	}

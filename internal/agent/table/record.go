@@ -203,7 +203,7 @@ func (d *Declaration) write(value any, old []form, r rule) ([]byte, error) {
 		}
 		forms = append(forms, form{f.ID, true, data})
 		if i+1 < r.Write {
-			if value, err = convert(d.conversions[i].Down, value, d.forms[i+1], merged); err != nil {
+			if value, err = d.downgrade(i, value, merged); err != nil {
 				return nil, err
 			}
 		}

@@ -3,6 +3,7 @@ package table
 import (
 	"encoding/hex"
 	"fmt"
+	"net/netip"
 	"reflect"
 	"testing"
 	"time"
@@ -101,4 +102,11 @@ func FuzzRecord(f *testing.F) {
 			t.Fatalf("wrote a record that cannot be read: %v", err)
 		}
 	})
+}
+
+func TestAFormNamesThePackagesOfItsOpaqueTypes(t *testing.T) {
+	f, err := newFormat(reflect.TypeFor[struct{ From, To netip.Addr }](), 0)
+	if err != nil || f.Opaque != "net/netip.Addr" {
+		t.Errorf("got %+v, %v", f, err)
+	}
 }

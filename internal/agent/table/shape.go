@@ -20,8 +20,8 @@ import (
 type shapeWriter struct {
 	// open holds the types being described, to which a recursive type refers.
 	open []reflect.Type
-	// marshals is set if some part is stored by methods of its own.
-	marshals bool
+	// opaque names, with its import path, each part that is stored by methods of its own.
+	opaque []string
 }
 
 // marshallers holds the pairs of interfaces that CBOR uses, in its order.
@@ -60,7 +60,7 @@ func (w *shapeWriter) shape(t reflect.Type, path string) (string, error) {
 				"give such a field a name", t, pair[0], pair[1])
 		}
 		// Nothing but its name says what such a type writes.
-		w.marshals = true
+		w.opaque = append(w.opaque, t.PkgPath()+"."+t.Name())
 		return "opaque " + t.String(), nil
 	}
 	return w.structure(t, path)

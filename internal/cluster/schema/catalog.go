@@ -40,11 +40,22 @@ type Catalog struct {
 	// Past lists, for each table, its latest declarations that had a conversion, in
 	// the order in which they served. It tells a rollback from a new change.
 	Past map[string][]Table
+
+	// A manager of v0.5.0 drops the next two fields. Both only add refusals and sweeps,
+	// and fill again from the versions that write, so they need no raised format.
+
+	// Last has, for each table, the declaration that served last.
+	Last map[string]Table `cbor:",omitempty"`
+	// Stored lists, for each table, the forms that a record may have, current or stale.
+	Stored map[string][]Form `cbor:",omitempty"`
 }
 
 // Clone returns a catalog that is not affected by changes to c.
 func (c *Catalog) Clone() Catalog {
-	return Catalog{Releases: slices.Clone(c.Releases), Held: maps.Clone(c.Held), Past: maps.Clone(c.Past)}
+	return Catalog{
+		Releases: slices.Clone(c.Releases), Held: maps.Clone(c.Held), Past: maps.Clone(c.Past),
+		Last: maps.Clone(c.Last), Stored: maps.Clone(c.Stored),
+	}
 }
 
 // Admit records that version is about to start, in place of any other that has
@@ -75,7 +86,7 @@ func (c *Catalog) Cut(version uint64) {
 		// The version before is noted too, in case the catalog is older than Past.
 		for _, writer := range c.Releases {
 			if writer.Phase == Writing {
-				c.notePast(writer)
+				c.notePast(writer.Tables...)
 			}
 		}
 		c.noteWrites()
@@ -144,8 +155,9 @@ func (c *Catalog) Sweeps(version uint64) []string {
 	var names []string
 	for _, t := range r.Tables {
 		lacksOwn := func(set []Form) bool { return !includes(set, t.Forms[:1]) }
+		wanted := slices.ContainsFunc(c.Held[t.Name], lacksOwn) || len(c.unswept(t)) > 0
 		// A sweep runs once, so it waits until a reversal lets it drop the old form.
-		if len(c.written(t)) == 1 && len(c.reversedBy(t)) == 0 && slices.ContainsFunc(c.Held[t.Name], lacksOwn) {
+		if wanted && len(c.written(t)) == 1 && len(c.reversedBy(t)) == 0 {
 			names = append(names, t.Name)
 		}
 	}
@@ -158,7 +170,17 @@ func (c *Catalog) Swept(version uint64, table string) {
 	if slices.Contains(c.Sweeps(version), table) {
 		t, _ := c.find(version).table(table)
 		c.Held[table] = [][]Form{t.Forms[:1]}
+		gone := Table{Forms: c.unswept(t)}
+		put(&c.Stored, table, slices.DeleteFunc(slices.Clone(c.Stored[table]), func(f Form) bool { return gone.knows(f.ID) }))
 	}
+}
+
+// unswept returns the older forms of t that records may have, and that a sweep will remove.
+func (c *Catalog) unswept(t Table) []Form {
+	stored, lasting := Table{Forms: c.Stored[t.Name]}, c.keptForGood(t)
+	return slices.DeleteFunc(slices.Clone(t.Forms[1:]), func(f Form) bool {
+		return !stored.knows(f.ID) || slices.Contains(lasting, f.ID)
+	})
 }
 
 // written returns the forms that a writer of t must write so that every version
@@ -180,22 +202,42 @@ func (c *Catalog) noteWrites() {
 		if r.Phase == Writing {
 			for _, t := range r.Tables {
 				c.hold(t.Name, c.written(t))
+				put(&c.Last, t.Name, t)
 			}
 		}
 	}
 }
 
+// hold notes that records of a table may have forms as their current ones.
 func (c *Catalog) hold(table string, forms []Form) {
+	c.store(table, forms)
 	sets := c.Held[table]
 	if slices.ContainsFunc(sets, func(set []Form) bool { return includes(forms, set) }) {
 		return
 	}
 	// Clones share sets, so it is replaced and not edited.
 	sets = slices.DeleteFunc(slices.Clone(sets), func(set []Form) bool { return includes(set, forms) })
-	if c.Held == nil {
-		c.Held = map[string][][]Form{}
+	put(&c.Held, table, append(sets, forms))
+}
+
+// store adds forms to Stored. The latest writer that names a form's packages decides them.
+func (c *Catalog) store(table string, forms []Form) {
+	stored := slices.Clone(c.Stored[table])
+	for _, f := range forms {
+		if i := (Table{Forms: stored}).index(f.ID); i < 0 {
+			stored = append(stored, f)
+		} else if f.Opaque != "" {
+			stored[i] = f
+		}
 	}
-	c.Held[table] = append(sets, forms)
+	put(&c.Stored, table, stored)
+}
+
+func put[V any](m *map[string]V, table string, value V) {
+	if *m == nil {
+		*m = map[string]V{}
+	}
+	(*m)[table] = value
 }
 
 // soleWriter returns the release of version if it writes and no other does.

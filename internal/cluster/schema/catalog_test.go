@@ -195,3 +195,34 @@ func TestEveryLiveVersionCanReadEveryRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestATypeFromAnotherPackageNeedsConsent(t *testing.T) {
+	from := func(opaque string) []schema.Table {
+		tables := build(1, 1)
+		tables[0].Forms[0].Opaque = opaque
+		return tables
+	}
+	var c schema.Catalog
+	rollOut(t, &c, 1, from("a/decimal.Decimal"))
+	rollOut(t, &c, 2, from("")) // an earlier library
+	check(t, &c, from("a/decimal.Decimal"), nil)
+	check(t, &c, from("b/decimal.Decimal"), schema.ErrBreaking)
+	if err := c.Admit(3, from("b/decimal.Decimal"), true); err != nil {
+		t.Fatal(err)
+	}
+	c.Cut(3)
+	check(t, &c, from("b/decimal.Decimal"), nil)
+}
+
+func TestASurveyInTheWindowLeavesTheSweepToCome(t *testing.T) {
+	var c schema.Catalog
+	rollOut(t, &c, 1, build(1, 1))
+	rollOut(t, &c, 2, build(2, 2, 1))
+	c.Found(schema.Holdings{"t": {build(2, 2, 1)[0].Forms}}, new(c.Clone()))
+	c.CloseWindow(1)
+	expect(t, &c, 2, 1, true)
+	check(t, &c, build(1, 2), schema.ErrUnreadable)
+	c.Swept(2, "t")
+	expect(t, &c, 2, 1, false)
+	check(t, &c, build(1, 2), nil)
+}

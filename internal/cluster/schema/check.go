@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,10 +25,10 @@ func (c *Catalog) Check(tables []Table, allowBreaking bool) error {
 			err = c.checkReads(t)
 		}
 		if err == nil {
-			err = c.checkReversal(t)
+			err = cmp.Or(c.checkSuccession(t), c.checkReversal(t))
 		}
 		if err == nil && !allowBreaking {
-			err = c.checkWrites(t)
+			err = cmp.Or(c.checkWrites(t), c.checkPackages(t))
 		}
 		if err != nil {
 			problems = append(problems, fmt.Errorf("table %q: %w", t.Name, err))
@@ -57,12 +58,75 @@ func (c *Catalog) checkReads(t Table) error {
 	return nil
 }
 
+// last returns the declaration of a table that served last, even if no version has it now.
+func (c *Catalog) last(table string) (Table, bool) {
+	for _, r := range slices.Backward(c.Releases) {
+		if t, ok := r.table(table); ok && r.Phase != Admitted {
+			return t, true
+		}
+	}
+	t, ok := c.Last[table]
+	return t, ok
+}
+
+// checkSuccession refuses a table that can read every record, and would still lose
+// track of a part of them. It must either go back to a schema that the last writer
+// converts from, or go on from that writer's own with all that is still to be swept.
+func (c *Catalog) checkSuccession(t Table) error {
+	last, ok := c.last(t.Name)
+	// After a restore, the records may be those of a later writer than the catalog knows.
+	if !ok || !slices.ContainsFunc(c.Held[t.Name], func(set []Form) bool { return last.firstKnown(set) >= 0 }) {
+		return nil
+	}
+	// A record is read from the first of its forms that the reader knows.
+	if first := t.firstKnown(last.Forms); first > 0 && last.Forms[first].ID == t.Forms[0].ID {
+		return nil
+	}
+	if own := last.Forms[:1]; !t.knows(own[0].ID) {
+		return fmt.Errorf("%w: the latest records are %s, and it would read them through an older schema and lose the fields that this one added; "+
+			"keep that type, and convert from it with state.From", ErrUnreadable, labels(own))
+	}
+	left := slices.DeleteFunc(c.unswept(last), func(f Form) bool { return t.knows(f.ID) })
+	if len(left) > 0 && last.index(t.Forms[0].ID) <= 0 && !c.released(t) {
+		return fmt.Errorf("%w: records may still hold %s, which only a build that converts from it can remove; "+
+			"keep that conversion until the table has been swept", ErrUnreadable, labels(left))
+	}
+	return nil
+}
+
+// released reports whether t is the declaration of a version that runs or can be rolled back to.
+func (c *Catalog) released(t Table) bool {
+	return slices.ContainsFunc(c.Releases, func(r Release) bool { other, _ := r.table(t.Name); return other.Equal(t) })
+}
+
+// checkWrites refuses a table whose records would be closed to a version that runs, or
+// to one that can still be rolled back to.
 func (c *Catalog) checkWrites(t Table) error {
-	for _, r := range c.Releases {
-		if blue, ok := r.table(t.Name); ok && r.Phase == Writing && blue.firstKnown(t.Forms[:t.Writable]) < 0 {
+	for _, r := range slices.Backward(c.Releases) {
+		other, ok := r.table(t.Name)
+		switch {
+		case !ok || other.reads(t):
+		case r.Phase == Writing:
 			return fmt.Errorf("%w: version %d cannot read %s, so its last requests may fail and there is no "+
 				"rolling back; add a conversion back to %s, or pass --allow-breaking",
-				ErrBreaking, r.Version, labels(t.Forms[:1]), labels(blue.Forms[:1]))
+				ErrBreaking, r.Version, labels(t.Forms[:1]), labels(other.Forms[:1]))
+		case r.Phase == Retired && c.checkReads(other) == nil:
+			return fmt.Errorf("%w: version %d cannot read %s, so its rollback window would end at once; "+
+				"keep a conversion back to %s until that window closes, or pass --allow-breaking",
+				ErrBreaking, r.Version, labels(t.Forms[:1]), labels(other.Forms[:1]))
+		}
+	}
+	return nil
+}
+
+// checkPackages refuses a form that has a stored one's ID, and takes a type from another package.
+func (c *Catalog) checkPackages(t Table) error {
+	for _, stored := range c.Stored[t.Name] {
+		i := t.index(stored.ID)
+		if i >= 0 && stored.Opaque != "" && t.Forms[i].Opaque != "" && t.Forms[i].Opaque != stored.Opaque {
+			return fmt.Errorf("%w: its records were marshalled by %s, and it would read them with %s; give the new schema a higher "+
+				"state.Number and convert with state.From, or pass --allow-breaking if the code only moved and writes the same bytes",
+				ErrBreaking, stored.Opaque, t.Forms[i].Opaque)
 		}
 	}
 	return nil

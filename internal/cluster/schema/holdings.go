@@ -67,6 +67,11 @@ func (c *Catalog) Found(found Holdings, before *Catalog) {
 			delete(c.Held, table)
 		}
 		for _, set := range sets {
+			// A survey reads only IDs, so its forms must not speak for their packages.
+			set = slices.Clone(set)
+			for i := range set {
+				set[i].Opaque = ""
+			}
 			c.hold(table, set)
 		}
 	}

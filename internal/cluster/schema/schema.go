@@ -23,6 +23,9 @@ type Form struct {
 	ID ID
 	// Label names the Go type and the number, for messages only.
 	Label string
+	// Opaque names, with their import paths, the types in it that marshal themselves.
+	// The ID covers only their short names. It is empty for a build of v0.5.0's library.
+	Opaque string `cbor:",omitempty" json:",omitempty"`
 }
 
 // Table is what a program declares about one table.
@@ -82,6 +85,9 @@ func (t Table) Equal(other Table) bool {
 
 // knows reports whether t can read the form id.
 func (t Table) knows(id ID) bool { return t.index(id) >= 0 }
+
+// reads reports whether t can read what writer can write.
+func (t Table) reads(writer Table) bool { return t.firstKnown(writer.Forms[:writer.Writable]) >= 0 }
 
 // index returns the place of the form id in t.Forms, or -1.
 func (t Table) index(id ID) int {

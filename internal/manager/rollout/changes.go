@@ -80,6 +80,7 @@ func (s *State) Restore(highest control.Version, wall time.Time) *State {
 				r.end(Dropped, "the managers were restored from a backup", wall)
 			}
 		}
+		s.Data.Restored()
 		s.Last = max(s.Last, highest) + 1
 		// The backup's floor would lease versions that have since been declared gone.
 		s.Serving.Version, s.Floor, s.Blue, s.Standby, s.Restored = s.Last, s.Last, Running{}, false, true
@@ -122,6 +123,9 @@ func (s *State) cut(version control.Version, warning string, wall time.Time) *St
 			s.keep(old, r)
 		} else {
 			r.JudgeFor = 0 // there is nothing to go back to
+		}
+		if r.Build.Origin < s.Serving.Build.Origin {
+			s.Data.RollBack(version)
 		}
 		s.Older = s.leaving()
 		s.Blue, s.Serving, s.Standby = s.Serving, Running{Version: version, Build: r.Build}, false
