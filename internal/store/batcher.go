@@ -114,6 +114,18 @@ func requestsOf(jobs []*job) []*kv.Request {
 	return requests
 }
 
+// mayFit returns the first jobs, as far as their values could go into one batch. Reading
+// ahead for the others would fetch their records again for each batch that they wait for.
+func mayFit(jobs []*job) []*job {
+	size := 0
+	for i, j := range jobs {
+		if size += len(j.request.Value); size > engine.MaxChanges {
+			return jobs[:i]
+		}
+	}
+	return jobs
+}
+
 // paceBatches waits until another batch may start.
 func paceBatches(bucket *pace.Bucket) {
 	time.Sleep(bucket.Wait(time.Now()))
@@ -200,7 +212,7 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 		endAll(jobs, refusal(err))
 		return nil, false
 	}
-	batch := shard.NewBatch(txn, requestsOf(jobs))
+	batch := shard.NewBatch(txn, requestsOf(mayFit(jobs)))
 	batch.CheckHistory(time.Duration(s.witnessed.Load()))
 	var taken, guessed []*job
 	for left = jobs; len(left) > 0 && batch.Room(); left = left[1:] {

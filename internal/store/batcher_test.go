@@ -1,0 +1,46 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"testing"
+
+	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// countingEngine is an empty shard that counts the keys of a transaction's first read.
+type countingEngine struct {
+	engine.Engine
+	engine.Txn
+	readAhead int
+}
+
+func (e *countingEngine) Begin(context.Context) (engine.Txn, error) { return e, nil }
+func (e *countingEngine) Clock() engine.Reading                     { return engine.Reading{} }
+func (e *countingEngine) Full() bool                                { return false }
+func (e *countingEngine) Abort()                                    {}
+func (e *countingEngine) Commit(_ engine.Changes, done func(error)) { done(nil) }
+
+func (e *countingEngine) Range(string, string, int, int) ([]engine.Row, error) { return nil, nil }
+
+func (e *countingEngine) Get(keys []string) ([][]byte, error) {
+	if e.readAhead == 0 {
+		e.readAhead = len(keys)
+	}
+	return make([][]byte, len(keys)), nil
+}
+
+func TestABatchReadsAheadOnlyForWritesThatMayFit(t *testing.T) {
+	counting, value := new(countingEngine), make([]byte, kv.MaxValue)
+	var jobs []*job
+	for i := range 400 {
+		j := &job{ctx: t.Context(), done: make(chan struct{})}
+		j.request.Key, j.request.Value = kv.Key{Space: "large", Name: fmt.Sprint(i)}, value
+		jobs = append(jobs, j)
+	}
+	(&server{engine: counting}).runBatch(t.Context(), jobs)
+	if counting.readAhead == 0 || counting.readAhead > 10 {
+		t.Errorf("a batch read %d rows ahead, though only a few large writes fit in it", counting.readAhead)
+	}
+}
