@@ -88,6 +88,8 @@ type Snapshot interface {
 type Reading struct {
 	Clock uint64
 	Time  time.Duration
+	// FormerClock is the name under which v0.5.0 stored the same clock, if MayRewind is set.
+	FormerClock uint64
 	// Lineage changes if the engine knows that committed transactions may have been lost.
 	// It is 0 while the engine needs the row OriginKey, and lacks it.
 	Lineage uint64

@@ -66,7 +66,7 @@ func (b *Batch) CheckHistory(witnessed time.Duration) {
 	l, reading := &b.losses, b.head.reading
 	lost := b.before.now < witnessed ||
 		l.lineage != 0 && reading.Lineage != l.lineage ||
-		witnessed == 0 && reading.MayRewind && reading.Clock != b.before.reading.Clock
+		witnessed == 0 && reading.MayRewind && b.before.reading.Clock != reading.Clock && b.before.reading.Clock != reading.FormerClock
 	if l.lineage != reading.Lineage {
 		l.lineage = reading.Lineage
 		b.saveLosses()
