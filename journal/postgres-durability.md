@@ -20,8 +20,5 @@ transaction is not enough either: when `synchronous_standby_names` is emptied, P
 with no warning. That is just what an operator does when the standby is down. So the setting is read again after `COMMIT`, in the same
 pipeline, and such a commit is unknown. `max_wal_senders = 0` also turns the wait off, whatever the names say.
 
-`pg_stat_replication` would show what the standby has really flushed, but only to a role with `pg_read_all_stats`, which a shard's role should not need.
-
-**What is left.** Sessions and the checkpointer, which publishes whether commits must wait, each reload the configuration for themselves. A commit
-in the instant between the two can see a standby named and not wait. The next commit that waits covers it, so it is lost only if the
-primary also fails first.
+That was not enough. Sessions and the checkpointer each reload the configuration for themselves, and what I took for an instant between the two lasts for a whole
+checkpoint. So the engine now [reads what the standby has flushed](bugs/postgres-checkpoint-skips-standby.md), although that needs a grant.

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"os"
 	"strings"
+	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -104,7 +106,12 @@ func TestPostgresCancelledWaitIsNotSuccess(t *testing.T) {
 	c.failsOver = true
 	c.addShard(1, primary.URL(primary.Address, standby.Address))
 	s, key, value := c.store(), kv.Key{Space: "s", Name: "k"}, []byte("on the primary alone")
-	standby.Crash()
+	// A standby that is known to be down gets writes refused, so this one only falls silent.
+	var receiver int
+	must.Pass(t, standby.Scan("SELECT pid FROM pg_stat_wal_receiver", &receiver))
+	must.Pass(t, syscall.Kill(receiver, syscall.SIGSTOP))
+	killReceiver := sync.OnceFunc(func() { must.Pass(t, syscall.Kill(receiver, syscall.SIGKILL)) })
+	defer killReceiver()
 
 	var written kv.Record
 	var won bool
@@ -131,6 +138,8 @@ func TestPostgresCancelledWaitIsNotSuccess(t *testing.T) {
 	}
 
 	primary.Crash()
+	killReceiver()
+	standby.Crash()
 	must.Pass(t, standby.Start())
 	promote(t, standby)
 	if err := <-wrote; err != nil || !won {

@@ -106,7 +106,9 @@ func open(config Config, listener *rpc.Server, relay *relay) (engine.Engine, err
 	case (config.Postgres == "") == (len(config.Replicas) == 0):
 		return nil, errors.New("a store server needs either replicas or a PostgreSQL connection string")
 	case config.Postgres != "":
-		return postgres.Open(postgres.Config{Connection: config.Postgres, NoFailover: config.PostgresNoFailover, Logger: config.Logger})
+		return postgres.Open(postgres.Config{
+			Connection: config.Postgres, Cluster: config.Credential.Cluster(), NoFailover: config.PostgresNoFailover, Logger: config.Logger,
+		})
 	}
 	return embedded.Open(embedded.Config{
 		Dir: config.Dir, Address: config.Address, Replicas: config.Replicas, CacheBytes: config.CacheBytes,

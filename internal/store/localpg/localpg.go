@@ -70,7 +70,7 @@ func (s *Server) NewStandby() (*Server, error) {
 			"--write-recovery-conf", "--checkpoint=fast", "--no-sync")
 	}, func() error {
 		return errors.Join(s.Set("synchronous_standby_names", "*"),
-			s.Await("SELECT count(*) = 1 FROM pg_stat_replication WHERE sync_state = 'sync'"))
+			s.Await("SELECT count(*) = 1 FROM pg_stat_replication WHERE sync_state = 'sync' AND replay_lsn IS NOT NULL"))
 	})
 }
 
@@ -206,6 +206,11 @@ func (s *Server) Exec(statement string) error {
 	})
 }
 
+// Scan runs a query that gives one row.
+func (s *Server) Scan(query string, into ...any) error {
+	return s.connected(func(ctx context.Context, conn *pgx.Conn) error { return conn.QueryRow(ctx, query).Scan(into...) })
+}
+
 // Set changes a setting of the running server, and returns once new sessions have it.
 func (s *Server) Set(name, value string) error {
 	if err := errors.Join(s.Exec(fmt.Sprintf("ALTER SYSTEM SET %s = '%s'", name, value)), s.Exec("SELECT pg_reload_conf()")); err != nil {
@@ -218,7 +223,7 @@ func (s *Server) Set(name, value string) error {
 func (s *Server) Await(query string) error {
 	for deadline := time.Now().Add(startTimeout); ; time.Sleep(20 * time.Millisecond) {
 		var holds bool
-		err := s.connected(func(ctx context.Context, conn *pgx.Conn) error { return conn.QueryRow(ctx, query).Scan(&holds) })
+		err := s.Scan(query, &holds)
 		if err == nil && holds {
 			return nil
 		}

@@ -6,14 +6,16 @@
 // log and waits for the standby, which then has all that the transaction saw.
 //
 // Nothing rests on a session's state. Each transaction makes its own settings,
-// reads them back, and checks that the database still waits for a standby.
+// reads them back, and counts as committed only once a standby is seen to have it.
 package postgres
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +32,8 @@ const (
 	format = 1
 	// connections allows for the writer, the readers, a move and some scans.
 	connections = 8
+	// statements is more than the engine has.
+	statements = 32
 	// connectTimeout, for each host, applies unless the connection string has one.
 	connectTimeout = time.Second
 	// connectTries allows for a busy host, where a connection can take longer than that.
@@ -44,17 +48,20 @@ const (
 	lockTimeout = "55P03"
 )
 
-// create runs as one transaction. Its lock is against other servers doing the same.
+// create runs as one transaction, for the cluster that it is formatted with. Its lock is against other servers doing the same.
 const create = configure + `;
 SELECT pg_advisory_xact_lock(hashtext('placewell_shard'), 0);
 CREATE TABLE IF NOT EXISTS placewell_rows (key bytea PRIMARY KEY, value bytea NOT NULL)
 	WITH (fillfactor = 80, autovacuum_vacuum_scale_factor = 0.05, vacuum_truncate = off);
-CREATE TABLE IF NOT EXISTS placewell_shard AS SELECT gen_random_uuid()::text AS id, 1 AS format`
+CREATE TABLE IF NOT EXISTS placewell_shard AS SELECT gen_random_uuid()::text AS id, 1 AS format;
+CREATE TABLE IF NOT EXISTS placewell_owner AS SELECT '%s'::text AS cluster`
 
 // Config describes a shard's database.
 type Config struct {
 	// Connection is a connection string.
 	Connection string
+	// Cluster names the server's cluster. A database belongs to the first that uses it.
+	Cluster string
 	// NoFailover is the operator's word that no standby is ever promoted in the
 	// database's place. Only then may it run without a synchronous standby.
 	NoFailover bool
@@ -65,6 +72,7 @@ type Config struct {
 type Engine struct {
 	pool       *pgxpool.Pool
 	log        *slog.Logger
+	cluster    string
 	noFailover bool
 	id         atomic.Pointer[string] // of the database, once it has been reached
 	// These are clock.Times.
@@ -79,7 +87,7 @@ func Open(c Config) (*Engine, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Engine{log: c.Logger, noFailover: c.NoFailover}
+	e := &Engine{log: c.Logger, cluster: c.Cluster, noFailover: c.NoFailover}
 	config.MaxConns, config.AfterConnect = connections, e.prepare
 	// A pooler may change sessions between transactions, so behind one no statement
 	// is prepared by name. A connection made before that was known is replaced.
@@ -95,7 +103,12 @@ func Open(c Config) (*Engine, error) {
 	// A failed ping would keep its connection's place, which txn.release avoids.
 	config.ShouldPing = func(context.Context, pgxpool.ShouldPingParams) bool { return false }
 	each := config.ConnConfig
-	each.ValidateConnect, each.OnNotice = pgconn.ValidateConnectTargetSessionAttrsReadWrite, noteWarning
+	each.ValidateConnect, each.OnNotice = e.validateHost, noteWarning
+	// The other modes guess at types, or send COMMIT and the check after it as one message.
+	if each.DefaultQueryExecMode != pgx.QueryExecModeCacheStatement {
+		each.DefaultQueryExecMode = pgx.QueryExecModeCacheDescribe
+	}
+	each.DescriptionCacheCapacity = max(each.DescriptionCacheCapacity, statements)
 	if each.ConnectTimeout == 0 {
 		each.ConnectTimeout = connectTimeout
 	}
@@ -111,6 +124,7 @@ func (e *Engine) connect(ctx context.Context) (conn *pgxpool.Conn, err error) {
 			break
 		}
 	}
+	e.noteUnfit(err)
 	return conn, err
 }
 
@@ -121,14 +135,14 @@ const replaceKey = "replace"
 // tables if need be.
 func (e *Engine) prepare(ctx context.Context, conn *pgx.Conn) error {
 	var (
-		pid    uint32
-		exists bool
+		pid           uint32
+		exists, owned bool
 	)
 	// The pool sets no deadline, and the host may go silent at any moment.
 	asking, cancel := context.WithTimeout(ctx, conn.Config().ConnectTimeout)
 	defer cancel()
-	err := conn.QueryRow(asking, `SELECT pg_backend_pid()::oid, to_regclass('placewell_shard') IS NOT NULL`,
-		pgx.QueryExecModeExec).Scan(&pid, &exists)
+	err := conn.QueryRow(asking, `SELECT pg_backend_pid()::oid, to_regclass('placewell_shard') IS NOT NULL,
+		to_regclass('placewell_owner') IS NOT NULL`, pgx.QueryExecModeExec).Scan(&pid, &exists, &owned)
 	if err != nil {
 		return err
 	}
@@ -139,8 +153,8 @@ func (e *Engine) prepare(ctx context.Context, conn *pgx.Conn) error {
 			conn.PgConn().CustomData()[replaceKey] = true
 		}
 	}
-	if !exists && e.id.Load() == nil {
-		_, err = conn.Exec(ctx, create)
+	if exists && !owned || !exists && e.id.Load() == nil {
+		_, err = conn.Exec(ctx, fmt.Sprintf(create, strings.ReplaceAll(e.cluster, "'", "''")))
 	}
 	return err
 }

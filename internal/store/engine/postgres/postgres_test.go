@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/bits"
 	"os"
 	"strconv"
 	"strings"
@@ -38,7 +39,7 @@ func newPrimary(t *testing.T, settings ...string) *localpg.Server {
 }
 
 func open(t *testing.T, url string, noFailover bool) *Engine {
-	e := must.Have(Open(Config{Connection: url, NoFailover: noFailover, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}))(t)
+	e := must.Have(Open(Config{Connection: url, Cluster: "production", NoFailover: noFailover, Logger: slog.New(slog.NewTextHandler(t.Output(), nil))}))(t)
 	t.Cleanup(func() { must.Pass(t, e.Close()) })
 	return e
 }
@@ -127,9 +128,12 @@ func onEachPath(t *testing.T, test func(t *testing.T, reach func(*localpg.Server
 	}
 }
 
-const waiting = "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+const (
+	waiting     = "SELECT count(*) > 0 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+	replicating = "SELECT count(*) > 0 FROM pg_stat_replication WHERE sync_state = 'sync'"
+)
 
-// stuckWrite starts a write, and returns once it waits for a standby that is down.
+// stuckWrite starts a write, and returns once it waits for a standby that is silent.
 func stuckWrite(t *testing.T, e *Engine, primary *localpg.Server) <-chan error {
 	ended := make(chan error, 1)
 	go func() { ended <- increment(t.Context(), e) }()
@@ -145,7 +149,7 @@ func TestNoWriteIsDoneWithoutTheStandby(t *testing.T) {
 		standby := started(primary.NewStandby())(t)
 		e := open(t, reach(primary), false)
 		must.Pass(t, increment(t.Context(), e))
-		standby.Crash()
+		thaw := silence(t, standby)
 
 		ended := stuckWrite(t, e, primary)
 		must.Pass(t, primary.Exec("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"))
@@ -160,7 +164,8 @@ func TestNoWriteIsDoneWithoutTheStandby(t *testing.T) {
 		}
 		wantRefusal(t, e, "no synchronous standby")
 
-		must.Pass(t, errors.Join(standby.Start(), primary.Set("synchronous_standby_names", "*")))
+		thaw()
+		must.Pass(t, errors.Join(primary.Set("synchronous_standby_names", "*"), primary.Await(replicating)))
 		wantCounter(t, e, 3) // The unknown writes were applied, and the refused one was not.
 	})
 }
@@ -326,4 +331,19 @@ func TestASlowFirstConnectionIsTriedAgain(t *testing.T) {
 	must.Eventually(t, "the first connection times out", func() bool { return e.pool.Stat().NewConnsCount() > 1 || len(described) > 0 })
 	thaw()
 	must.Pass(t, <-described)
+}
+
+// A shard stores its clock's name, and takes a change of it for a restart that may have lost writes.
+func TestTheClockKnowsTheNameThatEarlierReleasesStored(t *testing.T) {
+	t.Parallel()
+	primary := newPrimary(t)
+	txn := must.Have(open(t, primary.URL(primary.Address), true).Begin(t.Context()))(t)
+	defer txn.Abort()
+	must.Have(counterIn(txn))(t)
+	var started time.Time
+	var file uint64
+	must.Pass(t, primary.Scan("SELECT pg_postmaster_start_time(), pg_relation_filenode('placewell_rows')::bigint", &started, &file))
+	if got, want := txn.Clock().FormerClock, uint64(started.UnixMicro())^bits.Reverse64(file); got != want {
+		t.Errorf("the clock is %x, want %x", got, want)
+	}
 }

@@ -2,6 +2,8 @@ package postgres
 
 import (
 	"context"
+	"errors"
+	"math/bits"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -21,7 +23,7 @@ const (
 	lockRows = `SELECT pg_advisory_xact_lock('placewell_rows'::regclass::oid::bigint)`
 	// readClock also reads which transaction wrote the origin. That changes when a dump is loaded,
 	// but not when the database starts from older files, or a standby that lagged is promoted.
-	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp(),
+	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp(), pg_relation_filenode('placewell_rows'),
 		coalesce((SELECT xmin::text::bigint FROM placewell_rows WHERE key = '` + engine.OriginKey + `'), 0)`
 	// evictStalled ends a session that has the lock and waits for its own server in
 	// the middle of a message, which no timeout of PostgreSQL covers.
@@ -50,6 +52,8 @@ type txn struct {
 	conn    *pgxpool.Conn
 	unsent  *pgx.Batch
 	reading engine.Reading
+	// positions are as of the last check of the database.
+	positions logPositions
 }
 
 func (e *Engine) begin(ctx context.Context, isolation string) (*txn, error) {
@@ -61,7 +65,7 @@ func (e *Engine) begin(ctx context.Context, isolation string) (*txn, error) {
 	t.unsent.Queue("BEGIN ISOLATION LEVEL " + isolation)
 	t.unsent.Queue(configure)
 	t.unsent.Queue(readShard).QueryRow(e.checkShard)
-	t.unsent.Queue(readDurability).QueryRow(e.checkDurability)
+	t.queueDurability()
 	return t, nil
 }
 
@@ -89,9 +93,13 @@ func (e *Engine) Begin(ctx context.Context) (engine.Txn, error) {
 	t.unsent.Queue(lockRows)
 	t.unsent.Queue(readClock).QueryRow(func(row pgx.Row) error {
 		var started, now time.Time
+		var file uint32
 		var origin uint64
-		err := row.Scan(&started, &now, &origin)
-		t.reading = engine.Reading{Clock: uint64(started.UnixMicro()), Time: now.Sub(started), Lineage: origin, MayRewind: true}
+		err := row.Scan(&started, &now, &file, &origin)
+		name := uint64(started.UnixMicro())
+		t.reading = engine.Reading{
+			Clock: name, FormerClock: name ^ bits.Reverse64(uint64(file)), Time: now.Sub(started), Lineage: origin, MayRewind: true,
+		}
 		return err
 	})
 	return t, nil
@@ -108,7 +116,7 @@ func (t *txn) send() error {
 	case hasCode(err, lockTimeout):
 		// If this fails, the next to wait for the lock does it again.
 		_, _ = t.engine.pool.Exec(t.ctx, evictStalled)
-	case t.conn.Conn().IsClosed():
+	case t.engine.noteUnfit(err) || t.conn.Conn().IsClosed():
 		// The other connections lead to the same host, and would each fail in turn.
 		t.engine.provenUntil.Store(0)
 		t.engine.pool.Reset()
@@ -193,22 +201,31 @@ func noteWarning(conn *pgconn.PgConn, notice *pgconn.Notice) {
 
 // commit ends the transaction. If its wait for the standby is cancelled,
 // PostgreSQL reports success with a warning, though the commit can still be lost.
-// If the standby is taken out of the settings, the wait ends with no warning at
-// all, so the settings are read once more after it.
+// If the standby is taken out of the settings, or has just been put in, there may be
+// no wait and no warning, so the standby's own position is read afterwards.
 func (t *txn) commit() error {
 	defer t.release()
 	notes := t.conn.Conn().PgConn().CustomData()
 	delete(notes, warningKey)
 	t.unsent.Queue("COMMIT")
-	t.unsent.Queue(readDurability).QueryRow(t.engine.checkDurability)
-	switch err := t.send(); {
+	t.queueDurability()
+	err := t.send()
+	if err == nil && notes[warningKey] == nil {
+		err = t.awaitStandbys()
+	}
+	switch {
 	case hasCode(err, diskFull) && t.conn.Conn().PgConn().TxStatus() == 'E':
 		return outcome.Refused("%w", err)
+	case errors.Is(err, context.DeadlineExceeded) && !t.engine.noFailover:
+		return outcome.Unknown("the database or its synchronous standby did not confirm a commit: %w", err)
 	case err != nil:
 		return outcome.Unknown("%w", err)
 	case notes[warningKey] != nil:
 		return outcome.Unknown("PostgreSQL warned: %s", notes[warningKey])
 	}
 	t.engine.provenUntil.Store(int64(clock.Now().Add(provenFor)))
+	if t.engine.refusing.Swap(false) {
+		t.engine.log.Info("the database is fit to serve again")
+	}
 	return nil
 }
