@@ -83,11 +83,27 @@ func (o operator) checkRefuge(ctx context.Context, machine string) error {
 	return err
 }
 
+// isDrained reports whether a machine has said that it runs nothing. It returns an error if that is not to be expected.
+func isDrained(status admin.Status, machine string) (bool, error) {
+	i := slices.IndexFunc(status.Machines, func(m admin.Machine) bool { return m.Name == machine })
+	switch {
+	case i < 0 || status.Machines[i].State == admin.MachineDrained:
+		return true, nil // A machine leaves the list only when it is empty, or is removed.
+	case !slices.Contains(status.Controls.Drained, machine):
+		return false, fmt.Errorf("the drain of %s has been undone", machine)
+	case status.Machines[i].State == admin.MachineExpired:
+		return false, fmt.Errorf("%s is down, and has not said that its modules have closed; it gets no work if it returns", machine)
+	}
+	return false, nil
+}
+
 func (o operator) awaitDrained(ctx context.Context, machine string) error {
-	draining := func(m admin.Machine) bool { return m.Name == machine && m.State == admin.MachineDraining }
 	for shown := ""; ; time.Sleep(250 * time.Millisecond) {
 		status, err := o.Status(ctx)
-		if err != nil || !slices.ContainsFunc(status.Machines, draining) {
+		if err != nil {
+			return err
+		}
+		if drained, err := isDrained(status, machine); drained || err != nil {
 			return err
 		}
 		if waiting := strings.TrimSpace(status.Pending + " " + status.Problem); waiting != shown && waiting != "" {

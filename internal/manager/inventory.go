@@ -26,8 +26,10 @@ const listingKeys = records.Family[listing]("machine")
 type listing struct {
 	Name, Address, Gateway, Zone, Platform string
 	Incarnation                            control.Incarnation
-	// Left says that its absence is no fault: it was stopped, drained or removed.
+	// Left says that nothing runs there: it was removed, or was Empty when it stopped or went down while drained.
 	Left bool
+	// Empty says that its last word was that it had no process.
+	Empty bool `cbor:",omitempty"`
 }
 
 func listingNumber(name string) uint64 {
@@ -37,7 +39,7 @@ func listingNumber(name string) uint64 {
 }
 
 // The machineInventory logs every machine, so that a dead one stays listed under every leader
-// until an operator removes it. Only the status reads it: no rollout or plan can wait for a listing.
+// until an operator removes it. No rollout or plan waits for a listing, but the stage Alone does.
 type machineInventory struct {
 	leaderState *leaderState
 	// writing is held from reading listings until their successor has been logged.
@@ -70,8 +72,8 @@ func (c *machineInventory) update(removed []string) error {
 		up[number] = n.Up
 		// A machine that has not spoken to this leader has only its name.
 		if old, listed := after[number]; m.Incarnation != 0 || !listed {
-			left := n.Leaving || !n.Up && old.Left
-			after[number] = listing{m.Name, m.Address, m.Gateway, m.Zone, m.Platform, m.Incarnation, left}
+			left := n.Leaving && n.Empty() || !n.Up && old.Left
+			after[number] = listing{m.Name, m.Address, m.Gateway, m.Zone, m.Platform, m.Incarnation, left, m.Incarnation != 0 && n.Empty()}
 		}
 	}
 	var subjects []pki.Subject
@@ -124,7 +126,7 @@ func (c *machineInventory) retire(listings map[uint64]listing, up map[uint64]boo
 			continue
 		}
 		_, isDrained := slices.BinarySearch(drained, l.Name)
-		l.Left = l.Left || slices.Contains(removed, l.Name) || isDrained && !r.driver.Leases.Leased(now, l.Incarnation)
+		l.Left = l.Left || slices.Contains(removed, l.Name) || isDrained && l.Empty && !r.driver.Leases.Leased(now, l.Incarnation)
 		listings[number] = l
 		if l.Left && !r.driver.Leases.Enrolled(l.Incarnation) || !recent && len(listings) > fleet.MaxMachines {
 			delete(listings, number)
@@ -143,7 +145,8 @@ func (c *machineInventory) machines(snapshot fleet.Snapshot) (nodes []fleet.Node
 		if listed && n.Machine.Incarnation == 0 {
 			continue
 		}
-		if delete(unseen, number); n.Up || !n.Leaving && !l.Left {
+		delete(unseen, number)
+		if left := l.Left || n.Leaving && n.Empty(); n.Up || !left {
 			nodes = append(nodes, n)
 		}
 	}

@@ -57,6 +57,8 @@ type leaderState struct {
 	notices   notice.Board
 	// raised says that the log is in this release's format.
 	raised atomic.Bool
+	// alone is the value of aloneKey.
+	alone atomic.Uint64
 	// oldMoves counts the modules started by the moves of versions that are gone.
 	oldMoves atomic.Uint64
 
@@ -91,7 +93,9 @@ func (r *leaderState) load() error {
 	listings, err8 := listingKeys.All(log)
 	raised, errRaised := upgradedKey.Get(log)
 	r.raised.Store(raised)
-	if err := errors.Join(errRaised, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
+	alone, errAlone := aloneKey.Get(log)
+	r.alone.Store(alone)
+	if err := errors.Join(errRaised, errAlone, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
 		return err
 	}
 	if state == nil {
@@ -135,6 +139,7 @@ func (r *leaderState) run() {
 	r.jobs.Go(r.watchPaths)
 	r.jobs.Go(r.runJudge)
 	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&rolloutRunner{leaderState: r}).pass) })
+	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&exitWatcher{leaderState: r}).pass) })
 	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&dispatcher{leaderState: r}).pass) })
 	<-r.ctx.Done()
 	r.mu.Lock() // matchPlacers starts no job after this

@@ -102,7 +102,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 			v.common.Data = &policy
 		}
 		v.plan, v.sweeps = placement.Plan, state.Data.Sweeps(staged.Version)
-		v.common.Stage, v.common.Routes = staged.Stage, v.plan.Routes
+		v.common.Stage, v.common.Routes = d.stageOf(staged), v.plan.Routes
 		v.common.Wake, v.common.OpenWithin = state.Opening(staged)
 		v.common.Urgent = staged.Stage == control.Starting && state.Active().IsUrgent()
 		if staged.Version == state.Serving.Version {

@@ -31,6 +31,8 @@ const (
 	answers500 = "answers 500"
 )
 
+var closingProcess = []control.ProcessStatus{{Slot: "closing", Incarnation: 1, Busy: []int{0}}}
+
 type puppet struct {
 	machine control.Machine
 	stop    func()
@@ -48,7 +50,9 @@ type puppet struct {
 	busy, deaf bool
 	silent     []string
 	leaving    bool
-	notices    notice.Board
+	// closing lists versions that still have a process here, whatever the orders say.
+	closing []control.Version
+	notices notice.Board
 	// slack is the least time that a lease had left when it was renewed.
 	slack time.Duration
 	// hold is the longest that its gateway was closed. It was last seen open at open.
@@ -180,6 +184,11 @@ func (p *puppet) status() control.Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	status := control.Status{Machine: p.machine, Oldest: p.oldest, Silent: p.silent, Leaving: p.leaving, Notices: p.notices.List()}
+	for _, version := range p.closing {
+		if p.orders.Find(version).Version == 0 {
+			status.Versions = append(status.Versions, control.VersionStatus{Version: version, Drained: true, Processes: closingProcess})
+		}
+	}
 	for _, v := range p.orders.Versions {
 		// A binary needs a source, and a puppet that has run a version keeps it.
 		has := len(v.Sources) > 0 || v.Stage != control.Starting
@@ -191,6 +200,9 @@ func (p *puppet) status() control.Status {
 			if has {
 				s.Processes = append(s.Processes, p.process(v, slot, i, s.Connected))
 			}
+		}
+		if len(s.Processes) == 0 && slices.Contains(p.closing, v.Version) {
+			s.Processes = closingProcess
 		}
 		status.Versions = append(status.Versions, s)
 	}

@@ -57,7 +57,7 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 	status.Notices = notices[:min(len(notices), mostNotices)]
 	for _, n := range r.inventory.machines(snapshot) {
 		m := describeMachine(n, programs)
-		m.State = r.machineState(n, m, status.Controls.Drained)
+		m.State = r.machineState(n, status.Controls.Drained)
 		status.Machines = append(status.Machines, m)
 	}
 	return status, nil
@@ -114,7 +114,7 @@ func describeMachine(n fleet.Node, programs map[control.Version]*control.Program
 	return m
 }
 
-func (r *leaderState) machineState(n fleet.Node, described admin.Machine, drained []string) string {
+func (r *leaderState) machineState(n fleet.Node, drained []string) string {
 	if !n.Up {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -126,7 +126,7 @@ func (r *leaderState) machineState(n fleet.Node, described admin.Machine, draine
 	switch {
 	case !emptying(n, drained):
 		return admin.MachineUp
-	case slices.ContainsFunc(described.Processes, func(p admin.Process) bool { return len(p.Modules) > 0 }):
+	case !n.Empty():
 		return admin.MachineDraining
 	}
 	return admin.MachineDrained

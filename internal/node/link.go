@@ -23,8 +23,12 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// statusGap is the least time between statuses, so that a burst of changes makes one.
-const statusGap = 20 * time.Millisecond
+const (
+	// statusGap is the least time between statuses, so that a burst of changes makes one.
+	statusGap = 20 * time.Millisecond
+	// farewellTime is the longest that a stopping node waits for its last status to be taken.
+	farewellTime = 3 * time.Second
+)
 
 var toManager = rpc.Target{Role: pki.Manager, Service: control.FleetService, Patience: rpc.Patience{Suspect: time.Second}}
 
@@ -79,7 +83,7 @@ func (n *node) session(ctx context.Context, link admin.Link, accepted func()) er
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		status := n.status()
-		if _, err := control.TellStatus.Call(ctx, conn, status); err != nil {
+		if err := n.tell(ctx, conn, status); err != nil {
 			return err
 		}
 		accepted()
@@ -104,6 +108,20 @@ func (n *node) watchOrders(ctx context.Context, conn *rpc.Conn) error {
 	}
 }
 
+func (n *node) tell(ctx context.Context, conn *rpc.Conn, status control.Status) error {
+	_, err := control.TellStatus.Call(ctx, conn, status)
+	n.saidFarewell.Store(err == nil && status.Leaving && status.Empty())
+	return err
+}
+
+// awaitFarewell gives the leader time to hear that every process has exited.
+// Without that word it keeps the machine listed, as one that may still run them.
+func (n *node) awaitFarewell() {
+	for began := time.Now(); !n.saidFarewell.Load() && n.connected.Load() && time.Since(began) < farewellTime; {
+		time.Sleep(statusGap)
+	}
+}
+
 func (n *node) tellChanges(ctx context.Context, conn *rpc.Conn, told control.Status) error {
 	for {
 		select {
@@ -112,7 +130,7 @@ func (n *node) tellChanges(ctx context.Context, conn *rpc.Conn, told control.Sta
 		case <-n.changed:
 		}
 		if status := n.status(); !reflect.DeepEqual(status, told) {
-			if _, err := control.TellStatus.Call(ctx, conn, status); err != nil {
+			if err := n.tell(ctx, conn, status); err != nil {
 				return err
 			}
 			told = status

@@ -69,6 +69,8 @@ type node struct {
 	// changed holds a token while the status may differ from the last one sent.
 	changed            chan struct{}
 	leaving, connected atomic.Bool
+	// saidFarewell is set while the last status sent says that the node is leaving and has no process.
+	saidFarewell atomic.Bool
 	// turnedAway is the gateway's count as of the last report. It outlasts a connection,
 	// so that the next leader hears of the requests that were refused while none led.
 	turnedAway atomic.Uint64
@@ -143,6 +145,7 @@ func (n *node) serve(ctx context.Context, members *rpc.Server) error {
 		defer unlink()
 		n.leave(clients)
 		n.supervisor.Close()
+		n.awaitFarewell()
 		return members.Close()
 	})
 	slog.Info("node is up", "name", n.config.Machine.Name, "gateway", n.config.Machine.Gateway)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/release"
@@ -44,6 +45,20 @@ type Status struct {
 	Via string `cbor:",omitempty"`
 	// Notices holds those of the node and of its processes.
 	Notices []notice.Notice `cbor:",omitempty"`
+}
+
+// Exited returns the version up to which the node has no process, and will never start one.
+func (s *Status) Exited() Version {
+	oldest := s.Oldest
+	for _, v := range s.Versions {
+		oldest = min(oldest, v.Version)
+	}
+	return max(oldest, 1) - 1
+}
+
+// Empty reports whether the node has no process, not even one that is closing its modules.
+func (s *Status) Empty() bool {
+	return !slices.ContainsFunc(s.Versions, func(v VersionStatus) bool { return len(v.Processes) > 0 })
 }
 
 // VersionStatus is the state of one version on a node. It is listed until the

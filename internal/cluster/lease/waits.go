@@ -21,13 +21,10 @@ func (g *Grantor) Heard(status control.Status) {
 // finished returns the versions up to which a node has no request in flight,
 // and no process, for good.
 func finished(status control.Status) (drained, exited control.Version) {
-	exited = max(status.Oldest, 1) - 1
+	exited = status.Exited()
 	versions := slices.SortedFunc(slices.Values(status.Versions), func(a, b control.VersionStatus) int {
 		return cmp.Compare(a.Version, b.Version)
 	})
-	if len(versions) > 0 {
-		exited = min(exited, max(versions[0].Version, 1)-1)
-	}
 	drained = exited
 	for _, v := range versions {
 		if !v.Drained {

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -36,10 +37,17 @@ func privateMemory(statm *os.File) int64 {
 	return (resident - shared) * int64(os.Getpagesize())
 }
 
-// awaitExit waits in Go's poller until a child that has not been reaped has exited. A
+// awaitExit waits until a child has exited, and leaves it to be reaped.
+func awaitExit(pid int) {
+	pollExit(pid)
+	for errors.Is(unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED|unix.WNOWAIT, nil), unix.EINTR) {
+	}
+}
+
+// pollExit waits in Go's poller until a child that has not been reaped has exited. A
 // wait in the kernel would keep a one-core gateway's only processor for up to 20 ms.
 // Before Linux 5.10 it returns at once.
-func awaitExit(pid int) {
+func pollExit(pid int) {
 	fd, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
 	if err != nil {
 		return

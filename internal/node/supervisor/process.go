@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -22,7 +23,7 @@ const (
 	// Ports is how many ports after the node's own its processes may take.
 	Ports = 32
 	// outputWait is how long the output of a process that has exited is still read, since
-	// a child of its own may hold the pipe open.
+	// a child that has left its group may hold the pipe open.
 	outputWait = 5 * time.Second
 )
 
@@ -43,6 +44,8 @@ type process struct {
 	lingers bool
 	// vacated is sent why the process gave up its slot, or nil if it was replaced.
 	vacated chan error
+	// askedToStop sends the one SIGTERM. A second would end the process at once, without its Close.
+	askedToStop sync.Once
 }
 
 // start runs the binary. The node opens its sockets, so that their addresses are
@@ -97,9 +100,18 @@ func (s *Supervisor) limits() []string {
 	}
 }
 
+// askToStop has the process finish its work, close its modules and exit.
+func (p *process) askToStop() {
+	p.askedToStop.Do(func() {
+		_ = p.cmd.Process.Signal(syscall.SIGTERM) // it may have exited
+	})
+}
+
 // wait returns why the process exited.
 func (p *process) wait() error {
 	awaitExit(p.cmd.Process.Pid)
+	// The programs that it started are part of it. Until it is reaped, no other group can have its number.
+	_ = syscall.Kill(-p.cmd.Process.Pid, syscall.SIGKILL)
 	_ = p.cmd.Wait() // ProcessState says more
 	p.close()
 	p.statm.Close()

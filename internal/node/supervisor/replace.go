@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -65,7 +64,7 @@ func (s *Supervisor) stopWhenReplaced(running context.Context, p *process) {
 	case <-running.Done():
 		return
 	}
-	_ = p.cmd.Process.Signal(syscall.SIGTERM) // it may have exited
+	p.askToStop()
 	lingering := time.AfterFunc(handOverAfter, func() { s.change(func() { p.lingers = true }) })
 	defer lingering.Stop()
 	if sleep.For(running, drain) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"syscall"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -32,7 +31,7 @@ func (s *Supervisor) stopWhenDropped(running context.Context, p *process, sl *sl
 	case <-running.Done():
 		return
 	}
-	_ = p.cmd.Process.Signal(syscall.SIGTERM) // it may have exited
+	p.askToStop()
 	if !errors.Is(context.Cause(sl.ctx), errRetired) {
 		select {
 		case <-time.After(sl.version.longestRequest):

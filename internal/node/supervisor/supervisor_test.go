@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"os/exec"
 	"os/signal"
 	"runtime"
 	"slices"
@@ -31,8 +32,28 @@ const (
 	lingerer = 14
 	spinner  = 15 // it never finishes starting
 	hoarder  = 16 // it holds hoard bytes
+	closer   = 17 // like a real process, it lingers after one SIGTERM and ends at a second
+	spawner  = 18 // it starts a helper, and gives its PID as the Problem
 	hoard    = 140 << 20
 )
+
+var awaitSignal = sync.OnceValue(func() <-chan struct{} {
+	asked, stop := signal.NotifyContext(context.Background(), syscall.SIGTERM)
+	reset := make(chan struct{})
+	context.AfterFunc(asked, func() {
+		stop()
+		close(reset)
+	})
+	return reset
+})
+
+var startHelper = sync.OnceValue(func() int {
+	helper := exec.Command("sleep", "100")
+	if err := helper.Start(); err != nil {
+		panic(err)
+	}
+	return helper.Process.Pid
+})
 
 var holdHoard = sync.OnceFunc(func() {
 	memory := must.Get(syscall.Mmap(-1, 0, hoard, syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON))
@@ -58,6 +79,14 @@ func TestMain(m *testing.M) {
 				panic("unlucky")
 			case lingerer:
 				signal.Ignore(syscall.SIGTERM)
+			case closer:
+				asked := awaitSignal()
+				go func() {
+					<-asked
+					must.Get(control.TellProcess.Call(ctx, conn, control.ProcessStatus{Problem: "closing"}))
+				}()
+			case spawner:
+				status.Problem = fmt.Sprint(startHelper())
 			case hoarder:
 				holdHoard()
 			case spinner:

@@ -38,7 +38,7 @@ var mutants = []struct{ name, file, right, wrong string }{
 	{"the cut does not wait for confirmation", "manager/rollout/driver.go", "!d.Leases.Confirmed()", "false"},
 	{"the drain ignores deadlines", "cluster/lease/waits.go", "r.oldAdmit.Add(Stretch(timeout))", "r.oldAdmit"},
 	{"holders are forgotten early", "cluster/lease/waits.go", "r.lease.Add(g.length)", "r.lease.Add(-g.length)"},
-	{"an unlisted version has exited", "cluster/lease/waits.go", "exited = max(status.Oldest, 1) - 1", "exited = 1 << 62"},
+	{"an unlisted version has exited", "cluster/lease/waits.go", "exited = status.Exited()", "status.Oldest = 1 << 62\n\texited = status.Exited()"},
 	{"the cut is logged early", "manager/rollout/driver.go", "d.cutAt.Add(-lease.Lead)", "d.cutAt.Add(-3 * lease.Lead)"},
 	{"a command lifts the cap", "manager/rollout/driver.go", "	d.setState(next)\n", "	d.setState(next)\n	d.Leases.Lift()\n"},
 	{"a grant hides the standby", "manager/rollout/driver.go", "d.Leases.StandBy(state.Blue.Version)", ""},

@@ -1,0 +1,65 @@
+package manager
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/manager/rollout"
+)
+
+// A rollout is over once older versions can neither serve nor write to the store, which needs no word
+// from a dead machine. Their code may still run there, and use the program's own database. So a version
+// is told that it is alone only when every listed machine has said that their processes have exited.
+
+// aloneKey is the latest version of which that is known. A leader that ignores it only waits longer.
+const aloneKey = records.Key[control.Version]("alone")
+
+// An exitWatcher logs aloneKey.
+type exitWatcher struct {
+	*leaderState
+	conditions notice.Conditions
+}
+
+func (w *exitWatcher) pass() time.Duration {
+	state, silent := w.state(), map[notice.Subject]string{}
+	defer w.conditions.Set(&w.notices, silent)
+	version := state.Serving.Version
+	retired := slices.ContainsFunc(state.Versions(), func(v rollout.Staged) bool { return v.Stage == control.Alone })
+	if !retired || version <= w.alone.Load() {
+		return idlePollEvery
+	}
+	snapshot, exited := w.fleet.Snapshot(), true
+	for _, n := range w.inventory.machines(snapshot) {
+		if n.Exited() >= version-1 {
+			continue
+		}
+		exited = false
+		if !n.Up && !snapshot.Partial {
+			silent[notice.Subject{Kind: "old_version_may_run", Machine: n.Machine.Name}] = fmt.Sprintf(
+				"It is down, and may still run a version before %d, so OlderVersionsGone stays false. If it is switched off for good, run `placewell remove`.",
+				version)
+		}
+	}
+	if !exited {
+		return idlePollEvery
+	}
+	if err := w.commit(aloneKey.Set(version)); err != nil {
+		w.Logger.Warn("cannot log that the older versions have exited", "cause", err)
+		return idlePollEvery
+	}
+	w.alone.Store(version)
+	w.changed.Ring()
+	return idlePollEvery
+}
+
+// stageOf returns the stage that a version's orders give.
+func (r *leaderState) stageOf(v rollout.Staged) control.Stage {
+	if v.Stage == control.Alone && v.Version != r.alone.Load() {
+		return control.Serving
+	}
+	return v.Stage
+}

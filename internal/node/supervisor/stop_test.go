@@ -1,0 +1,40 @@
+package supervisor
+
+import (
+	"os"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+func TestAProcessThatIsReplacedAndDroppedGetsOneSignal(t *testing.T) {
+	f := newFixture(t)
+	f.closeTimeout = 200 * time.Millisecond
+	orders := f.version(1, control.Alone, closer)
+	f.order(orders)
+	orders.Replace = []control.Replacement{{Process: f.await(1, running(1)).Incarnation, Drain: time.Hour}}
+	f.mu.Lock()
+	p := f.versions[1].slots["main"].process
+	f.mu.Unlock()
+	f.order(orders)
+	must.Eventually(t, "it is closing", func() bool { return p.reported().Problem == "closing" })
+	f.Close()
+	if signal := p.cmd.ProcessState.Sys().(syscall.WaitStatus).Signal(); signal != syscall.SIGKILL {
+		t.Errorf("it was ended by %q, before its time to close was over", signal)
+	}
+}
+
+func TestHelpersEndWithTheirProcess(t *testing.T) {
+	f := newFixture(t)
+	f.order(f.version(1, control.Alone, spawner))
+	p := f.await(1, running(1))
+	must.Pass(t, syscall.Kill(p.PID, syscall.SIGKILL))
+	must.Eventually(t, "the helper has ended", func() bool {
+		stat, err := os.ReadFile("/proc/" + p.Problem + "/stat")
+		return err != nil || strings.Contains(string(stat), ") Z ")
+	})
+}
