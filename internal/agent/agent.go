@@ -82,6 +82,8 @@ type Agent struct {
 	versionState, next atomic.Pointer[versionState]
 	writes             atomic.Bool
 	changing           sync.Mutex
+	// heir is the rollback that adopted the process while it was stopping, or 0.
+	heir atomic.Uint64
 	// stopping drains every version.
 	stopping context.Context
 	stop     context.CancelFunc
@@ -114,7 +116,7 @@ func New(config Config) *Agent {
 	a.notices.Changed = config.Changed
 	a.stopping, a.stop = context.WithCancel(context.Background())
 	a.versionState.Store(newVersionState(a.stopping, config.Version))
-	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate, Begun: beginOperation})
+	a.session = table.NewSession(table.Config{Store: config.Store, Version: config.Version, Gate: a.gate, Begun: beginOperation, Author: a.authorOf})
 	a.host = host.New(host.Config{
 		Modules: program.Description.Modules, Resumable: program.Description.Resumable, Draining: a.stopping,
 		Open: a.open, Started: a.startTasks, Drain: a.awaitLocalCalls, Close: a.close,
@@ -149,6 +151,14 @@ func (a *Agent) StepDown(orders control.VersionOrders) {
 	if orders.Stage >= control.Draining && orders.Version == a.versionState.Load().version {
 		a.setStage(orders.Version, orders.Stage)
 	}
+}
+
+// Bequeath is Apply for a process that is stopping, and may overlap Stop. If a rollback has adopted
+// the process, the manager no longer waits for it before it has the store refuse its old number.
+func (a *Agent) Bequeath(orders control.VersionOrders) {
+	a.session.SetPolicy(orders.Data)
+	a.session.SetVersion(orders.Version)
+	a.heir.Store(orders.Version)
 }
 
 // Drain ends background work and open-ended streams. Calls are still served.

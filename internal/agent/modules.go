@@ -151,13 +151,14 @@ func (a *Agent) keepRunning(e *versionState, module int, replica *host.Replica, 
 func (a *Agent) runTask(ctx context.Context, e *versionState, module int, replica *host.Replica, task decl.Task) (lapsed bool, err error) {
 	f := a.outside(ctx, e, module)
 	defer f.scope.end()
-	run := func(ctx context.Context) error {
+	run := func(ctx context.Context, holder uint64) error {
 		own := a.outside(ctx, e, module)
+		own.scope.metadata = heldBy(holder)
 		defer own.scope.end()
 		return own.guard("background work", func() error { return task.Run(own, replica.Value) })
 	}
 	if task.Job == "" {
-		err = run(f)
+		err = run(f, 0)
 	} else {
 		err = job.Run(f, a.config.Store, e.version, task.Job, run)
 	}

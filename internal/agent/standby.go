@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
@@ -31,13 +30,12 @@ func (a *Agent) opensFor(module int) *versionState {
 }
 
 // standBy closes the modules that cannot resume. Like those of a version that exits, they may
-// write until the lease that they hold ends, so that one which hears of this late overwrites nothing.
+// write until the store refuses the version, so one that hears of this after the rollout overwrites nothing.
 // The caller holds a.changing.
-func (a *Agent) standBy(e *versionState, closeBy clock.Time) {
+func (a *Agent) standBy(e *versionState) {
 	if e.standby.Load() {
 		return
 	}
-	e.closeBy = closeBy
 	e.standby.Store(true)
 	a.writes.Store(false)
 	e.drain()
@@ -73,8 +71,9 @@ func (a *Agent) prepare(version control.Version) {
 // adopt gives the process a rollback's number. The caller holds a.changing.
 func (a *Agent) adopt(version control.Version) *versionState {
 	old := a.versionState.Load()
+	old.adopted.Store(true)
 	if a.config.Program.Description.Reopens() {
-		a.standBy(old, 0) // in case its machine was away, and it has not heard
+		a.standBy(old) // in case its machine was away, and it has not heard
 	}
 	a.prepare(version)
 	next := a.next.Load()
@@ -95,6 +94,7 @@ func (a *Agent) moduleStatus() control.ProcessStatus {
 	if next := a.next.Load(); next != nil && awake {
 		status.Awake = next.version
 	}
+	status.Asleep = a.host.Asleep()
 	for module := range a.config.Program.Modules {
 		subject := notice.Subject{Kind: "module_down", Module: a.moduleName(module)}
 		i := slices.IndexFunc(status.Running, func(m control.ModuleStatus) bool { return m.Module == module && m.Down != "" })
@@ -119,7 +119,7 @@ func (a *Agent) gate(ctx context.Context, write bool) error {
 	e, allowed := a.versionState.Load(), a.writes.Load()
 	if f := frameOf(ctx); f != nil && !a.resumes(f.at.Node.Module) {
 		e = f.versionState()
-		allowed = e.cut.Load() && (!e.standby.Load() || clock.Before(e.closeBy))
+		allowed = e.cut.Load() && !e.adopted.Load()
 	}
 	switch {
 	case allowed:

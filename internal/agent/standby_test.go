@@ -20,22 +20,24 @@ type flusher struct {
 func (f *flusher) Close() { f.closes <- write(f.opened) }
 
 // startFlusher serves version 7. It returns the version of each open, and the result of each Close's write.
-func startFlusher(t *testing.T) (p *process, opens chan uint64, closes chan error) {
+func startFlusher(t *testing.T, store kv.Store) (p *process, opens chan uint64, closes chan error) {
 	opens, closes = make(chan uint64, 8), make(chan error, 8)
 	open := func(ctx context.Context) (*flusher, error) {
 		opens <- placewell.Version(ctx)
 		return &flusher{context.WithoutCancel(ctx), closes}, nil
 	}
-	p = start(t, kv.NewMemory(), module(inner, write, placewell.Resumable()), placewell.Define("flusher", open))
+	p = start(t, store, module(inner, write, placewell.Resumable()), placewell.Define("flusher", open))
 	p.run(control.VersionOrders{Version: 7, Stage: control.Alone}, 0, 1)
 	<-opens
 	return p, opens, closes
 }
 
 func TestAProcessThatHearsLateOfItsStandbyWritesNothing(t *testing.T) {
-	p, _, closes := startFlusher(t)
+	store := kv.NewMemory()
+	p, _, closes := startFlusher(t, store)
 	standby := control.VersionOrders{Version: 7, Stage: control.Standby}
 	p.Lease(clock.Now())
+	must.Pass(t, store.RaiseFloor(t.Context(), 8)) // The manager does so once the machine's lease has ended.
 	// Its Close may run before the lease is renewed or after. It must be refused either way.
 	p.StepDown(standby)
 	p.Lease(1 << 62)
@@ -45,7 +47,7 @@ func TestAProcessThatHearsLateOfItsStandbyWritesNothing(t *testing.T) {
 }
 
 func TestAProcessThatMissedItsStandbyReopensWhenAdopted(t *testing.T) {
-	p, opens, closes := startFlusher(t)
+	p, opens, closes := startFlusher(t, kv.NewMemory())
 	p.run(control.VersionOrders{Version: 9, Stage: control.Serving}, 0, 1)
 	if err, version := <-closes, <-opens; err == nil || version != 9 {
 		t.Errorf("the old replica's write gave %v, and the new one opened for version %d", err, version)
@@ -53,7 +55,7 @@ func TestAProcessThatMissedItsStandbyReopensWhenAdopted(t *testing.T) {
 }
 
 func TestADroppedRollbackLeavesNothingOpen(t *testing.T) {
-	p, opens, closes := startFlusher(t)
+	p, opens, closes := startFlusher(t, kv.NewMemory())
 	standby := control.VersionOrders{Version: 7, Stage: control.Standby}
 	p.run(standby, 0, 1)
 	must.Pass(t, <-closes)
@@ -67,4 +69,36 @@ func TestADroppedRollbackLeavesNothingOpen(t *testing.T) {
 			t.Errorf("for rollback %d it opened as version %d, and its write gave %v", rollback, version, err)
 		}
 	}
+}
+
+func TestAStandbyIsAsleepOnlyOnceItsCloseHasWritten(t *testing.T) {
+	closes := make(chan error)
+	open := func(ctx context.Context) (*flusher, error) { return &flusher{context.WithoutCancel(ctx), closes}, nil }
+	p := start(t, kv.NewMemory(), module(inner, write, placewell.Resumable()), placewell.Define("flusher", open))
+	p.run(control.VersionOrders{Version: 7, Stage: control.Alone}, 0, 1)
+	p.run(control.VersionOrders{Version: 7, Stage: control.Standby}, 0, 1)
+	if p.Status().Asleep {
+		t.Error("it is asleep while a module closes")
+	}
+	must.Pass(t, <-closes)
+	must.Eventually(t, "it is asleep", func() bool { return p.Status().Asleep })
+}
+
+func TestAProcessThatIsAdoptedAsItStopsWritesUnderItsNewNumber(t *testing.T) {
+	store := kv.NewMemory()
+	p, _, closes := startFlusher(t, store)
+	p.Bequeath(control.VersionOrders{Version: 9, Stage: control.Serving})
+	must.Pass(t, store.RaiseFloor(t.Context(), 9))
+	p.Stop()
+	must.Pass(t, <-closes)
+}
+
+func TestWorkThatProvesAnAdoptionWritesUnderTheNewNumber(t *testing.T) {
+	store, modules := kv.NewMemory(), []placewell.Module{module(inner, write, placewell.Resumable())}
+	standby, caller := start(t, store, modules...), start(t, store, modules...)
+	caller.connect(standby)
+	standby.run(control.VersionOrders{Version: 7, Stage: control.Standby}, 0)
+	must.Pass(t, store.RaiseFloor(t.Context(), 8))
+	caller.run(control.VersionOrders{Version: 9, Stage: control.Serving})
+	must.Have(inner.Call(caller.ctx, nil))(t) // The standby's own orders have yet to come.
 }

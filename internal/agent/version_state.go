@@ -5,7 +5,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -18,9 +17,8 @@ type versionState struct {
 	// once every older version is gone.
 	cut, alone atomic.Bool
 	// standby is set once the version has drained and stands by. Its modules that cannot resume
-	// may write until closeBy, as they close.
-	standby atomic.Bool
-	closeBy clock.Time
+	// may write as they close, until adopted is set, which is when a rollback takes the process.
+	standby, adopted atomic.Bool
 	// serving is closed when the node says that the cut has happened.
 	serving  chan struct{}
 	draining context.Context
@@ -119,7 +117,7 @@ func (a *Agent) setStage(version control.Version, stage control.Stage) {
 			close(e.serving)
 		}
 	case control.Standby:
-		a.standBy(e, a.lease.end())
+		a.standBy(e)
 	case control.Draining:
 		e.drain()
 	}

@@ -1,13 +1,15 @@
 // Package job runs work on one replica at a time, under a claim in the store.
 //
 // The store deletes a claim no sooner than term after it was written. Its holder
-// counts a shorter time from before it sent the write, so it has stopped by then.
+// counts a shorter time from before it sent the write, so it has been told to stop by then.
+// It may be paused with writes on their way, so its successor first has the store refuse those.
 package job
 
 import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
@@ -32,13 +34,15 @@ type claim struct {
 	store kv.Store
 	// next is the write that takes or renews it.
 	next kv.Write
+	// until is when it ends, unless it is renewed.
+	until atomic.Int64
 }
 
 // Run waits until this replica holds the named job, and then runs work, whose ctx
 // ends if the claim is lost. If work returns nil, the claim is kept until ctx
-// ends, so that no other replica repeats it.
-func Run(ctx context.Context, store kv.Store, version uint64, name string, work func(context.Context) error) error {
-	c := &claim{store, kv.Write{
+// ends, so that no other replica repeats it. Work must give holder to its writes, as kv.Write.Holder.
+func Run(ctx context.Context, store kv.Store, version uint64, name string, work func(ctx context.Context, holder uint64) error) error {
+	c := &claim{store: store, next: kv.Write{
 		Key: kv.Key{Space: space, Name: name}, Value: []byte(format + rand.Text()),
 		Version: version, Expiry: kv.Expiry{DeleteAfter: term},
 	}}
@@ -67,7 +71,11 @@ func Run(ctx context.Context, store kv.Store, version uint64, name string, work 
 		<-renewed
 	}()
 
-	if err := work(held); err != nil {
+	holder, err := c.succeed(held)
+	if err != nil {
+		return err
+	}
+	if err := work(held, holder); err != nil {
 		return err
 	}
 	<-held.Done()
@@ -118,7 +126,9 @@ func (c *claim) write(ctx context.Context) (left time.Duration, lost bool) {
 	if c.next.If = r.Revision; !won {
 		return 0, false
 	}
-	return sent.Add(lease.Shrink(term)).Sub(clock.Now()), false
+	until := sent.Add(lease.Shrink(term))
+	c.until.Store(int64(until))
+	return until.Sub(clock.Now()), false
 }
 
 func (c *claim) ours(r kv.Record) bool { return string(r.Value) == string(c.next.Value) }

@@ -17,6 +17,7 @@ import (
 type flaky struct {
 	kv.Store
 	cutOff atomic.Bool
+	mu     sync.Mutex // guards random
 	random *rand.Rand
 }
 
@@ -25,6 +26,8 @@ func (f *flaky) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
 		return kv.Record{}, false, outcome.ErrRefused
 	}
 	r, won, err := f.Store.Swap(ctx, w)
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	if f.random.IntN(5) == 0 {
 		return kv.Record{}, false, outcome.ErrUnknown
 	}
@@ -37,7 +40,7 @@ func TestOneReplicaRunsTheJobThroughFaults(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
 			store := kv.NewMemory()
 			var running, starts atomic.Int32
-			work := func(ctx context.Context) error {
+			work := func(ctx context.Context, _ uint64) error {
 				if starts.Add(1); running.Add(1) > 1 {
 					t.Errorf("seed %d: the job runs twice", seed)
 				}

@@ -212,16 +212,20 @@ func (m *member) apply(old, now control.ProcessOrders) {
 		m.router.Update(orders.Routes, orders.Peers)
 	}
 	m.router.Steer(orders.Steering)
-	m.unlessStopping(m.agent.Apply, orders)
+	if !m.unlessStopping(m.agent.Apply, orders) {
+		m.agent.Bequeath(orders)
+	}
 }
 
 // unlessStopping passes orders on. A stopping process still needs its lease and routes, but starts nothing.
-func (m *member) unlessStopping(follow func(control.VersionOrders), orders control.VersionOrders) {
+func (m *member) unlessStopping(follow func(control.VersionOrders), orders control.VersionOrders) (followed bool) {
 	select {
 	case m.applying <- struct{}{}:
 		follow(orders)
 		<-m.applying
+		return true
 	default:
+		return false
 	}
 }
 

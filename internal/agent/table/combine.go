@@ -54,11 +54,12 @@ func (s *Session) update(ctx context.Context, key kv.Key, edit edit) error {
 }
 
 func (s *Session) submit(key kv.Key, u *update) error {
+	id := pipelineKey{key, s.authorOf(u.ctx)}
 	s.mu.Lock()
-	p := s.pipelines[key]
+	p := s.pipelines[id]
 	if p == nil {
-		p = &pipeline{session: s, key: key, record: s.cache.get(key), contention: s.cache.contention[key]}
-		s.pipelines[key] = p
+		p = &pipeline{session: s, pipelineKey: id, record: s.cache.get(key), contention: s.cache.contention[key]}
+		s.pipelines[id] = p
 	}
 	if len(p.waiting) >= maxWaiting {
 		s.mu.Unlock()
@@ -126,7 +127,7 @@ func (w *writer) write(ctx context.Context, base kv.Record, value []byte) {
 	if base.Revision == 0 && base.Value != nil {
 		base = kv.InFlight(base.Value)
 	}
-	record, won, err := w.session.swap(ctx, kv.Write{
+	record, won, err := w.session.swap(ctx, w.author, kv.Write{
 		Key: w.key, If: base.Revision, Value: value, Delete: value == nil, Queue: true, Guess: true,
 	})
 	switch {

@@ -27,10 +27,16 @@ const (
 	calmAfter = 4
 )
 
+// A pipelineKey keeps each author's updates apart, since the store may refuse one author alone.
+type pipelineKey struct {
+	key    kv.Key
+	author Author
+}
+
 // A pipeline exists while a key is being updated.
 type pipeline struct {
 	session *Session
-	key     kv.Key
+	pipelineKey
 	// editing is held from reading the tip until a write extends it, and to correct the tip.
 	editing sync.Mutex
 
@@ -92,7 +98,7 @@ func (w *writer) gather() bool {
 		w.writers = slices.DeleteFunc(w.writers, func(other *writer) bool { return other == w })
 		if !w.mayStart() {
 			if len(w.writers) == 0 {
-				delete(s.pipelines, w.key)
+				delete(s.pipelines, w.pipelineKey)
 				s.cache.keepContention(w.key, w.contention)
 			}
 			return false

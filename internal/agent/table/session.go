@@ -26,9 +26,14 @@ type Config struct {
 	// The gauge that it returns, if any, counts the operation for as long as that lasts.
 	// The span, if any, ends with it.
 	Begun func(ctx context.Context) (waits *atomic.Int32, timed *timing.Span)
+	// Author, if set, is asked with the caller's context as each write begins, before Gate.
+	Author func(ctx context.Context) Author
 	// Tables, if it is not nil, stands in for the program's tables.
 	Tables []Any
 }
+
+// An Author is whose a write is, as in kv.Write. The store refuses one that has been replaced.
+type Author struct{ Version, Holder uint64 }
 
 // A Session is one process's use of the tables.
 type Session struct {
@@ -42,7 +47,7 @@ type Session struct {
 	cancel context.CancelFunc
 
 	mu        sync.Mutex
-	pipelines map[kv.Key]*pipeline
+	pipelines map[pipelineKey]*pipeline
 }
 
 // NewSession returns a session for the tables that have been declared so far.
@@ -50,7 +55,7 @@ func NewSession(config Config) *Session {
 	if config.Tables == nil {
 		config.Tables = registered()
 	}
-	s := &Session{config: config, declared: map[*Declaration]bool{}, pipelines: map[kv.Key]*pipeline{}}
+	s := &Session{config: config, declared: map[*Declaration]bool{}, pipelines: map[pipelineKey]*pipeline{}}
 	for _, t := range config.Tables {
 		s.declared[t.declaration()] = true
 	}
@@ -86,6 +91,13 @@ func (s *Session) admit(ctx context.Context, write bool) error {
 	return nil
 }
 
+func (s *Session) authorOf(ctx context.Context) Author {
+	if s.config.Author == nil {
+		return Author{Version: s.version.Load()}
+	}
+	return s.config.Author(ctx)
+}
+
 // get and swap are the store's, and remember what they learn. A record's Value
 // is nil just when it is absent, and must not be changed.
 func (s *Session) get(ctx context.Context, key kv.Key) (kv.Record, error) {
@@ -96,8 +108,8 @@ func (s *Session) get(ctx context.Context, key kv.Key) (kv.Record, error) {
 	return s.learn(key, record), nil
 }
 
-func (s *Session) swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
-	w.Version = s.version.Load()
+func (s *Session) swap(ctx context.Context, by Author, w kv.Write) (kv.Record, bool, error) {
+	w.Version, w.Holder = by.Version, by.Holder
 	record, won, err := s.config.Store.Swap(ctx, w)
 	if err != nil {
 		return record, false, err

@@ -54,7 +54,7 @@ func Put[T any](ctx context.Context, d *Declaration, key string, value T) error 
 	}
 	data, err := d.write(&value, nil, s.rule(d))
 	if err == nil {
-		_, _, err = s.swap(ctx, kv.Write{Key: d.key(key), Always: true, Value: data})
+		_, _, err = s.swap(ctx, s.author, kv.Write{Key: d.key(key), Always: true, Value: data})
 	}
 	return d.fail(ctx, key, err)
 }
@@ -64,7 +64,7 @@ func Delete(ctx context.Context, d *Declaration, key string) error {
 	s, err := enter(ctx, d, key, true)
 	defer s.end()
 	if err == nil {
-		_, _, err = s.swap(ctx, kv.Write{Key: d.key(key), Always: true, Delete: true})
+		_, _, err = s.swap(ctx, s.author, kv.Write{Key: d.key(key), Always: true, Delete: true})
 	}
 	return d.fail(ctx, key, err)
 }
@@ -114,8 +114,9 @@ func Update[T any](ctx context.Context, d *Declaration, key string, change func(
 // operation is a session's, from enter until end.
 type operation struct {
 	*Session
-	waits *atomic.Int32
-	timed *timing.Span
+	author Author
+	waits  *atomic.Int32
+	timed  *timing.Span
 }
 
 func (o operation) end() {
@@ -146,6 +147,9 @@ func enter(ctx context.Context, d *Declaration, key string, write bool) (o opera
 		if o.waits, o.timed = s.config.Begun(ctx); o.waits != nil {
 			o.waits.Add(1)
 		}
+	}
+	if write {
+		o.author = s.authorOf(ctx)
 	}
 	return o, s.admit(ctx, write)
 }

@@ -73,6 +73,8 @@ type VersionStatus struct {
 	// Drained is set when the gateway will never admit to the version again and
 	// has no request in flight to it or to an older one.
 	Drained bool
+	// Asleep is set when the version stands by, and every process of it here is Asleep.
+	Asleep bool `cbor:",omitempty"`
 	// MaxHold is the longest that a request was held for this version's cut.
 	MaxHold   time.Duration
 	Processes []ProcessStatus
@@ -107,6 +109,8 @@ type ProcessStatus struct {
 	Checked bool
 	// Unadoptable says why the process cannot go on as a later version.
 	Unadoptable string `cbor:",omitempty"`
+	// Asleep is set while it stands by, and has closed the modules that cannot resume.
+	Asleep bool `cbor:",omitempty"`
 	// Awake is the rollback for which a standby has opened all its modules.
 	Awake Version `cbor:",omitempty"`
 	// Swept names the tables whose sweep it has finished.

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
@@ -23,6 +24,8 @@ type Logged struct {
 	// Serving is the version of the latest cut, and Floor the oldest version
 	// whose processes may still be leased.
 	Serving, Floor control.Version
+	// Closing, if set, is a version below Floor that stays leased until Retire.
+	Closing control.Version
 	// Restored says that the log came from a backup, so that later cuts may be
 	// missing from it. No right to admit is granted until the next cut.
 	Restored bool
@@ -37,6 +40,7 @@ type Grantor struct {
 	floor, standby control.Version
 	restored       bool
 	holders        map[control.Incarnation]*record
+	hurried        map[control.Version]bool
 
 	// serving may be admitted from opens, and previous, if known, until then.
 	serving, previous control.Version
@@ -56,8 +60,8 @@ type record struct {
 	oldAdmit, oldLease clock.Time
 	// told is the latest version to which it was granted a right.
 	told control.Version
-	// The holder has said that all versions up to these are drained, and exited.
-	drained, exited control.Version
+	// The holder has said that all versions up to these are drained, have no module left to close, and exited.
+	drained, closed, exited control.Version
 	// yields is set by each of its requests, and cleared when it misses a recall.
 	yields bool
 }
@@ -66,15 +70,14 @@ type record struct {
 // of its own term. It assumes that everything that could have been granted was.
 func NewGrantor(now clock.Time, log Logged) *Grantor {
 	g := &Grantor{
-		length: log.Length, floor: log.Floor, restored: log.Restored,
+		length: log.Length, floor: cmp.Or(log.Closing, log.Floor), restored: log.Restored,
 		serving: log.Serving, opens: now, lastRecall: Recall(now),
-		holders: make(map[control.Incarnation]*record, len(log.Roster)),
+		holders: make(map[control.Incarnation]*record, len(log.Roster)), hurried: map[control.Version]bool{},
 	}
 	if log.Floor < log.Serving {
 		g.opens = now.Add(Stretch(Lead)) // the cut's instant may still be ahead
 	}
 	worst := record{lease: now.Add(Stretch(log.Length)), oldAdmit: g.opens}
-	worst.oldLease = worst.lease
 	if log.Serving != 0 || log.Restored {
 		worst.admit = worst.lease
 	}

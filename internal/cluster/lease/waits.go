@@ -15,7 +15,22 @@ func (g *Grantor) Heard(status control.Status) {
 	if r := g.holders[status.Machine.Incarnation]; r != nil {
 		drained, exited := finished(status)
 		r.drained, r.exited = max(r.drained, drained), max(r.exited, exited)
+		r.closed = max(r.closed, g.closedUpTo(status))
 	}
+}
+
+// Hurry says that nothing is to wait for a version's modules to close.
+func (g *Grantor) Hurry(version control.Version) { g.hurried[version] = true }
+
+// closedUpTo returns the version up to which a node has no module whose closing is waited for.
+func (g *Grantor) closedUpTo(status control.Status) control.Version {
+	status.Versions = slices.DeleteFunc(slices.Clone(status.Versions), func(v control.VersionStatus) bool {
+		if v.Asleep && v.Version == status.Oldest {
+			status.Oldest++
+		}
+		return v.Asleep || g.hurried[v.Version]
+	})
+	return status.Exited()
 }
 
 // finished returns the versions up to which a node has no request in flight,
@@ -46,6 +61,11 @@ func (g *Grantor) Draining(now clock.Time, blue control.Version, timeout time.Du
 	return g.find(func(r *record) bool {
 		return r.drained < blue && r.oldAdmit != 0 && now < r.lease && now < r.oldAdmit.Add(Stretch(timeout))
 	})
+}
+
+// Closing returns the leased holders on which a module of blue, or of an older version, may have yet to close.
+func (g *Grantor) Closing(now clock.Time, blue control.Version) []control.Incarnation {
+	return g.find(func(r *record) bool { return r.closed < blue && now < r.lease })
 }
 
 // Running returns, after Retire, the holders that may have a leased process of blue.

@@ -13,8 +13,9 @@ import (
 // After a cut, blue drains, may stand by, and then retires. Those steps belong to the State
 // and not to a rollout, because a standby outlasts its rollout and a rollback may end that early.
 //
-// Invariant: until blue retires, its processes are leased and the store takes its writes. So a
-// rollback to its build can adopt them. If every module can resume, it may do so even while they finish requests.
+// Invariant: until blue retires, its processes are leased, so a rollback to its build can adopt them. If every
+// module can resume, it may do so even while they finish requests. The store takes blue's writes until its modules
+// have closed on every leased machine, and refuses them before the rollout ends, whether or not blue stands by.
 
 // DefaultStandby is how long blue is kept warm after its drain.
 const DefaultStandby = 5 * time.Minute
@@ -147,27 +148,52 @@ func (d *Driver) draining(now clock.Time, wall time.Time, facts Facts) Action {
 func (d *Driver) standingBy(now clock.Time, wall time.Time, active Rollout, facts Facts) Action {
 	s := d.state
 	switch {
-	case active.Phase == Queued || !facts.Blue.Adoptable:
+	case active.Phase == Queued || !facts.Blue.Adoptable, active.Phase == 0 && d.waited(now) >= d.Standby:
 		return Action{Commit: s.retire(facts, wall)}
+	case facts.StoreFloor <= s.Blue.Version:
+		if action, waits := d.awaitClose(now); waits {
+			return action
+		}
+		return d.fence()
 	case active.Phase != 0 && facts.Judging != "":
 		return Action{Waiting: facts.Judging}
 	case active.Phase != 0:
 		return Action{Commit: s.edit(active.Version, func(_ *State, r *Rollout) { r.finish(facts.MaxHold, wall) })}
-	case d.waited(now) >= d.Standby:
-		return Action{Commit: s.retire(facts, wall)}
 	}
 	return Action{Commit: cmp.Or(d.noteWait(now, d.Standby), d.tidy(now, facts))}
+}
+
+// awaitClose gives blue's modules the time that they are allowed to close in, with their lease and their writes.
+func (d *Driver) awaitClose(now clock.Time) (_ Action, waits bool) {
+	s := d.state
+	if d.closed {
+		return Action{}, false
+	}
+	if closing := d.Leases.Closing(now, s.Blue.Version); len(closing) > 0 && now.Sub(d.closingSince) < control.CloseTimeout+s.Lease {
+		return Action{Waiting: fmt.Sprintf("version %d is closing its modules", s.Blue.Version), Blockers: closing}, true
+	}
+	if d.closed = true; !s.Standby {
+		d.Leases.Retire()
+	}
+	return Action{}, false
+}
+
+func (d *Driver) fence() Action {
+	return Action{RaiseFloor: d.state.Serving.Version, Waiting: "every store shard must raise its version floor"}
 }
 
 func (d *Driver) retiring(now clock.Time, wall time.Time, facts Facts) Action {
 	s := d.state
 	if blue := s.Blue.Version; blue != 0 {
+		if action, waits := d.awaitClose(now); waits {
+			return action
+		}
 		if running := d.Leases.Running(now, blue); len(running) > 0 {
 			return Action{Waiting: fmt.Sprintf("version %d is exiting", blue), Blockers: running}
 		}
 		// The floor rises last, so that a module can still write as it closes.
 		if facts.StoreFloor < s.Serving.Version {
-			return Action{RaiseFloor: s.Serving.Version, Waiting: "every store shard must raise its version floor"}
+			return d.fence()
 		}
 	} else if facts.Judging != "" {
 		return Action{Waiting: facts.Judging}
@@ -189,7 +215,7 @@ func (s *State) editServing(change func(*State, *Rollout)) *State {
 
 func (s *State) standBy(maxHold time.Duration, wall time.Time) *State {
 	return s.editServing(func(s *State, r *Rollout) {
-		s.Standby = true
+		s.Standby, s.StoodBy = true, s.Blue.Version
 		r.MaxHold, r.Drained = max(r.MaxHold, maxHold), wall
 	})
 }

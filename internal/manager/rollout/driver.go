@@ -73,6 +73,9 @@ type Driver struct {
 	waitBegan clock.Time
 	// excusedUntil is when waitBegan was last put off, or could have been.
 	excusedUntil clock.Time
+	// closingSince is when this leader first saw that blue was to close its modules. Closed is set once it waits no longer for that.
+	closingSince clock.Time
+	closed       bool
 	// While a cut is scheduled, cutAt is its instant.
 	scheduled bool
 	cutAt     clock.Time
@@ -89,15 +92,24 @@ func NewDriver(now clock.Time, state *State, roster []control.Incarnation) *Driv
 		Length: state.Lease, Serving: state.Serving.Version, Floor: state.Floor,
 		Restored: state.Restored, Roster: roster,
 	}
-	d := &Driver{Leases: lease.NewGrantor(now, log), since: now, waitBegan: now.Add(-state.Waited)}
+	if !state.blueRuns() {
+		log.Closing = state.Blue.Version
+	}
+	d := &Driver{Leases: lease.NewGrantor(now, log), since: now, closingSince: now, waitBegan: now.Add(-state.Waited)}
 	d.setState(state)
 	return d
 }
 
 func (d *Driver) setState(state *State) {
 	d.state = state
-	if state.Standby {
+	if state.Standby || state.StoodBy != 0 && state.StoodBy == state.Blue.Version {
 		d.Leases.StandBy(state.Blue.Version)
+	}
+	// A build that was judged bad may hang as it closes, and its writes are the least wanted.
+	for _, v := range append(state.leaving(), state.Blue, state.Serving) {
+		if v.Build.Bad {
+			d.Leases.Hurry(v.Version)
+		}
 	}
 }
 
@@ -113,8 +125,8 @@ func (d *Driver) Committed(now clock.Time, next *State) {
 	switch {
 	case next.Serving.Version != d.state.Serving.Version:
 		d.Leases.Cut(next.Serving.Version)
-	case next.Floor != d.state.Floor:
-		d.Leases.Retire()
+	case next.Floor != d.state.Floor, next.Standby && !d.state.Standby:
+		d.closingSince, d.closed = now, false
 	}
 	if was.Version != is.Version || was.Phase != is.Phase {
 		d.since, d.missed = now, 0

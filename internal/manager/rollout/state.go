@@ -121,6 +121,9 @@ type State struct {
 	Older []Running `cbor:",omitempty"`
 	// Standby is set while Blue has drained and is kept warm for a rollback.
 	Standby bool
+	// StoodBy is the latest version that became a standby. It matters only while that is leased below
+	// Floor, to close its modules, so a manager that would forget it has no use for it.
+	StoodBy control.Version `cbor:",omitempty"`
 	// Waited is how long green has been starting, or else blue standing by, as last logged.
 	Waited time.Duration
 	// Floor is the oldest version whose processes may be leased.

@@ -11,7 +11,7 @@ import (
 )
 
 // How long a version may take to exit, if another waits for its memory. One that has served gets
-// long enough for a gentle exit, and has lost its lease by then.
+// long enough for a gentle exit.
 const (
 	droppedGrace = time.Second
 	retiredGrace = 12 * time.Second

@@ -185,6 +185,8 @@ func (s Status) Err() error {
 		return nil
 	case Fenced:
 		return ErrFenced
+	case Dismissed:
+		return ErrDismissed
 	case Full:
 		return ErrFull
 	case InUse:

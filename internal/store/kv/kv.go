@@ -25,6 +25,8 @@ var (
 	ErrInvalid = outcome.Refused("invalid store request")
 	ErrFenced  = outcome.Refused("the writer's version is below the store's floor")
 	ErrFull    = outcome.Refused("the store's disk is full")
+	// ErrDismissed refuses a write whose Holder has been dismissed.
+	ErrDismissed = outcome.Refused("the write belongs to a run of a job that another has taken over")
 )
 
 // ErrBadMap marks a change to the shard map that can never succeed.
@@ -54,7 +56,9 @@ type Write struct {
 	Delete bool
 	// Version is the writer's. A shard refuses one below its floor, except 0.
 	Version uint64
-	Expiry  Expiry
+	// Holder, if set, is a random number that names the run of a job to which the write belongs.
+	Holder uint64
+	Expiry Expiry
 	// Queue says that the writer will write again at once if it loses. Such
 	// writers of one key take turns: the shard keeps the others waiting until the
 	// loser is back, or for a few milliseconds if it does not come. Turns give
@@ -73,7 +77,7 @@ type Expiry struct {
 }
 
 // Store is the shared data of a cluster. Every error matches either
-// outcome.ErrRefused or, from Swap alone, outcome.ErrUnknown.
+// outcome.ErrRefused or, from Swap and Dismiss alone, outcome.ErrUnknown.
 type Store interface {
 	// Get reads a record.
 	Get(ctx context.Context, key Key) (Record, error)
@@ -82,6 +86,8 @@ type Store interface {
 	// as a Get. A winner gets no Value back, and revision 0 after a delete. Swap keeps
 	// no reference to w.Value, and a returned Value is the caller's own.
 	Swap(ctx context.Context, w Write) (Record, bool, error)
+	// Dismiss returns nil once no write with the given Holder can be applied any more.
+	Dismiss(ctx context.Context, holder uint64) error
 	// Scan visits every record that is in space for the whole scan, once, in order of slot
 	// and name. An error from visit ends it and is returned as it is.
 	Scan(ctx context.Context, space string, visit func(name string, r Record) error) error

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/buffer"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -184,10 +185,14 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 		return Answer{}, err
 	}
 	defer l.writes.settle(r.Sequence)
-	breaks, forgotten := l.history.breaks.Load(), false
+	breaks, forgotten, holder := l.history.breaks.Load(), false, r.Holder
 	err = l.do(a, func(p *path) (err error) {
 		if forgotten = r.Try > 0 && l.history.breaks.Load() != breaks; forgotten {
 			return nil
+		}
+		r.Holder = holder
+		if holder != 0 && p.conn.Release() < release.Current {
+			r.Holder = 0 // That server would not understand it.
 		}
 		if first := a.deadline.IsZero(); first && p.via == 0 && l.relays.offered.Load() {
 			answer, err = l.relays.swap(a, p, r, p.conn.Probe())

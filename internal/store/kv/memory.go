@@ -21,6 +21,8 @@ type Memory struct {
 	records  map[Key]memoryRecord
 	revision uint64
 	floor    uint64
+	// dismissed holds the holders whose writes are refused.
+	dismissed map[uint64]bool
 }
 
 type memoryRecord struct {
@@ -30,7 +32,9 @@ type memoryRecord struct {
 }
 
 // NewMemory returns an empty store. It starts no goroutine.
-func NewMemory() *Memory { return &Memory{records: map[Key]memoryRecord{}} }
+func NewMemory() *Memory {
+	return &Memory{records: map[Key]memoryRecord{}, dismissed: map[uint64]bool{}}
+}
 
 // Get implements Store.
 func (m *Memory) Get(ctx context.Context, key Key) (Record, error) {
@@ -52,6 +56,9 @@ func (m *Memory) Swap(ctx context.Context, w Write) (Record, bool, error) {
 	if w.Fenced(m.floor) {
 		return Record{}, false, ErrFenced
 	}
+	if w.Holder != 0 && m.dismissed[w.Holder] {
+		return Record{}, false, ErrDismissed
+	}
 	if current := m.read(w.Key); !w.Matches(current) && !w.Follows(current) {
 		return current, false, nil
 	}
@@ -63,6 +70,14 @@ func (m *Memory) Swap(ctx context.Context, w Write) (Record, bool, error) {
 	m.revision++
 	m.records[w.Key] = memoryRecord{Record{Revision: m.revision, Value: bytes.Clone(w.Value)}, w.Expiry, time.Now()}
 	return Record{Revision: m.revision}, true, nil
+}
+
+// Dismiss implements Store.
+func (m *Memory) Dismiss(_ context.Context, holder uint64) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.dismissed[holder] = true
+	return nil
 }
 
 // Scan implements Store.

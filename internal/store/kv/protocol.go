@@ -123,6 +123,7 @@ const (
 	Full             // the disk is full
 	InUse            // a restore met a shard that clients have written to
 	Stale            // the client had already given up this copy
+	Dismissed        // the write's holder has been dismissed
 )
 
 // Answer is the reply to a Request or a Listing. The Value of the latter is an
@@ -139,7 +140,11 @@ func (r *Request) Append(buf []byte) []byte {
 	buf = field.AppendBytes(field.AppendBytes(buf, r.Key.Space), r.Key.Name)
 	buf = field.AppendUints(buf, r.Epoch, r.Client, r.Sequence, r.Sequence-r.Settled, r.Try,
 		field.Flags(r.Always, r.Delete, r.Queue, r.Guess), r.If, r.Version)
-	return field.AppendBytes(r.Expiry.append(buf), r.Value)
+	buf = field.AppendBytes(r.Expiry.append(buf), r.Value)
+	if r.Holder != 0 {
+		buf = field.AppendUints(buf, r.Holder)
+	}
+	return buf
 }
 
 // Parse reverses Append, and checks the limits. The Value refers to b.
@@ -150,6 +155,10 @@ func (r *Request) Parse(b []byte) error {
 	r.Settled, r.Try = r.Sequence-min(r.Sequence, uint64(in.Int(MaxUnsettled))), in.Uint()
 	in.Flags(&r.Always, &r.Delete, &r.Queue, &r.Guess)
 	r.If, r.Version, r.Expiry, r.Value = in.Uint(), in.Uint(), readExpiry(&in), in.Bytes()
+	r.Holder = 0
+	if in.More() {
+		r.Holder = in.Uint()
+	}
 	return cmp.Or(in.End(), r.Validate())
 }
 
@@ -165,7 +174,7 @@ func (a *Answer) Append(buf []byte) []byte {
 // Parse reverses Append. The Value refers to b.
 func (a *Answer) Parse(b []byte) (err error) {
 	in := field.Read(b)
-	*a = Answer{Status: Status(in.Int(int(Stale))), Record: readRecord(&in)}
+	*a = Answer{Status: Status(in.Int(int(Dismissed))), Record: readRecord(&in)}
 	if in.More() {
 		a.Map, err = ReadMap(&in)
 	}

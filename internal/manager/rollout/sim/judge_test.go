@@ -101,6 +101,9 @@ func (w *world) judgeCommit(next *rollout.State) {
 		w.note("version %d is %v %s", r.Version, r.Phase, r.Reason)
 		w.require(r.Phase > was.Phase && (r.Phase != rollout.Dropped || was.Phase < rollout.Draining),
 			"control: %v became %v", was.Phase, r.Phase)
+		if r.Phase == rollout.Done && r.Undone == 0 && next.Standby {
+			w.require(w.log.storeFloor > next.Blue.Version, "standby: the store still takes the writes of %d", next.Blue.Version)
+		}
 		if r.Phase == rollout.Draining {
 			j.timeouts[r.Version] = r.Build.Timeout
 			j.cuts++

@@ -29,7 +29,7 @@ var mutants = []struct{ name, file, right, wrong string }{
 	{"a new leader opens green at once", "cluster/lease/grantor.go", "now.Add(Stretch(Lead))", "now"},
 	{"a new leader assumes no rights", "cluster/lease/grantor.go", "worst.admit = worst.lease", ""},
 	{"a new leader assumes no requests", "cluster/lease/grantor.go", ", oldAdmit: g.opens}", "}"},
-	{"a new leader assumes no processes", "cluster/lease/grantor.go", "worst.oldLease = worst.lease", ""},
+	{"a standby is not fenced", "manager/rollout/blue.go", "facts.StoreFloor <= s.Blue.Version", "false"},
 	{"a restored version is admitted", "cluster/lease/grantor.go", "g.serving == 0 || g.restored", "g.serving == 0"},
 	{"a recall is confirmed by any request", "cluster/lease/grantor.go", "request.Yielded == g.recall", "true"},
 	{"a recall is confirmed by an earlier one", "cluster/lease/grantor.go", "request.Yielded == g.recall", "request.Yielded != 0"},

@@ -176,7 +176,8 @@ func (n *node) tell() {
 			idle = idle && (older > v || requests.busyUntil < n.now)
 		}
 		drained := idle && n.holder.Rights().Closed(v, n.clock())
-		status.Versions = append(status.Versions, control.VersionStatus{Version: v, Drained: drained})
+		asleep := v == n.holder.Rights().Standby
+		status.Versions = append(status.Versions, control.VersionStatus{Version: v, Drained: drained, Asleep: asleep})
 	}
 	n.send(n.host, l.host, func() { l.hear(status) })
 }

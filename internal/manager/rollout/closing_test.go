@@ -1,0 +1,89 @@
+package rollout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
+)
+
+// A closer is a cluster of one machine, on which version 2 has replaced version 1.
+type closer struct {
+	*fixture
+	facts  Facts
+	status control.Status
+	// leaseFloor is that of the machine's latest grant.
+	leaseFloor control.Version
+}
+
+func newCloser(t *testing.T, standby bool) *closer {
+	c := &closer{fixture: newFixture(t), facts: Facts{Version: 2, Ready: true, StoreFloor: 1, Blue: BlueFacts{Adoptable: standby}}}
+	c.submit(Request{Build: Build{Binary: "a"}})
+	c.settle()
+	c.submit(Request{Build: Build{Binary: "b"}})
+	c.Standby = time.Hour
+	c.Leases.Enrol(c.now, 1)
+	c.status = control.Status{Machine: control.Machine{Incarnation: 1}, Oldest: 1, Versions: []control.VersionStatus{{Version: 1, Drained: true}}}
+	return c
+}
+
+// pass lets time go by, with a store that does as it is told.
+func (c *closer) pass(d time.Duration, renews bool) {
+	for end := c.now.Add(d); c.now < end; c.now = c.now.Add(100 * time.Millisecond) {
+		if renews {
+			grant, _ := c.Leases.Grant(c.now, c.now, lease.Request{Holder: 1})
+			c.leaseFloor = grant.Floor
+			c.Leases.Heard(c.status)
+		}
+		action := c.Step(c.now, time.Time{}, c.facts)
+		c.facts.StoreFloor = max(c.facts.StoreFloor, action.RaiseFloor)
+		if action.Commit != nil {
+			c.Committed(c.now, action.Commit)
+		}
+	}
+}
+
+// expect checks that the rollout has ended and the store refuses version 1, or that neither is so and that version is leased.
+func (c *closer) expect(fenced bool) {
+	c.Helper()
+	if done := c.state.Active().Phase == 0; done != fenced || (c.facts.StoreFloor == 2) != fenced || !fenced && c.leaseFloor > 1 {
+		c.Fatalf("the rollout is %v, the store's floor is %d, and that of leases %d", c.state.Active().Phase, c.facts.StoreFloor, c.leaseFloor)
+	}
+}
+
+func TestBlueMayWriteUntilItHasClosedAndNeverAfterTheRollout(t *testing.T) {
+	ends := map[string]func(*closer){
+		"it closes": func(c *closer) {
+			if c.status.Versions[0].Asleep = true; !c.state.Standby {
+				c.status.Oldest, c.status.Versions = 2, nil
+			}
+			c.pass(time.Second, true)
+		},
+		"its machine is paused": func(c *closer) { c.pass(2*c.state.Lease, false) },
+		"it hangs":              func(c *closer) { c.pass(control.CloseTimeout+5*c.state.Lease, true) },
+	}
+	for name, end := range ends {
+		for prefix, standby := range map[string]bool{"an exit/": false, "a standby/": true} {
+			t.Run(prefix+name, func(t *testing.T) {
+				c := newCloser(t, standby)
+				c.pass(control.CloseTimeout/2, true)
+				c.expect(false)
+				c.Driver = NewDriver(c.now, c.state, []control.Incarnation{1})
+				c.Standby = time.Hour
+				c.pass(control.CloseTimeout/3, true)
+				c.expect(false)
+				end(c)
+				c.expect(true)
+			})
+		}
+	}
+}
+
+func TestABuildThatWasJudgedBadHasOneLeaseToClose(t *testing.T) {
+	c := newCloser(t, false)
+	c.Committed(c.now, c.state.Judged("bad", "", true))
+	c.status.Oldest = 2
+	c.pass(5*c.state.Lease, true)
+	c.expect(true)
+}
