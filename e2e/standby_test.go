@@ -168,7 +168,7 @@ func TestARollbackOvertakesADrainAndADeploy(t *testing.T) {
 	if a := <-long; a.body != "good 1 1 draining" || a.version != 1 {
 		t.Errorf("the request of version 1 gave %v, from version %d", a, a.version)
 	}
-	must.Eventually(t, "version 2 is gone", func() bool { return c.get("/alone") == "true" })
+	expect(t, c.gateway+"/alone", "false") // The dead machine may still run version 1.
 	if adopted := c.pids(4); !slices.Equal(adopted, good) {
 		t.Errorf("the processes were %v, and are %v", good, adopted)
 	}
@@ -179,6 +179,7 @@ func TestARollbackOvertakesADrainAndADeploy(t *testing.T) {
 	must.Pass(t, c.Machines[4].Start())
 	must.Eventually(t, "the machine runs version 4", func() bool { return len(c.status().machine(c.Machines[4].Name).Processes) > 0 })
 	expect(t, c.Machines[4].Gateway+"/who", "good 4 4")
+	must.Eventually(t, "the older versions are gone", func() bool { return c.get("/alone") == "true" })
 }
 
 func TestAStandbyOutlivesItsLeader(t *testing.T) {
