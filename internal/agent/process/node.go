@@ -141,9 +141,8 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 	if err != nil {
 		return nil, orders, err
 	}
-	if theirs, ours := release.Program, program.Description; !sameList(theirs.Modules, ours.Modules) ||
-		!sameList(theirs.Methods, ours.Methods) || !sameList(theirs.Routes, ours.Routes) {
-		return nil, orders, errors.New("the program declares other modules, methods or routes than when it was deployed; they must be the same, and in the same order, in every run")
+	if err := program.Description.CheckAgainst(&release.Program); err != nil {
+		return nil, orders, err
 	}
 	m := &member{node: node, changed: make(chan struct{}, 1), applying: make(chan struct{}, 1)}
 	m.growth.Code = program.Description.Code
@@ -168,8 +167,6 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 	profiling.Serve(ctx, m.server)
 	return m, orders, nil
 }
-
-func sameList[T any](a, b []T) bool { return len(a)+len(b) == 0 || reflect.DeepEqual(a, b) }
 
 func (m *member) follow(have control.ProcessOrders) error {
 	for {
