@@ -39,9 +39,13 @@ type operator struct {
 
 // operate makes cmd an operator's command: one that needs an admin's credential, or a viewer's if it only reads.
 func operate(cmd *cobra.Command, run func(context.Context, operator) error) *cobra.Command {
-	path := cmd.Flags().String("credential", "", "the operator's `file` (default $"+credentialEnv+", or else "+localCredential+")")
+	path := cmd.Flags().String("credential", "", "the operator's `file` (default $"+credentialEnv+" or "+localCredential+")")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		client, err := connect(cmp.Or(*path, os.Getenv(credentialEnv), localCredential))
+		credential, err := chooseCredential(*path)
+		if err != nil {
+			return err
+		}
+		client, err := connect(credential)
 		if err != nil {
 			return err
 		}
@@ -53,6 +57,19 @@ func operate(cmd *cobra.Command, run func(context.Context, operator) error) *cob
 		return run(cmd.Context(), operator{client, args, cmd.OutOrStdout()})
 	}
 	return cmd
+}
+
+// chooseCredential returns the path of the credential to use. It does not guess between two
+// clusters, since a command that was meant for the local one must never reach production.
+func chooseCredential(named string) (string, error) {
+	exported := os.Getenv(credentialEnv)
+	if local, err := os.Stat(localCredential); named == "" && exported != "" && err == nil {
+		if other, err := os.Stat(exported); err != nil || !os.SameFile(local, other) {
+			return "", fmt.Errorf("two clusters are named: $%s is set, and `placewell up` has left %s here; "+
+				"unset the variable to use the local cluster, or choose one with --credential", credentialEnv, localCredential)
+		}
+	}
+	return cmp.Or(named, exported, localCredential), nil
 }
 
 func connect(path string) (*admin.Client, error) {

@@ -24,7 +24,8 @@ func upCommand() *cobra.Command {
 		Long: `Run a whole cluster on this host, as separate processes on loopback, until Ctrl-C.
 
 PROGRAM is a binary or the directory of a main package. Other commands that are
-given in this directory meanwhile go to this cluster. Its data ends with it.`,
+given in this directory meanwhile go to this cluster, or are refused if
+$PLACEWELL_CREDENTIAL names another. Its data ends with it.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	var options local.Options
@@ -83,6 +84,9 @@ given in this directory meanwhile go to this cluster. Its data ends with it.`,
 		}
 		fmt.Fprintln(out, "gateways:", strings.Join(cluster.Gateways(), " "))
 		fmt.Fprintln(out, "In this directory, try `placewell status`, `logs -f`, `dashboard` or `deploy`. Ctrl-C stops the cluster.")
+		if os.Getenv(credentialEnv) != "" {
+			fmt.Fprintf(out, "Unset $%s for those commands first, since it names another cluster.\n", credentialEnv)
+		}
 		for {
 			if !sleep.For(cmd.Context(), time.Second) {
 				return nil
