@@ -203,6 +203,10 @@ func (p *placer) step() time.Duration {
 	var changed bool
 	if !p.survive(func() { plan, changed = p.planner.Step(clock.Now(), machines, asked) }) {
 		p.mu.Unlock()
+		// Orders wait for every version's first plan, and one that does not serve must not hold up the rest.
+		if p.release.Version > rollouts.Serving.Version {
+			p.placement.CompareAndSwap(nil, &readiness.Placement{Missing: "its planner has failed; see the manager's log"})
+		}
 		return stepEvery
 	}
 	notes := p.planner.TakeNotes()

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/placewell/placewell/internal/manager/planner/profile"
@@ -108,7 +109,12 @@ func acceptOutliers(machines []*machine) {
 	}
 }
 
-func plausibleSpeed(speed float64) float64 { return min(max(speed, 1.0/mostSpeed), mostSpeed) }
+func plausibleSpeed(speed float64) float64 {
+	if math.IsNaN(speed) {
+		return 1
+	}
+	return min(max(speed, 1.0/mostSpeed), mostSpeed)
+}
 
 // expectSpeeds makes the measured speeds the ones by which later CPU is judged.
 func (p *Planner) expectSpeeds() {

@@ -72,6 +72,10 @@ func (p *Profile) CalibrateCall(fleet Usage) {
 			return
 		}
 	}
+	// A period with work and no message, as in one long request, says nothing of a message's cost.
+	if weight <= 0 || overhead <= 0 {
+		return
+	}
 	call := min(max((used-c.idle*fleet.Available-work)/overhead, leastCall), mostCall)
 	c.evidence = c.evidence*(1-learningRate) + weight
 	c.call += weight / c.evidence * (call - c.call)

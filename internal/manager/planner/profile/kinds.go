@@ -108,7 +108,7 @@ func (p *Profile) CalibrateModules(traffic *layout.Traffic, flows *layout.Flows,
 	// An error that all kinds share is CalibrateCall's to correct. What it has left
 	// by the time the means have settled is the modules'.
 	scale := floats.Sum(predicted) / floats.Sum(used)
-	if c.work.settled() {
+	if c.work.settled() || floats.Sum(used) <= 0 {
 		scale = 1
 	}
 	for k, kind := range usage {

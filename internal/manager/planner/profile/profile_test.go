@@ -1,8 +1,10 @@
 package profile
 
 import (
+	"encoding/json"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
 )
@@ -92,5 +94,27 @@ func TestABurstIsPlannedForOnceItHasFailedRequestsThreeTimes(t *testing.T) {
 		if mixes := p.Traffic().Mixes; len(mixes) != want || want == 2 && (mixes[1].Shares[1] < 0.8 || mixes[1].Weight != 1) {
 			t.Fatalf("the mixes are %v, and there should be %d", mixes, want)
 		}
+	}
+}
+
+func TestAPeriodWithWorkAndNoMessageLeavesTheCostsAlone(t *testing.T) {
+	p := New(program)
+	p.Add(control.Profile{
+		Edges: []control.Edge{{From: control.Handler, To: 0, Calls: 1000}},
+		Costs: []control.Cost{{Method: 0, Samples: 10, CPU: 10 * time.Millisecond}},
+	})
+	p.Close(Period.Seconds())
+	before := p.Save().Call
+	p.CalibrateCall(Usage{Used: 5e5, Lately: 5e5, Available: 4e6})
+	if got := p.Save().Call; got != before {
+		t.Errorf("a call cost %v, and now costs %v", before, got)
+	}
+}
+
+func TestALoggedCostThatIsNoNumberIsNotLoaded(t *testing.T) {
+	p := New(program)
+	p.Load(Saved{Call: 100, Evidence: math.NaN(), Extra: map[string]float64{"back": math.NaN()}})
+	if _, err := json.Marshal(p.Save()); err != nil {
+		t.Error(err)
 	}
 }

@@ -1,6 +1,7 @@
 package profile
 
 import (
+	"math"
 	"slices"
 
 	"github.com/placewell/placewell/internal/base/floats"
@@ -72,11 +73,14 @@ func (p *Profile) Save() Saved {
 // Load takes into an empty Profile all of s that its program has names for.
 func (p *Profile) Load(s Saved) {
 	const weight = 20
-	if s.Call > 0 {
+	// A manager of v0.5.0 could log a calibration that is not a number. It is then measured again.
+	if s.Call > 0 && finite(s.Call+s.Idle+s.Evidence) {
 		p.costs.call, p.costs.idle, p.costs.evidence = s.Call, s.Idle, s.Evidence
 	}
 	for m, module := range p.program.Modules {
-		p.costs.extra[m] = s.Extra[module.Name]
+		if extra := s.Extra[module.Name]; finite(extra) {
+			p.costs.extra[m] = extra
+		}
 	}
 	methods := map[int]int{control.Handler: control.Handler}
 	for old, name := range s.Methods {
@@ -100,6 +104,8 @@ func (p *Profile) Load(s Saved) {
 	p.mixes.requests, p.mixes.assumed = s.Requests, s.Assumed
 	p.loadRegimes(s.Regimes, routes)
 }
+
+func finite(x float64) bool { return !math.IsNaN(x) && !math.IsInf(x, 0) }
 
 func (p *Profile) loadGraph(r int, saved SavedRoute, methods map[int]int) {
 	scale := inheritedRequests / max(saved.Requests, inheritedRequests)
