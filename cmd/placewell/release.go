@@ -131,8 +131,9 @@ func (o operator) nameRollout(ctx context.Context, d *admin.Deploy, p program, b
 	}
 	prefix := fmt.Sprintf("%.24s-after-", fingerprint)
 	superseded := latest.State == admin.Done && latest.Version != status.Serving // as by a restore
-	// A rollout that kept settings may have been given others than its id tells.
-	differs := latest.Version == before.Version && !bytes.Equal(p.release.Config, before.Text)
+	// A rollout that kept settings may have been given, or may yet be given, others than its id tells.
+	differs := latest.Version == before.Version && !bytes.Equal(p.release.Config, before.Text) ||
+		latest.SettingsPending && !d.KeepSettings
 	if again || superseded || differs || !strings.HasPrefix(latest.ID, prefix) {
 		d.ID = fmt.Sprint(prefix, last)
 		return false, nil

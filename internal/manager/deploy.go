@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/judge"
 	"github.com/placewell/placewell/internal/manager/planner/layout"
+	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
@@ -77,8 +78,8 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
 	if known := r.state().Find(d.ID); known.Version != 0 {
-		if known.Rollback || !r.sameBuild(known.Build, d) {
-			return admin.Rollout{}, idInUse(known)
+		if err := r.checkRepeat(known, d); err != nil {
+			return admin.Rollout{}, err
 		}
 		return r.describe(known.Version)
 	}
@@ -119,14 +120,30 @@ func (r *leaderState) submit(request rollout.Request, release control.Release) (
 	return r.describe(next.Last)
 }
 
-// sameBuild compares settings too, if the deploy brings its own, for as long as the
-// build may run again.
-func (r *leaderState) sameBuild(build rollout.Build, d admin.Deploy) bool {
+// checkRepeat returns nil if d asks for what known was given, so that known's outcome is d's.
+// A deploy that names its settings repeats only a rollout that is known to have those.
+func (r *leaderState) checkRepeat(known rollout.Rollout, d admin.Deploy) error {
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	kept := r.releases[build.Origin]
-	return build.Binary == d.Release.Binary && (d.KeepSettings || kept == nil || bytes.Equal(kept.Config, d.Release.Config))
+	kept := r.releases[known.Build.Origin]
+	r.mu.Unlock()
+	switch {
+	case known.Rollback || known.Build.Binary != d.Release.Binary:
+		return idInUse(known)
+	case d.KeepSettings, kept == nil && known.Phase == rollout.Dropped:
+		return nil
+	case kept == nil:
+		return fmt.Errorf("the id %q was used for version %d, which no longer serves; give another id to deploy again", known.ID, known.Version)
+	case settingsPending(known):
+		return fmt.Errorf("the id %q was used for version %d, which will take the settings that serve when its turn comes; "+
+			"give another id to deploy these", known.ID, known.Version)
+	case !bytes.Equal(kept.Config, d.Release.Config):
+		return idInUse(known)
+	}
+	return nil
 }
+
+// settingsPending reports whether keepSettings may yet replace a rollout's settings.
+func settingsPending(r rollout.Rollout) bool { return r.KeepSettings && r.Phase == rollout.Queued }
 
 // buildOf checks a release, on which the planner and every gateway will rely.
 func buildOf(release control.Release) (rollout.Build, error) {
@@ -141,6 +158,8 @@ func buildOf(release control.Release) (rollout.Build, error) {
 	exists := func(module int) bool { return module >= 0 && module < len(program.Modules) }
 	require(program.Protocol == control.Protocol, "it speaks protocol %d, and the managers speak %d", program.Protocol, control.Protocol)
 	require(exists(0) && !exists(maxModules), "it must have 1 to %d modules", maxModules)
+	require(max(len(program.Methods), len(program.Routes), len(program.Tables)) <= records.MaxElements,
+		"it may have at most %d methods, and as many routes and tables", records.MaxElements)
 	require(len(release.Config) <= maxConfig, "its configuration is over %d bytes", maxConfig)
 	for _, method := range program.Methods {
 		require(exists(method.Module), "the method %s has no module", method.Name)
@@ -170,8 +189,9 @@ func (r *leaderState) rehearse(ctx context.Context, request rollout.Request, rel
 		return admin.Rollout{}, err
 	}
 	reason := fmt.Sprintf("dry run: %d modules would start on %d machines", len(release.Program.Modules), machines)
+	reason += ", if they hold no more memory than in the serving version, which only the deploy can measure"
 	if active := state.Active(); active.Phase != 0 {
-		reason += fmt.Sprintf(", after version %d, against which they would be checked again", active.Version)
+		reason += fmt.Sprintf("; they would follow version %d, and be checked again", active.Version)
 	}
 	return admin.Rollout{
 		ID: request.ID, Version: release.Version, Binary: build.Binary, Rollback: request.Rollback,
@@ -218,7 +238,7 @@ func (r *leaderState) history() []admin.Rollout {
 		history[i] = admin.Rollout{
 			ID: each.ID, Version: each.Version, Binary: each.Build.Binary, Rollback: each.Rollback,
 			Commit: each.Build.Commit, By: each.Note.By, Message: each.Note.Message, Settings: each.Note.Settings,
-			Verdict: each.Verdict, Evidence: each.Evidence, Undone: each.Undone,
+			SettingsPending: settingsPending(each), Verdict: each.Verdict, Evidence: each.Evidence, Undone: each.Undone,
 			State: each.Phase.String(), Reason: each.Reason, MaxHoldMS: each.MaxHold.Seconds() * 1000,
 			Requested: each.Requested, Started: each.Started, Cut: each.Cut, Ended: each.Ended,
 			Drained: each.Drained, Retired: each.Retired, Gone: each.Gone,

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
@@ -134,6 +135,7 @@ func TestMalformedDeploysAreRejected(t *testing.T) {
 		"configuration":   func(d *admin.Deploy) { d.Release.Config = make([]byte, 2<<20) },
 		"table t":         func(d *admin.Deploy) { d.Release.Program.Tables = []schema.Table{{Name: "t"}} },
 		"id must have":    func(d *admin.Deploy) { d.ID = strings.Repeat("x", 200) },
+		"at most 131072":  func(d *admin.Deploy) { d.Release.Program.Methods = make([]control.Method, 1<<17+1) },
 	} {
 		d := build(2, "")
 		spoil(&d)

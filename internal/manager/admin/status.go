@@ -174,6 +174,8 @@ type Rollout struct {
 	Message string `json:"message,omitempty"`
 	// Settings names the settings that it changes.
 	Settings string `json:"settings,omitempty"`
+	// SettingsPending says that it will take the settings that serve when its turn comes.
+	SettingsPending bool `json:"settings_pending,omitempty"`
 	// Verdict and Evidence say how it did against the version before, if it has been judged.
 	Verdict  string `json:"verdict,omitempty"`
 	Evidence string `json:"evidence,omitempty"`

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -31,9 +32,14 @@ const (
 // ErrFormat marks a command or value that this build cannot read.
 var ErrFormat = errors.New("unknown format of the managers' state")
 
+// MaxElements bounds each list and map of a value that is logged. It is all that v0.5.0 can read.
+const MaxElements = 1 << 17
+
 var (
 	encoding = must.Get(cbor.EncOptions{Time: cbor.TimeRFC3339Nano}.EncMode())
-	decoding = must.Get(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid}.DecMode())
+	// A manager of v0.5.0 logged values with more elements, and those must still be read.
+	decoding = must.Get(cbor.DecOptions{UTF8: cbor.UTF8DecodeInvalid, MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode())
+	loggable = must.Get(cbor.DecOptions{MaxArrayElements: MaxElements, MaxMapPairs: MaxElements}.DecMode())
 )
 
 // Key names a value of type T.
@@ -49,9 +55,13 @@ type Write struct {
 	err   error
 }
 
-// Set returns the write that stores value.
+// Set returns the write that stores value. The write fails if some manager could not
+// decode the value, since that one could then never lead.
 func (k Key[T]) Set(value T) Write {
 	encoded, err := Encode(value)
+	if err == nil {
+		err = loggable.Wellformed(encoded[1:])
+	}
 	return Write{string(k), encoded, err}
 }
 

@@ -68,3 +68,16 @@ func FuzzApply(f *testing.F) {
 		_, _ = Restored.Get(state)
 	})
 }
+
+func TestAValueThatSomeManagerCannotReadIsNotLogged(t *testing.T) {
+	const list = Key[[]int]("list")
+	command(t, list.Set(make([]int, MaxElements)))
+	long := make([]int, MaxElements+1)
+	if _, err := Command(Current, list.Set(long)); err == nil {
+		t.Error("it was encoded")
+	}
+	logged, _ := Encode(long) // as the previous release did
+	if got, err := Decode[[]int](logged); err != nil || len(got) != len(long) {
+		t.Errorf("one that is in the log gives %d elements and %v", len(got), err)
+	}
+}
