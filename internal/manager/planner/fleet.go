@@ -56,6 +56,9 @@ type machine struct {
 	// runningAside holds those that run in the one that is not theirs, and withheld those
 	// that may not start in theirs until they have left the other.
 	doubled, runningAside, withheld layout.Set
+	// failed holds the modules that did not start on it before the version served, and
+	// barred those of them that are being tried elsewhere.
+	failed, barred layout.Set
 	// published is what its slots in the plan were made from.
 	published slotSource
 }
@@ -87,7 +90,8 @@ func (p *Planner) readFleet(machines []Machine, controls Controls) bool {
 		m := p.machineNamed(in.Name)
 		p.noteCrashes(m, in.Processes)
 		changed = p.readProcesses(m, in.Processes) || changed
-		if !m.here || m.Draining != in.Draining || !sameMachine(m.info, in.Machine) {
+		altered := !m.here || m.Draining != in.Draining || !sameMachine(m.info, in.Machine)
+		if altered {
 			m.info, m.Zone, m.Memory, m.Draining = in.Machine, in.Zone, moduleMemory(in.Machine), in.Draining
 			changed = true
 		}
@@ -97,6 +101,9 @@ func (p *Planner) readFleet(machines []Machine, controls Controls) bool {
 		if !m.known {
 			// What it already runs may be in use, so it is taken as it is.
 			m.known, m.Held, m.Serving = true, m.Running.Or(m.Occupied.And(m.Want)), m.Running
+		}
+		if altered {
+			p.dropUnlabelled(m)
 		}
 		m.seenAt = p.now
 		if in.Slowed {
@@ -112,12 +119,13 @@ func (p *Planner) readFleet(machines []Machine, controls Controls) bool {
 			expected++
 		}
 	}
-	if changed || expected != p.expected {
+	if changed = changed || expected != p.expected; changed {
 		p.listMachines(machines)
-		p.deriveRules()
-		return true
 	}
-	return false
+	if changed = p.readFailures() || changed; changed {
+		p.deriveRules()
+	}
+	return changed
 }
 
 func sameMachine(a, b control.Machine) bool {

@@ -4,6 +4,7 @@
 // Each Step does, in order:
 //
 //	fleet.go   reads the machines and what they run
+//	failures.go tries elsewhere a module that one machine cannot start
 //	probe.go   measures modules of unknown size, each on an empty machine
 //	speeds.go  compares what each machine did with the CPU that it took
 //	place.go   makes the first layout, and repairs one that has become illegal
@@ -76,6 +77,8 @@ type Planner struct {
 	isolation isolation
 	// probedAt is when the last module was measured.
 	probedAt clock.Time
+	// sound holds, for each class, whether it has a member on which no module has failed.
+	sound []bool
 	// earlier is the layout that another version or leader had, by machine.
 	earlier  map[string]layout.Set
 	restored []KindState

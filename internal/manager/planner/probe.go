@@ -36,7 +36,9 @@ func (p *Planner) probe() {
 	}
 	copies := make([]int, len(p.rules.Modules))
 	var allowed layout.Set
+	p.sound = make([]bool, len(p.rules.Classes))
 	for _, m := range p.members {
+		p.sound[m.Class] = p.sound[m.Class] || m.failed.Empty()
 		allowed = allowed.Or(p.rules.Classes[m.Class].Allowed)
 		for module := range m.Want.And(p.unsized).All() {
 			copies[module]++
@@ -145,7 +147,7 @@ func (p *Planner) awaitsItsPlace(module int, copies []int) bool {
 	}
 	return copies[module] > 0 || slices.ContainsFunc(p.members, func(m *machine) bool {
 		earlier := p.earlier[m.Name]
-		return earlier.Has(module) && !m.Want.And(p.unsized).Empty()
+		return earlier.Has(module) && !m.Want.And(p.unsized).Empty() && m.failed.Empty()
 	})
 }
 
@@ -181,15 +183,25 @@ func (p *Planner) nextProbe(m *machine, copies []int) int {
 	return next
 }
 
-// mayProbe returns the unsized modules that m may run, and that no much larger
-// machine may. One that only a large machine can hold must not be tried on a small.
+// mayProbe returns the unsized modules that m may run, and that no better machine may. One on
+// which nothing has failed is better than one on which something has. A much larger one is better
+// too, since a module that only it can hold must not be tried on a small one, unless the
+// module's earlier size leaves ample room.
 func (p *Planner) mayProbe(m *machine) layout.Set {
 	const about = 0.9
 	class := p.rules.Classes[m.Class]
 	modules := class.Allowed.And(p.unsized)
-	for _, other := range p.rules.Classes {
-		if float64(class.Memory) < about*float64(other.Memory) {
+	for i, other := range p.rules.Classes {
+		switch {
+		case !p.sound[i]:
+		case !m.failed.Empty():
 			modules = modules.Minus(other.Allowed)
+		case float64(class.Memory) < about*float64(other.Memory):
+			for module := range modules.And(other.Allowed).All() {
+				if hint := p.hints[module]; hint == 0 || growthRoom*hint > class.Memory {
+					modules.Remove(module)
+				}
+			}
 		}
 	}
 	return modules

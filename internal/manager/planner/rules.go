@@ -2,7 +2,6 @@ package planner
 
 import (
 	"math"
-	"slices"
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/planner/layout"
@@ -75,10 +74,11 @@ func (p *Planner) classify(grain float64) {
 	for _, m := range p.members {
 		k := key{int(math.Floor(math.Log(float64(m.Memory)) / grain)), int(math.Floor(math.Log(cores(m.info)) / grain)), unlabelled}
 		for _, module := range labelled {
-			if slices.Contains(m.info.Labels, p.program.Modules[module].Label) {
+			if p.hasLabelFor(m, module) {
 				k.allowed.Add(module)
 			}
 		}
+		k.allowed = k.allowed.Minus(m.barred)
 		at, ok := index[k]
 		if !ok {
 			at, index[k] = len(index), len(index)

@@ -83,6 +83,8 @@ type Machine struct {
 	// Down leaves it out of the planner's input and of routing. Stalled makes it
 	// start nothing.
 	Down, Stalled bool
+	// Fails, if set, says which modules fail to start on it.
+	Fails func(module int) bool
 	// Speed is the work that one of its cores does, and starts as 1. The machines of a shape
 	// share its work so that they are equally busy, as the manager's weights have them do.
 	Speed float64
@@ -266,6 +268,8 @@ func (c *Cluster) obey(m *Machine) {
 		}
 		if process := &m.Processes[at]; r.goneAt != 0 || c.Now < r.readyAt || m.Stalled {
 			process.Busy = append(process.Busy, module)
+		} else if m.Fails != nil && m.Fails(module) {
+			process.Busy, process.Problem = append(process.Busy, module), spec.Name+" did not start"
 		} else {
 			process.Running = append(process.Running, control.ModuleStatus{
 				Module: module, Memory: bytes(spec.MemoryMiB) + c.Overcount, StartTime: workload.Millis(spec.StartMS), Grown: c.Grown[module],
