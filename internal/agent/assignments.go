@@ -55,13 +55,15 @@ func (a *Agent) setAssignments(orders control.VersionOrders, slot control.Slot) 
 
 func (a *Agent) runAssignment(ctx context.Context, d assignment, modules []int, state *assignmentState) {
 	backoff := sleep.Backoff{First: 10 * time.Millisecond, Longest: maxAssignmentPause}
+	sweeper := a.newSweeper(d.sweep)
+	defer sweeper.end()
 	for a.lease.await(ctx) {
 		var again bool
 		var err error
 		if d.sweep == "" {
 			again, err = a.runChecks(ctx, modules)
 		} else {
-			err = a.session.Sweep(ctx, d.sweep)
+			err = sweeper.sweep(ctx)
 			again = err != nil
 		}
 		if !again {

@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -13,6 +14,9 @@ import (
 
 // sweepWidth bounds a sweep's writes under way, and so its share of the store.
 const sweepWidth = 16
+
+// ErrBadRecord marks a sweep that met a record which the program cannot rewrite. Another try will fail alike.
+var ErrBadRecord = errors.New("the record cannot be converted")
 
 // Sweep gives each record of the named table the program's own form, and drops
 // the older forms that nobody wants any more. It can be repeated, and does nothing
@@ -27,7 +31,13 @@ func (s *Session) Sweep(ctx context.Context, name string) error {
 	var group errgroup.Group
 	var failed atomic.Int64
 	group.SetLimit(sweepWidth)
-	rewrite := func(old []byte) ([]byte, error) { return d.rewrite(old, s.rule(d)) }
+	rewrite := func(old []byte) ([]byte, error) {
+		next, err := guard(func(old []byte) ([]byte, error) { return d.rewrite(old, s.rule(d)) }, old)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrBadRecord, err)
+		}
+		return next, nil
+	}
 	scanErr := s.config.Store.Scan(ctx, name, func(key string, record kv.Record) error {
 		if forms, err := parseRecord(record.Value); err == nil && d.isSwept(forms, s.rule(d)) {
 			return nil

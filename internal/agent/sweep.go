@@ -1,0 +1,43 @@
+package agent
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/notice"
+)
+
+// A sweeper makes the attempts to sweep one table.
+type sweeper struct {
+	agent *Agent
+	table string
+	about notice.Subject
+	// rest follows an attempt that met a bad record. Each attempt reads the whole table, and
+	// only a write or another build can cure that failure.
+	rest sleep.Backoff
+}
+
+func (a *Agent) newSweeper(name string) *sweeper {
+	return &sweeper{
+		agent: a, table: name, about: notice.Subject{Kind: "sweep_failing", Job: "sweep of " + name},
+		rest: sleep.Backoff{First: 10 * time.Second, Longest: 15 * time.Minute},
+	}
+}
+
+func (s *sweeper) sweep(ctx context.Context) error {
+	err := s.agent.session.Sweep(ctx, s.table)
+	if errors.Is(err, table.ErrBadRecord) {
+		cause, _, _ := strings.Cut(s.agent.config.Settings.Hide(err).Error(), "\n") // The log has a panic's stack.
+		s.agent.notices.Raise(s.about, fmt.Sprintf("old forms stay in the table; %s", cause))
+		sleep.For(ctx, s.rest.Next())
+	}
+	return err
+}
+
+// end clears the notice, since the sweep has finished or is no longer this process's.
+func (s *sweeper) end() { s.agent.notices.Clear(s.about) }
