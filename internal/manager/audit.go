@@ -108,7 +108,7 @@ func (s *stores) doubt(state *rollout.State, tables []schema.Table) string {
 		return "the managers are asking the store's shards"
 	case topology.Fault() != "":
 		return topology.Fault()
-	case inDispute(topology, state):
+	case reliesOnDisputed(topology, state, tables):
 		return cmp.Or(unsealable(topology), readingTables)
 	case state.Restored && !slices.ContainsFunc(topology.Shards, kv.Inspection.Answered):
 		return unsealable(topology)
@@ -118,6 +118,15 @@ func (s *stores) doubt(state *rollout.State, tables []schema.Table) string {
 
 func relies(state *rollout.State, tables []schema.Table) bool {
 	return len(tables) > 0 && state.Restored || !schema.ReadsAllOf(tables, state.Serving.Build.Tables)
+}
+
+// reliesOnDisputed reports whether a build's safety rests on the claim about a table that is in
+// dispute. The survey of any other table, as after each sweep, must not hold up a rollback.
+func reliesOnDisputed(topology *kv.Topology, state *rollout.State, tables []schema.Table) bool {
+	names, all := disputed(topology, state)
+	return all || slices.ContainsFunc(tables, func(t schema.Table) bool {
+		return slices.Contains(names, t.Name) && relies(state, []schema.Table{t})
+	})
 }
 
 // permit returns nil once next may be logged after state. The caller holds leaderState.deciding.

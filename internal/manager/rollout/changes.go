@@ -87,7 +87,8 @@ func (s *State) Restore(highest control.Version, wall time.Time) *State {
 		s.Serving.Adopted, s.Older = 0, nil
 		if served.Origin != 0 {
 			s.Last++
-			again := Request{ID: fmt.Sprint("restore-", s.Last), Build: served, Patience: DefaultPatience}
+			// The build has served, so any consent that it needed has been given.
+			again := Request{ID: fmt.Sprint("restore-", s.Last), Build: served, Patience: DefaultPatience, AllowBreaking: true}
 			s.Rollouts = append(s.Rollouts, Rollout{Request: again, Version: s.Last, Phase: Queued, Requested: wall})
 		}
 	})

@@ -1,0 +1,35 @@
+package manager
+
+import (
+	"testing"
+
+	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/manager/rollout"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+func TestOnlyADisputeAboutItsOwnChangesHoldsUpABuild(t *testing.T) {
+	older, newer := []schema.Form{{ID: 1}}, []schema.Form{{ID: 2}}
+	both := append(newer, older...)
+	tables := func(swept, changed []schema.Form) []schema.Table {
+		return []schema.Table{{Name: "swept", Forms: swept}, {Name: "changed", Forms: changed}}
+	}
+	state := new(rollout.State)
+	state.Serving.Build.Tables, state.Data.Held = tables(both, both), schema.Holdings{"swept": {newer}, "changed": {older}}
+	sealed, err := records.Encode(seal{Known: true, Holds: schema.Holdings{"swept": {older, newer}, "changed": {older}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	shards := new(kv.Map)
+	topology := &kv.Topology{Map: shards, Shards: []kv.Inspection{{Settings: kv.Settings{Map: shards}, Seal: sealed}}}
+	if reliesOnDisputed(topology, state, tables(both, older)) {
+		t.Error("the rollback of another table's change waits")
+	}
+	if !reliesOnDisputed(topology, state, tables(newer, both)) {
+		t.Error("a build that trusts the sweep does not wait")
+	}
+	if topology.Shards[0].Seal = nil; !reliesOnDisputed(topology, state, tables(both, older)) {
+		t.Error("the rollback does not wait for a shard with no seal")
+	}
+}

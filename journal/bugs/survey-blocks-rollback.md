@@ -1,0 +1,12 @@
+# The survey after one table's sweep held up the rollback of another
+
+- **Found by:** a model reading the managers' code.
+- **How it showed:** It was not run on a cluster. While the leader read a swept table again, every build that depends on the catalog waited, and so
+  did an automatic rollback of a schema change.
+- **Cause:** A dispute about any table counted as a doubt about all.
+- **Fix:** A build waits only for the tables of which it reads less than the serving build does.
+- **Cost:** None.
+- **Test:** `TestOnlyADisputeAboutItsOwnChangesHoldsUpABuild`.
+- **Notes:** After `shard add` the new shard has no seal, so all tables are in dispute and such a rollback still waits for the survey. I left that: a
+  shard with no seal cannot be told from one that has gone back to an older disk, and there a delay is better than a build that cannot read its
+  records.
