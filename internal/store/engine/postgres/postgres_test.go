@@ -347,3 +347,22 @@ func TestTheClockKnowsTheNameThatEarlierReleasesStored(t *testing.T) {
 		t.Errorf("the clock is %x, want %x", got, want)
 	}
 }
+
+func TestACopyOfTheDatabaseHasAnotherLineage(t *testing.T) {
+	t.Parallel()
+	primary := newPrimary(t)
+	lineage := func(database string, rows ...engine.Row) uint64 {
+		e := open(t, primary.URL(primary.Address)+"&dbname="+database, true)
+		defer e.pool.Reset() // A database in use cannot be copied.
+		txn := must.Have(e.Begin(t.Context()))(t)
+		must.Have(counterIn(txn))(t)
+		txn.Commit(engine.Changes{Rows: rows}, func(err error) { must.Pass(t, err) })
+		return txn.Clock().Lineage
+	}
+	must.Pass(t, primary.Exec("CREATE DATABASE original"))
+	lineage("original", engine.Row{Key: engine.OriginKey, Value: []byte{1}})
+	must.Pass(t, primary.Exec("CREATE DATABASE duplicate TEMPLATE original"))
+	if original, duplicate := lineage("original"), lineage("duplicate"); original == 0 || original == duplicate {
+		t.Errorf("the lineages are %x and %x", original, duplicate)
+	}
+}

@@ -21,10 +21,12 @@ const fullFor = time.Second
 
 const (
 	lockRows = `SELECT pg_advisory_xact_lock('placewell_rows'::regclass::oid::bigint)`
-	// readClock also reads which transaction wrote the origin. That changes when a dump is loaded,
-	// but not when the database starts from older files, or a standby that lagged is promoted.
+	// readClock also reads which transaction wrote the origin. That changes when a dump is loaded, and the
+	// database's id does when a copy takes its place. Neither does when the database starts from
+	// older files, or a standby that lagged is promoted.
 	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp(), pg_relation_filenode('placewell_rows'),
-		coalesce((SELECT xmin::text::bigint FROM placewell_rows WHERE key = '` + engine.OriginKey + `'), 0)`
+		coalesce((SELECT xmin::text::bigint FROM placewell_rows WHERE key = '` + engine.OriginKey + `'), 0),
+		(SELECT oid FROM pg_database WHERE datname = current_database())`
 	// evictStalled ends a session that has the lock and waits for its own server in
 	// the middle of a message, which no timeout of PostgreSQL covers.
 	evictStalled = `SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
@@ -93,9 +95,12 @@ func (e *Engine) Begin(ctx context.Context) (engine.Txn, error) {
 	t.unsent.Queue(lockRows)
 	t.unsent.Queue(readClock).QueryRow(func(row pgx.Row) error {
 		var started, now time.Time
-		var file uint32
+		var file, database uint32
 		var origin uint64
-		err := row.Scan(&started, &now, &file, &origin)
+		err := row.Scan(&started, &now, &file, &origin, &database)
+		if origin != 0 {
+			origin |= uint64(database) << 32
+		}
 		name := uint64(started.UnixMicro())
 		t.reading = engine.Reading{
 			Clock: name, FormerClock: name ^ bits.Reverse64(uint64(file)), Time: now.Sub(started), Lineage: origin, MayRewind: true,
