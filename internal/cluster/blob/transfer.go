@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -16,6 +17,9 @@ const (
 	readService  = "blob"
 	writeService = "blob-upload"
 )
+
+// longestSilence is how long a download waits for its next byte.
+const longestSilence = 10 * time.Second
 
 type none struct{}
 
@@ -79,8 +83,23 @@ func (s *Store) fetch(ctx context.Context, dialer *rpc.Dialer, role pki.Role, ha
 		return err
 	}
 	defer stream.Close()
-	_, err = s.put(ctx, stream, hash, source)
+	_, err = s.put(ctx, impatientReader{stream, conn}, hash, source)
 	return err
+}
+
+// An impatientReader gives up on a source that sends nothing, as when its disk has stalled.
+type impatientReader struct {
+	io.Reader
+	conn *rpc.Conn
+}
+
+func (r impatientReader) Read(p []byte) (int, error) {
+	silence := time.AfterFunc(longestSilence, func() { r.conn.Close() })
+	n, err := r.Reader.Read(p)
+	if !silence.Stop() {
+		return n, fmt.Errorf("it sent nothing for %v", longestSilence)
+	}
+	return n, err
 }
 
 // Upload sends the executable at path to a manager, and returns its hash once

@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/blob"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -25,7 +27,7 @@ const undoneDrain = 10 * time.Second
 // in d.Release, and follows the rollout to its end, and any rollback that the
 // managers make of it. Progress, if not nil, is called with each change. If ctx ends, the rollout goes on.
 func (c *Client) Deploy(ctx context.Context, path string, d Deploy, progress func(Rollout)) (Rollout, error) {
-	return c.roll(ctx, d, progress, func(leader string) (string, error) {
+	return c.roll(ctx, d, progress, func(ctx context.Context, leader string) (string, error) {
 		if d.DryRun {
 			return "", nil
 		}
@@ -41,7 +43,7 @@ func (c *Client) Deploy(ctx context.Context, path string, d Deploy, progress fun
 // serves. If another rollback does that already, it follows that one, which has another ID.
 func (c *Client) Rollback(ctx context.Context, d Deploy, progress func(Rollout)) (Rollout, error) {
 	d.Rollback = true
-	return c.roll(ctx, d, progress, func(string) (string, error) { return "", nil })
+	return c.roll(ctx, d, progress, func(context.Context, string) (string, error) { return "", nil })
 }
 
 // Abort drops a rollout that has not been cut. Version 0 means the oldest such.
@@ -63,7 +65,7 @@ func (c *Client) Abort(ctx context.Context, version uint64) (Rollout, error) {
 }
 
 func (c *Client) roll(
-	ctx context.Context, d Deploy, progress func(Rollout), upload func(leader string) (string, error),
+	ctx context.Context, d Deploy, progress func(Rollout), upload func(ctx context.Context, leader string) (string, error),
 ) (r Rollout, err error) {
 	d.ID = cmp.Or(d.ID, rand.Text())
 	op := OpDeploy
@@ -71,10 +73,12 @@ func (c *Client) roll(
 		op = OpRollbackTo
 	}
 	err = c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
-		if d.Release.Binary, err = upload(leader); err == nil {
-			r, err = op.Call(ctx, conn, d)
-		}
-		return err
+		return whileLeading(ctx, conn, func(ctx context.Context) error {
+			if d.Release.Binary, err = upload(ctx, leader); err == nil {
+				r, err = op.Call(ctx, conn, d)
+			}
+			return err
+		})
 	})
 	if err != nil || d.DryRun {
 		return r, err
@@ -94,6 +98,26 @@ func (c *Client) roll(
 	}
 	return r, fmt.Errorf("version %d was %w: %s\nit was rolled back: version %d runs the build of version %d",
 		r.Version, ErrBad, r.Evidence, back.Version, back.Restores)
+}
+
+// whileLeading runs do, and ends its context if the manager at conn stops leading. One
+// that has given way because its disk has stalled would never finish storing a binary.
+func whileLeading(ctx context.Context, conn *rpc.Conn, do func(context.Context) error) error {
+	deposed := outcome.Unknown("the manager has stopped leading")
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for sleep.For(ctx, time.Second) {
+			if said, err := OpLeader.Call(ctx, conn, Leadership{}); err == nil && !said.Leading {
+				cancel(deposed)
+			}
+		}
+	}()
+	err := do(ctx)
+	if err != nil && errors.Is(context.Cause(ctx), deposed) {
+		return deposed
+	}
+	return err
 }
 
 // awaitUndoing follows the rollback of a bad version, but not to the end of a long drain. That version's
