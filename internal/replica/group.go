@@ -19,6 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/replica/diskwatch"
 	"github.com/placewell/placewell/internal/replica/nospace"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/replica/wal"
@@ -26,8 +27,9 @@ import (
 
 const (
 	defaultPipeline = 16
-	// A leader keeps up to this many times LogBytes for a member that is catching up.
-	catchUpLogFactor = 32
+	// A leader keeps up to this many times LogBytes for a member that is catching up. The
+	// collector doubles that, so it is most of what a server may use beyond its cache.
+	catchUpLogFactor = 8
 	releaseLimit     = 10 * time.Second
 	handOverLimit    = 2 * time.Second
 )
@@ -39,6 +41,7 @@ type Group struct {
 	config      Config
 	machine     Machine
 	bufferState bufferState
+	health      health
 	fs          *nospace.FS
 	db          *statedb.DB
 	log         *wal.Log
@@ -88,7 +91,7 @@ func Open(config Config, machine Machine) (*Group, error) {
 	}
 	g.bufferState.buffer, _ = machine.(Buffer)
 	g.ctx, g.stop = context.WithCancelCause(context.Background())
-	g.fs = nospace.Wrap(g.ctx, cmp.Or(config.FS, vfs.Default))
+	g.fs = nospace.Wrap(g.ctx, diskwatch.FS{FS: cmp.Or(config.FS, vfs.Default), Reads: &g.health.reads, Failed: g.health.noteFailedRead})
 	g.close = sync.OnceValue(g.shutDown)
 	stored, err := g.load()
 	if err != nil {
@@ -99,7 +102,7 @@ func Open(config Config, machine Machine) (*Group, error) {
 	g.pace = pacer{pace.Bucket{Every: cmp.Or(config.roundEvery, defaultRoundEvery), Burst: roundBurst}, newAlarm(g.resume)}
 	g.deferral = newAlarm(g.sendDeferred)
 	_ = g.with(func(*consensus.Core) {
-		for _, run := range []func() error{g.runLog, g.runApplier, g.runTicker, g.runHousekeeping, g.runPreparer} {
+		for _, run := range []func() error{g.runLog, g.runApplier, g.runTicker, g.runHousekeeping, g.runPreparer, g.runProbe, g.runReclaimer} {
 			g.users.Go(func() { g.stop(run()) })
 		}
 	})
@@ -116,6 +119,7 @@ func (g *Group) load() (stored consensus.Stored, err error) {
 	g.db, stored.Checkpoint, err = statedb.Open(statedb.Options{
 		FS: g.fs, Dir: path("state"), Staging: path("staging"),
 		CacheBytes: c.CacheBytes, MemtableBytes: c.MemtableBytes, Logger: c.Logger,
+		Failed: func(err error) { g.stop(fmt.Errorf("the disk has failed: %w", err)) },
 	})
 	if err != nil {
 		return stored, err
@@ -204,7 +208,11 @@ func (g *Group) use(f func() error) error {
 
 func (g *Group) runTicker() error {
 	for sleep.For(g.ctx, consensus.TickEvery) {
-		_ = g.with((*consensus.Core).Tick)
+		trouble := g.health.tick()
+		_ = g.with(func(c *consensus.Core) {
+			c.SetTrouble(trouble)
+			c.Tick()
+		})
 	}
 	return nil
 }

@@ -12,7 +12,8 @@
 // writer, the applier, a sender for each peer, and one for each outgoing
 // snapshot. It writes a small message itself, if the socket has room.
 // A ticker keeps time, housekeeping trims the log and watches free
-// space, and a preparer writes log files ahead of need.
+// space, a preparer writes log files ahead of need, a probe tries the disk,
+// and a reclaimer frees space when little is left.
 package replica
 
 import (
@@ -54,7 +55,7 @@ type Machine interface {
 
 // Config describes one replica.
 type Config struct {
-	Dir     string      // created if missing; the replica uses log, state and staging in it
+	Dir     string      // created if missing; the replica uses log, state, staging and probe in it
 	Address string      // where the other members reach Server
 	Members []string    // the first members' addresses, Address included; later the log decides
 	Role    pki.Role    // of every member

@@ -156,7 +156,7 @@ func (c *Core) Tick() {
 	if c.node == nil {
 		return
 	}
-	if c.disk.waited(c.now) >= stallTicks/2 {
+	if c.disk.waited(c.now) >= stallTicks/2 || c.disk.trouble != "" {
 		c.disk.stalledAt = c.now
 	}
 	if !c.leaderless() {

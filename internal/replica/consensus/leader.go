@@ -39,7 +39,7 @@ func (c *Core) tickLeader() {
 	e := &c.election
 	if support < c.majority() && c.now-e.ledSince > quorumTicks {
 		c.stepDown()
-	} else if c.disk.full || c.disk.waited(c.now) >= stallTicks || c.now < e.resignUntil {
+	} else if c.disk.full || c.disk.trouble != "" || c.disk.waited(c.now) >= stallTicks || c.now < e.resignUntil {
 		c.startYield()
 	}
 }

@@ -123,7 +123,8 @@ func (c *Core) Replace(tag any, from, to string) {
 	seat := uint64(slices.Index(c.addresses, from) + 1)
 	support := 1
 	for other, p := range c.others() {
-		if other != seat && c.present(other, recentTicks) && p.is(isTrusted) {
+		// One that is unfit for any reason but space may be unable to store the move.
+		if other != seat && c.present(other, recentTicks) && p.is(isTrusted) && (p.is(isFit) || p.is(isFull)) {
 			support++
 		}
 	}
@@ -140,7 +141,7 @@ func (c *Core) Replace(tag any, from, to string) {
 		c.Resign()
 		c.answer(tag, outcome.Refused("%s must first stop leading", from))
 	case support < c.majority() || len(c.moves) > 0 || slices.ContainsFunc(c.requests.queued, isMove):
-		c.answer(tag, outcome.Refused("replacing %s needs a trusted majority without it, and no other replacement under way", from))
+		c.answer(tag, outcome.Refused("replacing %s needs a trusted majority with working disks without it, and no other replacement under way", from))
 	default:
 		c.queue(tag, moveEntry(seat, to), nil)
 	}

@@ -23,7 +23,7 @@ type Status struct {
 	Term    uint64
 	Applied uint64
 	Members []Member
-	Waiting string         // why there is no leader or no trust, for an operator
+	Waiting string         // why there is no leader or no trust, or what ails this replica, for an operator
 	Release release.Number // what it runs
 }
 
@@ -97,9 +97,17 @@ func (c *Core) waiting() string {
 		return "restarted: catching up before it counts"
 	case c.disk.full:
 		return ErrDiskFull.Error()
+	case c.disk.waited(c.now) >= namedStallTicks:
+		return DiskStalled
 	}
-	return ""
+	return c.disk.trouble
 }
+
+// DiskStalled is what a replica is Waiting for if its disk does not answer.
+const DiskStalled = "its disk has stalled"
+
+// namedStallTicks is how long a write must take before an operator is told.
+const namedStallTicks = 4 * stallTicks
 
 // silentTicks is how long a group must lack a leader, and a member be silent, before an operator is
 // told how to go on without that member. Followers do not hear each other while they have a leader.

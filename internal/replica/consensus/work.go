@@ -78,6 +78,7 @@ type disk struct {
 	offered           Checkpoint
 	installing        bool
 	full              bool
+	trouble           string // why else it should not lead
 	stalledAt         int64
 }
 
@@ -102,6 +103,9 @@ func (c *Core) Take() Work {
 
 // SetFull says whether the disk is nearly full.
 func (c *Core) SetFull(full bool) { c.disk.full = full }
+
+// SetTrouble says why this replica should not lead, for an operator, or that nothing speaks against it.
+func (c *Core) SetTrouble(reason string) { c.disk.trouble = reason }
 
 // Installing reports whether the snapshot last offered is still needed.
 func (c *Core) Installing() bool { return c.disk.installing }

@@ -1,6 +1,6 @@
 // Package nospace turns a full disk into a slow one. Pebble treats some failed
 // writes as fatal and retries others in a tight loop; on this file system a
-// write that finds no space waits for some instead.
+// write that finds no space waits for some instead. Making a file likewise waits for a descriptor.
 package nospace
 
 import (
@@ -32,14 +32,17 @@ func (fs *FS) Waiting() bool { return fs.waiting.Load() > 0 }
 
 func noSpace(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
+func noDescriptor(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}
+
 func (fs *FS) retry(op func() error) error {
 	err := op()
-	if !noSpace(err) {
-		return err
+	if noSpace(err) {
+		fs.waiting.Add(1)
+		defer fs.waiting.Add(-1)
 	}
-	fs.waiting.Add(1)
-	defer fs.waiting.Add(-1)
-	for ; noSpace(err); err = op() {
+	for ; noSpace(err) || noDescriptor(err); err = op() {
 		select {
 		case <-fs.giveUp:
 			return err
@@ -65,6 +68,11 @@ func (fs *FS) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
 // OpenReadWrite implements vfs.FS.
 func (fs *FS) OpenReadWrite(name string, c vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	return fs.open(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, c, options...) })
+}
+
+// OpenDir implements vfs.FS.
+func (fs *FS) OpenDir(name string) (vfs.File, error) {
+	return fs.open(func() (vfs.File, error) { return fs.FS.OpenDir(name) })
 }
 
 // Link implements vfs.FS.

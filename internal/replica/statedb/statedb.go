@@ -16,6 +16,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/placewell/placewell/internal/replica/consensus"
+	"github.com/placewell/placewell/internal/replica/diskwatch"
 )
 
 // Reserved is the first byte of the keys that this package keeps for itself.
@@ -36,6 +37,8 @@ type Options struct {
 	Staging                   string // a directory for incoming copies, on the same file system
 	CacheBytes, MemtableBytes int64
 	Logger                    *slog.Logger
+	// Failed is told if a flush or compaction fails for good. Pebble would try it again without a pause.
+	Failed func(error)
 }
 
 // DB is an open database.
@@ -76,6 +79,13 @@ func Open(o Options) (*DB, consensus.Checkpoint, error) {
 	options.EventListener = &pebble.EventListener{WriteStallBegin: func(stall pebble.WriteStallBeginInfo) {
 		o.Logger.Warn("the state's writes wait for the disk", "reason", stall.Reason)
 	}}
+	options.EventListener.BackgroundError = func(err error) {
+		if diskwatch.Exhausted(err) {
+			o.Logger.Error("state database", "error", err)
+		} else {
+			o.Failed(err)
+		}
+	}
 	options.EnsureDefaults()
 	pdb, err := pebble.Open(o.Dir, options)
 	if err != nil {
