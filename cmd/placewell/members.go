@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -17,6 +19,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/placewell/placewell/internal/agent/garbage"
+	"github.com/placewell/placewell/internal/base/logqueue"
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/enrol"
@@ -53,6 +56,7 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 		if err := needLinux(cmd); err != nil {
 			return err
 		}
+		shieldFromLog(cmd)
 		file, err := enrol.Load(*credential, role)
 		if err != nil {
 			return err
@@ -67,7 +71,7 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 			return fmt.Errorf("--listen: %w", err)
 		}
 		defer listener.Close()
-		m := member{Member: enrol.Member{File: file, Dir: *dir}, listener: listener}
+		m := member{Member: enrol.Member{File: file, Path: *credential, Dir: *dir}, listener: listener}
 		if ip := listener.Addr().(*net.TCPAddr).IP; !ip.IsUnspecified() {
 			m.From = ip.String()
 		}
@@ -94,6 +98,15 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 		return run(cmd, m)
 	}
 	return cmd
+}
+
+// shieldFromLog lets a server go on when the reader of its log stalls or exits.
+func shieldFromLog(cmd *cobra.Command) {
+	// Go ends a process whose standard error is a broken pipe, unless it asks for this signal.
+	// Ignoring the signal would do too, but the program's processes would inherit that.
+	signal.Notify(make(chan os.Signal, 1), unix.SIGPIPE)
+	cmd.SetErr(logqueue.New(cmd.ErrOrStderr()))
+	log.SetOutput(cmd.ErrOrStderr())
 }
 
 func needLinux(cmd *cobra.Command) error {

@@ -26,6 +26,7 @@ const listingKeys = records.Family[listing]("machine")
 type listing struct {
 	Name, Address, Gateway, Zone, Platform string
 	Incarnation                            control.Incarnation
+	Boot                                   string `cbor:",omitempty"`
 	// Left says that nothing runs there: it was removed, or was Empty when it stopped or went down while drained.
 	Left bool
 	// Empty says that its last word was that it had no process.
@@ -73,7 +74,7 @@ func (c *machineInventory) update(removed []string) error {
 		// A machine that has not spoken to this leader has only its name.
 		if old, listed := after[number]; m.Incarnation != 0 || !listed {
 			left := n.Leaving && n.Empty() || !n.Up && old.Left
-			after[number] = listing{m.Name, m.Address, m.Gateway, m.Zone, m.Platform, m.Incarnation, left, m.Incarnation != 0 && n.Empty()}
+			after[number] = listing{m.Name, m.Address, m.Gateway, m.Zone, m.Platform, m.Incarnation, m.Boot, left, m.Incarnation != 0 && n.Empty()}
 		}
 	}
 	var subjects []pki.Subject

@@ -40,9 +40,11 @@ const (
 type leaderState struct {
 	*manager
 	term uint64
-	ctx  context.Context
-	end  context.CancelCauseFunc
-	jobs sync.WaitGroup
+	// logID identifies the managers' group.
+	logID uint64
+	ctx   context.Context
+	end   context.CancelCauseFunc
+	jobs  sync.WaitGroup
 	// changed rings whenever anything that a job reads has changed.
 	changed sleep.Bell
 
@@ -82,6 +84,8 @@ type leaderState struct {
 
 // load reads the log.
 func (r *leaderState) load() error {
+	group, _ := r.group.Status()
+	r.logID = group.Group
 	log := r.group.State()
 	state, err1 := rolloutsKey.Get(log)
 	controls, err2 := controlsKey.Get(log)
@@ -121,6 +125,11 @@ func (r *leaderState) load() error {
 	r.revoker = newRevoker(r)
 	delete(holders, lease.Stranger)
 	r.fleet = fleet.New(state.Lease, slices.Collect(maps.Values(holders)), r.changed.Ring)
+	for _, l := range listings {
+		if !l.Left {
+			r.fleet.Reserve(control.Machine{Name: l.Name, Address: l.Address, Boot: l.Boot, Incarnation: l.Incarnation})
+		}
+	}
 	_ = r.requireUpgraded("") // A new cluster is upgraded before its first command. Otherwise awaitUpgrade tries again.
 	return nil
 }

@@ -151,6 +151,7 @@ func (s *session) renew(ctx context.Context, request lease.Request) (lease.Grant
 		grant, enrolled := s.driver.Leases.Grant(arrived, clock.Now(), request)
 		s.mu.Unlock()
 		if enrolled {
+			grant.Log = s.logID
 			return grant, nil
 		}
 		if err := s.roster.enrol(ctx, machine); err != nil {

@@ -163,8 +163,8 @@ func (r *leaderState) tryPlacing(ctx context.Context, build *control.Release) (i
 	}
 	controls, trial := r.controls.Load(), planner.New(build, from)
 	machines := placeable(build, snapshot, controls.Drained)
-	plan, _ := trial.Step(clock.Now(), machines, planner.Controls{Frozen: true, Apart: controls.Apart})
-	return len(plan.Slots), trial.Problem()
+	plan, err := trial.Rehearse(clock.Now(), machines, planner.Controls{Frozen: true, Apart: controls.Apart})
+	return len(plan.Slots), err
 }
 
 // awaitFleet gives machines a while to reconnect, since a new leader starts with none.

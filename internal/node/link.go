@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -29,6 +30,8 @@ const (
 	// farewellTime is the longest that a stopping node waits for its last status to be taken.
 	farewellTime = 3 * time.Second
 )
+
+var errLapsed = errors.New("the lease has lapsed, so the node asks for its orders afresh")
 
 var toManager = rpc.Target{Role: pki.Manager, Service: control.FleetService, Patience: rpc.Patience{Suspect: time.Second}}
 
@@ -80,6 +83,8 @@ func (n *node) session(ctx context.Context, link admin.Link, accepted func()) er
 			return release.RefuseMember("the leading manager")
 		}
 	}
+	ctx, end := context.WithCancelCause(ctx)
+	defer end(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		status := n.status()
@@ -87,6 +92,7 @@ func (n *node) session(ctx context.Context, link admin.Link, accepted func()) er
 			return err
 		}
 		accepted()
+		n.standing.beginSession(clock.Now(), func() { end(errLapsed) })
 		n.connected.Store(true)
 		defer n.connected.Store(false)
 		group.Go(func() error { return n.lease.Renew(ctx, conn, link.Followers, group) })
@@ -94,7 +100,11 @@ func (n *node) session(ctx context.Context, link admin.Link, accepted func()) er
 		group.Go(func() error { return n.report(ctx, conn) })
 		return n.tellChanges(ctx, conn, status)
 	})
-	return group.Wait()
+	err := group.Wait()
+	if errors.Is(context.Cause(ctx), errLapsed) {
+		return errLapsed
+	}
+	return err
 }
 
 func (n *node) watchOrders(ctx context.Context, conn *rpc.Conn) error {
@@ -105,6 +115,7 @@ func (n *node) watchOrders(ctx context.Context, conn *rpc.Conn) error {
 		}
 		have = orders
 		n.apply(have)
+		n.standing.noteOrders()
 	}
 }
 

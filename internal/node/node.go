@@ -9,13 +9,16 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -40,7 +43,7 @@ import (
 
 // Config describes a node.
 type Config struct {
-	// Machine is complete but for its incarnation and release.
+	// Machine is complete but for its incarnation, release and boot.
 	Machine control.Machine
 	Member  enrol.Member
 	// Members accepts other members' connections, and Clients HTTP requests.
@@ -65,6 +68,7 @@ type node struct {
 	gateway    *gateway.Gateway
 	supervisor *supervisor.Supervisor
 	lease      *leasing.Keeper
+	standing   standing
 	notices    notice.Board
 	// changed holds a token while the status may differ from the last one sent.
 	changed            chan struct{}
@@ -85,6 +89,8 @@ type node struct {
 // that stopping it fails no request.
 func Run(ctx context.Context, config Config) error {
 	config.Machine.Incarnation, config.Machine.Release = rand.Uint64()|1, release.Current
+	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, the address alone tells a restart from a twin.
+	config.Machine.Boot = strings.TrimSpace(string(boot))
 	credential, err := config.Member.Join(ctx)
 	if err != nil {
 		return err
@@ -119,11 +125,13 @@ func Run(ctx context.Context, config Config) error {
 		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer, Queueing: n.gateway.TakeQueueing,
 		Blobs: blobs, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Notices: &n.notices, Changed: n.notify,
 	})
-	n.lease = leasing.New(config.Machine.Incarnation, func(rights lease.Rights) {
+	n.standing.doubt = n.supervisor.Doubt
+	n.standing.publish = func(rights lease.Rights) {
 		// Processes hear first, so that they are leased by the time a request arrives.
 		n.supervisor.SetRights(rights)
 		n.gateway.SetRights(rights)
-	})
+	}
+	n.lease = leasing.New(config.Machine.Incarnation, func(rights lease.Rights) { n.standing.takeRights(clock.Now(), rights) })
 	config.Metrics.Add(n.measure)
 	members := &rpc.Server{Credential: credential}
 	blobs.ServeDownloads(members)

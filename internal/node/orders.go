@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"log/slog"
 	"slices"
 
@@ -24,16 +25,18 @@ func (n *node) apply(orders control.Orders) {
 	if orders.Stores != nil {
 		n.store.SetMap(orders.Stores)
 	}
+	for _, version := range impostors(previous, orders) {
+		n.removeVersion(version)
+		n.supervisor.Evict(version)
+	}
 	for _, v := range orders.Versions {
 		if v.Release != nil && n.routers[v.Release.Adopts] != nil {
 			n.adopt(v.Release)
 		}
 	}
-	for version, router := range n.routers {
+	for version := range n.routers {
 		if orders.Find(version).Version == 0 {
-			n.gateway.RemoveVersion(version)
-			router.Close()
-			delete(n.routers, version)
+			n.removeVersion(version)
 		}
 	}
 	for _, v := range orders.Versions {
@@ -66,6 +69,30 @@ func (n *node) addVersion(release *control.Release, router *route.Router) {
 	if err := n.gateway.AddVersion(release, router); err != nil {
 		slog.Error("cannot serve a version's routes", "version", release.Version, "cause", err)
 	}
+}
+
+func (n *node) removeVersion(version control.Version) {
+	if router := n.routers[version]; router != nil {
+		n.gateway.RemoveVersion(version)
+		router.Close()
+		delete(n.routers, version)
+	}
+}
+
+// impostors returns the versions that the node runs with another binary or other settings than the orders
+// give them. Managers that were bootstrapped again while this node was away may have used a number twice.
+func impostors(previous, orders control.Orders) (versions []control.Version) {
+	for _, v := range orders.Versions {
+		if v.Release == nil {
+			continue
+		}
+		for _, version := range []control.Version{v.Version, v.Release.Adopts} {
+			if old := previous.Find(version).Release; old != nil && (old.Binary != v.Release.Binary || !bytes.Equal(old.Config, v.Release.Config)) {
+				versions = append(versions, version)
+			}
+		}
+	}
+	return versions
 }
 
 // adopt gives a rollback the connections of the version that it adopts, whose requests go on over them.

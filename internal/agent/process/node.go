@@ -234,6 +234,7 @@ func (m *member) tell() {
 	var told *control.ProcessStatus
 	for range m.changed {
 		status := m.agent.Status()
+		status.Clip()
 		m.growth.Annotate(&status)
 		status.Connected, status.Silent = m.router.Connected(), m.router.Silent()
 		status.Sick, status.Withdrawn = m.watchdog.Sick(), m.watchdog.Withdrawn()

@@ -1,6 +1,7 @@
 // Package blob keeps executables by their SHA-256 and moves them between
 // machines. Whatever the source, a file gets its name only after its bytes have
-// been hashed and synced, so a name always means the same bytes.
+// been hashed and synced, so a name always means the same bytes. A disk may damage
+// them later, so a file is hashed again before it is relied on, and deleted if it differs.
 package blob
 
 import (
@@ -10,11 +11,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/durable"
@@ -38,25 +41,38 @@ type Store struct {
 
 	dir, incoming string
 
+	// damaged holds the hashes of files that were found so, since a failing disk may not let them be deleted.
+	damaged sync.Map
+
 	mu sync.Mutex // held while files are deleted or renewed
 	// listed has the arrival time that each file had when it was first listed.
 	listed map[string]time.Time
 }
 
-// Open opens or creates the store in dir, and discards unfinished transfers.
+// Open opens or creates the store in dir, and discards unfinished transfers and damaged files.
 func Open(dir string) (*Store, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
 	s := &Store{dir: filepath.Join(dir, "sha256"), incoming: filepath.Join(dir, "incoming")}
-	return s, errors.Join(os.RemoveAll(s.incoming), os.MkdirAll(s.dir, 0o700), os.MkdirAll(s.incoming, 0o700), durable.Names(dir))
+	if err := errors.Join(os.RemoveAll(s.incoming), os.MkdirAll(s.dir, 0o700), os.MkdirAll(s.incoming, 0o700), durable.Names(dir)); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(s.dir)
+	for _, entry := range entries {
+		_ = s.Verify(entry.Name()) // Whoever needs a file that is gone fetches it again.
+	}
+	return s, err
 }
 
 // Path returns where the executable with a hash is, or an error if it is absent.
 func (s *Store) Path(hash string) (string, error) {
 	if !hashPattern.MatchString(hash) {
 		return "", fmt.Errorf("%.80q is not a SHA-256", hash)
+	}
+	if _, damaged := s.damaged.Load(hash); damaged {
+		return "", fmt.Errorf("executable %.12s is damaged", hash)
 	}
 	path := filepath.Join(s.dir, hash)
 	_, err := os.Stat(path)
@@ -97,6 +113,7 @@ func (s *Store) install(file *os.File, hash string) error {
 	if err := os.Rename(file.Name(), filepath.Join(s.dir, hash)); err != nil {
 		return err
 	}
+	s.damaged.Delete(hash)
 	return durable.SyncDir(s.dir)
 }
 
@@ -118,8 +135,37 @@ func Hash(r io.Reader) (string, error) {
 	return hex.EncodeToString(sum.Sum(nil)), err
 }
 
-// Renew makes an executable count as newly arrived, or fails if it is absent.
+// Verify returns nil if the store holds an executable whole. It deletes one that is damaged.
+func (s *Store) Verify(hash string) error {
+	return s.onDisk(func() error { return s.copyOut(io.Discard, hash) })
+}
+
+// copyOut is Verify, and also writes the bytes to w.
+func (s *Store) copyOut(w io.Writer, hash string) error {
+	path, err := s.Path(hash)
+	if err != nil {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	found, err := Hash(io.TeeReader(file, w))
+	if err == nil && found != hash || errors.Is(err, syscall.EIO) {
+		slog.Error("deleting a damaged executable, to fetch it again", "file", path)
+		s.damaged.Store(hash, true)
+		_, err = s.Path(hash)
+		return errors.Join(err, os.Remove(path))
+	}
+	return err
+}
+
+// Renew makes an executable count as newly arrived, or fails if it is absent or damaged.
 func (s *Store) Renew(hash string) error {
+	if err := s.Verify(hash); err != nil {
+		return err
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	path, err := s.Path(hash)

@@ -45,11 +45,13 @@ func (s *Store) Serve(server *rpc.Server) {
 func (s *Store) ServeDownloads(server *rpc.Server) {
 	mux := rpc.NewMux()
 	download.Handle(mux, func(ctx context.Context, hash string) (none, error) {
-		path, err := s.Path(hash)
-		if err != nil {
+		if !s.Has(hash) {
 			return none{}, outcome.Refused("%w", errAbsent)
 		}
-		return none{}, send(rpc.StreamOf(ctx), path)
+		if err := s.copyOut(rpc.StreamOf(ctx), hash); err != nil {
+			return none{}, outcome.Refused("%w", err)
+		}
+		return none{}, nil
 	})
 	server.Handle(readService, []pki.Role{pki.Admin, pki.Manager, pki.Node}, mux.Accept)
 }

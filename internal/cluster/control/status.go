@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/release"
@@ -22,6 +23,8 @@ type Machine struct {
 	Platform string
 	// ModuleMemory is the live heap, in bytes, that one version may hold here.
 	ModuleMemory int64
+	// Boot identifies the present run of its kernel, or is empty.
+	Boot string `cbor:",omitempty"`
 	// Release is the release of Placewell that the node runs.
 	Release release.Number
 }
@@ -125,6 +128,26 @@ type ProcessStatus struct {
 	Withdrawn bool `cbor:",omitempty"`
 	// Grown is the bytes that it has come to hold beyond its modules' Memory, if they are many.
 	Grown int64 `cbor:",omitempty"`
+}
+
+// MaxText bounds a text from the user's program that the managers may have to log.
+const MaxText = 2000
+
+// Clip returns text as valid UTF-8 of at most MaxText bytes.
+func Clip(text string) string {
+	const mark = " [...]"
+	if text = strings.ToValidUTF8(text, "?"); len(text) > MaxText {
+		return strings.ToValidUTF8(text[:MaxText-len(mark)], "") + mark
+	}
+	return text
+}
+
+// Clip shortens the texts that quote the program's errors.
+func (p *ProcessStatus) Clip() {
+	p.Problem = Clip(p.Problem)
+	for i := range p.Running {
+		p.Running[i].Down = Clip(p.Running[i].Down)
+	}
 }
 
 // Held returns the bytes that the process holds, apart from garbage.

@@ -25,14 +25,18 @@ import (
 const (
 	// A certificate is renewed once a third of its life has passed.
 	renewWithin = pki.Life * 2 / 3
-	checkEvery  = time.Minute
-	askTimeout  = 5 * time.Second
+	// The date is looked at often, since it may be stepped. The managers are asked at most once in askEvery.
+	checkEvery = time.Second
+	askEvery   = time.Minute
+	askTimeout = 5 * time.Second
 )
 
 // Member is a node or a store. It keeps its certificates in Dir, so that it can
 // restart while the managers are away or after its token has expired.
 type Member struct {
 	File File
+	// Path, if set, is where File was read from.
+	Path string
 	Dir  string
 	Name string
 	// From is the local IP address of outgoing connections, or empty.
@@ -54,7 +58,9 @@ func (m Member) JoinProcesses(ctx context.Context, node *pki.Credential) (*pki.C
 func (m Member) Managers() []string {
 	saved, _ := os.ReadFile(filepath.Join(m.Dir, "managers")) // absent until RememberManagers
 	managers := strings.Fields(string(saved))
-	for _, address := range m.File.Managers {
+	// An operator corrects the file when the managers move, and a store has no other way to hear of that.
+	corrected, _ := Load(m.Path, m.File.Role) // It is empty if the file is gone or damaged.
+	for _, address := range slices.Concat(corrected.Managers, m.File.Managers) {
 		if !slices.Contains(managers, address) {
 			managers = append(managers, address)
 		}
@@ -190,6 +196,7 @@ func keepFresh(ctx context.Context, credential *pki.Credential, renew func() err
 			if err := renew(); err != nil {
 				slog.Warn("cannot renew a certificate", "expires", credential.Expires(), "cause", err)
 			}
+			sleep.For(ctx, askEvery-checkEvery)
 		}
 		sleep.For(ctx, checkEvery)
 	}

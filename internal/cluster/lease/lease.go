@@ -62,6 +62,8 @@ type Grant struct {
 	Pace time.Duration
 	// Recall, if set, asks the holder to keep Newer in place of its earlier rights.
 	Recall Recall `cbor:",omitempty"`
+	// Log identifies the managers' log, which is new after a bootstrap, restore or recovery.
+	Log uint64 `cbor:",omitempty"`
 	// Counts says that a Countdown may tighten Older and Newer.
 	Counts bool `cbor:",omitempty"`
 }

@@ -15,6 +15,8 @@ type Rights struct {
 	OldUntil        clock.Time
 	// Standby is the latest version that is known to have become a standby.
 	Standby control.Version
+	// Log is that of the latest grant.
+	Log uint64
 	// Older and Newer are the two latest versions that the node has heard of.
 	Older, Newer Window
 }

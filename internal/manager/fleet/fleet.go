@@ -87,6 +87,8 @@ type node struct {
 	heard, probed time.Time
 	// missed is when it went down, until a partial picture has waited for it.
 	missed time.Time
+	// holder is the node that last had the name, under this leader or an earlier one.
+	holder control.Machine
 }
 
 // New returns the fleet of a new leader, which expects the named machines to
@@ -101,6 +103,15 @@ func New(lease time.Duration, expected []string, changed func()) *Fleet {
 		f.partialSince = now
 	}
 	return f
+}
+
+// Reserve keeps the name of an expected machine for the node that had it under the last leader.
+func (f *Fleet) Reserve(holder control.Machine) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if n := f.nodes[holder.Name]; n != nil {
+		n.holder = holder
+	}
 }
 
 // Snapshot returns the present picture.

@@ -13,7 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
-const lease = 10 * time.Second
+const length = 10 * time.Second
 
 type fixture struct {
 	*testing.T
@@ -22,7 +22,7 @@ type fixture struct {
 
 func bubble(t *testing.T, expected []string, test func(fixture)) {
 	synctest.Test(t, func(t *testing.T) {
-		f := fixture{t, New(lease, expected, func() {})}
+		f := fixture{t, New(length, expected, func() {})}
 		go f.Fleet.Run(t.Context())
 		test(f)
 	})
@@ -90,7 +90,7 @@ func TestNewLeaderWaitsForTheFleet(t *testing.T) {
 		f.after(0, nil, "ab")
 	})
 	bubble(t, []string{"a", "b", "c"}, func(f fixture) {
-		f.after(3*lease, nil, " partial")
+		f.after(3*length, nil, " partial")
 		a := f.join("a")
 		f.after(2500*time.Millisecond, []*Link{a}, "a partial")
 		b := f.join("b")
@@ -103,7 +103,7 @@ func TestLosingMostMachinesAtOnceIsDoubted(t *testing.T) {
 	bubble(t, nil, func(f fixture) {
 		a := []*Link{f.join("a")}
 		f.join("b").Close()
-		f.after(lease, a, "a")
+		f.after(length, a, "a")
 		f.join("b").Close()
 		f.join("c").Close()
 		f.after(time.Second, a, "a partial")
@@ -111,16 +111,31 @@ func TestLosingMostMachinesAtOnceIsDoubted(t *testing.T) {
 	})
 }
 
-func TestNameIsTakenOnlyFromASilentNode(t *testing.T) {
+// claims reports whether a second node gets the name "a".
+func (f fixture) claims(address, boot string) bool {
+	f.Helper()
+	twin := status("a", 2)
+	twin.Machine.Address, twin.Machine.Boot = address, boot
+	err := f.Connect().Tell(twin)
+	if err != nil && !errors.Is(err, outcome.ErrRefused) {
+		f.Fatal(err)
+	}
+	return err == nil
+}
+
+func TestANameIsTakenOnlyFromANodeWithNoLease(t *testing.T) {
 	bubble(t, nil, func(f fixture) {
 		old, b := f.join("a"), f.join("b")
 		f.after(time.Second, nil, "ab")
-		if err := f.Connect().Tell(status("a", 2)); !errors.Is(err, outcome.ErrRefused) {
-			f.Fatal(err)
+		for range 4 {
+			if f.claims("", "") {
+				f.Fatal("the name of a leased node was taken")
+			}
+			f.after(answerTime+tick, []*Link{b}, "b")
 		}
-		f.after(answerTime+tick, []*Link{b}, "b")
-		if err := f.Connect().Tell(status("a", 2)); err != nil {
-			f.Fatal(err)
+		f.after(length/2, []*Link{b}, "b")
+		if !f.claims("elsewhere", "") {
+			f.Fatal("the name is kept after the lease")
 		}
 		if _, err := old.Watch(f.Context(), 0); !errors.Is(err, ErrReplaced) {
 			f.Fatal(err)
@@ -128,6 +143,27 @@ func TestNameIsTakenOnlyFromASilentNode(t *testing.T) {
 		old.Close()
 		f.after(0, nil, "ab")
 	})
+}
+
+func TestOnlyARestartedNodeTakesItsNameAtOnce(t *testing.T) {
+	first := status("a", 1)
+	first.Machine.Boot = "1"
+	for _, disconnect := range []func(fixture){
+		func(f fixture) { f.Reserve(first.Machine) }, // It was connected to the last leader.
+		func(f fixture) {
+			l := f.Connect()
+			defer l.Close()
+			if err := l.Tell(first); err != nil {
+				f.Fatal(err)
+			}
+		},
+	} {
+		bubble(t, []string{"a"}, func(f fixture) {
+			if disconnect(f); f.claims("elsewhere", "1") || f.claims("", "2") || !f.claims("", "1") {
+				f.Fatal("a twin was let in, or a restart kept out")
+			}
+		})
+	}
 }
 
 func TestOrdersAreDeltasUnlessAReplyWasLost(t *testing.T) {

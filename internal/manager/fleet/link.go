@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
 )
 
 // maxName is the length of the longest machine name.
@@ -73,7 +74,7 @@ func (l *Link) Tell(status *control.Status) error {
 // ErrReplaced refuses a call on a link whose node has connected again.
 var ErrReplaced = outcome.Refused("this connection has been replaced by a newer one")
 
-// claim makes l the link of the named machine, unless another node answers to it.
+// claim makes l the link of the named machine, unless another node may still work under that name.
 func (l *Link) claim(machine control.Machine, now time.Time) error {
 	f := l.fleet
 	n := f.nodes[machine.Name]
@@ -85,14 +86,27 @@ func (l *Link) claim(machine control.Machine, now time.Time) error {
 	case n == nil:
 		n = &node{Node: Node{Status: &control.Status{Machine: machine}}}
 		f.nodes[machine.Name], f.sorted = n, nil
-	case n.Up && n.Machine.Incarnation != machine.Incarnation:
+	case n.keptFrom(machine, now.Add(-lease.Stretch(f.lease))):
 		f.suspect([]string{machine.Name}, now)
-		return outcome.Refused("another node, at %s, is named %q", n.Machine.Address, machine.Name)
+		return outcome.Refused("another node, at %s, is named %q", n.holder.Address, machine.Name)
 	case n.link != nil:
 		n.link.signal()
 	}
-	l.node, n.link = n, l
+	l.node, n.link, n.holder = n, l, machine
 	return nil
+}
+
+// keptFrom reports whether the name's holder is another node, which may still have a lease. One that was last
+// heard before expired has none. The planner counts replicas by name, so two must never work under one.
+func (n *node) keptFrom(claimant control.Machine, expired time.Time) bool {
+	holder := n.holder
+	if holder.Incarnation == 0 || holder.Incarnation == claimant.Incarnation || n.heard.Before(expired) {
+		return false
+	}
+	// Only one node at a time can listen on an address of one kernel.
+	restarted := holder.Address == claimant.Address && (holder.Boot == "" || claimant.Boot == "" || holder.Boot == claimant.Boot)
+	stopped := n.Leaving && n.Empty()
+	return n.link != nil || !restarted && !stopped
 }
 
 // suspect asks nodes to show that they are alive, by sending their orders again:

@@ -87,6 +87,7 @@ func (p *Planner) paused() bool {
 // advance takes the steps that are safe now.
 func (p *Planner) advance() {
 	j := &p.migration
+	p.dropExcess()
 	elsewhere := p.accountForAbsent()
 	if !slices.ContainsFunc(p.present, func(m *machine) bool { return !m.Arrived() }) {
 		p.endJourney()
@@ -178,6 +179,7 @@ func (p *Planner) accountForAbsent() (elsewhere []int) {
 			} else if replicas[module] >= limit || p.migration.cause != none {
 				m.Held.Remove(module)
 				m.Serving.Remove(module)
+				p.revision++ // A new leader must not give it back.
 			} else {
 				replicas[module]++
 			}

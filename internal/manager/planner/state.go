@@ -81,7 +81,7 @@ func (p *Planner) State() *State {
 		if p.placed && m.joined {
 			record(m.Name, m.Want)
 		} else if p.placed && !m.former.Empty() {
-			record(m.Name, m.former)
+			record(m.Name, m.former.Minus(p.forfeited(m)))
 		}
 	}
 	if !p.placed {

@@ -241,6 +241,11 @@ func (s *State) edit(version control.Version, change func(*State, *Rollout)) *St
 		r = &next.Rollouts[i]
 	}
 	change(&next, r)
+	// All rollouts share one record of the log, and these texts quote the program.
+	for i := range next.Rollouts {
+		r := &next.Rollouts[i]
+		r.Reason, r.Evidence = control.Clip(r.Reason), control.Clip(r.Evidence)
+	}
 	if next.waitingFor() != s.waitingFor() {
 		next.Waited = 0
 	}

@@ -50,7 +50,12 @@ func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() contr
 	})
 	control.WatchProcess.Handle(mux, c.watch)
 	control.TellProcess.Handle(mux, func(_ context.Context, status control.ProcessStatus) (control.None, error) {
-		c.set(func() { c.told = status })
+		status.Clip()
+		unleased := false
+		c.set(func() { c.told, unleased = status, c.orders.LeasedUntil == 0 })
+		if unleased {
+			s.change(func() {}) // It may have ended a doubt.
+		}
 		return control.None{}, nil
 	})
 	control.SendProfile.Handle(mux, func(_ context.Context, profile control.Profile) (control.None, error) {
@@ -129,6 +134,13 @@ func (c *channel) reported() control.ProcessStatus {
 	if c.stalled {
 		return withdrawn(c.told)
 	}
+	return c.told
+}
+
+// lastWord is reported, even for a process that has stalled.
+func (c *channel) lastWord() control.ProcessStatus {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	return c.told
 }
 

@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -12,6 +13,10 @@ import (
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
+// trustedFor is how long after a binary was hashed a new slot runs it unchecked. That spares
+// a rollout the work. A process that is restarted is always checked, since damage may be why.
+const trustedFor = 10 * time.Second
+
 // fetch gets a version's binary, trying again for as long as the version is wanted.
 func (s *Supervisor) fetch(v *version, hash string) {
 	s.mu.Lock()
@@ -22,19 +27,27 @@ func (s *Supervisor) fetch(v *version, hash string) {
 		return
 	}
 	s.prune()
+	s.obtain(v.ctx, v, hash)
+}
+
+// obtain returns once a whole copy of a version's binary is here, or with false if ctx ends first.
+func (s *Supervisor) obtain(ctx context.Context, v *version, hash string) bool {
+	if s.config.Blobs.Verify(hash) != nil {
+		s.change(func() { v.binary = "" }) // The manager names sources only for a machine that lacks it.
+	}
 	backoff := sleep.Backoff{First: 50 * time.Millisecond, Longest: time.Second}
 	for {
 		err := s.fetchOnce(v, hash)
 		if path, absent := s.config.Blobs.Path(hash); absent == nil {
-			s.change(func() { v.binary, v.problem = path, "" })
-			return
+			s.change(func() { v.binary, v.problem, v.hashed = path, "", time.Now() })
+			return ctx.Err() == nil
 		}
 		// A source that lacks the binary or is away is no problem of this machine's.
 		if err != nil && !errors.Is(err, outcome.ErrRefused) && !errors.Is(err, outcome.ErrUnknown) {
 			s.change(func() { v.problem = err.Error() })
 		}
-		if pause := backoff.Next(); !sleep.AtMost(v.ctx, pause+rand.N(pause), v.newSources) {
-			return
+		if pause := backoff.Next(); !sleep.AtMost(ctx, pause+rand.N(pause), v.newSources) {
+			return false
 		}
 	}
 }

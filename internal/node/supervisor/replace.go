@@ -42,12 +42,8 @@ func (s *Supervisor) handOver(v *version) {
 			return
 		}
 	}
-	limited := func(module int) bool {
-		modules := v.orders.Release.Program.Modules
-		return module < len(modules) && modules[module].MaxReplicas > 0
-	}
 	for _, sl := range v.slots {
-		if p := sl.process; p != nil && p.lingers && sl.predecessor == nil && !slices.ContainsFunc(sl.wanted.Modules, limited) {
+		if p := sl.process; p != nil && p.lingers && sl.predecessor == nil && !slices.ContainsFunc(sl.wanted.Modules, v.limits) {
 			sl.predecessor, sl.process = p, nil
 			p.vacated <- nil
 		}

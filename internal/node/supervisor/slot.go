@@ -42,6 +42,8 @@ type slot struct {
 	served bool
 	// replacing is set from the order to replace the process until its successor is ready.
 	replacing bool
+	// doubted is set while the process gets no lease, since a module of it may have been started elsewhere.
+	doubted bool
 	// reassigned holds a token when the slot's modules have changed, which may have cured it.
 	reassigned chan struct{}
 	ctx        context.Context // ends when it is dropped
@@ -52,18 +54,22 @@ func (s *Supervisor) addSlot(v *version, name string) *slot {
 	ctx, drop := context.WithCancelCause(v.ctx)
 	sl := &slot{name: name, version: v, ctx: ctx, drop: drop, reassigned: make(chan struct{}, 1)}
 	v.slots[name] = sl
-	binary := v.binary
+	binary, hash, trusted := v.binary, v.orders.Release.Binary, time.Since(v.hashed) < trustedFor
 	s.running.Go(func() {
-		s.keepRunning(ctx, sl, v.number.Load, binary)
+		s.keepRunning(ctx, sl, binary, hash, trusted)
 		sl.runs.Wait()
 		s.change(func() { delete(v.slots, name) })
 	})
 	return sl
 }
 
-func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, version func() control.Version, binary string) {
-	backoff := sleep.Backoff{First: firstBackoff, Longest: longestBackoff}
-	for ctx.Err() == nil {
+// keepRunning starts the slot's process again and again. Trusted spares the first start the check of its binary.
+func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, binary, hash string, trusted bool) {
+	version, backoff := sl.version.number.Load, sleep.Backoff{First: firstBackoff, Longest: longestBackoff}
+	for check := !trusted; ctx.Err() == nil; check = true {
+		if check && !s.obtain(ctx, sl.version, hash) {
+			return
+		}
 		began := time.Now()
 		err := s.runOnce(sl, version, binary)
 		if ctx.Err() != nil {

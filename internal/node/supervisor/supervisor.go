@@ -76,6 +76,8 @@ type Supervisor struct {
 	exitedCPU  time.Duration
 	throttling bool
 	closed     bool
+	// doubting is the last argument of Doubt.
+	doubting bool
 }
 
 type version struct {
@@ -86,7 +88,9 @@ type version struct {
 	code   control.Code
 	orders control.VersionOrders
 	// binary is the executable's path, once it is here.
-	binary  string
+	binary string
+	// hashed is when it was last found whole.
+	hashed  time.Time
 	problem string
 	// newSources holds a token when the fetch should try again at once.
 	newSources chan struct{}
@@ -202,7 +206,7 @@ func (s *Supervisor) reconcile() {
 		s.noteLeaving(v)
 		for _, sl := range v.slots {
 			for _, p := range sl.processes() {
-				p.order(s.processOrders(v, sl.wanted))
+				p.order(s.processOrders(v, sl))
 			}
 		}
 	}
@@ -236,6 +240,7 @@ func (s *Supervisor) reconcileSlots(v *version) {
 		return
 	}
 	for _, wanted := range v.orders.Slots {
+		wanted = s.withoutUnlabelled(&v.orders.Release.Program, wanted)
 		sl := v.slots[wanted.Name]
 		if sl == nil {
 			sl = s.addSlot(v, wanted.Name)
@@ -249,15 +254,15 @@ func (s *Supervisor) reconcileSlots(v *version) {
 }
 
 // processOrders returns the part of the node's orders that concerns one slot.
-func (s *Supervisor) processOrders(v *version, slot control.Slot) control.ProcessOrders {
-	own := v.orders
+func (s *Supervisor) processOrders(v *version, sl *slot) control.ProcessOrders {
+	own, slot := v.orders, sl.wanted
 	own.Slots, own.Sources, own.Replace, own.Stage = []control.Slot{slot}, nil, nil, s.stage(v)
 	if len(v.orders.Slots) == 0 || slot.Name != v.orders.Slots[0].Name {
 		own.Sweep = nil
 	}
 	orders := s.orders
 	orders.Sequence, orders.Versions = 0, []control.VersionOrders{own}
-	return control.ProcessOrders{Orders: orders, LeasedUntil: s.rights.LeasedUntil(v.number.Load()), Credential: s.config.Credential.Encode()}
+	return control.ProcessOrders{Orders: orders, LeasedUntil: s.leasedUntil(v, sl), Credential: s.config.Credential.Encode()}
 }
 
 // stage returns the stage that a version's processes are told. The manager says Serving

@@ -29,6 +29,8 @@ const (
 	trialCrashes, trialSize = 2, 6
 	// mostConvicted bounds the convictions. If more modules crash, the fault is not theirs.
 	mostConvicted = 8
+	// leftoverTime is how long into a trial a shared process may still end because of what a suspect left in it, such as a timer.
+	leftoverTime = 20 * time.Second
 	// rest is the pause after trials that found nothing.
 	rest = 10 * time.Minute
 )
@@ -49,12 +51,18 @@ type Inquiry struct {
 	// onTrial is the suspects that run alone now, since triedAt, and untried is the others.
 	onTrial, untried layout.Set
 	triedAt          clock.Time
+	// renewed holds the machines whose shared process has ended since the trial began.
+	renewed map[string]bool
 	// failedAt is when the last suspect was cleared with the crashes going on, or 0.
 	failedAt clock.Time
 }
 
-// Observe takes note of a crash.
+// Observe takes note of a crash. Early in a trial, the first of each machine's shared process clears no suspect.
 func (q *Inquiry) Observe(c Crash) {
+	if q.renewed != nil && !q.onTrial.Empty() && c.Modules.Len() > 1 && !q.renewed[c.Machine] && c.At.Sub(q.triedAt) < leftoverTime {
+		q.renewed[c.Machine] = true
+		return
+	}
 	q.crashes = append(q.crashes[max(0, len(q.crashes)+1-mostKept):], c)
 }
 
@@ -89,7 +97,7 @@ func (q *Inquiry) Isolated() layout.Set {
 // Restart discounts the crashes so far in the present trial. Call it once the trial's modules do run alone.
 func (q *Inquiry) Restart(now clock.Time) {
 	if !q.onTrial.Empty() {
-		q.crashes, q.triedAt = nil, now
+		q.crashes, q.triedAt, q.renewed = nil, now, map[string]bool{}
 	}
 }
 

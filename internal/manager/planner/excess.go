@@ -1,0 +1,36 @@
+package planner
+
+import "github.com/placewell/placewell/internal/manager/planner/layout"
+
+// forfeited returns the modules with a limit on their replicas that an absent machine has had to give up.
+func (p *Planner) forfeited(m *machine) (modules layout.Set) {
+	for module := range m.former.Minus(m.Held).All() {
+		if !m.here && p.program.Modules[module].MaxReplicas > 0 {
+			modules.Add(module)
+		}
+	}
+	return modules
+}
+
+// dropExcess stops at once the copies beyond a module's MaxReplicas that have no place in the layout. A machine
+// that this planner has never seen is taken with all that it runs, which may have moved while it was away.
+func (p *Planner) dropExcess() {
+	for module, declared := range p.program.Modules {
+		if declared.MaxReplicas == 0 || !p.placed {
+			continue
+		}
+		excess := -declared.MaxReplicas
+		for _, m := range p.present {
+			if m.Held.Has(module) {
+				excess++
+			}
+		}
+		for _, m := range p.present {
+			if excess > 0 && m.Held.Has(module) && !m.Want.Has(module) {
+				m.Held.Remove(module)
+				m.Serving.Remove(module)
+				excess--
+			}
+		}
+	}
+}
