@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -37,6 +39,9 @@ func (x *exchange) attempt() attempt {
 			return attempt{cause: err}
 		}
 	}
+	if x.elsewhere { // Go's transport resends no body that it cannot get again.
+		request.Body, request.GetBody = cmp.Or(request.Body, io.NopCloser(strings.NewReader(""))), nil
+	}
 	response, err := x.base.RoundTrip(request)
 	switch {
 	case err == nil:
@@ -44,7 +49,7 @@ func (x *exchange) attempt() attempt {
 		return x.judge(response)
 	case got.Load() > 0:
 		x.doubt = true
-		return attempt{cause: err, again: request.Context().Err() == nil}
+		return attempt{cause: err, again: request.Context().Err() == nil && !x.elsewhere}
 	case sought.Load() == 0: // the request is invalid, or the base does not say what it did
 		x.doubt = true
 		return attempt{cause: err}
@@ -66,26 +71,50 @@ const requestIDHeader = "Placewell-Request-Id"
 
 func outcomeOf(r *http.Response) string { return r.Header.Get("Placewell-Outcome") }
 
+// statusClientClosed is what nginx and some other proxies answer when they give up on a request.
+const statusClientClosed = 499
+
+// mayHavePassedOn reports whether a proxy that answers with a status may have let the request run.
+// Without a key that does no harm, so only a status that is likely to pass counts.
+func (x *exchange) mayHavePassedOn(status int) bool {
+	switch {
+	case x.key == "":
+		return status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout
+	case status == http.StatusNotImplemented, status == http.StatusHTTPVersionNotSupported:
+		return false
+	}
+	return status >= statusClientClosed || status == http.StatusRequestTimeout
+}
+
 // judge decides what a response means. It closes any that is not the answer.
 func (x *exchange) judge(r *http.Response) attempt {
 	if id := r.Header.Get(requestIDHeader); id != "" && !x.toldUnknown {
 		x.requestID, x.toldUnknown = id, outcomeOf(r) == "unknown"
 	}
-	again := true
+	if outcomeOf(r) != "" {
+		x.elsewhere = false
+	}
+	// After a redirect, an answer which says that nothing was done would be untrue of the whole request.
+	followed, again := x.chainKey != "", true
 	switch outcomeOf(r) {
-	case "done", "failed":
+	case "done":
 		return attempt{answer: r}
+	case "failed":
+		if !followed {
+			return attempt{answer: r}
+		}
+		again = false
 	case "refused":
 		if r.Header.Get("Placewell-Retryable") != "false" {
 			break
 		}
-		if !x.doubt {
+		if !x.doubt && !followed {
 			return attempt{answer: r}
 		}
 		again = false
 	case "mismatch":
 		// Unless the key is known to be another request's, this one may have run with earlier credentials.
-		if x.doubt = x.doubt || r.Header.Get("Placewell-Mismatch") != "request"; !x.doubt {
+		if x.doubt = x.doubt || r.Header.Get("Placewell-Mismatch") != "request"; !x.doubt && !followed {
 			return attempt{answer: r}
 		}
 		again = false
@@ -97,14 +126,12 @@ func (x *exchange) judge(r *http.Response) attempt {
 	case "unknown":
 		// One with a version is this attempt's own, and the ledger may know more.
 		x.doubt, again = true, x.key != "" && r.Header.Get("Placewell-Version") != ""
-	default: // a proxy speaks, and it may have passed the request on
-		if r.StatusCode < http.StatusBadGateway || r.StatusCode > http.StatusGatewayTimeout {
-			if !x.doubt {
-				return attempt{answer: r}
-			}
-			again = false
+	default: // a proxy or another site speaks
+		again = x.mayHavePassedOn(r.StatusCode)
+		if !again && !x.doubt && (!followed || r.StatusCode < http.StatusBadRequest) {
+			return attempt{answer: r}
 		}
-		x.doubt = true
+		x.doubt, again = true, again && !x.elsewhere
 	}
 	defer r.Body.Close()
 	text, _ := io.ReadAll(io.LimitReader(r.Body, 512)) // the status says enough without it

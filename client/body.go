@@ -1,9 +1,13 @@
 package client
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
+	"net/http"
 	"sync"
 )
 
@@ -11,8 +15,12 @@ import (
 // it goes on with the same bytes from a replay.
 type resumingBody struct {
 	*exchange
-	read int64
-	err  error // once set, it is all that Read returns
+	first *http.Response // which the caller has
+	read  int64
+	sum   hash.Hash // of what has been read
+	// replay is the response that body belongs to, unless that is the first.
+	replay *http.Response
+	err    error // once set, it is all that Read returns
 
 	// mu lets Close interrupt a Read, as with any response.
 	mu     sync.Mutex
@@ -24,6 +32,10 @@ func (b *resumingBody) Read(p []byte) (int, error) {
 	for b.err == nil {
 		n, err := b.body.Read(p)
 		b.read += int64(n)
+		b.sum.Write(p[:n])
+		if err == io.EOF && b.replay != nil {
+			b.first.Trailer = b.replay.Trailer
+		}
 		if err == nil || err == io.EOF {
 			return n, err
 		}
@@ -45,15 +57,30 @@ func (b *resumingBody) resume(cause error) error {
 		if !b.replace(replay.Body) {
 			break
 		}
-		if outcomeOf(replay) != "done" || replay.Header.Get("Placewell-Original-Version") == "" {
+		if !b.sameHead(replay) {
 			cause = errors.New("the request is now answered " + replay.Status)
 			break
 		}
-		if _, cause = io.CopyN(io.Discard, replay.Body, b.read); cause == nil {
-			return nil
+		again := sha256.New()
+		if _, cause = io.CopyN(again, replay.Body, b.read); cause != nil && !errors.Is(cause, io.EOF) {
+			continue
 		}
+		if !bytes.Equal(again.Sum(nil), b.sum.Sum(nil)) {
+			cause = errors.New("the request now has another answer")
+			break
+		}
+		b.replay = replay
+		return nil
 	}
 	return b.failure(fmt.Errorf("the answer broke off: %w", cause))
+}
+
+// sameHead reports whether a response replays the first. The program may have settled the key with another answer.
+func (b *resumingBody) sameHead(replay *http.Response) bool {
+	const headDigest = "Placewell-Head-Digest" // which a gateway gives with each keyed stream and each replay
+	was, is := b.first.Header.Get(headDigest), replay.Header.Get(headDigest)
+	return outcomeOf(replay) == "done" && replay.Header.Get("Placewell-Original-Version") != "" &&
+		replay.StatusCode == b.first.StatusCode && (was == is || was == "" || is == "")
 }
 
 // replace closes the present body and adopts next, unless b has been closed.

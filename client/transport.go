@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -96,7 +97,7 @@ type Transport struct {
 // Patience has passed.
 func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	x := &exchange{
-		base: cmp.Or(t.Base, http.DefaultTransport), request: request.Clone(request.Context()),
+		base: cmp.Or(t.Base, http.DefaultTransport), request: request.Clone(beforeTimeout(request)),
 		giveUp: time.Now().Add(cmp.Or(t.Patience, DefaultPatience)), outwaits: t.Patience == 0,
 		backoff: sleep.Backoff{First: firstPause, Longest: longestPause},
 	}
@@ -104,6 +105,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		x.request.Header = http.Header{}
 	}
 	x.chainKey = keyBefore(request)
+	x.elsewhere = !harmless(request.Method) && request.URL.Host != firstOf(request).URL.Host
 	if x.key = request.Header.Get(KeyHeader); x.key == "" && !harmless(request.Method) {
 		x.key = cmp.Or(x.chainKey, rand.Text())
 		x.request.Header.Set(KeyHeader, x.key)
@@ -113,9 +115,30 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	response, err := x.run()
 	if err == nil && x.key != "" && outcomeOf(response) == "done" && response.StatusCode != http.StatusSwitchingProtocols {
-		response.Body = &resumingBody{exchange: x, body: response.Body}
+		response.Body = &resumingBody{exchange: x, first: response, body: response.Body, sum: sha256.New()}
 	}
 	return response, err
+}
+
+// beforeTimeout returns the request's context. If an http.Client has a Timeout, that ends a little
+// sooner, because once its own time is up the client replaces a transport's error with plain text.
+func beforeTimeout(r *http.Request) context.Context {
+	const longestMargin = 250 * time.Millisecond
+	deadline, ok := r.Context().Deadline()
+	if !ok || r.Cancel == nil { //nolint:staticcheck // http.Client sets it if, and only if, it has a Timeout
+		return r.Context()
+	}
+	ctx, cancel := context.WithDeadline(r.Context(), deadline.Add(-min(time.Until(deadline)/10, longestMargin)))
+	context.AfterFunc(ctx, cancel)
+	return ctx
+}
+
+// firstOf returns the request whose redirects have led to r.
+func firstOf(r *http.Request) *http.Request {
+	for r.Response != nil && r.Response.Request != nil {
+		r = r.Response.Request
+	}
+	return r
 }
 
 // keyBefore returns the key of the request whose redirects have led to r, if any. Hops
@@ -166,9 +189,12 @@ type exchange struct {
 	key     string
 	// chainKey is set if the request follows the redirect of one with a key, which has run.
 	chainKey string
-	giveUp   time.Time
-	backoff  sleep.Backoff
-	retries  int
+	// elsewhere is set after a redirect to another host, until that has shown itself
+	// to be a gateway. It may ignore the key, so nothing that it has received is sent again.
+	elsewhere bool
+	giveUp    time.Time
+	backoff   sleep.Backoff
+	retries   int
 	// outwaits says that giveUp moves on for as long as the key is running.
 	outwaits bool
 	// doubt is set once an attempt may have run. No later refusal undoes it.
