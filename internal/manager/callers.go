@@ -1,0 +1,33 @@
+package manager
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/rollout"
+)
+
+// checkCallerHeader refuses a deploy that names callers otherwise than a version which may serve
+// before it. The caller is part of a key's name, so a retry across the cut would find its key unused.
+func (r *leaderState) checkCallerHeader(id, header string) error {
+	state := r.state()
+	if state.Find(id).Version != 0 {
+		return nil // It is a repeat of a deploy that was accepted.
+	}
+	origins := []control.Version{state.Serving.Build.Origin}
+	for _, queued := range state.Rollouts {
+		if queued.Phase < rollout.Draining {
+			origins = append(origins, state.BuildOf(queued.Request).Origin)
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, origin := range origins {
+		if before := r.releases[origin]; before != nil && !strings.EqualFold(before.Program.CallerHeader, header) {
+			return fmt.Errorf("its CallerHeader is %q, and that of version %d is %q, so a keyed request that is retried across this deploy, "+
+				"or across its rollback, would run again; pass --allow-breaking once no client has a request to retry", header, origin, before.Program.CallerHeader)
+		}
+	}
+	return nil
+}
