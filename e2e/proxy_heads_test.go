@@ -1,0 +1,50 @@
+package e2e
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+)
+
+func TestProxiesPassLargeHeadsAndRefuseHTTP10(t *testing.T) {
+	t.Parallel()
+	needProxies(t)
+	var runs atomic.Int32
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost {
+			runs.Add(1)
+			w.Header().Set("Content-Security-Policy", strings.Repeat("x", 40<<10))
+		}
+	}))
+	defer gateway.Close()
+	for _, url := range startProxies(t, gateway.URL, gateway.URL, gateway.URL) {
+		if a := send(fresh, http.MethodPost, url); a.status != http.StatusOK {
+			t.Errorf("an answer with a large head gave %v", a)
+		}
+		before := runs.Load()
+		conn := must.Have(net.Dial("tcp", hostOf(url)))(t)
+		fmt.Fprint(conn, "POST / HTTP/1.0\r\nHost: x\r\nContent-Length: 0\r\n\r\n")
+		status := must.Have(bufio.NewReader(conn).ReadString('\n'))(t)
+		conn.Close()
+		if !strings.Contains(status, " 505 ") || runs.Load() != before {
+			t.Errorf("HTTP/1.0 gave %q", status)
+		}
+	}
+}
+
+// A machine that loses power closes nothing, and the proxies' own timeouts are over a day.
+func TestProxiesProbeSilentGateways(t *testing.T) {
+	for file, setting := range map[string]string{"haproxy.cfg": "\n    option srvtcpka\n", "nginx.conf": "\n    proxy_socket_keepalive on;"} {
+		if !strings.Contains(string(must.Get(os.ReadFile("../deploy/"+file))), setting) {
+			t.Errorf("%s lacks %q", file, setting)
+		}
+	}
+}
