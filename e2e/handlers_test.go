@@ -98,8 +98,9 @@ func compare(t *testing.T, plain, gateway site, protocol string, number int, c h
 		var key string
 		if attempt != "replayed" {
 			id = rand.Text()
-		} else {
-			// Interim responses are not stored. The gateway asks for the body itself.
+		}
+		if attempt == "replayed" || protocol != handlers.HTTP2 {
+			// Interim responses are not stored, or sent over HTTP/1. The gateway asks for the body itself.
 			want.interim = slices.DeleteFunc(want.interim, func(s string) bool { return s[:3] != "100" })
 		}
 		if attempt != "unkeyed" {

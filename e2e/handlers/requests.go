@@ -134,7 +134,7 @@ func connectionCases() []Case {
 		{Name: "half-close after a large body", HalfClose: true, Only: http1, Body: Text(100_000), Serve: late(10)},
 		{Name: "half-close ends the context", HalfClose: true, Only: http1, Unkeyed: true, Serve: awaitEnd},
 		{Name: "leaves", Leave: true, Unkeyed: true, Serve: awaitEnd},
-		{Name: "leaves a stream", Leave: true, Serve: func(w http.ResponseWriter, _ *http.Request, _ Note) {
+		{Name: "leaves a stream", Unkeyed: true, Leave: true, Serve: func(w http.ResponseWriter, _ *http.Request, _ Note) {
 			for err := error(nil); err == nil; {
 				_, err = w.Write(Text(Large))
 			}

@@ -42,10 +42,10 @@ var attemptHeaders = headerSet(
 	X-Envoy-Retry-Grpc-On X-Envoy-Upstream-Rq-Timeout-Ms X-Envoy-Upstream-Rq-Per-Try-Timeout-Ms
 	L5d-Dst-Canonical L5d-Dst-Override L5d-Remote-Ip L5d-Orig-Proto L5d-Reqid L5d-Ctx-Trace L5d-Ctx-Deadline`,
 	// Tracers.
-	`Traceparent Tracestate Baggage Correlation-Context Request-Context B3 X-B3-Traceid X-B3-Spanid X-B3-Parentspanid
-	X-B3-Sampled X-B3-Flags Jaeger-Baggage Jaeger-Debug-Id Ot-Tracer-Sampled X-Ot-Span-Context X-Trace Grpc-Trace-Bin Grpc-Tags-Bin
+	`Traceparent Tracestate Request-Context B3 X-B3-Traceid X-B3-Spanid X-B3-Parentspanid
+	X-B3-Sampled X-B3-Flags Jaeger-Debug-Id Ot-Tracer-Sampled X-Ot-Span-Context X-Trace Grpc-Trace-Bin Grpc-Tags-Bin
 	X-Datadog-Parent-Id X-Datadog-Sampling-Priority X-Datadog-Origin X-Datadog-Tags Sentry-Trace Newrelic X-Newrelic-Id
-	X-Newrelic-Transaction X-Dynatrace X-Dtpc X-Instana-T X-Instana-S X-Instana-L Sw8 Sw8-Correlation Sw8-X
+	X-Newrelic-Transaction X-Dynatrace X-Dtpc X-Instana-T X-Instana-S X-Instana-L Sw8 Sw8-X
 	X-Honeycomb-Trace Singularityheader X-Ms-Request-Root-Id`,
 	// The retry counters and deadlines of client libraries.
 	`Amz-Sdk-Invocation-Id Amz-Sdk-Request Amz-Sdk-Retry X-Goog-Api-Client X-Stainless-Timeout X-Stainless-Read-Timeout
@@ -60,6 +60,12 @@ var (
 		Trace-Context Traceparent Attempt Attempts Attempt-Count Attempt-Number Retry Retries Retry-Count Retry-Num Retry-Number`)
 	identityWords = strings.Fields(`Auth Access Account Caller Cert Cred Csrf Ident Jwt Key Login Pass Secret Session Sign Tenant Token User`)
 )
+
+// baggageHeaders carry a caller's own pairs, such as its tenant, among those that tracers renew for each attempt.
+var baggageHeaders = headerSet(`Baggage Correlation-Context Jaeger-Baggage`)
+
+// tracerPrefix begins the name of each pair that is a tracer's.
+const tracerPrefix = "sentry-"
 
 // attemptCookies are renewed by load balancers, bot filters and analytics as a
 // visit goes on. So are those whose names begin with "_ga_".

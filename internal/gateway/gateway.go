@@ -34,6 +34,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	notices "github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/route"
@@ -47,7 +48,7 @@ type Config struct {
 	Store     kv.Store
 	Retention ledger.Retention
 	// MaxRequests limits one route's requests in the gateway, streams included; see withinQuota.
-	// As many again may wait for their turn. The default is 8,192 for each core, up to 65,536.
+	// As many again may wait for their turn. The default is 8,192 for each core, up to 65,536, if there are descriptors for them.
 	MaxRequests int
 	// Changed is called when Drained may have changed. It must not block.
 	Changed func()
@@ -104,9 +105,12 @@ type Gateway struct {
 	gate    overload.Gate
 }
 
+// defaultMaxRequests leaves connections for the quarter more that all routes together may have.
+func defaultMaxRequests() int { return min(8192*min(runtime.GOMAXPROCS(0), 8), express.MaxConns()*4/5) }
+
 // New returns a gateway without versions.
 func New(config Config) *Gateway {
-	config.MaxRequests = cmp.Or(config.MaxRequests, 8192*min(runtime.GOMAXPROCS(0), 8))
+	config.MaxRequests = cmp.Or(config.MaxRequests, defaultMaxRequests())
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	if config.Changed == nil {
 		config.Changed = func() {}

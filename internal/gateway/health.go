@@ -35,7 +35,7 @@ func (g *Gateway) health(w http.ResponseWriter, r *http.Request) {
 	if query.Has("weight") && answer.status == http.StatusOK {
 		tellWeight(w, weight)
 	} else {
-		tell(w, nil, answer)
+		tell(w, r, nil, answer)
 	}
 }
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 
@@ -77,7 +78,7 @@ func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
 func (id *identity) appendTarget(parts []string) []string {
 	parts = append(parts, id.key, id.r.Method, id.r.URL.EscapedPath(), id.r.URL.RawQuery)
 	if e := id.match.entry; e != nil && e.namesHost {
-		parts = append(parts, id.r.Host)
+		parts = append(parts, (&url.URL{Host: id.r.Host}).Hostname())
 	}
 	return parts
 }
@@ -94,6 +95,8 @@ func (id *identity) appendCredentials(parts []string, fields header.List, withou
 			parts = appendCookies(parts, f.Values, withoutCookies)
 		case name == "User-Agent" && !slices.Contains(id.version.headers.credentials, name):
 			parts = appendProducts(parts, value)
+		case baggageHeaders[name] && !slices.Contains(id.version.headers.credentials, name):
+			parts = appendBaggage(parts, name, value)
 		default:
 			parts = append(parts, name, value)
 		}
@@ -120,6 +123,21 @@ func appendCookies(parts, lines, without []string) []string {
 	slices.SortStableFunc(cookies, func(a, b string) int { return strings.Compare(nameOf(a), nameOf(b)) })
 	for _, cookie := range cookies {
 		parts = append(parts, "Cookie", cookie)
+	}
+	return parts
+}
+
+// appendBaggage adds the pairs that are not a tracer's. Libraries write them in any order.
+func appendBaggage(parts []string, name, baggage string) []string {
+	var pairs []string
+	for pair := range strings.SplitSeq(baggage, ",") {
+		if pair = strings.TrimSpace(pair); pair != "" && !strings.HasPrefix(pair, tracerPrefix) {
+			pairs = append(pairs, pair)
+		}
+	}
+	slices.Sort(pairs)
+	for _, pair := range pairs {
+		parts = append(parts, name, pair)
 	}
 	return parts
 }

@@ -96,7 +96,7 @@ func TestAnHonestRetryIsReplayedHoweverItTravels(t *testing.T) {
 	}
 	steady := []string{"Cookie", "a=1; b=2", "Accept", "text/html, */*", "User-Agent", "shop/1.2 (Linux)"}
 	r.expect(send(append(steady, "Traceparent", "first", "X-Forwarded-For", "first")...), 200, "done")
-	for name := range strings.FieldsSeq(`traceparent tracestate baggage b3 X-B3-TraceId X-B3-ParentSpanId uber-trace-id X-Amzn-Trace-Id
+	for name := range strings.FieldsSeq(`traceparent tracestate b3 X-B3-TraceId X-B3-ParentSpanId uber-trace-id X-Amzn-Trace-Id
 		X-Cloud-Trace-Context sentry-trace x-datadog-trace-id x-datadog-parent-id elastic-apm-traceparent ot-tracer-spanid Request-Id
 		X-Request-ID X-Correlation-ID X-Acme-Trace-Id x-ms-client-request-id X-Forwarded-For X-Forwarded-Proto Forwarded
 		Via X-Real-IP CF-Ray CF-Connecting-IP X-Amz-Cf-Id Fastly-FF X-Azure-Ref X-Request-Start x-envoy-attempt-count
@@ -106,6 +106,8 @@ func TestAnHonestRetryIsReplayedHoweverItTravels(t *testing.T) {
 			t.Errorf("with another %s: %s", name, w.Body)
 		}
 	}
+	r.expect(send(append(steady, "Baggage", "sentry-trace_id=second")...), 200, "done")
+	r.expectWithheld(send(append(steady, "Baggage", "sentry-trace_id=second,tenant=globex")...), "credentials")
 	r.expect(send("Cookie", "b=2;AWSALB=new", "Cookie", "a=1", "Accept", "text/html", "Accept", "*/*", "User-Agent", "shop/1.3 (Linux)"), 200, "done")
 	r.expect(send(append(steady, "Cookie", "session=secret")...), 200, "done") // as the answer set it
 	r.expectWithheld(send(append(steady, "Cookie", "session=other")...), "credentials")

@@ -20,6 +20,8 @@ const (
 	// are streamed, unless there is a key: then the whole body must be seen first.
 	maxInlineBody = 64 << 10
 	maxKeyedBody  = 8 << 20
+	// http2Window is net/http's default for what a client may send ahead.
+	http2Window = 1 << 20
 	// clientTimeout is how long a client has to send a head, to send a body that
 	// is not streamed, or to take a response that is not.
 	clientTimeout = 30 * time.Second
@@ -71,7 +73,7 @@ func unquote(text string) (string, error) {
 // takeIn checks the request and reads what must be read before it is admitted,
 // so that a slow client holds neither a version nor a key.
 func (q *request) takeIn() (problem notice, ok bool) {
-	q.header = withoutOwnHeaders(q.header)
+	q.header = withoutH2C(withoutOwnHeaders(q.header))
 	dropOwnHeaders(q.r.Trailer)
 	var err error
 	if q.key, err = ParseKey(q.header.Values("Idempotency-Key")); err != nil {
@@ -81,6 +83,11 @@ func (q *request) takeIn() (problem notice, ok bool) {
 	case size == 0 && len(q.r.Trailer) == 0:
 	case q.key == "" && (size < 0 || size > maxInlineBody || len(q.r.Trailer) > 0):
 		q.bodyStreamed = true
+		if q.r.ProtoMajor == 2 && size > 0 {
+			// net/http takes in this much of it, whether or not the handler reads.
+			q.holdBytes(int(min(size, http2Window)))
+			return errOverloaded, q.bytesWithinQuota()
+		}
 	case size > maxKeyedBody:
 		return errBodyTooLarge, false
 	default:
@@ -145,6 +152,28 @@ func withoutOwnHeaders(l header.List) header.List {
 		}
 	}
 	return kept
+}
+
+// withoutH2C declines an offer to change to HTTP/2. A handler that took it up would serve all of
+// the client's later requests inside this one, past their keys and past any cut.
+func withoutH2C(l header.List) header.List {
+	if l.Values("Upgrade") == nil {
+		return l
+	}
+	var others []string
+	for offer := range strings.SplitSeq(l.Joined("Upgrade"), ",") {
+		name, _, _ := strings.Cut(strings.ToLower(strings.TrimSpace(offer)), "/")
+		if name != "h2c" && name != "h2" && name != "http" {
+			others = append(others, strings.TrimSpace(offer))
+		}
+	}
+	switch {
+	case len(others) > strings.Count(l.Joined("Upgrade"), ","):
+		return l
+	case others == nil:
+		return l.Without("Upgrade").Without("Http2-Settings")
+	}
+	return l.Set("Upgrade", []string{strings.Join(others, ", ")}).Without("Http2-Settings")
 }
 
 func dropOwnHeaders(h http.Header) {

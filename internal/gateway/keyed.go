@@ -3,7 +3,12 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -124,7 +129,40 @@ func (q *request) replay(found hop) {
 		q.tell(errOtherCredentials)
 	case err != nil:
 		q.tell(errNoAnswer)
+	case !q.acceptsEncoding(answer.Header):
+		q.tell(errOtherEncoding)
 	default:
+		if answer.Outcome == relay.Done {
+			q.w.Header().Set(HeadDigestHeader, headDigest(answer.Status, answer.Header))
+		}
 		q.write(&answer)
 	}
+}
+
+// headDigest lets a client tell whether a replay is the answer that broke off, or one that Settle has given since.
+func headDigest(status int, fields relay.Fields) string {
+	sum := fnv.New64a()
+	fmt.Fprint(sum, status, maps.Collect(fields.All)) // which prints a map in order
+	return strconv.FormatUint(sum.Sum64(), 36)
+}
+
+// acceptsEncoding reports whether a retry may be given a stored answer's bytes. One that names
+// no encoding takes any, unless the handler has said that it chose by that header.
+func (q *request) acceptsEncoding(stored relay.Fields) bool {
+	listed := func(values []string) []string {
+		return strings.Split(strings.ToLower(strings.ReplaceAll(strings.Join(values, ","), " ", "")), ",")
+	}
+	offers := q.header.Values("Accept-Encoding")
+	if offers == nil && !slices.Contains(listed(valuesOf(stored, "Vary")), "accept-encoding") {
+		return true
+	}
+	accepted := map[string]bool{"": true, "identity": true}
+	for _, offer := range listed(offers) {
+		name, weight, weighed := strings.Cut(offer, ";q=")
+		accepted[name] = accepted[name] || !weighed || strings.Trim(weight, "0.") != ""
+	}
+	return !slices.ContainsFunc(listed(valuesOf(stored, "Content-Encoding")), func(coding string) bool {
+		yes, named := accepted[coding]
+		return !yes && (named || !accepted["*"])
+	})
 }

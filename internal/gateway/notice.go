@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"io"
 	"net/http"
-	"strings"
 
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/transport/header"
@@ -18,6 +16,7 @@ const (
 	RetryableHeader       = headerPrefix + "Retryable"
 	MismatchHeader        = headerPrefix + "Mismatch"
 	HandlerStatusHeader   = headerPrefix + "Handler-Status"
+	HeadDigestHeader      = headerPrefix + "Head-Digest"
 )
 
 type outcomeName uint8
@@ -34,10 +33,6 @@ const (
 var outcomeNames = [...]string{"done", "refused", "failed", "unknown", "running", "mismatch"}
 
 func (o outcomeName) String() string { return outcomeNames[o] }
-
-// grpcCodes are the outcomes as gRPC has them. Its clients would read both 503
-// and 504 as UNAVAILABLE, which they may send again.
-var grpcCodes = [...]string{refused: "14", failed: "13", unknown: "2", running: "10", mismatch: "3"}
 
 // notice is a response that the gateway words itself.
 type notice struct {
@@ -71,7 +66,11 @@ var (
 	errNoProcess  = refusal("no process could take the request")
 	errFailed     = notice{outcome: failed, status: http.StatusInternalServerError, text: "the request ran in part and has stopped"}
 	errUnknown    = notice{outcome: unknown, status: http.StatusGatewayTimeout, text: "the request may have run"}
-	errNoAnswer   = notice{
+	errFailedHop  = notice{
+		outcome: unknown, status: http.StatusGatewayTimeout,
+		text: "the request failed after a redirect, and what came before that has run; under another key it could run twice",
+	}
+	errNoAnswer = notice{
 		outcome: unknown, status: http.StatusGatewayTimeout,
 		text: "a request with this key may have run, and there is no answer to give; under another key it could run twice",
 	}
@@ -85,6 +84,11 @@ var (
 		text: "this key was used with another method, URL or body, and that request may have run; " +
 			"to retry it, send it unchanged: under another key it could run twice",
 	}
+	errOtherEncoding = notice{
+		outcome: mismatch, status: http.StatusUnprocessableEntity, differs: "credentials",
+		text: "the request with this key has run, and its answer is in an encoding that this retry does not accept; " +
+			"send it with its first Accept-Encoding: under another key it would run twice",
+	}
 	errOtherCredentials = notice{
 		outcome: mismatch, status: http.StatusUnprocessableEntity, differs: "credentials",
 		text: "a request with this key may have run, and its answer goes only to a retry with the same credentials and headers; " +
@@ -93,7 +97,7 @@ var (
 )
 
 // tell writes a notice in answer to a request with the given header.
-func tell(w http.ResponseWriter, asked header.List, n notice) {
+func tell(w http.ResponseWriter, r *http.Request, asked header.List, n notice) {
 	h := w.Header()
 	h.Set(OutcomeHeader, n.outcome.String())
 	if n.retryable != "" {
@@ -105,22 +109,29 @@ func tell(w http.ResponseWriter, asked header.List, n notice) {
 	if n.status == http.StatusServiceUnavailable || n.outcome == running {
 		h.Set("Retry-After", "1")
 	}
-	if kind := asked.Values("Content-Type"); len(kind) > 0 && strings.HasPrefix(kind[0], "application/grpc") {
-		code := grpcCodes[n.outcome]
-		if n.retryable == "false" {
-			code = grpcCodes[mismatch]
-		}
-		h.Set("Content-Type", kind[0])
-		h.Set("Grpc-Status", code)
+	text := n.text
+	if n.cause != "" {
+		text += "\ncause: " + n.cause
+	}
+	var body []byte
+	switch p := protocolOf(r, asked); p {
+	case grpcProtocol, grpcWeb:
+		h.Set("Content-Type", asked.Values("Content-Type")[0])
+		h.Set("Grpc-Status", grpcCodes[n.code()])
 		h.Set("Grpc-Message", n.text)
 		return
+	case connectStream:
+		h.Set("Content-Type", asked.Values("Content-Type")[0])
+		n.status, body = http.StatusOK, p.lastMessage(n)
+	case connectUnary:
+		h.Set("Content-Type", "application/json")
+		body = connectError(n.code(), text)
+	case plainHTTP:
+		h.Set("Content-Type", "text/plain; charset=utf-8")
+		body = []byte(text + "\n")
 	}
-	h.Set("Content-Type", "text/plain; charset=utf-8")
 	w.WriteHeader(n.status)
-	if n.cause != "" {
-		n.text += "\ncause: " + n.cause
-	}
-	_, _ = io.WriteString(w, n.text+"\n") // fails only if the client has gone
+	_, _ = w.Write(body) // fails only if the client has gone
 }
 
 func (q *request) tell(n notice) {
@@ -138,7 +149,7 @@ func (q *request) tell(n notice) {
 	if q.namesVersion {
 		q.w.Header()[VersionHeader] = q.version.inHeader
 	}
-	tell(q.w, q.header, n)
+	tell(q.w, q.r, q.header, n)
 }
 
 func (q *request) fail(n notice, cause error) {

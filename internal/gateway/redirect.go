@@ -41,6 +41,7 @@ func (id *identity) locate(ctx context.Context, timeout time.Duration) (hop, err
 	mayClaim, isRetry := id.match.entry != nil, false
 	for len(passed) < maxHops {
 		var h hop
+		id.laterHop = len(passed) > 0
 		var err error
 		if mayClaim {
 			h.attempt, h.verdict, err = book.Claim(ctx, key, fingerprint, timeout, id.version.ledgerFormat())
@@ -76,7 +77,7 @@ func (id *identity) lastResort(chain []ledger.Verdict, fingerprint ledger.Finger
 	h := hop{verdict: ledger.Verdict{Standing: ledger.Mismatch}, sameCaller: true}
 	sent := strings.Join(id.header.Values("Cookie"), ";")
 	subsets := [][]string{nil}
-	for _, record := range slices.Backward(chain) {
+	for place, record := range slices.Backward(chain) {
 		answer, _ := relay.DecodeAnswer(record.ForOwner().Answer) // one that is not kept has no header
 		for _, line := range valuesOf(answer.Header, "Set-Cookie") {
 			cookie, _, _ := strings.Cut(line, ";")
@@ -89,6 +90,7 @@ func (id *identity) lastResort(chain []ledger.Verdict, fingerprint ledger.Finger
 		}
 		for _, without := range subsets[1:] {
 			if verdict := record.For(id.fingerprint(without...)); verdict.Standing != ledger.Mismatch {
+				id.laterHop = place > 0
 				return hop{verdict: verdict}
 			}
 		}

@@ -187,7 +187,7 @@ func TestOnlyOneFollowerOfARedirectRuns(t *testing.T) {
 		}
 
 		time.Sleep(ledger.DefaultRetention.Answers)
-		r.expect(r.post(first, "order", alice...), 504, "unknown")
+		r.expect(r.post(first, "order", alice...), 307, "done")
 		r.expect(r.post("/a/y", "order", alice...), 504, "unknown")
 		r.expectRuns(2)
 	})

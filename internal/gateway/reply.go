@@ -33,8 +33,8 @@ func (q *request) deliver(answer *relay.Answer, err error) {
 func (q *request) write(answer *relay.Answer) {
 	switch {
 	case answer.Outcome == relay.Failed:
-		n := errFailed.because(answer.Cause)
-		if answer.Retryable {
+		n := q.failure().because(answer.Cause)
+		if answer.Retryable && n.outcome == failed {
 			n.retryable = "true"
 		}
 		q.tell(n)
@@ -45,8 +45,19 @@ func (q *request) write(answer *relay.Answer) {
 	}
 }
 
+// failure is the notice for a handler that has failed. It invites a new key, so it does not suit a later hop.
+func (q *request) failure() notice {
+	if q.laterHop {
+		return errFailedHop
+	}
+	return errFailed
+}
+
 func (q *request) writeDone(answer *relay.Answer) {
 	q.outcome = done
+	if answer.Status == http.StatusServiceUnavailable && protocolOf(q.r, q.header) == connectUnary {
+		answer = withoutConnectCode(answer)
+	}
 	// A small response fits the socket's buffer, and is spared the timer.
 	if len(answer.Body) > 4<<10 {
 		q.holdAnswer(len(answer.Body))
@@ -68,7 +79,7 @@ func (q *request) writeDone(answer *relay.Answer) {
 }
 
 // makeHead sets head from a handler's header, and returns the status to send. Proxies send
-// a request again after a 503, so a handler's own is never passed on.
+// a request again after a 503, and clients after gRPC's UNAVAILABLE, so a handler's own is never passed on.
 func (q *request) makeHead(status int, fields relay.Fields) int {
 	q.head = withoutOwnHeaders(fields.List(q.head, q.headValues))
 	q.head = q.head.Set(OutcomeHeader, outcomeNames[done:done+1:done+1]).Set(RequestIDHeader, q.id[:])
@@ -79,6 +90,12 @@ func (q *request) makeHead(status int, fields relay.Fields) int {
 	if status == http.StatusServiceUnavailable {
 		q.head = q.head.Set(HandlerStatusHeader, []string{strconv.Itoa(status)})
 		status = http.StatusInternalServerError
+	}
+	if isUnavailable(q.head.Values("Grpc-Status")) {
+		q.head = q.head.Without(grpcDetails).Set("Grpc-Status", []string{grpcCodes[unknown]}).Set(HandlerStatusHeader, []string{grpcCodes[refused]})
+	}
+	if status != http.StatusSwitchingProtocols && q.gateway.leaving.Load() {
+		q.head = q.head.Without("Connection") // It would replace the gateway's own.
 	}
 	q.status = status
 	if status >= http.StatusInternalServerError {
@@ -91,6 +108,11 @@ func (q *request) makeHead(status int, fields relay.Fields) int {
 func (q *request) setTrailer(trailer http.Header) {
 	if dropOwnHeaders(trailer); len(trailer) == 0 {
 		return
+	}
+	if isUnavailable(trailer["Grpc-Status"]) {
+		delete(trailer, grpcDetails)
+		delete(q.w.Header(), http.TrailerPrefix+grpcDetails)
+		trailer["Grpc-Status"], trailer[HandlerStatusHeader] = []string{grpcCodes[unknown]}, []string{grpcCodes[refused]}
 	}
 	if q.r.ProtoMajor == 1 {
 		// Once the head has gone, a short body is chunked too, and the header may change.

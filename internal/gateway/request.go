@@ -74,6 +74,7 @@ type request struct {
 	namesVersion  bool // the response does
 	outcome       outcomeName
 	bodyStreamed  bool
+	laterHop      bool // it follows a redirect under its key
 	continued     bool // the client has been sent 100 Continue
 	turnedAway    bool // its turn never came
 	narrow        bool // its stream is

@@ -42,7 +42,7 @@ func (g *Gateway) ServeExpress(x *express.Exchange) {
 }
 
 func (q *request) serve() {
-	if q.gateway.leaving.Load() && q.header.Values("Upgrade") == nil {
+	if q.gateway.leaving.Load() {
 		q.w.Header().Set("Connection", "close") // on HTTP/2, this sends GOAWAY
 	}
 	if q.r.URL.Path == HealthPath {

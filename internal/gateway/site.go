@@ -32,13 +32,11 @@ func (id *identity) appendSite(parts []string) []string {
 	}
 	var last string
 	addHost := func(hostPort string) {
-		if name := siteName(hostPort); name != "" && name != last {
+		if name := siteName(hostPort); name != "" && name != last && counts("Host") {
 			parts, last = append(parts, ":host", name), name
 		}
 	}
-	if counts("Host") {
-		addHost(id.r.Host)
-	}
+	addHost(id.r.Host)
 	for _, header := range hostHeaders {
 		for _, line := range lines(header) {
 			for host := range strings.SplitSeq(line, ",") {

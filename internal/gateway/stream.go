@@ -19,7 +19,14 @@ type stream struct {
 	to      io.Writer
 	upgrade net.Conn // nil unless the connection was taken over
 	// kept is a copy for the ledger, while the request has a key and it fits.
-	kept *relay.Answer
+	kept    *relay.Answer
+	backlog backlog // in use only while there is that copy
+	// outlivesClient is set if the handler runs on when its client has gone.
+	outlivesClient bool
+
+	// protocol is plainHTTP unless the body is made of messages, after any of which it can end in an error.
+	protocol protocol
+	messages messages
 
 	// With a key, the client must not have the whole response before it is stored. So the last byte
 	// of a declared length is withheld, and so is the head of a response without a body.
@@ -41,9 +48,9 @@ func (s *stream) whole(end *relay.Answer) []byte {
 	return s.kept.Append(nil)
 }
 
-// unlessKept forgives a client that has gone, while its retry can get the answer.
-func (s *stream) unlessKept(err error) error {
-	if s.kept != nil {
+// unlessForgiven drops an error of the client's connection, if the request does not depend on that.
+func (s *stream) unlessForgiven(err error) error {
+	if s.outlivesClient {
 		return nil
 	}
 	return err
@@ -59,12 +66,13 @@ func (c *client) deadline() time.Time {
 	return time.Now().Add(c.pinned.Add(c.match.entry.Timeout).Sub(c.gateway.config.Now()))
 }
 
-// Interim leaves the header as it was. HTTP/1.0 has no interim responses.
+// Interim leaves the header as it was. Over HTTP/1 it sends only a 100 Continue that was asked for, because
+// a proxy may take any other for the answer, and then give the real one to its next client.
 func (c *client) Interim(status int, header relay.Fields) error {
 	if !c.gateway.leased(c.version) {
 		return errLeaseLost
 	}
-	if !c.r.ProtoAtLeast(1, 1) {
+	if !c.r.ProtoAtLeast(1, 1) || c.r.ProtoMajor == 1 && (status != http.StatusContinue || c.header.Joined("Expect") == "") {
 		return nil
 	}
 	final := c.w.Header().Clone()
@@ -100,7 +108,7 @@ func (c *client) begin(status int, header relay.Fields) (int, error) {
 	if q.narrow {
 		limitUnsent(q.r)
 	}
-	c.stream = &stream{to: c.w, owed: -1}
+	c.stream = &stream{to: c.w, backlog: backlog{to: c.w}, owed: -1}
 	status = q.makeHead(status, header)
 	q.head.CopyTo(q.w.Header())
 	q.noteIfOpenEnded(status)
@@ -117,6 +125,14 @@ func (c *client) Head(status int, header relay.Fields) error {
 	headOnly := length == 0 || c.r.Method == http.MethodHead || !relay.BodyAllowed(status)
 	if c.key != "" {
 		s.kept, s.headOnly, s.owed = &relay.Answer{Status: status, Header: header}, headOnly, length
+		s.outlivesClient = !c.openEnded
+		c.w.Header().Set(HeadDigestHeader, headDigest(status, header))
+	} else if c.r.ProtoMajor == 1 && (headOnly || length >= 0) {
+		// The client may have all of it while the handler runs on, and a proxy would then queue another request behind it.
+		c.w.Header().Set("Connection", "close")
+	}
+	if !headOnly && length < 0 {
+		s.protocol = (*request)(c).streamProtocol(status)
 	}
 	unchunked := !c.r.ProtoAtLeast(1, 1) || c.r.ProtoMajor == 1 && c.w.Header().Get("Transfer-Encoding") == "identity"
 	if unchunked && length < 0 && !headOnly {
@@ -135,6 +151,9 @@ func (c *client) Head(status int, header relay.Fields) error {
 }
 
 func (c *client) Upgrade(status int, header relay.Fields) (io.Reader, error) {
+	if status == http.StatusSwitchingProtocols {
+		c.w.Header().Del("Connection") // A leaving gateway has set it.
+	}
 	status, err := c.begin(status, header)
 	if err != nil {
 		return nil, err
@@ -157,9 +176,10 @@ func (c *client) Data(p []byte) error {
 	s := c.stream
 	held := len((*request)(c).bodyRead()) + 2*len(p) // as much again waits behind p, if the client is slow
 	if s.kept != nil {
-		held += len(s.kept.Body)
+		held += 2 * len(s.kept.Body) // the backlog may hold it too
 		if s.kept.Body = append(s.kept.Body, p...); len(s.kept.Body) > ledger.MaxAnswer {
 			s.kept = nil
+			s.backlog.wait()
 		}
 	}
 	(*request)(c).holdBytes(held)
@@ -174,16 +194,28 @@ func (c *client) Data(p []byte) error {
 	default:
 		s.owed -= size
 	}
+	if s.protocol != plainHTTP {
+		s.messages.pass(p)
+	}
+	if s.kept != nil {
+		s.backlog.add(p, false)
+		return nil
+	}
 	_, err := s.to.Write(p)
-	return s.unlessKept(err)
+	return s.unlessForgiven(err)
 }
 
 func (c *client) Flush() error {
 	// A client follows a redirect as soon as it has the head, and under a key the next hop needs this one stored.
-	if s := c.stream; s.upgrade != nil || s.headOnly || s.kept != nil && isRedirect(s.kept.Status) {
+	s := c.stream
+	switch {
+	case s.upgrade != nil || s.headOnly || s.kept != nil && isRedirect(s.kept.Status):
+		return nil
+	case s.kept != nil:
+		s.backlog.add(nil, true)
 		return nil
 	}
-	return c.stream.unlessKept(c.control().Flush())
+	return s.unlessForgiven(c.control().Flush())
 }
 
 func (c *client) StopReading() {
@@ -200,8 +232,8 @@ func (c *client) StopReading() {
 	_ = c.control().SetReadDeadline(time.Now())
 }
 
-// endStream finishes a response whose head has gone. The only way left to tell
-// the client of a failure is to break it off.
+// endStream finishes a response whose head has gone. Unless its protocol has
+// words for a failure, the only way left to tell the client is to break it off.
 func (q *request) endStream(answer *relay.Answer, err error) {
 	s, whole := q.stream, err == nil && answer.Outcome == relay.Done
 	switch {
@@ -215,9 +247,16 @@ func (q *request) endStream(answer *relay.Answer, err error) {
 	if q.outcome != done {
 		q.recordBreak(err)
 	}
+	s.backlog.wait()
 	switch {
 	case s.upgrade != nil:
 		s.upgrade.Close()
+	case !whole && s.protocol != plainHTTP && s.messages.whole():
+		n := errUnknown
+		if err == nil && answer.Outcome == relay.Failed {
+			n = q.failure()
+		}
+		q.endInError(s.protocol, n)
 	case !whole:
 		if s.unframed != nil {
 			s.unframed.Close() // before TLS can announce a clean end

@@ -21,8 +21,8 @@ const (
 	reclaimEvery = 100 * time.Millisecond
 )
 
-// defaultMaxConns leaves an eighth of the descriptors to the rest of the process.
-func defaultMaxConns() int {
+// MaxConns leaves an eighth of the descriptors to the rest of the process.
+func MaxConns() int {
 	descriptors := syscall.Rlimit{Cur: math.MaxInt32}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) // without it, only the cores count
 	return min(connsPerCore*min(runtime.GOMAXPROCS(0), 8), int(min(descriptors.Cur, math.MaxInt32)/8*7))

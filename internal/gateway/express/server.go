@@ -54,7 +54,7 @@ func New(full *http.Server, lane Handler) *Server {
 	if s.connContext = full.ConnContext; s.connContext == nil {
 		s.connContext = func(ctx context.Context, _ net.Conn) context.Context { return ctx }
 	}
-	s.maxConns, s.epoch = defaultMaxConns(), time.Now()
+	s.maxConns, s.epoch = MaxConns(), time.Now()
 	full.Handler, full.ConnContext, full.ConnState = http.HandlerFunc(s.serveInFull), s.withHandover, s.noteState
 	return s
 }

@@ -52,6 +52,10 @@ func (a *Attempt) release() {
 func (a *Attempt) next() kv.Write {
 	w := kv.Write{Key: a.key, If: a.revision, Expiry: a.expiry}
 	w.Value, w.Expiry.TrimTo = a.goal.encode()
+	if len(a.goal.links) > 0 {
+		// A retry reaches a later hop only through this redirect, and that hop may be settled much later.
+		w.Expiry.TrimAfter = w.Expiry.DeleteAfter
+	}
 	return w
 }
 

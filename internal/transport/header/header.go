@@ -68,6 +68,11 @@ func (l List) Set(name string, values []string) List {
 	return l
 }
 
+// Without removes a field, in place.
+func (l List) Without(name string) List {
+	return slices.DeleteFunc(l, func(f Field) bool { return f.Name == name })
+}
+
 // CopyTo sets the list's names in h, which may then outlive the list's memory.
 func (l List) CopyTo(h http.Header) {
 	for _, f := range l {

@@ -1,0 +1,11 @@
+# keyed-post-runs-twice-after-two-redirects
+
+**Found by** a model testing v0.5.0. Each retry with a refreshed token made another order.
+
+**Cause.** The retry was taken for the next hop of its own redirect.
+
+**Fix.** A request with the method, path and query of an earlier hop is that hop's retry, whatever its host and headers; see [replays](../replays.md).
+
+**Cost.** A keyed request cannot [follow a redirect to its own path](keyed-delete-loops-at-301.md).
+
+**Test.** `TestARetryIsNotTakenForTheNextHop`. The case passes.
