@@ -106,10 +106,12 @@ func (n *node) adopt(release *control.Release) {
 
 // status joins what the supervisor, the gateway and its routers know.
 func (n *node) status() control.Status {
+	floor := n.lease.Floor()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	status := control.Status{Machine: n.config.Machine, Versions: n.supervisor.Status(), Leaving: n.leaving.Load(), Via: n.via}
 	status.Slowed, status.Overloaded = n.supervisor.Room()
+	status.Stores, status.Floor = n.store.Map(), floor
 	for _, v := range n.orders.Versions {
 		if status.Oldest == 0 || v.Version < status.Oldest {
 			status.Oldest = v.Version

@@ -7,6 +7,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // Machine describes a node.
@@ -37,6 +38,10 @@ type Status struct {
 	// Oldest is the lowest version in the orders last applied. The node never
 	// again starts one below it.
 	Oldest Version
+	// Stores is the latest shard map that the node has used, and Floor the version below which it never
+	// serves again. They show managers that have gone back in time what they have forgotten.
+	Stores *kv.Map `cbor:",omitempty"`
+	Floor  Version `cbor:",omitempty"`
 	// Silent names machines that have stopped answering this one.
 	Silent []string
 	// Leaving is set while the node shuts down, so that work is moved away.
