@@ -8,7 +8,7 @@ import "regexp"
 var patterns = []*regexp.Regexp{
 	regexp.MustCompile(`(://[^\s:/@"]*:)[^\s"]+(@)`),
 	regexp.MustCompile(`(?i)(password\s*=\s*)(?:'(?:[^'\\]|\\.)*'|[^\s&"]+)()`),
-	regexp.MustCompile(`(\bpw1\.\w+\.\d+\.)[0-9a-f]+()`),
+	regexp.MustCompile(`(\bpw[12]\.\w+\.\d+\.)(?:[A-Z2-7]+\.)?[0-9a-f]+()`),
 	regexp.MustCompile(`(-----BEGIN [A-Z ]*PRIVATE KEY-----)[^-]*()`),
 }
 

@@ -92,7 +92,7 @@ func CheckAddresses(addresses []string) error {
 // Load reads the file at path, which must be for one of the roles.
 func Load(path string, roles ...pki.Role) (File, error) {
 	// An error names the path, so a secret that was given in its place must not get that far.
-	likeText := strings.ContainsAny(path, "{\n") || strings.HasPrefix(path, "pw1.") || len(path) > longestPath
+	likeText := strings.ContainsAny(path, "{\n") || strings.HasPrefix(path, "pw1.") || strings.HasPrefix(path, "pw2.") || len(path) > longestPath
 	if _, absent := os.Stat(path); likeText && absent != nil {
 		return File{}, errors.New("a credential must be named by the path of its file, and not given as text")
 	}

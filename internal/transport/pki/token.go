@@ -2,6 +2,7 @@ package pki
 
 import (
 	"crypto/hmac"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -11,12 +12,17 @@ import (
 	"time"
 )
 
-const tokenFormat = "pw1"
+// A token is its format, a role, the second in which it ends, a random part and a MAC. Those of
+// format pw1 have no random part, so all that were made in one second are revoked together.
+const tokenFormat = "pw2"
 
 // Token returns a secret with which any number of machines can obtain a
 // certificate for role, until the given time. Any manager can check it alone.
 func (a *Authority) Token(role Role, until time.Time) string {
-	claim := fmt.Sprintf("%s.%s.%d", tokenFormat, role, until.Unix())
+	return a.signed(fmt.Sprintf("%s.%s.%d.%s", tokenFormat, role, until.Unix(), rand.Text()))
+}
+
+func (a *Authority) signed(claim string) string {
 	mac := hmac.New(sha256.New, a.key.Seed())
 	mac.Write([]byte(claim))
 	return claim + "." + hex.EncodeToString(mac.Sum(nil))
@@ -25,12 +31,13 @@ func (a *Authority) Token(role Role, until time.Time) string {
 // CheckToken returns nil if token admits a machine to role now.
 func (a *Authority) CheckToken(token string, role Role) error {
 	parts := strings.Split(token, ".")
-	if len(parts) != 4 {
+	if len(parts) != 4 && len(parts) != 5 {
 		return errors.New("the join token is malformed")
 	}
 	seconds, err := strconv.ParseInt(parts[2], 10, 64)
 	until := time.Unix(seconds, 0)
-	if err != nil || !hmac.Equal([]byte(token), []byte(a.Token(role, until))) {
+	claim := strings.Join(parts[:len(parts)-1], ".")
+	if err != nil || parts[1] != string(role) || !hmac.Equal([]byte(token), []byte(a.signed(claim))) {
 		return fmt.Errorf("the join token is not one of this cluster's for a %s", role)
 	}
 	if time.Now().After(until) {
