@@ -41,3 +41,23 @@ func TestAServerThatWasAwayCannotVouchForTheRows(t *testing.T) {
 	})
 	knownbug.Expect(t, "postgres-stale-witness-hides-restore", wrong)
 }
+
+func TestALoneShardKeepsItsAnswersOnlyIfItsRowsWentBackTogether(t *testing.T) {
+	for name, c := range map[string]struct {
+		after engine.Reading
+		keeps bool
+	}{
+		"older files":   {engine.Reading{Clock: 2, Lineage: 7, MayRewind: true}, true},
+		"rows put back": {engine.Reading{Clock: 1, Lineage: 8, MayRewind: true}, false},
+	} {
+		tb := newTable(t, oneShard)
+		tb.reading = engine.Reading{Clock: 1, Lineage: 7, MayRewind: true}
+		tb.run(func(b *Batch) { b.CheckHistory(0) })
+		tb.reading = c.after
+		tb.run(func(b *Batch) {
+			if b.CheckHistory(0); b.losses.renumberedTo == 0 || (b.losses.trimmedTo == 0) != c.keeps {
+				t.Errorf("after %s, the losses are %+v", name, b.losses)
+			}
+		})
+	}
+}

@@ -64,8 +64,10 @@ func (b *Batch) saveLosses() {
 // committed, or 0. Without one, nothing vouches for an engine that has started again.
 func (b *Batch) CheckHistory(witnessed time.Duration) {
 	l, reading := &b.losses, b.head.reading
-	lost := b.before.now < witnessed ||
-		l.lineage != 0 && reading.Lineage != l.lineage ||
+	replaced := l.lineage != 0 && reading.Lineage != l.lineage
+	// Rows that are put back with SQL may be mixed with those of the batches that ran meanwhile.
+	mixed := reading.MayRewind && (replaced || reading.Clock == b.before.reading.Clock)
+	lost := b.before.now < witnessed || replaced ||
 		witnessed == 0 && reading.MayRewind && b.before.reading.Clock != reading.Clock && b.before.reading.Clock != reading.FormerClock
 	if l.lineage != reading.Lineage {
 		l.lineage = reading.Lineage
@@ -80,14 +82,14 @@ func (b *Batch) CheckHistory(witnessed time.Duration) {
 	if lost {
 		// If only some rows went back, the others may be later than the head.
 		b.head.now = max(b.head.now, witnessed)
-		b.lose()
+		b.lose(mixed)
 	}
 }
 
-// lose keeps the answers of a lone shard, since its records have gone back together.
-func (b *Batch) lose() {
+// lose keeps the answers of a lone shard, if its records have gone back together.
+func (b *Batch) lose(mixed bool) {
 	b.losses.untold = !b.Alone()
-	b.overtake(kv.Loss{Shard: b.settings.index, ID: b.nextID()}, !b.Alone())
+	b.overtake(kv.Loss{Shard: b.settings.index, ID: b.nextID()}, mixed || !b.Alone())
 }
 
 // Alone reports whether the shard's map has no other.

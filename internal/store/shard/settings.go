@@ -141,7 +141,7 @@ func (b *Batch) Configure(want kv.Settings) error {
 	}
 	// A lone shard that did not see the second being added has gone back to before that.
 	if wasAlone && !b.Alone() && (!want.Map.Moving || len(want.Map.Shards) > 2) {
-		b.lose()
+		b.lose(false)
 	}
 	s.floor = max(s.floor, want.Floor)
 	b.saveSettings()
