@@ -15,6 +15,9 @@ import (
 // it could be admitted. Rights and orders reach a node separately.
 const releaseWait = 3 * time.Second
 
+// longestHold is how long a request waits for a cut. Restored managers may renew leases for hours without making one.
+const longestHold = 30 * time.Second
+
 // SetRights replaces what the gateway may do.
 func (g *Gateway) SetRights(rights lease.Rights) {
 	g.mu.Lock()
@@ -74,7 +77,7 @@ func (g *Gateway) pin(ctx context.Context) (*version, clock.Time) {
 			until = arrived.Add(releaseWait)
 			ok = now < until
 		}
-		if !ok || !g.hold(ctx, until.Sub(now)) {
+		if giveUp := arrived.Add(longestHold); !ok || now >= giveUp || !g.hold(ctx, min(until, giveUp).Sub(now)) {
 			return nil, now
 		}
 	}

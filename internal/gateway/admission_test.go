@@ -148,3 +148,14 @@ func TestKeyedRoutesNameTheirKey(t *testing.T) {
 		}
 	}
 }
+
+func TestARequestIsNotHeldForACutThatNeverComes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, echo)
+		r.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: 1, Until: r.now()}})
+		began := time.Now()
+		if r.expect(r.post("/only", ""), 503, "refused"); time.Since(began) != longestHold {
+			t.Errorf("it was held for %v", time.Since(began))
+		}
+	})
+}
