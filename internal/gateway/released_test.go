@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"encoding/hex"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 func (r *rig) restore(key kv.Key, entry string) {
@@ -79,5 +82,24 @@ func TestAKeyIsStoredInTheFormatThatItsProgramReads(t *testing.T) {
 		if stored := must.Get(r.store.Get(t.Context(), ledger.Key("", "k"))).Value; ledger.Format(stored[0]) != want {
 			t.Errorf("for a build of %s, the key is stored as %x", library, stored)
 		}
+	}
+}
+
+func TestAKeyThatMayBeSettledIsReadableAfterARollback(t *testing.T) {
+	r := newRig(t, func(http.ResponseWriter, *http.Request) { panic(relay.Result{Outcome: relay.Unknown}) })
+	r.expect(r.post("/only", "order", keyHeader, "k"), http.StatusGatewayTimeout, "unknown")
+	var wrong error
+	if format := must.Get(r.store.Get(t.Context(), ledger.Key("", "k"))).Value[0]; ledger.Format(format) != ledger.FormatV05 {
+		wrong = fmt.Errorf("a build of v0.5.0 takes a key in format %d for closed", format)
+	}
+	knownbug.Expect(t, "settle-says-false-after-rollback-to-old-library", wrong)
+}
+
+func TestAKeyThatCannotBeReadIsNotTakenForClosed(t *testing.T) {
+	store := kv.NewMemory()
+	_, _, err := store.Swap(t.Context(), kv.Write{Key: kv.Key{Space: ledger.Space, Name: string(make([]byte, 16))}, Value: []byte("a later format")})
+	must.Pass(t, err)
+	if settlement, err := ledger.SettleLater(t.Context(), store, ledger.Token{}, 1, nil); err == nil {
+		t.Errorf("it gave %v", settlement)
 	}
 }

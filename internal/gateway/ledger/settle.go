@@ -15,6 +15,9 @@ func SettleLater(ctx context.Context, store kv.Store, token Token, version uint6
 	}
 	r, err := store.Get(ctx, token.key())
 	for err == nil {
+		if _, unreadable := decodeEntry(r.Value); r.Revision != 0 && unreadable != nil {
+			return 0, unreadable
+		}
 		w, settlement := token.settle(r, version, answer)
 		if settlement != open {
 			return settlement, nil

@@ -1,0 +1,13 @@
+# settle-says-false-after-rollback-to-old-library
+
+**Found by** a model testing the clients and connectors. After a rollback to a build of v0.5.0, `Settle` returned false for a key that was `unknown`, which then stayed so.
+
+**Cause.** The ledger's format is chosen for the version that runs the request, but any later one may settle it. v0.5.0 takes an entry that it cannot read for closed.
+
+**Tried.** I stored every claim and every unknown outcome in format 1. That format keeps an unknown as a lapsed claim, so every program lost the cause and the first version
+in such replays, and the ledger's simulation failed. I undid it.
+
+**Open.** Left to try: write format 1 only while the managers keep a build of v0.5.0 to go back to, which they must tell the gateways. This release's `Settle` now
+returns an error for an entry that it cannot read, so the next format will not repeat this.
+
+**Tests.** `TestAKeyThatCannotBeReadIsNotTakenForClosed`. `TestAKeyThatMayBeSettledIsReadableAfterARollback` is expected to fail.
