@@ -31,7 +31,7 @@ func follow(ctx context.Context, out io.Writer, dryRun bool, roll func(progress 
 	case err == nil && dryRun:
 		fmt.Fprintf(out, "every check passed; it would be version %d\n%s\n", r.Version, printable(r.Reason))
 	case err == nil && r.Undone != 0 && !r.Rollback:
-		return fmt.Errorf("version %d does not serve: it was overtaken by a rollback, version %d", r.Version, r.Undone)
+		return fmt.Errorf("version %d was overtaken by a rollback, version %d", r.Version, r.Undone)
 	case err == nil && r.Undone != 0:
 		fmt.Fprintf(out, "warning: version %d was overtaken by a rollback, version %d\n", r.Version, r.Undone)
 	case err == nil && r.Verdict == admin.Doubtful:

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -131,20 +132,40 @@ func (q *request) fate(took time.Duration, clientGone bool) (_ control.Fate, has
 	return control.Answered, true
 }
 
-// formerPattern returns the route that the version before had for a request that its own
-// version has none for, or "". So a scanner's guesses are not held against a version.
+// formerPattern returns the route that the version before had for a request, if that is gone and no new
+// route has taken the request, or "". It then meets the mux's 404, or a wider route such as "/", whose
+// own 404s would hide it. A scanner's guesses are not held against a version.
 func (q *request) formerPattern() string {
-	if q.match.entry != nil || q.match.status < http.StatusBadRequest || q.version == nil || q.version.former == nil {
+	v, e := q.version, q.match.entry
+	switch {
+	case v == nil || v.former == nil:
+		return ""
+	case e == nil && q.match.status < http.StatusBadRequest, e != nil && !v.formerPatterns[e.Pattern]:
 		return ""
 	}
-	_, pattern := q.version.former.Handler(q.r)
+	_, pattern := v.former.Handler(q.r)
+	if kept, had := v.formerPatterns[pattern]; e != nil && (kept || !had) {
+		return ""
+	}
 	return pattern
 }
 
-// countUnrouted counts a request under its formerPattern. The caller holds Gateway.mu.
-func (v *version) countUnrouted(pattern string, now clock.Time) {
+// countFormer counts a request under its formerPattern. The caller holds Gateway.mu.
+func (q *request) countFormer(pattern string, now clock.Time, clientGone bool) {
+	v, fate, has := q.version, control.Unrouted, true
+	took := cmp.Or(q.toHead, now.Sub(q.pinned))
+	if q.match.entry != nil {
+		fate, has = q.fate(took, clientGone)
+	}
+	if !has {
+		return
+	}
 	if v.unrouted[pattern] == nil {
 		v.unrouted[pattern] = new(account)
 	}
-	v.unrouted[pattern].latest(now).ended.Count[control.Unrouted]++
+	if ended := &v.unrouted[pattern].latest(now).ended; fate == control.Answered {
+		ended.Answer(took)
+	} else {
+		ended.Count[fate]++
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
 )
 
 // takeAccounts adds up the next report's accounts.
@@ -76,5 +77,27 @@ func TestAnAccountStaysSmall(t *testing.T) {
 	}
 	if len(a.cohorts) > 200 {
 		t.Errorf("a day of requests that hang takes %d cohorts", len(a.cohorts))
+	}
+}
+
+func TestARouteThatACatchAllSwallowsIsStillAccountedFor(t *testing.T) {
+	r := newRig(t, http.NotFound)
+	r.program.Routes = append(r.program.Routes, control.Route{Pattern: "/", Timeout: routeTimeout})
+	r.declare(http.NotFound, func() {})
+	r.program.Routes = r.program.Routes[1:]
+	r.add(3, http.NotFound)
+	r.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: 3, Until: forever}})
+	r.post("/app/pay/1", "")
+	r.post("/favicon.ico", "")
+	rejected := map[string]uint64{}
+	for _, profile := range r.TakeProfiles() {
+		for _, account := range profile.Accounts {
+			for _, c := range account.Cohorts {
+				rejected[account.Pattern] += c.Ended.Count[control.Rejected]
+			}
+		}
+	}
+	if len(rejected) != 2 || rejected["/app/{name}/{rest...}"] != 1 {
+		t.Errorf("the rejections by route are %v", rejected)
 	}
 }

@@ -108,7 +108,7 @@ func (q *request) end() {
 	now := q.endedAt()
 	q.countFate(now, gone)
 	if former != "" {
-		q.version.countUnrouted(former, now)
+		q.countFormer(former, now, gone)
 	}
 	if e := q.match.entry; e != nil {
 		e.count(q.outcome, q.hopped, q.key != "", q.waited+now.Sub(q.pinned))

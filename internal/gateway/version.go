@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"regexp"
 	"slices"
@@ -27,13 +28,15 @@ type version struct {
 	headers     headerRoles
 	// former holds the routes of the version that served when this one was added, if any did.
 	former *routeTable
+	// formerPatterns is set if some of those routes are gone, and says which are not.
+	formerPatterns map[string]bool
 	// builtWithV05 says that its program reads only that release's requests and ledger entries.
 	builtWithV05 bool
 
 	// Gateway.mu guards these.
 	inFlight int
 	maxHold  time.Duration
-	// unrouted counts the requests that only former has a route for, by its pattern.
+	// unrouted counts the requests that former had another route for, by its pattern.
 	unrouted map[string]*account
 }
 
@@ -80,7 +83,7 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 		v.shareRoutes(other)
 	}
 	if serving := g.versions[g.rights.Newer.Version]; serving != nil {
-		v.former = serving.mux
+		v.noteFormer(serving)
 	}
 	g.versions[v.number] = v
 	g.lastPinned.CompareAndSwap(nil, v)
@@ -116,6 +119,22 @@ func (v *version) addRoute(r control.Route) (err error) {
 	v.mux.HandleFunc(r.Pattern, func(w http.ResponseWriter, _ *http.Request) { w.(*match).entry = e })
 	v.entries = append(v.entries, e)
 	return nil
+}
+
+func (v *version) noteFormer(serving *version) {
+	v.former = serving.mux
+	kept := map[string]bool{}
+	for _, e := range serving.entries {
+		kept[e.Pattern] = false
+	}
+	for _, e := range v.entries {
+		if _, had := kept[e.Pattern]; had {
+			kept[e.Pattern] = true
+		}
+	}
+	if slices.Contains(slices.Collect(maps.Values(kept)), false) {
+		v.formerPatterns = kept
+	}
 }
 
 func (v *version) shareRoutes(other *version) {

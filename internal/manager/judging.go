@@ -108,7 +108,7 @@ func (r *leaderState) judgeOnce() error {
 		return nil
 	}
 	if green.Unjudged() && r.twins(state.Serving.Build, state.Earlier[len(state.Earlier)-1]) {
-		return r.conclude(green.Version, judge.Verdict{Result: judge.Good, Text: "its binary and settings are those of the version before"})
+		return r.conclude(green.Version, verdictOnTwin(state, green.Version))
 	}
 	watch := judge.Watch{Blue: state.Before(green.Version), Green: green.Version, Length: green.JudgeFor, Exempt: green.Exempt}
 	for _, route := range release.Program.Routes {
@@ -134,6 +134,17 @@ func (r *leaderState) judgeOnce() error {
 		return r.commit(notesKey.Set(notes))
 	}
 	return nil
+}
+
+// verdictOnTwin judges a version that is the same as the one before. Comparing the two could clear neither.
+func verdictOnTwin(state *rollout.State, version control.Version) judge.Verdict {
+	const same = "its binary and settings are those of the version before"
+	for _, before := range state.Rollouts {
+		if result := judge.Result(before.Verdict); before.Version == state.Before(version) && (result == judge.Doubtful || result == judge.Bad) {
+			return judge.Verdict{Result: judge.Doubtful, Text: fmt.Sprintf("%s, which was %s", same, result)}
+		}
+	}
+	return judge.Verdict{Result: judge.Good, Text: same}
 }
 
 func (r *leaderState) follow(watch judge.Watch) {

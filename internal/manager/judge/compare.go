@@ -139,6 +139,16 @@ func (c *comparison) findings() []finding {
 	return append(findings, c.signals(findings)...)
 }
 
+// wentWrong counts the lost requests of the routes that are not meant to change.
+func (c *comparison) wentWrong() (n float64) {
+	for _, l := range c.ledgers {
+		if !c.exempt(l.pattern) {
+			n += failures(sum(l.slots)).sum
+		}
+	}
+	return n
+}
+
 // unanswered keeps a route that has yet to answer from passing for one that is no worse than before.
 func (c *comparison) unanswered(key string) finding {
 	l, before := c.ledgers[key], c.before(key).All

@@ -178,6 +178,8 @@ func (j *Judge) Decide(now clock.Time) Verdict {
 		return awaiting(patient, fmt.Sprintf("%s; version %d had steady traffic until the cut", scant, blue))
 	case patient && c.all.arrived() > 0 && now.Sub(c.latest.time()) < longestLull:
 		return awaiting(true, scant)
+	case c.wentWrong() > 0:
+		return Verdict{Doubtful, fmt.Sprintf("%s; %.0f went wrong", scant, c.wentWrong())}
 	}
 	return Verdict{Untested, scant}
 }

@@ -115,9 +115,9 @@ func (c *comparison) tasks() (findings []finding) {
 }
 
 // signals finds the program's own counts that have fallen by half. Requests that are lost make no
-// signals either, so a fall is looked into only if nothing else is wrong.
+// signals either, so a fall is looked into only if nothing else stands against the version.
 func (c *comparison) signals(others []finding) (findings []finding) {
-	if slices.ContainsFunc(others, func(f finding) bool { return f.weight != 0 }) {
+	if slices.ContainsFunc(others, func(f finding) bool { return f.weight > remarked }) {
 		return nil
 	}
 	// A process that is short of CPU reports its signals late.
@@ -135,12 +135,21 @@ func (c *comparison) signals(others []finding) (findings []finding) {
 			continue
 		case c.decided && min(whole.chance(), lately.chance()) < implausible:
 			f.weight = proven
-		case whole.chance() < implausible && prompt && !cleanStart && c.now.Sub(c.began) >= signalLag+signalPeriod:
+		case whole.chance() < implausible && prompt && !cleanStart && c.now.Sub(c.began) >= c.latestSignal()+signalPeriod:
 			f.weight = proven
 		}
 		findings = append(findings, f)
 	}
 	return findings
+}
+
+// latestSignal returns how long after the cut the first signals may come. A request may count one as it ends.
+func (c *comparison) latestSignal() time.Duration {
+	lag := signalLag
+	for _, route := range c.usual.Routes {
+		lag = max(lag, time.Duration(latencies(route.All).mean()*float64(time.Second)))
+	}
+	return lag
 }
 
 // signalCount is how often a signal came, and how often it would have under the old version.

@@ -3,9 +3,11 @@ package rollout
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/judge"
 )
 
 // DefaultPatience is how long green may take to become ready.
@@ -114,7 +116,25 @@ func (s *State) drop(version control.Version, reason string, wall time.Time) *St
 	return s.edit(version, func(s *State, r *Rollout) {
 		s.Data.Drop(version)
 		r.end(Dropped, reason, wall)
+		if r.Rollback {
+			s.noteNotUndone()
+		}
 	})
+}
+
+// noteNotUndone corrects the record of the version that serves, once the rollback that overtook it
+// has been dropped. If that ended its watch, nothing says that it is good.
+func (s *State) noteNotUndone() {
+	i := slices.IndexFunc(s.Rollouts, func(r Rollout) bool { return r.Version == s.Serving.Version })
+	if i < 0 || s.Rollouts[i].Undone == 0 {
+		return
+	}
+	serving := &s.Rollouts[i]
+	if serving.JudgeFor > 0 && serving.Verdict == "" {
+		serving.Verdict = string(judge.Doubtful)
+		serving.Evidence = fmt.Sprintf("its watch was ended by a rollback, version %d, which was then dropped", serving.Undone)
+	}
+	serving.Undone = 0
 }
 
 // cut makes a version the one that serves. The warning, if any, stays with its rollout.
