@@ -148,7 +148,9 @@ func TestABookingSurvivesACrashBetweenAnyTwoSteps(t *testing.T) {
 		if _, err := fmt.Sscanf(a.body, customer+" has place %d", &place); err != nil || a.status != http.StatusCreated {
 			t.Fatalf("%s got %v", customer, a)
 		}
-		contains(t, c.ok("record", "accounts", customer), `"PaidCents": 2500`)
+		if paid := c.ok("export", "payments"); strings.Count(paid, `"`+customer+`"`) != 1 || !strings.Contains(paid, "2500") {
+			t.Errorf("%s has not paid just once: %s", customer, paid)
+		}
 		contains(t, c.ok("record", "receipts", fmt.Sprint("lisbon/", place)), `"Customer": "`+customer+`"`)
 		contains(t, c.ok("lookup", customer), "done", "status 201")
 	}

@@ -77,10 +77,8 @@ type Agent struct {
 
 	recursions recursions
 
-	// versionState is the latest. Next is that of a rollback for which a standby has woken. Writes lets
-	// resumable modules write shared data. All three change under changing.
+	// versionState is the latest. Next is that of a rollback for which a standby has woken. Both change under changing.
 	versionState, next atomic.Pointer[versionState]
-	writes             atomic.Bool
 	changing           sync.Mutex
 	// heir is the rollback that adopted the process while it was stopping, or 0.
 	heir atomic.Uint64
@@ -91,6 +89,9 @@ type Agent struct {
 	mu                sync.Mutex
 	assignments       map[assignment]*assignmentState
 	assignmentWorkers sync.WaitGroup
+
+	// Many calls write to workload, so it lies far from what they read.
+	workload workload
 }
 
 type method struct {
@@ -136,6 +137,7 @@ func (a *Agent) Apply(orders control.VersionOrders) {
 	a.setStage(orders.Version, orders.Stage)
 	a.host.Excuse(orders.OpenWithin)
 	a.wake(orders.Wake)
+	a.workload.watchQuiet(a.stopping, orders.Settle || orders.Stage == control.Standby, a.config.Changed)
 	var slot control.Slot
 	if len(orders.Slots) > 0 {
 		slot = orders.Slots[0]
@@ -170,6 +172,7 @@ func (a *Agent) Stop() {
 	a.setAssignments(control.VersionOrders{}, control.Slot{})
 	a.assignmentWorkers.Wait()
 	a.host.Stop()
+	a.workload.awaitLast()
 	a.session.Close()
 	if tracer := a.config.Program.Tracer; tracer != nil {
 		tracer.Flush()
@@ -204,16 +207,22 @@ func (a *Agent) TakeProfile() control.Profile {
 	return profile
 }
 
-// beginOperation charges a table's operation to the run that makes it.
-func beginOperation(ctx context.Context) (waits *atomic.Int32, timed *timing.Span) {
+// beginOperation charges a table's operation to the run that makes it. A write is in doubt until it ends.
+func beginOperation(ctx context.Context, write bool) (charge table.Charge) {
 	f := frameOf(ctx)
 	if f == nil {
-		return nil, nil
+		return charge
+	}
+	if write {
+		f.scope.request.begin()
+		charge.Writing = f.scope.request
 	}
 	if f.meter != nil {
 		f.meter.CountOperation()
 	}
-	return &f.at.Node.Waits, f.scope.timed.Child(control.InStore)
+	charge.Waits, charge.Timed = &f.at.Node.Waits, f.scope.timed.Child(control.InStore)
+	charge.Waits.Add(1)
+	return charge
 }
 
 // bound returns nil unless a module of the program binds m.

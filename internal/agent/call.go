@@ -148,12 +148,13 @@ func (f *frame) panicked(what string, value any) error {
 	return fmt.Errorf("%s %w: %v", what, outcome.ErrPanicked, value)
 }
 
-// guard runs a function of the frame's module, and turns a panic into an error.
+// guard runs a function of the frame's module, and turns a panic into an error. Its error is safe to inspect.
 func (f *frame) guard(what string, run func() error) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			err = f.panicked(what, value)
 		}
+		err = travel.Safe(err)
 	}()
 	return run()
 }

@@ -100,7 +100,7 @@ func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	}
 	if site.Recursive || s.request.recursive || c.depth > surelyRecursive {
 		c.cleanup.any, c.cleanup.recursive = true, s
-		if err := a.recursions.beginCall(s.request.chain.tree, m.Name, c.depth); err != nil {
+		if err := a.recursions.beginCall(s.request.chain.tree, m.Name, c.depth, from.scope.own.Err() != nil); err != nil {
 			return err
 		}
 	}
@@ -179,7 +179,7 @@ func (c *callState) enter() *frame {
 	}
 	if c.apart || !s.request.owner.IsCurrent() {
 		c.counted = true
-		s.request.calls.Add(1)
+		s.request.begin()
 	}
 	if c.apart || c.sampled {
 		return nil
@@ -202,7 +202,7 @@ func (c *callState) leave(err *error) {
 		c.site.Edge.Abandon(c.generation)
 	}
 	if c.counted {
-		c.scope.request.calls.Add(-1)
+		c.scope.request.end()
 	}
 	if !c.returned {
 		c.panicked(err, recover())

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -149,9 +150,40 @@ func (w *response) WriteHeader(status int) {
 	w.Exchange.WriteHeader(status)
 }
 
+// isOverruled reports whether the answer is sure to give way to unknown. The client must then see none
+// of it, since an error that had begun could arrive whole.
+func (w *response) isOverruled() bool {
+	return w.scope.request.unknown.Load() && !w.Streaming() && w.reportsError()
+}
+
+func (w *response) Write(p []byte) (int, error) {
+	if w.isOverruled() {
+		return len(p), nil
+	}
+	return w.Exchange.Write(p)
+}
+
+func (w *response) WriteString(s string) (int, error) {
+	if w.isOverruled() {
+		return len(s), nil
+	}
+	return w.Exchange.WriteString(s)
+}
+
+func (w *response) ReadFrom(from io.Reader) (int64, error) {
+	if w.isOverruled() {
+		return io.Copy(io.Discard, from)
+	}
+	return w.Exchange.ReadFrom(from)
+}
+
 func (w *response) Flush() { _ = w.FlushError() }
 
 func (w *response) FlushError() error {
+	// An error waits for the handler's return while something is in doubt.
+	if r := w.scope.request; (r.calls.Load() > 0 || r.unknown.Load()) && !w.Streaming() && w.reportsError() {
+		return nil
+	}
 	if strings.HasPrefix(w.Header().Get("Content-Type"), "text/event-stream") {
 		w.openEnded()
 	}

@@ -35,7 +35,7 @@ func (a *Agent) Context(parent context.Context) context.Context { return a.unlea
 // its calls are refused meanwhile.
 func (a *Agent) unleased(parent context.Context, e *versionState, module int) *frame {
 	f := a.outside(parent, e, module)
-	f.scope.lease = new(lifetime.Context)
+	f.scope.lease, f.scope.request.workload = new(lifetime.Context), nil
 	return f
 }
 
@@ -129,12 +129,14 @@ func (a *Agent) keepRunning(e *versionState, module int, replica *host.Replica, 
 	failures := a.taskFailures(module, task)
 	defer failures.end()
 	backoff := sleep.Backoff{First: firstPause, Longest: lastPause}
+	run := &taskRun{Task: task, agent: a, e: e, module: module, replica: replica}
 	for a.lease.await(ctx) {
 		began := time.Now()
-		lapsed, err := a.runTask(ctx, e, module, replica, task)
-		if ctx.Err() != nil || err == nil && !lapsed {
-			return ctx.Err() == nil
+		lapsed, err := run.attempt(ctx)
+		if run.finished && task.Job == "" || ctx.Err() != nil {
+			return run.finished && task.Job == ""
 		}
+		lapsed = lapsed || run.finished // A finished job has lost only its claim, which is no failure.
 		if lapsed || time.Since(began) > lastPause {
 			backoff.Reset()
 		}
@@ -148,19 +150,41 @@ func (a *Agent) keepRunning(e *versionState, module int, replica *host.Replica, 
 	return false
 }
 
-func (a *Agent) runTask(ctx context.Context, e *versionState, module int, replica *host.Replica, task decl.Task) (lapsed bool, err error) {
-	f := a.outside(ctx, e, module)
+// A taskRun is one task of one replica, in one version.
+type taskRun struct {
+	decl.Task
+	agent   *Agent
+	e       *versionState
+	module  int
+	replica *host.Replica
+	// finished is set once the work has returned nil without being told to stop. A job
+	// then only keeps its claim, so that no other replica repeats it.
+	finished bool
+}
+
+func (t *taskRun) attempt(ctx context.Context) (lapsed bool, err error) {
+	a := t.agent
+	f := a.outside(ctx, t.e, t.module)
 	defer f.scope.end()
-	run := func(ctx context.Context, holder uint64) error {
-		own := a.outside(ctx, e, module)
-		own.scope.metadata = heldBy(holder)
-		defer own.scope.end()
-		return own.guard("background work", func() error { return task.Run(own, replica.Value) })
-	}
-	if task.Job == "" {
-		err = run(f, 0)
+	if t.Job == "" {
+		err = t.work(f, 0)
 	} else {
-		err = job.Run(f, a.config.Store, e.version, task.Job, run)
+		err = job.Run(f, a.config.Store, t.e.version, t.Job, t.work)
 	}
-	return f.scope.lease.Err() != nil, a.config.Settings.Hide(err)
+	return !a.lease.valid() || f.scope.lease.Err() != nil, a.config.Settings.Hide(err)
+}
+
+func (t *taskRun) work(ctx context.Context, holder uint64) error {
+	if t.finished {
+		return nil
+	}
+	a := t.agent
+	a.workload.count.Add(1)
+	defer a.workload.count.Add(-1)
+	own := a.outside(ctx, t.e, t.module)
+	own.scope.metadata = heldBy(holder)
+	defer own.scope.end()
+	err := own.guard("background work", func() error { return t.Run(own, t.replica.Value) })
+	t.finished = err == nil && a.lease.valid() && own.scope.lease.Err() == nil && ctx.Err() == nil
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 )
@@ -17,6 +18,9 @@ const (
 	maxDepth = 1000
 	// maxRecursiveCalls is how many calls one request's recursion may have under way from one process.
 	maxRecursiveCalls = 8192
+	// A recursion that does not wait for its calls has few under way, however fast it grows. So those that
+	// begin after their caller has ended are bounded in total, at maxOrphans in each orphanWindow.
+	maxOrphans, orphanWindow = 1 << 15, 10 * time.Second
 	// surelyRecursive is a depth beyond which calls are taken to be in a cycle, even one
 	// that is too long for a chain to show.
 	surelyRecursive = 32
@@ -61,6 +65,8 @@ type recursions struct {
 type recursion struct {
 	// holders counts the calls under way, and the work that has come from other processes.
 	holders, calls int
+	// orphans counts the calls of the present window, which is one of the holders.
+	orphans int
 	// err is set once it has passed a bound.
 	err error
 }
@@ -86,18 +92,38 @@ func (rs *recursions) arrive(tree uint64) {
 }
 
 // beginCall counts a call of the named method, which must leave even if it may not start.
-func (rs *recursions) beginCall(tree uint64, method string, depth int) error {
+func (rs *recursions) beginCall(tree uint64, method string, depth int, orphan bool) error {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r := rs.hold(tree)
+	if orphan {
+		rs.countOrphan(tree)
+	}
 	switch r.calls++; {
 	case r.err != nil:
 	case depth > maxDepth:
 		r.err = runawayError{fmt.Sprintf("a call of %s would be nested more than %d deep", method, maxDepth)}
 	case r.calls > maxRecursiveCalls:
 		r.err = runawayError{fmt.Sprintf("a call of %s would be one of more than %d under way", method, maxRecursiveCalls)}
+	case orphan && r.orphans > maxOrphans:
+		return runawayError{fmt.Sprintf("a call of %s would be one of more than %d that began after their callers had ended", method, maxOrphans)}
 	}
 	return r.err
+}
+
+// countOrphan counts a call whose caller has ended. The caller holds mu, and the tree's recursion.
+func (rs *recursions) countOrphan(tree uint64) {
+	r := rs.byTree[tree]
+	if r.orphans++; r.orphans > 1 {
+		return
+	}
+	r.holders++
+	time.AfterFunc(orphanWindow, func() {
+		rs.mu.Lock()
+		r.orphans = 0
+		rs.mu.Unlock()
+		rs.leave(tree, 0)
+	})
 }
 
 // leave ends a hold, with calls set to 1 if it was a call's, and reports whether the recursion ran away.

@@ -13,8 +13,9 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// leastRoom is the smallest buffer for a call and its reply.
-const leastRoom = 4 << 10
+// leastRoom is the smallest buffer for a call and its reply. MostRoom bounds the buffers that are taken by
+// guess, since each call holds them for as long as it waits or runs.
+const leastRoom, mostRoom = 4 << 10, 256 << 10
 
 // bufferSizeHint is the size with which a method's buffers start, since a buffer that has to
 // grow is not taken from the pool. It is that of the smaller of the last two messages,
@@ -22,7 +23,7 @@ const leastRoom = 4 << 10
 type bufferSizeHint struct{ last, size atomic.Int32 }
 
 func (r *bufferSizeHint) note(message []byte) {
-	size := int32(len(message) + len(message)/16)
+	size := int32(min(len(message)+len(message)/16, mostRoom))
 	if last := r.last.Load(); size != last || size != r.size.Load() {
 		r.last.Store(size)
 		r.size.Store(min(size, last))
@@ -71,6 +72,8 @@ func (c *callState) exchange(request []byte, room *buffer.Buffer, keyed bool, ke
 	site, waits := c.site, &c.from.at.Node.Waits
 	site.Edge.CountRemote()
 	target := route.Target{Route: site.Node.Route.Index, Method: int(site.Method), Module: int(site.Module), Keyed: keyed, Key: key}
+	c.scope.request.begin()
+	defer c.scope.request.end() // Only once an unknown outcome is noted may the call cease to count.
 	waits.Add(1)
 	result, peer, err := c.scope.send(target, request, room, c.cleanup.timed)
 	waits.Add(-1)
@@ -84,8 +87,6 @@ func (c *callState) exchange(request []byte, room *buffer.Buffer, keyed bool, ke
 // encoded result, or the call's error, and then the machine that gave no answer, if one did not.
 func (s *scope) send(target route.Target, request []byte, room *buffer.Buffer, timed *timing.Span) (_ []byte, peer string, _ error) {
 	a, ctx := s.agent, s.context()
-	s.request.calls.Add(1)
-	defer s.request.calls.Add(-1)
 	size := len(room.B)
 	err := a.config.Router.Do(ctx, target, func(conn rpc.Coalescing, _ bool) error {
 		if !a.lease.valid() { // the router may have waited

@@ -22,11 +22,13 @@ type request struct {
 	versionState *versionState
 	// unknown is set once anything in it has had an unknown outcome.
 	unknown atomic.Bool
-	// calls counts those under way that may outlast the handler or method. It leaves out the local
+	// calls counts the table writes under way, and the calls that may outlast the handler or method. It leaves out the local
 	// calls of owner, which is the goroutine that runs the handler or method, if that is known.
 	calls atomic.Int32
 	owner goroutine.ID
-	chain chain
+	// workload is the process's, or nil for work that no drain waits for, such as that of an open function.
+	workload *workload
+	chain    chain
 	// recursive is set if the work came from another process along a cycle, and
 	// ranAway once a recursion within it has passed a bound.
 	recursive bool
@@ -101,7 +103,7 @@ func (a *Agent) arrive(parent context.Context, e *versionState, node *traffic.No
 	n := new(arrival)
 	n.agent, n.request, n.parent, n.lease = a, &n.shared, parent, a.lease.term.Load().ctx
 	n.first = frame{scope: &n.scope, at: &node.Entry.Position, depth: depth}
-	n.shared.versionState, n.shared.chain.tree = e, rand.Uint64()
+	n.shared.versionState, n.shared.workload, n.shared.chain.tree = e, &a.workload, rand.Uint64()
 	if below := node.Entry.Frames(); len(below) > 0 {
 		n.frames = make([]frame, len(below))
 		for i, each := range below {

@@ -16,9 +16,6 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// maxReplyBufferBytes bounds what a method holds for its reply while it runs, or waits.
-const maxReplyBufferBytes = 256 << 10
-
 // Serve is the rpc.Handler of a process's service. It returns a refusal only for
 // work that it did not start: a method's own error goes inside the reply.
 func (a *Agent) Serve(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
@@ -49,10 +46,9 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 		span = program.Tracer.Serve(a.work(e, m.name, m.module), h.span)
 		h.metadata = h.metadata.in(span)
 	}
-	reply = rpc.RoomFor(ctx, reply, min(int(m.reply.size.Load()), maxReplyBufferBytes))
+	reply = rpc.RoomFor(ctx, reply, int(m.reply.size.Load()))
 	var result []byte
 	var served *frame
-	ran := true // a panic leaves it so
 	edge := a.graph.Route(h.route).Entry(h.method)
 	a.noteDeadline(ctx, edge.To)
 	end, err := a.admit(ctx, e, edge, h.depth, m.name, func(f *frame, replica *host.Replica) (err error) {
@@ -68,13 +64,13 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 			a.recursions.arrive(h.chain.tree)
 			defer a.recursions.leave(h.chain.tree, 0)
 		}
-		result, ran, err = m.binding.Serve(f, replica.Value, arg, reply, &edge.To.Errors)
+		result, err = m.binding.Serve(f, replica.Value, arg, reply, &edge.To.Errors)
 		return err
 	})
 	if span != nil {
 		endCall(span, cmp.Or(err, end.err))
 	}
-	if end.late != nil && ran {
+	if end.late != nil {
 		// The caller has the same deadline, but its timer may not have fired yet.
 		end.err = abandoned(m.name, end.late)
 	}
@@ -83,8 +79,6 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	switch {
 	case err != nil:
 		return nil, a.locate(err)
-	case !ran:
-		return nil, end.err
 	case end.lapsed:
 		return nil, a.locate(outcome.Unknown("the process lost its lease while it ran %s", m.name))
 	case end.err != nil:
@@ -142,9 +136,9 @@ func (a *Agent) admit(ctx context.Context, e *versionState, edge *traffic.Edge, 
 	s := f.scope
 	defer s.end()
 	s.request.owner = goroutine.Current()
-	generation := edge.Generation()
+	generation, lasted := edge.Generation(), false
 	defer func() {
-		if end.late == nil && s.own.Err() == nil {
+		if end.late == nil && (lasted || s.own.Err() == nil) {
 			if end.err != nil {
 				s.request.countError(edge.To)
 			}
@@ -158,9 +152,13 @@ func (a *Agent) admit(ctx context.Context, e *versionState, edge *traffic.Edge, 
 		defer f.meter.Stop()
 	}
 	err := f.guard(what, func() error { return work(f, replica) })
+	// The scope ends first, so that nothing that heeds it can begin once the calls have been counted.
+	late := ctx.Err()
+	lasted = s.own.Err() == nil
+	s.end()
 	return ending{
 		err:     err,
-		late:    ctx.Err(),
+		late:    late,
 		unknown: s.request.calls.Load() > 0 || s.request.unknown.Load(),
 		ranAway: s.request.ranAway.Load(),
 		lapsed:  !a.lease.valid() || s.lease.Err() != nil,

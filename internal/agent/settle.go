@@ -57,6 +57,8 @@ func Settle(ctx context.Context, text string, status int, header http.Header, bo
 		return false, fmt.Errorf("an answer with status %d can have no body", status)
 	}
 	a := f.scope.agent
+	f.scope.request.begin()
+	defer f.scope.request.end()
 	if err := a.gate(ctx, true); err != nil {
 		return false, err
 	}

@@ -12,7 +12,7 @@ import (
 // Invariant: a replica of a module that cannot resume belongs to one version. It is closed when
 // that version has drained, just as if its process were exiting, and a rollback opens another.
 // So nothing that it remembers or has started outlasts its version. Only a resumable module's
-// replica stays open in a standby, where it may not write.
+// replica stays open in a standby, whose writes the store refuses once its last work has ended.
 
 func (a *Agent) resumes(module int) bool {
 	return slices.Contains(a.config.Program.Description.Resumable, module)
@@ -37,7 +37,6 @@ func (a *Agent) standBy(e *versionState) {
 		return
 	}
 	e.standby.Store(true)
-	a.writes.Store(false)
 	e.drain()
 	a.host.Sleep()
 }
@@ -94,7 +93,8 @@ func (a *Agent) moduleStatus() control.ProcessStatus {
 	if next := a.next.Load(); next != nil && awake {
 		status.Awake = next.version
 	}
-	status.Asleep = a.host.Asleep()
+	status.Quiet = a.workload.quiet()
+	status.Asleep = status.Quiet && a.host.Asleep()
 	for module := range a.config.Program.Modules {
 		subject := notice.Subject{Kind: "module_down", Module: a.moduleName(module)}
 		i := slices.IndexFunc(status.Running, func(m control.ModuleStatus) bool { return m.Module == module && m.Down != "" })
@@ -116,16 +116,16 @@ func (a *Agent) gate(ctx context.Context, write bool) error {
 	if !write {
 		return nil
 	}
-	e, allowed := a.versionState.Load(), a.writes.Load()
+	e, left := a.versionState.Load(), false
 	if f := frameOf(ctx); f != nil && !a.resumes(f.at.Node.Module) {
 		e = f.versionState()
-		allowed = e.cut.Load() && !e.adopted.Load()
+		left = e.adopted.Load()
 	}
 	switch {
-	case allowed:
-		return nil
-	case e.standby.Load():
-		return outcome.Refused("version %d is a standby, and may not write shared data", e.version)
+	case left:
+		return outcome.Refused("version %d has been replaced, and may not write shared data", e.version)
+	case !e.cut.Load():
+		return outcome.Refused("version %d may not write shared data before its cut", e.version)
 	}
-	return outcome.Refused("version %d may not write shared data before its cut", e.version)
+	return nil
 }

@@ -92,8 +92,7 @@ func (a *Agent) enterLocked(version control.Version, cut bool) *versionState {
 		past.drain()
 		return past
 	}
-	if cut && !e.cut.Load() {
-		a.writes.Store(true)
+	if cut {
 		e.cut.Store(true)
 	}
 	return e

@@ -5,7 +5,8 @@
 //  2. Each step takes effect once for a booking's ID, however often and late it is called (steps.go).
 //  3. The sweeper finishes every booking, and settles its idempotency key (sweeper.go).
 //
-// A customer who is told "unknown" sends the same request again later, and gets the answer.
+// A customer who is told "unknown" sends the same request again later, and gets the answer. The one
+// exception is a booking whose process ends before it could be written down. Nothing has been booked then.
 package freight
 
 import (
@@ -43,14 +44,20 @@ func (*desk) book(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	err := open(r.Context(), b)
-	if errors.Is(err, placewell.ErrRefused) {
-		// No sweeper will find this booking, so it must be answered now.
-		http.Error(w, "nothing was booked; try again with a new key", http.StatusInternalServerError)
-		return
-	}
-	var answer placewell.Answer
-	if err == nil {
+	answer := notBooked
+	switch {
+	case err == nil:
 		answer, err = finish(r.Context(), b)
+	case errors.Is(err, placewell.ErrUnknown):
+		// A sweeper may find this booking or not, so it must be made sure to.
+		go persist(r.Context(), func(ctx context.Context) error { return open(ctx, b) })
+	default:
+		// No sweeper will find it, and the answer below may come too late to be stored.
+		err = nil
+		go persist(r.Context(), func(ctx context.Context) error {
+			_, err := placewell.Settle(ctx, b.ID, notBooked)
+			return err
+		})
 	}
 	if err != nil {
 		placewell.Fail(w, r, err) // the client is told "unknown", since the handler has taken the token
@@ -59,6 +66,22 @@ func (*desk) book(w http.ResponseWriter, r *http.Request) {
 	maps.Copy(w.Header(), answer.Header)
 	w.WriteHeader(answer.Status)
 	_, _ = w.Write(answer.Body)
+}
+
+var notBooked = text(http.StatusInternalServerError, "nothing was booked; try again with a new key")
+
+// persist repeats a step until it succeeds, after its request has ended. It outlasts most outages of the store.
+func persist(request context.Context, step func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(request), 10*time.Minute)
+	defer cancel()
+	for err := step(ctx); err != nil; err = step(ctx) {
+		select {
+		case <-ctx.Done():
+			placewell.Logger(ctx).Error("a booking stays without an answer", "error", err)
+			return
+		case <-time.After(sweepEvery):
+		}
+	}
 }
 
 // finish gives the same answer however often it is run, even side by side with itself.

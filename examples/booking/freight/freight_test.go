@@ -1,6 +1,8 @@
 package freight
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -41,8 +43,15 @@ func insist(t *testing.T, p *placewelltest.Program, customer string) (booked boo
 	} else if !strings.HasPrefix(got, "done 410") {
 		t.Errorf("%s was told %q", customer, got)
 	}
-	if a, _, err := accounts.Get(p.Context(), customer); a.PaidCents != paid || err != nil {
-		t.Errorf("%s was told %q, and has paid %d cents, %v", customer, got, a.PaidCents, err)
+	all, _, err := payments.Scan(p.Context(), "", 1000)
+	charged := 0
+	for _, each := range all {
+		if each.Value.Customer == customer {
+			charged += each.Value.Cents
+		}
+	}
+	if charged != paid || err != nil {
+		t.Errorf("%s was told %q, and has paid %d cents, %v", customer, got, charged, err)
 	}
 	return place > 0
 }
@@ -86,4 +95,34 @@ func TestEachPlaceIsSoldOnceAmidFaults(t *testing.T) {
 			t.Errorf("%d places were sold", len(booked))
 		}
 	})
+}
+
+func TestNoRecordGrowsWithTheBookings(t *testing.T) {
+	t.Parallel()
+	p := placewelltest.Start(t, placewelltest.Together, placewelltest.Config{Modules: Modules})
+	// These IDs alone would overfill one record, and the bookings sixteen.
+	name, later := strings.Repeat("x", 16<<10), time.Now().Add(time.Hour)
+	for i := range 1100 {
+		b := Booking{ID: fmt.Sprintf("%01000d", i), Customer: "acme", Voyage: name, Opened: later}
+		_, err := Charge.Call(p.Context(), b)
+		if err = errors.Join(err, open(p.Context(), b)); err != nil {
+			t.Fatalf("booking %d: %.200v", i, err)
+		}
+	}
+}
+
+func TestAStepIsRepeatedAfterItsRequestHasEnded(t *testing.T) {
+	t.Parallel()
+	request, cancel := context.WithCancel(t.Context())
+	cancel()
+	tries := 0
+	persist(request, func(ctx context.Context) error {
+		if tries++; tries == 1 {
+			return errors.New("the store is away")
+		}
+		return ctx.Err()
+	})
+	if tries != 2 {
+		t.Errorf("it was tried %d times", tries)
+	}
 }

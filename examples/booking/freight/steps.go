@@ -30,19 +30,19 @@ const (
 	fareCents = 2500
 )
 
-// Each record holds both an effect and the IDs that it is for, so one write changes both.
+// Each record holds both an effect and the IDs that it is for, so one write changes both. None can grow without bound.
 type (
 	voyage struct{ Bookings []string }
-	// account stands for a payment provider. With a real one, send the ID as its idempotency key.
-	account struct {
-		PaidCents int
-		Bookings  []string
+	// A payment is kept under its booking's ID. With a real payment provider, send the ID as its idempotency key.
+	payment struct {
+		Customer string
+		Cents    int
 	}
 )
 
 var (
 	voyages  = state.NewTable[voyage]("voyages")
-	accounts = state.NewTable[account]("accounts")
+	payments = state.NewTable[payment]("payments")
 	receipts = state.NewTable[Receipt]("receipts")
 )
 
@@ -71,13 +71,13 @@ func (*ships) reserve(ctx context.Context, b Booking) (int, error) {
 }
 
 func (*bank) charge(ctx context.Context, b Booking) (int, error) {
-	_, err := accounts.Update(ctx, b.Customer, func(a *account, _ bool) error {
-		if !slices.Contains(a.Bookings, b.ID) {
-			a.PaidCents, a.Bookings = a.PaidCents+fareCents, append(a.Bookings, b.ID)
+	p, err := payments.Update(ctx, b.ID, func(p *payment, paid bool) error {
+		if !paid {
+			*p = payment{b.Customer, fareCents}
 		}
 		return nil
 	})
-	return fareCents, err
+	return p.Cents, err
 }
 
 func (*books) record(ctx context.Context, r Receipt) (struct{}, error) {

@@ -3,59 +3,54 @@ package freight
 import (
 	"context"
 	"errors"
-	"hash/crc32"
-	"strconv"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/state"
 )
 
 const (
-	// A table cannot be listed, so open bookings lie in a fixed number of records. A record holds
-	// 1 MiB, so have one for each few hundred bookings that can be open at once.
-	trays = 16
 	// sweepEvery is also how long a booking is left to its handler. That only saves work.
 	sweepEvery = time.Second
+	// The sweeper reads pageSize bookings at a time, and closes sweepWidth side by side, to keep up with many handlers.
+	pageSize, sweepWidth = 500, 100
 )
 
-type tray struct{ Bookings map[string]Booking }
-
-var openBookings = state.NewTable[tray]("open")
-
-func trayOf(b Booking) string { return strconv.Itoa(int(crc32.ChecksumIEEE([]byte(b.ID)) % trays)) }
+// openBookings has a record for each booking that has yet to be closed, under its ID.
+var openBookings = state.NewTable[Booking]("open-bookings")
 
 // open writes a booking down. Only the sweeper strikes it out, since a handler cannot know
 // whether its answer will be stored.
-func open(ctx context.Context, b Booking) error {
-	_, err := openBookings.Update(ctx, trayOf(b), func(t *tray, _ bool) error {
-		if t.Bookings == nil {
-			t.Bookings = map[string]Booking{}
-		}
-		t.Bookings[b.ID] = b
-		return nil
-	})
-	return err
-}
+func open(ctx context.Context, b Booking) error { return openBookings.Put(ctx, b.ID, b) }
 
 // sweep begins with work and not with a wait, since its job may move to another replica at any time.
 func (*desk) sweep(ctx context.Context) error {
 	for {
-		for i := range trays {
-			t, _, err := openBookings.Get(ctx, strconv.Itoa(i))
-			for _, b := range t.Bookings {
-				if time.Since(b.Opened) >= sweepEvery {
-					err = errors.Join(err, closeBooking(ctx, b))
-				}
-			}
-			if err != nil && ctx.Err() == nil {
-				placewell.Logger(ctx).Warn("some bookings stay open for now", "error", err)
-			}
+		if err := sweepOnce(ctx); err != nil && ctx.Err() == nil {
+			placewell.Logger(ctx).Warn("some bookings stay open for now", "error", err)
 		}
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-time.After(sweepEvery):
+		}
+	}
+}
+
+func sweepOnce(ctx context.Context) error {
+	var closing errgroup.Group
+	closing.SetLimit(sweepWidth)
+	for cursor := ""; ; {
+		page, next, err := openBookings.Scan(ctx, cursor, pageSize)
+		for _, entry := range page {
+			if time.Since(entry.Value.Opened) >= sweepEvery {
+				closing.Go(func() error { return closeBooking(ctx, entry.Value) })
+			}
+		}
+		if cursor = next; cursor == "" || err != nil {
+			return errors.Join(err, closing.Wait())
 		}
 	}
 }
@@ -72,9 +67,5 @@ func closeBooking(ctx context.Context, b Booking) error {
 	} else if err != nil {
 		return err
 	}
-	_, err = openBookings.Update(ctx, trayOf(b), func(t *tray, _ bool) error {
-		delete(t.Bookings, b.ID)
-		return nil
-	})
-	return err
+	return openBookings.Delete(ctx, b.ID)
 }

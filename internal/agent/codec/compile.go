@@ -30,7 +30,11 @@ func compile(t reflect.Type) (*program, error) {
 
 // A compiler holds the programs of the types that one root type reaches,
 // including unfinished ones, to which recursive types refer.
-type compiler struct{ programs map[reflect.Type]*program }
+type compiler struct {
+	programs map[reflect.Type]*program
+	// plain prefers a type's structure to its methods, whatever pointers it hides.
+	plain bool
+}
 
 func (c *compiler) program(t reflect.Type, path string) (*program, error) {
 	if p, ok := c.programs[t]; ok {
@@ -48,7 +52,7 @@ func (c *compiler) fill(p *program, path string) error {
 }
 
 // emit adds to p the ops for a t at offset. A type travels by its structure if
-// it can, and else by its own methods for marshalling.
+// it can, and else by its own methods for marshalling. One that hides a pointer may need either.
 func (c *compiler) emit(p *program, t reflect.Type, offset uintptr, path string) error {
 	custom := delegated(t)
 	if custom == nil {
@@ -57,7 +61,10 @@ func (c *compiler) emit(p *program, t reflect.Type, offset uintptr, path string)
 		}
 		before, ops := maps.Clone(c.programs), append([]op(nil), p.ops...)
 		if c.emitStructure(p, t, offset, path) == nil {
-			return nil
+			if c.plain || !hidesPointer(t, false, map[hiding]bool{}) {
+				return nil
+			}
+			custom = eitherWay(t, custom)
 		}
 		c.programs, p.ops = before, ops
 	}

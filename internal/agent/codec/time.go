@@ -116,6 +116,10 @@ var zones struct {
 	known map[zone]*time.Location
 }
 
+// loadedZones maps a name to its *time.Location. Times are == only if their locations are one pointer,
+// so a zone must arrive as the same one at any offset, and is never forgotten. The zone database bounds them.
+var loadedZones sync.Map
+
 // location returns the zone's rules or, on a machine that lacks them, its offset.
 func (z zone) location() *time.Location {
 	switch z.kind {
@@ -135,7 +139,8 @@ func (z zone) location() *time.Location {
 	location = time.FixedZone(z.name, int(z.offset))
 	if z.kind == zoneNamed {
 		if loaded, err := time.LoadLocation(z.name); err == nil {
-			location = loaded
+			first, _ := loadedZones.LoadOrStore(z.name, loaded)
+			location = first.(*time.Location)
 		}
 	}
 	zones.Lock()

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/placewell/placewell/internal/agent/codec"
-	"github.com/placewell/placewell/internal/base/outcome"
 )
 
 // Method is a declared contract.
@@ -44,8 +43,8 @@ func Declared() []*Method {
 type Binding interface {
 	Contract() *Method
 	// Serve decodes an argument, runs the method and appends its result to reply.
-	// ran is false if the argument did not decode. failed is told the key of a call that fails.
-	Serve(ctx context.Context, impl any, request, reply []byte, failed KeyLog) (_ []byte, ran bool, err error)
+	// failed is told the key of a call that fails.
+	Serve(ctx context.Context, impl any, request, reply []byte, failed KeyLog) ([]byte, error)
 	problem() error
 }
 
@@ -89,11 +88,11 @@ func (b *Bound[A, R]) Contract() *Method { return b.method }
 func (b *Bound[A, R]) problem() error { return b.err }
 
 // Serve implements Binding.
-func (b *Bound[A, R]) Serve(ctx context.Context, impl any, request, reply []byte, failed KeyLog) ([]byte, bool, error) {
+func (b *Bound[A, R]) Serve(ctx context.Context, impl any, request, reply []byte, failed KeyLog) ([]byte, error) {
 	var arg A
 	err := b.Arg.Decode(request, &arg)
 	if err != nil {
-		return nil, false, outcome.Refused("%w", b.BadArg(err))
+		return nil, b.BadArg(err) // No other replica would do better, so it is no refusal.
 	}
 	succeeded := false
 	if b.Key != nil {
@@ -106,13 +105,13 @@ func (b *Bound[A, R]) Serve(ctx context.Context, impl any, request, reply []byte
 	}
 	result, err := b.Run(ctx, impl, arg)
 	if err != nil {
-		return nil, true, err
+		return nil, err
 	}
 	if reply, err = b.Result.Append(reply, &result); err != nil {
-		return nil, true, b.BadResult(err)
+		return nil, b.BadResult(err)
 	}
 	succeeded = true
-	return reply, true, nil
+	return reply, nil
 }
 
 // BadArg explains why one argument, such as a cyclic one, cannot travel.

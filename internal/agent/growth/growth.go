@@ -43,6 +43,8 @@ const (
 type Meter struct {
 	// Code says which module a function belongs to.
 	Code control.Code
+	// InCalls, if set, returns the bytes that the runtime holds for calls under way. They are no module's growth.
+	InCalls func() int64
 
 	checks int
 	recent [lastingChecks]int64
@@ -135,7 +137,11 @@ func (m *Meter) Annotate(status *control.ProcessStatus) {
 func (m *Meter) read(status *control.ProcessStatus) (grown int64, collections uint64) {
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
 	metrics.Read(samples)
-	return int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()) + max(0, m.foreign-m.foreignAtStart) - status.Held(), samples[2].Value.Uint64()
+	grown = int64(samples[0].Value.Uint64()+samples[1].Value.Uint64()) + max(0, m.foreign-m.foreignAtStart) - status.Held()
+	if m.InCalls != nil {
+		grown -= m.InCalls()
+	}
+	return grown, samples[2].Value.Uint64()
 }
 
 // share divides the growth among the modules, as far as it can be traced.

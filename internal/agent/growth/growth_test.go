@@ -95,3 +95,17 @@ func BenchmarkCheck(b *testing.B) {
 		m.Check(status)
 	}
 }
+
+func TestWhatTheRuntimeHoldsForCallsIsNotGrowth(t *testing.T) {
+	const size = 100 << 20
+	m, request := &Meter{Code: control.Code{}, InCalls: func() int64 { return size }}, make([]byte, size)
+	runtime.GC()
+	status := control.ProcessStatus{Running: []control.ModuleStatus{{Module: 0}}}
+	for range 2 + lastingChecks {
+		m.Check(status)
+	}
+	if m.Annotate(&status); status.Grown > 0 {
+		t.Errorf("it has grown by %d MiB", status.Grown>>20)
+	}
+	runtime.KeepAlive(request)
+}

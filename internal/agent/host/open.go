@@ -25,8 +25,9 @@ func (h *Host) open(measure bool, open func() error) (c cost, err error) {
 	began := time.Now()
 	if h.config.OwnsProcess && h.gentle.Err() != nil {
 		// Go would give open turns of 10 ms or more with the requests. On a processor of
-		// its own, the kernel decides, and prefers them. Before the cut, the node paces the whole process.
-		err = runAside(func() error { return processor.Lend(func() error { return yield(open) }) })
+		// its own, the kernel decides. Before the cut, the node paces the whole process. Open is never locked to
+		// a thread, as a lower priority would need, since an iterator that it makes would be tied to that thread.
+		err = runAside(func() error { return processor.Lend(open) })
 	} else {
 		err = runAside(open)
 	}

@@ -145,7 +145,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 		return nil, orders, err
 	}
 	m := &member{node: node, changed: make(chan struct{}, 1), applying: make(chan struct{}, 1)}
-	m.growth.Code = program.Description.Code
+	m.growth.Code, m.growth.InCalls = program.Description.Code, rpc.HeldBytes
 	if m.credential, err = pki.Decode(orders.Credential); err != nil {
 		return nil, orders, err
 	}

@@ -20,6 +20,7 @@ func fit(value *any, t reflect.Type, path string) (problems []error) {
 	}
 	list, isList := (*value).([]any)
 	table, isTable := (*value).(map[string]any)
+	_, isRounded := (*value).(rounded)
 	switch {
 	case t == reflect.TypeFor[time.Duration]():
 		text, _ := (*value).(string)
@@ -34,6 +35,10 @@ func fit(value *any, t reflect.Type, path string) (problems []error) {
 		for i := range list {
 			problems = append(problems, fit(&list[i], t.Elem(), path)...)
 		}
+	case isTable && (t.Kind() == reflect.Slice || t.Kind() == reflect.Array):
+		return []error{fmt.Errorf("%s must be a list, in square brackets or under [[double]] headers", path)}
+	case isRounded && reflect.PointerTo(t).Implements(reflect.TypeFor[encoding.TextUnmarshaler]()):
+		return []error{fmt.Errorf("%s has more digits than a TOML number keeps; put it in quotes", path)}
 	case isTable && t.Kind() == reflect.Struct:
 		return fitStruct(table, t, path)
 	case isTable && t.Kind() == reflect.Map:
@@ -52,14 +57,10 @@ func fitStruct(table map[string]any, t reflect.Type, path string) (problems []er
 	if path != "" {
 		path += "."
 	}
-	types, spelled := fields(t), map[string]string{}
-	names := slices.Sorted(maps.Keys(types))
+	byName, spelled := fields(t), map[string]string{}
+	names := slices.Sorted(maps.Keys(byName))
 	for _, key := range slices.Sorted(maps.Keys(table)) {
-		matches := []string{key}
-		if types[key] == nil {
-			matches = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.EqualFold(name, key) })
-		}
-		switch {
+		switch matches := matching(byName, key); {
 		case len(matches) == 0:
 			problems = append(problems, fmt.Errorf("no setting is named %q%s", path+key, strings.ToLower(suggest(key, names))))
 		case len(matches) > 1:
@@ -69,7 +70,7 @@ func fitStruct(table map[string]any, t reflect.Type, path string) (problems []er
 		default:
 			spelled[matches[0]] = key
 			value := table[key]
-			problems = append(problems, fit(&value, types[matches[0]], path+key)...)
+			problems = append(problems, fit(&value, byName[matches[0]].Type, path+key)...)
 			table[key] = value
 		}
 	}
@@ -134,17 +135,25 @@ func describe(t reflect.Type) string {
 	return "a " + t.String()
 }
 
-// fields returns the types of a struct's fields by their TOML names.
-func fields(t reflect.Type) map[string]reflect.Type {
-	types := map[string]reflect.Type{}
+// matching returns the names of the fields that a key may mean.
+func matching(byName map[string]reflect.StructField, key string) []string {
+	if _, exact := byName[key]; exact {
+		return []string{key}
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(byName)), func(name string) bool { return !strings.EqualFold(name, key) })
+}
+
+// fields returns a struct's fields by their TOML names.
+func fields(t reflect.Type) map[string]reflect.StructField {
+	byName := map[string]reflect.StructField{}
 	for _, f := range reflect.VisibleFields(t) {
 		name, _, _ := strings.Cut(f.Tag.Get("toml"), ",")
 		if name == "" && !f.Anonymous {
 			name = f.Name
 		}
 		if f.IsExported() && name != "" && name != "-" {
-			types[name] = f.Type
+			byName[name] = f
 		}
 	}
-	return types
+	return byName
 }

@@ -22,9 +22,10 @@ const MaxSize = 1 << 20
 
 // Values holds the checked settings of each module.
 type Values struct {
-	modules []*decl.Module
-	tables  [][]byte
-	secrets []secret
+	modules  []*decl.Module
+	tables   [][]byte
+	secrets  []secret
+	spelling spelling
 }
 
 // Parse checks text against what the modules declare.
@@ -47,6 +48,8 @@ func Parse(text []byte, modules []*decl.Module) (*Values, error) {
 	}
 
 	v := &Values{modules: modules, tables: make([][]byte, len(modules)), secrets: secretsOf(file)}
+	v.spelling = spellingOf(textfile.Decode(text))
+	v.spelling.markRounded(file)
 	var problems []error
 	var names []string
 	for i, m := range modules {
@@ -73,6 +76,9 @@ func (v *Values) read(module int, value any) (err error) {
 			return errors.New("it takes none; declare it with placewell.DefineWith")
 		}
 		return nil
+	}
+	if t := reflect.TypeOf(newConfig()).Elem(); t.Kind() == reflect.Pointer {
+		return fmt.Errorf("its open function must take them as a %s and not as a pointer, for which Defaults and Validate would not run", t.Elem())
 	}
 	if value != nil {
 		table, ok := value.(map[string]any)
@@ -105,6 +111,7 @@ func (v *Values) For(module int) (_ any, err error) {
 	if c, ok := config.(interface{ Defaults() }); ok {
 		c.Defaults()
 	}
+	v.spelling.dropDefaults(v.modules[module].Name, config)
 	if err := toml.NewDecoder(bytes.NewReader(v.tables[module])).DisallowUnknownFields().Decode(config); err != nil {
 		if bad, ok := errors.AsType[*toml.DecodeError](err); ok && len(bad.Key()) > 0 {
 			return nil, fmt.Errorf("%s does not fit the type %T", bad.Key()[0], config)

@@ -137,7 +137,8 @@ func (e encoders) pointer(t reflect.Type, path string) encoder {
 }
 
 func (e encoders) sequence(t reflect.Type, path string) encoder {
-	elem, isBytes := e.of(t.Elem(), path+"[]"), t.Elem().Kind() == reflect.Uint8
+	// The numbers of an element with methods for marshalling may mean something else in another build.
+	elem, isBytes := e.of(t.Elem(), path+"[]"), t.Elem().Kind() == reflect.Uint8 && opaqueEncoder(t.Elem()) == nil
 	return func(buf []byte, v reflect.Value, depth int) ([]byte, error) {
 		switch {
 		case t.Kind() == reflect.Slice && v.IsNil():

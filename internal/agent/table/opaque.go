@@ -14,6 +14,10 @@ import (
 // zeroTime stands for the zero time where null would be taken for a nil pointer.
 const zeroTime = "0001-01-01T00:00:00Z"
 
+// marshalSamples is how many marshallings must be alike to show that they always are. The
+// order of a small map repeats seven times in eight.
+const marshalSamples = 200
+
 var timeType, bigIntType = reflect.TypeFor[time.Time](), reflect.TypeFor[big.Int]()
 
 // opaqueEncoder returns the encoder of a type that is stored by rules other than
@@ -46,7 +50,7 @@ func appendTime(buf []byte, t time.Time) ([]byte, error) {
 
 // appendMarshalled stores a value by its own methods, once it has seen them read
 // it back. Only they know which of its fields matter, so a copy that differs is
-// accepted if it marshals alike, or if no two marshallings are alike.
+// accepted if it can marshal alike, or if the value itself does not always.
 func appendMarshalled(buf []byte, v reflect.Value) ([]byte, error) {
 	value, back := v.Addr().Interface(), reflect.New(v.Type()).Interface()
 	data, err := cbor.Marshal(value)
@@ -61,8 +65,13 @@ func appendMarshalled(buf []byte, v reflect.Value) ([]byte, error) {
 		again, err := cbor.Marshal(other)
 		return err == nil && bytes.Equal(again, data)
 	}
-	if !reflect.DeepEqual(value, back) && !marshalsAlike(back) && marshalsAlike(value) {
-		return nil, fmt.Errorf("the methods of %s would read it back as another value", v.Type())
+	if reflect.DeepEqual(value, back) {
+		return buf, nil
 	}
-	return buf, nil
+	for range marshalSamples {
+		if marshalsAlike(back) || !marshalsAlike(value) {
+			return buf, nil
+		}
+	}
+	return nil, fmt.Errorf("the methods of %s would read it back as another value", v.Type())
 }

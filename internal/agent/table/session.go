@@ -23,13 +23,32 @@ type Config struct {
 	// again before each attempt to write. Its error should be a refusal.
 	Gate func(ctx context.Context, write bool) error
 	// Begun, if set, is called with the caller's context once for each operation.
-	// The gauge that it returns, if any, counts the operation for as long as that lasts.
-	// The span, if any, ends with it.
-	Begun func(ctx context.Context) (waits *atomic.Int32, timed *timing.Span)
+	Begun func(ctx context.Context, write bool) Charge
 	// Author, if set, is asked with the caller's context as each write begins, before Gate.
 	Author func(ctx context.Context) Author
 	// Tables, if it is not nil, stands in for the program's tables.
 	Tables []Any
+}
+
+// A Charge is what an operation is counted in, until it has ended and noted its outcome. Any part may be nil.
+type Charge struct {
+	// Waits is then lowered by one.
+	Waits   *atomic.Int32
+	Timed   *timing.Span
+	Writing Writing
+}
+
+// Writing is told when a write has ended.
+type Writing interface{ EndWrite() }
+
+func (c Charge) end() {
+	c.Timed.End()
+	if c.Waits != nil {
+		c.Waits.Add(-1)
+	}
+	if c.Writing != nil {
+		c.Writing.EndWrite()
+	}
 }
 
 // An Author is whose a write is, as in kv.Write. The store refuses one that has been replaced.

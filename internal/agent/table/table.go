@@ -7,9 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 
-	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -115,15 +113,7 @@ func Update[T any](ctx context.Context, d *Declaration, key string, change func(
 type operation struct {
 	*Session
 	author Author
-	waits  *atomic.Int32
-	timed  *timing.Span
-}
-
-func (o operation) end() {
-	o.timed.End()
-	if o.waits != nil {
-		o.waits.Add(-1)
-	}
+	Charge
 }
 
 // enter finds the session of ctx, and checks that the operation may start.
@@ -144,9 +134,7 @@ func enter(ctx context.Context, d *Declaration, key string, write bool) (o opera
 		return o, fmt.Errorf("the key has %d bytes, and the limit is %d", len(key), kv.MaxName)
 	}
 	if o.Session = s; s.config.Begun != nil {
-		if o.waits, o.timed = s.config.Begun(ctx); o.waits != nil {
-			o.waits.Add(1)
-		}
+		o.Charge = s.config.Begun(ctx, write)
 	}
 	if write {
 		o.author = s.authorOf(ctx)

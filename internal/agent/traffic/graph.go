@@ -62,6 +62,7 @@ type Node struct {
 	metering atomic.Int32
 	// excused counts the runs that are still to go unmetered, though a sample is due.
 	excused atomic.Int64
+	recent  recentSamples
 	Errors  Errors
 }
 
@@ -89,6 +90,7 @@ type Edge struct {
 
 // New returns an empty graph.
 func New(program *control.Program) *Graph {
+	mayLock() // It takes some milliseconds, which no request should wait for.
 	g := &Graph{FirstWithin: 32, program: program, routes: make([]Route, len(program.Routes)+1)}
 	for i := range g.routes {
 		r := &g.routes[i]

@@ -54,7 +54,7 @@ func (b *budget) capture(err error) *link {
 	}
 	b.links--
 	v := reflect.ValueOf(err)
-	l := &link{Type: placeOfType(v.Type()), Text: textOf(err)}
+	l := &link{Type: placeOfType(v.Type()), Text: textOf(err), Holders: holdersOf(v)}
 	l.Timeout, l.Temporary, _ = timingOf(err)
 	safely(func() {
 		l.Refused, l.Unknown = outcome.Retryable(err), errors.Is(err, outcome.ErrUnknown)
@@ -101,9 +101,12 @@ func (c *copier) root(v reflect.Value) (root value) {
 		c.link.Lost = "" // Its smaller fields may still fit.
 	}
 	root = value{Form: formComposite, Elems: make([]value, t.NumField())}
+	v, still := stillCopy(v)
 	for i := range root.Elems {
 		switch field := exposed(v.Field(i)); {
 		case isMutex(field.Type()):
+		case !still && holdsMap(field.Type()):
+			c.link.Lost = cmp.Or(c.link.Lost, t.Field(i).Name)
 		case field.Type() != onceType:
 			root.Elems[i] = c.field(t.Field(i).Name, field)
 		case !field.IsZero():
@@ -136,8 +139,14 @@ func (c *copier) take(v reflect.Value) value {
 	defer func() { c.depth-- }()
 	switch p := planOf(v.Type()); {
 	case p.codec != nil:
-		data, err := p.codec.Append(nil, v.Interface())
-		if c.room -= len(data); err != nil {
+		var data []byte
+		encoded := false
+		safely(func() { // It may run a type's own methods.
+			var err error
+			data, err = p.codec.Append(nil, v.Interface())
+			encoded = err == nil
+		})
+		if c.room -= len(data); !encoded {
 			return c.lose()
 		}
 		return value{Form: formEncoded, Data: data}

@@ -3,6 +3,7 @@ package travel
 import (
 	"log/slog"
 	"reflect"
+	"slices"
 	"sync"
 
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -13,6 +14,8 @@ type link struct {
 	Text string
 	// Type is the place of the error's type.
 	Type int64
+	// Holders are the places of the package-level variables that pointed to the original.
+	Holders []int64
 	// Refused and Unknown say which outcomes the original matched, and Refusal that
 	// it matched ErrRefused by itself, not through a cause.
 	Refused, Unknown, Refusal bool
@@ -110,9 +113,8 @@ func (l *link) Is(target error) (is bool) {
 	return is
 }
 
-// was reports whether the original was target, which is of its type. A pointer made
-// at run time has no name that another process knows, so it is recognised by its
-// text and by its fields that are numbers, booleans or strings.
+// was reports whether the original was target, which is of its type. A pointer made at run time is
+// recognised by its text and its fields that are numbers, booleans or strings, unless other variables hold it.
 func (l *link) was(target error) bool {
 	theirs := reflect.ValueOf(target)
 	switch {
@@ -122,7 +124,7 @@ func (l *link) was(target error) bool {
 		return false
 	case l.Value.Variable.Place != 0:
 		return true
-	case l.Text != textOf(target):
+	case l.Text != textOf(target) || l.heldApartFrom(theirs):
 		return false
 	case theirs.Elem().Kind() != reflect.Struct || l.Lost != "":
 		return true
@@ -134,6 +136,12 @@ func (l *link) was(target error) bool {
 		}
 	}
 	return true
+}
+
+// heldApartFrom reports whether the original and target are both in package-level variables, and share none.
+func (l *link) heldApartFrom(target reflect.Value) bool {
+	theirs := holdersOf(target)
+	return len(l.Holders) > 0 && len(theirs) > 0 && !slices.ContainsFunc(theirs, func(at int64) bool { return slices.Contains(l.Holders, at) })
 }
 
 // As gives target a new copy of the original, if that is of its type.

@@ -11,6 +11,7 @@
 package travel
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/placewell/placewell/internal/agent/codec"
@@ -48,6 +49,24 @@ func init() {
 // Copy returns err as its caller gets it. It no longer matches ErrRefused, since
 // the method that returned it ran.
 func Copy(err error) error { return capture(err).returned() }
+
+// errUnmatched is in no error's tree.
+var errUnmatched = errors.New("unmatched")
+
+// Safe returns err, or its copy if printing it or looking through its tree would panic, as for most nil pointers.
+func Safe(err error) error {
+	sound := err == nil
+	if !sound {
+		safely(func() {
+			_ = err.Error()
+			sound = !errors.Is(err, errUnmatched)
+		})
+	}
+	if sound {
+		return err
+	}
+	return Copy(err)
+}
 
 // Append adds the encoding of Copy(err) to buf.
 func Append(buf []byte, err error) []byte {

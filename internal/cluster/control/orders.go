@@ -56,6 +56,8 @@ type VersionOrders struct {
 	Sweep []string
 	// Replace lists the processes whose turn it is to be replaced.
 	Replace []Replacement `cbor:",omitempty"`
+	// Settle says that no gateway has a request in flight to the version, and asks its processes to say when they are Quiet.
+	Settle bool `cbor:",omitempty"`
 	// Wake, if set, is the rollback for which a standby should open the modules that it closed.
 	Wake Version `cbor:",omitempty"`
 	// OpenWithin is set until the cut of a rollback, which goes on without a module that

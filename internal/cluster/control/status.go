@@ -81,6 +81,8 @@ type VersionStatus struct {
 	// Drained is set when the gateway will never admit to the version again and
 	// has no request in flight to it or to an older one.
 	Drained bool
+	// Quiet is set when the orders ask the version to settle, and every process of it here is Quiet or cannot say.
+	Quiet bool `cbor:",omitempty"`
 	// Asleep is set when the version stands by, and every process of it here is Asleep.
 	Asleep bool `cbor:",omitempty"`
 	// MaxHold is the longest that a request was held for this version's cut.
@@ -117,7 +119,9 @@ type ProcessStatus struct {
 	Checked bool
 	// Unadoptable says why the process cannot go on as a later version.
 	Unadoptable string `cbor:",omitempty"`
-	// Asleep is set while it stands by, and has closed the modules that cannot resume.
+	// Quiet is set once its tasks have ended, and the calls and writes that outlasted their requests. It looks only when asked.
+	Quiet bool `cbor:",omitempty"`
+	// Asleep is set while it stands by, is Quiet, and has closed the modules that cannot resume.
 	Asleep bool `cbor:",omitempty"`
 	// Awake is the rollback for which a standby has opened all its modules.
 	Awake Version `cbor:",omitempty"`

@@ -60,8 +60,8 @@ type record struct {
 	oldAdmit, oldLease clock.Time
 	// told is the latest version to which it was granted a right.
 	told control.Version
-	// The holder has said that all versions up to these are drained, have no module left to close, and exited.
-	drained, closed, exited control.Version
+	// The holder has said that all versions up to these are drained, are quiet, have no module left to close, and exited.
+	drained, quiet, closed, exited control.Version
 	// yields is set by each of its requests, and cleared when it misses a recall.
 	yields bool
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -15,33 +16,41 @@ func (g *Grantor) Heard(status control.Status) {
 	if r := g.holders[status.Machine.Incarnation]; r != nil {
 		drained, exited := finished(status)
 		r.drained, r.exited = max(r.drained, drained), max(r.exited, exited)
-		r.closed = max(r.closed, g.closedUpTo(status))
+		r.closed = max(r.closed, g.doneUpTo(status, func(v control.VersionStatus) bool { return v.Asleep }))
+		// A node of the previous release does not say when a version is quiet.
+		r.quiet = max(r.quiet, g.doneUpTo(status, func(v control.VersionStatus) bool {
+			return v.Quiet || g.hurried[v.Version] || status.Machine.Release < release.Current
+		}))
 	}
 }
 
-// Hurry says that nothing is to wait for a version's modules to close.
+// Hurry says that nothing is to wait for a version's last work, or for its modules to close.
 func (g *Grantor) Hurry(version control.Version) { g.hurried[version] = true }
 
-// closedUpTo returns the version up to which a node has no module whose closing is waited for.
-func (g *Grantor) closedUpTo(status control.Status) control.Version {
-	status.Versions = slices.DeleteFunc(slices.Clone(status.Versions), func(v control.VersionStatus) bool {
-		if v.Asleep && v.Version == status.Oldest {
-			status.Oldest++
+// doneUpTo returns the version up to which each of a node's is done, hurried or gone for good.
+func (g *Grantor) doneUpTo(status control.Status, done func(control.VersionStatus) bool) control.Version {
+	upTo := max(status.Oldest, 1) - 1
+	for _, v := range inOrder(status.Versions) {
+		switch {
+		case done(v):
+			upTo = max(upTo, v.Version)
+		case !g.hurried[v.Version] || v.Version >= status.Oldest:
+			return min(upTo, v.Version-1)
 		}
-		return v.Asleep || g.hurried[v.Version]
-	})
-	return status.Exited()
+	}
+	return upTo
+}
+
+func inOrder(versions []control.VersionStatus) []control.VersionStatus {
+	return slices.SortedFunc(slices.Values(versions), func(a, b control.VersionStatus) int { return cmp.Compare(a.Version, b.Version) })
 }
 
 // finished returns the versions up to which a node has no request in flight,
 // and no process, for good.
 func finished(status control.Status) (drained, exited control.Version) {
 	exited = status.Exited()
-	versions := slices.SortedFunc(slices.Values(status.Versions), func(a, b control.VersionStatus) int {
-		return cmp.Compare(a.Version, b.Version)
-	})
 	drained = exited
-	for _, v := range versions {
+	for _, v := range inOrder(status.Versions) {
 		if !v.Drained {
 			break
 		}
@@ -61,6 +70,11 @@ func (g *Grantor) Draining(now clock.Time, blue control.Version, timeout time.Du
 	return g.find(func(r *record) bool {
 		return r.drained < blue && r.oldAdmit != 0 && now < r.lease && now < r.oldAdmit.Add(Stretch(timeout))
 	})
+}
+
+// Working returns the leased holders on which blue, or an older version, may have work that has outlasted its request.
+func (g *Grantor) Working(now clock.Time, blue control.Version) []control.Incarnation {
+	return g.find(func(r *record) bool { return r.quiet < blue && now < r.lease })
 }
 
 // Closing returns the leased holders on which a module of blue, or of an older version, may have yet to close.

@@ -24,6 +24,9 @@ const (
 	// tellTime is the longest that a rollout waits for gateways that never had blue
 	// to hear of green, so that a request just after the first deploy is served.
 	tellTime = 2 * time.Second
+	// settleTime is the longest that blue is kept whole for work that has outlasted its requests.
+	// What still runs then has the time to close in, but can no longer call other processes.
+	settleTime = 30 * time.Second
 	// adoptionPatience is how long a rollback waits for blue to be fit to serve, before
 	// it starts the build afresh.
 	adoptionPatience = 10 * time.Second
@@ -137,6 +140,14 @@ func (d *Driver) draining(now clock.Time, wall time.Time, facts Facts) Action {
 	}
 	if untold := d.Leases.Untold(now); len(untold) > 0 && now.Sub(opens) < tellTime {
 		return Action{Waiting: "gateways have yet to hear of the cut", Blockers: untold}
+	}
+	if d.settling != s.Blue.Version {
+		d.settling, d.settlingSince = s.Blue.Version, now
+	}
+	// A rollback does not wait, since the work may hang, and its standby reopens only after this.
+	awaited := s.Blue.Build.Origin != 0 && s.Adopting().Version == 0 && now.Sub(d.settlingSince) < settleTime
+	if working := d.Leases.Working(now, s.Blue.Version); awaited && len(working) > 0 {
+		return Action{Waiting: fmt.Sprintf("version %d is finishing its background work and detached calls", s.Blue.Version), Blockers: working}
 	}
 	if d.Standby > 0 && facts.Blue.Adoptable && s.mayGoBack() {
 		return Action{Commit: s.standBy(facts.MaxHold, wall)}

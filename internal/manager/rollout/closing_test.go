@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 )
@@ -86,4 +87,22 @@ func TestABuildThatWasJudgedBadHasOneLeaseToClose(t *testing.T) {
 	c.status.Oldest = 2
 	c.pass(5*c.state.Lease, true)
 	c.expect(true)
+}
+
+func TestBlueStaysWholeUntilItsProcessesAreQuiet(t *testing.T) {
+	for name, end := range map[string]func(*closer){
+		"they fall quiet": func(c *closer) { c.status.Versions[0].Quiet = true },
+		"they never do":   func(c *closer) { c.pass(settleTime, true) },
+		"a rollback":      func(c *closer) { c.submit(Request{Rollback: true}) },
+	} {
+		c := newCloser(t, true)
+		c.status.Machine.Release, c.facts.Blue.Reopens, c.facts.Blue.Waiting = release.Current, true, "it is opening its modules"
+		if c.pass(settleTime/2, true); c.Settling() != 1 || c.state.Versions()[0].Stage != control.Draining {
+			t.Fatalf("version %d is settling, and these run: %+v", c.Settling(), c.state.Versions())
+		}
+		end(c)
+		if c.pass(time.Second, true); !c.state.Standby {
+			t.Errorf("after %q, these run: %+v", name, c.state.Versions())
+		}
+	}
 }

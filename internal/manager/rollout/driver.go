@@ -73,6 +73,9 @@ type Driver struct {
 	waitBegan clock.Time
 	// excusedUntil is when waitBegan was last put off, or could have been.
 	excusedUntil clock.Time
+	// settling is the latest version up to which no gateway has a request in flight, since settlingSince.
+	settling      control.Version
+	settlingSince clock.Time
 	// closingSince is when this leader first saw that blue was to close its modules. Closed is set once it waits no longer for that.
 	closingSince clock.Time
 	closed       bool
@@ -118,6 +121,9 @@ func (d *Driver) State() *State { return d.state }
 
 // Scheduled reports whether the active rollout's cut has an instant.
 func (d *Driver) Scheduled() bool { return d.scheduled }
+
+// Settling returns the version up to which processes should say when they are quiet.
+func (d *Driver) Settling() control.Version { return d.settling }
 
 // Committed says that next has been logged.
 func (d *Driver) Committed(now clock.Time, next *State) {

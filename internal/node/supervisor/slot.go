@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
@@ -152,6 +153,13 @@ func (sl *slot) ready() bool {
 	wanted := sl.wanted.Modules
 	unwanted := func(m control.ModuleStatus) bool { return !slices.Contains(wanted, m.Module) }
 	return len(status.Running) == len(wanted) && !slices.ContainsFunc(status.Running, unwanted)
+}
+
+// quiet reports whether no work of the slot is to be waited for. A process that is stopping
+// follows no orders, and one with the library of the previous release does not know this one.
+func (sl *slot) quiet(v *version) bool {
+	p := sl.process
+	return p == nil || p.replaced || sl.ctx.Err() != nil || v.orders.Release.Program.Release < release.Current || p.reported().Quiet
 }
 
 // slotStatus describes a slot, and ends its replacement if the successor is ready. The caller holds s.mu.

@@ -300,8 +300,9 @@ func (s *Supervisor) Status() []control.VersionStatus {
 	for _, number := range slices.Sorted(maps.Keys(s.versions)) {
 		v := s.versions[number]
 		status := control.VersionStatus{Version: number, HasBinary: v.binary != "", Problem: v.problem}
-		status.Asleep = v.orders.Stage == control.Standby
+		status.Quiet, status.Asleep = v.orders.Settle, v.orders.Stage == control.Standby
 		for _, name := range slices.Sorted(maps.Keys(v.slots)) {
+			status.Quiet = status.Quiet && v.slots[name].quiet(v)
 			status.Asleep = status.Asleep && !slices.ContainsFunc(v.slots[name].processes(), func(p *process) bool { return !p.reported().Asleep })
 			status.Processes = append(status.Processes, s.slotStatus(v.slots[name]))
 		}

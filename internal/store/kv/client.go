@@ -17,6 +17,10 @@ import (
 // its context ends first.
 const RetryTimeout = 10 * time.Second
 
+// maxListings is how many pages a client asks for at once. A shard makes scans take turns,
+// and one that waits there holds a place among the operations under way, which reads and writes need too.
+const maxListings = maxUnderWay / 16
+
 var (
 	errNoShards = errors.New("the cluster has no store shard yet")
 	errMoving   = errors.New("the key is moving between shards")
@@ -29,6 +33,8 @@ type Client struct {
 	pool   *rpc.Pool
 	ctx    context.Context // ends with Close
 	cancel context.CancelFunc
+	// listings holds a value for each page that is being read.
+	listings chan struct{}
 
 	mu          sync.Mutex // held to replace routes
 	routes      atomic.Pointer[routes]
@@ -50,7 +56,7 @@ type routes struct {
 // NewClient returns a client with no map. No other client of the cluster may
 // ever have the same incarnation.
 func NewClient(dialer *rpc.Dialer, incarnation uint64) *Client {
-	c := &Client{incarnation: incarnation, dialer: dialer}
+	c := &Client{incarnation: incarnation, dialer: dialer, listings: make(chan struct{}, maxListings)}
 	c.pool = newPool(dialer, c.receiveReceipts)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.routes.Store(&routes{})

@@ -11,15 +11,32 @@ import (
 // sends the caller's deadline as a stamp can have it kept, with no need for clocks to agree.
 
 // Stamp returns a deadline in nanoseconds of the wall clock as it stood when the process
-// began, so that a later step of that clock changes nothing. It is 0 if there is none.
+// began, so that a later step of that clock changes nothing. It is 0 if there is none, or it is far off.
+//
+// A connection learns the clocks' offset from its stamps, so one wrong stamp would shorten other calls.
+// A stamp is therefore made from the time that is left, as the frame's is, which also suits a deadline with no
+// monotonic reading. That time would overflow for a distant deadline, to which the time on the way is nothing.
 func Stamp(deadline time.Time, exists bool) int64 {
 	if !exists {
 		return 0
 	}
-	return epoch.UnixNano() + int64(deadline.Sub(epoch))
+	return stampSince(epoch, deadline)
 }
 
+func stampSince(origin, deadline time.Time) int64 {
+	now := time.Now()
+	left := deadline.Sub(now)
+	if left.Abs() > farthestStamp {
+		return 0
+	}
+	return stampOf(origin, now) + int64(left)
+}
+
+// stampOf is the stamp of an instant that has a monotonic reading.
+func stampOf(origin, instant time.Time) int64 { return origin.UnixNano() + int64(instant.Sub(origin)) }
+
 const (
+	farthestStamp = 48 * time.Hour
 	// Clocks are taken to agree if they differ by less than this part of a call's time.
 	// So a clock that is wrong costs a call no more than that.
 	agreedPart = 8
@@ -54,7 +71,7 @@ func KeepDeadline(ctx context.Context, stamp int64) {
 }
 
 func (k *served) callersDeadline(stamp int64) time.Time {
-	growth := time.Duration(Stamp(k.Until, true) - stamp)
+	growth := time.Duration(stampOf(epoch, k.Until) - stamp)
 	left := k.Until.Sub(epoch) - k.began
 	until := k.Until.Add(-transit(growth, k.session.offset.note(growth, k.began), left) - readingError)
 	// Each reading of the time pairs the wall clock with the monotonic one a little differently.

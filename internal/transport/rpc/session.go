@@ -151,6 +151,7 @@ func (s *session) admit(k *served) (bool, error) {
 		s.out.control(errorFrame(k.id, outcome.Refused("the limit of %d calls on one connection is reached", limit)))
 	default:
 		s.calls.add(k.id, k)
+		countHeld(k.request, 1)
 		s.running.Add(1)
 		return true, nil
 	}
@@ -202,6 +203,7 @@ func (s *session) reply(h header, payload []byte) {
 
 // finish forgets a call whose reply is queued.
 func (s *session) finish(k *served) {
+	countHeld(k.request, -1)
 	k.request.Free()
 	s.mu.Lock()
 	s.calls.remove(k.id)

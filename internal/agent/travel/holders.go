@@ -1,0 +1,57 @@
+package travel
+
+import (
+	"reflect"
+	"sync"
+	"unsafe"
+)
+
+// A sentinel that is made at run time, as by fmt.Errorf, has another address in each process. What they share is
+// the package-level variable that points to it. That tells two sentinels apart when their texts and fields do not.
+
+// The linker defines these at the bounds of the variables that may hold pointers.
+var (
+	//go:linkname dataStart runtime.data
+	dataStart byte
+	//go:linkname dataEnd runtime.edata
+	dataEnd byte
+	//go:linkname bssStart runtime.bss
+	bssStart byte
+	//go:linkname bssEnd runtime.ebss
+	bssEnd byte
+)
+
+const wordSize = unsafe.Sizeof(uintptr(0))
+
+// wordAt reads a word of the binary's variables, which other goroutines may be changing. It is only compared.
+//
+//go:norace
+//go:nocheckptr
+func wordAt(at int64) uintptr { return *(*uintptr)(unsafe.Add(unsafe.Pointer(&anchor), at)) }
+
+// holders maps each address outside the binary to the places of the variables that
+// held it when the first error travelled. Every package has been initialised by then.
+var holders = sync.OnceValue(func() map[uintptr][]int64 {
+	places := map[uintptr][]int64{}
+	for _, section := range [][2]*byte{{&dataStart, &dataEnd}, {&bssStart, &bssEnd}} {
+		for at, end := place(unsafe.Pointer(section[0])), place(unsafe.Pointer(section[1])); at+int64(wordSize) <= end; at += int64(wordSize) {
+			if word := wordAt(at); word > uintptr(unsafe.Pointer(&bssEnd)) && word%4 == 0 {
+				places[word] = append(places[word], at)
+			}
+		}
+	}
+	return places
+})
+
+// holdersOf returns the places of the package-level variables that point where v does, if v is a pointer made at run time.
+func holdersOf(v reflect.Value) (places []int64) {
+	if v.Kind() != reflect.Pointer || v.IsNil() {
+		return nil
+	}
+	for _, at := range holders()[v.Pointer()] {
+		if wordAt(at) == v.Pointer() {
+			places = append(places, at)
+		}
+	}
+	return places
+}

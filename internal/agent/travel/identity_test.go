@@ -1,0 +1,55 @@
+package travel
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+)
+
+var (
+	errNoCustomer = fmt.Errorf("lookup: %w", io.EOF)
+	errNoDiscount = fmt.Errorf("lookup: %w", io.EOF)
+)
+
+func TestSentinelsWithOneTextAreToldApart(t *testing.T) {
+	sent := fmt.Errorf("booking: %w", errNoCustomer)
+	for _, got := range []error{Copy(sent), must.Get(Decode(Append(nil, sent)))} {
+		if !errors.Is(got, errNoCustomer) || errors.Is(got, errNoDiscount) {
+			t.Errorf("it matches its own sentinel: %v; the other: %v", errors.Is(got, errNoCustomer), errors.Is(got, errNoDiscount))
+		}
+	}
+}
+
+type gatheredError struct {
+	mu     sync.Mutex
+	Failed map[int]string
+}
+
+func (*gatheredError) Error() string { return "some carriers failed" }
+
+func TestAnErrorIsReadUnderItsOwnMutex(t *testing.T) {
+	sent := &gatheredError{Failed: map[int]string{-1: "first"}}
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() {
+		for i := range 200_000 {
+			sent.mu.Lock()
+			sent.Failed[i%100] = "late"
+			sent.mu.Unlock()
+		}
+	})
+	for range 200 {
+		// On a busy machine the lock may not come in time, and the map is then lost.
+		if got, ok := errors.AsType[*gatheredError](Copy(sent)); !ok || got.Failed != nil && got.Failed[-1] != "first" {
+			t.Fatalf("it arrived as %v", got)
+		}
+	}
+	writer.Wait()
+	if got, _ := errors.AsType[*gatheredError](Copy(sent)); len(got.Failed) != 101 {
+		t.Errorf("it arrived with %d entries", len(got.Failed))
+	}
+}
