@@ -124,9 +124,9 @@ func (q *request) fate(took time.Duration, clientGone bool) (_ control.Fate, has
 		return control.Abandoned, true
 	case q.sent.IsZero() && q.outcome != refused: // it was answered from the ledger
 		return 0, false
-	case q.outcome != done, q.status >= http.StatusInternalServerError:
+	case q.outcome != done, max(q.status, q.grpcStatus) >= http.StatusInternalServerError:
 		return control.Failed, true
-	case q.status >= http.StatusBadRequest:
+	case max(q.status, q.grpcStatus) >= http.StatusBadRequest:
 		return control.Rejected, true
 	}
 	return control.Answered, true

@@ -101,3 +101,16 @@ func TestARouteThatACatchAllSwallowsIsStillAccountedFor(t *testing.T) {
 		t.Errorf("the rejections by route are %v", rejected)
 	}
 }
+
+func TestAGRPCErrorIsNoAnswer(t *testing.T) {
+	r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
+		w.WriteHeader(http.StatusOK)
+		w.Header().Set(http.TrailerPrefix+"Grpc-Status", r.PathValue("name"))
+	})
+	for code, want := range map[string]control.Fate{"0": control.Answered, "5": control.Rejected, "13": control.Failed, "14": control.Failed} {
+		r.post("/app/"+code+"/", "", "Content-Type", "application/grpc")
+		if ended, _, _ := r.takeAccounts(); ended.Count[want] != 1 {
+			t.Errorf("the code %s was counted as %v", code, ended.Count)
+		}
+	}
+}

@@ -115,6 +115,20 @@ func (q *request) endInError(p protocol, n notice) {
 	q.w.Header().Set(http.TrailerPrefix+OutcomeHeader, n.outcome.String())
 }
 
+// noteGRPCStatus takes the code with which a handler ends its response, whose HTTP status is 200 whatever happened.
+func (q *request) noteGRPCStatus(grpcStatus []string) {
+	if len(grpcStatus) == 0 {
+		return
+	}
+	switch grpcStatus[0] {
+	case "0":
+	case "2", "4", "12", "13", "14", "15": // These are the codes that stand for a 5xx status.
+		q.grpcStatus = http.StatusInternalServerError
+	default:
+		q.grpcStatus = http.StatusBadRequest
+	}
+}
+
 // isUnavailable reports whether a handler's own status is the one that says that nothing ran.
 func isUnavailable(grpcStatus []string) bool {
 	return len(grpcStatus) > 0 && grpcStatus[0] == grpcCodes[refused]

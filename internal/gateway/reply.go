@@ -91,7 +91,9 @@ func (q *request) makeHead(status int, fields relay.Fields) int {
 		q.head = q.head.Set(HandlerStatusHeader, []string{strconv.Itoa(status)})
 		status = http.StatusInternalServerError
 	}
-	if isUnavailable(q.head.Values("Grpc-Status")) {
+	code := q.head.Values("Grpc-Status")
+	q.noteGRPCStatus(code)
+	if isUnavailable(code) {
 		q.head = q.head.Without(grpcDetails).Set("Grpc-Status", []string{grpcCodes[unknown]}).Set(HandlerStatusHeader, []string{grpcCodes[refused]})
 	}
 	if status != http.StatusSwitchingProtocols && q.gateway.leaving.Load() {
@@ -109,6 +111,7 @@ func (q *request) setTrailer(trailer http.Header) {
 	if dropOwnHeaders(trailer); len(trailer) == 0 {
 		return
 	}
+	q.noteGRPCStatus(trailer["Grpc-Status"])
 	if isUnavailable(trailer["Grpc-Status"]) {
 		delete(trailer, grpcDetails)
 		delete(q.w.Header(), http.TrailerPrefix+grpcDetails)

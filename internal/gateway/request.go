@@ -65,8 +65,10 @@ type request struct {
 	// inLedger is the time of its claim and answer, and inHandler is known only if it was sampled.
 	inLedger, inHandler time.Duration
 
-	status int     // of the response, once its head is known
-	stream *stream // nil unless some of the response was streamed
+	status int // of the response, once its head is known
+	// grpcStatus is the HTTP status that a gRPC response's error stands for, or 0.
+	grpcStatus int
+	stream     *stream // nil unless some of the response was streamed
 
 	// The small fields lie together, which keeps the whole in fewer cache lines.
 	shared        bool // another goroutine may refer to it after its end
