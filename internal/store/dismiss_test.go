@@ -7,6 +7,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 func TestEveryShardRefusesADismissedHolder(t *testing.T) {
@@ -15,7 +16,8 @@ func TestEveryShardRefusesADismissedHolder(t *testing.T) {
 	c := newCluster(t)
 	c.addShard(1, "")
 	c.addShard(1, "")
-	paused, other := c.store(), c.store()
+	paused, other := c.client(pki.Process), c.store()
+	paused.SetMap(c.shards)
 	writes := func(holder uint64, want error) {
 		t.Helper()
 		for i := range 20 {
@@ -31,4 +33,9 @@ func TestEveryShardRefusesADismissedHolder(t *testing.T) {
 	writes(former, kv.ErrDismissed)
 	writes(successor, nil)
 	writes(0, nil)
+
+	c.addShard(1, "")
+	paused.SetMap(c.shards)
+	writes(former, kv.ErrDismissed)
+	writes(successor, nil)
 }

@@ -11,6 +11,6 @@
   still let a late one through where the successor had only read.
 - **Cost:** A job starts only while every shard answers. A request has one more optional field, which is left out for a server of v0.5.0, so the fence
   holds once the store servers are upgraded.
-- **What is left:** A shard forgets the refusal after 24 hours, as it does a client's writes. A shard that is added after the takeover never hears of
-  it. That matters only if a method that the old run had called makes its write after the new map has reached its process.
+- **A second step:** A shard that was added after a takeover had not heard of it. A client now asks the first shard once, before a run's first write
+  to each of the others. A shard still forgets a refusal after 24 hours.
 - **Test:** `TestTheStoreRefusesAJobsFormerHolder` and `TestEveryShardRefusesADismissedHolder`.

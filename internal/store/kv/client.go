@@ -33,6 +33,8 @@ type Client struct {
 	pool   *rpc.Pool
 	ctx    context.Context // ends with Close
 	cancel context.CancelFunc
+	// checked holds the holders that may write to shards other than the first.
+	checked checkedHolders
 	// listings holds a value for each page that is being read.
 	listings chan struct{}
 
@@ -137,6 +139,9 @@ func (c *Client) Swap(ctx context.Context, w Write) (Record, bool, error) {
 	}
 	a := c.newAttempts(ctx)
 	answer, err := c.atOwner(&a, Slot(w.Key.Name), func(l *link, epoch uint64) (Answer, error) {
+		if err := c.checkHolder(&a, w.Holder, l); err != nil {
+			return Answer{}, err
+		}
 		return l.write(&a, &Request{Epoch: epoch, Write: w})
 	})
 	return answer.Record, err == nil && answer.Status == OK, err

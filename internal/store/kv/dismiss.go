@@ -2,6 +2,7 @@ package kv
 
 import (
 	"context"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,54 @@ func Dismissal(holder uint64) *Request {
 		Ticket: Ticket{Client: holder, Sequence: 1, Settled: 1, Try: 1},
 		Write:  Write{Key: Key{Space: "/nothing"}, If: 1, Delete: true},
 	}
+}
+
+// mostChecked bounds the holders that a client remembers to have checked.
+const mostChecked = 1024
+
+// checkedHolders holds each holder that was found not to be dismissed once a shard had been added.
+type checkedHolders struct {
+	mu    sync.Mutex
+	known map[holderAt]bool
+}
+
+type holderAt struct {
+	holder uint64
+	link   *link
+}
+
+func (c *checkedHolders) has(h holderAt) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.known[h]
+}
+
+func (c *checkedHolders) add(h holderAt) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.known == nil || len(c.known) >= mostChecked {
+		c.known = map[holderAt]bool{}
+	}
+	c.known[h] = true
+}
+
+// checkHolder comes before a holder's write to a shard. That shard has not heard of the dismissals from before
+// it was added, but the first shard has heard of all. So the first is asked once, by a write that cannot win.
+func (c *Client) checkHolder(a *attempts, holder uint64, to *link) error {
+	if holder == 0 || to.shard == 0 || c.checked.has(holderAt{holder, to}) {
+		return nil
+	}
+	probe := Dismissal(holder).Write
+	probe.Holder = holder
+	answer, err := c.routes.Load().links[0].write(a, &Request{Write: probe})
+	switch {
+	case err != nil:
+		return outcome.Refused("%s", err.Error())
+	case answer.Status == Dismissed:
+		return ErrDismissed
+	}
+	c.checked.add(holderAt{holder, to})
+	return nil
 }
 
 // Dismiss implements Store.
