@@ -19,14 +19,15 @@ type headerRoles struct {
 	perAttempt  []string
 }
 
-func rolesOf(program *control.Program) headerRoles {
-	canonical := func(names []string) []string {
-		names = slices.Clone(names)
-		for i, name := range names {
-			names[i] = http.CanonicalHeaderKey(name)
-		}
-		return names
+func canonical(names []string) []string {
+	names = slices.Clone(names)
+	for i, name := range names {
+		names[i] = http.CanonicalHeaderKey(name)
 	}
+	return names
+}
+
+func rolesOf(program *control.Program) headerRoles {
 	return headerRoles{http.CanonicalHeaderKey(program.CallerHeader), canonical(program.CredentialHeaders), canonical(program.AttemptHeaders)}
 }
 

@@ -12,24 +12,12 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/release"
-	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 // unroutedTimeout bounds a keyed request that has no route to give it a timeout.
 const unroutedTimeout = 10 * time.Second
-
-func builtWithV05(program *control.Program) bool { return program.Release < release.Current }
-
-// ledgerFormat returns the format in which the version's program can settle its keys.
-func (v *version) ledgerFormat() ledger.Format {
-	if v.builtWithV05 {
-		return ledger.FormatV05
-	}
-	return ledger.FormatCurrent
-}
 
 // serveUnrouted answers for the version's mux. An older version may have had the
 // route, so a key is looked up first.

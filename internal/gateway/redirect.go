@@ -44,7 +44,7 @@ func (id *identity) locate(ctx context.Context, timeout time.Duration) (hop, err
 		id.laterHop = len(passed) > 0
 		var err error
 		if mayClaim {
-			h.attempt, h.verdict, err = book.Claim(ctx, key, fingerprint, timeout, id.version.ledgerFormat())
+			h.attempt, h.verdict, err = book.Claim(ctx, key, fingerprint, timeout, id.version.ledgerFormat)
 		} else {
 			h.verdict, err = book.Look(ctx, key, fingerprint)
 		}
@@ -54,6 +54,8 @@ func (id *identity) locate(ctx context.Context, timeout time.Duration) (hop, err
 			return h, err
 		case found.Standing == ledger.Free && len(passed) > 0:
 			return id.lastResort(passed, fingerprint), nil
+		case found.Standing == ledger.Free, found.Standing == ledger.Claimed && len(passed) == 0:
+			return id.checkOtherNames(ctx, h)
 		case found.Standing != ledger.Mismatch:
 			return h, nil
 		case !found.Redirected():

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"encoding/hex"
-	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -11,7 +10,6 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -86,13 +84,13 @@ func TestAKeyIsStoredInTheFormatThatItsProgramReads(t *testing.T) {
 }
 
 func TestAKeyThatMayBeSettledIsReadableAfterARollback(t *testing.T) {
-	r := newRig(t, func(http.ResponseWriter, *http.Request) { panic(relay.Result{Outcome: relay.Unknown}) })
+	unsure := func(http.ResponseWriter, *http.Request) { panic(relay.Result{Outcome: relay.Unknown}) }
+	r := newRig(t, unsure)
+	r.declare(unsure, func() { r.others.HasV05 = true })
 	r.expect(r.post("/only", "order", keyHeader, "k"), http.StatusGatewayTimeout, "unknown")
-	var wrong error
 	if format := must.Get(r.store.Get(t.Context(), ledger.Key("", "k"))).Value[0]; ledger.Format(format) != ledger.FormatV05 {
-		wrong = fmt.Errorf("a build of v0.5.0 takes a key in format %d for closed", format)
+		t.Errorf("a build of v0.5.0 takes a key in format %d for closed", format)
 	}
-	knownbug.Expect(t, "settle-says-false-after-rollback-to-old-library", wrong)
 }
 
 func TestAKeyThatCannotBeReadIsNotTakenForClosed(t *testing.T) {

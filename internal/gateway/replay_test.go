@@ -66,18 +66,6 @@ func TestASiteMayHaveSeveralNamesAndPorts(t *testing.T) {
 	r.expectRuns(1)
 }
 
-func TestAKeyRunsOnceAcrossAChangeOfCallerHeader(t *testing.T) {
-	r := newRig(t, echo)
-	r.post("/only", "", keyHeader, "k", "X-Tenant", "acme")
-	r.declare(echo, func() { r.program.CallerHeader = "" })
-	r.post("/only", "", keyHeader, "k", "X-Tenant", "acme")
-	var wrong error
-	if runs := r.runs.Load(); runs != 1 {
-		wrong = fmt.Errorf("the key ran %d times", runs)
-	}
-	knownbug.Expect(t, "new-caller-header-runs-key-twice", wrong)
-}
-
 func TestAFormIsReplayedWhateverItsBoundary(t *testing.T) {
 	r := newRig(t, echo)
 	var wrong error

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/route"
 )
@@ -32,6 +33,10 @@ type version struct {
 	formerPatterns map[string]bool
 	// builtWithV05 says that its program reads only that release's requests and ledger entries.
 	builtWithV05 bool
+	// ledgerFormat is one in which its program, and any that a rollback brings back, can settle its keys.
+	ledgerFormat ledger.Format
+	// otherCallers are the canonical names of control.OtherBuilds.CallerHeaders.
+	otherCallers []string
 
 	// Gateway.mu guards these.
 	inFlight int
@@ -66,7 +71,10 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 		number: release.Version, router: router, mux: new(routeTable), traced: program.Traced, tellsCauses: program.TellCauses,
 		inHeader: []string{strconv.FormatUint(release.Version, 10)},
 		headers:  rolesOf(program), unrouted: map[string]*account{},
-		builtWithV05: builtWithV05(program),
+		builtWithV05: program.BuiltWithV05(), ledgerFormat: ledger.FormatCurrent, otherCallers: canonical(release.Others.CallerHeaders),
+	}
+	if v.builtWithV05 || release.Others.HasV05 {
+		v.ledgerFormat = ledger.FormatV05
 	}
 	for _, r := range program.Routes {
 		if err := v.addRoute(r); err != nil {

@@ -9,7 +9,8 @@ import (
 )
 
 // checkCallerHeader refuses a deploy that names callers otherwise than a version which may serve
-// before it. The caller is part of a key's name, so a retry across the cut would find its key unused.
+// before it. The caller is part of a key's name, so a retry across the cut gets no answer, and a
+// gateway can tell that its key was used only if it still has the former header.
 func (r *leaderState) checkCallerHeader(id, header string) error {
 	state := r.state()
 	if state.Find(id).Version != 0 {
@@ -26,7 +27,8 @@ func (r *leaderState) checkCallerHeader(id, header string) error {
 	for _, origin := range origins {
 		if before := r.releases[origin]; before != nil && !strings.EqualFold(before.Program.CallerHeader, header) {
 			return fmt.Errorf("its CallerHeader is %q, and that of version %d is %q, so a keyed request that is retried across this deploy, "+
-				"or across its rollback, would run again; pass --allow-breaking once no client has a request to retry", header, origin, before.Program.CallerHeader)
+				"or across its rollback, would not get its answer, and would run again if it lacked the header that named its caller before; "+
+				"pass --allow-breaking if your proxy sends every such header", header, origin, before.Program.CallerHeader)
 		}
 	}
 	return nil

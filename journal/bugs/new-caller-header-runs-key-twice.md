@@ -4,9 +4,12 @@
 
 **Cause.** The caller is part of a key's name.
 
-**Fix.** **In part.** Such a deploy is refused without `--allow-breaking`. With that flag, and across its rollback, a retry still runs again. Looking under the former name first
-would race with the old version's claims at the cut. What is left to try is to claim both names for as long as keys are kept, for which gateways must be told the former header.
+**Fix.** The managers tell gateways the headers of the other builds that they keep. A request claims its own name, and then fences the key's name under each
+other header, with a tombstone that earlier versions may not claim. If a request has used that name, the retry gets `mismatch`. Only reading the former
+name would race with the old version's claim at the cut.
 
-**Cost.** One flag, for a rare deploy.
+**What remains.** A retry that has lost the former header cannot be recognised, nor can one whose build is more than seven deploys back. So the deploy still needs `--allow-breaking`.
 
-**Test.** `TestAChangeOfCallerHeaderNeedsConsent`. `TestAKeyRunsOnceAcrossAChangeOfCallerHeader` is expected to fail.
+**Cost.** One more durable write for a keyed request, while the managers keep a build with another header.
+
+**Tests.** `TestAKeyRunsOnceAcrossAChangeOfCallerHeader`, `TestAClaimThatIsOvertakenByAChangeOfCallerHeaderRunsNothing`, `TestGatewaysAreToldOfTheOtherBuilds` and `TestAChangeOfCallerHeaderNeedsConsent`.

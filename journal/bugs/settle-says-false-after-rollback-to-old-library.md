@@ -7,7 +7,9 @@
 **Tried.** I stored every claim and every unknown outcome in format 1. That format keeps an unknown as a lapsed claim, so every program lost the cause and the first version
 in such replays, and the ledger's simulation failed. I undid it.
 
-**Open.** Left to try: write format 1 only while the managers keep a build of v0.5.0 to go back to, which they must tell the gateways. This release's `Settle` now
-returns an error for an entry that it cannot read, so the next format will not repeat this.
+**Fix.** Gateways write format 1 while the managers keep a build of v0.5.0 to go back to. This release's `Settle` returns an error for an entry that it cannot read,
+so the next format will not repeat this. A build of v0.5.0 that is deployed afresh, when none is kept, still cannot settle the keys from before it.
 
-**Tests.** `TestAKeyThatCannotBeReadIsNotTakenForClosed`. `TestAKeyThatMayBeSettledIsReadableAfterARollback` is expected to fail.
+**Cost.** For seven deploys after the last such build, a replay of `unknown` has no cause and no first version.
+
+**Tests.** `TestAKeyThatMayBeSettledIsReadableAfterARollback`, `TestGatewaysAreToldOfTheOtherBuilds` and `TestAKeyThatCannotBeReadIsNotTakenForClosed`.

@@ -129,6 +129,9 @@ type Route struct {
 	Timeout time.Duration
 }
 
+// BuiltWithV05 reports whether the program reads only that release's requests and ledger entries.
+func (p *Program) BuiltWithV05() bool { return p.Release < release.Current }
+
 // Release is everything that is fixed for a version.
 type Release struct {
 	Version Version
@@ -140,4 +143,15 @@ type Release struct {
 	Program Program
 	// Config is the text of the program's configuration file.
 	Config []byte
+	// Others describes the other builds that the managers kept when this version began.
+	Others OtherBuilds `cbor:",omitzero"`
+}
+
+// OtherBuilds is what a gateway must know of the builds that served before a version, or that a rollback
+// may bring back after it. Idempotency keys outlive a version, so they are shared with those builds.
+type OtherBuilds struct {
+	// CallerHeaders are theirs, where those differ from the version's own. "" stands for none.
+	CallerHeaders []string
+	// HasV05 says that one of them was built with v0.5.0.
+	HasV05 bool
 }

@@ -18,8 +18,8 @@ const (
 // not know to mean that the request may have run, so it neither replays nor runs it.
 type Format uint8
 
-// The formats that can be written. A program reads the entries of its own requests
-// when it settles them, so a gateway writes the format that the program knows.
+// The formats that can be written. A program reads a request's entry when it settles it, so a
+// gateway writes a format that its program knows, and so does each that a rollback may bring back.
 const (
 	// FormatV05 is for programs that were built with v0.5.0. It is described in format1.go.
 	FormatV05 Format = 1
@@ -40,7 +40,7 @@ type entry struct {
 	attempt     uint64
 	fingerprint Fingerprint
 	// number is how many nanoseconds a running attempt may take, or the version
-	// that ran one that is over.
+	// that ran one that is over. In a tombstone it is the lowest version that may use the key.
 	number uint64
 	// unknown says that the client was told Unknown, so the program may still settle the key.
 	unknown bool
