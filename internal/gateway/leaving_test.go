@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"io"
 	"net/http"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 func TestOnlyOpenEndedStreamsAreNotWaitedFor(t *testing.T) {
@@ -30,5 +32,25 @@ func TestOnlyOpenEndedStreamsAreNotWaitedFor(t *testing.T) {
 		if got := r.Unfinished(); got != 0 {
 			t.Errorf("%d requests are unfinished in an idle gateway", got)
 		}
+	})
+}
+
+func TestAnEventStreamThatTheRuntimeEndsIsNoFailure(t *testing.T) {
+	r := newRig(t, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "text/event-stream")
+		w.(http.Flusher).Flush()
+		panic(relay.Result{Outcome: relay.Unknown, Retryable: true})
+	})
+	address, client := r.listen(1)
+	response, err := client.Post("http://"+address+"/only", "", nil)
+	must.Pass(t, err)
+	defer response.Body.Close()
+	if _, err := io.ReadAll(response.Body); err == nil {
+		t.Error("it ended cleanly")
+	}
+	must.Eventually(t, "it is counted as done", func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.versions[1].entries[1].total.outcomes[done] == 1
 	})
 }

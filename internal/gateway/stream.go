@@ -241,6 +241,8 @@ func (q *request) endStream(answer *relay.Answer, err error) {
 		q.outcome = done // it is for the client to say when it has had enough
 	case err != nil:
 		q.gateway.warn(q.r, unknown, err)
+	case answer.Outcome == relay.Unknown && answer.Retryable && q.key == "":
+		q.outcome = done // Every deploy and move ends such streams, which must not count against a version.
 	case answer.Outcome == relay.Failed:
 		q.outcome = failed
 	}

@@ -50,7 +50,8 @@ const (
 // Result is a process's verdict on a request that it ran.
 type Result struct {
 	Outcome Outcome
-	// Retryable says that the cause of a failure was a refused call.
+	// Retryable says that the cause of a failure was a refused call. With Unknown, it says
+	// that the runtime ended an open-ended stream, whose client is expected to reconnect.
 	Retryable bool
 	// Cause may say why the outcome is not Done. It travels in place of a body.
 	Cause string
