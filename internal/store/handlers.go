@@ -29,7 +29,7 @@ func (s *server) register(server *rpc.Server) {
 		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, uint16(kv.OpCheckLoss))
 	}
 	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpLoad), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
-	s.forwarder.offer(all, uint16(kv.OpLoss))
+	s.forwarder.offer(all, uint16(kv.OpLoss), uint16(kv.OpRestore))
 	kv.OpLoss.Handle(all, s.hearOfLoss)
 	kv.OpSpaces.Handle(all, s.spaces)
 	kv.OpSnapshot.Handle(all, s.snapshot)

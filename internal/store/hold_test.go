@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"testing"
 	"time"
 
@@ -47,4 +49,69 @@ func TestAnUnfinishedRestoreServesNobodyAndLeavesNothing(t *testing.T) {
 	if err := admin.Reseal(t.Context(), 0, []byte("seal"), []byte("next")); !errors.Is(err, kv.ErrSealBroken) {
 		t.Errorf("a seal from before the restore gave %v", err)
 	}
+}
+
+// A rereader runs again when its backup is read for the second time, which is to load it.
+type rereader struct {
+	*bytes.Reader
+	again func()
+}
+
+func (r rereader) Seek(offset int64, whence int) (int64, error) {
+	r.again()
+	return r.Reader.Seek(offset, whence)
+}
+
+func backupOfSome(t *testing.T) (backup []byte, want map[string]string) {
+	old := newCluster(t)
+	old.addShard(1, "")
+	want = fill(t, old.store(), "s", 50)
+	var file bytes.Buffer
+	must.Pass(t, old.client(pki.Admin).Backup(t.Context(), &file))
+	return file.Bytes(), want
+}
+
+func TestARestoreThatAnotherHasDisplacedFails(t *testing.T) {
+	t.Parallel()
+	backup, _ := backupOfSome(t)
+	c := newCluster(t)
+	c.addShard(1, "")
+	// The second is interrupted once it has erased.
+	second := func() {
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		_ = c.client(pki.Admin).Restore(ctx, rereader{bytes.NewReader(backup), cancel})
+	}
+	if err := c.client(pki.Admin).Restore(t.Context(), rereader{bytes.NewReader(backup), second}); !errors.Is(err, kv.ErrRestoreDisplaced) {
+		t.Errorf("the first restore gave %v", err)
+	}
+}
+
+func TestARestoreThatHasOpenedOneShardCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	backup, want := backupOfSome(t)
+	c := newCluster(t)
+	c.addShard(1, "")
+	second := c.addShard(1, "")[0]
+	admin := c.client(pki.Admin)
+	must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup)))
+
+	// The second shard is taken back to where its last step had not arrived.
+	mark := admin.Inspect(t.Context(), c.shards.Shards[1]).Restore
+	must.Pass(t, admin.Hold(t.Context(), 1))
+	pool := kv.NewPool(c.dialer(pki.Admin, clientHost))
+	defer pool.Close()
+	conn := must.Have(pool.Get(t.Context(), second.config.Address))(t)
+	loading, loaded := mark, mark
+	loading.Stage, loaded.Stage = kv.Loading, kv.Loaded
+	must.Have(kv.OpRestore.Call(t.Context(), conn, kv.RestoreStep{To: loading, Shard: kv.Settings{Map: c.shards, Index: 1}}))(t)
+	must.Have(kv.OpRestore.Call(t.Context(), conn, kv.RestoreStep{From: loading, To: loaded}))(t)
+	maps.DeleteFunc(want, func(name, _ string) bool { return c.shards.Owner(kv.Slot(name)) == 1 })
+
+	for name := range want {
+		written := swap(t, admin, kv.Write{Key: kv.Key{Space: "s", Name: name}, Always: true, Value: []byte("later")}, true)
+		want[name] = fmt.Sprint(written.Revision, "later")
+	}
+	must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup)))
+	wantContents(t, admin, "s", want)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -25,6 +26,7 @@ func (s *server) registerUpkeep(mux *rpc.Mux) {
 		registerLeads(mux, group)
 	}
 	kv.OpHold.Handle(mux, s.hold)
+	kv.OpRestore.Handle(mux, s.restore)
 	kv.OpReseal.Handle(mux, func(ctx context.Context, change kv.Reseal) (replaced bool, err error) {
 		err = s.change(ctx, func(b *shard.Batch) { replaced = b.Reseal(change) })
 		return replaced, err
@@ -59,6 +61,15 @@ func (s *server) hold(ctx context.Context, want kv.Settings) (status kv.Status, 
 		return status, err
 	}
 	return kv.OK, s.changeByPages(ctx, (*shard.Batch).Erase)
+}
+
+func (s *server) restore(ctx context.Context, step kv.RestoreStep) (taken bool, err error) {
+	var rejected error
+	err = s.change(ctx, func(b *shard.Batch) { taken, rejected = b.Restore(step, time.Now()) })
+	if err = cmp.Or(err, rejected); err != nil || !taken || step.To.Attempt == step.From.Attempt {
+		return taken, err
+	}
+	return true, s.changeByPages(ctx, func(b *shard.Batch, from string) string { return b.EraseFor(step.To.Attempt, from) })
 }
 
 // changeByPages gives step one batch after another, until it has nowhere to go on from.

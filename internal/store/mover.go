@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -45,14 +46,15 @@ type freeze struct{ copying, fixed time.Duration }
 
 // moveStep takes some slots through the steps described in package shard.
 func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err error) {
-	// Slots are released only while their new shard answers.
+	// Slots are released only while their new shard answers, and has room.
 	var settings kv.Settings
-	if err := s.view(ctx, nil, func(v *shard.View) { settings = v.Settings() }); err != nil {
+	var begun bool
+	if err := s.view(ctx, nil, func(v *shard.View) { settings, begun = v.Settings(), v.Leaving() }); err != nil {
 		return frozen, err
 	}
 	s.peers.SetMap(settings.Map)
 	start := time.Now()
-	if err := s.peers.Load(ctx, len(settings.Map.Shards)-1, kv.Load{}); err != nil {
+	if err := s.peers.Load(ctx, len(settings.Map.Shards)-1, kv.Load{}); err != nil && (!begun || !errors.Is(err, kv.ErrFull)) {
 		return frozen, err
 	}
 	frozen.fixed = time.Since(start)

@@ -75,6 +75,12 @@ func (c *Client) Spaces(ctx context.Context) ([]string, error) {
 	return slices.Sorted(maps.Keys(names)), nil
 }
 
+// CountRecords returns how many records a backup holds.
+func CountRecords(backup io.Reader) (records int, err error) {
+	err = readBackup(backup, func(p *Page) error { records += len(p.Entries); return nil })
+	return records, err
+}
+
 func readBackup(backup io.Reader, visit func(*Page) error) error {
 	in := bufio.NewReader(backup)
 	header := make([]byte, len(backupHeader))

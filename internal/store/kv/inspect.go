@@ -54,6 +54,8 @@ type Inspection struct {
 	// Seal is a note that the managers keep in the shard's log. It goes back in time
 	// with the shard's records, and a restore removes it.
 	Seal []byte
+	// Restore says how far its latest restore has come.
+	Restore RestoreMark `cbor:",omitzero"`
 }
 
 // Answered reports whether the shard is set up and gave its account.
@@ -147,7 +149,7 @@ func (c *Client) Claim(ctx context.Context, shard int, kept ...Span) error {
 	return err
 }
 
-// Hold readies an empty or unused shard of the client's map for a restore.
+// Hold sets up or empties an unused shard of the client's map, and voids any restore of it.
 func (c *Client) Hold(ctx context.Context, shard int) error {
 	m := &c.routes.Load().Map
 	if err := c.found(ctx, m.Shards[shard]); err != nil {

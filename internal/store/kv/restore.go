@@ -1,57 +1,100 @@
 package kv
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // startsWithin is how long a restore waits for servers that may have been started only a moment ago.
 const startsWithin = 30 * time.Second
+
+// Each shard records whose restore it is in, and how far that has come. A step is taken only if
+// it follows from that record. So a command that another has displaced fails, as does one whose
+// pages a shard has lost. No shard serves before all have every page, and from then on
+// a repeat has only to open the rest.
+
+// OpRestore takes one step of a restore, and reports whether that step has now been taken.
+var OpRestore = rpc.Op[RestoreStep, bool](37)
+
+// ErrRestoreDisplaced marks a restore whose shard is no longer in the state in which it left it.
+var ErrRestoreDisplaced = errors.New("another restore or a reset has taken the shard over, or it has lost writes; this restore is void")
+
+// RestoreStage is how far a shard's restore has come.
+type RestoreStage uint8
+
+// The stages, in order.
+const (
+	Erasing RestoreStage = iota + 1 // the records of an earlier restore
+	Loading
+	Loaded // it has every page
+	Opened // it serves
+)
+
+// RestoreMark is a shard's record of its latest restore. The zero value is none.
+type RestoreMark struct {
+	// Attempt names one run of the command, and Backup is the hash of its file.
+	Attempt uint64
+	Backup  [sha256.Size]byte
+	Stage   RestoreStage
+	Pages   uint64
+}
+
+// RestoreStep takes a shard from one mark to the next. It is safe to repeat.
+type RestoreStep struct {
+	From, To RestoreMark
+	// Shard comes with the first step of an attempt, and Page with each that counts one.
+	Shard Settings
+	Page  []byte
+}
 
 // Restore loads a backup into a store that no client has written to, whatever
 // its engine and number of shards. Shards whose servers are empty are set up again.
 // It checks the whole backup before it changes anything, and the store serves nobody
 // from then until it has all of it. After an error, it may be run again.
 func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker) error {
-	r := c.routes.Load()
-	if len(r.links) == 0 {
+	m := c.Map()
+	if m == nil {
 		return errNoShards
 	}
-	if err := readBackup(backup, func(*Page) error { return nil }); err != nil {
+	hash := sha256.New()
+	if err := readBackup(io.TeeReader(backup, hash), func(*Page) error { return nil }); err != nil {
 		return err
 	}
-	if _, err := backup.Seek(0, io.SeekStart); err != nil {
+	topology, err := c.awaitShards(ctx, m)
+	if err != nil {
 		return err
 	}
-	if err := c.holdAll(ctx, &r.Map); err != nil {
-		return err
+	r, digest := &restore{client: c, shards: m}, [sha256.Size]byte(hash.Sum(nil))
+	for _, in := range topology.Shards {
+		r.marks = append(r.marks, in.Restore)
 	}
-	err := readBackup(backup, func(p *Page) error {
-		parts := map[int][]Entry{}
-		for _, e := range p.Entries {
-			shard := r.Owner(Slot(e.Name))
-			parts[shard] = append(parts[shard], e)
+	if !r.onlyOpeningIsLeft(digest) {
+		if err := cmp.Or(checkUnused(topology), r.checkReleases(ctx)); err != nil {
+			return err
 		}
-		for shard, entries := range parts {
-			part := Page{Next: p.Next, Entries: entries}
-			if err := c.Load(ctx, shard, Load{Page: part.Append(nil), Restore: true}); err != nil {
-				return err
-			}
+		if err := r.begin(ctx, digest); err != nil {
+			return err
 		}
-		return nil
-	})
-	for shard := 0; err == nil && shard < len(r.links); shard++ {
-		err = c.Claim(ctx, shard)
+		if err := r.load(ctx, backup); err != nil {
+			return err
+		}
 	}
-	return err
+	return r.advanceAll(ctx, Opened)
 }
 
-// holdAll holds no shard unless all can be, so that a refusal leaves the store as it was.
-func (c *Client) holdAll(ctx context.Context, m *Map) error {
+// awaitShards returns the accounts of all the shards of m.
+func (c *Client) awaitShards(ctx context.Context, m *Map) (*Topology, error) {
 	draw := func() Topology {
 		return DiscoverTopology(m, func(servers []string) Inspection { return c.Inspect(ctx, servers) })
 	}
@@ -60,21 +103,113 @@ func (c *Client) holdAll(ctx context.Context, m *Map) error {
 		topology = draw()
 	}
 	if silence := topology.Silence(); silence != "" {
-		return fmt.Errorf("%s; start all its servers, empty if their disks are lost, or give up these addresses with `placewell shard forget`", silence)
+		return nil, fmt.Errorf("%s; start all its servers, empty if their disks are lost, or give up these addresses with `placewell shard forget`", silence)
 	}
 	if topology.Map.size() != m.size() || topology.Map.Generation() != m.Generation() {
-		return fmt.Errorf("%w: the store has a later one; try again", ErrBadMap)
+		return nil, fmt.Errorf("%w: the store has a later one; try again", ErrBadMap)
 	}
+	return &topology, nil
+}
+
+// checkUnused comes before any shard is held, so that a refusal leaves the store as it was.
+func checkUnused(topology *Topology) error {
 	for i, in := range topology.Shards {
 		if in.Used {
 			return fmt.Errorf("%w, and %s was. A backup is of one instant, so it replaces every shard: "+
 				"stop the servers of each, and start them empty", InUse.Err(), topology.Name(i))
 		}
 	}
-	for i := range topology.Shards {
-		if err := c.Hold(ctx, i); err != nil {
+	return nil
+}
+
+// A restore is one run of the command. Marks has what it last knew of each shard.
+type restore struct {
+	client *Client
+	shards *Map
+	marks  []RestoreMark
+}
+
+// checkReleases refuses servers that cannot record a restore. One that is silent is left to the steps.
+func (r *restore) checkReleases(ctx context.Context) error {
+	for _, address := range slices.Concat(r.shards.Shards...) {
+		asking, cancel := context.WithTimeout(ctx, inspectFor)
+		runs, err := r.client.Release(asking, address)
+		if cancel(); err == nil && runs < release.Current {
+			return fmt.Errorf("a restore needs every store server to run %s, and %s runs %s", release.Current, address, runs)
+		}
+	}
+	return nil
+}
+
+// onlyOpeningIsLeft reports whether one attempt gave every shard all of this backup, and has not opened them all.
+func (r *restore) onlyOpeningIsLeft(digest [sha256.Size]byte) bool {
+	return slices.ContainsFunc(r.marks, func(m RestoreMark) bool { return m.Stage == Loaded }) &&
+		!slices.ContainsFunc(r.marks, func(m RestoreMark) bool {
+			return m.Stage < Loaded || m.Backup != digest || m.Attempt != r.marks[0].Attempt
+		})
+}
+
+// begin holds and erases every shard. Those that an earlier attempt has opened come last,
+// so that none is erased while that attempt could still open the rest and report success.
+func (r *restore) begin(ctx context.Context, digest [sha256.Size]byte) error {
+	first, found := RestoreMark{Attempt: rand.Uint64() | 1, Backup: digest, Stage: Loading}, slices.Clone(r.marks)
+	for _, opened := range []bool{false, true} {
+		for i, mark := range found {
+			if (mark.Stage == Opened) != opened {
+				continue
+			}
+			if err := r.client.found(ctx, r.shards.Shards[i]); err != nil {
+				return err
+			}
+			if err := r.step(ctx, i, RestoreStep{To: first, Shard: Settings{Map: r.shards, Index: i}}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (r *restore) load(ctx context.Context, backup io.ReadSeeker) error {
+	if _, err := backup.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	err := readBackup(backup, func(p *Page) error {
+		parts := map[int][]Entry{}
+		for _, e := range p.Entries {
+			shard := r.shards.Owner(Slot(e.Name))
+			parts[shard] = append(parts[shard], e)
+		}
+		for shard, entries := range parts {
+			part, next := Page{Next: p.Next, Entries: entries}, r.marks[shard]
+			next.Pages++
+			if err := r.step(ctx, shard, RestoreStep{To: next, Page: part.Append(nil)}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.advanceAll(ctx, Loaded)
+}
+
+func (r *restore) advanceAll(ctx context.Context, stage RestoreStage) error {
+	for i, next := range r.marks {
+		next.Stage = stage
+		if err := r.step(ctx, i, RestoreStep{To: next}); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (r *restore) step(ctx context.Context, shard int, step RestoreStep) error {
+	step.From = r.marks[shard]
+	taken, err := callShard(ctx, r.client, shard, OpRestore, step)
+	if err == nil && !taken {
+		err = fmt.Errorf("store shard %d: %w", shard+1, ErrRestoreDisplaced)
+	}
+	r.marks[shard] = step.To
+	return err
 }

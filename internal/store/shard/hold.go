@@ -17,7 +17,7 @@ func (v *View) Inspect() kv.Inspection {
 		return kv.Inspection{Empty: true}
 	}
 	return kv.Inspection{
-		Settings: v.Settings(), Used: v.head.used, Held: s.held, Seal: v.row(sealKey),
+		Settings: v.Settings(), Used: v.head.used, Held: s.held, Seal: v.row(sealKey), Restore: v.restoreMark(),
 		Keeps:   s.owned.with(s.leaving),
 		Lacking: len(spans(s.shards.Spans(s.index)).without(s.owned...)) > 0,
 	}
@@ -50,6 +50,7 @@ func (b *Batch) Hold(want kv.Settings) (kv.Status, error) {
 	}
 	*s = settings{floor: s.floor, shards: want.Map, index: want.Index, held: true}
 	b.set(sealKey, nil)
+	b.set(restoreKey, nil)
 	b.saveSettings()
 	return kv.OK, nil
 }
@@ -57,10 +58,22 @@ func (b *Batch) Hold(want kv.Settings) (kv.Status, error) {
 // Erase deletes a page of the records that an earlier restore left in a held
 // shard, starting at the key from. It returns where to go on, or "".
 func (b *Batch) Erase(from string) string {
-	if !b.settings.held {
+	if !b.settings.held || b.restoreMark().Attempt != 0 {
 		return ""
 	}
-	return b.deletePage(max(from, recordTag), after(recordTag))
+	return b.erase(from)
+}
+
+// erase cancels the alarms of the records that it deletes, or they would delete the next ones of their keys.
+func (b *Batch) erase(from string) (last string) {
+	for _, row := range b.scan(max(from, recordTag), after(recordTag), pageRows) {
+		var old stored
+		b.check(row.Key, old.parse(row.Value))
+		b.cancel(old.alarm)
+		b.set(row.Key, nil)
+		last = row.Key
+	}
+	return last
 }
 
 // Claim makes the shard the owner of every slot that its map gives it, apart from
@@ -72,6 +85,9 @@ func (b *Batch) Claim(kept ...kv.Span) {
 	}
 	for _, span := range spans(s.shards.Spans(s.index)).without(kept...) {
 		s.owned = s.owned.with(span)
+	}
+	if s.held {
+		b.set(restoreKey, nil) // A restore that did not make this claim itself is void.
 	}
 	s.held = false
 	b.saveSettings()

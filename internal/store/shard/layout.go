@@ -9,6 +9,7 @@
 //	h                    head: format, revision counter, time, progress of expiry
 //	l                    losses: which records a loss of writes has overtaken
 //	m                    the managers' seal
+//	n                    the mark of the latest restore
 //	o                    engine.OriginKey
 //	r space slot name    a record
 //	s client             a session: the verdicts that a client may ask for again

@@ -23,6 +23,9 @@ func (v *View) Giving() bool {
 	return s.shards != nil && !s.settled && !s.held && s.index < len(s.shards.Shards)-1
 }
 
+// Leaving reports whether a step of a move has begun and not ended.
+func (v *View) Leaving() bool { return v.settings.leaving != kv.Span{} }
+
 // Release gives up at most width slots, the lowest that belong to the newest
 // shard, unless some are leaving already. It returns the Load that grants them,
 // whose span is empty if none are left.
@@ -67,6 +70,14 @@ func (b *Batch) Forget(span kv.Span) {
 // Load takes records from another shard or from a backup, with their revisions
 // and ages. Today is the wall clock's time.
 func (b *Batch) Load(load kv.Load, today time.Time) (kv.Status, error) {
+	// The pages of a restore that keeps a mark come only through Restore.
+	if load.Restore && b.restoreMark().Attempt != 0 {
+		return kv.Elsewhere, nil
+	}
+	return b.load(load, today)
+}
+
+func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
 	var page kv.Page
 	if len(load.Page) > 0 {
 		if err := page.Parse(load.Page); err != nil {
@@ -80,7 +91,9 @@ func (b *Batch) Load(load kv.Load, today time.Time) (kv.Status, error) {
 	switch {
 	case s.shards == nil, load.Restore != s.held:
 		return kv.Elsewhere, nil
-	case b.full:
+	case b.full && (load.Restore || len(load.Page) == 0 && load.Grant == kv.Span{}):
+		// A giver asks with an empty load before each step. One that has begun may use the
+		// disk's reserve, since its slots have no owner until it ends.
 		return kv.Full, nil
 	case load.Restore:
 		// The old store gave out revisions after the backup too, but fewer than one
