@@ -193,13 +193,12 @@ func (o Operator) found(ctx context.Context, backup io.Reader, first []byte) err
 // without the lost members. Those that do not answer must be a minority; the
 // rest must have been started again empty. Commits that only they held are lost.
 func (o Operator) Recover(ctx context.Context, lost []string) error {
-	var dead []string
-	for _, address := range lost {
-		if d := o.describe(ctx, address); d.Configured == nil {
-			dead = append(dead, address)
-		} else if d.Status.Applied > 0 {
-			return fmt.Errorf("%s is not dead: it answers, and has a state", address)
-		}
+	dead, err := o.CheckLost(ctx, lost)
+	if err != nil {
+		return err
+	}
+	if o.Members, err = o.survivors(ctx); err != nil {
+		return err
 	}
 	o.Members = slices.DeleteFunc(slices.Clone(o.Members), func(a string) bool { return slices.Contains(dead, a) })
 	return retry(ctx, func() error {
@@ -250,6 +249,8 @@ func (o Operator) Replace(ctx context.Context, from, to string) error {
 			return outcome.Refused("%s must be running, and gave %s", to, d.Status.Waiting)
 		} else if d.Status.Bootstrapped {
 			return fmt.Errorf("%s is not empty", to)
+		} else if d.Status.Address != to {
+			return fmt.Errorf("the server at %s calls itself %s; give that address, or start it with another --advertise", to, d.Status.Address)
 		}
 		return o.on(ctx, leader.Address, func(conn *rpc.Conn) error {
 			_, err := opReplace.Call(ctx, conn, replacement{from, to})

@@ -145,3 +145,64 @@ func TestBackupAndRestore(t *testing.T) {
 		t.Errorf("the restored group is at index %d, and the original reached %d", is, was)
 	}
 }
+
+// replaceWhileDead returns a member whose seat has gone to another, and which runs again with its old disk.
+func (c *cluster) replaceWhileDead() (old *member, stale Operator) {
+	old, stale = c.members[2], c.operator()
+	c.crash(old)
+	fresh := c.newMember()
+	c.members[2] = fresh
+	c.start(fresh)
+	must.Pass(c, stale.Replace(c.ctx, old.address, fresh.address))
+	c.members[2] = old
+	c.start(old)
+	c.members[2] = fresh
+	return old, stale
+}
+
+func (c *cluster) wipe(members ...*member) {
+	c.crash(members...)
+	for _, m := range members {
+		m.disk = vfs.NewCrashableMem()
+	}
+	c.start(members...)
+}
+
+func TestRecoverNeverGoesOnFromAReplacedMember(t *testing.T) {
+	t.Parallel()
+	c := newGroup(t, 3, nil)
+	c.write(0, 10)
+	c.expect(10)
+	old, stale := c.replaceWhileDead()
+	c.write(10, 100)
+	c.expect(100)
+	c.wipe(c.members[:2]...)
+	c.awaitWaiting(c.members[0], "waiting for a copy")
+	wantError(t, stale.Recover(c.ctx, stale.Members[:2]), old.address+" was replaced")
+	c.stop(old)
+	must.Pass(t, stale.Recover(c.ctx, stale.Members[:2]))
+	c.expect(100)
+}
+
+func TestAnEmptyReplicaNamesTheStrangerThatSeatedIt(t *testing.T) {
+	t.Parallel()
+	c := newGroup(t, 3, nil)
+	old, _ := c.replaceWhileDead()
+	c.wipe(c.members...)
+	c.awaitWaiting(c.members[0], "heard from "+old.address)
+}
+
+func TestReplaceRefusesAnotherNameForTheNewMember(t *testing.T) {
+	t.Parallel()
+	c := newGroup(t, 3, nil)
+	o, fresh := c.operator(), c.newMember()
+	old := c.members[2]
+	c.members[2] = fresh
+	c.start(fresh)
+	c.members[2] = old
+	alias := strings.Replace(fresh.address, ":", ":0", 1)
+	wantError(t, o.Replace(c.ctx, old.address, alias), "calls itself "+fresh.address)
+	if !o.Serves(c.ctx) || !slices.Contains(addresses(c.leader().status().Members), old.address) {
+		t.Error("the old member has lost its seat")
+	}
+}

@@ -1,6 +1,10 @@
 package replica
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+
 	"github.com/placewell/placewell/internal/base/release"
 )
 
@@ -25,5 +29,16 @@ func (g *Group) status() Status {
 			s.Waiting = release.RefuseMember(m.Address).Error()
 		}
 	}
+	if s.Bootstrapped && s.Members == nil {
+		for _, address := range g.heard() {
+			if !slices.Contains(g.config.Members, address) {
+				s.Waiting += fmt.Sprintf("; it has heard from %s, which it was not started with: "+
+					"if that one was replaced, stop it for good, and start this one empty again", address)
+			}
+		}
+	}
 	return s
 }
+
+// heard lists the replicas that have sent this one an envelope. The caller holds mu.
+func (g *Group) heard() []string { return slices.Sorted(maps.Keys(g.releases)) }

@@ -38,6 +38,7 @@ const (
 type description struct {
 	Status     Status
 	Configured []string // Config.Members, sorted
+	Heard      []string `cbor:",omitempty"` // the replicas that have written to it since it started
 }
 
 type founding struct {
@@ -77,7 +78,7 @@ func (g *Group) serve() {
 func sorted(addresses []string) []string { return slices.Sorted(slices.Values(addresses)) }
 
 func (g *Group) describe(context.Context, struct{}) (d description, err error) {
-	err = g.with(func(*consensus.Core) { d = description{g.status(), sorted(g.config.Members)} })
+	err = g.with(func(*consensus.Core) { d = description{g.status(), sorted(g.config.Members), g.heard()} })
 	return d, err
 }
 
