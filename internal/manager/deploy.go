@@ -71,7 +71,7 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 		return admin.Rollout{}, err
 	}
 	if d.DryRun {
-		request.Note.Settings = r.changedSettings(request, d.Release.Config)
+		request.Note.Settings = r.changedSettings(request, &d.Release)
 		return r.rehearse(ctx, request, d.Release)
 	}
 	if err := r.replicate(ctx, d.Release.Binary); err != nil {
@@ -86,7 +86,7 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 		}
 		return r.describe(known.Version)
 	}
-	request.Note.Settings = r.changedSettings(request, d.Release.Config)
+	request.Note.Settings = r.changedSettings(request, &d.Release)
 	return r.submit(request, d.Release)
 }
 

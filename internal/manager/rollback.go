@@ -100,12 +100,16 @@ func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err
 		}
 	}
 	var notes []string
-	if len(kept) > 0 {
+	if len(kept) > 0 && !r.upgraded() {
+		// Carried settings make a new build, and a manager of the previous release panics on a rollback to one.
+		a.release.Config = earlier.Config
+		notes = append(notes, "restores the earlier settings, since a manager is not yet upgraded")
+	} else if len(kept) > 0 {
 		a.request.Build = build
 		a.request.Build.Origin = state.Last + 1
 		notes = append(notes, admin.NotRestored+strings.Join(kept, ", "))
 	}
-	if changes := admin.ChangedSettings(serving.Config, a.release.Config); changes != "" {
+	if changes := changesBetween(serving, &a.release); changes != "" {
 		notes = append(notes, changes)
 	}
 	a.request.Note.Settings = fmt.Sprintf("%.*s", maxNote, strings.Join(notes, "; "))
@@ -154,15 +158,23 @@ func (r *leaderState) settingsOf(origin control.Version) []byte {
 }
 
 // changedSettings names the settings in which a request differs from what it follows. A deploy
-// brings the given ones.
-func (r *leaderState) changedSettings(request rollout.Request, settings []byte) string {
+// brings the given release.
+func (r *leaderState) changedSettings(request rollout.Request, release *control.Release) string {
+	if request.KeepSettings {
+		return ""
+	}
 	state := r.state()
 	_, from := state.NextSettings()
-	switch {
-	case request.KeepSettings:
-		return ""
-	case request.Rollback:
-		from, settings = state.Serving.Build.Origin, r.settingsOf(request.Target)
+	r.mu.Lock()
+	if request.Rollback {
+		from, release = state.Serving.Build.Origin, r.releases[request.Target]
 	}
-	return fmt.Sprintf("%.*s", maxNote, admin.ChangedSettings(r.settingsOf(from), settings))
+	before := r.releases[from]
+	r.mu.Unlock()
+	none := &control.Release{}
+	return fmt.Sprintf("%.*s", maxNote, changesBetween(cmp.Or(before, none), cmp.Or(release, none)))
+}
+
+func changesBetween(before, after *control.Release) string {
+	return admin.ChangedSettings(before.Config, after.Config, slices.Concat(before.Program.Settings, after.Program.Settings)...)
 }

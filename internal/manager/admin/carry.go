@@ -8,6 +8,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/placewell/placewell/internal/base/textfile"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -18,29 +19,16 @@ const NotRestored = "does not restore "
 // the serving ones, without those that the binary would reject. A setting that only the earlier binary
 // knows has its earlier value. Kept names the settings that then differ from the earlier ones.
 func CarrySettings(serving, earlier *control.Release) (text []byte, kept []string, err error) {
-	now, then := tables(serving.Config), tables(earlier.Config)
-	servingKnows, earlierKnows := knownTo(serving), knownTo(earlier)
-	carried := map[string]map[string]any{}
-	take := func(from map[string]map[string]any, wanted func(module, name string) bool) {
-		for module, table := range from {
-			for name, value := range table {
-				if !wanted(module, name) {
-					continue
-				}
-				if carried[module] == nil {
-					carried[module] = map[string]any{}
-				}
-				carried[module][name] = value
-			}
-		}
-	}
-	take(then, func(module, name string) bool { return !servingKnows(module, name) })
-	take(now, earlierKnows)
+	var now, then map[string]any
+	_ = toml.Unmarshal(textfile.Decode(serving.Config), &now) // A program has accepted each file.
+	_ = toml.Unmarshal(textfile.Decode(earlier.Config), &then)
+	carried := carryTable(now, then, knownTo(serving), knownTo(earlier))
 	if text, err = toml.Marshal(carried); err != nil {
 		return nil, nil, err
 	}
 
-	was, is := flatten(earlier.Config), flatten(text)
+	listed := slices.Concat(serving.Program.Settings, earlier.Program.Settings)
+	was, is := flatten(earlier.Config, listed...), flatten(text, listed...)
 	either := maps.Clone(was)
 	maps.Copy(either, is)
 	for _, name := range slices.Sorted(maps.Keys(either)) {
@@ -51,18 +39,90 @@ func CarrySettings(serving, earlier *control.Release) (text []byte, kept []strin
 	switch {
 	case kept == nil:
 		return earlier.Config, nil, nil
-	case reflect.DeepEqual(is, flatten(serving.Config)):
+	case reflect.DeepEqual(is, flatten(serving.Config, listed...)):
 		return serving.Config, kept, nil
 	}
 	return text, kept, nil
 }
 
-// knownTo returns a test of whether a release's binary takes a setting. One that lists
-// none is only known to take those that it was given.
-func knownTo(release *control.Release) func(module, name string) bool {
-	given, listed := flatten(release.Config), release.Program.Settings
-	return func(module, name string) bool {
-		full := module + "." + strings.ToLower(name)
-		return given[full] != nil || slices.Contains(listed, full) || slices.Contains(listed, module+".*")
+// known is the tree of the settings that a binary takes, by their names in lower case. The
+// name "*" stands for every key of a map. A setting with no children is taken whole.
+type known map[string]known
+
+// knownTo returns what a release's binary takes. One that lists nothing is only known to take what it was given.
+func knownTo(release *control.Release) known {
+	root := known{"": nil} // It has a child even if nothing is known, so that it is never taken whole.
+	for _, path := range slices.AppendSeq(slices.Clone(release.Program.Settings), maps.Keys(flatten(release.Config))) {
+		node := root
+		for name := range strings.SplitSeq(strings.ToLower(path), ".") {
+			if node[name] == nil {
+				node[name] = known{}
+			}
+			node = node[name]
+		}
 	}
+	return root
+}
+
+// child returns what is known below a key, or nil if the key is not taken.
+func (k known) child(key string) known {
+	switch {
+	case k != nil && len(k) == 0:
+		return k
+	case k["*"] != nil:
+		return k["*"]
+	}
+	return k[strings.ToLower(key)]
+}
+
+// carryTable returns those of now's settings that the earlier binary knows, with those of then's that the serving one does not.
+func carryTable(now, then map[string]any, serving, earlier known) map[string]any {
+	carried := map[string]any{}
+	for key, value := range now {
+		if below := earlier.child(key); below != nil {
+			carried[key] = carryValue(value, then[spelling(then, key, earlier)], serving.child(key), below)
+		}
+	}
+	for key, value := range then {
+		if _, given := carried[spelling(carried, key, earlier)]; given {
+			continue
+		}
+		below := serving.child(key)
+		if table, nested := value.(map[string]any); below == nil {
+			carried[key] = value
+		} else if rest := carryTable(nil, table, below, earlier.child(key)); nested && len(rest) > 0 && serving["*"] == nil {
+			carried[key] = rest // An entry of a map, on the other hand, was removed on purpose.
+		}
+	}
+	return carried
+}
+
+func carryValue(now, then any, serving, earlier known) any {
+	switch now := now.(type) {
+	case map[string]any:
+		table, _ := then.(map[string]any)
+		return carryTable(now, table, serving, earlier)
+	case []any:
+		// Only if the lengths agree is an item taken for the earlier one in its place.
+		list, _ := then.([]any)
+		if len(list) != len(now) {
+			list = make([]any, len(now))
+		}
+		carried := make([]any, len(now))
+		for i, item := range now {
+			carried[i] = carryValue(item, list[i], serving, earlier)
+		}
+		return carried
+	}
+	return now
+}
+
+// spelling returns key as table spells it. The names of fields ignore case, and the keys of a map do not.
+func spelling(table map[string]any, key string, k known) string {
+	for other := range table {
+		if _, exact := table[key]; !exact && len(k) > 0 && k["*"] == nil && strings.EqualFold(other, key) {
+			return other
+		}
+	}
+	return key
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestARollbackCarriesTheSettingsThatItsBinaryKnows(t *testing.T) {
@@ -21,7 +22,14 @@ func TestARollbackCarriesTheSettingsThatItsBinaryKnows(t *testing.T) {
 		"a renamed one":    {release("m.new = 2", "m.new"), release("m.old = 1", "m.old"), "m.old = 1", "[]"},
 		"one newly given":  {release("m.key = 2", "m.key"), release("", "m.key"), "m.key = 2", "[m.key]"},
 		"one newly unset":  {release("", "m.key"), release("m.key = 1", "m.key"), "", "[m.key]"},
-		"a map":            {release("m.b = 2", "m.*"), release("m.a = 1", "m.*"), "m.b = 2", "[m.a m.b]"},
+		"a map":            {release("m.b = 2", "m.*"), release("m.a = 1", "m.*"), "m.b = 2", "[m.*]"},
+		"a capital":        {release("m.fee = 1", "m.Fee", "m.OldKey"), release("m.oldkey = 1", "m.Fee", "m.OldKey"), "m.fee = 1", "[m.fee m.oldkey]"},
+		"a nested new one": {release("m.r = {a = 2, b = 1}", "m.r.a", "m.r.b"), release("m.r.a = 1", "m.r.a"), "m.r.a = 2", "[m.r]"},
+		"a nested old one": {release("m.r.A = 2", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r = {A = 2, b = 1}", "[m.r]"},
+		"its table unset":  {release("", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r.b = 1", "[m.r]"},
+		"in a list":        {release("m.l = [{a = 2, c = 1}]", "m.l.a", "m.l.c"), release("m.l = [{a = 1, b = 1}]", "m.l.a", "m.l.b"), "m.l = [{a = 2, b = 1}]", "[m.l]"},
+		"in a map":         {release("m.p.x.a = 2", "m.p.*.a"), release("m.p = {x = {a = 1, b = 1}, y.b = 1}", "m.p.*.a", "m.p.*.b"), "m.p.x = {a = 2, b = 1}", "[m.p]"},
+		"none known":       {release("m.key = 1"), release(""), "", "[]"},
 		"an older library": {release("m.key = {a = ['x']}\nm.new = 1"), release("m.key = 1\nm.old = '5s'"), "m.key = {a = ['x']}\nm.old = '5s'", "[m.key]"},
 	} {
 		text, kept, err := admin.CarrySettings(c.serving, c.earlier)
@@ -29,4 +37,21 @@ func TestARollbackCarriesTheSettingsThatItsBinaryKnows(t *testing.T) {
 			t.Errorf("%s: %q keeps %v: %v", name, text, kept, err)
 		}
 	}
+}
+
+func TestAChangeOfSettingsNamesNoKeyOfAMap(t *testing.T) {
+	if got := admin.ChangedSettings([]byte("m.secret = 1\nn.a = 1"), []byte("m.other = 1\nn.a = 2"), "m.*", "n.a"); got != "changes m.*, n.a" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestARollbackOfAnEarlierLibraryKeepsASettingRemoved(t *testing.T) {
+	text, _, err := admin.CarrySettings(&control.Release{Config: []byte("m.key = 2")}, &control.Release{Config: []byte("m.key = 2\nm.revoked = 1")})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if changes := admin.ChangedSettings([]byte("m.key = 2"), text); changes != "" {
+		err = fmt.Errorf("the rollback %s", changes)
+	}
+	knownbug.Expect(t, "rollback-brings-back-removed-setting", err)
 }

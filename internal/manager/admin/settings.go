@@ -30,9 +30,9 @@ func (c *Client) Settings(ctx context.Context) (Settings, error) {
 	return call(ctx, c, OpSettings, struct{}{})
 }
 
-// ChangedSettings names the settings that differ between two files.
-func ChangedSettings(before, after []byte) string {
-	was, is := flatten(before), flatten(after)
+// ChangedSettings names the settings that differ between two files. Listed has the names that their programs give.
+func ChangedSettings(before, after []byte, listed ...string) string {
+	was, is := flatten(before, listed...), flatten(after, listed...)
 	names := map[string][]string{}
 	for name, value := range is {
 		if old, had := was[name]; !had {
@@ -53,10 +53,15 @@ func ChangedSettings(before, after []byte) string {
 }
 
 // flatten returns a file's values by MODULE.SETTING. It goes no deeper, since the keys
-// of a map may be secrets too.
-func flatten(text []byte) map[string]any {
+// of a map may be secrets too. A module that is listed as a map has the one value MODULE.*.
+func flatten(text []byte, listed ...string) map[string]any {
 	values := map[string]any{}
 	for module, table := range tables(text) {
+		whole := module + ".*"
+		if len(table) > 0 && slices.ContainsFunc(listed, func(name string) bool { return strings.HasPrefix(name, whole) }) {
+			values[whole] = table
+			continue
+		}
 		for name, value := range table {
 			values[module+"."+strings.ToLower(name)] = value
 		}

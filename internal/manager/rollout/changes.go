@@ -1,6 +1,7 @@
 package rollout
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -145,7 +146,7 @@ func (s *State) cut(version control.Version, warning string, wall time.Time) *St
 		} else {
 			r.JudgeFor = 0 // there is nothing to go back to
 		}
-		if r.Build.Origin < s.Serving.Build.Origin {
+		if cmp.Or(r.Target, r.Build.Origin) < s.Serving.Build.Origin {
 			s.Data.RollBack(version)
 		}
 		s.Older = s.leaving()
