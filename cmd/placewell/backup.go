@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/base/durable"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 func backupCommand() *cobra.Command {
@@ -23,7 +26,14 @@ func backupCommand() *cobra.Command {
 		if *survivor != "" {
 			write = func(ctx context.Context, w io.Writer) error { return o.Salvage(ctx, *survivor, w) }
 		}
-		return o.report(writeWhole(ctx, o.args[0], write), "wrote "+o.args[0])
+		holds := func(io.Reader) (bool, error) {
+			if *survivor != "" {
+				return true, nil // There is no leader to ask.
+			}
+			status, err := o.Status(ctx)
+			return len(status.Rollouts) > 0, err
+		}
+		return o.report(writeBackup(ctx, o.args[0], write, holds), "wrote "+o.args[0])
 	}), operate(&cobra.Command{
 		Use: "store FILE", Short: "Back up every table and the request ledger", Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operator) error {
@@ -32,19 +42,63 @@ func backupCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		return o.report(writeWhole(ctx, o.args[0], store.Backup), "wrote "+o.args[0])
+		var records int
+		err = writeBackup(ctx, o.args[0], store.Backup, func(backup io.Reader) (_ bool, err error) {
+			records, err = kv.CountRecords(backup)
+			return records > 0, err
+		})
+		return o.report(err, fmt.Sprintf("wrote %s, with %d records", o.args[0], records))
 	}))
 	return backup
 }
 
+// writeBackup is writeWhole, except that a backup which holds nothing replaces no larger file. A
+// scheduled backup may run in the middle of a recovery, and that file is then the only copy.
+func writeBackup(ctx context.Context, path string, write func(context.Context, io.Writer) error, holds func(io.Reader) (bool, error)) error {
+	return replaceFile(path, func(file *os.File, old fs.FileInfo) error {
+		if err := write(ctx, file); err != nil {
+			return err
+		}
+		size, err := file.Seek(0, io.SeekCurrent)
+		if err != nil {
+			return err
+		}
+		something, err := holds(io.NewSectionReader(file, 0, size))
+		if err == nil && !something && old != nil && old.Size() > size {
+			return fmt.Errorf("there is nothing to back up, as before a restore, so %s is left as it was; name another file to write an empty backup", path)
+		}
+		return err
+	})
+}
+
 // writeWhole replaces the file at path only once all of the new one is on disk.
 func writeWhole(ctx context.Context, path string, write func(context.Context, io.Writer) error) error {
+	return replaceFile(path, func(file *os.File, _ fs.FileInfo) error { return write(ctx, file) })
+}
+
+// replaceFile has fill write the successor of the file old, which may be nil. It follows a link,
+// since renaming over one would leave its target with the old contents.
+func replaceFile(path string, fill func(file *os.File, old fs.FileInfo) error) error {
+	var old fs.FileInfo
+	if _, err := os.Lstat(path); err == nil {
+		target, err := filepath.EvalSymlinks(path)
+		if err != nil {
+			return fmt.Errorf("%s is a link to no file: %w", path, err)
+		}
+		if old, err = os.Stat(target); err != nil {
+			return err
+		}
+		if !old.Mode().IsRegular() {
+			return fmt.Errorf("%s is not a regular file", path)
+		}
+		path = target
+	}
 	file, err := renameio.NewPendingFile(path, renameio.WithPermissions(0o600))
 	if err != nil {
 		return err
 	}
 	defer func() { _ = file.Cleanup() }() // the error that matters is the write's
-	if err := write(ctx, file); err != nil {
+	if err := fill(file.File, old); err != nil {
 		return err
 	}
 	if err := file.CloseAtomicallyReplace(); err != nil {
@@ -72,6 +126,10 @@ func restoreCommand() *cobra.Command {
 			return err
 		}
 		defer file.Close()
+		// Restored managers may yet learn of more shards from the machines.
+		if err := o.AwaitShards(ctx); err != nil {
+			return err
+		}
 		store, err := o.store(ctx)
 		if err != nil {
 			return err

@@ -102,6 +102,8 @@ func unsealable(topology *kv.Topology) string {
 func (s *stores) doubt(state *rollout.State, tables []schema.Table) string {
 	topology := s.latest()
 	switch {
+	case s.unwitnessed():
+		return awaitingWitnesses
 	case !relies(state, tables) || s.shards.Load() == nil:
 		return ""
 	case topology == nil:
@@ -262,8 +264,8 @@ func labelsOf(topology *kv.Topology, state *rollout.State) schema.Holdings {
 
 // health describes the store by a topology, which may be nil.
 func (s *stores) health(topology *kv.Topology) (h admin.StoreHealth) {
-	if topology == nil {
-		return admin.StoreHealth{Reading: s.shards.Load() != nil}
+	if asking := s.unwitnessed(); topology == nil || asking {
+		return admin.StoreHealth{Reading: s.shards.Load() != nil, Asking: asking}
 	}
 	state := s.leaderState.state()
 	h.Fault, h.Silence, h.Reading = topology.Fault(), topology.Silence(), inDispute(topology, state)

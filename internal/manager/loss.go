@@ -2,6 +2,7 @@ package manager
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -22,6 +23,11 @@ const forgottenKey = records.Key[uint64]("forgotten-stores")
 func (s *stores) forget() error {
 	s.editing.Lock()
 	defer s.editing.Unlock()
+	// The command that adds a shard asks again until the move ends. It would take the old store
+	// back, or found an empty one on its servers.
+	if t := s.latest(); s.shards.Load() != nil && s.shards.Load().Moving && (t == nil || t.Silence() == "" && t.Fault() == "") {
+		return errors.New("a shard is being added; wait for that, or stop its servers")
+	}
 	if err := s.leaderState.commit(forgetting(s.shards.Load())...); err != nil {
 		return err
 	}
@@ -43,8 +49,11 @@ func (s *stores) reset(ctx context.Context) (names []string, err error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
 	defer s.work.Ring()
+	if s.unwitnessed() {
+		return nil, outcome.Refused(awaitingWitnesses)
+	}
 	for i := 0; ; i++ {
-		topology, err := s.discoverFrom(ctx, s.shards.Load())
+		topology, err := s.rediscover(ctx)
 		if err != nil || i >= len(topology.Shards) {
 			return names, err
 		}
@@ -97,7 +106,7 @@ func (s *stores) prepareRecovery(ctx context.Context, server string) error {
 func (s *stores) endMove(ctx context.Context, server string) (safe time.Time, err error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
-	topology, err := s.discoverFrom(ctx, s.shards.Load())
+	topology, err := s.rediscover(ctx)
 	if err != nil {
 		return safe, err
 	}

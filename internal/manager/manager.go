@@ -125,7 +125,10 @@ func Run(ctx context.Context, config Config) error {
 	m.blobs.Serve(server)
 	m.blocklist.Serve(server)
 	profiling.Serve(ctx, server)
-	server.Handle(control.FleetService, []pki.Role{pki.Node}, m.acceptNode)
+	server.Handle(control.FleetService, []pki.Role{pki.Node}, func(conn context.Context, peer rpc.Peer) rpc.Handler {
+		m.learnGeneration(peer.Identity)
+		return m.acceptNode(conn, peer)
+	})
 	server.Handle(admin.Service, []pki.Role{pki.Admin, pki.Viewer}, m.acceptOperator())
 	server.Handle(binariesService, []pki.Role{pki.Manager}, m.binaryHolder().Accept)
 	counts := rpc.NewMux()

@@ -16,12 +16,15 @@ import (
 const restoreEpochKey = records.Key[uint64]("era")
 
 // A restore cannot know which version numbers were used after its backup, by rollouts or
-// by other restores. So it takes a number from the cluster's age, which all backups share
-// and which grows faster than they can be used. Skipping some is for a clock that is wrong.
+// by other restores. So it takes a number from the date, which grows faster than they can be
+// used, and goes on across new credentials. Skipping some is for a clock that is wrong.
 const (
 	versionEvery    = 10 * time.Millisecond
 	versionsSkipped = 1000
 )
+
+// versionsBegan is before any cluster was founded.
+var versionsBegan = time.Date(2025, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // highestPossible returns a number above every version that a cluster of that age can have had.
 func highestPossible(remembered control.Version, age time.Duration) control.Version {
@@ -41,7 +44,7 @@ func (r *leaderState) unfinishedRestore() (*records.Restore, error) {
 }
 
 func (r *leaderState) finishRestore(state *rollout.State, shards *kv.Map, restore *records.Restore) error {
-	highest := highestPossible(max(state.Last, restore.Above), time.Since(r.Credential.Founded()))
+	highest := highestPossible(max(state.Last, restore.Above), max(time.Since(r.Credential.Founded()), time.Since(versionsBegan)))
 	writes := []records.Write{
 		rolloutsKey.Set(state.Restore(highest, time.Now())),
 		holderKeys.Key(lease.Stranger).Set("machines from before the restore"),

@@ -48,6 +48,13 @@ func (m *manager) enforceLogged() error {
 	return err
 }
 
+// learnGeneration takes in what a certificate proves: that its name has been revoked as often as its
+// generation says. Restored managers may have forgotten that, and their next revocation would then end
+// nothing. A node's own list is not believed, since one node could then shut out every member.
+func (m *manager) learnGeneration(id pki.Identity) {
+	m.Credential.Revoke(&pki.Revocations{Counts: map[pki.Subject]uint64{pki.Named(id.Role, id.Name): id.Generation}})
+}
+
 func (v *revoker) run() {
 	defer v.managers.Close()
 	defer v.storeServers.Close()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,11 +38,12 @@ type stores struct {
 	editing lock
 	// moved is the latest time at which the map may have been a moving one. Editing guards it.
 	moved   time.Time
+	began   time.Time    // when this manager began to lead
 	notices shardNotices // only watch uses it
 }
 
 func newStores(r *leaderState, shards *kv.Map) *stores {
-	s := &stores{leaderState: r, editing: newLock(), moved: time.Now()}
+	s := &stores{leaderState: r, editing: newLock(), moved: time.Now(), began: time.Now()}
 	s.shards.Store(shards)
 	s.client = kv.NewClient(r.Dialer, rand.Uint64())
 	s.client.SetMap(shards)
@@ -124,6 +126,14 @@ func (s *stores) add(ctx context.Context, servers []string) (*kv.Map, error) {
 	}
 	s.editing.Lock()
 	defer s.editing.Unlock()
+	if s.unwitnessed() {
+		return nil, outcome.Refused(awaitingWitnesses)
+	}
+	if s.shards.Load() == nil {
+		if _, err := s.rediscover(ctx); err != nil {
+			return nil, err
+		}
+	}
 	known, err := s.startFrom(s.client.Inspect(ctx, servers), servers)
 	if err != nil {
 		return nil, err
@@ -166,6 +176,9 @@ func (s *stores) startFrom(held kv.Inspection, servers []string) (*kv.Map, error
 	if theirs == nil {
 		return known, nil
 	}
+	if held.Members != nil && !kv.SameServers(held.Members, servers) {
+		return nil, fmt.Errorf("%s holds a shard whose servers are %s; name them all", servers[0], strings.Join(held.Members, ","))
+	}
 	last, err := s.lastEpoch()
 	switch generation := (&kv.Map{Epoch: last}).Generation(); {
 	case err != nil:
@@ -195,7 +208,7 @@ func (s *stores) answers() bool {
 func (s *stores) move(ctx context.Context, from, to string) (*kv.Map, error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
-	topology, err := s.discoverFrom(ctx, s.shards.Load())
+	topology, err := s.rediscover(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,16 @@ const (
 func (s *stores) discover(ctx context.Context) (*kv.Topology, error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
-	return s.discoverFrom(ctx, s.shards.Load())
+	return s.rediscover(ctx)
+}
+
+// rediscover is discover for a caller that holds s.editing.
+func (s *stores) rediscover(ctx context.Context) (*kv.Topology, error) {
+	known, err := s.bestKnown(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return s.discoverFrom(ctx, known)
 }
 
 // discoverFrom is discover from a given map. The caller holds s.editing.
@@ -80,11 +89,11 @@ func (s *stores) watch(ctx context.Context) error {
 	}
 	s.notices.update(&s.leaderState.notices, topology)
 	state, floor := s.leaderState.state(), topology.Floor()
-	if floor > state.Serving.Version {
-		// The store has seen versions that the log has not, and would fence all of its.
+	if floor > state.Serving.Version || s.outlived() {
+		// The store or a node has seen versions that the log has not, and would refuse all of its.
 		err := s.leaderState.commit(records.Restored.Set(&records.Restore{Above: floor}))
 		if err == nil {
-			s.leaderState.end(errors.New("the store has seen later versions than the managers"))
+			s.leaderState.end(errors.New("the store or a machine has seen later versions than the managers"))
 		}
 		return err
 	}

@@ -65,6 +65,8 @@ type StoreHealth struct {
 	Silence string `json:"silence,omitempty"`
 	// Reading is set while it is not known which schemas the records have.
 	Reading bool `json:"reading,omitempty"`
+	// Asking is set while restored managers may yet learn of more shards from the machines.
+	Asking bool `json:"asking,omitempty"`
 }
 
 // Problem returns the gravest thing that is wrong, or "".
@@ -72,9 +74,19 @@ func (h StoreHealth) Problem() string { return cmp.Or(h.Fault, h.Unreadable, h.S
 
 // AwaitStore returns once the managers know the store's map and schemas, or have met a problem.
 func (c *Client) AwaitStore(ctx context.Context) (StoreHealth, error) {
+	return c.awaitStore(ctx, func(h StoreHealth) bool { return !h.Reading || h.Problem() != "" })
+}
+
+// AwaitShards returns once the managers know the store's map.
+func (c *Client) AwaitShards(ctx context.Context) error {
+	_, err := c.awaitStore(ctx, func(h StoreHealth) bool { return !h.Asking })
+	return err
+}
+
+func (c *Client) awaitStore(ctx context.Context, done func(StoreHealth) bool) (StoreHealth, error) {
 	for {
 		health, err := call(ctx, c, OpCheckStore, struct{}{})
-		if err != nil || !health.Reading || health.Problem() != "" {
+		if err != nil || done(health) {
 			return health, err
 		}
 		if !sleep.For(ctx, probeEvery) {

@@ -1,0 +1,74 @@
+package manager
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// A shard leads the managers only to the shards that it knows of. If it has gone back in time
+// with them, or belongs to a store that was given up, only the running nodes know better. So
+// managers that may have forgotten a map take the nodes' before they cut, reset or restore.
+
+// witnessesWithin is how long restored managers wait for nodes, which may all have been stopped.
+const witnessesWithin = 5 * time.Second
+
+const awaitingWitnesses = "the managers are asking the machines which shards they know of"
+
+// witnessed returns the latest map of any node if it outgrows known, or nil.
+func witnessed(nodes []fleet.Node, known *kv.Map) (latest *kv.Map) {
+	for _, n := range nodes {
+		if m := n.Stores; m.Outgrows(known) && m.Outgrows(latest) && m.Validate() == nil {
+			latest = &kv.Map{Epoch: m.Epoch, Shards: m.Shards, Moving: m.Moving}
+		}
+	}
+	return latest
+}
+
+// bestKnown returns the map from which to look for the store. The caller holds s.editing.
+//
+// Once restored managers have cut to a version, their store takes writes, and a node that
+// returns later must not have it merged with another.
+func (s *stores) bestKnown(ctx context.Context) (*kv.Map, error) {
+	known := s.shards.Load()
+	if known != nil && !s.leaderState.state().Restored {
+		return known, nil
+	}
+	later := witnessed(s.leaderState.fleet.Snapshot().Nodes, known)
+	switch {
+	case later == nil:
+		return known, nil
+	case known != nil:
+		return later, nil
+	}
+	// With no map, the operator has either given a store up, or founded the managers again.
+	if forgotten, err := s.lastEpoch(); err != nil || forgotten != 0 {
+		return nil, err
+	}
+	left := kv.DiscoverTopology(later, func(servers []string) kv.Inspection { return s.client.Inspect(ctx, servers) })
+	if !slices.ContainsFunc(left.Shards, kv.Inspection.Answered) {
+		return nil, nil //nolint:nilnil // A cluster with no store has no map.
+	}
+	return later, nil
+}
+
+// unwitnessed reports whether restored managers may yet learn of a later map from a node.
+func (s *stores) unwitnessed() bool {
+	known := s.shards.Load()
+	if known == nil || !s.leaderState.state().Restored {
+		return false
+	}
+	snapshot := s.leaderState.fleet.Snapshot()
+	return snapshot.Partial && time.Since(s.began) < witnessesWithin || witnessed(snapshot.Nodes, known) != nil
+}
+
+// outlived reports whether managers that were founded again have a node that served under earlier ones.
+// Its floor is no number to go by, but the date gives a higher one.
+func (s *stores) outlived() bool {
+	served := func(n fleet.Node) bool { return n.Floor > 0 }
+	// The state is read last, so that it is at least as late as any floor that these managers gave.
+	return slices.ContainsFunc(s.leaderState.fleet.Snapshot().Nodes, served) && s.leaderState.state().Serving.Version == 0
+}

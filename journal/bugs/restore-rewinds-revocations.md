@@ -1,0 +1,11 @@
+# A restore put back the count of a name's revocations
+
+- **Found by:** a model testing the unreleased changes.
+- **How it showed:** After everything was restored from before a `remove`, `revoke node` exited 0 and ended nothing. A machine that was rebuilt got a
+  generation that the other nodes refused.
+- **Cause:** The managers learnt counts from managers and stores only, and all of those had gone back.
+- **Fix:** A node's certificate proves its name's count, and a manager takes that in when the node connects.
+- **Cost:** None.
+- **Test:** `TestACertificateShowsHowOftenItsNameWasRevoked`.
+- **Notes:** A revocation after the backup whose name has not connected since is still forgotten, and must be given again. Nodes know of it, but
+  believing their lists would let one node shut out every member.
