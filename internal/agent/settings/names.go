@@ -33,7 +33,7 @@ func paths(path string, t reflect.Type, open []reflect.Type) (names []string) {
 		return paths(path+".*", t.Elem(), open)
 	case reflect.Struct:
 		for name, field := range fields(t) {
-			names = append(names, paths(path+"."+name, field, open)...)
+			names = append(names, paths(path+"."+name, field.Type, open)...)
 		}
 		return names
 	}
