@@ -21,28 +21,51 @@ func (s *server) wakeMover() {
 // runMover hands slots to the newest shard whenever a batch has found some to
 // give. All progress is in the shards, so whichever server serves next goes on.
 func (s *server) runMover(ctx context.Context) {
-	for width := 16; ; {
+	for steps := (stride{width: 16}); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.giving:
 		}
-		frozen, err := s.moveStep(ctx, width)
-		switch {
-		case err != nil:
+		if frozen, err := s.moveStep(ctx, steps.width); err != nil {
 			s.log.Warn("moving slots failed, and will be tried again", "error", err)
 			sleep.For(ctx, shard.TickEvery)
-		case frozen.copying < max(freezeTarget/2, frozen.fixed):
-			width = min(2*width, kv.Slots/16)
-		case frozen.copying > max(freezeTarget, 2*frozen.fixed):
-			width = max(width/2, 1)
+		} else {
+			steps.adjust(frozen)
 		}
 	}
 }
 
-// freeze is how long a step kept its slots waiting: the part that grows with
-// their records, and the part that narrower steps would not shorten.
-type freeze struct{ copying, fixed time.Duration }
+// A freeze is how long a step kept its slots waiting.
+type freeze struct {
+	// probe is the time of a load with no records, and copying that of all the spaces.
+	probe, copying time.Duration
+	spaces         int
+	// empty has the time of each space that had no record to move.
+	empty []time.Duration
+}
+
+// A stride chooses the number of slots in each step.
+type stride struct {
+	width int
+	// emptyRead is the mean time that it has lately taken to find nothing in a space.
+	// Reads wait their turn, so on a fast disk that is far above the time of a probe.
+	emptyRead time.Duration
+}
+
+// adjust narrows the steps only for the time that grows with their records. Each space costs
+// a read and a load however narrow the step is.
+func (s *stride) adjust(frozen freeze) {
+	for _, took := range frozen.empty {
+		s.emptyRead += (took - s.emptyRead) / 8
+	}
+	switch fixed := max(frozen.probe, s.emptyRead) * time.Duration(2*frozen.spaces); {
+	case frozen.copying < max(freezeTarget/2, fixed):
+		s.width = min(2*s.width, kv.Slots/16)
+	case frozen.copying > max(freezeTarget, 2*fixed):
+		s.width = max(s.width/2, 1)
+	}
+}
 
 // moveStep takes some slots through the steps described in package shard.
 func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err error) {
@@ -57,7 +80,7 @@ func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err er
 	if err := s.peers.Load(ctx, len(settings.Map.Shards)-1, kv.Load{}); err != nil && (!begun || !errors.Is(err, kv.ErrFull)) {
 		return frozen, err
 	}
-	frozen.fixed = time.Since(start)
+	frozen.probe = time.Since(start)
 
 	var grant kv.Load
 	err = s.change(ctx, func(b *shard.Batch) { grant, settings = b.Release(width), b.Settings() })
@@ -72,30 +95,35 @@ func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err er
 	start = time.Now()
 	to := settings.Map.Owner(grant.Grant.From)
 	for _, space := range spaces {
-		if err := s.copySpace(ctx, space, grant.Grant, to); err != nil {
+		began := time.Now()
+		records, err := s.copySpace(ctx, space, grant.Grant, to)
+		if err != nil {
 			return frozen, err
 		}
+		if records == 0 {
+			frozen.empty = append(frozen.empty, time.Since(began))
+		}
 	}
-	frozen.copying, frozen.fixed = time.Since(start), frozen.fixed*time.Duration(2*len(spaces))
+	frozen.copying, frozen.spaces = time.Since(start), len(spaces)
 	if err := s.peers.Load(ctx, to, grant); err != nil {
 		return frozen, err
 	}
 	return frozen, s.discard(ctx, spaces, grant.Grant)
 }
 
-func (s *server) copySpace(ctx context.Context, space string, span kv.Span, to int) error {
+func (s *server) copySpace(ctx context.Context, space string, span kv.Span, to int) (records int, _ error) {
 	page := kv.Page{Next: kv.Listing{From: kv.Key{Space: space}, Slot: span.From}}
 	for page.Next.Slot < span.To {
 		if err := s.view(ctx, nil, func(v *shard.View) { page = v.Page(page.Next, span.To) }); err != nil {
-			return err
+			return records, err
 		}
-		if len(page.Entries) > 0 {
+		if records += len(page.Entries); len(page.Entries) > 0 {
 			if err := s.peers.Load(ctx, to, kv.Load{Page: page.Append(nil)}); err != nil {
-				return err
+				return records, err
 			}
 		}
 	}
-	return nil
+	return records, nil
 }
 
 func (s *server) discard(ctx context.Context, spaces []string, span kv.Span) error {
