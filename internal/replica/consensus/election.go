@@ -114,14 +114,18 @@ func (c *Core) tickFollower() {
 }
 
 // An unknownPeer sent a hello from a seat that the log here does not give it. Its
-// own log may be the better one, so it gets a hello back.
+// own log may be the better one, so it gets a hello back. That must be at once: its
+// address may later be given to an empty replica, which a hello would seat in this group.
 type unknownPeer struct {
 	seat    uint64
 	address string
+	heard   int64
 }
 
 func (c *Core) noteUnknownPeer(s unknownPeer) {
-	if e := &c.election; len(e.unknownPeers) < 2*MaxSeats && !slices.Contains(e.unknownPeers, s) {
+	e := &c.election
+	e.unknownPeers = slices.DeleteFunc(e.unknownPeers, func(old unknownPeer) bool { return old.seat == s.seat && old.address == s.address })
+	if len(e.unknownPeers) < 2*MaxSeats {
 		e.unknownPeers = append(e.unknownPeers, s)
 	}
 }
@@ -133,7 +137,9 @@ func (c *Core) greetAll() {
 		}
 	}
 	for _, s := range c.election.unknownPeers {
-		c.greet(s.seat, s.address)
+		if c.now-s.heard <= heartbeatTicks {
+			c.greet(s.seat, s.address)
+		}
 	}
 	c.election.unknownPeers = nil
 }

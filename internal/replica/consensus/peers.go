@@ -81,7 +81,7 @@ func (c *Core) receive(e Envelope) {
 		counted := e.kind == kindConfirmed || e.kind == kindRaft && isResponse(m.GetType())
 		outranks := e.kind == kindRaft && isFromLeader(m.GetType()) && m.GetTerm() >= c.hard.Term
 		if e.kind == kindHello {
-			c.noteUnknownPeer(unknownPeer{seat, e.Address})
+			c.noteUnknownPeer(unknownPeer{seat, e.Address, c.now})
 			return
 		}
 		if counted || !outranks && !c.leaderless() {
