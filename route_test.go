@@ -142,7 +142,7 @@ func TestOnlyAHandlerHasTheServersContextValues(t *testing.T) {
 	})
 }
 
-func TestStreamsEndCleanlyWhenTheirModuleMoves(t *testing.T) {
+func TestAMoveBreaksOffOnlyTheStreamsThatItCancels(t *testing.T) {
 	serve := func(_ *empty, w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Type", "text/"+r.PathValue("type"))
 		fmt.Fprint(w, "hello ")
@@ -151,11 +151,11 @@ func TestStreamsEndCleanlyWhenTheirModuleMoves(t *testing.T) {
 			<-r.Context().Done()
 		} else {
 			<-placewell.Draining(r.Context())
-			fmt.Fprint(w, "goodbye")
 		}
+		fmt.Fprint(w, "goodbye")
 	}
 	var group sync.WaitGroup
-	for kind, want := range map[string]string{"event-stream": "hello ", "plain": "hello goodbye"} {
+	for kind, want := range map[string]error{"event-stream": io.ErrUnexpectedEOF, "plain": nil} {
 		front := placewell.Define("front", placewell.New[empty], placewell.Route("GET /{type}", serve))
 		p := placewelltest.Start(t, placewelltest.Shifting, placewelltest.Config{Modules: []placewell.Module{front}})
 		group.Go(func() {
@@ -165,7 +165,7 @@ func TestStreamsEndCleanlyWhenTheirModuleMoves(t *testing.T) {
 				return
 			}
 			defer response.Body.Close()
-			if body, err := io.ReadAll(response.Body); string(body) != want || err != nil {
+			if body, err := io.ReadAll(response.Body); string(body) != "hello goodbye" || !errors.Is(err, want) {
 				t.Errorf("%s: got %q, %v", kind, body, err)
 			}
 		})

@@ -61,7 +61,7 @@ func TestProtocolsOverTLS(t *testing.T) {
 	}
 	c.ok(c.deployment(`greeting = "two"`)...)
 	for _, rest := range streams {
-		if text, err := io.ReadAll(rest); err != nil || string(text) != "\ndata: goodbye after 3s\n\n" {
+		if text, err := io.ReadAll(rest); err == nil || string(text) != "\ndata: goodbye after 3s\n\n" {
 			t.Errorf("a stream of the old version ended with %q and %v", text, err)
 		}
 	}

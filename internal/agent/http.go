@@ -71,9 +71,9 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 	case end.lapsed || end.late != nil:
 		// The handler was cancelled, so what it wrote may be only a part.
 		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(cmp.Or(end.err, end.late, errNoLease))}, nil
-	case w.keyed && w.cutShort.Load():
-		// Its client may reconnect, but under the same key it would be replayed this part for ever.
-		return relay.Result{Outcome: relay.Unknown, Cause: a.cause(errCutShort)}, nil
+	case w.cutShort.Load():
+		// The handler may have had more to send, so neither its client nor a replay may take this part for all.
+		return relay.Result{Outcome: relay.Unknown, Retryable: end.err == nil, Cause: a.cause(errCutShort)}, nil
 	case end.err == nil && (!end.unknown || !w.reportsError()):
 		return relay.Result{Outcome: relay.Done}, nil
 	case end.unknown || errors.Is(end.err, outcome.ErrUnknown) || w.scope.request.mayResume.Load():
@@ -118,6 +118,7 @@ type response struct {
 	// keyed is set if the answer is to be stored, and cutShort once streamGrace has ended the handler's context.
 	keyed    bool
 	cutShort atomic.Bool
+	hijacked bool
 	// method is noted before the handler can change the request.
 	method string
 	// keyParam is the route's, and returned is set if the handler did not panic.
@@ -135,6 +136,9 @@ func (w *response) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	}
 	w.handler.ServeHTTP(w, r)
 	w.returned = true
+	if w.cutShort.Load() && !w.hijacked {
+		w.Flush() // The stream will be broken off, which must not lose its goodbye.
+	}
 }
 
 func (w *response) noteKeyIfFailed(r *http.Request) {
@@ -191,6 +195,7 @@ func (w *response) FlushError() error {
 }
 
 func (w *response) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	w.hijacked = true
 	w.openEnded()
 	return w.Exchange.Hijack()
 }
