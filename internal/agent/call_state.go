@@ -135,7 +135,7 @@ func (c *callState) derive(ctx context.Context, m *decl.Method) (*frame, error) 
 	if from == nil {
 		return nil, fmt.Errorf("calling %s needs a context from the runtime: that of a request, method, task or test", m.Name)
 	}
-	outer, md, done := from.scope, metadataOf(ctx), ctx.Done()
+	outer, md, done := from.scope, from.passedOn(metadataOf(ctx)), ctx.Done()
 	if span := outer.agent.traceCall(ctx, m); span != nil {
 		md, c.cleanup.any, c.cleanup.span = md.in(span), true, span
 	}
@@ -154,7 +154,7 @@ func (c *callState) derive(ctx context.Context, m *decl.Method) (*frame, error) 
 	s := &scope{agent: a, request: outer.request, parent: ctx, lease: a.lease.term.Load().ctx, metadata: md, timed: c.cleanup.timed}
 	c.scope = s
 	if inherited {
-		s.lease = outer.lease
+		s.lease, s.inherits = outer.lease, outer
 		s.watched.Store(outer.watched.Load()) // Done has set it
 		s.bare.Store(outer.bare.Load())
 	} else {

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"context"
+	"maps"
 	"strconv"
 
 	"github.com/placewell/placewell/internal/agent/table"
@@ -9,6 +10,9 @@ import (
 
 // holderKey is the metadata that names a run of a job. It travels with the run's calls,
 // so the store refuses a former holder's writes in whichever process they are made.
+//
+// What a method leaves behind, such as a flusher that it starts on first use, is its module's, and may outlive many
+// runs. So a method's context ceases to name the run once it has returned, and so has the work that entered the process.
 const holderKey = "\x00placewell-job"
 
 // heldBy returns the metadata of a task's run. The holder is 0 unless that is a job.
@@ -33,10 +37,35 @@ func (a *Agent) authorOf(ctx context.Context) table.Author {
 	return author
 }
 
+// hasOutlivedItsCall reports whether the frame is a method's, and all that it was called for has returned.
+func (f *frame) hasOutlivedItsCall() bool {
+	s := f.scope
+	if f.depth == 0 || !s.request.over.Load() {
+		return false
+	}
+	for s.inherits != nil {
+		s = s.inherits
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ended
+}
+
+// passedOn returns the metadata that a call from the frame takes with it, given that of its context.
+func (f *frame) passedOn(md *metadata) *metadata {
+	if md.all()[holderKey] == "" || !f.hasOutlivedItsCall() {
+		return md
+	}
+	own := *md
+	own.values = maps.Clone(md.values)
+	delete(own.values, holderKey)
+	return &own
+}
+
 // holderOf returns the run of a job to which ctx's work belongs, or 0.
 func holderOf(ctx context.Context) uint64 {
 	text := Metadata(ctx, holderKey)
-	if text == "" {
+	if text == "" || frameOf(ctx).hasOutlivedItsCall() {
 		return 0
 	}
 	holder, _ := strconv.ParseUint(text, 10, 64) // heldBy wrote it

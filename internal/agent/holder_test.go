@@ -2,7 +2,9 @@ package agent_test
 
 import (
 	"context"
+	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/placewell/placewell"
@@ -12,11 +14,11 @@ import (
 )
 
 func TestTheStoreRefusesAJobsFormerHolder(t *testing.T) {
-	runs := make(chan context.Context, 2)
+	runs, wakes := make(chan context.Context, 2), make(chan struct{})
 	job := placewell.Job("billing", func(_ *empty, ctx context.Context) error {
 		runs <- context.WithoutCancel(ctx) // Like a paused run, it does not see its end.
-		<-ctx.Done()
-		return ctx.Err()
+		<-wakes
+		return nil
 	})
 	store, modules := kv.NewMemory(), []placewell.Module{module(outer, write, job), module(inner, write)}
 	first, second, callee := start(t, store, modules...), start(t, store, modules...), start(t, store, modules...)
@@ -37,7 +39,9 @@ func TestTheStoreRefusesAJobsFormerHolder(t *testing.T) {
 	}
 	first.run(stage(control.Alone), 0)
 	former := <-runs
-	first.run(stage(control.Alone))
+	// The claim runs out, and the process has yet to notice.
+	_, _, err := store.Swap(t.Context(), kv.Write{Key: kv.Key{Space: "/jobs", Name: "billing"}, Always: true, Delete: true})
+	must.Pass(t, err)
 	second.run(stage(control.Alone), 0)
 	successor := <-runs
 	for name, write := range writes {
@@ -46,5 +50,48 @@ func TestTheStoreRefusesAJobsFormerHolder(t *testing.T) {
 		}
 		must.Pass(t, write(successor))
 		must.Pass(t, write(first.ctx))
+	}
+
+	close(wakes)
+	first.run(stage(control.Alone))
+	for name, write := range writes {
+		if write(former) == nil {
+			t.Errorf("%s by what the former holder left behind was applied", name)
+		}
+	}
+}
+
+func TestWhatAMethodStartsForAJobOutlivesTheRun(t *testing.T) {
+	for _, remote := range []bool{false, true} {
+		var runs atomic.Int32
+		flushers, again := make(chan context.Context, 2), make(chan struct{})
+		job := placewell.Job("billing", func(_ *empty, ctx context.Context) error {
+			if runs.Add(1) > 1 {
+				close(again)
+				return nil
+			}
+			_, _ = inner.Call(ctx, nil)
+			_, _ = inner.Call(placewell.WithMetadata(ctx, "a", "b"), nil)
+			return errors.New("it fails, and is started again")
+		})
+		store, modules := kv.NewMemory(), []placewell.Module{
+			module(inner, func(ctx context.Context) error { flushers <- context.WithoutCancel(ctx); return nil }), module(outer, write, job),
+		}
+		here, there := start(t, store, modules...), start(t, store, modules...)
+		here.connect(there)
+		there.connect(here)
+		there.run(stage(control.Alone), 0)
+		placed := []int{0, 1}
+		if remote {
+			placed = placed[1:]
+		}
+		here.run(stage(control.Starting), placed...)
+		here.run(stage(control.Alone), placed...)
+		<-again
+		for range cap(flushers) {
+			flusher := <-flushers
+			must.Pass(t, write(flusher))
+			must.Have(outer.Call(flusher, nil))(t)
+		}
 	}
 }

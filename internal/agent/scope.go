@@ -33,6 +33,8 @@ type request struct {
 	// ranAway once a recursion within it has passed a bound.
 	recursive bool
 	ranAway   atomic.Bool
+	// over is set once its task, handler or method has returned.
+	over atomic.Bool
 	// mayResume is set once the handler has its settle token. The program may then finish the work
 	// later, so the client is never told that it has stopped.
 	mayResume atomic.Bool
@@ -56,6 +58,8 @@ type scope struct {
 	parent   context.Context
 	lease    *lifetime.Context
 	metadata *metadata
+	// inherits is the scope with which it ends, if it has no end of its own.
+	inherits *scope
 	// timed is nil unless the request is sampled, and is set before the scope is used.
 	timed *timing.Span
 	// frames has one for each of the Frames that its entry had when the scope began.

@@ -156,6 +156,7 @@ func (a *Agent) admit(ctx context.Context, e *versionState, edge *traffic.Edge, 
 	late := ctx.Err()
 	lasted = s.own.Err() == nil
 	s.end()
+	s.request.over.Store(true)
 	return ending{
 		err:     err,
 		late:    late,

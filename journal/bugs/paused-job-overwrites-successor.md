@@ -13,4 +13,6 @@
   holds once the store servers are upgraded.
 - **A second step:** A shard that was added after a takeover had not heard of it. A client now asks the first shard once, before a run's first write
   to each of the others. A shard still forgets a refusal after 24 hours.
+- **A new bug:** A model that read the fix saw that a goroutine which a method had detached kept the run's number, and was refused for good after the
+  job's next start. A method's context now loses the number once its call is over (`TestWhatAMethodStartsForAJobOutlivesTheRun`).
 - **Test:** `TestTheStoreRefusesAJobsFormerHolder` and `TestEveryShardRefusesADismissedHolder`.
