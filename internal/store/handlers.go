@@ -83,6 +83,12 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 	ctx, cancel := context.WithTimeout(ctx, awaitFor)
 	defer cancel()
 	d, err := s.engine.Await(ctx)
+	// Any committed time will do. One that is too old is renewed by the batch that finds it so.
+	reached := time.Duration(s.witnessed.Load())
+	if err == nil && reached == 0 {
+		err = s.view(ctx, nil, func(v *shard.View) { reached = v.Time() })
+	}
+	d.Time = uint64(reached.Milliseconds())
 	if err != nil {
 		return d, outcome.Refused("not serving: %s", err.Error())
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -80,6 +81,24 @@ func TestAWriteInDoubtIsUnknownAfterARestoreAndKnownAfterARestart(t *testing.T) 
 					t.Errorf("the next write lost, or gave %v", err)
 				}
 			})
+		}
+	}
+}
+
+func TestAServerDatesTicketsByItsShardsClock(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	only := c.serving(c.addShard(1, ""))
+	pool := kv.NewPool(c.dialer(pki.Process, clientHost))
+	defer pool.Close()
+	conn := must.Have(pool.Get(t.Context(), only.config.Address))(t)
+	today := must.Have(kv.OpAwait.Call(t.Context(), conn, struct{}{}))(t).Time
+	for issued, want := range map[uint64]kv.Status{today: kv.OK, today - uint64(shard.SessionLife.Milliseconds()): kv.Outdated} {
+		request := kv.Request{Ticket: kv.Ticket{Client: issued, Issued: issued}, Write: kv.Write{Key: kv.Key{Space: "s"}, Always: true}}
+		var answer kv.Answer
+		must.Pass(t, answer.Parse(must.Have(conn.Call(t.Context(), kv.OpSwap, request.Append(nil), nil))(t)))
+		if today == 0 || answer.Status != want {
+			t.Errorf("at %d, a ticket of %d got %+v", today, issued, answer)
 		}
 	}
 }

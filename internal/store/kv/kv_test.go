@@ -124,7 +124,7 @@ type message interface {
 }
 
 var samples = []message{
-	&Request{Epoch: 2, Ticket: Ticket{1 << 63, 9, 4, 1}, Write: Write{
+	&Request{Epoch: 2, Ticket: Ticket{1 << 63, 9, 4, 1, 1 << 42}, Write: Write{
 		Key: Key{"s", "n"}, If: 3, Value: []byte("v"), Version: 5, Delete: true, Queue: true, Guess: true, Expiry: Expiry{1, 2, 3},
 	}},
 	&Answer{Status: Elsewhere, Record: Record{1, []byte("v"), 2}, Map: &Map{Epoch: 3, Shards: [][]string{{"a", "b"}, {"c"}}, Moving: true}},

@@ -28,6 +28,8 @@ var (
 	errClosed  = errors.New("the client is closed")
 	errRetired = errors.New("the store has been replaced by another")
 	errCrowded = errors.New("too many operations are waiting")
+	// errOutdated ends the path from which the ticket had its date.
+	errOutdated = outcome.Refused("the write is older than the shard's memory of writes")
 )
 
 // A link is a client's way to one shard.
@@ -186,13 +188,21 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 	}
 	defer l.writes.settle(r.Sequence)
 	breaks, forgotten, holder := l.history.breaks.Load(), false, r.Holder
+	var issued uint64
 	err = l.do(a, func(p *path) (err error) {
 		if forgotten = r.Try > 0 && l.history.breaks.Load() != breaks; forgotten {
 			return nil
 		}
-		r.Holder = holder
-		if holder != 0 && p.conn.Release() < release.Current {
-			r.Holder = 0 // That server would not understand it.
+		if r.Try == 0 {
+			issued = p.description.Time // No copy is in doubt, so the ticket may have a new date.
+		}
+		// An earlier server would understand neither of these.
+		r.Holder, r.Issued = 0, 0
+		if p.conn.Release() >= release.Current {
+			r.Holder = holder
+		}
+		if p.description.Time != 0 {
+			r.Issued = issued
 		}
 		if first := a.deadline.IsZero(); first && p.via == 0 && l.relays.offered.Load() {
 			answer, err = l.relays.swap(a, p, r, p.conn.Probe())
@@ -202,11 +212,16 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 		if err != nil && !errors.Is(err, outcome.ErrRefused) {
 			r.Try++
 		}
+		if err == nil && answer.Status == Outdated && r.Try == 0 {
+			return errOutdated
+		}
 		return err
 	})
 	switch {
 	case forgotten:
 		return Answer{}, outcome.Unknown("store shard %d was replaced while the write was in doubt", l.shard)
+	case err == nil && answer.Status == Outdated:
+		return Answer{}, outcome.Unknown("store shard %d no longer remembers whether it applied the write", l.shard)
 	case err == nil:
 		return answer, nil
 	case r.Try > 0:

@@ -50,6 +50,9 @@ type Description struct {
 	Used bool
 	// Receipts, in the reply to OpAwait, means that its followers may relay them.
 	Receipts bool
+	// Time, in the reply to OpAwait, is one that the shard's clock has reached, in milliseconds. A server of
+	// release.Previous gives none, and would not understand Ticket.Issued.
+	Time uint64
 	// Retired is a field that only a server of release.Retired sets, in the reply to OpAwait.
 	Retired bool `cbor:"Guesses,omitempty"`
 }
@@ -100,6 +103,9 @@ type Ticket struct {
 	// Try counts the earlier copies whose fate the client does not know. Once a
 	// shard has answered a try, it applies no earlier one.
 	Try uint64
+	// Issued, if set, is a time that the shard's clock had reached before any copy was sent.
+	// From it the shard can tell whether it may have forgotten one.
+	Issued uint64
 }
 
 // Request is a read, which uses only the Key of its Write, or a write.
@@ -110,7 +116,7 @@ type Request struct {
 	Write
 }
 
-// Status is a shard's verdict. Every one but Stale is final: unless it is OK, no
+// Status is a shard's verdict. Every one but Stale and Outdated is final: unless it is OK, no
 // copy of the write has been or will be applied, up to and including this try.
 type Status uint8
 
@@ -124,6 +130,7 @@ const (
 	InUse            // a restore met a shard that clients have written to
 	Stale            // the client had already given up this copy
 	Dismissed        // the write's holder has been dismissed
+	Outdated         // this copy was not applied, and the shard may have forgotten an earlier one
 )
 
 // Answer is the reply to a Request or a Listing. The Value of the latter is an
@@ -141,8 +148,8 @@ func (r *Request) Append(buf []byte) []byte {
 	buf = field.AppendUints(buf, r.Epoch, r.Client, r.Sequence, r.Sequence-r.Settled, r.Try,
 		field.Flags(r.Always, r.Delete, r.Queue, r.Guess), r.If, r.Version)
 	buf = field.AppendBytes(r.Expiry.append(buf), r.Value)
-	if r.Holder != 0 {
-		buf = field.AppendUints(buf, r.Holder)
+	if r.Holder != 0 || r.Issued != 0 {
+		buf = field.AppendUints(buf, r.Holder, r.Issued)
 	}
 	return buf
 }
@@ -155,9 +162,9 @@ func (r *Request) Parse(b []byte) error {
 	r.Settled, r.Try = r.Sequence-min(r.Sequence, uint64(in.Int(MaxUnsettled))), in.Uint()
 	in.Flags(&r.Always, &r.Delete, &r.Queue, &r.Guess)
 	r.If, r.Version, r.Expiry, r.Value = in.Uint(), in.Uint(), readExpiry(&in), in.Bytes()
-	r.Holder = 0
+	r.Holder, r.Issued = 0, 0
 	if in.More() {
-		r.Holder = in.Uint()
+		r.Holder, r.Issued = in.Uint(), in.Uint()
 	}
 	return cmp.Or(in.End(), r.Validate())
 }
@@ -174,7 +181,7 @@ func (a *Answer) Append(buf []byte) []byte {
 // Parse reverses Append. The Value refers to b.
 func (a *Answer) Parse(b []byte) (err error) {
 	in := field.Read(b)
-	*a = Answer{Status: Status(in.Int(int(Dismissed))), Record: readRecord(&in)}
+	*a = Answer{Status: Status(in.Int(int(Outdated))), Record: readRecord(&in)}
 	if in.More() {
 		a.Map, err = ReadMap(&in)
 	}

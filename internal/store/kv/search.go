@@ -19,6 +19,9 @@ const (
 	// precedence is the head start that a server has over the next in its shard
 	// when both can serve. Clients that share a server share its batches.
 	precedence = 150 * time.Millisecond
+	// renewAfter is the age at which a path in use is found again. Tickets take their date
+	// from the path, and a write in doubt with a date of yesterday ends as unknown.
+	renewAfter = time.Hour
 )
 
 // watch sees that check runs soon.
@@ -40,7 +43,9 @@ func (l *link) check() {
 	if waiting {
 		l.watch()
 	}
-	if p := l.path.Load(); waiting && quiet || p != nil && p.via != 0 && time.Now().After(p.retryAt) {
+	p := l.path.Load()
+	due := p != nil && (p.via != 0 && time.Now().After(p.retryAt) || time.Since(p.found) > renewAfter)
+	if waiting && quiet || due {
 		l.search()
 	}
 }

@@ -68,6 +68,9 @@ func (b *Batch) Swap(r *kv.Request) kv.Answer {
 	if answer, known := s.recall(r.Ticket); known {
 		return answer
 	}
+	if b.outdated(r.Ticket) {
+		return kv.Answer{Status: kv.Outdated}
+	}
 	answer := b.swap(r, s)
 	s.remember(r.Ticket, answer)
 	return answer

@@ -10,9 +10,15 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// SessionLife is the least that a shard remembers a client after its last write. No
-// copy of a write may be under way for longer.
+// SessionLife is the least that a shard remembers a client after its last write.
 const SessionLife = 24 * time.Hour
+
+// outdated reports whether the shard may have applied a copy of the write and forgotten it. Every
+// copy arrives after the ticket's date, so its verdict is kept for SessionLife from that date at least.
+// A date in the future is from a part of the shard's history that has been lost.
+func (b *Batch) outdated(t kv.Ticket) bool {
+	return t.Issued != 0 && (t.Issued > b.now() || b.now()-t.Issued >= ceil(SessionLife))
+}
 
 // A session is what a shard remembers of one client: at most kv.MaxUnsettled
 // verdicts, and usually one or two.
