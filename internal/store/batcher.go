@@ -243,12 +243,13 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 		endAll(taken, refusal(err))
 		return left, false
 	}
-	giving, now := batch.Giving(), batch.Time()
+	giving, now, progress := batch.Giving(), batch.Time(), progressOf(batch)
 	_, lossUntold := batch.UntoldLoss()
 	commit(txn, changes, taken, func(relayed bool, err error) {
 		cancel()
 		if err == nil {
 			s.witnessed.Store(int64(now))
+			s.unreported.Store(progress)
 		}
 		s.written.add(taken, began, err)
 		for _, j := range taken {

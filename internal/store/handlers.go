@@ -31,6 +31,8 @@ func (s *server) register(server *rpc.Server) {
 	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpLoad), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
 	s.forwarder.offer(all, uint16(kv.OpLoss), uint16(kv.OpRestore))
 	kv.OpLoss.Handle(all, s.hearOfLoss)
+	s.forwarder.offer(all, uint16(kv.OpWitness))
+	kv.OpWitness.Handle(all, s.witness)
 	kv.OpSpaces.Handle(all, s.spaces)
 	kv.OpSnapshot.Handle(all, s.snapshot)
 	kv.OpConfigure.Handle(all, s.configure)

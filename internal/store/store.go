@@ -68,6 +68,7 @@ type server struct {
 	giving        chan struct{} // wakes the mover
 	lossUntold    chan struct{} // wakes runLossReports
 	witnessed     atomic.Int64  // the shard's time in the last batch that this server committed
+	unreported    atomic.Pointer[progress]
 	failing       atomic.Bool
 	snapshots     atomic.Int32    // that are open
 	working       context.Context // ends before the engine is closed
@@ -126,6 +127,7 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 	}
 	others.Go(func() { s.runMover(work) })
 	others.Go(func() { s.runLossReports(work) })
+	others.Go(func() { s.runProgressReports(work) })
 	others.Go(func() { s.relay.run(work) })
 	others.Go(func() { s.runHandOvers(work) })
 	broken := make(chan error, 1)

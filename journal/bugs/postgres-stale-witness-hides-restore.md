@@ -3,9 +3,17 @@
 **Found by** a model testing the PostgreSQL connector. One server was paused from before a base backup. The database and the other server were lost, the database started
 from that backup, and retries were told `done` for 6 of 15 lost writes.
 
-**Cause.** After a new start of the database, any server that has ever committed vouches for the rows, although it knows only of its own commits.
+**Cause.** After a new start of the database, any server that had ever committed vouched for the rows, although it knew only of its own commits.
 
-**Open.** Distrusting a server that was paused would pass the script, but one that was cut off from the database cannot tell that from a failover. Distrusting every server would end
-all stored answers at each ordinary failover. What is left to try is a witness outside the shard: the leading manager could keep each shard's latest time.
+**Fix.** Each server of a PostgreSQL shard tells another shard its latest committed time, four times a second. After a new start, the rows keep the time at which they
+started until that shard has said what it last heard. A later time is a loss. A lone shard needs no witness, since its answers go back with its records.
 
-**Test.** `TestAServerThatWasAwayCannotVouchForTheRows` is expected to fail.
+**Cost.** Up to four small writes a second at the witness for each such server. After a restart, replays wait for the witness, for a second at most.
+
+**What remains.** Three things still hide a restore when the servers that made the lost writes are gone: it loses only writes that were not yet reported, the witness
+is restored with it, or the witness is down. In the last case the loss is found when the witness returns.
+
+**Rejected.** Distrusting a server that was paused misses one that was cut off. Needing every server's word would end all stored answers whenever a database's host dies with
+its server. The leading manager forgets at an election.
+
+**Test.** `TestAServerThatWasAwayCannotVouchForTheRows` (shard), and `TestOnlyAPostgresShardThatMayHaveGoneBackEndsAnswers` (store), in which a restart must keep the answers.

@@ -1,14 +1,13 @@
 package shard
 
 import (
-	"errors"
 	"maps"
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestAClockUnderItsFormerNameIsNoRestart(t *testing.T) {
@@ -24,22 +23,38 @@ func TestAClockUnderItsFormerNameIsNoRestart(t *testing.T) {
 }
 
 func TestAServerThatWasAwayCannotVouchForTheRows(t *testing.T) {
-	tb := newTable(t, oneShard)
-	tb.pass(time.Second)
-	var witnessed time.Duration
-	tb.run(func(b *Batch) { witnessed = b.Time() })
-	tb.pass(time.Minute)
-	backup := maps.Clone(tb.rows)
-	tb.swap(kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{Key: kv.Key{Space: "s"}, Always: true}})
-
-	tb.rows, tb.reading = backup, engine.Reading{Clock: 2, MayRewind: true}
-	var wrong error
-	tb.run(func(b *Batch) {
-		if b.CheckHistory(witnessed); b.losses.renumberedTo == 0 {
-			wrong = errors.New("the shard did not notice that it had lost a write")
+	for _, restored := range []bool{false, true} {
+		tb, other := newTable(t, &kv.Map{Epoch: 2, Shards: [][]string{{"a"}, {"b"}}, Moving: true}), newTable(t, oneShard)
+		report := func() {
+			var p kv.Progress
+			tb.run(func(b *Batch) { p, _ = b.Progress() })
+			var earlier millis
+			for range 2 {
+				other.run(func(b *Batch) { earlier = must.Have(b.Witness(p))(t) })
+			}
+			tb.run(func(b *Batch) { b.Vouch(p, earlier) })
 		}
-	})
-	knownbug.Expect(t, "postgres-stale-witness-hides-restore", wrong)
+		witnessed := NewView(tb, nil).Time()
+		tb.pass(time.Second)
+		backup := maps.Clone(tb.rows)
+		tb.pass(time.Second)
+		report()
+
+		if restored {
+			tb.rows = backup
+		}
+		tb.reading = engine.Reading{Clock: 2, MayRewind: true}
+		tb.run(func(b *Batch) { b.CheckHistory(witnessed) })
+		tb.pass(5 * time.Second) // The shard's time overtakes what the witness has heard.
+		if !NewView(tb, nil).Unvouched() {
+			t.Error("the shard did not wait for its witness")
+		}
+		report()
+		v := NewView(tb, nil)
+		if _, lost := v.UntoldLoss(); lost != restored || v.Unvouched() {
+			t.Errorf("restored is %v, and the losses are %+v", restored, v.losses)
+		}
+	}
 }
 
 func TestALoneShardKeepsItsAnswersOnlyIfItsRowsWentBackTogether(t *testing.T) {

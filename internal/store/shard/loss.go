@@ -18,6 +18,8 @@ type losses struct {
 	// their own. Those written before trimmedTo are trimmed too.
 	revision                uint64
 	renumberedTo, trimmedTo millis
+	// restartedAt is the time with which the database started again, until Vouch clears it.
+	restartedAt millis
 	// untold is set until every shard has heard of this one's last loss.
 	untold bool
 	// heard has the ID of each shard's last loss.
@@ -45,7 +47,7 @@ func (l *losses) parse(b []byte) error {
 		return nil
 	}
 	in := field.Read(b)
-	l.lineage, l.revision, l.renumberedTo, l.trimmedTo = in.Uint(), in.Uint(), in.Uint(), in.Uint()
+	l.lineage, l.revision, l.renumberedTo, l.trimmedTo, l.restartedAt = in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()
 	in.Flags(&l.untold)
 	for in.More() {
 		l.heard = append(l.heard, in.Uint())
@@ -55,20 +57,21 @@ func (l *losses) parse(b []byte) error {
 
 func (b *Batch) saveLosses() {
 	l := &b.losses
-	row := field.AppendUints(nil, l.lineage, l.revision, l.renumberedTo, l.trimmedTo, field.Flags(l.untold))
+	row := field.AppendUints(nil, l.lineage, l.revision, l.renumberedTo, l.trimmedTo, l.restartedAt, field.Flags(l.untold))
 	b.set(lossesKey, field.AppendUints(row, l.heard...))
 }
 
 // CheckHistory notes a loss if the rows may lack a committed batch. It must come before
 // the batch's requests. Witnessed is the Time of the last batch that this server has
 // committed, or 0. Without one, nothing vouches for an engine that has started again.
+// With one, another server may still have committed more, which only the shard's witness can tell.
 func (b *Batch) CheckHistory(witnessed time.Duration) {
 	l, reading := &b.losses, b.head.reading
 	replaced := l.lineage != 0 && reading.Lineage != l.lineage
 	// Rows that are put back with SQL may be mixed with those of the batches that ran meanwhile.
 	mixed := reading.MayRewind && (replaced || reading.Clock == b.before.reading.Clock)
-	lost := b.before.now < witnessed || replaced ||
-		witnessed == 0 && reading.MayRewind && b.before.reading.Clock != reading.Clock && b.before.reading.Clock != reading.FormerClock
+	restarted := reading.MayRewind && b.before.reading.Clock != reading.Clock && b.before.reading.Clock != reading.FormerClock
+	lost := b.before.now < witnessed || replaced || witnessed == 0 && restarted
 	if l.lineage != reading.Lineage {
 		l.lineage = reading.Lineage
 		b.saveLosses()
@@ -83,6 +86,9 @@ func (b *Batch) CheckHistory(witnessed time.Duration) {
 		// If only some rows went back, the others may be later than the head.
 		b.head.now = max(b.head.now, witnessed)
 		b.lose(mixed)
+	} else if restarted && !b.Alone() && !b.Unvouched() {
+		l.restartedAt = millis(b.before.now / time.Millisecond)
+		b.saveLosses()
 	}
 }
 
