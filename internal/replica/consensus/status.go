@@ -128,7 +128,12 @@ func (c *Core) whyLeaderless() string {
 		if silent == nil {
 			return "waiting for " + strings.Join(missing, ", ") + " to answer"
 		}
-		return "no trusted majority: waiting for " + strings.Join(silent, ", ") + " (if dead for good, recover without them)"
+		remedy := "recover without them"
+		if len(c.moves) > 0 {
+			// A new holder does not count until the others commit its move, even after a recovery.
+			remedy = "start empty replicas at those addresses, since a replacement is under way"
+		}
+		return "no trusted majority: waiting for " + strings.Join(silent, ", ") + " (if dead for good, " + remedy + ")"
 	case emptyMajority:
 		return "most members lost their disks, and perhaps commits: recover without them to go on from what is left"
 	default:

@@ -1,0 +1,10 @@
+# death-during-replace-strands-group
+
+- Found by: the consensus simulation, at seed 905,050; see [replica trust](../replica-trust.md).
+- How it shows: in a group of three, another member dies for good between the start of a `replace` and the end of the new
+  member's catch-up. The group stops until an operator acts, even if the member that was being replaced is healthy. Nothing is lost.
+- Cause: a move takes the seat from its holder first, and the new holder counts only once the others have admitted it. Meanwhile both others are needed.
+- Open. Adding before removing needs a fourth Raft id and a joint quorum, and seats rule that out. Trusting the new holder after a `recover` is unsafe: if the
+  dead member returned and one disk were lost, the former holder could join a ballot that passes for one of everybody. That is how an earlier seed lost commits.
+- Fixed in part: `status` advised `recover`, which cannot end this wait while the move is uncommitted. It now says to start an empty replica at the dead member's address, which can.
+- Test: `TestAGroupOutlivesADeathDuringAMove` (consensus) is expected to fail. It also checks the advice, and that the remedy works.
