@@ -17,3 +17,4 @@ is restored with it, or the witness is down. In the last case the loss is found 
 its server. The leading manager forgets at an election.
 
 **Test.** `TestAServerThatWasAwayCannotVouchForTheRows` (shard), and `TestOnlyAPostgresShardThatMayHaveGoneBackEndsAnswers` (store), in which a restart must keep the answers.
+`TestARestoreOfOnlyUnreportedWritesIsNoticed` shows what remains, and is expected to fail.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"maps"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestAClockUnderItsFormerNameIsNoRestart(t *testing.T) {
@@ -75,4 +77,22 @@ func TestALoneShardKeepsItsAnswersOnlyIfItsRowsWentBackTogether(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestARestoreOfOnlyUnreportedWritesIsNoticed(t *testing.T) {
+	tb := newTable(t, &kv.Map{Epoch: 2, Shards: [][]string{{"a"}, {"b"}}, Moving: true})
+	backup, reported := maps.Clone(tb.rows), NewView(tb, nil).Time()
+	tb.pass(TickEvery / 2) // Another server commits, and is lost before its next report.
+
+	tb.rows, tb.reading = backup, engine.Reading{Clock: 2, MayRewind: true}
+	var wrong error
+	tb.run(func(b *Batch) {
+		b.CheckHistory(reported)
+		p, _ := b.Progress()
+		b.Vouch(p, uint64(reported.Milliseconds()))
+		if _, lost := b.UntoldLoss(); !lost {
+			wrong = errors.New("the shard did not notice that it had lost a batch")
+		}
+	})
+	knownbug.Expect(t, "postgres-stale-witness-hides-restore", wrong)
 }
