@@ -111,11 +111,7 @@ func (c *Client) pages(ctx context.Context, from Listing, visit func(*Page) erro
 	}
 	for page.Next.Slot < Slots {
 		first := page.Next.Slot
-		a := c.newAttempts(ctx)
-		answer, err := c.atOwner(&a, first, func(l *link, epoch uint64) (Answer, error) {
-			page.Next.Epoch = epoch
-			return l.ask(&a, OpList, page.Next.Append)
-		})
+		answer, err := c.list(ctx, page.Next)
 		if err != nil {
 			return err
 		}
