@@ -2,12 +2,15 @@ package store_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
@@ -138,4 +141,22 @@ func TestOnlyAPostgresShardThatMayHaveGoneBackEndsAnswers(t *testing.T) {
 			c.useKeys("after").want(ledger.Answered, true)
 		})
 	}
+}
+
+func TestNoAnswerIsReplayedWhileARestartedShardWaitsForItsWitness(t *testing.T) {
+	t.Parallel()
+	database, c := startPostgres(t), newCluster(t)
+	c.addShard(1, database.URL(database.Address))
+	witness := c.addShard(1, "")[0]
+	k := c.useKeys("before")
+	local := k.answers[slices.IndexFunc(k.answers, func(key kv.Key) bool { return c.shards.Owner(kv.Slot(key.Name)) == 0 })]
+	witness.stop()
+	database.Crash()
+	must.Pass(t, database.Start())
+	must.Eventually(t, "the replay is refused", func() bool {
+		_, err := k.book.Look(t.Context(), local, ledger.Fingerprint{})
+		return errors.Is(err, outcome.ErrRefused) && strings.Contains(err.Error(), "may have lost writes")
+	})
+	witness.start()
+	k.want(ledger.Answered, true)
 }

@@ -108,7 +108,10 @@ func (l *Ledger) confirm(ctx context.Context, key kv.Key, fingerprint Fingerprin
 	}
 	waiting, cancel := context.WithTimeout(ctx, lossWait)
 	defer cancel()
-	if !store.AwaitSilentLosses(waiting) {
+	switch asked, err := store.AwaitSilentLosses(waiting); {
+	case err != nil:
+		return Verdict{}, err
+	case !asked:
 		return v, nil
 	}
 	r, err := store.Get(ctx, key)

@@ -3,11 +3,11 @@ package kv
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -55,27 +55,26 @@ func (c *Client) ReportLossToAll(ctx context.Context, loss Loss) error {
 }
 
 // AwaitLosses returns once every shard knows of all that any has lost so far, or ctx ends.
-func (c *Client) AwaitLosses(ctx context.Context) { awaitLosses(ctx, c.routes.Load().links) }
+func (c *Client) AwaitLosses(ctx context.Context) { _ = awaitLosses(ctx, c.routes.Load().links) }
 
 // AwaitSilentLosses is AwaitLosses for the shards whose rows can be replaced while they
 // serve, which are those in PostgreSQL. It reports whether there were any, and so whether
-// an earlier read may be out of date.
-func (c *Client) AwaitSilentLosses(ctx context.Context) (asked bool) {
+// an earlier read may be out of date. It refuses if one of them is still in doubt when ctx ends.
+func (c *Client) AwaitSilentLosses(ctx context.Context) (asked bool, err error) {
 	links := c.routes.Load().links
 	if len(links) < 2 { // a lone shard's records go back in time together
-		return false
+		return false, nil
 	}
 	links = slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return !l.inDatabase() })
-	awaitLosses(ctx, links)
-	return len(links) > 0
+	return len(links) > 0, awaitLosses(ctx, links)
 }
 
-func awaitLosses(ctx context.Context, links []*link) {
-	var asking sync.WaitGroup
+func awaitLosses(ctx context.Context, links []*link) error {
+	var asking errgroup.Group
 	for _, l := range links {
-		asking.Go(func() { l.awaitLossTold(ctx) })
+		asking.Go(func() error { return l.awaitLossTold(ctx) })
 	}
-	asking.Wait()
+	return asking.Wait()
 }
 
 func (l *link) inDatabase() bool {
@@ -85,18 +84,26 @@ func (l *link) inDatabase() bool {
 }
 
 // awaitLossTold gives up on a shard that is down, which has lost nothing until it serves again.
-func (l *link) awaitLossTold(ctx context.Context) {
+// If its last word was that it may have lost writes, that stands.
+func (l *link) awaitLossTold(ctx context.Context) error {
 	const pollEvery = 10 * time.Millisecond
+	var untold bool
 	for {
-		var untold bool
-		err := l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(p *path) (err error) {
-			if p.conn.Release() >= release.Current { // a server of v0.5.0 reports no losses
-				untold, err = callOn(ctx, p, OpCheckLoss, len(l.client.routes.Load().links))
+		err := l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(p *path) error {
+			if p.conn.Release() < release.Current { // a server of v0.5.0 reports no losses
+				return nil
+			}
+			word, err := callOn(ctx, p, OpCheckLoss, len(l.client.routes.Load().links))
+			if err == nil {
+				untold = word
 			}
 			return err
 		})
-		if err != nil || !untold || !sleep.For(ctx, pollEvery) {
-			return
+		if !untold {
+			return nil
+		}
+		if err != nil || !sleep.For(ctx, pollEvery) {
+			return outcome.Refused("store shard %d may have lost writes, and is waiting for another shard", l.shard)
 		}
 	}
 }
