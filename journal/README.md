@@ -5,6 +5,9 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 
 | entry | about |
 | --- | --- |
+| **Bugs** | |
+| [bugs](bugs) | One file for each bug: who found it, its cause, its fix and its test |
+| [correctness-costs](correctness-costs.md) | What those fixes cost in time |
 | **The whole** | |
 | [baseline](baseline.md) | The first commit at which the whole path ran, and its figures |
 | [speed](speed.md) | Closing the gap to other frameworks, and the experiments that lost |

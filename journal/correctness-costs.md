@@ -17,3 +17,28 @@ Before is a39b656 and after is 1cc1180. They ran in turn, three times each, on a
 | Embedded, after | 2.4, 2.4, 2.5 | 5.3, 5.2, 5.2 | 123, 122, 126 |
 
 [Reading the standby's position](bugs/postgres-checkpoint-skips-standby.md) makes a write to PostgreSQL about 0.6 ms slower. The embedded engine shows no cost.
+
+## Calls, requests and tables
+
+    go test . ./internal/gateway ./internal/agent/table -run XXX -bench 'Call|Request|Operations' -benchtime 0.5s
+
+Before is a39b656 and after is 752f8ba, in turn, on 8 cores of the same kind of machine. The times are in nanoseconds, and the runs are noisy.
+
+| | before | after |
+| --- | --- | --- |
+| A local call | 74, 53, 62 | 63, 50, 45 |
+| With a value | 138, 76, 91 | 128, 100, 93 |
+| With metadata | 596, 591, 590 | 654, 649, 718 |
+| With a context that can be cancelled | 2,239, 1,948, 1,890 | 2,110, 1,937, 2,190 |
+| A remote call over a pipe | 8,682, 9,253, 8,284 | 9,052, 10,957, 11,773 |
+| A request to a busy route | 20,561, 17,632, 18,933 | 20,567, 18,637, 20,881 |
+| A request to a rare route | 204,626, 174,481, 177,249 | 212,171, 183,701, 196,140 |
+| The gateway alone | 19,194, 17,749, 16,918 | 16,817, 18,545, 20,903 |
+| The gateway alone, with a key | 33,220, 27,037, 22,485 | 24,646, 24,819, 30,553 |
+| `Get` | 788, 603, 654 | 633, 683, 580 |
+| `Put` | 1,198, 943, 1,042 | 942, 1,338, 1,100 |
+| `Update` | 2,668, 2,999, 2,481 | 2,667, 3,096, 2,838 |
+| `Update` in a rollback window | 4,066, 3,487, 3,178 | 3,761, 5,123, 4,136 |
+
+A call with metadata is about a tenth slower, and a remote call perhaps a quarter. An `Update` in a rollback window converts once more, and its median is a fifth higher.
+The other differences are within the spread.
