@@ -44,6 +44,9 @@ type identity struct {
 	// caller is set if a header that the program trusts names one. No credentials are compared then.
 	caller string
 	sum    ledger.BodySum
+	// formType stands for the Content-Type if sum is that of a form. literal is set by asSent.
+	formType string
+	literal  bool
 }
 
 // errManyCallers rejects a caller that comes on several lines. A proxy may join them on a
@@ -53,7 +56,11 @@ var errManyCallers = rejection(http.StatusBadRequest, "the header that names the
 // identify reports false if the request names more than one caller.
 func (q *request) identify() (id identity, ok bool) {
 	name := q.version.headers.caller
-	return identity{request: q, caller: q.header.Joined(name), sum: ledger.SumOf(q.bodyRead())}, len(q.header.Values(name)) <= 1
+	id = identity{request: q, caller: q.header.Joined(name)}
+	if id.sum, id.formType = sumOfForm(q.header.Joined("Content-Type"), q.bodyRead()); id.formType == "" {
+		id.sum = ledger.SumOf(q.bodyRead())
+	}
+	return id, len(q.header.Values(name)) <= 1
 }
 
 func (id *identity) ledgerKey() kv.Key { return ledger.Key(id.caller, id.key) }
@@ -88,10 +95,12 @@ func (id *identity) appendTarget(parts []string) []string {
 // proxies and versions of HTTP order, split and join them.
 func (id *identity) appendCredentials(parts []string, fields header.List, withoutCookies []string) []string {
 	for _, f := range fields {
-		if len(f.Values) == 0 || !id.version.headers.compared(f.Name) {
+		if len(f.Values) == 0 || !id.version.headers.compared(f.Name) || id.ignoresValidator(f.Name) {
 			continue
 		}
 		switch name, value := f.Name, strings.Join(f.Values, ", "); {
+		case name == "Content-Type" && id.formType != "":
+			parts = append(parts, name, id.formType)
 		case name == "Cookie":
 			parts = appendCookies(parts, f.Values, withoutCookies)
 		case name == "User-Agent" && !slices.Contains(id.version.headers.credentials, name):

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/fnv"
 	"maps"
+	"net/http"
 	"slices"
 	"strconv"
 	"strings"
@@ -78,6 +79,10 @@ func (q *request) serveKeyed() {
 		book.Release(found.attempt)
 	} else {
 		stored := q.toStore(err)
+		if cmp.Or(q.status, q.reply.Status) == http.StatusNotModified {
+			literal := id.asSent()
+			found.attempt.Require(literal.fingerprint())
+		}
 		err = cmp.Or(err, book.Settle(found.attempt, q.version.number, stored, id.links(stored)...))
 	}
 	q.inLedger = claiming + time.Since(began)

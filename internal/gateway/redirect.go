@@ -19,7 +19,7 @@ import (
 // A request with the method and URL of an earlier hop is that hop's retry, whatever its
 // host, headers and body. Any other may claim the next record only if the last redirect
 // leads to it. No header takes part in either decision, so none can turn a retry into a
-// new run. A later hop may have other credentials, since a redirect may set a cookie.
+// new run. The one exception is in mayMove. A later hop may have other credentials, since a redirect may set a cookie.
 // The program authenticates it, and its record is replayed only to those credentials.
 
 // maxHops bounds a chain. Go follows 10 redirects, browsers 20 and curl 50.
@@ -56,6 +56,9 @@ func (id *identity) locate(ctx context.Context, timeout time.Duration) (hop, err
 			return id.lastResort(passed, fingerprint), nil
 		case found.Standing == ledger.Free, found.Standing == ledger.Claimed && len(passed) == 0:
 			return id.checkOtherNames(ctx, h)
+		case id.movedHere(found):
+			mayClaim, passed, key = !isRetry, append(passed, found), found.Next(key)
+			continue
 		case found.Standing != ledger.Mismatch:
 			return h, nil
 		case !found.Redirected():
@@ -75,10 +78,11 @@ const maxNewCookies = 6
 // a retry from a client that has meanwhile kept the cookies which the chain set. If it
 // matches without them, it has every credential that the first attempt had. That attempt
 // may have had some of them already, as when an answer only prolongs a session.
+// It may also match as it was sent.
 func (id *identity) lastResort(chain []ledger.Verdict, fingerprint ledger.Fingerprint) hop {
 	h := hop{verdict: ledger.Verdict{Standing: ledger.Mismatch}, sameCaller: true}
 	sent := strings.Join(id.header.Values("Cookie"), ";")
-	subsets := [][]string{nil}
+	subsets, forms := [][]string{nil}, []identity{*id, id.asSent()}
 	for place, record := range slices.Backward(chain) {
 		answer, _ := relay.DecodeAnswer(record.ForOwner().Answer) // one that is not kept has no header
 		for _, line := range valuesOf(answer.Header, "Set-Cookie") {
@@ -90,10 +94,12 @@ func (id *identity) lastResort(chain []ledger.Verdict, fingerprint ledger.Finger
 				}
 			}
 		}
-		for _, without := range subsets[1:] {
-			if verdict := record.For(id.fingerprint(without...)); verdict.Standing != ledger.Mismatch {
-				id.laterHop = place > 0
-				return hop{verdict: verdict}
+		for _, without := range subsets {
+			for _, form := range forms {
+				if verdict := record.For(form.fingerprint(without...)); verdict.Standing != ledger.Mismatch && !id.movedHere(record) {
+					id.laterHop = place > 0
+					return hop{verdict: verdict}
+				}
 			}
 		}
 		h.sameCaller = h.sameCaller && record.SameCaller(fingerprint)
@@ -122,6 +128,9 @@ func (id *identity) links(encoded []byte) []ledger.Digest {
 	if answer.Status != http.StatusTemporaryRedirect && answer.Status != http.StatusPermanentRedirect {
 		all = append(all, id.linkTo(method, target, noBody), id.linkTo(http.MethodGet, target, noBody))
 	}
+	if host := hostName(to.Host); mayMove(method) && host != hostName(id.r.Host) && host != "" {
+		all = append(all, id.linkAt(host, target))
+	}
 	if method != http.MethodGet {
 		all = append(all, id.linkTo(http.MethodGet, anyTarget, noBody))
 	}
@@ -136,6 +145,20 @@ const anyTarget = ""
 // follows reports whether a stored redirect leads to this request.
 func (id *identity) follows(redirect ledger.Verdict) bool {
 	return redirect.HasLink(id.linkTo(id.r.Method, targetOf(id.r.URL), id.sum)) || redirect.HasLink(id.linkTo(id.r.Method, anyTarget, id.sum))
+}
+
+// mayMove reports whether a request may follow a redirect to its own path at another host. Its retry
+// might go to that host too, so only a method that HTTP defines as safe to repeat may.
+func mayMove(method string) bool { return method == http.MethodPut || method == http.MethodDelete }
+
+// movedHere reports whether a stored redirect sent this request from another host to its own.
+func (id *identity) movedHere(redirect ledger.Verdict) bool {
+	return redirect.Redirected() && mayMove(id.r.Method) && redirect.HasLink(id.linkAt(hostName(id.r.Host), targetOf(id.r.URL)))
+}
+
+// linkAt stands for this request's method and body at a host and target.
+func (id *identity) linkAt(host, target string) ledger.Digest {
+	return id.sum.Digest("at", id.key, id.r.Method, host, target)
 }
 
 // ownLink stands for every request with this one's method and URL.

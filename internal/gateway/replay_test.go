@@ -1,14 +1,16 @@
 package gateway
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -66,29 +68,84 @@ func TestASiteMayHaveSeveralNamesAndPorts(t *testing.T) {
 	r.expectRuns(1)
 }
 
-func TestAFormIsReplayedWhateverItsBoundary(t *testing.T) {
-	r := newRig(t, echo)
-	var wrong error
-	for _, boundary := range []string{"first", "second"} {
-		form := fmt.Sprintf("--%s\r\nContent-Disposition: form-data; name=a\r\n\r\n1\r\n--%[1]s--\r\n", boundary)
-		if w := r.post("/only", form, keyHeader, "k", "Content-Type", "multipart/form-data; boundary="+boundary); w.Code != http.StatusOK {
-			wrong = errors.New(w.Body.String())
-		}
-	}
-	r.expectRuns(1)
-	knownbug.Expect(t, "browser-retry-gets-mismatch", wrong)
+func formOf(boundary, value string) string {
+	return fmt.Sprintf("--%s\r\nContent-Disposition: form-data; name=a\r\n\r\n%s\r\n--%[1]s--\r\n", boundary, value)
 }
 
-func TestAKeyedRequestFollowsARedirectToItsCanonicalHost(t *testing.T) {
+func (r *rig) postKeyedForm(key, boundary, value string) *httptest.ResponseRecorder {
+	return r.post("http://10.0.0.1/only", formOf(boundary, value), keyHeader, key, "Content-Type", "multipart/form-data; boundary="+boundary)
+}
+
+func TestAFormIsReplayedWhateverItsBoundary(t *testing.T) {
+	r := newRig(t, echo)
+	r.expect(r.postKeyedForm("k", "first", "1"), 200, "done")
+	r.expect(r.postKeyedForm("k", "second", "1"), 200, "done", OriginalVersionHeader, "1")
+	r.expectWithheld(r.postKeyedForm("k", "second", "2"), "request")
+	r.expect(r.postKeyedForm("in the data", "a", "\r\n--ab"), 200, "done")
+	r.expect(r.postKeyedForm("in the data", "b", "\r\n--bb"), 422, "mismatch")
+	r.expectRuns(2)
+}
+
+func TestAFormThatV05StoredWithItsBoundaryIsReplayed(t *testing.T) {
+	r := newRig(t, echo)
+	asked := ledger.SumOf([]byte(formOf("first", "1"))).Digest("k", http.MethodPost, "/only", "")
+	fingerprint := asked.From("k", "Content-Type", "multipart/form-data; boundary=first", "", "")
+	attempt, _, err := r.ledger.Claim(t.Context(), ledger.Key("", "k"), fingerprint, time.Minute, ledger.FormatV05)
+	must.Pass(t, err)
+	must.Pass(t, r.ledger.Settle(attempt, 1, (&relay.Answer{Status: 201}).Append(nil)))
+	r.expect(r.postKeyedForm("k", "first", "1"), 201, "done")
+}
+
+func TestValidatorsMayChangeUnlessTheAnswerDependsOnThem(t *testing.T) {
 	r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
-		if r.Host != "www.acme.example" {
-			http.Redirect(w, r, "http://www.acme.example/only", http.StatusPermanentRedirect)
-		}
+		w.Header().Set("Etag", `"1"`)
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader("the order"))
 	})
-	r.expect(r.post("http://acme.example/only", "", keyHeader, "k"), 308, "done")
-	var wrong error
-	if w := r.post("http://www.acme.example/only", "", keyHeader, "k"); w.Code != http.StatusOK {
-		wrong = errors.New(w.Body.String())
+	get := func(key string, headers ...string) *httptest.ResponseRecorder {
+		return r.send(http.MethodGet, "/app/order/", "", append(headers, keyHeader, key)...)
 	}
-	knownbug.Expect(t, "keyed-delete-loops-at-301", wrong)
+	r.expect(get("stale", "If-None-Match", `"0"`), 200, "done")
+	r.expect(get("stale", "If-None-Match", `"1"`), 200, "done")
+	for range 2 {
+		r.expect(get("fresh", "If-None-Match", `"1"`), 304, "done")
+	}
+	r.expect(get("fresh", "If-None-Match", `"0"`), 422, "mismatch")
+	r.expect(get("fresh"), 422, "mismatch")
+	r.expectRuns(2)
+}
+
+func TestOnlyARepeatableMethodFollowsARedirectToItsCanonicalHost(t *testing.T) {
+	for _, hosts := range [][2]string{{"acme.example", "www.acme.example"}, {"127.0.0.1", "localhost"}} {
+		first, canonical := "http://"+hosts[0]+"/app/order/", "http://"+hosts[1]+"/app/order/"
+		for method, runs := range map[string]int32{"PUT": 2, "DELETE": 2, "POST": 1, "PATCH": 1} {
+			r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
+				if r.Host != hosts[1] {
+					http.Redirect(w, r, canonical, http.StatusMovedPermanently)
+				}
+			})
+			r.expect(r.send(method, first, "", keyHeader, "k"), 301, "done")
+			r.expectWithheld(r.send(method, first, "", keyHeader, "k", "Authorization", "new"), "credentials")
+			for range 2 {
+				r.expect(r.send(method, first, "", keyHeader, "k"), 301, "done")
+				if w := r.send(method, canonical, "", keyHeader, "k"); (w.Code == http.StatusOK) != (runs == 2) {
+					t.Errorf("%s %s got %d", method, canonical, w.Code)
+				}
+			}
+			r.expectWithheld(r.send(method, canonical, "", keyHeader, "k", "Authorization", "new"), "credentials")
+			r.expectRuns(runs)
+		}
+	}
+}
+
+func TestTwoHostsThatRedirectToEachOtherEachRunOnce(t *testing.T) {
+	other := map[string]string{"a.example": "b.example", "b.example": "a.example"}
+	r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
+		http.Redirect(w, r, "http://"+other[r.Host]+r.URL.Path, http.StatusTemporaryRedirect)
+	})
+	for _, token := range []string{"old", "old", "new"} {
+		for _, host := range []string{"a.example", "b.example"} {
+			r.send(http.MethodDelete, "http://"+host+"/app/order/", "", keyHeader, "k", "Authorization", token)
+		}
+	}
+	r.expectRuns(2)
 }

@@ -61,12 +61,16 @@ func (id *identity) appendSite(parts []string) []string {
 
 // siteName returns a host's name without its port, or "" if it is an IP address or names this machine.
 func siteName(hostPort string) string {
-	u := url.URL{Host: strings.Trim(hostPort, " \t\"")}
-	name := strings.TrimSuffix(strings.ToLower(u.Hostname()), ".")
+	name := hostName(hostPort)
 	if name == "" || isAddress(name) || name == "localhost" || name == machineName() {
 		return ""
 	}
 	return name
+}
+
+func hostName(hostPort string) string {
+	u := url.URL{Host: strings.Trim(hostPort, " \t\"")}
+	return strings.TrimSuffix(strings.ToLower(u.Hostname()), ".")
 }
 
 func isAddress(name string) bool {

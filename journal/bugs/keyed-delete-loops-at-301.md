@@ -1,9 +1,12 @@
 # keyed-delete-loops-at-301
 
-**Found by** a model testing the clients. A keyed request that is redirected to the same path at another host gets that redirect for ever.
+**Found by** a model testing the clients. A keyed DELETE that was redirected to the same path at another host got that redirect for ever.
 
-**Cause.** Under one key, each method, path and query runs once, whatever the host.
+**Cause.** Under one key, each method, path and query ran once, whatever the host.
 
-**Open.** It fails safe. Telling hosts apart is what let [a retry run twice](keyed-post-runs-twice-after-307-to-other-host.md), so I did not try an exception.
+**Fix.** The redirect of a PUT or DELETE also stores the host that it names, if that is another. A request to that host is then the next hop.
+No other method gets this. Nothing tells that hop from a retry that is sent to the other host, and [a POST must not run twice](keyed-post-runs-twice-after-307-to-other-host.md).
 
-**Test.** `TestAKeyedRequestFollowsARedirectToItsCanonicalHost` is expected to fail.
+**Cost.** 12 bytes in such a redirect's record.
+
+**Tests.** `TestOnlyARepeatableMethodFollowsARedirectToItsCanonicalHost` and `TestTwoHostsThatRedirectToEachOtherEachRunOnce`.

@@ -6,6 +6,6 @@
 
 **Fix.** A request with the method, path and query of an earlier hop is that hop's retry, whatever its host and headers; see [replays](../replays.md).
 
-**Cost.** A keyed request cannot [follow a redirect to its own path](keyed-delete-loops-at-301.md).
+**Cost.** A keyed POST cannot [follow a redirect to its own path](keyed-delete-loops-at-301.md).
 
 **Test.** `TestARetryIsNotTakenForTheNextHop`. The case passes.

@@ -38,6 +38,9 @@ func newAttempt(key kv.Key, fingerprint Fingerprint, id uint64, limit time.Durat
 	}
 }
 
+// Require replaces the fingerprint that is stored with the answer.
+func (a *Attempt) Require(fingerprint Fingerprint) { a.goal.fingerprint = fingerprint }
+
 // settle turns a claim that was won to storing its answer.
 func (a *Attempt) settle(version uint64, answer []byte, links ...Digest) {
 	a.goal.state, a.goal.number, a.reached = settled, version, false
