@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bufio"
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -12,10 +11,10 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/gateway/ledger"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // firstResponse sends a request's head over HTTP/1.1, and reads one response's, interim or not.
@@ -124,14 +123,43 @@ func TestUploadsOverHTTP2CountAgainstTheirRoute(t *testing.T) {
 		defer func() { release <- struct{}{} }()
 		return r.bodyBytes.Load()
 	}
-	if got := held(5 << 20); got != http2Window {
-		t.Errorf("an upload that waits counts for %d bytes", got)
+	for _, length := range []int64{5 << 20, -1} {
+		if got := held(length); got != http2Window {
+			t.Errorf("an upload of length %d that waits counts for %d bytes", length, got)
+		}
 	}
-	var wrong error
-	if held(-1) == 0 {
-		wrong = errors.New("an upload of unknown length counts for nothing")
+	if left := r.bodyBytes.Load(); left != 0 {
+		t.Errorf("%d bytes are still counted", left)
 	}
-	knownbug.Expect(t, "http2-uploads-escape-quota", wrong)
+}
+
+func TestAStreamOfMessagesCountsOnlyWhileItsHandlerLags(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lag := make(chan struct{})
+		r := newRig(t, func(_ http.ResponseWriter, r *http.Request) {
+			_, _ = r.Body.Read(make([]byte, 1))
+			<-lag
+			_, _ = io.Copy(io.Discard, r.Body)
+		})
+		expectHeld := func(when string, want int64) {
+			synctest.Wait()
+			if got := r.bodyBytes.Load(); got != want {
+				t.Errorf("%s, it counts for %d bytes", when, got)
+			}
+		}
+		body, client := io.Pipe()
+		request := httptest.NewRequest(http.MethodPost, "/only", body)
+		request.ProtoMajor = 2
+		request.Header.Set("Content-Type", "application/grpc")
+		go r.ServeHTTP(httptest.NewRecorder(), request)
+		expectHeld("before its first message", 0)
+		go func() { _, _ = client.Write(make([]byte, 16<<20)) }()
+		expectHeld("while its handler lags", http2Window)
+		close(lag)
+		expectHeld("once its handler has caught up", 0)
+		client.Close()
+		expectHeld("after its end", 0)
+	})
 }
 
 // It is not parallel, since the limit is the whole process's.

@@ -20,8 +20,6 @@ const (
 	// are streamed, unless there is a key: then the whole body must be seen first.
 	maxInlineBody = 64 << 10
 	maxKeyedBody  = 8 << 20
-	// http2Window is net/http's default for what a client may send ahead.
-	http2Window = 1 << 20
 	// clientTimeout is how long a client has to send a head, to send a body that
 	// is not streamed, or to take a response that is not.
 	clientTimeout = 30 * time.Second
@@ -83,10 +81,8 @@ func (q *request) takeIn() (problem notice, ok bool) {
 	case size == 0 && len(q.r.Trailer) == 0:
 	case q.key == "" && (size < 0 || size > maxInlineBody || len(q.r.Trailer) > 0):
 		q.bodyStreamed = true
-		if q.r.ProtoMajor == 2 && size > 0 {
-			// net/http takes in this much of it, whether or not the handler reads.
-			q.holdBytes(int(min(size, http2Window)))
-			return errOverloaded, q.bytesWithinQuota()
+		if q.r.ProtoMajor == 2 && size != 0 {
+			return errOverloaded, q.holdWindow()
 		}
 	case size > maxKeyedBody:
 		return errBodyTooLarge, false

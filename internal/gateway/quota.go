@@ -61,6 +61,9 @@ func (q *request) enter() bool {
 // leave undoes enter and holdBytes.
 func (q *request) leave() {
 	q.holdBytes(0)
+	if q.upload != nil {
+		q.upload.end()
+	}
 	q.usage.requests.Add(-1)
 	q.gateway.requests.Add(-1)
 }

@@ -34,6 +34,7 @@ type request struct {
 	key     string
 	attempt *ledger.Attempt // once the key is claimed
 	body    *buffer.Buffer  // nil if there is none, or it is streamed
+	upload  *openUpload     // nil unless it is such a body
 
 	// These are set by enter. The last two are nil unless it found a route.
 	usage        *usage

@@ -93,7 +93,11 @@ func (c *client) Body() (io.Reader, func() http.Header) {
 		// net/http would send this from the goroutine that reads, in a race with other interim responses.
 		_ = c.Interim(http.StatusContinue, relay.Fields{})
 	}
-	return c.r.Body, func() http.Header {
+	body := io.Reader(c.r.Body)
+	if c.upload != nil {
+		body = c.upload
+	}
+	return body, func() http.Header {
 		dropOwnHeaders(c.r.Trailer)
 		return c.r.Trailer
 	}

@@ -4,8 +4,11 @@
 
 **Cause.** net/http takes in up to 1 MiB of each before the handler reads, and that was not counted.
 
-**Fix.** **In part.** An upload with a declared length counts for up to that much. One of unknown length still counts for nothing, because counting it would limit a route to 256 gRPC calls at once. A smaller window is left to try.
+**Fix.** An upload with a declared length counts for up to that much. One of unknown length counts for 1 MiB, except while the gateway waits for its client.
+A call of gRPC or Connect counts only once 8 KiB of it has been read, since counting each from its start would refuse a burst of over 256 small calls.
 
-**Cost.** A route takes at most 256 large HTTP/2 uploads at once.
+**What remains.** Large calls of gRPC or Connect that wait for their turn, or whose handlers have not begun to read, are not counted. A smaller window would bound them, and slow every upload.
 
-**Test.** `TestUploadsOverHTTP2CountAgainstTheirRoute`, whose second half is expected to fail.
+**Cost.** A route takes at most 256 HTTP/2 uploads at once that are large, or that have no length and are not being read.
+
+**Tests.** `TestUploadsOverHTTP2CountAgainstTheirRoute` and `TestAStreamOfMessagesCountsOnlyWhileItsHandlerLags`. `TestACallThatIsNotYetReadCountsAgainstItsRoute` is expected to fail.
