@@ -105,7 +105,7 @@ func (c *comparison) exempt(subject string) bool {
 
 func (c *comparison) findings() []finding {
 	keys := slices.DeleteFunc(slices.Sorted(maps.Keys(c.ledgers)), func(key string) bool { return c.exempt(c.ledgers[key].pattern) })
-	findings := slices.Concat([]finding{c.crashes()}, c.tasks())
+	findings := slices.Concat([]finding{cmp.Or(c.crashes(), c.kills())}, c.tasks())
 	for _, s := range []*sign{lost, rejected, slow} {
 		heaviest, affected := weight(0), 0
 		for _, key := range keys {

@@ -46,7 +46,8 @@ func (c *crashes) note(now clock.Time, was, is Machine) {
 }
 
 // crashes blames the version for exits on several machines, since one machine may be at fault. An operator's
-// kill looks like the kernel's, so kills count only if they keep happening on most machines.
+// kill looks like the kernel's, so kills count only if they keep happening on most machines. Those that
+// come in overtime do not, or the wait after one kill would give an operator's next the time to blame the version.
 func (c *comparison) crashes() finding {
 	seen := c.troubles.crashes
 	var exits, exited, kills, killed int
@@ -56,7 +57,7 @@ func (c *comparison) crashes() finding {
 			kills, killed = kills+d.kills, killed+1
 		}
 	}
-	if 2*killed > len(c.troubles.machines) {
+	if 2*killed > len(c.troubles.machines) && (c.decided || seen.last.Sub(c.began) <= c.watch.Length) {
 		exits, exited = exits+kills, max(exited, killed)
 	}
 	f := finding{weight: unexplained, early: true}
@@ -67,6 +68,26 @@ func (c *comparison) crashes() finding {
 	case exits >= leastCrashes+2*seen.older && exited >= min(2, len(c.troubles.machines)):
 		f.weight = proven
 	case since < calmAfter:
+		f.weight = suspected
+	}
+	return f
+}
+
+// kills is for those that are too few to blame the version. It may still be running out of memory, which would take
+// about as long to fill again. So the watch waits for that, and a second kill on any machine leaves it in doubt.
+func (c *comparison) kills() finding {
+	seen := c.troubles.crashes
+	var all, machines, most int
+	for _, d := range seen.on {
+		all, machines, most = all+d.kills, machines+min(d.kills, 1), max(most, d.kills)
+	}
+	f := finding{weight: remarked, text: fmt.Sprintf("%d kills of its processes on %d machines, perhaps for lack of memory", all, machines)}
+	switch {
+	case all == 0:
+		return finding{}
+	case most >= 2:
+		f.weight = unexplained
+	case c.patient(c.now) && c.now.Sub(seen.last) < max(calmAfter, seen.last.Sub(c.began)*3/2):
 		f.weight = suspected
 	}
 	return f
