@@ -2,6 +2,7 @@ package manager
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -35,6 +36,8 @@ type judging struct {
 	// waiting says why there is no verdict on watched yet, and regression how it has done worse since.
 	watched             control.Version
 	waiting, regression string
+	// relapsed is the latest version that was still doing worse when its watch ended.
+	relapsed control.Version
 	// Only the job uses these, which say when the notes were last logged, and when it last rechecked.
 	noted, rechecked time.Time
 }
@@ -61,6 +64,13 @@ func (j *judging) hasRegressed() bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	return j.regression != ""
+}
+
+// leftRegressed reports whether a version was doing worse than the one before when the next deploy began.
+func (j *judging) leftRegressed(version control.Version) bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return version != 0 && j.relapsed == version
 }
 
 func (r *leaderState) runJudge() {
@@ -108,7 +118,7 @@ func (r *leaderState) judgeOnce() error {
 		return nil
 	}
 	if green.Unjudged() && r.twins(state.Serving.Build, state.Earlier[len(state.Earlier)-1]) {
-		return r.conclude(green.Version, verdictOnTwin(state, green.Version))
+		return r.conclude(green.Version, r.verdictOnTwin(state, green.Version))
 	}
 	watch := judge.Watch{Blue: state.Before(green.Version), Green: green.Version, Length: green.JudgeFor, Exempt: green.Exempt}
 	for _, route := range release.Program.Routes {
@@ -136,15 +146,24 @@ func (r *leaderState) judgeOnce() error {
 	return nil
 }
 
-// verdictOnTwin judges a version that is the same as the one before. Comparing the two could clear neither.
-func verdictOnTwin(state *rollout.State, version control.Version) judge.Verdict {
+// verdictOnTwin judges a version that is the same as the one before. Comparing the two could clear neither,
+// so it gets no better than the latest verdict on its build, which may be from before a rollback to it.
+func (r *leaderState) verdictOnTwin(state *rollout.State, version control.Version) judge.Verdict {
 	const same = "its binary and settings are those of the version before"
-	for _, before := range state.Rollouts {
-		if result := judge.Result(before.Verdict); before.Version == state.Before(version) && (result == judge.Doubtful || result == judge.Bad) {
-			return judge.Verdict{Result: judge.Doubtful, Text: fmt.Sprintf("%s, which was %s", same, result)}
-		}
+	if r.judging.leftRegressed(state.Before(version)) {
+		return judge.Verdict{Result: judge.Doubtful, Text: same + ", which had regressed"}
 	}
-	return judge.Verdict{Result: judge.Good, Text: same}
+	for _, earlier := range slices.Backward(state.Rollouts) {
+		if earlier.Verdict == "" || !r.twins(earlier.Build, state.Serving.Build) {
+			continue
+		}
+		result := judge.Result(earlier.Verdict)
+		if result == judge.Bad {
+			result = judge.Doubtful
+		}
+		return judge.Verdict{Result: result, Text: fmt.Sprintf("%s, and were %s in version %d", same, earlier.Verdict, earlier.Version)}
+	}
+	return judge.Verdict{Result: judge.Untested, Text: same + ", which has no verdict"}
 }
 
 func (r *leaderState) follow(watch judge.Watch) {
@@ -153,6 +172,9 @@ func (r *leaderState) follow(watch judge.Watch) {
 	defer j.mu.Unlock()
 	j.judge.Follow(watch)
 	if j.watched != watch.Green {
+		if j.regression != "" {
+			j.relapsed = j.watched
+		}
 		j.watched, j.waiting, j.regression, j.noted = watch.Green, "", "", time.Time{}
 		r.notices.Clear(regressed)
 	}

@@ -20,3 +20,14 @@ func TestABadBuildThatIsDeployedAgainIsNotCalledGood(t *testing.T) {
 	_, _ = c.deployBad(breaking, nil)
 	c.equal(c.deploy("bad", breaking).Verdict, admin.Doubtful)
 }
+
+func TestARestartDoesNotClearABadBuildThatWasRestored(t *testing.T) {
+	c := startCluster(t, 1, 2, shortLease)
+	c.deploy("b1", judged(""))
+	c.equal(c.deploy("b1", judged("")).Verdict, admin.Untested)
+	broken := judged(answers500)
+	broken.JudgeFor = 10 * time.Second
+	bad, _ := c.deployBad(broken, nil)
+	must(c.Rollback(t.Context(), admin.Deploy{To: bad.Version}, nil))(t)
+	c.equal(c.deploy("bad", broken).Verdict, admin.Doubtful)
+}
