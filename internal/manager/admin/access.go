@@ -17,11 +17,13 @@ const OpRevoke = rpc.Op[[]pki.Subject, Revoked](40)
 type Revoked struct {
 	// Missed names each manager and store that has not confirmed, with the cause.
 	Missed []string
+	// Unnamed says that admins' files may be valid which no name but enrol.FirstOperator revokes.
+	Unnamed bool `cbor:",omitempty"`
 }
 
 // Revoke ends the access of the subjects, on open connections too.
 func (c *Client) Revoke(ctx context.Context, subjects ...pki.Subject) (Revoked, error) {
-	return call(ctx, c, OpRevoke, subjects)
+	return callUpgraded(ctx, c, "revoking a credential", OpRevoke, subjects)
 }
 
 // ErrReadOnly answers a viewer that asks for more than ReadOnly allows.

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -88,7 +90,7 @@ func (c *Client) Drain(ctx context.Context, machine string, on bool) (Controls, 
 
 // Remove takes machines that are down off the list, and revokes their certificates.
 func (c *Client) Remove(ctx context.Context, machines ...string) error {
-	_, err := call(ctx, c, OpRemove, machines)
+	_, err := callUpgraded(ctx, c, "removing a machine, which revokes it,", OpRemove, machines)
 	return err
 }
 
@@ -116,6 +118,37 @@ func call[Req, Resp any](ctx context.Context, c *Client, op rpc.Op[Req, Resp], r
 		return err
 	})
 	return reply, err
+}
+
+// callUpgraded is call for a command that a leader of the previous release lacks, or would carry out only in part.
+func callUpgraded[Req, Resp any](ctx context.Context, c *Client, what string, op rpc.Op[Req, Resp], request Req) (reply Resp, err error) {
+	err = c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
+		if err = requireUpgraded(what, leader, conn.Release()); err == nil {
+			reply, err = op.Call(ctx, conn, request)
+		}
+		return err
+	})
+	return reply, err
+}
+
+// requireUpgraded refuses on behalf of a leader that cannot, since it ignores the fields that it does not know.
+func requireUpgraded(what, leader string, runs release.Number) error {
+	if runs < release.Current {
+		return fmt.Errorf("%s needs every manager to run %s, and %s runs %s", what, release.Current, leader, runs)
+	}
+	return nil
+}
+
+// understoodBy returns an error if a leader would ignore a part of the deploy. A rollback always gets through.
+func (d Deploy) understoodBy(leader string, runs release.Number) error {
+	switch {
+	case d.Rollback:
+	case d.Urgent:
+		return requireUpgraded("an urgent deploy", leader, runs)
+	case len(d.Exempt) > 0:
+		return requireUpgraded("expecting a change", leader, runs)
+	}
+	return nil
 }
 
 // withLeader repeats do until a leader has given it a definite answer.

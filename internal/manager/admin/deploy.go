@@ -73,6 +73,9 @@ func (c *Client) roll(
 		op = OpRollbackTo
 	}
 	err = c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
+		if err := d.understoodBy(leader, conn.Release()); err != nil {
+			return err
+		}
 		return whileLeading(ctx, conn, func(ctx context.Context) error {
 			if d.Release.Binary, err = upload(ctx, leader); err == nil {
 				r, err = op.Call(ctx, conn, d)
