@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/cluster/enrol"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -22,7 +24,12 @@ func removeCommand() *cobra.Command {
 			return err
 		}
 		// The machines are revoked by now. What is left is to see that the managers and stores know.
-		return o.revoke(ctx, "removed: "+strings.Join(o.args, " "))
+		revoked, err := o.Revoke(ctx)
+		if err == nil {
+			fmt.Fprintln(o.out, "removed:", printable(strings.Join(o.args, " ")))
+			warnOfMissed(o.out, revoked)
+		}
+		return err
 	})
 }
 
@@ -48,7 +55,11 @@ Members that joined with a token stay when the token is revoked.`,
 		if new(pki.Revocations).Raised(subject).Check(o.Dialer.Credential.Identity()) != nil {
 			return errors.New("that would revoke the credential in use; make another with `placewell credential admin`, and revoke with that")
 		}
-		return o.revoke(ctx, "revoked: "+strings.Join(o.args, " "), subject)
+		revoked, err := o.Revoke(ctx, subject)
+		if err != nil {
+			return err
+		}
+		return reportRevoked(o.out, o.args, revoked)
 	})
 }
 
@@ -86,15 +97,21 @@ func subjectOf(args []string, cluster string) (pki.Subject, error) {
 	return pki.TokenSubject(file.Token), nil
 }
 
-// revoke revokes the subjects, and names the members that may not enforce every revocation yet.
-func (o operator) revoke(ctx context.Context, done string, subjects ...pki.Subject) error {
-	revoked, err := o.Revoke(ctx, subjects...)
-	if err != nil {
-		return err
+// reportRevoked says what revoke has done. It fails if the admin who was named may hold a file under another name.
+func reportRevoked(out io.Writer, args []string, revoked admin.Revoked) error {
+	defer warnOfMissed(out, revoked)
+	if revoked.Unnamed && len(args) == 2 && pki.Role(args[0]) == pki.Admin {
+		return fmt.Errorf("%q may still have access: that name is now revoked, but every admin's file from v0.5.0 or older is named %q; "+
+			"run `placewell revoke FILE` on a copy of the file, or give the other admins new files and run `placewell revoke admin %[2]s`",
+			args[1], enrol.FirstOperator)
 	}
-	fmt.Fprintln(o.out, printable(done))
-	for _, member := range revoked.Missed {
-		fmt.Fprintln(o.out, "warning: the managers will go on trying to tell", printable(member))
-	}
+	fmt.Fprintln(out, "revoked:", printable(strings.Join(args, " ")))
 	return nil
+}
+
+// warnOfMissed names the members that may not enforce every revocation yet.
+func warnOfMissed(out io.Writer, revoked admin.Revoked) {
+	for _, member := range revoked.Missed {
+		fmt.Fprintln(out, "warning: the managers will go on trying to tell", printable(member))
+	}
 }

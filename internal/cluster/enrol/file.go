@@ -44,6 +44,12 @@ type File struct {
 // FirstOperator is the name in the operators' files that a cluster starts with.
 const FirstOperator = "operator"
 
+// HasUnnamedAdmins reports whether some admins' files may be valid that do not bear their holders' names.
+// Up to v0.5.0 every one was named FirstOperator, and nothing records how many were made.
+func HasUnnamedAdmins(manager *pki.Credential) bool {
+	return manager.PredatesNames() && manager.Revocations().Count(pki.Named(pki.Admin, FirstOperator)) == 0
+}
+
 // NewFile returns the file for a role. A token in it lasts for tokenLife.
 func NewFile(authority *pki.Authority, role pki.Role, managers []string, tokenLife time.Duration) (File, error) {
 	return NewNamedFile(authority, role, FirstOperator, managers, tokenLife)

@@ -20,6 +20,8 @@ const (
 	AdminLife = 2 * 365 * day
 	// backdate lets a machine whose wall clock is behind accept a new cluster.
 	backdate = 2 * day
+	// namesOperators marks the root of a cluster in which each operator's certificate has had its holder's name from the start.
+	namesOperators = "2"
 )
 
 // Authority signs the certificates of one cluster.
@@ -35,7 +37,7 @@ func NewAuthority() (*Authority, error) {
 		return nil, err
 	}
 	template := &x509.Certificate{
-		Subject:               pkix.Name{Organization: []string{strings.ToLower(rand.Text()[:12])}, CommonName: "Placewell"},
+		Subject:               pkix.Name{Organization: []string{strings.ToLower(rand.Text()[:12])}, CommonName: "Placewell", SerialNumber: namesOperators},
 		NotBefore:             time.Now().Add(-backdate),
 		NotAfter:              time.Now().Add(authorityLife),
 		KeyUsage:              x509.KeyUsageCertSign,
@@ -68,6 +70,9 @@ func (a *Authority) Encode() []byte { return bundle{root: a.root, key: a.key}.en
 
 // Anonymous returns a credential that can check servers but proves nothing.
 func (a *Authority) Anonymous() *Credential { return newCredential(bundle{root: a.root}) }
+
+// PredatesNames reports whether the cluster was founded by a release that gave every operator the same name.
+func (c *Credential) PredatesNames() bool { return c.root.Subject.SerialNumber != namesOperators }
 
 // Issue returns a new credential.
 func (a *Authority) Issue(role Role, name string) (*Credential, error) {
