@@ -25,7 +25,7 @@ func Logger(ctx context.Context) *slog.Logger { return agent.Logger(ctx) }
 
 // Draining returns a channel that is closed when open-ended work in ctx's module
 // should finish, because its version has been replaced or its replica is moving.
-// Server-sent events and WebSockets need not watch it: their ctx ends then.
+// Server-sent events and WebSockets need not watch it: their ctx ends 3 s later.
 // After a rollback a Resumable module may serve again, and new work gets a new channel.
 func Draining(ctx context.Context) <-chan struct{} { return agent.Draining(ctx) }
 

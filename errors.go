@@ -10,6 +10,7 @@ var (
 	// ErrUnknown matches the error of a call or write that may have run, once.
 	// The request remembers it, whatever the program does with the error: if its
 	// handler then fails or answers with an error, the client is told unknown.
+	// Only a 4xx answer to a GET, HEAD or OPTIONS without a key stays done.
 	ErrUnknown = outcome.ErrUnknown
 	// ErrPanicked matches the error of a call whose method panicked.
 	ErrPanicked = outcome.ErrPanicked

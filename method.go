@@ -25,7 +25,8 @@ func (c Contract[A, R]) Name() string { return c.method.Name }
 // The ctx must come from the runtime, or be derived from one that does. The
 // method sees its deadline, cancellation and Metadata, and no other value.
 //
-// The error is the method's own, or matches ErrRefused or ErrUnknown.
+// The error is the method's own, or matches ErrRefused, ErrUnknown, ErrPanicked or
+// ErrRecursion, or says that a value has a cycle or is too large to send.
 func (c Contract[A, R]) Call(ctx context.Context, arg A) (R, error) {
 	return agent.Call[A, R](ctx, c.method, arg)
 }

@@ -93,7 +93,7 @@ func Check[T any](check func(T, context.Context) error) Option {
 }
 
 // Background runs work on every replica of the module while its version serves.
-// It starts after the version's cut. Its ctx ends at the next version's cut, when
+// It starts after the version's cut. Its ctx ends just before the next cut, when
 // the replica stops, and when the machine's lease lapses. Work that returns an
 // error or panics is started again after a pause, as is work that a lapse ended.
 func Background[T any](work func(T, context.Context) error) Option {

@@ -1,6 +1,6 @@
 // Package client is an HTTP transport for programs that call a Placewell cluster.
-// It gives each request an idempotency key, and sends it again only when that
-// cannot run it twice.
+// It gives each request an idempotency key, so that sending it again cannot run it
+// twice. A GET, HEAD, OPTIONS or TRACE gets no key, and a retry may run it again.
 //
 //	c := &http.Client{Transport: &client.Transport{}}
 //	response, err := c.Post("https://api.example.com/orders", "application/json", order)

@@ -36,6 +36,7 @@ var ErrBadCursor = table.ErrBadCursor
 type declaration = table.Declaration
 
 // A Table maps string keys of up to 1 KiB to values of type T, of up to 1 MiB.
+// While a record is stored in several schemas, they share that limit.
 type Table[T any] struct{ *declaration }
 
 // NewTable declares a table. Call it at package level, so that a deploy can check

@@ -103,8 +103,8 @@ func (s *Store) Drain() {
 }
 
 // Settle drains, closes the rollback window and sweeps the old records, as a
-// cluster does an hour after a rollout. The next version needs no conversion
-// from any but the newest schema.
+// cluster does an hour after the old version exits. The next version needs no
+// conversion from any but the newest schema.
 func (s *Store) Settle() {
 	s.t.Helper()
 	s.Drain()
