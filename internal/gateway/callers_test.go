@@ -2,12 +2,14 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http/httptest"
 	"testing"
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // cutTo serves a version whose callers are named by one header, where other builds have used another.
@@ -62,4 +64,16 @@ func TestAClaimThatIsOvertakenByAChangeOfCallerHeaderRunsNothing(t *testing.T) {
 	}
 	r.expect(r.postAs("acme", "k"), 503, "refused")
 	r.expectRuns(1)
+}
+
+func TestARetryWithoutTheFormerCallerHeaderRunsOnce(t *testing.T) {
+	r := newRig(t, echo)
+	r.expect(r.postAs("acme", "k"), 200, "done")
+	r.cutTo(2, "", "x-tenant")
+	r.post("/only", "", keyHeader, "k")
+	var wrong error
+	if runs := r.runs.Load(); runs != 1 {
+		wrong = fmt.Errorf("the key ran %d times", runs)
+	}
+	knownbug.Expect(t, "new-caller-header-runs-key-twice", wrong)
 }

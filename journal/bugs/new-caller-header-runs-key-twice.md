@@ -13,3 +13,4 @@ name would race with the old version's claim at the cut.
 **Cost.** One more durable write for a keyed request, while the managers keep a build with another header.
 
 **Tests.** `TestAKeyRunsOnceAcrossAChangeOfCallerHeader`, `TestAClaimThatIsOvertakenByAChangeOfCallerHeaderRunsNothing`, `TestGatewaysAreToldOfTheOtherBuilds` and `TestAChangeOfCallerHeaderNeedsConsent`.
+`TestARetryWithoutTheFormerCallerHeaderRunsOnce` is expected to fail.
