@@ -197,10 +197,12 @@ func (o Operator) Recover(ctx context.Context, lost []string) error {
 	if err != nil {
 		return err
 	}
-	if o.Members, err = o.survivors(ctx); err != nil {
+	members, former, err := o.survivors(ctx, lost)
+	if err != nil {
 		return err
 	}
-	o.Members = slices.DeleteFunc(slices.Clone(o.Members), func(a string) bool { return slices.Contains(dead, a) })
+	dead = slices.DeleteFunc(dead, func(a string) bool { return slices.Contains(former, a) })
+	o.Members = slices.DeleteFunc(slices.Clone(members), func(a string) bool { return slices.Contains(dead, a) })
 	return retry(ctx, func() error {
 		// A member that lags may not know who the members are, so only the
 		// verdict of the one that is furthest on counts.

@@ -180,8 +180,25 @@ func TestRecoverNeverGoesOnFromAReplacedMember(t *testing.T) {
 	c.awaitWaiting(c.members[0], "waiting for a copy")
 	wantError(t, stale.Recover(c.ctx, stale.Members[:2]), old.address+" was replaced")
 	c.stop(old)
-	must.Pass(t, stale.Recover(c.ctx, stale.Members[:2]))
+	wantError(t, stale.Recover(c.ctx, stale.Members[:2]), old.address+" does not answer")
+	must.Pass(t, stale.Recover(c.ctx, stale.Members))
 	c.expect(100)
+}
+
+func TestRecoverWaitsForASuccessorThatIsAway(t *testing.T) {
+	t.Parallel()
+	c := newGroup(t, 3, nil)
+	c.write(0, 10)
+	c.expect(10)
+	old, _ := c.replaceWhileDead()
+	c.write(10, 100)
+	c.expect(100)
+	successor := c.members[2]
+	c.stop(successor)
+	c.wipe(c.members[:2]...)
+	c.awaitWaiting(c.members[0], "heard from "+old.address)
+	o := c.operator()
+	wantError(t, o.Recover(c.ctx, o.Members[:2]), successor.address+" does not answer")
 }
 
 func TestAnEmptyReplicaNamesTheStrangerThatSeatedIt(t *testing.T) {

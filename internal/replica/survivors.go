@@ -25,10 +25,12 @@ func (o Operator) Serves(ctx context.Context) bool {
 	return err == nil && 2*len(slices.DeleteFunc(o.Statuses(ctx), untrusted)) > len(leader.Members)
 }
 
-// survivors returns the members that the best disk lists. The operator's list may be older than a
-// replacement, and empty replicas list nobody. So it also asks whoever they know or have heard.
-// It fails if a replica that was replaced still runs, since the empty ones could follow that.
-func (o Operator) survivors(ctx context.Context) ([]string, error) {
+// survivors returns the members that the best disk lists, and the former ones that only others do. The
+// operator's list may be older than a replacement, and empty replicas list nobody.
+// So it also asks whoever they know or have heard.
+// It fails if a replica that was replaced still runs, since the empty ones could follow that,
+// and if the best disk may itself be a replaced one, whose successor is silent.
+func (o Operator) survivors(ctx context.Context, lost []string) (members, former []string, err error) {
 	all := o.describeAll(ctx)
 	var groups []uint64
 	var others []string
@@ -48,16 +50,37 @@ func (o Operator) survivors(ctx context.Context) ([]string, error) {
 			best = d.Status
 		}
 	}
-	members := addresses(best.Members)
+	members = addresses(best.Members)
 	for _, d := range all {
 		if s := d.Status; s.Applied > 0 && !slices.Contains(members, s.Address) {
-			return nil, fmt.Errorf("%s was replaced, and still runs with an old disk; stop it for good, so that the group goes on from %s", s.Address, best.Address)
+			return nil, nil, fmt.Errorf("%s was replaced, and still runs with an old disk; stop it for good, so that the group goes on from %s", s.Address, best.Address)
 		}
 	}
 	if members == nil {
-		return o.Members, nil
+		return o.Members, nil, nil
 	}
-	return members, nil
+	former = slices.DeleteFunc(o.listedBeside(best, all), func(a string) bool { return slices.Contains(members, a) })
+	for _, address := range former {
+		answers := slices.ContainsFunc(all, func(d description) bool { return d.Status.Address == address && d.Configured != nil })
+		if !answers && !slices.Contains(lost, address) {
+			return nil, nil, fmt.Errorf("%s does not answer, and may have replaced %s; wait for it, or name it as lost too if it was itself replaced", address, best.Address)
+		}
+	}
+	return members, former, nil
+}
+
+// listedBeside returns the members by the lists that may be later than the best disk's: those
+// with which the empty replicas were started, and the operator's if it lacks that disk.
+func (o Operator) listedBeside(best Status, all []description) (listed []string) {
+	if !slices.Contains(o.Members, best.Address) {
+		listed = slices.Clone(o.Members)
+	}
+	for _, d := range all {
+		if d.Status.Applied == 0 {
+			listed = append(listed, d.Configured...)
+		}
+	}
+	return listed
 }
 
 func addresses(members []Member) (list []string) {

@@ -8,4 +8,4 @@
   name, while a replica that this list lacks runs with a state.
 - **Cost:** The operator must stop that replica first.
 - **Test:** `TestRecoverNeverGoesOnFromAReplacedMember`.
-- **Notes:** If the successor is down, nothing that runs knows of it, and the replaced disk is then the best that is left.
+- **Notes:** This first fix [lost data when the successor was down](recover-passes-over-absent-successor.md).
