@@ -115,3 +115,21 @@ func TestARestoreThatHasOpenedOneShardCanBeRepeated(t *testing.T) {
 	must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup)))
 	wantContents(t, admin, "s", want)
 }
+
+// A shard that serves may take a write at any moment, which would leave a second restore unable to end.
+func TestAFinishedRestoreIsNeverErased(t *testing.T) {
+	t.Parallel()
+	backup, want := backupOfSome(t)
+	c := newCluster(t)
+	c.addShard(1, "")
+	c.addShard(1, "")
+	admin := c.client(pki.Admin)
+	var empty bytes.Buffer
+	must.Pass(t, admin.Backup(t.Context(), &empty))
+	must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup)))
+	must.Pass(t, admin.Restore(t.Context(), rereader{bytes.NewReader(backup), func() { t.Error("the repeat erased the store") }}))
+	if err := admin.Restore(t.Context(), bytes.NewReader(empty.Bytes())); err == nil {
+		t.Error("another backup was restored over it")
+	}
+	wantContents(t, admin, "s", want)
+}

@@ -79,7 +79,14 @@ func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker) error {
 	for _, in := range topology.Shards {
 		r.marks = append(r.marks, in.Restore)
 	}
-	if !r.onlyOpeningIsLeft(digest) {
+	switch opened := slices.IndexFunc(r.marks, func(m RestoreMark) bool { return m.Stage == Opened }); {
+	case r.onlyOpeningIsLeft(digest):
+	case opened >= 0 && r.hasLoaded(digest):
+		return checkUnused(topology) // The store holds just this backup, unless it has been written to since.
+	case opened >= 0:
+		// It could take a write while the others are being erased, and the restore could then never end.
+		return fmt.Errorf("%w, and %s serves an earlier restore. %s", InUse.Err(), topology.Name(opened), startEmpty)
+	default:
 		if err := cmp.Or(checkUnused(topology), r.checkReleases(ctx)); err != nil {
 			return err
 		}
@@ -111,12 +118,13 @@ func (c *Client) awaitShards(ctx context.Context, m *Map) (*Topology, error) {
 	return &topology, nil
 }
 
+const startEmpty = "A backup is of one instant, so it replaces every shard: stop the servers of each, and start them empty"
+
 // checkUnused comes before any shard is held, so that a refusal leaves the store as it was.
 func checkUnused(topology *Topology) error {
 	for i, in := range topology.Shards {
 		if in.Used {
-			return fmt.Errorf("%w, and %s was. A backup is of one instant, so it replaces every shard: "+
-				"stop the servers of each, and start them empty", InUse.Err(), topology.Name(i))
+			return fmt.Errorf("%w, and %s was. %s", InUse.Err(), topology.Name(i), startEmpty)
 		}
 	}
 	return nil
@@ -143,27 +151,25 @@ func (r *restore) checkReleases(ctx context.Context) error {
 
 // onlyOpeningIsLeft reports whether one attempt gave every shard all of this backup, and has not opened them all.
 func (r *restore) onlyOpeningIsLeft(digest [sha256.Size]byte) bool {
-	return slices.ContainsFunc(r.marks, func(m RestoreMark) bool { return m.Stage == Loaded }) &&
-		!slices.ContainsFunc(r.marks, func(m RestoreMark) bool {
-			return m.Stage < Loaded || m.Backup != digest || m.Attempt != r.marks[0].Attempt
-		})
+	return slices.ContainsFunc(r.marks, func(m RestoreMark) bool { return m.Stage == Loaded }) && r.hasLoaded(digest)
 }
 
-// begin holds and erases every shard. Those that an earlier attempt has opened come last,
-// so that none is erased while that attempt could still open the rest and report success.
+// hasLoaded reports whether one attempt gave every shard all of this backup.
+func (r *restore) hasLoaded(digest [sha256.Size]byte) bool {
+	return !slices.ContainsFunc(r.marks, func(m RestoreMark) bool {
+		return m.Stage < Loaded || m.Backup != digest || m.Attempt != r.marks[0].Attempt
+	})
+}
+
+// begin holds and erases every shard, none of which serves an earlier attempt.
 func (r *restore) begin(ctx context.Context, digest [sha256.Size]byte) error {
-	first, found := RestoreMark{Attempt: rand.Uint64() | 1, Backup: digest, Stage: Loading}, slices.Clone(r.marks)
-	for _, opened := range []bool{false, true} {
-		for i, mark := range found {
-			if (mark.Stage == Opened) != opened {
-				continue
-			}
-			if err := r.client.found(ctx, r.shards.Shards[i]); err != nil {
-				return err
-			}
-			if err := r.step(ctx, i, RestoreStep{To: first, Shard: Settings{Map: r.shards, Index: i}}); err != nil {
-				return err
-			}
+	first := RestoreMark{Attempt: rand.Uint64() | 1, Backup: digest, Stage: Loading}
+	for i := range r.marks {
+		if err := r.client.found(ctx, r.shards.Shards[i]); err != nil {
+			return err
+		}
+		if err := r.step(ctx, i, RestoreStep{To: first, Shard: Settings{Map: r.shards, Index: i}}); err != nil {
+			return err
 		}
 	}
 	return nil
