@@ -31,7 +31,11 @@ func (b *Batch) markRestore(m kv.RestoreMark) {
 // taken, now or before. An attempt's first step is complete only once EraseFor has ended.
 func (b *Batch) Restore(step kv.RestoreStep, today time.Time) (taken bool, err error) {
 	mark, to, status := b.restoreMark(), step.To, kv.OK
-	switch begins := to.Attempt != step.From.Attempt; {
+	begins := to.Attempt != step.From.Attempt
+	if begins && mark.Attempt == step.From.Attempt && mark.Stage <= kv.Loading {
+		step.From = mark // The attempt that it takes over from may have loaded more meanwhile.
+	}
+	switch {
 	case mark.Attempt == to.Attempt && (begins || mark.Stage >= to.Stage && mark.Pages >= to.Pages):
 		return true, nil
 	case mark != step.From:

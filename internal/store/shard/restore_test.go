@@ -93,3 +93,18 @@ func TestAStepThatHasBegunEndsOnAFullDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreTakesOverFromOneThatGoesOnLoading(t *testing.T) {
+	tb := newTable(t, oneShard)
+	tb.beginRestore(1)
+	tb.run(func(b *Batch) {
+		seen := b.restoreMark()
+		later := seen
+		later.Pages++
+		b.markRestore(later)
+		step := kv.RestoreStep{From: seen, To: kv.RestoreMark{Attempt: 2, Stage: kv.Loading}, Shard: b.Settings()}
+		if taken, err := b.Restore(step, time.Now()); !taken || err != nil {
+			t.Errorf("it gave %v, %v", taken, err)
+		}
+	})
+}
