@@ -48,13 +48,20 @@ const (
 	lockTimeout = "55P03"
 )
 
-// create runs as one transaction, for the cluster that it is formatted with. Its lock is against other servers doing the same.
-const create = configure + `;
-SELECT pg_advisory_xact_lock(hashtext('placewell_shard'), 0);
+// lockSchema begins a transaction that creates tables. Its lock is against other servers doing the same.
+const lockSchema = configure + `;
+SELECT pg_advisory_xact_lock(hashtext('placewell_shard'), 0);`
+
+// createOwner is formatted with a cluster. It puts its table beside the shard's, which
+// need not be in the first schema of the search path.
+const createOwner = `
+SELECT set_config('search_path', relnamespace::regnamespace::text, true) FROM pg_class WHERE oid = 'placewell_shard'::regclass;
+CREATE TABLE IF NOT EXISTS placewell_owner AS SELECT '%s'::text AS cluster`
+
+const createShard = `
 CREATE TABLE IF NOT EXISTS placewell_rows (key bytea PRIMARY KEY, value bytea NOT NULL)
 	WITH (fillfactor = 80, autovacuum_vacuum_scale_factor = 0.05, vacuum_truncate = off);
-CREATE TABLE IF NOT EXISTS placewell_shard AS SELECT gen_random_uuid()::text AS id, 1 AS format;
-CREATE TABLE IF NOT EXISTS placewell_owner AS SELECT '%s'::text AS cluster`
+CREATE TABLE IF NOT EXISTS placewell_shard AS SELECT gen_random_uuid()::text AS id, 1 AS format;`
 
 // Config describes a shard's database.
 type Config struct {
@@ -153,8 +160,11 @@ func (e *Engine) prepare(ctx context.Context, conn *pgx.Conn) error {
 			conn.PgConn().CustomData()[replaceKey] = true
 		}
 	}
-	if exists && !owned || !exists && e.id.Load() == nil {
-		_, err = conn.Exec(ctx, fmt.Sprintf(create, strings.ReplaceAll(e.cluster, "'", "''")))
+	switch own := fmt.Sprintf(createOwner, strings.ReplaceAll(e.cluster, "'", "''")); {
+	case exists && !owned:
+		_, err = conn.Exec(ctx, lockSchema+own)
+	case !exists && e.id.Load() == nil:
+		_, err = conn.Exec(ctx, lockSchema+createShard+own)
 	}
 	return err
 }

@@ -155,8 +155,8 @@ func TestAnotherClustersDatabaseIsRefused(t *testing.T) {
 	primary := newPrimary(t)
 	url := primary.URL(primary.Address)
 	must.Pass(t, increment(t.Context(), open(t, url, true)))
-	// This is the database as an earlier release left it.
-	must.Pass(t, primary.Exec("DROP TABLE placewell_owner"))
+	// This is the database as an earlier release left it, with a schema that comes first in the search path.
+	must.Pass(t, primary.Exec("DROP TABLE placewell_owner; CREATE SCHEMA placewell"))
 	wantCounter(t, open(t, url, true), 1)
 
 	staging := must.Have(Open(Config{Connection: url, Cluster: "staging", NoFailover: true, Logger: slog.New(slog.DiscardHandler)}))(t)
