@@ -95,3 +95,31 @@ func TestWhatAMethodStartsForAJobOutlivesTheRun(t *testing.T) {
 		}
 	}
 }
+
+func TestAMethodThatItsJobGaveUpOnIsStillTheRuns(t *testing.T) {
+	var runs atomic.Int32
+	entered, again, wrote := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+	job := placewell.Job("billing", func(_ *empty, ctx context.Context) error {
+		if runs.Add(1) > 1 {
+			close(again)
+			return nil
+		}
+		ctx, giveUp := context.WithCancel(ctx)
+		defer giveUp()
+		go func() { <-entered; giveUp() }()
+		_, err := inner.Call(ctx, nil)
+		return err
+	})
+	late := func(ctx context.Context) error {
+		close(entered)
+		<-again
+		wrote <- write(context.WithoutCancel(ctx))
+		return nil
+	}
+	here := start(t, kv.NewMemory(), module(inner, late), module(outer, write, job))
+	here.run(stage(control.Starting), 0, 1)
+	here.run(stage(control.Alone), 0, 1)
+	if err := <-wrote; err == nil || !strings.Contains(err.Error(), "taken over") {
+		t.Errorf("the former run's method wrote with %v", err)
+	}
+}
