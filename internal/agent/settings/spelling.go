@@ -36,6 +36,9 @@ func spellingOf(text []byte) spelling {
 	return s
 }
 
+// InlineTables returns the keys of the tables that a valid file gives whole, in braces.
+func InlineTables(text []byte) [][]string { return spellingOf(text).inline }
+
 func keyOf(node *unstable.Node) (key []string) {
 	for parts := node.Key(); parts.Next(); {
 		key = append(key, string(parts.Node().Data))
@@ -101,8 +104,15 @@ func emptyMapAt(v reflect.Value, key []string) {
 	case len(key) == 0 && v.Kind() == reflect.Map && v.CanSet():
 		v.Set(reflect.MakeMap(v.Type()))
 	case len(key) == 0:
-	case v.Kind() == reflect.Map && v.Type().Key().Kind() == reflect.String && len(key) == 1 && !v.IsNil():
-		v.SetMapIndex(reflect.ValueOf(key[0]).Convert(v.Type().Key()), reflect.Value{})
+	case v.Kind() == reflect.Map && v.Type().Key().Kind() == reflect.String && !v.IsNil():
+		name := reflect.ValueOf(key[0]).Convert(v.Type().Key())
+		var kept reflect.Value
+		if entry := v.MapIndex(name); len(key) > 1 && entry.IsValid() {
+			kept = reflect.New(entry.Type()).Elem() // An entry cannot be changed in its place.
+			kept.Set(entry)
+			emptyMapAt(kept, key[1:])
+		}
+		v.SetMapIndex(name, kept)
 	case v.Kind() == reflect.Struct:
 		byName := fields(v.Type())
 		if names := matching(byName, key[0]); len(names) == 1 {

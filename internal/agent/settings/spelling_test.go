@@ -57,3 +57,18 @@ func TestSettingsCannotBeTakenAsAPointer(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+type tenants struct {
+	Tenants map[string]struct{ Discounts map[string]int }
+}
+
+func (t *tenants) Defaults() {
+	t.Tenants = map[string]struct{ Discounts map[string]int }{"acme": {map[string]int{"launch": 50}}}
+}
+
+func TestBracesReplaceAMapWithinAMapsEntry(t *testing.T) {
+	values := must.Get(Parse([]byte("[m.tenants.acme]\ndiscounts = {autumn = 5}"), takes[tenants]()))
+	if got := fmt.Sprint(must.Get(values.For(0))); got != "&{map[acme:{map[autumn:5]}]}" {
+		t.Error(got)
+	}
+}

@@ -23,7 +23,7 @@ func CarrySettings(serving, earlier *control.Release) (text []byte, kept []strin
 	_ = toml.Unmarshal(textfile.Decode(serving.Config), &now) // A program has accepted each file.
 	_ = toml.Unmarshal(textfile.Decode(earlier.Config), &then)
 	carried := carryTable(now, then, knownTo(serving), knownTo(earlier))
-	if text, err = toml.Marshal(carried); err != nil {
+	if text, err = spell(carried, now, serving, earlier); err != nil {
 		return nil, nil, err
 	}
 

@@ -55,3 +55,12 @@ func TestARollbackOfAnEarlierLibraryKeepsASettingRemoved(t *testing.T) {
 	}
 	knownbug.Expect(t, "rollback-brings-back-removed-setting", err)
 }
+
+func TestARollbackKeepsAMapInItsBraces(t *testing.T) {
+	known := []string{"m.keys.*", "m.more.*", "m.fee"}
+	serving := &control.Release{Config: []byte("[m]\nkeys = {acme = 1}\nfee = 2\nnew = 1\n[m.more]\n'a b' = 1"), Program: control.Program{Settings: append(known, "m.new")}}
+	text, _, err := admin.CarrySettings(serving, &control.Release{Config: []byte("m.fee = 1"), Program: control.Program{Settings: known}})
+	if want := "[m]\nfee = 2\nkeys = {acme = 1}\n[m.more]\n'a b' = 1\n"; err != nil || string(text) != want {
+		t.Errorf("got %q, %v", text, err)
+	}
+}
