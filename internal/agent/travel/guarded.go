@@ -56,7 +56,10 @@ func cloned(v reflect.Value, depth int) reflect.Value {
 	const deepest = 4 // A map may hold itself.
 	t := v.Type()
 	switch {
-	case depth > deepest || planOf(t).live:
+	case depth > deepest:
+	case t.Kind() == reflect.Interface && (v.Elem().Kind() == reflect.Map || v.Elem().Kind() == reflect.Slice):
+		return cloned(v.Elem(), depth)
+	case planOf(t).live:
 	case t.Kind() == reflect.Map && !v.IsNil():
 		clone := reflect.MakeMapWithSize(t, v.Len())
 		for entry := v.MapRange(); entry.Next(); {
@@ -82,5 +85,5 @@ func cloned(v reflect.Value, depth int) reflect.Value {
 }
 
 func holdsMap(t reflect.Type) bool {
-	return reaches(t, func(t reflect.Type) bool { return t.Kind() == reflect.Map }, nil)
+	return reaches(t, func(t reflect.Type) bool { return t.Kind() == reflect.Map || t.Kind() == reflect.Interface }, nil)
 }

@@ -9,8 +9,10 @@ import (
 // A sentinel that is made at run time, as by fmt.Errorf, has another address in each process. What they share is
 // the package-level variable that points to it. That tells two sentinels apart when their texts and fields do not.
 
-// The linker defines these at the bounds of the variables that may hold pointers.
+// The linker defines these at the start of the binary, and at the bounds of the variables that may hold pointers.
 var (
+	//go:linkname textStart runtime.text
+	textStart byte
 	//go:linkname dataStart runtime.data
 	dataStart byte
 	//go:linkname dataEnd runtime.edata
@@ -29,13 +31,19 @@ const wordSize = unsafe.Sizeof(uintptr(0))
 //go:nocheckptr
 func wordAt(at int64) uintptr { return *(*uintptr)(unsafe.Add(unsafe.Pointer(&anchor), at)) }
 
+// mayBeInHeap reports whether a word could point to an object that was made at run time.
+// The heap lies below a position-independent binary, and above any other.
+func mayBeInHeap(word uintptr) bool {
+	return word != 0 && word%4 == 0 && (word < uintptr(unsafe.Pointer(&textStart)) || word > uintptr(unsafe.Pointer(&bssEnd)))
+}
+
 // holders maps each address outside the binary to the places of the variables that
 // held it when the first error travelled. Every package has been initialised by then.
 var holders = sync.OnceValue(func() map[uintptr][]int64 {
 	places := map[uintptr][]int64{}
 	for _, section := range [][2]*byte{{&dataStart, &dataEnd}, {&bssStart, &bssEnd}} {
 		for at, end := place(unsafe.Pointer(section[0])), place(unsafe.Pointer(section[1])); at+int64(wordSize) <= end; at += int64(wordSize) {
-			if word := wordAt(at); word > uintptr(unsafe.Pointer(&bssEnd)) && word%4 == 0 {
+			if word := wordAt(at); mayBeInHeap(word) {
 				places[word] = append(places[word], at)
 			}
 		}
