@@ -38,7 +38,11 @@ func TestAKeyRunsOnceAcrossAChangeOfCallerHeader(t *testing.T) {
 
 		r.cutTo(4, before, after)
 		r.expectWithheld(r.postAs("acme", "late"), "credentials")
-		r.expect(r.postAs("acme", "early"), 200, "done", OriginalVersionHeader, "2")
+		if early := r.postAs("acme", "early"); before == "" {
+			r.expect(early, 200, "done", OriginalVersionHeader, "2")
+		} else { // Its record does not say which header named its caller.
+			r.expectWithheld(early, "credentials")
+		}
 		r.expectRuns(2)
 		r.expect(r.postAs("acme", "refused"), 200, "done")
 	}
@@ -76,4 +80,11 @@ func TestARetryWithoutTheFormerCallerHeaderRunsOnce(t *testing.T) {
 		wrong = fmt.Errorf("the key ran %d times", runs)
 	}
 	knownbug.Expect(t, "new-caller-header-runs-key-twice", wrong)
+}
+
+func TestAnotherHeadersValueIsNotTheSameCaller(t *testing.T) {
+	r := newRig(t, echo)
+	r.post("/only", "", keyHeader, "invoice-1", "X-Tenant", "42", "X-User", "7")
+	r.cutTo(2, "x-user", "x-tenant")
+	r.expectWithheld(r.post("/only", "", keyHeader, "invoice-1", "X-Tenant", "9", "X-User", "42"), "credentials")
 }

@@ -79,6 +79,9 @@ func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
 		if len(id.r.Trailer) > 0 {
 			parts = id.appendCredentials(parts, header.Of(id.r.Trailer, nil), without)
 		}
+	} else if len(id.version.otherCallers) > 0 {
+		// Another build's header may give the same value to another caller.
+		parts = append(parts, ":caller", id.version.headers.caller)
 	}
 	return asked.From(id.appendSite(parts)...)
 }

@@ -1,6 +1,11 @@
 package manager_test
 
-import "testing"
+import (
+	"context"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/release"
+)
 
 func TestAChangeOfCallerHeaderNeedsConsent(t *testing.T) {
 	c := startCluster(t, 1, 2, shortLease)
@@ -13,4 +18,17 @@ func TestAChangeOfCallerHeaderNeedsConsent(t *testing.T) {
 	c.equal(c.deploy("scoped", scoped).Version, 2)
 	_, err = c.Deploy(t.Context(), c.binary("plain"), build(2, ""), nil)
 	c.mentions(err, "--allow-breaking")
+}
+
+func TestAChangeOfCallerHeaderWaitsForEveryNodeToBeUpgraded(t *testing.T) {
+	c := startCluster(t, 1, 2, shortLease)
+	c.deploy("plain", build(2, ""))
+	old := newPuppet("old", c.memory)
+	old.machine.Release = release.Previous
+	c.start(func(ctx context.Context) { old.run(ctx, c.nodeDialer, c.addresses) })
+	c.eventually("the old node joins", func() bool { return len(c.status().Machines) == 3 })
+	scoped := build(2, "")
+	scoped.Release.Program.CallerHeader, scoped.AllowBreaking = "X-Tenant", true
+	_, err := c.Deploy(t.Context(), c.binary("scoped"), scoped, nil)
+	c.mentions(err, "upgrade every node first")
 }

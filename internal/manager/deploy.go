@@ -57,8 +57,8 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 	}
 	var err error
 	request.Build, err = buildOf(d.Release)
-	if err == nil && !d.AllowBreaking {
-		err = r.checkCallerHeader(d.ID, d.Release.Program.CallerHeader)
+	if err == nil {
+		err = r.checkCallerHeader(d.ID, d.Release.Program.CallerHeader, d.AllowBreaking)
 	}
 	if err == nil && r.state().Active().Phase == 0 { // Behind another rollout, its turn decides.
 		err = r.checkSuccessor(request.Build.Tables)

@@ -64,7 +64,7 @@ type puppet struct {
 
 func newPuppet(name string, memory int64) *puppet {
 	p := &puppet{changed: make(chan struct{}, 1), slack: time.Hour}
-	p.machine = control.Machine{Name: name, Incarnation: rand.Uint64(), Address: name + ":1", Cores: 1, ModuleMemory: memory}
+	p.machine = control.Machine{Name: name, Incarnation: rand.Uint64(), Address: name + ":1", Cores: 1, ModuleMemory: memory, Release: release.Current}
 	p.holder = lease.NewHolder(p.machine.Incarnation)
 	return p
 }
