@@ -51,8 +51,11 @@ func (r *leaderState) finishRestore(state *rollout.State, shards *kv.Map, restor
 		records.Restored.Delete(),
 		restoreEpochKey.Set(replica.RecoveryEpoch(r.term)),
 	}
-	if restore.ForgetStores {
-		writes = append(writes, forgetting(shards)...)
+	if restore.ForgetStores && shards != nil {
+		// The operator gives up any store that was begun after the backup too.
+		latest := *shards
+		latest.Stamp(shards.Epoch, time.Since(r.Credential.Founded()), true)
+		writes = append(writes, forgetting(&latest)...)
 	}
 	return r.commit(writes...)
 }

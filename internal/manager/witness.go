@@ -45,7 +45,8 @@ func (s *stores) bestKnown(ctx context.Context) (*kv.Map, error) {
 		return later, nil
 	}
 	// With no map, the operator has either given a store up, or founded the managers again.
-	if forgotten, err := s.lastEpoch(); err != nil || forgotten != 0 {
+	// A store that was begun after the one that was given up is still in use.
+	if forgotten, err := s.lastEpoch(); err != nil || forgotten != 0 && later.Generation() <= (&kv.Map{Epoch: forgotten}).Generation() {
 		return nil, err
 	}
 	left := kv.DiscoverTopology(later, func(servers []string) kv.Inspection { return s.client.Inspect(ctx, servers) })

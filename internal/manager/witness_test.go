@@ -86,6 +86,23 @@ func TestRestoredManagersLearnALaterMapFromANode(t *testing.T) {
 	}
 }
 
+func TestManagersFromJustAfterAForgetLearnOfTheNextStore(t *testing.T) {
+	c := startCluster(t, 1, 0, shortLease)
+	c.addStore()
+	c.ok(c.ForgetShards(c.Context()))
+	file := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
+	c.ok(c.Backup(t.Context(), file))
+	c.ok(file.Close())
+	c.addStore()
+	later := must(c.Stores(t.Context()))(t)
+
+	c.emptyManager()
+	c.ok(c.Restore(t.Context(), file.Name(), false))
+	c.testify(control.Status{Stores: later}, "the managers have the later map", func() bool {
+		return !later.Outgrows(must(c.Stores(t.Context()))(t))
+	})
+}
+
 func TestManagersThatAreFoundedAgainNumberAboveANodesFloor(t *testing.T) {
 	c, d := startCluster(t, 1, 1, shortLease), build(3, "")
 	d.DryRun = true
