@@ -153,5 +153,5 @@ func (r *leaderState) revoke(ctx context.Context, subjects []pki.Subject) (admin
 	if err := r.revoker.log(subjects...); err != nil {
 		return admin.Revoked{}, err
 	}
-	return admin.Revoked{Missed: r.revoker.spread(ctx)}, nil
+	return admin.Revoked{Missed: r.revoker.spread(ctx), Unnamed: enrol.HasUnnamedAdmins(r.Credential)}, nil
 }
