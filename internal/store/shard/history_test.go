@@ -96,3 +96,26 @@ func TestARestoreOfOnlyUnreportedWritesIsNoticed(t *testing.T) {
 	})
 	knownbug.Expect(t, "postgres-stale-witness-hides-restore", wrong)
 }
+
+func TestASecondRestoreToALaterBackupIsNoticed(t *testing.T) {
+	tb := newTable(t, &kv.Map{Epoch: 2, Shards: [][]string{{"a"}, {"b"}}, Moving: true})
+	earlier := maps.Clone(tb.rows)
+	tb.pass(time.Minute)
+	later := maps.Clone(tb.rows)
+	tb.rows, tb.reading = earlier, engine.Reading{Clock: 2, MayRewind: true}
+	tb.run(func(b *Batch) { b.CheckHistory(0) })
+	tb.pass(time.Second)
+	reported := NewView(tb, nil).Time()
+
+	tb.rows, tb.reading = later, engine.Reading{Clock: 3, MayRewind: true}
+	var wrong error
+	tb.run(func(b *Batch) {
+		b.CheckHistory(reported)
+		p, _ := b.Progress()
+		b.Vouch(p, uint64(reported.Milliseconds()))
+		if _, lost := b.UntoldLoss(); !lost {
+			wrong = errors.New("the shard did not notice that it had lost all that followed the first restore")
+		}
+	})
+	knownbug.Expect(t, "postgres-second-restore-replays-lost-write", wrong)
+}
