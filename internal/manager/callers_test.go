@@ -1,14 +1,13 @@
 package manager_test
 
 import (
-	"context"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/release"
 )
 
 func TestAChangeOfCallerHeaderNeedsConsent(t *testing.T) {
-	c := startCluster(t, 1, 2, shortLease)
+	c := startUpgraded(t)
 	c.deploy("plain", build(2, ""))
 	scoped := build(2, "")
 	scoped.Release.Program.CallerHeader = "X-Tenant"
@@ -21,11 +20,10 @@ func TestAChangeOfCallerHeaderNeedsConsent(t *testing.T) {
 }
 
 func TestAChangeOfCallerHeaderWaitsForEveryNodeToBeUpgraded(t *testing.T) {
-	c := startCluster(t, 1, 2, shortLease)
+	c := startUpgraded(t)
 	c.deploy("plain", build(2, ""))
-	old := newPuppet("old", c.memory)
-	old.machine.Release = release.Previous
-	c.start(func(ctx context.Context) { old.run(ctx, c.nodeDialer, c.addresses) })
+	c.release = release.Previous
+	c.addPuppet("old")
 	c.eventually("the old node joins", func() bool { return len(c.status().Machines) == 3 })
 	scoped := build(2, "")
 	scoped.Release.Program.CallerHeader, scoped.AllowBreaking = "X-Tenant", true

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager"
 	"github.com/placewell/placewell/internal/manager/admin"
@@ -39,6 +40,7 @@ type cluster struct {
 	dirs       map[string]string
 	stops      map[string]func()
 	puppets    []*puppet
+	release    release.Number // what the puppets say that they run
 }
 
 // newCluster starts nothing.
@@ -63,6 +65,14 @@ func startCluster(t *testing.T, managers, machines int, length time.Duration) *c
 	}
 	c.ok(c.Bootstrap(t.Context()))
 	c.join(machines)
+	return c
+}
+
+// startUpgraded starts a cluster whose two machines say that they run this release.
+func startUpgraded(t *testing.T) *cluster {
+	c := startCluster(t, 1, 0, shortLease)
+	c.release = release.Current
+	c.join(2)
 	return c
 }
 

@@ -9,7 +9,7 @@ import (
 )
 
 func TestGatewaysAreToldOfTheOtherBuilds(t *testing.T) {
-	c := startCluster(t, 1, 2, shortLease)
+	c := startUpgraded(t)
 	p := c.addPuppet("watcher")
 	told := func(version control.Version) (others control.OtherBuilds) {
 		c.eventually("the machine admits the version", func() bool { return p.admits() == version })

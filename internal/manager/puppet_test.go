@@ -64,13 +64,14 @@ type puppet struct {
 
 func newPuppet(name string, memory int64) *puppet {
 	p := &puppet{changed: make(chan struct{}, 1), slack: time.Hour}
-	p.machine = control.Machine{Name: name, Incarnation: rand.Uint64(), Address: name + ":1", Cores: 1, ModuleMemory: memory, Release: release.Current}
+	p.machine = control.Machine{Name: name, Incarnation: rand.Uint64(), Address: name + ":1", Cores: 1, ModuleMemory: memory}
 	p.holder = lease.NewHolder(p.machine.Incarnation)
 	return p
 }
 
 func (c *cluster) addPuppet(name string) *puppet {
 	p, managers := newPuppet(name, c.memory), c.addresses
+	p.machine.Release = c.release
 	p.stop = c.start(func(ctx context.Context) { p.run(ctx, c.nodeDialer, managers) })
 	c.puppets = append(c.puppets, p)
 	return p
