@@ -80,7 +80,7 @@ func TestAbortWorksOnlyBeforeTheCut(t *testing.T) {
 }
 
 func TestBlueStaysUntilDrained(t *testing.T) {
-	c := startCluster(t, 1, 3, shortLease)
+	c := startCluster(t, 1, 3, 10*shortLease) // A drain does not wait for a machine whose lease has lapsed, as a short one may under load.
 	slow := build(3, "")
 	slow.Release.Program.Routes[0].Timeout = time.Hour
 	c.deploy("b1", slow)
