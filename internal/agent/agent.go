@@ -77,9 +77,10 @@ type Agent struct {
 
 	recursions recursions
 
-	// versionState is the latest. Next is that of a rollback for which a standby has woken. Both change under changing.
-	versionState, next atomic.Pointer[versionState]
-	changing           sync.Mutex
+	// versionState is the latest. Next is that of a rollback for which a standby has woken, and former
+	// the last that had been cut when a rollback adopted the process. All change under changing.
+	versionState, next, former atomic.Pointer[versionState]
+	changing                   sync.Mutex
 	// heir is the rollback that adopted the process while it was stopping, or 0.
 	heir atomic.Uint64
 	// stopping drains every version.

@@ -26,10 +26,7 @@ func heldBy(holder uint64) *metadata {
 // authorOf returns whose the writes of ctx's work are. A replica that cannot resume keeps its version
 // when a rollback adopts the process, so the store goes on refusing whatever it has left behind.
 func (a *Agent) authorOf(ctx context.Context) table.Author {
-	e := a.versionState.Load()
-	if f := frameOf(ctx); f != nil && !a.resumes(f.at.Node.Module) {
-		e = f.versionState()
-	}
+	e, _ := a.writerOf(ctx)
 	author := table.Author{Version: e.version, Holder: holderOf(ctx)}
 	if !e.standby.Load() {
 		author.Version = max(e.version, a.heir.Load())

@@ -74,6 +74,9 @@ func (a *Agent) adopt(version control.Version) *versionState {
 	if a.config.Program.Description.Reopens() {
 		a.standBy(old) // in case its machine was away, and it has not heard
 	}
+	if old.cut.Load() {
+		a.former.Store(old)
+	}
 	a.prepare(version)
 	next := a.next.Load()
 	a.versionState.Store(next)
@@ -108,6 +111,17 @@ func (a *Agent) moduleStatus() control.ProcessStatus {
 	return status
 }
 
+// writerOf returns the version under which ctx's work writes, and whether a rollback has left that work behind.
+// A resumable module's work follows its process from cut to cut, unless it belongs to a version that has had none.
+func (a *Agent) writerOf(ctx context.Context) (e *versionState, left bool) {
+	if f := frameOf(ctx); f != nil {
+		if e = f.versionState(); !a.resumes(f.at.Node.Module) || !e.cut.Load() {
+			return e, e.adopted.Load()
+		}
+	}
+	return a.inForce(), false
+}
+
 // gate decides whether shared data may be used now.
 func (a *Agent) gate(ctx context.Context, write bool) error {
 	if !a.lease.valid() {
@@ -116,12 +130,7 @@ func (a *Agent) gate(ctx context.Context, write bool) error {
 	if !write {
 		return nil
 	}
-	e, left := a.versionState.Load(), false
-	if f := frameOf(ctx); f != nil && !a.resumes(f.at.Node.Module) {
-		e = f.versionState()
-		left = e.adopted.Load()
-	}
-	switch {
+	switch e, left := a.writerOf(ctx); {
 	case left:
 		return outcome.Refused("version %d has been replaced, and may not write shared data", e.version)
 	case !e.cut.Load():

@@ -102,3 +102,37 @@ func TestWorkThatProvesAnAdoptionWritesUnderTheNewNumber(t *testing.T) {
 	caller.run(control.VersionOrders{Version: 9, Stage: control.Serving})
 	must.Have(inner.Call(caller.ctx, nil))(t) // The standby's own orders have yet to come.
 }
+
+// A process takes a rollback's number when its cut is logged, which is ahead of the cut itself.
+func TestADrainingVersionWritesUntilTheCutOfTheRollbackThatAdoptsIt(t *testing.T) {
+	store, opened := kv.NewMemory(), make(chan context.Context, 1)
+	open := func(ctx context.Context) (struct{}, error) {
+		opened <- ctx
+		return struct{}{}, nil
+	}
+	entered, proceed, wrote := make(chan struct{}), make(chan struct{}), make(chan error)
+	slow := func(ctx context.Context) error {
+		close(entered)
+		<-proceed
+		return write(ctx)
+	}
+	p := start(t, store, module(inner, slow, placewell.Resumable()), placewell.Define("background", open, placewell.Resumable()))
+	p.run(control.VersionOrders{Version: 7, Stage: control.Alone}, 0, 1)
+	background := <-opened
+	go func() {
+		_, err := inner.Call(p.ctx, nil)
+		wrote <- err
+	}()
+	<-entered
+	p.run(control.VersionOrders{Version: 9, Stage: control.Starting}, 0, 1)
+	close(proceed)
+	must.Pass(t, <-wrote)
+	must.Pass(t, write(background))
+
+	must.Pass(t, store.RaiseFloor(t.Context(), 8))
+	if write(background) == nil {
+		t.Error("the rollback's number took a replaced version past the store before the cut")
+	}
+	p.run(control.VersionOrders{Version: 9, Stage: control.Serving}, 0, 1)
+	must.Pass(t, write(background))
+}

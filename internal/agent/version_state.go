@@ -123,12 +123,22 @@ func (a *Agent) setStage(version control.Version, stage control.Stage) {
 }
 
 // versionState returns the state of the frame's work. A resumable module's open function has a context
-// that may outlast any version, and so always has the latest.
+// that may outlast any version, and so always has the one in force.
 func (f *frame) versionState() *versionState { return f.scope.versionState() }
 
 func (s *scope) versionState() *versionState {
 	if e := s.request.versionState; e != nil {
 		return e
 	}
-	return s.agent.versionState.Load()
+	return s.agent.inForce()
+}
+
+// inForce returns the latest state, or the former one until the cut of the rollback that adopted the process.
+// The former version may still be draining then, and the store alone decides whether it may write.
+func (a *Agent) inForce() *versionState {
+	e := a.versionState.Load()
+	if former := a.former.Load(); former != nil && !e.cut.Load() {
+		return former
+	}
+	return e
 }
