@@ -103,10 +103,8 @@ func runApart[A, R any](c callState, b *decl.Bound[A, R], arg A) (zero R, _ erro
 	}{callState: c, frame: frame{scope: s, at: c.site.To, depth: c.depth}, err: errExited}
 	s.followCaller()
 	over := s.own.Done()
-	returned := away.frame.countIfHeld()
 	go func() {
 		defer s.own.Cancel()
-		defer returned()
 		if away.sampled {
 			away.result, away.err = runSampled(&away.callState, b, arg)
 		} else {

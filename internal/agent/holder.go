@@ -37,7 +37,7 @@ func (a *Agent) authorOf(ctx context.Context) table.Author {
 // hasOutlivedItsCall reports whether the frame is a method's, and all that it was called for has returned.
 func (f *frame) hasOutlivedItsCall() bool {
 	s := f.scope
-	if f.depth == 0 || !s.request.over.Load() || s.request.heldApart.Load() > 0 {
+	if f.depth == 0 || !s.request.over.Load() || s.request.heldMethods.Load() > 0 {
 		return false
 	}
 	for s.inherits != nil {
@@ -46,17 +46,6 @@ func (f *frame) hasOutlivedItsCall() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.ended
-}
-
-// countIfHeld is called before a method runs apart, and its result once that has returned.
-// A caller that gives up ends the method's scope, which then no longer shows that it runs.
-func (f *frame) countIfHeld() (returned func()) {
-	if metadataOf(f).all()[holderKey] == "" {
-		return func() {}
-	}
-	r := f.scope.request
-	r.heldApart.Add(1)
-	return func() { r.heldApart.Add(-1) }
 }
 
 // passedOn returns the metadata that a call from the frame takes with it, given that of its context.

@@ -18,8 +18,8 @@ import (
 
 // request is what all of one request's work in this process shares.
 type request struct {
-	// heldApart counts the methods that run for a job on goroutines of their own, and so may outlast their callers.
-	heldApart atomic.Int32
+	// heldMethods counts those of its calls that run here for a job. Their scopes may end before they return.
+	heldMethods atomic.Int32
 	// versionState is nil for work that may outlast any version number.
 	versionState *versionState
 	// unknown is set once anything in it has had an unknown outcome.
