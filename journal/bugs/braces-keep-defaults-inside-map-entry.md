@@ -6,4 +6,4 @@
 - **Fix:** It descends through the entries of maps with string keys.
 - **Cost:** None.
 - **Test:** `TestBracesReplaceAMapWithinAMapsEntry`.
-- **Notes:** Maps with other keys are not descended into, and were not tested.
+- **Notes:** That left out [maps with other keys](braces-keep-defaults-under-number-keys.md).

@@ -59,7 +59,11 @@ func (s *spelling) note(value *unstable.Node, key []string) {
 	case unstable.InlineTable:
 		s.inline = append(s.inline, key)
 		for entries := value.Children(); entries.Next(); {
-			s.note(entries.Node().Value(), slices.Concat(key, keyOf(entries.Node())))
+			inner := keyOf(entries.Node())
+			for parts := 1; parts < len(inner); parts++ { // A dotted key's tables lie in the braces too.
+				s.inline = append(s.inline, slices.Concat(key, inner[:parts]))
+			}
+			s.note(entries.Node().Value(), slices.Concat(key, inner))
 		}
 	case unstable.Array:
 		for items := value.Children(); items.Next(); {
@@ -97,15 +101,22 @@ func (s *spelling) dropDefaults(module string, config any) {
 }
 
 func emptyMapAt(v reflect.Value, key []string) {
-	for v.Kind() == reflect.Pointer {
+	if len(key) == 0 && v.Kind() == reflect.Interface && v.Elem().Kind() == reflect.Map && v.CanSet() {
+		v.Set(reflect.MakeMap(v.Elem().Type()))
+	}
+	for v.Kind() == reflect.Pointer || v.Kind() == reflect.Interface {
 		v = v.Elem()
 	}
 	switch {
 	case len(key) == 0 && v.Kind() == reflect.Map && v.CanSet():
 		v.Set(reflect.MakeMap(v.Type()))
 	case len(key) == 0:
-	case v.Kind() == reflect.Map && v.Type().Key().Kind() == reflect.String && !v.IsNil():
-		name := reflect.ValueOf(key[0]).Convert(v.Type().Key())
+	case v.Kind() == reflect.Map && !v.IsNil():
+		names, ok := convert(map[string]any{key[0]: true}, reflect.MapOf(v.Type().Key(), reflect.TypeFor[bool]()))
+		if !ok {
+			return
+		}
+		name := names.MapKeys()[0]
 		var kept reflect.Value
 		if entry := v.MapIndex(name); len(key) > 1 && entry.IsValid() {
 			kept = reflect.New(entry.Type()).Elem() // An entry cannot be changed in its place.

@@ -3,6 +3,7 @@ package settings
 import (
 	"fmt"
 	"math/big"
+	"net/netip"
 	"strings"
 	"testing"
 
@@ -70,5 +71,32 @@ func TestBracesReplaceAMapWithinAMapsEntry(t *testing.T) {
 	values := must.Get(Parse([]byte("[m.tenants.acme]\ndiscounts = {autumn = 5}"), takes[tenants]()))
 	if got := fmt.Sprint(must.Get(values.For(0))); got != "&{map[acme:{map[autumn:5]}]}" {
 		t.Error(got)
+	}
+}
+
+type zones struct {
+	ByNumber  map[int]map[string]int
+	ByAddress map[netip.Addr]struct{ Discounts map[string]int }
+	Loose     any
+}
+
+func (z *zones) Defaults() {
+	z.ByNumber = map[int]map[string]int{1: {"launch": 50}}
+	z.ByAddress = map[netip.Addr]struct{ Discounts map[string]int }{netip.IPv6Loopback(): {map[string]int{"launch": 50}}}
+	z.Loose = map[string]any{"inner": map[string]any{"launch": 50}}
+}
+
+func TestBracesReplaceAMapWhereverItLies(t *testing.T) {
+	for _, file := range []string{
+		"[m.bynumber]\n1 = {autumn = 5}",
+		"[m.byaddress.'::1']\ndiscounts = {autumn = 5}",
+		"[m.loose]\ninner = {autumn = 5}",
+		"[m]\nloose = {autumn = 5}",
+		"m = {bynumber.1.autumn = 5}",
+	} {
+		got := fmt.Sprint(must.Get(must.Get(Parse([]byte(file), takes[zones]())).For(0)))
+		if !strings.Contains(got, "map[autumn:5]") || strings.Count(got, "launch") != 2 {
+			t.Errorf("%q gave %s", file, got)
+		}
 	}
 }

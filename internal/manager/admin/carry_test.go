@@ -24,11 +24,11 @@ func TestARollbackCarriesTheSettingsThatItsBinaryKnows(t *testing.T) {
 		"one newly unset":  {release("", "m.key"), release("m.key = 1", "m.key"), "", "[m.key]"},
 		"a map":            {release("m.b = 2", "m.*"), release("m.a = 1", "m.*"), "m.b = 2", "[m.*]"},
 		"a capital":        {release("m.fee = 1", "m.Fee", "m.OldKey"), release("m.oldkey = 1", "m.Fee", "m.OldKey"), "m.fee = 1", "[m.fee m.oldkey]"},
-		"a nested new one": {release("m.r = {a = 2, b = 1}", "m.r.a", "m.r.b"), release("m.r.a = 1", "m.r.a"), "m.r.a = 2", "[m.r]"},
-		"a nested old one": {release("m.r.A = 2", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r = {A = 2, b = 1}", "[m.r]"},
-		"its table unset":  {release("", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r.b = 1", "[m.r]"},
+		"a nested new one": {release("m.r = {a = 2, b = 1}", "m.r.a", "m.r.b"), release("m.r.a = 1", "m.r.a"), "m.r = {a = 2}", "[m.r]"},
+		"a nested old one": {release("m.r.A = 2", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r.A = 2\nm.r.b = 1", "[m.r]"},
+		"its table unset":  {release("", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r = {b = 1}", "[m.r]"},
 		"in a list":        {release("m.l = [{a = 2, c = 1}]", "m.l.a", "m.l.c"), release("m.l = [{a = 1, b = 1}]", "m.l.a", "m.l.b"), "m.l = [{a = 2, b = 1}]", "[m.l]"},
-		"in a map":         {release("m.p.x.a = 2", "m.p.*.a"), release("m.p = {x = {a = 1, b = 1}, y.b = 1}", "m.p.*.a", "m.p.*.b"), "m.p.x = {a = 2, b = 1}", "[m.p]"},
+		"in a map":         {release("m.p.x.a = 2", "m.p.*.a"), release("m.p = {x = {a = 1, b = 1}, y.b = 1}", "m.p.*.a", "m.p.*.b"), "m.p.x.a = 2\nm.p.x.b = 1", "[m.p]"},
 		"none known":       {release("m.key = 1"), release(""), "", "[]"},
 		"an older library": {release("m.key = {a = ['x']}\nm.new = 1"), release("m.key = 1\nm.old = '5s'"), "m.key = {a = ['x']}\nm.old = '5s'", "[m.key]"},
 	} {
@@ -62,5 +62,20 @@ func TestARollbackKeepsAMapInItsBraces(t *testing.T) {
 	text, _, err := admin.CarrySettings(serving, &control.Release{Config: []byte("m.fee = 1"), Program: control.Program{Settings: known}})
 	if want := "[m]\nfee = 2\nkeys = {acme = 1}\n[m.more]\n'a b' = 1\n"; err != nil || string(text) != want {
 		t.Errorf("got %q, %v", text, err)
+	}
+}
+
+func TestBracesAloneAreAChangeOfSettings(t *testing.T) {
+	for setting, files := range map[string][2]string{
+		"m.keys.*":   {"[m.keys]\nacme = 1", "[m]\nKeys = {acme = 1}"},
+		"m.r.keys.*": {"[m.r.keys]\nacme = 1", "[m.r]\nkeys = {acme = 1}"},
+		"m.*":        {"[m]\nacme = 1", "m = {acme = 1}"},
+	} {
+		program := control.Program{Settings: []string{setting}}
+		earlier, serving := &control.Release{Config: []byte(files[0]), Program: program}, &control.Release{Config: []byte(files[1]), Program: program}
+		text, kept, err := admin.CarrySettings(serving, earlier)
+		if changes := admin.ChangedSettings(earlier.Config, serving.Config, setting); err != nil || string(text) != files[1] || len(kept) != 1 || changes == "" {
+			t.Errorf("%s: the rollback has %q, and keeps %v; the changes are %q: %v", setting, text, kept, changes, err)
+		}
 	}
 }

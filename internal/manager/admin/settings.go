@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
+	"github.com/placewell/placewell/internal/agent/settings"
 	"github.com/placewell/placewell/internal/base/textfile"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -55,18 +57,35 @@ func ChangedSettings(before, after []byte, listed ...string) string {
 // flatten returns a file's values by MODULE.SETTING. It goes no deeper, since the keys
 // of a map may be secrets too. A module that is listed as a map has the one value MODULE.*.
 func flatten(text []byte, listed ...string) map[string]any {
-	values := map[string]any{}
+	values, inline := map[string]any{}, settings.InlineTables(textfile.Decode(text))
 	for module, table := range tables(text) {
 		whole := module + ".*"
 		if len(table) > 0 && slices.ContainsFunc(listed, func(name string) bool { return strings.HasPrefix(name, whole) }) {
-			values[whole] = table
+			values[whole] = given{table, bracesBelow(inline, module)}
 			continue
 		}
 		for name, value := range table {
-			values[module+"."+strings.ToLower(name)] = value
+			values[module+"."+strings.ToLower(name)] = given{value, bracesBelow(inline, module, name)}
 		}
 	}
 	return values
+}
+
+// given is a setting as a file gives it. Braces are part of its meaning, since they replace a default where a header adds to it.
+type given struct {
+	value  any
+	braces map[string]bool
+}
+
+// bracesBelow returns the rest of each key in inline that begins with prefix.
+func bracesBelow(inline [][]string, prefix ...string) map[string]bool {
+	below := map[string]bool{}
+	for _, key := range inline {
+		if len(key) >= len(prefix) && slices.Equal(key[:len(prefix)], prefix) {
+			below[fmt.Sprintf("%q", key[len(prefix):])] = true
+		}
+	}
+	return below
 }
 
 // tables returns a file's values by module and setting.
