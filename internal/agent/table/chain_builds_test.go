@@ -73,6 +73,8 @@ type step struct {
 	from fieldSet
 	// oneWay leaves out the way down. With forgetsUp or forgetsDown, that function ignores previous.
 	oneWay, forgetsUp, forgetsDown bool
+	// hadDown marks a one-way step that was two-way in an earlier build.
+	hadDown bool
 }
 
 // A build is a schema and its conversions, newest first.

@@ -124,10 +124,12 @@ func (m *chainModel) settle() {
 	m.release()
 }
 
-// release lets the fields that green has removed lose their values.
+// release lets the fields that green has removed lose their values. So may those that
+// only a deleted down kept, if the operator has consented to that.
 func (m *chainModel) release() {
 	for _, field := range "PE" {
-		if !m.green.own.has(field) && (!m.undone[field] || m.green.breaking) {
+		unkept := slices.ContainsFunc(m.green.steps, func(s step) bool { return s.hadDown && s.forgetsUp && !s.from.has(field) })
+		if !m.green.own.has(field) && (!m.undone[field] || m.green.breaking) || unkept && m.green.breaking {
 			for _, fields := range m.allowed {
 				fields[field] = append(fields[field], 0)
 			}
@@ -151,7 +153,7 @@ func (m *chainModel) draw() build {
 	}
 	own := fieldSets[m.random.IntN(len(fieldSets))]
 	oneWay := m.random.IntN(6) == 0
-	next := step{from: m.green.own, oneWay: oneWay, forgetsUp: oneWay, forgetsDown: m.random.IntN(4) == 0}
+	next := step{from: m.green.own, oneWay: oneWay, forgetsUp: oneWay || m.random.IntN(4) == 0, forgetsDown: m.random.IntN(4) == 0}
 	steps := slices.Concat([]step{next}, m.green.steps[:m.random.IntN(1+len(m.green.steps))])
 	if m.random.IntN(5) == 0 {
 		steps = steps[1:] // The type is edited in place.
@@ -163,7 +165,7 @@ func (m *chainModel) draw() build {
 		steps = steps[:i] // a declaration has each schema once
 	}
 	if len(steps) > 0 && own == m.green.own && oneWay {
-		steps[0].oneWay = true // The way down is deleted.
+		steps[0].hadDown, steps[0].oneWay = steps[0].hadDown || !steps[0].oneWay, true // The way down is deleted.
 	}
 	return build{own, steps}
 }

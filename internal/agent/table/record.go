@@ -130,7 +130,7 @@ func (d *Declaration) read(forms []form) (any, error) {
 func (d *Declaration) upgradeForm(forms []form, from, to int) (any, error) {
 	value, err := d.forms[from].decode(find(forms, d.forms[from].ID).data)
 	for i := from - 1; i >= to && err == nil; i-- {
-		value, err = convert(d.conversions[i].Up, value, d.forms[i], forms)
+		value, err = d.upgrade(i, value, forms)
 	}
 	return value, err
 }
@@ -192,21 +192,19 @@ func (d *Declaration) write(value any, old []form, r rule) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	forms := make([]form, 0, 4)
-	for i, f := range d.forms[:r.Write] {
-		data, err := f.encode(value)
-		if err != nil {
+	data, err := d.forms[0].encode(value)
+	if err != nil {
+		return nil, err
+	}
+	if d.source(old) == 0 && bytes.Equal(data, find(old, d.forms[0].ID).data) && stamp <= stampOf(old) {
+		return encodeRecord(old) // nothing changed, so no form has become stale
+	}
+	forms := append(make([]form, 0, 4), form{d.forms[0].ID, true, data})
+	for i, f := range d.forms[1:r.Write] {
+		if data, err = d.downgrade(i, data, merged); err != nil {
 			return nil, err
 		}
-		if i == 0 && d.source(old) == 0 && bytes.Equal(data, find(old, f.ID).data) && stamp <= stampOf(old) {
-			return encodeRecord(old) // nothing changed, so no form has become stale
-		}
 		forms = append(forms, form{f.ID, true, data})
-		if i+1 < r.Write {
-			if value, err = d.downgrade(i, value, merged); err != nil {
-				return nil, err
-			}
-		}
 	}
 	if stamp != 0 {
 		forms = append(forms, form{stampID, false, binary.AppendUvarint(nil, stamp)})
@@ -217,17 +215,4 @@ func (d *Declaration) write(value any, old []form, r rule) ([]byte, error) {
 		}
 	}
 	return encodeRecord(forms[:min(len(forms), maxForms)])
-}
-
-// convert turns value into the form to, merging with what forms holds of it.
-func convert(conversion func(from, previous any) any, value any, to *format, forms []form) (any, error) {
-	stored := find(forms, to.ID)
-	if stored.data == nil {
-		return conversion(value, nil), nil
-	}
-	previous, err := to.decode(stored.data)
-	if err != nil {
-		return nil, err
-	}
-	return conversion(value, previous), nil
 }

@@ -28,7 +28,7 @@ func (c *Catalog) Check(tables []Table, allowBreaking bool) error {
 			err = cmp.Or(c.checkSuccession(t), c.checkReversal(t))
 		}
 		if err == nil && !allowBreaking {
-			err = cmp.Or(c.checkWrites(t), c.checkPackages(t))
+			err = cmp.Or(c.checkDeletedDown(t), c.checkWrites(t), c.checkPackages(t))
 		}
 		if err != nil {
 			problems = append(problems, fmt.Errorf("table %q: %w", t.Name, err))
@@ -115,6 +115,25 @@ func (c *Catalog) checkWrites(t Table) error {
 				"keep a conversion back to %s until that window closes, or pass --allow-breaking",
 				ErrBreaking, r.Version, labels(t.Forms[:1]), labels(other.Forms[:1]))
 		}
+	}
+	return nil
+}
+
+// checkDeletedDown refuses a one-way conversion that has been two-way, until the table is swept. An
+// older version may have updated a record that has the newer form, and if up ignores that form, only
+// down could tell which of its fields to keep.
+func (c *Catalog) checkDeletedDown(t Table) error {
+	if t.Writable == len(t.Forms) || c.released(t) {
+		return nil
+	}
+	pair := t.Forms[t.Writable-1 : t.Writable+1]
+	twoWay := func(other Table) bool { return includes(other.Forms[:other.Writable], pair) }
+	last, _ := c.last(t.Name)
+	deleted := slices.ContainsFunc(c.Past[t.Name], twoWay) && (twoWay(last) || !includes(last.Forms, pair))
+	if deleted && includes(slices.Concat(c.Stored[t.Name], slices.Concat(c.Held[t.Name]...)), pair[1:]) {
+		return fmt.Errorf("%w: it ends any rollback window, and records that were last written as %s lose the fields of %s that up "+
+			"does not take from previous; keep the conversion back until the table has been swept, or pass --allow-breaking",
+			ErrBreaking, labels(pair[1:]), labels(pair[:1]))
 	}
 	return nil
 }

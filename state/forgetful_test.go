@@ -1,0 +1,153 @@
+package state_test
+
+import (
+	"context"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/state"
+	"github.com/placewell/placewell/state/statetest"
+)
+
+// A change is a rollout whose conversions ignore previous.
+type change[Old, New any] struct {
+	*statetest.Store
+	old           *state.Table[Old]
+	next          *state.Table[New]
+	before, after context.Context
+}
+
+func ignoringPrevious[Old, New any](t *testing.T, up func(Old) New, down func(New) Old) change[Old, New] {
+	c := change[Old, New]{Store: statetest.NewStore(t), old: statetest.NewTable[Old]("t")}
+	c.next = statetest.NewTable[New]("t", state.From(
+		func(old Old, _ *New) New { return up(old) }, func(value New, _ *Old) Old { return down(value) }))
+	c.before, c.after = c.Deploy(c.old).Context(), c.Deploy(c.next).Context()
+	return c
+}
+
+func replace[T any](ctx context.Context, table *state.Table[T], with T) error {
+	_, err := table.Update(ctx, "k", func(value *T, _ bool) error { *value = with; return nil })
+	return err
+}
+
+func expectRecord[T any](ctx context.Context, t *testing.T, table *state.Table[T], want T) {
+	t.Helper()
+	if got, _, err := table.Get(ctx, "k"); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v, want %+v", got, err, want)
+	}
+}
+
+func withoutPhone(c withPhone) nameOnly { return nameOnly{c.Name} }
+func blankPhone(c nameOnly) withPhone   { return withPhone{Name: c.Name} }
+
+func TestAnUpThatIgnoresPreviousErasesNothing(t *testing.T) {
+	c := ignoringPrevious(t, func(c nameOnly) withPhone { return withPhone{c.Name, "none"} }, withoutPhone)
+	for _, phone := range []string{"555", ""} {
+		must.Pass(t, c.next.Put(c.after, "k", withPhone{"a", phone}))
+		must.Pass(t, replace(c.before, c.old, nameOnly{"b"}))
+		expectRecord(c.after, t, c.next, withPhone{"b", phone})
+	}
+	must.Pass(t, replace(c.after, c.next, withPhone{"b", "555"}))
+	must.Pass(t, replace(c.before, c.old, nameOnly{}))
+	c.Settle()
+	expectRecord(c.after, t, c.next, withPhone{"", "555"})
+}
+
+func TestAnUpKeepsWhatAnOldWriteDidNotRound(t *testing.T) {
+	type fine struct{ Millis int }
+	type coarse struct{ Cents int }
+	c := ignoringPrevious(t, eachElement(func(c coarse) fine { return fine{c.Cents * 10} }), eachElement(func(f fine) coarse { return coarse{f.Millis / 10} }))
+	must.Pass(t, c.next.Put(c.after, "k", []fine{{11}, {22}, {33}}))
+	must.Pass(t, replace(c.before, c.old, []coarse{{3}, {1}, {5}, {6}}))
+	expectRecord(c.after, t, c.next, []fine{{33}, {11}, {50}, {60}})
+}
+
+func TestAnUpThatDropsAFieldOfAListRefusesTheWrite(t *testing.T) {
+	c := ignoringPrevious(t, eachElement(blankPhone), eachElement(withoutPhone))
+	must.Pass(t, c.next.Put(c.after, "k", []withPhone{{"a", ""}}))
+	expectRefusal(t, c.next.Put(c.after, "k", []withPhone{{"a", "1"}}), "[].Phone")
+	expectRefusal(t, replace(c.after, c.next, []withPhone{{"a", ""}, {"b", "2"}}), "[].Phone")
+	expectRecord(c.after, t, c.next, []withPhone{{"a", ""}})
+	c.Settle()
+	must.Pass(t, c.next.Put(c.after, "k", []withPhone{{"a", "1"}}))
+}
+
+func TestAnUpMayIgnoreAWholeNewList(t *testing.T) {
+	type tagged struct {
+		Name string
+		Tags []nameOnly
+	}
+	c := ignoringPrevious(t, func(c nameOnly) tagged { return tagged{c.Name, []nameOnly{{"new"}}} }, func(c tagged) nameOnly { return nameOnly{c.Name} })
+	must.Pass(t, c.next.Put(c.after, "k", tagged{"a", []nameOnly{{"x"}, {"y"}}}))
+	must.Pass(t, replace(c.before, c.old, nameOnly{"b"}))
+	expectRecord(c.after, t, c.next, tagged{"b", []nameOnly{{"x"}, {"y"}}})
+}
+
+func TestADownFollowsAListOrRefusesTheWrite(t *testing.T) {
+	list := []withPhone{{"a", "1"}, {"b", "2"}, {"c", "3"}, {"c", "4"}}
+	for names, want := range map[string][]withPhone{
+		"cbca":  {{"c", "4"}, {"b", "2"}, {"c", "3"}, {"a", "1"}},
+		"ccxab": {{"c", "3"}, {"c", "4"}, {"x", ""}, {"a", "1"}, {"b", "2"}},
+		"cca":   {{"c", "3"}, {"c", "4"}, {"a", "1"}},
+		"xycc":  nil, // Two are edited, or swapped as well.
+		"ccxa":  nil,
+		"abc":   nil, // Either c may be the one that is left.
+	} {
+		c := ignoringPrevious(t, eachElement(withoutPhone), eachElement(blankPhone))
+		must.Pass(t, c.old.Put(c.before, "k", list))
+		err := replace(c.after, c.next, eachElement(func(name string) nameOnly { return nameOnly{name} })(strings.Split(names, "")))
+		if want == nil {
+			expectRefusal(t, err, "[].Phone")
+			want = list
+		}
+		expectRecord(c.before, t, c.old, want)
+	}
+}
+
+func TestADownThatSortsOrFiltersGivesNoElementAnothersField(t *testing.T) {
+	type line struct{ Name, Size, Note string }
+	type short struct{ Name, Size string }
+	up, down := eachElement(func(l line) short { return short{l.Name, l.Size} }), eachElement(func(s short) line { return line{s.Name, s.Size, ""} })
+	list := []line{{"b", "S", "2"}, {"a", "S", "1"}}
+	sorting := ignoringPrevious(t, func(l []line) []short {
+		return slices.SortedFunc(slices.Values(up(l)), func(a, b short) int { return strings.Compare(a.Name, b.Name) })
+	}, down)
+	for _, c := range []change[[]line, []short]{sorting, ignoringPrevious(t, func(l []line) []short { return up(l[1:]) }, down)} {
+		must.Pass(t, c.old.Put(c.before, "k", list))
+		_, err := c.next.Update(c.after, "k", func(l *[]short, _ bool) error { (*l)[0].Size = "L"; return nil })
+		expectRefusal(t, err, "[].Note")
+		expectRecord(c.before, t, c.old, list)
+	}
+}
+
+func TestAConversionMayEditItsArguments(t *testing.T) {
+	type old struct {
+		Counts map[string]int
+		Note   string
+	}
+	type next struct{ Counts map[string]int }
+	first := statetest.NewTable[old]("t")
+	second := statetest.NewTable[next]("t", state.From(func(o old, _ *next) next { return next{o.Counts} }, func(n next, previous *old) old {
+		previous.Counts["a"] = n.Counts["a"]
+		clear(n.Counts)
+		return old{Counts: previous.Counts}
+	}))
+	store := statetest.NewStore(t)
+	before, after := store.Deploy(first).Context(), store.Deploy(second).Context()
+	must.Pass(t, first.Put(before, "k", old{map[string]int{"a": 1}, "kept"}))
+	if got := must.Have(second.Update(after, "k", func(n *next, _ bool) error { n.Counts["a"]++; return nil }))(t); got.Counts["a"] != 2 {
+		t.Errorf("Update returned %v", got)
+	}
+	expectRecord(before, t, first, old{map[string]int{"a": 2}, "kept"})
+}
+
+func TestDeletingADownBeforeTheSweepSaysWhatMayBeLost(t *testing.T) {
+	c := ignoringPrevious(t, blankPhone, withoutPhone)
+	oneWay := statetest.NewTable[withPhone]("t", state.From(addPhone, nil))
+	expectRefusal(t, c.Check(oneWay), "does not take from previous")
+	c.Settle()
+	must.Pass(t, c.Check(oneWay))
+}
