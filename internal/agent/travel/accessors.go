@@ -50,7 +50,5 @@ func withAllMethods(err error) reflect.Value {
 }
 
 func sameAnswer(ours, theirs reflect.Value) bool {
-	return slices.EqualFunc(ours.Call(nil), theirs.Call(nil), func(a, b reflect.Value) bool {
-		return reflect.DeepEqual(a.Interface(), b.Interface())
-	})
+	return slices.EqualFunc(ours.Call(nil), theirs.Call(nil), alike)
 }

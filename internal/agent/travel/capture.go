@@ -92,22 +92,19 @@ func (c *copier) root(v reflect.Value) (root value) {
 	case t.Kind() == reflect.Pointer && !v.IsNil():
 		return value{Form: formComposite, Variable: variableOf(v), Elems: []value{c.root(v.Elem())}}
 	case t.Kind() != reflect.Struct:
-		return c.field(t.String(), v)
+		return c.field(t.String(), private(v, false))
 	}
 	if v = addressable(v); planOf(t).codec != nil {
-		if root = c.field(t.String(), v); root.Form != formZero {
+		if root = c.field(t.String(), private(v, false)); root.Form != formZero {
 			return root
 		}
 		c.link.Lost = "" // Its smaller fields may still fit.
 	}
 	root = value{Form: formComposite, Elems: make([]value, t.NumField())}
-	v, still := stillCopy(v)
-	for i := range root.Elems {
-		switch field := exposed(v.Field(i)); {
-		case isMutex(field.Type()):
-		case !still && holdsMap(field.Type()):
-			c.link.Lost = cmp.Or(c.link.Lost, t.Field(i).Name)
-		case field.Type() != onceType:
+	for i, field := range privateFields(v) {
+		switch {
+		case isMutex(t.Field(i).Type):
+		case t.Field(i).Type != onceType:
 			root.Elems[i] = c.field(t.Field(i).Name, field)
 		case !field.IsZero():
 			root.Elems[i].Form = formClosed
@@ -131,8 +128,9 @@ func (c *copier) lose() value {
 	return value{}
 }
 
+// take takes a value that private has returned, or a part of one.
 func (c *copier) take(v reflect.Value) value {
-	if c.room--; c.room < 0 || c.depth >= maxDepth {
+	if c.room--; !v.IsValid() || c.room < 0 || c.depth >= maxDepth {
 		return c.lose()
 	}
 	c.depth++
@@ -173,7 +171,11 @@ func (c *copier) take(v reflect.Value) value {
 	case reflect.Interface:
 		return c.takeInterface(v)
 	case reflect.Pointer:
-		taken.Variable, taken.Elems = variableOf(v), []value{c.take(v.Elem())}
+		target := v.Elem()
+		if taken.Variable = variableOf(v); taken.Variable.Place != 0 {
+			target = private(target, false)
+		}
+		taken.Elems = []value{c.take(target)}
 	case reflect.Slice, reflect.Array:
 		for i := 0; i < v.Len() && c.room >= 0; i++ {
 			taken.Elems = append(taken.Elems, c.take(v.Index(i)))

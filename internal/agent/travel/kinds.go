@@ -22,6 +22,8 @@ type plan struct {
 	// live marks a struct that other goroutines may be changing, or that means
 	// nothing in another process. It is not even read.
 	live bool
+	// holdsMap is set if a value may lead to a map.
+	holdsMap bool
 }
 
 var plans sync.Map // from reflect.Type to plan
@@ -30,7 +32,7 @@ func planOf(t reflect.Type) plan {
 	if p, ok := plans.Load(t); ok {
 		return p.(plan)
 	}
-	var p plan
+	p := plan{holdsMap: reaches(t, func(t reflect.Type) bool { return t.Kind() == reflect.Map || t.Kind() == reflect.Interface }, nil)}
 	// The codec would come back to this package for an error, where nothing would bound a cycle.
 	if c, err := codec.ForType(t); err != nil || reaches(t, func(t reflect.Type) bool { return t == errorType }, nil) {
 		p.live = t.Kind() == reflect.Struct && (isStream(t) || coordinates(t))

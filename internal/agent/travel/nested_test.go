@@ -2,12 +2,11 @@ package travel
 
 import (
 	"errors"
+	"fmt"
 	"reflect"
 	"sync"
 	"testing"
 	"unsafe"
-
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestTheHeapMayLieBelowTheBinary(t *testing.T) {
@@ -16,23 +15,85 @@ func TestTheHeapMayLieBelowTheBinary(t *testing.T) {
 	}
 }
 
+type part struct{ counts map[string]int }
+
 func TestMapsWithinAGuardedMapAreCopiedUnderItsLock(t *testing.T) {
-	type part struct{ counts map[string]int }
 	type guarded struct {
 		mu      sync.Mutex //nolint:unused // It is found by reflection.
 		details map[string]any
 		part    *part
 	}
 	counts := map[string]int{"n": 1}
-	copied, _ := stillCopy(reflect.ValueOf(&guarded{details: map[string]any{"counts": counts}, part: &part{counts}}).Elem())
+	fields := privateFields(reflect.ValueOf(&guarded{details: map[string]any{"counts": counts}, part: &part{counts}}).Elem())
 	counts["n"] = 2
-	still := copied.Addr().Interface().(*guarded)
-	if still.details["counts"].(map[string]int)["n"] != 1 {
+	if fields[1].Interface().(map[string]any)["counts"].(map[string]int)["n"] != 1 {
 		t.Error("a map behind an interface is still shared")
 	}
-	var wrong error
-	if still.part.counts["n"] != 1 {
-		wrong = errors.New("a map behind a pointer is read after the lock is released")
+	if fields[2].Interface().(*part).counts["n"] != 1 {
+		t.Error("a map behind a pointer is read after the lock is released")
 	}
-	knownbug.Expect(t, "error-with-nested-guarded-map-crashes", wrong)
+}
+
+// A sharingError holds a value that others may be changing.
+type sharingError struct {
+	Code  int
+	Value any
+}
+
+func (*sharingError) Error() string { return "out of stock" }
+
+// A tally marshals itself under its own lock.
+type tally struct {
+	mu     sync.Mutex
+	counts map[string]int
+}
+
+func (t *tally) MarshalText() ([]byte, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return fmt.Append(nil, t.counts), nil
+}
+
+func (*tally) UnmarshalText([]byte) error { return nil }
+
+var sharedPart part
+
+// shapesOf returns the ways in which an error can lead to a map.
+func shapesOf(counts map[string]int) []any {
+	sharedPart.counts = counts
+	return []any{
+		counts, part{counts}, &part{counts}, &sharedPart, []part{{counts}}, [1]*part{{counts}}, map[int]any{1: counts},
+		map[*part]bool{{counts}: true}, &sharingError{Value: counts}, &tally{counts: counts},
+	}
+}
+
+func TestAMapInTheMiddleOfAWriteIsLostAndEndsNothing(t *testing.T) {
+	counts := map[string]int{"n": 1}
+	shapes := shapesOf(counts)
+	before := Copy(&sharingError{7, &sharedPart})
+	// A writer has been paused while it holds a lock that the error does not show.
+	exposed(reflect.NewAt(mapHeader, reflect.ValueOf(counts).UnsafePointer()).Elem().FieldByName(writeMark)).SetUint(1)
+	for _, shape := range shapes {
+		got, found := errors.AsType[*sharingError](Copy(&sharingError{7, shape}))
+		if _, nested := shape.(error); !found || got.Code != 7 || got.Value != nil && !nested {
+			t.Errorf("with a %T, it arrived as %+v", shape, got)
+		}
+	}
+	if got, _ := errors.AsType[*sharingError](before); got.Value.(*part).counts["n"] != 1 {
+		t.Errorf("an earlier copy arrived as %+v", got)
+	}
+}
+
+func TestAMapThatHoldsStillArrivesWhole(t *testing.T) {
+	for _, size := range []int{0, 1, 9, 5000} {
+		counts := map[string]int{}
+		for i := range size {
+			counts[fmt.Sprint(i)] = i
+		}
+		for _, shape := range shapesOf(counts)[:7] {
+			if got, _ := errors.AsType[*sharingError](Copy(&sharingError{7, shape})); !reflect.DeepEqual(got.Value, shape) {
+				t.Errorf("a %T with %d entries did not arrive", shape, size)
+			}
+		}
+	}
 }

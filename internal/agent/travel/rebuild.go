@@ -81,7 +81,7 @@ func (b builder) fillComposite(v reflect.Value, from value) {
 	case reflect.Pointer:
 		v.Set(b.build(t.Elem(), from.Elems[0]).Addr())
 		// The error's methods may compare the pointer with that of the variable.
-		if variable := from.Variable.find(t); variable.IsValid() && reflect.DeepEqual(variable.Interface(), v.Interface()) {
+		if variable := from.Variable.find(t); variable.IsValid() && alike(variable, v) {
 			v.Set(variable)
 		}
 	case reflect.Map:

@@ -1,0 +1,103 @@
+package travel
+
+import (
+	"bytes"
+	"hash/maphash"
+	"reflect"
+	"runtime"
+	"runtime/debug"
+	"unsafe"
+)
+
+// Go ends the process if an iteration finds a map's header marked by a write. Nothing tells which
+// lock guards a map in an error, so it is iterated through a private copy of its header, which no
+// write marks. The tables that the header leads to are never freed or resized in place, so that
+// stays within them. It may miss entries or tear them, so they count only if two passes agree.
+
+// maxPasses bounds the passes over a map that keeps changing.
+const maxPasses = 8
+
+// mapHeader is the type that a map points to. It and its mark are found by name, so a Go release
+// that changes them stops the program at start-up, and one that moves them does no harm.
+var (
+	mapHeader = fieldType(fieldType(reflect.TypeFor[reflect.MapIter](), "hiter"), "m").Elem()
+	_         = fieldType(mapHeader, writeMark)
+)
+
+const writeMark = "writing"
+
+func fieldType(t reflect.Type, name string) reflect.Type {
+	field, found := t.FieldByName(name)
+	if !found {
+		panic("placewell does not know the maps of " + runtime.Version() + ": " + t.String() + " has no field " + name)
+	}
+	return field.Type
+}
+
+// entriesOf returns shallow copies of the keys and elements of a map that is not nil, as two
+// slices. It fails if the map has more than limit entries, or does not hold still.
+func entriesOf(m reflect.Value, limit int) (keys, elems reflect.Value, still bool) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // The iterator may compare a torn key.
+	var last pass
+	for range maxPasses {
+		var next pass
+		safely(func() { next = passOver(m, limit) })
+		if next.complete && last.complete && next.digest == last.digest {
+			return next.keys, next.elems, true
+		}
+		if last = next; !next.complete {
+			runtime.Gosched()
+		}
+	}
+	return keys, elems, false
+}
+
+// A pass is one reading of a map.
+type pass struct {
+	keys, elems reflect.Value
+	// digest covers the memory of the entries, in any order, and follows no pointer.
+	digest   uint64
+	complete bool
+}
+
+var digestSeed = maphash.MakeSeed()
+
+func passOver(live reflect.Value, limit int) (p pass) {
+	m := withOwnHeader(live)
+	if !m.IsValid() || m.Len() > limit {
+		return p
+	}
+	n, seen := m.Len(), 0
+	p.keys, p.elems = reflect.MakeSlice(reflect.SliceOf(m.Type().Key()), n, n), reflect.MakeSlice(reflect.SliceOf(m.Type().Elem()), n, n)
+	for entry := m.MapRange(); entry.Next(); seen++ {
+		if seen == n {
+			return p
+		}
+		key, elem := p.keys.Index(seen), p.elems.Index(seen)
+		key.SetIterKey(entry)
+		elem.SetIterValue(entry)
+		p.digest += maphash.Comparable(digestSeed, [2]uint64{maphash.Bytes(digestSeed, memoryOf(key)), maphash.Bytes(digestSeed, memoryOf(elem))})
+	}
+	p.complete = seen == n
+	return p
+}
+
+// withOwnHeader returns a map that shares the tables of m, or the zero Value if m is being written.
+// Copies from before and after a moment with no write are equal only if neither is torn.
+func withOwnHeader(m reflect.Value) reflect.Value {
+	live := reflect.NewAt(mapHeader, m.UnsafePointer()).Elem()
+	var copies [3]reflect.Value
+	for i := range copies {
+		copies[i] = reflect.New(mapHeader).Elem()
+		copies[i].Set(live)
+		if !copies[i].FieldByName(writeMark).IsZero() || !bytes.Equal(memoryOf(copies[i]), memoryOf(copies[0])) {
+			return reflect.Value{}
+		}
+	}
+	header := copies[0].Addr().UnsafePointer()
+	return reflect.NewAt(m.Type(), unsafe.Pointer(&header)).Elem()
+}
+
+func memoryOf(v reflect.Value) []byte {
+	return unsafe.Slice((*byte)(v.Addr().UnsafePointer()), v.Type().Size())
+}
