@@ -20,6 +20,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/traffic"
+	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/cluster/notice"
@@ -104,6 +105,7 @@ type method struct {
 
 // New returns an agent that has no lease and runs no module.
 func New(config Config) *Agent {
+	travel.NoteSentinels()
 	program := config.Program
 	a := &Agent{
 		config: config, methods: make([]method, len(program.Bindings)), byID: make([]*method, len(decl.Declared())),

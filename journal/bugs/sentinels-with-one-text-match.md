@@ -5,6 +5,6 @@
 - **Cause:** A sentinel made at run time was recognised only by its type, text and simple fields.
 - **Fix:** An error also names the package-level variables that point to it, which are found once in the binary's data. Two errors that are both in
   variables, and share none, do not match.
-- **What is left:** An error that no variable holds still matches a sentinel of the same type and text.
+- **Later:** An error that no variable holds was [told apart too](fresh-error-matches-sentinel.md).
 - **Cost:** One pass over the binary's variables at the first error, and a look-up for each error.
 - **Test:** `TestSentinelsWithOneTextAreToldApart`.

@@ -2,8 +2,10 @@ package travel
 
 import (
 	"reflect"
+	"runtime"
 	"sync"
 	"unsafe"
+	"weak"
 )
 
 // A sentinel that is made at run time, as by fmt.Errorf, has another address in each process. What they share is
@@ -38,7 +40,7 @@ func mayBeInHeap(word uintptr) bool {
 }
 
 // holders maps each address outside the binary to the places of the variables that
-// held it when the first error travelled. Every package has been initialised by then.
+// held it when NoteSentinels was called, or else when the first error travelled.
 var holders = sync.OnceValue(func() map[uintptr][]int64 {
 	places := map[uintptr][]int64{}
 	for _, section := range [][2]*byte{{&dataStart, &dataEnd}, {&bssStart, &bssEnd}} {
@@ -51,10 +53,39 @@ var holders = sync.OnceValue(func() map[uintptr][]int64 {
 	return places
 })
 
-// holdersOf returns the places of the package-level variables that point where v does, if v is a pointer made at run time.
+// NoteSentinels must be called once every package has been initialised, and before any module
+// opens. The variables that hold errors at that moment are the same in every process.
+func NoteSentinels() { holders() }
+
+// copies maps the address of each copy of a sentinel to its *sentinelCopy, so that a
+// module which returns what errors.As gave it still returns that sentinel.
+var copies sync.Map
+
+type sentinelCopy struct {
+	// self tells the copy from a later object at its address.
+	self    weak.Pointer[byte]
+	holders []int64
+}
+
+func noteCopy(copied error, holders []int64) {
+	v := reflect.ValueOf(copied)
+	if len(holders) == 0 || v.Kind() != reflect.Pointer || v.IsNil() || placeOf(v) != 0 {
+		return
+	}
+	start, address := (*byte)(v.UnsafePointer()), v.Pointer()
+	noted := &sentinelCopy{weak.Make(start), holders}
+	copies.Store(address, noted)
+	runtime.AddCleanup(start, func(noted *sentinelCopy) { copies.CompareAndDelete(address, noted) }, noted)
+}
+
+// holdersOf returns the places of the package-level variables that point where v does, or
+// to the original of which it is a copy, if v is a pointer made at run time.
 func holdersOf(v reflect.Value) (places []int64) {
 	if v.Kind() != reflect.Pointer || v.IsNil() {
 		return nil
+	}
+	if noted, ok := copies.Load(v.Pointer()); ok && noted.(*sentinelCopy).self.Value() != nil {
+		return noted.(*sentinelCopy).holders
 	}
 	for _, at := range holders()[v.Pointer()] {
 		if wordAt(at) == v.Pointer() {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"sync"
 	"testing"
 
@@ -21,6 +22,28 @@ func TestSentinelsWithOneTextAreToldApart(t *testing.T) {
 		if !errors.Is(got, errNoCustomer) || errors.Is(got, errNoDiscount) {
 			t.Errorf("it matches its own sentinel: %v; the other: %v", errors.Is(got, errNoCustomer), errors.Is(got, errNoDiscount))
 		}
+	}
+}
+
+func TestAFreshErrorDoesNotMatchASentinelWithItsText(t *testing.T) {
+	fresh := fmt.Errorf("lookup: %w", io.EOF)
+	if errors.Is(Copy(fresh), errNoCustomer) || errors.Is(Copy(errNoCustomer), fresh) {
+		t.Error("the copy matches an error that the original did not")
+	}
+}
+
+var errBuilt = func() error {
+	var built coded
+	built.Tags = append(built.Tags, "made at run time")
+	return &built
+}()
+
+func TestACopyOfASentinelMatchesItAfterAnotherCall(t *testing.T) {
+	copied, _ := errors.AsType[*coded](Copy(errBuilt))
+	holder, _ := errors.AsType[*coded](Copy(&coded{code: 1, cause: errBuilt}))
+	runtime.GC()
+	if !errors.Is(Copy(copied), errBuilt) || !errors.Is(Copy(holder), errBuilt) {
+		t.Error("the sentinel was not recognised")
 	}
 }
 

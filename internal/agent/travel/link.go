@@ -114,7 +114,7 @@ func (l *link) Is(target error) (is bool) {
 }
 
 // was reports whether the original was target, which is of its type. A pointer made at run time is
-// recognised by its text and its fields that are numbers, booleans or strings, unless other variables hold it.
+// recognised by the variables that hold it, its text, and its fields that are numbers, booleans or strings.
 func (l *link) was(target error) bool {
 	theirs := reflect.ValueOf(target)
 	switch {
@@ -138,10 +138,10 @@ func (l *link) was(target error) bool {
 	return true
 }
 
-// heldApartFrom reports whether the original and target are both in package-level variables, and share none.
+// heldApartFrom reports whether the original and target share no package-level variable, although one of them is in some.
 func (l *link) heldApartFrom(target reflect.Value) bool {
 	theirs := holdersOf(target)
-	return len(l.Holders) > 0 && len(theirs) > 0 && !slices.ContainsFunc(theirs, func(at int64) bool { return slices.Contains(l.Holders, at) })
+	return len(l.Holders)+len(theirs) > 0 && !slices.ContainsFunc(theirs, func(at int64) bool { return slices.Contains(l.Holders, at) })
 }
 
 // As gives target a new copy of the original, if that is of its type.
@@ -187,7 +187,9 @@ func (l *link) faithful() error {
 	if l.Withheld {
 		return nil
 	}
-	return l.rebuild()
+	copied := l.rebuild()
+	noteCopy(copied, l.Holders)
+	return copied
 }
 
 // maybeSentinel reports whether the original may have been a sentinel that was made at

@@ -32,12 +32,16 @@ func private(v reflect.Value, whole bool) (copied reflect.Value) {
 }
 
 // privateFields applies private to each field of an error, under the error's own mutexes.
-// They are not held any longer, because the methods of the errors within may take them.
+// They are not held any longer, because the methods of the errors within may take them. If one
+// stays locked, its holder may be writing, so the fields that lead to maps are not read.
 func privateFields(v reflect.Value) []reflect.Value {
-	defer lock(v)()
+	unlock, locked := lock(v)
+	defer unlock()
 	fields := make([]reflect.Value, v.NumField())
 	for i := range fields {
-		fields[i] = private(exposed(v.Field(i)), false)
+		if field := exposed(v.Field(i)); locked || !planOf(field.Type()).holdsMap {
+			fields[i] = private(field, false)
+		}
 	}
 	return fields
 }
@@ -58,7 +62,11 @@ func (c *cloner) clone(v reflect.Value) reflect.Value {
 	switch t.Kind() {
 	case reflect.Struct:
 		v = addressable(v)
-		defer lock(v)()
+		unlock, locked := lock(v)
+		defer unlock()
+		if !locked {
+			c.room = -1
+		}
 		for i := range t.NumField() {
 			if !isMutex(t.Field(i).Type) {
 				exposed(copied.Field(i)).Set(c.clone(exposed(v.Field(i))))
@@ -122,14 +130,16 @@ type tryLocker interface {
 	TryLock() bool
 }
 
-// lock takes those mutexes of a struct that it can get soon, and returns what releases them.
-func lock(v reflect.Value) (unlock func()) {
+// lock takes the mutexes of a struct, and reports whether it got them all. Unlock releases those that it got.
+func lock(v reflect.Value) (unlock func(), locked bool) {
 	var held []tryLocker
-	for i := range v.NumField() {
+	locked = true
+	for i := 0; i < v.NumField() && locked; i++ {
 		if !isMutex(v.Field(i).Type()) {
 			continue
 		}
-		if mutex := exposed(v.Field(i)).Addr().Interface().(tryLocker); lockSoon(mutex) {
+		mutex := exposed(v.Field(i)).Addr().Interface().(tryLocker)
+		if locked = lockSoon(mutex); locked {
 			held = append(held, mutex)
 		}
 	}
@@ -137,7 +147,7 @@ func lock(v reflect.Value) (unlock func()) {
 		for _, mutex := range held {
 			mutex.Unlock()
 		}
-	}
+	}, locked
 }
 
 func lockSoon(mutex tryLocker) bool {

@@ -1,0 +1,13 @@
+# A fresh error matched a sentinel with its text
+
+- **Found by:** a model, while fixing [two sentinels with one text](sentinels-with-one-text-match.md).
+- **How it showed:** After a call, `errors.Is` took a new `fmt.Errorf` for a package's sentinel that had the same text.
+- **Cause:** Two errors were told apart by their variables only if both had some. Each process listed its variables at its own first error, so an
+  absent one proved nothing.
+- **Fix:** Every process lists them before any module opens. If either error is in a variable, they match only if they share one. A copy that
+  `errors.As` gave out remembers its original's variables, or a module that returned it again would lose the match.
+- **What is left:** A sentinel that no package-level variable holds, such as one in a map, is still known only by its type, text and simple fields.
+  Another process has nothing else to know it by, and the manual of v0.5.0 promises that it matches.
+- **Cost:** The pass over the binary's variables moves to start-up.
+- **Test:** `TestAFreshErrorDoesNotMatchASentinelWithItsText` and `TestACopyOfASentinelMatchesItAfterAnotherCall`.
+  `TestAFreshErrorDoesNotMatchASentinelThatNoVariableHolds` is an expected failure.
