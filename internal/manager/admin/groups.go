@@ -52,10 +52,16 @@ func (c *Client) Replace(ctx context.Context, old, fresh string) error {
 	}
 	// Finding the leader also finds a path to it. If there is none, the group says why.
 	_, _, _ = c.connect(ctx, busyTime)
-	if err := c.group(role, members).Replace(ctx, old, fresh); err != nil {
-		return err
-	}
+	seatless := false // A PostgreSQL shard's servers form no group.
 	if role == pki.Store {
+		store := kv.NewClient(c.dialer(), 0)
+		defer store.Close()
+		seatless, err = store.SharesDatabase(ctx, members, fresh)
+	}
+	if err == nil && !seatless {
+		err = c.group(role, members).Replace(ctx, old, fresh)
+	}
+	if err == nil && role == pki.Store {
 		_, err = call(ctx, c, OpMoveStore, [2]string{old, fresh})
 	}
 	return err
