@@ -120,6 +120,17 @@ func TestUpgradeThatStopsHalfWay(t *testing.T) {
 	r.count(1, 3)
 }
 
+// The older command would drop the parts of a program's description that it does not know.
+func TestUpgradedManagersRefuseTheOlderCommandsDeploy(t *testing.T) {
+	r := newEarlierRig(t, previous)
+	r.restartOn(today(), r.Managers...)
+	r.awaitLog("every manager is upgraded", r.Managers...)
+	r.install(previous.binaries(t), "placewell")
+	r.says(r.deploy(r.binary("both")), "upgrade it to deploy")
+	r.install(today(), "placewell")
+	must.Pass(t, r.deploy(r.binary("both")))
+}
+
 // giveLead restarts the other members of a group in turn, until the chosen one leads.
 func (r *rig) giveLead(chosen *local.Member, group []*local.Member) {
 	must.Eventually(r.t, chosen.Name+" leads", func() bool {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -19,21 +20,33 @@ const maxControls = 5000
 
 // acceptOperator gives an admin every command, and a viewer those that only read.
 func (m *manager) acceptOperator() func(context.Context, rpc.Peer) rpc.Handler {
-	mux := m.commands()
+	mux, older := m.commands((*leaderState).deploy), m.commands((*leaderState).deployForOlder)
 	return func(_ context.Context, peer rpc.Peer) rpc.Handler {
 		if peer.Role == pki.Viewer {
 			return mux.Only(admin.ReadOnly, admin.ErrReadOnly)
+		}
+		if peer.Release < release.Current {
+			return older.Serve
 		}
 		return mux.Serve
 	}
 }
 
+// deployForOlder answers an older command, which drops what it does not know of a program's description. It cannot be told
+// whether anything was dropped. Until the managers are upgraded, only programs of the older release are to be deployed.
+func (r *leaderState) deployForOlder(ctx context.Context, d admin.Deploy) (admin.Rollout, error) {
+	if !d.Rollback && r.upgraded() {
+		return admin.Rollout{}, fmt.Errorf("this placewell command is of %s, and the managers run %s; upgrade it to deploy", release.Previous, release.Current)
+	}
+	return r.deploy(ctx, d)
+}
+
 // commands returns the operators' service.
-func (m *manager) commands() *rpc.Mux {
+func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Deploy) (admin.Rollout, error)) *rpc.Mux {
 	mux := rpc.NewMux()
 	admin.OpLeader.Handle(mux, m.whoLeads)
 	m.tunnels.Handle(mux)
-	command(m, mux, admin.OpDeploy, (*leaderState).deploy)
+	command(m, mux, admin.OpDeploy, deploy)
 	command(m, mux, admin.OpRollbackTo, (*leaderState).deploy)
 	command(m, mux, admin.OpSettings, (*leaderState).nextSettings)
 	command(m, mux, admin.OpAwait, (*leaderState).await)

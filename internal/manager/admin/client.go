@@ -145,6 +145,8 @@ func (d Deploy) understoodBy(leader string, runs release.Number) error {
 	case d.Rollback:
 	case d.Urgent:
 		return requireUpgraded("an urgent deploy", leader, runs)
+	case !d.Release.Program.BuiltWithV05():
+		return requireUpgraded("a program that is built with "+release.Current.String(), leader, runs)
 	case len(d.Exempt) > 0:
 		return requireUpgraded("expecting a change", leader, runs)
 	}

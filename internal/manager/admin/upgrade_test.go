@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
 func TestAnOlderLeaderIsNotSentWhatItWouldIgnore(t *testing.T) {
@@ -14,6 +15,7 @@ func TestAnOlderLeaderIsNotSentWhatItWouldIgnore(t *testing.T) {
 		"a plain deploy":     {Deploy{}, true},
 		"an urgent deploy":   {Deploy{Urgent: true}, false},
 		"an expected change": {Deploy{Exempt: []string{"/pay"}}, false},
+		"a newer build":      {Deploy{Release: control.Release{Program: control.Program{Release: release.Current}}}, false},
 		"a rollback":         {Deploy{Rollback: true, WithSettings: true}, true},
 	} {
 		// An error that passed for no answer would be tried again until the client's patience ended.
