@@ -34,8 +34,8 @@ type callState struct {
 	// does. The caller must then not have to wait for the method.
 	apart   bool
 	sampled bool
-	// counted is set if it is among its request's calls, and held if it is among its heldMethods.
-	counted, held bool
+	// counted is set if it is among its request's calls.
+	counted bool
 	// returned is set if the method did, and lasted if scope is known to have outlasted it.
 	returned, lasted bool
 }
@@ -180,9 +180,6 @@ func (c *callState) enter() *frame {
 	if c.apart || !s.request.owner.IsCurrent() {
 		c.counted = true
 		s.request.begin()
-		if c.held = s.metadata.all()[holderKey] != ""; c.held {
-			s.request.heldMethods.Add(1)
-		}
 	}
 	if c.apart || c.sampled {
 		return nil
@@ -205,9 +202,6 @@ func (c *callState) leave(err *error) {
 		c.site.Edge.Abandon(c.generation)
 	}
 	if c.counted {
-		if c.held {
-			c.scope.request.heldMethods.Add(-1)
-		}
 		c.scope.request.end()
 	}
 	if !c.returned {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/agent/table"
 )
@@ -12,7 +13,7 @@ import (
 // so the store refuses a former holder's writes in whichever process they are made.
 //
 // What a method leaves behind, such as a flusher that it starts on first use, is its module's, and may outlive many
-// runs. So a method's context ceases to name the run once it has returned, and so has the work that entered the process.
+// runs. So a method's context ceases to name the run once it has returned.
 const holderKey = "\x00placewell-job"
 
 // heldBy returns the metadata of a task's run. The holder is 0 unless that is a job.
@@ -34,18 +35,19 @@ func (a *Agent) authorOf(ctx context.Context) table.Author {
 	return author
 }
 
-// hasOutlivedItsCall reports whether the frame is a method's, and all that it was called for has returned.
+// hasOutlivedItsCall reports whether the frame is a method's, and that method has returned.
 func (f *frame) hasOutlivedItsCall() bool {
-	s := f.scope
-	if f.depth == 0 || !s.request.over.Load() || s.request.heldMethods.Load() > 0 {
-		return false
+	if f.returned != nil {
+		return f.returned.Load()
 	}
-	for s.inherits != nil {
-		s = s.inherits
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.ended
+	return f.depth > 0 && f.scope.request.over.Load()
+}
+
+// forHeldCall returns a frame like f for one local call of a job. Other calls share theirs.
+func (f *frame) forHeldCall() *frame {
+	own := *f
+	own.returned = new(atomic.Bool)
+	return &own
 }
 
 // passedOn returns the metadata that a call from the frame takes with it, given that of its context.

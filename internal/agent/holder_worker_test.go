@@ -37,3 +37,35 @@ func TestAMethodThatAJobsWorkerCalledIsStillTheRuns(t *testing.T) {
 		t.Errorf("the former run's method wrote with %v", err)
 	}
 }
+
+func TestAFlusherWritesWhileAnotherMethodOfItsFormerRunGoesOn(t *testing.T) {
+	var runs, calls atomic.Int32
+	flushers, entered, again, end := make(chan context.Context, 1), make(chan struct{}), make(chan struct{}), make(chan struct{})
+	defer close(end)
+	job := placewell.Job("billing", func(_ *empty, ctx context.Context) error {
+		if runs.Add(1) > 1 {
+			close(again)
+			return nil
+		}
+		_, _ = inner.Call(ctx, nil)
+		go func() { _, _ = inner.Call(ctx, nil) }()
+		<-entered
+		return errors.New("it fails, and leaves its worker")
+	})
+	method := func(ctx context.Context) error {
+		if calls.Add(1) == 1 {
+			flushers <- context.WithoutCancel(ctx)
+		} else {
+			close(entered)
+			<-end
+		}
+		return nil
+	}
+	here := start(t, kv.NewMemory(), module(inner, method), module(outer, write, job))
+	here.run(stage(control.Starting), 0, 1)
+	here.run(stage(control.Alone), 0, 1)
+	<-again
+	if err := write(<-flushers); err != nil {
+		t.Error(err)
+	}
+}

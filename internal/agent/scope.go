@@ -18,8 +18,6 @@ import (
 
 // request is what all of one request's work in this process shares.
 type request struct {
-	// heldMethods counts those of its calls that run here for a job. Their scopes may end before they return.
-	heldMethods atomic.Int32
 	// versionState is nil for work that may outlast any version number.
 	versionState *versionState
 	// unknown is set once anything in it has had an unknown outcome.
@@ -91,6 +89,8 @@ type frame struct {
 	depth int
 	// meter is set if this run is sampled.
 	meter *traffic.Meter
+	// returned is nil unless it is that of a local call for a job.
+	returned *atomic.Bool
 }
 
 type frameKey struct{}
