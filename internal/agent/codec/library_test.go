@@ -15,6 +15,8 @@ import (
 	"google.golang.org/protobuf/types/descriptorpb"
 	"google.golang.org/protobuf/types/gofeaturespb"
 	"google.golang.org/protobuf/types/known/structpb"
+
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 func TestTimesKeepTheirInstantAndZone(t *testing.T) {
@@ -27,6 +29,7 @@ func TestTimesKeepTheirInstantAndZone(t *testing.T) {
 	for _, sent := range []time.Time{
 		{}, time.Now(), winter, winter.UTC(), winter.AddDate(-300, 0, 0), winter.AddDate(20000, 0, 0),
 		winter.In(time.FixedZone("CET", 3600)), winter.In(time.FixedZone("", -12345)),
+		winter.In(must.Get(time.LoadLocation("Etc/UTC"))), winter.In(must.Get(time.LoadLocation("Etc/GMT+5"))),
 	} {
 		arrived := bothWays(t, date(sent))
 		if arrived[0] != arrived[1] {

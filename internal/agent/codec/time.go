@@ -95,10 +95,10 @@ func zoneOf(t time.Time) zone {
 	case time.Local:
 		return zone{kind: zoneLocal}
 	}
-	_, offset := t.Zone()
+	abbreviation, offset := t.Zone()
 	name := t.Location().String()
 	z := zone{zoneNamed, int32(offset), name[:min(len(name), maxZoneName)]}
-	if start, end := t.ZoneBounds(); start.IsZero() && end.IsZero() {
+	if start, end := t.ZoneBounds(); start.IsZero() && end.IsZero() && abbreviation == name {
 		z.kind = zoneFixed
 	}
 	return z
