@@ -7,8 +7,11 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -77,4 +80,23 @@ func TestAHandlersOwnUnavailableIsNotPassedOn(t *testing.T) {
 	if got := r.post("/only", "", "Connect-Protocol-Version", "1").Body.String(); !strings.Contains(got, `"code":"unknown"`) || !strings.Contains(got, "the bank") {
 		t.Errorf("a Connect client got %s", got)
 	}
+}
+
+func TestAStreamOfMessagesThatTimesOutEndsAsUnknown(t *testing.T) {
+	eachProtocol(t, nil, func(t *testing.T, r *rig, url string, client *http.Client) {
+		r.program.Routes = []control.Route{{Pattern: "/app/", Timeout: 300 * time.Millisecond}}
+		r.add(2, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/grpc")
+			fmt.Fprint(w, oneMessage)
+			w.(http.Flusher).Flush()
+			<-t.Context().Done()
+		})
+		r.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: 2, Until: forever}})
+		request := posting(url, nil)
+		request.Header.Set("Content-Type", "application/grpc")
+		header, body, trailer := send(t, client, request)
+		if _, err := io.ReadAll(body); err != nil || cmp.Or(trailer.Get("Grpc-Status"), header.Get("Grpc-Status")) != "2" {
+			t.Errorf("it ended with %v, %v", *trailer, err)
+		}
+	})
 }

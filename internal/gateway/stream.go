@@ -14,6 +14,9 @@ import (
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
+// lastWords is how long after its route's timeout a stream of messages may take to tell its outcome.
+const lastWords = 2 * time.Second
+
 // stream is a response that the client sees while its handler runs.
 type stream struct {
 	to      io.Writer
@@ -149,7 +152,11 @@ func (c *client) Head(status int, header relay.Fields) error {
 		c.w.Header().Set("Connection", "close")
 		_ = c.control().EnableFullDuplex()
 	}
-	_ = c.control().SetWriteDeadline(c.deadline())
+	deadline := c.deadline()
+	if s.protocol != plainHTTP {
+		deadline = deadline.Add(lastWords)
+	}
+	_ = c.control().SetWriteDeadline(deadline)
 	c.w.WriteHeader(sent)
 	return nil
 }
