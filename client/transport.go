@@ -110,7 +110,7 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 		x.key = cmp.Or(x.chainKey, rand.Text())
 		x.request.Header.Set(KeyHeader, x.key)
 	}
-	if err := makeRepeatable(x.request); err != nil {
+	if err := makeRepeatable(x.request, request.Trailer); err != nil {
 		return nil, x.failure(err)
 	}
 	response, err := x.run()
@@ -161,13 +161,14 @@ func harmless(method string) bool {
 }
 
 // makeRepeatable closes the request's body, and sees that GetBody can replace it.
-func makeRepeatable(r *http.Request) error {
+// The trailer is the caller's own, which may be filled in as the body is read.
+func makeRepeatable(r *http.Request, trailer http.Header) error {
 	if r.Body == nil || r.Body == http.NoBody {
 		r.GetBody = nil
 		return nil
 	}
 	defer r.Body.Close()
-	if r.GetBody != nil {
+	if r.GetBody != nil && len(trailer) == 0 {
 		return nil
 	}
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxBody+1))
@@ -177,7 +178,9 @@ func makeRepeatable(r *http.Request) error {
 	if len(body) > maxBody {
 		return fmt.Errorf("the request's body is over %d bytes, so it cannot be sent again", maxBody)
 	}
-	r.ContentLength = int64(len(body))
+	if r.Trailer = trailer.Clone(); len(trailer) == 0 { // HTTP/1 sends no trailer after a body of declared length.
+		r.ContentLength = int64(len(body))
+	}
 	r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	return nil
 }
