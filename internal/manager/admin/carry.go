@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"fmt"
 	"maps"
 	"reflect"
 	"slices"
@@ -22,7 +23,12 @@ func CarrySettings(serving, earlier *control.Release) (text []byte, kept []strin
 	var now, then map[string]any
 	_ = toml.Unmarshal(textfile.Decode(serving.Config), &now) // A program has accepted each file.
 	_ = toml.Unmarshal(textfile.Decode(earlier.Config), &then)
-	carried := carryTable(now, then, knownTo(serving), knownTo(earlier))
+	var c carrier
+	carried := c.table("", now, then, knownTo(serving), knownTo(earlier))
+	if c.unmatched != "" {
+		return nil, nil, fmt.Errorf("the earlier binary takes more of each item in %s than the serving one, and the items have changed; "+
+			"pass --with-settings, or deploy that binary with --config", c.unmatched[1:])
+	}
 	if text, err = spell(carried, now, serving, earlier); err != nil {
 		return nil, nil, err
 	}
@@ -72,16 +78,33 @@ func (k known) child(key string) known {
 	case k["*"] != nil:
 		return k["*"]
 	}
-	return k[strings.ToLower(key)]
+	for part := range strings.SplitSeq(strings.ToLower(key), ".") { // A name with a dot is listed like a path.
+		k = k[part]
+	}
+	return k
 }
 
-// carryTable returns those of now's settings that the earlier binary knows, with those of then's that the serving one does not.
-func carryTable(now, then map[string]any, serving, earlier known) map[string]any {
+// A carrier merges two files. It invents no value, so an item that has no earlier self must need nothing from one.
+type carrier struct {
+	// unmatched names a list or map with such an item.
+	unmatched string
+}
+
+// table returns those of now's settings that the earlier binary knows, with those of then's that the serving one does not.
+func (c *carrier) table(path string, now, then map[string]any, serving, earlier known) map[string]any {
 	carried := map[string]any{}
 	for key, value := range now {
-		if below := earlier.child(key); below != nil {
-			carried[key] = carryValue(value, then[spelling(then, key, earlier)], serving.child(key), below)
+		below, name := earlier.child(key), path+"."+key
+		if below == nil {
+			continue
 		}
+		before, had := then[spelling(then, key, earlier)]
+		if earlier["*"] != nil {
+			if name = path + ".*"; !had && anyHasMore(slices.Collect(maps.Values(then)), serving.child(key), below) {
+				c.unmatched = path
+			}
+		}
+		carried[key] = c.value(name, value, before, serving.child(key), below)
 	}
 	for key, value := range then {
 		if _, given := carried[spelling(carried, key, earlier)]; given {
@@ -90,31 +113,54 @@ func carryTable(now, then map[string]any, serving, earlier known) map[string]any
 		below := serving.child(key)
 		if table, nested := value.(map[string]any); below == nil {
 			carried[key] = value
-		} else if rest := carryTable(nil, table, below, earlier.child(key)); nested && len(rest) > 0 && serving["*"] == nil {
+		} else if rest := c.table(path, nil, table, below, earlier.child(key)); nested && len(rest) > 0 && serving["*"] == nil {
 			carried[key] = rest // An entry of a map, on the other hand, was removed on purpose.
 		}
 	}
 	return carried
 }
 
-func carryValue(now, then any, serving, earlier known) any {
+func (c *carrier) value(path string, now, then any, serving, earlier known) any {
 	switch now := now.(type) {
 	case map[string]any:
 		table, _ := then.(map[string]any)
-		return carryTable(now, table, serving, earlier)
+		return c.table(path, now, table, serving, earlier)
 	case []any:
-		// Only if the lengths agree is an item taken for the earlier one in its place.
 		list, _ := then.([]any)
-		if len(list) != len(now) {
-			list = make([]any, len(now))
-		}
-		carried := make([]any, len(now))
-		for i, item := range now {
-			carried[i] = carryValue(item, list[i], serving, earlier)
-		}
-		return carried
+		return c.list(path, now, list, serving, earlier)
 	}
 	return now
+}
+
+// list takes an item for an earlier one only if they agree in all that both binaries know.
+func (c *carrier) list(path string, now, then []any, serving, earlier known) []any {
+	agree := func(item, before any) bool {
+		return reflect.DeepEqual(new(carrier).value(path, item, before, serving, earlier), before)
+	}
+	if slices.EqualFunc(now, then, agree) {
+		return then
+	}
+	needed := anyHasMore(then, serving, earlier)
+	carried := make([]any, len(now))
+	for i, item := range now {
+		if carried[i] = c.value(path, item, nil, serving, earlier); !needed {
+			continue
+		}
+		selves := slices.DeleteFunc(slices.Clone(then), func(before any) bool { return !agree(item, before) })
+		if selves = slices.CompactFunc(selves, reflect.DeepEqual); len(selves) == 1 {
+			carried[i] = selves[0]
+		} else {
+			c.unmatched = path
+		}
+	}
+	return carried
+}
+
+// anyHasMore reports whether one of the earlier items has a setting that the serving binary does not know.
+func anyHasMore(items []any, serving, earlier known) bool {
+	return slices.ContainsFunc(items, func(item any) bool {
+		return !reflect.DeepEqual(new(carrier).value("", item, nil, earlier, serving), item)
+	})
 }
 
 // spelling returns key as table spells it. The names of fields ignore case, and the keys of a map do not.

@@ -27,7 +27,7 @@ func TestARollbackCarriesTheSettingsThatItsBinaryKnows(t *testing.T) {
 		"a nested new one": {release("m.r = {a = 2, b = 1}", "m.r.a", "m.r.b"), release("m.r.a = 1", "m.r.a"), "m.r = {a = 2}", "[m.r]"},
 		"a nested old one": {release("m.r.A = 2", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r.A = 2\nm.r.b = 1", "[m.r]"},
 		"its table unset":  {release("", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r = {b = 1}", "[m.r]"},
-		"in a list":        {release("m.l = [{a = 2, c = 1}]", "m.l.a", "m.l.c"), release("m.l = [{a = 1, b = 1}]", "m.l.a", "m.l.b"), "m.l = [{a = 2, b = 1}]", "[m.l]"},
+		"in a list":        {release("m.l = [{a = 1, c = 1}]", "m.l.a", "m.l.c"), release("m.l = [{a = 1, b = 1}]", "m.l.a", "m.l.b"), "m.l = [{a = 1, b = 1}]", "[]"},
 		"in a map":         {release("m.p.x.a = 2", "m.p.*.a"), release("m.p = {x = {a = 1, b = 1}, y.b = 1}", "m.p.*.a", "m.p.*.b"), "m.p.x.a = 2\nm.p.x.b = 1", "[m.p]"},
 		"none known":       {release("m.key = 1"), release(""), "", "[]"},
 		"an older library": {release("m.key = {a = ['x']}\nm.new = 1"), release("m.key = 1\nm.old = '5s'"), "m.key = {a = ['x']}\nm.old = '5s'", "[m.key]"},
@@ -77,5 +77,33 @@ func TestBracesAloneAreAChangeOfSettings(t *testing.T) {
 		if changes := admin.ChangedSettings(earlier.Config, serving.Config, setting); err != nil || string(text) != files[1] || len(kept) != 1 || changes == "" {
 			t.Errorf("%s: the rollback has %q, and keeps %v; the changes are %q: %v", setting, text, kept, changes, err)
 		}
+	}
+}
+
+func TestARollbackGivesNoItemAnothersSetting(t *testing.T) {
+	known := []string{"m.l.name", "m.p.*.name"}
+	earlier := &control.Release{
+		Config:  []byte("m.l = [{name = 'sea', fee = 5}, {name = 'air', fee = 900}]\nm.p.x.name = 'a'\nm.p.x.fee = 1"),
+		Program: control.Program{Settings: append([]string{"m.l.fee", "m.p.*.fee"}, known...)},
+	}
+	for serving, want := range map[string]string{
+		"m.l = [{name = 'air'}, {name = 'sea'}]":                  "m.l = [{name = 'air', fee = 900}, {name = 'sea', fee = 5}]",
+		"m.l = [{name = 'air'}]":                                  "m.l = [{name = 'air', fee = 900}]",
+		"m.l = [{name = 'sea'}, {name = 'rail'}]":                 "",
+		"m.l = [{name = 'sea'}, {name = 'air'}, {name = 'rail'}]": "",
+		"m.p.y.name = 'b'":                                        "",
+	} {
+		text, _, err := admin.CarrySettings(&control.Release{Config: []byte(serving), Program: control.Program{Settings: known}}, earlier)
+		if (err != nil) != (want == "") || admin.ChangedSettings([]byte(want), text) != "" {
+			t.Errorf("%s gave %q, %v", serving, text, err)
+		}
+	}
+}
+
+func TestARollbackKeepsASettingWithADotInItsName(t *testing.T) {
+	program := control.Program{Settings: []string{"m.api.key"}}
+	serving := &control.Release{Config: []byte("m.'api.key' = 2"), Program: program}
+	if text, _, err := admin.CarrySettings(serving, &control.Release{Config: []byte("m.'api.key' = 1"), Program: program}); err != nil || string(text) != string(serving.Config) {
+		t.Errorf("got %q, %v", text, err)
 	}
 }
