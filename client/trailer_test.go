@@ -35,7 +35,9 @@ func TestARequestKeepsItsTrailer(t *testing.T) {
 	trailer := http.Header{"Sum": nil}
 	request := must.Get(http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL, summed{strings.NewReader("body"), trailer}))
 	request.Trailer = trailer
-	must.Pass(t, must.Have(new(client.Transport).RoundTrip(request))(t).Body.Close())
+	response, err := new(client.Transport).RoundTrip(request)
+	must.Pass(t, err)
+	defer response.Body.Close()
 	if arrived := <-got; arrived != "body 7" {
 		t.Errorf("the server got %q", arrived)
 	}
