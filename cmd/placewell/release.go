@@ -153,7 +153,7 @@ func (o operator) nameRollout(ctx context.Context, d *admin.Deploy, p program, b
 func rolloutFlags(cmd *cobra.Command) *admin.Deploy {
 	d := new(admin.Deploy)
 	flags := cmd.Flags()
-	flags.BoolVar(&d.AllowBreaking, "allow-breaking", false, "allow a change of schema that cannot be converted back, or of CallerHeader")
+	flags.BoolVar(&d.AllowBreaking, "allow-breaking", false, "allow a change of schema that cannot be converted back")
 	flags.BoolVar(&d.DryRun, "dry-run", false, "make every check, and start nothing")
 	flags.StringVar(&d.ID, "id", "", "a `name` for this rollout; giving it again follows the first instead of starting another")
 	flags.DurationVar(&d.Patience, "patience", rollout.DefaultPatience, "how long the new version may take to be ready")

@@ -2,47 +2,48 @@ package gateway
 
 import (
 	"context"
-	"errors"
+	"time"
 
 	"github.com/placewell/placewell/internal/gateway/ledger"
 )
 
-// The caller is part of a key's name, so builds that differ in their CallerHeader store one request
-// under different names. A version that knows of such builds claims its own name, and then fences
-// each of theirs. Of two versions that get one request, the later therefore either finds the
-// earlier one's claim, or has fenced the name before that claim arrives.
-
-var errFenced = errors.New("a later version has taken the idempotency key")
-
-// checkOtherNames is given a request's first hop, which is Free or Claimed. It gives
-// the claim up if the request may have run under another name.
-func (id *identity) checkOtherNames(ctx context.Context, own hop) (hop, error) {
-	standing, err := id.fenceOtherNames(ctx)
-	if own.attempt != nil && own.attempt.FencedFrom(id.version.number) {
-		err = errFenced
+// locate finds the record that a request has used, or claims the one that it may use.
+// A request without a route does not claim the first, and may find that Free.
+//
+// A key that was used under another CallerHeader is Unknown, since nothing tells its retry from another caller's request.
+func (id *identity) locate(ctx context.Context, timeout time.Duration) (hop, error) {
+	book, header, routed := id.gateway.ledger, id.version.headers.caller, id.match.entry != nil
+	if header == "" {
+		return id.followChain(ctx, ledger.Key("", id.key), routed, timeout)
 	}
-	if err == nil && standing == ledger.Free {
-		return own, nil
+	var scope ledger.Scope
+	var err error
+	if routed {
+		scope, err = book.Bind(ctx, id.key, header, timeout)
+	} else {
+		scope, err = book.ScopeOf(ctx, id.key, header)
 	}
-	if own.attempt != nil {
-		id.gateway.ledger.Release(own.attempt)
+	switch {
+	case err != nil:
+		return hop{}, err
+	case scope == ledger.OwnCallers:
+		return id.followChain(ctx, ledger.CallerKey(id.caller, id.key), routed, timeout)
+	case scope == ledger.NoCallers:
+		return id.locateWithoutCaller(ctx, timeout)
 	}
-	if standing != ledger.Running { // One that is running may yet be released.
-		standing = ledger.Mismatch
-	}
-	return hop{verdict: ledger.Verdict{Standing: standing}}, err
+	return hop{verdict: ledger.Verdict{Standing: ledger.Unknown}}, nil
 }
 
-func (id *identity) fenceOtherNames(ctx context.Context) (ledger.Standing, error) {
-	for _, name := range id.version.otherCallers {
-		caller := id.header.Joined(name)
-		if caller == id.caller {
-			continue
-		}
-		standing, err := id.gateway.ledger.Fence(ctx, ledger.Key(caller, id.key), id.version.number)
-		if err != nil || standing != ledger.Free {
-			return standing, err
-		}
+// locateWithoutCaller is for a key that was used without a caller. A retry proves itself as it would have then, by all its headers.
+func (id *identity) locateWithoutCaller(ctx context.Context, timeout time.Duration) (hop, error) {
+	named := id.caller != ""
+	id.caller = ""
+	h, err := id.followChain(ctx, ledger.Key("", id.key), false, timeout)
+	switch standing := &h.verdict.Standing; {
+	case *standing == ledger.Free: // It has just been released, so the next try can bind it.
+		*standing = ledger.Running
+	case *standing == ledger.Mismatch && named:
+		*standing = ledger.Unknown
 	}
-	return ledger.Free, nil
+	return h, err
 }

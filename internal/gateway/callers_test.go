@@ -2,19 +2,22 @@ package gateway
 
 import (
 	"context"
-	"fmt"
 	"net/http/httptest"
 	"testing"
 
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
-// cutTo serves a version whose callers are named by one header, where other builds have used another.
-func (r *rig) cutTo(version control.Version, header string, others ...string) {
-	r.program.CallerHeader, r.others.CallerHeaders = header, others
+// changesOfHeader are the CallerHeaders before and after.
+var changesOfHeader = [][2]string{{"", "x-tenant"}, {"x-tenant", ""}, {"x-tenant", "x-user"}}
+
+// cutTo serves a version whose callers are named by a header.
+func (r *rig) cutTo(version control.Version, header string) {
+	r.program.CallerHeader = header
 	r.add(version, echo)
 	r.SetRights(lease.Rights{Until: forever, Newer: lease.Window{Version: version, Until: forever}})
 }
@@ -24,67 +27,87 @@ func (r *rig) postAs(tenant, key string) *httptest.ResponseRecorder {
 }
 
 func TestAKeyRunsOnceAcrossAChangeOfCallerHeader(t *testing.T) {
-	for _, headers := range [][2]string{{"", "x-tenant"}, {"x-tenant", ""}, {"x-tenant", "x-user"}} {
+	for _, headers := range changesOfHeader {
 		r, before, after := newRig(t, echo), headers[0], headers[1]
+		// Only a key that was used without a caller has a record by which any build knows its retry.
+		retry := func(key, usedUnder, version string) {
+			if w := r.postAs("acme", key); usedUnder == "" {
+				r.expect(w, 200, "done", OriginalVersionHeader, version)
+			} else {
+				r.expect(w, 504, "unknown")
+			}
+		}
 		r.cutTo(2, before)
 		r.expect(r.postAs("acme", "early"), 200, "done")
 
-		r.cutTo(3, after, before)
-		r.expectWithheld(r.postAs("acme", "early"), "credentials")
+		r.cutTo(3, after)
+		retry("early", before, "2")
 		r.expect(r.postAs("acme", "late"), 200, "done")
 		r.expect(r.postAs("acme", "late"), 200, "done", OriginalVersionHeader, "3")
-		r.refusals.Store(2)
-		r.expect(r.postAs("acme", "refused"), 503, "refused")
 
-		r.cutTo(4, before, after)
-		r.expectWithheld(r.postAs("acme", "late"), "credentials")
-		if early := r.postAs("acme", "early"); before == "" {
-			r.expect(early, 200, "done", OriginalVersionHeader, "2")
-		} else { // Its record does not say which header named its caller.
-			r.expectWithheld(early, "credentials")
-		}
+		r.cutTo(4, before)
+		retry("late", after, "3")
+		r.expect(r.postAs("acme", "early"), 200, "done", OriginalVersionHeader, "2")
 		r.expectRuns(2)
-		r.expect(r.postAs("acme", "refused"), 200, "done")
 	}
 }
 
-func TestCallersKeepTheirOwnKeysAfterAChangeOfCallerHeader(t *testing.T) {
-	r := newRig(t, echo)
-	r.cutTo(2, "x-tenant", "")
-	for _, tenant := range []string{"acme", "globex", ""} {
-		r.expect(r.postAs(tenant, "k"), 200, "done", OriginalVersionHeader, "")
+func TestEachCallerHasItsOwnKeys(t *testing.T) {
+	r := newRigWithCallers(t, echo, "x-tenant")
+	for _, replayed := range []string{"", "1"} {
+		for _, tenant := range []string{"acme", "", "globex"} {
+			r.expect(r.postAs(tenant, "k"), 200, "done", OriginalVersionHeader, replayed)
+		}
 	}
-	r.expect(r.postAs("acme", "k"), 200, "done", OriginalVersionHeader, "2")
 	r.expectRuns(3)
+	if v := must.Get(ledger.Inspect(t.Context(), r.store, ledger.Key("", "k")))[0]; v.Standing != ledger.Answered {
+		t.Errorf("for the request without a caller, an operator sees %+v", v)
+	}
 }
 
-func TestAClaimThatIsOvertakenByAChangeOfCallerHeaderRunsNothing(t *testing.T) {
-	r := newRig(t, echo)
-	r.store.swap = func(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
-		r.store.swap = nil
-		r.cutTo(2, "", "x-tenant")
-		r.expect(r.postAs("acme", "k"), 200, "done")
-		return r.store.Swap(ctx, w)
+func TestAWriteThatIsOvertakenByAChangeOfCallerHeaderRunsOnce(t *testing.T) {
+	for _, headers := range changesOfHeader {
+		for overtaken := range 2 {
+			r, writes := newRig(t, echo), 0
+			r.cutTo(2, headers[0])
+			r.store.swap = func(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
+				if writes++; writes > overtaken {
+					r.store.swap = nil
+					r.cutTo(3, headers[1])
+					r.postAs("acme", "k")
+				}
+				return r.store.Swap(ctx, w)
+			}
+			r.postAs("acme", "k")
+			r.expectRuns(1)
+		}
 	}
-	r.expect(r.postAs("acme", "k"), 503, "refused")
-	r.expectRuns(1)
 }
 
 func TestARetryWithoutTheFormerCallerHeaderRunsOnce(t *testing.T) {
-	r := newRig(t, echo)
-	r.expect(r.postAs("acme", "k"), 200, "done")
-	r.cutTo(2, "", "x-tenant")
-	r.post("/only", "", keyHeader, "k")
-	var wrong error
-	if runs := r.runs.Load(); runs != 1 {
-		wrong = fmt.Errorf("the key ran %d times", runs)
+	for _, header := range []string{"", "x-user"} {
+		r := newRigWithCallers(t, echo, "x-tenant")
+		r.expect(r.postAs("acme", "k"), 200, "done")
+		r.cutTo(2, header)
+		r.expect(r.post("/only", "", keyHeader, "k", "X-User", "alice"), 504, "unknown")
+		r.expect(r.post("/gone", "", keyHeader, "k", "X-User", "alice"), 504, "unknown")
+		r.expectRuns(1)
 	}
-	knownbug.Expect(t, "new-caller-header-runs-key-twice", wrong)
 }
 
 func TestAnotherHeadersValueIsNotTheSameCaller(t *testing.T) {
-	r := newRig(t, echo)
+	r := newRigWithCallers(t, echo, "x-tenant")
 	r.post("/only", "", keyHeader, "invoice-1", "X-Tenant", "42", "X-User", "7")
-	r.cutTo(2, "x-user", "x-tenant")
-	r.expectWithheld(r.post("/only", "", keyHeader, "invoice-1", "X-Tenant", "9", "X-User", "42"), "credentials")
+	r.cutTo(2, "x-user")
+	r.expect(r.post("/only", "", keyHeader, "invoice-1", "X-Tenant", "9", "X-User", "42"), 504, "unknown")
+	r.expect(r.post("/only", "", keyHeader, "invoice-2", "X-Tenant", "3", "X-User", "5"), 200, "done")
+	r.expect(r.post("/only", "", keyHeader, "invoice-2", "X-Tenant", "5", "X-User", "8"), 200, "done", OriginalVersionHeader, "")
+}
+
+func TestAKeyThatWasUsedWithoutACallerIsNotAnothersMismatch(t *testing.T) {
+	r := undeclaredRig(t, echo)
+	r.expect(r.postAs("acme", "k"), 200, "done")
+	r.cutTo(3, "x-tenant")
+	r.expect(r.postAs("globex", "k"), 504, "unknown")
+	r.expectRuns(1)
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway/ledger"
-	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/header"
 )
 
@@ -63,8 +62,6 @@ func (q *request) identify() (id identity, ok bool) {
 	return id, len(q.header.Values(name)) <= 1
 }
 
-func (id *identity) ledgerKey() kv.Key { return ledger.Key(id.caller, id.key) }
-
 // fingerprint is what a retry must repeat. It leaves out the given cookies.
 func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
 	var room [16]string
@@ -79,9 +76,6 @@ func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
 		if len(id.r.Trailer) > 0 {
 			parts = id.appendCredentials(parts, header.Of(id.r.Trailer, nil), without)
 		}
-	} else if len(id.version.otherCallers) > 0 {
-		// Another build's header may give the same value to another caller.
-		parts = append(parts, ":caller", id.version.headers.caller)
 	}
 	return asked.From(id.appendSite(parts)...)
 }

@@ -180,7 +180,7 @@ func TestAMismatchTellsAStrangerNothingOfTheRequest(t *testing.T) {
 }
 
 func TestAnAnswerGoesOnlyToItsOwnSite(t *testing.T) {
-	r := newRig(t, private)
+	r := newRigWithCallers(t, private, "x-tenant")
 	const gateway = "http://10.0.0.1:8080/only"
 	sites := [][]string{
 		{gateway},
@@ -229,7 +229,7 @@ func TestARetryMayReachItsSiteByAnyGateway(t *testing.T) {
 }
 
 func TestACallerOnSeveralLinesIsRejected(t *testing.T) {
-	r := newRig(t, private)
+	r := newRigWithCallers(t, private, "x-tenant")
 	r.expect(r.post("/only", "order", keyHeader, "k", "X-Tenant", "a, b"), 200, "done")
 	r.expect(r.post("/only", "order", keyHeader, "k", "X-Tenant", "a", "X-Tenant", "b"), 400, "refused", RetryableHeader, "false")
 	r.expectRuns(1)

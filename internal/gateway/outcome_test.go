@@ -63,7 +63,7 @@ func TestEachOutcomeAndItsReplay(t *testing.T) {
 }
 
 func TestOnlyTheSameRequestGetsAReplay(t *testing.T) {
-	r := newRig(t, echo)
+	r := newRigWithCallers(t, echo, "x-tenant")
 	r.expect(r.post("/only", "a", keyHeader, "k", "Authorization", "alice"), 200, "done")
 	for _, other := range [][]string{
 		{"/only", "b", "Authorization", "alice"},

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -33,12 +34,11 @@ type hop struct {
 	sameCaller bool
 }
 
-// locate finds the record that a request has used, or claims the one that it may use.
-// A request without a route does not claim the first, and may find that Free.
-func (id *identity) locate(ctx context.Context, timeout time.Duration) (hop, error) {
-	book, key, fingerprint := id.gateway.ledger, id.ledgerKey(), id.fingerprint()
+// followChain is locate for the chain that begins at key. MayClaim says whether the request may claim that first record.
+func (id *identity) followChain(ctx context.Context, key kv.Key, mayClaim bool, timeout time.Duration) (hop, error) {
+	book, fingerprint := id.gateway.ledger, id.fingerprint()
 	var passed []ledger.Verdict
-	mayClaim, isRetry := id.match.entry != nil, false
+	isRetry := false
 	for len(passed) < maxHops {
 		var h hop
 		id.laterHop = len(passed) > 0
@@ -54,8 +54,6 @@ func (id *identity) locate(ctx context.Context, timeout time.Duration) (hop, err
 			return h, err
 		case found.Standing == ledger.Free && len(passed) > 0:
 			return id.lastResort(passed, fingerprint), nil
-		case found.Standing == ledger.Free, found.Standing == ledger.Claimed && len(passed) == 0:
-			return id.checkOtherNames(ctx, h)
 		case id.movedHere(found):
 			mayClaim, passed, key = !isRetry, append(passed, found), found.Next(key)
 			continue

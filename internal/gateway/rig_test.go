@@ -58,7 +58,9 @@ func (s *flakyStore) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, err
 	return s.Store.Swap(ctx, w)
 }
 
-func newRig(t testing.TB, handler http.HandlerFunc) *rig {
+func newRig(t testing.TB, handler http.HandlerFunc) *rig { return newRigWithCallers(t, handler, "") }
+
+func newRigWithCallers(t testing.TB, handler http.HandlerFunc, callerHeader string) *rig {
 	start := time.Now()
 	r := &rig{t: t, store: &flakyStore{Store: kv.NewMemory()}}
 	r.now = func() clock.Time { return clock.Time(time.Hour).Add(time.Since(start)) }
@@ -66,7 +68,7 @@ func newRig(t testing.TB, handler http.HandlerFunc) *rig {
 		Routes: []control.Route{
 			{Pattern: "/app/{name}/{rest...}", Timeout: routeTimeout}, {Pattern: "POST /only", Timeout: routeTimeout},
 		},
-		CallerHeader: "x-tenant", CredentialHeaders: []string{"x-token"}, Release: release.Current,
+		CallerHeader: callerHeader, CredentialHeaders: []string{"x-token"}, Release: release.Current,
 	}
 	r.Gateway = New(Config{Store: r.store, Now: r.now, Changed: func() { r.changes.Add(1) }, Logger: slog.New(slog.DiscardHandler)})
 	t.Cleanup(r.Close)

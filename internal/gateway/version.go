@@ -35,8 +35,6 @@ type version struct {
 	builtWithV05 bool
 	// ledgerFormat is one in which its program, and any that a rollback brings back, can settle its keys.
 	ledgerFormat ledger.Format
-	// otherCallers are the canonical names of control.OtherBuilds.CallerHeaders.
-	otherCallers []string
 
 	// Gateway.mu guards these.
 	inFlight int
@@ -71,7 +69,7 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 		number: release.Version, router: router, mux: new(routeTable), traced: program.Traced, tellsCauses: program.TellCauses,
 		inHeader: []string{strconv.FormatUint(release.Version, 10)},
 		headers:  rolesOf(program), unrouted: map[string]*account{},
-		builtWithV05: program.BuiltWithV05(), ledgerFormat: ledger.FormatCurrent, otherCallers: canonical(release.Others.CallerHeaders),
+		builtWithV05: program.BuiltWithV05(), ledgerFormat: ledger.FormatCurrent,
 	}
 	if v.builtWithV05 || release.Others.HasV05 {
 		v.ledgerFormat = ledger.FormatV05

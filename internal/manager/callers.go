@@ -4,20 +4,47 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
-// checkCallerHeader refuses a deploy that names callers otherwise than a version which may serve
-// before it. The caller is part of a key's name, so a retry across the cut gets no answer, and a
-// gateway can tell that its key was used only if it still has the former header.
-func (r *leaderState) checkCallerHeader(id, header string, allowed bool) error {
+// Gateways bind each idempotency key to the header that names its callers, which makes a change of that header
+// safe. Those of the previous release do not, so a change waits until their last key has expired.
+
+// unboundKeysKey is when a gateway of the previous release was last known to serve, to within unboundKeysEvery.
+const unboundKeysKey = records.Key[time.Time]("unbound keys")
+
+const unboundKeysEvery = time.Minute
+
+// hasEarlierGateway counts a node that is down, since it may return. One that has not spoken to this leader has only its name.
+func hasEarlierGateway(nodes []fleet.Node) bool {
+	return slices.ContainsFunc(nodes, func(n fleet.Node) bool { return n.Machine.Incarnation != 0 && n.Machine.Release < release.Current })
+}
+
+// noteEarlierGateways keeps unboundKeysKey up to date. The raising of the format covers the time before it.
+func (r *leaderState) noteEarlierGateways() error {
+	if !r.upgraded() || r.state().Serving.Version == 0 || !hasEarlierGateway(r.fleet.Snapshot().Nodes) {
+		return nil
+	}
+	last, err := unboundKeysKey.Get(r.group.State())
+	if err != nil || time.Since(last) < unboundKeysEvery {
+		return err
+	}
+	return r.commit(unboundKeysKey.Set(time.Now()))
+}
+
+// checkCallerHeader refuses a deploy or rollback that names callers otherwise than a version which may
+// serve before it, for as long as a key may be kept that is bound to no header.
+func (r *leaderState) checkCallerHeader(id, header string) error {
 	state := r.state()
 	if state.Find(id).Version != 0 {
-		return nil // It is a repeat of a deploy that was accepted.
+		return nil // It is a repeat of one that was accepted.
 	}
 	origins := []control.Version{state.Serving.Build.Origin}
 	for _, queued := range state.Rollouts {
@@ -25,19 +52,30 @@ func (r *leaderState) checkCallerHeader(id, header string, allowed bool) error {
 			origins = append(origins, state.BuildOf(queued.Request).Origin)
 		}
 	}
-	old := slices.ContainsFunc(r.fleet.Snapshot().Nodes, func(n fleet.Node) bool { return n.Up && n.Machine.Release < release.Current })
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, origin := range origins {
-		switch before := r.releases[origin]; {
-		case before == nil || strings.EqualFold(before.Program.CallerHeader, header):
-		case old:
-			return fmt.Errorf("it changes CallerHeader, and a node that does not run %s would run a retry again; upgrade every node first", release.Current)
-		case !allowed:
-			return fmt.Errorf("its CallerHeader is %q, and that of version %d is %q, so a keyed request that is retried across this deploy, "+
-				"or across its rollback, would not get its answer, and would run again if it lacked the header that named its caller before; "+
-				"pass --allow-breaking if your proxy sends every such header", header, origin, before.Program.CallerHeader)
-		}
+	changes := slices.ContainsFunc(origins, func(origin control.Version) bool {
+		before := r.releases[origin]
+		return before != nil && !strings.EqualFold(before.Program.CallerHeader, header)
+	})
+	r.mu.Unlock()
+	if !changes {
+		return nil
+	}
+	last, err := unboundKeysKey.Get(r.group.State())
+	if err != nil {
+		return err
+	}
+	nodes := r.fleet.Snapshot().Nodes
+	var keep ledger.Retention
+	for _, n := range nodes {
+		keep.Keys = max(keep.Keys, n.Machine.KeepKeys)
+	}
+	const risk = "it changes CallerHeader, so a key that a gateway of %s has stored could run again; "
+	switch wait := time.Until(last.Add(unboundKeysEvery + keep.Longest(state.Serving.Build.Timeout))); {
+	case wait > 0:
+		return fmt.Errorf(risk+"the last of those keys expires in %v, if every node has been upgraded", release.Previous, wait.Round(time.Second))
+	case !r.upgraded() || hasEarlierGateway(nodes):
+		return fmt.Errorf(risk+"upgrade every manager and node first", release.Previous)
 	}
 	return nil
 }

@@ -1,32 +1,31 @@
 package manager_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
-func TestAChangeOfCallerHeaderNeedsConsent(t *testing.T) {
+func TestAChangeOfCallerHeaderWaitsForTheKeysOfEarlierGateways(t *testing.T) {
 	c := startUpgraded(t)
-	c.deploy("plain", build(2, ""))
-	scoped := build(2, "")
+	plain, scoped := build(2, ""), build(2, "")
 	scoped.Release.Program.CallerHeader = "X-Tenant"
-	_, err := c.Deploy(t.Context(), c.binary("scoped"), scoped, nil)
-	c.mentions(err, "--allow-breaking")
-	scoped.AllowBreaking = true
+	c.deploy("plain", plain)
 	c.equal(c.deploy("scoped", scoped).Version, 2)
-	_, err = c.Deploy(t.Context(), c.binary("plain"), build(2, ""), nil)
-	c.mentions(err, "--allow-breaking")
-}
 
-func TestAChangeOfCallerHeaderWaitsForEveryNodeToBeUpgraded(t *testing.T) {
-	c := startUpgraded(t)
-	c.deploy("plain", build(2, ""))
+	refused := func(why string) bool {
+		plain.DryRun = true
+		_, deploy := c.Deploy(t.Context(), c.binary("plain"), plain, nil)
+		_, rollback := c.Rollback(t.Context(), admin.Deploy{DryRun: true}, nil)
+		return deploy != nil && rollback != nil && strings.Contains(deploy.Error(), why) && strings.Contains(rollback.Error(), why)
+	}
 	c.release = release.Previous
-	c.addPuppet("old")
-	c.eventually("the old node joins", func() bool { return len(c.status().Machines) == 3 })
-	scoped := build(2, "")
-	scoped.Release.Program.CallerHeader, scoped.AllowBreaking = "X-Tenant", true
-	_, err := c.Deploy(t.Context(), c.binary("scoped"), scoped, nil)
-	c.mentions(err, "upgrade every node first")
+	old := c.addPuppet("old")
+	c.eventually("its keys bar a change", func() bool { return refused("expires in 12h") })
+	old.stop()
+	c.stops[c.addresses[0]]()
+	c.startManager(c.addresses[0])
+	c.eventually("the next leader knows of them", func() bool { return refused("expires in 12h") })
 }

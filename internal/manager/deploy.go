@@ -58,7 +58,7 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 	var err error
 	request.Build, err = buildOf(d.Release)
 	if err == nil {
-		err = r.checkCallerHeader(d.ID, d.Release.Program.CallerHeader, d.AllowBreaking)
+		err = r.checkCallerHeader(d.ID, d.Release.Program.CallerHeader)
 	}
 	if err == nil && r.state().Active().Phase == 0 { // Behind another rollout, its turn decides.
 		err = r.checkSuccessor(request.Build.Tables)

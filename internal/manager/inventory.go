@@ -56,7 +56,7 @@ func newCensus(r *leaderState, listings map[uint64]listing) *machineInventory {
 
 func (c *machineInventory) run() {
 	for sleep.For(c.leaderState.ctx, time.Second) {
-		if err := c.update(nil); err != nil && c.leaderState.ctx.Err() == nil {
+		if err := cmp.Or(c.update(nil), c.leaderState.noteEarlierGateways()); err != nil && c.leaderState.ctx.Err() == nil {
 			c.leaderState.Logger.Warn("cannot log the list of machines", "cause", err)
 		}
 	}

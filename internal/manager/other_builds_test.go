@@ -5,7 +5,6 @@ import (
 
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 func TestGatewaysAreToldOfTheOtherBuilds(t *testing.T) {
@@ -16,13 +15,10 @@ func TestGatewaysAreToldOfTheOtherBuilds(t *testing.T) {
 		p.with(func() { others = p.orders.Find(version).Release.Others })
 		return others
 	}
-	plain, scoped := build(2, ""), build(2, "")
-	plain.Release.Program.Release = release.Previous
-	scoped.Release.Program.Release = release.Current
-	scoped.Release.Program.CallerHeader, scoped.AllowBreaking = "X-Tenant", true
-	c.deploy("plain", plain)
-	c.deploy("scoped", scoped)
-	c.equal(told(2), control.OtherBuilds{CallerHeaders: []string{""}, HasV05: true})
-	must(c.Rollback(t.Context(), admin.Deploy{}, nil))(t)
-	c.equal(told(3).CallerHeaders, []string{"X-Tenant"})
+	earlier, current := build(2, ""), build(2, "")
+	earlier.Release.Program.Release = release.Previous
+	current.Release.Program.Release = release.Current
+	c.deploy("earlier", earlier)
+	c.deploy("current", current)
+	c.equal(told(2), control.OtherBuilds{HasV05: true})
 }

@@ -92,6 +92,10 @@ func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err
 		return a, fmt.Errorf("the build of version %d serves now; `placewell abort` drops a rollback that is leaving it", request.Target)
 	}
 
+	if err := r.checkCallerHeader(d.ID, earlier.Program.CallerHeader); err != nil {
+		return a, fmt.Errorf("the build of version %d cannot be restored: %w", request.Target, err)
+	}
+
 	a = aimed{request: request, release: *earlier}
 	var kept []string
 	if !d.WithSettings && earlier.Binary != serving.Binary && !state.Undoes(request.Target) {

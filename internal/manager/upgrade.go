@@ -48,7 +48,11 @@ func (r *leaderState) requireUpgraded(what string) error {
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
 	// Every leader reads the rollouts, so an earlier one that starts from a copy of this state stops there.
-	if err := r.commitAs(records.Current, upgradedKey.Set(true), rolloutsKey.Set(r.state())); err != nil {
+	writes := []records.Write{upgradedKey.Set(true), rolloutsKey.Set(r.state())}
+	if r.state().Serving.Version != 0 {
+		writes = append(writes, unboundKeysKey.Set(time.Now()))
+	}
+	if err := r.commitAs(records.Current, writes...); err != nil {
 		return err
 	}
 	r.raised.Store(true)

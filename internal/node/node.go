@@ -43,7 +43,7 @@ import (
 
 // Config describes a node.
 type Config struct {
-	// Machine is complete but for its incarnation, release and boot.
+	// Machine is complete but for its incarnation, release, boot and KeepKeys.
 	Machine control.Machine
 	Member  enrol.Member
 	// Members accepts other members' connections, and Clients HTTP requests.
@@ -90,6 +90,7 @@ type node struct {
 func Run(ctx context.Context, config Config) error {
 	config.Machine.Incarnation, config.Machine.Release = rand.Uint64()|1, release.Current
 	boot, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, the address alone tells a restart from a twin.
+	config.Machine.KeepKeys = max(config.Retention.Keys, config.Retention.Answers)
 	config.Machine.Boot = strings.TrimSpace(string(boot))
 	credential, err := config.Member.Join(ctx)
 	if err != nil {

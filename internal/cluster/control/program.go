@@ -150,8 +150,6 @@ type Release struct {
 // OtherBuilds is what a gateway must know of the builds that served before a version, or that a rollback
 // may bring back after it. Idempotency keys outlive a version, so they are shared with those builds.
 type OtherBuilds struct {
-	// CallerHeaders are theirs, where those differ from the version's own. "" stands for none.
-	CallerHeaders []string
 	// HasV05 says that one of them was built with v0.5.0.
 	HasV05 bool
 }

@@ -28,6 +28,8 @@ type Machine struct {
 	Boot string `cbor:",omitempty"`
 	// Release is the release of Placewell that the node runs.
 	Release release.Number
+	// KeepKeys is how long its gateway keeps idempotency keys. It is 0 for the default.
+	KeepKeys time.Duration `cbor:",omitempty"`
 }
 
 // Status is the whole state of a node. It is sent first on each connection to

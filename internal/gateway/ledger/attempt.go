@@ -20,8 +20,8 @@ type Attempt struct {
 	expiry   kv.Expiry
 	goal     entry
 	revision uint64 // the last that it saw and may replace
-	// floor is the number of the last tombstone that it saw, which its own must keep.
-	floor uint64
+	// needed is set if its goal is a binding, and is how long that must last.
+	needed time.Duration
 	// placed is set once its claim is, or may yet be, in the store.
 	placed bool
 	// verdict ends a claim; reached says whether any other goal was.
@@ -50,7 +50,7 @@ func (a *Attempt) settle(version uint64, answer []byte, links ...Digest) {
 // release turns to freeing the key. The request must not have run, now or later.
 // The tombstone takes the revision that a claim still on its way would need.
 func (a *Attempt) release() {
-	a.goal.state, a.goal.number, a.reached = released, a.floor, false
+	a.goal.state, a.goal.number, a.reached = released, 0, false
 }
 
 // next returns the write to try.
@@ -83,11 +83,11 @@ func (a *Attempt) observe(r kv.Record, won bool, err error) (decided bool) {
 		// revision means that the store has lost writes, perhaps the request's.
 		a.revision = r.Revision
 		return false
-	case a.goal.state != running:
+	case a.goal.state == settled, a.goal.state == released:
 		return true // the key is not this attempt's, and no write of its can land
 	}
-	if a.verdict = judge(r, a.goal.fingerprint); a.verdict.Standing == Free {
-		a.revision, a.floor = r.Revision, found.number
+	if a.verdict = judge(r, a.goal.fingerprint); a.verdict.Standing == Free || a.mustProlong() {
+		a.revision = r.Revision
 		return false
 	}
 	return true

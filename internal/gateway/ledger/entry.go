@@ -12,6 +12,7 @@ const (
 	running  state = iota + 1 // an attempt has claimed the key
 	released                  // a tombstone: that attempt ran nothing, and never will
 	settled                   // that attempt is over
+	bound                     // the key belongs to the callers of the header that the fingerprint covers
 )
 
 // Format is the first byte of a stored entry. A reader takes a format that it does
@@ -40,7 +41,7 @@ type entry struct {
 	attempt     uint64
 	fingerprint Fingerprint
 	// number is how many nanoseconds a running attempt may take, or the version
-	// that ran one that is over. In a tombstone it is the lowest version that may use the key.
+	// that ran one that is over. In a binding it is how many nanoseconds that lasts.
 	number uint64
 	// unknown says that the client was told Unknown, so the program may still settle the key.
 	unknown bool
@@ -82,7 +83,7 @@ func (e entry) appendLinks(b []byte) []byte {
 var errUnreadable = errors.New("the ledger's entry is in no format that this build reads")
 
 func decodeEntry(b []byte) (e entry, err error) {
-	if len(b) < headSize || state(b[1]) < running || state(b[1]) > settled {
+	if len(b) < headSize || state(b[1]) < running || state(b[1]) > bound {
 		return entry{}, errUnreadable
 	}
 	e = entry{

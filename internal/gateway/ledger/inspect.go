@@ -15,6 +15,10 @@ func Inspect(ctx context.Context, store kv.Store, key kv.Key) ([]Verdict, error)
 			return nil, err
 		}
 		v := judge(r, Fingerprint{})
+		if v.found.state == bound {
+			key = anonymous(key)
+			continue
+		}
 		if v.Standing != Free {
 			v = v.ForOwner()
 		}

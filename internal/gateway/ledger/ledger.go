@@ -1,7 +1,7 @@
 // Package ledger makes a request with an idempotency key run at most once, at
 // however many gateways it arrives. A gateway claims the key in the store before
 // anything runs, and stores the answer before the client sees it: two conditional
-// writes in all. Keys outlive versions.
+// writes in all, or three if callers have their own keys. Keys outlive versions.
 //
 // The decisions are in Attempt, which a simulation drives. Ledger adds the store,
 // the clock and the retries.
@@ -49,6 +49,12 @@ type Retention struct {
 // DefaultRetention fills in what a Retention leaves at zero.
 var DefaultRetention = Retention{Answers: 10 * time.Minute, Keys: 6 * time.Hour}
 
+func (r Retention) withDefaults() Retention {
+	r.Answers = cmp.Or(r.Answers, DefaultRetention.Answers)
+	r.Keys = max(cmp.Or(r.Keys, DefaultRetention.Keys), r.Answers)
+	return r
+}
+
 // Ledger is one gateway's access to the ledger.
 type Ledger struct {
 	store     kv.Store
@@ -63,9 +69,7 @@ type Ledger struct {
 
 // New returns a ledger that is kept in store.
 func New(store kv.Store, keep Retention) *Ledger {
-	keep.Answers = cmp.Or(keep.Answers, DefaultRetention.Answers)
-	keep.Keys = max(cmp.Or(keep.Keys, DefaultRetention.Keys), keep.Answers)
-	return &Ledger{store: store, retention: keep, slow: lifetime.SlowList{Delay: slowWrite}}
+	return &Ledger{store: store, retention: keep.withDefaults(), slow: lifetime.SlowList{Delay: slowWrite}}
 }
 
 // Close gives up the writes that are still being tried.
@@ -74,6 +78,22 @@ func (l *Ledger) Close() {
 	l.life.Cancel()
 	l.mu.Unlock()
 	l.behind.Wait()
+}
+
+// Bind gives a key to the callers of a header, unless it belongs to others. If the scope is
+// OwnCallers, it stays so for as long as the record of a request that is claimed now.
+func (l *Ledger) Bind(ctx context.Context, key, header string, timeout time.Duration) (Scope, error) {
+	a := newBinding(key, header, rand.Uint64(), l.retention.Longest(timeout))
+	if err := l.writeUntilDecided(ctx, a, storeRetryTimeout); err != nil || a.reached {
+		return OwnCallers, err
+	}
+	return a.verdict.scope(header), nil
+}
+
+// ScopeOf is Bind for a request that will claim nothing.
+func (l *Ledger) ScopeOf(ctx context.Context, key, header string) (Scope, error) {
+	r, err := l.store.Get(ctx, Key("", key))
+	return judge(r, Fingerprint{}).scope(header), err
 }
 
 // Claim tries to take key for a request that will end within timeout. If the
