@@ -11,8 +11,8 @@ import (
 	"github.com/placewell/placewell/internal/cluster/lease"
 )
 
-// releaseWait is how long a request waits for the release of a version to which
-// it could be admitted. Rights and orders reach a node separately.
+// releaseWait is how long a request waits for the gateway's first release. Rights and
+// orders reach a node separately. A later release is waited for as its cut is.
 const releaseWait = 3 * time.Second
 
 // longestHold is how long a request waits for a cut. Restored managers may renew leases for hours without making one.
@@ -74,7 +74,9 @@ func (g *Gateway) pin(ctx context.Context) (*version, clock.Time) {
 			return v, now
 		}
 		if number != 0 {
-			until = arrived.Add(releaseWait)
+			if until = arrived.Add(longestHold); len(g.versions) == 0 {
+				until = arrived.Add(releaseWait)
+			}
 			ok = now < until
 		}
 		if giveUp := arrived.Add(longestHold); !ok || now >= giveUp || !g.hold(ctx, min(until, giveUp).Sub(now)) {

@@ -62,7 +62,8 @@ type request struct {
 	sent  time.Time  // to the last process that was tried
 	reply relay.Reply
 
-	queued time.Duration
+	queued  time.Duration
+	awaited time.Duration // for a replica that was on its way
 	// inLedger is the time of its claim and answer, and inHandler is known only if it was sampled.
 	inLedger, inHandler time.Duration
 

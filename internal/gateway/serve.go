@@ -164,7 +164,10 @@ func (q *request) forward(began time.Time) error {
 	if q.replyRoom == nil {
 		q.replyRoom = make([]byte, 0, usualReply)
 	}
-	err := q.version.router.Do(&q.life, e.target(q.r), q.sendFunc)
+	target := e.target(q.r)
+	target.Awaited = &q.awaited
+	err := q.version.router.Do(&q.life, target, q.sendFunc)
+	began = began.Add(q.awaited)
 	q.encoded = buffer.Reuse(q.encoded)
 	switch {
 	case q.stream != nil:

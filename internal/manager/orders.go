@@ -161,7 +161,7 @@ func reachable(release *control.Release, nodes []fleet.Node) []route.Machine {
 				}
 			}
 			if needed {
-				machines = append(machines, route.Machine{Name: n.Machine.Name, Processes: processes})
+				machines = append(machines, route.Machine{Name: n.Machine.Name, Processes: processes, Leaving: n.Leaving, Down: !n.Up})
 			}
 		}
 	}

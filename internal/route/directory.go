@@ -21,6 +21,8 @@ const (
 type Machine struct {
 	Name      string
 	Processes []control.ProcessStatus
+	// Leaving says that its node has been told to stop, and Down that it no longer answers the manager.
+	Leaving, Down bool
 }
 
 // Directory chooses each machine's peers for one version. It runs in the manager.
@@ -35,6 +37,10 @@ type Directory struct {
 	fleet   int
 	given   map[string]*control.Peers
 
+	starting bool
+	absences map[int]absence // by module
+	awaited  []int
+
 	balancer *Balancer
 	owners   map[string]float32
 	steered  map[string]*control.Steering
@@ -42,6 +48,7 @@ type Directory struct {
 
 // ring holds the planned replicas of a shape. One that is not ready has no incarnation.
 type ring struct {
+	modules  []int
 	replicas []control.Peer
 	// keyed is set if callers need every replica. All then share the list ready.
 	keyed bool
@@ -65,7 +72,10 @@ type ownPeer struct {
 
 // NewDirectory returns an empty directory.
 func NewDirectory(program *control.Program, balancer *Balancer) *Directory {
-	return &Directory{program: program, given: map[string]*control.Peers{}, balancer: balancer, steered: map[string]*control.Steering{}}
+	return &Directory{
+		program: program, given: map[string]*control.Peers{}, absences: map[int]absence{},
+		balancer: balancer, steered: map[string]*control.Steering{},
+	}
 }
 
 // Update replaces the plan and the state of the machines.
@@ -105,7 +115,8 @@ func (d *Directory) Update(plan control.Plan, stage control.Stage, machines []Ma
 		d.seats[name] = s
 	}
 	for i := range rings {
-		rings[i].keyed = slices.ContainsFunc(plan.Routes.Shapes[i].Modules, func(m int) bool { return d.program.Modules[m].Keyed })
+		rings[i].modules = plan.Routes.Shapes[i].Modules
+		rings[i].keyed = slices.ContainsFunc(rings[i].modules, func(m int) bool { return d.program.Modules[m].Keyed })
 		rings[i].filling = stage == control.Starting && 2*len(rings[i].ready) < len(rings[i].replicas)
 		if i < len(d.rings) && slices.Equal(rings[i].ready, d.rings[i].ready) {
 			rings[i].ready = d.rings[i].ready // lets samePeers answer without reading it
@@ -113,6 +124,10 @@ func (d *Directory) Update(plan control.Plan, stage control.Stage, machines []Ma
 	}
 	d.rings, d.fleet = rings, 1<<bits.Len(uint(len(names)))/2
 	d.pairAll(plan.Routes, stage, names)
+	d.starting, d.awaited = stage == control.Starting, nil
+	if !d.starting {
+		d.awaited = d.await(plan, machines)
+	}
 	for name := range d.given {
 		_, planned := d.seats[name]
 		if _, up := processes[name]; !planned && !up {
@@ -129,7 +144,7 @@ func (d *Directory) Peers(machine string) *control.Peers {
 		const seats = 1 << 10
 		s = shapeRank{home: control.NoShape, rank: int(xxhash.Sum64String(machine) % seats), of: seats}
 	}
-	peers := &control.Peers{ByShape: make([][]control.Peer, len(d.rings)), Home: s.home, Fleet: d.fleet}
+	peers := &control.Peers{ByShape: make([][]control.Peer, len(d.rings)), Home: s.home, Fleet: d.fleet, Awaited: d.awaited}
 	for shape, r := range d.rings {
 		peers.ByShape[shape] = r.window(s, shape)
 	}
@@ -138,8 +153,9 @@ func (d *Directory) Peers(machine string) *control.Peers {
 			peers.ByShape[own.shape] = append(slices.Clip(list), own.peer)
 		}
 	}
-	if old := d.given[machine]; old != nil && old.Home == peers.Home && old.Fleet == peers.Fleet &&
-		slices.EqualFunc(old.ByShape, peers.ByShape, samePeers) {
+	peers.Early = d.starting && d.lacksModule(peers)
+	if old := d.given[machine]; old != nil && old.Home == peers.Home && old.Fleet == peers.Fleet && old.Early == peers.Early &&
+		slices.Equal(old.Awaited, peers.Awaited) && slices.EqualFunc(old.ByShape, peers.ByShape, samePeers) {
 		return old
 	}
 	d.given[machine] = peers

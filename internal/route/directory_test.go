@@ -29,7 +29,7 @@ func fleetOf(counts ...int) (control.Plan, []Machine) {
 		for i := range count {
 			name := fmt.Sprintf("m%d-%d", shape, i)
 			plan.Slots[name] = []control.Slot{{Name: "main", Modules: []int{shape}, Shape: shape}}
-			machines = append(machines, Machine{name, []control.ProcessStatus{{
+			machines = append(machines, Machine{Name: name, Processes: []control.ProcessStatus{{
 				Slot: "main", Incarnation: uint64(len(machines) + 1), Running: []control.ModuleStatus{{Module: shape}},
 			}}})
 		}

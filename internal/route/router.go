@@ -28,7 +28,7 @@ import (
 const Service = "process"
 
 const (
-	// peerWaitTimeout is how long a call waits for a usable peer before it is refused.
+	// peerWaitTimeout is how long a call waits for a usable peer before it is refused, unless its module is awaited.
 	peerWaitTimeout = 3 * time.Second
 	// attempts is how many peers a call tries before it pauses.
 	attempts = 4
@@ -58,6 +58,8 @@ type Target struct {
 	Route, Method, Module int
 	Keyed                 bool
 	Key                   string
+	// Awaited, if set, is increased by the time for which the call waits for an awaited module. That is not a queue.
+	Awaited *time.Duration
 }
 
 // Router sends calls to the processes of one version.
@@ -91,7 +93,7 @@ func New(config Config) *Router {
 			r.keyFrequency[i] = new(keyFrequency)
 		}
 	}
-	t := r.newTable(&control.Routes{}, &control.Peers{}, nil)
+	t := r.newTable(&control.Routes{}, &control.Peers{Early: true}, nil)
 	r.follow(t)
 	r.table.Store(t)
 	return r
@@ -208,8 +210,8 @@ func (r *Router) Owns(module int, key string) bool {
 }
 
 // Do calls send with a connection to a process that should take the call. For as
-// long as send returns a refusal it tries others, and then waits a little for
-// better routes. It never calls send again after any other result.
+// long as send returns a refusal it tries others, and then waits for better routes:
+// a little, or until ctx ends if the module is awaited. It never calls send again after any other result.
 func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coalescing, sameMachine bool) error) error {
 	refusal := r.try(target, send)
 	if !errors.Is(refusal, outcome.ErrRefused) {
@@ -218,15 +220,23 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coale
 	giveUp := time.Now().Add(peerWaitTimeout)
 	backoff := sleep.Backoff{First: time.Millisecond, Longest: 250 * time.Millisecond}
 	for time.Now().Before(giveUp) {
-		news := r.news.Next()
-		for _, l := range r.table.Load().holders[target.Module].links {
+		news, t := r.news.Next(), r.table.Load()
+		for _, l := range t.holders[target.Module].links {
 			l.hurry()
 		}
 		began := time.Now()
-		if !sleep.AtMost(ctx, backoff.Next(), news) {
+		wanted := sleep.AtMost(ctx, backoff.Next(), news)
+		if t.awaits(target) {
+			giveUp = time.Now().Add(peerWaitTimeout)
+			if target.Awaited != nil {
+				*target.Awaited += time.Since(began)
+			}
+		} else if wanted {
+			rpc.NoteQueued(ctx, time.Since(began))
+		}
+		if !wanted {
 			return refusal
 		}
-		rpc.NoteQueued(ctx, time.Since(began))
 		if refusal = r.try(target, send); !errors.Is(refusal, outcome.ErrRefused) {
 			break
 		}

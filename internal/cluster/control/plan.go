@@ -79,6 +79,10 @@ type Peers struct {
 	Home int
 	// Fleet is the number of machines, to within a factor of two.
 	Fleet int
+	// Awaited lists the modules that have no replica, or soon will have none, but whose next is on its way.
+	Awaited []int `cbor:",omitempty"`
+	// Early says that these are from before the version's cut, and still lack some module.
+	Early bool `cbor:",omitempty"`
 }
 
 // Peer is a process that is ready for its shape's work.

@@ -77,7 +77,7 @@ func (v *mover) lodge(module int, lodgings []layout.Set) bool {
 }
 
 // handOver moves a module that allows one replica off a draining machine. It has
-// to stop before it can start again, so its calls are refused meanwhile.
+// to stop before it can start again, so its calls wait meanwhile.
 func (v *mover) handOver() {
 	for _, m := range v.machines {
 		for module := range m.Held.All() {

@@ -1,0 +1,90 @@
+package route
+
+import (
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/control"
+)
+
+// A module can be without a replica although nothing has failed: its only one stops before it starts
+// elsewhere, or its node restarts. Calls then wait until their deadlines, since a refusal would fail
+// their requests. Any other call without a peer is soon refused, so that its caller can do without it.
+
+// longestAbsence is how long a module is awaited. After that its open function is taken to hang, or its node to be gone.
+const longestAbsence = 5 * time.Minute
+
+// An absence is the time for which a module has had no replica on a machine that is staying.
+type absence struct {
+	since time.Time
+	// restarts says that its last replica was on a node that was told to stop, and failed that a process for it had a problem.
+	restarts, failed bool
+}
+
+// await returns the modules whose next replica is on its way, in order.
+func (d *Directory) await(plan control.Plan, machines []Machine) (awaited []int) {
+	type signs struct{ present, coming, leaving, failing bool }
+	seen := make([]signs, len(d.program.Modules))
+	mark := func(module int) *signs {
+		if module < 0 || module >= len(seen) { // the user's code helped to write the status
+			return new(signs)
+		}
+		return &seen[module]
+	}
+	for _, m := range machines {
+		for _, own := range d.seats[m.Name].own {
+			for _, module := range plan.Routes.Shapes[own.shape].Modules {
+				seen[module].present = seen[module].present || !m.Leaving
+			}
+		}
+		for _, slot := range plan.Slots[m.Name] {
+			failing := slices.ContainsFunc(m.Processes, func(p control.ProcessStatus) bool { return p.Slot == slot.Name && p.Problem != "" })
+			for _, module := range slot.Modules {
+				seen[module].coming, seen[module].failing = true, seen[module].failing || failing
+			}
+		}
+		for _, p := range m.Processes {
+			for _, running := range p.Running {
+				s := mark(running.Module)
+				s.coming, s.leaving = s.coming || !m.Down, s.leaving || m.Leaving
+			}
+			for _, module := range p.Busy {
+				s := mark(module)
+				s.coming = s.coming || !m.Down
+			}
+		}
+	}
+	for module, s := range seen {
+		if s.present {
+			delete(d.absences, module)
+			continue
+		}
+		a, known := d.absences[module]
+		if !known {
+			a.since = time.Now()
+		}
+		a.restarts, a.failed = a.restarts || s.leaving, a.failed || s.failing
+		d.absences[module] = a
+		if (s.coming || a.restarts) && !a.failed && time.Since(a.since) < longestAbsence {
+			awaited = append(awaited, module)
+		}
+	}
+	return awaited
+}
+
+// lacksModule reports whether some module has no replica among a machine's peers.
+func (d *Directory) lacksModule(peers *control.Peers) bool {
+	listed := make([]bool, len(d.program.Modules))
+	for shape, list := range peers.ByShape {
+		for _, module := range d.rings[shape].modules {
+			listed[module] = listed[module] || len(list) > 0
+		}
+	}
+	return slices.Contains(listed, false)
+}
+
+// awaits reports whether a call without a peer should wait until its deadline. A request meets early
+// peers only on a machine that is behind at the cut. An open function that waited might hold up the very module that it calls.
+func (t *table) awaits(target Target) bool {
+	return t.peers.Early && target.Route != control.NoRoute || slices.Contains(t.peers.Awaited, target.Module)
+}
