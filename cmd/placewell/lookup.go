@@ -14,7 +14,7 @@ import (
 
 // keyStory is what the ledger knows of an idempotency key.
 type keyStory struct {
-	// Outcome is what a retry would be told, or "unused".
+	// Outcome is how the request ended, as far as that is kept, or "unused".
 	Outcome string `json:"outcome"`
 	Meaning string `json:"meaning"`
 	Version uint64 `json:"version,omitempty"`
@@ -78,7 +78,7 @@ func storyOf(v ledger.Verdict) keyStory {
 	case v.Version == 0:
 		s.Meaning = "it was claimed and its gateway never recorded an end; it may have run, once, and will not run again"
 	case err == nil && answer.Outcome == relay.Done:
-		s.Outcome, s.Meaning = "done", "it ran, and a retry gets this answer"
+		s.Outcome, s.Meaning = "done", "it ran, and "+fateOfRetry(v)
 		s.Status, s.Body = answer.Status, string(answer.Body)
 	case err == nil && answer.Outcome == relay.Failed:
 		s.Outcome, s.Meaning = "failed", "it ran in part and has stopped"
@@ -86,4 +86,14 @@ func storyOf(v ledger.Verdict) keyStory {
 		s.Meaning = "it reached the program, and no answer is kept; it will not run again"
 	}
 	return s
+}
+
+func fateOfRetry(v ledger.Verdict) string {
+	switch {
+	case v.Ownerless():
+		return "a retry is told unknown, since v0.4.0 did not record whose answer this is"
+	case v.StoredByV05():
+		return "a retry gets this answer unless it names a site or has baggage, which v0.5.0 did not record; it is then told unknown"
+	}
+	return "a retry gets this answer"
 }

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 
@@ -65,7 +64,8 @@ func (q *request) identify() (id identity, ok bool) {
 // fingerprint is what a retry must repeat. It leaves out the given cookies.
 func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
 	var room [16]string
-	asked := id.sum.Digest(id.appendTarget(room[:0])...)
+	// What was asked depends on nothing that a deploy can change, so a mismatch in it is certain.
+	asked := id.sum.Digest(id.key, id.r.Method, id.r.URL.EscapedPath(), id.r.URL.RawQuery)
 	parts := append(room[:0], id.key)
 	if id.caller == "" {
 		if slices.Contains(id.version.headers.credentials, "Host") {
@@ -80,12 +80,12 @@ func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
 	return asked.From(id.appendSite(parts)...)
 }
 
-func (id *identity) appendTarget(parts []string) []string {
-	parts = append(parts, id.key, id.r.Method, id.r.URL.EscapedPath(), id.r.URL.RawQuery)
-	if e := id.match.entry; e != nil && e.namesHost {
-		parts = append(parts, (&url.URL{Host: id.r.Host}).Hostname())
+// differsInV05 reports whether a gateway of v0.5.0 would give the request another fingerprint, and so take its retry for a mismatch.
+func (id *identity) differsInV05() bool {
+	readOtherwise := func(f header.Field) bool {
+		return id.ignoresValidator(f.Name) || baggageHeaders[f.Name] || f.Name == "Sw8-Correlation"
 	}
-	return parts
+	return id.formType != "" || len(id.appendSite(nil)) > 0 || id.caller == "" && slices.ContainsFunc(id.header, readOtherwise)
 }
 
 // appendCredentials adds names and values, in a form that is the same however

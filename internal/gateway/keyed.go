@@ -83,6 +83,9 @@ func (q *request) serveKeyed() {
 			literal := id.asSent()
 			found.attempt.Require(literal.fingerprint())
 		}
+		if q.version.ledgerFormat == ledger.FormatV05 && id.differsInV05() {
+			found.attempt.HideFromV05()
+		}
 		err = cmp.Or(err, book.Settle(found.attempt, q.version.number, stored, id.links(stored)...))
 	}
 	q.inLedger = claiming + time.Since(began)

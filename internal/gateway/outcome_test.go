@@ -97,6 +97,27 @@ func TestAKeyIsTiedToItsHostWhetherOrNotTheRouteIs(t *testing.T) {
 	r.expect(r.post("http://two.test/", "", keyHeader, "other"), 422, "mismatch")
 }
 
+func TestARetryGetsItsAnswerAfterItsRouteGainsOrLosesAHost(t *testing.T) {
+	r := newRig(t, echo)
+	for i, pattern := range []string{"POST /", "POST a.test/", "POST /", "POST /elsewhere"} {
+		r.program.Routes = []control.Route{{Pattern: pattern, Timeout: routeTimeout}}
+		r.cutTo(control.Version(2+i), "")
+		for key := range min(i+1, 3) {
+			r.expect(r.post("http://a.test:8080/", "", keyHeader, strconv.Itoa(key)), 200, "done")
+		}
+	}
+	r.expectRuns(3)
+}
+
+func TestAHostThatChoosesTheRouteCountsEvenIfHostsMayChange(t *testing.T) {
+	r := newRig(t, echo)
+	r.program.AttemptHeaders = []string{"Host"}
+	r.program.Routes = []control.Route{{Pattern: "a.test/", Timeout: routeTimeout}, {Pattern: "b.test/", Timeout: routeTimeout}}
+	r.cutTo(2, "")
+	r.expect(r.post("http://a.test/", "", keyHeader, "k"), 200, "done")
+	r.expectWithheld(r.post("http://b.test/", "", keyHeader, "k"), "credentials")
+}
+
 func TestAKeyThroughItsLife(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r := newRig(t, napping)

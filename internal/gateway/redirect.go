@@ -101,6 +101,9 @@ func (id *identity) lastResort(chain []ledger.Verdict, fingerprint ledger.Finger
 			}
 		}
 		h.sameCaller = h.sameCaller && record.SameCaller(fingerprint)
+		if record.StoredByV05() { // That release compared other things, so this may be its very request.
+			h.verdict.Standing = ledger.Unknown
+		}
 	}
 	return h
 }

@@ -3,7 +3,9 @@ package gateway
 import (
 	"encoding/hex"
 	"net/http"
+	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
@@ -54,7 +56,7 @@ func TestAKeyOfV05NeverRunsAgainAndIsReplayedOnlyToItsProvedCaller(t *testing.T)
 			"23c42b2d4d9965064f320c8e00000a5365742d436f6f6b6965011873657373696f6e3d7365637265743b20487474704f6e6c7900736563726574", 200},
 		// It does not say which host it was for.
 		"named": {"http://acme.example/only", "01031f199e94060330fd95e3a5bd3233ce2c883cb1d40200000000000000010000c8010218506c61636577656c6c2d00" +
-			"e319a272fa67c7b413fd59f200000a5365742d436f6f6b6965011873657373696f6e3d7365637265743b20487474704f6e6c7900736563726574", 422},
+			"e319a272fa67c7b413fd59f200000a5365742d436f6f6b6965011873657373696f6e3d7365637265743b20487474704f6e6c7900736563726574", 504},
 		"unknown": {"http://10.0.0.1/only?unknown", "01039f5de35e0185ff8dd33b45b0010a9b46339127c40200000000000000010200000118506c61636577656c6c2d00" +
 			"8a7518084521ff47f3a2ed07000000", 504},
 		// It redirects to itself.
@@ -65,8 +67,12 @@ func TestAKeyOfV05NeverRunsAgainAndIsReplayedOnlyToItsProvedCaller(t *testing.T)
 		if w := r.post(c.url, "order", keyHeader, key, "Authorization", "alice"); w.Code != c.status {
 			t.Errorf("the retry of %s got %d %s", key, w.Code, w.Body)
 		}
-		r.expectWithheld(r.post(c.url, "order", keyHeader, key, "Authorization", "bob"), "credentials")
-		r.expectWithheld(r.post(c.url, "order", keyHeader, key, "Authorization", "alice", "X-Forwarded-Host", "globex.example"), "credentials")
+		for _, headers := range [][]string{{"bob"}, {"alice", "X-Forwarded-Host", "globex.example"}, {"alice", "Baggage", "tenant=globex"}} {
+			w := r.post(c.url, "order", append([]string{keyHeader, key, "Authorization"}, headers...)...)
+			if r.expect(w, 504, "unknown", "Set-Cookie", ""); strings.Contains(w.Body.String(), "secret") {
+				t.Errorf("with %v, the key %s gave %s", headers, key, w.Body)
+			}
+		}
 	}
 	r.expectRuns(0)
 }
@@ -75,10 +81,28 @@ func TestAKeyIsStoredInTheFormatThatItsProgramReads(t *testing.T) {
 	for library, want := range map[release.Number]ledger.Format{release.Previous: ledger.FormatV05, release.Current: ledger.FormatCurrent} {
 		r := newRig(t, private)
 		r.declare(private, func() { r.program.Release = library })
-		r.expect(r.post("/only", "order", keyHeader, "k"), http.StatusOK, "done")
-		r.expect(r.post("/only", "order", keyHeader, "k"), http.StatusOK, "done", OriginalVersionHeader, "2")
+		r.expect(r.post("http://10.0.0.1/only", "order", keyHeader, "k"), http.StatusOK, "done")
+		r.expect(r.post("http://10.0.0.1/only", "order", keyHeader, "k"), http.StatusOK, "done", OriginalVersionHeader, "2")
 		if stored := must.Get(r.store.Get(t.Context(), ledger.Key("", "k"))).Value; ledger.Format(stored[0]) != want {
 			t.Errorf("for a build of %s, the key is stored as %x", library, stored)
+		}
+	}
+}
+
+func TestAnAnswerThatV05WouldCallAMismatchIsUnknownToIt(t *testing.T) {
+	r := newRig(t, private)
+	r.declare(private, func() { r.program.Release = release.Previous })
+	for name, value := range map[string]string{
+		"X-Forwarded-Host": "acme.example", "Baggage": "session.id=7", "If-None-Match": `"v1"`, "Content-Type": "multipart/form-data; boundary=b",
+	} {
+		for _, replayed := range []string{"", "2"} {
+			request, w := httptest.NewRequest(http.MethodGet, "http://10.0.0.1/app/a/", strings.NewReader("--b\r\n\r\n1\r\n--b--\r\n")), httptest.NewRecorder()
+			request.Header = http.Header{keyHeader: {name}, name: {value}}
+			r.ServeHTTP(w, request)
+			r.expect(w, http.StatusOK, "done", OriginalVersionHeader, replayed)
+		}
+		if format := must.Get(r.store.Get(t.Context(), ledger.Key("", name))).Value[0]; ledger.Format(format) == ledger.FormatV05 {
+			t.Errorf("v0.5.0 can read the key of a request with %s", name)
 		}
 	}
 }

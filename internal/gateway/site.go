@@ -36,6 +36,10 @@ func (id *identity) appendSite(parts []string) []string {
 			parts, last = append(parts, ":host", name), name
 		}
 	}
+	if e := id.match.entry; e != nil && e.namesHost { // The host has chosen the handler, so it counts whatever it is.
+		last = hostName(id.r.Host)
+		parts = append(parts, ":host", last)
+	}
 	addHost(id.r.Host)
 	for _, header := range hostHeaders {
 		for _, line := range lines(header) {

@@ -48,6 +48,8 @@ type entry struct {
 	// links are the digests, at most 255, that were stored with a redirect.
 	links  []Digest
 	answer []byte
+	// coarse is set only by gateways of v0.5.0 and earlier, and so marks their entries.
+	coarse Fingerprint
 	// ownerless is set if the entry does not say who its caller was. It is never written.
 	ownerless bool
 }

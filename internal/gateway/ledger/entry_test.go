@@ -81,7 +81,7 @@ func FuzzDecodeEntry(f *testing.F) {
 			}
 			return
 		}
-		e.format, e.ownerless = FormatCurrent, false
+		e.format, e.ownerless, e.coarse = FormatCurrent, false, Fingerprint{}
 		if encoded, _ := e.encode(); !readsAs(encoded, e) {
 			t.Fatalf("%x is %+v, and became %x", b, e, encoded)
 		}

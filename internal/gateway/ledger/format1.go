@@ -7,7 +7,7 @@ import (
 	"github.com/placewell/placewell/internal/base/field"
 )
 
-// In format 1, the fingerprint's place in the head is unused. What follows the head is one of these:
+// In format 1, the fingerprint's place in the head holds entry.coarse. What follows the head is one of these:
 //
 //   - An extension, and then any answer. An extension is a zero byte, the fingerprint and
 //     the links. Only this form is written.
@@ -20,13 +20,14 @@ func (e entry) encodeFormat1() (b []byte, keySize int) {
 	if e.unknown {
 		e.state, e.number, e.answer = running, 0, nil
 	}
-	b = append(e.head(FormatV05, Fingerprint{}), 0)
+	b = append(e.head(FormatV05, e.coarse), 0)
 	b = e.appendLinks(append(b, e.fingerprint[:]...))
 	return append(b, e.answer...), len(b)
 }
 
 // decodeFormat1 is given what follows the head.
 func (e *entry) decodeFormat1(b []byte) (err error) {
+	e.coarse = e.fingerprint
 	if isExtension(b) {
 		e.answer, err = e.readExtension(b)
 		return err

@@ -79,6 +79,12 @@ func (v Verdict) SameCaller(fingerprint Fingerprint) bool {
 	return bytes.Equal(v.found.fingerprint[callerAt:], fingerprint[callerAt:])
 }
 
+// Ownerless reports whether the key was stored by v0.4.0, so that no request can prove that it is its retry.
+func (v Verdict) Ownerless() bool { return v.found.ownerless }
+
+// StoredByV05 reports whether a gateway of v0.5.0 or earlier made the key's fingerprint.
+func (v Verdict) StoredByV05() bool { return v.found.coarse != Fingerprint{} }
+
 // Redirected reports whether Settle was given links.
 func (v Verdict) Redirected() bool { return len(v.found.links) > 0 }
 
