@@ -165,7 +165,7 @@ func (l *line) observe(now clock.Time, t *Ticket, queued, timeout time.Duration)
 	s := sample{ahead: t.ahead, rate: t.rate, queued: queued, work: max(now.Sub(t.started)-queued, 0)}
 	// A request that was stuck while others got through says nothing about the rate that can be kept up.
 	stuck := !l.flight.counts(t) && now.Sub(l.repliedAt) < longWait
-	s.unbearable = !stuck && queued-l.window.usual > l.gate.bearable(now)*85/100
+	s.unbearable = !stuck && queued-l.window.usual > unbearable(l.gate.bearable(now))
 	if l.window.add(now, s, min(shortQueue-demandShareTime, timeout/4), leeway) {
 		l.window.adjust(now, l.state(now))
 	}
@@ -275,5 +275,5 @@ func (l *line) admitBatch(now clock.Time, urgent bool) {
 // backlogYields reports whether old waiters and retries must leave room for requests that have yet to come.
 // When the load falls, they would otherwise keep every limit full, and the queue as long as before.
 func (l *line) backlogYields(now clock.Time) bool {
-	return l.inFlight(now) > l.limit(now)/2 && l.window.queued-l.window.usual > shortQueue/4
+	return l.inFlight(now) > l.limit(now)/2 && l.window.queue() > shortQueue/4
 }

@@ -37,16 +37,17 @@ const (
 // spent in queues, never their latency, since some rightly take seconds.
 //
 // It aims for a short queue, but to one gateway a queue and a delay that load does not cause look
-// the same. So there is one rule for recovery: the limit always carries a floor rate, which rises for as
-// long as requests wait, and falls only when most of them meet a delay that is too long to bear.
-// Whatever set a line shedding, it therefore ends up serving all that the cluster can.
+// the same. So the limit always carries a floor rate, which rises for as long as requests wait, and falls
+// only when most of them meet a delay that is too long to bear. Whatever set a line shedding, it therefore
+// ends up serving all that the cluster can. That takes most of a minute, which a trial cuts to seconds (trial.go).
 type window struct {
 	since, until clock.Time // there is a limit between them
 	wanted       float64    // in flight, before the share by demand
 	floor        float64    // requests a second
-	fellAt       clock.Time // when the floor last fell
+	fellAt       clock.Time // when the floor last fell, or a trial failed
 	demand       meter      // of the requests that come, admitted or not
 	ended        tally
+	trial        trial
 	// The means of the last period.
 	queued, latency time.Duration
 	congested       bool // they were over the aim
@@ -79,15 +80,22 @@ type tally struct {
 	count, unbearable int
 	queued, work      time.Duration
 	scale, wanted     float64
+	squares           float64 // of the times in queues
 }
 
 // guesses reports whether nothing but the Ramp can have set a limit.
 func (w *window) guesses() bool { return w.latency == 0 }
 
+// queue is the part of the last period's delay that the line takes for a queue.
+func (w *window) queue() time.Duration { return w.queued - max(w.usual, w.trial.excused) }
+
 // carrying is how many in flight keep up a rate, through a queue that long.
 func (w *window) carrying(rate float64, queue time.Duration) float64 {
 	return rate * (w.work + w.usual + queue).Seconds()
 }
+
+// unbearable is the delay from which a line takes its floor to be too high, when it would keep that up through bearable.
+func unbearable(bearable time.Duration) time.Duration { return bearable * 85 / 100 }
 
 // byChance is how far above its mean a count of random arrivals often is.
 func byChance(mean float64) float64 { return 2 * math.Sqrt(mean) }
@@ -100,6 +108,10 @@ func (w *window) limit(now clock.Time, line lineState) float64 {
 	// A long usual delay gets no such room: a line that began in an overload takes that for usual.
 	if queue < shortQueue/2 || !line.shedding && !w.congested {
 		fair = max(fair, w.carrying(demand, w.work/8-max(w.usual-shortQueue, 0))+byChance(demand*w.work.Seconds()))
+	}
+	if w.trial.excused > 0 && w.queue() < shortQueue/2 {
+		tried := w.carrying(w.trial.rate, w.trial.excused-w.usual)
+		fair = max(fair, tried+byChance(tried))
 	}
 	if line.shedding || now.Sub(w.since) > baseQueueTimeout {
 		return max(fair, w.carrying(w.floor, min(queue*11/10, line.bearable)))
@@ -122,13 +134,14 @@ func (w *window) add(now clock.Time, s sample, short, leeway time.Duration) bool
 	}
 	// A slow route learns late, so it has more room to grow, and quick ones give way first.
 	unqueued := s.work + w.usual
-	aim := unqueued + short + max(unqueued/16, leeway)
+	aim := unqueued + short + max(unqueued/16, leeway, w.trial.excused-w.usual)
 	scale := min(float64(aim)/float64(max(s.work+s.queued, 1)), maxGrowth)
 	if s.unbearable {
 		t.unbearable++
 	}
 	t.count++
 	t.queued += s.queued
+	t.squares += float64(s.queued) * float64(s.queued)
 	t.work += s.work
 	t.scale += scale
 	t.wanted += scale * s.ahead
@@ -150,6 +163,9 @@ func (w *window) adjust(now clock.Time, line lineState) {
 	w.ended, w.wanted, w.congested = tally{start: now}, wanted, congested
 	w.queued, w.latency, w.usual = queued, queued+work, min(w.usual, queued)
 	w.moveFloor(now, t, line)
+	if w.trial.observe(now, t, w, line) {
+		w.fellAt = now // a rising floor would only ask the same again
+	}
 	switch {
 	case !line.limited && !congested:
 		w.workCount = min(w.workCount+t.count, max(workSamples, t.count))
@@ -171,7 +187,7 @@ func (w *window) adjust(now clock.Time, line lineState) {
 	w.until = now.Add(limitHoldTime + 2*queued)
 }
 
-// moveFloor is the rule for recovery.
+// moveFloor raises the floor while requests wait, and lowers it under an unbearable delay.
 func (w *window) moveFloor(now clock.Time, t tally, line lineState) {
 	growth := floorGrowth
 	if line.shedding && w.floor >= w.rate {
