@@ -107,6 +107,20 @@ func TestACallWaitsUntilItsDeadlineOnlyForWhatIsOnItsWay(t *testing.T) {
 	}
 }
 
+func TestAProcessThatIsStoppingAwaitsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := New(Config{Version: 1, Program: testProgram})
+		defer r.Close()
+		r.Update(testRoutes, &control.Peers{ByShape: make([][]control.Peer, len(testRoutes.Shapes)), Awaited: []int{1}})
+		time.AfterFunc(time.Minute, r.StopAwaiting)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if err := r.Do(ctx, toBack, nil); !errors.Is(err, outcome.ErrRefused) || ctx.Err() != nil {
+			t.Errorf("the call ended with %v, and its context with %v", err, ctx.Err())
+		}
+	})
+}
+
 func TestACallThatWaitsReachesTheNextReplica(t *testing.T) {
 	t.Parallel()
 	next, _ := replica(t, 1, "next", nil)

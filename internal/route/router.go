@@ -69,6 +69,7 @@ type Router struct {
 	table        atomic.Pointer[table]
 	keyFrequency []*keyFrequency // by module; nil unless it is keyed
 	news         sleep.Bell      // rings when a waiting call should look again
+	stopping     atomic.Bool
 
 	mu    sync.Mutex
 	links map[control.Incarnation]*link
@@ -226,7 +227,7 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coale
 		}
 		began := time.Now()
 		wanted := sleep.AtMost(ctx, backoff.Next(), news)
-		if t.awaits(target) {
+		if r.awaits(t, target) {
 			giveUp = time.Now().Add(peerWaitTimeout)
 			if target.Awaited != nil {
 				*target.Awaited += time.Since(began)

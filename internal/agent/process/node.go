@@ -283,6 +283,7 @@ func (m *member) sendProfile() {
 // timeout, which may be a day, so the closing has a limit of its own.
 func (m *member) stop() error {
 	m.applying <- struct{}{}
+	m.router.StopAwaiting()
 	m.agent.Drain()
 	sick := m.watchdog.Sick() != nil
 	<-unlessLeaked(sick, m.watchdog.OnlyLeakedCalls, func() {
