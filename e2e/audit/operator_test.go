@@ -45,11 +45,16 @@ type replica struct{ Address, State, Waiting string }
 
 type machine struct{ Name, State string }
 
+type rollout struct {
+	State, Reason string
+	Cut           time.Time
+}
+
 type status struct {
 	Managers []replica
 	Shards   [][]replica
 	Machines []machine
-	Rollouts []struct{ State, Reason string }
+	Rollouts []rollout
 }
 
 // status is empty as far as the cluster cannot give it.

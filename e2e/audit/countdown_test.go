@@ -1,0 +1,93 @@
+package audit
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/e2e/audit/wire"
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/trial/local"
+)
+
+// probe sends each gateway a read every few milliseconds, so that some come close to each side of a cut.
+func (r *rig) probe(ctx context.Context, machines []*local.Member) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+		key := "probe-" + r.newName()
+		for _, m := range machines {
+			request := r.Request(wire.Order{Op: wire.Get, Key: key})
+			requests.Go(func() { r.Send(request, first, m.Gateway) })
+		}
+	}
+}
+
+// awaitLoggedCut returns as soon as a leader has committed another cut, which it does 300 ms ahead.
+func (r *rig) awaitLoggedCut(leader *local.Member, from int64) {
+	log := must.Have(os.Open(leader.Log))(r.t)
+	defer log.Close()
+	must.Have(log.Seek(from, io.SeekStart))(r.t)
+	var text []byte
+	for began := time.Now(); !bytes.Contains(text, []byte("phase=draining")); time.Sleep(time.Millisecond) {
+		if text = append(text, must.Have(io.ReadAll(log))(r.t)...); time.Since(began) > commandPatience {
+			r.t.Fatalf("%s has logged no cut", leader.Name)
+		}
+	}
+}
+
+// answerLate has some gateways take their last countdown only after the cut, and get no other for a
+// while. Its bounds are then all that keeps them from admitting to the old version.
+func answerLate(cut time.Time, followers, late []*local.Member) {
+	at := func(ms time.Duration, do func(*local.Member), members []*local.Member) {
+		time.Sleep(time.Until(cut.Add(ms * time.Millisecond)))
+		for _, m := range members {
+			do(m)
+		}
+	}
+	pause, resume := (*local.Member).Pause, (*local.Member).Resume
+	at(-150, pause, followers)
+	at(-70, pause, late)
+	at(-60, resume, followers)
+	at(10, pause, followers)
+	at(20, resume, late)
+	at(150, resume, followers)
+}
+
+// cutWithLateAnswers releases a build, and probes eight gateways through its cut. Half of them hear late.
+func (r *rig) cutWithLateAnswers(build string, command ...string) {
+	managers := r.byRole(r.Managers)
+	logged := must.Have(os.Stat(managers[0].Log))(r.t).Size()
+	defer background(func(context.Context) {
+		if err := r.release(build, command...); err != nil {
+			r.t.Errorf("a release failed: %v", err)
+		}
+	})()
+	r.awaitLoggedCut(managers[0], logged)
+	defer background(func(ctx context.Context) { r.probe(ctx, r.Machines[:8]) })()
+	rollouts := r.status().Rollouts
+	if len(rollouts) == 0 {
+		r.t.Fatal("the leader gave no status")
+	}
+	cut := rollouts[len(rollouts)-1].Cut
+	r.logf("the cut is %v ahead", time.Until(cut))
+	answerLate(cut, managers[1:], r.Machines[:4])
+	time.Sleep(300 * time.Millisecond)
+}
+
+// Followers answer the countdown only in a fleet of 50 or more, so this test runs alone.
+func TestGatewaysHearLateFromFollowers(t *testing.T) {
+	fullOnly(t)
+	r := startFleet(t, "a", 1, 51)
+	r.stopLoad()
+	r.fault(Fault{Name: "followers and gateways pause briefly at each cut", Harmless: true}, func(*Fault) {
+		for range 4 {
+			r.cutWithLateAnswers("b", r.deployment("b", "--judge-for", "0", "--urgent")...)
+			r.cutWithLateAnswers("a", "rollback")
+		}
+	})
+}
