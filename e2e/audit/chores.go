@@ -59,16 +59,16 @@ func (c *checker) waking(at time.Duration) bool {
 	return slices.ContainsFunc(c.Faults, func(f Fault) bool { return !f.Harmless && at >= f.Start && at-newsTravels <= f.End })
 }
 
-// checkStandby excuses no write, since a process that has just woken has no lease.
+// checkStandby excuses no write, since the store refuses a standby before its deploy returns.
 func (c *checker) checkStandby(e wire.Event) {
-	span := Span{e.At, e.At}
+	span, slack := Span{e.At, e.At}, newsTravels
 	if e.What == wire.Wrote {
-		span.Start = e.Since
+		span.Start, slack = e.Since, 0
 	} else if c.waking(e.At) {
 		return
 	}
 	for _, r := range c.Releases {
-		if e.Build == r.Standby && span.within(Span{r.Start + newsTravels, r.End}) {
+		if e.Build == r.Standby && span.within(Span{r.Start + slack, r.End}) {
 			c.report("standby", "%+v, while %+v", e, r)
 		}
 	}
