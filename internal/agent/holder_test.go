@@ -13,6 +13,32 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
+var jobWrites = map[string]func(context.Context) error{
+	"Put":    write,
+	"Delete": func(ctx context.Context) error { return counts.Delete(ctx, "k") },
+	"Update": func(ctx context.Context) error {
+		_, err := counts.Update(ctx, "k", func(n *int, _ bool) error { *n++; return nil })
+		return err
+	},
+	"a write in another process": func(ctx context.Context) error {
+		_, err := inner.Call(ctx, nil)
+		return err
+	},
+}
+
+// expectTakenOver requires that every kind of write is refused to the former run, and to nobody else.
+func expectTakenOver(t *testing.T, former context.Context, others ...context.Context) {
+	t.Helper()
+	for name, write := range jobWrites {
+		if err := write(former); err == nil || !strings.Contains(err.Error(), "taken over") {
+			t.Errorf("%s by the former holder gave %v", name, err)
+		}
+		for _, other := range others {
+			must.Pass(t, write(other))
+		}
+	}
+}
+
 func TestTheStoreRefusesAJobsFormerHolder(t *testing.T) {
 	runs, wakes := make(chan context.Context, 2), make(chan struct{})
 	job := placewell.Job("billing", func(_ *empty, ctx context.Context) error {
@@ -25,40 +51,36 @@ func TestTheStoreRefusesAJobsFormerHolder(t *testing.T) {
 	first.connect(callee)
 	second.connect(callee)
 	callee.run(stage(control.Alone), 1)
-	writes := map[string]func(context.Context) error{
-		"Put":    write,
-		"Delete": func(ctx context.Context) error { return counts.Delete(ctx, "k") },
-		"Update": func(ctx context.Context) error {
-			_, err := counts.Update(ctx, "k", func(n *int, _ bool) error { *n++; return nil })
-			return err
-		},
-		"a write in another process": func(ctx context.Context) error {
-			_, err := inner.Call(ctx, nil)
-			return err
-		},
-	}
 	first.run(stage(control.Alone), 0)
 	former := <-runs
 	// The claim runs out, and the process has yet to notice.
 	_, _, err := store.Swap(t.Context(), kv.Write{Key: kv.Key{Space: "/jobs", Name: "billing"}, Always: true, Delete: true})
 	must.Pass(t, err)
 	second.run(stage(control.Alone), 0)
-	successor := <-runs
-	for name, write := range writes {
-		if err := write(former); err == nil || !strings.Contains(err.Error(), "taken over") {
-			t.Errorf("%s by the former holder gave %v", name, err)
-		}
-		must.Pass(t, write(successor))
-		must.Pass(t, write(first.ctx))
-	}
+	expectTakenOver(t, former, <-runs, first.ctx)
 
 	close(wakes)
 	first.run(stage(control.Alone))
-	for name, write := range writes {
-		if write(former) == nil {
-			t.Errorf("%s by what the former holder left behind was applied", name)
-		}
-	}
+	expectTakenOver(t, former)
+}
+
+func TestTheStoreRefusesWhatAJobLeftBehindWhenItMoved(t *testing.T) {
+	runs := make(chan context.Context, 2)
+	job := placewell.Job("billing", func(_ *empty, ctx context.Context) error {
+		runs <- context.WithoutCancel(ctx)
+		<-ctx.Done()
+		return ctx.Err()
+	})
+	store, modules := kv.NewMemory(), []placewell.Module{module(outer, write, job), module(inner, write)}
+	first, second, callee := start(t, store, modules...), start(t, store, modules...), start(t, store, modules...)
+	first.connect(callee)
+	second.connect(callee)
+	callee.run(stage(control.Alone), 1)
+	first.run(stage(control.Alone), 0)
+	former := <-runs
+	first.run(stage(control.Alone))
+	second.run(stage(control.Alone), 0)
+	expectTakenOver(t, former, <-runs, first.ctx)
 }
 
 func TestWhatAMethodStartsForAJobOutlivesTheRun(t *testing.T) {

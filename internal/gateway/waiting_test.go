@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -43,7 +44,13 @@ func TestAWaiterIsServedWhenItsTurnComes(t *testing.T) {
 
 func TestAWaiterIsRefusedLateAndClaimsNoKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, napping)
+		var ran atomic.Int32 // of the requests that wait
+		r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/app/1ms/" {
+				ran.Add(1)
+			}
+			napping(w, r)
+		})
 		r.crowd(10 * time.Second)
 		time.Sleep(100 * time.Millisecond)
 		for range 20 { // these take the places of requests that have run too long to count
@@ -51,15 +58,19 @@ func TestAWaiterIsRefusedLateAndClaimsNoKey(t *testing.T) {
 		}
 		synctest.Wait()
 		began := time.Now()
-		keyed := r.start("/app/0s/", "Idempotency-Key", "k")
+		plain, keyed := r.start("/app/1ms/"), r.start("/app/1ms/", "Idempotency-Key", "k")
 		r.expect(<-r.start("/only"), http.StatusOK, "done") // other routes go on
+		r.expect(<-plain, http.StatusServiceUnavailable, "refused")
 		r.expect(<-keyed, http.StatusServiceUnavailable, "refused")
 		if waited := time.Since(began); waited != 3400*time.Millisecond { // on the next half second
 			t.Errorf("refused after %v", waited)
 		}
 		time.Sleep(20 * time.Second)
+		if ran.Load() > 0 {
+			t.Error("a request that was refused has run")
+		}
 		runs := r.runs.Load()
-		r.expect(r.post("/app/0s/", "", "Idempotency-Key", "k"), http.StatusOK, "done", VersionHeader, "1")
+		r.expect(r.post("/app/1ms/", "", "Idempotency-Key", "k"), http.StatusOK, "done", VersionHeader, "1")
 		r.expectRuns(runs + 1)
 	})
 }

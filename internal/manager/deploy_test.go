@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/schema"
@@ -91,6 +92,32 @@ func TestBlueStaysUntilDrained(t *testing.T) {
 	c.allAdmit(2)
 	c.puppets[0].with(func() { c.equal(c.puppets[0].orders.Versions[0].Version, 1) })
 	p.with(func() { p.busy = false })
+	c.equal(wait().State, admin.Done)
+}
+
+// A short lease may lapse on a busy host. Only that may end a drain whose machine is still busy.
+func TestADrainOutlastsItsLeases(t *testing.T) {
+	c := startCluster(t, 1, 3, shortLease)
+	slow := build(3, "")
+	slow.Release.Program.Routes[0].Timeout = time.Hour
+	c.deploy("b1", slow)
+	p := c.puppets[1]
+	var until clock.Time
+	p.with(func() { p.busy, p.slack = true, time.Hour })
+	wait := c.begin("b2", build(3, ""))
+	c.allAdmit(2)
+	p.with(func() { until = p.holder.Rights().Until.Add(2 * shortLease) })
+	c.eventually("two more leases have passed", func() (passed bool) {
+		p.with(func() { passed = p.holder.Rights().Until > until })
+		return passed
+	})
+	state := c.status().Rollouts[1].State
+	p.with(func() {
+		if lapsed := p.slack <= 0 || p.holder.Rights().Until <= clock.Now(); state != admin.Draining && !lapsed {
+			t.Errorf("the rollout is %s, though a leased machine has requests in flight", state)
+		}
+		p.busy = false
+	})
 	c.equal(wait().State, admin.Done)
 }
 

@@ -17,13 +17,9 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// slots leaves out Heap, a hint that is brought up to date only with other orders.
 func (c *cluster) slots() (all [][]control.Slot) {
 	for _, p := range c.puppets {
 		p.with(func() { all = append(all, slices.Clone(p.orders.Versions[0].Slots)) })
-		for i := range all[len(all)-1] {
-			all[len(all)-1][i].Heap = 0
-		}
 	}
 	return all
 }

@@ -45,7 +45,7 @@ func TestNonsenseFromANodeStopsNothing(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		left = left || status.Leaving
+		left = status.Leaving
 		must(control.SendReport.Call(t.Context(), conn, reports.Example(seed)))(t)
 		time.Sleep(10 * time.Millisecond) // for the leader's jobs to look at it
 		c.status()

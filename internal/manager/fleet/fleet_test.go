@@ -11,6 +11,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/lease"
 )
 
 const length = 10 * time.Second
@@ -126,14 +127,15 @@ func (f fixture) claims(address, boot string) bool {
 func TestANameIsTakenOnlyFromANodeWithNoLease(t *testing.T) {
 	bubble(t, nil, func(f fixture) {
 		old, b := f.join("a"), f.join("b")
+		leaseEnd := time.Now().Add(lease.Stretch(length))
 		f.after(time.Second, nil, "ab")
-		for range 4 {
-			if f.claims("", "") {
-				f.Fatal("the name of a leased node was taken")
+		// The holder's clock may be slow, so its lease is over only once it has been stretched.
+		for ; time.Now().Before(leaseEnd); time.Sleep(tick) {
+			if b.Hear(); f.claims("", "") || f.claims("elsewhere", "") {
+				f.Fatalf("the name of a node was taken %v before its lease ended", time.Until(leaseEnd))
 			}
-			f.after(answerTime+tick, []*Link{b}, "b")
 		}
-		f.after(length/2, []*Link{b}, "b")
+		f.after(tick, []*Link{b}, "b")
 		if !f.claims("elsewhere", "") {
 			f.Fatal("the name is kept after the lease")
 		}

@@ -26,9 +26,7 @@ func TestALeaderSoonStopsAskingTheDatabaseForNewKeys(t *testing.T) {
 	var batch []engine.Row
 	for i := range rows {
 		key := fmt.Sprintf("k%06d", i)
-		if i%32 == 0 { // which includes the first key of each part of a scan
-			old, fresh = append(old, key), append(fresh, key+"+")
-		}
+		old, fresh = append(old, key), append(fresh, key+"+")
 		batch = append(batch, engine.Row{Key: key, Value: make([]byte, size)})
 		if len(batch) == 1024 {
 			commitRows(t, e, batch)

@@ -89,11 +89,11 @@ func (b *bench) advance(*rapid.T) {
 	}
 }
 
-// filter builds a filter, while rows go on moving to the database.
+// filter builds a filter, while rows go on being written and moving to the database.
 func (b *bench) filter(*rapid.T) {
 	move := func() {
-		for range rapid.IntRange(0, 2).Draw(b.T, "steps") {
-			b.advance(nil)
+		for range rapid.IntRange(0, 4).Draw(b.T, "steps") {
+			rapid.SampledFrom([]func(*rapid.T){b.apply, b.advance}).Draw(b.T, "step")(b.T)
 		}
 	}
 	_, err := b.machine.buildFilter(func(visit func([]byte)) error {

@@ -7,10 +7,10 @@ import (
 	"log/slog"
 	"math/bits"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -50,20 +50,26 @@ func increment(ctx context.Context, e *Engine) error {
 	return err
 }
 
-// timedIncrement also says how long the commit took, which leaves out the wait for the lock.
-func timedIncrement(ctx context.Context, e *Engine) (committing time.Duration, err error) {
+type span struct{ from, to time.Time }
+
+func (s span) overlap(other span) time.Duration {
+	return min(s.to.Sub(s.from), s.to.Sub(other.from), other.to.Sub(s.from), other.to.Sub(other.from))
+}
+
+// timedIncrement also says when it was committing, which leaves out the wait for the lock.
+func timedIncrement(ctx context.Context, e *Engine) (committing span, err error) {
 	txn, err := e.Begin(ctx)
 	if err != nil {
-		return 0, err
+		return span{}, err
 	}
 	n, err := counterIn(txn)
 	if err != nil {
 		txn.Abort()
-		return 0, err
+		return span{}, err
 	}
 	began := time.Now()
 	txn.Commit(engine.Changes{Rows: []engine.Row{{Key: "n", Value: fmt.Append(nil, n+1)}}}, func(result error) { err = result })
-	return time.Since(began), err
+	return span{began, time.Now()}, err
 }
 
 func counterIn(r engine.Reader) (int, error) {
@@ -172,24 +178,24 @@ func TestNoWriteIsDoneWithoutTheStandby(t *testing.T) {
 
 func TestServersTakeTurns(t *testing.T) {
 	onEachPath(t, func(t *testing.T, reach func(*localpg.Server) string) {
-		// Only a slow commit excuses a lock timeout. A server waits behind two others at most, so one of them
-		// must take about half of the timeout, and three retries outlast two syncs of 2 s.
-		const servers, each, retries = 3, 30, 3
-		const lockWait, slowCommit = 1200 * time.Millisecond, 500 * time.Millisecond
-		var timeouts, excused atomic.Int64
+		// No server may miss its turn, unless the disk kept others committing for nearly all of its wait.
+		// Three retries outlast two syncs of 2 s.
+		const servers, each, retries, mostOfAWait = 3, 30, 3, time.Second
+		var commits, missed [servers][]span
 		url := reach(newPrimary(t))
 		var running sync.WaitGroup
-		for range servers {
+		for server := range servers {
 			e := open(t, url, true)
 			running.Go(func() {
 				for range each {
 					_, read := counter(t.Context(), e)
+					began := time.Now()
 					committing, written := timedIncrement(t.Context(), e)
 					for try := 0; try < retries && hasCode(written, lockTimeout); try++ {
-						timeouts.Add(1)
+						missed[server], began = append(missed[server], span{began, time.Now()}), time.Now()
 						committing, written = timedIncrement(t.Context(), e)
 					}
-					excused.Add((servers - 1) * int64((committing+lockWait-slowCommit)/lockWait))
+					commits[server] = append(commits[server], committing)
 					if err := errors.Join(read, written); err != nil {
 						t.Error(err)
 					}
@@ -197,8 +203,16 @@ func TestServersTakeTurns(t *testing.T) {
 			})
 		}
 		running.Wait()
-		if timeouts.Load() > excused.Load() {
-			t.Errorf("servers missed %d turns, and slow commits explain %d", timeouts.Load(), excused.Load())
+		for _, wait := range slices.Concat(missed[:]...) {
+			var ahead []time.Duration
+			for _, commit := range slices.Concat(commits[:]...) {
+				ahead = append(ahead, max(wait.overlap(commit), 0))
+			}
+			// Each other server is ahead of it once at most.
+			slices.Sort(ahead)
+			if held := ahead[len(ahead)-1] + ahead[len(ahead)-2]; held < mostOfAWait {
+				t.Errorf("a server missed its turn after %v, and the commits ahead of it explain %v", wait.to.Sub(wait.from), held)
+			}
 		}
 		e := open(t, url, true)
 		wantCounter(t, e, servers*each)
