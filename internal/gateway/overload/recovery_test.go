@@ -1,8 +1,11 @@
 package overload
 
 import (
+	"fmt"
 	"testing"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // For 7 s, 60% of the requests are held up. Then all meet a delay that no limit cures, at a fifth of the capacity.
@@ -33,17 +36,40 @@ func TestSheddingDoesNotOutlastAPartialOutage(t *testing.T) {
 	}
 }
 
+// The outage comes with an overload here, so that there is shedding to end.
+func TestSheddingThatBeganInAPartialOutageEnds(t *testing.T) {
+	t.Parallel()
+	var wrong error
+	for _, delay := range []float64{100, 500} {
+		s := scenario{
+			capacity: 800, gateways: 3, hops: 2, mixed: true, speed: always(1),
+			load: during(3, 10, 3, 0.2), lost: during(3, 10, 7, 0), spared: 0.4, disk: during(10, 99, delay, 0),
+		}
+		for seed := range uint64(3) {
+			record := s.run(seed, 34)
+			if sum(record[:20]).refused == 0 {
+				t.Errorf("%v ms, seed %d: nothing was shed", delay, seed)
+			}
+			if late := sum(record[20:]).refused; late > 0 {
+				wrong = fmt.Errorf("%v ms, seed %d: refused %d that came 10 s after the outage", delay, seed, late)
+			}
+		}
+	}
+	knownbug.Expect(t, "shedding-outlasts-overload", wrong)
+}
+
 func TestSheddingAgainstADelayEndsWithoutAnOutage(t *testing.T) {
 	t.Parallel()
+	const sheds = "it follows an overload" // The delay alone must set nothing shedding.
 	for name, s := range map[string]scenario{
-		"it follows an overload": {load: during(5, 20, 2, 0.5), disk: during(15, 99, 300, 0)},
+		sheds: {load: during(5, 20, 2, 0.5), disk: during(15, 99, 300, 0)},
 		"the load rises under it": {
 			load: func(at time.Duration) float64 { return min(0.1+at.Seconds()/50, 0.7) }, disk: during(5, 99, 600, 0),
 		},
 	} {
 		s.capacity, s.gateways, s.hops, s.speed = 1000, 2, 2, always(1)
 		record := s.run(0, 80)
-		if all, late := sum(record), sum(record[60:]); late.refused > 0 {
+		if all, late := sum(record), sum(record[60:]); (all.refused > 0) != (name == sheds) || late.refused > 0 {
 			t.Errorf("when %s, %d were refused, and %d of them after a minute", name, all.refused, late.refused)
 		}
 	}
