@@ -148,7 +148,8 @@ func TestABookingSurvivesACrashBetweenAnyTwoSteps(t *testing.T) {
 		if _, err := fmt.Sscanf(a.body, customer+" has place %d", &place); err != nil || a.status != http.StatusCreated {
 			t.Fatalf("%s got %v", customer, a)
 		}
-		if paid := c.ok("export", "payments"); strings.Count(paid, `"`+customer+`"`) != 1 || !strings.Contains(paid, "2500") {
+		if paid := c.ok("export", "payments"); strings.Count(paid, `"`+customer+`"`) != 1 ||
+			!strings.Contains(paid, `{"Cents":2500,"Customer":"`+customer+`"}`) {
 			t.Errorf("%s has not paid just once: %s", customer, paid)
 		}
 		contains(t, c.ok("record", "receipts", fmt.Sprint("lisbon/", place)), `"Customer": "`+customer+`"`)

@@ -43,14 +43,14 @@ func insist(t *testing.T, p *placewelltest.Program, customer string) (booked boo
 	} else if !strings.HasPrefix(got, "done 410") {
 		t.Errorf("%s was told %q", customer, got)
 	}
-	all, _, err := payments.Scan(p.Context(), "", 1000)
+	all, unread, err := payments.Scan(p.Context(), "", 1000)
 	charged := 0
 	for _, each := range all {
 		if each.Value.Customer == customer {
 			charged += each.Value.Cents
 		}
 	}
-	if charged != paid || err != nil {
+	if charged != paid || unread != "" || err != nil {
 		t.Errorf("%s was told %q, and has paid %d cents, %v", customer, got, charged, err)
 	}
 	return place > 0

@@ -4,6 +4,7 @@
 package onebox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -49,6 +50,8 @@ type Config struct {
 	// Divert can make a call leave that would have stayed.
 	Intercept func(method int, send func() error) error
 	Divert    *agent.Diversion
+	// Store, if set, takes the place of an empty one in memory.
+	Store kv.Store
 }
 
 // Box is a running program.
@@ -72,7 +75,7 @@ type Box struct {
 func Start(ctx context.Context, config Config, layout Layout) (*Box, error) {
 	b := &Box{config: config, layout: layout, changed: make(chan struct{}, 1)}
 	b.route(layout)
-	store := kv.NewMemory()
+	store := cmp.Or[kv.Store](config.Store, kv.NewMemory())
 	b.Gateway = gateway.New(gateway.Config{Store: store})
 	var err error
 	for i := range layout {
