@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/trial/local"
 )
 
@@ -145,7 +146,18 @@ func TestOneModulesOutageDoesNotBlockARollback(t *testing.T) {
 			must.Eventually(t, "it has a notice", func() bool { return c.status().noticed("module_down", "cache") })
 			c.write("database", "")
 			must.Eventually(t, "the module is back", func() bool { return c.get("/value?set=5") == "5" })
-			must.Eventually(t, "its notice has gone", func() bool { return !c.status().noticed("module_down", "cache") })
+			var shown string
+			must.Eventually(t, "every notice has gone", func() bool {
+				// A host that is short of CPU moves the shard's lead about, and the store rightly says so.
+				left := slices.DeleteFunc(c.status().Notices, func(n notice.Notice) bool {
+					return n.Kind == "shard_leader_changed" || n.Kind == "store_needs_hosts"
+				})
+				if text := fmt.Sprintf("%+v", left); text != shown {
+					shown = text
+					t.Log("the notices are", text)
+				}
+				return len(left) == 0
+			})
 		})
 	}
 }

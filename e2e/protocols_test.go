@@ -12,6 +12,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -53,15 +54,16 @@ func TestProtocolsOverTLS(t *testing.T) {
 	t.Run("Connect", func(t *testing.T) { checkConnect(t, http2, url) })
 	t.Run("Connect as gRPC", func(t *testing.T) { checkConnect(t, http2, url, connect.WithGRPC()) })
 
-	var streams []io.Reader
+	streams := map[string]io.Reader{}
 	for protocol, client := range map[string]*http.Client{"HTTP/1.1": http1, "HTTP/2.0": http2} {
 		header, rest := openEvents(t, client, url)
 		contains(t, header.Get("Seen-By-Middleware"), protocol+" tls=true")
-		streams = append(streams, rest)
+		streams[protocol] = rest
 	}
 	c.ok(c.deployment(`greeting = "two"`)...)
-	for _, rest := range streams {
-		if text, err := io.ReadAll(rest); err == nil || string(text) != "\ndata: goodbye after 3s\n\n" {
+	// The runtime cancels these streams, so each must be broken off in its protocol's own way.
+	for protocol, brokenOff := range map[string]string{"HTTP/1.1": "unexpected EOF", "HTTP/2.0": "INTERNAL_ERROR; received from peer"} {
+		if text, err := io.ReadAll(streams[protocol]); err == nil || !strings.HasSuffix(err.Error(), brokenOff) || string(text) != "\ndata: goodbye after 3s\n\n" {
 			t.Errorf("a stream of the old version ended with %q and %v", text, err)
 		}
 	}

@@ -134,14 +134,21 @@ func connectionCases() []Case {
 		{Name: "half-close after a large body", HalfClose: true, Only: http1, Body: Text(100_000), Serve: late(10)},
 		{Name: "half-close ends the context", HalfClose: true, Only: http1, Unkeyed: true, Serve: awaitEnd},
 		{Name: "leaves", Leave: true, Unkeyed: true, Serve: awaitEnd},
-		{Name: "leaves a stream", Unkeyed: true, Leave: true, Serve: func(w http.ResponseWriter, _ *http.Request, _ Note) {
-			for err := error(nil); err == nil; {
-				_, err = w.Write(Text(Large))
-			}
-		}},
+		{Name: "leaves a stream", Unkeyed: true, Leave: true, Serve: endless("text/plain")},
+		{Name: "leaves an event stream", Leave: true, Serve: endless("text/event-stream")},
 		{
 			Name: "upgrade", Method: "GET", Header: http.Header{"Upgrade": {"echo"}, "Connection": {"Upgrade"}},
 			AfterUpgrade: "hello", Only: http11, Unstored: true, Serve: upgrade,
 		},
+	}
+}
+
+// endless writes until that fails. With a key, only an event stream's writes fail when its client leaves.
+func endless(contentType string) func(http.ResponseWriter, *http.Request, Note) {
+	return func(w http.ResponseWriter, _ *http.Request, _ Note) {
+		w.Header().Set("Content-Type", contentType)
+		for err := error(nil); err == nil; {
+			_, err = w.Write(Text(Large))
+		}
 	}
 }

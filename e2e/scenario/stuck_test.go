@@ -268,3 +268,23 @@ func TestRunawayRecursionAndAFailingJobAreNamed(t *testing.T) {
 		return regexp.MustCompile(`placewell_fleet_conditions\{.*kind="job_failing".*\} [1-9]`).Match(must.Have(io.ReadAll(response.Body))(t))
 	})
 }
+
+// A frozen planner stops no replica, so here every healthy process must outlast the sick one.
+func TestOnlyTheProcessThatHangsIsStopped(t *testing.T) {
+	t.Parallel()
+	r := newSicklyRig(t)
+	r.ok("freeze")
+	r.openLoop("/remote", 10*time.Millisecond)
+	before, victim := r.replicas("tariffs"), must.Have(strconv.Atoi(r.send("/remote").body))(t)
+	r.tell(victim, "deadlock")
+	must.Eventually(t, "the process is replaced", func() bool {
+		now := r.pids("tariffs")
+		return len(now) >= len(before) && !slices.Contains(now, victim)
+	})
+	after := r.replicas("tariffs")
+	for machine, pid := range before {
+		if pid != victim && after[machine] != pid {
+			t.Errorf("the healthy process on %s was stopped: the replicas were %v, and are %v", machine, before, after)
+		}
+	}
+}
