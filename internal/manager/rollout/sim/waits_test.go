@@ -66,6 +66,21 @@ func TestARollbackOvertakesADrainAndADeploy(t *testing.T) {
 	}
 }
 
+// A machine that died after the cut may be only cut off, and still admit to the bad version.
+func TestARollbackWaitsOnlyForAMachineThatDiedAfterTheCut(t *testing.T) {
+	for diesFirst, most := range map[bool]time.Duration{true: time.Second, false: aLease} {
+		w := servingWorld(rollout.DefaultStandby, false)
+		w.deployWithTimeout(time.Hour)
+		w.nodes[0].dead = diesFirst
+		w.within(t, aLease, "the cut", func() bool { return w.judge.newest == 2 })
+		w.runFor(100*time.Millisecond, nil)
+		w.nodes[0].dead = true
+		w.runFor(time.Second, nil)
+		w.deploy(true)
+		w.within(t, most, "the rollback", func() bool { return w.judge.newest == 3 })
+	}
+}
+
 func TestARollbackWithNoStandbyAndItsFixWaitForNoDrain(t *testing.T) {
 	w := servingWorld(rollout.DefaultStandby, true)
 	w.deployWithTimeout(time.Hour)
