@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
@@ -25,12 +26,12 @@ func TestADrainedMachinesCloseWritesThroughADeployAndItsRollback(t *testing.T) {
 	must.Eventually(t, "version 2 serves", func() bool { return c.get("/who") == "bad 2 2" })
 	c.rollBack(3)
 	must.Eventually(t, "the rollback has ended", func() bool { return c.history()[2].State == admin.Done })
-	c.awaitBeats("closing")
+	c.awaitBeats("job-3")
 
 	closed := c.beats("closed-good")
 	c.get("/who?count=linger-good")
 	must.Pass(t, awaitDrain())
-	if c.beats("closed-good") == closed {
-		t.Error("the drain has ended, and Close has not made its last write")
+	if logs := c.ok("logs"); c.beats("closed-good") == closed || strings.Contains(logs, `key \"closing\"`) {
+		t.Errorf("the drain has ended, and Close has not made every write:\n%s", logs)
 	}
 }

@@ -274,6 +274,16 @@ func TestOnlyTheProcessThatHangsIsStopped(t *testing.T) {
 	t.Parallel()
 	r := newSicklyRig(t)
 	r.ok("freeze")
+	must.Eventually(t, "the processes that only measured a module have gone", func() bool {
+		s, unplanned := r.status(), 0
+		for _, m := range s.Machines {
+			unplanned += len(m.Processes)
+		}
+		for _, shape := range s.Shapes {
+			unplanned -= shape.Replicas
+		}
+		return unplanned == 0
+	})
 	r.openLoop("/remote", 10*time.Millisecond)
 	before, victim := r.replicas("tariffs"), must.Have(strconv.Atoi(r.send("/remote").body))(t)
 	r.tell(victim, "deadlock")
