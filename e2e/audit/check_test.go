@@ -96,6 +96,7 @@ func TestCheckerCatchesDoctoredHistories(t *testing.T) {
 		"a bad build fails":           {"", func(h *History) { h.failOn(wire.Bad) }},
 		"a good build fails":          {"availability", func(h *History) { h.failOn("b") }},
 		"a standby writes":            {"standby", func(h *History) { h.Releases, h.Faults = standby, outage; h.chore(wire.Wrote, "old", 1, 10*s, 10*s) }},
+		"a standby writes at once":    {"standby", func(h *History) { h.Releases = standby; h.chore(wire.Wrote, "old", 1, 5*s+1, 5*s+2) }},
 		"a standby runs a job":        {"standby", func(h *History) { h.Releases = standby; h.chore(wire.RanJob, "old", 1, s, 10*s) }},
 		"blue works until its cut":    {"", func(h *History) { h.Releases = standby; h.chore(wire.Worked, "old", 1, s, 2*s) }},
 		"green works before its cut":  {"chores", func(h *History) { h.chore(wire.Worked, "a", 2, s/2, 3*s) }},
