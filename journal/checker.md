@@ -48,7 +48,8 @@ Each patch in `patches/sabotage/` was applied alone, and run once with `workload
 
 `.ci/sabotage` now repeats this. When we wrote it, four patches no longer applied. Brought up to date, all eight were caught again, and so was [`no-sync`](power-loss.md#can-it-fail).
 A second run of `late-cut` passed. Its delays are random, and that workload has one cut, with four gateways up; no history was kept, so we do not know that any request went back.
-It now runs `rollouts.json`, and was caught 5 times.
+It ran `rollouts.json` for a while, which is easier. It is back on the one cut, and was caught in 3 runs of 3.
+The two `countdown` patches break what a follower tells a gateway, and [the audit catches them](changed-tests.md#weak-checks).
 
 My first `late-cut` passed. It delayed only the grants that arrive before the cut. Reading the holder again, a grant that arrives
 after the cut opens the new version at once, so that patch probably broke nothing; I did not keep its history to confirm it.

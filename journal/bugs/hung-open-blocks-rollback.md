@@ -14,5 +14,5 @@ left no route. Such a rollback now waits for 2 minutes before it is dropped.
 
 **Tests.** `TestAnOpenThatHangsIsExcusedInABusyProcess` and `TestARollbackWithNoRouteLeftWaitsForASlowOpen`.
 
-The end-to-end test also failed in 2 of 25 runs on an overloaded host, waiting for *every* notice to go while the shard's leadership moved for lack of CPU. I take that
-to have been `store_needs_hosts`, which is true there; the notices were not printed. It now requires that `module_down` is raised and then cleared.
+The end-to-end test also failed in 2 of 25 runs on an overloaded host, waiting for *every* notice to go while the shard's leadership moved for lack of CPU. I took that
+to have been `store_needs_hosts`; a later run printed `shard_leader_changed`. It now requires that `module_down` is raised, and that all but those two go.

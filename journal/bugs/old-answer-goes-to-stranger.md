@@ -10,3 +10,6 @@ and a build of v0.4.0, which are refused.
 **Cost.** Honest retries lose those answers too; see [released-data-opens](released-data-opens.md).
 
 **Test.** The stored entries of v0.4.0 in `internal/gateway/released_test.go`.
+
+**Checked by** a model that wrote none of the fix. The case is outdated, and passes from 24081e0. The unit test had only written-out entries, so `TestUpgradeKeepsEarlierAnswers` now has
+both real releases store answers, and sends strangers for them.

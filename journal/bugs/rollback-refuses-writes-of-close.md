@@ -10,3 +10,5 @@
 - **Cost:** `deploy` and `rollback` wait for a slow `Close`, up to 100 s instead of 12 s. A build that was judged bad is still given one lease.
 - **The case:** It gives no verdict as it stands, since its module is not `Resumable` and so closes everywhere at the deploy.
 - **Test:** `TestAProcessThatIsAdoptedAsItStopsWritesUnderItsNewNumber` and `TestBlueMayWriteUntilItHasClosedAndNeverAfterTheRollout`.
+- **Checked by** a model that wrote none of the fix. The case is outdated. A copy with `Resumable` passes but shows little, since its deploy now waits for `Close` before the
+  rollback begins. No test had a real process take its new number. `TestADrainedMachinesCloseWritesThroughADeployAndItsRollback` does, and failed 3 runs of 3 without that.

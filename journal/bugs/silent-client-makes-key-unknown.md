@@ -9,3 +9,5 @@
 **Cost.** A goroutine and up to 512 KiB more for a keyed stream, which count against the route's quota.
 
 **Test.** `TestAKeyedHandlerDoesNotDependOnItsClient`.
+
+**Checked by** a model that wrote none of the fix. The case is wrong, since its retry is for another site. A copy with one host passed, and the test is as strict.

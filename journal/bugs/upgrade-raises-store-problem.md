@@ -7,3 +7,5 @@
 - **Cost:** None.
 - **Test:** The upgrade scenarios in e2e/scenario/upgrade_test.go.
 - **Notes:** The case passes when it starts from 24081e0. From its default, a65e469, it gives no verdict, since that upgrade is refused.
+- **Checked by** a model that wrote none of the fix. The case is outdated, and passes from 24081e0. No test stayed with only the managers upgraded for long enough to
+  survey the store, so `TestUpgradeOfTheManagersAloneRaisesNoProblem` now does.

@@ -1,0 +1,48 @@
+# Changed tests
+
+A model that wrote none of the changes reviewed them. It read every hunk of a test, script or workload that lost a line between 24081e0 and 4051fee,
+and most later changes to tests that were added in between. The runs shared a 32-core host with a load average of 100 to 200.
+
+## Made strict again
+
+| test | what it had come to accept | now |
+| --- | --- | --- |
+| `TestSheddingDoesNotOutlastAPartialOutage` | Nothing is shed, so it never saw shedding end | A new test sheds first. **It passes at 24081e0 and [fails now](bugs/shedding-outlasts-overload.md)** |
+| `TestSheddingAgainstADelayEndsWithoutAnOutage` | No shedding at all | One case must shed, and the other must not |
+| `TestOneModulesOutageDoesNotBlockARollback` | Any notice but one | Only the two about a shard's lead, which a starved host does raise |
+| `TestProtocolsOverTLS` | Any error. That there is one is a deliberate change | Each protocol's own way to break a response off |
+| "leaves a stream" | No keyed case. A keyed handler is meant to run on | A keyed event stream must end with its client |
+| `TestTheStoreRefusesAJobsFormerHolder` | Any error after the run, and no job that moves | Both forms, and the error "taken over" |
+| The booking example | Any customer's fare, and neither `persist` branch reached | Each customer's fare. Both branches have a test that fails without them |
+| `TestANameIsTakenOnlyFromANodeWithNoLease` | A name taken 5 s early | Refused until the stretched lease ends |
+| `TestBlueStaysUntilDrained` | A lease ten times as long, for a reason that holds | `TestADrainOutlastsItsLeases` has the short one, and excuses only a lapse that it saw |
+| `TestModuleThatHangsOnOneMachineIsAvoidedAndReplaced` | A healthy replica stopped in any other way | `TestOnlyTheProcessThatHangsIsStopped` compares process ids, with the planner frozen |
+| `TestAWaiterIsRefusedLateAndClaimsNoKey` | A refused request that ran, and no waiter without a key | Both are checked |
+| `TestALeaderSoonStopsAskingTheDatabaseForNewKeys` | One key in 32 | Every key |
+| `TestAReaderKeepsItsMomentWhileRowsMoveToTheDatabase` | No write while a filter is built | It writes |
+| `TestNonsenseFromANodeStopsNothing` | "Replaced" after any status that said leaving | Only right after one |
+
+## Weaker, for a reason that holds
+
+| test | reason |
+| --- | --- |
+| `TestADependencyThatFailsNearTheCut` | A good build is now rolled back if its dependency fails 0.3 s after the cut. That is [a real cost](judging.md#a-dependency-that-fails-near-the-cut) of catching a build that looks the same |
+| `TestEachKindOfGoodBuildStands` | It allows `doubtful` only on a starved host or while a callee fails, and never a rollback |
+| `TestAProcessThatHearsLateOfItsStandbyWritesNothing` | It raises the floor itself, since the store is now the fence. A mutant of the simulation shows that the manager raises it, and the audit checks the whole |
+| `workloads/overload.json` | It went with its only user, a benchmark. `.ci/faults` has gained overload triggers |
+| The five new skips | They are for a missing privilege or feature of the host, `-short`, and tests that `scripts/check-upgrade` runs |
+| Tests of the store's proxy, `--prefer-lead`, the held byte, the old throttle, claimed uploads and members of v0.4.0 | They went with their mechanisms |
+
+The other changes only follow a rename, a move or a deliberate change of behaviour, or are stricter. Each of the seven outside cases that do not pass has its verdict in [bugs](bugs).
+
+## Weak checks
+
+| check | now |
+| --- | --- |
+| A follower's wrong countdown | `TestGatewaysHearLateFromFollowers` pauses followers and gateways in step with each cut. It caught `countdown-keeps-blue` 20 times in one run, and `countdown-opens-green` 264 times. Random pauses caught the first only once in 8 cuts |
+| `late-cut` | Back on the workload with one cut, and caught in 3 runs of 3. `long-lease` and `stale-binary` no longer applied. The latter must now also turn off a process's check of its declarations |
+| `Slot.Heap` | Compared again, and 20 runs of 20 passed. The one old failure is still unexplained |
+| `TestServersTakeTurns` | It still retries, since a slow disk is no fault of the lock. But two commits must fill 1 s of that very wait, where any slow commit used to excuse two timeouts |
+| The audit and a standby's writes | The second of slack is gone |
+
+The audit still excuses a failure anywhere during a fault, and a paused `Job`'s overlap. The trial's `--strict` checks the first.
