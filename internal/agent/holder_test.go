@@ -27,7 +27,7 @@ var jobWrites = map[string]func(context.Context) error{
 }
 
 // expectTakenOver requires that every kind of write is refused to the former run, and to nobody else.
-func expectTakenOver(t *testing.T, former context.Context, others ...context.Context) {
+func expectTakenOver(former context.Context, t *testing.T, others ...context.Context) {
 	t.Helper()
 	for name, write := range jobWrites {
 		if err := write(former); err == nil || !strings.Contains(err.Error(), "taken over") {
@@ -57,11 +57,11 @@ func TestTheStoreRefusesAJobsFormerHolder(t *testing.T) {
 	_, _, err := store.Swap(t.Context(), kv.Write{Key: kv.Key{Space: "/jobs", Name: "billing"}, Always: true, Delete: true})
 	must.Pass(t, err)
 	second.run(stage(control.Alone), 0)
-	expectTakenOver(t, former, <-runs, first.ctx)
+	expectTakenOver(former, t, <-runs, first.ctx)
 
 	close(wakes)
 	first.run(stage(control.Alone))
-	expectTakenOver(t, former)
+	expectTakenOver(former, t)
 }
 
 func TestTheStoreRefusesWhatAJobLeftBehindWhenItMoved(t *testing.T) {
@@ -80,7 +80,7 @@ func TestTheStoreRefusesWhatAJobLeftBehindWhenItMoved(t *testing.T) {
 	former := <-runs
 	first.run(stage(control.Alone))
 	second.run(stage(control.Alone), 0)
-	expectTakenOver(t, former, <-runs, first.ctx)
+	expectTakenOver(former, t, <-runs, first.ctx)
 }
 
 func TestWhatAMethodStartsForAJobOutlivesTheRun(t *testing.T) {
