@@ -40,7 +40,7 @@ func (r *rig) awaitLoggedCut(leader *local.Member, from int64) {
 	}
 }
 
-// answerLate has some gateways take their last countdown only after the cut, and get no other for a
+// answerLate has some gateways take their last countdown only at the cut, and get no other for a
 // while. Its bounds are then all that keeps them from admitting to the old version.
 func answerLate(cut time.Time, followers, late []*local.Member) {
 	at := func(ms time.Duration, do func(*local.Member), members []*local.Member) {
@@ -51,43 +51,57 @@ func answerLate(cut time.Time, followers, late []*local.Member) {
 	}
 	pause, resume := (*local.Member).Pause, (*local.Member).Resume
 	at(-150, pause, followers)
-	at(-70, pause, late)
-	at(-60, resume, followers)
-	at(10, pause, followers)
-	at(20, resume, late)
-	at(150, resume, followers)
+	at(-50, pause, late)
+	at(-40, resume, followers)
+	at(-10, pause, followers)
+	at(-5, resume, late)
+	at(100, resume, followers)
 }
 
-// cutWithLateAnswers releases a build, and probes eight gateways through its cut. Half of them hear late.
-func (r *rig) cutWithLateAnswers(build string, command ...string) {
+// cutWithLateAnswers releases a build, and probes eight gateways through its cut. Most of them hear late.
+// A status would come too late to give the cut's instant, so it assumes some notice, and returns the true one.
+func (r *rig) cutWithLateAnswers(assumed time.Duration, build string, command ...string) (notice time.Duration) {
 	managers := r.byRole(r.Managers)
-	logged := must.Have(os.Stat(managers[0].Log))(r.t).Size()
+	from := must.Have(os.Stat(managers[0].Log))(r.t).Size()
 	defer background(func(context.Context) {
 		if err := r.release(build, command...); err != nil {
 			r.t.Errorf("a release failed: %v", err)
 		}
 	})()
-	r.awaitLoggedCut(managers[0], logged)
-	defer background(func(ctx context.Context) { r.probe(ctx, r.Machines[:8]) })()
+	r.awaitLoggedCut(managers[0], from)
+	logged := time.Now()
+	stop := background(func(ctx context.Context) { r.probe(ctx, r.Machines[:8]) })
+	answerLate(logged.Add(assumed), managers[1:], r.Machines[:6])
+	time.Sleep(200 * time.Millisecond)
+	stop()
 	rollouts := r.status().Rollouts
 	if len(rollouts) == 0 {
 		r.t.Fatal("the leader gave no status")
 	}
-	cut := rollouts[len(rollouts)-1].Cut
-	r.logf("the cut is %v ahead", time.Until(cut))
-	answerLate(cut, managers[1:], r.Machines[:4])
-	time.Sleep(300 * time.Millisecond)
+	return rollouts[len(rollouts)-1].Cut.Sub(logged)
 }
 
 // Followers answer the countdown only in a fleet of 50 or more, so this test runs alone.
+// On a busy host its pauses may miss a cut, which then does not count.
 func TestGatewaysHearLateFromFollowers(t *testing.T) {
 	fullOnly(t)
+	const wanted, mostCuts, assumed, tolerance = 10, 40, 285 * time.Millisecond, 15 * time.Millisecond
 	r := startFleet(t, "a", 1, 51)
 	r.stopLoad()
 	r.fault(Fault{Name: "followers and gateways pause briefly at each cut", Harmless: true}, func(*Fault) {
-		for range 4 {
-			r.cutWithLateAnswers("b", r.deployment("b", "--judge-for", "0", "--urgent")...)
-			r.cutWithLateAnswers("a", "rollback")
+		for cuts, hits := 0, 0; hits < wanted; cuts++ {
+			if cuts == mostCuts {
+				t.Fatalf("the pauses hit only %d of %d cuts", hits, cuts)
+			}
+			build, command := "b", r.deployment("b", "--judge-for", "0", "--urgent")
+			if cuts%2 == 1 {
+				build, command = "a", []string{"rollback"}
+			}
+			notice := r.cutWithLateAnswers(assumed, build, command...)
+			r.logf("the cut came %v after its log line", notice)
+			if (notice - assumed).Abs() <= tolerance {
+				hits++
+			}
 		}
 	})
 }
