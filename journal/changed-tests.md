@@ -7,7 +7,7 @@ and most later changes to tests that were added in between. The runs shared a 32
 
 | test | what it had come to accept | now |
 | --- | --- | --- |
-| `TestSheddingDoesNotOutlastAPartialOutage` | Nothing is shed, so it never saw shedding end | A new test sheds first. **It passed at 24081e0 and failed at 4051fee**, where shedding went on for 40 to 50 s: `shedding-outlasts-overload` |
+| `TestSheddingDoesNotOutlastAPartialOutage` | Nothing is shed, so it never saw shedding end | A new test sheds first. **It passed at 24081e0 and failed at 4051fee**, where shedding went on for 40 to 50 s. That [is now fixed](bugs/shedding-outlasts-overload.md) |
 | `TestSheddingAgainstADelayEndsWithoutAnOutage` | No shedding at all | One case must shed, and the other must not |
 | `TestOneModulesOutageDoesNotBlockARollback` | Any notice but one | Only the two about a shard's lead, which a starved host does raise |
 | `TestProtocolsOverTLS` | Any error. That there is one is a deliberate change | Each protocol's own way to break a response off |

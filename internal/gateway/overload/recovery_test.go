@@ -1,11 +1,8 @@
 package overload
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // For 7 s, 60% of the requests are held up. Then all meet a delay that no limit cures, at a fifth of the capacity.
@@ -39,7 +36,6 @@ func TestSheddingDoesNotOutlastAPartialOutage(t *testing.T) {
 // The outage comes with an overload here, so that there is shedding to end.
 func TestSheddingThatBeganInAPartialOutageEnds(t *testing.T) {
 	t.Parallel()
-	var wrong error
 	for _, delay := range []float64{100, 500} {
 		s := scenario{
 			capacity: 800, gateways: 3, hops: 2, mixed: true, speed: always(1),
@@ -51,11 +47,10 @@ func TestSheddingThatBeganInAPartialOutageEnds(t *testing.T) {
 				t.Errorf("%v ms, seed %d: nothing was shed", delay, seed)
 			}
 			if late := sum(record[20:]).refused; late > 0 {
-				wrong = fmt.Errorf("%v ms, seed %d: refused %d that came 10 s after the outage", delay, seed, late)
+				t.Errorf("%v ms, seed %d: refused %d that came 10 s after the outage", delay, seed, late)
 			}
 		}
 	}
-	knownbug.Expect(t, "shedding-outlasts-overload", wrong)
 }
 
 func TestSheddingAgainstADelayEndsWithoutAnOutage(t *testing.T) {
