@@ -29,7 +29,7 @@ func (o Operator) Serves(ctx context.Context) bool {
 // operator's list may be older than a replacement, and empty replicas list nobody.
 // So it also asks whoever they know or have heard.
 // It fails if a replica that was replaced still runs, since the empty ones could follow that,
-// and if the best disk may itself be a replaced one, whose successor is silent.
+// and if the best disk may have missed a replacement, whose successor is silent.
 func (o Operator) survivors(ctx context.Context, lost []string) (members, former []string, err error) {
 	all := o.describeAll(ctx)
 	var groups []uint64
@@ -59,22 +59,20 @@ func (o Operator) survivors(ctx context.Context, lost []string) (members, former
 	if members == nil {
 		return o.Members, nil, nil
 	}
-	former = slices.DeleteFunc(o.listedBeside(best, all), func(a string) bool { return slices.Contains(members, a) })
+	former = slices.DeleteFunc(o.listedBeside(all), func(a string) bool { return slices.Contains(members, a) })
 	for _, address := range former {
 		answers := slices.ContainsFunc(all, func(d description) bool { return d.Status.Address == address && d.Configured != nil })
 		if !answers && !slices.Contains(lost, address) {
-			return nil, nil, fmt.Errorf("%s does not answer, and may have replaced %s; wait for it, or name it as lost too if it was itself replaced", address, best.Address)
+			return nil, nil, fmt.Errorf("%s does not answer, and may have taken a seat since %s last heard; wait for it, or name it as lost too if it was itself replaced", address, best.Address)
 		}
 	}
 	return members, former, nil
 }
 
 // listedBeside returns the members by the lists that may be later than the best disk's: those
-// with which the empty replicas were started, and the operator's if it lacks that disk.
-func (o Operator) listedBeside(best Status, all []description) (listed []string) {
-	if !slices.Contains(o.Members, best.Address) {
-		listed = slices.Clone(o.Members)
-	}
+// with which the empty replicas were started, and the operator's.
+func (o Operator) listedBeside(all []description) []string {
+	listed := slices.Clone(o.Members)
 	for _, d := range all {
 		if d.Status.Applied == 0 {
 			listed = append(listed, d.Configured...)
