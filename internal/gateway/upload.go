@@ -16,10 +16,16 @@ const (
 func (q *request) holdWindow() bool {
 	if size := q.r.ContentLength; size > 0 {
 		q.holdBytes(int(min(size, http2Window)))
+		return q.bytesWithinQuota()
+	}
+	u := &openUpload{body: q.r.Body, gateway: q.gateway, usage: q.usage}
+	q.upload = u
+	// The calls of gRPC and its kin never declare a length, and most are small. A body with
+	// a trailer cannot be read ahead, since reaching its end writes to the request.
+	if protocolOf(q.r, q.header) == plainHTTP || len(q.r.Trailer) > 0 {
+		u.hold(true)
 	} else {
-		q.upload = &openUpload{body: q.r.Body, gateway: q.gateway, usage: q.usage}
-		// The calls of gRPC and its kin never declare a length. Most are small, and their handlers read at once.
-		q.upload.hold(protocolOf(q.r, q.header) == plainHTTP)
+		u.body = startReadAhead(q.r.Body, func() { u.hold(true) })
 	}
 	return q.bytesWithinQuota()
 }

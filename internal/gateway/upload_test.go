@@ -1,26 +1,38 @@
 package gateway
 
 import (
-	"errors"
+	"bytes"
+	"io"
 	"net/http"
 	"net/http/httptest"
-	"strings"
 	"testing"
-
-	"github.com/placewell/placewell/internal/testing/knownbug"
+	"testing/iotest"
+	"testing/synctest"
 )
 
 func TestACallThatIsNotYetReadCountsAgainstItsRoute(t *testing.T) {
-	held := make(chan int64, 1)
-	var r *rig
-	r = newRig(t, func(http.ResponseWriter, *http.Request) { held <- r.bodyBytes.Load() })
-	request := httptest.NewRequest(http.MethodPost, "/only", strings.NewReader(strings.Repeat("x", http2Window)))
-	request.ProtoMajor, request.ContentLength = 2, -1
-	request.Header.Set("Content-Type", "application/grpc")
-	r.ServeHTTP(httptest.NewRecorder(), request)
-	var wrong error
-	if <-held == 0 {
-		wrong = errors.New("a large gRPC call counts for nothing until its handler reads")
+	for size, want := range map[int]int64{0: 0, 100: 0, smallMessages: 0, smallMessages + 1: http2Window, http2Window: http2Window} {
+		synctest.Test(t, func(t *testing.T) {
+			begin := make(chan struct{})
+			r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
+				<-begin
+				echo(w, r)
+			})
+			sent := bytes.Repeat([]byte("seven b"), size)[:size]
+			request := httptest.NewRequest(http.MethodPost, "/only", io.NopCloser(iotest.HalfReader(bytes.NewReader(sent))))
+			request.ProtoMajor = 2
+			request.Header.Set("Content-Type", "application/grpc")
+			w := httptest.NewRecorder()
+			go r.ServeHTTP(w, request)
+			synctest.Wait()
+			if got := r.bodyBytes.Load(); got != want {
+				t.Errorf("a call of %d bytes counts for %d", size, got)
+			}
+			close(begin)
+			synctest.Wait()
+			if left := r.bodyBytes.Load(); !bytes.Equal(w.Body.Bytes(), sent) || left != 0 {
+				t.Errorf("of %d bytes, %d came back, and %d are still counted", size, w.Body.Len(), left)
+			}
+		})
 	}
-	knownbug.Expect(t, "http2-uploads-escape-quota", wrong)
 }
