@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 func TestOnlyAServerOfTheSameDatabaseSucceedsAnother(t *testing.T) {
@@ -25,5 +26,23 @@ func TestOnlyAServerOfTheSameDatabaseSucceedsAnother(t *testing.T) {
 			}
 		}
 		old.stop()
+	}
+}
+
+func TestClientsPassOverAServerWhoseDatabaseIsBlank(t *testing.T) {
+	t.Parallel()
+	primary, other, c := startPostgres(t), startPostgres(t), newCluster(t)
+	servers := c.addShard(2, primary.URL(primary.Address))
+	want := fill(t, c.store(), "kept", 10)
+	for _, s := range servers {
+		s.stop()
+	}
+	servers[0].config.Postgres = other.URL(other.Address)
+	servers[0].start()
+	client := c.store()
+	servers[1].start()
+	wantContents(t, client, "kept", want)
+	if health := admin.ShardHealth(t.Context(), nil, c.manager, c.shards); health[0][0].State == admin.Reachable {
+		t.Errorf("its health is %v", health[0][0])
 	}
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,7 +28,7 @@ func ShardHealth(ctx context.Context, dialer *rpc.Dialer, store *kv.Client, stor
 	}
 	ctx, cancel := context.WithTimeout(ctx, shardPatience)
 	defer cancel()
-	ask := func(address string) Replica {
+	ask := func(address string, database *string) Replica {
 		described, err := store.Describe(ctx, address)
 		runs := release.Previous
 		if err == nil {
@@ -38,20 +39,30 @@ func ShardHealth(ctx context.Context, dialer *rpc.Dialer, store *kv.Client, stor
 			return Replica{Address: address, State: "unreachable", Waiting: err.Error()}
 		case runs == release.Retired:
 			return Replica{Address: address, State: "refused", Release: runs.String(), Waiting: release.RefuseMember(address).Error()}
+		case described.Database != "" && !described.Used:
+			return Replica{Address: address, State: "empty", Release: runs.String(), Waiting: "its database holds no shard"}
 		case described.Database != "":
+			*database = described.Database
 			return Replica{Address: address, State: Reachable, Release: runs.String()}
 		}
 		return Describe(replica.Operator{Dialer: dialer, Role: pki.Store, Members: []string{address}}.Statuses(ctx))[0]
 	}
-	shards := make([][]Replica, len(stores.Shards))
+	shards, databases := make([][]Replica, len(stores.Shards)), make([][]string, len(stores.Shards))
 	var asking sync.WaitGroup
 	for i, servers := range stores.Shards {
-		shards[i] = make([]Replica, len(servers))
+		shards[i], databases[i] = make([]Replica, len(servers)), make([]string, len(servers))
 		for j, address := range servers {
-			asking.Go(func() { shards[i][j] = ask(address) })
+			asking.Go(func() { shards[i][j] = ask(address, &databases[i][j]) })
 		}
 	}
 	asking.Wait()
+	for i, used := range databases {
+		for j, own := range used {
+			if other := slices.IndexFunc(used, func(d string) bool { return d != "" && d != own }); own != "" && other >= 0 {
+				shards[i][j].Waiting = "it does not use the same database as " + shards[i][other].Address
+			}
+		}
+	}
 	return shards
 }
 

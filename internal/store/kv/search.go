@@ -44,7 +44,7 @@ func (l *link) check() {
 		l.watch()
 	}
 	p := l.path.Load()
-	due := p != nil && (p.via != 0 && time.Now().After(p.retryAt) || time.Since(p.found) > renewAfter)
+	due := p != nil && (p.via != 0 && time.Now().After(p.retryAt) || time.Since(p.found) > renewAfter || p.description.Blank)
 	if waiting && quiet || due {
 		l.search()
 	}
@@ -126,6 +126,9 @@ func (s *search) await(rank int, address string, via uint16) {
 			err = release.RefuseMember("the server")
 		}
 		if err == nil {
+			if p.description.Blank {
+				rank = MaxServers // Any server that has the shard comes first.
+			}
 			if p.description.Database != "" {
 				_, err = a.wait(nil, time.Duration(rank)*precedence, errClosed)
 			}

@@ -84,6 +84,8 @@ type Engine struct {
 	id         atomic.Pointer[string] // of the database, once it has been reached
 	// These are clock.Times.
 	provenUntil, fullUntil atomic.Int64
+	// used is set once the database has been seen to hold a shard.
+	used atomic.Bool
 	refusing               atomic.Bool // the last check found the database unfit
 	pooled                 atomic.Bool // some connection has led to a pooler
 }
@@ -204,7 +206,14 @@ func (e *Engine) Await(ctx context.Context) (kv.Description, error) {
 			return kv.Description{}, err
 		}
 	}
-	return kv.Description{Database: *e.id.Load()}, nil
+	if !e.used.Load() {
+		d, err := e.Describe(ctx)
+		if err != nil {
+			return kv.Description{}, err
+		}
+		e.used.Store(d.Used)
+	}
+	return kv.Description{Database: *e.id.Load(), Blank: !e.used.Load()}, nil
 }
 
 // Done implements engine.Engine. The engine waits for its database for ever.
