@@ -26,18 +26,18 @@ Claims get a new revision at the same moment. So a request that was running, and
 | `recover` | The Raft term is in another recovery epoch. |
 | `shard reset` | The managers say so, before the shard serves. |
 | A dump is loaded | A row that is written only once has another `xmin`. `VACUUM FULL` and `FREEZE` keep it. |
-| Older files, or a standby that lagged | The shard's time is behind that of the last batch that this server committed. |
-| The same, while the server was stopped | There is none, so a new start of the database that no running server saw is taken for a loss. |
+| Older files, or a standby that lagged | The rows lack the last batch that one of the shard's servers committed. [Each is asked](bugs/postgres-second-restore-replays-lost-write.md) at every start of the database. |
+| The same, while a server was stopped | There is none, so a new start of the database that some server cannot vouch for is taken for a loss. |
 
 The store's simulation now requires that every replayed answer have its write. It found that a shard which goes back to before a `shard add` told
 only the shards that it remembered. So each reply carries the hearer's map, and a shard that thought itself alone reports when it is corrected.
 It also found that a backup read its pages without that row, and so a restore brought the answers back.
 
-The last rule in the table costs the answers of the past 10 minutes when a whole site restarts. Taking every start of the database for a loss would be simpler,
+The last rule in the table costs the answers of the past 10 minutes when a database restarts together with one of its servers. Taking every start of the database for a loss would be simpler,
 but would cost them at each failover.
 
 A dump can be loaded at any moment, and an idle shard looks only every 250 ms. So where some of several shards are in PostgreSQL, a replay first has
-each of those check itself, and reads its key again. It waits a second at most for a shard that is down.
+each of those check itself, and reads its key again. It is refused if one has not answered within a second.
 
 ## What is left
 

@@ -200,9 +200,9 @@ func intervalAfter(writes int) time.Duration {
 }
 
 // runBatch commits jobs and whichever others are waiting. It returns those that
-// did not fit, and whether expiry has fallen behind.
-func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlog bool) {
-	ctx, cancel := context.WithTimeout(ctx, stallAfter)
+// it left, and whether the next batch must follow at once.
+func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backlog bool) {
+	ctx, cancel := context.WithTimeout(work, stallAfter)
 	txn, err := s.engine.Begin(ctx)
 	began := time.Now()
 	jobs = s.writes.take(jobs)
@@ -213,7 +213,12 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 		return nil, false
 	}
 	batch := shard.NewBatch(txn, requestsOf(mayFit(jobs)))
-	batch.CheckHistory(time.Duration(s.witnessed.Load()))
+	if !s.history.check(batch) {
+		txn.Abort()
+		cancel()
+		s.callRoll(work, batch)
+		return jobs, true
+	}
 	var taken, guessed []*job
 	for left = jobs; len(left) > 0 && batch.Room(); left = left[1:] {
 		switch j := left[0]; {
@@ -243,13 +248,14 @@ func (s *server) runBatch(ctx context.Context, jobs []*job) (left []*job, backlo
 		endAll(taken, refusal(err))
 		return left, false
 	}
-	giving, now, progress := batch.Giving(), batch.Time(), progressOf(batch)
+	giving, mark := batch.Giving(), batch.Mark()
 	_, lossUntold := batch.UntoldLoss()
+	s.history.committing.Lock()
+	defer s.history.committing.Unlock()
 	commit(txn, changes, taken, func(relayed bool, err error) {
 		cancel()
 		if err == nil {
-			s.witnessed.Store(int64(now))
-			s.unreported.Store(progress)
+			err = s.history.note(mark)
 		}
 		s.written.add(taken, began, err)
 		for _, j := range taken {

@@ -31,8 +31,7 @@ func (s *server) register(server *rpc.Server) {
 	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpLoad), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
 	s.forwarder.offer(all, uint16(kv.OpLoss), uint16(kv.OpRestore))
 	kv.OpLoss.Handle(all, s.hearOfLoss)
-	s.forwarder.offer(all, uint16(kv.OpWitness))
-	kv.OpWitness.Handle(all, s.witness)
+	kv.OpLastCommit.Handle(all, s.history.lastCommit)
 	kv.OpSpaces.Handle(all, s.spaces)
 	kv.OpSnapshot.Handle(all, s.snapshot)
 	kv.OpConfigure.Handle(all, s.configure)
@@ -86,7 +85,7 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 	defer cancel()
 	d, err := s.engine.Await(ctx)
 	// Any committed time will do. One that is too old is renewed by the batch that finds it so.
-	reached := time.Duration(s.witnessed.Load())
+	reached := s.history.latest().Time
 	if err == nil && reached == 0 {
 		err = s.view(ctx, nil, func(v *shard.View) { reached = v.Time() })
 	}

@@ -57,7 +57,7 @@ func (s *server) checkLoss(ctx context.Context, shards int) (untold bool, err er
 	err = s.change(ctx, func(b *shard.Batch) {
 		_, untold = b.UntoldLoss()
 		// A shard that wrongly takes itself to be alone reports its loss once the managers correct it.
-		untold = untold || b.Unvouched() || shards > 1 && b.Alone()
+		untold = untold || shards > 1 && b.Alone()
 	})
 	return untold, err
 }

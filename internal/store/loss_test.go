@@ -49,7 +49,13 @@ func (k *keysInUse) want(retries ledger.Standing, runningEnd bool) {
 	k.t.Helper()
 	k.client.AwaitLosses(k.t.Context())
 	for _, key := range k.answers {
-		if v := must.Have(k.book.Look(k.t.Context(), key, ledger.Fingerprint{}))(k.t); v.Standing != retries {
+		var v ledger.Verdict
+		must.Eventually(k.t, "a retry is not refused", func() bool {
+			var err error
+			v, err = k.book.Look(k.t.Context(), key, ledger.Fingerprint{})
+			return !errors.Is(err, outcome.ErrRefused)
+		})
+		if v.Standing != retries {
 			k.t.Fatalf("a retry is told %+v, want the standing %d", v, retries)
 		}
 	}
@@ -143,20 +149,23 @@ func TestOnlyAPostgresShardThatMayHaveGoneBackEndsAnswers(t *testing.T) {
 	}
 }
 
-func TestNoAnswerIsReplayedWhileARestartedShardWaitsForItsWitness(t *testing.T) {
+func TestNoAnswerIsReplayedWhileAPostgresShardIsSilent(t *testing.T) {
 	t.Parallel()
 	database, c := startPostgres(t), newCluster(t)
-	c.addShard(1, database.URL(database.Address))
-	witness := c.addShard(1, "")[0]
+	c.addShard(2, database.URL(database.Address))
+	c.addShard(1, "")
 	k := c.useKeys("before")
-	local := k.answers[slices.IndexFunc(k.answers, func(key kv.Key) bool { return c.shards.Owner(kv.Slot(key.Name)) == 0 })]
-	witness.stop()
+	elsewhere := k.answers[slices.IndexFunc(k.answers, func(key kv.Key) bool { return c.shards.Owner(kv.Slot(key.Name)) == 1 })]
+	c.awaitCommits(0)
 	database.Crash()
+	newcomer := ledger.New(c.client(pki.Node), ledger.Retention{}) // It has never reached that shard.
+	defer newcomer.Close()
+	for _, book := range []*ledger.Ledger{k.book, newcomer} {
+		v, err := book.Look(t.Context(), elsewhere, ledger.Fingerprint{})
+		if !errors.Is(err, outcome.ErrRefused) || !strings.Contains(err.Error(), "may have lost writes") {
+			t.Errorf("a retry is told %+v, %v", v, err)
+		}
+	}
 	must.Pass(t, database.Start())
-	must.Eventually(t, "the replay is refused", func() bool {
-		_, err := k.book.Look(t.Context(), local, ledger.Fingerprint{})
-		return errors.Is(err, outcome.ErrRefused) && strings.Contains(err.Error(), "may have lost writes")
-	})
-	witness.start()
 	k.want(ledger.Answered, true)
 }

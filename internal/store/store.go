@@ -40,7 +40,7 @@ type Config struct {
 	Register func(*rpc.Server)
 
 	// Replicas are the addresses of an embedded shard's servers, and Address is
-	// this one's. Dir holds its data.
+	// this one's. Dir holds its data, or a PostgreSQL server's note of its last commit.
 	Replicas     []string
 	Address, Dir string
 	// CacheBytes sizes the embedded engine's block cache. The default is 256 MiB.
@@ -67,8 +67,7 @@ type server struct {
 	forwarder     forwarder
 	giving        chan struct{} // wakes the mover
 	lossUntold    chan struct{} // wakes runLossReports
-	witnessed     atomic.Int64  // the shard's time in the last batch that this server committed
-	unreported    atomic.Pointer[progress]
+	history       history
 	failing       atomic.Bool
 	snapshots     atomic.Int32    // that are open
 	working       context.Context // ends before the engine is closed
@@ -80,6 +79,10 @@ func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	listener := &rpc.Server{Credential: config.Credential, Datagrams: config.Dialer.Datagrams}
+	dir, last, err := readClockFile(config)
+	if err != nil {
+		return err
+	}
 	relay := newRelay()
 	storage, err := open(config, listener, relay)
 	if err != nil {
@@ -90,6 +93,8 @@ func Run(ctx context.Context, config Config) error {
 		reads: make(queue, maxQueued), writes: make(queue, maxQueued), giving: make(chan struct{}, 1), lossUntold: make(chan struct{}, 1),
 	}
 	s.keyTurns = keyTurns{submit: s.writes.add, lines: map[kv.Key]*turnQueue{}}
+	s.history.dir = dir
+	s.history.last.Store(&last)
 	s.listTurn = newListTurn()
 	s.forwarder.group, _ = storage.(replicated)
 	s.forwarder.pool = kv.NewPool(config.Dialer)
@@ -127,7 +132,6 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 	}
 	others.Go(func() { s.runMover(work) })
 	others.Go(func() { s.runLossReports(work) })
-	others.Go(func() { s.runProgressReports(work) })
 	others.Go(func() { s.relay.run(work) })
 	others.Go(func() { s.runHandOvers(work) })
 	broken := make(chan error, 1)

@@ -9,8 +9,9 @@ type history struct {
 	// breaks counts the replacements. A write reads it before it takes a connection.
 	breaks atomic.Uint64
 	// These are the last that a server gave. link.mu guards them.
-	group    uint64
-	database string
+	described bool
+	group     uint64
+	database  string
 }
 
 // noteHistory must be given a server's description before its connection is used.
@@ -22,5 +23,5 @@ func (l *link) noteHistory(d Description) {
 		l.dropPath()
 		h.breaks.Add(1)
 	}
-	h.group, h.database = d.Group, d.Database
+	h.described, h.group, h.database = true, d.Group, d.Database
 }

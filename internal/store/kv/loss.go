@@ -57,15 +57,15 @@ func (c *Client) ReportLossToAll(ctx context.Context, loss Loss) error {
 // AwaitLosses returns once every shard knows of all that any has lost so far, or ctx ends.
 func (c *Client) AwaitLosses(ctx context.Context) { _ = awaitLosses(ctx, c.routes.Load().links) }
 
-// AwaitSilentLosses is AwaitLosses for the shards whose rows can be replaced while they
-// serve, which are those in PostgreSQL. It reports whether there were any, and so whether
-// an earlier read may be out of date. It refuses if one of them is still in doubt when ctx ends.
+// AwaitSilentLosses is AwaitLosses for the shards whose rows may be replaced with no command, which
+// are all that are not known to be embedded. It reports whether there were any, and so whether an
+// earlier read may be out of date. It refuses unless each of them has given its word when ctx ends.
 func (c *Client) AwaitSilentLosses(ctx context.Context) (asked bool, err error) {
 	links := c.routes.Load().links
 	if len(links) < 2 { // a lone shard's records go back in time together
 		return false, nil
 	}
-	links = slices.DeleteFunc(slices.Clone(links), func(l *link) bool { return !l.inDatabase() })
+	links = slices.DeleteFunc(slices.Clone(links), (*link).embedded)
 	return len(links) > 0, awaitLosses(ctx, links)
 }
 
@@ -77,32 +77,29 @@ func awaitLosses(ctx context.Context, links []*link) error {
 	return asking.Wait()
 }
 
-func (l *link) inDatabase() bool {
+func (l *link) embedded() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.history.database != ""
+	return l.history.described && l.history.database == ""
 }
 
-// awaitLossTold gives up on a shard that is down, which has lost nothing until it serves again.
-// If its last word was that it may have lost writes, that stands.
+// awaitLossTold does not take silence for an answer, since a shard may serve reads from rows that it has yet to check.
 func (l *link) awaitLossTold(ctx context.Context) error {
 	const pollEvery = 10 * time.Millisecond
-	var untold bool
 	for {
-		err := l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(p *path) error {
-			if p.conn.Release() < release.Current { // a server of v0.5.0 reports no losses
-				return nil
-			}
-			word, err := callOn(ctx, p, OpCheckLoss, len(l.client.routes.Load().links))
-			if err == nil {
-				untold = word
+		var untold bool
+		err := l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(p *path) (err error) {
+			if p.conn.Release() >= release.Current { // a server of v0.5.0 reports no losses
+				untold, err = callOn(ctx, p, OpCheckLoss, len(l.client.routes.Load().links))
 			}
 			return err
 		})
-		if !untold {
+		switch {
+		case err != nil:
+			return outcome.Refused("store shard %d may have lost writes, and has not said otherwise: %s", l.shard, err.Error())
+		case !untold:
 			return nil
-		}
-		if err != nil || !sleep.For(ctx, pollEvery) {
+		case !sleep.For(ctx, pollEvery):
 			return outcome.Refused("store shard %d may have lost writes, and is waiting for another shard", l.shard)
 		}
 	}

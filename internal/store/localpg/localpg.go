@@ -74,6 +74,14 @@ func (s *Server) NewStandby() (*Server, error) {
 	})
 }
 
+// NewCopy starts a primary from a base backup of s.
+func (s *Server) NewCopy() (*Server, error) {
+	copied := &Server{bin: s.bin, password: s.password}
+	return copied, copied.create(func() error {
+		return copied.run("pg_basebackup", "--dbname="+s.URL(s.Address), "--pgdata="+copied.data(), "--checkpoint=fast", "--no-sync")
+	})
+}
+
 // Promote makes a standby the primary, and returns a new standby of it.
 func (s *Server) Promote() (*Server, error) {
 	if err := s.Exec("SELECT pg_promote()"); err != nil {

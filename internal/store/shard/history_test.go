@@ -1,60 +1,86 @@
 package shard
 
 import (
-	"errors"
 	"maps"
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
+
+var (
+	twoServers  = &kv.Map{Epoch: 1, Shards: [][]string{{"a", "b"}}, Moving: true}
+	secondOfTwo = &kv.Map{Epoch: 2, Shards: [][]string{{"c"}, {"a", "b"}}, Moving: true}
+)
+
+// A database is a table that may go back, with the last commits of the servers in front of it.
+type database struct {
+	*table
+	commits [2]kv.Mark
+}
+
+func newDatabase(t *testing.T, m *kv.Map) *database {
+	d := &database{table: newTable(t, m)}
+	d.reading = engine.Reading{Clock: 1, Lineage: 7, MayRewind: true}
+	d.commit(0)
+	d.commit(1)
+	return d
+}
+
+// commit runs a batch on one server, and reports whether it noted a loss.
+func (d *database) commit(server int) (lost bool) {
+	d.reading.Time += time.Millisecond
+	d.run(func(b *Batch) {
+		before := b.losses.revision
+		b.CheckHistory(d.commits[server], d.commits[:len(b.Roll())])
+		d.commits[server], lost = b.Mark(), b.losses.revision != before
+	})
+	return lost
+}
+
+func (d *database) startFrom(rows map[string][]byte) {
+	d.rows = maps.Clone(rows)
+	d.reading.Clock++
+}
 
 func TestAClockUnderItsFormerNameIsNoRestart(t *testing.T) {
 	for former, lost := range map[uint64]bool{1: false, 3: true} {
 		tb := newTable(t, oneShard) // Its rows name the clock 1.
 		tb.reading = engine.Reading{Clock: 2, FormerClock: former, MayRewind: true}
 		tb.run(func(b *Batch) {
-			if b.CheckHistory(0); (b.losses.renumberedTo != 0) != lost {
+			if b.CheckHistory(kv.Mark{}, nil); (b.losses.renumberedTo != 0) != lost {
 				t.Errorf("with the former name %d, want lost = %v", former, lost)
 			}
 		})
 	}
 }
 
-func TestAServerThatWasAwayCannotVouchForTheRows(t *testing.T) {
-	for _, restored := range []bool{false, true} {
-		tb, other := newTable(t, &kv.Map{Epoch: 2, Shards: [][]string{{"a"}, {"b"}}, Moving: true}), newTable(t, oneShard)
-		report := func() {
-			var p kv.Progress
-			tb.run(func(b *Batch) { p, _ = b.Progress() })
-			var earlier millis
-			for range 2 {
-				other.run(func(b *Batch) { earlier = must.Have(b.Witness(p))(t) })
-			}
-			tb.run(func(b *Batch) { b.Vouch(p, earlier) })
+func TestRestartsThatEveryServerSawAreNoLoss(t *testing.T) {
+	d := newDatabase(t, secondOfTwo)
+	for restart := range 4 {
+		d.startFrom(d.rows)
+		if first := restart % 2; d.commit(first) || d.commit(1-first) {
+			t.Errorf("restart %d was taken for a loss", restart)
 		}
-		witnessed := NewView(tb, nil).Time()
-		tb.pass(time.Second)
-		backup := maps.Clone(tb.rows)
-		tb.pass(time.Second)
-		report()
+	}
+}
 
-		if restored {
-			tb.rows = backup
-		}
-		tb.reading = engine.Reading{Clock: 2, MayRewind: true}
-		tb.run(func(b *Batch) { b.CheckHistory(witnessed) })
-		tb.pass(5 * time.Second) // The shard's time overtakes what the witness has heard.
-		if !NewView(tb, nil).Unvouched() {
-			t.Error("the shard did not wait for its witness")
-		}
-		report()
-		v := NewView(tb, nil)
-		if _, lost := v.UntoldLoss(); lost != restored || v.Unvouched() {
-			t.Errorf("restored is %v, and the losses are %+v", restored, v.losses)
+func TestAServerThatWasAwayCannotVouchForTheRows(t *testing.T) {
+	for _, m := range []*kv.Map{twoServers, secondOfTwo} {
+		for other, knows := range map[string]func(kv.Mark) kv.Mark{
+			"runs":          func(last kv.Mark) kv.Mark { return last },
+			"is silent":     func(kv.Mark) kv.Mark { return kv.Mark{} },
+			"has restarted": func(last kv.Mark) kv.Mark { return kv.Mark{Clock: last.Clock} },
+		} {
+			d := newDatabase(t, m)
+			backup := maps.Clone(d.rows)
+			d.pass(time.Second)
+			d.commit(0)
+			d.commits[0] = knows(d.commits[0])
+			if d.startFrom(backup); !d.commit(1) {
+				t.Errorf("with %d shards, a restore was missed when the other server %s", len(m.Shards), other)
+			}
 		}
 	}
 }
@@ -69,53 +95,44 @@ func TestALoneShardKeepsItsAnswersOnlyIfItsRowsWentBackTogether(t *testing.T) {
 	} {
 		tb := newTable(t, oneShard)
 		tb.reading = engine.Reading{Clock: 1, Lineage: 7, MayRewind: true}
-		tb.run(func(b *Batch) { b.CheckHistory(0) })
+		tb.run(func(b *Batch) { b.CheckHistory(kv.Mark{}, nil) })
 		tb.reading = c.after
 		tb.run(func(b *Batch) {
-			if b.CheckHistory(0); b.losses.renumberedTo == 0 || (b.losses.trimmedTo == 0) != c.keeps {
+			if b.CheckHistory(kv.Mark{}, nil); b.losses.renumberedTo == 0 || (b.losses.trimmedTo == 0) != c.keeps {
 				t.Errorf("after %s, the losses are %+v", name, b.losses)
 			}
 		})
 	}
 }
 
-func TestARestoreOfOnlyUnreportedWritesIsNoticed(t *testing.T) {
-	tb := newTable(t, &kv.Map{Epoch: 2, Shards: [][]string{{"a"}, {"b"}}, Moving: true})
-	backup, reported := maps.Clone(tb.rows), NewView(tb, nil).Time()
-	tb.pass(TickEvery / 2) // Another server commits, and is lost before its next report.
-
-	tb.rows, tb.reading = backup, engine.Reading{Clock: 2, MayRewind: true}
-	var wrong error
-	tb.run(func(b *Batch) {
-		b.CheckHistory(reported)
-		p, _ := b.Progress()
-		b.Vouch(p, uint64(reported.Milliseconds()))
-		if _, lost := b.UntoldLoss(); !lost {
-			wrong = errors.New("the shard did not notice that it had lost a batch")
-		}
-	})
-	knownbug.Expect(t, "postgres-stale-witness-hides-restore", wrong)
+func TestARestoreOfOnlyTheLastBatchIsNoticed(t *testing.T) {
+	d := newDatabase(t, secondOfTwo)
+	backup := maps.Clone(d.rows)
+	d.reading.Time -= time.Second // The database's clock is set back, so no time passes.
+	d.commit(0)
+	if d.startFrom(backup); !d.commit(1) {
+		t.Error("the shard did not notice that it had lost a batch")
+	}
 }
 
 func TestASecondRestoreToALaterBackupIsNoticed(t *testing.T) {
-	tb := newTable(t, &kv.Map{Epoch: 2, Shards: [][]string{{"a"}, {"b"}}, Moving: true})
-	earlier := maps.Clone(tb.rows)
-	tb.pass(time.Minute)
-	later := maps.Clone(tb.rows)
-	tb.rows, tb.reading = earlier, engine.Reading{Clock: 2, MayRewind: true}
-	tb.run(func(b *Batch) { b.CheckHistory(0) })
-	tb.pass(time.Second)
-	reported := NewView(tb, nil).Time()
+	d := newDatabase(t, secondOfTwo)
+	earlier := maps.Clone(d.rows)
+	d.pass(time.Minute)
+	later := maps.Clone(d.rows)
+	d.commits = [2]kv.Mark{}
+	d.startFrom(earlier)
+	d.commit(0)
+	d.commit(1)
+	if d.startFrom(later); !d.commit(0) {
+		t.Error("the shard did not notice that it had lost all that followed the first restore")
+	}
+}
 
-	tb.rows, tb.reading = later, engine.Reading{Clock: 3, MayRewind: true}
-	var wrong error
-	tb.run(func(b *Batch) {
-		b.CheckHistory(reported)
-		p, _ := b.Progress()
-		b.Vouch(p, uint64(reported.Milliseconds()))
-		if _, lost := b.UntoldLoss(); !lost {
-			wrong = errors.New("the shard did not notice that it had lost all that followed the first restore")
-		}
-	})
-	knownbug.Expect(t, "postgres-second-restore-replays-lost-write", wrong)
+func TestRowsThatAwaitedAVerdictAreALoss(t *testing.T) {
+	d := newDatabase(t, secondOfTwo)
+	d.rows[lossesKey] = []byte{7, 0, 0, 0, 99, 0}
+	if !d.commit(0) || d.commit(1) {
+		t.Error("want one loss")
+	}
 }

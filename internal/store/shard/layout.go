@@ -11,11 +11,12 @@
 //	m                    the managers' seal
 //	n                    the mark of the latest restore
 //	o                    engine.OriginKey
+//	p                    the point at which the rows stood when the database last started
 //	r space slot name    a record
 //	s client             a session: the verdicts that a client may ask for again
 //	t time id            a tail: the part of a value that is gone at that time
 //	v time id            the cancellation of an alarm
-//	w shard              what this shard has witnessed of another's progress
+//	w shard              no longer written or read
 //	x time id            alarms: keys of records and sessions to delete at that time
 //
 // Reads judge expiry by the head's time, so reclaiming the space may lag.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
-	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -18,8 +17,8 @@ type losses struct {
 	// their own. Those written before trimmedTo are trimmed too.
 	revision                uint64
 	renumberedTo, trimmedTo millis
-	// restartedAt is the time with which the database started again, until Vouch clears it.
-	restartedAt millis
+	// unvouched is set only in older rows, whose database had started again and awaited a verdict.
+	unvouched bool
 	// untold is set until every shard has heard of this one's last loss.
 	untold bool
 	// heard has the ID of each shard's last loss.
@@ -47,7 +46,7 @@ func (l *losses) parse(b []byte) error {
 		return nil
 	}
 	in := field.Read(b)
-	l.lineage, l.revision, l.renumberedTo, l.trimmedTo, l.restartedAt = in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint()
+	l.lineage, l.revision, l.renumberedTo, l.trimmedTo, l.unvouched = in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint() != 0
 	in.Flags(&l.untold)
 	for in.More() {
 		l.heard = append(l.heard, in.Uint())
@@ -57,39 +56,8 @@ func (l *losses) parse(b []byte) error {
 
 func (b *Batch) saveLosses() {
 	l := &b.losses
-	row := field.AppendUints(nil, l.lineage, l.revision, l.renumberedTo, l.trimmedTo, l.restartedAt, field.Flags(l.untold))
+	row := field.AppendUints(nil, l.lineage, l.revision, l.renumberedTo, l.trimmedTo, field.Flags(l.unvouched), field.Flags(l.untold))
 	b.set(lossesKey, field.AppendUints(row, l.heard...))
-}
-
-// CheckHistory notes a loss if the rows may lack a committed batch. It must come before
-// the batch's requests. Witnessed is the Time of the last batch that this server has
-// committed, or 0. Without one, nothing vouches for an engine that has started again.
-// With one, another server may still have committed more, which only the shard's witness can tell.
-func (b *Batch) CheckHistory(witnessed time.Duration) {
-	l, reading := &b.losses, b.head.reading
-	replaced := l.lineage != 0 && reading.Lineage != l.lineage
-	// Rows that are put back with SQL may be mixed with those of the batches that ran meanwhile.
-	mixed := reading.MayRewind && (replaced || reading.Clock == b.before.reading.Clock)
-	restarted := reading.MayRewind && b.before.reading.Clock != reading.Clock && b.before.reading.Clock != reading.FormerClock
-	lost := b.before.now < witnessed || replaced || witnessed == 0 && restarted
-	if l.lineage != reading.Lineage {
-		l.lineage = reading.Lineage
-		b.saveLosses()
-	}
-	if b.settings.shards == nil {
-		return
-	}
-	if reading.Lineage == 0 {
-		b.set(engine.OriginKey, []byte{1})
-	}
-	if lost {
-		// If only some rows went back, the others may be later than the head.
-		b.head.now = max(b.head.now, witnessed)
-		b.lose(mixed)
-	} else if restarted && !b.Alone() && !b.Unvouched() {
-		l.restartedAt = millis(b.before.now / time.Millisecond)
-		b.saveLosses()
-	}
 }
 
 // lose keeps the answers of a lone shard, if its records have gone back together.

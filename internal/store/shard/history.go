@@ -1,0 +1,97 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// A database that starts from older files has nothing in it to say so. But each write that was
+// acknowledged was committed by one of the shard's servers, and a server checks its last commit
+// before it makes another. So the rows have lost nothing if they hold the last commit of every
+// server. After each new start of the database that must be shown, or the shard notes a loss.
+
+// startKey is the row with the kv.Mark at which the rows stood when the database last started.
+const startKey = "p"
+
+// found returns the mark of the last batch that the rows hold.
+func (b *Batch) found() kv.Mark {
+	last := kv.Mark{Clock: b.before.reading.Clock, Time: b.before.now}
+	if last.Clock == b.head.reading.FormerClock {
+		last.Clock = b.head.reading.Clock
+	}
+	return last
+}
+
+func (b *Batch) restarted() bool {
+	return b.head.reading.MayRewind && b.found().Clock != b.head.reading.Clock
+}
+
+// holds reports whether the rows descend from a commit. They remember only their last two clocks.
+func (b *Batch) holds(commit kv.Mark) bool {
+	last := b.found()
+	if commit.Clock == last.Clock || commit.Clock == 0 || !b.head.reading.MayRewind {
+		return commit.Time <= last.Time
+	}
+	row := b.row(startKey)
+	if row == nil {
+		return false
+	}
+	in := field.Read(row)
+	start := kv.Mark{Clock: in.Uint(), Time: time.Duration(in.Uint())}
+	b.check(startKey, in.End())
+	return commit.Clock == start.Clock && commit.Time <= start.Time
+}
+
+// Roll returns the servers whose last commits CheckHistory needs. There are none unless
+// the database has started again.
+func (b *Batch) Roll() []string {
+	if !b.restarted() || b.settings.shards == nil {
+		return nil
+	}
+	return b.settings.shards.Shards[b.settings.index]
+}
+
+// Mark returns the batch's point in the shard's history.
+func (b *Batch) Mark() kv.Mark { return kv.Mark{Clock: b.head.reading.Clock, Time: b.head.now} }
+
+// CheckHistory notes a loss unless the rows hold every committed batch. It must come before the batch's
+// requests. Own is this server's last commit. Roll has those of the servers of Roll, which must have been
+// asked since the database started.
+func (b *Batch) CheckHistory(own kv.Mark, roll []kv.Mark) {
+	l, reading := &b.losses, b.head.reading
+	replaced := l.lineage != 0 && reading.Lineage != l.lineage
+	if l.lineage != reading.Lineage {
+		l.lineage = reading.Lineage
+		b.saveLosses()
+	}
+	if b.settings.shards == nil {
+		return
+	}
+	if reading.Lineage == 0 {
+		b.set(engine.OriginKey, []byte{1})
+	}
+	lost := replaced || l.unvouched || !b.holds(own)
+	if b.restarted() {
+		unproved := func(commit kv.Mark) bool { return commit.Time == 0 || !b.holds(commit) }
+		lost = lost || len(roll) != len(b.Roll()) || slices.ContainsFunc(roll, unproved)
+		b.set(startKey, field.AppendUints(nil, b.found().Clock, uint64(b.found().Time)))
+	}
+	if reading.MayRewind {
+		// No two batches have one mark, even if the database's clock is set back.
+		b.head.now = max(b.head.now, b.before.now+1)
+		if own.Clock != reading.Clock || own.Time == 0 {
+			b.changed = append(b.changed, headKey) // Even an idle server needs a commit to show.
+		}
+	}
+	if lost {
+		// If only some rows went back, the others may be later than the head.
+		b.head.now = max(b.head.now, own.Time)
+		l.unvouched = false
+		// Rows that are put back with SQL may be mixed with those of the batches that ran meanwhile.
+		b.lose(reading.MayRewind && (replaced || !b.restarted()))
+	}
+}
