@@ -11,13 +11,19 @@ import (
 
 // Dismissal returns the request that dismisses a holder at one shard. A shard refuses the writes of a
 // holder that has a session. This write never wins, and as a later try it leaves a session behind, on any
-// shard and whatever its key. So a dismissal lasts as long as the memory of a client's writes does.
+// shard and whatever its key. Unlike other sessions, that one never expires.
 func Dismissal(holder uint64) *Request {
 	return &Request{
 		Ticket: Ticket{Client: holder, Sequence: 1, Settled: 1, Try: 1},
-		Write:  Write{Key: Key{Space: "/nothing"}, If: 1, Delete: true},
+		Write:  Write{Key: Key{Space: nowhere}, If: 1, Delete: true},
 	}
 }
+
+// nowhere is a space with no records.
+const nowhere = "/nothing"
+
+// Dismisses reports whether r is a Dismissal, and not a holder's question about one.
+func (r *Request) Dismisses() bool { return r.Key.Space == nowhere && r.Holder == 0 }
 
 // mostChecked bounds the holders that a client remembers to have checked.
 const mostChecked = 1024

@@ -65,6 +65,7 @@ func (b *Batch) set(key string, value []byte) {
 // Swap answers a write, and applies it unless some copy of it has been.
 func (b *Batch) Swap(r *kv.Request) kv.Answer {
 	s := b.session(r.Client)
+	s.forever = r.Dismisses()
 	if answer, known := s.recall(r.Ticket); known {
 		return answer
 	}

@@ -33,3 +33,21 @@ func TestATicketFromALostFutureIsOutdated(t *testing.T) {
 		t.Errorf("got %+v", answer)
 	}
 }
+
+func TestADismissalOutlastsEverySession(t *testing.T) {
+	const holder, client = 101, 1
+	tb := newTable(t, oneShard)
+	tb.swap(*kv.Dismissal(holder))
+	tb.swap(*kv.Dismissal(holder))
+	w := kv.Write{Key: kv.Key{Space: "s"}, Always: true}
+	tb.swap(kv.Request{Ticket: kv.Ticket{Client: client}, Write: w})
+	tb.run(func(b *Batch) { b.head.now += 30 * SessionLife })
+	tb.pass(time.Second)
+	if sessions := tb.count(sessionTag); sessions != 1 {
+		t.Errorf("%d sessions are left, want only the dismissal", sessions)
+	}
+	w.Holder = holder
+	if answer := tb.swap(kv.Request{Ticket: kv.Ticket{Client: client, Sequence: 1}, Write: w}); answer.Status != kv.Dismissed {
+		t.Errorf("the former run's write got %+v", answer)
+	}
+}

@@ -25,6 +25,7 @@ func (b *Batch) outdated(t kv.Ticket) bool {
 type session struct {
 	row      stored
 	changed  bool
+	forever  bool // it is a dismissal, which the holder may outlast by any time
 	settled  uint64
 	verdicts []verdict // by sequence, none below settled
 }
@@ -55,6 +56,9 @@ func (b *Batch) saveSessions() {
 			// Counting from the end of the hour, it needs a new alarm only once an hour.
 			hour := ceil(time.Hour)
 			row := stored{revision: 1, value: s.encode(), expiry: kv.Expiry{DeleteAfter: SessionLife}, written: (b.now()/hour + 1) * hour}
+			if s.forever {
+				row.expiry = kv.Expiry{}
+			}
 			b.keep(numberedKey(sessionTag, client), row, s.row.alarm)
 		}
 	}
