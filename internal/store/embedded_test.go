@@ -55,12 +55,16 @@ func TestRestartsLoseNothing(t *testing.T) {
 	leader.start()
 	tr.advance(100)
 
+	tr.allDown.Store(true)
 	for _, s := range servers {
 		s.stop()
 	}
 	for _, s := range servers {
 		s.start()
 	}
+	c.serving(servers)
+	tr.advance(10)
+	tr.allDown.Store(false)
 	tr.verify()
 	wantContents(t, c.store(), "kept", want)
 }

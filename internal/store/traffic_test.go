@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -71,7 +72,7 @@ var registers = porcupine.Model{
 	},
 }
 
-// traffic is clients that work on a few keys. No operation of theirs may fail.
+// traffic is clients that work on a few keys. No operation of theirs may fail, except as tolerates says.
 type traffic struct {
 	t       *testing.T
 	stop    func()
@@ -79,6 +80,14 @@ type traffic struct {
 	mu      sync.Mutex
 	history map[kv.Key][]porcupine.Operation
 	updates []porcupine.Operation
+	// allDown is set from before the test stops every server until the clients have been served again.
+	allDown atomic.Bool
+}
+
+// tolerates reports whether an operation succeeded, or used up its time while no server could serve. How long a whole
+// shard takes to restart depends on the machine. The check of the history still covers such an operation.
+func (tr *traffic) tolerates(err error) bool {
+	return err == nil || tr.allDown.Load() && (errors.Is(err, context.DeadlineExceeded) || strings.Contains(err.Error(), "gave up after"))
 }
 
 const trafficKeys = 16
@@ -127,9 +136,12 @@ func (tr *traffic) work(ctx context.Context, client kv.Store, id int, start time
 			tr.history[key] = append(tr.history[key], op)
 			tr.mu.Unlock()
 		}
-		if err != nil {
+		if !tr.tolerates(err) {
 			tr.t.Errorf("client %d: %v", id, err)
 			return
+		}
+		if err != nil {
+			continue
 		}
 		seen[key] = s.got.Revision
 		tr.counts[id].Add(1)

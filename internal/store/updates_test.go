@@ -46,7 +46,7 @@ func (tr *traffic) startUpdates(running context.Context, workers *sync.WaitGroup
 						tr.updates = append(tr.updates, op)
 						tr.mu.Unlock()
 					}
-					if err != nil {
+					if !tr.tolerates(err) {
 						tr.t.Error(err)
 						return
 					}
