@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func wantError(t *testing.T, err error, text string) {
@@ -207,6 +208,22 @@ func TestAnEmptyReplicaNamesTheStrangerThatSeatedIt(t *testing.T) {
 	old, _ := c.replaceWhileDead()
 	c.wipe(c.members...)
 	c.awaitWaiting(c.members[0], "heard from "+old.address)
+}
+
+func TestAReplacedReplicaDoesNotBlockARestore(t *testing.T) {
+	t.Parallel()
+	c := newGroup(t, 3, nil)
+	old, _ := c.replaceWhileDead()
+	var backup bytes.Buffer
+	must.Pass(t, c.operator().Backup(c.ctx, &backup))
+	c.wipe(c.members...)
+	c.awaitWaiting(c.members[0], "heard from "+old.address)
+	knownbug.Expect(t, "replaced-replica-blocks-restore", c.operator().Restore(c.ctx, bytes.NewReader(backup.Bytes()), nil))
+
+	// The remedy that the members name works.
+	c.stop(old)
+	c.wipe(c.members...)
+	must.Pass(t, c.operator().Restore(c.ctx, &backup, nil))
 }
 
 func TestReplaceRefusesAnotherNameForTheNewMember(t *testing.T) {

@@ -7,4 +7,5 @@
 - **Fix:** It now names a sender that it was not started with, and says what to do. The restore and `status` show that.
 - **Cost:** The restore still fails until that replica is stopped.
 - **Test:** `TestAnEmptyReplicaNamesTheStrangerThatSeatedIt`.
-- **Notes:** Ignoring such a sender would stop an empty member with an outdated list from finding the only survivor of its group.
+- **Notes:** Ignoring such a sender would stop an empty member with an outdated list from finding the only survivor of its group. The empty
+  members cannot tell the two apart, and neither can restored managers, so the refusal stays. `TestAReplacedReplicaDoesNotBlockARestore` is expected to fail.
