@@ -89,6 +89,28 @@ func sealing(state *rollout.State) func(seal) seal {
 	return func(seal) seal { return seal{Known: true, Holds: promised} }
 }
 
+// sealNewest gives an empty shard that is being added the seal of those that will fill it, so that no table needs
+// to be read. It comes before any record, so a shard that goes back to before its seal has lost them all.
+func (s *stores) sealNewest(ctx context.Context, topology *kv.Topology) error {
+	newest, state := len(topology.Shards)-1, s.leaderState.state()
+	givers := &kv.Topology{Map: topology.Map, Shards: topology.Shards[:newest]}
+	unsealed := func(in kv.Inspection) bool { return !sealOf(in).Known }
+	if newest == 0 || !topology.Shards[newest].Empty || slices.ContainsFunc(givers.Shards, unsealed) || inDispute(givers, state) {
+		return nil
+	}
+	sealed, err := records.Encode(sealing(state)(seal{}))
+	if err != nil {
+		return err
+	}
+	if err := s.client.SetUpNewest(ctx, topology.Map); err != nil {
+		return err
+	}
+	if err := s.client.Reseal(ctx, newest, nil, sealed); !errors.Is(err, kv.ErrSealBroken) {
+		return err
+	}
+	return nil // A change of schema has sealed it meanwhile.
+}
+
 // unsealable says why not every shard's seal can be changed, or returns "".
 func unsealable(topology *kv.Topology) string {
 	if slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool { return !in.Answered() }) {

@@ -7,6 +7,6 @@
 - **Fix:** A build waits only for the tables of which it reads less than the serving build does.
 - **Cost:** None.
 - **Test:** `TestOnlyADisputeAboutItsOwnChangesHoldsUpABuild`.
-- **Notes:** After `shard add` the new shard has no seal, so all tables are in dispute and such a rollback still waits for the survey. I left that: a
-  shard with no seal cannot be told from one that has gone back to an older disk, and there a delay is better than a build that cannot read its
-  records.
+- **A second step:** After `shard add` the new shard had no seal, so all tables were in dispute and such a rollback still waited. A shard with no seal
+  cannot be told from one that has gone back to an older disk. So the leader now gives it the others' seal before any record moves
+  (`TestAnAddedShardIsSealedBeforeItHasRecords`). If their seals are in dispute, or the leader dies between the two steps, the tables are read as before.

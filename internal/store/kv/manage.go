@@ -88,6 +88,15 @@ func (c *Client) Install(ctx context.Context, m *Map) error {
 	}
 }
 
+// SetUpNewest is the first step of Install, for a moving map that the client has. No record moves until the rest.
+func (c *Client) SetUpNewest(ctx context.Context, m *Map) error {
+	newest := len(m.Shards) - 1
+	if err := c.found(ctx, m.Shards[newest]); err != nil {
+		return err
+	}
+	return c.Configure(ctx, Settings{Map: m, Index: newest})
+}
+
 func (c *Client) found(ctx context.Context, servers []string) (err error) {
 	for _, address := range servers {
 		if _, err = callServer(ctx, c, address, OpFound); err == nil {
