@@ -196,7 +196,7 @@ func managerCommand() *cobra.Command {
 		return manager.Run(cmd.Context(), manager.Config{
 			Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: m.File.Managers, Metrics: m.metrics,
 			Lease: *length, RollbackWindow: *window, Standby: *standby,
-			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From},
+			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From}, Authority: authority,
 			Register: func(server *rpc.Server) { enrol.Serve(server, authority) },
 		})
 	})

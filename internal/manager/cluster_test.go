@@ -123,7 +123,7 @@ func (c *cluster) startManager(address string) {
 	dialer := c.dialer(pki.Manager)
 	config := manager.Config{
 		Dir: c.dirs[address], Listener: must(net.Listen("tcp", address))(c.T), Address: address, Managers: c.addresses,
-		Credential: dialer.Credential, Dialer: dialer, Lease: c.lease, Logger: c.logger(address),
+		Credential: dialer.Credential, Dialer: dialer, Authority: c.authority, Lease: c.lease, Logger: c.logger(address),
 	}
 	c.stops[address] = c.start(func(ctx context.Context) {
 		if err := manager.Run(ctx, config); err != nil {

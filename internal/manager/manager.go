@@ -62,6 +62,8 @@ type Config struct {
 	Managers   []string
 	Credential *pki.Credential
 	Dialer     *rpc.Dialer
+	// Authority proves revocations.
+	Authority *pki.Authority
 	// Register, if set, adds other services to the manager's server.
 	Register func(*rpc.Server)
 	// Lease replaces lease.DefaultLength. Only a cluster's first leader reads it.

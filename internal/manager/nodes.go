@@ -41,6 +41,7 @@ func (m *manager) acceptNode(conn context.Context, peer rpc.Peer) rpc.Handler {
 	control.TellStatus.Handle(mux, within(c.session, (*session).tell))
 	rpc.Op[uint64, cbor.RawMessage](control.WatchOrders).Handle(mux, within(c.session, (*session).watch))
 	control.SendReport.Handle(mux, within(c.session, (*session).report))
+	control.Remind.Handle(mux, within(c.session, (*session).remind))
 	lease.Renew.Handle(mux, within(c.session, (*session).renew))
 	lease.Count.Handle(mux, m.countdown)
 	m.tunnels.Handle(mux)

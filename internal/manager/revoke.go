@@ -50,7 +50,7 @@ func (m *manager) enforceLogged() error {
 
 // learnGeneration takes in what a certificate proves: that its name has been revoked as often as its
 // generation says. Restored managers may have forgotten that, and their next revocation would then end
-// nothing. A node's own list is not believed, since one node could then shut out every member.
+// nothing. A node's own list is believed only with proofs, since one node could otherwise shut out every member.
 func (m *manager) learnGeneration(id pki.Identity) {
 	m.Credential.Revoke(&pki.Revocations{Counts: map[pki.Subject]uint64{pki.Named(id.Role, id.Name): id.Generation}})
 }
@@ -81,7 +81,7 @@ func (v *revoker) log(subjects ...pki.Subject) error {
 		return err
 	}
 	next := logged.Merge(v.Credential.Revocations())
-	next = next.Merge(next.Raised(subjects...))
+	next = v.Authority.Prove(next.Merge(next.Raised(subjects...)))
 	if len(subjects) > 0 && len(next.Counts) > maxRevoked {
 		return fmt.Errorf("a cluster can hold at most %d revocations", maxRevoked)
 	}

@@ -40,6 +40,8 @@ type stores struct {
 	moved   time.Time
 	began   time.Time    // when this manager began to lead
 	notices shardNotices // only watch uses it
+	// remembered is the latest map that a node has on its disk, and doubted the last that was not taken.
+	remembered, doubted atomic.Pointer[kv.Map]
 }
 
 func newStores(r *leaderState, shards *kv.Map) *stores {
@@ -104,6 +106,9 @@ func (s *stores) install(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*kv.RetryTimeout)
 	defer cancel()
+	if err := s.sealNewest(ctx, topology); err != nil {
+		return err
+	}
 	if err := s.client.Install(ctx, topology.Map); errors.Is(err, context.DeadlineExceeded) {
 		return nil
 	} else if err != nil {

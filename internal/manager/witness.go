@@ -5,12 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
 // A shard leads the managers only to the shards that it knows of. If it has gone back in time
-// with them, or belongs to a store that was given up, only the running nodes know better. So
+// with them, or belongs to a store that was given up, only the nodes know better. So
 // managers that may have forgotten a map take the nodes' before they cut, reset or restore.
 
 // witnessesWithin is how long restored managers wait for nodes, which may all have been stopped.
@@ -38,6 +39,9 @@ func (s *stores) bestKnown(ctx context.Context) (*kv.Map, error) {
 		return known, nil
 	}
 	later := witnessed(s.leaderState.fleet.Snapshot().Nodes, known)
+	if remembered := s.credible(ctx, known); remembered.Outgrows(later) {
+		later = remembered
+	}
 	switch {
 	case later == nil:
 		return known, nil
@@ -56,11 +60,55 @@ func (s *stores) bestKnown(ctx context.Context) (*kv.Map, error) {
 	return later, nil
 }
 
+// remind answers control.Remind.
+func (s *session) remind(_ context.Context, m control.Memory) (decided bool, _ error) {
+	s.Credential.Revoke(s.Authority.Proven(m.Revoked)) // The revoker logs them.
+	if !s.state().Restored {
+		return s.stores.shards.Load() != nil, nil
+	}
+	for m.Stores.Validate() == nil {
+		old := s.stores.remembered.Load()
+		if !m.Stores.Outgrows(old) || s.stores.remembered.CompareAndSwap(old, m.Stores) {
+			break
+		}
+	}
+	s.stores.work.Ring()
+	return false, nil
+}
+
+// credible returns the map that a node remembers from before its restart, or nil. While the nodes were
+// stopped the operator may have set the known shards up again, without those that are gone. So the map
+// is taken if the known ones hold nothing, or if they hold no restore and one of the others holds records.
+func (s *stores) credible(ctx context.Context, known *kv.Map) *kv.Map {
+	remembered := s.remembered.Load()
+	if !remembered.Outgrows(known) {
+		return nil
+	}
+	inspect := func(servers []string) kv.Inspection { return s.client.Inspect(ctx, servers) }
+	var own []kv.Inspection
+	if known != nil {
+		own = kv.DiscoverTopology(known, inspect).Shards
+	}
+	if !slices.ContainsFunc(own, kv.Inspection.Answered) {
+		return remembered
+	}
+	restored := slices.ContainsFunc(own, func(in kv.Inspection) bool { return in.Held || in.Restore.Attempt != 0 })
+	forgotten := func(in kv.Inspection) bool { return in.Settings.Map.Outgrows(known) }
+	if !restored && slices.ContainsFunc(kv.DiscoverTopology(remembered, inspect).Shards, forgotten) {
+		return remembered
+	}
+	s.doubted.Store(remembered)
+	return nil
+}
+
 // unwitnessed reports whether restored managers may yet learn of a later map from a node.
 func (s *stores) unwitnessed() bool {
 	known := s.shards.Load()
 	if known == nil || !s.leaderState.state().Restored {
 		return false
+	}
+	if m := s.remembered.Load(); m.Outgrows(known) && m != s.doubted.Load() {
+		return true
 	}
 	snapshot := s.leaderState.fleet.Snapshot()
 	return snapshot.Partial && time.Since(s.began) < witnessesWithin || witnessed(snapshot.Nodes, known) != nil

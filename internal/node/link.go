@@ -87,6 +87,10 @@ func (n *node) session(ctx context.Context, link admin.Link, accepted func()) er
 	defer end(nil)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
+		memory := openMemory(n.config.Member)
+		if err := memory.remind(ctx, conn, n.store.Map(), n.dialer.Credential.Revocations()); err != nil {
+			return err
+		}
 		status := n.status()
 		if err := n.tell(ctx, conn, status); err != nil {
 			return err
@@ -96,7 +100,7 @@ func (n *node) session(ctx context.Context, link admin.Link, accepted func()) er
 		n.connected.Store(true)
 		defer n.connected.Store(false)
 		group.Go(func() error { return n.lease.Renew(ctx, conn, link.Followers, group) })
-		group.Go(func() error { return n.watchOrders(ctx, conn) })
+		group.Go(func() error { return n.watchOrders(ctx, conn, memory) })
 		group.Go(func() error { return n.report(ctx, conn) })
 		return n.tellChanges(ctx, conn, status)
 	})
@@ -107,7 +111,7 @@ func (n *node) session(ctx context.Context, link admin.Link, accepted func()) er
 	return err
 }
 
-func (n *node) watchOrders(ctx context.Context, conn *rpc.Conn) error {
+func (n *node) watchOrders(ctx context.Context, conn *rpc.Conn, memory *memory) error {
 	for have := (control.Orders{}); ; {
 		orders, err := control.NextOrders(ctx, conn, have)
 		if err != nil {
@@ -116,6 +120,9 @@ func (n *node) watchOrders(ctx context.Context, conn *rpc.Conn) error {
 		have = orders
 		n.apply(have)
 		n.standing.noteOrders()
+		if err := memory.note(ctx, conn, n.store.Map()); err != nil {
+			return err
+		}
 	}
 }
 

@@ -8,5 +8,4 @@
 - **Cost:** Each status carries the map. With every node stopped, the commands after a restore wait up to 5 s.
 - **Test:** `TestRestoredManagersLearnALaterMapFromANode`.
 - **Notes:** Maps are compared by generation and size, since a stale one can have a higher epoch. A node's map is ignored after the cut, since two
-  stores that have both taken writes must not be merged. Nothing helps once every node has restarted, so the manual asks for a backup after each
-  change of the map.
+  stores that have both taken writes must not be merged. Nodes that have restarted [remember the map](restored-managers-forget-after-nodes-restart.md).

@@ -7,5 +7,4 @@
 - **Fix:** A node's certificate proves its name's count, and a manager takes that in when the node connects.
 - **Cost:** None.
 - **Test:** `TestACertificateShowsHowOftenItsNameWasRevoked`.
-- **Notes:** A revocation after the backup whose name has not connected since is still forgotten, and must be given again. Nodes know of it, but
-  believing their lists would let one node shut out every member.
+- **Notes:** A revocation whose name had not connected since was still forgotten, until [nodes got proofs](restored-managers-forget-after-nodes-restart.md).

@@ -73,6 +73,17 @@ func (m Member) RememberManagers(managers []string) error {
 	return replaceFile(filepath.Join(m.Dir, "managers"), []byte(strings.Join(managers, "\n")+"\n"))
 }
 
+// Shards returns what was last given to RememberShards, or nil.
+func (m Member) Shards() []byte {
+	saved, _ := os.ReadFile(filepath.Join(m.Dir, "shards")) // absent until RememberShards
+	return saved
+}
+
+// RememberShards saves an encoded shard map, for managers that may forget it.
+func (m Member) RememberShards(encoded []byte) error {
+	return replaceFile(filepath.Join(m.Dir, "shards"), encoded)
+}
+
 func replaceFile(path string, data []byte) error {
 	if err := renameio.WriteFile(path, data, 0o600); err != nil {
 		return err

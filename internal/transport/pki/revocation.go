@@ -1,6 +1,7 @@
 package pki
 
 import (
+	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -39,7 +40,11 @@ func TokenSubject(token string) Subject {
 // A certificate is valid only while its generation is at least its name's count. A join with a token gets the
 // present count, and a renewal keeps the generation that it had. So a new machine may take the name of one that
 // was revoked, and no clock decides which of the two is which. Counts only rise, so lists merge in any order.
-type Revocations struct{ Counts map[Subject]uint64 }
+type Revocations struct {
+	Counts map[Subject]uint64
+	// Proofs shows, for some subjects, that the cluster's managers gave the count. See Authority.Prove.
+	Proofs map[Subject][]byte `cbor:",omitempty" json:",omitempty"`
+}
 
 // Count returns how often a subject has been revoked.
 func (r *Revocations) Count(subject Subject) uint64 {
@@ -65,18 +70,59 @@ func (r *Revocations) Merge(other *Revocations) *Revocations {
 	}
 	merged := r
 	for subject, count := range other.Counts {
-		if count <= r.Count(subject) {
+		proof := other.Proofs[subject]
+		adds := count > r.Count(subject) || count > 0 && count == r.Count(subject) && proof != nil && r.Proofs[subject] == nil
+		if !adds {
 			continue
 		}
 		if merged == r {
-			merged = &Revocations{Counts: map[Subject]uint64{}}
+			merged = &Revocations{Counts: map[Subject]uint64{}, Proofs: map[Subject][]byte{}}
 			if r != nil {
 				maps.Copy(merged.Counts, r.Counts)
+				maps.Copy(merged.Proofs, r.Proofs)
 			}
 		}
 		merged.Counts[subject] = count
+		if merged.Proofs[subject] = proof; proof == nil {
+			delete(merged.Proofs, subject)
+		}
 	}
 	return merged
+}
+
+// Prove returns r with a proof of every count, or r itself if it has them. Managers that have
+// forgotten a revocation can then take it back from a node, which cannot make one up.
+func (a *Authority) Prove(r *Revocations) *Revocations {
+	if r == nil {
+		return nil
+	}
+	proofs := map[Subject][]byte{}
+	for subject, count := range r.Counts {
+		if r.Proofs[subject] == nil {
+			proofs[subject] = a.proof(subject, count)
+		}
+	}
+	return r.Merge(&Revocations{Counts: r.Counts, Proofs: proofs})
+}
+
+// Proven returns the part of r that has the authority's proofs.
+func (a *Authority) Proven(r *Revocations) *Revocations {
+	if r == nil {
+		return nil
+	}
+	proven := &Revocations{Counts: map[Subject]uint64{}, Proofs: r.Proofs}
+	for subject, count := range r.Counts {
+		if hmac.Equal(r.Proofs[subject], a.proof(subject, count)) {
+			proven.Counts[subject] = count
+		}
+	}
+	return proven
+}
+
+// proof begins its claim as no token does.
+func (a *Authority) proof(subject Subject, count uint64) []byte {
+	const size = 16
+	return a.mac(fmt.Sprintf("revoked %d %s", count, subject))[:size]
 }
 
 // Check returns an error that matches ErrRevoked if the list revokes an identity.

@@ -23,9 +23,13 @@ func (a *Authority) Token(role Role, until time.Time) string {
 }
 
 func (a *Authority) signed(claim string) string {
+	return claim + "." + hex.EncodeToString(a.mac(claim))
+}
+
+func (a *Authority) mac(claim string) []byte {
 	mac := hmac.New(sha256.New, a.key.Seed())
 	mac.Write([]byte(claim))
-	return claim + "." + hex.EncodeToString(mac.Sum(nil))
+	return mac.Sum(nil)
 }
 
 // CheckToken returns nil if token admits a machine to role now.
