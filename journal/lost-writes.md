@@ -42,4 +42,4 @@ each of those check itself, and reads its key again. It is refused if one has no
 ## What is left
 
 A majority of an embedded shard that returns with old disks, and no `recover`, is not noticed. A shard that the one with the loss cannot reach goes
-on replaying until it is told. A store server of v0.5.0 neither tells nor hears.
+on replaying until it is told, so the latter [serves nothing meanwhile](bugs/recover-replays-before-other-shard-is-told.md). A store server of v0.5.0 neither tells nor hears.

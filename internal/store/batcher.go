@@ -160,7 +160,7 @@ func (s *server) runReads(ctx context.Context) {
 		case first := <-s.reads:
 			paceBatches(&bucket)
 			began, jobs := time.Now(), s.reads.take([]*job{first})
-			err := s.view(ctx, requestsOf(jobs), func(v *shard.View) {
+			err := s.viewRecords(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
 					j.answer = v.Get(&j.request)
 				}
@@ -227,6 +227,8 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		case j.change != nil:
 			j.change(batch)
 			taken = append(taken, j)
+		case batch.Withheld():
+			j.end(errWithheld)
 		default:
 			if j.answer = batch.Swap(&j.request); j.answer.Guessed() {
 				guessed = append(guessed, j)

@@ -4,10 +4,26 @@ import (
 	"cmp"
 	"context"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
 )
+
+var errWithheld = outcome.Refused("the shard may have lost writes, and serves again once it has told every other shard")
+
+// viewRecords is view for a read whose records leave the shard.
+func (s *server) viewRecords(ctx context.Context, requests []*kv.Request, read func(*shard.View)) error {
+	var withheld error
+	err := s.view(ctx, requests, func(v *shard.View) {
+		if v.Withheld() {
+			withheld = errWithheld
+			return
+		}
+		read(v)
+	})
+	return cmp.Or(err, withheld)
+}
 
 // runLossReports tells the other shards of a loss whenever a batch finds one that is untold.
 // That mark is in the shard, so whichever server serves next goes on.

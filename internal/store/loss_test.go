@@ -93,6 +93,34 @@ func TestARecoveryEndsTheAnswersOfEveryShard(t *testing.T) {
 	c.useKeys("after").want(ledger.Answered, true)
 }
 
+func TestARecoveredShardServesNothingUntilTheOthersKnow(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	recovered, other := c.addShard(3, ""), c.addShard(1, "")[0]
+	before := c.useKeys("before")
+	own := before.answers[slices.IndexFunc(before.answers, func(key kv.Key) bool { return c.shards.Owner(kv.Slot(key.Name)) == 0 })]
+	survivor := c.serving(recovered)
+	survivor.stop()
+	other.stop()
+	c.recoverFrom(survivor, recovered)
+	pool := kv.NewPool(c.dialer(pki.Process, clientHost))
+	defer pool.Close()
+	conn := must.Have(pool.Get(t.Context(), c.serving(recovered).config.Address))(t)
+	request := kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{Key: own}}
+	listing := kv.Listing{From: kv.Key{Space: own.Space}}
+	for _, call := range []struct {
+		op      uint16
+		request []byte
+	}{{kv.OpGet, request.Append(nil)}, {kv.OpSwap, request.Append(nil)}, {kv.OpList, listing.Append(nil)}} {
+		if _, err := conn.Call(t.Context(), call.op, call.request, nil); !errors.Is(err, outcome.ErrRefused) {
+			t.Errorf("operation %d gave %v", call.op, err)
+		}
+	}
+	other.start()
+	must.Have(before.client.Get(t.Context(), own))(t)
+	before.want(ledger.Unknown, false)
+}
+
 func TestALoneShardKeepsTheAnswersThatOutliveItsRecovery(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)

@@ -48,6 +48,9 @@ func (s *server) snapshot(ctx context.Context, pause time.Duration) (none struct
 	if err := v.Err(); err != nil {
 		return none, err
 	}
+	if v.Withheld() {
+		return none, errWithheld
+	}
 	if err := out.Encode(v.Holdings()); err != nil {
 		return none, err
 	}

@@ -49,6 +49,9 @@ type Reader interface {
 	Range(from, to string, rows, bytes int) ([]Row, error)
 }
 
+// A LineageReader is the Reader of a View whose engine knows the Lineage that its next transaction will read.
+type LineageReader interface{ Lineage() uint64 }
+
 // Txn is a transaction. Nothing that it read counts until it has committed.
 type Txn interface {
 	Reader

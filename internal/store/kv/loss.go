@@ -16,6 +16,7 @@ import (
 // A record that is trimmed with age, as the ledger's are, may vouch for writes in any shard.
 // So a shard that has lost writes tells all the others. Each then trims those records at
 // once and gives them new revisions, and whoever holds one sees that it was interrupted.
+// Until all have been told, the shard serves no record.
 
 var (
 	// OpLoss tells a shard that another has lost writes, and returns its map. It is harmless to repeat.
@@ -45,7 +46,12 @@ func (c *Client) ReportLossToAll(ctx context.Context, loss Loss) error {
 		var group errgroup.Group
 		for known := len(c.routes.Load().links); told < known; told++ {
 			to := told
-			group.Go(func() error { return c.ReportLoss(ctx, to, loss) })
+			group.Go(func() error {
+				if err := c.ReportLoss(ctx, to, loss); !OpLoss.LackedBy(err) {
+					return err
+				}
+				return nil // A server of v0.5.0 cannot be told, and the shard with the loss must not wait for its upgrade.
+			})
 		}
 		if err := group.Wait(); err != nil {
 			return err

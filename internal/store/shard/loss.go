@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -104,6 +105,13 @@ func (v *View) UntoldLoss() (loss kv.Loss, untold bool) {
 		return kv.Loss{Shard: index, ID: v.losses.heard[index]}, true
 	}
 	return kv.Loss{}, false
+}
+
+// Withheld reports whether the shard must show no record, since another may still replay the
+// answer to a write that this one has lost.
+func (v *View) Withheld() bool {
+	r, knows := v.reader.(engine.LineageReader)
+	return v.losses.untold || knows && v.losses.lineage != 0 && r.Lineage() != v.losses.lineage
 }
 
 // LossTold records that every shard has heard of a loss.

@@ -129,7 +129,8 @@ func (e *Engine) Await(ctx context.Context) (kv.Description, error) {
 
 // View implements engine.Engine.
 func (e *Engine) View(ctx context.Context, read func(engine.Reader) error) error {
-	if _, err := e.group.Confirm(ctx); err != nil {
+	term, err := e.group.Confirm(ctx)
+	if err != nil {
 		return err
 	}
 	r, err := e.newReader(nil)
@@ -138,8 +139,19 @@ func (e *Engine) View(ctx context.Context, read func(engine.Reader) error) error
 	}
 	defer r.close()
 	r.held.summary = summary{}
-	return read(r)
+	return read(view{r, term})
 }
+
+// A view is a reader of the state that the leader of a term has confirmed.
+type view struct {
+	*reader
+	term uint64
+}
+
+// Lineage implements engine.LineageReader.
+func (v view) Lineage() uint64 { return lineageOf(v.term) }
+
+func lineageOf(term uint64) uint64 { return 1 + replica.RecoveryEpoch(term) }
 
 // Done implements engine.Engine.
 func (e *Engine) Done() <-chan struct{} { return e.group.Done() }
