@@ -203,6 +203,8 @@ func (o operator) awaitLosses(ctx context.Context) {
 	defer cancel()
 	if store, err := o.store(ctx); err == nil {
 		defer store.Close()
-		store.AwaitLosses(ctx)
+		if !store.AwaitLosses(ctx) {
+			fmt.Fprintln(o.out, "a recovered shard serves only once every other shard has heard of its loss; until then those may replay answers")
+		}
 	}
 }

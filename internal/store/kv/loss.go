@@ -61,7 +61,10 @@ func (c *Client) ReportLossToAll(ctx context.Context, loss Loss) error {
 }
 
 // AwaitLosses returns once every shard knows of all that any has lost so far, or ctx ends.
-func (c *Client) AwaitLosses(ctx context.Context) { _ = awaitLosses(ctx, c.routes.Load().links) }
+// It reports which.
+func (c *Client) AwaitLosses(ctx context.Context) (known bool) {
+	return awaitLosses(ctx, c.routes.Load().links) == nil
+}
 
 // AwaitSilentLosses is AwaitLosses for the shards whose rows may be replaced with no command, which
 // are all that are not known to be embedded. It reports whether there were any, and so whether an
