@@ -19,6 +19,10 @@ import (
 // forgottenKey holds the epoch of the last map of a store that was given up.
 const forgottenKey = records.Key[uint64]("forgotten-stores")
 
+// disownedKey holds an epoch above those of all stores that were begun before a restore that forgot the
+// shards. No node leads the managers back to one of them, but the operator may, with `shard add`.
+const disownedKey = records.Key[uint64]("disowned-stores")
+
 // forget gives up the store. Nodes go on using it until they are told of another.
 func (s *stores) forget() error {
 	s.editing.Lock()

@@ -15,13 +15,13 @@ import (
 )
 
 // backUp returns a function that restores the only manager to the present.
-func (c *cluster) backUp() (restore func()) {
+func (c *cluster) backUp() (restore func(forgetShards bool)) {
 	file := must(os.Create(filepath.Join(c.TempDir(), "backup")))(c.T)
 	c.ok(c.Backup(c.Context(), file))
 	c.ok(file.Close())
-	return func() {
+	return func(forgetShards bool) {
 		c.emptyManager()
-		c.ok(c.Restore(c.Context(), file.Name(), false))
+		c.ok(c.Restore(c.Context(), file.Name(), forgetShards))
 	}
 }
 
@@ -71,7 +71,7 @@ func TestRestoredManagersLearnALaterMapFromARestartedNode(t *testing.T) {
 				stopSecond()
 			}
 			c.startStore(first)
-			restore()
+			restore(false)
 			c.ok(c.AwaitShards(t.Context()))
 			test.meanwhile(c, backup)
 
@@ -80,6 +80,19 @@ func TestRestoredManagersLearnALaterMapFromARestartedNode(t *testing.T) {
 			c.equal(len(must(c.Stores(t.Context()))(t).Shards), test.shards)
 		})
 	}
+}
+
+func TestOnlyTheOperatorLeadsManagersBackToAForgottenStore(t *testing.T) {
+	c := startCluster(t, 1, 0, shortLease)
+	address, _ := c.addStore()
+	intact := must(c.Stores(t.Context()))(t)
+	c.backUp()(true)
+	c.remind(control.Memory{Stores: intact})
+	must(c.AwaitStore(t.Context()))(t)
+	c.equal(must(c.Stores(t.Context()))(t) == nil, true)
+
+	c.ok(c.AddShard(t.Context(), []string{address}))
+	c.equal(must(c.Stores(t.Context()))(t).Generation(), intact.Generation())
 }
 
 func TestRestoredManagersTakeOnlyTheirOwnRevocationsFromANode(t *testing.T) {
@@ -93,7 +106,7 @@ func TestRestoredManagersTakeOnlyTheirOwnRevocationsFromANode(t *testing.T) {
 		return must(enrol.Exchange.Call(t.Context(), conn, nil))(t)
 	}
 	kept := listed()
-	restore()
+	restore(false)
 	c.equal(listed().Count(subject), uint64(0))
 
 	kept.Counts[madeUp], kept.Proofs[madeUp] = 1, kept.Proofs[subject]

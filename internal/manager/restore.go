@@ -51,11 +51,17 @@ func (r *leaderState) finishRestore(state *rollout.State, shards *kv.Map, restor
 		records.Restored.Delete(),
 		restoreEpochKey.Set(replica.RecoveryEpoch(r.term)),
 	}
-	if restore.ForgetStores && shards != nil {
-		// The operator gives up any store that was begun after the backup too.
-		latest := *shards
-		latest.Stamp(shards.Epoch, time.Since(r.Credential.Founded()), true)
-		writes = append(writes, forgetting(&latest)...)
+	if restore.ForgetStores {
+		last, err := forgottenKey.Get(r.group.State())
+		if err != nil {
+			return err
+		}
+		if shards != nil {
+			last = shards.Epoch
+		}
+		var latest kv.Map
+		latest.Stamp(last, time.Since(r.Credential.Founded()), true)
+		writes = append(append(writes, disownedKey.Set(latest.Epoch)), forgetting(shards)...)
 	}
 	return r.commit(writes...)
 }

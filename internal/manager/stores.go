@@ -245,6 +245,13 @@ func (s *stores) replace(next *kv.Map, fresh bool) error {
 	if err != nil {
 		return err
 	}
+	if fresh {
+		disowned, err := disownedKey.Get(s.leaderState.group.State())
+		if err != nil {
+			return err
+		}
+		last = max(last, disowned)
+	}
 	next.Stamp(last, time.Since(s.leaderState.Credential.Founded()), fresh)
 	if err := s.leaderState.commit(storesKey.Set(next)); err != nil {
 		return err

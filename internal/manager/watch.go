@@ -35,11 +35,7 @@ func (s *stores) discover(ctx context.Context) (*kv.Topology, error) {
 
 // rediscover is discover for a caller that holds s.editing.
 func (s *stores) rediscover(ctx context.Context) (*kv.Topology, error) {
-	known, err := s.bestKnown(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return s.discoverFrom(ctx, known)
+	return s.discoverFrom(ctx, s.bestKnown(ctx))
 }
 
 // discoverFrom is discover from a given map. The caller holds s.editing.

@@ -19,45 +19,55 @@ const witnessesWithin = 5 * time.Second
 
 const awaitingWitnesses = "the managers are asking the machines which shards they know of"
 
-// witnessed returns the latest map of any node if it outgrows known, or nil.
-func witnessed(nodes []fleet.Node, known *kv.Map) (latest *kv.Map) {
+// witnessed returns the latest map of any node if it is news, or nil.
+func (s *stores) witnessed(nodes []fleet.Node, known *kv.Map) (latest *kv.Map) {
 	for _, n := range nodes {
-		if m := n.Stores; m.Outgrows(known) && m.Outgrows(latest) && m.Validate() == nil {
+		if m := n.Stores; m.Outgrows(latest) && s.news(m, known) && m.Validate() == nil {
 			latest = &kv.Map{Epoch: m.Epoch, Shards: m.Shards, Moving: m.Moving}
 		}
 	}
 	return latest
 }
 
+// news reports whether a node's map outgrows known, and is not of a store that the operator has given up.
+func (s *stores) news(m, known *kv.Map) bool {
+	if !m.Outgrows(known) {
+		return false
+	}
+	if known != nil && m.Generation() == known.Generation() {
+		return true
+	}
+	forgotten, err1 := forgottenKey.Get(s.leaderState.group.State())
+	disowned, err2 := disownedKey.Get(s.leaderState.group.State())
+	last := kv.Map{Epoch: max(forgotten, disowned)}
+	return err1 == nil && err2 == nil && (last.Epoch == 0 || m.Generation() > last.Generation())
+}
+
 // bestKnown returns the map from which to look for the store. The caller holds s.editing.
 //
 // Once restored managers have cut to a version, their store takes writes, and a node that
 // returns later must not have it merged with another.
-func (s *stores) bestKnown(ctx context.Context) (*kv.Map, error) {
+func (s *stores) bestKnown(ctx context.Context) *kv.Map {
 	known := s.shards.Load()
 	if known != nil && !s.leaderState.state().Restored {
-		return known, nil
+		return known
 	}
-	later := witnessed(s.leaderState.fleet.Snapshot().Nodes, known)
+	later := s.witnessed(s.leaderState.fleet.Snapshot().Nodes, known)
 	if remembered := s.credible(ctx, known); remembered.Outgrows(later) {
 		later = remembered
 	}
 	switch {
 	case later == nil:
-		return known, nil
+		return known
 	case known != nil:
-		return later, nil
+		return later
 	}
 	// With no map, the operator has either given a store up, or founded the managers again.
-	// A store that was begun after the one that was given up is still in use.
-	if forgotten, err := s.lastEpoch(); err != nil || forgotten != 0 && later.Generation() <= (&kv.Map{Epoch: forgotten}).Generation() {
-		return nil, err
-	}
 	left := kv.DiscoverTopology(later, func(servers []string) kv.Inspection { return s.client.Inspect(ctx, servers) })
 	if !slices.ContainsFunc(left.Shards, kv.Inspection.Answered) {
-		return nil, nil //nolint:nilnil // A cluster with no store has no map.
+		return nil
 	}
-	return later, nil
+	return later
 }
 
 // remind answers control.Remind.
@@ -81,7 +91,7 @@ func (s *session) remind(_ context.Context, m control.Memory) (decided bool, _ e
 // is taken if the known ones hold nothing, or if they hold no restore and one of the others holds records.
 func (s *stores) credible(ctx context.Context, known *kv.Map) *kv.Map {
 	remembered := s.remembered.Load()
-	if !remembered.Outgrows(known) {
+	if !s.news(remembered, known) {
 		return nil
 	}
 	inspect := func(servers []string) kv.Inspection { return s.client.Inspect(ctx, servers) }
@@ -107,11 +117,11 @@ func (s *stores) unwitnessed() bool {
 	if known == nil || !s.leaderState.state().Restored {
 		return false
 	}
-	if m := s.remembered.Load(); m.Outgrows(known) && m != s.doubted.Load() {
+	if m := s.remembered.Load(); s.news(m, known) && m != s.doubted.Load() {
 		return true
 	}
 	snapshot := s.leaderState.fleet.Snapshot()
-	return snapshot.Partial && time.Since(s.began) < witnessesWithin || witnessed(snapshot.Nodes, known) != nil
+	return snapshot.Partial && time.Since(s.began) < witnessesWithin || s.witnessed(snapshot.Nodes, known) != nil
 }
 
 // outlived reports whether managers that were founded again have a node that served under earlier ones.
