@@ -9,6 +9,7 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/enrol"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -20,7 +21,10 @@ func (c *cluster) backUp() (restore func(forgetShards bool)) {
 	c.ok(c.Backup(c.Context(), file))
 	c.ok(file.Close())
 	return func(forgetShards bool) {
-		c.emptyManager()
+		only := c.addresses[0]
+		c.stops[only]()
+		delete(c.dirs, only)
+		c.startManager(only)
 		c.ok(c.Restore(c.Context(), file.Name(), forgetShards))
 	}
 }
@@ -117,6 +121,17 @@ func TestRestoredManagersTakeOnlyTheirOwnRevocationsFromANode(t *testing.T) {
 	kept.Counts[subject]++
 	c.remind(control.Memory{Revoked: kept})
 	c.equal(listed().Counts, map[pki.Subject]uint64{subject: 1})
+}
+
+func TestARestoreUnderNewCredentialsRevokesNoneOfThem(t *testing.T) {
+	c := startCluster(t, 1, 0, shortLease)
+	must(c.Revoke(t.Context(), pki.Named(pki.Node, "test")))(t)
+	restore := c.backUp()
+	c.authority = must(pki.NewAuthority())(t)
+	c.nodeDialer, c.Client = c.dialer(pki.Node), &admin.Client{Dialer: c.dialer(pki.Admin), Managers: c.addresses}
+	t.Cleanup(c.Close)
+	restore(false)
+	c.remind(control.Memory{})
 }
 
 func TestAnAddedShardIsSealedBeforeItHasRecords(t *testing.T) {

@@ -41,9 +41,15 @@ func newRevoker(r *leaderState) *revoker {
 	return &revoker{leaderState: r, managers: pool(pki.Manager), storeServers: pool(pki.Store), logging: newLock()}
 }
 
+// loggedRevocations leaves out those of a backup that was taken under other credentials.
+func (m *manager) loggedRevocations() (*pki.Revocations, error) {
+	logged, err := revokedKey.Get(m.group.State())
+	return m.Authority.Own(logged), err
+}
+
 // enforceLogged makes this manager enforce what its copy of the log has revoked.
 func (m *manager) enforceLogged() error {
-	logged, err := revokedKey.Get(m.group.State())
+	logged, err := m.loggedRevocations()
 	m.Credential.Revoke(logged)
 	return err
 }
@@ -76,7 +82,7 @@ func (v *revoker) run() {
 func (v *revoker) log(subjects ...pki.Subject) error {
 	v.logging.Lock()
 	defer v.logging.Unlock()
-	logged, err := revokedKey.Get(v.group.State())
+	logged, err := v.loggedRevocations()
 	if err != nil {
 		return err
 	}

@@ -110,13 +110,27 @@ func (a *Authority) Proven(r *Revocations) *Revocations {
 	if r == nil {
 		return nil
 	}
-	proven := &Revocations{Counts: map[Subject]uint64{}, Proofs: r.Proofs}
+	proven := &Revocations{Counts: map[Subject]uint64{}, Proofs: map[Subject][]byte{}}
 	for subject, count := range r.Counts {
 		if hmac.Equal(r.Proofs[subject], a.proof(subject, count)) {
-			proven.Counts[subject] = count
+			proven.Counts[subject], proven.Proofs[subject] = count, r.Proofs[subject]
 		}
 	}
 	return proven
+}
+
+// Own returns r without the counts that another authority has proved, whose names mean other holders.
+func (a *Authority) Own(r *Revocations) *Revocations {
+	if r == nil {
+		return nil
+	}
+	own := a.Proven(r)
+	for subject, count := range r.Counts {
+		if r.Proofs[subject] == nil {
+			own.Counts[subject] = count
+		}
+	}
+	return own
 }
 
 // proof begins its claim as no token does.
