@@ -48,9 +48,6 @@ func (s *server) snapshot(ctx context.Context, pause time.Duration) (none struct
 	if err := v.Err(); err != nil {
 		return none, err
 	}
-	if v.Withheld() {
-		return none, errWithheld
-	}
 	if err := out.Encode(v.Holdings()); err != nil {
 		return none, err
 	}
@@ -65,7 +62,11 @@ func (s *server) pinWhilePaused(snapshot *leasedSnapshot, stream io.ReadWriter, 
 	paused, resumed, ended := make(chan struct{}), make(chan struct{}), make(chan error, 1)
 	go func() {
 		var failure error
-		err := s.change(snapshot.ctx, func(*shard.Batch) {
+		err := s.change(snapshot.ctx, func(b *shard.Batch) {
+			if !b.MayCopy() {
+				failure = errWithheld
+				return
+			}
 			ctx, cancel := context.WithTimeoutCause(snapshot.ctx, cmp.Or(limit, kv.MaxPause), errPauseOver)
 			defer cancel()
 			if failure = snapshot.use(func() error { return snapshot.inner.Pin(ctx) }); failure != nil {

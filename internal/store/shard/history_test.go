@@ -136,3 +136,29 @@ func TestRowsThatAwaitedAVerdictAreALoss(t *testing.T) {
 		t.Error("want one loss")
 	}
 }
+
+func TestNoBackupIsTakenFromRowsThatALossHasYetToOvertake(t *testing.T) {
+	for _, m := range []*kv.Map{twoServers, secondOfTwo} {
+		d := newDatabase(t, m)
+		d.reading.Lineage++
+		mayCopy := func() (may bool) {
+			d.run(func(b *Batch) {
+				b.CheckHistory(d.commits[0], nil)
+				may = b.MayCopy()
+			})
+			return may
+		}
+		if mayCopy() {
+			t.Errorf("with %d shards, the batch that notes the loss may copy", len(m.Shards))
+		}
+		if loss, untold := NewView(d, nil).UntoldLoss(); untold {
+			if mayCopy() {
+				t.Error("a batch may copy while the loss is untold")
+			}
+			d.run(func(b *Batch) { b.LossTold(loss) })
+		}
+		if !mayCopy() {
+			t.Errorf("with %d shards, no batch may copy after the loss", len(m.Shards))
+		}
+	}
+}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -12,6 +13,10 @@ func (v *View) Holdings() kv.Holdings {
 	s := &v.settings
 	return kv.Holdings{Map: s.shards, Owned: s.owned, Leaving: s.leaving}
 }
+
+// MayCopy reports whether the state from which the batch began is fit for a backup. It is
+// not while a loss is untold, nor if only this batch takes the answers that a loss has ended.
+func (b *Batch) MayCopy() bool { return !b.Withheld() && !slices.Contains(b.changed, lossesKey) }
 
 // Copy visits every record in the shard's Holdings. The reader's state must not change.
 func Copy(reader engine.Reader, visit func(*kv.Page) error) error {
