@@ -85,9 +85,9 @@ type Engine struct {
 	// These are clock.Times.
 	provenUntil, fullUntil atomic.Int64
 	// used is set once the database has been seen to hold a shard.
-	used atomic.Bool
-	refusing               atomic.Bool // the last check found the database unfit
-	pooled                 atomic.Bool // some connection has led to a pooler
+	used     atomic.Bool
+	refusing atomic.Bool // the last check found the database unfit
+	pooled   atomic.Bool // some connection has led to a pooler
 }
 
 // Open checks the connection string. The database need not be up yet.
