@@ -155,11 +155,11 @@ func (sl *slot) ready() bool {
 	return len(status.Running) == len(wanted) && !slices.ContainsFunc(status.Running, unwanted)
 }
 
-// quiet reports whether no work of the slot is to be waited for. A process that is stopping
-// follows no orders, and one with the library of the previous release does not know this one.
+// quiet reports whether no work of the slot is to be waited for. A process that is stopping follows
+// no orders, so only its exit shows that. One with the library of the previous release does not know this order.
 func (sl *slot) quiet(v *version) bool {
-	p := sl.process
-	return p == nil || p.replaced || sl.ctx.Err() != nil || v.orders.Release.Program.Release < release.Current || p.reported().Quiet
+	working := func(p *process) bool { return p.replaced || sl.ctx.Err() != nil || !p.reported().Quiet }
+	return v.orders.Release.Program.Release < release.Current || !slices.ContainsFunc(sl.processes(), working)
 }
 
 // slotStatus describes a slot, and ends its replacement if the successor is ready. The caller holds s.mu.

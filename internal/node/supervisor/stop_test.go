@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -37,4 +38,20 @@ func TestHelpersEndWithTheirProcess(t *testing.T) {
 		stat, err := os.ReadFile("/proc/" + p.Problem + "/stat")
 		return err != nil || strings.Contains(string(stat), ") Z ")
 	})
+}
+
+func TestAVersionIsNotQuietWhileOneOfItsProcessesStops(t *testing.T) {
+	f := newFixture(t)
+	f.closeTimeout = time.Hour
+	orders := f.version(1, control.Alone, closer)
+	orders.Release.Program.Release = release.Current
+	f.order(orders)
+	p := f.await(1, running(1))
+	orders.Slots, orders.Stage, orders.Settle = nil, control.Draining, true
+	f.order(orders)
+	if f.Status()[0].Quiet {
+		t.Error("it is quiet, although its process may have detached calls")
+	}
+	must.Pass(t, syscall.Kill(p.PID, syscall.SIGKILL))
+	must.Eventually(t, "it is quiet", func() bool { return f.Status()[0].Quiet })
 }
