@@ -11,7 +11,7 @@ import (
 // that cancels its other calls once one finds nothing must not fail for that.
 func (w *response) reportsError() bool {
 	h := w.Header()
-	if code := cmp.Or(h.Get("Grpc-Status"), h.Get(http.TrailerPrefix+"Grpc-Status")); code != "" && code != "0" {
+	if code := cmp.Or(h.Get("Grpc-Status"), h.Get(http.TrailerPrefix+"Grpc-Status")); code != "" && code != "0" || w.lastWithheld {
 		return true
 	}
 	read := !w.keyed && (w.method == http.MethodGet || w.method == http.MethodHead || w.method == http.MethodOptions)

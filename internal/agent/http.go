@@ -119,6 +119,9 @@ type response struct {
 	keyed    bool
 	cutShort atomic.Bool
 	hijacked bool
+	// last is nil unless the body ends in such a message, which is known once wrote is set.
+	last                *lastMessage
+	wrote, lastWithheld bool
 	// method is noted before the handler can change the request.
 	method string
 	// keyParam is the route's, and returned is set if the handler did not panic.
@@ -136,6 +139,7 @@ func (w *response) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	}
 	w.handler.ServeHTTP(w, r)
 	w.returned = true
+	w.endMessages()
 	if w.cutShort.Load() && !w.hijacked {
 		w.Flush() // The stream will be broken off, which must not lose its goodbye.
 	}
@@ -164,6 +168,14 @@ func (w *response) Write(p []byte) (int, error) {
 	if w.isOverruled() {
 		return len(p), nil
 	}
+	if w.inMessages() {
+		before := w.last.hold(p)
+		n, err := w.Exchange.Write(before)
+		if err == nil {
+			n = len(p)
+		}
+		return n, err
+	}
 	return w.Exchange.Write(p)
 }
 
@@ -171,12 +183,18 @@ func (w *response) WriteString(s string) (int, error) {
 	if w.isOverruled() {
 		return len(s), nil
 	}
+	if w.inMessages() {
+		return w.Write([]byte(s))
+	}
 	return w.Exchange.WriteString(s)
 }
 
 func (w *response) ReadFrom(from io.Reader) (int64, error) {
 	if w.isOverruled() {
 		return io.Copy(io.Discard, from)
+	}
+	if w.inMessages() {
+		return io.Copy(struct{ io.Writer }{w}, from)
 	}
 	return w.Exchange.ReadFrom(from)
 }

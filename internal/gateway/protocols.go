@@ -31,9 +31,6 @@ var (
 	connectCodes = [...]string{refused: "unavailable", failed: "internal", unknown: "unknown", running: "aborted", mismatch: "invalid_argument"}
 )
 
-// The flags of the message that ends a response.
-const grpcWebTrailers, connectEnd = 0x80, 0x02
-
 func protocolOf(r *http.Request, asked header.List) protocol {
 	switch kind := asked.Joined("Content-Type"); {
 	case strings.HasPrefix(kind, "application/grpc-web"):
@@ -64,36 +61,13 @@ func connectError(code outcomeName, text string) []byte {
 
 // lastMessage returns the message with which a response of grpcWeb or connectStream ends in an error.
 func (p protocol) lastMessage(n notice) []byte {
-	flags, body := byte(connectEnd), fmt.Appendf(nil, `{"error":%s,"metadata":{%q:[%q]}}`, connectError(n.code(), n.text), OutcomeHeader, n.outcome)
+	flags, body := byte(relay.ConnectEnd), fmt.Appendf(nil, `{"error":%s,"metadata":{%q:[%q]}}`, connectError(n.code(), n.text), OutcomeHeader, n.outcome)
 	if p == grpcWeb {
-		flags = grpcWebTrailers
+		flags = relay.GRPCWebTrailers
 		body = fmt.Appendf(nil, "grpc-status: %s\r\ngrpc-message: %s\r\nplacewell-outcome: %s\r\n", grpcCodes[n.code()], n.text, n.outcome)
 	}
 	return append(binary.BigEndian.AppendUint32([]byte{flags}, uint32(len(body))), body...)
 }
-
-// messages follows a body in which each message has a byte of flags, and four of length.
-type messages struct {
-	prefix []byte
-	left   int64
-}
-
-func (m *messages) pass(p []byte) {
-	const prefixSize = 5
-	for len(p) > 0 {
-		if m.left > 0 {
-			n := min(m.left, int64(len(p)))
-			m.left, p = m.left-n, p[n:]
-			continue
-		}
-		m.prefix, p = append(m.prefix, p[0]), p[1:]
-		if len(m.prefix) == prefixSize {
-			m.left, m.prefix = int64(binary.BigEndian.Uint32(m.prefix[1:])), m.prefix[:0]
-		}
-	}
-}
-
-func (m *messages) whole() bool { return m.left == 0 && len(m.prefix) == 0 }
 
 // streamProtocol returns the protocol of a response that can still end with an error after its head, or plainHTTP.
 func (q *request) streamProtocol(status int) protocol {

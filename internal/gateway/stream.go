@@ -29,7 +29,7 @@ type stream struct {
 
 	// protocol is plainHTTP unless the body is made of messages, after any of which it can end in an error.
 	protocol protocol
-	messages messages
+	messages relay.Messages
 
 	// With a key, the client must not have the whole response before it is stored. So the last byte
 	// of a declared length is withheld, and so is the head of a response without a body.
@@ -206,7 +206,7 @@ func (c *client) Data(p []byte) error {
 		s.owed -= size
 	}
 	if s.protocol != plainHTTP {
-		s.messages.pass(p)
+		s.messages.Pass(p, 0)
 	}
 	if s.kept != nil {
 		s.backlog.add(p, false)
@@ -264,7 +264,7 @@ func (q *request) endStream(answer *relay.Answer, err error) {
 	switch {
 	case s.upgrade != nil:
 		s.upgrade.Close()
-	case !whole && s.protocol != plainHTTP && s.messages.whole():
+	case !whole && s.protocol != plainHTTP && s.messages.Whole():
 		n := errUnknown
 		if err == nil && answer.Outcome == relay.Failed {
 			n = q.failure()
