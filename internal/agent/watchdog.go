@@ -228,10 +228,13 @@ func (w *Watchdog) Withdrawn() bool {
 }
 
 // OnlyLeakedCalls reports whether every call from another process that is still under way has leaked.
-func (w *Watchdog) OnlyLeakedCalls() bool {
+func (w *Watchdog) OnlyLeakedCalls() bool { return w.LiveCalls() == 0 }
+
+// LiveCalls counts the calls from other processes that are under way, and have not leaked.
+func (w *Watchdog) LiveCalls() int {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.census.Live == 0
+	return w.census.Live
 }
 
 // OnlyLeakyModules reports whether every module has closed but those with calls that have not returned.

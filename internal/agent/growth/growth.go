@@ -31,8 +31,9 @@ const (
 	// A process has a backlog while it has over twice its usual goroutines, and leastBacklog more.
 	// The usual number is a mean over about usualChecks, in which no count exceeds that bound.
 	leastBacklog, usualChecks = 64, 64
-	// A backlog explains growth for at most backlogChecks in a row, by when its calls have timed out.
-	backlogChecks = 30
+	// A backlog explains any growth for backlogChecks in a row. From then on it explains only what each call
+	// under way held then, up to callBytes. So a leak beside it, or of goroutines, is seen.
+	backlogChecks, callBytes = 30, 4 << 20
 	// foreignEvery is the checks from one reading of the kernel's count to the next.
 	foreignEvery = 10
 	// runtimeBytes is the growth that is not held against the only module of a process.
@@ -45,6 +46,8 @@ type Meter struct {
 	Code control.Code
 	// InCalls, if set, returns the bytes that the runtime holds for calls under way. They are no module's growth.
 	InCalls func() int64
+	// Calls, if set, counts the calls under way that have not outlasted their timeouts.
+	Calls func() int
 
 	checks int
 	recent [lastingChecks]int64
@@ -54,6 +57,7 @@ type Meter struct {
 	collections [lastingChecks]uint64
 	goroutines  float64 // the usual number
 	grownChecks int     // in a row that have read leastBytes or more
+	perCall     int64   // the growth for each call under way, when a backlog last explained all of it
 	running     []control.ModuleStatus
 	report      atomic.Pointer[report]
 }
@@ -86,10 +90,9 @@ func (m *Meter) Check(status control.ProcessStatus) (changed bool) {
 	if m.recent[at] < leastBytes {
 		m.grownChecks = 0
 	}
-	if m.backlogged() && m.grownChecks <= backlogChecks {
-		// Calls that wait hold memory too. A restart would fail them, and move the backlog to the other replicas.
-		m.recent[at] = min(m.recent[at], reported)
-	}
+	// Calls that wait hold memory too. A restart would fail them, and move the backlog to the other replicas.
+	waiting := m.heldByBacklog(m.recent[at], reported)
+	m.recent[at] -= waiting
 	m.checks++
 	if m.checks < lastingChecks {
 		return false
@@ -100,6 +103,7 @@ func (m *Meter) Check(status control.ProcessStatus) (changed bool) {
 		runtime.GC()
 		runtime.GC()
 		m.recent[at], m.collections[at] = m.read(&status)
+		m.recent[at] -= waiting
 		grown = min(grown, m.recent[at])
 	}
 	switch {
@@ -110,6 +114,27 @@ func (m *Meter) Check(status control.ProcessStatus) (changed bool) {
 		return true
 	}
 	return false
+}
+
+// heldByBacklog returns how much of the growth a backlog of calls explains.
+func (m *Meter) heldByBacklog(grown, reported int64) int64 {
+	var calls int64
+	if m.Calls != nil {
+		calls = int64(m.Calls())
+	}
+	switch {
+	case !m.backlogged():
+		m.perCall = 0
+		return 0
+	case m.grownChecks <= backlogChecks:
+		unreported := max(grown-reported, 0)
+		m.perCall = 0
+		if calls > leastBacklog {
+			m.perCall = min(unreported/calls, callBytes)
+		}
+		return unreported
+	}
+	return calls * m.perCall
 }
 
 // backlogged takes a count of the goroutines, and reports whether it is far above the usual one.

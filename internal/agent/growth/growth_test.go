@@ -89,6 +89,48 @@ func TestABacklogIsNotGrowthUnlessItStays(t *testing.T) {
 	}
 }
 
+func TestCallsThatMayStillFinishAreNotALeak(t *testing.T) {
+	calls, release := 0, make(chan struct{})
+	defer close(release)
+	m := &Meter{Code: control.Code{}, Calls: func() int { return calls }}
+	grownAfter := func(checks int) int64 {
+		status := control.ProcessStatus{Running: []control.ModuleStatus{{Module: 0}}}
+		runtime.GC()
+		for range checks {
+			m.Check(control.ProcessStatus{Running: []control.ModuleStatus{{Module: 0}}})
+		}
+		m.Annotate(&status)
+		return status.Grown >> 20
+	}
+	wait := func(n int) {
+		for range n {
+			request := make([]byte, 32<<10)
+			go func() {
+				<-release
+				runtime.KeepAlive(request)
+			}()
+		}
+		calls += n
+	}
+	grownAfter(5)
+	wait(2000)
+	first := grownAfter(2 * backlogChecks)
+	wait(1000)
+	if longer := grownAfter(backlogChecks); first != 0 || longer != 0 {
+		t.Errorf("a backlog counts as %d MiB after a minute, and as %d once it is longer", first, longer)
+	}
+	c := new(cache)
+	c.fill(100)
+	if beside := grownAfter(lastingChecks); beside < 70 || beside > 130 {
+		t.Errorf("a leak of 100 MiB beside it counts as %d", beside)
+	}
+	calls = 0
+	if leaked := grownAfter(lastingChecks); leaked < 180 {
+		t.Errorf("once the calls have outlasted their timeouts, all counts as %d MiB", leaked)
+	}
+	runtime.KeepAlive(c)
+}
+
 func BenchmarkCheck(b *testing.B) {
 	m, status := new(Meter), control.ProcessStatus{Running: make([]control.ModuleStatus, 15)}
 	for b.Loop() {

@@ -162,6 +162,7 @@ func join(ctx context.Context, node *rpc.Conn, program *decl.Program, datagrams 
 		Store: m.store, Router: m.router, Failures: m.failures, Yield: true, Changed: m.touch,
 	})
 	m.watchdog = m.agent.NewWatchdog(m.router)
+	m.growth.Calls = m.watchdog.LiveCalls
 	m.server = &rpc.Server{Credential: m.credential, Datagrams: datagrams, Version: release.Version, Incarnation: setup.Incarnation, DrainOver: 6 * time.Second}
 	m.server.Handle(route.Service, []pki.Role{pki.Node, pki.Process}, func(context.Context, rpc.Peer) rpc.Handler { return m.watchdog.Serve })
 	profiling.Serve(ctx, m.server)
