@@ -146,6 +146,7 @@ func (r *leaderState) run() {
 	r.jobs.Go(r.inventory.run)
 	r.jobs.Go(r.stores.run)
 	r.jobs.Go(r.watchPaths)
+	r.jobs.Go(r.watchHearing)
 	r.jobs.Go(r.runJudge)
 	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&rolloutRunner{leaderState: r}).pass) })
 	r.jobs.Go(func() { repeat(r.ctx, &r.changed, (&exitWatcher{leaderState: r}).pass) })

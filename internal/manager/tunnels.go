@@ -40,16 +40,32 @@ func (r *leaderState) watchPaths() {
 		r.mu.Lock()
 		cutting := r.driver.Scheduled() // An election at the cut would hold requests.
 		r.mu.Unlock()
-		if cutting || time.Since(wellPlaced) < resignAfter || time.Since(r.resigned) < resignEvery {
-			continue
+		if !cutting && time.Since(wellPlaced) >= resignAfter {
+			r.resign(resignEvery, fmt.Sprintf("%d of %d machines had no direct path to it", tunnelled, tunnelled+direct))
 		}
+	}
+}
+
+// resign offers the lead to another manager, unless this one has done so within the pause.
+func (r *leaderState) resign(pause time.Duration, reason string) {
+	r.mu.Lock()
+	due := time.Since(r.resigned) >= pause
+	if due {
 		r.resigned = time.Now()
-		var board notice.Board
-		board.Record(notice.Subject{Kind: "leader_resigned", Machine: r.Address}, fmt.Sprintf(
-			"This manager offered the lead to another, since %d of %d machines had no direct path to it.", tunnelled, tunnelled+direct))
-		if r.commit(resignedKey.Set(board.List())) == nil && r.group.Resign() {
-			r.Logger.Warn("handing over the lead", "machines_without_a_direct_path", tunnelled)
-		}
+	}
+	r.mu.Unlock()
+	if !due {
+		return
+	}
+	var board notice.Board
+	board.Record(notice.Subject{Kind: "leader_resigned", Machine: r.Address}, "This manager offered the lead to another, since "+reason+".")
+	if r.commit(resignedKey.Set(board.List())) != nil {
+		return
+	}
+	r.Logger.Warn("offering the lead to another manager", "reason", reason)
+	// A hand-over needs word from the followers, which a bad link may lose for a while.
+	for began := time.Now(); time.Since(began) < resignAfter && r.ctx.Err() == nil; sleep.For(r.ctx, time.Second) {
+		r.group.Resign()
 	}
 }
 

@@ -1,0 +1,72 @@
+package manager_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/manager"
+	"github.com/placewell/placewell/internal/transport/pki"
+)
+
+// A congestedLink delays all that one manager reads, once it is jammed.
+type congestedLink struct {
+	net.Listener
+	jammed atomic.Bool
+}
+
+func (l *congestedLink) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return congestedConn{conn, l}, err
+}
+
+func (l *congestedLink) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	return congestedConn{conn, l}, err
+}
+
+type congestedConn struct {
+	net.Conn
+	link *congestedLink
+}
+
+func (c congestedConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if c.link.jammed.Load() {
+		time.Sleep(250 * time.Millisecond)
+	}
+	return n, err
+}
+
+func TestALeaderWithACongestedLinkGivesWay(t *testing.T) {
+	t.Parallel()
+	c, links := newCluster(t, 3, lease.DefaultLength), map[string]*congestedLink{}
+	for _, address := range c.addresses {
+		link, dialer := &congestedLink{Listener: must(net.Listen("tcp", address))(t)}, c.dialer(pki.Manager)
+		links[address], dialer.Network = link, link.dial
+		config := manager.Config{
+			Dir: t.TempDir(), Listener: link, Address: address, Managers: c.addresses,
+			Credential: dialer.Credential, Dialer: dialer, Lease: c.lease, Logger: c.logger(address),
+		}
+		c.start(func(ctx context.Context) {
+			if err := manager.Run(ctx, config); err != nil {
+				t.Errorf("manager %s: %v", address, err)
+			}
+		})
+	}
+	c.ok(c.Bootstrap(t.Context()))
+	c.join(3)
+	leader := c.status().Leader
+	links[leader].jammed.Store(true)
+	for _, p := range c.puppets { // TCP has backed off
+		p.with(func() { p.deaf = true })
+	}
+	c.eventually("another manager leads", func() bool {
+		status, err := c.Status(t.Context())
+		return err == nil && status.Leader != leader
+	})
+	links[leader].jammed.Store(false)
+}

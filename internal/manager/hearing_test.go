@@ -1,0 +1,33 @@
+package manager
+
+import (
+	"testing"
+	"time"
+)
+
+func TestOnlySlowRoundsAndSilentMachinesTogetherDeposeALeader(t *testing.T) {
+	const quick, slow = time.Millisecond, 400 * time.Millisecond
+	for name, c := range map[string]struct {
+		took                   time.Duration
+		rounds, overdue, fleet int
+		want                   bool
+	}{
+		"a congested link":    {slow, 4, 2, 6, true},
+		"a lost zone":         {quick, 8, 300, 600, false},
+		"slow followers":      {slow, 8, 0, 6, false},
+		"no machines":         {slow, 8, 0, 0, false},
+		"a busy leader":       {slow, 8, 60, 600, false},
+		"a pause of its host": {3 * time.Second, 2, 6, 6, false},
+	} {
+		var h hearing
+		for range 8 {
+			h.noteRound(quick)
+		}
+		for range c.rounds {
+			h.noteRound(c.took)
+		}
+		if got := h.deaf(c.overdue, c.fleet); got != c.want {
+			t.Errorf("with %s, deaf is %t", name, got)
+		}
+	}
+}
