@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"debug/buildinfo"
-	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -16,17 +15,16 @@ import (
 	"runtime/debug"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/placewell/placewell/internal/cluster/blob"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/probe"
 	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 const (
-	libraryPath     = "github.com/placewell/placewell"
-	describeTimeout = time.Minute
-	hostPlatform    = runtime.GOOS + "/" + runtime.GOARCH
+	libraryPath  = "github.com/placewell/placewell"
+	hostPlatform = runtime.GOOS + "/" + runtime.GOARCH
 )
 
 // program is a binary that is ready to deploy.
@@ -68,7 +66,7 @@ func prepare(ctx context.Context, out io.Writer, source string, chosen settings,
 	}
 	defer os.Remove(config)
 	p.release.Config = chosen.text
-	switch p.release.Program, err = describe(ctx, native, config); {
+	switch p.release.Program, err = probe.Describe(ctx, native, config); {
 	case err != nil && chosen.keep && len(chosen.text) > 0:
 		return p, fmt.Errorf("%s, with the settings of version %d: %w\ngive it others with --config FILE, or none with --no-config",
 			source, chosen.before.Version, err)
@@ -152,27 +150,4 @@ func (p program) fingerprint() (string, error) {
 	defer binary.Close()
 	settings := sha256.Sum256(p.release.Config)
 	return blob.Hash(io.MultiReader(bytes.NewReader(settings[:]), binary))
-}
-
-// describe runs the binary, which starts no module, to learn what it declares.
-func describe(ctx context.Context, binary, config string) (declared control.Program, err error) {
-	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
-	defer cancel()
-	answer, err := os.CreateTemp("", "placewell-program-")
-	if err != nil {
-		return declared, err
-	}
-	defer answer.Close()
-	os.Remove(answer.Name())
-	cmd := exec.CommandContext(ctx, binary)
-	cmd.Env = append(os.Environ(), control.RoleEnv+"="+control.RoleDescribe, control.ConfigEnv+"="+config)
-	cmd.ExtraFiles = []*os.File{answer}
-	cmd.WaitDelay = time.Second
-	if output, err := cmd.CombinedOutput(); err != nil {
-		return declared, fmt.Errorf("it does not start (%w): %s", err, strings.TrimPrefix(strings.TrimSpace(string(output)), "placewell: "))
-	}
-	if err := json.NewDecoder(io.NewSectionReader(answer, 0, 1<<30)).Decode(&declared); err != nil {
-		return declared, fmt.Errorf("it exited without describing itself; does main call placewell.Main? (%w)", err)
-	}
-	return declared, nil
 }

@@ -58,6 +58,9 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 	var err error
 	request.Build, err = buildOf(d.Release)
 	if err == nil {
+		err = r.checkSettle(d)
+	}
+	if err == nil {
 		err = r.checkCallerHeader(d.ID, d.Release.Program.CallerHeader)
 	}
 	if err == nil && r.state().Active().Phase == 0 { // Behind another rollout, its turn decides.

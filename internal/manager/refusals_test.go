@@ -32,7 +32,7 @@ func TestARollbackMakesNoNewBuildUntilEveryManagerIsUpgraded(t *testing.T) {
 	r.releases = map[control.Version]*control.Release{1: release("a", "m.key = 1"), 2: release("b", "m.key = 2")}
 	for upgraded, want := range map[bool]string{false: "m.key = 1", true: "m.key = 2"} {
 		r.raised.Store(upgraded)
-		a, err := r.aim(rollout.Request{Rollback: true}, admin.Deploy{})
+		a, err := r.aim(rollout.Request{Rollback: true}, admin.Deploy{}, admin.CarrySettings)
 		if err != nil || string(a.release.Config) != want || (a.request.Build.Origin != 0) != upgraded {
 			t.Errorf("upgraded %v: %+v, %v", upgraded, a, err)
 		}

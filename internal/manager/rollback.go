@@ -28,7 +28,8 @@ type aimed struct {
 
 // rollBack carries out a rollback command. When it returns, no deploy that came before it can be cut to.
 func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d admin.Deploy) (admin.Rollout, error) {
-	a, err := r.aim(request, d)
+	carry := r.newCarrier(ctx)
+	a, err := r.aim(request, d, carry)
 	if err == nil && a.repeats == 0 {
 		err = r.awaitSchemas(ctx, a.request, d.DryRun)
 	}
@@ -50,7 +51,7 @@ func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d a
 	case err != nil:
 		return admin.Rollout{}, err
 	}
-	a, err = r.aim(request, d) // Another rollout may have come meanwhile.
+	a, err = r.aim(request, d, carry) // Another rollout may have come meanwhile.
 	if err != nil {
 		return admin.Rollout{}, err
 	}
@@ -70,7 +71,7 @@ func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d a
 // The serving settings stay, since they may hold a credential that has replaced a revoked one. The
 // target's are restored only if they were asked for, are all that differs, or are those that the
 // serving rollback left, which is then being undone.
-func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err error) {
+func (r *leaderState) aim(request rollout.Request, d admin.Deploy, carry carrier) (a aimed, err error) {
 	state := r.state()
 	if request.Target, err = r.target(state, d.To); err != nil {
 		return a, err
@@ -99,7 +100,7 @@ func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err
 	a = aimed{request: request, release: *earlier}
 	var kept []string
 	if !d.WithSettings && earlier.Binary != serving.Binary && !state.Undoes(request.Target) {
-		if a.release.Config, kept, err = admin.CarrySettings(serving, earlier); err != nil {
+		if a.release.Config, kept, err = carry(serving, earlier); err != nil {
 			return a, err
 		}
 	}

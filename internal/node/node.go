@@ -27,6 +27,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/cluster/probe"
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/gateway/ledger"
@@ -136,6 +137,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Metrics.Add(n.measure)
 	members := &rpc.Server{Credential: credential}
 	blobs.ServeDownloads(members)
+	probe.Serve(members, blobs, n.dialer)
 	config.Logs.Serve(members)
 	profiling.Serve(ctx, members)
 	return n.serve(ctx, members)

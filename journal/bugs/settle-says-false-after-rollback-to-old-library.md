@@ -8,8 +8,9 @@
 in such replays, and the ledger's simulation failed. I undid it.
 
 **Fix.** Gateways write format 1 while the managers keep a build of v0.5.0 to go back to. This release's `Settle` returns an error for an entry that it cannot read,
-so the next format will not repeat this. A build of v0.5.0 that is deployed afresh, when none is kept, still cannot settle the keys from before it.
+so the next format will not repeat this. A build of v0.5.0 that is deployed afresh, when none is kept, would also return false for the keys from before it. Its code cannot
+be changed, so that deploy is refused without `--allow-breaking`, if the binary links `Settle`.
 
 **Cost.** For seven deploys after the last such build, a replay of `unknown` has no cause and no first version.
 
-**Tests.** `TestAKeyThatMayBeSettledIsReadableAfterARollback`, `TestGatewaysAreToldOfTheOtherBuilds` and `TestAKeyThatCannotBeReadIsNotTakenForClosed`.
+**Tests.** `TestAKeyThatMayBeSettledIsReadableAfterARollback`, `TestGatewaysAreToldOfTheOtherBuilds`, `TestAnEarlierLibraryThatCannotSettleIsRefused` and `TestAKeyThatCannotBeReadIsNotTakenForClosed`.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestARollbackCarriesTheSettingsThatItsBinaryKnows(t *testing.T) {
@@ -43,17 +42,6 @@ func TestAChangeOfSettingsNamesNoKeyOfAMap(t *testing.T) {
 	if got := admin.ChangedSettings([]byte("m.secret = 1\nn.a = 1"), []byte("m.other = 1\nn.a = 2"), "m.*", "n.a"); got != "changes m.*, n.a" {
 		t.Errorf("got %q", got)
 	}
-}
-
-func TestARollbackOfAnEarlierLibraryKeepsASettingRemoved(t *testing.T) {
-	text, _, err := admin.CarrySettings(&control.Release{Config: []byte("m.key = 2")}, &control.Release{Config: []byte("m.key = 2\nm.revoked = 1")})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if changes := admin.ChangedSettings([]byte("m.key = 2"), text); changes != "" {
-		err = fmt.Errorf("the rollback %s", changes)
-	}
-	knownbug.Expect(t, "rollback-brings-back-removed-setting", err)
 }
 
 func TestARollbackKeepsAMapInItsBraces(t *testing.T) {

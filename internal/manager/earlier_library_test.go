@@ -1,0 +1,61 @@
+package manager_test
+
+import (
+	"context"
+	"net"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/cluster/blob"
+	"github.com/placewell/placewell/internal/cluster/probe"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// addProber adds a machine that answers questions about binaries, as a real node does.
+func (c *cluster) addProber() {
+	dialer, listener := c.dialer(pki.Node), must(net.Listen("tcp", "127.0.0.1:0"))(c.T)
+	server := &rpc.Server{Credential: dialer.Credential}
+	probe.Serve(server, must(blob.Open(c.TempDir()))(c.T), dialer)
+	go func() { _ = server.Serve(listener) }()
+	c.Cleanup(func() { server.Close() })
+	p := newPuppet("prober", c.memory)
+	p.machine.Release, p.machine.Address = release.Current, listener.Addr().String()
+	c.start(func(ctx context.Context) { p.run(ctx, c.nodeDialer, c.addresses) })
+	c.eventually("the machine joins", func() bool { return len(c.status().Machines) == 2 })
+}
+
+// rejecting returns a binary that complains of one setting as the library of v0.5.0 does.
+func rejecting(setting string) string {
+	return "#!/bin/sh\necho 'settings of module \"m\": no setting is named \"" + setting + "\"'\necho 'settings: no module is named \"?\"'\nexit 1\n"
+}
+
+func TestARollbackOfAnEarlierLibraryKeepsASettingRemoved(t *testing.T) {
+	c := startCluster(t, 1, 1, shortLease)
+	c.deploy(rejecting("new"), build(1, "m.revoked = 1\nm.old = 1"))
+	c.deploy(rejecting("old"), build(1, "m.fee = 2\nm.new = 1"))
+	c.addProber()
+	rollback := must(c.Rollback(t.Context(), admin.Deploy{DryRun: true}, func(admin.Rollout) {}))(t)
+	c.equal(rollback.Settings, "does not restore m.fee, m.revoked; removes m.new; adds m.old")
+}
+
+func TestARollbackDoesNotGuessWhetherASettingWasRemoved(t *testing.T) {
+	c := startCluster(t, 1, 1, shortLease)
+	c.deploy("b1", build(1, "m.revoked = 1"))
+	c.deploy("b2", build(1, ""))
+	_, err := c.Rollback(t.Context(), admin.Deploy{}, func(admin.Rollout) {})
+	c.mentions(err, "--with-settings")
+	must(c.Rollback(t.Context(), admin.Deploy{WithSettings: true}, func(admin.Rollout) {}))(t)
+}
+
+func TestAnEarlierLibraryThatCannotSettleIsRefused(t *testing.T) {
+	const settling = "calls github.com/placewell/placewell/internal/gateway/ledger.SettleLater"
+	c := startCluster(t, 1, 1, shortLease)
+	current := build(1, "")
+	current.Release.Program.Release = release.Current
+	c.deploy("b1", current)
+	_, err := c.Deploy(t.Context(), c.binary(settling), build(1, ""), func(admin.Rollout) {})
+	c.mentions(err, "Settle would return false")
+	c.equal(c.deploy("never settles", build(1, "")).State, admin.Done)
+}
