@@ -93,7 +93,7 @@ func (r *rig) add(number control.Version, handler http.HandlerFunc) {
 		}()
 		life := new(lifetime.Context)
 		life.Follow(ctx, new(lifetime.Link))
-		if x.Run(life, life, handler) != nil {
+		if x.Run(inCall{life, ctx}, life, handler) != nil {
 			result.Outcome = relay.Failed
 		}
 		return result, nil
@@ -117,6 +117,14 @@ func (r *rig) add(number control.Version, handler http.HandlerFunc) {
 		r.t.Fatal(err)
 	}
 }
+
+// inCall gives a handler's context the values of its call, as the agent's does.
+type inCall struct {
+	*lifetime.Context
+	call context.Context
+}
+
+func (c inCall) Value(key any) any { return c.call.Value(key) }
 
 type twice struct{ conn *rpc.Conn }
 

@@ -33,7 +33,11 @@ func (q *request) takeTurn() (waited bool) {
 	g.watchEgress(began)
 	g.mu.Lock()
 	q.cohort = q.match.entry.account.arrive(began)
-	if q.limiter.Enter(began, &q.ticket, overload.URL{Path: q.r.URL.Path, Query: q.r.URL.RawQuery}, &g.gate) {
+	url := overload.URL{Path: q.r.URL.Path, Query: q.r.URL.RawQuery}
+	if q.limiter.WantsDetails(began) {
+		url.Details = detailsOf(q.header, q.bodyRead())
+	}
+	if q.limiter.Enter(began, &q.ticket, url, &g.gate) {
 		g.mu.Unlock()
 		return false
 	}

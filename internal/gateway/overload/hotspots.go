@@ -19,7 +19,10 @@ const (
 	// traitRetention is how long a trait is watched after the last sign of its queue.
 	traitRetention = 10 * time.Second
 
-	maxTraits   = 8 // of one request
+	// A detail gets a line only once its queue has grown by leastRise, over leastRisers requests that came across leastRise too.
+	leastRise, leastRisers = 500 * time.Millisecond, 8
+
+	maxTraits   = 8 // of one URL
 	maxSuspects = 1024
 )
 
@@ -31,6 +34,9 @@ const (
 // its URL. So it watches traits: the path, and each parameter of the query. A request
 // is singled out if it met a long queue while a later one did not, and then the traits
 // in which the two differ are suspects. Any other request clears its own.
+//
+// A key may also be in a header or the body, so a request's details are traits too. They tell apart many kinds of
+// request that always wait long for the store, such as one customer's imports. So their queue must also be seen to grow.
 type hotspots struct {
 	newest   visit               // of the requests that have ended, the last to begin
 	suspects map[uint64]*suspect // by the hash of a trait; nil while all is well
@@ -48,17 +54,36 @@ type suspect struct {
 	first, last clock.Time // when its requests were singled out
 	again       int        // how many were, after the first
 	line        *line      // nil during probation
+
+	// Since the request that began at roseFrom met lowest, none of the risers has met much less than the highest before it.
+	roseFrom        clock.Time
+	lowest, highest time.Duration
+	risers          int
+}
+
+// rising takes a request that was singled out, and reports whether the queue is growing as a saturated owner's does.
+func (s *suspect) rising(v visit) bool {
+	if s.risers == 0 || v.queued < s.highest*9/10 {
+		s.roseFrom, s.lowest, s.highest, s.risers = v.began, v.queued, 0, 0
+	}
+	s.highest = max(s.highest, v.queued)
+	s.risers++
+	return s.risers >= leastRisers && min(s.highest-s.lowest, v.began.Sub(s.roseFrom)) >= leastRise
 }
 
 func traits(u URL) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		trait, rest := u.Path, u.Query
 		for range maxTraits {
-			if !yield(xxhash.Sum64String(trait)) || rest == "" {
+			if !yield(xxhash.Sum64String(trait)) {
 				return
+			}
+			if rest == "" {
+				break
 			}
 			trait, rest, _ = strings.Cut(rest, "&")
 		}
+		slices.Values(u.Details)(yield)
 	}
 }
 
@@ -95,7 +120,7 @@ func (h *hotspots) observe(now clock.Time, v visit, timeout time.Duration, commo
 		innocent := slices.Collect(traits(h.newest.url))
 		for trait := range traits(v.url) {
 			if !slices.Contains(innocent, trait) {
-				h.accuse(now, trait, v.queued, common)
+				h.accuse(now, trait, v, common)
 			}
 		}
 	} else if len(h.suspects) > 0 {
@@ -107,7 +132,7 @@ func (h *hotspots) observe(now clock.Time, v visit, timeout time.Duration, commo
 	}
 }
 
-func (h *hotspots) accuse(now clock.Time, trait uint64, queued time.Duration, common *window) {
+func (h *hotspots) accuse(now clock.Time, trait uint64, v visit, common *window) {
 	s := h.suspects[trait]
 	if s == nil || now >= s.forgotten() {
 		h.makeRoom(now)
@@ -116,12 +141,13 @@ func (h *hotspots) accuse(now clock.Time, trait uint64, queued time.Duration, co
 	}
 	s.last = now
 	s.again++
-	if s.line == nil && now.Sub(s.first) >= probation {
+	proven := s.rising(v) || !slices.Contains(v.url.Details, trait)
+	if s.line == nil && proven && now.Sub(s.first) >= probation {
 		// What got through the queue stands in for the usual rate. The last is left out, since it ended the count.
 		rate := float64(s.again-1) / now.Sub(s.first).Seconds()
 		s.line = &line{window: window{
-			since: s.first, until: now.Add(limitHoldTime + 2*queued), wanted: 1, ended: tally{start: now},
-			queued: queued, rate: rate, floor: rate, work: common.work, usual: common.usual,
+			since: s.first, until: now.Add(limitHoldTime + 2*v.queued), wanted: 1, ended: tally{start: now},
+			queued: v.queued, rate: rate, floor: rate, work: common.work, usual: common.usual,
 		}}
 	}
 }

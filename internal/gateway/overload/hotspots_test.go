@@ -43,6 +43,38 @@ func TestKeysOnASlowDiskAreNotLimited(t *testing.T) {
 	}
 }
 
+func TestAHotKeyIsFoundInABody(t *testing.T) {
+	t.Parallel()
+	for _, gateways := range []int{1, 4} {
+		const owner = 0.02
+		s := scenario{
+			capacity: 4000, gateways: gateways, hops: 2, hot: []float64{0.06}, inBody: true,
+			load: always(0.5), speed: always(1), owner: during(5, 35, owner, 1),
+		}
+		record := s.run(0, 45)
+		all, steady, late := sum(record), sum(record[20:35]), sum(record[37:])
+		rate := float64(steady.ownerDone) / 15 / (owner * s.capacity)
+		queue, worst := float64(steady.atOwner)/(owner*s.capacity), float64(all.atOwner)/(owner*s.capacity)
+		if rate < 0.9 || queue > 2 || worst > 5 || all.bystanders > 0 || late.refused > 0 {
+			t.Errorf("with %d gateways the owner's rate is %.2f, and its queue %.1f s, at worst %.1f s; %d bystanders were refused, and %d late",
+				gateways, rate, queue, worst, all.bystanders, late.refused)
+		}
+	}
+}
+
+func TestRequestsThatAlwaysWaitLongAreNotLimitedForTheirBodies(t *testing.T) {
+	t.Parallel()
+	for _, uneven := range []bool{false, true} {
+		s := scenario{
+			capacity: 2000, gateways: 2, hops: 2, hot: []float64{0.1}, inBody: true, disk: during(5, 99, 2000, 0), jitter: uneven,
+			load: always(0.5), speed: always(1), owner: always(1),
+		}
+		if all := sum(s.run(0, 60)); all.refused > 0 {
+			t.Errorf("with uneven set to %t, %d were refused", uneven, all.refused)
+		}
+	}
+}
+
 func TestSuspectsAreBoundedAndForgotten(t *testing.T) {
 	var h hotspots
 	now, hot := origin, URL{Path: "/price", Query: "key=7"}

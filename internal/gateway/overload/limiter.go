@@ -59,7 +59,14 @@ func (l *Limiter) AddReading(sum *Reading) {
 }
 
 // URL is the part of a request by which hot spots are found. Query is not decoded.
-type URL struct{ Path, Query string }
+type URL struct {
+	Path, Query string
+	// Details holds hashes of the request's other parts. It is needed only while the limiter WantsDetails.
+	Details []uint64
+}
+
+// WantsDetails reports whether some requests have lately met a queue that others did not.
+func (l *Limiter) WantsDetails(now clock.Time) bool { return now < l.hotspots.until }
 
 // Ticket is one request's place in a Limiter.
 type Ticket struct {

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -39,6 +40,8 @@ type scenario struct {
 	// which carries a share of the capacity. If there are any, only they meet the disk.
 	hot   []float64
 	owner func(at time.Duration) float64
+	// inBody puts the key among a request's details, and not in its URL.
+	inBody bool
 }
 
 const (
@@ -180,7 +183,9 @@ func (m *model) newJob() *job {
 			break
 		}
 	}
-	if m.hot != nil {
+	if m.inBody {
+		j.url = URL{Path: "/price", Details: []uint64{math.MaxUint64, uint64(key)}}
+	} else if m.hot != nil {
 		j.url = URL{Path: "/price", Query: "lang=en&key=" + strconv.Itoa(key)}
 	}
 	return j
@@ -208,7 +213,11 @@ func (m *model) attempt(j *job) {
 		j.queued = step + time.Duration((1+m.random.Float64())/2*m.lost(m.now.Sub(origin))*float64(time.Second))
 		m.after(j.queued, func() { m.enqueue(j) })
 	}
-	if j.limiter.Enter(m.now, &j.ticket, j.url, &j.gateway.gate) {
+	url := j.url
+	if !j.limiter.WantsDetails(m.now) {
+		url.Details = nil
+	}
+	if j.limiter.Enter(m.now, &j.ticket, url, &j.gateway.gate) {
 		start()
 		return
 	}

@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// saturateAKey sends one key twice as often as its owner can serve it, among requests for others.
+// It returns an error if the owner's queue is long after 30 s, or another key is refused.
+func saturateAKey(t *testing.T, request func(key string, id int) (body, header string)) (wrong error) {
+	synctest.Test(t, func(t *testing.T) {
+		const work, every, hotParts = 100 * time.Millisecond, 10 * time.Millisecond, 5
+		var mu sync.Mutex
+		var busyUntil time.Time
+		r := newRig(t, func(_ http.ResponseWriter, r *http.Request) {
+			if !strings.Contains(string(must.Get(io.ReadAll(r.Body)))+r.Header.Get("Customer"), "hot") {
+				return
+			}
+			mu.Lock()
+			wait := max(time.Until(busyUntil), 0)
+			busyUntil = time.Now().Add(wait + work)
+			mu.Unlock()
+			time.Sleep(wait)
+			rpc.NoteQueued(r.Context(), wait)
+			time.Sleep(work)
+		})
+		var requests sync.WaitGroup
+		for id := range int(30 * time.Second / every) {
+			key := fmt.Sprint("cold", id%97)
+			if id%hotParts == 0 {
+				key = "hot"
+			}
+			requests.Go(func() {
+				body, header := request(key, id)
+				if code := r.post("/only", body, "Customer", header).Code; code != http.StatusOK && key != "hot" {
+					t.Errorf("a request for %s got %d", key, code)
+				}
+			})
+			time.Sleep(every)
+		}
+		mu.Lock()
+		if queue := time.Until(busyUntil); queue > 3*time.Second {
+			wrong = fmt.Errorf("the owner has a queue of %v", queue)
+		}
+		mu.Unlock()
+		requests.Wait()
+	})
+	return wrong
+}
+
+func TestAHotKeyOutsideTheURLIsLimited(t *testing.T) {
+	for name, request := range map[string]func(string, int) (string, string){
+		"JSON":     func(key string, id int) (string, string) { return fmt.Sprintf(`{"id":%d, "sku":%q}`, id, key), "a" },
+		"a form":   func(key string, id int) (string, string) { return fmt.Sprintf("id=%d&sku=%s", id, key), "a" },
+		"a header": func(key string, id int) (string, string) { return fmt.Sprint(id), key },
+	} {
+		if err := saturateAKey(t, request); err != nil {
+			t.Errorf("in %s: %v", name, err)
+		}
+	}
+}
+
+func TestAHotKeyInABinaryBodyIsLimited(t *testing.T) {
+	knownbug.Expect(t, "hot-key-in-body-queues", saturateAKey(t, func(key string, id int) (string, string) {
+		return fmt.Sprintf("\x0a\x04%04d\x12\x06%-6s", id, key), "a"
+	}))
+}
