@@ -39,7 +39,7 @@ The other changes only follow a rename, a move or a deliberate change of behavio
 
 | check | now |
 | --- | --- |
-| A follower's wrong countdown | `TestGatewaysHearLateFromFollowers` pauses followers and gateways in step with each cut. It caught `countdown-keeps-blue` 20 times in one run, and `countdown-opens-green` 264 times. Random pauses caught the first only once in 8 cuts |
+| A follower's wrong countdown | `TestGatewaysHearLateFromFollowers` pauses followers and gateways in step with each cut. It catches `countdown-keeps-blue` and `countdown-opens-green`. Random pauses caught the first only once in 8 cuts, and pauses timed by `status` missed it on a busy host, so it follows the leader's log and counts only the cuts that it hit |
 | `late-cut` | Back on the workload with one cut, and caught in 3 runs of 3. `long-lease` and `stale-binary` no longer applied. The latter must now also turn off a process's check of its declarations |
 | `Slot.Heap` | Compared again, and 20 runs of 20 passed. The one old failure is still unexplained |
 | `TestServersTakeTurns` | It still retries, since a slow disk is no fault of the lock. But two commits must fill 1 s of that very wait, where any slow commit used to excuse two timeouts |

@@ -40,7 +40,7 @@ func (r *rig) awaitLoggedCut(leader *local.Member, from int64) {
 	}
 }
 
-// answerLate has some gateways take their last countdown only at the cut, and get no other for a
+// answerLate has some gateways take their last countdown only after the cut, and get no other for a
 // while. Its bounds are then all that keeps them from admitting to the old version.
 func answerLate(cut time.Time, followers, late []*local.Member) {
 	at := func(ms time.Duration, do func(*local.Member), members []*local.Member) {
@@ -51,14 +51,14 @@ func answerLate(cut time.Time, followers, late []*local.Member) {
 	}
 	pause, resume := (*local.Member).Pause, (*local.Member).Resume
 	at(-150, pause, followers)
-	at(-50, pause, late)
-	at(-40, resume, followers)
-	at(-10, pause, followers)
-	at(-5, resume, late)
+	at(-40, pause, late)
+	at(-30, resume, followers)
+	at(5, pause, followers)
+	at(15, resume, late)
 	at(100, resume, followers)
 }
 
-// cutWithLateAnswers releases a build, and probes eight gateways through its cut. Most of them hear late.
+// cutWithLateAnswers releases a build, and probes ten gateways through its cut. Most of them hear late.
 // A status would come too late to give the cut's instant, so it assumes some notice, and returns the true one.
 func (r *rig) cutWithLateAnswers(assumed time.Duration, build string, command ...string) (notice time.Duration) {
 	managers := r.byRole(r.Managers)
@@ -70,8 +70,8 @@ func (r *rig) cutWithLateAnswers(assumed time.Duration, build string, command ..
 	})()
 	r.awaitLoggedCut(managers[0], from)
 	logged := time.Now()
-	stop := background(func(ctx context.Context) { r.probe(ctx, r.Machines[:8]) })
-	answerLate(logged.Add(assumed), managers[1:], r.Machines[:6])
+	stop := background(func(ctx context.Context) { r.probe(ctx, r.Machines[:10]) })
+	answerLate(logged.Add(assumed), managers[1:], r.Machines[:7])
 	time.Sleep(200 * time.Millisecond)
 	stop()
 	rollouts := r.status().Rollouts
@@ -85,7 +85,7 @@ func (r *rig) cutWithLateAnswers(assumed time.Duration, build string, command ..
 // On a busy host its pauses may miss a cut, which then does not count.
 func TestGatewaysHearLateFromFollowers(t *testing.T) {
 	fullOnly(t)
-	const wanted, mostCuts, assumed, tolerance = 10, 40, 285 * time.Millisecond, 15 * time.Millisecond
+	const wanted, mostCuts, assumed, tolerance = 16, 60, 290 * time.Millisecond, 15 * time.Millisecond
 	r := startFleet(t, "a", 1, 51)
 	r.stopLoad()
 	r.fault(Fault{Name: "followers and gateways pause briefly at each cut", Harmless: true}, func(*Fault) {
