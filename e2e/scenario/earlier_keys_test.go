@@ -32,10 +32,8 @@ func (r *rig) sendKeyed(key string, headers ...string) reply {
 func (r *rig) checkKeys(e *release) {
 	for key, headers := range callers {
 		want := "done"
-		if e == retired {
+		if e == retired || key == "site" {
 			want = "unknown"
-		} else if key == "site" {
-			want = "mismatch"
 		}
 		if got := r.sendKeyed(key, headers...); got.outcome != want || (got.body == storedAnswer) != (want == "done") {
 			r.t.Errorf("the retry of %s should be %s: %+v", key, want, got)

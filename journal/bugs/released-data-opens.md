@@ -16,5 +16,6 @@ such an answer. v0.4.0 stored nothing that tells the two apart. A wrong answer i
 **Checked by** a model that wrote none of the fix. The case is wrong to require a build of v0.4.0 to serve, and to require a replay that its sibling forbids. With a rebuilt
 program, every record read back from the disks and the backups, and all 3,400 retries were `unknown`. Those with a bearer token are too, rightly, since v0.4.0 stored neither
 the host nor other headers. The replacement was not as strict: it stored no answer and built no old example. `TestUpgradeKeepsEarlierAnswers` and
-`TestUpgradeBuildsEarlierExamples` now do. Two faults were found in the product. `lookup` says of such a key that "a retry gets this answer". And `last-release-data-opens`
-passes only because it names no host: with one, all 3,400 answers of v0.5.0 are kept but withheld, as `mismatch`.
+`TestUpgradeBuildsEarlierExamples` now do. Two faults were found in the product. `lookup` said of such a key that "a retry gets this answer". And `last-release-data-opens`
+passes only because it names no host: with one, all 3,400 answers of v0.5.0 are kept but withheld, and were called a `mismatch`.
+Both wordings have since been put right. Those answers are still withheld, as `unknown`.
