@@ -23,7 +23,9 @@ type value struct {
 	Number int64
 	// Variable is set for a pointer to a variable of the binary.
 	Variable variable
-	Error    *link
+	// Holders is set for a pointer to a sentinel that was made at run time, as in a link.
+	Holders []int64
+	Error   *link
 	// Arrived marks an error that had already travelled. It stays a link, as its holder knew it.
 	Arrived bool
 }
@@ -175,7 +177,7 @@ func (c *copier) take(v reflect.Value) value {
 		if taken.Variable = variableOf(v); taken.Variable.Place != 0 {
 			target = private(target, false)
 		}
-		taken.Elems = []value{c.take(target)}
+		taken.Holders, taken.Elems = holdersOf(v), []value{c.take(target)}
 	case reflect.Slice, reflect.Array:
 		for i := 0; i < v.Len() && c.room >= 0; i++ {
 			taken.Elems = append(taken.Elems, c.take(v.Index(i)))

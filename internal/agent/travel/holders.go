@@ -67,8 +67,7 @@ type sentinelCopy struct {
 	holders []int64
 }
 
-func noteCopy(copied error, holders []int64) {
-	v := reflect.ValueOf(copied)
+func noteCopy(v reflect.Value, holders []int64) {
 	if len(holders) == 0 || v.Kind() != reflect.Pointer || v.IsNil() || placeOf(v) != 0 {
 		return
 	}

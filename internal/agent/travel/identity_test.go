@@ -47,6 +47,33 @@ func TestACopyOfASentinelMatchesItAfterAnotherCall(t *testing.T) {
 	}
 }
 
+var errText = new(textError(fmt.Sprint("made at run ", "time")))
+
+type textError string
+
+func (e *textError) Error() string { return string(*e) }
+
+// A typedError holds its cause in a field of a concrete type.
+type typedError[E error] struct{ Cause E }
+
+func (e *typedError[E]) Error() string { return "typed" }
+func (e *typedError[E]) Unwrap() error { return e.Cause }
+
+func expectMatchAfterTwoCalls[E error](t *testing.T, sentinel E) {
+	t.Helper()
+	first, _ := errors.AsType[*typedError[E]](must.Get(Decode(Append(nil, &typedError[E]{sentinel}))))
+	second, _ := errors.AsType[*typedError[E]](Copy(&typedError[E]{first.Cause}))
+	if !errors.Is(Copy(first), sentinel) || !errors.Is(Copy(second.Cause), sentinel) {
+		t.Errorf("a %T was not recognised", sentinel)
+	}
+}
+
+func TestASentinelInATypedFieldMatchesAfterAnotherCall(t *testing.T) {
+	built, _ := errors.AsType[*coded](errBuilt)
+	expectMatchAfterTwoCalls(t, built)
+	expectMatchAfterTwoCalls(t, errText)
+}
+
 type gatheredError struct {
 	mu     sync.Mutex
 	Failed map[int]string

@@ -188,7 +188,7 @@ func (l *link) faithful() error {
 		return nil
 	}
 	copied := l.rebuild()
-	noteCopy(copied, l.Holders)
+	noteCopy(reflect.ValueOf(copied), l.Holders)
 	return copied
 }
 

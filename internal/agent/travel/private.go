@@ -80,6 +80,7 @@ func (c *cloner) clone(v reflect.Value) reflect.Value {
 		if copied.Set(v); !copied.IsNil() && p.holdsMap && !planOf(t.Elem()).live && (c.whole || placeOf(copied) == 0) {
 			target := reflect.New(t.Elem())
 			target.Elem().Set(c.clone(copied.Elem()))
+			noteCopy(target, holdersOf(copied))
 			copied.Set(target)
 		}
 	case reflect.Map:

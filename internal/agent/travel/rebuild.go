@@ -84,6 +84,7 @@ func (b builder) fillComposite(v reflect.Value, from value) {
 		if variable := from.Variable.find(t); variable.IsValid() && alike(variable, v) {
 			v.Set(variable)
 		}
+		noteCopy(v, from.Holders)
 	case reflect.Map:
 		v.Set(reflect.MakeMap(t))
 		for i := 0; i < len(from.Elems); i += 2 {
