@@ -2,12 +2,15 @@ package state_test
 
 import (
 	"context"
+	"errors"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -56,13 +59,70 @@ func TestAnUpThatIgnoresPreviousErasesNothing(t *testing.T) {
 	expectRecord(c.after, t, c.next, withPhone{"", "555"})
 }
 
-func TestAnUpKeepsWhatAnOldWriteDidNotRound(t *testing.T) {
-	type fine struct{ Millis int }
-	type coarse struct{ Cents int }
-	c := ignoringPrevious(t, eachElement(func(c coarse) fine { return fine{c.Cents * 10} }), eachElement(func(f fine) coarse { return coarse{f.Millis / 10} }))
-	must.Pass(t, c.next.Put(c.after, "k", []fine{{11}, {22}, {33}}))
-	must.Pass(t, replace(c.before, c.old, []coarse{{3}, {1}, {5}, {6}}))
-	expectRecord(c.after, t, c.next, []fine{{33}, {11}, {50}, {60}})
+func TestAFieldThatUpDerivesFollowsAnOldWrite(t *testing.T) {
+	type old struct{ Name, Country string }
+	type next struct{ Name, Currency string }
+	currencies := map[string]string{"US": "USD", "JP": "JPY"}
+	first := statetest.NewTable[old]("t")
+	second := statetest.NewTable[next]("t", state.From(
+		func(o old, _ *next) next { return next{o.Name, currencies[o.Country]} },
+		func(n next, previous *old) old { return old{n.Name, orZero(previous).Country} }))
+	store := statetest.NewStore(t)
+	before, after := store.Deploy(first).Context(), store.Deploy(second).Context()
+	for _, country := range []string{"JP", ""} {
+		must.Pass(t, first.Put(before, "k", old{"a", "US"}))
+		must.Pass(t, replace(after, second, next{"b", "USD"}))
+		must.Pass(t, replace(before, first, old{"b", country}))
+		expectRecord(after, t, second, next{"b", currencies[country]})
+	}
+}
+
+func TestAnUpThatIgnoresPreviousErasesNothingBesideARename(t *testing.T) {
+	type renamed struct{ Title, Phone string }
+	c := ignoringPrevious(t, func(c nameOnly) renamed { return renamed{Title: c.Name} }, func(r renamed) nameOnly { return nameOnly{r.Title} })
+	must.Pass(t, c.next.Put(c.after, "k", renamed{"a", "555"}))
+	must.Pass(t, replace(c.before, c.old, nameOnly{"b"}))
+	var wrong error
+	if got, _, _ := c.next.Get(c.after, "k"); got.Phone != "555" {
+		wrong = errors.New("the old version's write erased the phone")
+	}
+	knownbug.Expect(t, "up-without-previous-erases-field", wrong)
+}
+
+func TestAMapKeyThatUpRespellsIsNotPutBack(t *testing.T) {
+	type roles struct{ Roles map[string]string }
+	type members struct{ Members map[string]string }
+	c := ignoringPrevious(t, func(r roles) members {
+		m := members{map[string]string{}}
+		for _, name := range slices.Sorted(maps.Keys(r.Roles)) {
+			m.Members[strings.ToLower(name)] = r.Roles[name]
+		}
+		return m
+	}, func(m members) roles { return roles{m.Members} })
+	must.Pass(t, c.old.Put(c.before, "k", roles{map[string]string{"Ann": "admin"}}))
+	must.Pass(t, replace(c.after, c.next, members{map[string]string{"ann": "viewer"}}))
+	expectRecord(c.before, t, c.old, roles{map[string]string{"ann": "viewer"}})
+}
+
+func TestAFieldOfAListThatIsWidenedOrRenamedRefusesNothing(t *testing.T) {
+	type coarse struct{ Tonnes, Kilos int }
+	type fine struct {
+		Tonnes float64
+		Grams  int
+	}
+	c := ignoringPrevious(t,
+		eachElement(func(c coarse) fine { return fine{float64(c.Tonnes), c.Kilos * 1000} }),
+		eachElement(func(f fine) coarse { return coarse{int(f.Tonnes), f.Grams / 1000} }))
+	must.Pass(t, c.next.Put(c.after, "k", []fine{{0.5, 500}}))
+}
+
+func TestAPointerToZeroInAListCountsAsSet(t *testing.T) {
+	type priced struct {
+		Name  string
+		Price *int
+	}
+	c := ignoringPrevious(t, eachElement(func(c nameOnly) priced { return priced{Name: c.Name} }), eachElement(func(p priced) nameOnly { return nameOnly{p.Name} }))
+	expectRefusal(t, c.next.Put(c.after, "k", []priced{{"a", new(0)}}), "[].Price")
 }
 
 func TestAnUpThatDropsAFieldOfAListRefusesTheWrite(t *testing.T) {

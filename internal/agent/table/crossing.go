@@ -20,14 +20,16 @@ import (
 type crossing struct {
 	from, to      *format
 	convert, back func(from, previous any) any
+	// onlyAdds is set for a way up that can be merged: the newer form has all of the older.
+	onlyAdds bool
 }
 
 // up returns the crossing from the form d.forms[i+1] to d.forms[i].
 func (d *Declaration) up(i int) crossing {
-	return crossing{d.forms[i+1], d.forms[i], d.conversions[i].Up, d.conversions[i].Down}
+	return crossing{d.forms[i+1], d.forms[i], d.conversions[i].Up, d.conversions[i].Down, d.onlyAdds[i]}
 }
 
-func (c crossing) reverse() crossing { return crossing{c.to, c.from, c.back, c.convert} }
+func (c crossing) reverse() crossing { return crossing{c.to, c.from, c.back, c.convert, false} }
 
 // run applies the program's conversion. Previous may be nil.
 func (c crossing) run(from, previous []byte) ([]byte, error) {
@@ -63,7 +65,7 @@ func convert(conversion func(from, previous any) any, value any, to *format, pre
 // upgrade converts value from the form d.forms[i+1] to the next newer one, for a record that has forms.
 func (d *Declaration) upgrade(i int, value any, forms []form) (any, error) {
 	up, previous := d.up(i), find(forms, d.forms[i].ID).data
-	if previous == nil || up.back == nil {
+	if previous == nil || up.back == nil || !up.onlyAdds {
 		return convert(up.convert, value, up.to, previous)
 	}
 	older, err := up.from.encode(value)
@@ -78,8 +80,12 @@ func (d *Declaration) upgrade(i int, value any, forms []form) (any, error) {
 }
 
 // mergeUp returns newer, which was converted from older, with the parts of previous that this lost.
-// The older form that went with previous has been overwritten, so it is made again.
+// The older form that went with previous has been overwritten, so it is made again. That is
+// possible only if previous has all of it. Otherwise a write could go unseen, and up alone decides.
 func (c crossing) mergeUp(older, newer, previous []byte) []byte {
+	if !c.onlyAdds {
+		return newer
+	}
 	down := c.reverse()
 	unchanged := c.try(down.try(previous, older), previous)
 	merged, _ := c.restore(older, newer, unchanged, previous, func(newer []byte) []byte { return down.try(newer, older) })
@@ -102,12 +108,12 @@ func (d *Declaration) downgrade(i int, newer []byte, forms []form) ([]byte, erro
 		unchanged := down.try(before.data, previous.data)
 		var lists []string
 		older, lists = down.restore(newer, older, unchanged, previous.data, func(older []byte) []byte { return read(older, newer) })
-		if field := down.dropsFromList(before.data, unchanged, previous.data, lists); field != "" {
+		if field := down.dropsFromList(unchanged, previous.data, lists); field != "" {
 			return nil, down.refusal(field)
 		}
 	}
 	// The older version cannot be stopped from rearranging a list, so up must be able to follow any change.
-	if field := up.dropsFromList(older, up.try(older, newer), newer, []string{""}); field != "" {
+	if field := up.dropsFromList(up.try(older, newer), newer, []string{""}); field != "" {
 		return nil, up.refusal(field)
 	}
 	return older, nil

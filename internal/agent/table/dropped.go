@@ -1,103 +1,119 @@
 package table
 
 import (
-	"bytes"
-	"hash/maphash"
 	"maps"
 	"reflect"
 	"slices"
 	"strings"
 )
 
-// dropsFromList returns the path of a field of some list's elements that the other form lacks,
-// and that the conversion does not take from previous, or "". Unchanged is what it makes of source
-// and previous. Only paths that begin with one of lists count.
-//
-// The other form lacks a field if the conversion back ignores it. So a field that is only
-// rounded, or renamed, does not count. Nor does a list that the other form lacks altogether,
-// since no write through that form can rearrange it.
-func (c crossing) dropsFromList(source, unchanged, previous []byte, lists []string) string {
-	if len(lists) == 0 || unchanged == nil || bytes.Equal(unchanged, previous) {
+// Only the types can prove that one form lacks a field of the other. Any difference in what the
+// conversions give might instead come from a field that is renamed, rounded or derived.
+
+// extends reports whether wide has every stored field of narrow, under its name and with its type.
+func extends(wide, narrow reflect.Type, seen map[[2]reflect.Type]bool) bool {
+	if seen[[2]reflect.Type{wide, narrow}] {
+		return true
+	}
+	seen[[2]reflect.Type{wide, narrow}] = true
+	switch {
+	case wide.Kind() != narrow.Kind():
+		return false
+	case opaqueEncoder(wide) != nil || opaqueEncoder(narrow) != nil:
+		return wide == narrow
+	case wide.Kind() == reflect.Struct:
+		ours := fieldTypes(wide)
+		for name, t := range fieldTypes(narrow) {
+			if ours[name] == nil || !extends(ours[name], t, seen) {
+				return false
+			}
+		}
+		return true
+	case wide.Kind() == reflect.Map && !extends(wide.Key(), narrow.Key(), seen), wide.Kind() == reflect.Array && wide.Len() < narrow.Len():
+		return false
+	}
+	return !hasElem(wide) || extends(wide.Elem(), narrow.Elem(), seen)
+}
+
+func hasElem(t reflect.Type) bool {
+	return slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map}, t.Kind())
+}
+
+// fieldTypes returns the types of a struct's fields by their stored names.
+func fieldTypes(t reflect.Type) map[string]reflect.Type {
+	fields, _ := storedFields(t, "") // The declaration has checked them.
+	types := map[string]reflect.Type{}
+	for _, f := range fields {
+		types[f.name] = f.typ
+	}
+	return types
+}
+
+// dropsFromList returns the path of a field of some list's elements that the other form lacks, and
+// whose values in previous are not those in unchanged, or "". Only paths that begin with one of lists count.
+func (c crossing) dropsFromList(unchanged, previous []byte, lists []string) string {
+	if len(lists) == 0 || unchanged == nil || c.to.same(unchanged, previous) {
 		return ""
 	}
-	back := c.reverse()
-	ignored := func(path string) bool {
-		return !slices.ContainsFunc([][]byte{previous, unchanged}, func(data []byte) bool {
-			return !c.from.same(back.try(c.to.without(data, path), source), back.try(data, source))
+	surplus := map[string]map[string]int{} // by path and encoded value
+	for count, data := range map[int][]byte{1: previous, -1: unchanged} {
+		eachAdded("", c.to.valueOf(data), c.from.typ, func(path string, field reflect.Value) {
+			if surplus[path] == nil {
+				surplus[path] = map[string]int{}
+			}
+			surplus[path][encodeAny(field)] += count
 		})
 	}
-	digests := map[string]uint64{}
-	c.to.digest(previous, func(path string, hash uint64) { digests[path] += hash })
-	c.to.digest(unchanged, func(path string, hash uint64) { digests[path] -= hash })
-	for _, path := range slices.Sorted(maps.Keys(digests)) {
-		list, _, inList := strings.Cut(path, "[]")
+	for _, path := range slices.Sorted(maps.Keys(surplus)) {
+		maps.DeleteFunc(surplus[path], func(_ string, count int) bool { return count == 0 })
 		wanted := slices.ContainsFunc(lists, func(list string) bool { return strings.HasPrefix(path, list) })
-		if digests[path] != 0 && inList && wanted && ignored(path) && !ignored(list) {
+		if len(surplus[path]) > 0 && strings.Contains(path, "[]") && wanted {
 			return path
 		}
 	}
 	return ""
 }
 
-var digestSeed = maphash.MakeSeed()
-
-// digest gives add a hash of each leaf of a value that is not blank, and the size of each map.
-func (f *format) digest(data []byte, add func(path string, hash uint64)) {
-	walk("", f.valueOf(data), func(path string, part reflect.Value) {
-		switch {
-		case !isLeaf(part.Type()) && part.Kind() == reflect.Map:
-			add(path, uint64(part.Len()))
-		case !isLeaf(part.Type()), part.IsZero(), part.Kind() == reflect.Slice && part.Len() == 0:
-		default:
-			encoded, _ := (*encoders{}.of(part.Type(), path))(nil, part, 0)
-			add(path, maphash.Bytes(digestSeed, encoded))
-		}
-	})
-}
-
-// without returns a value with the parts at path left blank, or nil if that cannot be stored.
-func (f *format) without(data []byte, path string) []byte {
-	value := f.valueOf(data)
-	if !value.IsValid() {
-		return nil
+// eachAdded visits the fields within v that are not blank and that the type other lacks, under the
+// paths that a merger uses. It leaves out those of a struct that also lacks one of other's fields.
+func eachAdded(path string, v reflect.Value, other reflect.Type, visit func(path string, field reflect.Value)) {
+	if other.Kind() == reflect.Pointer {
+		other = other.Elem()
 	}
-	walk("", value, func(at string, part reflect.Value) {
-		if at == path {
-			part.SetZero()
-		}
-	})
-	data, _ = f.encode(value.Addr().Interface())
-	return data
-}
-
-// walk visits v and each part of it, under the paths that a merger uses. Visit may change them.
-func walk(path string, v reflect.Value, visit func(path string, part reflect.Value)) {
-	if v.Kind() == reflect.Pointer {
-		v = v.Elem()
-	}
-	if !v.IsValid() {
+	if v = reflect.Indirect(v); !v.IsValid() || v.Kind() != other.Kind() || isLeaf(v.Type()) || isLeaf(other) {
 		return
 	}
-	visit(path, v)
-	switch {
-	case isLeaf(v.Type()):
-	case v.Kind() == reflect.Struct:
-		fields, _ := storedFields(v.Type(), path)
-		for _, f := range fields {
-			walk(f.path, v.FieldByIndex(f.index), visit)
+	if v.Kind() != reflect.Struct {
+		step := "[]"
+		if v.Kind() == reflect.Map {
+			step = "{}"
 		}
-	case v.Kind() == reflect.Map:
-		entry := reflect.New(v.Type().Elem()).Elem()
-		for _, key := range v.MapKeys() {
-			if stored := v.MapIndex(key); stored.IsValid() { // A key that is NaN finds nothing.
-				entry.Set(stored)
-				walk(path+"{}", entry, visit)
-				v.SetMapIndex(key, entry)
-			}
+		for _, element := range v.Seq2() {
+			eachAdded(path+step, element, other.Elem(), visit)
 		}
-	default:
-		for i := range v.Len() {
-			walk(path+"[]", v.Index(i), visit)
+		return
+	}
+	fields, _ := storedFields(v.Type(), path)
+	theirs, shared := fieldTypes(other), 0
+	for _, f := range fields {
+		if t := theirs[f.name]; t != nil {
+			shared++
+			eachAdded(f.path, v.FieldByIndex(f.index), t, visit)
 		}
 	}
+	for _, f := range fields {
+		field := v.FieldByIndex(f.index)
+		empty := field.IsZero() || (field.Kind() == reflect.Slice || field.Kind() == reflect.Map) && field.Len() == 0
+		if shared == len(theirs) && theirs[f.name] == nil && !empty {
+			visit(f.path, field)
+		}
+	}
+}
+
+// encodeAny encodes a part of a value that has been encoded before.
+func encodeAny(part reflect.Value) string {
+	addressable := reflect.New(part.Type()).Elem()
+	addressable.Set(part)
+	data, _ := (*encoders{}.of(part.Type(), ""))(nil, addressable, 0)
+	return string(data)
 }

@@ -78,11 +78,6 @@ func (m *merger) mergeFields(path string, result, unchanged, previous reflect.Va
 
 func (m *merger) mergeEntries(path string, result, unchanged, previous reflect.Value) reflect.Value {
 	merged := reflect.MakeMapWithSize(result.Type(), result.Len())
-	for key, entry := range previous.Seq2() {
-		if !unchanged.MapIndex(key).IsValid() && m.keeps(path+"{lost}") {
-			merged.SetMapIndex(key, entry)
-		}
-	}
 	for key, entry := range result.Seq2() {
 		if u, p := unchanged.MapIndex(key), previous.MapIndex(key); u.IsValid() && p.IsValid() {
 			entry = m.merge(path+"{}", entry, u, p)
