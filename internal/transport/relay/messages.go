@@ -6,7 +6,10 @@ import "encoding/binary"
 const MessagePrefix = 5
 
 // The flags of the message that ends a response of gRPC-Web, and of a Connect stream.
-const GRPCWebTrailers, ConnectEnd = 0x80, 0x02
+const (
+	GRPCWebTrailers = 0x80
+	ConnectEnd      = 0x02
+)
 
 // Messages follows the body of a gRPC, gRPC-Web or Connect stream.
 type Messages struct {
