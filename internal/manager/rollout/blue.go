@@ -242,6 +242,9 @@ func (s *State) retire(facts Facts, wall time.Time) *State {
 		if !r.Rollback && facts.Blue.Why != "" {
 			r.Reason = cmp.Or(r.Reason, fmt.Sprintf("version %d is not kept warm: %s", s.Blue.Version, facts.Blue.Why))
 		}
+		if len(s.Older) > 0 {
+			s.Closing = cmp.Or(s.Closing, s.Older[0].Version)
+		}
 		s.Floor, s.Standby, s.Older = s.Serving.Version, false, nil
 		r.MaxHold, r.Retired = max(r.MaxHold, facts.MaxHold), wall
 	})
@@ -252,7 +255,7 @@ func (s *State) bury(facts Facts, wall time.Time) *State {
 	return s.editServing(func(s *State, r *Rollout) {
 		if s.Blue.Version != 0 {
 			s.Data.Gone(s.Blue.Version)
-			s.Blue, r.Gone = Running{}, wall
+			s.Blue, s.Closing, r.Gone = Running{}, 0, wall
 		}
 		if r.Phase == Retiring && facts.Judging == "" {
 			r.finish(facts.MaxHold, wall)

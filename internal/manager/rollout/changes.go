@@ -87,7 +87,7 @@ func (s *State) Restore(highest control.Version, wall time.Time) *State {
 		s.Last = max(s.Last, highest) + 1
 		// The backup's floor would lease versions that have since been declared gone.
 		s.Serving.Version, s.Floor, s.Blue, s.Standby, s.Restored = s.Last, s.Last, Running{}, false, true
-		s.Serving.Adopted, s.Older = 0, nil
+		s.Serving.Adopted, s.Older, s.Closing = 0, nil, 0
 		if served.Origin != 0 {
 			s.Last++
 			// The build has served, so any consent that it needed has been given.
@@ -148,6 +148,9 @@ func (s *State) cut(version control.Version, warning string, wall time.Time) *St
 		}
 		if cmp.Or(r.Target, r.Build.Origin) < s.Serving.Build.Origin {
 			s.Data.RollBack(version)
+		}
+		if !s.blueRuns() {
+			s.Closing = cmp.Or(s.Closing, s.Blue.Version)
 		}
 		s.Older = s.leaving()
 		s.Blue, s.Serving, s.Standby = s.Serving, Running{Version: version, Build: r.Build}, false

@@ -106,3 +106,23 @@ func TestBlueStaysWholeUntilItsProcessesAreQuiet(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderLeasesAVersionThatALaterCutLeftClosing(t *testing.T) {
+	c := newCloser(t, false)
+	c.Overlaps = true
+	c.pass(5*c.state.Lease, true)
+	c.submit(Request{Rollback: true})
+	c.facts.Version = 3
+	c.status.Versions = append(c.status.Versions, control.VersionStatus{Version: 2, Drained: true})
+	c.pass(3*c.state.Lease, true)
+	c.Driver = NewDriver(c.now, c.state, []control.Incarnation{1})
+	if c.pass(time.Second, true); c.state.Serving.Version != 3 || c.leaseFloor != 1 {
+		t.Fatalf("version %d serves, and the floor of leases is %d", c.state.Serving.Version, c.leaseFloor)
+	}
+	c.status.Oldest, c.status.Versions = 3, nil
+	c.pass(3*c.state.Lease, true)
+	c.Driver = NewDriver(c.now, c.state, []control.Incarnation{1})
+	if c.pass(time.Second, true); c.leaseFloor != 3 {
+		t.Errorf("once they are gone, the floor of leases is %d", c.leaseFloor)
+	}
+}

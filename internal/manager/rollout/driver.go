@@ -93,10 +93,10 @@ type Driver struct {
 func NewDriver(now clock.Time, state *State, roster []control.Incarnation) *Driver {
 	log := lease.Logged{
 		Length: state.Lease, Serving: state.Serving.Version, Floor: state.Floor,
-		Restored: state.Restored, Roster: roster,
+		Closing: state.Closing, Restored: state.Restored, Roster: roster,
 	}
 	if !state.blueRuns() {
-		log.Closing = state.Blue.Version
+		log.Closing = cmp.Or(state.Closing, state.Blue.Version)
 	}
 	d := &Driver{Leases: lease.NewGrantor(now, log), since: now, closingSince: now, waitBegan: now.Add(-state.Waited)}
 	d.setState(state)

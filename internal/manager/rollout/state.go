@@ -119,6 +119,9 @@ type State struct {
 	Serving, Blue Running
 	// Older holds the versions before Blue whose drain a later cut has overtaken. They retire with Blue.
 	Older []Running `cbor:",omitempty"`
+	// Closing is the oldest version before Blue that has retired and may still be closing. It is gone when Blue is.
+	// Like Older, it is used only once every manager knows it.
+	Closing control.Version `cbor:",omitempty"`
 	// Standby is set while Blue has drained and is kept warm for a rollback.
 	Standby bool
 	// StoodBy is the latest version that became a standby. It matters only while that is leased below
