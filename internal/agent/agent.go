@@ -140,7 +140,7 @@ func (a *Agent) Apply(orders control.VersionOrders) {
 	a.setStage(orders.Version, orders.Stage)
 	a.host.Excuse(orders.OpenWithin)
 	a.wake(orders.Wake)
-	a.workload.watchQuiet(a.stopping, orders.Settle || orders.Stage == control.Standby, a.config.Changed)
+	a.workload.watchQuiet(a.stopping, orders.Settle || orders.Stage == control.Standby, orders.Round, a.config.Changed)
 	var slot control.Slot
 	if len(orders.Slots) > 0 {
 		slot = orders.Slots[0]

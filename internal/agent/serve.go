@@ -75,6 +75,7 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 		end.err = abandoned(m.name, end.late)
 	}
 	a.recordCall(served, end)
+	a.workload.noteServed()
 	var flags byte
 	switch {
 	case err != nil:

@@ -96,7 +96,7 @@ func (a *Agent) moduleStatus() control.ProcessStatus {
 	if next := a.next.Load(); next != nil && awake {
 		status.Awake = next.version
 	}
-	status.Quiet = a.workload.quiet()
+	status.Quiet, status.Round, status.Stirred = a.workload.quiet()
 	status.Asleep = status.Quiet && a.host.Asleep()
 	for module := range a.config.Program.Modules {
 		subject := notice.Subject{Kind: "module_down", Module: a.moduleName(module)}

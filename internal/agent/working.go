@@ -23,11 +23,14 @@ type workload struct {
 	count atomic.Int64
 	// watch is nil unless the orders ask whether the process is quiet. Only Apply sets it.
 	watch atomic.Pointer[quietWatch]
+	// served counts the calls from other processes that have ended during a watch.
+	served atomic.Uint64
 }
 
 type quietWatch struct {
-	stop  context.CancelFunc
-	quiet atomic.Bool
+	stop                context.CancelFunc
+	round, servedBefore uint64
+	quiet, stirred      atomic.Bool
 }
 
 // begin counts a call or write that may outlast the request's handler or method, until end.
@@ -61,27 +64,44 @@ func (w *workload) awaitQuiet(ctx context.Context) bool {
 	}
 }
 
-// watchQuiet starts or ends the watch whose result is quiet. It calls changed when that is set.
-func (w *workload) watchQuiet(life context.Context, wanted bool, changed func()) {
-	switch old := w.watch.Load(); {
-	case old != nil && !wanted:
-		old.stop()
-		w.watch.Store(nil)
-		changed()
-	case old == nil && wanted:
-		ctx, stop := context.WithCancel(life)
-		watch := &quietWatch{stop: stop}
-		w.watch.Store(watch)
-		go func() {
-			watch.quiet.Store(w.awaitQuiet(ctx))
-			changed()
-		}()
+// noteServed is called as a call from another process ends, since that may have left work behind.
+func (w *workload) noteServed() {
+	if w.watch.Load() != nil {
+		w.served.Add(1)
 	}
 }
 
-func (w *workload) quiet() bool {
-	watch := w.watch.Load()
-	return watch != nil && watch.quiet.Load()
+// watchQuiet starts or ends the watch whose result is quiet, or starts another for a new round. It calls changed when that is set.
+func (w *workload) watchQuiet(life context.Context, wanted bool, round uint64, changed func()) {
+	old := w.watch.Load()
+	if (old != nil) == wanted && (old == nil || old.round == round) {
+		return
+	}
+	if old != nil {
+		old.stop()
+	}
+	if !wanted {
+		w.watch.Store(nil)
+		changed()
+		return
+	}
+	ctx, stop := context.WithCancel(life)
+	watch := &quietWatch{stop: stop, round: round, servedBefore: w.served.Load()}
+	w.watch.Store(watch)
+	follows := old != nil && old.quiet.Load()
+	go func() {
+		quiet := w.awaitQuiet(ctx)
+		watch.stirred.Store(!follows || w.served.Load() != old.servedBefore)
+		watch.quiet.Store(quiet)
+		changed()
+	}()
+}
+
+func (w *workload) quiet() (quiet bool, round uint64, stirred bool) {
+	if watch := w.watch.Load(); watch != nil {
+		return watch.quiet.Load(), watch.round, watch.stirred.Load()
+	}
+	return false, 0, false
 }
 
 // awaitLast lets the calls and writes of a stopping process end. Its own exit would cancel those in other processes.

@@ -84,7 +84,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 	var programs []*control.Program
 	versions := map[control.Version]*dispatch{}
 	d.mu.Lock()
-	settling := d.driver.Settling()
+	settling, round := d.driver.Settling(), d.driver.Leases.Round()
 	d.mu.Unlock()
 	for i, staged := range state.Versions()[:len(placers)] {
 		release, placement := placers[i].release, placers[i].placement.Load()
@@ -106,7 +106,9 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		}
 		v.plan, v.sweeps = placement.Plan, state.Data.Sweeps(staged.Version)
 		v.common.Stage, v.common.Routes = d.stageOf(staged), v.plan.Routes
-		v.common.Settle = staged.Version <= settling
+		if v.common.Settle = staged.Version <= settling; v.common.Settle {
+			v.common.Round = round
+		}
 		v.common.Wake, v.common.OpenWithin = state.Opening(staged)
 		v.common.Urgent = staged.Stage == control.Starting && state.Active().IsUrgent()
 		if staged.Version == state.Serving.Version {

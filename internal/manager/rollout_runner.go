@@ -46,7 +46,11 @@ func (c *rolloutRunner) pass() time.Duration {
 	}
 	c.mu.Lock()
 	c.driver.Overlaps = c.upgraded()
+	round := c.driver.Leases.Round()
 	action := c.driver.Step(clock.Now(), time.Now(), facts)
+	if c.driver.Leases.Round() != round {
+		c.changed.Ring()
+	}
 	c.mu.Unlock()
 
 	waiting := action.Waiting + c.nameBlockers(action.Blockers)

@@ -58,6 +58,8 @@ type VersionOrders struct {
 	Replace []Replacement `cbor:",omitempty"`
 	// Settle says that no gateway has a request in flight to the version, and asks its processes to say when they are Quiet.
 	Settle bool `cbor:",omitempty"`
+	// Round numbers that question. A call can give work to a process that has answered, so it is asked until none has been Stirred.
+	Round uint64 `cbor:",omitempty"`
 	// Wake, if set, is the rollback for which a standby should open the modules that it closed.
 	Wake Version `cbor:",omitempty"`
 	// OpenWithin is set until the cut of a rollback, which goes on without a module that

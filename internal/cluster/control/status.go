@@ -85,6 +85,9 @@ type VersionStatus struct {
 	Drained bool
 	// Quiet is set when the orders ask the version to settle, and every process of it here is Quiet or cannot say.
 	Quiet bool `cbor:",omitempty"`
+	// Round is that of its orders, to which Quiet is the answer. Stirred is set if one of its processes is.
+	Round   uint64 `cbor:",omitempty"`
+	Stirred bool   `cbor:",omitempty"`
 	// Asleep is set when the version stands by, and every process of it here is Asleep.
 	Asleep bool `cbor:",omitempty"`
 	// MaxHold is the longest that a request was held for this version's cut.
@@ -123,6 +126,9 @@ type ProcessStatus struct {
 	Unadoptable string `cbor:",omitempty"`
 	// Quiet is set once its tasks have ended, and the calls and writes that outlasted their requests. It looks only when asked.
 	Quiet bool `cbor:",omitempty"`
+	// Round is the one that Quiet answers. Stirred is set unless it has served no call since the round before began.
+	Round   uint64 `cbor:",omitempty"`
+	Stirred bool   `cbor:",omitempty"`
 	// Asleep is set while it stands by, is Quiet, and has closed the modules that cannot resume.
 	Asleep bool `cbor:",omitempty"`
 	// Awake is the rollback for which a standby has opened all its modules.

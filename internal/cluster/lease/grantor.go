@@ -51,6 +51,9 @@ type Grantor struct {
 	// recall is set while holders are asked to give up their rights beyond limit.
 	// lastRecall starts from this leader's clock, so that no other leader's has its number.
 	recall, lastRecall Recall
+	// round numbers the question of who is quiet, from the same clock. Stirred is set once an answer to it is.
+	round   uint64
+	stirred bool
 }
 
 // record holds, on the leader's clock, the latest that a holder's rights can end.
@@ -62,6 +65,8 @@ type record struct {
 	told control.Version
 	// The holder has said that all versions up to these are drained, are quiet, have no module left to close, and exited.
 	drained, quiet, closed, exited control.Version
+	// answered is the round for which all its versions that are asked are quiet. It is 0 if none is asked, and 1 if one is not quiet.
+	answered uint64
 	// yields is set by each of its requests, and cleared when it misses a recall.
 	yields bool
 }
@@ -71,7 +76,7 @@ type record struct {
 func NewGrantor(now clock.Time, log Logged) *Grantor {
 	g := &Grantor{
 		length: log.Length, floor: cmp.Or(log.Closing, log.Floor), restored: log.Restored,
-		serving: log.Serving, opens: now, lastRecall: Recall(now),
+		serving: log.Serving, opens: now, lastRecall: Recall(now), round: uint64(now) + 2,
 		holders: make(map[control.Incarnation]*record, len(log.Roster)), hurried: map[control.Version]bool{},
 	}
 	if log.Floor < log.Serving {

@@ -11,7 +11,7 @@ import (
 )
 
 // Heard notes which versions a holder has finished with. That never changes
-// back, so statuses may come in any order.
+// back, so statuses may come in any order. One that is late can only prolong a round.
 func (g *Grantor) Heard(status control.Status) {
 	if r := g.holders[status.Machine.Incarnation]; r != nil {
 		drained, exited := finished(status)
@@ -21,8 +21,34 @@ func (g *Grantor) Heard(status control.Status) {
 		r.quiet = max(r.quiet, g.doneUpTo(status, func(v control.VersionStatus) bool {
 			return v.Quiet || g.hurried[v.Version] || status.Machine.Release < release.Current
 		}))
+		g.noteRound(r, status.Versions)
 	}
 }
+
+func (g *Grantor) noteRound(r *record, versions []control.VersionStatus) {
+	r.answered = 0
+	for _, v := range versions {
+		switch {
+		case v.Round == 0 || g.hurried[v.Version]:
+		case !v.Quiet || v.Round != g.round:
+			r.answered = 1
+		default:
+			r.answered, g.stirred = cmp.Or(r.answered, v.Round), g.stirred || v.Stirred
+		}
+	}
+}
+
+// Processes answer at different times, and one may call another that has answered. All were quiet at
+// one instant only if a whole round finds each quiet, and none has served a call since the round before.
+
+// Round returns the number of the present round.
+func (g *Grantor) Round() uint64 { return g.round }
+
+// Stirred reports whether the present round needs another after it.
+func (g *Grantor) Stirred() bool { return g.stirred }
+
+// AskAgain begins another round.
+func (g *Grantor) AskAgain() { g.round, g.stirred = g.round+1, false }
 
 // Hurry says that nothing is to wait for a version's last work, or for its modules to close.
 func (g *Grantor) Hurry(version control.Version) { g.hurried[version] = true }
@@ -74,7 +100,9 @@ func (g *Grantor) Draining(now clock.Time, blue control.Version, timeout time.Du
 
 // Working returns the leased holders on which blue, or an older version, may have work that has outlasted its request.
 func (g *Grantor) Working(now clock.Time, blue control.Version) []control.Incarnation {
-	return g.find(func(r *record) bool { return r.quiet < blue && now < r.lease })
+	return g.find(func(r *record) bool {
+		return (r.quiet < blue || r.answered != 0 && r.answered != g.round) && now < r.lease
+	})
 }
 
 // Closing returns the leased holders on which a module of blue, or of an older version, may have yet to close.

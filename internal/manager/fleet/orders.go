@@ -52,7 +52,7 @@ func (l *Link) sendDue(now time.Time) {
 }
 
 func sameStage(a, b control.VersionOrders) bool {
-	return a.Version == b.Version && a.Stage == b.Stage && a.Settle == b.Settle
+	return a.Version == b.Version && a.Stage == b.Stage && a.Settle == b.Settle && a.Round == b.Round
 }
 
 // sameButForAdvice ignores how calls are shared among the same peers, and where those

@@ -143,9 +143,13 @@ func (d *Driver) draining(now clock.Time, wall time.Time, facts Facts) Action {
 	}
 	if d.settling != s.Blue.Version {
 		d.settling, d.settlingSince = s.Blue.Version, now
+		d.Leases.AskAgain()
 	}
 	// A rollback does not wait, since the work may hang, and its standby reopens only after this.
 	awaited := s.Blue.Build.Origin != 0 && s.Adopting().Version == 0 && now.Sub(d.settlingSince) < settleTime
+	if awaited && d.Leases.Stirred() && len(d.Leases.Working(now, s.Blue.Version)) == 0 {
+		d.Leases.AskAgain()
+	}
 	if working := d.Leases.Working(now, s.Blue.Version); awaited && len(working) > 0 {
 		return Action{Waiting: fmt.Sprintf("version %d is finishing its background work and detached calls", s.Blue.Version), Blockers: working}
 	}

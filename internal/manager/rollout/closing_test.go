@@ -126,3 +126,19 @@ func TestANewLeaderLeasesAVersionThatALaterCutLeftClosing(t *testing.T) {
 		t.Errorf("once they are gone, the floor of leases is %d", c.leaseFloor)
 	}
 }
+
+func TestBlueStaysWholeUntilARoundFindsNoProcessStirred(t *testing.T) {
+	c := newCloser(t, true)
+	c.status.Machine.Release = release.Current
+	c.pass(2*c.state.Lease, true)
+	for _, stirred := range []bool{true, true, false} {
+		if c.pass(time.Second, true); c.state.Standby {
+			t.Fatal("it stands by, although a process served a call after it had been found quiet")
+		}
+		v := &c.status.Versions[0]
+		v.Quiet, v.Round, v.Stirred = true, c.Leases.Round(), stirred
+	}
+	if c.pass(time.Second, true); !c.state.Standby {
+		t.Error("it does not stand by")
+	}
+}

@@ -157,9 +157,18 @@ func (sl *slot) ready() bool {
 
 // quiet reports whether no work of the slot is to be waited for. A process that is stopping follows
 // no orders, so only its exit shows that. One with the library of the previous release does not know this order.
-func (sl *slot) quiet(v *version) bool {
-	working := func(p *process) bool { return p.replaced || sl.ctx.Err() != nil || !p.reported().Quiet }
-	return v.orders.Release.Program.Release < release.Current || !slices.ContainsFunc(sl.processes(), working)
+func (sl *slot) quiet(v *version) (quiet, stirred bool) {
+	if v.orders.Release.Program.Release < release.Current {
+		return true, false
+	}
+	for _, p := range sl.processes() {
+		said := p.reported()
+		if p.replaced || sl.ctx.Err() != nil || !said.Quiet || said.Round != 0 && said.Round != v.orders.Round {
+			return false, false
+		}
+		stirred = stirred || said.Stirred
+	}
+	return true, stirred
 }
 
 // slotStatus describes a slot, and ends its replacement if the successor is ready. The caller holds s.mu.

@@ -301,8 +301,12 @@ func (s *Supervisor) Status() []control.VersionStatus {
 		v := s.versions[number]
 		status := control.VersionStatus{Version: number, HasBinary: v.binary != "", Problem: v.problem}
 		status.Quiet, status.Asleep = v.orders.Settle, v.orders.Stage == control.Standby
+		if v.ordered.Err() == nil {
+			status.Round = v.orders.Round
+		}
 		for _, name := range slices.Sorted(maps.Keys(v.slots)) {
-			status.Quiet = status.Quiet && v.slots[name].quiet(v)
+			quiet, stirred := v.slots[name].quiet(v)
+			status.Quiet, status.Stirred = status.Quiet && quiet, status.Stirred || stirred
 			status.Asleep = status.Asleep && !slices.ContainsFunc(v.slots[name].processes(), func(p *process) bool { return !p.reported().Asleep })
 			status.Processes = append(status.Processes, s.slotStatus(v.slots[name]))
 		}
