@@ -132,7 +132,8 @@ func (c *carrier) value(path string, now, then any, serving, earlier known) any 
 	return now
 }
 
-// list takes an item for an earlier one only if they agree in all that both binaries know.
+// list takes an item for an earlier one only if they agree in all that both binaries know. In a list that has
+// changed, no two may be taken for one, and none may have a field of its own, which could be what names it.
 func (c *carrier) list(path string, now, then []any, serving, earlier known) []any {
 	agree := func(item, before any) bool {
 		return reflect.DeepEqual(new(carrier).value(path, item, before, serving, earlier), before)
@@ -147,7 +148,8 @@ func (c *carrier) list(path string, now, then []any, serving, earlier known) []a
 			continue
 		}
 		selves := slices.DeleteFunc(slices.Clone(then), func(before any) bool { return !agree(item, before) })
-		if selves = slices.CompactFunc(selves, reflect.DeepEqual); len(selves) == 1 {
+		taken := func(other any) bool { return reflect.DeepEqual(other, selves[0]) }
+		if len(selves) == 1 && reflect.DeepEqual(carried[i], item) && !slices.ContainsFunc(carried[:i], taken) {
 			carried[i] = selves[0]
 		} else {
 			c.unmatched = path
