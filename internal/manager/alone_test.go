@@ -57,11 +57,12 @@ func TestAMachineWithAClosingProcessIsNeitherDrainedNorGone(t *testing.T) {
 	stopping.with(func() { stopping.closing, stopping.leaving = []control.Version{1}, true })
 	must(c.Drain(t.Context(), "n1", true))(t)
 	for _, name := range []string{"n1", "n2"} {
-		c.eventually(name+" has only a process that is closing", func() bool {
-			processes := c.machine(name).Processes
-			return len(processes) == 1 && len(processes[0].Modules) == 0
+		var m admin.Machine
+		c.eventually(name+" is heard, and has only a process that is closing", func() bool {
+			m = c.machine(name)
+			return m.State != admin.MachineSilent && len(m.Processes) == 1 && len(m.Processes[0].Modules) == 0
 		})
-		c.equal(c.machine(name).State, admin.MachineDraining)
+		c.equal(m.State, admin.MachineDraining)
 	}
 	drained.stop()
 	stopping.stop()
