@@ -4,7 +4,8 @@
 - **How it showed:** The process died of a concurrent map iteration when the map lay behind a pointer, or was guarded by a lock outside the error.
 - **Cause:** Copying an error iterates its maps, and nothing says which lock guards one. Two fixes had each taught the copy one more shape.
 - **Fix:** No map of an error is iterated in place. Each is read through a private copy of its header, which Go's fatal check never finds marked,
-  until two passes agree. If it keeps changing, the field is lost. The error's own mutex is still held, since that makes the copy exact. The
+  in two passes. If they differ, the field is lost. [A narrow race is left](error-map-under-other-lock-still-crashes.md).
+  The error's own mutex is still held, since that makes the copy exact. The
   comparisons with a package-level variable and with an accessor's answer, which also iterated live maps, use such copies too.
 - **Cost:** Each map in an error is read twice and copied once more. The header's type is found by its name in package reflect, so a Go release
   that renames it stops every program at start-up until this code follows.

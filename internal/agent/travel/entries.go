@@ -13,9 +13,12 @@ import (
 // lock guards a map in an error, so it is iterated through a private copy of its header, which no
 // write marks. The tables that the header leads to are never freed or resized in place, so that
 // stays within them. It may miss entries or tear them, so they count only if two passes agree.
+//
+// That is no proof. A writer that is paused between the words of one value leaves it torn in both
+// passes. A map is far more often seen to change than that, and is then never read again.
 
-// maxPasses bounds the passes over a map that keeps changing.
-const maxPasses = 8
+// restless marks the maps that have been seen to change.
+var restless tags[struct{}]
 
 // mapHeader is the type that a map points to. It and its mark are found by name, so a Go release
 // that changes them stops the program at start-up, and one that moves them does no harm.
@@ -35,21 +38,18 @@ func fieldType(t reflect.Type, name string) reflect.Type {
 }
 
 // entriesOf returns shallow copies of the keys and elements of a map that is not nil, as two
-// slices. It fails if the map has more than limit entries, or does not hold still.
+// slices. It fails if the map has more than limit entries, or has ever changed while it was read.
 func entriesOf(m reflect.Value, limit int) (keys, elems reflect.Value, still bool) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // The iterator may compare a torn key.
-	var last pass
-	for range maxPasses {
-		var next pass
-		safely(func() { next = passOver(m, limit) })
-		if next.complete && last.complete && next.digest == last.digest {
-			return next.keys, next.elems, true
-		}
-		if last = next; !next.complete {
-			runtime.Gosched()
-		}
+	if _, seen := restless.get(m.UnsafePointer()); seen || m.Len() > limit {
+		return keys, elems, false
 	}
-	return keys, elems, false
+	var first, second pass
+	safely(func() { first, second = passOver(m, limit), passOver(m, limit) })
+	if still = first.complete && second.complete && first.digest == second.digest; !still {
+		restless.set(m.UnsafePointer(), struct{}{})
+	}
+	return second.keys, second.elems, still
 }
 
 // A pass is one reading of a map.

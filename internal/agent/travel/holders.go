@@ -2,10 +2,8 @@ package travel
 
 import (
 	"reflect"
-	"runtime"
 	"sync"
 	"unsafe"
-	"weak"
 )
 
 // A sentinel that is made at run time, as by fmt.Errorf, has another address in each process. What they share is
@@ -57,24 +55,14 @@ var holders = sync.OnceValue(func() map[uintptr][]int64 {
 // opens. The variables that hold errors at that moment are the same in every process.
 func NoteSentinels() { holders() }
 
-// copies maps the address of each copy of a sentinel to its *sentinelCopy, so that a
-// module which returns what errors.As gave it still returns that sentinel.
-var copies sync.Map
-
-type sentinelCopy struct {
-	// self tells the copy from a later object at its address.
-	self    weak.Pointer[byte]
-	holders []int64
-}
+// copies gives each copy of a sentinel the holders of its original, so that a module
+// which returns what errors.As gave it still returns that sentinel.
+var copies tags[[]int64]
 
 func noteCopy(v reflect.Value, holders []int64) {
-	if len(holders) == 0 || v.Kind() != reflect.Pointer || v.IsNil() || placeOf(v) != 0 {
-		return
+	if len(holders) > 0 && v.Kind() == reflect.Pointer && !v.IsNil() && placeOf(v) == 0 {
+		copies.set(v.UnsafePointer(), holders)
 	}
-	start, address := (*byte)(v.UnsafePointer()), v.Pointer()
-	noted := &sentinelCopy{weak.Make(start), holders}
-	copies.Store(address, noted)
-	runtime.AddCleanup(start, func(noted *sentinelCopy) { copies.CompareAndDelete(address, noted) }, noted)
 }
 
 // holdersOf returns the places of the package-level variables that point where v does, or
@@ -83,8 +71,8 @@ func holdersOf(v reflect.Value) (places []int64) {
 	if v.Kind() != reflect.Pointer || v.IsNil() {
 		return nil
 	}
-	if noted, ok := copies.Load(v.Pointer()); ok && noted.(*sentinelCopy).self.Value() != nil {
-		return noted.(*sentinelCopy).holders
+	if noted, copied := copies.get(v.UnsafePointer()); copied {
+		return noted
 	}
 	for _, at := range holders()[v.Pointer()] {
 		if wordAt(at) == v.Pointer() {

@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 )
@@ -81,7 +82,18 @@ type gatheredError struct {
 
 func (*gatheredError) Error() string { return "some carriers failed" }
 
+func TestAnErrorWhoseMutexStaysHeldArrivesWhole(t *testing.T) {
+	sent := &gatheredError{Failed: map[int]string{-1: "first"}}
+	sent.mu.Lock()
+	defer sent.mu.Unlock()
+	if got, ok := errors.AsType[*gatheredError](Copy(sent)); !ok || got.Failed[-1] != "first" {
+		t.Errorf("it arrived as %v", got)
+	}
+}
+
 func TestAnErrorIsReadUnderItsOwnMutex(t *testing.T) {
+	defer func(usual time.Duration) { lockPatience = usual }(lockPatience)
+	lockPatience = time.Hour // On a busy machine the writer may be paused with the lock.
 	sent := &gatheredError{Failed: map[int]string{-1: "first"}}
 	var writer sync.WaitGroup
 	defer writer.Wait()
@@ -93,8 +105,7 @@ func TestAnErrorIsReadUnderItsOwnMutex(t *testing.T) {
 		}
 	})
 	for range 200 {
-		// On a busy machine the lock may not come in time, and the map is then lost.
-		if got, ok := errors.AsType[*gatheredError](Copy(sent)); !ok || got.Failed != nil && got.Failed[-1] != "first" {
+		if got, ok := errors.AsType[*gatheredError](Copy(sent)); !ok || got.Failed[-1] != "first" {
 			t.Fatalf("it arrived as %v", got)
 		}
 	}

@@ -72,7 +72,8 @@ func TestAMapInTheMiddleOfAWriteIsLostAndEndsNothing(t *testing.T) {
 	shapes := shapesOf(counts)
 	before := Copy(&sharingError{7, &sharedPart})
 	// A writer has been paused while it holds a lock that the error does not show.
-	exposed(reflect.NewAt(mapHeader, reflect.ValueOf(counts).UnsafePointer()).Elem().FieldByName(writeMark)).SetUint(1)
+	mark := exposed(reflect.NewAt(mapHeader, reflect.ValueOf(counts).UnsafePointer()).Elem().FieldByName(writeMark))
+	mark.SetUint(1)
 	for _, shape := range shapes {
 		got, found := errors.AsType[*sharingError](Copy(&sharingError{7, shape}))
 		if _, nested := shape.(error); !found || got.Code != 7 || got.Value != nil && !nested {
@@ -81,6 +82,10 @@ func TestAMapInTheMiddleOfAWriteIsLostAndEndsNothing(t *testing.T) {
 	}
 	if got, _ := errors.AsType[*sharingError](before); got.Value.(*part).counts["n"] != 1 {
 		t.Errorf("an earlier copy arrived as %+v", got)
+	}
+	mark.SetUint(0)
+	if got, _ := errors.AsType[*sharingError](Copy(&sharingError{7, counts})); got.Value != nil {
+		t.Error("a map that has been seen to change was read again")
 	}
 }
 

@@ -9,8 +9,8 @@ import (
 // An error may point to data that other goroutines are still changing, under a lock that nothing
 // in it shows. So it is examined only through a private copy, whose maps come from entriesOf.
 
-// lockPatience is how long a struct's own mutex is waited for. A method may have returned with it held.
-const lockPatience = 50 * time.Millisecond
+// lockPatience is how long a struct's own mutex is waited for. A method may have returned with it held. Only tests change it.
+var lockPatience = 50 * time.Millisecond
 
 // A cloner gives a value maps and slices of its own.
 type cloner struct {
@@ -32,16 +32,12 @@ func private(v reflect.Value, whole bool) (copied reflect.Value) {
 }
 
 // privateFields applies private to each field of an error, under the error's own mutexes.
-// They are not held any longer, because the methods of the errors within may take them. If one
-// stays locked, its holder may be writing, so the fields that lead to maps are not read.
+// They are not held any longer, because the methods of the errors within may take them.
 func privateFields(v reflect.Value) []reflect.Value {
-	unlock, locked := lock(v)
-	defer unlock()
+	defer lock(v)()
 	fields := make([]reflect.Value, v.NumField())
 	for i := range fields {
-		if field := exposed(v.Field(i)); locked || !planOf(field.Type()).holdsMap {
-			fields[i] = private(field, false)
-		}
+		fields[i] = private(exposed(v.Field(i)), false)
 	}
 	return fields
 }
@@ -62,11 +58,7 @@ func (c *cloner) clone(v reflect.Value) reflect.Value {
 	switch t.Kind() {
 	case reflect.Struct:
 		v = addressable(v)
-		unlock, locked := lock(v)
-		defer unlock()
-		if !locked {
-			c.room = -1
-		}
+		defer lock(v)()
 		for i := range t.NumField() {
 			if !isMutex(t.Field(i).Type) {
 				exposed(copied.Field(i)).Set(c.clone(exposed(v.Field(i))))
@@ -131,16 +123,14 @@ type tryLocker interface {
 	TryLock() bool
 }
 
-// lock takes the mutexes of a struct, and reports whether it got them all. Unlock releases those that it got.
-func lock(v reflect.Value) (unlock func(), locked bool) {
+// lock takes those mutexes of a struct that it can get soon, and returns what releases them.
+func lock(v reflect.Value) (unlock func()) {
 	var held []tryLocker
-	locked = true
-	for i := 0; i < v.NumField() && locked; i++ {
+	for i := range v.NumField() {
 		if !isMutex(v.Field(i).Type()) {
 			continue
 		}
-		mutex := exposed(v.Field(i)).Addr().Interface().(tryLocker)
-		if locked = lockSoon(mutex); locked {
+		if mutex := exposed(v.Field(i)).Addr().Interface().(tryLocker); lockSoon(mutex) {
 			held = append(held, mutex)
 		}
 	}
@@ -148,7 +138,7 @@ func lock(v reflect.Value) (unlock func(), locked bool) {
 		for _, mutex := range held {
 			mutex.Unlock()
 		}
-	}, locked
+	}
 }
 
 func lockSoon(mutex tryLocker) bool {

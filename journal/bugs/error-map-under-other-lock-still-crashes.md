@@ -1,0 +1,13 @@
+# Open in part: an error's map under another lock could still crash its process
+
+- **Found by:** a model trying to break [the fix](error-with-nested-guarded-map-crashes.md).
+- **How it showed:** A goroutine overwrote the entries of a `map[string]any` with values of several types. After millions of calls the process died
+  of a fault. The same model saw that an error whose own mutex stayed held lost its fields, which v0.5.0 copied.
+- **Cause:** Go clears a map's mark before it stores the value. A writer that is paused between the two words of an interface leaves it torn in both
+  passes. The copy tried again until it got two equal passes, so it met such a moment in the end.
+- **Fix:** A map that is once seen to change is never read again, so each map has one small chance to be met torn, and not one at every call. An
+  error whose mutex stays held is copied without it.
+- **What is left:** That one chance, and the same race on any other field. No copy can close it: a half-written string or interface looks like a whole
+  one, and nothing says which lock guards it. Not to copy at all would break `errors.As` across processes. The manual's warning is back.
+- **Test:** `TestAMapInTheMiddleOfAWriteIsLostAndEndsNothing` and `TestAnErrorWhoseMutexStaysHeldArrivesWhole`.
+  `TestAValueThatIsHalfWrittenUnderAnotherLockIsNotCopied` is an expected failure.
