@@ -116,6 +116,13 @@ func TestAFieldOfAListThatIsWidenedOrRenamedRefusesNothing(t *testing.T) {
 	must.Pass(t, c.next.Put(c.after, "k", []fine{{0.5, 500}}))
 }
 
+func TestAnElementThatDownHidesByANewFieldRefusesTheWrite(t *testing.T) {
+	c := ignoringPrevious(t, eachElement(blankPhone), func(list []withPhone) []nameOnly {
+		return eachElement(withoutPhone)(slices.DeleteFunc(list, func(c withPhone) bool { return c.Phone != "" }))
+	})
+	expectRefusal(t, c.next.Put(c.after, "k", []withPhone{{"a", ""}, {"b", "2"}}), "[].Phone")
+}
+
 func TestAPointerToZeroInAListCountsAsSet(t *testing.T) {
 	type priced struct {
 		Name  string

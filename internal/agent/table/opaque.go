@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/big"
+	"net/url"
 	"reflect"
 	"time"
 
@@ -68,10 +69,20 @@ func appendMarshalled(buf []byte, v reflect.Value) ([]byte, error) {
 	if reflect.DeepEqual(value, back) {
 		return buf, nil
 	}
+	if u, ok := value.(*url.URL); ok && !sameParts(u, back.(*url.URL)) {
+		return nil, errors.New("this URL would read back with another host, path, query or fragment")
+	}
 	for range marshalSamples {
 		if marshalsAlike(back) || !marshalsAlike(value) {
 			return buf, nil
 		}
 	}
 	return nil, fmt.Errorf("the methods of %s would read it back as another value", v.Type())
+}
+
+// sameParts reports whether two URLs with one text divide it alike. One that was built field by field need not.
+func sameParts(a, b *url.URL) bool {
+	samePath := a.Path == b.Path || a.Host != "" && "/"+a.Path == b.Path
+	return a.Scheme == b.Scheme && a.Opaque == b.Opaque && a.Host == b.Host && samePath &&
+		a.RawQuery == b.RawQuery && a.Fragment == b.Fragment
 }
