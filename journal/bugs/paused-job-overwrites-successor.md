@@ -11,8 +11,8 @@
   still let a late one through where the successor had only read.
 - **Cost:** A job starts only while every shard answers. A request has one more optional field, which is left out for a server of v0.5.0, so the fence
   holds once the store servers are upgraded.
-- **A second step:** A shard that was added after a takeover had not heard of it. A client now asks the first shard once, before a run's first write
-  to each of the others. A shard [keeps a refusal for good](suspended-job-writes-again.md).
+- **A second step:** A shard that was added after a takeover had not heard of it. A client now reads the run's
+  [permit](restore-forgets-dismissed-job-run.md) before each write. A shard [keeps a refusal for good](suspended-job-writes-again.md).
 - **A new bug:** A model that read the fix saw that a goroutine which a method had detached kept the run's number, and was refused for good after the
   job's next start. A method's context now loses the number once its call is over (`TestWhatAMethodStartsForAJobOutlivesTheRun`).
 - **Test:** `TestTheStoreRefusesAJobsFormerHolder` and `TestEveryShardRefusesADismissedHolder`.

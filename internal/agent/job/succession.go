@@ -3,7 +3,6 @@ package job
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"strconv"
 	"time"
 
@@ -22,8 +21,24 @@ const (
 )
 
 // succeed dismisses the job's last holder, and returns the new one. Held ends with the claim.
-func (c *claim) succeed(held context.Context) (holder uint64, _ error) {
-	holder = rand.Uint64() | 1
+func (c *claim) succeed(held context.Context) (uint64, error) {
+	holder := kv.NewHolder(c.next.Key.Name)
+	err := c.replaceHolder(held, holder)
+	if err != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		_ = c.setPermit(ctx, holder, false) // If this fails, it permits a holder that never writes.
+	}
+	return holder, err
+}
+
+func (c *claim) setPermit(ctx context.Context, holder uint64, permitted bool) error {
+	_, _, err := c.store.Swap(ctx, kv.Write{Key: kv.Permit(holder), Always: true, Delete: !permitted, Version: c.next.Version})
+	return err
+}
+
+// replaceHolder permits holder before it names it, so that a successor's deletion of that permit comes last.
+func (c *claim) replaceHolder(held context.Context, holder uint64) error {
 	w := kv.Write{
 		Key: kv.Key{Space: holderSpace, Name: c.next.Key.Name}, Value: strconv.AppendUint(nil, holder, 10), Version: c.next.Version,
 	}
@@ -31,25 +46,30 @@ func (c *claim) succeed(held context.Context) (holder uint64, _ error) {
 		last, err := c.store.Get(held, w.Key)
 		switch {
 		case !clock.Before(clock.Time(c.until.Load())):
-			return 0, errLost // The record may name this claim's successor.
+			return errLost // The record may name this claim's successor.
 		case err != nil:
 		case string(last.Value) == string(w.Value):
-			return holder, nil // The reply to an earlier write was lost.
+			return nil // The reply to an earlier write was lost.
 		case last.Revision != 0:
 			former, unreadable := strconv.ParseUint(string(last.Value), 10, 64)
 			if unreadable != nil {
-				return 0, fmt.Errorf("the record of the job's last holder: %w", unreadable)
+				return fmt.Errorf("the record of the job's last holder: %w", unreadable)
 			}
-			err = c.store.Dismiss(held, former)
+			if err = c.setPermit(held, former, false); err == nil {
+				err = c.store.Dismiss(held, former)
+			}
+		}
+		if err == nil {
+			err = c.setPermit(held, holder, true)
 		}
 		if err == nil {
 			w.If = last.Revision
 			if _, won, _ := c.store.Swap(held, w); won {
-				return holder, nil
+				return nil
 			}
 		}
 		if !sleep.For(held, retryEvery) {
-			return 0, context.Cause(held)
+			return context.Cause(held)
 		}
 	}
 }

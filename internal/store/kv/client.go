@@ -33,8 +33,6 @@ type Client struct {
 	pool   *rpc.Pool
 	ctx    context.Context // ends with Close
 	cancel context.CancelFunc
-	// checked holds the holders that may write to shards other than the first.
-	checked checkedHolders
 	// listings holds a value for each page that is being read.
 	listings chan struct{}
 
@@ -137,14 +135,22 @@ func (c *Client) Swap(ctx context.Context, w Write) (Record, bool, error) {
 	if err := w.Validate(); err != nil {
 		return Record{}, false, err
 	}
-	a := c.newAttempts(ctx)
-	answer, err := c.atOwner(&a, Slot(w.Key.Name), func(l *link, epoch uint64) (Answer, error) {
-		if err := c.checkHolder(&a, w.Holder, l); err != nil {
-			return Answer{}, err
+	for {
+		checked, err := c.checkPermit(ctx, w.Holder)
+		if err != nil {
+			return Record{}, false, err
 		}
-		return l.write(&a, &Request{Epoch: epoch, Write: w})
-	})
-	return answer.Record, err == nil && answer.Status == OK, err
+		a := c.newAttempts(ctx)
+		answer, err := c.atOwner(&a, Slot(w.Key.Name), func(l *link, epoch uint64) (Answer, error) {
+			if l.shard >= checked {
+				return Answer{}, errUnchecked
+			}
+			return l.write(&a, &Request{Epoch: epoch, Write: w})
+		})
+		if !errors.Is(err, errUnchecked) {
+			return answer.Record, err == nil && answer.Status == OK, err
+		}
+	}
 }
 
 func (c *Client) newAttempts(ctx context.Context) attempts {

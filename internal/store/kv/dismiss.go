@@ -2,7 +2,9 @@ package kv
 
 import (
 	"context"
-	"sync"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,55 +24,44 @@ func Dismissal(holder uint64) *Request {
 // nowhere is a space with no records.
 const nowhere = "/nothing"
 
-// Dismisses reports whether r is a Dismissal, and not a holder's question about one.
+// Dismisses reports whether r is a Dismissal, and not the question that earlier clients asked about one.
 func (r *Request) Dismisses() bool { return r.Key.Space == nowhere && r.Holder == 0 }
 
-// mostChecked bounds the holders that a client remembers to have checked.
-const mostChecked = 1024
+// permitSpace cannot be the name of a table.
+const permitSpace = "/job-permits"
 
-// checkedHolders holds each holder that was found not to be dismissed once a shard had been added.
-type checkedHolders struct {
-	mu    sync.Mutex
-	known map[holderAt]bool
+// Permit returns the key of the record without which a Client sends no write of a holder. Dismissals are not in
+// backups, do not move to a new shard and go back with a shard that loses writes. A permit is deleted with
+// the dismissal, and is an ordinary record.
+func Permit(holder uint64) Key {
+	return Key{Space: permitSpace, Name: string(binary.BigEndian.AppendUint64(nil, holder))}
 }
 
-type holderAt struct {
-	holder uint64
-	link   *link
-}
-
-func (c *checkedHolders) has(h holderAt) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.known[h]
-}
-
-func (c *checkedHolders) add(h holderAt) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.known == nil || len(c.known) >= mostChecked {
-		c.known = map[holderAt]bool{}
+// NewHolder returns a random holder whose Permit lies in the slot of name, so that the two never go back in time apart.
+func NewHolder(name string) uint64 {
+	var encoded [8]byte
+	for slot := Slot(name); ; {
+		holder := rand.Uint64() | 1
+		if binary.BigEndian.PutUint64(encoded[:], holder); Slot(string(encoded[:])) == slot {
+			return holder
+		}
 	}
-	c.known[h] = true
 }
 
-// checkHolder comes before a holder's write to a shard. That shard has not heard of the dismissals from before
-// it was added, but the first shard has heard of all. So the first is asked once, by a write that cannot win.
-func (c *Client) checkHolder(a *attempts, holder uint64, to *link) error {
-	if holder == 0 || to.shard == 0 || c.checked.has(holderAt{holder, to}) {
-		return nil
+// errUnchecked says that a shard was added after a write's permit had been read.
+var errUnchecked = errors.New("the permit must be read again")
+
+// checkPermit returns how many shards may take a write. Any later dismissal of its holder reaches all of those.
+func (c *Client) checkPermit(ctx context.Context, holder uint64) (shards int, _ error) {
+	if holder == 0 {
+		return MaxShards, nil
 	}
-	probe := Dismissal(holder).Write
-	probe.Holder = holder
-	answer, err := c.routes.Load().links[0].write(a, &Request{Write: probe})
-	switch {
-	case err != nil:
-		return outcome.Refused("%s", err.Error())
-	case answer.Status == Dismissed:
-		return ErrDismissed
+	shards = len(c.routes.Load().links)
+	permit, err := c.Get(ctx, Permit(holder))
+	if err == nil && permit.Revision == 0 {
+		err = ErrDismissed
 	}
-	c.checked.add(holderAt{holder, to})
-	return nil
+	return shards, err
 }
 
 // Dismiss implements Store.

@@ -56,7 +56,7 @@ type Write struct {
 	Delete bool
 	// Version is the writer's. A shard refuses one below its floor, except 0.
 	Version uint64
-	// Holder, if set, is a random number that names the run of a job to which the write belongs.
+	// Holder, if set, is a random number that names the run of a job to which the write belongs. It needs a Permit.
 	Holder uint64
 	Expiry Expiry
 	// Queue says that the writer will write again at once if it loses. Such
