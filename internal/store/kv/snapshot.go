@@ -41,8 +41,8 @@ const (
 	firstPause = 20 * time.Millisecond
 	// MaxPause is the longest that a shard keeps writes waiting for a backup.
 	MaxPause = 16 * firstPause
-	// snapshotAttempts is how many attempts a backup makes.
-	snapshotAttempts = 8
+	// snapshotAttempts is how many attempts a backup makes. They span about half a minute, to outlast a busy spell.
+	snapshotAttempts = 24
 )
 
 // Holdings says which slots a shard's snapshot has.
