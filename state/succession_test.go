@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -129,12 +128,4 @@ func eachEntry[A, B any](convert func(A) B) func(map[int]A) map[int]B {
 		}
 		return to
 	}
-}
-
-func TestALargeRecordCanBeWrittenDuringATwoWayChange(t *testing.T) {
-	first, large := statetest.NewTable[nameOnly]("contacts"), strings.Repeat("x", 600<<10)
-	store := statetest.NewStore(t)
-	must.Pass(t, first.Put(store.Deploy(first).Context(), "k", nameOnly{large}))
-	_, err := restored.Update(store.Deploy(restored).Context(), "k", func(c *withPhone, _ bool) error { c.Phone = "555"; return nil })
-	knownbug.Expect(t, "large-record-unwritable-after-two-way-change", err)
 }

@@ -58,7 +58,7 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 	var err error
 	request.Build, err = buildOf(d.Release)
 	if err == nil {
-		err = r.checkSettle(d)
+		err = r.checkEarlierLibrary(d)
 	}
 	if err == nil {
 		err = r.checkCallerHeader(d.ID, d.Release.Program.CallerHeader)

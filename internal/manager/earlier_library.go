@@ -14,7 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 )
 
-// A build with the library of v0.5.0 lists no settings, and reads only the ledger's first format.
+// A build with the library of v0.5.0 lists no settings, and reads only the first formats of keys and records.
 
 const (
 	// probeTime bounds a rollback's wait to learn which settings one binary knows.
@@ -102,23 +102,33 @@ func (r *leaderState) askNodes(ctx context.Context, q probe.Question) ([]string,
 // settleFunction is in a binary's table of functions just when its program can call Settle.
 const settleFunction = "placewell/internal/gateway/ledger.SettleLater"
 
-// checkSettle refuses a build of v0.5.0 that calls Settle, once gateways have stopped writing the only
-// format that it reads. It would take their keys for closed. A dry run may lack the binary, and then passes.
-func (r *leaderState) checkSettle(d admin.Deploy) error {
+// checkEarlierLibrary refuses a build of v0.5.0 that could meet a later format. Those are written
+// once no such build is kept. A dry run may lack the binary, and is then not checked for Settle.
+func (r *leaderState) checkEarlierLibrary(d admin.Deploy) error {
 	r.mu.Lock()
-	stopped := len(r.releases) > 0
+	later := len(r.releases) > 0
 	for _, kept := range r.releases {
-		stopped = stopped && !kept.Program.BuiltWithV05()
+		later = later && !kept.Program.BuiltWithV05()
 	}
 	r.mu.Unlock()
-	path, absent := r.blobs.Path(d.Release.Binary)
-	if !stopped || !d.Release.Program.BuiltWithV05() || d.AllowBreaking || absent != nil {
+	if !later || !d.Release.Program.BuiltWithV05() || d.AllowBreaking {
 		return nil
 	}
+	refusal := func(why string) error {
+		return fmt.Errorf("it has the library of %s, %s; build it with %s, or pass --allow-breaking", release.Previous, why, release.Current)
+	}
+	for _, t := range d.Release.Program.Tables {
+		if len(r.state().Data.Past[t.Name]) > 0 {
+			return refusal(fmt.Sprintf("which cannot read any record of over 512 KiB that table %q has stored in two forms", t.Name))
+		}
+	}
+	if !r.blobs.Has(d.Release.Binary) {
+		return nil
+	}
+	path, _ := r.blobs.Path(d.Release.Binary)
 	binary, err := os.ReadFile(path)
-	if err == nil && bytes.Contains(binary, []byte(settleFunction)) {
-		err = fmt.Errorf("it has the library of %s, whose Settle would return false for every key that is stored now; "+
-			"build it with %s, or pass --allow-breaking", release.Previous, release.Current)
+	if bytes.Contains(binary, []byte(settleFunction)) {
+		return refusal("whose Settle would return false for every key that is stored now")
 	}
 	return err
 }

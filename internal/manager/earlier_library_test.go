@@ -7,7 +7,9 @@ import (
 
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/blob"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/probe"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -58,4 +60,26 @@ func TestAnEarlierLibraryThatCannotSettleIsRefused(t *testing.T) {
 	_, err := c.Deploy(t.Context(), c.binary(settling), build(1, ""), func(admin.Rollout) {})
 	c.mentions(err, "Settle would return false")
 	c.equal(c.deploy("never settles", build(1, "")).State, admin.Done)
+}
+
+func TestRecordsArePackedOnlyWhileNoEarlierLibraryCanMeetThem(t *testing.T) {
+	c := startCluster(t, 1, 1, shortLease)
+	packs := func(version control.Version) (packs bool) {
+		c.allAdmit(version)
+		c.puppets[0].with(func() { packs = c.puppets[0].orders.Find(version).Data.Pack })
+		return packs
+	}
+	earlier := build(1, "")
+	earlier.Release.Program.Tables = []schema.Table{{Name: "t", Forms: []schema.Form{{ID: 2}, {ID: 1}}, Writable: 2}}
+	current := earlier
+	current.Release.Program.Release = release.Current
+	c.deploy("b1", current)
+	c.eventually("records may be packed", func() bool { return packs(1) })
+
+	_, err := c.Deploy(t.Context(), c.binary("b2"), earlier, func(admin.Rollout) {})
+	c.mentions(err, "512 KiB")
+	earlier.AllowBreaking = true
+	c.deploy("b2", earlier)
+	c.deploy("b3", current)
+	c.equal(packs(3), false)
 }

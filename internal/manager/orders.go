@@ -101,7 +101,9 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 			v.replacements.LongestRequest = release.Program.LongestTimeout()
 			v.common = control.VersionOrders{Version: staged.Version, Release: release, Data: &schema.Policy{}}
 		}
-		if policy := state.Data.Policy(staged.Version); !policy.Equal(*v.common.Data) {
+		policy := state.Data.Policy(staged.Version)
+		policy.Pack = d.upgraded() && !release.Others.HasV05
+		if !policy.Equal(*v.common.Data) {
 			v.common.Data = &policy
 		}
 		v.plan, v.sweeps = placement.Plan, state.Data.Sweeps(staged.Version)

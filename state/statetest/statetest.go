@@ -120,7 +120,9 @@ func (s *Store) serving() uint64 { return uint64(len(s.versions)) }
 
 func (s *Store) spreadPolicy() {
 	for i, v := range s.versions {
-		v.session.SetPolicy(new(s.catalog.Policy(uint64(i + 1))))
+		policy := s.catalog.Policy(uint64(i + 1))
+		policy.Pack = true
+		v.session.SetPolicy(&policy)
 	}
 }
 

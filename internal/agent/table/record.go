@@ -46,13 +46,16 @@ type form struct {
 
 // parseRecord returns the forms of a record, or none if data is nil.
 func parseRecord(data []byte) ([]form, error) {
+	data, err := unpack(data)
 	switch {
+	case err != nil:
+		return nil, err
 	case data == nil:
 		return nil, nil
 	case len(data) < 2:
 		return nil, errCorrupt
 	case data[0] != recordFormat:
-		return nil, fmt.Errorf("the record is in format %d, and this build of Placewell reads only %d", data[0], recordFormat)
+		return nil, fmt.Errorf("the record is in format %d, which this build of Placewell does not read", data[0])
 	}
 	current := int(data[1])
 	forms := make([]form, 0, 2)
@@ -74,10 +77,13 @@ func parseRecord(data []byte) ([]form, error) {
 	return forms, nil
 }
 
-func encodeRecord(forms []form) ([]byte, error) {
-	size := 2
+// encode returns the stored record that has forms.
+func (r rule) encode(forms []form) ([]byte, error) {
+	const head, formHead = 2, 8 + binary.MaxVarintLen32
+	size, eachFits := head, true
 	for _, f := range forms {
-		size += 8 + binary.MaxVarintLen32 + len(f.data)
+		size += formHead + len(f.data)
+		eachFits = eachFits && head+formHead+len(f.data) <= kv.MaxValue
 	}
 	data := append(make([]byte, 0, size), recordFormat, 0)
 	for _, f := range forms {
@@ -86,6 +92,10 @@ func encodeRecord(forms []form) ([]byte, error) {
 		}
 		data = binary.BigEndian.AppendUint64(data, uint64(f.id))
 		data = field.AppendBytes(data, f.data)
+	}
+	// A form that does not fit alone could not be stored once the others have gone.
+	if len(data) > kv.MaxValue && r.Pack && eachFits {
+		data = pack(data)
 	}
 	if len(data) > kv.MaxValue {
 		return nil, fmt.Errorf("the record would have %d bytes in %d forms, and the limit is %d", len(data), len(forms), kv.MaxValue)
@@ -197,7 +207,7 @@ func (d *Declaration) write(value any, old []form, r rule) ([]byte, error) {
 		return nil, err
 	}
 	if d.source(old) == 0 && bytes.Equal(data, find(old, d.forms[0].ID).data) && stamp <= stampOf(old) {
-		return encodeRecord(old) // nothing changed, so no form has become stale
+		return r.encode(old) // nothing changed, so no form has become stale
 	}
 	forms := append(make([]form, 0, 4), form{d.forms[0].ID, true, data})
 	for i, f := range d.forms[1:r.Write] {
@@ -214,5 +224,5 @@ func (d *Declaration) write(value any, old []form, r rule) ([]byte, error) {
 			forms = append(forms, form{f.id, false, f.data})
 		}
 	}
-	return encodeRecord(forms[:min(len(forms), maxForms)])
+	return r.encode(forms[:min(len(forms), maxForms)])
 }

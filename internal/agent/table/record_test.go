@@ -110,3 +110,23 @@ func TestAFormNamesThePackagesOfItsOpaqueTypes(t *testing.T) {
 		t.Errorf("got %+v, %v", f, err)
 	}
 }
+
+func TestARecordIsPackedOnlyIfItMustBeAndMayBe(t *testing.T) {
+	large := make([]byte, 600<<10)
+	forms, packing := []form{{1, true, large}, {2, false, large}}, rule{Rule: schema.Rule{Pack: true}}
+	if _, err := ownForm.encode(forms); err == nil {
+		t.Error("it was packed although a build that cannot read it is kept")
+	}
+	if alone, _ := packing.encode(forms[:1]); alone[0] != recordFormat {
+		t.Error("a record that fits was packed")
+	}
+	packed, _ := packing.encode(forms)
+	if got, err := parseRecord(packed); err != nil || !reflect.DeepEqual(got, forms) || len(packed) != leastPacked {
+		t.Errorf("%d bytes gave %d forms: %v", len(packed), len(got), err)
+	}
+	for _, damaged := range [][]byte{packed[:1], packed[:20]} {
+		if _, err := parseRecord(damaged); err == nil {
+			t.Errorf("its first %d bytes were accepted", len(damaged))
+		}
+	}
+}

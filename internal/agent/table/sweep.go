@@ -79,7 +79,7 @@ func (d *Declaration) rewrite(old []byte, r rule) ([]byte, error) {
 		return old, err
 	}
 	if d.source(forms) == 0 {
-		return encodeRecord(slices.DeleteFunc(forms, d.obsolete(forms, r)))
+		return r.encode(slices.DeleteFunc(forms, d.obsolete(forms, r)))
 	}
 	value, err := d.read(forms)
 	if err != nil {

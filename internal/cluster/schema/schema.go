@@ -48,6 +48,9 @@ type Policy struct {
 	// Stamp marks the tables whose records must name the version that wrote them.
 	// An earlier version drops no form from such a record, whatever its policy.
 	Stamp map[string]bool
+	// Pack allows large records in a format that builds of v0.5.0 cannot read. The
+	// managers set it while they keep no such build, and one that runs alone may always pack.
+	Pack bool `cbor:",omitempty"`
 }
 
 // A Rule is the policy for one table.
@@ -57,14 +60,15 @@ type Rule struct {
 	// KeepAll stands for a Keep that lists every form.
 	KeepAll bool
 	Stamp   bool
+	Pack    bool
 }
 
 // Rule returns the policy for t. p may be nil.
 func (p *Policy) Rule(t Table) Rule {
 	if p == nil || p.Write[t.Name] < 1 {
-		return Rule{Write: t.Writable, KeepAll: true, Stamp: len(t.Forms) > 1}
+		return Rule{Write: t.Writable, KeepAll: true, Stamp: len(t.Forms) > 1, Pack: p == nil || p.Pack}
 	}
-	return Rule{Write: min(p.Write[t.Name], t.Writable), Keep: p.Keep[t.Name], Stamp: p.Stamp[t.Name]}
+	return Rule{Write: min(p.Write[t.Name], t.Writable), Keep: p.Keep[t.Name], Stamp: p.Stamp[t.Name], Pack: p.Pack}
 }
 
 // Drops reports whether a writer of t removes the form id from a record.
@@ -74,7 +78,8 @@ func (r Rule) Drops(t Table, id ID) bool {
 
 // Equal reports whether two policies say the same.
 func (p Policy) Equal(other Policy) bool {
-	return maps.Equal(p.Write, other.Write) && maps.EqualFunc(p.Keep, other.Keep, slices.Equal) && maps.Equal(p.Stamp, other.Stamp)
+	return maps.Equal(p.Write, other.Write) && maps.EqualFunc(p.Keep, other.Keep, slices.Equal) &&
+		maps.Equal(p.Stamp, other.Stamp) && p.Pack == other.Pack
 }
 
 // Equal reports whether two tables have the same name, and read and write alike.
