@@ -1,5 +1,10 @@
 package agent
 
+import (
+	"context"
+	"time"
+)
+
 // SampleFirstRuns makes the first run of each method its first sample.
 func (a *Agent) SampleFirstRuns() { a.graph.FirstWithin = 1 }
 
@@ -16,3 +21,6 @@ func BufferSizeAfter(messages ...[]byte) int {
 	}
 	return int(hint.size.Load())
 }
+
+// Tick takes one census, as if elapsed had passed since the last.
+func (w *Watchdog) Tick(ctx context.Context, elapsed time.Duration) { w.tick(ctx, elapsed) }

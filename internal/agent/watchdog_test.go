@@ -7,12 +7,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -87,4 +89,25 @@ func TestFailingBackgroundWorkShowsUntilItSucceeds(t *testing.T) {
 	if _, actions := notice.Count(p.Status().Notices); actions["background_restarted"] == 0 {
 		t.Error("the restart is not counted")
 	}
+}
+
+func TestAJobThatHangsIsNoticed(t *testing.T) {
+	t.Parallel()
+	hung := make(chan struct{})
+	p := start(t, kv.NewMemory(), module(inner, write, placewell.Job("hangs", func(*empty, context.Context) error {
+		close(hung)
+		<-t.Context().Done() // It waits for something that never comes.
+		return nil
+	})))
+	p.run(stage(control.Alone), 0)
+	<-hung
+	watchdog := p.NewWatchdog(noPeers{})
+	for range 24 {
+		watchdog.Tick(t.Context(), time.Hour)
+	}
+	var wrong error
+	if len(p.conditions()) == 0 && watchdog.Sick() == nil {
+		wrong = errors.New("after a day, no notice names the job and its process is not replaced")
+	}
+	knownbug.Expect(t, "deadlock-everywhere-is-never-cured", wrong)
 }

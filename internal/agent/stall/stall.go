@@ -6,7 +6,7 @@
 // as soon as one finishes, when the subject is far slower than its own history and at least half
 // of the other replicas are not. A process is replaced only once calls have outlasted their
 // route's timeout, which no legitimate call does. When the other replicas are stalled too, the
-// cause is in the program or outside it, and nothing is done but to say so.
+// cause may lie outside the program and pass, so a replacement waits for sharedPatience as well.
 package stall
 
 import "time"
@@ -37,6 +37,8 @@ const (
 	mostRetries = 2
 	// probeEvery bounds how fast a full subject can go on leaking, and a failing one failing.
 	probeEvery = 5 * time.Second
+	// sharedPatience is how long, beyond its timeout, a subject may leak calls everywhere before it is taken to be deadlocked.
+	sharedPatience = 2 * time.Minute
 	// pileSize is how many leaked calls of one subject are worth a restart.
 	pileSize = 256
 )
@@ -218,8 +220,9 @@ func (d *Detector) Diverting() bool { return d.diverting }
 // Failing reports whether new calls should be refused here, since all fail while other replicas' do not.
 func (d *Detector) Failing() bool { return d.failing.diverting }
 
-// Stuck reports whether the subject has stalled for good, and a restart would cure it: it works
-// in another process, or there is no other.
+// Stuck reports whether the subject has stalled for good, and a restart may cure it: it works in
+// another process, or there is no other, or it has long been stalled everywhere. The last two need a call
+// to have finished in this process, so a cause that restarts do not cure costs each replica only one.
 func (d *Detector) Stuck() bool {
 	leaking := d.last.Leaked > d.leakedBefore
 	if d.Spinning() && d.last.LeftOut { // the manager has found that few replicas spin
@@ -227,6 +230,10 @@ func (d *Detector) Stuck() bool {
 	}
 	if d.alone {
 		return leaking && d.Stalled()
+	}
+	everywhere := len(d.peers) > 0 && !d.peersAreWell() && d.last.Leaked-d.leakedBefore >= enoughCalls
+	if everywhere && d.ownPatience() > 0 && d.quiet >= d.last.Timeout+sharedPatience {
+		return true
 	}
 	for _, peer := range d.peers {
 		if d.diverting && peer.Working && !peer.Blocked && (leaking || d.retries >= mostRetries) {

@@ -208,6 +208,22 @@ func TestAFaultThatOthersShareIsLeftAlone(t *testing.T) {
 	}
 }
 
+func TestADeadlockOnEveryReplicaIsReplacedOnce(t *testing.T) {
+	if m := warm(blocked, blocked).run(3*time.Minute, 10, forever); m.diverted != 0 || m.stuck != timeout+sharedPatience {
+		t.Errorf("diverted after %v, stuck after %v", m.diverted, m.stuck)
+	}
+	if !newModel(timeout, blocked, blocked).run(10*time.Minute, 1, forever).untouched() {
+		t.Error("a successor that never worked is replaced again")
+	}
+	if !warm(blocked, blocked).run(Tick, 1, forever).run(10*time.Minute, 0).untouched() {
+		t.Error("a single long call has its process replaced")
+	}
+	outage := warm(blocked, blocked)
+	if outage.heedsContext = true; !outage.run(10*time.Minute, 1, forever).untouched() {
+		t.Error("calls that give up on a dependency have their process replaced")
+	}
+}
+
 func TestSlowCallsAreLeftAlone(t *testing.T) {
 	slow := Report{Working: true, Patience: 8 * time.Second}
 	streams := warm(well)

@@ -1,0 +1,14 @@
+# A deadlock on every replica was never cured
+
+- **Found by:** a model reading the manual against the brief.
+- **How it showed:** A method that had deadlocked everywhere failed its requests until an operator deployed again. `status` did name it.
+- **Cause:** A process asked to be replaced only if the method worked in another. A shared stall was taken for a hung dependency, however long it lasted.
+- **Fix:** Once three calls have leaked, the other replicas are stalled too, and none has finished for the route's timeout and two minutes, each
+  process in which the method once worked asks to be replaced. They take turns as usual. A successor that never works does not ask.
+- **Cost:** A dependency that hangs for that long, under calls that ignore their context, costs each replica one restart. The turns stop if a
+  successor cannot open.
+- **Test:** `TestADeadlockOnEveryReplicaIsReplacedOnce`, and the scenario `TestADeadlockOnEveryReplicaIsCured`.
+- **What is left:** A `Job` that hangs is not noticed: `TestAJobThatHangsIsNoticed` is an expected failure. A job has no timeout and reports no
+  progress, so one that waits for ever looks just like a consumer with an empty queue. Telling them apart needs a heartbeat in the API. `status`
+  claims nothing about a job but its failures. Calls that all give up at their deadlines everywhere look like a dependency's outage, and are only
+  reported.
