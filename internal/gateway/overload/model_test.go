@@ -32,6 +32,8 @@ type scenario struct {
 	disk            func(at time.Duration) float64 // if set, whole milliseconds of delay at any load
 	// lost, if set, is in seconds. A request that is admitted then is held up on its way, for between half of that and all.
 	lost func(at time.Duration) float64
+	// packets is what each attempt takes from the processor, refused or not, as a share of a request's work.
+	packets float64
 	// spared is the share of requests that are never lost.
 	spared float64
 	// jitter makes each request's delay at the disk an exponential draw with that mean.
@@ -202,6 +204,7 @@ func (m *model) pick() *gateway {
 }
 
 func (m *model) attempt(j *job) {
+	m.common.credit -= time.Duration(m.packets * float64(time.Second) / m.capacity)
 	j.gateway = m.pick()
 	j.limiter, j.ticket = &j.gateway.limiters[j.route], Ticket{}
 	start := func() {
@@ -327,7 +330,7 @@ func (m *model) serve(p *processor, speed float64) {
 		m.after(j.asleep+j.delayed, func() { m.finish(j) })
 	}
 	if len(p.queue) == 0 {
-		p.credit = 0
+		p.credit = min(p.credit, 0)
 	}
 }
 

@@ -1,0 +1,30 @@
+package overload
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/testing/knownbug"
+)
+
+// A request that is refused comes three more times. If those take as much as serving it would, the refusals feed themselves.
+func TestAFleetWithNoCPUToSpareRecoversFromRetries(t *testing.T) {
+	t.Parallel()
+	const end, within = 20, 20
+	refusedLate := func(packets, busy float64) int {
+		s := scenario{
+			capacity: 500, gateways: 4, hops: 2, packets: packets, retries: 10 * time.Second, counted: true,
+			speed: always(1), load: during(10, end, 2.6/(1+packets), busy/(1+packets)),
+		}
+		return sum(s.run(0, end+within+10)[end+within:]).refused
+	}
+	if refused := refusedLate(0.2, 0.7); refused > 0 {
+		t.Errorf("with CPU to spare, %d were refused that came %d s after the overload", refused, within)
+	}
+	var wrong error
+	if refused := refusedLate(0.4, 0.9); refused > 0 {
+		wrong = fmt.Errorf("%d were refused that came %d s after the overload", refused, within)
+	}
+	knownbug.Expect(t, "overload-feeds-itself", wrong)
+}

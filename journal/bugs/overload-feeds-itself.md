@@ -1,0 +1,29 @@
+# overload-feeds-itself (open)
+
+**Found by** a model testing overload, on four imitated machines of one core that pay 80 µs for each packet. These runs are of v0.6.0, one each,
+on cores that other work shared at a load average of 50 to 230.
+
+| Trigger | Result |
+| --- | --- |
+| Half the CPU for 10 s, with vegeta's timeout of 1 s | Service was back in the first second after it. |
+| The same at half the load, watching the manager | No machine was repaired. |
+| 5,400 requests/s for 10 s and then 1,890, from clients that retry at once for 10 s | No recovery in 89 s. Leases were lost and machines repaired. |
+| 3,600 and then 1,260, which had kept the machines about 70% busy | No recovery in 49 s, and the same losses. |
+| Large calls on three cores, and one kill | No verdict. The cores were too busy before the kill, and 24081e0 failed too. |
+
+In the bursts the generator fell behind, so the trial says that they do not count. But the machines themselves spent over half their time on the clients' packets.
+
+**Cause.** A client that waits 4 s can be held for only about 3 s, so each request that fails comes three more times, at four packets a time. Once those
+attempts cost as much as serving it would, the failures feed themselves. A full queue of packets brings that point nearer: it drops some, so clients time out and
+reconnect, and the node's renewals are lost among them. The node can give its own packets no priority on the way in.
+
+**What failed.**
+
+- [Turning connections away once a renewal is overdue](../patches/lease-before-clients.patch), even those of patient clients, and holding retries for 3 s
+  while there is no lease: 15% of the later requests were done, as without it, and leases were still lost. A client that cannot connect comes back sooner than one that is held.
+- Spreading the refusals over half a second, in case their bursts filled the queue: 25% against 22%, and no recovery.
+
+In the limiter's model, with no lost packets, refusals end 11 s after the burst if an attempt costs a fifth of a request and the fleet is 70% busy.
+They had not ended after 67 s at two fifths and 90%.
+
+**Test.** `TestAFleetWithNoCPUToSpareRecoversFromRetries` is expected to fail. It shows the lasting refusals. No test shows the lost leases, which need real packets.
