@@ -1,8 +1,11 @@
 package manager
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestOnlySlowRoundsAndSilentMachinesTogetherDeposeALeader(t *testing.T) {
@@ -30,4 +33,16 @@ func TestOnlySlowRoundsAndSilentMachinesTogetherDeposeALeader(t *testing.T) {
 			t.Errorf("with %s, deaf is %t", name, got)
 		}
 	}
+}
+
+func TestALeaderThatStarvesAFewMachinesGivesWay(t *testing.T) {
+	var h hearing
+	for range 100 {
+		h.noteRound(400 * time.Millisecond)
+	}
+	var wrong error
+	if !h.deaf(1, 6) {
+		wrong = errors.New("a congested leader stays while one machine of six loses its lease")
+	}
+	knownbug.Expect(t, "congested-leader-keeps-lead", wrong)
 }

@@ -17,3 +17,4 @@ The same faults then failed no request, in two runs.
 **Wrong guess.** Judging rounds against the term's quickest missed a link that was slow from the term's start.
 
 **Tests.** `TestALeaderWithACongestedLinkGivesWay` and `TestOnlySlowRoundsAndSilentMachinesTogetherDeposeALeader`.
+`TestALeaderThatStarvesAFewMachinesGivesWay` is expected to fail.
