@@ -5,62 +5,65 @@ import (
 	"sync"
 )
 
-// A readAhead reads the start of a body before its handler does, since net/http does not
-// say how much it has taken in. It stops once the body is found large, or someone else reads.
+// A readAhead reads the start of a body as it arrives, since net/http does not say how much it has
+// taken in. While it goes on, net/http holds nothing. It stops at the body's end, or past maxInlineBody.
 type readAhead struct {
-	body io.Reader
+	hold func(bytes int64) // is told how much of the body may be in memory
 
 	mu      sync.Mutex
 	arrived sync.Cond
 	data    []byte
 	err     error
-	// wanted is set by the first Read, and stopped once body is free for it.
-	wanted, stopped bool
+	stopped bool
 }
 
-// startReadAhead calls large if over smallMessages bytes come before they are wanted.
-func startReadAhead(body io.Reader, large func()) *readAhead {
-	a := &readAhead{body: body}
+func startReadAhead(body io.Reader, hold func(bytes int64)) *readAhead {
+	a := &readAhead{hold: hold}
 	a.arrived.L = &a.mu
-	go func() {
-		var piece [512]byte
-		for more := true; more; {
-			n, err := body.Read(piece[:])
-			more = a.add(piece[:n], err, large)
-		}
-	}()
+	go a.run(body)
 	return a
 }
 
-func (a *readAhead) add(piece []byte, err error, large func()) (more bool) {
+func (a *readAhead) run(body io.Reader) {
+	piece := make([]byte, 512)
+	for total, stopped := 0, false; !stopped; {
+		n, err := body.Read(piece)
+		total += n
+		stopped = err != nil || total > maxInlineBody
+		a.add(piece[:n], err, stopped)
+		if n == len(piece) && n < smallMessages {
+			piece = make([]byte, 4*n)
+		}
+	}
+}
+
+func (a *readAhead) add(piece []byte, err error, stopped bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.data, a.err = append(a.data, piece...), err
-	a.stopped = err != nil || a.wanted
-	if !a.stopped && len(a.data) > smallMessages {
-		a.stopped = true
-		large()
-	}
+	a.data, a.err, a.stopped = append(a.data, piece...), err, stopped
+	a.count()
 	a.arrived.Signal()
-	return !a.stopped
 }
 
-func (a *readAhead) Read(p []byte) (int, error) {
-	if n, err := a.take(p); n > 0 || err != nil || len(p) == 0 {
-		return n, err
+// count is called with mu held.
+func (a *readAhead) count() {
+	if a.stopped && a.err == nil {
+		a.hold(http2Window)
+	} else {
+		a.hold(int64(len(a.data)))
 	}
-	return a.body.Read(p)
 }
 
-// take returns nothing only once all that was read ahead has been taken.
+// take returns nothing only once all that was read ahead has been taken, and the rest of the body is free to read.
 func (a *readAhead) take(p []byte) (int, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	for a.wanted = true; len(a.data) == 0 && !a.stopped; {
+	for len(a.data) == 0 && !a.stopped {
 		a.arrived.Wait()
 	}
 	n := copy(p, a.data)
-	if a.data = a.data[n:]; len(a.data) > 0 {
+	a.data = a.data[n:]
+	if a.count(); len(a.data) > 0 {
 		return n, nil
 	}
 	a.data = nil // which frees its memory

@@ -23,9 +23,9 @@ func (q *request) holdWindow() bool {
 	// The calls of gRPC and its kin never declare a length, and most are small. A body with
 	// a trailer cannot be read ahead, since reaching its end writes to the request.
 	if protocolOf(q.r, q.header) == plainHTTP || len(q.r.Trailer) > 0 {
-		u.hold(true)
+		u.hold(http2Window)
 	} else {
-		u.body = startReadAhead(q.r.Body, func() { u.hold(true) })
+		u.ahead = startReadAhead(q.r.Body, u.hold)
 	}
 	return q.bytesWithinQuota()
 }
@@ -33,6 +33,7 @@ func (q *request) holdWindow() bool {
 // An openUpload is an HTTP/2 body of unknown length. It counts for a whole window while the gateway is not
 // reading it. A read that waits has emptied the window, so an idle stream counts for nothing.
 type openUpload struct {
+	ahead   *readAhead // has the start of the body and does the counting, unless it is nil
 	body    io.Reader
 	gateway *Gateway
 	usage   *usage
@@ -45,19 +46,26 @@ type openUpload struct {
 }
 
 func (u *openUpload) Read(p []byte) (int, error) {
-	u.hold(false)
+	if u.ahead != nil {
+		n, err := u.ahead.take(p)
+		if u.read += int64(n); n > 0 || err != nil || len(p) == 0 {
+			return n, err
+		}
+		u.ahead = nil
+	}
+	u.hold(0)
 	n, err := u.body.Read(p)
-	u.read += int64(n)
-	u.hold(err == nil && u.read > smallMessages)
+	if u.read += int64(n); err == nil && u.read > smallMessages {
+		u.hold(http2Window)
+	}
 	return n, err
 }
 
-func (u *openUpload) hold(window bool) {
+func (u *openUpload) hold(held int64) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	var held int64
-	if window && !u.ended {
-		held = http2Window
+	if u.ended {
+		held = 0
 	}
 	if more := held - u.held; more != 0 {
 		u.held = held
@@ -70,5 +78,5 @@ func (u *openUpload) end() {
 	u.mu.Lock()
 	u.ended = true
 	u.mu.Unlock()
-	u.hold(false)
+	u.hold(0)
 }

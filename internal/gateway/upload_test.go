@@ -11,7 +11,7 @@ import (
 )
 
 func TestACallThatIsNotYetReadCountsAgainstItsRoute(t *testing.T) {
-	for size, want := range map[int]int64{0: 0, 100: 0, smallMessages: 0, smallMessages + 1: http2Window, http2Window: http2Window} {
+	for size, want := range map[int]int64{0: 0, 100: 100, 9000: 9000, maxInlineBody: maxInlineBody, maxInlineBody + 1: http2Window, http2Window: http2Window} {
 		synctest.Test(t, func(t *testing.T) {
 			begin := make(chan struct{})
 			r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
