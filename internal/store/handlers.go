@@ -36,9 +36,7 @@ func (s *server) register(server *rpc.Server) {
 	kv.OpSnapshot.Handle(all, s.snapshot)
 	kv.OpConfigure.Handle(all, s.configure)
 	kv.OpLoad.Handle(all, s.load)
-	kv.OpDescribe.Handle(all, func(ctx context.Context, _ struct{}) (kv.Description, error) {
-		return s.engine.Describe(ctx)
-	})
+	kv.OpDescribe.Handle(all, s.describe)
 	kv.OpFound.Handle(all, func(ctx context.Context, none struct{}) (struct{}, error) {
 		return none, s.engine.Found(ctx)
 	})
@@ -89,6 +87,9 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 	if err == nil && reached == 0 {
 		err = s.view(ctx, nil, func(v *shard.View) { reached = v.Time() })
 	}
+	if err == nil {
+		d.Blank, err = s.isBlank(ctx, d)
+	}
 	d.Time = uint64(reached.Milliseconds())
 	if err != nil {
 		return d, outcome.Refused("not serving: %s", err.Error())
@@ -97,6 +98,23 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 		d.Group = group.Status().Group
 	}
 	return d, nil
+}
+
+func (s *server) describe(ctx context.Context, _ struct{}) (kv.Description, error) {
+	d, err := s.engine.Describe(ctx)
+	if err == nil {
+		d.Blank, _ = s.isBlank(ctx, d) // A server that cannot read is still described.
+	}
+	return d, err
+}
+
+// isBlank reports whether the server uses a database that holds no shard. Rows do not show that, since a refused write leaves one.
+func (s *server) isBlank(ctx context.Context, d kv.Description) (blank bool, err error) {
+	if d.Database != "" && !s.hasShard.Load() {
+		err = s.view(ctx, nil, func(v *shard.View) { blank = v.Settings().Map == nil })
+		s.hasShard.Store(err == nil && !blank)
+	}
+	return blank, err
 }
 
 func (s *server) spaces(ctx context.Context, _ struct{}) (reply kv.Spaces, err error) {

@@ -69,6 +69,7 @@ type server struct {
 	lossUntold    chan struct{} // wakes runLossReports
 	history       history
 	failing       atomic.Bool
+	hasShard      atomic.Bool     // once its database has been seen to
 	snapshots     atomic.Int32    // that are open
 	working       context.Context // ends before the engine is closed
 }

@@ -1,10 +1,13 @@
 package store_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 func TestOnlyAServerOfTheSameDatabaseSucceedsAnother(t *testing.T) {
@@ -40,6 +43,11 @@ func TestClientsPassOverAServerWhoseDatabaseIsBlank(t *testing.T) {
 	servers[0].config.Postgres = other.URL(other.Address)
 	servers[0].start()
 	client := c.store()
+	brief, cancel := context.WithTimeout(t.Context(), 3*time.Second) // long enough to try the only server that runs
+	defer cancel()
+	if _, _, err := client.Swap(brief, kv.Write{Key: kv.Key{Space: "other", Name: "k"}, Value: []byte("v")}); err == nil {
+		t.Error("the blank database took a write")
+	}
 	servers[1].start()
 	wantContents(t, client, "kept", want)
 	if health := admin.ShardHealth(t.Context(), nil, c.manager, c.shards); health[0][0].State == admin.Reachable {

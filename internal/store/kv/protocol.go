@@ -48,7 +48,7 @@ type Description struct {
 	Group uint64
 	// Used means that it is, or was, a shard of some cluster.
 	Used bool
-	// Blank, in the reply to OpAwait, means that its database holds no shard. It is being added, or is the wrong one.
+	// Blank means that its database holds no shard. It is being added, or is the wrong one.
 	Blank bool `cbor:",omitempty"`
 	// Receipts, in the reply to OpAwait, means that its followers may relay them.
 	Receipts bool

@@ -84,10 +84,8 @@ type Engine struct {
 	id         atomic.Pointer[string] // of the database, once it has been reached
 	// These are clock.Times.
 	provenUntil, fullUntil atomic.Int64
-	// used is set once the database has been seen to hold a shard.
-	used     atomic.Bool
-	refusing atomic.Bool // the last check found the database unfit
-	pooled   atomic.Bool // some connection has led to a pooler
+	refusing               atomic.Bool // the last check found the database unfit
+	pooled                 atomic.Bool // some connection has led to a pooler
 }
 
 // Open checks the connection string. The database need not be up yet.
@@ -206,14 +204,7 @@ func (e *Engine) Await(ctx context.Context) (kv.Description, error) {
 			return kv.Description{}, err
 		}
 	}
-	if !e.used.Load() {
-		d, err := e.Describe(ctx)
-		if err != nil {
-			return kv.Description{}, err
-		}
-		e.used.Store(d.Used)
-	}
-	return kv.Description{Database: *e.id.Load(), Blank: !e.used.Load()}, nil
+	return kv.Description{Database: *e.id.Load()}, nil
 }
 
 // Done implements engine.Engine. The engine waits for its database for ever.
