@@ -84,11 +84,7 @@ func (d *Directory) lacksModule(peers *control.Peers) bool {
 }
 
 // awaits reports whether a call without a peer should wait until its deadline. A request meets early
-// peers only on a machine that is behind at the cut. An open function that waited might hold up the very module that it calls.
-func (r *Router) awaits(t *table, target Target) bool {
-	return !r.stopping.Load() && (t.peers.Early && target.Route != control.NoRoute || slices.Contains(t.peers.Awaited, target.Module))
+// peers only on a machine that is behind at the cut.
+func (t *table) awaits(target Target) bool {
+	return !target.Impatient && (t.peers.Early || slices.Contains(t.peers.Awaited, target.Module))
 }
-
-// StopAwaiting is for an owner that is stopping. It will hear of no new replica, and one that is
-// awaited may be its own successor, which cannot start until its calls have ended.
-func (r *Router) StopAwaiting() { r.stopping.Store(true) }

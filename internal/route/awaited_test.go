@@ -76,7 +76,7 @@ func TestPeersAreEarlyWhileAStartingVersionLacksAModule(t *testing.T) {
 
 func TestACallWaitsUntilItsDeadlineOnlyForWhatIsOnItsWay(t *testing.T) {
 	const deadline = time.Minute
-	fromOpen := Target{Route: control.NoRoute, Module: 1}
+	fromOpen := Target{Route: control.NoRoute, Module: 1, Impatient: true}
 	for name, c := range map[string]struct {
 		peers  *control.Peers
 		target Target
@@ -87,6 +87,7 @@ func TestACallWaitsUntilItsDeadlineOnlyForWhatIsOnItsWay(t *testing.T) {
 		"its machine is behind at the cut": {&control.Peers{Early: true}, toBack, true},
 		"its machine has no peers yet":     {nil, toBack, true},
 		"it is made before the cut":        {&control.Peers{Early: true}, fromOpen, false},
+		"its module may be waiting for it": {&control.Peers{Awaited: []int{1}}, fromOpen, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r := New(Config{Version: 1, Program: testProgram})
@@ -105,20 +106,6 @@ func TestACallWaitsUntilItsDeadlineOnlyForWhatIsOnItsWay(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestAProcessThatIsStoppingAwaitsNothing(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := New(Config{Version: 1, Program: testProgram})
-		defer r.Close()
-		r.Update(testRoutes, &control.Peers{ByShape: make([][]control.Peer, len(testRoutes.Shapes)), Awaited: []int{1}})
-		time.AfterFunc(time.Minute, r.StopAwaiting)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		defer cancel()
-		if err := r.Do(ctx, toBack, nil); !errors.Is(err, outcome.ErrRefused) || ctx.Err() != nil {
-			t.Errorf("the call ended with %v, and its context with %v", err, ctx.Err())
-		}
-	})
 }
 
 func TestACallThatWaitsReachesTheNextReplica(t *testing.T) {

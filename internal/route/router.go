@@ -58,6 +58,8 @@ type Target struct {
 	Route, Method, Module int
 	Keyed                 bool
 	Key                   string
+	// Impatient is set for a call that must not wait for an awaited module, since that may be waiting for it.
+	Impatient bool
 	// Awaited, if set, is increased by the time for which the call waits for an awaited module. That is not a queue.
 	Awaited *time.Duration
 }
@@ -69,7 +71,6 @@ type Router struct {
 	table        atomic.Pointer[table]
 	keyFrequency []*keyFrequency // by module; nil unless it is keyed
 	news         sleep.Bell      // rings when a waiting call should look again
-	stopping     atomic.Bool
 
 	mu    sync.Mutex
 	links map[control.Incarnation]*link
@@ -227,7 +228,7 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coale
 		}
 		began := time.Now()
 		wanted := sleep.AtMost(ctx, backoff.Next(), news)
-		if r.awaits(t, target) {
+		if t.awaits(target) {
 			giveUp = time.Now().Add(peerWaitTimeout)
 			if target.Awaited != nil {
 				*target.Awaited += time.Since(began)

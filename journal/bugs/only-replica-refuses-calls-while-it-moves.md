@@ -8,8 +8,8 @@
   That wait is not counted as a queue, so the gateway does not take it for overload.
 - **What is not awaited:** a module whose process has crashed or failed to open, one whose machine died with no room elsewhere, and one that has been
   absent for 5 minutes. Waiting for those would spend the deadline of a caller that could have done without the module.
-- **What we missed at first:** A `Close` on the restarting node would have awaited a module that cannot return until that `Close` has. A process
-  that is stopping now awaits nothing (`TestAProcessThatIsStoppingAwaitsNothing`).
+- **What we missed at first:** A `Close` on the restarting node would have awaited a module that cannot return until that `Close` has. Our first
+  rule for that [was wrong both ways](only-replica-awaits-its-own-successor.md).
 - **Cost:** Requests pile up for the length of the gap, within their route's quota. Programs need this release's library.
 - **Tests:** `TestOnlyAReplicaThatIsOnItsWayIsAwaited`, `TestACallWaitsUntilItsDeadlineOnlyForWhatIsOnItsWay`, `TestACallThatWaitsReachesTheNextReplica`
   and `TestAWaitForAReplicaIsNotTakenForAQueue`.

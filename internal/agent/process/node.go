@@ -284,7 +284,6 @@ func (m *member) sendProfile() {
 // timeout, which may be a day, so the closing has a limit of its own.
 func (m *member) stop() error {
 	m.applying <- struct{}{}
-	m.router.StopAwaiting()
 	m.agent.Drain()
 	sick := m.watchdog.Sick() != nil
 	<-unlessLeaked(sick, m.watchdog.OnlyLeakedCalls, func() {

@@ -55,3 +55,16 @@ func TestAVersionIsNotQuietWhileOneOfItsProcessesStops(t *testing.T) {
 	must.Pass(t, syscall.Kill(p.PID, syscall.SIGKILL))
 	must.Eventually(t, "it is quiet", func() bool { return f.Status()[0].Quiet })
 }
+
+func TestTheProcessesOfAClosingNodeAwaitNoModule(t *testing.T) {
+	v := &version{orders: control.VersionOrders{Version: 1, Peers: &control.Peers{Awaited: []int{1}}}, ctx: t.Context(), ordered: t.Context()}
+	f := newFixture(t)
+	for _, want := range []int{1, 0} {
+		f.mu.Lock()
+		awaited := f.processOrders(v, &slot{ctx: t.Context()}).Versions[0].Peers.Awaited
+		f.mu.Unlock()
+		if f.Close(); len(awaited) != want {
+			t.Errorf("%v are awaited, want %d", awaited, want)
+		}
+	}
+}

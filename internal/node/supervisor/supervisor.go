@@ -260,6 +260,10 @@ func (s *Supervisor) processOrders(v *version, sl *slot) control.ProcessOrders {
 	if len(v.orders.Slots) == 0 || slot.Name != v.orders.Slots[0].Name {
 		own.Sweep = nil
 	}
+	if s.closed && own.Peers != nil { // A module that returns with this node cannot be waited for by its processes.
+		peers := *own.Peers
+		peers.Awaited, own.Peers = nil, &peers
+	}
 	orders := s.orders
 	orders.Sequence, orders.Versions = 0, []control.VersionOrders{own}
 	return control.ProcessOrders{Orders: orders, LeasedUntil: s.leasedUntil(v, sl), Credential: s.config.Credential.Encode()}
