@@ -8,7 +8,9 @@ import (
 
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/gateway/ledger"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
@@ -19,6 +21,9 @@ import (
 
 // unboundKeysKey is when a gateway of the previous release was last known to serve, to within unboundKeysEvery.
 const unboundKeysKey = records.Key[time.Time]("unbound keys")
+
+// callersChangedKey is set before the first change of the header is accepted.
+const callersChangedKey = records.Key[bool]("callers changed")
 
 const unboundKeysEvery = time.Minute
 
@@ -41,9 +46,9 @@ func (r *leaderState) noteEarlierGateways() error {
 
 // checkCallerHeader refuses a deploy or rollback that names callers otherwise than a version which may
 // serve before it, for as long as a key may be kept that is bound to no header.
-func (r *leaderState) checkCallerHeader(id, header string) error {
+func (r *leaderState) checkCallerHeader(d admin.Deploy, header string) error {
 	state := r.state()
-	if state.Find(id).Version != 0 {
+	if state.Find(d.ID).Version != 0 {
 		return nil // It is a repeat of one that was accepted.
 	}
 	origins := []control.Version{state.Serving.Build.Origin}
@@ -76,6 +81,21 @@ func (r *leaderState) checkCallerHeader(id, header string) error {
 		return fmt.Errorf(risk+"the last of those keys expires in %v, if every node has been upgraded", release.Previous, wait.Round(time.Second))
 	case !r.upgraded() || hasEarlierGateway(nodes):
 		return fmt.Errorf(risk+"upgrade every manager and node first", release.Previous)
+	case d.DryRun:
+		return nil
 	}
-	return nil
+	return r.commit(callersChangedKey.Set(true))
+}
+
+// checkGateway refuses a node of the previous release once the header has changed, since it would not read the bindings.
+func (r *leaderState) checkGateway(m control.Machine) error {
+	if m.Release >= release.Current {
+		return nil
+	}
+	changed, err := callersChangedKey.Get(r.group.State())
+	if err == nil && changed {
+		err = fmt.Errorf("the node %q runs %s, which could run a key again now that CallerHeader has changed; upgrade it", m.Name, m.Release)
+		r.notices.Record(notice.Subject{Kind: "node_refused", Machine: m.Name}, err.Error())
+	}
+	return err
 }

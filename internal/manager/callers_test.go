@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/release"
-	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 func TestAChangeOfCallerHeaderWaitsForTheKeysOfEarlierGateways(t *testing.T) {
@@ -13,14 +15,13 @@ func TestAChangeOfCallerHeaderWaitsForTheKeysOfEarlierGateways(t *testing.T) {
 	plain, scoped := build(2, ""), build(2, "")
 	scoped.Release.Program.CallerHeader = "X-Tenant"
 	c.deploy("plain", plain)
-	c.equal(c.deploy("scoped", scoped).Version, 2)
 
 	refused := func(why string) bool {
-		plain.DryRun = true
-		_, deploy := c.Deploy(t.Context(), c.binary("plain"), plain, nil)
-		_, rollback := c.Rollback(t.Context(), admin.Deploy{DryRun: true}, nil)
-		return deploy != nil && rollback != nil && strings.Contains(deploy.Error(), why) && strings.Contains(rollback.Error(), why)
+		scoped.DryRun = true
+		_, err := c.Deploy(t.Context(), c.binary("scoped"), scoped, nil)
+		return err != nil && strings.Contains(err.Error(), why)
 	}
+	c.equal(refused(""), false)
 	c.release = release.Previous
 	old := c.addPuppet("old")
 	c.eventually("its keys bar a change", func() bool { return refused("expires in 12h") })
@@ -28,4 +29,19 @@ func TestAChangeOfCallerHeaderWaitsForTheKeysOfEarlierGateways(t *testing.T) {
 	c.stops[c.addresses[0]]()
 	c.startManager(c.addresses[0])
 	c.eventually("the next leader knows of them", func() bool { return refused("expires in 12h") })
+}
+
+func TestAnEarlierGatewayCannotJoinOnceCallerHeaderHasChanged(t *testing.T) {
+	c := startUpgraded(t)
+	scoped := build(2, "")
+	scoped.Release.Program.CallerHeader = "X-Tenant"
+	c.deploy("plain", build(2, ""))
+	c.equal(c.deploy("scoped", scoped).Version, 2)
+
+	conn := must(c.nodeDialer.Dial(t.Context(), c.addresses[0], rpc.Target{Role: pki.Manager, Service: control.FleetService}))(t)
+	defer conn.Close()
+	old := control.Status{Machine: control.Machine{Name: "old", Incarnation: 1, Release: release.Previous}}
+	if _, err := control.TellStatus.Call(t.Context(), conn, old); err == nil || !strings.Contains(err.Error(), "CallerHeader") {
+		t.Errorf("it joined with %v", err)
+	}
 }

@@ -61,7 +61,7 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 		err = r.checkEarlierLibrary(d)
 	}
 	if err == nil {
-		err = r.checkCallerHeader(d.ID, d.Release.Program.CallerHeader)
+		err = r.checkCallerHeader(d, d.Release.Program.CallerHeader)
 	}
 	if err == nil && r.state().Active().Phase == 0 { // Behind another rollout, its turn decides.
 		err = r.checkSuccessor(request.Build.Tables)

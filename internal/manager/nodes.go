@@ -162,6 +162,9 @@ func (s *session) renew(ctx context.Context, request lease.Request) (lease.Grant
 }
 
 func (s *session) tell(_ context.Context, status control.Status) (control.None, error) {
+	if err := s.checkGateway(status.Machine); err != nil {
+		return control.None{}, err
+	}
 	s.mu.Lock()
 	s.driver.Leases.Heard(status)
 	s.mu.Unlock()
