@@ -27,6 +27,7 @@ var grpcWebOK = regexp.MustCompile(`(?im)^grpc-status: *0\s*$`)
 // lastMessageOf returns nil unless a response with that header has one.
 func lastMessageOf(h http.Header) *lastMessage {
 	switch kind := h.Get("Content-Type"); {
+	case relay.HidesMessages(h):
 	case strings.HasPrefix(kind, "application/connect+"):
 		return &lastMessage{flags: relay.ConnectEnd}
 	case kind == "application/grpc-web" || strings.HasPrefix(kind, "application/grpc-web+"):

@@ -46,3 +46,18 @@ func TestAnErrorInAStreamsLastMessageGivesWayToUnknown(t *testing.T) {
 		close(store.release)
 	}
 }
+
+func TestAnEncodedStreamIsNotTakenForALastMessage(t *testing.T) {
+	store := newSlowStore()
+	defer close(store.release)
+	p := start(t, store, front(func(w http.ResponseWriter, r *http.Request) {
+		_ = store.giveUpOnAWrite(r.Context())
+		w.Header().Set("Content-Type", "application/connect+proto")
+		w.Header().Set("Content-Encoding", "gzip")
+		_ = gzip.NewWriter(w).Close()
+	}))
+	p.run(stage(control.Alone), 0)
+	if got := p.post(); got.Outcome != relay.Done || len(got.Body) == 0 {
+		t.Errorf("it gave %v, %q", got.Outcome, got.Body)
+	}
+}

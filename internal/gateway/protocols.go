@@ -73,6 +73,7 @@ func (p protocol) lastMessage(n notice) []byte {
 func (q *request) streamProtocol(status int) protocol {
 	p, kind := protocolOf(q.r, q.header), q.w.Header().Get("Content-Type")
 	speaks := strings.HasPrefix(kind, "application/grpc") || strings.HasPrefix(kind, "application/connect+")
+	speaks = speaks && !relay.HidesMessages(q.w.Header())
 	if p == connectUnary || !speaks || status != http.StatusOK || strings.HasPrefix(kind, "application/grpc-web-text") || !q.r.ProtoAtLeast(1, 1) {
 		return plainHTTP
 	}

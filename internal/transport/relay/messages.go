@@ -1,6 +1,9 @@
 package relay
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"net/http"
+)
 
 // MessagePrefix is the size of a message's byte of flags, and four of length.
 const MessagePrefix = 5
@@ -10,6 +13,12 @@ const (
 	GRPCWebTrailers = 0x80
 	ConnectEnd      = 0x02
 )
+
+// HidesMessages reports whether a body is encoded as a whole, as by compressing middleware, so that it cannot be followed.
+func HidesMessages(h http.Header) bool {
+	encoding := h.Get("Content-Encoding")
+	return encoding != "" && encoding != "identity"
+}
 
 // Messages follows the body of a gRPC, gRPC-Web or Connect stream.
 type Messages struct {
