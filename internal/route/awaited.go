@@ -40,7 +40,7 @@ func (d *Directory) await(plan control.Plan, machines []Machine) (awaited []int)
 		for _, slot := range plan.Slots[m.Name] {
 			failing := slices.ContainsFunc(m.Processes, func(p control.ProcessStatus) bool { return p.Slot == slot.Name && p.Problem != "" })
 			for _, module := range slot.Modules {
-				seen[module].coming, seen[module].failing = true, seen[module].failing || failing
+				seen[module].coming, seen[module].failing = seen[module].coming || !m.Down, seen[module].failing || failing
 			}
 		}
 		for _, p := range m.Processes {

@@ -31,6 +31,7 @@ func TestOnlyAReplicaThatIsOnItsWayIsAwaited(t *testing.T) {
 		"it moves":          {serves, {Machine{Processes: runs}, false, true}, {Machine{Processes: busy}, false, true}, opens, serves},
 		"its node restarts": {serves, {Machine{Processes: runs, Leaving: true}, true, true}, {Machine{}, false, true}, opens, serves},
 		"its machine dies":  {serves, {Machine{Processes: runs, Down: true}, true, false}, {Machine{Processes: runs, Down: true}, false, false}},
+		"it dies in open":   {opens, {Machine{Processes: busy, Down: true}, true, false}},
 		"it fails to open":  {opens, {Machine{Processes: broken}, true, false}, {Machine{Processes: busy}, true, false}, serves, opens},
 	} {
 		d := NewDirectory(testProgram, new(Balancer))
