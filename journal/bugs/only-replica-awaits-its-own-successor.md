@@ -9,3 +9,4 @@
 - **Cost:** Such a call is refused after 3 s, as in v0.5.0, so its request fails with no fault. Two such modules that call each other and move together can
   still wait until their requests' deadlines.
 - **Test:** `TestOnlyARequestThatIsNotInAModuleAwaitsIt`, which cannot be compiled without the fix. The tester's script failed before it.
+- **Open:** `TestTheOnlyReplicaCanCallItselfAsItLeaves` shows the refusal, as an expected failure.
