@@ -49,10 +49,7 @@ func (c *Core) canDefer(seat uint64) bool {
 // sendAppend sends or defers e, behind whatever was deferred before it.
 func (c *Core) sendAppend(e Envelope) {
 	p, m := &c.peers[e.To], e.Raft
-	size := 0
-	for _, entry := range m.Entries {
-		size += entryBytes(entry)
-	}
+	size := entriesBytes(m.Entries)
 	if before := p.deferred; before.Raft != nil && e.continues(before) {
 		m.Index, m.LogTerm = before.Raft.Index, before.Raft.LogTerm
 		m.Entries = slices.Concat(before.Raft.Entries, m.Entries)

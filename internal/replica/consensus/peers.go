@@ -195,6 +195,9 @@ func (c *Core) sendRaft(m *pb.Message) {
 		}
 		p.sentEmpty = true
 	}
+	if m.GetType() == pb.MsgApp {
+		c.lightenProbe(m)
+	}
 	e := c.wrap(m)
 	if toSeat && !p.is(isTrusted) {
 		e.ToIncarnation = 0 // what Raft knows of the seat may be a former incarnation's
