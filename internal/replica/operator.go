@@ -87,10 +87,17 @@ func retry(ctx context.Context, try func() error) error {
 		if !sleep.For(ctx, pollEvery) {
 			return fmt.Errorf("%w: %s", context.Cause(ctx), strings.TrimPrefix(err.Error(), "refused: "))
 		}
-		if next := try(); ctx.Err() == nil || !errors.Is(next, outcome.ErrRefused) {
+		// A try that ran out of time does not know what the wait is for.
+		if next := try(); !ended(ctx) || !errors.Is(next, outcome.ErrRefused) {
 			err = next
 		}
 	}
+}
+
+// ended also looks at the clock, since a dial fails at ctx's deadline, which is before ctx knows of it.
+func ended(ctx context.Context) bool {
+	deadline, ok := ctx.Deadline()
+	return ctx.Err() != nil || ok && time.Until(deadline) <= 0
 }
 
 // leader returns the status of the leader, or a refusal that says why there is none.
