@@ -25,7 +25,7 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// patience only bounds a test that hangs.
+// patience only bounds a test that hangs. It starts again whenever a wait has succeeded.
 const patience = 40 * time.Second
 
 // setter is a machine whose commands are "key=value". The result is the index.
@@ -41,7 +41,9 @@ func (setter) Apply(state *pebble.Batch, index uint64, command []byte) (any, err
 // cluster is a group of real replicas on loopback, with TLS and disks in memory.
 type cluster struct {
 	testing.TB
-	ctx        context.Context
+	ctx        context.Context // ends when watchdog rings
+	watchdog   *time.Timer
+	waits      atomic.Int32 // under way, one within another
 	credential *pki.Credential
 	members    []*member
 	configure  func(*Config)
@@ -69,9 +71,13 @@ func newCluster(tb testing.TB, size int, configure func(*Config)) *cluster {
 	must.Pass(tb, err)
 	credential, err := authority.Issue(pki.Store, "test")
 	must.Pass(tb, err)
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := context.WithCancelCause(context.Background())
 	c := &cluster{TB: tb, ctx: ctx, credential: credential, configure: configure, newMachine: func() Machine { return setter{} }}
-	tb.Cleanup(cancel)
+	c.watchdog = time.AfterFunc(patience, func() { cancel(fmt.Errorf("no progress for %v", patience)) })
+	tb.Cleanup(func() {
+		c.watchdog.Stop()
+		cancel(nil)
+	})
 	for range size {
 		c.members = append(c.members, c.newMember())
 	}
@@ -83,6 +89,7 @@ func newCluster(tb testing.TB, size int, configure func(*Config)) *cluster {
 func newGroup(tb testing.TB, size int, configure func(*Config)) *cluster {
 	c := newCluster(tb, size, configure)
 	must.Pass(tb, c.bootstrap())
+	c.progressed()
 	return c
 }
 
@@ -193,13 +200,23 @@ func (c *cluster) crash(members ...*member) {
 	}
 }
 
+// progressed starts patience again, unless the step is part of a wait, which could then go on for ever.
+func (c *cluster) progressed() {
+	if c.waits.Load() == 0 {
+		c.watchdog.Reset(patience)
+	}
+}
+
 func (c *cluster) await(what string, done func() bool) {
 	c.Helper()
+	c.waits.Add(1)
 	for !done() {
 		if !sleep.For(c.ctx, 5*time.Millisecond) {
 			c.Fatalf("still waiting for %s: %+v", what, c.operator().Statuses(context.Background()))
 		}
 	}
+	c.waits.Add(-1)
+	c.progressed()
 }
 
 func (m *member) status() (s Status) {
@@ -226,6 +243,7 @@ func (c *cluster) others(m *member) []*member {
 func (c *cluster) awaitTrust() {
 	c.Helper()
 	must.Pass(c, c.operator().AwaitTrusted(c.ctx, c.operator().Members...))
+	c.progressed()
 }
 
 func command(i int) []byte { return fmt.Appendf(nil, "key%06d=%0200d", i, i) }
