@@ -27,7 +27,7 @@ func (s *Supervisor) hasRoom() bool {
 	}
 	var total, largest int64
 	for _, v := range s.versions {
-		if v.ordered.Err() != nil && v.orders.Stage == control.Starting {
+		if v.wasDropped() {
 			return false // It was dropped, and makeRoom ends it within a second.
 		}
 		var heap int64

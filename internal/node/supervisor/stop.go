@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -52,18 +54,25 @@ func (s *Supervisor) stopWhenDropped(running context.Context, p *process, sl *sl
 	}
 }
 
+// wasDropped reports whether the version is no longer ordered, and never served.
+func (v *version) wasDropped() bool {
+	return v.ordered.Err() != nil && v.orders.Stage == control.Starting
+}
+
 // makeRoom hurries the exit of the versions that are no longer ordered. They have no request in flight,
 // and an open function, background work or Close that hangs must not hold up the next version.
+// The dropped go first, since that may be room enough.
 func (s *Supervisor) makeRoom() {
+	someDropped := slices.ContainsFunc(slices.Collect(maps.Values(s.versions)), (*version).wasDropped)
 	for _, v := range s.versions {
-		if v.ordered.Err() == nil {
+		if v.ordered.Err() == nil || someDropped && !v.wasDropped() {
 			continue
 		}
 		select {
 		case <-v.inTheWay:
 		default:
 			v.grace = retiredGrace
-			if v.orders.Stage == control.Starting {
+			if v.wasDropped() {
 				v.grace = droppedGrace
 			}
 			close(v.inTheWay)

@@ -68,3 +68,35 @@ func TestTheProcessesOfAClosingNodeAwaitNoModule(t *testing.T) {
 		}
 	}
 }
+
+func TestARetiredVersionIsHurriedOnlyForItsMemory(t *testing.T) {
+	for name, then := range map[string]func(fixture){
+		"a dropped version is exiting": func(f fixture) {
+			f.order(f.version(2, control.Starting, lingerer))
+			f.await(2, running(1))
+			f.order(f.version(3, control.Starting, 0))
+			f.await(3, running(1))
+		},
+		"the node stops": func(f fixture) {
+			f.order(f.version(2, control.Alone, 0))
+			f.await(2, running(1))
+			f.change(func() { f.closed = true })
+			must.Eventually(t, "the serving version has exited", func() bool { return len(f.Status()) == 1 })
+		},
+	} {
+		f := newFixture(t)
+		f.closeTimeout = time.Hour
+		f.order(f.version(1, control.Alone, lingerer))
+		p := f.await(1, running(1))
+		f.mu.Lock()
+		retired := f.versions[1]
+		f.mu.Unlock()
+		then(f)
+		select {
+		case <-retired.inTheWay:
+			t.Errorf("it is hurried when %s", name)
+		default:
+		}
+		_ = syscall.Kill(p.PID, syscall.SIGKILL) // It may have been killed already.
+	}
+}

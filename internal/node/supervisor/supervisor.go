@@ -181,10 +181,11 @@ func (s *Supervisor) reconcile() {
 			delete(s.versions, orders.Version)
 			v = nil
 		}
-		if v == nil && !s.closed && s.hasRoom() && orders.Release != nil {
+		switch {
+		case v != nil || s.closed || orders.Release == nil:
+		case s.hasRoom():
 			v = s.addVersion(orders)
-		}
-		if v == nil {
+		default:
 			s.makeRoom()
 		}
 		if v != nil && v.ordered.Err() == nil {
