@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -27,7 +26,7 @@ const service = "probe"
 
 var opKnown = rpc.Op[Question, []string](1)
 
-// A Question asks which of the settings that only Other gives are known to a binary.
+// A Question asks which of the settings that two files give are known to a binary.
 type Question struct {
 	// Binary is its hash, and Source a manager that has it.
 	Binary, Source string
@@ -35,32 +34,62 @@ type Question struct {
 	Own, Other []byte
 }
 
-// Unsure returns the settings that q asks about, as MODULE.SETTING.
+// Unsure returns the settings that q asks about, as MODULE.SETTING or longer paths.
 func (q Question) Unsure() []string {
-	_, added := q.merged()
-	return added
+	own := pathsOf(decode(q.Own))
+	return slices.DeleteFunc(pathsOf(decode(q.Other)), func(path string) bool { return slices.Contains(own, path) })
 }
 
-// merged returns the settings of Own, with those that only Other gives.
-func (q Question) merged() (modules map[string]map[string]any, added []string) {
-	modules, other := map[string]map[string]any{}, map[string]map[string]any{}
-	_ = toml.Unmarshal(textfile.Decode(q.Own), &modules) // A program has accepted each file.
-	_ = toml.Unmarshal(textfile.Decode(q.Other), &other)
-	for module, table := range other {
-		given := slices.Collect(maps.Keys(modules[module]))
-		for name, value := range table {
-			if slices.ContainsFunc(given, func(own string) bool { return strings.EqualFold(own, name) }) {
-				continue
+func decode(text []byte) (modules map[string]any) {
+	_ = toml.Unmarshal(textfile.Decode(text), &modules) // A program has accepted each file.
+	return modules
+}
+
+// pathsOf returns the path of each setting that holds no other, in order and in lower case. A list's items share its path.
+func pathsOf(modules map[string]any) (paths []string) {
+	var walk func(path string, value any)
+	walk = func(path string, value any) {
+		before := len(paths)
+		switch value := value.(type) {
+		case map[string]any:
+			for key, inner := range value {
+				walk(path+"."+strings.ToLower(key), inner)
 			}
-			if modules[module] == nil {
-				modules[module] = map[string]any{}
+		case []any:
+			for _, item := range value {
+				walk(path, item)
 			}
-			modules[module][name], added = value, append(added, module+"."+name)
+		}
+		if len(paths) == before && strings.Contains(path, ".") {
+			paths = append(paths, path)
 		}
 	}
-	slices.Sort(added)
-	return modules, added
+	for module, table := range modules {
+		walk(module, table)
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
 }
+
+// merge returns own, with what only other gives.
+func merge(own, other any) any {
+	switch own := own.(type) {
+	case nil:
+		return other
+	case []any:
+		more, _ := other.([]any)
+		return append(own, more...)
+	case map[string]any:
+		more, _ := other.(map[string]any)
+		for key, value := range more {
+			own[key] = merge(own[key], value)
+		}
+	}
+	return own
+}
+
+// within reports whether path is outer, or lies below it.
+func within(path, outer string) bool { return strings.HasPrefix(path+".", outer+".") }
 
 // Ask has the node at address answer q.
 func Ask(ctx context.Context, dialer *rpc.Dialer, address string, q Question) (known []string, err error) {
@@ -92,8 +121,8 @@ func Serve(server *rpc.Server, blobs *blob.Store, dialer *rpc.Dialer) {
 const noModule = "?"
 
 func (q Question) answer(ctx context.Context, binary string) (known []string, err error) {
-	modules, added := q.merged()
-	modules[noModule] = map[string]any{"probe": true}
+	modules := map[string]any{noModule: map[string]any{"probe": true}}
+	merge(merge(modules, decode(q.Own)), decode(q.Other))
 	text, err := toml.Marshal(modules)
 	if err != nil {
 		return nil, err
@@ -109,30 +138,49 @@ func (q Question) answer(ctx context.Context, binary string) (known []string, er
 	}
 	_, complaint := Describe(ctx, binary, config)
 	rejected := rejectedIn(fmt.Sprint(complaint))
-	if !rejected[noModule] {
+	if !slices.Contains(rejected, noModule) {
 		return nil, errors.New("the binary did not get as far as its settings") // What it said may quote them.
 	}
-	return slices.DeleteFunc(added, func(name string) bool {
-		module, _, _ := strings.Cut(name, ".")
-		return rejected[module] || rejected[name]
-	}), nil
+	return q.accepted(pathsOf(modules), rejected)
+}
+
+// accepted returns the paths that are not rejected. A setting with nothing rejected in it is listed whole.
+func (q Question) accepted(paths, rejected []string) (known []string, _ error) {
+	own := pathsOf(decode(q.Own))
+	for _, name := range rejected {
+		// Such a table may be a map's entry that was removed on purpose, or a struct that was left unset.
+		parent := name[:max(strings.LastIndex(name, "."), 0)]
+		if strings.Count(name, ".") > 2 && !slices.ContainsFunc(own, func(path string) bool { return within(path, parent) }) {
+			return nil, errors.New("it does not know a part of a table that its own settings lack")
+		}
+	}
+	for _, path := range paths {
+		setting := strings.Join(strings.SplitN(path, ".", 3)[:2], ".")
+		switch {
+		case slices.ContainsFunc(rejected, func(name string) bool { return within(path, name) }):
+		case slices.ContainsFunc(rejected, func(name string) bool { return within(name, setting) }):
+			known = append(known, path)
+		default:
+			known = append(known, setting)
+		}
+	}
+	return slices.Compact(known), nil
 }
 
 var complaints = regexp.MustCompile(`(settings of module|no setting is named|no module is named) ("(?:[^"\\]|\\.)*")(: it takes none)?`)
 
 // rejectedIn returns the modules and the settings that an error of v0.5.0 names as unknown.
-func rejectedIn(text string) map[string]bool {
-	rejected, module := map[string]bool{}, ""
+func rejectedIn(text string) (rejected []string) {
+	module := ""
 	for _, match := range complaints.FindAllStringSubmatch(text, -1) {
 		name, _ := strconv.Unquote(match[2])
-		switch match[1] {
-		case "settings of module":
-			module, rejected[name] = name, match[3] != ""
-		case "no setting is named":
-			outermost, _, _ := strings.Cut(name, ".")
-			rejected[module+"."+name], rejected[module+"."+outermost] = true, true
+		switch {
+		case match[1] == "no setting is named":
+			rejected = append(rejected, module+"."+strings.ToLower(name))
+		case match[1] == "settings of module" && match[3] == "":
+			module = name
 		default:
-			rejected[name] = true
+			rejected = append(rejected, name)
 		}
 	}
 	return rejected

@@ -18,11 +18,27 @@ no setting is named "r.b"
 settings of module "plain": it takes none; declare it with placewell.DefineWith
 settings: no module is named "?"
 settings: no module is named "gone"`
-	for said, want := range map[string]string{complaint: "[api.fee db.new] <nil>", "panic: secret": "[] the binary did not get"} {
+	for said, want := range map[string]string{complaint: "[api.fee api.key db.new] <nil>", "panic: secret": "[] the binary did not get"} {
 		binary := filepath.Join(t.TempDir(), "app")
 		must.Pass(t, os.WriteFile(binary, []byte("#!/bin/sh\ncat <<'END'\n"+said+"\nEND\nexit 1\n"), 0o700))
 		if got := fmt.Sprintln(q.answer(t.Context(), binary)); !strings.HasPrefix(got, want) || strings.Contains(got, "secret") {
 			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
+
+func TestSettingsWithinATableAreAskedAboutToo(t *testing.T) {
+	for _, c := range []struct{ own, other, rejected, want string }{
+		{"api.auth.key = 1", "api.auth = {key = 2, issuer = 1}", "auth.issuer", "[api.auth.key] <nil>"},
+		{"api.l = [{a = 1}]", "api.l = [{b = 1, c = 1}]", "l.b", "[api.l.a api.l.c] <nil>"},
+		{"api.p.x.a = 1", "api.p.gone = {a = 1, b = 1}", "p.gone.b", "[] it does not know"},
+	} {
+		binary := filepath.Join(t.TempDir(), "app")
+		said := fmt.Sprintf(`settings of module "api": no setting is named %q; no module is named "?"`, c.rejected)
+		must.Pass(t, os.WriteFile(binary, []byte("#!/bin/sh\necho '"+said+"'\nexit 1\n"), 0o700))
+		q := Question{Own: []byte(c.own), Other: []byte(c.other)}
+		if got := fmt.Sprintln(q.answer(t.Context(), binary)); len(q.Unsure()) == 0 || !strings.HasPrefix(got, c.want) {
+			t.Errorf("%s: it is unsure of %v, and got %s", c.other, q.Unsure(), got)
 		}
 	}
 }
