@@ -261,7 +261,7 @@ func (s *Supervisor) processOrders(v *version, sl *slot) control.ProcessOrders {
 	if len(v.orders.Slots) == 0 || slot.Name != v.orders.Slots[0].Name {
 		own.Sweep = nil
 	}
-	if s.closed && own.Peers != nil { // A module that returns with this node cannot be waited for by its processes.
+	if s.closed && own.Peers != nil && len(own.Peers.Awaited) > 0 { // A module that returns with this node cannot be waited for by its processes.
 		peers := *own.Peers
 		peers.Awaited, own.Peers = nil, &peers
 	}
