@@ -87,7 +87,11 @@ func (c crossing) mergeUp(older, newer, previous []byte) []byte {
 		return newer
 	}
 	down := c.reverse()
-	unchanged := c.try(down.try(previous, older), previous)
+	overwritten := down.try(previous, older)
+	if !c.from.same(overwritten, down.try(previous, nil)) {
+		return newer // It has taken something from after the write.
+	}
+	unchanged := c.try(overwritten, previous)
 	merged, _ := c.restore(older, newer, unchanged, previous, func(newer []byte) []byte { return down.try(newer, older) })
 	return merged
 }

@@ -1,0 +1,44 @@
+package state_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/state"
+	"github.com/placewell/placewell/state/statetest"
+)
+
+// currencyAfterMove returns what the new version reads once the old one has changed a country that up turns into a currency, and drops.
+func currencyAfterMove(t *testing.T, country string) string {
+	type old struct{ Name, Country string }
+	type next struct{ Name, Country, Currency string }
+	currencies := map[string]string{"US": "USD", "JP": "JPY"}
+	first := statetest.NewTable[old]("t")
+	second := statetest.NewTable[next]("t", state.From(
+		func(o old, _ *next) next { return next{o.Name, "", currencies[o.Country]} },
+		func(n next, previous *old) old { return old{n.Name, orZero(previous).Country} }))
+	store := statetest.NewStore(t)
+	before, after := store.Deploy(first).Context(), store.Deploy(second).Context()
+	must.Pass(t, first.Put(before, "k", old{"a", "US"}))
+	must.Pass(t, replace(after, second, next{"b", "", "USD"}))
+	must.Pass(t, replace(before, first, old{"b", country}))
+	got, _, err := second.Get(after, "k")
+	must.Pass(t, err)
+	return got.Currency
+}
+
+func TestAFieldThatUpDerivesFromWhatItDropsFollowsAnOldWrite(t *testing.T) {
+	if got := currencyAfterMove(t, "JP"); got != "JPY" {
+		t.Errorf("the currency is %q", got)
+	}
+}
+
+func TestAFieldThatUpDerivesFromWhatItDropsIsClearedWithIt(t *testing.T) {
+	var wrong error
+	if got := currencyAfterMove(t, ""); got != "" {
+		wrong = errors.New("the currency is still " + got)
+	}
+	knownbug.Expect(t, "old-write-leaves-field-derived-from-map-stale", wrong)
+}
