@@ -28,6 +28,10 @@ import (
 // patience only bounds a test that hangs. It starts again whenever a wait has succeeded.
 const patience = 40 * time.Second
 
+// A member that a test has stopped refuses connections at once. One that runs
+// must not pass for stopped because the machine is busy.
+func init() { askLimit = patience }
+
 // setter is a machine whose commands are "key=value". The result is the index.
 type setter struct{}
 

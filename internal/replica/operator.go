@@ -18,10 +18,10 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-const (
-	pollEvery = 50 * time.Millisecond
-	askLimit  = 2 * time.Second
-)
+const pollEvery = 50 * time.Millisecond
+
+// askLimit is how long a member has to answer an operator. Only tests change it.
+var askLimit = 2 * time.Second
 
 // ErrBootstrapped is returned by Bootstrap and Restore if the group exists already.
 var ErrBootstrapped = errors.New("the group exists already")

@@ -8,6 +8,9 @@ The message misled, and that was the product's fault: a dial fails at its contex
 
 **Fix.** The 40 s start again after each wait that succeeds, unless it is part of another wait. A hang still fails in 40 s, which a wait that never ends confirmed. An operator's wait also looks at the clock.
 
-**What remains.** With three copies of the package on two busy cores, a TLS handshake takes longer than the product's 2 s, and the tests still fail. The same search found probe-copies-fill-a-slow-link.
+**A second cause.** `TestRecoverNeverGoesOnFromAReplacedMember` failed once because a running member "does not answer". Under load, 11 of the operator's questions in 800 tests took over
+their 2 s, and the refusal that follows is right. These tests stop a member by closing its port, so they now give a running one 40 s to answer.
+
+**What remains.** With three copies of the package on two busy cores, a TLS handshake between members can take longer than the product's 2 s, and the tests still fail. The same search found probe-copies-fill-a-slow-link.
 
 **Test.** `TestAWaitThatRunsOutSaysWhatItWaitedFor`.
