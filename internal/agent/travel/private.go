@@ -9,7 +9,7 @@ import (
 // An error may point to data that other goroutines are still changing, under a lock that nothing
 // in it shows. So it is examined only through a private copy, whose maps come from entriesOf.
 
-// lockPatience is how long a struct's own mutex is waited for. A method may have returned with it held. Only tests change it.
+// lockPatience is how long one copy waits for structs' own mutexes, in all. A method may have returned with it held. Only tests change it.
 var lockPatience = 50 * time.Millisecond
 
 // A cloner gives a value maps and slices of its own.
@@ -19,11 +19,15 @@ type cloner struct {
 	// whole also copies the variables of the binary and the errors within.
 	// Otherwise they keep their identity, and must be cloned in their turn.
 	whole bool
+	// patience is what is left of lockPatience.
+	patience time.Duration
+	// targets holds the copy of what each pointer leads to, so a cycle is followed once.
+	targets map[any]reflect.Value
 }
 
 // private returns a copy of v, or the zero Value if v is too large or a map in it keeps changing.
 func private(v reflect.Value, whole bool) (copied reflect.Value) {
-	c := cloner{maxField, whole}
+	c := cloner{room: maxField, whole: whole, patience: lockPatience}
 	safely(func() { copied = c.clone(v) })
 	if c.room < 0 {
 		return reflect.Value{}
@@ -34,7 +38,8 @@ func private(v reflect.Value, whole bool) (copied reflect.Value) {
 // privateFields applies private to each field of an error, under the error's own mutexes.
 // They are not held any longer, because the methods of the errors within may take them.
 func privateFields(v reflect.Value) []reflect.Value {
-	defer lock(v)()
+	own := cloner{patience: lockPatience}
+	defer own.lock(v)()
 	fields := make([]reflect.Value, v.NumField())
 	for i := range fields {
 		fields[i] = private(exposed(v.Field(i)), false)
@@ -58,7 +63,7 @@ func (c *cloner) clone(v reflect.Value) reflect.Value {
 	switch t.Kind() {
 	case reflect.Struct:
 		v = addressable(v)
-		defer lock(v)()
+		defer c.lock(v)()
 		for i := range t.NumField() {
 			if !isMutex(t.Field(i).Type) {
 				exposed(copied.Field(i)).Set(c.clone(exposed(v.Field(i))))
@@ -70,10 +75,7 @@ func (c *cloner) clone(v reflect.Value) reflect.Value {
 		}
 	case reflect.Pointer:
 		if copied.Set(v); !copied.IsNil() && p.holdsMap && !planOf(t.Elem()).live && (c.whole || placeOf(copied) == 0) {
-			target := reflect.New(t.Elem())
-			target.Elem().Set(c.clone(copied.Elem()))
-			noteCopy(target, holdersOf(copied))
-			copied.Set(target)
+			copied.Set(c.cloneTarget(copied))
 		}
 	case reflect.Map:
 		if copied.Set(v); !copied.IsNil() {
@@ -89,6 +91,19 @@ func (c *cloner) clone(v reflect.Value) reflect.Value {
 		copied.Set(v)
 	}
 	return copied
+}
+
+func (c *cloner) cloneTarget(pointer reflect.Value) reflect.Value {
+	target, known := c.targets[pointer.Interface()]
+	if !known {
+		if target = reflect.New(pointer.Type().Elem()); c.targets == nil {
+			c.targets = map[any]reflect.Value{}
+		}
+		c.targets[pointer.Interface()] = target
+		target.Elem().Set(c.clone(pointer.Elem()))
+		noteCopy(target, holdersOf(pointer))
+	}
+	return target
 }
 
 func (c *cloner) cloneMap(m reflect.Value) reflect.Value {
@@ -124,13 +139,13 @@ type tryLocker interface {
 }
 
 // lock takes those mutexes of a struct that it can get soon, and returns what releases them.
-func lock(v reflect.Value) (unlock func()) {
+func (c *cloner) lock(v reflect.Value) (unlock func()) {
 	var held []tryLocker
 	for i := range v.NumField() {
 		if !isMutex(v.Field(i).Type()) {
 			continue
 		}
-		if mutex := exposed(v.Field(i)).Addr().Interface().(tryLocker); lockSoon(mutex) {
+		if mutex := exposed(v.Field(i)).Addr().Interface().(tryLocker); c.lockSoon(mutex) {
 			held = append(held, mutex)
 		}
 	}
@@ -141,11 +156,14 @@ func lock(v reflect.Value) (unlock func()) {
 	}
 }
 
-func lockSoon(mutex tryLocker) bool {
-	for began := time.Now(); !mutex.TryLock(); time.Sleep(50 * time.Microsecond) {
-		if time.Since(began) > lockPatience {
+func (c *cloner) lockSoon(mutex tryLocker) bool {
+	for !mutex.TryLock() {
+		if c.patience <= 0 {
 			return false
 		}
+		began := time.Now()
+		time.Sleep(50 * time.Microsecond)
+		c.patience -= time.Since(began)
 	}
 	return true
 }
