@@ -103,8 +103,8 @@ func TestRefusals(t *testing.T) {
 
 // The disks are real. Pebble's in memory grows a file a byte at a time, so under the
 // race detector this one write takes seconds, and each leader gives way as stalled.
+// It is not parallel, since beside other tests its writes take that long even so.
 func TestLargestCommand(t *testing.T) {
-	t.Parallel()
 	root := t.TempDir()
 	c := newGroup(t, 3, func(c *Config) { c.Dir, c.FS = root+"/"+c.Address, nil })
 	large := append([]byte("key000000="), make([]byte, MaxCommand-10)...)

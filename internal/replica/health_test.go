@@ -158,8 +158,8 @@ func (d deleter) Apply(state *pebble.Batch, index uint64, command []byte) (any, 
 	return d.setter.Apply(state, index, command)
 }
 
+// It is not parallel, since under the race detector its large writes and the other tests slow each other greatly.
 func TestANearlyFullDiskGetsBackWhatIsDeleted(t *testing.T) {
-	t.Parallel()
 	c := newCluster(t, 1, func(config *Config) { config.LogBytes = 16 << 20 })
 	only := c.members[0]
 	c.stop(only)

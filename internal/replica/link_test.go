@@ -25,8 +25,8 @@ func (c slowConn) Write(p []byte) (written int, err error) {
 	return written, nil
 }
 
+// It is not parallel, since beside other tests its large write stalls, and the leader gives way.
 func TestACommandThatTakesSecondsToCrossItsLinksCommits(t *testing.T) {
-	t.Parallel()
 	c := newGroup(t, 3, func(config *Config) {
 		config.LogBytes = 8 << 20
 		config.Dialer = &rpc.Dialer{Credential: config.Dialer.Credential, Network: func(ctx context.Context, network, address string) (net.Conn, error) {

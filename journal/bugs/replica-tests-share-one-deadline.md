@@ -11,6 +11,9 @@ The message misled, and that was the product's fault: a dial fails at its contex
 **A second cause.** `TestRecoverNeverGoesOnFromAReplacedMember` failed once because a running member "does not answer". Under load, 11 of the operator's questions in 800 tests took over
 their 2 s, and the refusal that follows is right. These tests stop a member by closing its port, so they now give a running one 40 s to answer.
 
-**What remains.** With three copies of the package on two busy cores, a TLS handshake between members can take longer than the product's 2 s, and the tests still fail. The same search found probe-copies-fill-a-slow-link.
+**A third cause.** Three tests write megabytes at once. Beside the others, under the race detector, those writes stalled and the leader was deposed again and again. They now run alone.
+With both forms side by side, six runs each, `TestLargestCommand` took at most 6 s in place of 43 s, and the buffer's test 17 s in place of 37 s.
+
+**What remains.** With three copies of the package on two busy cores, a TLS handshake between members can take longer than the product's 2 s, and the tests failed with only the first fix. That load was not tried again. The same search found probe-copies-fill-a-slow-link.
 
 **Test.** `TestAWaitThatRunsOutSaysWhatItWaitedFor`.
