@@ -42,3 +42,28 @@ Before is a39b656 and after is 752f8ba, in turn, on 8 cores of the same kind of 
 
 A call with metadata is about a tenth slower, and a remote call perhaps a quarter. An `Update` in a rollback window converts once more, and its median is a fifth higher.
 The other differences are within the spread.
+
+## The later fixes
+
+The same benchmarks ran for 0.4 s each, and the embedded store's load for 6 s. Before is 752f8ba and after is 05e4cf9, in turn, on the same kind of machine.
+
+| | before | after |
+| --- | --- | --- |
+| A local call | 53, 3,231, 57 | 64, 62, 70 |
+| With a value | 112, 136, 120 | 96, 88, 115 |
+| With metadata | 617, 751, 628 | 780, 631, 726 |
+| With a context that can be cancelled | 2,092, 2,416, 2,077 | 2,770, 1,702, 2,120 |
+| A remote call over a pipe | 9,445, 14,204, 10,736 | 13,023, 13,738, 10,851 |
+| A request to a busy route | 20,711, 23,515, 27,262 | 25,236, 17,822, 27,052 |
+| A request to a rare route | 196,946, 232,648, 233,626 | 207,010, 174,155, 253,888 |
+| The gateway alone | 22,085, 19,891, 26,152 | 25,480, 16,699, 24,016 |
+| The gateway alone, with a key | 38,059, 31,371, 41,097 | 37,334, 30,310, 47,955 |
+| `Get` | 654, 672, 855 | 655, 602, 626 |
+| `Put` | 1,166, 1,107, 1,445 | 956, 949, 1,013 |
+| `Update` | 2,797, 3,008, 3,359 | 3,413, 2,936, 2,918 |
+| `Update` in a rollback window | 4,666, 4,574, 5,683 | 5,240, 4,639, 5,526 |
+| The embedded store's p50, ms | 2.6, 2.7, 2.6 | 2.7, 2.6, 2.6 |
+
+A local call may be about 10 ns slower. One run before it is an unexplained outlier. The other differences are within the spread.
+The gateway's rig declared `CallerHeader` before and does not after, so its keyed row leaves out the third durable write that such a program now makes.
+That write, a `Job`'s extra read for each write, and PostgreSQL after these fixes were not timed.
