@@ -47,16 +47,11 @@ type process struct {
 	t    testing.TB
 	ctx  context.Context
 	peer *rpc.Conn
-	// aimed, if set, is told of each call that leaves.
-	aimed func(route.Target)
 }
 
 func (p *process) Owns(int, string) bool { return false }
 
-func (p *process) Do(_ context.Context, target route.Target, send func(rpc.Coalescing, bool) error) error {
-	if p.aimed != nil {
-		p.aimed(target)
-	}
+func (p *process) Do(_ context.Context, _ route.Target, send func(rpc.Coalescing, bool) error) error {
 	if p.peer == nil {
 		return outcome.Refused("no peer")
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/transport/buffer"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -73,7 +72,6 @@ func (c *callState) exchange(request []byte, room *buffer.Buffer, keyed bool, ke
 	site, waits := c.site, &c.from.at.Node.Waits
 	site.Edge.CountRemote()
 	target := route.Target{Route: site.Node.Route.Index, Method: int(site.Method), Module: int(site.Module), Keyed: keyed, Key: key}
-	target.Impatient = c.mayHoldUp(target)
 	c.scope.request.begin()
 	defer c.scope.request.end() // Only once an unknown outcome is noted may the call cease to count.
 	waits.Add(1)
@@ -83,21 +81,6 @@ func (c *callState) exchange(request []byte, room *buffer.Buffer, keyed bool, ke
 		return nil, c.noteFailed(c.scope.note(err), true, peer)
 	}
 	return result, nil
-}
-
-// mayHoldUp reports whether the target's next replica could be waiting for this call, since a replica closes only
-// when its work has ended. So only a request's call waits for one, within its deadline, and not from inside that module.
-func (c *callState) mayHoldUp(target route.Target) bool {
-	a := c.scope.agent
-	if _, bounded := c.scope.parent.Deadline(); !bounded || target.Route == control.NoRoute {
-		return true
-	}
-	inside := c.from.at.Node.Module == target.Module || a.config.Program.Routes[target.Route].Module == target.Module
-	for entries := c.scope.request.chain.entries; entries != 0 && !inside; entries >>= 16 {
-		method := int(uint16(entries)) - 1
-		inside = uint(method) < uint(len(a.methods)) && a.methods[method].module == target.Module
-	}
-	return inside
 }
 
 // send makes a call in another process, and appends the reply to room. It returns the

@@ -10,6 +10,9 @@ import (
 // A module can be without a replica although nothing has failed: its only one stops before it starts
 // elsewhere, or its node restarts. Calls then wait until their deadlines, since a refusal would fail
 // their requests. Any other call without a peer is soon refused, so that its caller can do without it.
+//
+// Invariant: no call waits for a module that may be waiting for it. A replica stops only when its work has ended, and so does
+// a process, and nothing tells which calls that work has led to. So until the old copy has gone, only new requests wait for the next.
 
 // longestAbsence is how long a module is awaited. After that its open function is taken to hang, or its node to be gone.
 const longestAbsence = 5 * time.Minute
@@ -21,9 +24,9 @@ type absence struct {
 	restarts, failed bool
 }
 
-// await returns the modules whose next replica is on its way, in order.
-func (d *Directory) await(plan control.Plan, machines []Machine) (awaited []int) {
-	type signs struct{ present, coming, leaving, failing bool }
+// await returns the modules whose next replica is on its way, in order, and those of them whose last has yet to stop.
+func (d *Directory) await(plan control.Plan, machines []Machine) (awaited, stopping []int) {
+	type signs struct{ present, coming, leaving, failing, stopping bool }
 	seen := make([]signs, len(d.program.Modules))
 	mark := func(module int) *signs {
 		if module < 0 || module >= len(seen) { // the user's code helped to write the status
@@ -44,13 +47,20 @@ func (d *Directory) await(plan control.Plan, machines []Machine) (awaited []int)
 			}
 		}
 		for _, p := range m.Processes {
+			holds := func(module int) *signs {
+				s := mark(module)
+				stays := !m.Leaving && !p.Replacing && slices.ContainsFunc(plan.Slots[m.Name], func(slot control.Slot) bool {
+					return slot.Name == p.Slot && slices.Contains(slot.Modules, module)
+				})
+				s.coming, s.stopping = s.coming || !m.Down, s.stopping || !m.Down && !stays
+				return s
+			}
 			for _, running := range p.Running {
-				s := mark(running.Module)
-				s.coming, s.leaving = s.coming || !m.Down, s.leaving || m.Leaving
+				s := holds(running.Module)
+				s.leaving = s.leaving || m.Leaving
 			}
 			for _, module := range p.Busy {
-				s := mark(module)
-				s.coming = s.coming || !m.Down
+				holds(module)
 			}
 		}
 	}
@@ -66,10 +76,12 @@ func (d *Directory) await(plan control.Plan, machines []Machine) (awaited []int)
 		a.restarts, a.failed = a.restarts || s.leaving, a.failed || s.failing
 		d.absences[module] = a
 		if (s.coming || a.restarts) && !a.failed && time.Since(a.since) < longestAbsence {
-			awaited = append(awaited, module)
+			if awaited = append(awaited, module); s.stopping {
+				stopping = append(stopping, module)
+			}
 		}
 	}
-	return awaited
+	return awaited, stopping
 }
 
 // lacksModule reports whether some module has no replica among a machine's peers.
@@ -84,7 +96,10 @@ func (d *Directory) lacksModule(peers *control.Peers) bool {
 }
 
 // awaits reports whether a call without a peer should wait until its deadline. A request meets early
-// peers only on a machine that is behind at the cut.
+// peers only on a machine that is behind at the cut. An open function that waited might hold up the very module that it calls.
 func (t *table) awaits(target Target) bool {
-	return !target.Impatient && (t.peers.Early || slices.Contains(t.peers.Awaited, target.Module))
+	if target.Route == control.NoRoute || target.Method != control.Handler && slices.Contains(t.peers.Stopping, target.Module) {
+		return false
+	}
+	return t.peers.Early || slices.Contains(t.peers.Awaited, target.Module)
 }

@@ -45,6 +45,10 @@ func TestOnlyAReplicaThatIsOnItsWayIsAwaited(t *testing.T) {
 			if got := d.Peers(machines[0].Name).Awaited; slices.Equal(got, []int{1}) != s.awaited || len(got) > 1 {
 				t.Errorf("%s: at step %d, %v are awaited", name, i, got)
 			}
+			stops := s.awaited && s.Processes != nil && (!s.planned || s.Leaving)
+			if got := d.Peers(machines[0].Name).Stopping; (len(got) == 1) != stops {
+				t.Errorf("%s: at step %d, %v are stopping", name, i, got)
+			}
 		}
 	}
 }
@@ -77,7 +81,7 @@ func TestPeersAreEarlyWhileAStartingVersionLacksAModule(t *testing.T) {
 
 func TestACallWaitsUntilItsDeadlineOnlyForWhatIsOnItsWay(t *testing.T) {
 	const deadline = time.Minute
-	fromOpen := Target{Route: control.NoRoute, Module: 1, Impatient: true}
+	fromOpen := Target{Route: control.NoRoute, Module: 1}
 	for name, c := range map[string]struct {
 		peers  *control.Peers
 		target Target
@@ -88,7 +92,9 @@ func TestACallWaitsUntilItsDeadlineOnlyForWhatIsOnItsWay(t *testing.T) {
 		"its machine is behind at the cut": {&control.Peers{Early: true}, toBack, true},
 		"its machine has no peers yet":     {nil, toBack, true},
 		"it is made before the cut":        {&control.Peers{Early: true}, fromOpen, false},
-		"its module may be waiting for it": {&control.Peers{Awaited: []int{1}}, fromOpen, false},
+		"it is no request's":               {&control.Peers{Awaited: []int{1}}, fromOpen, false},
+		"its module may be waiting for it": {&control.Peers{Awaited: []int{1}, Stopping: []int{1}}, toBack, false},
+		"it is a new request":              {&control.Peers{Awaited: []int{1}, Stopping: []int{1}}, Target{Method: control.Handler, Module: 1}, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			r := New(Config{Version: 1, Program: testProgram})

@@ -37,9 +37,9 @@ type Directory struct {
 	fleet   int
 	given   map[string]*control.Peers
 
-	starting bool
-	absences map[int]absence // by module
-	awaited  []int
+	starting          bool
+	absences          map[int]absence // by module
+	awaited, stopping []int
 
 	balancer *Balancer
 	owners   map[string]float32
@@ -124,9 +124,9 @@ func (d *Directory) Update(plan control.Plan, stage control.Stage, machines []Ma
 	}
 	d.rings, d.fleet = rings, 1<<bits.Len(uint(len(names)))/2
 	d.pairAll(plan.Routes, stage, names)
-	d.starting, d.awaited = stage == control.Starting, nil
+	d.starting, d.awaited, d.stopping = stage == control.Starting, nil, nil
 	if !d.starting {
-		d.awaited = d.await(plan, machines)
+		d.awaited, d.stopping = d.await(plan, machines)
 	}
 	for name := range d.given {
 		_, planned := d.seats[name]
@@ -144,7 +144,7 @@ func (d *Directory) Peers(machine string) *control.Peers {
 		const seats = 1 << 10
 		s = shapeRank{home: control.NoShape, rank: int(xxhash.Sum64String(machine) % seats), of: seats}
 	}
-	peers := &control.Peers{ByShape: make([][]control.Peer, len(d.rings)), Home: s.home, Fleet: d.fleet, Awaited: d.awaited}
+	peers := &control.Peers{ByShape: make([][]control.Peer, len(d.rings)), Home: s.home, Fleet: d.fleet, Awaited: d.awaited, Stopping: d.stopping}
 	for shape, r := range d.rings {
 		peers.ByShape[shape] = r.window(s, shape)
 	}
@@ -155,7 +155,8 @@ func (d *Directory) Peers(machine string) *control.Peers {
 	}
 	peers.Early = d.starting && d.lacksModule(peers)
 	if old := d.given[machine]; old != nil && old.Home == peers.Home && old.Fleet == peers.Fleet && old.Early == peers.Early &&
-		slices.Equal(old.Awaited, peers.Awaited) && slices.EqualFunc(old.ByShape, peers.ByShape, samePeers) {
+		slices.Equal(old.Awaited, peers.Awaited) && slices.Equal(old.Stopping, peers.Stopping) &&
+		slices.EqualFunc(old.ByShape, peers.ByShape, samePeers) {
 		return old
 	}
 	d.given[machine] = peers

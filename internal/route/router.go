@@ -58,8 +58,6 @@ type Target struct {
 	Route, Method, Module int
 	Keyed                 bool
 	Key                   string
-	// Impatient is set for a call that must not wait for an awaited module, since that may be waiting for it.
-	Impatient bool
 	// Awaited, if set, is increased by the time for which the call waits for an awaited module. That is not a queue.
 	Awaited *time.Duration
 }

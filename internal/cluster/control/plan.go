@@ -81,6 +81,8 @@ type Peers struct {
 	Fleet int
 	// Awaited lists the modules that have no replica, or soon will have none, but whose next is on its way.
 	Awaited []int `cbor:",omitempty"`
+	// Stopping lists those of them whose last replica has yet to stop.
+	Stopping []int `cbor:",omitempty"`
 	// Early says that these are from before the version's cut, and still lack some module.
 	Early bool `cbor:",omitempty"`
 }
