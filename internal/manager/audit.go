@@ -124,7 +124,9 @@ func unsealable(topology *kv.Topology) string {
 func (s *stores) doubt(state *rollout.State, tables []schema.Table) string {
 	topology := s.latest()
 	switch {
-	case s.unwitnessed():
+	case s.undecided() && topology != nil && topology.Silence() != "":
+		return topology.Silence()
+	case s.undecided(), s.unwitnessed():
 		return awaitingWitnesses
 	case !relies(state, tables) || s.shards.Load() == nil:
 		return ""

@@ -152,3 +152,25 @@ func TestAnAddedShardIsSealedBeforeItHasRecords(t *testing.T) {
 	}
 	c.ok(<-added)
 }
+
+func TestASilentShardIsNotTakenForAnEmptyOne(t *testing.T) {
+	c := startCluster(t, 1, 0, shortLease)
+	first, stopFirst := c.addStore()
+	restore, backup := c.backUp(), new(bytes.Buffer)
+	c.ok(c.storeClient().Backup(t.Context(), backup))
+	c.addStore()
+	later := must(c.Stores(t.Context()))(t)
+	stopFirst()
+	stopFirst = c.startStore(first)
+	restore(false)
+	c.ok(c.AwaitShards(t.Context()))
+	c.ok(c.storeClient().Restore(t.Context(), bytes.NewReader(backup.Bytes())))
+	stopFirst()
+
+	c.remind(control.Memory{Stores: later})
+	c.ok(c.AwaitShards(t.Context()))
+	c.equal(len(must(c.Stores(t.Context()))(t).Shards), 1)
+
+	c.startStore(first) // Now it has lost the restored records.
+	c.eventually("the managers take the node's map", func() bool { return len(must(c.Stores(t.Context()))(t).Shards) == 2 })
+}

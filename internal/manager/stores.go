@@ -41,7 +41,8 @@ type stores struct {
 	began   time.Time    // when this manager began to lead
 	notices shardNotices // only watch uses it
 	// remembered is the latest map that a node has on its disk, and doubted the last that was not taken.
-	remembered, doubted atomic.Pointer[kv.Map]
+	// Postponed is the last that could not be judged, because a shard was silent.
+	remembered, doubted, postponed atomic.Pointer[kv.Map]
 }
 
 func newStores(r *leaderState, shards *kv.Map) *stores {

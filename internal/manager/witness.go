@@ -89,20 +89,25 @@ func (s *session) remind(_ context.Context, m control.Memory) (decided bool, _ e
 // credible returns the map that a node remembers from before its restart, or nil. While the nodes were
 // stopped the operator may have set the known shards up again, without those that are gone. So the map
 // is taken if the known ones hold nothing, or if they hold no restore and one of the others holds records.
+// A silent shard may hold a restore, so it puts the choice off.
 func (s *stores) credible(ctx context.Context, known *kv.Map) *kv.Map {
 	remembered := s.remembered.Load()
 	if !s.news(remembered, known) {
 		return nil
 	}
 	inspect := func(servers []string) kv.Inspection { return s.client.Inspect(ctx, servers) }
-	var own []kv.Inspection
+	var own kv.Topology
 	if known != nil {
-		own = kv.DiscoverTopology(known, inspect).Shards
+		own = kv.DiscoverTopology(known, inspect)
 	}
-	if !slices.ContainsFunc(own, kv.Inspection.Answered) {
+	if own.Silence() != "" {
+		s.postponed.Store(remembered)
+		return nil
+	}
+	if !slices.ContainsFunc(own.Shards, kv.Inspection.Answered) {
 		return remembered
 	}
-	restored := slices.ContainsFunc(own, func(in kv.Inspection) bool { return in.Held || in.Restore.Attempt != 0 })
+	restored := slices.ContainsFunc(own.Shards, func(in kv.Inspection) bool { return in.Held || in.Restore.Attempt != 0 })
 	forgotten := func(in kv.Inspection) bool { return in.Settings.Map.Outgrows(known) }
 	if !restored && slices.ContainsFunc(kv.DiscoverTopology(remembered, inspect).Shards, forgotten) {
 		return remembered
@@ -111,13 +116,20 @@ func (s *stores) credible(ctx context.Context, known *kv.Map) *kv.Map {
 	return nil
 }
 
-// unwitnessed reports whether restored managers may yet learn of a later map from a node.
+// undecided reports whether restored managers have yet to take or doubt the map that a node remembers.
+func (s *stores) undecided() bool {
+	known, m := s.shards.Load(), s.remembered.Load()
+	return known != nil && s.leaderState.state().Restored && s.news(m, known) && m != s.doubted.Load()
+}
+
+// unwitnessed reports whether restored managers may yet learn of a later map from a node. It does not
+// count one that awaits a silent shard, since the operator may have to say where that shard is now.
 func (s *stores) unwitnessed() bool {
 	known := s.shards.Load()
 	if known == nil || !s.leaderState.state().Restored {
 		return false
 	}
-	if m := s.remembered.Load(); s.news(m, known) && m != s.doubted.Load() {
+	if s.undecided() && s.remembered.Load() != s.postponed.Load() {
 		return true
 	}
 	snapshot := s.leaderState.fleet.Snapshot()
