@@ -14,8 +14,30 @@ import (
 // before it makes another. So the rows have lost nothing if they hold the last commit of every
 // server. After each new start of the database that must be shown, or the shard notes a loss.
 
-// startKey is the row with the kv.Mark at which the rows stood when the database last started.
-const startKey = "p"
+const (
+	// startKey is the row with the kv.Mark at which the rows stood at each start of the database, latest first.
+	startKey = "p"
+	// startsKept bounds that row. A server whose last commit is older cannot vouch for the rows.
+	startsKept = 256
+)
+
+func (b *Batch) starts() (starts []kv.Mark) {
+	in := field.Read(b.row(startKey))
+	for in.More() {
+		starts = append(starts, kv.Mark{Clock: in.Uint(), Time: time.Duration(in.Uint())})
+	}
+	b.check(startKey, in.End())
+	return starts
+}
+
+func (b *Batch) noteStart() {
+	var row []byte
+	starts := slices.Insert(b.starts(), 0, b.found())
+	for _, start := range starts[:min(len(starts), startsKept)] {
+		row = field.AppendUints(row, start.Clock, uint64(start.Time))
+	}
+	b.set(startKey, row)
+}
 
 // found returns the mark of the last batch that the rows hold.
 func (b *Batch) found() kv.Mark {
@@ -30,20 +52,19 @@ func (b *Batch) restarted() bool {
 	return b.head.reading.MayRewind && b.found().Clock != b.head.reading.Clock
 }
 
-// holds reports whether the rows descend from a commit. They remember only their last two clocks.
+// holds reports whether the rows descend from a commit.
 func (b *Batch) holds(commit kv.Mark) bool {
-	last := b.found()
+	last, at := b.found(), max(commit.Time, commit.Since)
 	if commit.Clock == last.Clock || commit.Clock == 0 || !b.head.reading.MayRewind {
-		return commit.Time <= last.Time
+		return at <= last.Time
 	}
-	row := b.row(startKey)
-	if row == nil {
-		return false
+	starts := b.starts()
+	if commit.Time == 0 {
+		// A server that has restarted knows too little of its last commit to vouch across several starts.
+		starts = starts[:min(len(starts), 1)]
 	}
-	in := field.Read(row)
-	start := kv.Mark{Clock: in.Uint(), Time: time.Duration(in.Uint())}
-	b.check(startKey, in.End())
-	return commit.Clock == start.Clock && commit.Time <= start.Time
+	i := slices.IndexFunc(starts, func(start kv.Mark) bool { return start.Clock == commit.Clock })
+	return i >= 0 && at <= starts[i].Time
 }
 
 // Roll returns the servers whose last commits CheckHistory needs. There are none unless
@@ -78,7 +99,7 @@ func (b *Batch) CheckHistory(own kv.Mark, roll []kv.Mark) {
 	if b.restarted() {
 		unproved := func(commit kv.Mark) bool { return commit.Time == 0 || !b.holds(commit) }
 		lost = lost || len(roll) != len(b.Roll()) || slices.ContainsFunc(roll, unproved)
-		b.set(startKey, field.AppendUints(nil, b.found().Clock, uint64(b.found().Time)))
+		b.noteStart()
 	}
 	if reading.MayRewind {
 		// No two batches have one mark, even if the database's clock is set back.
@@ -89,7 +110,7 @@ func (b *Batch) CheckHistory(own kv.Mark, roll []kv.Mark) {
 	}
 	if lost {
 		// If only some rows went back, the others may be later than the head.
-		b.head.now = max(b.head.now, own.Time)
+		b.head.now = max(b.head.now, own.Time, own.Since)
 		l.unvouched = false
 		// Rows that are put back with SQL may be mixed with those of the batches that ran meanwhile.
 		b.lose(reading.MayRewind && (replaced || !b.restarted()))

@@ -162,3 +162,35 @@ func TestNoBackupIsTakenFromRowsThatALossHasYetToOvertake(t *testing.T) {
 		}
 	}
 }
+
+func TestAServerMayCommitNothingForManyRestarts(t *testing.T) {
+	for restarts, lost := range map[int]bool{2: false, startsKept: false, startsKept + 1: true} {
+		d := newDatabase(t, secondOfTwo)
+		noted := false
+		for range restarts {
+			d.startFrom(d.rows)
+			noted = d.commit(0) || noted
+		}
+		if noted = d.commit(1) || noted; noted != lost {
+			t.Errorf("after %d restarts, want lost = %v", restarts, lost)
+		}
+	}
+}
+
+func TestALostCommitIsNoticedAfterFurtherRestarts(t *testing.T) {
+	d := newDatabase(t, secondOfTwo)
+	backup, held := maps.Clone(d.rows), d.commits[1]
+	d.pass(time.Second)
+	d.commit(1)
+	lost := d.commits[1]
+	d.commits[1] = held
+	d.startFrom(backup)
+	for range 3 {
+		d.commit(0)
+		d.startFrom(d.rows)
+	}
+	d.commit(0)
+	if d.commits[1] = lost; !d.commit(1) {
+		t.Error("the shard did not notice that it had lost a batch")
+	}
+}
