@@ -203,7 +203,7 @@ func intervalAfter(writes int) time.Duration {
 // it left, and whether the next batch must follow at once.
 func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backlog bool) {
 	ctx, cancel := context.WithTimeout(work, stallAfter)
-	txn, err := s.engine.Begin(ctx)
+	txn, err := s.begin(ctx)
 	began := time.Now()
 	jobs = s.writes.take(jobs)
 	if err != nil {
@@ -250,14 +250,17 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		endAll(taken, refusal(err))
 		return left, false
 	}
-	giving, mark := batch.Giving(), batch.Mark()
+	giving, mark, hasShard := batch.Giving(), batch.Mark(), batch.Settings().Map != nil
 	_, lossUntold := batch.UntoldLoss()
 	s.history.committing.Lock()
 	defer s.history.committing.Unlock()
 	commit(txn, changes, taken, func(relayed bool, err error) {
 		cancel()
 		if err == nil {
-			err = s.history.note(mark)
+			s.hasShard.CompareAndSwap(false, hasShard)
+			if err = s.history.note(mark); err != nil {
+				s.log.Error("this server serves nothing until it can write its disk", "error", err)
+			}
 		}
 		s.written.add(taken, began, err)
 		for _, j := range taken {

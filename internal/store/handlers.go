@@ -82,6 +82,7 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 	ctx, cancel := context.WithTimeout(ctx, awaitFor)
 	defer cancel()
 	d, err := s.engine.Await(ctx)
+	err = cmp.Or(err, s.history.fault())
 	// Any committed time will do. One that is too old is renewed by the batch that finds it so.
 	reached := s.history.latest().Time
 	if err == nil && reached == 0 {
@@ -102,7 +103,7 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 
 func (s *server) describe(ctx context.Context, _ struct{}) (kv.Description, error) {
 	d, err := s.engine.Describe(ctx)
-	if err == nil {
+	if err = cmp.Or(err, s.history.fault()); err == nil {
 		d.Blank, _ = s.isBlank(ctx, d) // A server that cannot read is still described.
 	}
 	return d, err

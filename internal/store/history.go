@@ -8,19 +8,23 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/placewell/placewell/internal/base/durable"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
 )
 
-// clockFile names the start of the database under which a PostgreSQL server last committed. With it a
-// server notices that it was restarted on another copy of its database, which has been running all along.
+// clockFile names the start of the database under which a PostgreSQL server last committed, and the time of
+// its first commit there. With it a server notices that it was restarted on another copy of its database,
+// which has been running all along. It is written after that commit, since until then the server needs the old one.
 const clockFile = "database-start"
 
 // A history is what a server knows of its own commits; see shard.Batch.CheckHistory.
@@ -31,6 +35,8 @@ type history struct {
 	last       atomic.Pointer[kv.Mark]
 	// dir holds clockFile, unless it is empty.
 	dir string
+	// unsaved is set while clockFile is out of date. The server acknowledges nothing meanwhile.
+	unsaved atomic.Pointer[error]
 	// roll holds the answers to a roll call under rollClock, for the next batch.
 	roll      []kv.Mark
 	rollClock uint64
@@ -49,7 +55,11 @@ func readClockFile(config Config) (dir string, last kv.Mark, err error) {
 	if err != nil {
 		return "", last, err
 	}
-	if last.Clock, err = strconv.ParseUint(string(text), 10, 64); err != nil {
+	clock, since, _ := strings.Cut(string(text), " ")
+	if last.Clock, err = strconv.ParseUint(clock, 10, 64); err == nil && since != "" {
+		last.Since, err = time.ParseDuration(since)
+	}
+	if err != nil {
 		return "", last, fmt.Errorf("%s is damaged, and may be deleted: %w", path, err)
 	}
 	return config.Dir, last, nil
@@ -64,17 +74,47 @@ func (h *history) latest() kv.Mark {
 
 // note must be given each commit before that is acknowledged.
 func (h *history) note(commit kv.Mark) error {
-	if h.dir != "" && commit.Clock != h.latest().Clock {
-		err := renameio.WriteFile(filepath.Join(h.dir, clockFile), strconv.AppendUint(nil, commit.Clock, 10), 0o600)
-		if err == nil {
-			err = durable.Names(h.dir)
-		}
-		if err != nil {
+	changed := h.dir != "" && commit.Clock != h.latest().Clock
+	h.last.Store(&commit)
+	if changed {
+		if err := h.save(); err != nil {
 			return outcome.Unknown("%w", err)
 		}
 	}
-	h.last.Store(&commit)
 	return nil
+}
+
+func (h *history) save() error {
+	last := h.latest()
+	err := renameio.WriteFile(filepath.Join(h.dir, clockFile), fmt.Appendf(nil, "%d %v", last.Clock, last.Time), 0o600)
+	if err == nil {
+		err = durable.Names(h.dir)
+	}
+	if err != nil {
+		err = fmt.Errorf("the server cannot write %s: %w", filepath.Join(h.dir, clockFile), err)
+		h.unsaved.Store(&err)
+		return err
+	}
+	h.unsaved.Store(nil)
+	return nil
+}
+
+// fault says why the server must leave the shard to the others, or returns nil.
+func (h *history) fault() error {
+	if err := h.unsaved.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// begin starts a batch's transaction, once the commit before it is on the server's own disk.
+func (s *server) begin(ctx context.Context) (engine.Txn, error) {
+	if s.history.fault() != nil {
+		if err := s.history.save(); err != nil {
+			return nil, err
+		}
+	}
+	return s.engine.Begin(ctx)
 }
 
 // lastCommit answers kv.OpLastCommit.

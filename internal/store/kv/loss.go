@@ -22,7 +22,7 @@ var (
 	// OpLoss tells a shard that another has lost writes, and returns its map. It is harmless to repeat.
 	OpLoss = rpc.Op[Loss, Settings](34)
 	// OpCheckLoss has a shard check its own history, and reports whether it has lost writes
-	// that another has yet to be told of. The request is the number of shards in the client's map.
+	// that another has yet to be told of. The request is the number of shards in the client's map, less any that is being added.
 	OpCheckLoss = rpc.Op[int, bool](44)
 )
 
@@ -92,6 +92,14 @@ func (l *link) embedded() bool {
 	return l.history.described && l.history.database == ""
 }
 
+// established counts the shards that every shard must have heard of.
+func (m *Map) established() int {
+	if m.Moving {
+		return m.size() - 1
+	}
+	return m.size()
+}
+
 // awaitLossTold does not take silence for an answer, since a shard may serve reads from rows that it has yet to check.
 func (l *link) awaitLossTold(ctx context.Context) error {
 	const pollEvery = 10 * time.Millisecond
@@ -99,7 +107,7 @@ func (l *link) awaitLossTold(ctx context.Context) error {
 		var untold bool
 		err := l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(p *path) (err error) {
 			if p.conn.Release() >= release.Current { // a server of v0.5.0 reports no losses
-				untold, err = callOn(ctx, p, OpCheckLoss, len(l.client.routes.Load().links))
+				untold, err = callOn(ctx, p, OpCheckLoss, l.client.routes.Load().established())
 			}
 			return err
 		})

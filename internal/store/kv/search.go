@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/release"
@@ -57,6 +58,8 @@ type search struct {
 	end   context.CancelFunc
 	since uint64 // the epoch of its list of servers
 	heard uint64 // the link's replies when it began
+	// hopeful counts the servers that have yet to say that they are blank.
+	hopeful atomic.Int32
 }
 
 // search looks for the serving member, unless a search is running already. Every
@@ -76,6 +79,7 @@ func (l *link) search() <-chan struct{} {
 }
 
 func (s *search) run(servers []string) {
+	s.hopeful.Store(int32(len(servers)))
 	s.askAll(servers, 0)
 	if sleep.For(s.ctx, forwardAfter) && !s.keepPath() {
 		s.askAll(servers, ToLeader)
@@ -128,6 +132,9 @@ func (s *search) await(rank int, address string, via uint16) {
 		if err == nil {
 			if p.description.Blank {
 				rank = MaxServers // Any server that has the shard comes first.
+				if via == 0 && s.hopeful.Add(-1) == 0 {
+					rank = 0
+				}
 			}
 			if p.description.Database != "" {
 				_, err = a.wait(nil, time.Duration(rank)*precedence, errClosed)
