@@ -37,6 +37,7 @@ func (o operator) clusterStatus(ctx context.Context) (s clusterStatus, err error
 	store := kv.NewClient(o.Dialer, 0)
 	defer store.Close()
 	s.Shards = admin.ShardHealth(ctx, o.Dialer, store, s.Stores)
+	s.Store.Explain(s.Shards)
 	return s, nil
 }
 

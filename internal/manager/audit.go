@@ -293,6 +293,11 @@ func (s *stores) health(topology *kv.Topology) (h admin.StoreHealth) {
 	}
 	state := s.leaderState.state()
 	h.Fault, h.Silence, h.Reading = topology.Fault(), topology.Silence(), inDispute(topology, state)
+	for i, in := range topology.Shards {
+		if in.Withheld {
+			h.Withheld = append(h.Withheld, i)
+		}
+	}
 	err := state.Data.Check(state.Serving.Build.Tables, true)
 	if err != nil && !h.Reading && state.Active().Phase != rollout.Starting {
 		h.Unreadable = fmt.Sprintf("the managers' latest build does not match the store: %v, or the build that wrote those records", err)

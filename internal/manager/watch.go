@@ -104,7 +104,7 @@ func (s *stores) watch(ctx context.Context) error {
 		}
 		want := kv.Settings{Index: i, Floor: floor}
 		// A moving map is given out by install, which keeps to an order.
-		if !topology.Map.Moving && topology.Map.Newer(in.Settings.Map.Epoch) {
+		if !topology.Map.Moving && (in.Unconfirmed || topology.Map.Newer(in.Settings.Map.Epoch)) {
 			want.Map = topology.Map
 		}
 		want.Upgraded = !in.Settings.Upgraded && s.allUpgraded(ctx, slices.Concat(topology.Map.Shards[i], in.Members))

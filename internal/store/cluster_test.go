@@ -116,6 +116,9 @@ func (c *cluster) addShard(count int, database string) []*server {
 	next := must.Have(c.shards.Add(addresses))(c.t)
 	must.Pass(c.t, c.manager.Install(c.t.Context(), next))
 	c.shards = next.Settled()
+	for i := range c.shards.Shards {
+		must.Pass(c.t, c.manager.Configure(c.t.Context(), kv.Settings{Map: c.shards, Index: i}))
+	}
 	return servers
 }
 

@@ -69,11 +69,13 @@ func (s *server) hearOfLoss(ctx context.Context, loss kv.Loss) (has kv.Settings,
 }
 
 // checkLoss needs a batch, since only that checks the shard's history.
-func (s *server) checkLoss(ctx context.Context, shards int) (untold bool, err error) {
+func (s *server) checkLoss(ctx context.Context, known kv.LossCheck) (untold bool, err error) {
 	err = s.change(ctx, func(b *shard.Batch) {
 		_, untold = b.UntoldLoss()
 		// A shard that wrongly takes itself to be alone reports its loss once the managers correct it.
-		untold = untold || shards > 1 && b.Alone()
+		// It need not have heard of a second that is being added, unless it has just lost writes.
+		awaitsSecond := known.Shards == 2 && known.Moving && !b.Unconfirmed()
+		untold = untold || known.Shards > 1 && b.Alone() && !awaitsSecond
 	})
 	return untold, err
 }

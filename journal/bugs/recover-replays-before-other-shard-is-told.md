@@ -8,6 +8,5 @@
 - **Cost:** A shard that has lost writes stays out of service while another shard is down. Two that both need `recover` do not block each other, since
   both still hear of losses.
 - **Not taken:** Having each replay ask every shard would refuse all replays whenever any shard is down.
-- **Not covered:** A server of v0.5.0 cannot be told, and is not waited for. A shard that has gone back to before it had any neighbour serves until the
-  managers give it the map, in about a second.
+- **Not covered:** A server of v0.5.0 cannot be told, and is not waited for.
 - **Test:** `TestARecoveredShardServesNothingUntilTheOthersKnow`.

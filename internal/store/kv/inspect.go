@@ -49,6 +49,10 @@ type Inspection struct {
 	Held bool
 	// Lacking means that it does not own every slot that its map gives it.
 	Lacking bool
+	// Withheld means that it serves no record until it has told the other shards of lost writes.
+	Withheld bool `cbor:",omitempty"`
+	// Unconfirmed means that it has lost writes while it took itself to be the only shard, and must be given the map again.
+	Unconfirmed bool `cbor:",omitempty"`
 	// Keeps lists the slots that it owns or is giving up.
 	Keeps []Span
 	// Seal is a note that the managers keep in the shard's log. It goes back in time

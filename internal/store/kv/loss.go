@@ -22,9 +22,16 @@ var (
 	// OpLoss tells a shard that another has lost writes, and returns its map. It is harmless to repeat.
 	OpLoss = rpc.Op[Loss, Settings](34)
 	// OpCheckLoss has a shard check its own history, and reports whether it has lost writes
-	// that another has yet to be told of. The request is the number of shards in the client's map, less any that is being added.
-	OpCheckLoss = rpc.Op[int, bool](44)
+	// that another has yet to be told of.
+	OpCheckLoss = rpc.Op[LossCheck, bool](44)
 )
+
+// A LossCheck describes the client's map.
+type LossCheck struct {
+	Shards int
+	// Moving means that the last of them is being added.
+	Moving bool
+}
 
 // A Loss is one occasion on which a shard lost writes. Its ID is not zero.
 type Loss struct {
@@ -92,14 +99,6 @@ func (l *link) embedded() bool {
 	return l.history.described && l.history.database == ""
 }
 
-// established counts the shards that every shard must have heard of.
-func (m *Map) established() int {
-	if m.Moving {
-		return m.size() - 1
-	}
-	return m.size()
-}
-
 // awaitLossTold does not take silence for an answer, since a shard may serve reads from rows that it has yet to check.
 func (l *link) awaitLossTold(ctx context.Context) error {
 	const pollEvery = 10 * time.Millisecond
@@ -107,7 +106,8 @@ func (l *link) awaitLossTold(ctx context.Context) error {
 		var untold bool
 		err := l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(p *path) (err error) {
 			if p.conn.Release() >= release.Current { // a server of v0.5.0 reports no losses
-				untold, err = callOn(ctx, p, OpCheckLoss, l.client.routes.Load().established())
+				r := l.client.routes.Load()
+				untold, err = callOn(ctx, p, OpCheckLoss, LossCheck{Shards: len(r.links), Moving: r.Moving})
 			}
 			return err
 		})

@@ -194,3 +194,33 @@ func TestALostCommitIsNoticedAfterFurtherRestarts(t *testing.T) {
 		t.Error("the shard did not notice that it had lost a batch")
 	}
 }
+
+func TestALoneShardIsUnsureOfThatFromALossUntilItIsGivenAMap(t *testing.T) {
+	replaced := &kv.Map{Epoch: 3, Shards: [][]string{{"a", "d"}}}
+	growing := &kv.Map{Epoch: 4, Shards: [][]string{{"a", "d"}, {"c"}}, Moving: true}
+	for _, confirmed := range []bool{false, true} {
+		d := newDatabase(t, twoServers)
+		d.reading.Lineage++
+		d.commit(0)
+		statuses := func() (got [3]kv.Status) {
+			d.run(func(b *Batch) {
+				r := kv.Request{Epoch: replaced.Epoch, Ticket: kv.Ticket{Client: 1}, Write: kv.Write{Key: kv.Key{Space: "s", Name: "k"}}}
+				got = [3]kv.Status{b.Get(&r).Status, b.List(kv.Listing{Epoch: r.Epoch}).Status, b.Swap(&r).Status}
+			})
+			return got
+		}
+		if got := statuses(); got != [3]kv.Status{kv.Elsewhere, kv.Elsewhere, kv.Elsewhere} {
+			t.Errorf("a client with a later map gets %v", got)
+		}
+		if confirmed {
+			d.configure(kv.Settings{Map: replaced})
+			if got := statuses(); got != [3]kv.Status{kv.OK, kv.OK, kv.OK} {
+				t.Errorf("once the shard has that map, the client gets %v", got)
+			}
+		}
+		d.configure(kv.Settings{Map: growing})
+		if _, untold := NewView(d, nil).UntoldLoss(); untold == confirmed {
+			t.Errorf("with confirmed = %v, the second shard is to be told: %v", confirmed, untold)
+		}
+	}
+}

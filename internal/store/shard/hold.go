@@ -18,6 +18,7 @@ func (v *View) Inspect() kv.Inspection {
 	}
 	return kv.Inspection{
 		Settings: v.Settings(), Used: v.head.used, Held: s.held, Seal: v.row(sealKey), Restore: v.restoreMark(),
+		Withheld: v.Withheld(), Unconfirmed: v.Unconfirmed(),
 		Keeps:   s.owned.with(s.leaving),
 		Lacking: len(spans(s.shards.Spans(s.index)).without(s.owned...)) > 0,
 	}

@@ -22,6 +22,8 @@ type losses struct {
 	unvouched bool
 	// untold is set until every shard has heard of this one's last loss.
 	untold bool
+	// unconfirmed is set from a lone shard's loss until it is given a map. It may have forgotten that another was added.
+	unconfirmed bool
 	// heard has the ID of each shard's last loss.
 	heard []uint64
 }
@@ -48,7 +50,7 @@ func (l *losses) parse(b []byte) error {
 	}
 	in := field.Read(b)
 	l.lineage, l.revision, l.renumberedTo, l.trimmedTo, l.unvouched = in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint() != 0
-	in.Flags(&l.untold)
+	in.Flags(&l.untold, &l.unconfirmed)
 	for in.More() {
 		l.heard = append(l.heard, in.Uint())
 	}
@@ -57,13 +59,13 @@ func (l *losses) parse(b []byte) error {
 
 func (b *Batch) saveLosses() {
 	l := &b.losses
-	row := field.AppendUints(nil, l.lineage, l.revision, l.renumberedTo, l.trimmedTo, field.Flags(l.unvouched), field.Flags(l.untold))
+	row := field.AppendUints(nil, l.lineage, l.revision, l.renumberedTo, l.trimmedTo, field.Flags(l.unvouched), field.Flags(l.untold, l.unconfirmed))
 	b.set(lossesKey, field.AppendUints(row, l.heard...))
 }
 
 // lose keeps the answers of a lone shard, if its records have gone back together.
 func (b *Batch) lose(mixed bool) {
-	b.losses.untold = !b.Alone()
+	b.losses.untold, b.losses.unconfirmed = !b.Alone(), b.Alone()
 	b.overtake(kv.Loss{Shard: b.settings.index, ID: b.nextID()}, mixed || !b.Alone())
 }
 
@@ -112,6 +114,14 @@ func (v *View) UntoldLoss() (loss kv.Loss, untold bool) {
 func (v *View) Withheld() bool {
 	r, knows := v.reader.(engine.LineageReader)
 	return v.losses.untold || knows && v.losses.lineage != 0 && r.Lineage() != v.losses.lineage
+}
+
+// Unconfirmed reports whether the shard has lost writes, and has only its own word that it is alone.
+func (v *View) Unconfirmed() bool { return v.losses.unconfirmed }
+
+// outmapped reports whether a client's map may have a shard that this one has forgotten, and must tell of its loss.
+func (v *View) outmapped(epoch uint64) bool {
+	return v.losses.unconfirmed && v.settings.shards != nil && epoch > v.settings.shards.Epoch
 }
 
 // LossTold records that every shard has heard of a loss.

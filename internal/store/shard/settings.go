@@ -140,8 +140,13 @@ func (b *Batch) Configure(want kv.Settings) error {
 		b.head.format = currentFormat
 	}
 	// A lone shard that did not see the second being added has gone back to before that.
-	if wasAlone && !b.Alone() && (!want.Map.Moving || len(want.Map.Shards) > 2) {
+	// So may one that sees it just after a loss.
+	switch {
+	case wasAlone && !b.Alone() && (b.losses.unconfirmed || !want.Map.Moving || len(want.Map.Shards) > 2):
 		b.lose(false)
+	case b.losses.unconfirmed && want.Map != nil && !s.shards.Newer(want.Map.Epoch):
+		b.losses.unconfirmed = false
+		b.saveLosses()
 	}
 	s.floor = max(s.floor, want.Floor)
 	b.saveSettings()

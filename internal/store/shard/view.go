@@ -123,7 +123,7 @@ func (v *View) record(s stored) kv.Record {
 
 // Get answers a read.
 func (v *View) Get(r *kv.Request) kv.Answer {
-	if !v.settings.owns(kv.Slot(r.Key.Name)) {
+	if !v.settings.owns(kv.Slot(r.Key.Name)) || v.outmapped(r.Epoch) {
 		return v.elsewhere(r.Epoch)
 	}
 	return kv.Answer{Record: v.record(v.stored(recordKey(r.Key)))}
@@ -140,7 +140,7 @@ func (v *View) elsewhere(epoch uint64) kv.Answer {
 // List answers with the next page among the slots that the shard owns.
 func (v *View) List(l kv.Listing) kv.Answer {
 	at := v.settings.owned.find(l.Slot)
-	if at < 0 {
+	if at < 0 || v.outmapped(l.Epoch) {
 		return v.elsewhere(l.Epoch)
 	}
 	page := v.Page(l, v.settings.owned[at].To)
