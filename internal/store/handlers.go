@@ -23,6 +23,7 @@ func (s *server) register(server *rpc.Server) {
 	for _, mux := range []*rpc.Mux{records, all} {
 		mux.Handle(kv.OpList, s.list)
 		kv.OpAwait.Handle(mux, s.await)
+		kv.OpDescribe.Handle(mux, s.describe)
 		kv.OpCheckLoss.Handle(mux, s.checkLoss)
 		kv.OpSubscribe.Handle(mux, s.relay.subscribe)
 		kv.Forwarded(kv.OpAwait).Handle(mux, s.forwarder.await)
@@ -36,7 +37,6 @@ func (s *server) register(server *rpc.Server) {
 	kv.OpSnapshot.Handle(all, s.snapshot)
 	kv.OpConfigure.Handle(all, s.configure)
 	kv.OpLoad.Handle(all, s.load)
-	kv.OpDescribe.Handle(all, s.describe)
 	kv.OpFound.Handle(all, func(ctx context.Context, none struct{}) (struct{}, error) {
 		return none, s.engine.Found(ctx)
 	})

@@ -12,6 +12,8 @@ type history struct {
 	described bool
 	group     uint64
 	database  string
+	// hasReplica is set once a server that need not serve has said that it is embedded.
+	hasReplica bool
 }
 
 // noteHistory must be given a server's description before its connection is used.
@@ -23,5 +25,6 @@ func (l *link) noteHistory(d Description) {
 		l.dropPath()
 		h.breaks.Add(1)
 	}
+	h.hasReplica = false
 	h.described, h.group, h.database = true, d.Group, d.Database
 }

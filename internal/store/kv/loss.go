@@ -70,7 +70,7 @@ func (c *Client) ReportLossToAll(ctx context.Context, loss Loss) error {
 // AwaitLosses returns once every shard knows of all that any has lost so far, or ctx ends.
 // It reports which.
 func (c *Client) AwaitLosses(ctx context.Context) (known bool) {
-	return awaitLosses(ctx, c.routes.Load().links) == nil
+	return awaitLosses(ctx, c.routes.Load().links, (*link).awaitLossTold) == nil
 }
 
 // AwaitSilentLosses is AwaitLosses for the shards whose rows may be replaced with no command, which
@@ -82,13 +82,13 @@ func (c *Client) AwaitSilentLosses(ctx context.Context) (asked bool, err error) 
 		return false, nil
 	}
 	links = slices.DeleteFunc(slices.Clone(links), (*link).embedded)
-	return len(links) > 0, awaitLosses(ctx, links)
+	return len(links) > 0, awaitLosses(ctx, links, (*link).awaitLossUnlessEmbedded)
 }
 
-func awaitLosses(ctx context.Context, links []*link) error {
+func awaitLosses(ctx context.Context, links []*link, await func(*link, context.Context) error) error {
 	var asking errgroup.Group
 	for _, l := range links {
-		asking.Go(func() error { return l.awaitLossTold(ctx) })
+		asking.Go(func() error { return await(l, ctx) })
 	}
 	return asking.Wait()
 }
@@ -96,7 +96,31 @@ func awaitLosses(ctx context.Context, links []*link) error {
 func (l *link) embedded() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.history.described && l.history.database == ""
+	return l.history.hasReplica || l.history.described && l.history.database == ""
+}
+
+// awaitLossUnlessEmbedded also asks the servers of a shard that has yet to serve this client what they are.
+// Any replica can say so, though its shard is being added or has no leader.
+func (l *link) awaitLossUnlessEmbedded(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l.mu.Lock()
+	servers, described := l.servers, l.history.described
+	l.mu.Unlock()
+	for i := 0; i < len(servers) && !described; i++ {
+		go func() {
+			if d, err := l.client.Describe(ctx, servers[i]); err == nil && d.Database == "" {
+				l.mu.Lock()
+				l.history.hasReplica = true
+				l.mu.Unlock()
+				cancel()
+			}
+		}()
+	}
+	if err := l.awaitLossTold(ctx); err != nil && !l.embedded() {
+		return err
+	}
+	return nil
 }
 
 // awaitLossTold does not take silence for an answer, since a shard may serve reads from rows that it has yet to check.
