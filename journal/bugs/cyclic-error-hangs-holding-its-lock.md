@@ -4,6 +4,6 @@
 - **How it showed:** An error pointed to an account with a mutex, whose cards pointed back. The call never returned, and other requests hung on that mutex.
 - **Cause:** This was a regression from [copying past a held mutex](error-map-under-other-lock-still-crashes.md). The copy waited 50 ms at each turn of the
   cycle for the mutex that it held itself.
-- **Fix:** It follows each pointer once, and waits 50 ms in all for each field.
+- **Fix:** It follows each pointer once. I also made it wait 50 ms in all for a field, which [was wrong](error-copy-skips-busy-mutexes.md).
 - **Cost:** None.
-- **Test:** `TestCopyingAnErrorWaitsOnceForAllItsMutexes` failed before the fix.
+- **Test:** `TestCopyingAnErrorDoesNotWaitForItsOwnHold` failed before the fix.

@@ -9,8 +9,11 @@ import (
 // An error may point to data that other goroutines are still changing, under a lock that nothing
 // in it shows. So it is examined only through a private copy, whose maps come from entriesOf.
 
-// lockPatience is how long one copy waits for structs' own mutexes, in all. A method may have returned with it held. Only tests change it.
+// lockPatience is how long a struct's own mutex is waited for. A method may have returned with it held. Only tests change it.
 var lockPatience = 50 * time.Millisecond
+
+// patiences of that length are all that one field may take. It is then lost.
+const patiences = 20
 
 // A cloner gives a value maps and slices of its own.
 type cloner struct {
@@ -18,16 +21,15 @@ type cloner struct {
 	room int
 	// whole also copies the variables of the binary and the errors within.
 	// Otherwise they keep their identity, and must be cloned in their turn.
-	whole bool
-	// patience is what is left of lockPatience.
-	patience time.Duration
+	whole  bool
+	waited time.Duration
 	// targets holds the copy of what each pointer leads to, so a cycle is followed once.
 	targets map[any]reflect.Value
 }
 
 // private returns a copy of v, or the zero Value if v is too large or a map in it keeps changing.
 func private(v reflect.Value, whole bool) (copied reflect.Value) {
-	c := cloner{room: maxField, whole: whole, patience: lockPatience}
+	c := cloner{room: maxField, whole: whole}
 	safely(func() { copied = c.clone(v) })
 	if c.room < 0 {
 		return reflect.Value{}
@@ -38,7 +40,7 @@ func private(v reflect.Value, whole bool) (copied reflect.Value) {
 // privateFields applies private to each field of an error, under the error's own mutexes.
 // They are not held any longer, because the methods of the errors within may take them.
 func privateFields(v reflect.Value) []reflect.Value {
-	own := cloner{patience: lockPatience}
+	var own cloner
 	defer own.lock(v)()
 	fields := make([]reflect.Value, v.NumField())
 	for i := range fields {
@@ -65,7 +67,7 @@ func (c *cloner) clone(v reflect.Value) reflect.Value {
 		v = addressable(v)
 		defer c.lock(v)()
 		for i := range t.NumField() {
-			if !isMutex(t.Field(i).Type) {
+			if c.room >= 0 && !isMutex(t.Field(i).Type) {
 				exposed(copied.Field(i)).Set(c.clone(exposed(v.Field(i))))
 			}
 		}
@@ -157,13 +159,16 @@ func (c *cloner) lock(v reflect.Value) (unlock func()) {
 }
 
 func (c *cloner) lockSoon(mutex tryLocker) bool {
-	for !mutex.TryLock() {
-		if c.patience <= 0 {
+	for before := c.waited; !mutex.TryLock(); {
+		if c.waited > patiences*lockPatience {
+			c.room = -1
+		}
+		if c.room < 0 || c.waited-before > lockPatience {
 			return false
 		}
 		began := time.Now()
 		time.Sleep(50 * time.Microsecond)
-		c.patience -= time.Since(began)
+		c.waited += time.Since(began)
 	}
 	return true
 }
