@@ -184,8 +184,11 @@ func (d *Driver) awaitClose(now clock.Time) (_ Action, waits bool) {
 	if d.closed {
 		return Action{}, false
 	}
-	if closing := d.Leases.Closing(now, s.Blue.Version); len(closing) > 0 && now.Sub(d.closingSince) < control.CloseTimeout+s.Lease {
-		return Action{Waiting: fmt.Sprintf("version %d is closing its modules", s.Blue.Version), Blockers: closing}, true
+	if closing := d.Leases.Closing(now, s.Blue.Version); len(closing) > 0 && d.overdue != s.Blue.Version {
+		if now.Sub(d.closingSince) < control.CloseTimeout+s.Lease {
+			return Action{Waiting: fmt.Sprintf("version %d is closing its modules", s.Blue.Version), Blockers: closing}, true
+		}
+		d.overdue = s.Blue.Version
 	}
 	if d.closed = true; !s.Standby {
 		d.Leases.Retire()

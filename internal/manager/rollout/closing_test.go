@@ -142,3 +142,12 @@ func TestBlueStaysWholeUntilARoundFindsNoProcessStirred(t *testing.T) {
 		t.Error("it does not stand by")
 	}
 }
+
+func TestAStandbyThatNeverClosesIsWaitedForOnce(t *testing.T) {
+	c := newCloser(t, true)
+	c.pass(control.CloseTimeout+5*c.state.Lease, true)
+	c.submit(Request{Build: Build{Binary: "c"}})
+	if c.pass(3*c.state.Lease, true); c.state.Active().Phase == Queued {
+		t.Error("the next deploy still waits for it")
+	}
+}

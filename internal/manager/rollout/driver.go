@@ -79,6 +79,8 @@ type Driver struct {
 	// closingSince is when this leader first saw that blue was to close its modules. Closed is set once it waits no longer for that.
 	closingSince clock.Time
 	closed       bool
+	// overdue is a version that has had all its time to close. If it stood by, it does not get that again as it exits.
+	overdue control.Version
 	// While a cut is scheduled, cutAt is its instant.
 	scheduled bool
 	cutAt     clock.Time
