@@ -1,6 +1,7 @@
 package state_test
 
 import (
+	"cmp"
 	"errors"
 	"testing"
 
@@ -11,14 +12,16 @@ import (
 )
 
 // currencyAfterMove returns what the new version reads once the old one has changed a country that up turns into a currency, and drops.
-func currencyAfterMove(t *testing.T, country string) string {
+func currencyAfterMove(t *testing.T, country, byDefault string) string {
 	type old struct{ Name, Country string }
 	type next struct{ Name, Country, Currency string }
-	currencies := map[string]string{"US": "USD", "JP": "JPY"}
+	currencies := map[string]string{"US": "USD", "JP": "JPY", "GB": "GBP"}
 	first := statetest.NewTable[old]("t")
 	second := statetest.NewTable[next]("t", state.From(
 		func(o old, _ *next) next { return next{o.Name, "", currencies[o.Country]} },
-		func(n next, previous *old) old { return old{n.Name, orZero(previous).Country} }))
+		func(n next, previous *old) old {
+			return old{n.Name, cmp.Or(previous, &old{Country: byDefault}).Country}
+		}))
 	store := statetest.NewStore(t)
 	before, after := store.Deploy(first).Context(), store.Deploy(second).Context()
 	must.Pass(t, first.Put(before, "k", old{"a", "US"}))
@@ -30,14 +33,16 @@ func currencyAfterMove(t *testing.T, country string) string {
 }
 
 func TestAFieldThatUpDerivesFromWhatItDropsFollowsAnOldWrite(t *testing.T) {
-	if got := currencyAfterMove(t, "JP"); got != "JPY" {
-		t.Errorf("the currency is %q", got)
+	for country, want := range map[string]string{"JP": "JPY", "GB": "GBP"} {
+		if got := currencyAfterMove(t, country, "GB"); got != want {
+			t.Errorf("in %s, the currency is %q", country, got)
+		}
 	}
 }
 
 func TestAFieldThatUpDerivesFromWhatItDropsIsClearedWithIt(t *testing.T) {
 	var wrong error
-	if got := currencyAfterMove(t, ""); got != "" {
+	if got := currencyAfterMove(t, "", ""); got != "" {
 		wrong = errors.New("the currency is still " + got)
 	}
 	knownbug.Expect(t, "old-write-leaves-field-derived-from-map-stale", wrong)

@@ -5,11 +5,11 @@
   was right.
 - **Cause:** This is the [earlier regression](old-write-leaves-derived-field-stale.md) again. The types show that the new form has every field, but not that it
   has every value.
-- **Fix:** An `up` is not merged if `down` takes anything from the form that the old version has just written.
+- **Fix:** An `up` is not merged if it drops or changes a value. My first guard [asked `down` instead](old-write-of-downs-default-is-lost.md).
 - **What failed:** I marked at each write whether `up` gave the form back, and merged only marked forms. The model of schema chains then lost fields, since a
   form is often written by a build that has no such `up` yet. Undoing the merge would bring back the loss of every new field under an `up` that ignores
   `previous`, which is a far likelier mistake.
-- **Cost:** One more call of `down` for a record that the old version wrote last.
+- **Cost:** One more decoding for a record that the old version wrote last.
 - **Test:** `TestAFieldThatUpDerivesFromWhatItDropsFollowsAnOldWrite` failed before the fix.
 - **Notes:** If the old write clears that source, the derived field keeps its value, since that looks just like a forgetful `up`.
   `TestAFieldThatUpDerivesFromWhatItDropsIsClearedWithIt` is an expected failure.

@@ -4,6 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"reflect"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 // A conversion should take from `previous` what the other form lacks. Where it does not, each
@@ -83,17 +87,30 @@ func (d *Declaration) upgrade(i int, value any, forms []form) (any, error) {
 // The older form that went with previous has been overwritten, so it is made again. That is
 // possible only if previous has all of it. Otherwise a write could go unseen, and up alone decides.
 func (c crossing) mergeUp(older, newer, previous []byte) []byte {
-	if !c.onlyAdds {
+	if !c.onlyAdds || !c.copies(older, newer) {
 		return newer
 	}
 	down := c.reverse()
-	overwritten := down.try(previous, older)
-	if !c.from.same(overwritten, down.try(previous, nil)) {
-		return newer // It has taken something from after the write.
-	}
-	unchanged := c.try(overwritten, previous)
+	unchanged := c.try(down.try(previous, older), previous)
 	merged, _ := c.restore(older, newer, unchanged, previous, func(newer []byte) []byte { return down.try(newer, older) })
 	return merged
+}
+
+// ignoringFields is decoding that passes over the fields which a type lacks.
+var ignoringFields = func() cbor.DecMode {
+	options := decoding.DecOptions()
+	options.ExtraReturnErrors = cbor.ExtraDecErrorNone
+	return must.Get(options.DecMode())
+}()
+
+// copies reports whether newer, read as the older type, is older. An up that drops or changes a value may derive a new field from it.
+func (c crossing) copies(older, newer []byte) bool {
+	shared := c.from.zero()
+	if ignoringFields.Unmarshal(bytes.Clone(newer), shared) != nil {
+		return false
+	}
+	again, _ := c.from.encode(shared)
+	return c.from.same(again, older)
 }
 
 // downgrade converts newer from the form d.forms[i] to the next older one, for a record that has forms.
