@@ -10,7 +10,6 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/gateway/ledger"
-	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
@@ -22,7 +21,7 @@ import (
 // unboundKeysKey is when a gateway of the previous release was last known to serve, to within unboundKeysEvery.
 const unboundKeysKey = records.Key[time.Time]("unbound keys")
 
-// callersChangedKey is set before the first change of the header is accepted.
+// callersChangedKey is set as the first change of the header is accepted.
 const callersChangedKey = records.Key[bool]("callers changed")
 
 const unboundKeysEvery = time.Minute
@@ -46,24 +45,12 @@ func (r *leaderState) noteEarlierGateways() error {
 
 // checkCallerHeader refuses a deploy or rollback that names callers otherwise than a version which may
 // serve before it, for as long as a key may be kept that is bound to no header.
-func (r *leaderState) checkCallerHeader(d admin.Deploy, header string) error {
+func (r *leaderState) checkCallerHeader(id, header string) error {
 	state := r.state()
-	if state.Find(d.ID).Version != 0 {
+	if state.Find(id).Version != 0 {
 		return nil // It is a repeat of one that was accepted.
 	}
-	origins := []control.Version{state.Serving.Build.Origin}
-	for _, queued := range state.Rollouts {
-		if queued.Phase < rollout.Draining {
-			origins = append(origins, state.BuildOf(queued.Request).Origin)
-		}
-	}
-	r.mu.Lock()
-	changes := slices.ContainsFunc(origins, func(origin control.Version) bool {
-		before := r.releases[origin]
-		return before != nil && !strings.EqualFold(before.Program.CallerHeader, header)
-	})
-	r.mu.Unlock()
-	if !changes {
+	if !r.changesCallerHeader(header) {
 		return nil
 	}
 	last, err := unboundKeysKey.Get(r.group.State())
@@ -81,10 +68,8 @@ func (r *leaderState) checkCallerHeader(d admin.Deploy, header string) error {
 		return fmt.Errorf(risk+"the last of those keys expires in %v, if every node has been upgraded", release.Previous, wait.Round(time.Second))
 	case !r.upgraded() || hasEarlierGateway(nodes):
 		return fmt.Errorf(risk+"upgrade every manager and node first", release.Previous)
-	case d.DryRun:
-		return nil
 	}
-	return r.commit(callersChangedKey.Set(true))
+	return nil
 }
 
 // checkGateway refuses a node of the previous release once the header has changed, since it would not read the bindings.
@@ -98,4 +83,21 @@ func (r *leaderState) checkGateway(m control.Machine) error {
 		r.notices.Record(notice.Subject{Kind: "node_refused", Machine: m.Name}, err.Error())
 	}
 	return err
+}
+
+// changesCallerHeader reports whether a version that may serve before the next rollout names callers by another header.
+func (r *leaderState) changesCallerHeader(header string) bool {
+	state := r.state()
+	origins := []control.Version{state.Serving.Build.Origin}
+	for _, queued := range state.Rollouts {
+		if queued.Phase < rollout.Draining {
+			origins = append(origins, state.BuildOf(queued.Request).Origin)
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(origins, func(origin control.Version) bool {
+		before := r.releases[origin]
+		return before != nil && !strings.EqualFold(before.Program.CallerHeader, header)
+	})
 }

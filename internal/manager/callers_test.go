@@ -6,6 +6,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -37,11 +38,28 @@ func TestAnEarlierGatewayCannotJoinOnceCallerHeaderHasChanged(t *testing.T) {
 	scoped.Release.Program.CallerHeader = "X-Tenant"
 	c.deploy("plain", build(2, ""))
 	c.equal(c.deploy("scoped", scoped).Version, 2)
+	if err := joinAsPrevious(t, c); err == nil || !strings.Contains(err.Error(), "CallerHeader") {
+		t.Errorf("it joined with %v", err)
+	}
+}
 
+func joinAsPrevious(t *testing.T, c *cluster) error {
 	conn := must(c.nodeDialer.Dial(t.Context(), c.addresses[0], rpc.Target{Role: pki.Manager, Service: control.FleetService}))(t)
 	defer conn.Close()
 	old := control.Status{Machine: control.Machine{Name: "old", Incarnation: 1, Release: release.Previous}}
-	if _, err := control.TellStatus.Call(t.Context(), conn, old); err == nil || !strings.Contains(err.Error(), "CallerHeader") {
-		t.Errorf("it joined with %v", err)
+	_, err := control.TellStatus.Call(t.Context(), conn, old)
+	return err
+}
+
+func TestARejectedChangeOfCallerHeaderBarsNoNode(t *testing.T) {
+	c := startUpgraded(t)
+	plain, scoped := build(2, ""), build(2, "")
+	scoped.Release.Program.CallerHeader = "X-Tenant"
+	plain.Release.Program.Tables = []schema.Table{{Name: "t", Forms: []schema.Form{{ID: 1}}, Writable: 1}}
+	scoped.Release.Program.Tables = []schema.Table{{Name: "t", Forms: []schema.Form{{ID: 2}}, Writable: 1}}
+	c.deploy("plain", plain)
+	if _, err := c.Deploy(t.Context(), c.binary("scoped"), scoped, nil); err == nil {
+		t.Fatal("the deploy was accepted")
 	}
+	c.ok(joinAsPrevious(t, c))
 }

@@ -61,7 +61,7 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 		err = r.checkEarlierLibrary(d)
 	}
 	if err == nil {
-		err = r.checkCallerHeader(d, d.Release.Program.CallerHeader)
+		err = r.checkCallerHeader(d.ID, d.Release.Program.CallerHeader)
 	}
 	if err == nil && r.state().Active().Phase == 0 { // Behind another rollout, its turn decides.
 		err = r.checkSuccessor(request.Build.Tables)
@@ -113,6 +113,9 @@ func (r *leaderState) awaitSchemas(ctx context.Context, request rollout.Request,
 // submit queues a request, and stores its release unless an earlier build has that. The caller holds r.deciding.
 func (r *leaderState) submit(request rollout.Request, release control.Release) (admin.Rollout, error) {
 	next, err := r.state().Submit(request, time.Now())
+	if err == nil && r.changesCallerHeader(release.Program.CallerHeader) {
+		err = r.commit(callersChangedKey.Set(true))
+	}
 	if err != nil {
 		return admin.Rollout{}, err
 	}

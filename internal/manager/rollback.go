@@ -93,7 +93,7 @@ func (r *leaderState) aim(request rollout.Request, d admin.Deploy, carry carrier
 		return a, fmt.Errorf("the build of version %d serves now; `placewell abort` drops a rollback that is leaving it", request.Target)
 	}
 
-	if err := r.checkCallerHeader(d, earlier.Program.CallerHeader); err != nil {
+	if err := r.checkCallerHeader(d.ID, earlier.Program.CallerHeader); err != nil {
 		return a, fmt.Errorf("the build of version %d cannot be restored: %w", request.Target, err)
 	}
 
