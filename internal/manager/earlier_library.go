@@ -35,27 +35,27 @@ func (r *leaderState) newCarrier(ctx context.Context) carrier {
 		err    error
 	}
 	answers := map[[2]control.Version]answer{}
-	list := func(own, other *control.Release) answer {
+	list := func(own, other *control.Release, serves bool) answer {
 		pair := [2]control.Version{own.Version, other.Version}
 		if _, asked := answers[pair]; !asked {
-			listed, err := r.listSettings(ctx, own, other)
+			listed, err := r.listSettings(ctx, own, other, serves)
 			answers[pair] = answer{listed, err}
 		}
 		return answers[pair]
 	}
 	return func(serving, earlier *control.Release) ([]byte, []string, error) {
-		now := list(serving, earlier)
+		now := list(serving, earlier, true)
 		if now.err != nil {
 			return nil, nil, fmt.Errorf("%w; pass --with-settings to restore all the settings of version %d, or deploy its binary", now.err, earlier.Version)
 		}
 		// If the earlier binary cannot be asked, it gets only settings that it has had, and the command names those that it loses.
-		return admin.CarrySettings(now.listed, list(earlier, serving).listed)
+		return admin.CarrySettings(now.listed, list(earlier, serving, false).listed)
 	}
 }
 
 // listSettings returns own, listing those of other's settings that its binary knows. After an error it lists no more than it did.
-func (r *leaderState) listSettings(ctx context.Context, own, other *control.Release) (*control.Release, error) {
-	q := probe.Question{Binary: own.Binary, Source: r.Address, Own: own.Config, Other: other.Config}
+func (r *leaderState) listSettings(ctx context.Context, own, other *control.Release, serves bool) (*control.Release, error) {
+	q := probe.Question{Binary: own.Binary, Source: r.Address, Own: own.Config, Other: other.Config, Serving: serves}
 	if !own.Program.BuiltWithV05() || !r.upgraded() || len(q.Unsure()) == 0 {
 		return own, nil
 	}

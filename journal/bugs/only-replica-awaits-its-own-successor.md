@@ -9,5 +9,6 @@
   and modules that only share a process. Each still gave an outage of the route's whole `Timeout`.
 - **Fix:** Until the old copy has stopped, only new requests at a gateway wait for the next, since they hold nothing. Background work never does.
 - **Cost:** Calls from modules are refused after 3 s of that time, as in v0.5.0, so requests can fail with no fault.
+- **Notes:** A detached call of a request has no deadline, and can wait 5 minutes for a module that never returns.
 - **Test:** New rows of `TestOnlyAReplicaThatIsOnItsWayIsAwaited` and `TestACallWaitsUntilItsDeadlineOnlyForWhatIsOnItsWay`. The testers' three scripts failed
   before the fix. `TestTheOnlyReplicaCanCallItselfAsItLeaves` shows the refusal, as an expected failure.

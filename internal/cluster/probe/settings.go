@@ -32,6 +32,8 @@ type Question struct {
 	Binary, Source string
 	// Own is a file of settings that it has accepted.
 	Own, Other []byte
+	// Serving is set if Other is the earlier file, whose values are restored where the binary does not know them.
+	Serving bool
 }
 
 // Unsure returns the settings that q asks about, as MODULE.SETTING or longer paths.
@@ -146,13 +148,9 @@ func (q Question) answer(ctx context.Context, binary string) (known []string, er
 
 // accepted returns the paths that are not rejected. A setting with nothing rejected in it is listed whole.
 func (q Question) accepted(paths, rejected []string) (known []string, _ error) {
-	own := pathsOf(decode(q.Own))
-	for _, name := range rejected {
-		// Such a table may be a map's entry that was removed on purpose, or a struct that was left unset.
-		parent := name[:max(strings.LastIndex(name, "."), 0)]
-		if strings.Count(name, ".") > 2 && !slices.ContainsFunc(own, func(path string) bool { return within(path, parent) }) {
-			return nil, errors.New("it does not know a part of a table that its own settings lack")
-		}
+	// Nothing tells such a table from a map's entry, which may have been added or removed on purpose.
+	if q.Serving && slices.ContainsFunc(rejected, func(name string) bool { return strings.Count(name, ".") > 2 }) {
+		return nil, errors.New("it does not know a part of a table within a setting")
 	}
 	for _, path := range paths {
 		setting := strings.Join(strings.SplitN(path, ".", 3)[:2], ".")

@@ -32,11 +32,12 @@ func TestSettingsWithinATableAreAskedAboutToo(t *testing.T) {
 		{"api.auth.key = 1", "api.auth = {key = 2, issuer = 1}", "auth.issuer", "[api.auth.key] <nil>"},
 		{"api.l = [{a = 1}]", "api.l = [{b = 1, c = 1}]", "l.b", "[api.l.a api.l.c] <nil>"},
 		{"api.p.x.a = 1", "api.p.gone = {a = 1, b = 1}", "p.gone.b", "[] it does not know"},
+		{"api.p = {x.a = 1, fresh.a = 1}", "api.p.x = {a = 1, b = 1}", "p.x.b", "[] it does not know"},
 	} {
 		binary := filepath.Join(t.TempDir(), "app")
 		said := fmt.Sprintf(`settings of module "api": no setting is named %q; no module is named "?"`, c.rejected)
 		must.Pass(t, os.WriteFile(binary, []byte("#!/bin/sh\necho '"+said+"'\nexit 1\n"), 0o700))
-		q := Question{Own: []byte(c.own), Other: []byte(c.other)}
+		q := Question{Own: []byte(c.own), Other: []byte(c.other), Serving: true}
 		if got := fmt.Sprintln(q.answer(t.Context(), binary)); len(q.Unsure()) == 0 || !strings.HasPrefix(got, c.want) {
 			t.Errorf("%s: it is unsure of %v, and got %s", c.other, q.Unsure(), got)
 		}

@@ -99,7 +99,7 @@ func (c *carrier) table(path string, now, then map[string]any, serving, earlier 
 			continue
 		}
 		before, had := then[spelling(then, key, earlier)]
-		if earlier["*"] != nil {
+		if earlier["*"] != nil || serving["*"] != nil {
 			if name = path + ".*"; !had && anyHasMore(slices.Collect(maps.Values(then)), serving.child(key), below) {
 				c.unmatched = path
 			}
