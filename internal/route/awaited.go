@@ -37,7 +37,7 @@ func (d *Directory) await(plan control.Plan, machines []Machine) (awaited, stopp
 	for _, m := range machines {
 		for _, own := range d.seats[m.Name].own {
 			for _, module := range plan.Routes.Shapes[own.shape].Modules {
-				seen[module].present = seen[module].present || !m.Leaving
+				seen[module].present = seen[module].present || !m.Leaving && !m.Down
 			}
 		}
 		for _, slot := range plan.Slots[m.Name] {

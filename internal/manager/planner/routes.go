@@ -67,7 +67,7 @@ func servingKind(serving layout.Layout, m *machine) int {
 
 // steer returns the routes for what is serving now. They are the plan's own if
 // those are near enough.
-func (p *Planner) steer() *control.Routes {
+func (p *Planner) steer(stranded layout.Set) *control.Routes {
 	if !p.placed || len(p.present) == 0 {
 		return p.plan.Routes
 	}
@@ -76,6 +76,11 @@ func (p *Planner) steer() *control.Routes {
 	for _, m := range p.present {
 		offered, _ = offered.With(m.kind(m.Serving))
 		serving, _ = serving.With(m.kind(m.Routed()))
+	}
+	for _, m := range p.all {
+		if last := m.lastOf(stranded); !last.Empty() {
+			offered, _ = offered.With(m.kind(last))
+		}
 	}
 	shapes := p.shapesOf(offered)
 	sameShapes := slices.Equal(shapes, r.shapes)

@@ -32,8 +32,8 @@ func (p *Planner) processes(modules layout.Set) (processes []layout.Set) {
 
 // publish brings the plan up to date, and reports whether that changed it.
 func (p *Planner) publish() (control.Plan, bool) {
-	shapes := p.routing.shapes
-	next := control.Plan{Routes: p.steer(), Slots: p.plan.Slots}
+	shapes, stranded := p.routing.shapes, p.stranded()
+	next := control.Plan{Routes: p.steer(stranded), Slots: p.plan.Slots}
 	renumbered := !slices.Equal(shapes, p.routing.shapes)
 	copied := false
 	edit := func() {
@@ -43,7 +43,8 @@ func (p *Planner) publish() (control.Plan, bool) {
 		}
 	}
 	for _, m := range p.all {
-		if source := (slotSource{m.Held.Minus(m.withheld), m.Serving, m.doubled.And(m.Held), routingClass(m)}); renumbered || source != m.published {
+		serving := cmp.Or(m.lastOf(stranded), m.Serving)
+		if source := (slotSource{m.Held.Minus(m.withheld), serving, m.doubled.And(m.Held), routingClass(m)}); renumbered || source != m.published {
 			edit()
 			if m.published = source; source.held.Empty() {
 				delete(next.Slots, m.Name)
