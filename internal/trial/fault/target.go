@@ -76,12 +76,12 @@ func (in *Injector) choose(ctx context.Context, e workload.Event) (v Victims, er
 	case kind == workload.Machines && e.Do != workload.Sick:
 		members = in.draw(in.Cluster.Machines, e.Who)
 	case kind == workload.Machines:
-		members, _ = in.running(ctx, e.Module)
+		members, _ = in.Running(ctx, e.Module)
 		members = in.draw(members, e.Who)
 	case e.Do == workload.Sick:
 		members = in.Cluster.Machines // the module is sick wherever it may move
 	default:
-		members, v.PIDs = in.running(ctx, e.Who.Module)
+		members, v.PIDs = in.Running(ctx, e.Who.Module)
 	}
 	for _, m := range members {
 		v.Members = append(v.Members, m.Name)
@@ -118,8 +118,8 @@ func (in *Injector) leadingStore(ctx context.Context, e workload.Event) ([]*loca
 	return []*local.Member{leader}, nil
 }
 
-// running returns the machines that run a module, and its processes on each.
-func (in *Injector) running(ctx context.Context, module string) (machines []*local.Member, pids map[string][]int) {
+// Running returns the machines that run a module, and its processes on each.
+func (in *Injector) Running(ctx context.Context, module string) (machines []*local.Member, pids map[string][]int) {
 	_, _ = in.Operator.Status(ctx) // with no leader, the last status has to do
 	pids = map[string][]int{}
 	for _, machine := range in.Operator.Latest().Machines {
