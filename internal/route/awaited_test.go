@@ -3,13 +3,16 @@ package route
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -134,5 +137,46 @@ func TestACallThatWaitsReachesTheNextReplica(t *testing.T) {
 	r.Update(testRoutes, &control.Peers{ByShape: [][]control.Peer{nil, {next}, nil}})
 	if err := <-ended; err != nil {
 		t.Error(err)
+	}
+}
+
+func TestACallWhoseWaitIsEndingHearsThatItsModuleIsAwaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := New(Config{Version: 1, Program: testProgram})
+		defer r.Close()
+		none := make([][]control.Peer, len(testRoutes.Shapes))
+		r.Update(testRoutes, &control.Peers{ByShape: none})
+		time.AfterFunc(peerWaitTimeout+time.Nanosecond, func() { r.Update(testRoutes, &control.Peers{ByShape: none, Awaited: []int{1}}) })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := r.Do(ctx, toBack, func(rpc.Coalescing, bool) error { return nil }); ctx.Err() == nil {
+			t.Errorf("it did not wait: %v", err)
+		}
+	})
+}
+
+// A gateway would take that wait for overload, and refuse even requests that can do without the module.
+func TestWaitingInVainForAReplicaIsNoQueue(t *testing.T) {
+	t.Parallel()
+	r := routerFor(t, testRoutes, nil, nil, nil)
+	server := &rpc.Server{Credential: credential, Version: 1, Incarnation: serial.Add(1)}
+	server.Handle(Service, []pki.Role{pki.Process}, func(context.Context, rpc.Peer) rpc.Handler {
+		return func(ctx context.Context, _ uint16, _, _ []byte) ([]byte, error) {
+			_, _ = call(ctx, r, toBack)
+			return nil, nil
+		}
+	})
+	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+	go func() { _ = server.Serve(listener) }()
+	defer server.Close()
+	target := rpc.Target{Role: pki.Process, Service: Service, Version: 1, Incarnation: server.Incarnation}
+	conn := must.Have(r.config.Dialer.Dial(t.Context(), listener.Addr().String(), target))(t)
+	defer conn.Close()
+
+	began := time.Now()
+	stream := must.Have(conn.Open(t.Context(), 1, nil))(t)
+	must.Have(stream.Result())(t)
+	if queued := stream.Queued(); time.Since(began)-queued < peerWaitTimeout {
+		t.Errorf("%v of the wait counted as a queue", queued)
 	}
 }

@@ -219,7 +219,8 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coale
 	}
 	giveUp := time.Now().Add(peerWaitTimeout)
 	backoff := sleep.Backoff{First: time.Millisecond, Longest: 250 * time.Millisecond}
-	for time.Now().Before(giveUp) {
+	var queued time.Duration
+	for time.Now().Before(giveUp) || r.table.Load().awaits(target) {
 		news, t := r.news.Next(), r.table.Load()
 		for _, l := range t.holders[target.Module].links {
 			l.hurry()
@@ -227,17 +228,19 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coale
 		began := time.Now()
 		wanted := sleep.AtMost(ctx, backoff.Next(), news)
 		if t.awaits(target) {
-			giveUp = time.Now().Add(peerWaitTimeout)
+			giveUp, queued = time.Now().Add(peerWaitTimeout), 0
 			if target.Awaited != nil {
 				*target.Awaited += time.Since(began)
 			}
-		} else if wanted {
-			rpc.NoteQueued(ctx, time.Since(began))
+		} else {
+			queued += time.Since(began)
 		}
 		if !wanted {
 			return refusal
 		}
 		if refusal = r.try(target, send); !errors.Is(refusal, outcome.ErrRefused) {
+			// A wait that ends in no call was an outage, which admitting fewer requests would not shorten.
+			rpc.NoteQueued(ctx, queued)
 			break
 		}
 	}
