@@ -66,4 +66,16 @@ The same benchmarks ran for 0.4 s each, and the embedded store's load for 6 s. B
 
 A local call may be about 10 ns slower. One run before it is an unexplained outlier. The other differences are within the spread.
 The gateway's rig declared `CallerHeader` before and does not after, so its keyed row leaves out the third durable write that such a program now makes.
-That write, a `Job`'s extra read for each write, and PostgreSQL after these fixes were not timed.
+A `Job`'s extra read for each write was not timed.
+
+That third write was timed at 0cdfaf7 on a real cluster, with `BenchmarkHTTP/echo/300` of `bench/features`, built in turn without and with the option.
+PostgreSQL's load ran for 6 s, at 4051fee and 0cdfaf7 in turn.
+
+| | before | after |
+| --- | --- | --- |
+| A keyed request, without and with `CallerHeader`, ms | 2.2, 2.6, 2.6 | 3.8, 3.5, 4.2 |
+| One with no key, ms | 0.38, 0.38, 0.41 | 0.41, 0.42, 0.46 |
+| PostgreSQL's p50, ms | 4.5, 4.1, 4.2 | 3.8, 3.8, 4.0 |
+| Its p99, ms | 7.2, 6.3, 6.6 | 6.1, 6.3, 6.2 |
+
+`CallerHeader` makes a keyed request about 1.3 ms slower, which is half as long again. The later fixes to PostgreSQL show no cost.

@@ -180,3 +180,23 @@ func TestWaitingInVainForAReplicaIsNoQueue(t *testing.T) {
 		t.Errorf("%v of the wait counted as a queue", queued)
 	}
 }
+
+// A replica that has just been listed has yet to be dialled.
+func TestTheWaitBeginsAgainWithANewReplica(t *testing.T) {
+	t.Parallel()
+	first, _ := replica(t, 1, "first", nil)
+	next, _ := replica(t, 1, "next", nil)
+	r := routerFor(t, testRoutes, nil, []control.Peer{first}, nil)
+	awaitLinks(t, r)
+	began, listed := time.Now(), time.Time{}
+	_ = r.Do(t.Context(), toBack, func(rpc.Coalescing, bool) error {
+		if listed.IsZero() && time.Since(began) > peerWaitTimeout/3 {
+			listed = time.Now()
+			r.Update(testRoutes, &control.Peers{ByShape: [][]control.Peer{nil, {next}, nil}})
+		}
+		return outcome.Refused("not yet")
+	})
+	if waited := time.Since(listed); waited < peerWaitTimeout {
+		t.Errorf("the call gave up %v after the replica was listed", waited)
+	}
+}

@@ -220,15 +220,21 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coale
 	giveUp := time.Now().Add(peerWaitTimeout)
 	backoff := sleep.Backoff{First: time.Millisecond, Longest: 250 * time.Millisecond}
 	var queued time.Duration
-	for time.Now().Before(giveUp) || r.table.Load().awaits(target) {
-		news, t := r.news.Next(), r.table.Load()
+	for t := r.table.Load(); ; {
+		news, before, began := r.news.Next(), t, time.Now()
+		t = r.table.Load()
+		// A replica that has just been listed has yet to be dialled, so the wait begins again.
+		if t.awaits(target) || t.gained(before, target.Module) {
+			giveUp = began.Add(peerWaitTimeout)
+		} else if !began.Before(giveUp) {
+			return refusal
+		}
 		for _, l := range t.holders[target.Module].links {
 			l.hurry()
 		}
-		began := time.Now()
 		wanted := sleep.AtMost(ctx, backoff.Next(), news)
 		if t.awaits(target) {
-			giveUp, queued = time.Now().Add(peerWaitTimeout), 0
+			queued = 0
 			if target.Awaited != nil {
 				*target.Awaited += time.Since(began)
 			}
@@ -241,10 +247,9 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coale
 		if refusal = r.try(target, send); !errors.Is(refusal, outcome.ErrRefused) {
 			// A wait that ends in no call was an outage, which admitting fewer requests would not shorten.
 			rpc.NoteQueued(ctx, queued)
-			break
+			return refusal
 		}
 	}
-	return refusal
 }
 
 // try makes one round of attempts, each on another peer.

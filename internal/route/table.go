@@ -64,6 +64,13 @@ func (t *table) shares(target Target) []control.Share {
 	return nil
 }
 
+// gained reports whether a module has a peer that it lacked in an earlier table.
+func (t *table) gained(earlier *table, module int) bool {
+	return t != earlier && slices.ContainsFunc(t.holders[module].links, func(l *link) bool {
+		return !slices.Contains(earlier.holders[module].links, l)
+	})
+}
+
 func (t *table) delay(route int) time.Duration {
 	if route == control.NoRoute || route >= len(t.routes.Delays) {
 		return 0
