@@ -33,7 +33,11 @@ func TestARequestKeepsToItsBudget(t *testing.T) {
 	defer func(rate int) { runtime.MemProfileRate = rate }(runtime.MemProfileRate)
 	runtime.MemProfileRate = 1
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // each processor has pools of its own to fill
-	for field, allocations := range map[string]int64{"X-Request-Id": 0, keyHeader: 4} {
+	keyed := int64(4)
+	if rigCallerHeader != "" {
+		keyed += 3 // for the key's binding
+	}
+	for field, allocations := range map[string]int64{"X-Request-Id": 0, keyHeader: keyed} {
 		synctest.Test(t, func(t *testing.T) {
 			r := newRig(t, func(w http.ResponseWriter, _ *http.Request) {
 				w.Header().Set("Content-Type", "application/json")

@@ -17,9 +17,10 @@ func (id *identity) locate(ctx context.Context, timeout time.Duration) (hop, err
 		return id.followChain(ctx, ledger.Key("", id.key), routed, timeout)
 	}
 	var scope ledger.Scope
+	var reservation *ledger.Attempt
 	var err error
 	if routed {
-		scope, err = book.Bind(ctx, id.key, header, timeout)
+		scope, reservation, err = book.Bind(ctx, id.key, header, timeout)
 	} else {
 		scope, err = book.ScopeOf(ctx, id.key, header)
 	}
@@ -27,7 +28,9 @@ func (id *identity) locate(ctx context.Context, timeout time.Duration) (hop, err
 	case err != nil:
 		return hop{}, err
 	case scope == ledger.OwnCallers:
-		return id.followChain(ctx, ledger.CallerKey(id.caller, id.key), routed, timeout)
+		h, err := id.followChain(ctx, ledger.CallerKey(id.caller, id.key), routed, timeout)
+		h.reservation = reservation
+		return h, err
 	case scope == ledger.NoCallers:
 		return id.locateWithoutCaller(ctx, timeout)
 	}

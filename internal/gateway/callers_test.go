@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http/httptest"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/gateway/ledger"
@@ -44,11 +46,58 @@ func TestAKeyRunsOnceAcrossAChangeOfCallerHeader(t *testing.T) {
 		retry("early", before, "2")
 		r.expect(r.postAs("acme", "late"), 200, "done")
 		r.expect(r.postAs("acme", "late"), 200, "done", OriginalVersionHeader, "3")
+		for range 2 {
+			r.refusals.Store(2)
+			r.expect(r.postAs("acme", "refused"), 503, "refused")
+		}
 
 		r.cutTo(4, before)
 		retry("late", after, "3")
 		r.expect(r.postAs("acme", "early"), 200, "done", OriginalVersionHeader, "2")
 		r.expectRuns(2)
+		r.expect(r.postAs("acme", "refused"), 200, "done", OriginalVersionHeader, "")
+		r.expectRuns(3)
+	}
+}
+
+func TestAKeyWhoseClaimWasRefusedIsFreeUnderAnotherCallerHeader(t *testing.T) {
+	r := newRigWithCallers(t, echo, "x-tenant")
+	r.store.swap = func(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
+		if w.Key == ledger.CallerKey("acme", "k") {
+			return kv.Record{}, false, outcome.Refused("the shard is down")
+		}
+		return r.store.Store.Swap(ctx, w)
+	}
+	r.expect(r.postAs("acme", "k"), 503, "refused")
+	r.cutTo(2, "")
+	r.expect(r.postAs("acme", "k"), 200, "done")
+}
+
+func TestOneCallersRefusalDoesNotFreeTheKeyThatAnotherHasUsed(t *testing.T) {
+	for overtaken := range 4 { // It binds, claims, and releases both.
+		r := newRigWithCallers(t, echo, "x-tenant")
+		r.refusals.Store(2)
+		r.beforeWrite(overtaken, func() {
+			refusals := r.refusals.Swap(0)
+			r.expect(r.postAs("globex", "k"), 200, "done")
+			r.refusals.Store(refusals)
+		})
+		r.expect(r.postAs("acme", "k"), 503, "refused")
+		r.cutTo(2, "")
+		r.expect(r.postAs("globex", "k"), 504, "unknown")
+		r.expectRuns(1)
+	}
+}
+
+// beforeWrite calls step once, when so many writes to the store have gone before.
+func (r *rig) beforeWrite(earlier int, step func()) {
+	r.store.swap = func(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
+		if earlier == 0 {
+			r.store.swap = nil
+			step()
+		}
+		earlier--
+		return r.store.Store.Swap(ctx, w)
 	}
 }
 
@@ -66,21 +115,34 @@ func TestEachCallerHasItsOwnKeys(t *testing.T) {
 }
 
 func TestAWriteThatIsOvertakenByAChangeOfCallerHeaderRunsOnce(t *testing.T) {
-	for _, headers := range changesOfHeader {
-		for overtaken := range 2 {
-			r, writes := newRig(t, echo), 0
-			r.cutTo(2, headers[0])
-			r.store.swap = func(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
-				if writes++; writes > overtaken {
-					r.store.swap = nil
-					r.cutTo(3, headers[1])
-					r.postAs("acme", "k")
-				}
-				return r.store.Swap(ctx, w)
-			}
-			r.postAs("acme", "k")
+	statuses := map[string]int{"done": 200, "running": 409, "unknown": 504}
+	for _, c := range []struct {
+		before, after string
+		writes        int // that the first attempt has made
+		first, second string
+		replayed      string // to the first
+	}{
+		// The second attempt runs. Only a record without a caller can prove that the first is its retry.
+		{"x-tenant", "", 0, "done", "done", "3"},
+		{"", "x-tenant", 0, "unknown", "done", ""},
+		{"x-tenant", "x-user", 0, "unknown", "done", ""},
+		// The first attempt runs.
+		{"", "x-tenant", 1, "done", "running", ""},
+		{"x-tenant", "", 1, "done", "unknown", ""},
+		{"x-tenant", "x-user", 1, "done", "unknown", ""},
+		{"x-tenant", "", 2, "done", "unknown", ""},
+		{"x-tenant", "x-user", 2, "done", "unknown", ""},
+	} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			r := newRig(t, echo)
+			r.cutTo(2, c.before)
+			r.beforeWrite(c.writes, func() {
+				r.cutTo(3, c.after)
+				r.expect(r.postAs("acme", "k"), statuses[c.second], c.second)
+			})
+			r.expect(r.postAs("acme", "k"), statuses[c.first], c.first, OriginalVersionHeader, c.replayed)
 			r.expectRuns(1)
-		}
+		})
 	}
 }
 

@@ -63,7 +63,7 @@ func TestANewVersionCanWithdrawAGrant(t *testing.T) {
 	const shop = "https://shop.test"
 	r := newRig(t, withCORS(shop))
 	r.post("/only", "", "Origin", shop, keyHeader, "k")
-	r.declare(withCORS("https://other.test"), func() {})
+	r.declare(withCORS("https://other.test"), func() { r.program.CallerHeader = rigCallerHeader })
 	r.post("/only", "", "Origin", shop)
 	r.expect(r.post("/only", "", "Origin", shop, keyHeader, "k"), 200, "done", allowOriginHeader, shop)
 	r.expect(r.post("/app/fail/", "", "Origin", shop), 500, "failed", allowOriginHeader, "")

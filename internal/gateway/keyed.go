@@ -64,6 +64,7 @@ func (q *request) serveKeyed() {
 	found, err := id.locate(&q.life, timeout)
 	claiming := time.Since(began)
 	if err != nil {
+		book.Release(found.reservation)
 		q.queued, q.measured = claiming, true
 		q.fail(errNoLedger, err)
 		return
@@ -77,6 +78,7 @@ func (q *request) serveKeyed() {
 	began = q.now()
 	if errors.Is(err, outcome.ErrRefused) {
 		book.Release(found.attempt)
+		book.Release(found.reservation)
 	} else {
 		stored := q.toStore(err)
 		if cmp.Or(q.status, q.reply.Status) == http.StatusNotModified {

@@ -30,6 +30,8 @@ const maxHops = 51
 type hop struct {
 	verdict ledger.Verdict
 	attempt *ledger.Attempt // if the verdict is Claimed
+	// reservation is set if this request was the first to bind its key to a CallerHeader.
+	reservation *ledger.Attempt
 	// sameCaller says of a mismatch that the key was used only with this request's credentials.
 	sameCaller bool
 }

@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"context"
+	"flag"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -58,7 +61,22 @@ func (s *flakyStore) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, err
 	return s.Store.Swap(ctx, w)
 }
 
-func newRig(t testing.TB, handler http.HandlerFunc) *rig { return newRigWithCallers(t, handler, "") }
+// rigCallerHeader is the CallerHeader of a rig that names none.
+var rigCallerHeader string
+
+// TestMain runs the tests without a CallerHeader and then with one, since keys take another way through the ledger.
+func TestMain(m *testing.M) {
+	if status := m.Run(); status != 0 || flag.Lookup("test.bench").Value.String() != "" || flag.Lookup("test.fuzz").Value.String() != "" {
+		os.Exit(status)
+	}
+	rigCallerHeader = "x-tenant"
+	fmt.Println("again, with a CallerHeader")
+	os.Exit(m.Run())
+}
+
+func newRig(t testing.TB, handler http.HandlerFunc) *rig {
+	return newRigWithCallers(t, handler, rigCallerHeader)
+}
 
 func newRigWithCallers(t testing.TB, handler http.HandlerFunc, callerHeader string) *rig {
 	start := time.Now()

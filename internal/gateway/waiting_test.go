@@ -111,7 +111,7 @@ func TestWaitersCannotFillTheGateway(t *testing.T) {
 
 func TestOnlyRequestsLikeThoseThatMetAQueueWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, napping)
+		r := newRigWithCallers(t, napping, "") // so that a key takes two writes
 		r.store.swap = func(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
 			time.Sleep(time.Second)
 			return r.store.Store.Swap(ctx, w)
@@ -159,7 +159,7 @@ func TestANewGatewayDelaysAFloodButRefusesNoneOnAGuess(t *testing.T) {
 
 func TestQueueingIsReadOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRig(t, napping)
+		r := newRigWithCallers(t, napping, "") // so that a key takes two writes
 		r.add(2, napping)
 		r.crowd(time.Second)
 		if got := r.TakeQueueing(); got.Requests != 2 || got.Queued.Round(time.Second) != 2*time.Second || got.Waiting != 1 {

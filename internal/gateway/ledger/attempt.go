@@ -95,7 +95,7 @@ func (a *Attempt) observe(r kv.Record, won bool, err error) (decided bool) {
 	case a.goal.state == settled, a.goal.state == released:
 		return true // the key is not this attempt's, and no write of its can land
 	}
-	if a.verdict = judge(r, a.goal.fingerprint); a.verdict.Standing == Free || a.mustProlong() {
+	if a.verdict = judge(r, a.goal.fingerprint); a.verdict.Standing == Free || a.rebind() {
 		a.revision = r.Revision
 		return false
 	}

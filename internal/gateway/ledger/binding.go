@@ -10,6 +10,9 @@ import (
 // the header under which it was first used, and runs under no other. One record decides that, Key("", key).
 // A build without such a header stores its request there. Any other stores a binding there, which
 // outlives the records of all the callers that share it, and which a claim reads as Unknown.
+//
+// A request that is refused must leave its key free under every header. So the first attempt only reserves
+// the key, and may release it again. Any other makes the binding final before it relies on it.
 
 // Scope says whose a key is.
 type Scope uint8
@@ -46,7 +49,7 @@ func newBinding(key, header string, id uint64, needed time.Duration) *Attempt {
 	life := min(needed+needed/64, kv.MaxExpiry) // The excess spares the key's next callers a write.
 	return &Attempt{
 		key: Key("", key), expiry: kv.Expiry{DeleteAfter: life}, needed: needed,
-		goal: entry{state: bound, attempt: id, fingerprint: NewFingerprint(nil, header), number: uint64(life)},
+		goal: entry{state: reserved, attempt: id, fingerprint: NewFingerprint(nil, header), number: uint64(life)},
 	}
 }
 
@@ -54,7 +57,7 @@ func (v Verdict) scope(header string) Scope {
 	switch {
 	case v.Standing == Free:
 		return OwnCallers
-	case v.found.state != bound:
+	case !v.found.state.binds():
 		return NoCallers
 	case v.found.fingerprint != NewFingerprint(nil, header):
 		return OtherCallers
@@ -62,9 +65,16 @@ func (v Verdict) scope(header string) Scope {
 	return OwnCallers
 }
 
-// mustProlong reports whether an attempt to bind has found its own header's binding, with too little time left.
-func (a *Attempt) mustProlong() bool {
+// rebind has an attempt to bind replace the binding of its own header that it has found, if that could
+// be released or has too little time left. It reports whether it must, and never shortens the binding.
+func (a *Attempt) rebind() bool {
 	found := a.verdict.found
-	return found.state == bound && a.goal.state == bound && found.fingerprint == a.goal.fingerprint &&
-		time.Duration(found.number)-a.verdict.age < a.needed
+	left := time.Duration(found.number) - a.verdict.age
+	ours := found.state.binds() && a.goal.state.binds() && found.fingerprint == a.goal.fingerprint
+	if !ours || found.state == bound && left >= a.needed {
+		return false
+	}
+	a.expiry.DeleteAfter = max(a.expiry.DeleteAfter, left)
+	a.goal.state, a.goal.number = bound, uint64(a.expiry.DeleteAfter)
+	return true
 }

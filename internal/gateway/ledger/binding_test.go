@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,62 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
+// bind returns the reservation, if there is one.
+func bind(t *testing.T, book *Ledger, header string, timeout time.Duration, want Scope) *Attempt {
+	t.Helper()
+	got, reservation, err := book.Bind(t.Context(), "k", header, timeout)
+	if got != want || err != nil {
+		t.Fatalf("the scope for %s is %d, %v, want %d", header, got, err, want)
+	}
+	return reservation
+}
+
+func TestABindingIsReleasedOnlyIfNobodyElseReliesOnIt(t *testing.T) {
+	store := &steppedStore{Store: kv.NewMemory()}
+	book := New(store, Retention{})
+	defer book.Close()
+	book.Release(bind(t, book, "X-Org", time.Second, OwnCallers))
+
+	// The release comes just after a second attempt has read the reservation.
+	first := bind(t, book, "X-User", time.Second, OwnCallers)
+	store.afterSwap = func() { book.Release(first) }
+	bind(t, book, "X-User", time.Second, OwnCallers)
+	bind(t, book, "X-Org", time.Second, OtherCallers)
+
+	store.Store = kv.NewMemory()
+	first = bind(t, book, "X-User", time.Second, OwnCallers)
+	book.Release(bind(t, book, "X-User", time.Second, OwnCallers))
+	bind(t, book, "X-Org", time.Second, OtherCallers)
+	book.Release(first)
+	bind(t, book, "X-Org", time.Second, OtherCallers)
+}
+
+// steppedStore calls afterSwap once.
+type steppedStore struct {
+	kv.Store
+	afterSwap func()
+}
+
+func (s *steppedStore) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
+	if step := s.afterSwap; step != nil {
+		s.afterSwap = nil
+		defer step()
+	}
+	return s.Store.Swap(ctx, w)
+}
+
+func TestAQuickRouteDoesNotShortenTheBindingOfASlowOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow = 12 * time.Hour
+		book := New(kv.NewMemory(), Retention{})
+		defer book.Close()
+		bind(t, book, "X-Tenant", slow, OwnCallers)
+		bind(t, book, "X-Tenant", time.Second, OwnCallers)
+		time.Sleep(DefaultRetention.Longest(slow))
+		bind(t, book, "X-User", time.Second, OtherCallers)
+	})
+}
+
 func TestABindingOutlivesTheRecordOfItsLastCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, ctx := kv.NewMemory(), t.Context()
@@ -16,9 +73,7 @@ func TestABindingOutlivesTheRecordOfItsLastCaller(t *testing.T) {
 		defer book.Close()
 		expect := func(header string, want Scope) {
 			t.Helper()
-			if got := must.Get(book.Bind(ctx, "k", header, time.Second)); got != want {
-				t.Fatalf("the scope for %s is %d, want %d", header, got, want)
-			}
+			bind(t, book, header, time.Second, want)
 		}
 		expect("X-Tenant", OwnCallers)
 		time.Sleep(DefaultRetention.Keys)

@@ -13,7 +13,10 @@ const (
 	released                  // a tombstone: that attempt ran nothing, and never will
 	settled                   // that attempt is over
 	bound                     // the key belongs to the callers of the header that the fingerprint covers
+	reserved                  // it is bound, but only for the attempt that wrote this, which may release it
 )
+
+func (s state) binds() bool { return s == bound || s == reserved }
 
 // Format is the first byte of a stored entry. A reader takes a format that it does
 // not know to mean that the request may have run, so it neither replays nor runs it.
@@ -85,7 +88,7 @@ func (e entry) appendLinks(b []byte) []byte {
 var errUnreadable = errors.New("the ledger's entry is in no format that this build reads")
 
 func decodeEntry(b []byte) (e entry, err error) {
-	if len(b) < headSize || state(b[1]) < running || state(b[1]) > bound {
+	if len(b) < headSize || state(b[1]) < running || state(b[1]) > reserved {
 		return entry{}, errUnreadable
 	}
 	e = entry{

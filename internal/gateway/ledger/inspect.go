@@ -15,7 +15,7 @@ func Inspect(ctx context.Context, store kv.Store, key kv.Key) ([]Verdict, error)
 			return nil, err
 		}
 		v := judge(r, Fingerprint{})
-		if v.found.state == bound {
+		if v.found.state.binds() {
 			key = anonymous(key)
 			continue
 		}

@@ -82,12 +82,18 @@ func (l *Ledger) Close() {
 
 // Bind gives a key to the callers of a header, unless it belongs to others. If the scope is
 // OwnCallers, it stays so for as long as the record of a request that is claimed now.
-func (l *Ledger) Bind(ctx context.Context, key, header string, timeout time.Duration) (Scope, error) {
+// If the key was free, Bind also returns a reservation, which is for Release if the request runs nothing.
+func (l *Ledger) Bind(ctx context.Context, key, header string, timeout time.Duration) (_ Scope, reservation *Attempt, _ error) {
 	a := newBinding(key, header, rand.Uint64(), l.retention.Longest(timeout))
-	if err := l.writeUntilDecided(ctx, a, storeRetryTimeout); err != nil || a.reached {
-		return OwnCallers, err
+	switch err := l.writeUntilDecided(ctx, a, storeRetryTimeout); {
+	case err != nil:
+		return OwnCallers, nil, err
+	case !a.reached:
+		return a.verdict.scope(header), nil, nil
+	case a.goal.state == reserved:
+		return OwnCallers, a, nil
 	}
-	return a.verdict.scope(header), nil
+	return OwnCallers, nil, nil
 }
 
 // ScopeOf is Bind for a request that will claim nothing.
@@ -160,9 +166,9 @@ func (l *Ledger) Settle(a *Attempt, version uint64, answer []byte, links ...Dige
 }
 
 // Release frees the key of an attempt that ran nothing. If the store stays out of
-// reach, the key reads as Running and then as Unknown.
+// reach, the key reads as Running and then as Unknown. The attempt may be nil.
 func (l *Ledger) Release(a *Attempt) {
-	if !a.placed {
+	if a == nil || !a.placed {
 		return
 	}
 	a.release()

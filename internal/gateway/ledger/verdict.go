@@ -49,7 +49,7 @@ func judge(r kv.Record, fingerprint Fingerprint) Verdict {
 // must not have been Free or Claimed.
 func (v Verdict) For(fingerprint Fingerprint) Verdict {
 	switch e := v.found; {
-	case e.state == 0 || e.state == bound || e.ownerless: // no request can prove that it is this one's retry
+	case e.state == 0 || e.state.binds() || e.ownerless: // no request can prove that it is this one's retry
 		return Verdict{Standing: Unknown, found: e, age: v.age}
 	case e.fingerprint != fingerprint:
 		return Verdict{Standing: Mismatch, found: e, age: v.age}
