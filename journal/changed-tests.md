@@ -35,6 +35,18 @@ and most later changes to tests that were added in between. The runs shared a 32
 
 The other changes only follow a rename, a move or a deliberate change of behaviour, or are stricter. Each of the seven outside cases that do not pass has its verdict in [bugs](bugs).
 
+## Changes after 4051fee
+
+| test | what it had come to accept | now |
+| --- | --- | --- |
+| The gateway's rig | No `CallerHeader`, except in a few tests | The package's tests run without one, and then with one. Two that count on a key's two writes have none |
+| `TestAKeyRunsOnceAcrossAChangeOfCallerHeader` | A key that had only been refused, and could not run after the change | **The restored check failed.** That [is now fixed](bugs/refused-key-is-unknown-after-new-caller-header.md) |
+| `TestAWriteThatIsOvertakenByAChangeOfCallerHeaderRunsOnce` | Any outcomes | Both outcomes, for each write and each change. The attempt that loses used to be `refused` by a fence. It now gets the replay, or `unknown` if nothing proves it a retry, and the key has indeed run |
+| The manager's tests of `CallerHeader` | No change back was refused | A deploy that adds or removes the header is refused, also with `--allow-breaking`, and so is a real rollback. A change needs no consent any more, on purpose |
+| The store's `keysInUse.want` | Any refusal, for a minute | Only the refusal of a replay that has waited out its second for a PostgreSQL shard's word. To forbid that too would assert a speed |
+| The replica tests' 2 s for an operator's question | 40 s, so nothing checked the limit | `TestAnOperatorSoonGivesUpOnMembersThatHang` checks the 2 s on a fake clock |
+| The replica tests' 40 s in all | 40 s for each wait | It stays, since the sum [only measured the host](bugs/replica-tests-share-one-deadline.md). A hang still fails in 40 s |
+
 ## Weak checks
 
 | check | now |

@@ -12,24 +12,30 @@ import (
 )
 
 func TestAChangeOfCallerHeaderWaitsForTheKeysOfEarlierGateways(t *testing.T) {
-	c := startUpgraded(t)
-	plain, scoped := build(2, ""), build(2, "")
-	scoped.Release.Program.CallerHeader = "X-Tenant"
-	c.deploy("plain", plain)
+	for name, headers := range map[string][2]string{"added": {"", "X-Tenant"}, "removed": {"X-Tenant", ""}} {
+		t.Run(name, func(t *testing.T) {
+			c := startUpgraded(t)
+			before, after := build(2, ""), build(2, "")
+			before.Release.Program.CallerHeader, after.Release.Program.CallerHeader = headers[0], headers[1]
+			c.deploy("before", before)
 
-	refused := func(why string) bool {
-		scoped.DryRun = true
-		_, err := c.Deploy(t.Context(), c.binary("scoped"), scoped, nil)
-		return err != nil && strings.Contains(err.Error(), why)
+			after.DryRun, after.AllowBreaking = true, true
+			refused := func(why string) bool {
+				_, err := c.Deploy(t.Context(), c.binary("after"), after, nil)
+				return err != nil && strings.Contains(err.Error(), why)
+			}
+			c.equal(refused(""), false)
+			c.release = release.Previous
+			old := c.addPuppet("old")
+			c.eventually("its keys bar a change", func() bool { return refused("expires in 12h") })
+			old.stop()
+			c.stops[c.addresses[0]]()
+			c.startManager(c.addresses[0])
+			c.eventually("the next leader knows of them", func() bool { return refused("expires in 12h") })
+			after.DryRun = false
+			c.equal(refused("expires in 12h"), true)
+		})
 	}
-	c.equal(refused(""), false)
-	c.release = release.Previous
-	old := c.addPuppet("old")
-	c.eventually("its keys bar a change", func() bool { return refused("expires in 12h") })
-	old.stop()
-	c.stops[c.addresses[0]]()
-	c.startManager(c.addresses[0])
-	c.eventually("the next leader knows of them", func() bool { return refused("expires in 12h") })
 }
 
 func TestAnEarlierGatewayCannotJoinOnceCallerHeaderHasChanged(t *testing.T) {

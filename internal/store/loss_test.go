@@ -49,13 +49,7 @@ func (k *keysInUse) want(retries ledger.Standing, runningEnd bool) {
 	k.t.Helper()
 	k.client.AwaitLosses(k.t.Context())
 	for _, key := range k.answers {
-		var v ledger.Verdict
-		must.Eventually(k.t, "a retry is not refused", func() bool {
-			var err error
-			v, err = k.book.Look(k.t.Context(), key, ledger.Fingerprint{})
-			return !errors.Is(err, outcome.ErrRefused)
-		})
-		if v.Standing != retries {
+		if v := k.look(key); v.Standing != retries {
 			k.t.Fatalf("a retry is told %+v, want the standing %d", v, retries)
 		}
 	}
@@ -64,6 +58,23 @@ func (k *keysInUse) want(retries ledger.Standing, runningEnd bool) {
 			k.t.Fatalf("storing the answer of a running request gave %v", err)
 		}
 	}
+}
+
+// look fails on any error but one. A replay gives a PostgreSQL shard a second to vouch for its
+// rows, which a busy machine can miss, so it is tried again if it has waited that out.
+func (k *keysInUse) look(key kv.Key) (v ledger.Verdict) {
+	k.t.Helper()
+	must.Eventually(k.t, "every PostgreSQL shard vouches in time", func() bool {
+		var err error
+		began := time.Now()
+		v, err = k.book.Look(k.t.Context(), key, ledger.Fingerprint{})
+		if time.Since(began) >= time.Second && errors.Is(err, outcome.ErrRefused) && strings.Contains(err.Error(), "may have lost writes") {
+			return false
+		}
+		must.Pass(k.t, err)
+		return true
+	})
+	return v
 }
 
 func TestARecoveryEndsTheAnswersOfEveryShard(t *testing.T) {
