@@ -225,6 +225,7 @@ func beginOperation(ctx context.Context, write bool) (charge table.Charge) {
 	}
 	charge.Waits, charge.Timed = &f.at.Node.Waits, f.scope.timed.Child(control.InStore)
 	charge.Waits.Add(1)
+	charge.Origin = f.scope.request.origin
 	return charge
 }
 

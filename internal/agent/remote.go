@@ -86,7 +86,7 @@ func (c *callState) exchange(request []byte, room *buffer.Buffer, keyed bool, ke
 // send makes a call in another process, and appends the reply to room. It returns the
 // encoded result, or the call's error, and then the machine that gave no answer, if one did not.
 func (s *scope) send(target route.Target, request []byte, room *buffer.Buffer, timed *timing.Span) (_ []byte, peer string, _ error) {
-	a, ctx := s.agent, s.context()
+	a, ctx := s.agent, rpc.QueueAs(s.context(), s.request.origin)
 	size := len(room.B)
 	err := a.config.Router.Do(ctx, target, func(conn rpc.Coalescing, _ bool) error {
 		if !a.lease.valid() { // the router may have waited

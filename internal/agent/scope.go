@@ -20,6 +20,9 @@ import (
 type request struct {
 	// versionState is nil for work that may outlast any version number.
 	versionState *versionState
+	// origin is the context in which it entered the process, which is told of its waits in queues.
+	// No context that a module derives leads there, since a frame hides its parent's values.
+	origin context.Context
 	// unknown is set once anything in it has had an unknown outcome.
 	unknown atomic.Bool
 	// calls counts the table writes under way, and the calls that may outlast the handler or method. It leaves out the local
@@ -108,6 +111,7 @@ type arrival struct {
 func (a *Agent) arrive(parent context.Context, e *versionState, node *traffic.Node, depth int) *frame {
 	n := new(arrival)
 	n.agent, n.request, n.parent, n.lease = a, &n.shared, parent, a.lease.term.Load().ctx
+	n.shared.origin = parent
 	n.first = frame{scope: &n.scope, at: &node.Entry.Position, depth: depth}
 	n.shared.versionState, n.shared.workload, n.shared.chain.tree = e, &a.workload, rand.Uint64()
 	if below := node.Entry.Frames(); len(below) > 0 {

@@ -45,8 +45,8 @@ type writer struct {
 }
 
 // update applies edit to the record of key atomically, and returns its error.
-func (s *Session) update(ctx context.Context, key kv.Key, edit edit) error {
-	err := s.submit(key, &update{ctx: ctx, edit: edit})
+func (o operation) update(ctx context.Context, key kv.Key, edit edit) error {
+	err := o.submit(key, &update{ctx: ctx, edit: edit, origin: o.Origin})
 	if p, ok := errors.AsType[*panicked](err); ok {
 		panic(p)
 	}
@@ -65,6 +65,7 @@ func (s *Session) submit(key kv.Key, u *update) error {
 		s.mu.Unlock()
 		return errBusyKey
 	}
+	defer u.noteQueued(p, p.edited.Load())
 	p.waiting = append(p.waiting, u)
 	w := p.start()
 	if w == nil || len(w.batch) > 1 {
@@ -177,7 +178,7 @@ func (w *writer) runEdits(value []byte) (_ []byte, changed bool) {
 	for _, u := range w.batch {
 		if err := w.session.admit(u.ctx, true); err != nil {
 			u.end(err)
-		} else if next, live := u.run(value); live {
+		} else if next, live := u.run(w.pipeline, value); live {
 			value, changed, kept = next, changed || u.changed, append(kept, u)
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -23,6 +25,9 @@ const (
 	// maxPipelined is the size of the largest value that a write follows at once.
 	// Each write carries the whole record, so larger ones gain more by being combined.
 	maxPipelined = 16 << 10
+	// batchTime is about the longest for which a batch's edits run. Its callers are answered together, so
+	// without a bound an overload makes each batch longer than the last, until all of them time out.
+	batchTime = 100 * time.Millisecond
 	// calmAfter is how many writes must win in a row to show that a rival has gone.
 	calmAfter = 4
 )
@@ -39,6 +44,8 @@ type pipeline struct {
 	pipelineKey
 	// editing is held from reading the tip until a write extends it, and to correct the tip.
 	editing sync.Mutex
+	// runs counts the runs of edits, and edited adds up their nanoseconds.
+	runs, edited atomic.Int64
 
 	// The rest is guarded by session.mu.
 	waiting []*update
@@ -78,8 +85,14 @@ func (p *pipeline) start() *writer {
 	return w
 }
 
+// largestBatch is at least 2, so a new writer has a batch of one only if nobody else waits.
+func (p *pipeline) largestBatch() int {
+	mean := time.Duration(p.edited.Load() / max(p.runs.Load(), 1))
+	return min(2+int(batchTime/max(mean, 1)), maxWaiting)
+}
+
 func (w *writer) takeWaiting() {
-	taken := min(len(w.waiting), maxWaiting-len(w.batch))
+	taken := min(len(w.waiting), max(w.largestBatch()-len(w.batch), 0))
 	if len(w.batch) == 0 {
 		w.batch = w.waiting[:taken:taken]
 	} else {

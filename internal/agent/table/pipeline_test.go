@@ -71,6 +71,25 @@ func TestAVeryHotKeyHasAFewWritesEvenlySpread(t *testing.T) {
 	})
 }
 
+// The clock is real, since a fake one stands still while a writer waits for another's edits.
+func TestSlowEditsAreNotHeldForOneLongBatch(t *testing.T) {
+	store := newNetwork(0)
+	results := stream(process(t, table.Config{Store: store}), 10, 0, func(n *int, exists bool) error {
+		time.Sleep(60 * time.Millisecond)
+		return increment(n, exists)
+	})
+	counts := map[int]bool{}
+	for _, got := range results {
+		if got.err == nil {
+			counts[got.count] = true
+		}
+	}
+	// The first is alone, and each later batch has room for three.
+	if writes := store.trips()[1]; writes < 4 || len(counts) != len(results) {
+		t.Errorf("%d writes gave %+v", writes, results)
+	}
+}
+
 func TestALargeRecordIsCombinedAndNotPipelined(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, blobs := newNetwork(0), statetest.NewTable[[]byte]("blobs")

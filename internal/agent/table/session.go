@@ -36,6 +36,8 @@ type Charge struct {
 	Waits   *atomic.Int32
 	Timed   *timing.Span
 	Writing Writing
+	// Origin is told how long an update has queued, as in rpc.NoteQueued.
+	Origin context.Context
 }
 
 // Writing is told when a write has ended.

@@ -20,6 +20,8 @@ type edit func(old []byte) ([]byte, error)
 type update struct {
 	ctx  context.Context
 	edit edit
+	// origin is as in Charge.
+	origin context.Context
 	// done is closed when err is final. It is nil while the caller is the writer.
 	done chan struct{}
 	// seen is set if the record that its writer found last is no guess, and comes
@@ -28,6 +30,8 @@ type update struct {
 
 	// mu is held while edit runs, so that it never runs after the caller has left.
 	mu sync.Mutex
+	// worked is the time that all its runs have taken.
+	worked time.Duration
 	// changed and err are the result of the latest run.
 	changed bool
 	err     error
@@ -36,13 +40,18 @@ type update struct {
 }
 
 // run applies the edit to value, and reports whether the update is still live.
-func (u *update) run(value []byte) (next []byte, live bool) {
+func (u *update) run(p *pipeline, value []byte) (next []byte, live bool) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.ended {
 		return value, false
 	}
+	began := time.Now()
 	next, u.err = guard(u.edit, value)
+	took := time.Since(began)
+	u.worked += took
+	p.runs.Add(1)
+	p.edited.Add(int64(took))
 	if u.changed = u.err == nil && !bytes.Equal(next, value); !u.changed {
 		next = value
 	}
@@ -67,7 +76,6 @@ func (u *update) end(err error) {
 
 // wait returns the answer, or gives up on it when the caller's context ends.
 func (u *update) wait() error {
-	defer rpc.NoteQueuedSince(u.ctx, time.Now())
 	select {
 	case <-u.done:
 		return u.err
@@ -83,6 +91,14 @@ func (u *update) wait() error {
 		return outcome.Unknown("gave up while the write was under way: %w", u.ctx.Err())
 	}
 	return outcome.Refused("gave up before the write: %w", u.ctx.Err())
+}
+
+// noteQueued tells of the time for which the edits of other callers have run since p.edited read as given.
+// A key's edits run one at a time, so that is a queue which admitting fewer requests shortens.
+func (u *update) noteQueued(p *pipeline, edited int64) {
+	if u.origin != nil {
+		rpc.NoteQueued(u.origin, time.Duration(p.edited.Load()-edited)-u.worked)
+	}
 }
 
 // A panicked carries a panic in an edit to the goroutine of its caller. Like any

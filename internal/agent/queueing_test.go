@@ -1,0 +1,94 @@
+package agent_test
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/route"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+const queueTime = 50 * time.Millisecond
+
+func serve(t *testing.T, handler rpc.Handler) *rpc.Conn {
+	server := new(rpc.Server)
+	server.Handle(route.Service, nil, func(context.Context, rpc.Peer) rpc.Handler { return handler })
+	near, far := net.Pipe()
+	go server.ServeConn(far)
+	t.Cleanup(func() { server.Close() })
+	return must.Have(new(rpc.Dialer).Connect(t.Context(), near, rpc.Target{Service: route.Service}))(t)
+}
+
+// queuedIn runs work for a request, and returns how long its gateway would hear that it had queued.
+func (p *process) queuedIn(t *testing.T, work func(context.Context) error) time.Duration {
+	conn := serve(t, func(ctx context.Context, _ uint16, _, reply []byte) ([]byte, error) {
+		return reply, work(p.Context(ctx))
+	})
+	stream := new(rpc.Stream)
+	must.Pass(t, rpc.Coalescing{Conn: conn}.Open(t.Context(), stream, 1, nil, nil, false))
+	defer stream.Close()
+	must.Have(stream.Result())(t)
+	return stream.Queued()
+}
+
+func TestACallsQueueCountsWhateverItsContext(t *testing.T) {
+	m := module(inner, func(context.Context) error { return nil })
+	caller, callee := start(t, kv.NewMemory(), m), start(t, kv.NewMemory(), m)
+	caller.run(stage(control.Alone))
+	callee.run(stage(control.Alone), 0)
+	caller.peer = serve(t, func(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
+		time.Sleep(queueTime)
+		rpc.NoteQueued(ctx, queueTime)
+		return callee.Serve(ctx, op, request, reply)
+	})
+	for name, derive := range map[string]func(context.Context) (context.Context, context.CancelFunc){
+		"its own":   func(ctx context.Context) (context.Context, context.CancelFunc) { return ctx, func() {} },
+		"cancelled": context.WithCancel,
+		"timed": func(ctx context.Context) (context.Context, context.CancelFunc) {
+			return context.WithTimeout(context.WithoutCancel(ctx), time.Hour)
+		},
+	} {
+		queued := caller.queuedIn(t, func(ctx context.Context) error {
+			ctx, cancel := derive(ctx)
+			defer cancel()
+			_, err := inner.Call(ctx, nil)
+			return err
+		})
+		if queued < queueTime {
+			t.Errorf("with a context that is %s, it queued for %v", name, queued)
+		}
+	}
+}
+
+func TestWaitingForAnotherCallersUpdateIsAQueue(t *testing.T) {
+	p := start(t, kv.NewMemory(), module(inner, write))
+	p.run(stage(control.Alone), 0)
+	// The edit may end before the request arrives, so the test goes on until it has not.
+	must.Eventually(t, "the wait is counted", func() bool {
+		var others sync.WaitGroup
+		defer others.Wait()
+		editing := make(chan struct{})
+		begin := sync.OnceFunc(func() { close(editing) })
+		others.Go(func() {
+			if _, err := counts.Update(p.ctx, "k", func(n *int, _ bool) error {
+				begin()
+				time.Sleep(2 * queueTime)
+				*n++
+				return nil
+			}); err != nil {
+				t.Error(err)
+			}
+		})
+		<-editing
+		return queueTime <= p.queuedIn(t, func(ctx context.Context) error {
+			_, err := counts.Update(ctx, "k", func(n *int, _ bool) error { *n++; return nil })
+			return err
+		})
+	})
+}
