@@ -2,11 +2,10 @@ package state_test
 
 import (
 	"cmp"
-	"errors"
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -41,9 +40,26 @@ func TestAFieldThatUpDerivesFromWhatItDropsFollowsAnOldWrite(t *testing.T) {
 }
 
 func TestAFieldThatUpDerivesFromWhatItDropsIsClearedWithIt(t *testing.T) {
-	var wrong error
 	if got := currencyAfterMove(t, "", ""); got != "" {
-		wrong = errors.New("the currency is still " + got)
+		t.Errorf("the currency is still %q", got)
 	}
-	knownbug.Expect(t, "old-write-leaves-field-derived-from-map-stale", wrong)
+}
+
+func TestADerivedFieldThatIsAddedAgainFollowsTheWritesBetween(t *testing.T) {
+	type indexed struct{ Name, Lower string }
+	strip := func(i indexed, _ *nameOnly) nameOnly { return nameOnly{i.Name} }
+	first := statetest.NewTable[indexed]("t")
+	second := statetest.NewTable[nameOnly]("t", state.From(strip,
+		func(n nameOnly, previous *indexed) indexed { return indexed{n.Name, orZero(previous).Lower} }))
+	third := statetest.NewTable[indexed]("t", state.From(
+		func(n nameOnly, _ *indexed) indexed { return indexed{n.Name, strings.ToLower(n.Name)} }, strip))
+	store := statetest.NewStore(t)
+	must.Pass(t, first.Put(store.Deploy(first).Context(), "k", indexed{"Ann", "ann"}))
+	without := store.Deploy(second).Context()
+	must.Pass(t, replace(without, second, nameOnly{"Bob"}))
+	again := store.Deploy(third).Context()
+	expectRecord(again, t, third, indexed{"Bob", "bob"})
+	must.Pass(t, replace(again, third, indexed{"Cy", "cy"}))
+	must.Pass(t, replace(without, second, nameOnly{"Di"}))
+	expectRecord(again, t, third, indexed{"Di", "di"})
 }

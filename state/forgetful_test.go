@@ -2,7 +2,6 @@ package state_test
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"reflect"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -82,11 +80,19 @@ func TestAnUpThatIgnoresPreviousErasesNothingBesideARename(t *testing.T) {
 	c := ignoringPrevious(t, func(c nameOnly) renamed { return renamed{Title: c.Name} }, func(r renamed) nameOnly { return nameOnly{r.Title} })
 	must.Pass(t, c.next.Put(c.after, "k", renamed{"a", "555"}))
 	must.Pass(t, replace(c.before, c.old, nameOnly{"b"}))
-	var wrong error
-	if got, _, _ := c.next.Get(c.after, "k"); got.Phone != "555" {
-		wrong = errors.New("the old version's write erased the phone")
-	}
-	knownbug.Expect(t, "up-without-previous-erases-field", wrong)
+	expectRecord(c.after, t, c.next, renamed{"b", "555"})
+	must.Pass(t, replace(c.before, c.old, nameOnly{"c"}))
+	c.Settle()
+	expectRecord(c.after, t, c.next, renamed{"c", "555"})
+}
+
+func TestAnUpKeepsWhatAnOldWriteDidNotRound(t *testing.T) {
+	type fine struct{ Millis int }
+	type coarse struct{ Cents int }
+	c := ignoringPrevious(t, eachElement(func(c coarse) fine { return fine{c.Cents * 10} }), eachElement(func(f fine) coarse { return coarse{f.Millis / 10} }))
+	must.Pass(t, c.next.Put(c.after, "k", []fine{{11}, {22}, {33}}))
+	must.Pass(t, replace(c.before, c.old, []coarse{{3}, {1}, {5}, {6}}))
+	expectRecord(c.after, t, c.next, []fine{{33}, {11}, {50}, {60}})
 }
 
 func TestAMapKeyThatUpRespellsIsNotPutBack(t *testing.T) {

@@ -1,4 +1,4 @@
-# Open in part: an old write did not reach a field derived from what `up` drops
+# An old write did not reach a field derived from what `up` drops
 
 - **Found by:** a model trying to break the fixes.
 - **How it showed:** `up` turned a map's entry into a currency, and dropped it. The old version moved a customer to JP, and the new one still read USD. v0.5.0
@@ -11,5 +11,4 @@
   `previous`, which is a far likelier mistake.
 - **Cost:** One more decoding for a record that the old version wrote last.
 - **Test:** `TestAFieldThatUpDerivesFromWhatItDropsFollowsAnOldWrite` failed before the fix.
-- **Notes:** If the old write clears that source, the derived field keeps its value, since that looks just like a forgetful `up`.
-  `TestAFieldThatUpDerivesFromWhatItDropsIsClearedWithIt` is an expected failure.
+- **Later:** That guard missed an old write that cleared the source. [The guess and its guards are deleted](up-beside-rename-erases-field.md).

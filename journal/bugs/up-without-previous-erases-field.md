@@ -12,6 +12,5 @@
 - **Test:** state/forgetful_test.go. `TestNoFieldIsLostOverRandomChainsOfSchemas` now draws such `up`s, and found the deleted `down`.
 - **Notes:** I first meant to refuse every value that does not convert there and back. That would fail correct programs, such as one whose new form
   has nanoseconds where the old has seconds. A build with the library of v0.5.0 runs its own conversions, and has none of this.
-- **What is left:** An `up` that ignores `previous` still loses the new field if the same change removes, renames or retypes another
-  (`TestAnUpThatIgnoresPreviousErasesNothingBesideARename`, an expected failure). The runtime would have to store a third form to know what the old
-  version changed. My first fix guessed, and [broke correct programs](old-write-leaves-derived-field-stale.md).
+- **Later:** Making the old form again was a guess, which [broke correct programs](old-write-leaves-derived-field-stale.md) and did not work beside
+  a rename. [It is now stored](up-beside-rename-erases-field.md).

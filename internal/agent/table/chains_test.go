@@ -153,9 +153,7 @@ func (m *chainModel) draw() build {
 	}
 	own := fieldSets[m.random.IntN(len(fieldSets))]
 	oneWay := m.random.IntN(6) == 0
-	// An up that ignores previous is mended only if no field is removed as well.
-	mendable := !strings.ContainsFunc(string(m.green.own), func(field rune) bool { return !own.has(field) })
-	next := step{from: m.green.own, oneWay: oneWay, forgetsUp: oneWay || m.random.IntN(4) == 0 && mendable, forgetsDown: m.random.IntN(4) == 0}
+	next := step{from: m.green.own, oneWay: oneWay, forgetsUp: oneWay || m.random.IntN(4) == 0, forgetsDown: m.random.IntN(4) == 0}
 	steps := slices.Concat([]step{next}, m.green.steps[:m.random.IntN(1+len(m.green.steps))])
 	if m.random.IntN(5) == 0 {
 		steps = steps[1:] // The type is edited in place.

@@ -4,10 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"reflect"
-
-	"github.com/fxamacker/cbor/v2"
-
-	"github.com/placewell/placewell/internal/base/must"
 )
 
 // A conversion should take from `previous` what the other form lacks. Where it does not, each
@@ -17,23 +13,21 @@ import (
 // A part keeps its stored value only if the write did not change what the conversion gives
 // for it, and the other form reads the same either way. The first condition spares a part
 // that is derived from others. The second spares one that gives meaning to others, such as
-// the unit of an amount.
+// the unit of an amount. Both need the value from before the write, which is never guessed.
 
 // A crossing is one direction of a two-way conversion. It works on encoded values, and decodes
 // them afresh for each call, so a conversion that edits its arguments does no harm.
 type crossing struct {
 	from, to      *format
 	convert, back func(from, previous any) any
-	// onlyAdds is set for a way up that can be merged: the newer form has all of the older.
-	onlyAdds bool
 }
 
 // up returns the crossing from the form d.forms[i+1] to d.forms[i].
 func (d *Declaration) up(i int) crossing {
-	return crossing{d.forms[i+1], d.forms[i], d.conversions[i].Up, d.conversions[i].Down, d.onlyAdds[i]}
+	return crossing{d.forms[i+1], d.forms[i], d.conversions[i].Up, d.conversions[i].Down}
 }
 
-func (c crossing) reverse() crossing { return crossing{c.to, c.from, c.back, c.convert, false} }
+func (c crossing) reverse() crossing { return crossing{c.to, c.from, c.back, c.convert} }
 
 // run applies the program's conversion. Previous may be nil.
 func (c crossing) run(from, previous []byte) ([]byte, error) {
@@ -68,76 +62,49 @@ func convert(conversion func(from, previous any) any, value any, to *format, pre
 
 // upgrade converts value from the form d.forms[i+1] to the next newer one, for a record that has forms.
 func (d *Declaration) upgrade(i int, value any, forms []form) (any, error) {
-	up, previous := d.up(i), find(forms, d.forms[i].ID).data
-	if previous == nil || up.back == nil || !up.onlyAdds {
-		return convert(up.convert, value, up.to, previous)
+	up := d.up(i)
+	previous, base := find(forms, up.to.ID), up.baseOf(forms)
+	if up.back == nil || base == nil {
+		return convert(up.convert, value, up.to, previous.data)
 	}
 	older, err := up.from.encode(value)
 	if err != nil {
 		return nil, err
 	}
-	newer, err := up.run(older, previous)
+	newer, err := up.run(older, previous.data)
 	if err != nil {
 		return nil, err
 	}
-	return up.to.decode(up.mergeUp(older, newer, previous))
-}
-
-// mergeUp returns newer, which was converted from older, with the parts of previous that this lost.
-// The older form that went with previous has been overwritten, so it is made again. That is
-// possible only if previous has all of it. Otherwise a write could go unseen, and up alone decides.
-func (c crossing) mergeUp(older, newer, previous []byte) []byte {
-	if !c.onlyAdds || !c.copies(older, newer) {
-		return newer
-	}
-	down := c.reverse()
-	unchanged := c.try(down.try(previous, older), previous)
-	merged, _ := c.restore(older, newer, unchanged, previous, func(newer []byte) []byte { return down.try(newer, older) })
-	return merged
-}
-
-// ignoringFields is decoding that passes over the fields which a type lacks.
-var ignoringFields = func() cbor.DecMode {
-	options := decoding.DecOptions()
-	options.ExtraReturnErrors = cbor.ExtraDecErrorNone
-	return must.Get(options.DecMode())
-}()
-
-// copies reports whether newer, read as the older type, is older. An up that drops or changes a value may derive a new field from it.
-func (c crossing) copies(older, newer []byte) bool {
-	shared := c.from.zero()
-	if ignoringFields.Unmarshal(bytes.Clone(newer), shared) != nil {
-		return false
-	}
-	again, _ := c.from.encode(shared)
-	return c.from.same(again, older)
+	unchanged, down := up.try(base, previous.data), up.reverse()
+	newer, _ = up.restore(older, newer, unchanged, previous.data, func(newer []byte) []byte { return down.try(newer, older) })
+	return up.to.decode(newer)
 }
 
 // downgrade converts newer from the form d.forms[i] to the next older one, for a record that has forms.
-func (d *Declaration) downgrade(i int, newer []byte, forms []form) ([]byte, error) {
+// It also reports whether up gives newer back from the result, so that newer needs no base.
+func (d *Declaration) downgrade(i int, newer []byte, forms []form) (older []byte, whole bool, err error) {
 	up, down := d.up(i), d.up(i).reverse()
 	previous, before := find(forms, down.to.ID), find(forms, up.to.ID)
-	older, err := down.run(newer, previous.data)
-	if err != nil {
-		return nil, err
+	if older, err = down.run(newer, previous.data); err != nil {
+		return nil, false, err
 	}
 	if previous.data != nil {
-		read := func(older, stored []byte) []byte { return up.mergeUp(older, up.try(older, stored), stored) }
 		if !before.current || !previous.current {
-			before.data = read(previous.data, before.data)
+			before.data = up.try(previous.data, before.data)
 		}
 		unchanged := down.try(before.data, previous.data)
 		var lists []string
-		older, lists = down.restore(newer, older, unchanged, previous.data, func(older []byte) []byte { return read(older, newer) })
+		older, lists = down.restore(newer, older, unchanged, previous.data, func(older []byte) []byte { return up.try(older, newer) })
 		if field := down.dropsFromList(unchanged, previous.data, lists); field != "" {
-			return nil, down.refusal(field)
+			return nil, false, down.refusal(field)
 		}
 	}
 	// The older version cannot be stopped from rearranging a list, so up must be able to follow any change.
-	if field := up.dropsFromList(up.try(older, newer), newer, []string{""}); field != "" {
-		return nil, up.refusal(field)
+	again := up.try(older, newer)
+	if field := up.dropsFromList(again, newer, []string{""}); field != "" {
+		return nil, false, up.refusal(field)
 	}
-	return older, nil
+	return older, up.to.same(again, newer), nil
 }
 
 func (c crossing) refusal(field string) error {

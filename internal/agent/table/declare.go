@@ -44,9 +44,7 @@ type Declaration struct {
 	// forms matches schema.Forms, and conversions[i] joins forms i and i+1.
 	forms       []*format
 	conversions []Conversion
-	// onlyAdds[i] is set if form i extends form i+1.
-	onlyAdds []bool
-	err      error
+	err         error
 }
 
 // Any is implemented by whatever embeds a *Declaration.
@@ -87,9 +85,6 @@ func (d *Declaration) addForms(t reflect.Type, options Options) error {
 				"give the newer a higher state.Number", d.forms[i].Label, f.Label)
 		}
 		d.forms, d.schema.Forms = append(d.forms, f), append(d.schema.Forms, f.Form)
-		if n := len(d.forms); n > 1 {
-			d.onlyAdds = append(d.onlyAdds, extends(d.forms[n-2].typ, t, map[[2]reflect.Type]bool{}))
-		}
 		if len(pending) == 0 {
 			return nil
 		}

@@ -10,35 +10,6 @@ import (
 // Only the types can prove that one form lacks a field of the other. Any difference in what the
 // conversions give might instead come from a field that is renamed, rounded or derived.
 
-// extends reports whether wide has every stored field of narrow, under its name and with its type.
-func extends(wide, narrow reflect.Type, seen map[[2]reflect.Type]bool) bool {
-	if seen[[2]reflect.Type{wide, narrow}] {
-		return true
-	}
-	seen[[2]reflect.Type{wide, narrow}] = true
-	switch {
-	case wide.Kind() != narrow.Kind():
-		return false
-	case opaqueEncoder(wide) != nil || opaqueEncoder(narrow) != nil:
-		return wide == narrow
-	case wide.Kind() == reflect.Struct:
-		ours := fieldTypes(wide)
-		for name, t := range fieldTypes(narrow) {
-			if ours[name] == nil || !extends(ours[name], t, seen) {
-				return false
-			}
-		}
-		return true
-	case wide.Kind() == reflect.Map && !extends(wide.Key(), narrow.Key(), seen), wide.Kind() == reflect.Array && wide.Len() < narrow.Len():
-		return false
-	}
-	return !hasElem(wide) || extends(wide.Elem(), narrow.Elem(), seen)
-}
-
-func hasElem(t reflect.Type) bool {
-	return slices.Contains([]reflect.Kind{reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map}, t.Kind())
-}
-
 // fieldTypes returns the types of a struct's fields by their stored names.
 func fieldTypes(t reflect.Type) map[string]reflect.Type {
 	fields, _ := storedFields(t, "") // The declaration has checked them.

@@ -32,7 +32,7 @@ func Inspect(record []byte) ([]StoredForm, error) {
 	}
 	var stored []StoredForm
 	for _, f := range forms {
-		if f.id == stampID {
+		if f.id == stampID || isBase(f, forms) {
 			continue
 		}
 		value, err := plainValue(f.data)

@@ -23,7 +23,7 @@ import (
 //
 // A stamp is laid out as a stale form of the schema stampID. It holds a version, as a uvarint.
 // Stamps did not raise the format: builds of v0.5.0 read only this one, and those that
-// would ignore a stamp are refused.
+// would ignore a stamp are refused. A base is laid out as a stale form too, as base.go describes.
 const (
 	recordFormat = 1
 	stampID      = schema.ID(0)
@@ -210,19 +210,31 @@ func (d *Declaration) write(value any, old []form, r rule) ([]byte, error) {
 		return r.encode(old) // nothing changed, so no form has become stale
 	}
 	forms := append(make([]form, 0, 4), form{d.forms[0].ID, true, data})
+	var bases []form
 	for i, f := range d.forms[1:r.Write] {
-		if data, err = d.downgrade(i, data, merged); err != nil {
+		older, whole, err := d.downgrade(i, data, merged)
+		if err != nil {
 			return nil, err
 		}
-		forms = append(forms, form{f.ID, true, data})
+		if !whole {
+			bases = append(bases, d.up(i).newBase(older, data))
+		}
+		forms, data = append(forms, form{f.ID, true, older}), older
 	}
+	parent, err := d.parentBase(old, slices.Concat(forms, merged), r)
+	if err != nil {
+		return nil, err
+	}
+	bases = append(parent, bases...)
 	if stamp != 0 {
 		forms = append(forms, form{stampID, false, binary.AppendUvarint(nil, stamp)})
 	}
 	for _, f := range merged {
-		if f.id != stampID && find(forms, f.id).data == nil && !r.Drops(d.schema, f.id) {
+		outdated := isBase(f, forms[:r.Write]) || find(bases, f.id).data != nil
+		if f.id != stampID && find(forms, f.id).data == nil && !outdated && !d.drops(r, f.id) {
 			forms = append(forms, form{f.id, false, f.data})
 		}
 	}
+	forms = append(forms, bases...)
 	return r.encode(forms[:min(len(forms), maxForms)])
 }

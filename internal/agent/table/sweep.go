@@ -69,7 +69,7 @@ func (d *Declaration) isSwept(forms []form, r rule) bool {
 
 func (d *Declaration) obsolete(forms []form, r rule) func(form) bool {
 	r, _ = r.on(forms)
-	return func(f form) bool { return r.Drops(d.schema, f.id) }
+	return func(f form) bool { return d.drops(r, f.id) }
 }
 
 // rewrite is the edit of a sweep.
