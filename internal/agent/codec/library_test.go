@@ -62,6 +62,26 @@ func TestStandardTypes(t *testing.T) {
 	}
 }
 
+func TestATypeThatEmbedsAURLKeepsItsParts(t *testing.T) {
+	type link struct{ url.URL }
+	type titled struct {
+		url.URL
+		Title string
+	}
+	type both struct {
+		Link   link
+		Titled titled
+	}
+	for _, u := range []url.URL{{Path: "//a/b"}, {Path: "/a", RawQuery: "b#c"}, {Host: "h", User: url.User("u")}} {
+		sent := both{link{u}, titled{u, "t"}}
+		for _, got := range bothWays(t, sent) {
+			if !reflect.DeepEqual(got, sent) {
+				t.Errorf("got %#v, want %#v", got, sent)
+			}
+		}
+	}
+}
+
 func TestProtobufMessages(t *testing.T) {
 	oneofs, err := structpb.NewStruct(map[string]any{"a": 1, "b": []any{"x", nil, true, map[string]any{"c": 2}}})
 	if err != nil {

@@ -69,7 +69,7 @@ func appendMarshalled(buf []byte, v reflect.Value) ([]byte, error) {
 	if reflect.DeepEqual(value, back) {
 		return buf, nil
 	}
-	if u, ok := value.(*url.URL); ok && !sameParts(u, back.(*url.URL)) {
+	if u := urlIn(v); u != nil && marshalsAlike(u) && !sameParts(u, urlIn(reflect.ValueOf(back).Elem())) {
 		return nil, errors.New("this URL would read back with another host, path, query or fragment")
 	}
 	for range marshalSamples {
@@ -78,6 +78,17 @@ func appendMarshalled(buf []byte, v reflect.Value) ([]byte, error) {
 		}
 	}
 	return nil, fmt.Errorf("the methods of %s would read it back as another value", v.Type())
+}
+
+// urlIn returns v if it is a URL, or the URL that is all that v embeds, or nil.
+func urlIn(v reflect.Value) *url.URL {
+	switch t := v.Type(); {
+	case t == reflect.TypeFor[url.URL]():
+		return (*url.URL)(v.Addr().UnsafePointer())
+	case t.Kind() == reflect.Struct && t.NumField() == 1 && t.Field(0).Anonymous:
+		return urlIn(v.Field(0))
+	}
+	return nil
 }
 
 // sameParts reports whether two URLs with one text divide it alike. One that was built field by field need not.

@@ -3,20 +3,35 @@ package table
 import (
 	"net/url"
 	"reflect"
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
 )
 
 func TestAURLThatWouldReadBackAsAnotherIsRefused(t *testing.T) {
-	f := must.Have(newFormat(reflect.TypeFor[url.URL](), 0))(t)
+	type link struct{ url.URL }
+	type outerLink struct{ link }
 	for u, stored := range map[url.URL]bool{
 		{Path: "//a/b"}: false, {Scheme: "mailto", Path: "a@b"}: false, {Path: "/a", RawQuery: "b#c"}: false,
 		{}: true, {Path: "/a b"}: true, {Scheme: "https", Host: "h", Path: "a"}: true, {Scheme: "mailto", Opaque: "a@b"}: true,
 		*must.Get(url.Parse("https://u:p@h/a%2Fb?c#d%20e")): true,
 	} {
-		if _, err := f.encode(&u); (err == nil) != stored {
-			t.Errorf("%#v: %v", u, err)
+		for _, value := range []any{&u, &link{u}, &outerLink{link{u}}} {
+			f := must.Have(newFormat(reflect.TypeOf(value).Elem(), 0))(t)
+			if _, err := f.encode(value); (err == nil) != stored {
+				t.Errorf("%#v: %v", value, err)
+			}
 		}
 	}
+}
+
+// A lowerLink has a method of its own, which changes the URL that it embeds.
+type lowerLink struct{ url.URL }
+
+func (l *lowerLink) MarshalBinary() ([]byte, error) { return []byte(strings.ToLower(l.String())), nil }
+
+func TestATypeThatEmbedsAURLMayRespellIt(t *testing.T) {
+	f := must.Have(newFormat(reflect.TypeFor[lowerLink](), 0))(t)
+	must.Have(f.encode(&lowerLink{url.URL{Scheme: "https", Host: "Example.com"}}))(t)
 }
