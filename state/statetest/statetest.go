@@ -44,6 +44,7 @@ type Store struct {
 type Version struct {
 	ctx     context.Context
 	session *table.Session
+	tables  []Table
 }
 
 // Context returns the context with which to use the version's tables.
@@ -82,13 +83,28 @@ func (s *Store) deploy(tables []Table, allowBreaking bool) *Version {
 	described, err := table.Describe(tables)
 	s.must(err)
 	s.must(s.catalog.Admit(number, described, allowBreaking))
+	if len(s.versions) > 0 && s.origin(tables) < s.origin(s.versions[len(s.versions)-1].tables) {
+		s.catalog.RollBack(number)
+	}
 	s.catalog.Cut(number)
 	session := table.NewSession(table.Config{Store: s.memory, Version: number, Tables: append([]Table{}, tables...)})
 	s.t.Cleanup(session.Close)
-	version := &Version{context.WithValue(s.t.Context(), table.SessionKey{}, session), session}
+	version := &Version{context.WithValue(s.t.Context(), table.SessionKey{}, session), session, slices.Clone(tables)}
 	s.versions = append(s.versions, version)
 	s.spreadPolicy()
 	return version
+}
+
+// origin returns the number of the first version that declared these very tables, or else the next number.
+// As in a cluster, a cut to an earlier origin is a rollback.
+func (s *Store) origin(tables []Table) int {
+	for i, v := range s.versions {
+		isNew := func(t Table) bool { return !slices.Contains(v.tables, t) }
+		if len(v.tables) == len(tables) && !slices.ContainsFunc(tables, isNew) {
+			return i + 1
+		}
+	}
+	return len(s.versions) + 1
 }
 
 // Drain ends a rollout: the writes of all but the newest version are refused
