@@ -1,12 +1,10 @@
 package travel
 
 import (
-	"cmp"
 	"errors"
-	"slices"
+	"reflect"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 )
 
@@ -27,44 +25,88 @@ type declinedError struct{ Holders []*cardholder }
 
 func (*declinedError) Error() string { return "declined" }
 
-func TestCopyingAnErrorDoesNotWaitForItsOwnHold(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cyclic := &cardholder{name: "ann", cards: map[int]*cardholder{}}
-		cyclic.cards[1] = cyclic
-		sent := &declinedError{[]*cardholder{cyclic}}
-		for range 10 {
-			held := &cardholder{cards: map[int]*cardholder{}}
-			held.mu.Lock()
-			sent.Holders = append(sent.Holders, held)
-		}
-		began := time.Now()
-		got, ok := errors.AsType[*declinedError](Copy(sent))
-		if waited := time.Since(began); !ok || len(got.Holders) != 11 || got.Holders[0].name != "ann" || waited > 11*lockPatience {
-			t.Errorf("after %v it arrived as %#v", waited, got)
-		}
-	})
+// heldUntilTheEnd returns holders whose mutexes stay held during the test.
+func heldUntilTheEnd(t *testing.T, count int) (holders []*cardholder) {
+	for range count {
+		held := &cardholder{cards: map[int]*cardholder{}}
+		held.mu.Lock()
+		t.Cleanup(held.mu.Unlock)
+		holders = append(holders, held)
+	}
+	return holders
 }
 
-func TestAnErrorWithManyBusyMutexesArrivesRightOrNotAtAll(t *testing.T) {
-	for count, arrives := range map[int]int{5: 5, 100: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			sent := new(declinedError)
-			var writers sync.WaitGroup
-			for i := range count {
-				busy := &cardholder{name: "torn", cards: map[int]*cardholder{}}
-				busy.mu.Lock()
-				writers.Go(func() {
-					time.Sleep(time.Duration(i+1) * lockPatience / 2)
-					busy.name = "whole"
-					busy.mu.Unlock()
-				})
-				sent.Holders = append(sent.Holders, busy)
+func TestCopyingAnErrorDoesNotWaitForItsOwnHold(t *testing.T) {
+	setPatience(t, time.Millisecond)
+	cyclic := &cardholder{name: "ann", cards: map[int]*cardholder{}}
+	cyclic.cards[1] = cyclic
+	sent := &declinedError{append([]*cardholder{cyclic}, heldUntilTheEnd(t, 10)...)}
+	c := cloner{room: maxField}
+	c.clone(reflect.ValueOf(sent.Holders))
+	got, ok := errors.AsType[*declinedError](Copy(sent))
+	if !ok || len(got.Holders) != 11 || got.Holders[0].name != "ann" || c.waited > 11*lockPatience {
+		t.Errorf("after %v it arrived as %#v", c.waited, got)
+	}
+}
+
+func TestEachOfManyBusyMutexesIsWaitedFor(t *testing.T) {
+	setPatience(t, time.Hour)
+	byValue := make([]cardholder, 5)
+	var byPointer []*cardholder
+	for i := range byValue {
+		byPointer = append(byPointer, &byValue[i])
+	}
+	for _, list := range []any{byPointer, byValue} {
+		for i, busy := range byPointer {
+			busy.mu.Lock()
+			busy.name = "torn"
+			time.AfterFunc(time.Duration(i+1)*5*time.Millisecond, func() {
+				busy.name = "whole"
+				busy.mu.Unlock()
+			})
+		}
+		c := cloner{room: maxField, waited: 2 * lockPatience} // Earlier waits must not shorten these.
+		for i, copied := range c.clone(reflect.ValueOf(list)).Seq2() {
+			if name := reflect.Indirect(copied).FieldByName("name").String(); name != "whole" {
+				t.Fatalf("element %v of a %T arrived as %q", i, list, name)
 			}
-			got, _ := errors.AsType[*declinedError](Copy(sent))
-			writers.Wait()
-			if got = cmp.Or(got, new(declinedError)); len(got.Holders) != arrives || slices.ContainsFunc(got.Holders, func(c *cardholder) bool { return c.name != "whole" }) {
-				t.Errorf("of %d, %d arrived, or one was torn", count, len(got.Holders))
-			}
-		})
+		}
+	}
+}
+
+func TestAFieldWithTooManyBusyMutexesIsLost(t *testing.T) {
+	setPatience(t, time.Millisecond)
+	if got, ok := errors.AsType[*declinedError](Copy(&declinedError{heldUntilTheEnd(t, 100)})); ok && got.Holders != nil {
+		t.Errorf("%d arrived", len(got.Holders))
+	}
+}
+
+// A label marshals itself under its own lock, and has no map.
+type label struct {
+	mu   sync.Mutex
+	text string
+}
+
+func (l *label) MarshalText() ([]byte, error) {
+	if !l.mu.TryLock() {
+		return nil, errors.New("Lock would never return")
+	}
+	defer l.mu.Unlock()
+	return []byte(l.text), nil
+}
+
+func (l *label) UnmarshalText(text []byte) error {
+	l.text = string(text)
+	return nil
+}
+
+func TestAListsHeldMutexIsNotCopied(t *testing.T) {
+	setPatience(t, time.Millisecond)
+	labels := []label{{text: "a"}}
+	labels[0].mu.Lock()
+	defer labels[0].mu.Unlock()
+	got, _ := errors.AsType[*sharingError](Copy(&sharingError{7, labels}))
+	if copied, _ := got.Value.([]label); len(copied) != 1 || copied[0].text != "a" {
+		t.Errorf("it arrived as %v", got.Value)
 	}
 }

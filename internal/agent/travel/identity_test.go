@@ -6,6 +6,7 @@ import (
 	"io"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -92,8 +93,7 @@ func TestAnErrorWhoseMutexStaysHeldArrivesWhole(t *testing.T) {
 }
 
 func TestAnErrorIsReadUnderItsOwnMutex(t *testing.T) {
-	defer func(usual time.Duration) { lockPatience = usual }(lockPatience)
-	lockPatience = time.Hour // On a busy machine the writer may be paused with the lock.
+	setPatience(t, time.Hour) // On a busy machine the writer may be paused with the lock.
 	sent := &gatheredError{Failed: map[int]string{-1: "first"}}
 	var writer sync.WaitGroup
 	defer writer.Wait()
@@ -113,4 +113,42 @@ func TestAnErrorIsReadUnderItsOwnMutex(t *testing.T) {
 	if got, _ := errors.AsType[*gatheredError](Copy(sent)); len(got.Failed) != 101 {
 		t.Errorf("it arrived with %d entries", len(got.Failed))
 	}
+}
+
+// A mutex whose waiters have waited for a millisecond goes from each to the next, and is never free.
+func TestAnErrorWaitsItsTurnAtAMutexThatIsNeverFree(t *testing.T) {
+	setPatience(t, time.Hour)
+	const turnsBeforeCopy, lastTurn = 20, 3000
+	sent, turns, queued := &gatheredError{Failed: map[int]string{}}, 0, make(chan struct{})
+	var copied atomic.Bool
+	var writers sync.WaitGroup
+	for range 8 {
+		writers.Go(func() {
+			for more := true; more; {
+				sent.mu.Lock()
+				turns++
+				if turns == turnsBeforeCopy {
+					close(queued)
+				}
+				more = turns < lastTurn && !copied.Load()
+				sent.Failed[0] = "torn"
+				time.Sleep(2 * time.Millisecond)
+				sent.Failed[0] = fmt.Sprint("writing: ", more)
+				sent.mu.Unlock()
+			}
+		})
+	}
+	<-queued
+	got, _ := errors.AsType[*gatheredError](Copy(sent))
+	copied.Store(true)
+	writers.Wait()
+	if got.Failed[0] != "writing: true" {
+		t.Errorf("after %d turns it arrived with %q", turns, got.Failed[0])
+	}
+}
+
+func setPatience(t *testing.T, patience time.Duration) {
+	usual := lockPatience
+	t.Cleanup(func() { lockPatience = usual })
+	lockPatience = patience
 }

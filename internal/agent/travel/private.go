@@ -88,7 +88,7 @@ func (c *cloner) clone(v reflect.Value) reflect.Value {
 			return v
 		}
 		copied.Set(v)
-		c.cloneElements(copied)
+		c.cloneElements(copied, v)
 	default:
 		copied.Set(v)
 	}
@@ -121,33 +121,35 @@ func (c *cloner) cloneMap(m reflect.Value) reflect.Value {
 	return copied
 }
 
-// cloneElements replaces the elements of a list, which is a shallow copy.
-func (c *cloner) cloneElements(list reflect.Value) {
+// cloneElements replaces the elements of a list, which is a shallow copy of original.
+// They are read from the original, because only its mutexes guard them.
+func (c *cloner) cloneElements(list, original reflect.Value) {
 	if list.Len() > c.room {
 		c.room = -1
 		return
 	}
+	// A shallow copy of a mutex that is held would never be released.
+	deep := planOf(list.Type()).holdsMap || coordinates(list.Type().Elem())
 	if list.Kind() == reflect.Slice && !list.IsNil() {
-		list.Set(reflect.AppendSlice(reflect.MakeSlice(list.Type(), 0, list.Len()), list))
+		original = list.Slice(0, list.Len()) // The original's length may change.
+		list.Set(reflect.MakeSlice(list.Type(), list.Len(), list.Len()))
+		if !deep {
+			reflect.Copy(list, original)
+		}
 	}
-	for i := 0; i < list.Len() && c.room >= 0 && planOf(list.Type()).holdsMap; i++ {
-		list.Index(i).Set(c.clone(list.Index(i)))
+	for i := 0; i < list.Len() && c.room >= 0 && deep; i++ {
+		list.Index(i).Set(c.clone(original.Index(i)))
 	}
-}
-
-type tryLocker interface {
-	sync.Locker
-	TryLock() bool
 }
 
 // lock takes those mutexes of a struct that it can get soon, and returns what releases them.
 func (c *cloner) lock(v reflect.Value) (unlock func()) {
-	var held []tryLocker
+	var held []sync.Locker
 	for i := range v.NumField() {
 		if !isMutex(v.Field(i).Type()) {
 			continue
 		}
-		if mutex := exposed(v.Field(i)).Addr().Interface().(tryLocker); c.lockSoon(mutex) {
+		if mutex, free := tryToRead(exposed(v.Field(i)).Addr().Interface()); free || c.await(mutex) {
 			held = append(held, mutex)
 		}
 	}
@@ -158,17 +160,39 @@ func (c *cloner) lock(v reflect.Value) (unlock func()) {
 	}
 }
 
-func (c *cloner) lockSoon(mutex tryLocker) bool {
-	for before := c.waited; !mutex.TryLock(); {
-		if c.waited > patiences*lockPatience {
-			c.room = -1
-		}
-		if c.room < 0 || c.waited-before > lockPatience {
-			return false
-		}
-		began := time.Now()
-		time.Sleep(50 * time.Microsecond)
-		c.waited += time.Since(began)
+// tryToRead returns the lock that a reader takes of either kind of mutex, and whether it has taken it.
+func tryToRead(mutex any) (_ sync.Locker, taken bool) {
+	if shared, ok := mutex.(*sync.RWMutex); ok {
+		return shared.RLocker(), shared.TryRLock()
 	}
-	return true
+	return mutex.(*sync.Mutex), mutex.(*sync.Mutex).TryLock()
+}
+
+// await queues for a mutex, and reports whether it was taken in time. Trying again and again would
+// not do, because a busy mutex goes straight from one waiter to the next, and is never free.
+func (c *cloner) await(mutex sync.Locker) (taken bool) {
+	if c.waited > patiences*lockPatience {
+		c.room = -1
+	}
+	if c.room < 0 {
+		return false
+	}
+	locked, abandoned := make(chan struct{}), make(chan struct{})
+	go func() {
+		mutex.Lock()
+		select {
+		case locked <- struct{}{}:
+		case <-abandoned:
+			mutex.Unlock()
+		}
+	}()
+	began := time.Now()
+	select {
+	case <-locked:
+		taken = true
+	case <-time.After(lockPatience):
+		close(abandoned)
+	}
+	c.waited += min(time.Since(began), lockPatience)
+	return taken
 }
