@@ -11,3 +11,6 @@
   one, and nothing says which lock guards it. Not to copy at all would break `errors.As` across processes. The manual's warning is back.
 - **Test:** `TestAMapInTheMiddleOfAWriteIsLostAndEndsNothing` and `TestAnErrorWhoseMutexStaysHeldArrivesWhole`.
   `TestAValueThatIsHalfWrittenUnderAnotherLockIsNotCopied` is an expected failure.
+- **Not taken:** I looked for a rule that reads only what is safe. A map that the method has just made looks the same as one that its module shares,
+  so that rule copies no map, string or interface that no mutex of the error guards. That is nearly every error, and the manual of v0.5.0 promises
+  them whole. Deleting entries.go alone would bring back the crash at most calls, since Go's check of a map cannot be recovered from.

@@ -7,8 +7,9 @@
   in two passes. If they differ, the field is lost. [A narrow race is left](error-map-under-other-lock-still-crashes.md).
   The error's own mutex is still held, since that makes the copy exact. The
   comparisons with a package-level variable and with an accessor's answer, which also iterated live maps, use such copies too.
-- **Cost:** Each map in an error is read twice and copied once more. The header's type is found by its name in package reflect, so a Go release
-  that renames it stops every program at start-up until this code follows.
+- **Cost:** Each map in an error is read twice and copied once more. The header's type is found by its name in package reflect, so under a Go release
+  that renames it maps are read in place, as in v0.5.0. `TestMapsArriveIfGoRenamesTheirHeader` then fails until this code follows. At first such a
+  release stopped every program at start-up.
 - **Test:** `TestAMapInTheMiddleOfAWriteIsLostAndEndsNothing`, `TestAMapThatAnotherLockGuardsArrivesRightOrNotAtAll` (without the race detector)
   and `TestMapsWithinAGuardedMapAreCopiedUnderItsLock`.
 - **Notes:** Under a foreign lock this is still a read beside a writer, as it is for any other field, and the race detector says so. An entry that

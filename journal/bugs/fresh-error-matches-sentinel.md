@@ -11,3 +11,5 @@
 - **Cost:** The pass over the binary's variables moves to start-up.
 - **Test:** `TestAFreshErrorDoesNotMatchASentinelWithItsText` and `TestACopyOfASentinelMatchesItAfterAnotherCall`.
   `TestAFreshErrorDoesNotMatchASentinelThatNoVariableHolds` is an expected failure.
+- **Not taken:** Comparing addresses would be exact within one process, but a call would then answer by where its module is placed. Naming a sentinel
+  by its path from a variable needs the types of the binary's variables, which Go does not keep. Never matching breaks each sentinel in a map.

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/maphash"
 	"reflect"
-	"runtime"
 	"runtime/debug"
 	"unsafe"
 )
@@ -20,20 +19,24 @@ import (
 // restless marks the maps that have been seen to change.
 var restless tags[struct{}]
 
-// mapHeader is the type that a map points to. It and its mark are found by name, so a Go release
-// that changes them stops the program at start-up, and one that moves them does no harm.
-var (
-	mapHeader = fieldType(fieldType(reflect.TypeFor[reflect.MapIter](), "hiter"), "m").Elem()
-	_         = fieldType(mapHeader, writeMark)
-)
+// mapHeader is the type that a map points to. It and its mark are found by name, so a Go release that moves
+// them does no harm. If one renames them it is nil, and maps are read in place, as a range loop reads them.
+var mapHeader = func() reflect.Type {
+	pointer := fieldType(fieldType(reflect.TypeFor[reflect.MapIter](), "hiter"), "m")
+	if pointer == nil || pointer.Kind() != reflect.Pointer || fieldType(pointer.Elem(), writeMark) == nil {
+		return nil
+	}
+	return pointer.Elem()
+}()
 
 const writeMark = "writing"
 
+// fieldType returns the type of a struct's field, or nil if t is no struct with such a field.
 func fieldType(t reflect.Type, name string) reflect.Type {
-	field, found := t.FieldByName(name)
-	if !found {
-		panic("placewell does not know the maps of " + runtime.Version() + ": " + t.String() + " has no field " + name)
+	if t == nil || t.Kind() != reflect.Struct {
+		return nil
 	}
+	field, _ := t.FieldByName(name)
 	return field.Type
 }
 
@@ -85,6 +88,9 @@ func passOver(live reflect.Value, limit int) (p pass) {
 // withOwnHeader returns a map that shares the tables of m, or the zero Value if m is being written.
 // Copies from before and after a moment with no write are equal only if neither is torn.
 func withOwnHeader(m reflect.Value) reflect.Value {
+	if mapHeader == nil {
+		return m
+	}
 	live := reflect.NewAt(mapHeader, m.UnsafePointer()).Elem()
 	var copies [3]reflect.Value
 	for i := range copies {

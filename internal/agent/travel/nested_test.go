@@ -89,6 +89,15 @@ func TestAMapInTheMiddleOfAWriteIsLostAndEndsNothing(t *testing.T) {
 	}
 }
 
+func TestMapsArriveIfGoRenamesTheirHeader(t *testing.T) {
+	if mapHeader == nil {
+		t.Fatal("this Go release has renamed it, so a map under another lock can end the process")
+	}
+	defer func(found reflect.Type) { mapHeader = found }(mapHeader)
+	mapHeader = fieldType(fieldType(reflect.TypeFor[reflect.MapIter](), "renamed"), "m")
+	TestAMapThatHoldsStillArrivesWhole(t)
+}
+
 func TestAMapThatHoldsStillArrivesWhole(t *testing.T) {
 	for _, size := range []int{0, 1, 9, 5000} {
 		counts := map[string]int{}
