@@ -2,6 +2,7 @@ package state_test
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"reflect"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -93,6 +95,35 @@ func TestAnUpKeepsWhatAnOldWriteDidNotRound(t *testing.T) {
 	must.Pass(t, c.next.Put(c.after, "k", []fine{{11}, {22}, {33}}))
 	must.Pass(t, replace(c.before, c.old, []coarse{{3}, {1}, {5}, {6}}))
 	expectRecord(c.after, t, c.next, []fine{{33}, {11}, {50}, {60}})
+}
+
+func TestAnUpGivesNoElementWhatAnotherHad(t *testing.T) {
+	type coarse struct{ Item, Kilos int }
+	type fine struct{ Item, Grams int }
+	c := ignoringPrevious(t,
+		eachElement(func(c coarse) fine { return fine{c.Item, c.Kilos * 1000} }),
+		eachElement(func(f fine) coarse { return coarse{f.Item, f.Grams / 1000} }))
+	stored := []fine{{1, 1500}, {2, 1600}, {2, 1700}}
+	must.Pass(t, c.next.Put(c.after, "k", stored))
+	must.Pass(t, replace(c.before, c.old, []coarse{{9, 1}, {2, 1}, {2, 1}}))
+	expectRecord(c.after, t, c.next, []fine{{9, 1000}, {2, 1600}, {2, 1700}})
+	must.Pass(t, c.next.Put(c.after, "k", stored))
+	must.Pass(t, replace(c.before, c.old, []coarse{{1, 1}, {2, 1}}))
+	expectRecord(c.after, t, c.next, []fine{{1, 1500}, {2, 1000}})
+}
+
+func TestAnUpThatIgnoresPreviousErasesNothingInAnEditedElement(t *testing.T) {
+	type renamed struct{ Title, Phone string }
+	c := ignoringPrevious(t,
+		eachElement(func(c nameOnly) renamed { return renamed{Title: c.Name} }),
+		eachElement(func(r renamed) nameOnly { return nameOnly{r.Title} }))
+	must.Pass(t, c.next.Put(c.after, "k", []renamed{{"a", "555"}}))
+	must.Pass(t, replace(c.before, c.old, []nameOnly{{"b"}}))
+	var wrong error
+	if got, _, _ := c.next.Get(c.after, "k"); got[0].Phone != "555" {
+		wrong = errors.New("the old version's write erased the phone")
+	}
+	knownbug.Expect(t, "up-beside-rename-erases-field", wrong)
 }
 
 func TestAMapKeyThatUpRespellsIsNotPutBack(t *testing.T) {

@@ -20,14 +20,16 @@ import (
 type crossing struct {
 	from, to      *format
 	convert, back func(from, previous any) any
+	// isUp is set for the way to the newer form, which is taken after the older version's write.
+	isUp bool
 }
 
 // up returns the crossing from the form d.forms[i+1] to d.forms[i].
 func (d *Declaration) up(i int) crossing {
-	return crossing{d.forms[i+1], d.forms[i], d.conversions[i].Up, d.conversions[i].Down}
+	return crossing{d.forms[i+1], d.forms[i], d.conversions[i].Up, d.conversions[i].Down, true}
 }
 
-func (c crossing) reverse() crossing { return crossing{c.to, c.from, c.back, c.convert} }
+func (c crossing) reverse() crossing { return crossing{c.to, c.from, c.back, c.convert, !c.isUp} }
 
 // run applies the program's conversion. Previous may be nil.
 func (c crossing) run(from, previous []byte) ([]byte, error) {
@@ -134,16 +136,16 @@ func (c crossing) restore(source, result, unchanged, previous []byte, meaning fu
 		}
 		return nil
 	}
-	all := merger{keep: func(string) bool { return true }}
+	all := merger{keep: func(string) bool { return true }, final: c.isUp}
 	if merged := try(&all); merged != nil {
 		return merged, all.unpaired
 	}
 	kept := map[string]bool{}
-	none := merger{keep: func(path string) bool { return kept[path] }}
+	none := merger{keep: func(path string) bool { return kept[path] }, final: c.isUp}
 	none.merge("", r, u, p)
 	for _, path := range none.offered {
 		kept[path] = true
-		merged := try(&merger{keep: none.keep})
+		merged := try(&merger{keep: none.keep, final: c.isUp})
 		if kept[path] = merged != nil; merged != nil {
 			result = merged
 		}

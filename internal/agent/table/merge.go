@@ -9,6 +9,8 @@ import (
 // such as ".Lines[].Note", which all the elements of a list share, as do a map's under "{}".
 type merger struct {
 	keep func(path string) bool
+	// final is set if the write has been made, and so cannot be refused for an unclear pairing.
+	final bool
 	// offered lists the paths that keep was asked about, outermost first.
 	offered []string
 	// changed lists the lists that the write changed, and unpaired those of them in which
@@ -102,6 +104,9 @@ func (m *merger) mergeElements(path string, result, unchanged, previous reflect.
 		return result
 	}
 	origins, certain := pair(result, unchanged)
+	if m.final {
+		keepEvident(origins, result, unchanged)
+	}
 	if !certain {
 		m.unpaired = including(m.unpaired, path)
 	}
@@ -144,6 +149,23 @@ func pair(now, before reflect.Value) (origins []int, certain bool) {
 	}
 	leftOver := func(element string) bool { return len(left[element]) > 0 }
 	return origins, !slices.ContainsFunc(ours, leftOver) && (!slices.Contains(origins, -1) || !slices.ContainsFunc(theirs, leftOver))
+}
+
+// keepEvident sets to -1 the origin of each element that may be another than the one it was
+// paired with: one that has changed, or that has more or fewer equals than before.
+func keepEvident(origins []int, now, before reflect.Value) {
+	ours, surplus := encodeElements(now), map[string]int{}
+	for _, element := range ours {
+		surplus[element]++
+	}
+	for _, element := range encodeElements(before) {
+		surplus[element]--
+	}
+	for i, element := range ours {
+		if surplus[element] != 0 {
+			origins[i] = -1
+		}
+	}
 }
 
 func encodeElements(list reflect.Value) []string {
