@@ -63,3 +63,23 @@ func TestADerivedFieldThatIsAddedAgainFollowsTheWritesBetween(t *testing.T) {
 	must.Pass(t, replace(without, second, nameOnly{"Di"}))
 	expectRecord(again, t, third, indexed{"Di", "di"})
 }
+
+func TestAnOldWriteReachesAFieldThatDownTakesFromPrevious(t *testing.T) {
+	type old struct{ Status string }
+	type next struct{ Status, Reason string }
+	first := statetest.NewTable[old]("t")
+	second := statetest.NewTable[next]("t", state.From(
+		func(o old, previous *next) next { return next{o.Status, orZero(previous).Reason} },
+		func(n next, previous *old) old {
+			if n.Status == "held" { // The old version does not know this status.
+				return orZero(previous)
+			}
+			return old{n.Status}
+		}))
+	store := statetest.NewStore(t)
+	before, after := store.Deploy(first).Context(), store.Deploy(second).Context()
+	must.Pass(t, first.Put(before, "k", old{"open"}))
+	must.Pass(t, replace(after, second, next{"held", "customs"}))
+	must.Pass(t, replace(before, first, old{"cancelled"}))
+	expectRecord(after, t, second, next{"cancelled", "customs"})
+}
