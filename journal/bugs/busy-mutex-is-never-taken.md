@@ -9,7 +9,7 @@
 - **Fix:** A goroutine queues for the mutex, and unlocks it at once if the copy has given up by then. An `RWMutex` is taken for reading. A list's elements
   are read from the original.
 - **Cost:** A mutex that is never unlocked keeps one goroutine for each copy. Inside `testing/synctest`, time stands still while a copy waits.
-- **Test:** `TestAnErrorWaitsItsTurnAtAMutexThatIsNeverFree`, `TestEachOfManyBusyMutexesIsWaitedFor` and `TestAListsHeldMutexIsNotCopied` failed before
+- **Test:** `TestAnErrorWaitsItsTurnAtAMutexThatIsNeverFree`, `TestEachOfManyBusyMutexesIsWaitedFor` and `TestAHeldMutexIsNotCopied` failed before
   the fix. The two tests of
   cycle_test.go could no longer use synctest, so they became three that count the waits.
 - **Notes:** `TestAnErrorIsReadUnderItsOwnMutex` keeps its patience of an hour. With 50 ms it accepted a lost map, and with the hour it accepts only the whole

@@ -133,9 +133,9 @@ func ForType(t reflect.Type) (*Dynamic, error) {
 // Flat reports whether assignment is already a full copy of a value.
 func (d *Dynamic) Flat() bool { return d.program.flat() }
 
-// Append adds the encoding of v, which must be of the codec's type, to buf.
-func (d *Dynamic) Append(buf []byte, v any) ([]byte, error) {
-	return encode(buf, d.program, d.box(v).UnsafePointer())
+// Append adds the encoding of v to buf. It must be addressable and of the codec's type, and its methods run on v itself.
+func (d *Dynamic) Append(buf []byte, v reflect.Value) ([]byte, error) {
+	return encode(buf, d.program, v.Addr().UnsafePointer())
 }
 
 // Decode returns the value that data encodes.

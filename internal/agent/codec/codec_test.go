@@ -223,7 +223,7 @@ func TestDynamicAndDelegated(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	data, appendErr := c.Append(nil, sent)
+	data, appendErr := c.Append(nil, reflect.ValueOf(&sent).Elem())
 	remote, decodeErr := c.Decode(data)
 	local, copyErr := c.Copy(sent)
 	if err := errors.Join(appendErr, decodeErr, copyErr); err != nil {

@@ -17,7 +17,7 @@ func compile(t reflect.Type) (*program, error) {
 		if p, err := c.program(t, t.String()); err != nil {
 			result = err
 		} else {
-			p.strings = p.reachesString(map[*program]bool{})
+			p.finishRoot()
 			result = p
 		}
 		compiled.Store(t, result)

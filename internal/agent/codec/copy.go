@@ -11,6 +11,9 @@ import (
 type copier struct{ budget }
 
 func detach(p *program, v unsafe.Pointer) error {
+	if p.locks {
+		return recode(p, v)
+	}
 	var c copier
 	c.values(p, v, 1)
 	return c.err

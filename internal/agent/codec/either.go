@@ -57,7 +57,7 @@ func eitherWay(t reflect.Type, methods *custom) *custom {
 	if err != nil {
 		return methods
 	}
-	structure.strings = structure.reachesString(map[*program]bool{})
+	structure.finishRoot()
 	e := either{t, methods, structure}
 	return &custom{append: e.append, decode: e.decode}
 }

@@ -34,6 +34,8 @@ type program struct {
 	raw bool
 	// strings is set if a value may reach a string.
 	strings bool
+	// locks is set if it may reach a type that has a lock, and travels by its methods.
+	locks bool
 	// scratch holds pointers to zero values, for Codec.borrow.
 	scratch sync.Pool
 }
@@ -108,14 +110,20 @@ func (p *program) finish() {
 	p.raw = p.size == 0 || len(p.ops) == 1 && p.ops[0].code == opBytes && uintptr(p.ops[0].length) == p.size
 }
 
-func (p *program) reachesString(seen map[*program]bool) bool {
+// finishRoot derives what follows from all the programs that p reaches, which must be finished.
+func (p *program) finishRoot() {
+	p.strings = p.reaches(func(o op) bool { return o.code == opString }, map[*program]bool{})
+	p.locks = p.reaches(op.marshalsLock, map[*program]bool{})
+}
+
+func (p *program) reaches(wanted func(op) bool, seen map[*program]bool) bool {
 	if p == nil || seen[p] {
 		return false
 	}
 	seen[p] = true
-	reaches := func(p *program) bool { return p.reachesString(seen) }
+	reaches := func(p *program) bool { return p.reaches(wanted, seen) }
 	return slices.ContainsFunc(p.ops, func(o op) bool {
-		return o.code == opString || reaches(o.key) || reaches(o.elem) || slices.ContainsFunc(o.variants, reaches)
+		return wanted(o) || reaches(o.key) || reaches(o.elem) || slices.ContainsFunc(o.variants, reaches)
 	})
 }
 

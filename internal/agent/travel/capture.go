@@ -143,7 +143,7 @@ func (c *copier) take(v reflect.Value) value {
 		encoded := false
 		safely(func() { // It may run a type's own methods.
 			var err error
-			data, err = p.codec.Append(nil, v.Interface())
+			data, err = p.codec.Append(nil, addressable(v))
 			encoded = err == nil
 		})
 		if c.room -= len(data); !encoded {

@@ -100,13 +100,53 @@ func (l *label) UnmarshalText(text []byte) error {
 	return nil
 }
 
-func TestAListsHeldMutexIsNotCopied(t *testing.T) {
+func TestAHeldMutexIsNotCopied(t *testing.T) {
 	setPatience(t, time.Millisecond)
 	labels := []label{{text: "a"}}
 	labels[0].mu.Lock()
 	defer labels[0].mu.Unlock()
 	got, _ := errors.AsType[*sharingError](Copy(&sharingError{7, labels}))
 	if copied, _ := got.Value.([]label); len(copied) != 1 || copied[0].text != "a" {
-		t.Errorf("it arrived as %v", got.Value)
+		t.Errorf("a list arrived as %v", got.Value)
+	}
+	got, _ = errors.AsType[*sharingError](Copy(&sharingError{7, &labels[0]}))
+	if copied, _ := got.Value.(*label); copied == nil || copied.text != "a" {
+		t.Errorf("a pointer arrived as %v", got.Value)
+	}
+}
+
+// A vault marshals itself under a lock that lies deeper in it. It knows its address, to tell when it has been copied.
+type vault struct {
+	self  *vault
+	inner struct {
+		sync.Mutex
+		text string
+	}
+}
+
+func (v *vault) MarshalText() ([]byte, error) {
+	if v.self != v {
+		return nil, errors.New("this is a copy, whose mutex guards nothing")
+	}
+	v.inner.Lock()
+	defer v.inner.Unlock()
+	return []byte(v.inner.text), nil
+}
+
+func (v *vault) UnmarshalText(text []byte) error {
+	v.inner.text = string(text)
+	return nil
+}
+
+func TestATypeThatHidesItsLockIsMarshalledInPlace(t *testing.T) {
+	vaults := make([]vault, 1)
+	vaults[0].self, vaults[0].inner.text = &vaults[0], "a"
+	got, _ := errors.AsType[*sharingError](Copy(&sharingError{7, vaults}))
+	if copied, _ := got.Value.([]vault); len(copied) != 1 || copied[0].inner.text != "a" {
+		t.Errorf("a list arrived as %v", got.Value)
+	}
+	got, _ = errors.AsType[*sharingError](Copy(&sharingError{7, &vaults[0]}))
+	if copied, _ := got.Value.(*vault); copied == nil || copied.inner.text != "a" {
+		t.Errorf("a pointer arrived as %v", got.Value)
 	}
 }

@@ -22,8 +22,11 @@ type plan struct {
 	// live marks a struct that other goroutines may be changing, or that means
 	// nothing in another process. It is not even read.
 	live bool
-	// holdsMap is set if a value may lead to a map.
-	holdsMap bool
+	// deep is set if a value may lead to a map or a mutex, so that a shallow copy of it is not enough.
+	deep bool
+	// selfLocking marks a struct that marshals itself, and whose lock is not a mutex among its own
+	// fields. Only its methods can read it, so they are given the original.
+	selfLocking bool
 }
 
 var plans sync.Map // from reflect.Type to plan
@@ -32,39 +35,19 @@ func planOf(t reflect.Type) plan {
 	if p, ok := plans.Load(t); ok {
 		return p.(plan)
 	}
-	p := plan{holdsMap: reaches(t, func(t reflect.Type) bool { return t.Kind() == reflect.Map || t.Kind() == reflect.Interface }, nil)}
+	needsCopy := func(t reflect.Type) bool {
+		return t.Kind() == reflect.Map || t.Kind() == reflect.Interface || isMutex(t)
+	}
+	p := plan{deep: codec.Reaches(t, needsCopy, nil)}
 	// The codec would come back to this package for an error, where nothing would bound a cycle.
-	if c, err := codec.ForType(t); err != nil || reaches(t, func(t reflect.Type) bool { return t == errorType }, nil) {
+	if c, err := codec.ForType(t); err != nil || codec.Reaches(t, func(t reflect.Type) bool { return t == errorType }, nil) {
 		p.live = t.Kind() == reflect.Struct && (isStream(t) || coordinates(t))
-	} else if codec.Opaque(t) || !reaches(t, func(t reflect.Type) bool { return t.Kind() == reflect.Pointer }, nil) {
+	} else if codec.Opaque(t) || !codec.Reaches(t, func(t reflect.Type) bool { return t.Kind() == reflect.Pointer }, nil) {
 		p.codec = c
+		p.selfLocking = t.Kind() == reflect.Struct && codec.Marshals(t) && codec.HasLock(t) && !hasMutex(t)
 	}
 	plans.Store(t, p)
 	return p
-}
-
-// reaches reports whether t or any type within it is wanted. It skips those already seen.
-func reaches(t reflect.Type, wanted func(reflect.Type) bool, seen map[reflect.Type]bool) bool {
-	if wanted(t) || seen[t] {
-		return wanted(t)
-	}
-	if seen == nil {
-		seen = map[reflect.Type]bool{}
-	}
-	seen[t] = true
-	switch t.Kind() {
-	case reflect.Map:
-		return reaches(t.Key(), wanted, seen) || reaches(t.Elem(), wanted, seen)
-	case reflect.Pointer, reflect.Slice, reflect.Array:
-		return reaches(t.Elem(), wanted, seen)
-	case reflect.Struct:
-		for field := range t.Fields() {
-			if reaches(field.Type, wanted, seen) {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func isStream(t reflect.Type) bool {
@@ -98,6 +81,15 @@ func isDescriptor(t reflect.Type) bool {
 
 func isMutex(t reflect.Type) bool {
 	return t == reflect.TypeFor[sync.Mutex]() || t == reflect.TypeFor[sync.RWMutex]()
+}
+
+func hasMutex(t reflect.Type) bool {
+	for field := range t.Fields() {
+		if isMutex(field.Type) {
+			return true
+		}
+	}
+	return false
 }
 
 // isExchange reports whether t describes an HTTP exchange, as the errors of many API

@@ -57,8 +57,7 @@ func alike(a, b reflect.Value) bool {
 
 func (c *cloner) clone(v reflect.Value) reflect.Value {
 	t := v.Type()
-	p := planOf(t)
-	if c.room--; c.room < 0 || p.live {
+	if c.room--; c.room < 0 || c.leaves(t) {
 		return v
 	}
 	copied := reflect.New(t).Elem()
@@ -76,7 +75,7 @@ func (c *cloner) clone(v reflect.Value) reflect.Value {
 			copied.Set(c.clone(copied.Elem()))
 		}
 	case reflect.Pointer:
-		if copied.Set(v); !copied.IsNil() && p.holdsMap && !planOf(t.Elem()).live && (c.whole || placeOf(copied) == 0) {
+		if copied.Set(v); !copied.IsNil() && planOf(t).deep && !c.leaves(t.Elem()) && (c.whole || placeOf(copied) == 0) {
 			copied.Set(c.cloneTarget(copied))
 		}
 	case reflect.Map:
@@ -84,7 +83,7 @@ func (c *cloner) clone(v reflect.Value) reflect.Value {
 			copied.Set(c.cloneMap(copied))
 		}
 	case reflect.Slice, reflect.Array:
-		if planOf(t.Elem()).live {
+		if c.leaves(t.Elem()) {
 			return v
 		}
 		copied.Set(v)
@@ -93,6 +92,12 @@ func (c *cloner) clone(v reflect.Value) reflect.Value {
 		copied.Set(v)
 	}
 	return copied
+}
+
+// leaves reports whether a value of t stays shared with the original.
+func (c *cloner) leaves(t reflect.Type) bool {
+	p := planOf(t)
+	return p.live || p.selfLocking && !c.whole
 }
 
 func (c *cloner) cloneTarget(pointer reflect.Value) reflect.Value {
@@ -128,8 +133,7 @@ func (c *cloner) cloneElements(list, original reflect.Value) {
 		c.room = -1
 		return
 	}
-	// A shallow copy of a mutex that is held would never be released.
-	deep := planOf(list.Type()).holdsMap || coordinates(list.Type().Elem())
+	deep := planOf(list.Type()).deep
 	if list.Kind() == reflect.Slice && !list.IsNil() {
 		original = list.Slice(0, list.Len()) // The original's length may change.
 		list.Set(reflect.MakeSlice(list.Type(), list.Len(), list.Len()))
