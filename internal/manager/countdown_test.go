@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,8 +30,14 @@ func TestFollowersCountDownToTheSameInstant(t *testing.T) {
 	address := c.addresses[slices.IndexFunc(c.addresses, func(a string) bool { return a != leader })]
 	follower := must(c.nodeDialer.Dial(t.Context(), address, rpc.Target{Role: pki.Manager, Service: control.FleetService}))(t)
 	defer follower.Close()
-	_, err := lease.Count.Call(t.Context(), follower, 2)
-	c.mentions(err, "has not just cut to version 2")
+	// A follower gives the leader only a moment to answer, which its first handshake can outlast.
+	c.eventually("the leader's refusal is passed on", func() bool {
+		countdown, err := lease.Count.Call(t.Context(), follower, 2)
+		if err == nil {
+			t.Fatalf("before the cut, the countdown is %+v", countdown)
+		}
+		return strings.Contains(err.Error(), "has not just cut to version 2")
+	})
 
 	wait := c.begin("b2", build(3, ""))
 	var blueEnds, greenBegins clock.Time
