@@ -1,13 +1,16 @@
 package agent_test
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -91,4 +94,68 @@ func TestWaitingForAnotherCallersUpdateIsAQueue(t *testing.T) {
 			return err
 		})
 	})
+}
+
+// delayedStore makes each operation take a while.
+type delayedStore struct {
+	kv.Store
+	delay time.Duration
+	err   error
+}
+
+func (s delayedStore) Get(ctx context.Context, key kv.Key) (kv.Record, error) {
+	time.Sleep(s.delay)
+	record, err := s.Store.Get(ctx, key)
+	return record, cmp.Or(s.err, err)
+}
+
+func (s delayedStore) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
+	time.Sleep(s.delay)
+	if s.err != nil {
+		return kv.Record{}, false, s.err
+	}
+	return s.Store.Swap(ctx, w)
+}
+
+func TestOnlyALongWaitForAStoreThatAnswersIsAQueue(t *testing.T) {
+	const times = 20
+	operations := map[string]func(context.Context) error{
+		"Put":    write,
+		"Delete": func(ctx context.Context) error { return counts.Delete(ctx, "k") },
+		"Get": func(ctx context.Context) error {
+			_, _, err := counts.Get(ctx, "k")
+			return err
+		},
+		"Update": func(ctx context.Context) error {
+			_, err := counts.Update(ctx, "k", func(n *int, _ bool) error { time.Sleep(time.Second); *n++; return nil })
+			return err
+		},
+	}
+	for _, c := range []struct {
+		store  delayedStore
+		queued time.Duration
+	}{
+		{delayedStore{delay: 200 * time.Millisecond}, times * 200 * time.Millisecond},
+		{delayedStore{delay: 20 * time.Millisecond}, 0},
+		{delayedStore{delay: time.Second, err: outcome.Refused("the shard is down")}, 0},
+	} {
+		for name, operation := range operations {
+			synctest.Test(t, func(t *testing.T) {
+				c.store.Store = kv.NewMemory()
+				p := start(t, c.store, module(inner, write))
+				p.run(stage(control.Alone), 0)
+				queued := p.queuedIn(t, func(ctx context.Context) error {
+					for range times {
+						if err := operation(ctx); (err == nil) != (c.store.err == nil) {
+							t.Errorf("%s gave %v", name, err)
+						}
+					}
+					return nil
+				})
+				if queued.Round(10*time.Millisecond) != c.queued {
+					t.Errorf("%s queued for %v, in a store that takes %v and gives %v", name, queued, c.store.delay, c.store.err)
+				}
+			})
+		}
+	}
 }

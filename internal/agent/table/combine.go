@@ -65,7 +65,7 @@ func (s *Session) submit(key kv.Key, u *update) error {
 		s.mu.Unlock()
 		return errBusyKey
 	}
-	defer u.noteQueued(p, p.edited.Load())
+	defer u.noteQueued(p, time.Now(), p.edited.Load())
 	p.waiting = append(p.waiting, u)
 	w := p.start()
 	if w == nil || len(w.batch) > 1 {

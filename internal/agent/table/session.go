@@ -36,7 +36,7 @@ type Charge struct {
 	Waits   *atomic.Int32
 	Timed   *timing.Span
 	Writing Writing
-	// Origin is told how long an update has queued, as in rpc.NoteQueued.
+	// Origin is told how long the operation has queued, as in rpc.NoteQueued.
 	Origin context.Context
 }
 

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -22,7 +23,9 @@ func Get[T any](ctx context.Context, d *Declaration, key string) (value T, found
 	if err != nil {
 		return value, false, d.fail(ctx, key, err)
 	}
+	began := time.Now()
 	record, err := s.get(ctx, d.key(key))
+	noteSlowStore(s.Origin, time.Since(began), err)
 	if err != nil || record.Revision == 0 {
 		return value, false, d.fail(ctx, key, err)
 	}
@@ -52,7 +55,7 @@ func Put[T any](ctx context.Context, d *Declaration, key string, value T) error 
 	}
 	data, err := d.write(&value, nil, s.rule(d))
 	if err == nil {
-		_, _, err = s.swap(ctx, s.author, kv.Write{Key: d.key(key), Always: true, Value: data})
+		err = s.overwrite(ctx, kv.Write{Key: d.key(key), Always: true, Value: data})
 	}
 	return d.fail(ctx, key, err)
 }
@@ -62,9 +65,16 @@ func Delete(ctx context.Context, d *Declaration, key string) error {
 	s, err := enter(ctx, d, key, true)
 	defer s.end()
 	if err == nil {
-		_, _, err = s.swap(ctx, s.author, kv.Write{Key: d.key(key), Always: true, Delete: true})
+		err = s.overwrite(ctx, kv.Write{Key: d.key(key), Always: true, Delete: true})
 	}
 	return d.fail(ctx, key, err)
+}
+
+func (o operation) overwrite(ctx context.Context, w kv.Write) error {
+	began := time.Now()
+	_, _, err := o.swap(ctx, o.author, w)
+	noteSlowStore(o.Origin, time.Since(began), err)
+	return err
 }
 
 // Update changes the value of key atomically, and returns the new value. An

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // An edit returns the record that should follow old, where nil is no record. It
@@ -91,14 +90,6 @@ func (u *update) wait() error {
 		return outcome.Unknown("gave up while the write was under way: %w", u.ctx.Err())
 	}
 	return outcome.Refused("gave up before the write: %w", u.ctx.Err())
-}
-
-// noteQueued tells of the time for which the edits of other callers have run since p.edited read as given.
-// A key's edits run one at a time, so that is a queue which admitting fewer requests shortens.
-func (u *update) noteQueued(p *pipeline, edited int64) {
-	if u.origin != nil {
-		rpc.NoteQueued(u.origin, time.Duration(p.edited.Load()-edited)-u.worked)
-	}
 }
 
 // A panicked carries a panic in an edit to the goroutine of its caller. Like any

@@ -161,7 +161,6 @@ func (c *Client) newAttempts(ctx context.Context) attempts {
 // shard only after the verdict Elsewhere, so a write is in doubt at one at most,
 // and what shards remember of writes need not move with their slots.
 func (c *Client) atOwner(a *attempts, slot int, run func(l *link, epoch uint64) (Answer, error)) (Answer, error) {
-	defer rpc.NoteQueuedSince(a.ctx, a.began) // the store is a queue like any other
 	for {
 		r := c.routes.Load()
 		if len(r.links) == 0 {
