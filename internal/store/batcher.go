@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/pace"
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -212,6 +213,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		endAll(jobs, refusal(err))
 		return nil, false
 	}
+	present := int64(clock.Now())
 	batch := shard.NewBatch(txn, requestsOf(mayFit(jobs)))
 	if !s.history.check(batch) {
 		txn.Abort()
@@ -245,6 +247,9 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	if err != nil || idle && len(taken) == 0 {
 		txn.Abort()
 		cancel()
+		if err == nil {
+			s.history.present.Store(present)
+		}
 		s.report(err)
 		s.written.add(taken, began, err)
 		endAll(taken, refusal(err))
@@ -258,6 +263,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		cancel()
 		if err == nil {
 			s.hasShard.CompareAndSwap(false, hasShard)
+			s.history.present.Store(present)
 			if err = s.history.note(mark); err != nil {
 				s.log.Error("this server serves nothing until it can write its disk", "error", err)
 			}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/durable"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/engine"
@@ -22,10 +23,13 @@ import (
 	"github.com/placewell/placewell/internal/store/shard"
 )
 
-// clockFile names the start of the database under which a PostgreSQL server last committed, and the time of
-// its first commit there. With it a server notices that it was restarted on another copy of its database,
-// which has been running all along. It is written after that commit, since until then the server needs the old one.
+// clockFile has a PostgreSQL server's last commit. With it a restarted server notices older rows in a database
+// that shows no new start: a copy that has been running all along, or one resumed from a snapshot of memory.
+// It is synced only for the first commit after a start, so after a power loss its time may be too early.
 const clockFile = "database-start"
+
+// awayWait is how long a server that has been away waits for the others' last commits.
+const awayWait = 500 * time.Millisecond
 
 // A history is what a server knows of its own commits; see shard.Batch.CheckHistory.
 type history struct {
@@ -40,6 +44,8 @@ type history struct {
 	// roll holds the answers to a roll call under rollClock, for the next batch.
 	roll      []kv.Mark
 	rollClock uint64
+	// present is the clock.Time at which the last batch began that was committed or had nothing to do, or 0.
+	present atomic.Int64
 }
 
 // readClockFile returns the directory of the file, if the server keeps one, and what the file says.
@@ -74,9 +80,13 @@ func (h *history) latest() kv.Mark {
 
 // note must be given each commit before that is acknowledged.
 func (h *history) note(commit kv.Mark) error {
-	changed := h.dir != "" && commit.Clock != h.latest().Clock
+	before := h.latest()
 	h.last.Store(&commit)
-	if changed {
+	switch {
+	case h.dir == "":
+	case commit.Clock == before.Clock:
+		h.advanceFile()
+	default:
 		if err := h.save(); err != nil {
 			return outcome.Unknown("%w", err)
 		}
@@ -84,9 +94,22 @@ func (h *history) note(commit kv.Mark) error {
 	return nil
 }
 
-func (h *history) save() error {
+// fileText has one length for each clock, so that it can be overwritten in place.
+func (h *history) fileText() []byte {
 	last := h.latest()
-	err := renameio.WriteFile(filepath.Join(h.dir, clockFile), fmt.Appendf(nil, "%d %v", last.Clock, last.Time), 0o600)
+	return fmt.Appendf(nil, "%d %024dns", last.Clock, last.Time)
+}
+
+// advanceFile ignores errors, since the file stays true without it, and a bad disk must not stop the shard.
+func (h *history) advanceFile() {
+	if file, err := os.OpenFile(filepath.Join(h.dir, clockFile), os.O_WRONLY, 0); err == nil {
+		_, _ = file.Write(h.fileText())
+		_ = file.Close()
+	}
+}
+
+func (h *history) save() error {
+	err := renameio.WriteFile(filepath.Join(h.dir, clockFile), h.fileText(), 0o600)
 	if err == nil {
 		err = durable.Names(h.dir)
 	}
@@ -124,29 +147,41 @@ func (h *history) lastCommit(context.Context, struct{}) (kv.Mark, error) {
 	return h.latest(), nil
 }
 
+// away reports whether the server has seen nothing of the database for longer than a batch may take.
+func (h *history) away() bool {
+	present := clock.Time(h.present.Load())
+	return present == 0 || clock.Now().Sub(present) > stallAfter
+}
+
 // check has a batch check the shard's history, unless that needs a roll call first.
-func (h *history) check(b *shard.Batch) (checked bool) {
+func (h *history) check(b *shard.Batch) bool {
 	roll := h.roll
 	h.roll = nil
-	if b.Roll() != nil && (roll == nil || h.rollClock != b.Mark().Clock) {
+	if b.Roll(h.away()) != nil && (roll == nil || h.rollClock != b.Mark().Clock) {
 		return false
 	}
-	if h.latest().Time == 0 && b.Err() == nil && b.Settings().Map == nil {
-		h.last.Store(nil) // The file speaks of a database that this empty one has replaced.
+	if b.Err() == nil && b.Settings().Map == nil {
+		// The last commit was to a shard that this empty one has replaced. Its time still matters if a dump is being loaded.
+		last := h.latest()
+		h.last.Store(&kv.Mark{Since: max(last.Time, last.Since)})
 	}
 	b.CheckHistory(h.latest(), roll)
 	return true
 }
 
-// callRoll asks the shard's servers what an aborted batch needed to know. It waits for
-// as long as a commit to the database's last start can have been under way.
+// callRoll asks the shard's servers what an aborted batch needed to know. After a new start of
+// the database, it waits for as long as a commit to the last one can have been under way.
 func (s *server) callRoll(ctx context.Context, b *shard.Batch) {
-	ctx, cancel := context.WithTimeout(ctx, stallAfter)
+	servers, wait := b.Roll(true), awayWait
+	if b.Restarted() {
+		wait = stallAfter
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
-	s.history.roll, s.history.rollClock = s.peers.CallRoll(ctx, b.Roll()), b.Mark().Clock
+	s.history.roll, s.history.rollClock = s.peers.CallRoll(ctx, servers), b.Mark().Clock
 	for i, commit := range s.history.roll {
-		if commit.Time == 0 {
-			s.log.Warn("the database has started again, and a server that is silent or has restarted cannot show that it lost nothing", "server", b.Roll()[i])
+		if commit.Time == 0 && b.Restarted() {
+			s.log.Warn("the database has started again, and a server that is silent or has restarted cannot show that it lost nothing", "server", servers[i])
 		}
 	}
 }

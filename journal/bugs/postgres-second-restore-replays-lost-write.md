@@ -15,6 +15,6 @@
 - **Not taken:** A witness that hears of each batch before it is acknowledged would double a write's latency, stop the shard when the witness stops, and
   miss a restore of both. Marks within each answer would need a new format and every shard for every keyed request. Taking every start for a loss
   would end the answers at a failover, which is when clients retry.
-- **Not covered:** A machine that is resumed from a snapshot of its memory shows no new start. Only a server that has run since then notices.
+- **Not covered:** A machine that is resumed from a snapshot of its memory shows no new start. See [that bug](postgres-resumed-from-memory.md).
 - **Test:** `TestASecondRestoreToALaterBackupIsNoticed`, `TestAFailoverKeepsTheAnswersIfEveryServerRuns`, `TestNoAnswerIsReplayedWhileAPostgresShardIsSilent`
   and `TestAReturnToADatabaseThatKeptRunningIsALoss`.

@@ -18,8 +18,10 @@ type Mark struct {
 	Clock uint64
 	// Time is 0 if the server has committed nothing since it started.
 	Time time.Duration
-	// Since is set only in place of Time. It is that of the commit with which the server last changed to Clock.
-	Since time.Duration `cbor:"-"`
+	// Since is set only in place of Time. It is from the server's disk, and the last commit may be later.
+	Since time.Duration
+	// Lineage and Loss tell the server that made the commit whether a loss has been noted since.
+	Lineage, Loss uint64 `cbor:"-"`
 }
 
 // CallRoll returns the last commit of each server, or the zero Mark for one that has not answered when ctx ends.

@@ -13,6 +13,9 @@ import (
 // acknowledged was committed by one of the shard's servers, and a server checks its last commit
 // before it makes another. So the rows have lost nothing if they hold the last commit of every
 // server. After each new start of the database that must be shown, or the shard notes a loss.
+// A machine that is resumed from a snapshot of its memory shows no new start. So a server that
+// has been away also asks the others, but it cannot take their silence for a loss: it would
+// then end the stored answers at every restart or stall while another server is down.
 
 const (
 	// startKey is the row with the kv.Mark at which the rows stood at each start of the database, latest first.
@@ -48,14 +51,19 @@ func (b *Batch) found() kv.Mark {
 	return last
 }
 
-func (b *Batch) restarted() bool {
+// Restarted reports whether the database has started again since the last batch.
+func (b *Batch) Restarted() bool {
 	return b.head.reading.MayRewind && b.found().Clock != b.head.reading.Clock
 }
 
 // holds reports whether the rows descend from a commit.
 func (b *Batch) holds(commit kv.Mark) bool {
 	last, at := b.found(), max(commit.Time, commit.Since)
-	if commit.Clock == last.Clock || commit.Clock == 0 || !b.head.reading.MayRewind {
+	if commit.Clock == 0 {
+		// The server knows of none, or has seen the shard empty since. Records with no origin are then from a dump of v0.5.0.
+		return at == 0 || b.head.reading.Lineage != 0 || !b.head.used
+	}
+	if commit.Clock == last.Clock || !b.head.reading.MayRewind {
 		return at <= last.Time
 	}
 	starts := b.starts()
@@ -68,16 +76,18 @@ func (b *Batch) holds(commit kv.Mark) bool {
 }
 
 // Roll returns the servers whose last commits CheckHistory needs. There are none unless
-// the database has started again.
-func (b *Batch) Roll() []string {
-	if !b.restarted() || b.settings.shards == nil {
+// the database has started again, or this server has been away from it.
+func (b *Batch) Roll(away bool) []string {
+	if b.settings.shards == nil || !b.head.reading.MayRewind || !away && !b.Restarted() {
 		return nil
 	}
 	return b.settings.shards.Shards[b.settings.index]
 }
 
 // Mark returns the batch's point in the shard's history.
-func (b *Batch) Mark() kv.Mark { return kv.Mark{Clock: b.head.reading.Clock, Time: b.head.now} }
+func (b *Batch) Mark() kv.Mark {
+	return kv.Mark{Clock: b.head.reading.Clock, Time: b.head.now, Lineage: b.losses.lineage, Loss: b.losses.revision}
+}
 
 // CheckHistory notes a loss unless the rows hold every committed batch. It must come before the batch's
 // requests. Own is this server's last commit. Roll has those of the servers of Roll, which must have been
@@ -95,10 +105,11 @@ func (b *Batch) CheckHistory(own kv.Mark, roll []kv.Mark) {
 	if reading.Lineage == 0 {
 		b.set(engine.OriginKey, []byte{1})
 	}
-	lost := replaced || l.unvouched || !b.holds(own)
-	if b.restarted() {
-		unproved := func(commit kv.Mark) bool { return commit.Time == 0 || !b.holds(commit) }
-		lost = lost || len(roll) != len(b.Roll()) || slices.ContainsFunc(roll, unproved)
+	missing := func(commit kv.Mark) bool { return !b.holds(commit) }
+	lost := replaced || l.unvouched || missing(own) || slices.ContainsFunc(roll, missing)
+	if b.Restarted() {
+		unknown := func(commit kv.Mark) bool { return commit.Time == 0 }
+		lost = lost || len(roll) != len(b.Roll(false)) || slices.ContainsFunc(roll, unknown)
 		b.noteStart()
 	}
 	if reading.MayRewind {
@@ -108,11 +119,18 @@ func (b *Batch) CheckHistory(own kv.Mark, roll []kv.Mark) {
 			b.changed = append(b.changed, headKey) // Even an idle server needs a commit to show.
 		}
 	}
-	if lost {
-		// If only some rows went back, the others may be later than the head.
-		b.head.now = max(b.head.now, own.Time, own.Since)
-		l.unvouched = false
-		// Rows that are put back with SQL may be mixed with those of the batches that ran meanwhile.
-		b.lose(reading.MayRewind && (replaced || !b.restarted()))
+	if !lost {
+		return
 	}
+	// Rows that are put back with SQL may be mixed with those of the batches that ran meanwhile.
+	mixed := reading.MayRewind && (replaced || !b.Restarted())
+	// Those may be later than the head, so the time must pass them. That ages every record, and
+	// so only the first batch to meet the loss may do it, before any new key has been written.
+	first := replaced || roll == nil && own.Lineage == l.lineage && own.Loss == l.revision
+	if mixed && first {
+		b.head.now = max(b.head.now, own.Time, own.Since)
+	}
+	l.unvouched = false
+	b.counted = uncounted // The clock that paces the revisions may have gone back too.
+	b.lose(mixed)
 }

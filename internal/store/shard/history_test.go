@@ -33,7 +33,7 @@ func (d *database) commit(server int) (lost bool) {
 	d.reading.Time += time.Millisecond
 	d.run(func(b *Batch) {
 		before := b.losses.revision
-		b.CheckHistory(d.commits[server], d.commits[:len(b.Roll())])
+		b.CheckHistory(d.commits[server], d.commits[:len(b.Roll(false))])
 		d.commits[server], lost = b.Mark(), b.losses.revision != before
 	})
 	return lost
@@ -222,5 +222,56 @@ func TestALoneShardIsUnsureOfThatFromALossUntilItIsGivenAMap(t *testing.T) {
 		if _, untold := NewView(d, nil).UntoldLoss(); untold == confirmed {
 			t.Errorf("with confirmed = %v, the second shard is to be told: %v", confirmed, untold)
 		}
+	}
+}
+
+func TestAServerThatReturnsLateAfterALossAgesNoRecord(t *testing.T) {
+	for name, restore := range map[string]func(*database){
+		"older files":          func(d *database) { d.reading.Clock++ },
+		"rows put back":        func(d *database) { d.reading.Lineage++ },
+		"a snapshot of memory": func(*database) {},
+	} {
+		d := newDatabase(t, secondOfTwo)
+		backup := maps.Clone(d.rows)
+		d.pass(time.Second)
+		d.commit(0)
+		d.pass(time.Hour)
+		d.commit(1)
+		d.rows = backup
+		restore(d)
+		if !d.commit(0) {
+			t.Errorf("after %s, no loss was noted", name)
+		}
+		d.commit(1)
+		if step := d.commits[1].Time - d.commits[0].Time; step > time.Second {
+			t.Errorf("after %s, the late server moved the time by %v", name, step)
+		}
+	}
+}
+
+func TestADumpOfAnEarlierReleaseIsALossAfterTheShardWasSeenEmpty(t *testing.T) {
+	for _, used := range []bool{false, true} {
+		tb := newTable(t, oneShard)
+		tb.reading = engine.Reading{Clock: 1, MayRewind: true}
+		tb.run(func(b *Batch) {
+			b.head.used = used
+			b.CheckHistory(kv.Mark{Since: origin + time.Hour}, nil)
+			if lost := b.losses.revision != 0; lost != used {
+				t.Errorf("with used = %v, lost = %v", used, lost)
+			}
+		})
+	}
+}
+
+func TestAResumedClockRepeatsNoRevision(t *testing.T) {
+	d := newDatabase(t, secondOfTwo)
+	rows, reading := maps.Clone(d.rows), d.reading
+	d.commit(0)
+	d.commit(0)
+	lost := NewView(d, nil).head.revision
+	d.rows, d.reading = rows, reading
+	d.commit(0)
+	if now := NewView(d, nil).head.revision; now <= lost {
+		t.Errorf("the revisions go on from %d, and %d was given out", now, lost)
 	}
 }

@@ -1,0 +1,19 @@
+# A database that is resumed from a snapshot of memory replays a lost write
+
+- **Found by:** a model reading the roll call. The tests put older rows back under the same start, ids and origin, which is all that a server can see of
+  such a resume apart from the clock. No virtual machine was used.
+- **How it showed:** The servers were restarted with the resume, or the first to reach the database had been cut off since before the snapshot. Retries were
+  told `done` for lost writes.
+- **Cause:** The servers were asked for their last commits only after a new start, and a restarted server knew only its first commit under that start.
+- **Fixed in part:** A server overwrites its file before it acknowledges each commit, and answers a roll call from it after a restart. One that starts, or has not
+  reached the database for 2 s, calls the roll before it serves. A loss also makes the revisions skip, since their clock may have gone back with the rows.
+- **Cost:** One unsynced overwrite of a small file for each batch on PostgreSQL. While a server is down, another that starts or has stalled serves 0.5 s later.
+- **Open:** It goes unnoticed if every server that has committed since the snapshot is silent or has lost its file, or lost the file's last half minute with its
+  power. So may a snapshot that is resumed within 2 s.
+- **Why:** Take two runs in which server B is away, and returns to find A dead. In one, A died just after the rows that B finds. In the other, A went on, and the
+  database was resumed from those rows with its clock corrected. B sees the same in both, so no rule can tell them apart. It can only take both for a loss.
+  That would end the whole store's answers, and its running keyed requests, whenever a server restarts or stalls while another is down, and whenever
+  the servers start over 2 s apart. Those are ordinary events, so this was weighed and not built.
+- **Also weighed:** A broken connection is no sign, since a pooler hides it. A clock that has fallen behind is none, since a guest agent corrects it.
+- **Test:** `TestARestartedServerNoticesAResumedDatabase`, `TestAServerThatWasAwayAsksWhetherTheDatabaseWasResumed` and `TestAResumedClockRepeatsNoRevision`.
+  `TestAResumedDatabaseIsNoticedWithoutTheServerThatWroteToIt` is expected to fail.
