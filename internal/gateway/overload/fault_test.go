@@ -48,6 +48,20 @@ func TestSheddingEndsWithAnOutage(t *testing.T) {
 	}
 }
 
+// The first requests fail before their handlers run, so they show nothing of how long the route works.
+func TestSheddingEndsWithAnOutageThatMetASlowRoutesFirstRequests(t *testing.T) {
+	t.Parallel()
+	s := scenario{
+		capacity: 2000, gateways: 6, hops: 2, slow: 0.05, retries: 10 * time.Second,
+		load: always(0.15), speed: always(1), lost: during(0, 15, 10, 0), fails: true,
+	}
+	for seed := range uint64(3) {
+		if refused := sum(s.run(seed, 40)[20:]).refused; refused > 0 {
+			t.Errorf("seed %d: refused %d that came 5 s after the outage", seed, refused)
+		}
+	}
+}
+
 func TestAGuessEndsBeforeAShortPatience(t *testing.T) {
 	var l Limiter
 	var gate Gate

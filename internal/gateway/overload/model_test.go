@@ -32,6 +32,8 @@ type scenario struct {
 	disk            func(at time.Duration) float64 // if set, whole milliseconds of delay at any load
 	// lost, if set, is in seconds. A request that is admitted then is held up on its way, for between half of that and all.
 	lost func(at time.Duration) float64
+	// fails makes such a request end there, as one does that cannot claim its key. Its client may retry.
+	fails bool
 	// packets is what each attempt takes from the processor, refused or not, as a share of a request's work.
 	packets float64
 	// spared is the share of requests that are never lost.
@@ -214,6 +216,10 @@ func (m *model) attempt(j *job) {
 			return
 		}
 		j.queued = step + time.Duration((1+m.random.Float64())/2*m.lost(m.now.Sub(origin))*float64(time.Second))
+		if m.fails {
+			m.after(j.queued, func() { m.fail(j) })
+			return
+		}
 		m.after(j.queued, func() { m.enqueue(j) })
 	}
 	url := j.url
@@ -332,6 +338,14 @@ func (m *model) serve(p *processor, speed float64) {
 	if len(p.queue) == 0 {
 		p.credit = min(p.credit, 0)
 	}
+}
+
+func (m *model) fail(j *job) {
+	j.limiter.Observe(m.now, &j.ticket, j.queued, timeout)
+	j.limiter.Leave(m.now, &j.ticket)
+	m.inFlight--
+	j.queued = 0
+	m.refuse(j)
 }
 
 func (m *model) finish(j *job) {

@@ -166,10 +166,15 @@ func (w *window) adjust(now clock.Time, line lineState) {
 	if w.trial.observe(now, t, w, line) {
 		w.fellAt = now // a rising floor would only ask the same again
 	}
-	switch {
-	case !line.limited && !congested:
+	// A line that was limited from its start knows only the work of requests that failed. If it waited
+	// for the limit to end, it would never make room for a slow route's demand, and would go on shedding.
+	underrated := w.workCount < workSamples && work > w.work+shortQueue
+	if !congested && (!line.limited || underrated) {
 		w.workCount = min(w.workCount+t.count, max(workSamples, t.count))
 		w.work += (work - w.work) * time.Duration(t.count) / time.Duration(w.workCount)
+	}
+	switch {
+	case !line.limited && !congested:
 		w.usual = min(w.usual+time.Millisecond/4, queued)
 		return
 	case !line.limited:
