@@ -33,20 +33,30 @@ type Blocklist struct {
 	saved *pki.Revocations
 }
 
-// OpenBlocklist makes a credential enforce the revocations that are saved in dir.
+// A savedList names its cluster, since a directory may be used again under other credentials, whose names mean other holders.
+type savedList struct {
+	Cluster string
+	*pki.Revocations
+}
+
+// OpenBlocklist makes a credential enforce its cluster's revocations that are saved in dir.
 func OpenBlocklist(dir string, credential *pki.Credential) (*Blocklist, error) {
 	b := &Blocklist{credential: credential, path: filepath.Join(dir, "revoked.json")}
 	text, err := os.ReadFile(b.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return b, nil
 	}
+	list := savedList{Cluster: credential.Cluster()}
 	if err == nil {
-		err = json.Unmarshal(text, &b.saved)
+		err = json.Unmarshal(text, &list)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("reading %s: %w", b.path, err)
 	}
-	credential.Revoke(b.saved)
+	if list.Cluster == credential.Cluster() {
+		b.saved = list.Revocations
+		credential.Revoke(b.saved)
+	}
 	return b, nil
 }
 
@@ -59,7 +69,7 @@ func (b *Blocklist) Add(more *pki.Revocations) error {
 	if all == b.saved {
 		return nil
 	}
-	text, err := json.Marshal(all)
+	text, err := json.Marshal(savedList{b.credential.Cluster(), all})
 	if err == nil {
 		err = replaceFile(b.path, text)
 	}
