@@ -215,6 +215,9 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	}
 	present := int64(clock.Now())
 	batch := shard.NewBatch(txn, requestsOf(mayFit(jobs)))
+	if batch.Settings().Map == nil {
+		present = 0 // So a new shard calls the roll, and its servers are connected before one must be answered in time.
+	}
 	if !s.history.check(batch) {
 		txn.Abort()
 		cancel()

@@ -28,9 +28,6 @@ import (
 // It is synced only for the first commit after a start, so after a power loss its time may be too early.
 const clockFile = "database-start"
 
-// awayWait is how long a server that has been away waits for the others' last commits.
-const awayWait = 500 * time.Millisecond
-
 // A history is what a server knows of its own commits; see shard.Batch.CheckHistory.
 type history struct {
 	// committing is held while a PostgreSQL server commits, until last is set. So no
@@ -169,14 +166,11 @@ func (h *history) check(b *shard.Batch) bool {
 	return true
 }
 
-// callRoll asks the shard's servers what an aborted batch needed to know. After a new start of
-// the database, it waits for as long as a commit to the last one can have been under way.
+// callRoll asks the shard's servers what an aborted batch needed to know. It waits for
+// as long as a commit to the database's last start can have been under way.
 func (s *server) callRoll(ctx context.Context, b *shard.Batch) {
-	servers, wait := b.Roll(true), awayWait
-	if b.Restarted() {
-		wait = stallAfter
-	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
+	servers := b.Roll(true)
+	ctx, cancel := context.WithTimeout(ctx, stallAfter)
 	defer cancel()
 	s.history.roll, s.history.rollClock = s.peers.CallRoll(ctx, servers), b.Mark().Clock
 	for i, commit := range s.history.roll {

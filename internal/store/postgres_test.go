@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -18,22 +19,49 @@ import (
 	"github.com/placewell/placewell/internal/store/localpg"
 )
 
+// startStandbyThatReturnsAtOnce spares a crash the 5 s for which a standby rests before it connects again.
+func startStandbyThatReturnsAtOnce(t *testing.T, primary *localpg.Server) *localpg.Server {
+	must.Pass(t, primary.Set("wal_retrieve_retry_interval", "100ms"))
+	return startStandby(t, primary)
+}
+
+// outage runs a step that leaves the database unable to commit until it returns. No operation may fail, unless
+// PostgreSQL itself takes over half of a client's time, as it can on a busy machine. One may then run out of time.
+func (tr *traffic) outage(step func()) {
+	marked := make(chan struct{})
+	slow := time.AfterFunc(kv.RetryTimeout/2, func() {
+		tr.allDown.Store(true)
+		close(marked)
+	})
+	step()
+	if !slow.Stop() {
+		<-marked
+	}
+	tr.advance(30)
+	tr.allDown.Store(false)
+}
+
+func crashAndRestart(t *testing.T, primary *localpg.Server) {
+	primary.Crash()
+	must.Pass(t, primary.Start())
+	must.Pass(t, primary.Await("SELECT count(*) = 1 FROM pg_stat_replication WHERE sync_state = 'sync'"))
+}
+
 func TestPostgresCrashAndPromotion(t *testing.T) {
 	t.Parallel()
 	primary, c := startPostgres(t), newCluster(t)
-	standby := startStandby(t, primary)
+	standby := startStandbyThatReturnsAtOnce(t, primary)
 	c.failsOver = true
 	c.addShard(2, primary.URL(primary.Address, standby.Address))
 	want := fill(t, c.store(), "kept", 600)
 	tr := startTraffic(t, c.store)
 	tr.advance(30)
 
-	primary.Crash()
-	must.Pass(t, primary.Start())
-	tr.advance(30)
-
-	primary.Crash()
-	promote(t, standby)
+	tr.outage(func() { crashAndRestart(t, primary) })
+	tr.outage(func() {
+		primary.Crash()
+		promote(t, standby)
+	})
 	tr.verify()
 	wantContents(t, c.store(), "kept", want)
 }
@@ -47,14 +75,12 @@ func TestPostgresCrashBehindPgBouncer(t *testing.T) {
 	}
 	must.Pass(t, err)
 	t.Cleanup(func() { must.Pass(t, pooler.Close()) })
-	startStandby(t, primary)
+	startStandbyThatReturnsAtOnce(t, primary)
 	c.failsOver = true
 	c.addShard(2, pooler.URL(pooler.Address))
 	tr := startTraffic(t, c.store)
 	tr.advance(30)
-	primary.Crash()
-	must.Pass(t, primary.Start())
-	tr.advance(30)
+	tr.outage(func() { crashAndRestart(t, primary) })
 	tr.verify()
 }
 

@@ -121,6 +121,25 @@ func TestAResumedDatabaseIsNoticedWithoutTheServerThatWroteToIt(t *testing.T) {
 	knownbug.Expect(t, "postgres-resumed-from-memory", wrong)
 }
 
+func TestAServerThatMovesLateToACopyNoticesWhatItWroteMeanwhile(t *testing.T) {
+	t.Parallel()
+	original, c := startPostgres(t), newCluster(t)
+	servers := c.addShard(2, original.URL(original.Address))
+	c.addShard(1, "")
+	c.awaitCommits(0)
+	copied := copyOf(t, original)
+	servers[1].stop()
+	servers[1].config.Postgres = copied.URL(copied.Address)
+	servers[1].start()
+	c.awaitCommits(0)
+	servers[1].stop()
+	lost := c.useKeysToLose(0)
+	servers[0].stop()
+	servers[0].config.Postgres = copied.URL(copied.Address)
+	servers[0].start()
+	lost.want(ledger.Unknown, false)
+}
+
 func TestARestoreNeedsNoRestartOfTheServersOfAnEmptiedDatabase(t *testing.T) {
 	t.Parallel()
 	database, c := startPostgres(t), newCluster(t)

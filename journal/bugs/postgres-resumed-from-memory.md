@@ -7,7 +7,7 @@
 - **Cause:** The servers were asked for their last commits only after a new start, and a restarted server knew only its first commit under that start.
 - **Fixed in part:** A server overwrites its file before it acknowledges each commit, and answers a roll call from it after a restart. One that starts, or has not
   reached the database for 2 s, calls the roll before it serves. A loss also makes the revisions skip, since their clock may have gone back with the rows.
-- **Cost:** One unsynced overwrite of a small file for each batch on PostgreSQL. While a server is down, another that starts or has stalled serves 0.5 s later.
+- **Cost:** One unsynced overwrite of a small file for each batch on PostgreSQL. While a server is down, another that starts or has stalled writes 2 s later.
 - **Open:** It goes unnoticed if every server that has committed since the snapshot is silent or has lost its file, or lost the file's last half minute with its
   power. So may a snapshot that is resumed within 2 s.
 - **Why:** Take two runs in which server B is away, and returns to find A dead. In one, A died just after the rows that B finds. In the other, A went on, and the
