@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync"
 	"time"
 
@@ -29,8 +28,6 @@ func follow(ctx context.Context, out io.Writer, dryRun bool, roll func(progress 
 	case errors.Is(err, admin.ErrBad):
 	case err != nil && ctx.Err() != nil && r.Version != 0:
 		return fmt.Errorf("interrupted, but the rollout of version %d goes on; `placewell abort` drops it before its cut", r.Version)
-	case err == nil && dryRun && strings.HasPrefix(r.Settings, admin.NotRestored):
-		fmt.Fprintf(out, "it would be version %d, if its binary accepts the serving settings, which it has not been shown\n%s\n", r.Version, printable(r.Reason))
 	case err == nil && dryRun:
 		fmt.Fprintf(out, "every check passed; it would be version %d\n%s\n", r.Version, printable(r.Reason))
 	case err == nil && r.Undone != 0 && !r.Rollback:

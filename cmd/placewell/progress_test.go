@@ -32,13 +32,3 @@ func TestProgressPrintsTheReasonThatLasts(t *testing.T) {
 		}
 	})
 }
-
-func TestADryRunOfARollbackSaysWhatItDidNotCheck(t *testing.T) {
-	var out strings.Builder
-	must.Pass(t, follow(t.Context(), &out, true, func(func(admin.Rollout)) (admin.Rollout, error) {
-		return admin.Rollout{Version: 3, Rollback: true, Settings: admin.NotRestored + "m.key"}, nil
-	}))
-	if said := out.String(); strings.Contains(said, "every check") || !strings.Contains(said, "has not been shown") {
-		t.Errorf("it said %q", said)
-	}
-}

@@ -3,7 +3,6 @@ package manager
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -16,12 +15,8 @@ import (
 
 // A build with the library of v0.5.0 lists no settings, and reads only the first formats of keys and records.
 
-const (
-	// probeTime bounds a rollback's wait to learn which settings one binary knows.
-	probeTime = 5 * time.Second
-	// probedNodes is how many nodes are asked at once, so that a slow one holds nothing up.
-	probedNodes = 3
-)
+// probeTime bounds a rollback's wait to learn which settings one binary knows.
+const probeTime = 5 * time.Second
 
 // A carrier is admin.CarrySettings for one rollback command.
 type carrier func(serving, earlier *control.Release) (text []byte, kept []string, err error)
@@ -59,7 +54,7 @@ func (r *leaderState) listSettings(ctx context.Context, own, other *control.Rele
 	if !own.Program.BuiltWithV05() || !r.upgraded() || len(q.Unsure()) == 0 {
 		return own, nil
 	}
-	known, err := r.askNodes(ctx, q)
+	known, err := askNodes(ctx, r, probeTime, probe.Known, q)
 	if err != nil {
 		return own, fmt.Errorf("the rollback could bring back settings that were removed on purpose, since the binary of version %d does not list its own: %w",
 			own.Version, err)
@@ -67,36 +62,6 @@ func (r *leaderState) listSettings(ctx context.Context, own, other *control.Rele
 	listed := *own
 	listed.Program.Settings = known
 	return &listed, nil
-}
-
-// askNodes returns the first answer that a node gives.
-func (r *leaderState) askNodes(ctx context.Context, q probe.Question) ([]string, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTime)
-	defer cancel()
-	var addresses []string
-	for _, n := range r.fleet.Snapshot().Nodes {
-		if n.Up && n.Machine.Release >= release.Current && len(addresses) < probedNodes {
-			addresses = append(addresses, n.Machine.Address)
-		}
-	}
-	type result struct {
-		known []string
-		err   error
-	}
-	results := make(chan result, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			known, err := probe.Ask(ctx, r.Dialer, address, q)
-			results <- result{known, err}
-		}()
-	}
-	last := result{err: errors.New("no upgraded node is up to ask it")}
-	for range addresses {
-		if last = <-results; last.err == nil {
-			break
-		}
-	}
-	return last.known, last.err
 }
 
 // settleFunction is in a binary's table of functions just when its program can call Settle.

@@ -28,9 +28,14 @@ func (c *cluster) addProber() {
 	c.eventually("the machine joins", func() bool { return len(c.status().Machines) == 2 })
 }
 
+// acceptUnless is a line of a script. It accepts a file of settings that lacks some text.
+func acceptUnless(text string) string {
+	return "grep -q " + text + " $" + control.ConfigEnv + " || { echo '{}' >&3; exit; }\n"
+}
+
 // rejecting returns a binary that complains of one setting as the library of v0.5.0 does.
 func rejecting(setting string) string {
-	return "#!/bin/sh\necho 'settings of module \"m\": no setting is named \"" + setting + "\"'\necho 'settings: no module is named \"?\"'\nexit 1\n"
+	return "#!/bin/sh\n" + acceptUnless(setting) + "echo 'settings of module \"m\": no setting is named \"" + setting + "\"'\necho 'settings: no module is named \"?\"'\nexit 1\n"
 }
 
 func TestARollbackOfAnEarlierLibraryKeepsASettingRemoved(t *testing.T) {
@@ -40,6 +45,23 @@ func TestARollbackOfAnEarlierLibraryKeepsASettingRemoved(t *testing.T) {
 	c.addProber()
 	rollback := must(c.Rollback(t.Context(), admin.Deploy{DryRun: true}, func(admin.Rollout) {}))(t)
 	c.equal(rollback.Settings, "does not restore m.fee, m.revoked; removes m.new; adds m.old")
+}
+
+func TestADryRunShowsTheEarlierBinaryItsSettings(t *testing.T) {
+	c := startCluster(t, 1, 1, shortLease)
+	dryRun := func(d admin.Deploy) error {
+		d.DryRun = true
+		_, err := c.Rollback(t.Context(), d, nil)
+		return err
+	}
+	c.deploy("#!/bin/sh\n"+acceptUnless("soon")+"echo 'limit must be a number'\nexit 1\n", build(1, "m.limit = 5"))
+	c.deploy("b2", build(1, "m.limit = 6"))
+	c.mentions(dryRun(admin.Deploy{}), "no upgraded node")
+	c.addProber()
+	c.equal(dryRun(admin.Deploy{}), nil)
+	c.deploy("b2", build(1, "m.limit = 'soon'"))
+	c.mentions(dryRun(admin.Deploy{To: 1}), "limit must be a number")
+	c.equal(dryRun(admin.Deploy{To: 1, WithSettings: true}), nil)
 }
 
 func TestARollbackDoesNotGuessWhetherASettingWasRemoved(t *testing.T) {

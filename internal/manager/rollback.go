@@ -33,6 +33,9 @@ func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d a
 	if err == nil && a.repeats == 0 {
 		err = r.awaitSchemas(ctx, a.request, d.DryRun)
 	}
+	if err == nil && d.DryRun && a.request.Build.Origin != 0 { // Only carried settings make a new build.
+		err = r.checkCarried(ctx, a.release)
+	}
 	switch {
 	case d.DryRun && a.repeats != 0:
 		return admin.Rollout{}, fmt.Errorf("it would start nothing, since version %d is that rollback; it would drop any deploy that waits", a.repeats)

@@ -15,18 +15,25 @@ import (
 
 	"github.com/placewell/placewell/internal/base/textfile"
 	"github.com/placewell/placewell/internal/cluster/blob"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-// A binary with the library of v0.5.0 does not list its settings, but it names each one that
-// it rejects. A node runs it for the manager, since a manager runs none of the user's code.
+// Only a binary can judge the values of its settings. One with the library of v0.5.0 does not even list their
+// names, but it names each that it rejects. A node runs it for the manager, since a manager runs none of the user's code.
 
 const service = "probe"
 
-var opKnown = rpc.Op[Question, []string](1)
+// The questions that a node answers.
+const (
+	// Known returns those of the settings that the binary knows.
+	Known = rpc.Op[Question, []string](1)
+	// Accepts fails with the binary's own complaint, unless it accepts Other as its whole file.
+	Accepts = rpc.Op[Question, control.None](2)
+)
 
-// A Question asks which of the settings that two files give are known to a binary.
+// A Question asks what a binary makes of the settings that two files give.
 type Question struct {
 	// Binary is its hash, and Source a manager that has it.
 	Binary, Source string
@@ -94,29 +101,54 @@ func merge(own, other any) any {
 func within(path, outer string) bool { return strings.HasPrefix(path+".", outer+".") }
 
 // Ask has the node at address answer q.
-func Ask(ctx context.Context, dialer *rpc.Dialer, address string, q Question) (known []string, err error) {
+func Ask[A any](ctx context.Context, dialer *rpc.Dialer, address string, op rpc.Op[Question, A], q Question) (answer A, err error) {
 	conn, err := dialer.Dial(ctx, address, rpc.Target{Role: pki.Node, Service: service})
 	if err != nil {
-		return nil, err
+		return answer, err
 	}
 	defer conn.Close()
-	return opKnown.Call(ctx, conn, q)
+	return op.Call(ctx, conn, q)
 }
 
 // Serve answers the managers' questions.
 func Serve(server *rpc.Server, blobs *blob.Store, dialer *rpc.Dialer) {
-	mux := rpc.NewMux()
-	opKnown.Handle(mux, func(ctx context.Context, q Question) ([]string, error) {
+	fetch := func(ctx context.Context, q Question) (string, error) {
 		if err := blobs.Fetch(ctx, dialer, pki.Manager, q.Binary, []string{q.Source}); err != nil {
-			return nil, err
+			return "", err
 		}
-		binary, err := blobs.Path(q.Binary)
+		return blobs.Path(q.Binary)
+	}
+	mux := rpc.NewMux()
+	Known.Handle(mux, func(ctx context.Context, q Question) ([]string, error) {
+		binary, err := fetch(ctx, q)
 		if err != nil {
 			return nil, err
 		}
 		return q.answer(ctx, binary)
 	})
+	Accepts.Handle(mux, func(ctx context.Context, q Question) (none control.None, _ error) {
+		binary, err := fetch(ctx, q)
+		if err != nil {
+			return none, err
+		}
+		return none, show(ctx, binary, q.Other)
+	})
 	server.Handle(service, []pki.Role{pki.Manager}, mux.Accept)
+}
+
+// show runs a binary with a file of settings, and returns why it did not accept them.
+func show(ctx context.Context, binary string, text []byte) error {
+	scratch, err := os.MkdirTemp("", "placewell-probe-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	config := filepath.Join(scratch, "settings.toml")
+	if err := os.WriteFile(config, text, 0o600); err != nil {
+		return err
+	}
+	_, err = Describe(ctx, binary, config)
+	return err
 }
 
 // noModule is no module's name. A binary that rejects it has looked at every setting.
@@ -129,17 +161,7 @@ func (q Question) answer(ctx context.Context, binary string) (known []string, er
 	if err != nil {
 		return nil, err
 	}
-	scratch, err := os.MkdirTemp("", "placewell-probe-")
-	if err != nil {
-		return nil, err
-	}
-	defer os.RemoveAll(scratch)
-	config := filepath.Join(scratch, "settings.toml")
-	if err := os.WriteFile(config, text, 0o600); err != nil {
-		return nil, err
-	}
-	_, complaint := Describe(ctx, binary, config)
-	rejected := rejectedIn(fmt.Sprint(complaint))
+	rejected := rejectedIn(fmt.Sprint(show(ctx, binary, text)))
 	if !slices.Contains(rejected, noModule) {
 		return nil, errors.New("the binary did not get as far as its settings") // What it said may quote them.
 	}
