@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/trial/fault"
 	"github.com/placewell/placewell/internal/trial/report"
 	"github.com/placewell/placewell/internal/trial/synth"
@@ -25,26 +26,29 @@ const calm, burst, retries = 8, 35, 12 // seconds
 func TestCutAndLostMachineInAnOverload(t *testing.T) {
 	deploy := rolloutAt(calm+2, workload.Convertible)
 	deploy["urgent"] = true
-	r := throughAnOverload(t, deploy)
+	r, verdict := throughAnOverload(t, deploy)
 	rollout := r.Rollouts[0]
 	if rollout.At+rollout.ToCut > calm+burst {
 		t.Error("the cut was not made in an overload")
 	}
 	// A version that loses most of its requests must be neither called good nor blamed for the overload.
-	if !strings.Contains(rollout.Error, "serves, but could not be called good") {
-		t.Errorf("the deploy did not end in doubt: %+v", rollout)
+	// A watch may outlast the overload, and only then can it see the version serve well.
+	doubted, recovered := strings.Contains(rollout.Error, "serves, but could not be called good"), verdict == "" && rollout.Error == ""
+	if !doubted && !recovered {
+		t.Errorf("the verdict in the overload was %q, and the deploy did not end in doubt: %+v", verdict, rollout)
 	}
 }
 
 func TestADeployWaitsOutAnOverload(t *testing.T) {
-	r := throughAnOverload(t, rolloutAt(calm+2, workload.Convertible))
+	r, _ := throughAnOverload(t, rolloutAt(calm+2, workload.Convertible))
 	if rollout := r.Rollouts[0]; rollout.Error != "" || !(rollout.At+rollout.ToCut > calm+burst) {
 		t.Errorf("the overload ended at %d s, and the rollout was %+v", calm+burst, rollout)
 	}
 }
 
 // throughAnOverload runs a deploy while far too many requests come, and a machine is lost.
-func throughAnOverload(t *testing.T, deploy object) *report.Report {
+// It also returns the verdict that the version had when the overload ended, if any.
+func throughAnOverload(t *testing.T, deploy object) (_ *report.Report, verdict string) {
 	l := newLoneTrial(t, 0, deploy)
 	var w object
 	must.Pass(t, json.Unmarshal(l.File, &w))
@@ -61,11 +65,22 @@ func throughAnOverload(t *testing.T, deploy object) *report.Report {
 			return err
 		}
 		return in.Blame("overload", in.Cluster.Members(), func() error {
-			return errors.Join(until(calm+10), in.Hold(ctx, workload.Kill, 3*time.Second, in.Cluster.Machines[0]), until(calm+burst+retries))
+			if err := errors.Join(until(calm+10), in.Hold(ctx, workload.Kill, 3*time.Second, in.Cluster.Machines[0]), until(calm+burst)); err != nil {
+				return err
+			}
+			var history []admin.Rollout
+			text, err := in.Cluster.Run(ctx, "history", "--json")
+			if err := errors.Join(err, json.Unmarshal(text, &history)); err != nil {
+				return err
+			}
+			if len(history) > 1 {
+				verdict = history[1].Verdict
+			}
+			return until(calm + burst + retries)
 		})
 	})
 	if r.NotDone < r.Requests/10 {
 		t.Error("there was no overload")
 	}
-	return r
+	return r, verdict
 }
