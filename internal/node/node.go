@@ -105,10 +105,16 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	blobs, err := blob.Open(filepath.Join(config.Member.Dir, "binaries"))
+	binaries := filepath.Join(config.Member.Dir, "binaries")
+	blobs, err := blob.Open(binaries)
 	if err != nil {
 		return err
 	}
+	lock, err := supervisor.OutlastOrphans(binaries)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
 	datagrams := datagram.ListenBeside(config.Members)
 	defer datagrams.Close()
 	n := &node{
@@ -125,7 +131,7 @@ func Run(ctx context.Context, config Config) error {
 	defer n.gateway.Close()
 	n.supervisor = supervisor.New(supervisor.Config{
 		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer, Queueing: n.gateway.TakeQueueing,
-		Blobs: blobs, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Notices: &n.notices, Changed: n.notify,
+		Blobs: blobs, Lock: lock, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Notices: &n.notices, Changed: n.notify,
 	})
 	n.standing.doubt = n.supervisor.Doubt
 	n.standing.publish = func(rights lease.Rights) {

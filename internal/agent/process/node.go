@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"strconv"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent"
@@ -57,6 +58,7 @@ type member struct {
 }
 
 func serveNode(ctx context.Context, program *decl.Program) error {
+	syscall.CloseOnExec(control.LockFD) // The next node should wait for this process, and not for its children.
 	conn, connErr := inherit(control.ControlFD, net.FileConn)
 	peers, peersErr := inherit(control.PeerFD, net.FileListener)
 	locals, localsErr := inherit(control.LocalFD, net.FileListener)

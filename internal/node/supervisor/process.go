@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -50,7 +51,7 @@ type process struct {
 
 // start runs the binary. The node opens its sockets, so that their addresses are
 // known, and connections to them queue, from the first instant.
-func (s *Supervisor) start(version func() control.Version, binary string) (*process, error) {
+func (s *Supervisor) start(version func() control.Version, binary string, lock *os.File) (*process, error) {
 	p := &process{incarnation: rand.Uint64() | 1, drain: make(chan time.Duration, 1), vacated: make(chan error, 1)}
 	var inherited []*os.File
 	defer func() {
@@ -72,7 +73,7 @@ func (s *Supervisor) start(version func() control.Version, binary string) (*proc
 	p.cmd.Args[0] = fmt.Sprintf("placewell-version-%d", version())
 	p.cmd.Env = append(s.limits(), os.Environ()...) // the operator's own settings win
 	p.cmd.Env = append(p.cmd.Env, control.RoleEnv+"="+control.RoleAgent)
-	p.cmd.ExtraFiles = inherited
+	p.cmd.ExtraFiles = append(slices.Clip(inherited), lock) // LockFD
 	p.cmd.Stdout = io.MultiWriter(s.config.Logs.WriterOf(version), &p.exitReason)
 	p.cmd.Stderr = p.cmd.Stdout
 	// Its own group keeps a terminal's Ctrl-C from it, so that the node can drain first.

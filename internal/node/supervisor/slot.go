@@ -104,7 +104,7 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, binary, hash str
 
 // runOnce runs a process until it gives up the slot, and returns why it exited, or nil if it was replaced.
 func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary string) error {
-	p, err := s.start(version, binary)
+	p, err := s.start(version, binary, sl.version.lock)
 	if err != nil {
 		return err
 	}

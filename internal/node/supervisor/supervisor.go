@@ -11,6 +11,7 @@ package supervisor
 import (
 	"context"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,8 @@ type Config struct {
 	Dialer *rpc.Dialer
 	Blobs  *blob.Store
 	Logs   *logbook.Book
+	// Lock is the result of OutlastOrphans.
+	Lock *os.File
 	// Credential is the one that processes are given.
 	Credential *pki.Credential
 	// Queueing returns what the gateway's requests have shown since its last call.
@@ -81,9 +84,11 @@ type Supervisor struct {
 }
 
 type version struct {
-	// These two are read without the mutex. Number changes if a rollback adopts the version.
+	// These three are read without the mutex. Number changes if a rollback adopts the version.
 	number         atomic.Uint64
 	longestRequest time.Duration
+	// lock is given to its processes, unless it is nil.
+	lock *os.File
 
 	code   control.Code
 	orders control.VersionOrders
@@ -218,6 +223,9 @@ func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
 		longestRequest: orders.Release.Program.LongestTimeout(),
 		code:           orders.Release.Program.Code,
 		orders:         orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1), inTheWay: make(chan struct{}),
+	}
+	if slices.ContainsFunc(orders.Release.Program.Modules, func(m control.Module) bool { return m.MaxReplicas > 0 }) {
+		v.lock = s.config.Lock
 	}
 	v.number.Store(orders.Version)
 	v.ordered, v.unorder = context.WithCancel(context.Background())
