@@ -67,11 +67,15 @@ func (l *turnQueue) endTurn() {
 	l.turn = nil
 }
 
+// rival returns the client that a write is from, as turns count them. A job's run is a client of
+// its own, since its writes are not combined with its process's others, and must compete with them.
+func (j *job) rival() uint64 { return j.request.Client ^ j.request.Holder }
+
 // add submits j now or in its turn.
 func (t *keyTurns) add(j *job) {
 	j.ended = t.ended
 	t.update(j.request.Key, func(l *turnQueue) *job {
-		switch client := j.request.Client; {
+		switch client := j.rival(); {
 		case l.turn == nil:
 			l.turn = &turn{client: client}
 		case l.turn.client != client:
@@ -94,7 +98,7 @@ func (j *job) decided() {
 }
 
 func (t *keyTurns) ended(j *job) {
-	key, client := j.request.Key, j.request.Client
+	key, client := j.request.Key, j.rival()
 	t.update(key, func(l *turnQueue) *job {
 		l.running--
 		switch lost := j.err == nil && j.answer.Status == kv.Lost; {
@@ -138,9 +142,9 @@ func (t *keyTurns) update(key kv.Key, change func(*turnQueue) *job) {
 		start = append(start, j)
 	}
 	if l.turn == nil && len(l.waiting) > 0 {
-		l.turn = &turn{client: l.waiting[0].request.Client}
+		l.turn = &turn{client: l.waiting[0].rival()}
 		l.waiting = slices.DeleteFunc(l.waiting, func(j *job) bool {
-			if j.request.Client != l.turn.client {
+			if j.rival() != l.turn.client {
 				return false
 			}
 			start = append(start, j)

@@ -184,3 +184,21 @@ func TestATurnCoversEveryWriteThatLost(t *testing.T) {
 		q.wantSubmitted("after the tail of the turn", rivals[1])
 	})
 }
+
+func TestAJobHasItsOwnTurnBesideItsProcess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newQueueing(t)
+		ofJob := func(revision uint64) *job {
+			j := &job{request: kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{If: revision, Holder: 9}}, done: make(chan struct{})}
+			q.add(j)
+			return j
+		}
+		stale := ofJob(0)
+		q.wantSubmitted("at first", stale)
+		q.lose(5, stale)
+		request := q.send(1, 5)
+		q.wantSubmitted("while the job reads its permit")
+		again := ofJob(5)
+		q.wantSubmitted("once the job is back", again, request)
+	})
+}
