@@ -94,6 +94,7 @@ func (w *Watchdog) tick(ctx context.Context, elapsed time.Duration) {
 		s := w.subject(subject, sample.Nodes[0].Module)
 		if sample.Running > 0 {
 			sample.Runnable, sample.LeftOut = runnable(), w.withdrawn && !w.peers.Listed()
+			sample.OnlyCopy = sample.Leaked > 0 && w.runsAnOnlyCopy()
 		}
 		if s.Observe(sample, elapsed); s.Spinning() && (spinning == nil || s.name < spinning.name) {
 			spinning = s
@@ -121,6 +122,15 @@ func (w *Watchdog) tick(ctx context.Context, elapsed time.Duration) {
 	}
 	w.show(conditions)
 	w.setSick(sick)
+}
+
+func (w *Watchdog) runsAnOnlyCopy() bool {
+	for i, module := range w.agent.config.Program.Description.Modules {
+		if module.MaxReplicas == 1 && w.agent.host.Replica(i) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 func runnableGoroutines() int {
@@ -160,7 +170,7 @@ func (w *Watchdog) refuse(s *watched, nodes []stall.Node) (full bool) {
 		switch {
 		case node.Full:
 			refusal, full = &s.full, true
-		case s.diverting:
+		case s.diverting, s.Clearing():
 			refusal = &s.stalled
 		case s.Failing():
 			refusal = &s.failing

@@ -42,9 +42,9 @@ type Sample struct {
 	// Timeout is the shortest of the routes that have calls running.
 	Timeout time.Duration
 	// Runnable counts the whole process's goroutines that wait for a processor, and LeftOut says
-	// that the manager has granted its withdrawal. Take sets neither.
-	Runnable int
-	LeftOut  bool
+	// that the manager has granted its withdrawal. OnlyCopy says that it runs a module with MaxReplicas(1). Take sets none of these.
+	Runnable          int
+	LeftOut, OnlyCopy bool
 	// Nodes holds the subject's node in each route.
 	Nodes []Node
 }

@@ -79,6 +79,7 @@ type Detector struct {
 	sharedUntil time.Duration
 
 	diverting, piledUp, probing bool
+	clearing                    bool
 	sinceProbe                  time.Duration
 	spin                        spin
 	failing                     failing
@@ -137,7 +138,8 @@ func (d *Detector) learn(finished uint64) {
 }
 
 func (d *Detector) restart() {
-	d.quiet, d.idle, d.sharedUntil, d.peers, d.alone, d.diverting = 0, 0, 0, nil, false, false
+	d.quiet, d.idle, d.sharedUntil, d.peers, d.alone = 0, 0, 0, nil, false
+	d.diverting, d.clearing = false, false
 }
 
 // ownPatience is 0 without a history.
@@ -205,8 +207,18 @@ func (d *Detector) peersAreWell() bool {
 }
 
 func (d *Detector) decide() {
-	d.diverting = d.peersAreWell() && (d.diverting || d.Stalled() && d.quiet-d.sharedUntil >= d.patience())
+	d.clearing = d.clearing || d.last.OnlyCopy && d.leaksEverywhere() && d.quiet >= sharedPatience-leakGrace
+	d.diverting = d.peersAreWell() && (d.diverting || d.clearing || d.Stalled() && d.quiet-d.sharedUntil >= d.patience())
 }
+
+// leaksEverywhere reports whether a subject that once worked here leaks calls, while the other replicas stall too.
+func (d *Detector) leaksEverywhere() bool {
+	return len(d.peers) > 0 && !d.peersAreWell() && d.last.Leaked-d.leakedBefore >= enoughCalls && d.ownPatience() > 0
+}
+
+// Clearing reports whether new calls should be refused here, so that all have leaked by the time that the process
+// is replaced. It waits for any that have not, and a module that allows only one copy is down for that long.
+func (d *Detector) Clearing() bool { return d.clearing }
 
 // Stalled reports whether calls have run for longer than the subject's patience, with none finishing.
 func (d *Detector) Stalled() bool {
@@ -231,8 +243,7 @@ func (d *Detector) Stuck() bool {
 	if d.alone {
 		return leaking && d.Stalled()
 	}
-	everywhere := len(d.peers) > 0 && !d.peersAreWell() && d.last.Leaked-d.leakedBefore >= enoughCalls
-	if everywhere && d.ownPatience() > 0 && d.quiet >= d.last.Timeout+sharedPatience {
+	if d.leaksEverywhere() && d.quiet >= d.last.Timeout+sharedPatience {
 		return true
 	}
 	for _, peer := range d.peers {

@@ -39,6 +39,8 @@ type model struct {
 	heedsContext bool
 	// spins makes every call want a processor.
 	spins, leftOut bool
+	// onlyCopy says that the process has a module with MaxReplicas(1).
+	onlyCopy bool
 	// These say when the method was first found so, counted from the last run's start.
 	diverted, stuck, leaking time.Duration
 }
@@ -64,7 +66,7 @@ func (m *model) run(length time.Duration, perTick int, takes ...time.Duration) *
 	began := m.now
 	m.diverted, m.stuck, m.leaking = 0, 0, 0
 	for d := m.detectors[method]; m.now < began+length; {
-		for i := 0; i < perTick && !d.Diverting() && (!m.samples[method].full() || i == 0 && d.Probing()); i++ {
+		for i := 0; i < perTick && !d.Diverting() && !d.Clearing() && (!m.samples[method].full() || i == 0 && d.Probing()); i++ {
 			m.count++
 			m.begin(takes[m.count%len(takes)])
 		}
@@ -106,6 +108,7 @@ func (m *model) tick() {
 	m.calls, m.samples = left, m.census.Take(Tick)
 	for subject, d := range m.detectors {
 		sample := m.samples[subject]
+		sample.OnlyCopy = m.onlyCopy
 		if m.spins {
 			sample.Runnable, sample.LeftOut = len(m.calls), m.leftOut
 		}
@@ -221,6 +224,30 @@ func TestADeadlockOnEveryReplicaIsReplacedOnce(t *testing.T) {
 	outage := warm(blocked, blocked)
 	if outage.heedsContext = true; !outage.run(10*time.Minute, 1, forever).untouched() {
 		t.Error("calls that give up on a dependency have their process replaced")
+	}
+}
+
+func TestAProcessWithAnOnlyCopyHasNoCallToWaitForWhenItIsReplaced(t *testing.T) {
+	hung := func(length time.Duration) *model {
+		m := warm(blocked)
+		m.onlyCopy = true
+		return m.run(length, 10, forever)
+	}
+	m := hung(timeout + sharedPatience + time.Second)
+	if m.stuck != timeout+sharedPatience || m.census.Live != 0 {
+		t.Errorf("stuck after %v, with %d calls that have not leaked", m.stuck, m.census.Live)
+	}
+	m.peers = []Report{well} // The other replica has had its turn first.
+	if m.run(time.Second, 10, forever); !m.detectors[method].Stuck() || m.census.Live != 0 {
+		t.Errorf("it has taken %d more calls, or no longer asks to be replaced", m.census.Live)
+	}
+
+	m = hung(sharedPatience)
+	for i := range m.calls {
+		m.calls[i].ends, m.calls[i].gaveUp = m.now, true
+	}
+	if !m.run(time.Minute, 10, 0).untouched() || m.detectors[method].Clearing() {
+		t.Error("it still refuses calls, although the dependency has let the old ones go")
 	}
 }
 
