@@ -35,7 +35,8 @@ func acceptUnless(text string) string {
 
 // rejecting returns a binary that complains of one setting as the library of v0.5.0 does.
 func rejecting(setting string) string {
-	return "#!/bin/sh\n" + acceptUnless(setting) + "echo 'settings of module \"m\": no setting is named \"" + setting + "\"'\necho 'settings: no module is named \"?\"'\nexit 1\n"
+	return "#!/bin/sh\n" + acceptUnless(setting) + "echo 'settings of module \"m\": no setting is named \"" + setting + "\"'\necho 'no setting is named \"?\"'\n" +
+		"echo 'settings: no module is named \"?\"'\nexit 1\n"
 }
 
 func TestARollbackOfAnEarlierLibraryKeepsASettingRemoved(t *testing.T) {

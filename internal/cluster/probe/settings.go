@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -152,12 +153,19 @@ func show(ctx context.Context, binary string, text []byte) error {
 }
 
 // noModule is no module's name. A binary that rejects it has looked at every setting.
+// It is no field's name either, so a module that takes it as a setting takes a map.
 const noModule = "?"
 
 func (q Question) answer(ctx context.Context, binary string) (known []string, err error) {
 	modules := map[string]any{noModule: map[string]any{"probe": true}}
 	merge(merge(modules, decode(q.Own)), decode(q.Other))
-	text, err := toml.Marshal(modules)
+	marked := maps.Clone(modules)
+	if q.Serving {
+		for name, table := range modules {
+			marked[name] = merge(map[string]any{noModule: map[string]any{}}, table)
+		}
+	}
+	text, err := toml.Marshal(marked)
 	if err != nil {
 		return nil, err
 	}
@@ -165,26 +173,41 @@ func (q Question) answer(ctx context.Context, binary string) (known []string, er
 	if !slices.Contains(rejected, noModule) {
 		return nil, errors.New("the binary did not get as far as its settings") // What it said may quote them.
 	}
-	return q.accepted(pathsOf(modules), rejected)
+	return q.accepted(modules, rejected)
 }
 
 // accepted returns the paths that are not rejected. A setting with nothing rejected in it is listed whole.
-func (q Question) accepted(paths, rejected []string) (known []string, _ error) {
+func (q Question) accepted(modules map[string]any, rejected []string) (known []string, _ error) {
 	// Nothing tells such a table from a map's entry, which may have been added or removed on purpose.
-	if q.Serving && slices.ContainsFunc(rejected, func(name string) bool { return strings.Count(name, ".") > 2 }) {
+	inEntry := func(name string) bool {
+		module, _, nested := strings.Cut(name, ".")
+		return strings.Count(name, ".") > 2 || nested && !slices.Contains(rejected, module+"."+noModule)
+	}
+	if q.Serving && slices.ContainsFunc(rejected, inEntry) {
 		return nil, errors.New("it does not know a part of a table within a setting")
 	}
-	for _, path := range paths {
-		setting := strings.Join(strings.SplitN(path, ".", 3)[:2], ".")
-		switch {
-		case slices.ContainsFunc(rejected, func(name string) bool { return within(path, name) }):
-		case slices.ContainsFunc(rejected, func(name string) bool { return within(name, setting) }):
-			known = append(known, path)
-		default:
-			known = append(known, setting)
+	for module, table := range modules {
+		settings, _ := table.(map[string]any)
+		for key, value := range settings {
+			known = append(known, unrejected(module, strings.ToLower(key), value, rejected)...)
 		}
 	}
+	slices.Sort(known)
 	return slices.Compact(known), nil
+}
+
+// unrejected is accepted for one setting. A name with a dot is quoted if it is listed whole, or it would be read as a path.
+func unrejected(module, key string, value any, rejected []string) []string {
+	setting := module + "." + key
+	if slices.ContainsFunc(rejected, func(name string) bool { return within(name, setting) || within(setting, name) }) {
+		return slices.DeleteFunc(pathsOf(map[string]any{setting: value}), func(path string) bool {
+			return slices.ContainsFunc(rejected, func(name string) bool { return within(path, name) })
+		})
+	}
+	if strings.Contains(key, ".") {
+		setting = module + "." + strconv.Quote(key)
+	}
+	return []string{setting}
 }
 
 var complaints = regexp.MustCompile(`(settings of module|no setting is named|no module is named) ("(?:[^"\\]|\\.)*")(: it takes none)?`)

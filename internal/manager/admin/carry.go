@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
@@ -42,6 +43,9 @@ func CarrySettings(serving, earlier *control.Release) (text []byte, kept []strin
 			kept = append(kept, name)
 		}
 	}
+	if kept == nil && serving.Program.BuiltWithV05() && earlier.Program.BuiltWithV05() {
+		kept = respelled(carried, then)
+	}
 	switch {
 	case kept == nil:
 		return earlier.Config, nil, nil
@@ -51,6 +55,17 @@ func CarrySettings(serving, earlier *control.Release) (text []byte, kept []strin
 	return text, kept, nil
 }
 
+// respelled names the modules whose settings differ, if only in the case of a name. Where neither
+// binary says which modules take a map, that may be another key.
+func respelled(carried, then map[string]any) (names []string) {
+	for _, module := range slices.Sorted(maps.Keys(carried)) {
+		if table, _ := carried[module].(map[string]any); len(table) > 0 && !reflect.DeepEqual(carried[module], then[module]) {
+			names = append(names, module+".*")
+		}
+	}
+	return names
+}
+
 // known is the tree of the settings that a binary takes, by their names in lower case. The
 // name "*" stands for every key of a map. A setting with no children is taken whole.
 type known map[string]known
@@ -58,16 +73,32 @@ type known map[string]known
 // knownTo returns what a release's binary takes. One that lists nothing is only known to take what it was given.
 func knownTo(release *control.Release) known {
 	root := known{"": nil} // It has a child even if nothing is known, so that it is never taken whole.
-	for _, path := range slices.AppendSeq(slices.Clone(release.Program.Settings), maps.Keys(flatten(release.Config))) {
-		node := root
-		for name := range strings.SplitSeq(strings.ToLower(path), ".") {
-			if node[name] == nil {
-				node[name] = known{}
+	for _, path := range release.Program.Settings {
+		path = strings.ToLower(path)
+		module, rest, _ := strings.Cut(path, ".")
+		if name, err := strconv.Unquote(rest); err == nil {
+			root.add(module, name)
+		} else {
+			root.add(strings.Split(path, ".")...)
+		}
+	}
+	for module, table := range tables(release.Config) {
+		for key := range table {
+			if root.child(module).child(key) == nil {
+				root.add(strings.ToLower(module), strings.ToLower(key))
 			}
-			node = node[name]
 		}
 	}
 	return root
+}
+
+func (k known) add(path ...string) {
+	for _, name := range path {
+		if k[name] == nil {
+			k[name] = known{}
+		}
+		k = k[name]
+	}
 }
 
 // child returns what is known below a key, or nil if the key is not taken.
@@ -77,6 +108,8 @@ func (k known) child(key string) known {
 		return k
 	case k["*"] != nil:
 		return k["*"]
+	case k[strings.ToLower(key)] != nil:
+		return k[strings.ToLower(key)]
 	}
 	for part := range strings.SplitSeq(strings.ToLower(key), ".") { // A name with a dot is listed like a path.
 		k = k[part]
@@ -92,13 +125,16 @@ type carrier struct {
 
 // table returns those of now's settings that the earlier binary knows, with those of then's that the serving one does not.
 func (c *carrier) table(path string, now, then map[string]any, serving, earlier known) map[string]any {
-	carried := map[string]any{}
+	carried, names := map[string]any{}, earlier
+	if serving["*"] != nil { // A binary of v0.5.0 does not say that this is a map.
+		names = serving
+	}
 	for key, value := range now {
 		below, name := earlier.child(key), path+"."+key
 		if below == nil {
 			continue
 		}
-		before, had := then[spelling(then, key, earlier)]
+		before, had := then[spelling(then, key, names)]
 		if earlier["*"] != nil || serving["*"] != nil {
 			if name = path + ".*"; !had && anyHasMore(slices.Collect(maps.Values(then)), serving.child(key), below) {
 				c.unmatched = path
@@ -107,7 +143,7 @@ func (c *carrier) table(path string, now, then map[string]any, serving, earlier 
 		carried[key] = c.value(name, value, before, serving.child(key), below)
 	}
 	for key, value := range then {
-		if _, given := carried[spelling(carried, key, earlier)]; given {
+		if _, given := carried[spelling(carried, key, names)]; given {
 			continue
 		}
 		below := serving.child(key)

@@ -16,20 +16,23 @@ func TestARollbackCarriesTheSettingsThatItsBinaryKnows(t *testing.T) {
 		serving, earlier *control.Release
 		want, kept       string
 	}{
-		"a rotated key":    {release("m.Key = 2", "m.key"), release("m.key = 1", "m.key"), "m.key = 2", "[m.key]"},
-		"a new setting":    {release("m.key = 1\nm.new = 1\nn.x = 1", "m.key", "m.new", "n.x"), release("m.key = 1", "m.key"), "m.key = 1", "[]"},
-		"a renamed one":    {release("m.new = 2", "m.new"), release("m.old = 1", "m.old"), "m.old = 1", "[]"},
-		"one newly given":  {release("m.key = 2", "m.key"), release("", "m.key"), "m.key = 2", "[m.key]"},
-		"one newly unset":  {release("", "m.key"), release("m.key = 1", "m.key"), "", "[m.key]"},
-		"a map":            {release("m.b = 2", "m.*"), release("m.a = 1", "m.*"), "m.b = 2", "[m.*]"},
-		"a capital":        {release("m.fee = 1", "m.Fee", "m.OldKey"), release("m.oldkey = 1", "m.Fee", "m.OldKey"), "m.fee = 1", "[m.fee m.oldkey]"},
-		"a nested new one": {release("m.r = {a = 2, b = 1}", "m.r.a", "m.r.b"), release("m.r.a = 1", "m.r.a"), "m.r = {a = 2}", "[m.r]"},
-		"a nested old one": {release("m.r.A = 2", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r.A = 2\nm.r.b = 1", "[m.r]"},
-		"its table unset":  {release("", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r = {b = 1}", "[m.r]"},
-		"in a list":        {release("m.l = [{a = 1, c = 1}]", "m.l.a", "m.l.c"), release("m.l = [{a = 1, b = 1}]", "m.l.a", "m.l.b"), "m.l = [{a = 1, b = 1}]", "[]"},
-		"in a map":         {release("m.p.x.a = 2", "m.p.*.a"), release("m.p = {x = {a = 1, b = 1}, y.b = 1}", "m.p.*.a", "m.p.*.b"), "m.p.x.a = 2\nm.p.x.b = 1", "[m.p]"},
-		"none known":       {release("m.key = 1"), release(""), "", "[]"},
-		"an older library": {release("m.key = {a = ['x']}\nm.new = 1"), release("m.key = 1\nm.old = '5s'"), "m.key = {a = ['x']}\nm.old = '5s'", "[m.key]"},
+		"a rotated key":          {release("m.Key = 2", "m.key"), release("m.key = 1", "m.key"), "m.key = 2", "[m.key]"},
+		"a new setting":          {release("m.key = 1\nm.new = 1\nn.x = 1", "m.key", "m.new", "n.x"), release("m.key = 1", "m.key"), "m.key = 1", "[]"},
+		"a renamed one":          {release("m.new = 2", "m.new"), release("m.old = 1", "m.old"), "m.old = 1", "[]"},
+		"one newly given":        {release("m.key = 2", "m.key"), release("", "m.key"), "m.key = 2", "[m.key]"},
+		"one newly unset":        {release("", "m.key"), release("m.key = 1", "m.key"), "", "[m.key]"},
+		"a map":                  {release("m.b = 2", "m.*"), release("m.a = 1", "m.*"), "m.b = 2", "[m.*]"},
+		"a capital":              {release("m.fee = 1", "m.Fee", "m.OldKey"), release("m.oldkey = 1", "m.Fee", "m.OldKey"), "m.fee = 1", "[m.fee m.oldkey]"},
+		"a nested new one":       {release("m.r = {a = 2, b = 1}", "m.r.a", "m.r.b"), release("m.r.a = 1", "m.r.a"), "m.r = {a = 2}", "[m.r]"},
+		"a nested old one":       {release("m.r.A = 2", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r.A = 2\nm.r.b = 1", "[m.r]"},
+		"its table unset":        {release("", "m.r.a"), release("m.r = {a = 1, b = 1}", "m.r.a", "m.r.b"), "m.r = {b = 1}", "[m.r]"},
+		"in a list":              {release("m.l = [{a = 1, c = 1}]", "m.l.a", "m.l.c"), release("m.l = [{a = 1, b = 1}]", "m.l.a", "m.l.b"), "m.l = [{a = 1, b = 1}]", "[]"},
+		"in a map":               {release("m.p.x.a = 2", "m.p.*.a"), release("m.p = {x = {a = 1, b = 1}, y.b = 1}", "m.p.*.a", "m.p.*.b"), "m.p.x.a = 2\nm.p.x.b = 1", "[m.p]"},
+		"a dotted key":           {release("m.'x.com' = 2", "m.*"), release("m.x = 1", "m.x", `m."x.com"`), "m.'x.com' = 2", "[m.*]"},
+		"a key and a longer one": {release("m.x.a = 2\nm.'x.com'.a = 1", "m.*.a"), release("m.x.a = 1\nm.'x.com'.a = 1"), "m.x.a = 2\nm.'x.com'.a = 1", "[m.*]"},
+		"a key's case":           {release("m.X = 1"), release("m.x = 1"), "m.X = 1", "[m.*]"},
+		"none known":             {release("m.key = 1"), release(""), "", "[]"},
+		"an older library":       {release("m.key = {a = ['x']}\nm.new = 1"), release("m.key = 1\nm.old = '5s'"), "m.key = {a = ['x']}\nm.old = '5s'", "[m.key]"},
 	} {
 		text, kept, err := admin.CarrySettings(c.serving, c.earlier)
 		if differs := admin.ChangedSettings([]byte(c.want), text); err != nil || differs != "" || fmt.Sprint(kept) != c.kept {
@@ -93,5 +96,12 @@ func TestARollbackKeepsASettingWithADotInItsName(t *testing.T) {
 	serving := &control.Release{Config: []byte("m.'api.key' = 2"), Program: program}
 	if text, _, err := admin.CarrySettings(serving, &control.Release{Config: []byte("m.'api.key' = 1"), Program: program}); err != nil || string(text) != string(serving.Config) {
 		t.Errorf("got %q, %v", text, err)
+	}
+}
+
+func TestARollbackTakesNoEntrysSettingFromAKeyInAnotherCase(t *testing.T) {
+	serving := &control.Release{Config: []byte("m.X.a = 2"), Program: control.Program{Settings: []string{"m.*.a"}}}
+	if text, _, err := admin.CarrySettings(serving, &control.Release{Config: []byte("m.x = {a = 1, b = 1}")}); err == nil {
+		t.Errorf("it carries %q", text)
 	}
 }
