@@ -56,11 +56,11 @@ func TestADryRunShowsTheEarlierBinaryItsSettings(t *testing.T) {
 		return err
 	}
 	c.deploy("#!/bin/sh\n"+acceptUnless("soon")+"echo 'limit must be a number'\nexit 1\n", build(1, "m.limit = 5"))
-	c.deploy("b2", build(1, "m.limit = 6"))
+	c.deploy("#!/bin/sh\n"+acceptUnless("never"), build(1, "m.limit = 'later'"))
+	c.deploy("b3", build(1, "m.limit = 'soon'"))
 	c.mentions(dryRun(admin.Deploy{}), "no upgraded node")
 	c.addProber()
 	c.equal(dryRun(admin.Deploy{}), nil)
-	c.deploy("b2", build(1, "m.limit = 'soon'"))
 	c.mentions(dryRun(admin.Deploy{To: 1}), "limit must be a number")
 	c.equal(dryRun(admin.Deploy{To: 1, WithSettings: true}), nil)
 }
