@@ -1,0 +1,43 @@
+package manager_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/placewell/placewell/internal/testing/knownbug"
+)
+
+func TestANewLeaderAwaitsTheModuleOfARestartingNode(t *testing.T) {
+	c := startCluster(t, 3, 1, shortLease)
+	witness, only := c.puppets[0], newPuppet("only", c.memory)
+	only.machine.Labels = []string{"gpu"}
+	only.stop = c.start(func(ctx context.Context) { only.run(ctx, c.nodeDialer, c.addresses) })
+	c.eventually("it joins", func() bool { return len(c.status().Machines) == 2 })
+	d := build(2, "")
+	d.Release.Program.Modules[1].Label = "gpu"
+	c.deploy("b1", d)
+
+	// A machine that joins shows the orders of whichever manager leads.
+	awaits := func(p *puppet) (awaited bool) {
+		c.eventually("it has peers", func() (has bool) {
+			p.with(func() {
+				peers := p.orders.Find(1).Peers
+				has, awaited = peers != nil, peers != nil && slices.Contains(peers.Awaited, 1)
+			})
+			return has
+		})
+		return awaited
+	}
+	only.with(func() { only.leaving = true })
+	c.eventually("its module is awaited", func() bool { return awaits(witness) })
+	only.stop()
+	c.equal(awaits(c.addPuppet("early")), true)
+	c.stopLeader()
+	var wrong error
+	if !awaits(c.addPuppet("late")) {
+		wrong = errors.New("calls to the module no longer wait for it")
+	}
+	knownbug.Expect(t, "new-leader-forgets-restarting-node", wrong)
+}
