@@ -122,7 +122,7 @@ func TestADrainOutlastsItsLeases(t *testing.T) {
 }
 
 func TestSchemaIsCheckedBeforeAnythingStarts(t *testing.T) {
-	c := startCluster(t, 1, 2, shortLease)
+	c := startCluster(t, 1, 2, lease.DefaultLength) // With a short one, a busy host's pause leaves a machine out of the dry run.
 	with := func(forms ...schema.Form) admin.Deploy {
 		d := build(3, "")
 		d.Release.Program.Tables = []schema.Table{{Name: "stock", Forms: forms, Writable: 1}}
