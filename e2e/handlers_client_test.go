@@ -79,8 +79,20 @@ func (s site) get(path string) string {
 	return string(o.body)
 }
 
-// exchange sends a case's request on a new connection.
-func (s site) exchange(protocol string, c handlers.Case, path, key string) (o observation) {
+// exchange sends a case's request, and again for as long as it is refused as overload. On a busy machine a gateway
+// rightly makes requests wait, and takes a client that half-closes meanwhile for one that has left.
+func (s site) exchange(protocol string, c handlers.Case, path, key string) observation {
+	for giveUp := time.Now().Add(exchangePatience); ; time.Sleep(100 * time.Millisecond) {
+		o := s.exchangeOnce(protocol, c, path, key)
+		overloaded := c.Method == http.MethodHead || bytes.HasPrefix(o.body, []byte("the service is overloaded"))
+		if o.header.Get("Placewell-Outcome") != "refused" || !overloaded || time.Now().After(giveUp) {
+			return o
+		}
+	}
+}
+
+// exchangeOnce uses a new connection.
+func (s site) exchangeOnce(protocol string, c handlers.Case, path, key string) (o observation) {
 	header := http.Header{"Dialled": {s.address}}
 	if maps.Copy(header, c.Header); key != "" {
 		header.Set("Idempotency-Key", key)
