@@ -13,7 +13,9 @@
 - **Why:** Take two runs in which server B is away, and returns to find A dead. In one, A died just after the rows that B finds. In the other, A went on, and the
   database was resumed from those rows with its clock corrected. B sees the same in both, so no rule can tell them apart. It can only take both for a loss.
   That would end the whole store's answers, and its running keyed requests, whenever a server restarts or stalls while another is down, and whenever
-  the servers start over 2 s apart. Those are ordinary events, so this was weighed and not built.
+  the servers start over 2 s apart. Those are ordinary events.
+- **What failed:** That rule was tried in its plainest form: a loss whenever a server in such a roll call is silent or knows of no commit. An upgrade from v0.5.0 then made
+  20 of 20 stored answers and 10 of 10 running requests `unknown`, and four of the store's tests met a loss that had not happened. It was taken out.
 - **Also weighed:** A broken connection is no sign, since a pooler hides it. A clock that has fallen behind is none, since a guest agent corrects it.
 - **Test:** `TestARestartedServerNoticesAResumedDatabase`, `TestAServerThatWasAwayAsksWhetherTheDatabaseWasResumed` and `TestAResumedClockRepeatsNoRevision`.
   `TestAResumedDatabaseIsNoticedWithoutTheServerThatWroteToIt` is expected to fail.
