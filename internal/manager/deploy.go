@@ -116,6 +116,9 @@ func (r *leaderState) submit(request rollout.Request, release control.Release) (
 	if err == nil && r.changesCallerHeader(release.Program.CallerHeader) {
 		err = r.commit(callersChangedKey.Set(true))
 	}
+	if err == nil {
+		err = r.noteEarlierLibrary(request, &release.Program)
+	}
 	if err != nil {
 		return admin.Rollout{}, err
 	}

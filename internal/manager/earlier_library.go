@@ -11,6 +11,8 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/probe"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
 // A build with the library of v0.5.0 lists no settings, and reads only the first formats of keys and records.
@@ -70,14 +72,11 @@ const settleFunction = "placewell/internal/gateway/ledger.SettleLater"
 // checkEarlierLibrary refuses a build of v0.5.0 that could meet a later format. Those are written
 // once no such build is kept. A dry run may lack the binary, and is then not checked for Settle.
 func (r *leaderState) checkEarlierLibrary(d admin.Deploy) error {
-	r.mu.Lock()
-	later := len(r.releases) > 0
-	for _, kept := range r.releases {
-		later = later && !kept.Program.BuiltWithV05()
-	}
-	r.mu.Unlock()
-	if !later || !d.Release.Program.BuiltWithV05() || d.AllowBreaking {
+	if !d.Release.Program.BuiltWithV05() || d.AllowBreaking {
 		return nil
+	}
+	if later, err := r.hasLaterFormats(); err != nil || !later {
+		return err
 	}
 	refusal := func(why string) error {
 		return fmt.Errorf("it has the library of %s, %s; build it with %s, or pass --allow-breaking", release.Previous, why, release.Current)
@@ -96,4 +95,29 @@ func (r *leaderState) checkEarlierLibrary(d admin.Deploy) error {
 		return refusal("whose Settle would return false for every key that is stored now")
 	}
 	return err
+}
+
+// laterFormatsKey is set by a build of v0.5.0 that comes after later formats and needs no consent, and cleared by one that has it.
+const laterFormatsKey = records.Key[bool]("later formats")
+
+// hasLaterFormats reports whether the store may hold what v0.5.0 cannot read, and no operator has accepted that.
+func (r *leaderState) hasLaterFormats() (bool, error) {
+	r.mu.Lock()
+	later := len(r.releases) > 0 && !r.otherBuilds().HasV05
+	r.mu.Unlock()
+	if later {
+		return true, nil
+	}
+	return laterFormatsKey.Get(r.group.State())
+}
+
+// noteEarlierLibrary keeps laterFormatsKey up to date, before a build is added. The caller holds r.deciding.
+func (r *leaderState) noteEarlierLibrary(request rollout.Request, program *control.Program) error {
+	if !program.BuiltWithV05() || request.Rollback || !r.upgraded() {
+		return nil
+	}
+	if later, err := r.hasLaterFormats(); err != nil || !later {
+		return err
+	}
+	return r.commit(laterFormatsKey.Set(!request.AllowBreaking))
 }

@@ -1,12 +1,10 @@
 package manager_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestOneBuildOfAnEarlierLibraryDoesNotExcuseTheNext(t *testing.T) {
@@ -17,11 +15,10 @@ func TestOneBuildOfAnEarlierLibraryDoesNotExcuseTheNext(t *testing.T) {
 	c.deploy("b1", current)
 	c.deploy("never settles", earlier)
 	_, err := c.Deploy(t.Context(), c.binary(settling), earlier, func(admin.Rollout) {})
-	var wrong error
-	if err == nil {
-		wrong = errors.New("it was deployed, and cannot settle the keys of version 1")
-	} else {
-		c.mentions(err, "Settle would return false")
-	}
-	knownbug.Expect(t, "second-old-library-build-skips-check", wrong)
+	c.mentions(err, "Settle would return false")
+
+	earlier.AllowBreaking = true
+	c.equal(c.deploy(settling, earlier).State, admin.Done)
+	earlier.AllowBreaking = false
+	c.equal(c.deploy(settling+" again", earlier).State, admin.Done)
 }

@@ -5,5 +5,6 @@
   build was accepted, and its `Settle` returned false for that key.
 - **Cause:** The check takes any kept build of v0.5.0 to mean that no later format has been written. That holds only if the build was there first.
 - **Wrong guess:** Keeping `HasV05` up to date would not help, since the keys from before that deploy are in the later format all the same.
-- **Open:** The managers need to remember that such a build came after a later format, and without consent.
-- **Test:** `TestOneBuildOfAnEarlierLibraryDoesNotExcuseTheNext` is expected to fail.
+- **Fix:** The managers remember that such a build came after a later format, and go on checking until one is deployed with `--allow-breaking`.
+- **Cost:** That consent may be asked for after the keys have expired.
+- **Test:** `TestOneBuildOfAnEarlierLibraryDoesNotExcuseTheNext` failed before the fix.
