@@ -50,8 +50,8 @@ func appendTime(buf []byte, t time.Time) ([]byte, error) {
 }
 
 // appendMarshalled stores a value by its own methods, once it has seen them read
-// it back. Only they know which of its fields matter, so a copy that differs is
-// accepted if it can marshal alike, or if the value itself does not always.
+// it back. Only they know which of its fields matter, and which lock guards them. So
+// the copy is accepted if it can marshal alike, or if the value itself does not always.
 func appendMarshalled(buf []byte, v reflect.Value) ([]byte, error) {
 	value, back := v.Addr().Interface(), reflect.New(v.Type()).Interface()
 	data, err := cbor.Marshal(value)
@@ -65,9 +65,6 @@ func appendMarshalled(buf []byte, v reflect.Value) ([]byte, error) {
 	marshalsAlike := func(other any) bool {
 		again, err := cbor.Marshal(other)
 		return err == nil && bytes.Equal(again, data)
-	}
-	if reflect.DeepEqual(value, back) {
-		return buf, nil
 	}
 	if u := urlIn(v); u != nil && marshalsAlike(u) && !sameParts(u, urlIn(reflect.ValueOf(back).Elem())) {
 		return nil, errors.New("this URL would read back with another host, path, query or fragment")

@@ -1,9 +1,11 @@
 package table
 
 import (
+	"encoding/json"
 	"net/url"
 	"reflect"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
@@ -34,4 +36,36 @@ func (l *lowerLink) MarshalBinary() ([]byte, error) { return []byte(strings.ToLo
 func TestATypeThatEmbedsAURLMayRespellIt(t *testing.T) {
 	f := must.Have(newFormat(reflect.TypeFor[lowerLink](), 0))(t)
 	must.Have(f.encode(&lowerLink{url.URL{Scheme: "https", Host: "Example.com"}}))(t)
+}
+
+// A tally guards its map with a lock that its type does not show.
+type tally struct{ counts map[int]int }
+
+var tallyLock sync.Mutex
+
+func (t *tally) MarshalBinary() ([]byte, error) {
+	tallyLock.Lock()
+	defer tallyLock.Unlock()
+	return json.Marshal(t.counts)
+}
+
+func (t *tally) UnmarshalBinary(data []byte) error { return json.Unmarshal(data, &t.counts) }
+
+// The race detector sees any other read, and without it the process usually ends.
+func TestAValueThatMarshalsItselfIsReadOnlyByItsMethods(t *testing.T) {
+	f, shared := must.Have(newFormat(reflect.TypeFor[*tally](), 0))(t), &tally{map[int]int{}}
+	var users sync.WaitGroup
+	for range 4 {
+		users.Go(func() {
+			for i := range 200 {
+				tallyLock.Lock()
+				shared.counts[i]++
+				tallyLock.Unlock()
+				if _, err := f.encode(&shared); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	users.Wait()
 }
