@@ -8,6 +8,6 @@
   what is no longer its own. The planner logs that an absent machine has lost the module, and stops a copy beyond the limit at once.
 - **Not taken:** Holding every process until orders come would lengthen each outage of the managers, since a new leader waits for the fleet before it
   gives any.
-- **Cost:** A node reconnects after a lapse. The old copy's `Close` may find its first writes refused.
+- **Cost:** A node reconnects after a lapse. The old copy's `Close` [can write nothing](replaced-only-replica-overwrites-in-close.md).
 - **Test:** `TestAfterALapseOnlyFreshOrdersCount`, `TestALimitedModuleIsNotLeasedAgainOnceItHasMoved` and
   `TestANewLeaderGivesNoLimitedModuleBackToAnAbsentMachine`.

@@ -43,6 +43,8 @@ type process struct {
 	drain    chan time.Duration
 	// lingers is set, under the same mutex, once a replaced process has outlasted handOverAfter.
 	lingers bool
+	// hurried is set, under the same mutex, while endIfDoubted is due for it.
+	hurried bool
 	// vacated is sent why the process gave up its slot, or nil if it was replaced.
 	vacated chan error
 	// askedToStop sends the one SIGTERM. A second would end the process at once, without its Close.

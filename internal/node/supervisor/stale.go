@@ -3,6 +3,7 @@ package supervisor
 import (
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
@@ -61,19 +62,42 @@ func (v *version) limits(module int) bool {
 	return module < len(modules) && modules[module].MaxReplicas > 0
 }
 
-// leasedUntil returns the lease of a slot's processes. After a doubt they get it back only once
-// they have given up any limited module that is no longer theirs. The caller holds s.mu.
+// unleasedClose is how long a limited module that has moved may keep its process's other modules from working.
+const unleasedClose = 5 * time.Second
+
+// leasedUntil returns the lease of a slot's processes. After a doubt they get it back only once any limited
+// module that is no longer theirs has closed, since its successor may be at work. The caller holds s.mu.
 func (s *Supervisor) leasedUntil(v *version, sl *slot) clock.Time {
-	lost := func(m control.ModuleStatus) bool {
-		return m.Module >= 0 && v.limits(m.Module) && (sl.ctx.Err() != nil || !slices.Contains(sl.wanted.Modules, m.Module))
+	p := sl.process
+	lost := func(module int) bool {
+		return module >= 0 && v.limits(module) && (sl.ctx.Err() != nil || !slices.Contains(sl.wanted.Modules, module))
+	}
+	holdsLost := func() bool {
+		if p == nil {
+			return false
+		}
+		said := p.lastWord()
+		return slices.ContainsFunc(said.Busy, lost) || slices.ContainsFunc(said.Running, func(m control.ModuleStatus) bool { return lost(m.Module) })
 	}
 	if s.doubting {
-		sl.doubted = sl.doubted || slices.ContainsFunc(sl.wanted.Modules, v.limits)
-	} else if sl.doubted {
-		sl.doubted = sl.process != nil && slices.ContainsFunc(sl.process.lastWord().Running, lost)
+		sl.doubted = sl.doubted || slices.ContainsFunc(sl.wanted.Modules, v.limits) || holdsLost()
+	} else if sl.doubted = sl.doubted && holdsLost(); sl.doubted && !p.hurried {
+		p.hurried = true
+		time.AfterFunc(min(unleasedClose, s.closeTimeout), func() { s.endIfDoubted(sl, p) })
 	}
 	if sl.doubted {
 		return 0
 	}
 	return s.rights.LeasedUntil(v.number.Load())
+}
+
+// endIfDoubted kills a process that still goes without a lease for the sake of a module that has not closed.
+func (s *Supervisor) endIfDoubted(sl *slot, p *process) {
+	s.change(func() {
+		if p.hurried = false; sl.process == p && sl.doubted && !s.doubting && sl.ctx.Err() == nil {
+			slog.Warn("killing a process whose limited module has moved, and has not closed", "pid", p.cmd.Process.Pid)
+			p.replaced = true
+			_ = p.cmd.Process.Kill() // it may have exited
+		}
+	})
 }

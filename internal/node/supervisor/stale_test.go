@@ -6,6 +6,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
@@ -79,4 +80,34 @@ func TestALimitedModuleIsNotLeasedAgainOnceItHasMoved(t *testing.T) {
 	}
 	must.Pass(t, syscall.Kill(p.PID, syscall.SIGCONT))
 	must.Eventually(t, "the process is leased", func() bool { return leased(1) })
+}
+
+func TestALimitedModuleThatHasMovedIsNotLeasedAsItCloses(t *testing.T) {
+	for _, closingBeforeTheLapse := range []bool{false, true} {
+		f := newFixture(t)
+		f.closeTimeout = 200 * time.Millisecond
+		orders := f.version(1, control.Alone, 0, sticker)
+		orders.Release.Program.Modules = make([]control.Module, sticker+1)
+		orders.Release.Program.Modules[sticker].MaxReplicas = 1
+		f.order(orders)
+		old := f.await(1, running(2))
+		f.Doubt(!closingBeforeTheLapse)
+		orders.Slots = []control.Slot{{Name: "main", Modules: []int{0}}}
+		f.order(orders)
+		f.await(1, func(p control.ProcessStatus) bool { return len(p.Busy) == 1 })
+		f.Doubt(true)
+		f.SetRights(lease.Rights{Until: 12345})
+		f.Doubt(false)
+		must.Eventually(t, "the slot is leased", func() bool {
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			return f.leasedUntil(f.versions[1], f.versions[1].slots["main"]) != 0
+		})
+		if syscall.Kill(old.PID, 0) == nil {
+			t.Fatal("the process is leased while the module closes")
+		}
+		if next := f.await(1, func(p control.ProcessStatus) bool { return p.PID != old.PID && len(p.Running) == 1 }); next.Crashes != 0 {
+			t.Error("its end counts as a crash")
+		}
+	}
 }

@@ -34,6 +34,7 @@ const (
 	hoarder  = 16 // it holds hoard bytes
 	closer   = 17 // like a real process, it lingers after one SIGTERM and ends at a second
 	spawner  = 18 // it starts a helper, and gives its PID as the Problem
+	sticker  = 19 // it never finishes stopping
 	hoard    = 140 << 20
 )
 
@@ -70,9 +71,14 @@ func TestMain(m *testing.M) {
 	ctx := context.Background()
 	conn := must.Get(new(rpc.Dialer).Connect(ctx,
 		must.Get(net.FileConn(os.NewFile(control.ControlFD, ""))), rpc.Target{Service: control.NodeService}))
+	stuck := false
 	for have := (control.Orders{}); ; {
 		have = must.Get(control.WatchProcess.Call(ctx, conn, have.Sequence)).Over(have)
 		var status control.ProcessStatus
+		wanted := slices.Contains(have.Versions[0].Slots[0].Modules, sticker)
+		if stuck = stuck || wanted; stuck && !wanted {
+			status.Busy = []int{sticker}
+		}
 		for _, module := range have.Versions[0].Slots[0].Modules {
 			switch module {
 			case crasher:
