@@ -197,7 +197,7 @@ func (p *placer) step() time.Duration {
 	controls, rollouts := r.controls.Load(), r.state()
 	asked := planner.Controls{
 		Frozen: controls.Frozen || p.release.Version < rollouts.Serving.Version, Rollout: heldByRollout(rollouts, p.release.Version, snapshot.Nodes),
-		Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease), Rest: rest,
+		Apart: controls.Apart, Lease: lease.Stretch(rollouts.Lease), Silent: silences(p.release, snapshot), Rest: rest,
 	}
 	machines := placeable(p.release, snapshot, controls.Drained)
 	var plan control.Plan
@@ -278,6 +278,17 @@ func placeable(release *control.Release, snapshot fleet.Snapshot, drained []stri
 		}
 	}
 	return machines
+}
+
+// silences returns how long each machine that is down has been silent, unless it left with no process running.
+func silences(release *control.Release, snapshot fleet.Snapshot) map[string]time.Duration {
+	silent := map[string]time.Duration{}
+	for _, n := range snapshot.Nodes {
+		if !n.Up && (!n.Leaving || len(n.Of(release).Processes) > 0) {
+			silent[n.Machine.Name] = n.Unheard
+		}
+	}
+	return silent
 }
 
 // emptying reports whether a machine is to run no modules. Drained is in order.

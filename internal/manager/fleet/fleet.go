@@ -34,6 +34,8 @@ type Node struct {
 	Up bool
 	// CPU is the share of its cores that it last reported in use, and Loss the share of its packets lost.
 	CPU, Loss float64
+	// Unheard is how long ago it last sent anything, when the Snapshot was taken.
+	Unheard time.Duration
 
 	link *Link
 }
@@ -118,10 +120,12 @@ func (f *Fleet) Reserve(holder control.Machine) {
 func (f *Fleet) Snapshot() Snapshot {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.assess(time.Now())
+	now := time.Now()
+	f.assess(now)
 	s := Snapshot{Nodes: make([]Node, len(f.sorted)), Partial: !f.partialSince.IsZero()}
 	for i, n := range f.sorted {
 		s.Nodes[i] = n.Node
+		s.Nodes[i].Unheard = now.Sub(n.heard)
 	}
 	return s
 }

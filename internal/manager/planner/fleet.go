@@ -112,6 +112,9 @@ func (p *Planner) readFleet(machines []Machine, controls Controls) bool {
 	}
 	expected := 0
 	for _, m := range p.all {
+		if silence, down := controls.Silent[m.Name]; down {
+			m.seenAt = max(m.seenAt, p.now.Add(-silence))
+		}
 		if away := p.now.Sub(m.seenAt); away > rememberedFor {
 			delete(p.byName, m.Name)
 			changed = true

@@ -166,12 +166,17 @@ func (p *Planner) accountForAbsent() (elsewhere []int) {
 		if m.here {
 			continue
 		}
-		for module := range m.Held.All() {
+		leased := p.now.Sub(m.seenAt) < p.controls.Lease
+		copies := m.Held
+		if _, silent := p.controls.Silent[m.Name]; silent && leased {
+			copies = copies.Or(m.Occupied) // one that was stopping may still be at work
+		}
+		for module := range copies.All() {
 			limit := p.rules.Modules[module].Limit
 			if declared := p.program.Modules[module]; declared.MaxReplicas == 0 && declared.MaxShare == 0 {
 				continue
 			}
-			if p.now.Sub(m.seenAt) < p.controls.Lease {
+			if leased {
 				if elsewhere == nil {
 					elsewhere = make([]int, len(replicas))
 				}

@@ -51,6 +51,9 @@ type Controls struct {
 	// Lease is how long a machine that is left out may go on running modules, which
 	// count against replica limits meanwhile. Zero means 13 seconds.
 	Lease time.Duration
+	// Silent is how long ago the machines that are down were last heard, which may be later than the last Step
+	// that had them. It leaves out those that are known to have stopped their processes.
+	Silent map[string]time.Duration
 	// Rest, if set, is called between the steps of a routine search, which no overload
 	// or change of traffic has prompted. It may sleep, and changes no result.
 	Rest func()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/planner/simulate"
 	"github.com/placewell/placewell/internal/route"
 )
@@ -59,4 +60,53 @@ func TestLastReplicasStayInTheRoutesUntilAnotherServes(t *testing.T) {
 		}
 	}
 	t.Error("the silent machines are still in the routes")
+}
+
+// limitedOn returns a fleet whose module 0 may have one replica, and takes away the machine that has it.
+func limitedOn(t *testing.T, before func(f *troubled, holder *planner.Machine)) (f *troubled, holder string) {
+	f = newTroubled(t, 3, 2, mib, 100*mib)
+	f.release.Program.Modules[0].MaxReplicas = 1
+	f.Planner = planner.New(f.release, nil)
+	f.run(2 * time.Minute)
+	holder = f.planned(0)[0]
+	at := slices.IndexFunc(f.machines, func(m planner.Machine) bool { return m.Name == holder })
+	before(f, &f.machines[at])
+	f.machines = slices.Delete(f.machines, at, at+1)
+	return f, holder
+}
+
+func TestALeaseIsCountedFromWhenItsMachineWasLastHeard(t *testing.T) {
+	// The planner takes no step while most machines are missing, but leases are renewed.
+	f, holder := limitedOn(t, func(f *troubled, _ *planner.Machine) { f.now = f.now.Add(20 * time.Second) })
+	for silence, starts := time.Second, false; !starts; silence += time.Second {
+		f.now = f.now.Add(time.Second)
+		f.plan, _ = f.Step(f.now, f.machines, planner.Controls{Lease: 13 * time.Second, Silent: map[string]time.Duration{holder: silence}})
+		if starts = !slices.Equal(f.planned(0), []string{holder}); starts != (silence >= 13*time.Second) {
+			t.Fatalf("after %v of silence, the module is planned on %v", silence, f.planned(0))
+		}
+	}
+}
+
+func TestACopyThatWasStoppingCountsUntilItsLeaseEnds(t *testing.T) {
+	for saidGoodbye, want := range map[bool]time.Duration{false: 13 * time.Second, true: time.Second} {
+		f, holder := limitedOn(t, func(f *troubled, holder *planner.Machine) {
+			holder.Draining = true
+			for len(f.planned(0)) > 0 {
+				f.now = f.now.Add(time.Second)
+				f.plan, _ = f.Step(f.now, f.machines, planner.Controls{})
+			}
+		})
+		var silence time.Duration
+		for len(f.planned(0)) == 0 && silence < time.Minute {
+			f.now, silence = f.now.Add(time.Second), silence+time.Second
+			controls := planner.Controls{Lease: 13 * time.Second}
+			if !saidGoodbye {
+				controls.Silent = map[string]time.Duration{holder: silence}
+			}
+			f.plan, _ = f.Step(f.now, f.machines, controls)
+		}
+		if silence != want {
+			t.Errorf("the module starts again after %v, want %v", silence, want)
+		}
+	}
 }
