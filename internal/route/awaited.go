@@ -17,6 +17,9 @@ import (
 // longestAbsence is how long a module is awaited. After that its open function is taken to hang, or its node to be gone.
 const longestAbsence = 5 * time.Minute
 
+// untilToldToStop covers the time for which a replica runs on after it has left the routes.
+const untilToldToStop = 2 * time.Second
+
 // An absence is the time for which a module has had no replica on a machine that is staying.
 type absence struct {
 	since time.Time
@@ -101,5 +104,18 @@ func (t *table) awaits(target Target) bool {
 	if target.Route == control.NoRoute || target.Method != control.Handler && slices.Contains(t.peers.Stopping, target.Module) {
 		return false
 	}
-	return t.peers.Early || slices.Contains(t.peers.Awaited, target.Module)
+	return t.expects(target.Module)
+}
+
+// expects reports whether a replica of a module is on its way.
+func (t *table) expects(module int) bool {
+	return t.peers.Early || slices.Contains(t.peers.Awaited, module)
+}
+
+// grace returns how much longer than usual a call waits for a module that is not awaited until its last replica has stopped.
+func (t *table) grace(module int) time.Duration {
+	if slices.Contains(t.peers.Stopping, module) {
+		return untilToldToStop
+	}
+	return 0
 }

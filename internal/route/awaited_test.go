@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/planner/move"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -155,13 +156,12 @@ func TestACallWhoseWaitIsEndingHearsThatItsModuleIsAwaited(t *testing.T) {
 	})
 }
 
-// A gateway would take that wait for overload, and refuse even requests that can do without the module.
-func TestWaitingInVainForAReplicaIsNoQueue(t *testing.T) {
-	t.Parallel()
-	r := routerFor(t, testRoutes, nil, nil, nil)
+// workDuring returns how much of the time of a handler that calls the module back is not taken for a queue.
+func workDuring(t *testing.T, r *Router, calling func()) time.Duration {
 	server := &rpc.Server{Credential: credential, Version: 1, Incarnation: serial.Add(1)}
 	server.Handle(Service, []pki.Role{pki.Process}, func(context.Context, rpc.Peer) rpc.Handler {
 		return func(ctx context.Context, _ uint16, _, _ []byte) ([]byte, error) {
+			calling()
 			_, _ = call(ctx, r, toBack)
 			return nil, nil
 		}
@@ -176,9 +176,44 @@ func TestWaitingInVainForAReplicaIsNoQueue(t *testing.T) {
 	began := time.Now()
 	stream := must.Have(conn.Open(t.Context(), 1, nil))(t)
 	must.Have(stream.Result())(t)
-	if queued := stream.Queued(); time.Since(began)-queued < peerWaitTimeout {
-		t.Errorf("%v of the wait counted as a queue", queued)
+	queued := stream.Queued()
+	return time.Since(began) - queued
+}
+
+// A gateway would take that wait for overload, and refuse even requests that can do without the module.
+func TestWaitingInVainForAReplicaIsNoQueue(t *testing.T) {
+	t.Parallel()
+	if work := workDuring(t, routerFor(t, testRoutes, nil, nil, nil), func() {}); work < peerWaitTimeout {
+		t.Errorf("only %v of the wait was no queue", work)
 	}
+}
+
+func TestWaitingForAReplicaToStopIsNoQueue(t *testing.T) {
+	t.Parallel()
+	const stopping = 2 * time.Second
+	next, _ := replica(t, 1, "next", nil)
+	r := routerFor(t, testRoutes, nil, []control.Peer{next}, nil)
+	awaitLinks(t, r)
+	r.Update(testRoutes, &control.Peers{ByShape: make([][]control.Peer, 3), Awaited: []int{1}, Stopping: []int{1}})
+	work := workDuring(t, r, func() {
+		time.AfterFunc(stopping, func() { r.Update(testRoutes, &control.Peers{ByShape: [][]control.Peer{nil, {next}, nil}}) })
+	})
+	if work < stopping/2 {
+		t.Errorf("only %v of the wait was no queue", work)
+	}
+}
+
+func TestAStoppingReplicaHasTheUsualWaitOnceItIsToldToStop(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := New(Config{Version: 1, Program: testProgram})
+		defer r.Close()
+		r.Update(testRoutes, &control.Peers{ByShape: make([][]control.Peer, 3), Awaited: []int{1}, Stopping: []int{1}})
+		began := time.Now()
+		_ = r.Do(t.Context(), toBack, func(rpc.Coalescing, bool) error { return nil })
+		if waited := time.Since(began); waited < move.Linger+peerWaitTimeout {
+			t.Errorf("the call waited for %v", waited)
+		}
+	})
 }
 
 // A replica that has just been listed has yet to be dialled.

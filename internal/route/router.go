@@ -226,20 +226,18 @@ func (r *Router) Do(ctx context.Context, target Target, send func(conn rpc.Coale
 		// A replica that has just been listed has yet to be dialled, so the wait begins again.
 		if t.awaits(target) || t.gained(before, target.Module) {
 			giveUp = began.Add(peerWaitTimeout)
-		} else if !began.Before(giveUp) {
+		} else if !began.Before(giveUp.Add(t.grace(target.Module))) {
 			return refusal
 		}
 		for _, l := range t.holders[target.Module].links {
 			l.hurry()
 		}
 		wanted := sleep.AtMost(ctx, backoff.Next(), news)
-		if t.awaits(target) {
+		if queued += time.Since(began); t.expects(target.Module) {
 			queued = 0
-			if target.Awaited != nil {
-				*target.Awaited += time.Since(began)
-			}
-		} else {
-			queued += time.Since(began)
+		}
+		if t.awaits(target) && target.Awaited != nil {
+			*target.Awaited += time.Since(began)
 		}
 		if !wanted {
 			return refusal
