@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"os/signal"
 	"reflect"
 	"strconv"
 	"sync/atomic"
@@ -58,6 +59,8 @@ type member struct {
 }
 
 func serveNode(ctx context.Context, program *decl.Program) error {
+	// The node reads the log. If it is killed, a line must not end this process before its modules have closed.
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	syscall.CloseOnExec(control.LockFD) // The next node should wait for this process, and not for its children.
 	conn, connErr := inherit(control.ControlFD, net.FileConn)
 	peers, peersErr := inherit(control.PeerFD, net.FileListener)

@@ -134,3 +134,18 @@ func TestMistakesStopItWithAReason(t *testing.T) {
 		}
 	}
 }
+
+// Its log is a pipe to its node, and it has modules to close if that is killed.
+func TestUnderANodeItOutlivesTheReaderOfItsLog(t *testing.T) {
+	cmd := program(t, "", control.RoleEnv+"="+control.RoleAgent)
+	r, w, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer w.Close()
+	r.Close()
+	cmd.Stderr = w
+	if err := cmd.Run(); cmd.ProcessState == nil || !cmd.ProcessState.Exited() { // It logs that it has no node.
+		t.Errorf("it ended with %v", err)
+	}
+}
