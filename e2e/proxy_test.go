@@ -183,6 +183,8 @@ func TestProxiesResendOnlyWhatNeverRan(t *testing.T) {
 				gateway.ServeHTTP(w, r)
 			})
 			dying := httptest.NewServer(httputil.NewSingleHostReverseProxy(must.Get(url.Parse(good))))
+			// A proxy may send on an idle connection before it sees that closed, and must not resend then.
+			dying.Config.SetKeepAlivesEnabled(false)
 			url := start(t, good, refusing, dying.URL)
 			for i := 1; i <= 20; i++ {
 				if a := send(fresh, http.MethodPost, url+"/count/"+name); a.body != fmt.Sprint(i) {

@@ -45,7 +45,7 @@ func TestNonsenseFromANodeStopsNothing(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		left = status.Leaving
+		left = left || status.Leaving // Forgetting follows a commit, which may take as long as several statuses.
 		must(control.SendReport.Call(t.Context(), conn, reports.Example(seed)))(t)
 		time.Sleep(10 * time.Millisecond) // for the leader's jobs to look at it
 		c.status()

@@ -86,6 +86,7 @@ func TestAWriteIsRefusedOnlyIfItCannotHaveArrived(t *testing.T) {
 	if err := write("sent"); !errors.Is(err, outcome.ErrUnknown) || errors.Is(err, outcome.ErrRefused) {
 		t.Errorf("a write without a reply gave %v", err)
 	}
+	must.Eventually(t, "the client has given the connection up", func() bool { return errors.Is(write("probe"), outcome.ErrRefused) })
 	wantRefusal(t, write("unsent"), context.DeadlineExceeded)
 	c.network.block(nil)
 	if found := contents(t, s, "doubt"); found["sent"] == "" || found["unsent"] != "" {
