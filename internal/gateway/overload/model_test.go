@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -17,6 +18,7 @@ type scenario struct {
 	gateways int
 	hops     int
 	slow     float64       // the share of requests, on their own route, that also sleep 2 s
+	sleep    time.Duration // if set, how long they sleep instead
 	mixed    bool          // the slow ones have no route of their own
 	other    float64       // the share on a third route, which is like the first
 	network  time.Duration // looks like a queue, but is none
@@ -174,7 +176,7 @@ func (m *model) after(d time.Duration, f func()) {
 func (m *model) newJob() *job {
 	j := &job{began: m.now}
 	if draw := m.random.Float64(); draw < m.slow {
-		if j.asleep = 2 * time.Second; !m.mixed {
+		if j.asleep = cmp.Or(m.sleep, 2*time.Second); !m.mixed {
 			j.route = slowRoute
 		}
 	} else if draw < m.slow+m.other {
