@@ -148,6 +148,13 @@ func TestEachCheckCanFail(t *testing.T) {
 		return func(x *scene) { a := failed; a.Sent = at; x.add("f", a) }
 	}
 	// release deploys version 3 at 90 s, and has a request fail on purpose at a time.
+	overtake := func(given time.Duration, said string) func(*scene) {
+		return func(x *scene) {
+			x.Rollouts = append(x.Rollouts,
+				history.Rollout{Do: workload.Rollout, Version: 3, Given: 90 * s, Cut: 91 * s, Returned: 94 * s, Err: said},
+				history.Rollout{Do: workload.Rollback, Version: 4, Given: given, Cut: given + s, Returned: given + 2*s})
+		}
+	}
 	release := func(do string, undone, fails time.Duration) func(*scene) {
 		return func(x *scene) {
 			r := history.Rollout{Do: do, Build: "f1", Version: 3, Given: 90 * s, Cut: 92 * s, Returned: 105 * s, Undone: undone}
@@ -214,12 +221,15 @@ func TestEachCheckCanFail(t *testing.T) {
 		"a deploy that fails": {func(x *scene) {
 			x.Rollouts = append(x.Rollouts, history.Rollout{Given: 90 * s, Returned: 91 * s, Err: "no"})
 		}, NoFailure},
-		"a bad release undone":       {release(workload.BadRelease, 95*s, 93*s), ""},
-		"a bad release that stays":   {release(workload.BadRelease, 0, 93*s), BadIsUndone},
-		"failing after its rollback": {release(workload.BadRelease, 95*s, 97*s), ComesBack},
-		"a good release undone":      {release(workload.Rollout, 95*s, 0), BadIsUndone},
-		"a deploy that hangs":        {func(x *scene) { x.Rollouts[0].Returned = history.Never }, ComesBack},
-		"a bad build let through":    {func(x *scene) { x.Rollouts = append(x.Rollouts, history.Rollout{Do: workload.BadBuild}) }, NeverWrong},
+		"a deploy that a rollback overtakes":      {overtake(92*s, "version 3 was overtaken by a rollback, version 4"), ""},
+		"one that says so before the rollback":    {overtake(96*s, "version 3 was overtaken by a rollback, version 4"), NoFailure},
+		"one that fails otherwise at that moment": {overtake(92*s, "no"), NoFailure},
+		"a bad release undone":                    {release(workload.BadRelease, 95*s, 93*s), ""},
+		"a bad release that stays":                {release(workload.BadRelease, 0, 93*s), BadIsUndone},
+		"failing after its rollback":              {release(workload.BadRelease, 95*s, 97*s), ComesBack},
+		"a good release undone":                   {release(workload.Rollout, 95*s, 0), BadIsUndone},
+		"a deploy that hangs":                     {func(x *scene) { x.Rollouts[0].Returned = history.Never }, ComesBack},
+		"a bad build let through":                 {func(x *scene) { x.Rollouts = append(x.Rollouts, history.Rollout{Do: workload.BadBuild}) }, NeverWrong},
 	} {
 		t.Run(name, func(t *testing.T) {
 			x := newScene(t)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -132,7 +133,11 @@ func (v Violations) checkRollouts(t *history.Timeline) {
 		overtaken := r.Cut == 0 && slices.ContainsFunc(t.Rollouts, func(back history.Rollout) bool {
 			return back.Do == history.AutoRollback && r.Given <= back.Given && back.Given <= r.Returned
 		})
-		mayFail := r.Do == workload.BadBuild || r.Undone != 0 || faulty || overtaken
+		// A deploy whose version the operator rolls back before its verdict fails, and says so.
+		recalled := r.Cut != 0 && strings.Contains(r.Err, "was overtaken by a rollback") && slices.ContainsFunc(t.Rollouts, func(back history.Rollout) bool {
+			return back.Do == workload.Rollback && back.Cut > r.Cut && back.Given <= r.Returned
+		})
+		mayFail := r.Do == workload.BadBuild || r.Undone != 0 || faulty || overtaken || recalled
 		if r.Do == workload.Rollback {
 			// Going back over a change of schema is refused if the old build could misread.
 			mayFail = mayFail || len(schemas) == 0 || schemas[len(schemas)-1] != workload.Same
