@@ -85,3 +85,40 @@ func TestByDefaultALongRequestIsWaitedFor(t *testing.T) {
 		}
 	})
 }
+
+// A cuttingProxy answers 504 to the first attempt once its timeout has passed, and passes on the others.
+type cuttingProxy struct {
+	timeout time.Duration
+	gateway http.RoundTripper
+}
+
+func (p cuttingProxy) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Header.Get(client.RetryHeader) != "" {
+		return p.gateway.RoundTrip(r)
+	}
+	time.Sleep(p.timeout)
+	w := httptest.NewRecorder()
+	w.WriteHeader(http.StatusGatewayTimeout)
+	return w.Result(), nil
+}
+
+func TestAFirstAttemptThatIsCutAfterAMinuteIsRetried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, c := range []struct {
+			timeout, patience time.Duration
+			want              error
+		}{
+			{time.Minute, 0, nil},
+			{2 * time.Minute, 0, nil},
+			{time.Minute, time.Minute, client.ErrUnknown},
+			{3 * time.Minute, 0, client.ErrUnknown}, // The key may have expired.
+			{5 * time.Minute, time.Hour, nil},
+		} {
+			proxy := cuttingProxy{c.timeout, runningUntil(time.Now().Add(10 * time.Minute))}
+			r := rig{url: "http://gateway.test", client: &http.Client{Transport: &client.Transport{Base: proxy, Patience: c.patience}}}
+			if err := r.postWith("/", "", ""); !errors.Is(err, c.want) {
+				t.Errorf("cut after %v, with a patience of %v: got %v, want %v", c.timeout, c.patience, err, c.want)
+			}
+		}
+	})
+}

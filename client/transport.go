@@ -37,6 +37,9 @@ const (
 	// DefaultPatience is how long a request is tried without a sign of progress.
 	DefaultPatience = time.Minute
 
+	// latestRetry bounds a retry that follows a long attempt, counting from the first. The
+	// request may have ended long before its connection broke, and its key does not last for ever.
+	latestRetry = 3 * time.Minute
 	// maxBody is the gateway's limit for a request with a key.
 	maxBody      = 8 << 20
 	firstPause   = 25 * time.Millisecond
@@ -89,7 +92,9 @@ type Transport struct {
 	Base http.RoundTripper
 	// Patience is how long after the first attempt another may begin. Keep it well
 	// below the nodes' --keep-keys. With 0 it is DefaultPatience, which starts
-	// again whenever a gateway says that the request is still running.
+	// again whenever a gateway says that the request is still running. It also starts
+	// again when a request with a key first loses its answer, but then ends within
+	// three minutes of the first attempt.
 	Patience time.Duration
 }
 
@@ -109,6 +114,9 @@ func (t *Transport) RoundTrip(request *http.Request) (*http.Response, error) {
 	if x.key = request.Header.Get(KeyHeader); x.key == "" && !harmless(request.Method) {
 		x.key = cmp.Or(x.chainKey, rand.Text())
 		x.request.Header.Set(KeyHeader, x.key)
+	}
+	if x.outwaits && x.key != "" {
+		x.renewable = time.Now().Add(latestRetry)
 	}
 	if err := makeRepeatable(x.request, request.Trailer); err != nil {
 		return nil, x.failure(err)
@@ -200,6 +208,8 @@ type exchange struct {
 	retries   int
 	// outwaits says that giveUp moves on for as long as the key is running.
 	outwaits bool
+	// renewable is the time up to which renew may move giveUp, or zero.
+	renewable time.Time
 	// doubt is set once an attempt may have run. No later refusal undoes it.
 	doubt bool
 	// requestID is for an Error. It no longer changes once toldUnknown is set.
@@ -225,9 +235,21 @@ func (x *exchange) run() (*http.Response, error) {
 
 var errNoPatience = errors.New("no time is left for another attempt")
 
+// renew starts the patience again, once. An attempt that a proxy cuts off
+// may have taken all of it, and its request may still be running.
+func (x *exchange) renew() {
+	if left := min(DefaultPatience, time.Until(x.renewable)); left > time.Until(x.giveUp) {
+		x.giveUp = time.Now().Add(left)
+	}
+	x.renewable = time.Time{}
+}
+
 // wait pauses before the next attempt, for a random part longer than it must, so
 // that clients that were refused together do not return together.
 func (x *exchange) wait(atLeast time.Duration) error {
+	if x.doubt {
+		x.renew()
+	}
 	pause := max(x.backoff.Next(), atLeast)
 	pause += mathrand.N(pause / 2)
 	if pause > time.Until(x.giveUp) {
