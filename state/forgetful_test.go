@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 	"strings"
@@ -254,4 +255,15 @@ func TestDeletingADownBeforeTheSweepSaysWhatMayBeLost(t *testing.T) {
 	expectRefusal(t, c.Check(oneWay), "does not take from previous")
 	c.Settle()
 	must.Pass(t, c.Check(oneWay))
+}
+
+func TestAFieldWhoseDefaultIsNaNSurvivesAnOldWrite(t *testing.T) {
+	type scored struct {
+		Name  string
+		Score float64
+	}
+	c := ignoringPrevious(t, func(c nameOnly) scored { return scored{c.Name, math.NaN()} }, func(s scored) nameOnly { return nameOnly{s.Name} })
+	must.Pass(t, c.next.Put(c.after, "k", scored{"a", 5}))
+	must.Pass(t, replace(c.before, c.old, nameOnly{"b"}))
+	expectRecord(c.after, t, c.next, scored{"b", 5})
 }

@@ -3,6 +3,8 @@ package table
 import (
 	"reflect"
 	"slices"
+
+	"github.com/placewell/placewell/internal/agent/codec"
 )
 
 // A merger puts back the parts of a value that a conversion has lost. A part is named by a path
@@ -179,4 +181,19 @@ func encodeElements(list reflect.Value) []string {
 	return encoded
 }
 
-func alike(a, b reflect.Value) bool { return reflect.DeepEqual(a.Interface(), b.Interface()) }
+// alike reports whether a and b are one value. A NaN or a function does not equal itself,
+// so values that may hold one are also alike if they are stored alike.
+func alike(a, b reflect.Value) bool {
+	if reflect.DeepEqual(a.Interface(), b.Interface()) {
+		return true
+	}
+	if !codec.Reaches(a.Type(), mayDifferFromItself, nil) {
+		return false
+	}
+	stored := encodeAny(a)
+	return stored != "" && stored == encodeAny(b)
+}
+
+func mayDifferFromItself(t reflect.Type) bool {
+	return slices.Contains([]reflect.Kind{reflect.Float32, reflect.Float64, reflect.Func, reflect.Interface}, t.Kind())
+}
