@@ -7,4 +7,6 @@
   pointer, is not copied, and its method runs on the original.
 - **Cost:** The method of such a type waits for its lock, as it does in a result.
 - **Test:** `TestAHeldMutexIsNotCopied` and `TestATypeThatHidesItsLockIsMarshalledInPlace` failed before the fix.
-- **Notes:** A type that hides its lock is still copied without it if it lies, by value, in a struct that the error points to.
+- **Within a struct:** A type that hides its lock was still copied without it if it lay, by value, in a struct that the error led to. That part of the copy is now
+  filled by the type's methods, from the original. They run once the surrounding mutexes have been released, since they may take those too. So such a value is
+  marshalled twice. `TestATypeThatHidesItsLockIsMarshalledInPlaceWithinAStruct` failed before that fix.

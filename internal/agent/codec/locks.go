@@ -26,6 +26,16 @@ func recode(p *program, v unsafe.Pointer) error {
 	return decode(data, p, v)
 }
 
+// Recode sets the zero value to to the decoding of from's encoding. Both must be
+// addressable and of the codec's type, and the methods run on each where it lies.
+func (d *Dynamic) Recode(to, from reflect.Value) error {
+	data, err := d.Append(nil, from)
+	if err != nil {
+		return err
+	}
+	return decode(data, d.program, to.Addr().UnsafePointer())
+}
+
 // Reaches reports whether t or any type within it is wanted. It skips those already seen.
 func Reaches(t reflect.Type, wanted func(reflect.Type) bool, seen map[reflect.Type]bool) bool {
 	if wanted(t) || seen[t] {

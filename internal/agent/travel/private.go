@@ -25,26 +25,57 @@ type cloner struct {
 	waited time.Duration
 	// targets holds the copy of what each pointer leads to, so a cycle is followed once.
 	targets map[any]reflect.Value
+	// postponed lists the selfLocking values that lie within a copy. Only their methods
+	// can read them, and those must wait until the mutexes around them have been released.
+	postponed []postponed
 }
 
+type postponed struct{ copied, original reflect.Value }
+
 // private returns a copy of v, or the zero Value if v is too large or a map in it keeps changing.
-func private(v reflect.Value, whole bool) (copied reflect.Value) {
-	c := cloner{room: maxField, whole: whole}
-	safely(func() { copied = c.clone(v) })
-	if c.room < 0 {
-		return reflect.Value{}
+func private(v reflect.Value, whole bool) reflect.Value { return beginPrivate(v, whole)() }
+
+// beginPrivate is the part of private that runs none of the program's methods. It returns the rest.
+func beginPrivate(v reflect.Value, whole bool) (finish func() reflect.Value) {
+	c, copied, filled := cloner{room: maxField, whole: whole}, v, false
+	safely(func() {
+		if t := v.Type(); !c.leaves(t) && (t.Kind() != reflect.Array || !c.leaves(t.Elem())) {
+			copied = reflect.New(t).Elem()
+			c.fill(copied, v, true)
+		}
+		filled = c.room >= 0
+	})
+	return func() (finished reflect.Value) {
+		safely(func() {
+			if filled && c.fillPostponed() == nil {
+				finished = copied
+			}
+		})
+		return finished
 	}
-	return copied
+}
+
+func (c *cloner) fillPostponed() error {
+	for _, p := range c.postponed {
+		if err := planOf(p.copied.Type()).codec.Recode(p.copied, addressable(p.original)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // privateFields applies private to each field of an error, under the error's own mutexes.
 // They are not held any longer, because the methods of the errors within may take them.
 func privateFields(v reflect.Value) []reflect.Value {
-	var own cloner
-	defer own.lock(v)()
-	fields := make([]reflect.Value, v.NumField())
-	for i := range fields {
-		fields[i] = private(exposed(v.Field(i)), false)
+	begun := make([]func() reflect.Value, v.NumField())
+	unlock := new(cloner).lock(v)
+	for i := range begun {
+		begun[i] = beginPrivate(exposed(v.Field(i)), false)
+	}
+	unlock()
+	fields := make([]reflect.Value, len(begun))
+	for i, finish := range begun {
+		fields[i] = finish()
 	}
 	return fields
 }
@@ -55,19 +86,33 @@ func alike(a, b reflect.Value) bool {
 	return a.IsValid() && b.IsValid() && reflect.DeepEqual(a.Interface(), b.Interface())
 }
 
+// clone returns a copy of v that its caller may move.
 func (c *cloner) clone(v reflect.Value) reflect.Value {
+	copied := reflect.New(v.Type()).Elem()
+	c.fill(copied, v, false)
+	return copied
+}
+
+// fill makes a zero value a copy of v. Stays says that it will not be moved, so parts of it can be filled later.
+func (c *cloner) fill(copied, v reflect.Value, stays bool) {
 	t := v.Type()
-	if c.room--; c.room < 0 || c.leaves(t) {
-		return v
+	switch c.room--; {
+	case c.room < 0:
+		return
+	case c.leaves(t) && planOf(t).selfLocking && stays:
+		c.postponed = append(c.postponed, postponed{copied, v})
+		return
+	case c.leaves(t):
+		copied.Set(v)
+		return
 	}
-	copied := reflect.New(t).Elem()
 	switch t.Kind() {
 	case reflect.Struct:
 		v = addressable(v)
 		defer c.lock(v)()
 		for i := range t.NumField() {
 			if c.room >= 0 && !isMutex(t.Field(i).Type) {
-				exposed(copied.Field(i)).Set(c.clone(exposed(v.Field(i))))
+				c.fill(exposed(copied.Field(i)), exposed(v.Field(i)), stays)
 			}
 		}
 	case reflect.Interface:
@@ -82,16 +127,19 @@ func (c *cloner) clone(v reflect.Value) reflect.Value {
 		if copied.Set(v); !copied.IsNil() {
 			copied.Set(c.cloneMap(copied))
 		}
-	case reflect.Slice, reflect.Array:
-		if c.leaves(t.Elem()) {
-			return v
+	case reflect.Slice:
+		if copied.Set(v); !c.leaves(t.Elem()) {
+			c.cloneElements(copied, v, true)
 		}
-		copied.Set(v)
-		c.cloneElements(copied, v)
+	case reflect.Array:
+		if planOf(t.Elem()).live {
+			copied.Set(v)
+		} else {
+			c.cloneElements(copied, addressable(v), stays)
+		}
 	default:
 		copied.Set(v)
 	}
-	return copied
 }
 
 // leaves reports whether a value of t stays shared with the original.
@@ -107,7 +155,7 @@ func (c *cloner) cloneTarget(pointer reflect.Value) reflect.Value {
 			c.targets = map[any]reflect.Value{}
 		}
 		c.targets[pointer.Interface()] = target
-		target.Elem().Set(c.clone(pointer.Elem()))
+		c.fill(target.Elem(), pointer.Elem(), true)
 		noteCopy(target, holdersOf(pointer))
 	}
 	return target
@@ -126,23 +174,23 @@ func (c *cloner) cloneMap(m reflect.Value) reflect.Value {
 	return copied
 }
 
-// cloneElements replaces the elements of a list, which is a shallow copy of original.
+// cloneElements fills a list, which is a zero array or a shallow copy of the slice original.
 // They are read from the original, because only its mutexes guard them.
-func (c *cloner) cloneElements(list, original reflect.Value) {
+func (c *cloner) cloneElements(list, original reflect.Value, stays bool) {
 	if list.Len() > c.room {
 		c.room = -1
 		return
 	}
-	deep := planOf(list.Type()).deep
+	deep := planOf(list.Type()).deep || planOf(list.Type().Elem()).selfLocking && !c.whole
 	if list.Kind() == reflect.Slice && !list.IsNil() {
 		original = list.Slice(0, list.Len()) // The original's length may change.
 		list.Set(reflect.MakeSlice(list.Type(), list.Len(), list.Len()))
-		if !deep {
-			reflect.Copy(list, original)
-		}
+	}
+	if !deep {
+		reflect.Copy(list, original)
 	}
 	for i := 0; i < list.Len() && c.room >= 0 && deep; i++ {
-		list.Index(i).Set(c.clone(original.Index(i)))
+		c.fill(list.Index(i), original.Index(i), stays)
 	}
 }
 
