@@ -1,13 +1,16 @@
 package store
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // contended is one key behind turns, whose batches take a millisecond.
@@ -201,4 +204,32 @@ func TestAJobHasItsOwnTurnBesideItsProcess(t *testing.T) {
 		again := ofJob(5)
 		q.wantSubmitted("once the job is back", again, request)
 	})
+}
+
+// A process runs the functions of all its waiting updates before it writes again, so two of 20 ms outlast a turn.
+func TestWritersWithSlowUpdatesTakeTurns(t *testing.T) {
+	starved := func(work time.Duration) (wrong error) {
+		synctest.Test(t, func(t *testing.T) {
+			c, end := newContended(), time.Now().Add(5*time.Second)
+			wins := make([]int, 3)
+			var clients sync.WaitGroup
+			for id := range wins {
+				clients.Go(func() {
+					for answer := (kv.Answer{}); time.Now().Before(end); {
+						time.Sleep(work)
+						if answer = c.swap(uint64(id), answer.Revision); answer.Status == kv.OK {
+							wins[id]++
+						}
+					}
+				})
+			}
+			clients.Wait()
+			if c.stop(t); slices.Min(wins) < slices.Max(wins)/4 {
+				wrong = fmt.Errorf("with %v of work, the clients won %v times", work, wins)
+			}
+		})
+		return wrong
+	}
+	must.Pass(t, starved(20*time.Millisecond))
+	knownbug.Expect(t, "slow-update-starves", starved(40*time.Millisecond))
 }
