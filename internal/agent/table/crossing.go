@@ -77,9 +77,16 @@ func (d *Declaration) upgrade(i int, value any, forms []form) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	unchanged, down := up.try(base, previous.data), up.reverse()
-	newer, _ = up.restore(older, newer, unchanged, previous.data, func(newer []byte) []byte { return down.try(newer, older) })
-	return up.to.decode(newer)
+	return up.to.decode(up.mergeUp(older, newer, previous.data, base))
+}
+
+// mergeUp returns newer, which was converted from older, with the parts of previous that this lost. Base may be nil.
+func (c crossing) mergeUp(older, newer, previous, base []byte) []byte {
+	if base == nil {
+		return newer
+	}
+	merged, _ := c.restore(older, newer, c.try(base, previous), previous, func(newer []byte) []byte { return c.reverse().try(newer, older) })
+	return merged
 }
 
 // downgrade converts newer from the form d.forms[i] to the next older one, for a record that has forms.
@@ -92,7 +99,7 @@ func (d *Declaration) downgrade(i int, newer []byte, forms []form) (older []byte
 	}
 	if previous.data != nil {
 		if !before.current || !previous.current {
-			before.data = up.try(previous.data, before.data)
+			before.data = up.mergeUp(previous.data, up.try(previous.data, before.data), before.data, up.baseOf(forms))
 		}
 		unchanged := down.try(before.data, previous.data)
 		var lists []string

@@ -101,7 +101,7 @@ func (m *merger) mergeElements(path string, result, unchanged, previous reflect.
 	}
 	path += "[]"
 	m.changed = including(m.changed, path)
-	if unchanged.Len() != previous.Len() {
+	if unchanged.Len() != previous.Len() || reordered(unchanged, previous) {
 		m.unpaired = including(m.unpaired, path)
 		return result
 	}
@@ -124,6 +124,22 @@ func (m *merger) mergeElements(path string, result, unchanged, previous reflect.
 		merged.Index(i).Set(element)
 	}
 	return merged
+}
+
+// reordered reports whether two lists of one length have some element in different places.
+// A conversion that gives its own order does that, and then a place does not identify an element.
+func reordered(a, b reflect.Value) bool {
+	ours, theirs := encodeElements(a), encodeElements(b)
+	displaced := map[string]bool{}
+	for i, element := range theirs {
+		displaced[element] = displaced[element] || element != ours[i]
+	}
+	for i, element := range ours {
+		if element != theirs[i] && displaced[element] {
+			return true
+		}
+	}
+	return false
 }
 
 // pair returns, for each element of the list now, its place in the list before, or -1. Elements

@@ -1,0 +1,9 @@
+# A conversion that orders a list made its elements swap fields
+
+- **Found by:** a model trying to break the merge, for `up` and for `down` (down-that-orders-list-swaps-fields).
+- **How it showed:** A correct conversion built a sorted list from a map. After the other version's write, a piano at 9000 had a bolt's price of 5.
+- **Cause:** The merge took one place in the converted list and in the stored one for one element.
+- **Fix:** If some element lies in different places in those two lists, the list is not merged, and the conversion decides.
+- **Cost:** Both lists are encoded once more in such a merge.
+- **Test:** `TestAConversionThatOrdersAListSwapsNoFields` failed before the fix, in both directions.
+- **Notes:** A conversion that both moves elements and alters every one that it moves is not recognised by this rule. That was not tested.
