@@ -44,7 +44,7 @@ func planOf(t reflect.Type) plan {
 		p.live = t.Kind() == reflect.Struct && (isStream(t) || coordinates(t))
 	} else if codec.Opaque(t) || !codec.Reaches(t, func(t reflect.Type) bool { return t.Kind() == reflect.Pointer }, nil) {
 		p.codec = c
-		p.selfLocking = t.Kind() == reflect.Struct && codec.Marshals(t) && codec.HasLock(t) && !hasMutex(t)
+		p.selfLocking = t.Kind() == reflect.Struct && codec.Marshals(t) && codec.Reaches(t, isOfSync, nil) && !hasMutex(t)
 	}
 	plans.Store(t, p)
 	return p
@@ -82,6 +82,9 @@ func isDescriptor(t reflect.Type) bool {
 func isMutex(t reflect.Type) bool {
 	return t == reflect.TypeFor[sync.Mutex]() || t == reflect.TypeFor[sync.RWMutex]()
 }
+
+// isOfSync leaves out channels. One is seldom a lock, and the error's own mutex may be all that guards its holder.
+func isOfSync(t reflect.Type) bool { return t.PkgPath() == "sync" }
 
 func hasMutex(t reflect.Type) bool {
 	for field := range t.Fields() {

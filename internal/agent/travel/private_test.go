@@ -1,9 +1,13 @@
 package travel
 
 import (
+	"encoding/json"
 	"errors"
+	"reflect"
 	"sync"
 	"testing"
+
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // A till marshals itself under a lock that lies deeper in it, and then under its owner's, if it has one.
@@ -63,4 +67,44 @@ func TestATypeThatHidesItsLockIsMarshalledInPlaceWithinAStruct(t *testing.T) {
 	if !ok || !got.Own.whole() || !got.Pointer.whole() || len(got.List) != 1 || !got.List[0].whole() {
 		t.Errorf("it arrived as %#v", got)
 	}
+}
+
+// A batchReport has no lock, since its holder guards it.
+type batchReport struct {
+	failed map[string]int
+	Done   chan struct{}
+}
+
+func (r *batchReport) MarshalText() ([]byte, error) { return json.Marshal(r.failed) }
+
+func (r *batchReport) UnmarshalText(text []byte) error { return json.Unmarshal(text, &r.failed) }
+
+func TestAFieldWithAChannelIsCopiedUnderTheErrorsMutex(t *testing.T) {
+	holder := &struct{ Report batchReport }{batchReport{failed: map[string]int{"a": 1}}}
+	copied := privateFields(reflect.ValueOf(holder).Elem())[0]
+	clear(holder.Report.failed)
+	if got := copied.Interface().(batchReport); got.failed["a"] != 1 {
+		t.Errorf("the copy shares the map, which is now %v", got.failed)
+	}
+}
+
+// A twoLocks has a mutex of its own, and another that lies deeper in it.
+type twoLocks struct {
+	sync.Mutex
+	uses struct{ sync.Mutex }
+}
+
+func (*twoLocks) MarshalText() ([]byte, error) { return nil, nil }
+
+func (*twoLocks) UnmarshalText([]byte) error { return nil }
+
+func TestASecondMutexThatIsHeldIsNotCopied(t *testing.T) {
+	busy := new(twoLocks)
+	busy.uses.Lock()
+	defer busy.uses.Unlock()
+	var wrong error
+	if copied := private(reflect.ValueOf(busy), false).Interface().(*twoLocks); copied != busy && !copied.uses.TryLock() {
+		wrong = errors.New("the copy's mutex is held for good, so a method that takes it would hang")
+	}
+	knownbug.Expect(t, "error-field-is-marshalled-outside-errors-mutex", wrong)
 }
