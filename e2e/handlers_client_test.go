@@ -15,8 +15,11 @@ import (
 	"net/http/httptrace"
 	"net/http/httputil"
 	"net/textproto"
+	"runtime"
 	"strings"
 	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/placewell/placewell/e2e/handlers"
 	"github.com/placewell/placewell/internal/base/must"
@@ -79,16 +82,21 @@ func (s site) get(path string) string {
 	return string(o.body)
 }
 
-// exchange sends a case's request, and again for as long as it is refused as overload. On a busy machine a gateway
+// exchange sends a case's request, and again for as long as a starved host refuses it as overload. There a gateway
 // rightly makes requests wait, and takes a client that half-closes meanwhile for one that has left.
 func (s site) exchange(protocol string, c handlers.Case, path, key string) observation {
 	for giveUp := time.Now().Add(exchangePatience); ; time.Sleep(100 * time.Millisecond) {
 		o := s.exchangeOnce(protocol, c, path, key)
 		overloaded := c.Method == http.MethodHead || bytes.HasPrefix(o.body, []byte("the service is overloaded"))
-		if o.header.Get("Placewell-Outcome") != "refused" || !overloaded || time.Now().After(giveUp) {
+		if o.header.Get("Placewell-Outcome") != "refused" || !overloaded || !hostIsStarved() || time.Now().After(giveUp) {
 			return o
 		}
 	}
+}
+
+// hostIsStarved reports whether over four threads have lately wanted each processor.
+func hostIsStarved() bool {
+	return must.Get(must.Get(procfs.NewDefaultFS()).LoadAvg()).Load1 > 4*float64(runtime.NumCPU())
 }
 
 // exchangeOnce uses a new connection.

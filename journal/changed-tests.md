@@ -47,6 +47,24 @@ The other changes only follow a rename, a move or a deliberate change of behavio
 | The replica tests' 2 s for an operator's question | 40 s, so nothing checked the limit | `TestAnOperatorSoonGivesUpOnMembersThatHang` checks the 2 s on a fake clock |
 | The replica tests' 40 s in all | 40 s for each wait | It stays, since the sum [only measured the host](bugs/replica-tests-share-one-deadline.md). A hang still fails in 40 s |
 
+## Changes after 85b9009
+
+A model that wrote none of these changes reviewed them, up to 1efd564. The load average was between 10 and 90. No other model has checked its own edits.
+
+| test | verdict |
+| --- | --- |
+| `TestModuleThatHangsOnOneMachineIsAvoidedAndReplaced` | **Restored.** The spin cases' second began later, so a late withdrawal passed. The old limit held in 12 runs of 12, once with only 0.35 s to spare. The delay on a starved host is [the product's, and is open](bugs/spin-test-fails-under-load.md) |
+| `TestPostgresCrashAndPromotion`, `TestPostgresCrashBehindPgBouncer` | **Made strict again.** PostgreSQL's own slowness is rightly excused, but the standby's 5 s rest had gone too, so a client that gave up after 3 s passed. The rest is back, only an outage of over 8 s is excused, and that client fails both. Each passed 10 runs of 10 |
+| `TestHandlersBehaveAsUnderNetHTTP` | **Made strict again, except on a starved host,** where a refusal is right. A gateway that refused one case in 50 for no reason passed. A case is now resent only at a load average of over four for each processor. With that gateway the test then ran past 100 s and was stopped, where it usually takes 22 s. It passed 3 runs of 3 without |
+| travel/cycle_test.go | **Made strict again.** It had to leave synctest, but then read only the product's own capped count of its waits, so a tenfold wait passed. `TestAHeldMutexCostsOnePatience` catches that |
+| `TestCutAndLostMachineInAnOverload` | Justified. The manual promises `good` for trouble that ends by itself. It fails with a judge that ignores its doubts |
+| `TestFollowersCountDownToTheSameInstant` | Justified. The old one asserted a handshake's speed. It fails with a follower that drops the leader's refusal |
+| `TestSchemaIsCheckedBeforeAnythingStarts` | Justified, by reading. No assertion changed, and none concerns the lease |
+| `TestADryRunOfARollbackSaysWhatItDidNotCheck` | Justified. It went with its message. `TestADryRunShowsTheEarlierBinaryItsSettings` fails if the binary's answer is ignored |
+| The fake binaries of v0.5.0 | Justified, by reading the source of v0.5.0. It too rejects the setting `?` unless the module takes a map, and accepts a file without the unknown setting |
+| The tests of `CallerHeader`, the gateway's rig and budget, and `keysInUse.want` | As strict or stricter, by reading. The three more allocations apply only to the added run with a header |
+| The tests of chains, URLs, carried settings, stalls, bindings, the codec and a shard's history, and two expected failures in state | Stricter, or they follow a signature, by reading |
+
 ## Weak checks
 
 | check | now |

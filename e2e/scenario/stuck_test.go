@@ -151,10 +151,6 @@ func TestModuleThatHangsOnOneMachineIsAvoidedAndReplaced(t *testing.T) {
 					}
 					if (n.Kind == "calls_diverted" || n.Kind == "calls_spinning") && avoided == 0 {
 						avoided = n.Since.Sub(struck)
-						if strings.HasPrefix(c.order, "spin") {
-							// Such a process's word can wait for every call's turn, which takes seconds on a busy host.
-							avoided = time.Since(struck)
-						}
 					}
 				}
 				successor := r.replicas(c.module)[home]

@@ -19,21 +19,20 @@ import (
 	"github.com/placewell/placewell/internal/store/localpg"
 )
 
-// startStandbyThatReturnsAtOnce spares a crash the 5 s for which a standby rests before it connects again.
-func startStandbyThatReturnsAtOnce(t *testing.T, primary *localpg.Server) *localpg.Server {
-	must.Pass(t, primary.Set("wal_retrieve_retry_interval", "100ms"))
-	return startStandby(t, primary)
-}
+// longestOutage must fail no operation. It includes the 5 s for which a standby rests before it connects again.
+const longestOutage = 8 * time.Second
 
 // outage runs a step that leaves the database unable to commit until it returns. No operation may fail, unless
-// PostgreSQL itself takes over half of a client's time, as it can on a busy machine. One may then run out of time.
+// PostgreSQL itself takes over longestOutage, as it can on a busy machine. One may then run out of time.
 func (tr *traffic) outage(step func()) {
 	marked := make(chan struct{})
-	slow := time.AfterFunc(kv.RetryTimeout/2, func() {
+	slow := time.AfterFunc(longestOutage, func() {
 		tr.allDown.Store(true)
 		close(marked)
 	})
+	began := time.Now()
 	step()
+	tr.t.Logf("PostgreSQL was out for %v", time.Since(began))
 	if !slow.Stop() {
 		<-marked
 	}
@@ -50,7 +49,7 @@ func crashAndRestart(t *testing.T, primary *localpg.Server) {
 func TestPostgresCrashAndPromotion(t *testing.T) {
 	t.Parallel()
 	primary, c := startPostgres(t), newCluster(t)
-	standby := startStandbyThatReturnsAtOnce(t, primary)
+	standby := startStandby(t, primary)
 	c.failsOver = true
 	c.addShard(2, primary.URL(primary.Address, standby.Address))
 	want := fill(t, c.store(), "kept", 600)
@@ -75,7 +74,7 @@ func TestPostgresCrashBehindPgBouncer(t *testing.T) {
 	}
 	must.Pass(t, err)
 	t.Cleanup(func() { must.Pass(t, pooler.Close()) })
-	startStandbyThatReturnsAtOnce(t, primary)
+	startStandby(t, primary)
 	c.failsOver = true
 	c.addShard(2, pooler.URL(pooler.Address))
 	tr := startTraffic(t, c.store)

@@ -5,6 +5,5 @@
 - **Cause:** In most runs the withdrawal takes effect within 50 ms, so the way through the manager is quick. By reading, the rest is lost in the process: a goroutine that is
   preempted, or waits for a reply, runs again only after every spinning call's turn. Other requests to that process took 2.1 and 3.8 s in those two runs.
 - **Tried:** I had a withdrawal sent at once, without waiting for the reply to the last status. The test still failed in 1 of 30 runs, so I left that out.
-- **Fix:** The test asserted the speed of a starved process. For calls that spin, its second now begins when `status` shows the notice, which travels with the withdrawal.
-  It no longer bounds the process's own delay, as it never bounded the time to detect. The cases that deadlock are unchanged.
-- **Cost:** Reading the status takes about 0.3 s on such a host, by which the limit is looser. With withdrawals ignored by the manager, the test still failed in 4 of 4 runs.
+- **Also tried:** Starting the test's second when `status` shows the notice. That left the process's own delay unbounded, so [a review](../changed-tests.md) undid it.
+- **Open:** On a starved host, a process whose calls spin can go on getting requests for seconds after it has noticed. The test can then fail.

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 type cardholder struct {
@@ -47,6 +49,20 @@ func TestCopyingAnErrorDoesNotWaitForItsOwnHold(t *testing.T) {
 	if !ok || len(got.Holders) != 11 || got.Holders[0].name != "ann" || c.waited > 11*lockPatience {
 		t.Errorf("after %v it arrived as %#v", c.waited, got)
 	}
+}
+
+// A busy machine can prolong any wait, so one of many must be short enough.
+func TestAHeldMutexCostsOnePatience(t *testing.T) {
+	sent := &declinedError{heldUntilTheEnd(t, 1)}
+	must.Eventually(t, "a copy waits no longer than it should", func() bool {
+		began := time.Now()
+		got, ok := errors.AsType[*declinedError](Copy(sent))
+		waited := time.Since(began)
+		if !ok || len(got.Holders) != 1 || waited < lockPatience {
+			t.Fatalf("after %v it arrived as %#v", waited, got)
+		}
+		return waited < 2*lockPatience
+	})
 }
 
 func TestEachOfManyBusyMutexesIsWaitedFor(t *testing.T) {
