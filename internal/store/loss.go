@@ -55,11 +55,12 @@ func (s *server) reportLoss(ctx context.Context) error {
 		return err
 	}
 	s.peers.SetMap(shards)
-	if err := s.peers.ReportLossToAll(ctx, loss); err != nil {
+	told, err := s.peers.ReportLossToAll(ctx, loss)
+	if err != nil {
 		return err
 	}
 	s.log.Warn("this shard may have lost writes, so the answers that were stored until now are no longer replayed")
-	return s.change(ctx, func(b *shard.Batch) { b.LossTold(loss) })
+	return s.change(ctx, func(b *shard.Batch) { b.LossTold(loss, told) })
 }
 
 func (s *server) hearOfLoss(ctx context.Context, loss kv.Loss) (has kv.Settings, err error) {

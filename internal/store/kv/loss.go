@@ -47,9 +47,9 @@ func (c *Client) ReportLoss(ctx context.Context, to int, loss Loss) error {
 }
 
 // ReportLossToAll also tells the shards that the client learns of on the way, since the
-// shard with the loss may have forgotten that they were added.
-func (c *Client) ReportLossToAll(ctx context.Context, loss Loss) error {
-	for told := 0; told < len(c.routes.Load().links); {
+// shard with the loss may have forgotten that they were added. It returns how many there are.
+func (c *Client) ReportLossToAll(ctx context.Context, loss Loss) (told int, _ error) {
+	for told < len(c.routes.Load().links) {
 		var group errgroup.Group
 		for known := len(c.routes.Load().links); told < known; told++ {
 			to := told
@@ -61,10 +61,10 @@ func (c *Client) ReportLossToAll(ctx context.Context, loss Loss) error {
 			})
 		}
 		if err := group.Wait(); err != nil {
-			return err
+			return 0, err
 		}
 	}
-	return nil
+	return told, nil
 }
 
 // AwaitLosses returns once every shard knows of all that any has lost so far, or ctx ends.

@@ -148,11 +148,17 @@ func (m *Map) Validate() error {
 }
 
 // Owner returns the shard that holds slot once m has settled.
-func (m *Map) Owner(slot int) int { return int(owners(len(m.Shards))[slot]) }
+func (m *Map) Owner(slot int) int { return OwnerAmong(len(m.Shards), slot) }
+
+// OwnerAmong is Owner for any map of so many shards.
+func OwnerAmong(shards, slot int) int { return int(owners(shards)[slot]) }
 
 // Spans returns, in order, the slots that a shard holds once m has settled.
-func (m *Map) Spans(shard int) (spans []Span) {
-	table := owners(len(m.Shards))[:]
+func (m *Map) Spans(shard int) []Span { return SpansAmong(len(m.Shards), shard) }
+
+// SpansAmong is Spans for any map of so many shards.
+func SpansAmong(shards, shard int) (spans []Span) {
+	table := owners(shards)[:]
 	for at := 0; ; {
 		skip := bytes.IndexByte(table[at:], byte(shard))
 		if skip < 0 {

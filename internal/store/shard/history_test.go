@@ -155,7 +155,7 @@ func TestNoBackupIsTakenFromRowsThatALossHasYetToOvertake(t *testing.T) {
 			if mayCopy() {
 				t.Error("a batch may copy while the loss is untold")
 			}
-			d.run(func(b *Batch) { b.LossTold(loss) })
+			d.run(func(b *Batch) { b.LossTold(loss, len(m.Shards)) })
 		}
 		if !mayCopy() {
 			t.Errorf("with %d shards, no batch may copy after the loss", len(m.Shards))

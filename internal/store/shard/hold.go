@@ -50,6 +50,10 @@ func (b *Batch) Hold(want kv.Settings) (kv.Status, error) {
 		return 0, fmt.Errorf("%w: its shard %d is shard %d of %d", kv.ErrBadMap, want.Index, s.index, len(s.shards.Shards))
 	}
 	*s = settings{floor: s.floor, shards: want.Map, index: want.Index, held: true}
+	if b.losses.shards != 0 {
+		b.losses.shards = 0 // It counted the shards of the store that this one replaces.
+		b.saveLosses()
+	}
 	b.set(sealKey, nil)
 	b.set(restoreKey, nil)
 	b.saveSettings()

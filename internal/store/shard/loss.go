@@ -22,8 +22,10 @@ type losses struct {
 	unvouched bool
 	// untold is set until every shard has heard of this one's last loss.
 	untold bool
-	// unconfirmed is set from a lone shard's loss until it is given a map. It may have forgotten that another was added.
+	// unconfirmed is set from the shard's loss until it is given a map. It may have forgotten that another was added.
 	unconfirmed bool
+	// shards is how many the store had at the shard's last loss, as far as it has learnt, or 0; see View.serves.
+	shards int
 	// heard has the ID of each shard's last loss.
 	heard []uint64
 }
@@ -50,7 +52,11 @@ func (l *losses) parse(b []byte) error {
 	}
 	in := field.Read(b)
 	l.lineage, l.revision, l.renumberedTo, l.trimmedTo, l.unvouched = in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint() != 0
-	in.Flags(&l.untold, &l.unconfirmed)
+	var hasShards bool
+	in.Flags(&l.untold, &l.unconfirmed, &hasShards)
+	if hasShards {
+		l.shards = in.Int(kv.MaxShards)
+	}
 	for in.More() {
 		l.heard = append(l.heard, in.Uint())
 	}
@@ -59,13 +65,18 @@ func (l *losses) parse(b []byte) error {
 
 func (b *Batch) saveLosses() {
 	l := &b.losses
-	row := field.AppendUints(nil, l.lineage, l.revision, l.renumberedTo, l.trimmedTo, field.Flags(l.unvouched), field.Flags(l.untold, l.unconfirmed))
+	row := field.AppendUints(nil, l.lineage, l.revision, l.renumberedTo, l.trimmedTo, field.Flags(l.unvouched))
+	row = field.AppendUints(row, field.Flags(l.untold, l.unconfirmed, l.shards != 0))
+	if l.shards != 0 {
+		row = field.AppendUints(row, uint64(l.shards))
+	}
 	b.set(lossesKey, field.AppendUints(row, l.heard...))
 }
 
 // lose keeps the answers of a lone shard, if its records have gone back together.
 func (b *Batch) lose(mixed bool) {
-	b.losses.untold, b.losses.unconfirmed = !b.Alone(), b.Alone()
+	b.losses.untold, b.losses.unconfirmed = !b.Alone(), true
+	b.losses.shards = max(b.losses.shards, len(b.settings.shards.Shards))
 	b.overtake(kv.Loss{Shard: b.settings.index, ID: b.nextID()}, mixed || !b.Alone())
 }
 
@@ -116,7 +127,7 @@ func (v *View) Withheld() bool {
 	return v.losses.untold || knows && v.losses.lineage != 0 && r.Lineage() != v.losses.lineage
 }
 
-// Unconfirmed reports whether the shard has lost writes, and has only its own word that it is alone.
+// Unconfirmed reports whether the shard has lost writes, and has not been given the map since.
 func (v *View) Unconfirmed() bool { return v.losses.unconfirmed }
 
 // outmapped reports whether a client's map may have a shard that this one has forgotten, and must tell of its loss.
@@ -124,10 +135,28 @@ func (v *View) outmapped(epoch uint64) bool {
 	return v.losses.unconfirmed && v.settings.shards != nil && epoch > v.settings.shards.Epoch
 }
 
-// LossTold records that every shard has heard of a loss.
-func (b *Batch) LossTold(loss kv.Loss) {
+// confirm takes the managers' map as the one that the store had at the shard's last loss.
+func (b *Batch) confirm(m *kv.Map) {
+	if b.losses.unconfirmed && m != nil && !b.settings.shards.Newer(m.Epoch) {
+		b.losses.unconfirmed, b.losses.shards = false, len(m.Shards)
+		b.saveLosses()
+	}
+}
+
+// serves reports whether clients may use a slot here. A shard that has gone back in time may own slots
+// again that it had granted, and their new shard would ignore whatever was written to them here.
+// So it serves none that were due to leave by the time of its loss. They wait until they have moved.
+func (v *View) serves(slot int) bool {
+	return v.settings.owns(slot) && (v.losses.shards == 0 || kv.OwnerAmong(v.losses.shards, slot) == v.settings.index)
+}
+
+// LossTold records that all of so many shards have heard of a loss.
+func (b *Batch) LossTold(loss kv.Loss, shards int) {
 	if last, untold := b.UntoldLoss(); untold && last == loss {
 		b.losses.untold = false
+		if b.losses.unconfirmed {
+			b.losses.shards = max(b.losses.shards, shards)
+		}
 		b.saveLosses()
 	}
 }

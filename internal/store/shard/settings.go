@@ -126,6 +126,9 @@ func (b *Batch) Configure(want kv.Settings) error {
 			return fmt.Errorf("%w: its shard %d is shard %d", kv.ErrBadMap, want.Index, s.index)
 		case !want.Map.Newer(s.shards.Epoch):
 		case n < len(s.shards.Shards) || n > len(s.shards.Shards) && !s.settled:
+			if n > len(s.shards.Shards) {
+				b.confirm(want.Map) // The shard's own keys need not wait for it to repeat a move.
+			}
 			return fmt.Errorf("%w: shard %d has a map of %d shards that it cannot leave for one of %d",
 				kv.ErrBadMap, s.index, len(s.shards.Shards), n)
 		case n > len(s.shards.Shards)+1:
@@ -141,13 +144,10 @@ func (b *Batch) Configure(want kv.Settings) error {
 	}
 	// A lone shard that did not see the second being added has gone back to before that.
 	// So may one that sees it just after a loss.
-	switch {
-	case wasAlone && !b.Alone() && (b.losses.unconfirmed || !want.Map.Moving || len(want.Map.Shards) > 2):
+	if wasAlone && !b.Alone() && (b.losses.unconfirmed || !want.Map.Moving || len(want.Map.Shards) > 2) {
 		b.lose(false)
-	case b.losses.unconfirmed && want.Map != nil && !s.shards.Newer(want.Map.Epoch):
-		b.losses.unconfirmed = false
-		b.saveLosses()
 	}
+	b.confirm(want.Map)
 	s.floor = max(s.floor, want.Floor)
 	b.saveSettings()
 	return nil

@@ -123,7 +123,7 @@ func (v *View) record(s stored) kv.Record {
 
 // Get answers a read.
 func (v *View) Get(r *kv.Request) kv.Answer {
-	if !v.settings.owns(kv.Slot(r.Key.Name)) || v.outmapped(r.Epoch) {
+	if !v.serves(kv.Slot(r.Key.Name)) || v.outmapped(r.Epoch) {
 		return v.elsewhere(r.Epoch)
 	}
 	return kv.Answer{Record: v.record(v.stored(recordKey(r.Key)))}
@@ -137,13 +137,17 @@ func (v *View) elsewhere(epoch uint64) kv.Answer {
 	return answer
 }
 
-// List answers with the next page among the slots that the shard owns.
+// List answers with the next page among the slots that the shard serves.
 func (v *View) List(l kv.Listing) kv.Answer {
-	at := v.settings.owned.find(l.Slot)
-	if at < 0 || v.outmapped(l.Epoch) {
+	if !v.serves(l.Slot) || v.outmapped(l.Epoch) {
 		return v.elsewhere(l.Epoch)
 	}
-	page := v.Page(l, v.settings.owned[at].To)
+	end := v.settings.owned[v.settings.owned.find(l.Slot)].To
+	if v.losses.shards != 0 {
+		kept := spans(kv.SpansAmong(v.losses.shards, v.settings.index))
+		end = min(end, kept[kept.find(l.Slot)].To)
+	}
+	page := v.Page(l, end)
 	return kv.Answer{Record: kv.Record{Value: page.Append(nil)}}
 }
 

@@ -1,0 +1,191 @@
+package shard
+
+import (
+	"fmt"
+	"maps"
+	"testing"
+
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// A fleet is the shards of a store, with the managers' map.
+type fleet struct {
+	t      *testing.T
+	m      *kv.Map
+	shards []*table
+	writes uint64
+}
+
+func newFleet(t *testing.T) *fleet {
+	f := &fleet{t: t}
+	f.begin()
+	f.finish()
+	return f
+}
+
+// begin sets up one more shard, and tells the others.
+func (f *fleet) begin() {
+	next, err := f.m.Add([]string{fmt.Sprint(len(f.shards))})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.m, f.shards = next, append(f.shards, newTable(f.t, next))
+	f.announce()
+}
+
+// announce ignores the refusal of a shard that has an earlier move to repeat.
+func (f *fleet) announce() {
+	for i, tb := range f.shards {
+		tb.run(func(b *Batch) { _ = b.Configure(kv.Settings{Map: f.m, Index: i}) })
+	}
+}
+
+// step has a shard give some slots away, and reports whether it had any.
+func (f *fleet) step(giver int) bool {
+	v := NewView(f.shards[giver], nil)
+	if !v.Giving() {
+		return false
+	}
+	m := mover{from: f.shards[giver], to: f.shards[len(v.Settings().Map.Shards)-1]}
+	for range 6 {
+		m.advance(kv.Slots / 16)
+	}
+	return true
+}
+
+func (f *fleet) finish() {
+	for i := range f.shards {
+		for f.announce(); f.step(i); {
+			f.announce()
+		}
+	}
+	f.m = f.m.Settled()
+	f.announce()
+}
+
+// rewind puts a shard's rows back. It then tells of its loss, and learns that there are so many shards.
+func (f *fleet) rewind(shard int, rows map[string][]byte, learns int) {
+	tb := f.shards[shard]
+	tb.rows = maps.Clone(rows)
+	tb.run(func(b *Batch) {
+		b.lose(false)
+		if loss, untold := b.UntoldLoss(); untold {
+			b.LossTold(loss, learns)
+		}
+	})
+}
+
+// write offers each of some keys to the oldest shard first, as a client does in a move. It returns those that were taken.
+func (f *fleet) write(epoch uint64, value string) (taken []kv.Key) {
+	for name := range 60 {
+		key := kv.Key{Space: "s", Name: fmt.Sprint(value, name)}
+		for _, tb := range f.shards {
+			f.writes++
+			r := kv.Request{Epoch: epoch, Ticket: kv.Ticket{Client: f.writes}, Write: kv.Write{Key: key, Value: []byte(value)}}
+			if tb.swap(r).Status == kv.OK {
+				taken = append(taken, key)
+				break
+			}
+		}
+	}
+	return taken
+}
+
+func (f *fleet) wantKept(keys []kv.Key) {
+	f.t.Helper()
+	if len(keys) == 0 {
+		f.t.Fatal("no write was taken")
+	}
+	for _, key := range keys {
+		if got := f.shards[f.m.Owner(kv.Slot(key.Name))].get(key); got.Status != kv.OK || got.Revision == 0 {
+			f.t.Fatalf("%v was written after the restore, and reads as %+v", key, got)
+		}
+	}
+}
+
+func TestWritesOutliveTheMovesThatARestoredGiverRepeats(t *testing.T) {
+	// Each stage follows the one before. The first shard goes back from any to any earlier one.
+	stages := []func(*fleet){
+		func(*fleet) {},
+		func(f *fleet) { f.begin(); f.step(0) },
+		func(f *fleet) { f.step(0); f.step(0) },
+		(*fleet).finish,
+		func(f *fleet) { f.begin(); f.step(0) },
+		func(f *fleet) { f.step(0) },
+		(*fleet).finish,
+	}
+	for lost := range stages {
+		for saved := range lost {
+			// The other shards may have forgotten the newest too.
+			for _, informed := range []bool{true, false} {
+				t.Run(fmt.Sprintf("from %d to %d, informed %v", lost, saved, informed), func(t *testing.T) {
+					f := newFleet(t)
+					var backup map[string][]byte
+					for i, stage := range stages[:lost+1] {
+						if stage(f); i == saved {
+							backup = maps.Clone(f.shards[0].rows)
+						}
+					}
+					learns := 0
+					if informed {
+						learns = len(f.shards)
+					}
+					f.rewind(0, backup, learns)
+					taken := f.write(f.m.Epoch, "early")
+					if informed && saved > 0 {
+						taken = append(taken, f.write(0, "from an old map")...)
+					}
+					f.announce()
+					taken = append(taken, f.write(f.m.Epoch, "late")...)
+					f.finish()
+					f.wantKept(taken)
+				})
+			}
+		}
+	}
+}
+
+func TestWritesOutliveTheRestoreOfATaker(t *testing.T) {
+	for _, ended := range []bool{false, true} {
+		f := newFleet(t)
+		f.begin()
+		f.step(0)
+		backup := maps.Clone(f.shards[1].rows)
+		if f.step(0); ended {
+			f.finish()
+		}
+		f.rewind(1, backup, 2)
+		f.announce()
+		taken := f.write(f.m.Epoch, "after")
+		f.finish()
+		f.wantKept(taken)
+		if !NewView(f.shards[1], nil).Inspect().Lacking {
+			t.Error("the shard does not say that it lacks the slots that it has lost")
+		}
+	}
+}
+
+func TestARestoredGiverListsOnlyTheSlotsThatItKeeps(t *testing.T) {
+	f := newFleet(t)
+	f.begin()
+	f.rewind(0, f.shards[0].rows, 2)
+	v := NewView(f.shards[0], nil)
+	var page kv.Page
+	f.shards[0].check(page.Parse(v.List(kv.Listing{From: kv.Key{Space: "s"}}).Value))
+	if page.Next.Slot != kv.Slots/2 || v.List(page.Next).Status != kv.Elsewhere {
+		t.Errorf("the listing goes on to slot %d, or beyond", page.Next.Slot)
+	}
+}
+
+func TestAnEarlierLossMakesNoKeyWaitForALaterMove(t *testing.T) {
+	f := newFleet(t)
+	for range 2 {
+		f.rewind(0, f.shards[0].rows, len(f.shards))
+		f.announce()
+		f.begin()
+		if taken := f.write(f.m.Epoch, fmt.Sprint(f.m.Epoch, "-")); len(taken) != 60 {
+			t.Errorf("with %d shards, only %d writes were taken", len(f.shards), len(taken))
+		}
+		f.finish()
+	}
+}
