@@ -115,6 +115,13 @@ func requestsOf(jobs []*job) []*kv.Request {
 	return requests
 }
 
+func latestEpoch(jobs []*job) (epoch uint64) {
+	for _, j := range jobs {
+		epoch = max(epoch, j.request.Epoch)
+	}
+	return epoch
+}
+
 // mayFit returns the first jobs, as far as their values could go into one batch. Reading
 // ahead for the others would fetch their records again for each batch that they wait for.
 func mayFit(jobs []*job) []*job {
@@ -161,7 +168,7 @@ func (s *server) runReads(ctx context.Context) {
 		case first := <-s.reads:
 			paceBatches(&bucket)
 			began, jobs := time.Now(), s.reads.take([]*job{first})
-			err := s.viewRecords(ctx, requestsOf(jobs), func(v *shard.View) {
+			err := s.viewRecords(ctx, latestEpoch(jobs), requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
 					j.answer = v.Get(&j.request)
 				}

@@ -43,7 +43,7 @@ func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]b
 		return nil, errGone
 	}
 	var answer kv.Answer
-	err := s.viewRecords(ctx, nil, func(v *shard.View) {
+	err := s.viewRecords(ctx, listing.Epoch, nil, func(v *shard.View) {
 		began := time.Now()
 		answer = v.List(listing)
 		next = time.Now().Add(min(listRest*time.Since(began), longestListRest))

@@ -12,11 +12,11 @@ import (
 
 var errWithheld = outcome.Refused("the shard may have lost writes, and serves again once it has told every other shard")
 
-// viewRecords is view for a read whose records leave the shard.
-func (s *server) viewRecords(ctx context.Context, requests []*kv.Request, read func(*shard.View)) error {
+// viewRecords is view for a read whose records leave the shard. Epoch is that of the latest map among its clients.
+func (s *server) viewRecords(ctx context.Context, epoch uint64, requests []*kv.Request, read func(*shard.View)) error {
 	var withheld error
 	err := s.view(ctx, requests, func(v *shard.View) {
-		if v.Withheld() {
+		if v.Withheld() || v.MayHaveGiven(epoch) {
 			withheld = errWithheld
 			return
 		}

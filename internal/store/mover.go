@@ -72,7 +72,7 @@ func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err er
 	// Slots are released only while their new shard answers, and has room.
 	var settings kv.Settings
 	var begun bool
-	if err := s.viewRecords(ctx, nil, func(v *shard.View) { settings, begun = v.Settings(), v.Leaving() }); err != nil {
+	if err := s.viewRecords(ctx, 0, nil, func(v *shard.View) { settings, begun = v.Settings(), v.Leaving() }); err != nil {
 		return frozen, err
 	}
 	s.peers.SetMap(settings.Map)

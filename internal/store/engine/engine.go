@@ -52,6 +52,9 @@ type Reader interface {
 // A LineageReader is the Reader of a View whose engine knows the Lineage that its next transaction will read.
 type LineageReader interface{ Lineage() uint64 }
 
+// A ClockReader is the Reader of a View whose rows may have gone back. ReadClock costs a round trip.
+type ClockReader interface{ ReadClock() (Reading, error) }
+
 // Txn is a transaction. Nothing that it read counts until it has committed.
 type Txn interface {
 	Reader

@@ -127,6 +127,19 @@ func (v *View) Withheld() bool {
 	return v.losses.untold || knows && v.losses.lineage != 0 && r.Lineage() != v.losses.lineage
 }
 
+// MayHaveGiven reports whether the shard's records may be on another by now, unknown to its rows. Only a batch notices
+// that those have gone back, and until then a client whose map has the given epoch could miss a later write.
+func (v *View) MayHaveGiven(epoch uint64) bool {
+	r, rewinds := v.reader.(engine.ClockReader)
+	if !rewinds || v.err != nil || v.settings.shards == nil || !v.Giving() && epoch <= v.settings.shards.Epoch {
+		return false
+	}
+	var now engine.Reading
+	now, v.err = r.ReadClock()
+	checked := v.head.reading.Clock
+	return checked != now.Clock && checked != now.FormerClock || v.losses.lineage != 0 && v.losses.lineage != now.Lineage
+}
+
 // Unconfirmed reports whether the shard has lost writes, and has not been given the map since.
 func (v *View) Unconfirmed() bool { return v.losses.unconfirmed }
 

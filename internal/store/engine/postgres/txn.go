@@ -93,6 +93,18 @@ func (e *Engine) Begin(ctx context.Context) (engine.Txn, error) {
 		return nil, err
 	}
 	t.unsent.Queue(lockRows)
+	t.queueClock()
+	return t, nil
+}
+
+// ReadClock implements engine.ClockReader.
+func (t *txn) ReadClock() (engine.Reading, error) {
+	t.queueClock()
+	err := t.send()
+	return t.reading, err
+}
+
+func (t *txn) queueClock() {
 	t.unsent.Queue(readClock).QueryRow(func(row pgx.Row) error {
 		var started, now time.Time
 		var file, database uint32
@@ -107,7 +119,6 @@ func (e *Engine) Begin(ctx context.Context) (engine.Txn, error) {
 		}
 		return err
 	})
-	return t, nil
 }
 
 func (t *txn) send() error {
