@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // A fleet is the shards of a store, with the managers' map.
@@ -188,4 +189,22 @@ func TestAnEarlierLossMakesNoKeyWaitForALaterMove(t *testing.T) {
 		}
 		f.finish()
 	}
+}
+
+// Nobody that the shard or the client knows of can tell them of the second shard.
+func TestAGiverThatForgotAMoveTakesNoWriteFromAClientThatMissedIt(t *testing.T) {
+	f := newFleet(t)
+	backup, epoch := maps.Clone(f.shards[0].rows), f.m.Epoch
+	f.begin()
+	f.finish()
+	f.rewind(0, backup, 0)
+	taken := f.write(epoch, "after")
+	f.finish()
+	var wrong error
+	for _, key := range taken {
+		if f.shards[f.m.Owner(kv.Slot(key.Name))].get(key).Revision == 0 {
+			wrong = fmt.Errorf("%v was written after the restore, and is gone", key)
+		}
+	}
+	knownbug.Expect(t, "restored-giver-and-client-both-miss-a-shard", wrong)
 }
