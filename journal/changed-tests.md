@@ -76,3 +76,6 @@ A model that wrote none of these changes reviewed them, up to 1efd564. The load 
 | The audit and a standby's writes | The second of slack is gone |
 
 The audit still excuses a failure anywhere during a fault, and a paused `Job`'s overlap. The trial's `--strict` checks the first.
+
+Another model read [the three tests that assumed an order](bugs/three-tests-fail-under-load.md) and [the trial's check of an overtaken deploy](bugs/trial-faults-an-overtaken-deploy.md).
+It found each old test wrong, and three of the new ones looser than they had to be. Those were then tightened, along the lines that it proposed.

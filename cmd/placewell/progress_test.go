@@ -32,3 +32,14 @@ func TestProgressPrintsTheReasonThatLasts(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyADeployFailsWhenARollbackOvertakesIt(t *testing.T) {
+	for _, rollback := range []bool{false, true} {
+		err := follow(t.Context(), new(strings.Builder), false, func(func(admin.Rollout)) (admin.Rollout, error) {
+			return admin.Rollout{Version: 3, Undone: 4, Rollback: rollback}, nil
+		})
+		if (err == nil) != rollback {
+			t.Errorf("with Rollback %v, it gave %v", rollback, err)
+		}
+	}
+}

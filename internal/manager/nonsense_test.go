@@ -41,6 +41,7 @@ func TestNonsenseFromANodeStopsNothing(t *testing.T) {
 			// A machine that says it is leaving and then falls silent is forgotten. Like a node, it begins a new session.
 			must(admin.OpLeader.Call(t.Context(), conn, admin.Leadership{}))(t)
 			_, err = control.TellStatus.Call(t.Context(), conn, status)
+			left = false
 		}
 		if err != nil {
 			t.Fatal(err)

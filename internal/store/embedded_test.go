@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -86,10 +87,16 @@ func TestAWriteIsRefusedOnlyIfItCannotHaveArrived(t *testing.T) {
 	if err := write("sent"); !errors.Is(err, outcome.ErrUnknown) || errors.Is(err, outcome.ErrRefused) {
 		t.Errorf("a write without a reply gave %v", err)
 	}
-	must.Eventually(t, "the client has given the connection up", func() bool { return errors.Is(write("probe"), outcome.ErrRefused) })
-	wantRefusal(t, write("unsent"), context.DeadlineExceeded)
+	// A client that is starved of CPU is late to give its connection up, and sends the next write too.
+	unsent := "second"
+	err := write(unsent)
+	if errors.Is(err, outcome.ErrUnknown) && strings.Contains(err.Error(), "connection lost") {
+		unsent = "third"
+		err = write(unsent)
+	}
+	wantRefusal(t, err, context.DeadlineExceeded)
 	c.network.block(nil)
-	if found := contents(t, s, "doubt"); found["sent"] == "" || found["unsent"] != "" {
+	if found := contents(t, s, "doubt"); found["sent"] == "" || found[unsent] != "" {
 		t.Errorf("the shard has %v", found)
 	}
 }

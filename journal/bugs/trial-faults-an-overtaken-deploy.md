@@ -6,4 +6,4 @@
 - **Fix:** The checker accepts that one error, if the version had its cut, and a rollback that was given before the deploy returned was cut after it. The
   workload is unchanged.
 - **Cost:** None.
-- **Test:** Three rows of the checker's table in `check_test.go`, of which two must still be caught.
+- **Test:** Four rows of the checker's table in `check_test.go`, of which three must still be caught.

@@ -223,6 +223,7 @@ func TestEachCheckCanFail(t *testing.T) {
 		}, NoFailure},
 		"a deploy that a rollback overtakes":      {overtake(92*s, "version 3 was overtaken by a rollback, version 4"), ""},
 		"one that says so before the rollback":    {overtake(96*s, "version 3 was overtaken by a rollback, version 4"), NoFailure},
+		"one that names another rollback":         {overtake(92*s, "version 3 was overtaken by a rollback, version 5"), NoFailure},
 		"one that fails otherwise at that moment": {overtake(92*s, "no"), NoFailure},
 		"a bad release undone":                    {release(workload.BadRelease, 95*s, 93*s), ""},
 		"a bad release that stays":                {release(workload.BadRelease, 0, 93*s), BadIsUndone},

@@ -134,8 +134,9 @@ func (v Violations) checkRollouts(t *history.Timeline) {
 			return back.Do == history.AutoRollback && r.Given <= back.Given && back.Given <= r.Returned
 		})
 		// A deploy whose version the operator rolls back before its verdict fails, and says so.
-		recalled := r.Cut != 0 && strings.Contains(r.Err, "was overtaken by a rollback") && slices.ContainsFunc(t.Rollouts, func(back history.Rollout) bool {
-			return back.Do == workload.Rollback && back.Cut > r.Cut && back.Given <= r.Returned
+		recalled := r.Cut != 0 && r.Do != workload.Rollback && slices.ContainsFunc(t.Rollouts, func(back history.Rollout) bool {
+			return back.Do == workload.Rollback && back.Cut > r.Cut && back.Given <= r.Returned &&
+				strings.HasSuffix(r.Err, fmt.Sprintf("version %d was overtaken by a rollback, version %d", r.Version, back.Version))
 		})
 		mayFail := r.Do == workload.BadBuild || r.Undone != 0 || faulty || overtaken || recalled
 		if r.Do == workload.Rollback {
