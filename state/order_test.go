@@ -89,3 +89,25 @@ func TestOldWritesThatEndWhereTheyBeganReviveNothing(t *testing.T) {
 	}
 	knownbug.Expect(t, "old-writes-back-revive-replaced-value", wrong)
 }
+
+func TestAConversionThatOrdersAndAltersAListSwapsNoFields(t *testing.T) {
+	up := func(items map[string]int, previous *[]cartLine) []cartLine {
+		for i, line := range orZero(previous) {
+			(*previous)[i].Name = strings.ToLower(line.Name)
+		}
+		return sortedLines(items, previous)
+	}
+	down := func(lines []cartLine, _ *map[string]int) map[string]int {
+		items := map[string]int{}
+		for _, line := range lines {
+			items[strings.ToLower(line.Name)] = line.Qty
+		}
+		return items
+	}
+	store, items := statetest.NewStore(t), statetest.NewTable[map[string]int]("t")
+	lines := statetest.NewTable[[]cartLine]("t", state.From(up, down))
+	ofItems, ofLines := store.Deploy(items).Context(), store.Deploy(lines).Context()
+	must.Pass(t, lines.Put(ofLines, "k", []cartLine{{"Piano", 1, 9000}, {"Bolt", 1, 5}}))
+	must.Pass(t, replace(ofItems, items, map[string]int{"piano": 1, "bolt": 2}))
+	expectRecord(ofLines, t, lines, []cartLine{{"bolt", 2, 5}, {"piano", 1, 9000}})
+}

@@ -6,4 +6,5 @@
 - **Fix:** If some element lies in different places in those two lists, the list is not merged, and the conversion decides.
 - **Cost:** Both lists are encoded once more in such a merge.
 - **Test:** `TestAConversionThatOrdersAListSwapsNoFields` failed before the fix, in both directions.
-- **Notes:** A conversion that both moves elements and alters every one that it moves is not recognised by this rule. That was not tested.
+- **Notes:** That rule missed a conversion that also alters each element that it moves, as `TestAConversionThatOrdersAndAltersAListSwapsNoFields` showed. So the
+  conversion now runs once more with no `previous`. A list that comes out otherwise is one that the program fills itself, and is never merged.

@@ -133,7 +133,7 @@ func (c crossing) restore(source, result, unchanged, previous []byte, meaning fu
 	if !r.IsValid() || !u.IsValid() || !p.IsValid() {
 		return result, nil
 	}
-	meant := meaning(result)
+	meant, handled := meaning(result), listsThatDiffer(r, c.to.valueOf(c.try(source, nil)))
 	try := func(m *merger) []byte {
 		value := reflect.New(c.to.typ)
 		value.Elem().Set(m.merge("", r, u, p))
@@ -143,16 +143,16 @@ func (c crossing) restore(source, result, unchanged, previous []byte, meaning fu
 		}
 		return nil
 	}
-	all := merger{keep: func(string) bool { return true }, final: c.isUp}
+	all := merger{keep: func(string) bool { return true }, final: c.isUp, handled: handled}
 	if merged := try(&all); merged != nil {
 		return merged, all.unpaired
 	}
 	kept := map[string]bool{}
-	none := merger{keep: func(path string) bool { return kept[path] }, final: c.isUp}
+	none := merger{keep: func(path string) bool { return kept[path] }, final: c.isUp, handled: handled}
 	none.merge("", r, u, p)
 	for _, path := range none.offered {
 		kept[path] = true
-		merged := try(&merger{keep: none.keep, final: c.isUp})
+		merged := try(&merger{keep: none.keep, final: c.isUp, handled: handled})
 		if kept[path] = merged != nil; merged != nil {
 			result = merged
 		}

@@ -13,6 +13,8 @@ type merger struct {
 	keep func(path string) bool
 	// final is set if the write has been made, and so cannot be refused for an unclear pairing.
 	final bool
+	// handled lists the lists that the conversion fills from previous. It knows their elements, and a pairing would only guess.
+	handled []string
 	// offered lists the paths that keep was asked about, outermost first.
 	offered []string
 	// changed lists the lists that the write changed, and unpaired those of them in which
@@ -101,7 +103,7 @@ func (m *merger) mergeElements(path string, result, unchanged, previous reflect.
 	}
 	path += "[]"
 	m.changed = including(m.changed, path)
-	if unchanged.Len() != previous.Len() || reordered(unchanged, previous) {
+	if slices.Contains(m.handled, path) || unchanged.Len() != previous.Len() || reordered(unchanged, previous) {
 		m.unpaired = including(m.unpaired, path)
 		return result
 	}
@@ -124,6 +126,16 @@ func (m *merger) mergeElements(path string, result, unchanged, previous reflect.
 		merged.Index(i).Set(element)
 	}
 	return merged
+}
+
+// listsThatDiffer returns the paths of the lists in a that are not as in b.
+func listsThatDiffer(a, b reflect.Value) []string {
+	if !b.IsValid() {
+		return nil
+	}
+	m := merger{keep: func(string) bool { return false }}
+	m.merge("", a, b, a)
+	return m.changed
 }
 
 // reordered reports whether two lists of one length have some element in different places.
