@@ -79,3 +79,24 @@ PostgreSQL's load ran for 6 s, at 4051fee and 0cdfaf7 in turn.
 | Its p99, ms | 7.2, 6.3, 6.6 | 6.1, 6.3, 6.2 |
 
 `CallerHeader` makes a keyed request about 1.3 ms slower, which is half as long again. The later fixes to PostgreSQL show no cost.
+
+## Counting waits for the store, and keeping the old form
+
+The benchmarks ran for 0.3 s each, and PostgreSQL's load for 5 s. Before is 85b9009 and after is b071e9c, in turn, on the same kind of machine.
+
+| | before | after |
+| --- | --- | --- |
+| A local call | 46, 46, 49 | 58, 46, 51 |
+| With a value | 98, 88, 83 | 89, 82, 83 |
+| With metadata | 560, 654, 800 | 700, 593, 592 |
+| With a context that can be cancelled | 1,877, 7,235, 2,357 | 2,057, 1,706, 2,257 |
+| A remote call over a pipe | 6,943, 10,963, 9,050 | 9,536, 7,366, 10,071 |
+| A request to a busy route | 17,173, 19,862, 35,417 | 21,716, 17,134, 18,439 |
+| A request to a rare route | 178,764, 188,375, 203,715 | 221,607, 188,307, 180,537 |
+| `Get` | 571, 596, 541 | 784, 683, 809 |
+| `Put` | 981, 912, 1,023 | 1,557, 1,197, 1,739 |
+| `Update` | 2,570, 2,863, 2,885 | 3,083, 3,141, 3,413 |
+| `Update` in a rollback window | 4,433, 5,460, 5,077 | 5,725, 5,563, 5,925 |
+| PostgreSQL's p50, ms | 3.4, 3.6, 3.6 | 3.8, 3.4, 3.5 |
+
+Each table operation takes 0.2 to 0.6 µs more of its own process's time, beside about a millisecond in the store. The other differences are within the spread.
