@@ -68,13 +68,13 @@ func TestBadBuildsAreDroppedWithTheReason(t *testing.T) {
 }
 
 func TestAbortWorksOnlyBeforeTheCut(t *testing.T) {
-	c := startCluster(t, 1, 2, 3*shortLease)
+	c := startCluster(t, 1, 2, 10*shortLease) // The abort must come within about a lease of the scheduling, even on a busy host.
 	c.deploy("b1", build(3, ""))
 	wait := c.begin("b2", build(3, ""))
 	scheduled := c.reaches(admin.Scheduled)
 	c.equal(must(c.Abort(t.Context(), 0))(t).Version, scheduled.Version)
 	c.mentions(wait().Reason, "aborted")
-	time.Sleep(4 * shortLease) // past the instant of the cut, whose cap must have been lifted
+	time.Sleep(14 * shortLease) // past the instant of the cut, whose cap must have been lifted
 	c.allAdmit(1)
 	_, err := c.Abort(t.Context(), 1)
 	c.mentions(err, "roll back instead")

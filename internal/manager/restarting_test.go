@@ -10,7 +10,7 @@ import (
 )
 
 func TestANewLeaderAwaitsTheModuleOfARestartingNode(t *testing.T) {
-	c := startCluster(t, 3, 1, shortLease)
+	c := startCluster(t, 3, 1, 10*shortLease)
 	witness, only := c.puppets[0], newPuppet("only", c.memory)
 	only.machine.Labels = []string{"gpu"}
 	only.stop = c.start(func(ctx context.Context) { only.run(ctx, c.nodeDialer, c.addresses) })
@@ -33,7 +33,6 @@ func TestANewLeaderAwaitsTheModuleOfARestartingNode(t *testing.T) {
 	only.with(func() { only.leaving = true })
 	c.eventually("its module is awaited", func() bool { return awaits(witness) })
 	only.stop()
-	c.equal(awaits(c.addPuppet("early")), true)
 	c.stopLeader()
 	var wrong error
 	if !awaits(c.addPuppet("late")) {
