@@ -79,3 +79,17 @@ The audit still excuses a failure anywhere during a fault, and a paused `Job`'s 
 
 Another model read [the three tests that assumed an order](bugs/three-tests-fail-under-load.md) and [the trial's check of an overtaken deploy](bugs/trial-faults-an-overtaken-deploy.md).
 It found each old test wrong, and three of the new ones looser than they had to be. Those were then tightened, along the lines that it proposed.
+
+## Changes in 2c85ac9, aa2af42 and 937e6e4
+
+A model that wrote none of these compared each test with its parent's and with 24081e0. No other model has checked the two tests that it added.
+
+| test | verdict |
+| --- | --- |
+| `TestANewLeaderAwaitsTheModuleOfARestartingNode` | **Made strict again.** It had lost its control: that a machine which joins awaits the module if there is no election. `TestAMachineThatJoinsAwaitsTheModuleOfARestartingNode` asserts that, with one manager |
+| `TestAWriteIsRefusedOnlyIfItCannotHaveArrived` | **Made strict again.** Its third write let the client take 4 s to give up, where 24081e0 allowed 2 s. `TestAClientSendsNothingToServersThatHaveBeenSilentForTwoSeconds` has the old sequence on a fake clock, and fails with a client that takes 2.5 s |
+| `TestAbortWorksOnlyBeforeTheCut` | As strict. No assertion changed, and it still sleeps past the instant. It fails with a leader that does not lift the cap |
+| `TestHandlersBehaveAsUnderNetHTTP` | **Looser than 24081e0 on a starved host, and left so.** There the manual allows the refusal, so to forbid it would assert the host's speed. Only a refusal for overload is resent, and the next answer is compared in full. Below a load average of four for each processor, nothing is resent |
+| `TestNonsenseFromANodeStopsNothing` | Stricter than its parent, by reading. Beyond 24081e0 it accepts one "replaced" for each session that has said it is leaving, which is the right answer |
+| `TestPostgresCrashAndPromotion`, `TestPostgresCrashBehindPgBouncer` | Stricter than their parents, by reading. The excuse for an outage of over 8 s depends on PostgreSQL's time, which the product cannot lengthen |
+| The spin cases, `TestAHeldMutexCostsOnePatience`, the trial's check of an overtaken deploy, and `TestOnlyADeployFailsWhenARollbackOvertakesIt` | Stricter than their parents, or new, by reading |

@@ -9,8 +9,8 @@ import (
 	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
-func TestANewLeaderAwaitsTheModuleOfARestartingNode(t *testing.T) {
-	c := startCluster(t, 3, 1, 10*shortLease)
+// stopOnlyReplica stops the only node that can run a module. The result says whether a node is told to await that module.
+func (c *cluster) stopOnlyReplica() (awaits func(*puppet) bool) {
 	witness, only := c.puppets[0], newPuppet("only", c.memory)
 	only.machine.Labels = []string{"gpu"}
 	only.stop = c.start(func(ctx context.Context) { only.run(ctx, c.nodeDialer, c.addresses) })
@@ -20,7 +20,7 @@ func TestANewLeaderAwaitsTheModuleOfARestartingNode(t *testing.T) {
 	c.deploy("b1", d)
 
 	// A machine that joins shows the orders of whichever manager leads.
-	awaits := func(p *puppet) (awaited bool) {
+	awaits = func(p *puppet) (awaited bool) {
 		c.eventually("it has peers", func() (has bool) {
 			p.with(func() {
 				peers := p.orders.Find(1).Peers
@@ -33,6 +33,19 @@ func TestANewLeaderAwaitsTheModuleOfARestartingNode(t *testing.T) {
 	only.with(func() { only.leaving = true })
 	c.eventually("its module is awaited", func() bool { return awaits(witness) })
 	only.stop()
+	return awaits
+}
+
+// It has one manager, so that no stall can bring another leader.
+func TestAMachineThatJoinsAwaitsTheModuleOfARestartingNode(t *testing.T) {
+	c := startCluster(t, 1, 1, 10*shortLease)
+	awaits := c.stopOnlyReplica()
+	c.equal(awaits(c.addPuppet("early")), true)
+}
+
+func TestANewLeaderAwaitsTheModuleOfARestartingNode(t *testing.T) {
+	c := startCluster(t, 3, 1, 10*shortLease)
+	awaits := c.stopOnlyReplica()
 	c.stopLeader()
 	var wrong error
 	if !awaits(c.addPuppet("late")) {
