@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -39,12 +38,15 @@ func (x *exchange) attempt() attempt {
 			return attempt{cause: err}
 		}
 	}
-	if x.elsewhere { // Go's transport resends no body that it cannot get again.
-		request.Body, request.GetBody = cmp.Or(request.Body, io.NopCloser(strings.NewReader(""))), nil
+	if x.elsewhere {
+		forbidResending(request)
 	}
 	response, err := x.base.RoundTrip(request)
 	switch {
 	case err == nil:
+		if x.elsewhere {
+			response.Request = x.request // A redirect's request looks for its key there.
+		}
 		x.doubt = x.doubt || got.Load() > 1
 		return x.judge(response)
 	case got.Load() > 0:
@@ -55,6 +57,18 @@ func (x *exchange) attempt() attempt {
 		return attempt{cause: err}
 	}
 	return attempt{cause: err, again: unreachable(err)}
+}
+
+// forbidResending makes Go's transport treat a request as one with no key, whatever its body. It looks
+// for these entries only by their canonical names, and a server ignores their case.
+func forbidResending(r *http.Request) {
+	r.Header, r.GetBody = r.Header.Clone(), nil
+	for _, name := range []string{KeyHeader, "X-Idempotency-Key"} {
+		if values, set := r.Header[name]; set {
+			delete(r.Header, name)
+			r.Header[strings.ToLower(name)] = values
+		}
+	}
 }
 
 // unreachable reports whether a failure to connect may pass, as a bad certificate

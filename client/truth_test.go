@@ -111,6 +111,28 @@ func TestAnotherSiteIsSentNothingTwice(t *testing.T) {
 	}
 }
 
+func TestAnotherSiteIsSentNoEmptyRequestTwice(t *testing.T) {
+	for _, body := range []io.Reader{nil, http.NoBody, strings.NewReader("")} {
+		site, bookings := serving(t, answering(201, ""), func(_ http.ResponseWriter, r *http.Request) {
+			if r.ContentLength != 0 || r.Header.Get(client.KeyHeader) == "" { // Some sites refuse a chunked body.
+				t.Errorf("a %T came with the length %d and %v", body, r.ContentLength, r.Header)
+			}
+			panic(http.ErrAbortHandler)
+		}, answering(201, ""))
+		url, _ := serving(t, answering(307, "", outcome, "done", "Location", site))
+		c := &http.Client{Transport: new(client.Transport)}
+		first := must.Have(c.Post(url, "", body))(t) //nolint:bodyclose // it is closed below
+		must.Have(io.ReadAll(first.Body))(t)         // This leaves a connection.
+		must.Pass(t, first.Body.Close())
+		if first.Request.Header.Get(client.KeyHeader) == "" {
+			t.Errorf("the response's request has %v", first.Request.Header)
+		}
+		if _, err := c.Post(url, "", body); !errors.Is(err, client.ErrUnknown) || bookings.Load() != 2 { //nolint:bodyclose // there is no response
+			t.Errorf("with a %T, got %v and %d bookings", body, err, bookings.Load())
+		}
+	}
+}
+
 // silence is a base that never gets an answer.
 type silence struct{}
 
