@@ -14,3 +14,9 @@
 - **Not taken:** I looked for a rule that reads only what is safe. A map that the method has just made looks the same as one that its module shares,
   so that rule copies no map, string or interface that no mutex of the error guards. That is nearly every error, and the manual of v0.5.0 promises
   them whole. Deleting entries.go alone would bring back the crash at most calls, since Go's check of a map cannot be recovered from.
+- **Later:** A fault was recovered from only while a map was iterated, and not when its torn entry was followed. Now any fault in the copy loses the field
+  (`TestAHalfWrittenValueThatPointsNowhereIsLost` ended the process before). A torn value that points to mapped memory is still copied wrongly, and the
+  collector can still die of a torn pointer.
+- **Why no fix is possible:** Take the expected-failure test, and a program whose map rightly holds "oldXYZ" and has no writer. All memory that the error leads
+  to is the same in both, for as long as the writer is paused, so any copy treats them alike. The manual of v0.5.0 promises the second one whole. Stopping
+  the world does not help, since it stops the writer in the same place. In plain Go, a caller that reads such an error's fields has the same race.

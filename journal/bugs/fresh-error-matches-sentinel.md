@@ -13,3 +13,9 @@
   `TestAFreshErrorDoesNotMatchASentinelThatNoVariableHolds` is an expected failure.
 - **Not taken:** Comparing addresses would be exact within one process, but a call would then answer by where its module is placed. Naming a sentinel
   by its path from a variable needs the types of the binary's variables, which Go does not keep. Never matching breaks each sentinel in a map.
+- **Why no fix is possible:** Let each replica of a module build a table of errors when it opens. A method returns its table's entry, and the caller tests it
+  against its own. The manual of v0.5.0 promises a match, by type, text and simple fields. Now let the method build the same error afresh. The two errors are
+  the same in every byte that they lead to, and the caller's is the same object. They differ only in what else points to them, and a fresh error that was
+  logged or cached is pointed to as well. So a rule that refuses the second breaks the first.
+- **Considered:** A conservative walk of the heap from the variables at start-up could tell the entries of package-level maps from later errors. It needs the
+  collector's private tables and a weak pointer for each object. It would also unmatch a table that is filled on first use, early in one process and late in another.

@@ -60,11 +60,14 @@ func delegated(t reflect.Type) *custom {
 // Opaque reports whether a t travels, or may travel, by a rule of its own and not
 // field by field: as a time, a protobuf message, or through its methods.
 func Opaque(t reflect.Type) bool {
-	return delegated(t) != nil || Marshals(t) || t.Kind() == reflect.Struct && isProtobuf(t)
+	return delegated(t) != nil || marshaller(t) != nil || t.Kind() == reflect.Struct && isProtobuf(t)
 }
 
-// Marshals reports whether a t has methods by which it can travel.
-func Marshals(t reflect.Type) bool { return marshaller(t) != nil }
+// NeedsMethods reports whether a t travels by its own methods because its fields cannot. Nothing else then reads it.
+func NeedsMethods(t reflect.Type) bool {
+	c := compiler{programs: map[reflect.Type]*program{}, plain: true}
+	return delegated(t) == nil && marshaller(t) != nil && c.emitStructure(newProgram(t), t, 0, "") != nil
+}
 
 type binaryValue interface {
 	encoding.BinaryMarshaler

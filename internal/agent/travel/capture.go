@@ -117,8 +117,10 @@ func (c *copier) root(v reflect.Value) (root value) {
 
 func (c *copier) field(name string, v reflect.Value) value {
 	c.room = maxField
-	taken := c.take(v)
-	if c.room < 0 {
+	var taken value
+	whole := false
+	safely(func() { taken, whole = c.take(v), c.room >= 0 })
+	if !whole {
 		c.link.Lost = cmp.Or(c.link.Lost, name)
 		return value{}
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"hash/maphash"
 	"reflect"
-	"runtime/debug"
 	"unsafe"
 )
 
@@ -43,7 +42,6 @@ func fieldType(t reflect.Type, name string) reflect.Type {
 // entriesOf returns shallow copies of the keys and elements of a map that is not nil, as two
 // slices. It fails if the map has more than limit entries, or has ever changed while it was read.
 func entriesOf(m reflect.Value, limit int) (keys, elems reflect.Value, still bool) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // The iterator may compare a torn key.
 	if _, seen := restless.get(m.UnsafePointer()); seen || m.Len() > limit {
 		return keys, elems, false
 	}

@@ -22,11 +22,42 @@ type plan struct {
 	// live marks a struct that other goroutines may be changing, or that means
 	// nothing in another process. It is not even read.
 	live bool
-	// deep is set if a value may lead to a map or a mutex, so that a shallow copy of it is not enough.
-	deep bool
-	// selfLocking marks a struct that marshals itself, and whose lock is not a mutex among its own
-	// fields. Only its methods can read it, so they are given the original.
-	selfLocking bool
+	// deep is set if a value may lead to a map, a mutex or a type that needs its methods, so that a shallow copy of it is not enough.
+	deep   bool
+	reader reader
+}
+
+// A reader says who may read a value that travels only by its methods. If mutexes
+// that the copy takes are its only locks, it is copied under them, and its methods run on the copy.
+// Otherwise only its methods know what guards it, so they are given the original.
+type reader uint8
+
+const (
+	readByCopy           reader = iota // It needs no methods, or its only locks are mutexes among its own fields.
+	readByMethods                      // It leads to some other lock.
+	readByMethodsIfAlone               // It shows no lock. A mutex of what holds it is taken to be its guard.
+)
+
+func readerOf(t reflect.Type) reader {
+	if !codec.NeedsMethods(t) {
+		return readByCopy
+	}
+	// A WaitGroup or a channel seldom guards anything.
+	isLock := func(t reflect.Type) bool { return t.PkgPath() == "sync" && t != waitGroupType }
+	seen := map[reflect.Type]bool{waitGroupType: true}
+	if !hasMutex(t) {
+		if codec.Reaches(t, isLock, seen) {
+			return readByMethods
+		}
+		return readByMethodsIfAlone
+	}
+	seen[t] = true
+	for field := range t.Fields() {
+		if !isMutex(field.Type) && codec.Reaches(field.Type, isLock, seen) {
+			return readByMethods
+		}
+	}
+	return readByCopy
 }
 
 var plans sync.Map // from reflect.Type to plan
@@ -36,15 +67,14 @@ func planOf(t reflect.Type) plan {
 		return p.(plan)
 	}
 	needsCopy := func(t reflect.Type) bool {
-		return t.Kind() == reflect.Map || t.Kind() == reflect.Interface || isMutex(t)
+		return t.Kind() == reflect.Map || t.Kind() == reflect.Interface || isMutex(t) || codec.NeedsMethods(t)
 	}
 	p := plan{deep: codec.Reaches(t, needsCopy, nil)}
 	// The codec would come back to this package for an error, where nothing would bound a cycle.
 	if c, err := codec.ForType(t); err != nil || codec.Reaches(t, func(t reflect.Type) bool { return t == errorType }, nil) {
 		p.live = t.Kind() == reflect.Struct && (isStream(t) || coordinates(t))
 	} else if codec.Opaque(t) || !codec.Reaches(t, func(t reflect.Type) bool { return t.Kind() == reflect.Pointer }, nil) {
-		p.codec = c
-		p.selfLocking = t.Kind() == reflect.Struct && codec.Marshals(t) && codec.Reaches(t, isOfSync, nil) && !hasMutex(t)
+		p.codec, p.reader = c, readerOf(t)
 	}
 	plans.Store(t, p)
 	return p
@@ -70,8 +100,9 @@ func coordinates(t reflect.Type) bool {
 }
 
 var (
-	onceType = reflect.TypeFor[sync.Once]()
-	bodyType = reflect.TypeFor[io.ReadCloser]()
+	onceType      = reflect.TypeFor[sync.Once]()
+	waitGroupType = reflect.TypeFor[sync.WaitGroup]()
+	bodyType      = reflect.TypeFor[io.ReadCloser]()
 )
 
 // isDescriptor reports whether t points to the description of a type, as a reflect.Type does.
@@ -83,10 +114,10 @@ func isMutex(t reflect.Type) bool {
 	return t == reflect.TypeFor[sync.Mutex]() || t == reflect.TypeFor[sync.RWMutex]()
 }
 
-// isOfSync leaves out channels. One is seldom a lock, and the error's own mutex may be all that guards its holder.
-func isOfSync(t reflect.Type) bool { return t.PkgPath() == "sync" }
-
 func hasMutex(t reflect.Type) bool {
+	if t.Kind() != reflect.Struct {
+		return false
+	}
 	for field := range t.Fields() {
 		if isMutex(field.Type) {
 			return true

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"runtime/debug"
 	"slices"
 )
 
@@ -83,7 +84,9 @@ func same(a, b error) bool {
 }
 
 // safely runs code that may panic: an error's own, or that which reads a malformed value.
+// That includes a value that another goroutine has half written, which may point anywhere.
 func safely(f func()) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() { _ = recover() }()
 	f()
 }

@@ -21,23 +21,28 @@ type cloner struct {
 	room int
 	// whole also copies the variables of the binary and the errors within.
 	// Otherwise they keep their identity, and must be cloned in their turn.
-	whole  bool
-	waited time.Duration
+	whole bool
+	// guarded is set within a struct that has a mutex.
+	guarded bool
+	waited  time.Duration
 	// targets holds the copy of what each pointer leads to, so a cycle is followed once.
 	targets map[any]reflect.Value
-	// postponed lists the selfLocking values that lie within a copy. Only their methods
-	// can read them, and those must wait until the mutexes around them have been released.
+	// postponed lists the values within a copy that only their methods may read.
+	// Those must wait until the mutexes around them have been released.
 	postponed []postponed
 }
 
 type postponed struct{ copied, original reflect.Value }
 
 // private returns a copy of v, or the zero Value if v is too large or a map in it keeps changing.
-func private(v reflect.Value, whole bool) reflect.Value { return beginPrivate(v, whole)() }
+func private(v reflect.Value, whole bool) reflect.Value {
+	return beginPrivate(v, cloner{whole: whole})()
+}
 
 // beginPrivate is the part of private that runs none of the program's methods. It returns the rest.
-func beginPrivate(v reflect.Value, whole bool) (finish func() reflect.Value) {
-	c, copied, filled := cloner{room: maxField, whole: whole}, v, false
+func beginPrivate(v reflect.Value, c cloner) (finish func() reflect.Value) {
+	copied, filled := v, false
+	c.room = maxField
 	safely(func() {
 		if t := v.Type(); !c.leaves(t) && (t.Kind() != reflect.Array || !c.leaves(t.Elem())) {
 			copied = reflect.New(t).Elem()
@@ -70,7 +75,7 @@ func privateFields(v reflect.Value) []reflect.Value {
 	begun := make([]func() reflect.Value, v.NumField())
 	unlock := new(cloner).lock(v)
 	for i := range begun {
-		begun[i] = beginPrivate(exposed(v.Field(i)), false)
+		begun[i] = beginPrivate(exposed(v.Field(i)), cloner{guarded: hasMutex(v.Type())})
 	}
 	unlock()
 	fields := make([]reflect.Value, len(begun))
@@ -99,7 +104,7 @@ func (c *cloner) fill(copied, v reflect.Value, stays bool) {
 	switch c.room--; {
 	case c.room < 0:
 		return
-	case c.leaves(t) && planOf(t).selfLocking && stays:
+	case c.leavesToMethods(t) && stays:
 		c.postponed = append(c.postponed, postponed{copied, v})
 		return
 	case c.leaves(t):
@@ -110,8 +115,12 @@ func (c *cloner) fill(copied, v reflect.Value, stays bool) {
 	case reflect.Struct:
 		v = addressable(v)
 		defer c.lock(v)()
+		if !c.guarded && hasMutex(t) {
+			c.guarded = true
+			defer func() { c.guarded = false }()
+		}
 		for i := range t.NumField() {
-			if c.room >= 0 && !isMutex(t.Field(i).Type) {
+			if field := t.Field(i).Type; c.room >= 0 && !isMutex(field) && field != waitGroupType {
 				c.fill(exposed(copied.Field(i)), exposed(v.Field(i)), stays)
 			}
 		}
@@ -143,9 +152,11 @@ func (c *cloner) fill(copied, v reflect.Value, stays bool) {
 }
 
 // leaves reports whether a value of t stays shared with the original.
-func (c *cloner) leaves(t reflect.Type) bool {
-	p := planOf(t)
-	return p.live || p.selfLocking && !c.whole
+func (c *cloner) leaves(t reflect.Type) bool { return planOf(t).live || c.leavesToMethods(t) }
+
+func (c *cloner) leavesToMethods(t reflect.Type) bool {
+	reader := planOf(t).reader
+	return !c.whole && (reader == readByMethods || reader == readByMethodsIfAlone && !c.guarded)
 }
 
 func (c *cloner) cloneTarget(pointer reflect.Value) reflect.Value {
@@ -181,7 +192,7 @@ func (c *cloner) cloneElements(list, original reflect.Value, stays bool) {
 		c.room = -1
 		return
 	}
-	deep := planOf(list.Type()).deep || planOf(list.Type().Elem()).selfLocking && !c.whole
+	deep := planOf(list.Type()).deep
 	if list.Kind() == reflect.Slice && !list.IsNil() {
 		original = list.Slice(0, list.Len()) // The original's length may change.
 		list.Set(reflect.MakeSlice(list.Type(), list.Len(), list.Len()))

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/internal/base/must"
 )
 
 // A till marshals itself under a lock that lies deeper in it, and then under its owner's, if it has one.
@@ -80,8 +80,11 @@ func (r *batchReport) MarshalText() ([]byte, error) { return json.Marshal(r.fail
 func (r *batchReport) UnmarshalText(text []byte) error { return json.Unmarshal(text, &r.failed) }
 
 func TestAFieldWithAChannelIsCopiedUnderTheErrorsMutex(t *testing.T) {
-	holder := &struct{ Report batchReport }{batchReport{failed: map[string]int{"a": 1}}}
-	copied := privateFields(reflect.ValueOf(holder).Elem())[0]
+	holder := &struct {
+		sync.Mutex
+		Report batchReport
+	}{Report: batchReport{failed: map[string]int{"a": 1}}}
+	copied := privateFields(reflect.ValueOf(holder).Elem())[1]
 	clear(holder.Report.failed)
 	if got := copied.Interface().(batchReport); got.failed["a"] != 1 {
 		t.Errorf("the copy shares the map, which is now %v", got.failed)
@@ -102,9 +105,62 @@ func TestASecondMutexThatIsHeldIsNotCopied(t *testing.T) {
 	busy := new(twoLocks)
 	busy.uses.Lock()
 	defer busy.uses.Unlock()
-	var wrong error
 	if copied := private(reflect.ValueOf(busy), false).Interface().(*twoLocks); copied != busy && !copied.uses.TryLock() {
-		wrong = errors.New("the copy's mutex is held for good, so a method that takes it would hang")
+		t.Error("the copy's mutex is held for good, so a method that takes it would hang")
 	}
-	knownbug.Expect(t, "error-field-is-marshalled-outside-errors-mutex", wrong)
+}
+
+// A jobReport has no lock either.
+type jobReport struct {
+	failed  map[string]int
+	workers sync.WaitGroup
+}
+
+func (r *jobReport) MarshalText() ([]byte, error) { return json.Marshal(r.failed) }
+
+func (r *jobReport) UnmarshalText(text []byte) error { return json.Unmarshal(text, &r.failed) }
+
+func TestAFieldWithAWaitGroupIsCopiedUnderTheErrorsMutex(t *testing.T) {
+	holder := &struct {
+		sync.Mutex
+		Report *jobReport
+	}{Report: &jobReport{failed: map[string]int{"a": 1}}}
+	holder.Report.workers.Add(1)
+	copied := privateFields(reflect.ValueOf(holder).Elem())[1].Interface().(*jobReport)
+	clear(holder.Report.failed)
+	if copied.failed["a"] != 1 {
+		t.Fatalf("the copy shares the map, which is now %v", copied.failed)
+	}
+	copied.workers.Wait() // It must not wait for the original's workers, which it would never hear from.
+}
+
+// A ledger's methods take a lock that its type does not show.
+type ledger struct {
+	self    *ledger
+	text    string
+	changed func()
+}
+
+func (l *ledger) MarshalText() ([]byte, error) {
+	if l.self != l {
+		return nil, errors.New("this is a copy, which was made without the lock")
+	}
+	return []byte(l.text), nil
+}
+
+func (l *ledger) UnmarshalText(text []byte) error {
+	l.self, l.text, l.changed = l, string(text), func() {}
+	return nil
+}
+
+func TestATypeThatShowsNoLockIsMarshalledInPlace(t *testing.T) {
+	type book struct{ Ledger ledger }
+	books := make([]book, 1)
+	must.Pass(t, books[0].Ledger.UnmarshalText([]byte("a")))
+	for _, shape := range []any{books, &books[0], &books[0].Ledger, map[int]*book{1: &books[0]}} {
+		got, _ := errors.AsType[*sharingError](Copy(&sharingError{7, shape}))
+		if reflect.TypeOf(got.Value) != reflect.TypeOf(shape) {
+			t.Errorf("a %T arrived as %v", shape, got.Value)
+		}
+	}
 }
