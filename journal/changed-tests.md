@@ -91,5 +91,5 @@ A model that wrote none of these compared each test with its parent's and with 2
 | `TestAbortWorksOnlyBeforeTheCut` | As strict. No assertion changed, and it still sleeps past the instant. It fails with a leader that does not lift the cap |
 | `TestHandlersBehaveAsUnderNetHTTP` | **Looser than 24081e0 on a starved host, and left so.** There the manual allows the refusal, so to forbid it would assert the host's speed. Only a refusal for overload is resent, and the next answer is compared in full. Below a load average of four for each processor, nothing is resent |
 | `TestNonsenseFromANodeStopsNothing` | Stricter than its parent, by reading. Beyond 24081e0 it accepts one "replaced" for each session that has said it is leaving, which is the right answer |
-| `TestPostgresCrashAndPromotion`, `TestPostgresCrashBehindPgBouncer` | Stricter than their parents, by reading. The excuse for an outage of over 8 s depends on PostgreSQL's time, which the product cannot lengthen |
+| `TestPostgresCrashAndPromotion`, `TestPostgresCrashBehindPgBouncer` | Stricter than their parents, by reading. They still excuse a timeout if PostgreSQL itself was out for over 8 s of a client's 10 s, which only the host decides |
 | The spin cases, `TestAHeldMutexCostsOnePatience`, the trial's check of an overtaken deploy, and `TestOnlyADeployFailsWhenARollbackOvertakesIt` | Stricter than their parents, or new, by reading |

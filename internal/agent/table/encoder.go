@@ -8,6 +8,7 @@ import (
 	"math"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -200,32 +201,69 @@ func (e encoders) structure(t reflect.Type, path string) encoder {
 		storedField
 		key    []byte
 		encode *encoder
+		// blank is set if the field may be left out. It is from blankOf.
+		blank func() []byte
 	}
 	var members []member
 	fields, _ := storedFields(t, path)
 	for _, f := range fields {
-		members = append(members, member{f, appendText(nil, f.name), e.of(f.typ, f.path)})
+		m := member{storedField: f, key: appendText(nil, f.name), encode: e.of(f.typ, f.path)}
+		if f.optional {
+			m.blank = sync.OnceValue(func() []byte { return blankOf(f.typ, *m.encode) })
+		}
+		members = append(members, m)
 	}
 	slices.SortFunc(members, func(a, b member) int { return bytes.Compare(a.key, b.key) })
 	return func(buf []byte, v reflect.Value, depth int) ([]byte, error) {
-		n := 0
+		head, n := len(buf), uint64(0)
+		buf, err := open(buf, cborMap, 0, depth)
+		if err != nil {
+			return nil, err
+		}
 		for i := range members {
-			if !members[i].isLeftOutOf(v) {
-				n++
+			m, start := &members[i], len(buf)
+			field := v.FieldByIndex(m.index)
+			if m.optional && m.blank() == nil && isBlank(field) {
+				continue
 			}
-		}
-		buf, err := open(buf, cborMap, n, depth)
-		for i := 0; i < len(members) && err == nil; i++ {
-			if m := &members[i]; !m.isLeftOutOf(v) {
-				buf, err = (*m.encode)(append(buf, m.key...), v.FieldByIndex(m.index), depth+1)
+			if buf, err = (*m.encode)(append(buf, m.key...), field, depth+1); err != nil {
+				return nil, err
 			}
+			if m.optional && bytes.Equal(buf[start+len(m.key):], m.blank()) && isBlank(field) {
+				buf = buf[:start]
+				continue
+			}
+			n++
 		}
-		return buf, err
+		var counted [9]byte
+		return slices.Replace(buf, head, head+1, appendHead(counted[:0], cborMap, n)...), nil
 	}
 }
 
-func (f *storedField) isLeftOutOf(parent reflect.Value) bool {
-	return f.optional && isBlank(parent.FieldByIndex(f.index))
+// blankOf returns the encoding of a new t, if a t holds a value that marshals itself and a new one can be encoded.
+// Other goroutines may be changing such a value under a lock that only its methods take, so its
+// memory can look blank when it is not. It is therefore left out only if its methods agree.
+func blankOf(t reflect.Type, encode encoder) (blank []byte) {
+	if !holdsMarshaller(t) {
+		return nil
+	}
+	defer func() { _ = recover() }() // Methods need not work on the zero value.
+	if data, err := encode(nil, reflect.New(t).Elem(), 0); err == nil {
+		return data
+	}
+	return nil
+}
+
+// holdsMarshaller reports whether t's own memory holds a struct or array that marshals itself.
+func holdsMarshaller(t reflect.Type) bool {
+	switch {
+	case t == timeType || t == bigIntType:
+	case t.Kind() == reflect.Array:
+		return marshallerOf(t) != nil || holdsMarshaller(t.Elem())
+	case t.Kind() == reflect.Struct:
+		return marshallerOf(t) != nil || slices.ContainsFunc(slices.Collect(t.Fields()), func(f reflect.StructField) bool { return holdsMarshaller(f.Type) })
+	}
+	return false
 }
 
 // isBlank reports whether v is just as a new variable would be. Unlike

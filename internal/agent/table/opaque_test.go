@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"net/url"
 	"reflect"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -63,6 +64,64 @@ func TestAValueThatMarshalsItselfIsReadOnlyByItsMethods(t *testing.T) {
 				tallyLock.Unlock()
 				if _, err := f.encode(&shared); err != nil {
 					t.Error(err)
+				}
+			}
+		})
+	}
+	users.Wait()
+}
+
+// A seesaw has weight on one side. Marshalling it calls tilt, which stands for another goroutine.
+type seesaw struct {
+	left, right byte
+	tilt        func()
+}
+
+func (s *seesaw) MarshalBinary() ([]byte, error) {
+	if s.tilt != nil {
+		s.tilt()
+	}
+	tallyLock.Lock()
+	defer tallyLock.Unlock()
+	return []byte{s.left, s.right}, nil
+}
+
+func (s *seesaw) UnmarshalBinary(data []byte) error {
+	s.left, s.right = data[0], data[1]
+	return nil
+}
+
+type playground struct {
+	A, B seesaw `cbor:",omitempty"`
+}
+
+func TestAnOptionalFieldThatChangesMeanwhileLeavesARecordWhole(t *testing.T) {
+	f, shared := must.Have(newFormat(reflect.TypeFor[playground](), 0))(t), new(playground)
+	if data := must.Have(f.encode(shared))(t); len(data) != 1 {
+		t.Errorf("blank fields were stored, as %x", data)
+	}
+	shared.A.tilt = func() { shared.B.left = 1 }
+	if back := must.Have(f.decode(must.Have(f.encode(shared))(t)))(t).(*playground); back.B.left != 1 {
+		t.Errorf("it read back as %+v", back)
+	}
+}
+
+// The race detector sees any other read, and without it the field is usually left out.
+func TestAnOptionalFieldIsNotTakenForBlankWhileItIsWritten(t *testing.T) {
+	f, shared := must.Have(newFormat(reflect.TypeFor[playground](), 0))(t), &playground{A: seesaw{left: 1}}
+	var users sync.WaitGroup
+	for range 4 {
+		users.Go(func() {
+			for range 200 {
+				tallyLock.Lock()
+				left, right := shared.A.left, shared.A.right
+				shared.A.left, shared.A.right = 0, 0
+				runtime.Gosched()
+				shared.A.left, shared.A.right = right, left
+				tallyLock.Unlock()
+				if data, err := f.encode(shared); err != nil || len(data) == 1 {
+					t.Errorf("it was stored as %x, %v", data, err)
+					return
 				}
 			}
 		})
