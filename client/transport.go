@@ -177,11 +177,11 @@ func makeRepeatable(r *http.Request, trailer http.Header) error {
 	}
 	defer r.Body.Close()
 	if r.GetBody != nil && len(trailer) == 0 {
-		return nil
+		return ownBody(r)
 	}
-	body, err := io.ReadAll(io.LimitReader(r.Body, maxBody+1))
+	body, err := readBody(r.Body)
 	if err != nil {
-		return fmt.Errorf("reading the request's body: %w", err)
+		return err
 	}
 	if len(body) > maxBody {
 		return fmt.Errorf("the request's body is over %d bytes, so it cannot be sent again", maxBody)
@@ -189,8 +189,39 @@ func makeRepeatable(r *http.Request, trailer http.Header) error {
 	if r.Trailer = trailer.Clone(); len(trailer) == 0 { // HTTP/1 sends no trailer after a body of declared length.
 		r.ContentLength = int64(len(body))
 	}
-	r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
+	r.GetBody = replaying(body)
 	return nil
+}
+
+// ownBody replaces the caller's GetBody with a copy, if the request's answer could be resumed.
+// That happens after RoundTrip has returned, when the caller may have released or reused the body.
+func ownBody(r *http.Request) error {
+	if r.Header.Get(KeyHeader) == "" || r.ContentLength > maxBody {
+		return nil
+	}
+	source, err := r.GetBody()
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	body, err := readBody(source)
+	if err == nil && len(body) <= maxBody {
+		r.GetBody = replaying(body)
+	}
+	return err
+}
+
+// readBody reads at most one byte more than maxBody.
+func readBody(source io.Reader) ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(source, maxBody+1))
+	if err != nil {
+		return nil, fmt.Errorf("reading the request's body: %w", err)
+	}
+	return body, nil
+}
+
+func replaying(body []byte) func() (io.ReadCloser, error) {
+	return func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 }
 
 // exchange is one request, over all its attempts.

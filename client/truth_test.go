@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -150,4 +151,36 @@ func TestAClientsTimeoutIsUnknown(t *testing.T) {
 			t.Errorf("got %v", err)
 		}
 	})
+}
+
+// A caller may reuse its request's memory once it has the response, as connect-go does.
+func TestAnAnswerIsResumedAfterItsRequestIsReleased(t *testing.T) {
+	url, _ := serving(t, func(w http.ResponseWriter, r *http.Request) {
+		answering(201, "confirmed, ", outcome, "done")(w, r)
+		panic(http.ErrAbortHandler)
+	}, func(w http.ResponseWriter, r *http.Request) {
+		answering(201, "confirmed, "+string(must.Get(io.ReadAll(r.Body))), outcome, "done", "Placewell-Original-Version", "1")(w, r)
+	})
+	order := []byte("tea")
+	response, err := (&http.Client{Transport: new(client.Transport)}).Post(url, "", bytes.NewReader(order))
+	must.Pass(t, err)
+	defer response.Body.Close()
+	copy(order, "ale")
+	if got, err := io.ReadAll(response.Body); err != nil || string(got) != "confirmed, tea" {
+		t.Errorf("got %q and %v", got, err)
+	}
+}
+
+func TestABodyThatIsTooLargeToKeepIsSentByGetBody(t *testing.T) {
+	const size = 9 << 20
+	url, _ := serving(t, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, must.Get(io.Copy(io.Discard, r.Body))) })
+	for _, declared := range []int64{size, -1} {
+		request := must.Have(http.NewRequestWithContext(t.Context(), http.MethodPut, url, bytes.NewReader(make([]byte, size))))(t)
+		request.ContentLength = declared
+		response, err := new(client.Transport).RoundTrip(request)
+		must.Pass(t, err)
+		if got := must.Have(io.ReadAll(response.Body))(t); response.Body.Close() != nil || string(got) != fmt.Sprint(size) {
+			t.Errorf("with the length %d, %s bytes arrived", declared, got)
+		}
+	}
 }
