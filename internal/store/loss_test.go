@@ -160,12 +160,13 @@ func TestOnlyAPostgresShardThatMayHaveGoneBackEndsAnswers(t *testing.T) {
 		serverStops bool
 		want        ledger.Standing
 	}{
-		"a dump":                 {run(putBack), false, ledger.Unknown},
-		"a dump, unwatched":      {run(putBack), true, ledger.Unknown},
-		"an older head":          {run(rewind), false, ledger.Unknown},
-		"a restart, unwatched":   {restart, true, ledger.Unknown},
-		"a restart":              {restart, false, ledger.Answered},
-		"a rewrite of the table": {run("VACUUM (FULL, FREEZE) placewell_rows"), true, ledger.Answered},
+		"a dump":                   {run(putBack), false, ledger.Unknown},
+		"a dump, unwatched":        {run(putBack), true, ledger.Unknown},
+		"an older head":            {run(rewind), false, ledger.Unknown},
+		"an older head, unwatched": {run(rewind), true, ledger.Unknown},
+		"a restart, unwatched":     {restart, true, ledger.Unknown},
+		"a restart":                {restart, false, ledger.Answered},
+		"a rewrite of the table":   {run("VACUUM (FULL, FREEZE) placewell_rows"), true, ledger.Answered},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

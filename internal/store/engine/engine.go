@@ -100,6 +100,7 @@ type Reading struct {
 	// It is 0 while the engine needs the row OriginKey, and lacks it.
 	Lineage uint64
 	// MayRewind says that a new Clock may come with older rows and the same Lineage.
+	// Clock is then the date at which Time was 0, in microseconds.
 	MayRewind bool
 }
 

@@ -46,13 +46,15 @@ func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 	reading := txn.Clock()
 	b.paceRevisions(reading)
 	if reading.Clock == b.head.reading.Clock {
-		// A clock may run 10% fast.
-		b.head.now += min(max(reading.Time-b.head.reading.Time, 0), maxStep) * 10 / 11
+		b.head.now += surely(min(max(reading.Time-b.head.reading.Time, 0), maxStep))
 	}
 	b.head.reading = reading
 	b.expire(minExpiry + 2*len(writes))
 	return b
 }
+
+// surely returns the least time in which a clock that runs 10% fast can have gone so far.
+func surely(d time.Duration) time.Duration { return d * 10 / 11 }
 
 // Room reports whether the batch can take one more request, of any size.
 func (b *Batch) Room() bool { return b.size < engine.MaxChanges-5*kv.MaxValue/2 }

@@ -122,15 +122,36 @@ func (b *Batch) CheckHistory(own kv.Mark, roll []kv.Mark) {
 	if !lost {
 		return
 	}
-	// Rows that are put back with SQL may be mixed with those of the batches that ran meanwhile.
-	mixed := reading.MayRewind && (replaced || !b.Restarted())
-	// Those may be later than the head, so the time must pass them. That ages every record, and
-	// so only the first batch to meet the loss may do it, before any new key has been written.
-	first := replaced || roll == nil && own.Lineage == l.lineage && own.Loss == l.revision
-	if mixed && first {
-		b.head.now = max(b.head.now, own.Time, own.Since)
+	commits := append([]kv.Mark{own}, roll...)
+	// Rows that are put back with SQL may be mixed with those of later batches. Older files come only with a new start.
+	sameStart := !b.Restarted() || slices.ContainsFunc(commits, func(commit kv.Mark) bool { return commit.Clock == reading.Clock })
+	if reading.MayRewind {
+		// These show that no batch has committed since the rows went back.
+		watched := roll == nil && own.Lineage == l.lineage && own.Loss == l.revision
+		b.passLostTime(commits, replaced || watched && sameStart || len(roll) > 0 && !slices.ContainsFunc(roll, b.holds))
 	}
 	l.unvouched = false
 	b.counted = uncounted // The clock that paces the revisions may have gone back too.
-	b.lose(mixed)
+	b.lose(reading.MayRewind && (replaced || sameStart))
+}
+
+// passLostTime moves the time past the lost batches, since a loss overtakes only earlier records and some of theirs
+// may be left. That ages every record. So unless the batch is sure to be the first since the rows went back, before
+// any new key, it goes no further than the database's clock has gone since the last batch that the rows hold.
+func (b *Batch) passLostTime(commits []kv.Mark, first bool) {
+	var latest time.Duration
+	for _, commit := range commits {
+		latest = max(latest, commit.Time, commit.Since)
+	}
+	now, then := b.head.reading, b.before.reading
+	started := time.UnixMicro(int64(now.Clock)).Sub(time.UnixMicro(int64(b.found().Clock)))
+	// Each loss that the lost batches heard of put them a millisecond ahead of the clock.
+	reach := b.before.now + surely(min(max(started, 0), kv.MaxExpiry)+now.Time-then.Time) + TickEvery
+	if !first {
+		latest = min(latest, reach)
+	}
+	if !b.Restarted() {
+		latest = max(latest, reach) // A silent server may have made the last of them.
+	}
+	b.head.now = max(b.head.now, latest)
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"testing"
-	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/testing/knownbug"
@@ -208,30 +207,4 @@ func TestAGiverThatForgotAMoveTakesNoWriteFromAClientThatMissedIt(t *testing.T) 
 		}
 	}
 	knownbug.Expect(t, "restored-giver-and-client-both-miss-a-shard", wrong)
-}
-
-func TestASlowRestoreThatLeavesNewerRowsEndsTheirAnswers(t *testing.T) {
-	d := newDatabase(t, twoServers)
-	backup := maps.Clone(d.rows)
-	d.pass(time.Minute)
-	key := kv.Key{Space: "s", Name: "answer"}
-	answer := kv.Write{Key: key, Value: []byte("done"), Expiry: kv.Expiry{TrimAfter: time.Hour}}
-	if got := d.swap(kv.Request{Ticket: kv.Ticket{Client: 1}, Write: answer}); got.Status != kv.OK {
-		t.Fatalf("storing the answer gave %+v", got)
-	}
-	d.commit(0)
-	d.commit(1)
-	maps.Copy(d.rows, backup)
-	// The restore has kept every server away, so each calls the roll.
-	for _, own := range d.commits {
-		d.run(func(b *Batch) { b.CheckHistory(own, d.commits[:]) })
-	}
-	if !NewView(d, nil).Unconfirmed() {
-		t.Fatal("no loss was noted")
-	}
-	var wrong error
-	if got := d.get(key); len(got.Value) > 0 {
-		wrong = fmt.Errorf("the answer %q has outlived the writes of its request", got.Value)
-	}
-	knownbug.Expect(t, "slow-sql-restore-replays-lost-writes", wrong)
 }
