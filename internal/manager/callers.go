@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,26 +22,47 @@ import (
 // unboundKeysKey is when a gateway of the previous release was last known to serve, to within unboundKeysEvery.
 const unboundKeysKey = records.Key[time.Time]("unbound keys")
 
+// gatewaysUpgradedKey is set once every gateway has been seen to run this release, until an earlier one is seen again.
+const gatewaysUpgradedKey = records.Key[bool]("gateways upgraded")
+
 // callersChangedKey is set as the first change of the header is accepted.
 const callersChangedKey = records.Key[bool]("callers changed")
 
 const unboundKeysEvery = time.Minute
 
-// hasEarlierGateway counts a node that is down, since it may return. One that has not spoken to this leader has only its name.
+// hasSpoken is false of a node of which this leader has only the name.
+func hasSpoken(n fleet.Node) bool { return n.Machine.Incarnation != 0 }
+
+// hasEarlierGateway counts a node that is down, since it may return.
 func hasEarlierGateway(nodes []fleet.Node) bool {
-	return slices.ContainsFunc(nodes, func(n fleet.Node) bool { return n.Machine.Incarnation != 0 && n.Machine.Release < release.Current })
+	return slices.ContainsFunc(nodes, func(n fleet.Node) bool { return hasSpoken(n) && n.Machine.Release < release.Current })
 }
 
-// noteEarlierGateways keeps unboundKeysKey up to date. The raising of the format covers the time before it.
+// noteEarlierGateways keeps unboundKeysKey and gatewaysUpgradedKey up to date. The raising of the format covers the time before it.
 func (r *leaderState) noteEarlierGateways() error {
-	if !r.upgraded() || r.state().Serving.Version == 0 || !hasEarlierGateway(r.fleet.Snapshot().Nodes) {
+	if !r.upgraded() || r.state().Serving.Version == 0 {
 		return nil
 	}
-	last, err := unboundKeysKey.Get(r.group.State())
-	if err != nil || time.Since(last) < unboundKeysEvery {
+	last, upgrading, err := r.earlierGateways()
+	if err != nil {
 		return err
 	}
-	return r.commit(unboundKeysKey.Set(time.Now()))
+	nodes := r.fleet.Snapshot().Nodes
+	allKnown := len(nodes) > 0 && !slices.ContainsFunc(nodes, func(n fleet.Node) bool { return !hasSpoken(n) })
+	switch earlier := hasEarlierGateway(nodes); {
+	case earlier && (!upgrading || time.Since(last) >= unboundKeysEvery):
+		return r.commit(unboundKeysKey.Set(time.Now()), gatewaysUpgradedKey.Delete())
+	case !earlier && upgrading && allKnown:
+		return r.commit(gatewaysUpgradedKey.Set(true))
+	}
+	return nil
+}
+
+// earlierGateways returns the value of unboundKeysKey, and whether such a gateway may have gone on serving after the log's end.
+func (r *leaderState) earlierGateways() (last time.Time, upgrading bool, err error) {
+	last, err1 := unboundKeysKey.Get(r.group.State())
+	upgraded, err2 := gatewaysUpgradedKey.Get(r.group.State())
+	return last, !last.IsZero() && !upgraded, errors.Join(err1, err2)
 }
 
 // checkCallerHeader refuses a deploy or rollback that names callers otherwise than a version which may
@@ -64,6 +86,8 @@ func (r *leaderState) checkCallerHeader(id, header string) error {
 	}
 	const risk = "it changes CallerHeader, so a key that a gateway of %s has stored could run again; "
 	switch wait := time.Until(last.Add(unboundKeysEvery + keep.Longest(state.Serving.Build.Timeout))); {
+	case !last.IsZero() && !slices.ContainsFunc(nodes, hasSpoken):
+		return fmt.Errorf(risk+"no node has yet told this leader its --keep-keys", release.Previous)
 	case wait > 0:
 		return fmt.Errorf(risk+"the last of those keys expires in %v, if every node has been upgraded", release.Previous, wait.Round(time.Second))
 	case !r.upgraded() || hasEarlierGateway(nodes):

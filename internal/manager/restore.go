@@ -51,6 +51,11 @@ func (r *leaderState) finishRestore(state *rollout.State, shards *kv.Map, restor
 		records.Restored.Delete(),
 		restoreEpochKey.Set(replica.RecoveryEpoch(r.term)),
 	}
+	if _, upgrading, err := r.earlierGateways(); err != nil {
+		return err
+	} else if upgrading { // Its gateways may have stored keys until now.
+		writes = append(writes, unboundKeysKey.Set(time.Now()))
+	}
 	if restore.ForgetStores {
 		last, err := forgottenKey.Get(r.group.State())
 		if err != nil {
