@@ -2,7 +2,6 @@ package state_test
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"math"
 	"reflect"
@@ -11,7 +10,6 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -92,10 +90,11 @@ func TestAnUpThatIgnoresPreviousErasesNothingBesideARename(t *testing.T) {
 func TestAnUpKeepsWhatAnOldWriteDidNotRound(t *testing.T) {
 	type fine struct{ Millis int }
 	type coarse struct{ Cents int }
-	c := ignoringPrevious(t, eachElement(func(c coarse) fine { return fine{c.Cents * 10} }), eachElement(func(f fine) coarse { return coarse{f.Millis / 10} }))
-	must.Pass(t, c.next.Put(c.after, "k", []fine{{11}, {22}, {33}}))
-	must.Pass(t, replace(c.before, c.old, []coarse{{3}, {1}, {5}, {6}}))
-	expectRecord(c.after, t, c.next, []fine{{33}, {11}, {50}, {60}})
+	up, down := func(c coarse) fine { return fine{c.Cents * 10} }, func(f fine) coarse { return coarse{f.Millis / 10} }
+	c := ignoringPrevious(t, eachEntry(eachElement(up)), eachEntry(eachElement(down)))
+	must.Pass(t, c.next.Put(c.after, "k", map[int][]fine{1: {{11}, {22}}, 2: {{33}}}))
+	must.Pass(t, replace(c.before, c.old, map[int][]coarse{1: {{1}, {2}}, 2: {{5}}, 3: {{6}}}))
+	expectRecord(c.after, t, c.next, map[int][]fine{1: {{11}, {22}}, 2: {{50}}, 3: {{60}}})
 }
 
 func TestAnUpGivesNoElementWhatAnotherHad(t *testing.T) {
@@ -107,10 +106,10 @@ func TestAnUpGivesNoElementWhatAnotherHad(t *testing.T) {
 	stored := []fine{{1, 1500}, {2, 1600}, {2, 1700}}
 	must.Pass(t, c.next.Put(c.after, "k", stored))
 	must.Pass(t, replace(c.before, c.old, []coarse{{9, 1}, {2, 1}, {2, 1}}))
-	expectRecord(c.after, t, c.next, []fine{{9, 1000}, {2, 1600}, {2, 1700}})
+	expectRecord(c.after, t, c.next, []fine{{9, 1000}, {2, 1000}, {2, 1000}})
 	must.Pass(t, c.next.Put(c.after, "k", stored))
 	must.Pass(t, replace(c.before, c.old, []coarse{{1, 1}, {2, 1}}))
-	expectRecord(c.after, t, c.next, []fine{{1, 1500}, {2, 1000}})
+	expectRecord(c.after, t, c.next, []fine{{1, 1000}, {2, 1000}})
 }
 
 func TestAnUpThatIgnoresPreviousErasesNothingInAnEditedElement(t *testing.T) {
@@ -118,13 +117,10 @@ func TestAnUpThatIgnoresPreviousErasesNothingInAnEditedElement(t *testing.T) {
 	c := ignoringPrevious(t,
 		eachElement(func(c nameOnly) renamed { return renamed{Title: c.Name} }),
 		eachElement(func(r renamed) nameOnly { return nameOnly{r.Title} }))
-	must.Pass(t, c.next.Put(c.after, "k", []renamed{{"a", "555"}}))
+	must.Pass(t, c.next.Put(c.after, "k", []renamed{{"a", ""}}))
+	expectRefusal(t, c.next.Put(c.after, "k", []renamed{{"a", "555"}}), "[].Phone")
 	must.Pass(t, replace(c.before, c.old, []nameOnly{{"b"}}))
-	var wrong error
-	if got, _, _ := c.next.Get(c.after, "k"); got[0].Phone != "555" {
-		wrong = errors.New("the old version's write erased the phone")
-	}
-	knownbug.Expect(t, "up-beside-rename-erases-field", wrong)
+	expectRecord(c.after, t, c.next, []renamed{{"b", ""}})
 }
 
 func TestAMapKeyThatUpRespellsIsNotPutBack(t *testing.T) {
@@ -191,24 +187,14 @@ func TestAnUpMayIgnoreAWholeNewList(t *testing.T) {
 	expectRecord(c.after, t, c.next, tagged{"b", []nameOnly{{"x"}, {"y"}}})
 }
 
-func TestADownFollowsAListOrRefusesTheWrite(t *testing.T) {
+func TestADownThatDropsAFieldOfAListRefusesToChangeIt(t *testing.T) {
 	list := []withPhone{{"a", "1"}, {"b", "2"}, {"c", "3"}, {"c", "4"}}
-	for names, want := range map[string][]withPhone{
-		"cbca":  {{"c", "4"}, {"b", "2"}, {"c", "3"}, {"a", "1"}},
-		"ccxab": {{"c", "3"}, {"c", "4"}, {"x", ""}, {"a", "1"}, {"b", "2"}},
-		"cca":   {{"c", "3"}, {"c", "4"}, {"a", "1"}},
-		"xycc":  nil, // Two are edited, or swapped as well.
-		"ccxa":  nil,
-		"abc":   nil, // Either c may be the one that is left.
-	} {
+	for _, names := range []string{"cbca", "ccxab", "cca", "xycc", "ccxa", "axcc", "abc"} {
 		c := ignoringPrevious(t, eachElement(withoutPhone), eachElement(blankPhone))
 		must.Pass(t, c.old.Put(c.before, "k", list))
-		err := replace(c.after, c.next, eachElement(func(name string) nameOnly { return nameOnly{name} })(strings.Split(names, "")))
-		if want == nil {
-			expectRefusal(t, err, "[].Phone")
-			want = list
-		}
-		expectRecord(c.before, t, c.old, want)
+		changed := eachElement(func(name string) nameOnly { return nameOnly{name} })(strings.Split(names, ""))
+		expectRefusal(t, replace(c.after, c.next, changed), "[].Phone")
+		expectRecord(c.before, t, c.old, list)
 	}
 }
 

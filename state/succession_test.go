@@ -91,10 +91,9 @@ func TestADownThatIgnoresPreviousErasesNothing(t *testing.T) {
 	afterRollback(t, map[int]withPhone{1: {"a", "1"}, 2: {"b", "2"}}, eachEntry(up), eachEntry(down),
 		func(m *map[int]nameOnly) { (*m)[1], (*m)[3] = nameOnly{"x"}, nameOnly{"c"} },
 		map[int]withPhone{1: {"x", "1"}, 2: {"b", "2"}, 3: {"c", ""}})
-	list := []withPhone{{"a", "1"}, {"b", "2"}, {"c", "3"}}
-	afterRollback(t, list, eachElement(up), eachElement(down), func(l *[]nameOnly) { *l = (*l)[1:] }, list[1:])
-	afterRollback(t, list, eachElement(up), eachElement(down), func(l *[]nameOnly) { (*l)[1].Name = "x" }, []withPhone{list[0], {"x", "2"}, list[2]})
-	afterRollback(t, list[:1], eachElement(up), eachElement(down), func(l *[]nameOnly) { *l = append(*l, nameOnly{"d"}) }, []withPhone{list[0], {"d", ""}})
+	afterRollback(t, map[int][]withPhone{1: {{"a", "1"}, {"b", "2"}}, 2: {{"c", ""}}}, eachEntry(eachElement(up)), eachEntry(eachElement(down)),
+		func(m *map[int][]nameOnly) { (*m)[2] = append((*m)[2], nameOnly{"d"}) },
+		map[int][]withPhone{1: {{"a", "1"}, {"b", "2"}}, 2: {{"c", ""}, {"d", ""}}})
 }
 
 func TestAFieldThatDownDecidesIsNotPutBack(t *testing.T) {

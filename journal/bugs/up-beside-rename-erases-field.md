@@ -15,10 +15,12 @@
 - **Test:** `TestAnUpThatIgnoresPreviousErasesNothingBesideARename` and `TestAFieldThatUpDerivesFromWhatItDropsIsClearedWithIt` were expected failures.
   `TestADerivedFieldThatIsAddedAgainFollowsTheWritesBetween` failed before the fix. `TestAnUpKeepsWhatAnOldWriteDidNotRound`, which had been deleted with
   a guard, is back unchanged. The model of schema chains now draws a forgetful `up` for every change, and passed 20,000 chains.
-- **What is left:** In a list whose elements both gain and lose a field, such an `up` still loses the new field of an element that the old version edits
-  (`TestAnUpThatIgnoresPreviousErasesNothingInAnEditedElement`, an expected failure). An edit looks just like a replacement, and pairing by place gave a new
-  element another's weight (`TestAnUpGivesNoElementWhatAnotherHad`). `up` also decides alone once a build of v0.5.0 has rewritten the new form.
+- **In a list:** Where the elements both gained and lost a field, or the list was renamed, an old write still erased the new field. The types cannot prove
+  that such a field is absent, so `down` is now run with the field blank and then with larger and larger values. If it always gives the same, the write
+  that sets the field is refused. A blank alone would take a small value that is rounded off for an absent one. That costs a conversion or more for each
+  field that `up` does not give back. `TestAnUpThatIgnoresPreviousErasesNothingInAnEditedElement` and `TestARenamedListThatWouldLoseAFieldRefusesTheWrite` show it.
+- **What is left:** `up` decides alone once a build of v0.5.0 has rewritten the new form.
 - **Not taken:** Refusing each write that `up` does not give back would stop, for an hour, a program that turns dollars into cents as the manual of v0.5.0
-  describes. Neither types nor values tell that from a lost field beside a rename.
+  describes.
 - **What failed:** Without the base that the other build makes, 46 of 1,000 chains lost a field. Trusting any form that a `down` had just written passed
   the model, but kept the third bug.

@@ -8,3 +8,4 @@
 - **Test:** `TestAConversionThatOrdersAListSwapsNoFields` failed before the fix, in both directions.
 - **Notes:** That rule missed a conversion that also alters each element that it moves, as `TestAConversionThatOrdersAndAltersAListSwapsNoFields` showed. So the
   conversion now runs once more with no `previous`. A list that comes out otherwise is one that the program fills itself, and is never merged.
+- **Later:** Both rules missed a conversion that numbers the elements. [The pairing is deleted](numbered-list-swaps-derived-fields.md).

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"reflect"
+	"slices"
+	"strings"
 )
 
 // A conversion should take from `previous` what the other form lacks. Where it does not, each
@@ -20,16 +22,14 @@ import (
 type crossing struct {
 	from, to      *format
 	convert, back func(from, previous any) any
-	// isUp is set for the way to the newer form, which is taken after the older version's write.
-	isUp bool
 }
 
 // up returns the crossing from the form d.forms[i+1] to d.forms[i].
 func (d *Declaration) up(i int) crossing {
-	return crossing{d.forms[i+1], d.forms[i], d.conversions[i].Up, d.conversions[i].Down, true}
+	return crossing{d.forms[i+1], d.forms[i], d.conversions[i].Up, d.conversions[i].Down}
 }
 
-func (c crossing) reverse() crossing { return crossing{c.to, c.from, c.back, c.convert, !c.isUp} }
+func (c crossing) reverse() crossing { return crossing{c.to, c.from, c.back, c.convert} }
 
 // run applies the program's conversion. Previous may be nil.
 func (c crossing) run(from, previous []byte) ([]byte, error) {
@@ -98,19 +98,19 @@ func (d *Declaration) downgrade(i int, newer []byte, forms []form) (older []byte
 		return nil, false, err
 	}
 	if previous.data != nil {
-		if !before.current || !previous.current {
+		if !before.refreshed && (!before.current || !previous.current) {
 			before.data = up.mergeUp(previous.data, up.try(previous.data, before.data), before.data, up.baseOf(forms))
 		}
 		unchanged := down.try(before.data, previous.data)
 		var lists []string
 		older, lists = down.restore(newer, older, unchanged, previous.data, func(older []byte) []byte { return up.try(older, newer) })
-		if field := down.dropsFromList(unchanged, previous.data, lists); field != "" {
+		if field := down.dropsFromList(before.data, unchanged, previous.data, lists); field != "" {
 			return nil, false, down.refusal(field)
 		}
 	}
 	// The older version cannot be stopped from rearranging a list, so up must be able to follow any change.
 	again := up.try(older, newer)
-	if field := up.dropsFromList(again, newer, []string{""}); field != "" {
+	if field := up.dropsFromList(older, again, newer, []string{""}); field != "" {
 		return nil, false, up.refusal(field)
 	}
 	return older, up.to.same(again, newer), nil
@@ -123,7 +123,7 @@ func (c crossing) refusal(field string) error {
 
 // restore returns result, which was converted from source, with as many parts of previous as
 // leave its meaning the same. Unchanged is what the conversion gives without the write. It also
-// returns the paths of the lists whose elements it could not follow. An input that could not
+// returns the paths of the lists that it could not keep. An input that could not
 // be made is nil, and then nothing is restored.
 func (c crossing) restore(source, result, unchanged, previous []byte, meaning func([]byte) []byte) (_ []byte, lists []string) {
 	if bytes.Equal(unchanged, previous) {
@@ -133,32 +133,64 @@ func (c crossing) restore(source, result, unchanged, previous []byte, meaning fu
 	if !r.IsValid() || !u.IsValid() || !p.IsValid() {
 		return result, nil
 	}
-	meant, handled := meaning(result), listsThatDiffer(r, c.to.valueOf(c.try(source, nil)))
-	try := func(m *merger) []byte {
+	meant, decided := meaning(result), c.decided(source, result)
+	// try merges the parts that keep allows. If the other form then reads otherwise, it returns where.
+	try := func(keep func(string) bool) (m *merger, merged []byte, upset []string) {
+		m = &merger{keep: keep, decided: decided}
 		value := reflect.New(c.to.typ)
 		value.Elem().Set(m.merge("", r, u, p))
-		merged, _ := c.to.encode(value.Interface())
-		if means := meaning(merged); c.from.same(means, meant) || c.from.same(means, source) {
-			return merged
+		merged, _ = c.to.encode(value.Interface())
+		means := meaning(merged)
+		if c.from.same(means, meant) || c.from.same(means, source) {
+			return m, merged, nil
 		}
-		return nil
+		return m, nil, differences("", c.from.valueOf(means), c.from.valueOf(meant))
 	}
-	all := merger{keep: func(string) bool { return true }, final: c.isUp, handled: handled}
-	if merged := try(&all); merged != nil {
-		return merged, all.unpaired
+	all, merged, _ := try(func(string) bool { return true })
+	if merged != nil {
+		return merged, all.unkept
 	}
-	kept := map[string]bool{}
-	none := merger{keep: func(path string) bool { return kept[path] }, final: c.isUp, handled: handled}
-	none.merge("", r, u, p)
-	for _, path := range none.offered {
-		kept[path] = true
-		merged := try(&merger{keep: none.keep, final: c.isUp, handled: handled})
-		if kept[path] = merged != nil; merged != nil {
-			result = merged
+	none, _, _ := try(func(string) bool { return false })
+	lists = none.unkept
+	var kept []string
+	keepInGroups(none.offered, func(paths ...string) []string {
+		paths = slices.Concat(kept, paths)
+		m, merged, upset := try(func(path string) bool { return slices.Contains(paths, path) })
+		if merged != nil {
+			result, kept, lists = merged, paths, m.unkept
+		}
+		return upset
+	})
+	return result, lists
+}
+
+// keepInGroups offers each path to keep, which refuses by returning the parts of the other form that would
+// change. Paths that upset the same part, as an amount and its unit do, are then offered together.
+func keepInGroups(paths []string, keep func(...string) []string) {
+	upsetBy := map[string][]string{}
+	var parts []string
+	for _, path := range paths {
+		for _, part := range keep(path) {
+			parts, upsetBy[part] = including(parts, part), append(upsetBy[part], path)
 		}
 	}
-	// The conversion may itself have moved elements, so no pairing in a changed list is certain.
-	return result, all.changed
+	for _, part := range parts {
+		keep(upsetBy[part]...)
+	}
+}
+
+// decided returns the parts of result, which was converted from source, that the conversion computes from previous.
+func (c crossing) decided(source, result []byte) []string {
+	differ := func(previous []byte) []string {
+		other := c.try(source, previous)
+		if other == nil || c.to.same(other, result) {
+			return nil
+		}
+		return differences("", c.to.valueOf(other), c.to.valueOf(result))
+	}
+	// To fill some of a list or map from previous is not to decide all of it. A counter in one shows in a second run.
+	taken := slices.DeleteFunc(differ(nil), func(path string) bool { return strings.Contains(path, "[]") || strings.HasSuffix(path, "{}") })
+	return append(taken, differ(result)...)
 }
 
 // valueOf decodes data, or returns the zero Value.

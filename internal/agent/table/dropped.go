@@ -7,8 +7,9 @@ import (
 	"strings"
 )
 
-// Only the types can prove that one form lacks a field of the other. Any difference in what the
-// conversions give might instead come from a field that is renamed, rounded or derived.
+// A difference in what the conversions give may come from a field that is renamed, rounded or derived.
+// So the other form counts as lacking a field only if the types prove it, or if it has no field of
+// that name and reads the same whatever the field holds.
 
 // fieldTypes returns the types of a struct's fields by their stored names.
 func fieldTypes(t reflect.Type) map[string]reflect.Type {
@@ -20,17 +21,21 @@ func fieldTypes(t reflect.Type) map[string]reflect.Type {
 	return types
 }
 
-// dropsFromList returns the path of a field of some list's elements that the other form lacks, and
-// whose values in previous are not those in unchanged, or "". Only paths that begin with one of lists count.
-func (c crossing) dropsFromList(unchanged, previous []byte, lists []string) string {
+// dropsFromList returns the path of a field of some list's elements that the other form lacks, and whose values in
+// previous are not those in unchanged, or "". That was converted from source. Only paths that begin with one of lists count.
+func (c crossing) dropsFromList(source, unchanged, previous []byte, lists []string) string {
 	if len(lists) == 0 || unchanged == nil || c.to.same(unchanged, previous) {
 		return ""
 	}
-	surplus := map[string]map[string]int{} // by path and encoded value
+	surplus, lacks := map[string]map[string]int{}, map[string]bool{} // by path, and then by encoded value
 	for count, data := range map[int][]byte{1: previous, -1: unchanged} {
-		eachAdded("", c.to.valueOf(data), c.from.typ, func(path string, field reflect.Value) {
+		eachUnmatched("", c.to.valueOf(data), c.from.typ, func(path string, field reflect.Value, proven bool) {
+			empty := field.IsZero() || (field.Kind() == reflect.Slice || field.Kind() == reflect.Map) && field.Len() == 0
+			if empty || !strings.Contains(path, "[]") {
+				return
+			}
 			if surplus[path] == nil {
-				surplus[path] = map[string]int{}
+				surplus[path], lacks[path] = map[string]int{}, proven
 			}
 			surplus[path][encodeAny(field)] += count
 		})
@@ -38,45 +43,123 @@ func (c crossing) dropsFromList(unchanged, previous []byte, lists []string) stri
 	for _, path := range slices.Sorted(maps.Keys(surplus)) {
 		maps.DeleteFunc(surplus[path], func(_ string, count int) bool { return count == 0 })
 		wanted := slices.ContainsFunc(lists, func(list string) bool { return strings.HasPrefix(path, list) })
-		if len(surplus[path]) > 0 && strings.Contains(path, "[]") && wanted {
+		if len(surplus[path]) == 0 || !wanted || slices.Contains(c.decided(source, unchanged), path) {
+			continue
+		}
+		// A list that the other form lacks altogether is kept as one part.
+		if list, _, _ := strings.Cut(path, "[]"); lacks[path] || c.ignores(previous, path) && !c.ignores(previous, strings.TrimRight(list, "{}")) {
 			return path
 		}
 	}
 	return ""
 }
 
-// eachAdded visits the fields within v that are not blank and that the type other lacks, under the
-// paths that a merger uses. It leaves out those of a struct that also lacks one of other's fields.
-func eachAdded(path string, v reflect.Value, other reflect.Type, visit func(path string, field reflect.Value)) {
-	if other.Kind() == reflect.Pointer {
+// ignores reports whether the way back gives the same for data whatever the field at path holds. It tries a blank, and
+// then larger values by steps, so as to stop soon after one that is not rounded off. It is false if the other form has that name.
+func (c crossing) ignores(data []byte, path string) (ignored bool) {
+	defer func() { _ = recover() }() // A type's own methods may not expect a blank.
+	meant := c.reverse().try(data, nil)
+	for bits := 0; bits < 64; bits += 10 {
+		value, found := c.to.valueOf(data), false
+		eachUnmatched("", value, c.from.typ, func(at string, field reflect.Value, _ bool) {
+			switch found = found || at == path; {
+			case at != path:
+			case bits == 0:
+				field.SetZero()
+			default:
+				enlarge(field, bits)
+			}
+		})
+		if altered, _ := c.to.encode(value.Addr().Interface()); !found || !c.from.same(c.reverse().try(altered, nil), meant) {
+			return false
+		}
+	}
+	return true
+}
+
+// enlarge makes the plain parts of v other than blank, with numbers of up to so many bits.
+func enlarge(v reflect.Value, bits int) {
+	switch {
+	case opaqueEncoder(v.Type()) != nil:
+	case v.CanInt():
+		v.SetInt(1<<min(bits, v.Type().Bits()-1) - 1)
+	case v.CanUint():
+		v.SetUint(1<<min(bits, v.Type().Bits()) - 1)
+	case v.CanFloat():
+		v.SetFloat(float64(int64(1)<<bits - 1))
+	case v.Kind() == reflect.String:
+		v.SetString(v.String() + "1")
+	case v.Kind() == reflect.Bool:
+		v.SetBool(true)
+	case v.Kind() == reflect.Struct:
+		fields, _ := storedFields(v.Type(), "") // The declaration has checked them.
+		for _, f := range fields {
+			enlarge(v.FieldByIndex(f.index), bits)
+		}
+	default:
+		eachInside("", v, func(_ string, part reflect.Value) { enlarge(part, bits) })
+	}
+}
+
+// eachInside visits what a pointer, list or map holds, which visit may change.
+func eachInside(path string, v reflect.Value, visit func(path string, part reflect.Value)) {
+	switch v.Kind() {
+	case reflect.Pointer:
+		if !v.IsNil() {
+			visit(path, v.Elem())
+		}
+	case reflect.Map:
+		for key, entry := range v.Seq2() {
+			settable := reflect.New(entry.Type()).Elem()
+			settable.Set(entry)
+			if visit(path+"{}", settable); key.Equal(key) { // A NaN would be added, not replaced.
+				v.SetMapIndex(key, settable)
+			}
+		}
+	default:
+		for i := range v.Len() {
+			visit(path+"[]", v.Index(i))
+		}
+	}
+}
+
+// eachUnmatched visits the fields within v that the type other has under no such name, with the paths that a merger
+// uses. Other is nil if nothing matches v. A field's absence is proven if its struct has all of other's fields.
+func eachUnmatched(path string, v reflect.Value, other reflect.Type, visit func(path string, field reflect.Value, proven bool)) {
+	if v = reflect.Indirect(v); !v.IsValid() || isLeaf(v.Type()) {
+		return
+	}
+	if other != nil && other.Kind() == reflect.Pointer {
 		other = other.Elem()
 	}
-	if v = reflect.Indirect(v); !v.IsValid() || v.Kind() != other.Kind() || isLeaf(v.Type()) || isLeaf(other) {
-		return
+	if other != nil && (other.Kind() != v.Kind() || isLeaf(other)) {
+		other = nil
 	}
 	if v.Kind() != reflect.Struct {
-		step := "[]"
-		if v.Kind() == reflect.Map {
-			step = "{}"
+		if other != nil {
+			other = other.Elem()
 		}
-		for _, element := range v.Seq2() {
-			eachAdded(path+step, element, other.Elem(), visit)
-		}
+		eachInside(path, v, func(path string, part reflect.Value) { eachUnmatched(path, part, other, visit) })
 		return
 	}
+	var theirs map[string]reflect.Type
+	if other != nil {
+		theirs = fieldTypes(other)
+	}
 	fields, _ := storedFields(v.Type(), path)
-	theirs, shared := fieldTypes(other), 0
+	shared := 0
 	for _, f := range fields {
-		if t := theirs[f.name]; t != nil {
+		if theirs[f.name] != nil {
 			shared++
-			eachAdded(f.path, v.FieldByIndex(f.index), t, visit)
 		}
 	}
 	for _, f := range fields {
-		field := v.FieldByIndex(f.index)
-		empty := field.IsZero() || (field.Kind() == reflect.Slice || field.Kind() == reflect.Map) && field.Len() == 0
-		if shared == len(theirs) && theirs[f.name] == nil && !empty {
-			visit(f.path, field)
+		field, proven := v.FieldByIndex(f.index), other != nil && shared == len(theirs)
+		if theirs[f.name] == nil {
+			visit(f.path, field, proven)
+		}
+		if theirs[f.name] != nil || !proven {
+			eachUnmatched(f.path, field, theirs[f.name], visit)
 		}
 	}
 }

@@ -3,23 +3,20 @@ package table
 import (
 	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/placewell/placewell/internal/agent/codec"
 )
 
-// A merger puts back the parts of a value that a conversion has lost. A part is named by a path
-// such as ".Lines[].Note", which all the elements of a list share, as do a map's under "{}".
+// A merger puts back the parts of a value that a conversion has lost. A part is named by a path such as
+// ".Lines{}.Note", which all the entries of a map share, as do a list's elements under "[]". Those have no
+// identity and may depend on each other, so a list is kept whole or not at all.
 type merger struct {
 	keep func(path string) bool
-	// final is set if the write has been made, and so cannot be refused for an unclear pairing.
-	final bool
-	// handled lists the lists that the conversion fills from previous. It knows their elements, and a pairing would only guess.
-	handled []string
-	// offered lists the paths that keep was asked about, outermost first.
-	offered []string
-	// changed lists the lists that the write changed, and unpaired those of them in which
-	// some former element may live on unrecognised.
-	changed, unpaired []string
+	// decided lists the parts that the conversion computes from previous. They are never overruled.
+	decided []string
+	// offered lists the paths that keep was asked about, outermost first, and unkept the lists that got what the conversion gives.
+	offered, unkept []string
 }
 
 // merge returns result with parts of previous. Unchanged is what the conversion gives without
@@ -36,7 +33,9 @@ func (m *merger) merge(path string, result, unchanged, previous reflect.Value) r
 	case t.Kind() == reflect.Map:
 		return m.mergeEntries(path, result, unchanged, previous)
 	case t.Kind() != reflect.Pointer:
-		return m.mergeElements(path, result, unchanged, previous)
+		if result.Len() > 0 {
+			m.unkept = including(m.unkept, path+"[]")
+		}
 	case !result.IsNil() && !previous.IsNil():
 		if unchanged.IsNil() {
 			unchanged = reflect.New(t.Elem())
@@ -49,8 +48,17 @@ func (m *merger) merge(path string, result, unchanged, previous reflect.Value) r
 }
 
 func (m *merger) keeps(path string) bool {
+	if slices.ContainsFunc(m.decided, func(part string) bool { return within(part, path) || within(path, part) }) {
+		return false
+	}
 	m.offered = including(m.offered, path)
 	return m.keep(path)
+}
+
+// within reports whether the part at path is the one at outer, or lies in it.
+func within(path, outer string) bool {
+	rest, found := strings.CutPrefix(path, outer)
+	return found && (rest == "" || strings.ContainsAny(rest[:1], ".[{"))
 }
 
 func including(paths []string, path string) []string {
@@ -96,117 +104,42 @@ func (m *merger) mergeEntries(path string, result, unchanged, previous reflect.V
 	return merged
 }
 
-func (m *merger) mergeElements(path string, result, unchanged, previous reflect.Value) reflect.Value {
-	n := result.Len()
-	if n == 0 {
-		return result
-	}
-	path += "[]"
-	m.changed = including(m.changed, path)
-	if slices.Contains(m.handled, path) || unchanged.Len() != previous.Len() || reordered(unchanged, previous) {
-		m.unpaired = including(m.unpaired, path)
-		return result
-	}
-	origins, certain := pair(result, unchanged)
-	if m.final {
-		keepEvident(origins, result, unchanged)
-	}
-	if !certain {
-		m.unpaired = including(m.unpaired, path)
-	}
-	merged := reflect.New(result.Type()).Elem()
-	if result.Kind() == reflect.Slice {
-		merged.Set(reflect.MakeSlice(result.Type(), n, n))
-	}
-	for i, origin := range origins {
-		element := result.Index(i)
-		if origin >= 0 {
-			element = m.merge(path, element, unchanged.Index(origin), previous.Index(origin))
+// differences returns the paths of the smallest parts in which a and b differ. If either is invalid, that is the whole.
+func differences(path string, a, b reflect.Value) (paths []string) {
+	add := func(path string, a, b reflect.Value) {
+		for _, part := range differences(path, a, b) {
+			paths = including(paths, part)
 		}
-		merged.Index(i).Set(element)
 	}
-	return merged
-}
-
-// listsThatDiffer returns the paths of the lists in a that are not as in b.
-func listsThatDiffer(a, b reflect.Value) []string {
-	if !b.IsValid() {
+	switch kind := a.Kind(); {
+	case !a.IsValid() || !b.IsValid():
+	case alike(a, b):
 		return nil
-	}
-	m := merger{keep: func(string) bool { return false }}
-	m.merge("", a, b, a)
-	return m.changed
-}
-
-// reordered reports whether two lists of one length have some element in different places.
-// A conversion that gives its own order does that, and then a place does not identify an element.
-func reordered(a, b reflect.Value) bool {
-	ours, theirs := encodeElements(a), encodeElements(b)
-	displaced := map[string]bool{}
-	for i, element := range theirs {
-		displaced[element] = displaced[element] || element != ours[i]
-	}
-	for i, element := range ours {
-		if element != theirs[i] && displaced[element] {
-			return true
+	case isLeaf(a.Type()):
+	case kind == reflect.Pointer:
+		add(path, a.Elem(), b.Elem())
+	case kind == reflect.Struct:
+		fields, _ := storedFields(a.Type(), path) // The declaration has checked them.
+		for _, f := range fields {
+			add(f.path, a.FieldByIndex(f.index), b.FieldByIndex(f.index))
+		}
+	case kind == reflect.Map && a.Len() != b.Len():
+		return []string{path + "{}"}
+	case a.Len() != b.Len():
+		return []string{path + "[]"}
+	case kind == reflect.Map:
+		for key, entry := range a.Seq2() {
+			add(path+"{}", entry, b.MapIndex(key))
+		}
+	default:
+		for i := range a.Len() {
+			add(path+"[]", a.Index(i), b.Index(i))
 		}
 	}
-	return false
-}
-
-// pair returns, for each element of the list now, its place in the list before, or -1. Elements
-// are recognised by their values, and one that alone has changed by its place. The result is
-// certain unless a former element is left over that a new or an equal one may stand for.
-func pair(now, before reflect.Value) (origins []int, certain bool) {
-	ours, theirs := encodeElements(now), encodeElements(before)
-	origins = slices.Repeat([]int{-1}, len(ours))
-	left, changed := map[string][]int{}, 0
-	for i, element := range theirs {
-		if len(ours) == len(theirs) && ours[i] == element {
-			origins[i] = i
-		} else {
-			left[element], changed = append(left[element], i), changed+1
-		}
+	if paths == nil {
+		return []string{path}
 	}
-	for i, element := range ours {
-		switch places := left[element]; {
-		case origins[i] >= 0:
-		case len(ours) == len(theirs) && changed == 1:
-			origins[i], left = i, nil
-		case len(places) > 0:
-			origins[i], left[element] = places[0], places[1:]
-		}
-	}
-	leftOver := func(element string) bool { return len(left[element]) > 0 }
-	return origins, !slices.ContainsFunc(ours, leftOver) && (!slices.Contains(origins, -1) || !slices.ContainsFunc(theirs, leftOver))
-}
-
-// keepEvident sets to -1 the origin of each element that may be another than the one it was
-// paired with: one that has changed, or that has more or fewer equals than before.
-func keepEvident(origins []int, now, before reflect.Value) {
-	ours, surplus := encodeElements(now), map[string]int{}
-	for _, element := range ours {
-		surplus[element]++
-	}
-	for _, element := range encodeElements(before) {
-		surplus[element]--
-	}
-	for i, element := range ours {
-		if surplus[element] != 0 {
-			origins[i] = -1
-		}
-	}
-}
-
-func encodeElements(list reflect.Value) []string {
-	encode, element := *encoders{}.of(list.Type().Elem(), ""), reflect.New(list.Type().Elem()).Elem()
-	encoded := make([]string, list.Len())
-	for i := range encoded {
-		element.Set(list.Index(i))
-		data, _ := encode(nil, element, 0) // It has been encoded before.
-		encoded[i] = string(data)
-	}
-	return encoded
+	return paths
 }
 
 // alike reports whether a and b are one value. A NaN or a function does not equal itself,

@@ -42,6 +42,8 @@ type form struct {
 	id      schema.ID
 	current bool
 	data    []byte
+	// refreshed marks a form that has just been converted up from the next older one. It is not stored.
+	refreshed bool
 }
 
 // parseRecord returns the forms of a record, or none if data is nil.
@@ -68,7 +70,7 @@ func parseRecord(data []byte) ([]form, error) {
 		if value == nil {
 			return nil, errCorrupt
 		}
-		forms = append(forms, form{schema.ID(binary.BigEndian.Uint64(data)), len(forms) < current, value})
+		forms = append(forms, form{id: schema.ID(binary.BigEndian.Uint64(data)), current: len(forms) < current, data: value})
 		data = in.Rest()
 	}
 	if current == 0 || current > len(forms) {
@@ -159,7 +161,7 @@ func (d *Declaration) refresh(forms []form) ([]form, error) {
 		if err != nil {
 			return nil, err
 		}
-		fresh := form{id: d.forms[i].ID}
+		fresh := form{id: d.forms[i].ID, refreshed: true}
 		if fresh.data, err = d.forms[i].encode(value); err != nil {
 			return nil, err
 		}
@@ -209,7 +211,7 @@ func (d *Declaration) write(value any, old []form, r rule) ([]byte, error) {
 	if d.source(old) == 0 && bytes.Equal(data, find(old, d.forms[0].ID).data) && stamp <= stampOf(old) {
 		return r.encode(old) // nothing changed, so no form has become stale
 	}
-	forms := append(make([]form, 0, 4), form{d.forms[0].ID, true, data})
+	forms := append(make([]form, 0, 4), form{id: d.forms[0].ID, current: true, data: data})
 	var bases []form
 	for i, f := range d.forms[1:r.Write] {
 		older, whole, err := d.downgrade(i, data, merged)
@@ -219,7 +221,7 @@ func (d *Declaration) write(value any, old []form, r rule) ([]byte, error) {
 		if !whole {
 			bases = append(bases, d.up(i).newBase(older, data))
 		}
-		forms, data = append(forms, form{f.ID, true, older}), older
+		forms, data = append(forms, form{id: f.ID, current: true, data: older}), older
 	}
 	parent, err := d.parentBase(old, slices.Concat(forms, merged), r)
 	if err != nil {
@@ -227,12 +229,12 @@ func (d *Declaration) write(value any, old []form, r rule) ([]byte, error) {
 	}
 	bases = append(parent, bases...)
 	if stamp != 0 {
-		forms = append(forms, form{stampID, false, binary.AppendUvarint(nil, stamp)})
+		forms = append(forms, form{id: stampID, data: binary.AppendUvarint(nil, stamp)})
 	}
 	for _, f := range merged {
 		outdated := isBase(f, forms[:r.Write]) || find(bases, f.id).data != nil
 		if f.id != stampID && find(forms, f.id).data == nil && !outdated && !d.drops(r, f.id) {
-			forms = append(forms, form{f.id, false, f.data})
+			forms = append(forms, form{id: f.id, data: f.data})
 		}
 	}
 	forms = append(forms, bases...)

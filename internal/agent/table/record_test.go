@@ -30,7 +30,7 @@ func TestTheStoredFormatIsFixed(t *testing.T) {
 		"a3645768656e781e313937302d30312d30315430303a30303a30312e3030303030303030355a646e616d656161655061727473a1616281f6" +
 		"0000000000000007" + "01" + "01" // and a stale one
 	value := &sample{"a", time.Unix(1, 5).UTC(), map[string][]*sample{"b": {nil}}}
-	data, err := declareSample().write(value, []form{{7, true, []byte{1}}}, ownForm)
+	data, err := declareSample().write(value, []form{{id: 7, current: true, data: []byte{1}}}, ownForm)
 	if got := hex.EncodeToString(data); err != nil || got != want {
 		t.Errorf("got %s and %v", got, err)
 	}
@@ -81,7 +81,7 @@ func TestTheCacheIsBoundedAndKeepsWhatIsInUse(t *testing.T) {
 
 func FuzzRecord(f *testing.F) {
 	d := declareSample()
-	seed, _ := d.write(&sample{"a", time.Unix(1, 5), map[string][]*sample{"b": {{}}}}, []form{{7, true, []byte{1}}}, ownForm)
+	seed, _ := d.write(&sample{"a", time.Unix(1, 5), map[string][]*sample{"b": {{}}}}, []form{{id: 7, current: true, data: []byte{1}}}, ownForm)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		forms, err := parseRecord(data)
@@ -113,7 +113,7 @@ func TestAFormNamesThePackagesOfItsOpaqueTypes(t *testing.T) {
 
 func TestARecordIsPackedOnlyIfItMustBeAndMayBe(t *testing.T) {
 	large := make([]byte, 600<<10)
-	forms, packing := []form{{1, true, large}, {2, false, large}}, rule{Rule: schema.Rule{Pack: true}}
+	forms, packing := []form{{id: 1, current: true, data: large}, {id: 2, data: large}}, rule{Rule: schema.Rule{Pack: true}}
 	if _, err := ownForm.encode(forms); err == nil {
 		t.Error("it was packed although a build that cannot read it is kept")
 	}
