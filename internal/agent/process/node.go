@@ -301,10 +301,12 @@ func (m *member) stop() error {
 		m.router.Close()
 		m.store.Close()
 	})
+	closing, cancel := context.WithCancel(context.Background())
+	defer cancel()
 	select {
 	case <-closed:
 		return nil
-	case <-time.After(control.CloseTimeout):
+	case <-sleep.AfterAwake(closing, control.CloseTimeout):
 		return fmt.Errorf("background work or a module's Close has not returned after %v", control.CloseTimeout)
 	}
 }

@@ -21,6 +21,29 @@ func AtMost(ctx context.Context, d time.Duration, early <-chan struct{}) bool {
 	return ctx.Err() == nil
 }
 
+// awakeStep is the most that one pause of this process counts for in Awake.
+const awakeStep = 250 * time.Millisecond
+
+// Awake is For, without the time in which this process is paused. It suits a limit on
+// work that is paused with the process, and would otherwise be overdue as both go on.
+func Awake(ctx context.Context, d time.Duration) bool {
+	for d > 0 && For(ctx, min(d, awakeStep)) {
+		d -= awakeStep
+	}
+	return ctx.Err() == nil
+}
+
+// AfterAwake returns a channel that is closed once Awake has waited for d. It stays open if ctx ends first.
+func AfterAwake(ctx context.Context, d time.Duration) <-chan struct{} {
+	over := make(chan struct{})
+	go func() {
+		if Awake(ctx, d) {
+			close(over)
+		}
+	}()
+	return over
+}
+
 // Wake leaves a token for the one sleeper on a channel that has room for one. It
 // never blocks: wakes that come while the sleeper is busy count as one.
 func Wake(sleeper chan<- struct{}) {

@@ -27,6 +27,7 @@ const (
 type channel struct {
 	server  *rpc.Server
 	process *process
+	version func() control.Version
 	changed func()
 
 	mu           sync.Mutex
@@ -34,16 +35,12 @@ type channel struct {
 	fresh        sleep.Bell // rings when orders change
 	told         control.ProcessStatus
 	stalled      bool
-	stall, kill  *time.Timer // they run while no watch is waiting
+	heard        context.CancelFunc // ends awaitWatch, which runs while no watch is waiting
 }
 
 func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() control.Version) *channel {
-	c := &channel{server: &rpc.Server{}, process: p, changed: s.config.Changed}
-	c.stall = time.AfterFunc(stalledAfter, func() { c.set(func() { c.stalled = true }) })
-	c.kill = time.AfterFunc(killedAfter, func() {
-		slog.Error("killing a process that has stopped answering", "version", version(), "pid", p.cmd.Process.Pid)
-		_ = p.cmd.Process.Kill() // it may have exited
-	})
+	c := &channel{server: &rpc.Server{Patient: true}, version: version, process: p, changed: s.config.Changed}
+	c.awaitWatch()
 	mux := rpc.NewMux()
 	control.StartProcess.Handle(mux, func(context.Context, control.None) (control.Setup, error) {
 		return control.Setup{Machine: s.config.Machine.Name, Incarnation: p.incarnation, DialFrom: s.config.Dialer.From}, nil
@@ -73,6 +70,22 @@ func (s *Supervisor) openChannel(conn net.Conn, p *process, version func() contr
 	return c
 }
 
+// awaitWatch counts the process's silence from now. A pause of the node is no part of it.
+func (c *channel) awaitWatch() {
+	silent, heard := context.WithCancel(context.Background())
+	c.heard = heard
+	go func() {
+		if !sleep.Awake(silent, stalledAfter) {
+			return
+		}
+		c.set(func() { c.stalled = c.stalled || silent.Err() == nil })
+		if sleep.Awake(silent, killedAfter-stalledAfter) {
+			slog.Error("killing a process that has stopped answering", "version", c.version(), "pid", c.process.cmd.Process.Pid)
+			_ = c.process.cmd.Process.Kill() // it may have exited
+		}
+	}()
+}
+
 func (c *channel) set(edit func()) {
 	c.mu.Lock()
 	edit()
@@ -99,8 +112,7 @@ func (c *channel) order(orders control.ProcessOrders) {
 func (c *channel) watch(ctx context.Context, have uint64) (control.ProcessOrders, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.stall.Stop()
-	c.kill.Stop()
+	c.heard()
 	if c.stalled {
 		c.stalled = false
 		c.changed()
@@ -117,8 +129,7 @@ func (c *channel) watch(ctx context.Context, have uint64) (control.ProcessOrders
 			return control.ProcessOrders{}, ctx.Err()
 		}
 	}
-	c.stall.Reset(stalledAfter)
-	c.kill.Reset(killedAfter)
+	c.awaitWatch()
 	reply := c.orders
 	if have == c.sent.Sequence {
 		reply.Orders = reply.Since(c.sent.Orders)
@@ -158,6 +169,5 @@ func (c *channel) close() {
 	c.server.Close()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.stall.Stop()
-	c.kill.Stop()
+	c.heard()
 }

@@ -63,7 +63,7 @@ func (s *Supervisor) stopWhenReplaced(running context.Context, p *process) {
 	p.askToStop()
 	lingering := time.AfterFunc(handOverAfter, func() { s.change(func() { p.lingers = true }) })
 	defer lingering.Stop()
-	if sleep.For(running, drain) {
+	if sleep.Awake(running, drain) {
 		slog.Warn("killing a replaced process that has not finished its work", "pid", p.cmd.Process.Pid, "after", drain)
 		_ = p.cmd.Process.Kill() // it may have exited
 	}

@@ -36,16 +36,16 @@ func (s *Supervisor) stopWhenDropped(running context.Context, p *process, sl *sl
 	p.askToStop()
 	if !errors.Is(context.Cause(sl.ctx), errRetired) {
 		select {
-		case <-time.After(sl.version.longestRequest):
+		case <-sleep.AfterAwake(running, sl.version.longestRequest):
 		case <-sl.version.ordered.Done():
 		case <-running.Done():
 		}
 	}
 	asked := time.Now()
 	select {
-	case <-time.After(s.closeTimeout):
+	case <-sleep.AfterAwake(running, s.closeTimeout):
 	case <-sl.version.inTheWay:
-		sleep.For(running, min(sl.version.grace, s.closeTimeout)-time.Since(asked))
+		sleep.Awake(running, min(sl.version.grace, s.closeTimeout)-time.Since(asked))
 	case <-running.Done():
 	}
 	if running.Err() == nil {

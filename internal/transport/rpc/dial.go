@@ -39,7 +39,7 @@ type Target struct {
 	Service string
 	// Version and Incarnation must be the server's, unless they are 0.
 	Version, Incarnation uint64
-	// Patience overrides the dialer's.
+	// Patience overrides the dialer's. A long GiveUp also lengthens the wait for the greeting's answer.
 	Patience Patience
 	// OnNotice, if set, takes what a [Notifier] sends. It must not wait for anything, or keep the bytes.
 	OnNotice func(notice []byte)
@@ -109,7 +109,7 @@ func (d *Dialer) Connect(ctx context.Context, conn net.Conn, target Target) (*Co
 }
 
 func (d *Dialer) greet(s *socket, target Target, offer []byte) (_ *frameReader, accepted []byte, _ error) {
-	err := s.SetDeadline(time.Now().Add(openTimeout))
+	err := s.SetDeadline(time.Now().Add(max(openTimeout, target.Patience.GiveUp)))
 	switch {
 	case err != nil:
 	case s.local():

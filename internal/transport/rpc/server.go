@@ -42,6 +42,8 @@ type Server struct {
 	// DrainOver, if set, is the most time over which Shutdown spreads telling its callers. Ending a
 	// connection takes half a dozen packets, and a version's processes end all of theirs at once.
 	DrainOver time.Duration
+	// Patient lifts the limit on the time to greet. It is for a socket pair, either end of which may be paused.
+	Patient bool
 
 	workers workers
 	// slow holds the calls whose deadlines have no timer yet.

@@ -47,8 +47,10 @@ func (s *Server) welcome(ctx context.Context, sock *socket) (Peer, *frameReader,
 
 func (s *Server) identify(sock *socket) (Peer, error) {
 	peer := Peer{Local: sock.local()}
-	if err := sock.SetDeadline(time.Now().Add(openTimeout)); err != nil {
-		return peer, err
+	if !s.Patient {
+		if err := sock.SetDeadline(time.Now().Add(openTimeout)); err != nil {
+			return peer, err
+		}
 	}
 	if peer.Local {
 		return peer, sock.checkUser()

@@ -6,6 +6,8 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -31,6 +33,34 @@ func TestAConnectionMustProveEverything(t *testing.T) {
 		_, err := (&Dialer{Credential: c.credential}).Dial(t.Context(), address, c.target)
 		if expect(t, err, outcome.ErrRefused); err != nil && !strings.Contains(err.Error(), why) {
 			t.Errorf("%q does not say %q", err, why)
+		}
+	}
+}
+
+func TestOnlyPatientEndsAwaitALateGreeting(t *testing.T) {
+	const pause = time.Hour
+	for _, late := range []string{"client", "server"} {
+		for _, patient := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				server, target := newServer(t, echo), testTarget
+				if server.Patient = patient; patient {
+					target.Patience.GiveUp = 2 * pause
+				}
+				near, far := net.Pipe()
+				if late == "server" {
+					defer time.AfterFunc(pause, func() { server.ServeConn(far) }).Stop()
+				} else {
+					go server.ServeConn(far)
+					time.Sleep(pause)
+				}
+				conn, err := new(Dialer).Connect(t.Context(), near, target)
+				if (err == nil) != patient {
+					t.Errorf("late %s, patient %v: %v", late, patient, err)
+				}
+				if err == nil {
+					conn.Close()
+				}
+			})
 		}
 	}
 }
