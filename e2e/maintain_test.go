@@ -119,6 +119,7 @@ func TestBackUpAndRestore(t *testing.T) {
 	first := expect(t, gateway+"/greet", awaitGreeting(t, gateway, "one"))
 	expect(t, gateway+"/count/kept", "2")
 	contains(t, c.fails("restore", "managers", "managers.zip"), "exists already")
+	contains(t, c.ok("remove", "--unlisted"), "no machine that they do not list")
 
 	t.Log("everything is lost")
 	c.Machines[0].Kill()

@@ -15,11 +15,27 @@ import (
 )
 
 func removeCommand() *cobra.Command {
-	return operate(&cobra.Command{
-		Use:   "remove MACHINE...",
+	cmd := &cobra.Command{
+		Use:   "remove (MACHINE... | --unlisted)",
 		Short: "Take dead machines off the list, and revoke their certificates",
-		Args:  cobra.MinimumNArgs(1),
-	}, func(ctx context.Context, o operator) error {
+	}
+	unlisted := cmd.Flags().Bool("unlisted", false, "tell restored managers that every machine which status does not list is switched off")
+	cmd.Args = func(cmd *cobra.Command, args []string) error {
+		if *unlisted && len(args) > 0 {
+			return errors.New("name machines or give --unlisted, but not both")
+		} else if *unlisted {
+			return nil
+		}
+		return cobra.MinimumNArgs(1)(cmd, args)
+	}
+	return operate(cmd, func(ctx context.Context, o operator) error {
+		if *unlisted {
+			err := o.RemoveUnlisted(ctx)
+			if err == nil {
+				fmt.Fprintln(o.out, "the managers wait for no machine that they do not list")
+			}
+			return err
+		}
 		if err := o.Remove(ctx, o.args...); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -18,6 +19,19 @@ import (
 // aloneKey is the latest version of which that is known. A leader that ignores it only waits longer.
 const aloneKey = records.Key[control.Version]("alone")
 
+// unlistedKey is set while machines may exist that the log has forgotten. They may have joined after a backup and be
+// cut off since, with no trace left of them anywhere. So only the operator can say that there are none.
+const unlistedKey = records.Key[bool]("unlisted-machines")
+
+// removeUnlisted answers admin.OpRemoveUnlisted.
+func (r *leaderState) removeUnlisted(_ context.Context, none struct{}) (struct{}, error) {
+	// The operator goes by the status, so the next leader must list every machine that it has shown.
+	if err := r.inventory.update(nil); err != nil {
+		return none, err
+	}
+	return none, r.commit(unlistedKey.Delete())
+}
+
 // An exitWatcher logs aloneKey.
 type exitWatcher struct {
 	*leaderState
@@ -32,7 +46,13 @@ func (w *exitWatcher) pass() time.Duration {
 	if !retired || version <= w.alone.Load() {
 		return idlePollEvery
 	}
-	snapshot, exited := w.fleet.Snapshot(), true
+	unlisted, err := unlistedKey.Get(w.group.State())
+	if unlisted {
+		silent[notice.Subject{Kind: "old_version_may_run"}] = fmt.Sprintf(
+			"The managers were restored, and a machine that they do not list may still run a version before %d, so OlderVersionsGone stays false. "+
+				"Once every machine is either listed or switched off, run `placewell remove --unlisted`.", version)
+	}
+	snapshot, exited := w.fleet.Snapshot(), err == nil && !unlisted
 	for _, n := range w.inventory.machines(snapshot) {
 		if n.Exited() >= version-1 {
 			continue

@@ -53,6 +53,7 @@ func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Depl
 	command(m, mux, admin.OpAbort, (*leaderState).abort)
 	command(m, mux, admin.OpControl, (*leaderState).control)
 	command(m, mux, admin.OpRemove, (*leaderState).remove)
+	command(m, mux, admin.OpRemoveUnlisted, (*leaderState).removeUnlisted)
 	command(m, mux, admin.OpRevoke, (*leaderState).revoke)
 	command(m, mux, admin.OpStatus, (*leaderState).status)
 	command(m, mux, admin.OpDashboard, (*leaderState).dashboard)

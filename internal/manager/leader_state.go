@@ -110,6 +110,9 @@ func (r *leaderState) load() error {
 		}
 	}
 	if restore != nil {
+		if err := r.commit(unlistedKey.Set(true)); err != nil {
+			return err
+		}
 		if err := r.finishRestore(state, shards, restore); err != nil {
 			return err
 		}

@@ -1,13 +1,10 @@
 package manager_test
 
 import (
-	"errors"
-	"slices"
 	"testing"
 
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/internal/manager/admin"
 )
 
 func TestRestoredManagersAwaitTheWordOfAMachineThatJoinedAfterTheBackup(t *testing.T) {
@@ -17,15 +14,16 @@ func TestRestoredManagersAwaitTheWordOfAMachineThatJoinedAfterTheBackup(t *testi
 	c.eventually("the late machine has version 1", func() bool { return late.stageOf(1) == control.Alone })
 	late.stop() // For all that the managers can tell, it is only cut off.
 	restore(false)
-	var wrong error
-	c.eventually("the restored version is alone, or awaits the late machine", func() bool {
-		status := c.status()
-		if status.Serving > 1 && witness.stageOf(status.Serving) == control.Alone {
-			wrong = errors.New("OlderVersionsGone is true, though a machine has not said that version 1 has exited")
-		}
-		return wrong != nil || slices.ContainsFunc(status.Notices, func(n notice.Notice) bool {
-			return n.Kind == "old_version_may_run" && n.Machine == "late"
-		})
-	})
-	knownbug.Expect(t, "restored-managers-overlook-later-machine", wrong)
+	c.blames("")
+	c.equal(witness.stageOf(c.status().Serving) == control.Alone, false)
+
+	// Neither a new leader nor a new version ends the wait.
+	c.startManager(c.stopLeader())
+	next := c.deploy("b2", build(3, ""))
+	c.equal(next.State, admin.Done)
+	c.blames("")
+	c.equal(witness.stageOf(next.Version) == control.Alone, false)
+
+	c.ok(c.RemoveUnlisted(t.Context()))
+	c.eventually("the version is alone", func() bool { return witness.stageOf(next.Version) == control.Alone })
 }

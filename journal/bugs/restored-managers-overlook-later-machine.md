@@ -1,9 +1,13 @@
-# Restored managers say that older versions are gone without a machine that joined after the backup
+# Restored managers said that older versions were gone without a machine that joined after the backup
 
 - **Found by:** a model testing recovery, as a lead. It was shown in a test.
-- **How it shows:** Such a machine is cut off through the restore. `OlderVersionsGone` becomes true while its old processes may still use the program's own database.
-  They cannot serve or write to a table.
-- **Cause:** The managers wait for every machine that they list, and the backup does not list it.
-- **Open.** If the backup is all that is left, nothing tells this from a fleet that never had the machine. The only safe rule is to keep the flag false after every restore
-  until an operator says otherwise, which needs a new command. Ending processes when a lease lapses would miss a paused machine, and [costs too much](older-versions-gone-while-old-runs.md).
-- **Test:** `TestRestoredManagersAwaitTheWordOfAMachineThatJoinedAfterTheBackup` is expected to fail.
+- **How it showed:** Such a machine was cut off through the restore. `OlderVersionsGone` became true while its old processes could still use the program's own database.
+- **Cause:** The managers waited for every machine that they listed, and the backup did not list it.
+- **Fix:** After a restore, a recovery or a second founding, the flag stays false until the operator runs `placewell remove --unlisted`. A notice asks for that.
+- **Not taken:** Asking the other nodes or the store misses a machine whenever those that knew of it are lost or cut off too. If the backup is all that is left,
+  nothing tells this from a fleet that never had the machine. Ending processes when a lease lapses would miss a paused machine, and
+  [costs too much](older-versions-gone-while-old-runs.md).
+- **Cost:** One more command after each restore, for a program that uses the flag.
+- **What is left:** Managers that are founded again with no backup cannot know that they had a past, unless a store or a node that has served reaches them.
+- **Test:** `TestRestoredManagersAwaitTheWordOfAMachineThatJoinedAfterTheBackup`. As an expected failure it wanted a notice with the machine's name, which no
+  manager can know. It now wants the notice without a name, and also checks a new leader, a new version and the command.

@@ -94,6 +94,12 @@ func (c *Client) Remove(ctx context.Context, machines ...string) error {
 	return err
 }
 
+// RemoveUnlisted tells restored managers that every machine which they do not list is switched off.
+func (c *Client) RemoveUnlisted(ctx context.Context) error {
+	_, err := callUpgraded(ctx, c, "removing unlisted machines", OpRemoveUnlisted, struct{}{})
+	return err
+}
+
 // Stores returns the shard map, which is nil until a shard has been added.
 func (c *Client) Stores(ctx context.Context) (*kv.Map, error) {
 	return call(ctx, c, OpStores, struct{}{})

@@ -49,6 +49,8 @@ const (
 	OpRemove = rpc.Op[[]string, struct{}](18)
 	// OpDashboard gets a document of the dashboard by its relative URL.
 	OpDashboard = rpc.Op[string, Document](20)
+	// OpRemoveUnlisted tells restored managers that every machine which they do not list is switched off.
+	OpRemoveUnlisted = rpc.Op[struct{}, struct{}](21)
 )
 
 // MostRemoved is how many machines one OpRemove may name.
