@@ -34,3 +34,34 @@ func (p *Planner) dropExcess() {
 		}
 	}
 }
+
+// A module with MaxReplicas(1) may keep in memory what it alone writes. So once a copy has been started on
+// one machine, no earlier copy may work again. The log names that machine, for the sake of later leaders.
+
+// dropSuperseded stops the copies of such a module on every machine but its holder.
+func (p *Planner) dropSuperseded() {
+	for module, holder := range p.holders {
+		for _, m := range p.all {
+			if m.Name != holder {
+				m.Held.Remove(module)
+				m.Serving.Remove(module)
+			}
+		}
+	}
+}
+
+// noteHolders records where such modules have been started since dropSuperseded.
+func (p *Planner) noteHolders() {
+	for module, declared := range p.program.Modules {
+		if declared.MaxReplicas != 1 {
+			continue
+		}
+		holder := p.holders[module]
+		for _, m := range p.present {
+			if m.Held.Has(module) && m.Name != holder {
+				p.holders[module] = m.Name
+				p.revision++
+			}
+		}
+	}
+}

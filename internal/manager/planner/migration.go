@@ -87,6 +87,7 @@ func (p *Planner) paused() bool {
 // advance takes the steps that are safe now.
 func (p *Planner) advance() {
 	j := &p.migration
+	p.dropSuperseded()
 	p.dropExcess()
 	elsewhere := p.accountForAbsent()
 	if !slices.ContainsFunc(p.present, func(m *machine) bool { return !m.Arrived() }) {

@@ -78,6 +78,8 @@ type Planner struct {
 	sizes
 	growth    growth
 	isolation isolation
+	// holders gives, for each module with MaxReplicas(1), the machine that was last told to start it.
+	holders map[int]string
 	// probedAt is when the last module was measured.
 	probedAt clock.Time
 	// sound holds, for each class, whether it has a member on which no module has failed.
@@ -118,6 +120,7 @@ func New(release *control.Release, from *State) *Planner {
 		version: release.Version, program: &release.Program,
 		random:    rand.New(rand.NewPCG(release.Version, 0)),
 		fleet:     fleet{byName: map[string]*machine{}},
+		holders:   map[int]string{},
 		review:    review{strategy: &skiRental{}, effort: 1},
 		readiness: readiness{reason: "no machine is available"},
 		plan:      control.Plan{Routes: &control.Routes{}},
@@ -183,6 +186,7 @@ func (p *Planner) Step(now clock.Time, machines []Machine, controls Controls) (c
 	p.planGrowth()
 	p.reviewPeriodically()
 	p.advance()
+	p.noteHolders()
 	if p.controls.Frozen || p.controls.Rollout || p.migration.cause != none || !p.live {
 		p.disturbedAt = now
 	}

@@ -46,6 +46,8 @@ type ModuleState struct {
 	// its own. Another version inherits neither, since its code may have been mended.
 	Grown   int64  `cbor:",omitempty" json:",omitempty"`
 	Crashed string `cbor:",omitempty" json:",omitempty"`
+	// Holder is the machine that was last told to start it, if it has MaxReplicas(1).
+	Holder string `cbor:",omitempty" json:",omitempty"`
 }
 
 // KindState is some machines and their modules, as indexes of State.Modules.
@@ -60,7 +62,7 @@ func (p *Planner) State() *State {
 	for m, module := range p.rules.Modules {
 		s.Modules = append(s.Modules, ModuleState{
 			Name: module.Name, Memory: p.measured[m], StartSeconds: module.Start, Hint: p.hints[m],
-			Grown: p.growth.planned[m], Crashed: p.isolation.inquiry.Reason(m),
+			Grown: p.growth.planned[m], Crashed: p.isolation.inquiry.Reason(m), Holder: p.holders[m],
 		})
 	}
 	index := map[layout.Set]int{}
@@ -141,6 +143,9 @@ func (p *Planner) load(s *State) {
 		if same && saved.Memory > 0 {
 			p.measure(now[old], saved.Memory)
 			p.growth.planned[now[old]] = saved.Grown
+		}
+		if same && saved.Holder != "" {
+			p.holders[now[old]] = saved.Holder
 		}
 		if same && saved.Crashed != "" {
 			p.isolation.inquiry.Convict(now[old], saved.Crashed)
