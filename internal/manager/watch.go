@@ -103,8 +103,9 @@ func (s *stores) watch(ctx context.Context) error {
 			continue
 		}
 		want := kv.Settings{Index: i, Floor: floor}
-		// A moving map is given out by install, which keeps to an order.
-		if !topology.Map.Moving && (in.Unconfirmed || topology.Map.Newer(in.Settings.Map.Epoch)) {
+		// A moving map is first given out by install, which keeps to an order.
+		mayHave := !topology.Map.Moving || len(in.Settings.Map.Shards) == len(topology.Map.Shards)
+		if mayHave && in.Unconfirmed || !topology.Map.Moving && topology.Map.Newer(in.Settings.Map.Epoch) {
 			want.Map = topology.Map
 		}
 		want.Upgraded = !in.Settings.Upgraded && s.allUpgraded(ctx, slices.Concat(topology.Map.Shards[i], in.Members))

@@ -27,7 +27,11 @@ func TestStatusNamesAShardThatIsWithheld(t *testing.T) {
 	c.equal([]bool{shards[0][0].Waiting != "", shards[1][0].Waiting != ""}, []bool{true, false})
 }
 
-func TestManagersConfirmThatARecoveredShardIsAlone(t *testing.T) {
+func TestManagersConfirmThatARecoveredShardIsAlone(t *testing.T) { confirmRecovery(t, false) }
+
+func TestManagersConfirmARecoveredShardInAMoveThatIsStuck(t *testing.T) { confirmRecovery(t, true) }
+
+func confirmRecovery(t *testing.T, moving bool) {
 	c := startCluster(t, 1, 0, shortLease)
 	one, two, three := c.freeAddress(), c.freeAddress(), c.freeAddress()
 	servers := []string{one, two, three}
@@ -36,6 +40,9 @@ func TestManagersConfirmThatARecoveredShardIsAlone(t *testing.T) {
 	c.ok(c.AddShard(t.Context(), servers))
 	operator := replica.Operator{Dialer: c.dialer(pki.Admin), Role: pki.Store, Members: servers}
 	c.ok(operator.AwaitTrusted(t.Context(), servers...))
+	if client := c.storeClient(); moving {
+		c.ok(client.Configure(t.Context(), kv.Settings{Map: must(client.Map().Add([]string{c.freeAddress()}))(t)}))
+	}
 	stopTwo()
 	stopThree()
 	c.startStore(two, one, three)

@@ -23,7 +23,7 @@ func TestAShardThatHasForgottenItsNeighbourServesNothingUntilThatKnows(t *testin
 	before := c.useKeys("before")
 	own := before.answers[slices.IndexFunc(before.answers, func(key kv.Key) bool { return c.shards.Owner(kv.Slot(key.Name)) == 0 })]
 	c.recoverFrom(survivor, recovered)
-	must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{})) // It has noted its loss, and serves.
+	must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{})) // It has noted its loss.
 
 	brief, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()

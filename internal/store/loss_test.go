@@ -93,6 +93,7 @@ func TestARecoveryEndsTheAnswersOfEveryShard(t *testing.T) {
 	survivor := c.serving(recovered)
 	survivor.stop()
 	other.stop() // it is told when it returns
+	c.confirmLosses()
 	c.recoverFrom(survivor, recovered)
 	other.start()
 	before.want(ledger.Unknown, false)
@@ -113,6 +114,7 @@ func TestARecoveredShardServesNothingUntilTheOthersKnow(t *testing.T) {
 	survivor := c.serving(recovered)
 	survivor.stop()
 	other.stop()
+	c.confirmLosses()
 	c.recoverFrom(survivor, recovered)
 	pool := kv.NewPool(c.dialer(pki.Process, clientHost))
 	defer pool.Close()
@@ -138,6 +140,7 @@ func TestALoneShardKeepsTheAnswersThatOutliveItsRecovery(t *testing.T) {
 	servers := c.addShard(3, "")
 	before, survivor := c.useKeys("before"), c.serving(servers)
 	survivor.stop()
+	c.confirmLosses()
 	c.recoverFrom(survivor, servers)
 	before.want(ledger.Answered, false)
 }

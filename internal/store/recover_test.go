@@ -64,6 +64,7 @@ func TestACachedRecordNeverWinsAfterARecovery(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	servers := c.addShard(3, "")
+	c.confirmLosses()
 	for _, survivor := range servers[:2] {
 		survivor.stop()
 		stale := c.cacheLostWrite()
@@ -77,6 +78,7 @@ func TestACachedRecordNeverWinsAfterTwoRecoveriesFromOneDisk(t *testing.T) {
 	t.Parallel()
 	c, saved := newCluster(t), t.TempDir()
 	servers := c.addShard(3, "")
+	c.confirmLosses()
 	survivor := servers[0]
 	survivor.stop()
 	must.Pass(t, os.CopyFS(saved, os.DirFS(survivor.config.Dir)))

@@ -167,7 +167,7 @@ func TestNoBackupIsTakenWhileAShardHasForgottenItsNeighbour(t *testing.T) {
 	c.addShard(1, "")
 	c.useKeys("before")
 	c.recoverFrom(survivor, recovered)
-	must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{})) // It has noted its loss, and serves.
+	must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{})) // It has noted its loss.
 
 	brief, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()

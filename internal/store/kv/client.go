@@ -23,7 +23,7 @@ const maxListings = maxUnderWay / 16
 
 var (
 	errNoShards = errors.New("the cluster has no store shard yet")
-	errMoving   = errors.New("the key is moving between shards")
+	errMoving   = errors.New("the key is moving between shards, or its shard awaits the managers after a loss")
 )
 
 // Client is a Store whose records are on shard servers. It finds each shard's

@@ -51,7 +51,7 @@ type Inspection struct {
 	Lacking bool
 	// Withheld means that it serves no record until it has told the other shards of lost writes.
 	Withheld bool `cbor:",omitempty"`
-	// Unconfirmed means that it has lost writes, and must be given the map again.
+	// Unconfirmed means that it has lost writes, and serves no record until it is given the map again.
 	Unconfirmed bool `cbor:",omitempty"`
 	// Keeps lists the slots that it owns or is giving up.
 	Keeps []Span

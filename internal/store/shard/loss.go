@@ -143,11 +143,6 @@ func (v *View) MayHaveGiven(epoch uint64) bool {
 // Unconfirmed reports whether the shard has lost writes, and has not been given the map since.
 func (v *View) Unconfirmed() bool { return v.losses.unconfirmed }
 
-// outmapped reports whether a client's map may have a shard that this one has forgotten, and must tell of its loss.
-func (v *View) outmapped(epoch uint64) bool {
-	return v.losses.unconfirmed && v.settings.shards != nil && epoch > v.settings.shards.Epoch
-}
-
 // confirm takes the managers' map as the one that the store had at the shard's last loss.
 func (b *Batch) confirm(m *kv.Map) {
 	if b.losses.unconfirmed && m != nil && !b.settings.shards.Newer(m.Epoch) {
@@ -159,8 +154,10 @@ func (b *Batch) confirm(m *kv.Map) {
 // serves reports whether clients may use a slot here. A shard that has gone back in time may own slots
 // again that it had granted, and their new shard would ignore whatever was written to them here.
 // So it serves none that were due to leave by the time of its loss. They wait until they have moved.
+// Only the managers are sure to know which those are, so it serves none at all until it has their map.
 func (v *View) serves(slot int) bool {
-	return v.settings.owns(slot) && (v.losses.shards == 0 || kv.OwnerAmong(v.losses.shards, slot) == v.settings.index)
+	l := &v.losses
+	return v.settings.owns(slot) && !l.unconfirmed && (l.shards == 0 || kv.OwnerAmong(l.shards, slot) == v.settings.index)
 }
 
 // LossTold records that all of so many shards have heard of a loss.

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 // A fleet is the shards of a store, with the managers' map.
@@ -170,6 +169,7 @@ func TestARestoredGiverListsOnlyTheSlotsThatItKeeps(t *testing.T) {
 	f := newFleet(t)
 	f.begin()
 	f.rewind(0, f.shards[0].rows, 2)
+	f.announce()
 	v := NewView(f.shards[0], nil)
 	var page kv.Page
 	f.shards[0].check(page.Parse(v.List(kv.Listing{From: kv.Key{Space: "s"}}).Value))
@@ -200,11 +200,5 @@ func TestAGiverThatForgotAMoveTakesNoWriteFromAClientThatMissedIt(t *testing.T) 
 	f.rewind(0, backup, 0)
 	taken := f.write(epoch, "after")
 	f.finish()
-	var wrong error
-	for _, key := range taken {
-		if f.shards[f.m.Owner(kv.Slot(key.Name))].get(key).Revision == 0 {
-			wrong = fmt.Errorf("%v was written after the restore, and is gone", key)
-		}
-	}
-	knownbug.Expect(t, "restored-giver-and-client-both-miss-a-shard", wrong)
+	f.wantKept(taken)
 }

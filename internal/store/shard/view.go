@@ -123,7 +123,7 @@ func (v *View) record(s stored) kv.Record {
 
 // Get answers a read.
 func (v *View) Get(r *kv.Request) kv.Answer {
-	if !v.serves(kv.Slot(r.Key.Name)) || v.outmapped(r.Epoch) {
+	if !v.serves(kv.Slot(r.Key.Name)) {
 		return v.elsewhere(r.Epoch)
 	}
 	return kv.Answer{Record: v.record(v.stored(recordKey(r.Key)))}
@@ -139,7 +139,7 @@ func (v *View) elsewhere(epoch uint64) kv.Answer {
 
 // List answers with the next page among the slots that the shard serves.
 func (v *View) List(l kv.Listing) kv.Answer {
-	if !v.serves(l.Slot) || v.outmapped(l.Epoch) {
+	if !v.serves(l.Slot) {
 		return v.elsewhere(l.Epoch)
 	}
 	end := v.settings.owned[v.settings.owned.find(l.Slot)].To
