@@ -8,7 +8,6 @@ import (
 	"math"
 	"reflect"
 	"slices"
-	"sync"
 
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -201,17 +200,13 @@ func (e encoders) structure(t reflect.Type, path string) encoder {
 		storedField
 		key    []byte
 		encode *encoder
-		// blank is set if the field may be left out. It is from blankOf.
-		blank func() []byte
+		// marshals is set if the field may be left out, and holds a value that marshals itself.
+		marshals bool
 	}
 	var members []member
 	fields, _ := storedFields(t, path)
 	for _, f := range fields {
-		m := member{storedField: f, key: appendText(nil, f.name), encode: e.of(f.typ, f.path)}
-		if f.optional {
-			m.blank = sync.OnceValue(func() []byte { return blankOf(f.typ, *m.encode) })
-		}
-		members = append(members, m)
+		members = append(members, member{f, appendText(nil, f.name), e.of(f.typ, f.path), f.optional && holdsMarshaller(f.typ)})
 	}
 	slices.SortFunc(members, func(a, b member) int { return bytes.Compare(a.key, b.key) })
 	return func(buf []byte, v reflect.Value, depth int) ([]byte, error) {
@@ -223,13 +218,18 @@ func (e encoders) structure(t reflect.Type, path string) encoder {
 		for i := range members {
 			m, start := &members[i], len(buf)
 			field := v.FieldByIndex(m.index)
-			if m.optional && m.blank() == nil && isBlank(field) {
+			var blank []byte
+			if m.marshals {
+				blank = blankOf(m.typ, *m.encode)
+			}
+			if m.optional && blank == nil && isBlank(field) {
 				continue
 			}
 			if buf, err = (*m.encode)(append(buf, m.key...), field, depth+1); err != nil {
 				return nil, err
 			}
-			if m.optional && bytes.Equal(buf[start+len(m.key):], m.blank()) && isBlank(field) {
+			// Methods that vary, as with a nonce or a time, cannot show that it is not blank.
+			if blank != nil && (bytes.Equal(buf[start+len(m.key):], blank) || !bytes.Equal(blankOf(m.typ, *m.encode), blank)) && isBlank(field) {
 				buf = buf[:start]
 				continue
 			}
@@ -240,13 +240,10 @@ func (e encoders) structure(t reflect.Type, path string) encoder {
 	}
 }
 
-// blankOf returns the encoding of a new t, if a t holds a value that marshals itself and a new one can be encoded.
-// Other goroutines may be changing such a value under a lock that only its methods take, so its
+// blankOf returns the encoding of a new t, or nil if it has none.
+// Other goroutines may be changing a value that marshals itself, under a lock that only its methods take, so its
 // memory can look blank when it is not. It is therefore left out only if its methods agree.
 func blankOf(t reflect.Type, encode encoder) (blank []byte) {
-	if !holdsMarshaller(t) {
-		return nil
-	}
 	defer func() { _ = recover() }() // Methods need not work on the zero value.
 	if data, err := encode(nil, reflect.New(t).Elem(), 0); err == nil {
 		return data

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"net/url"
 	"reflect"
@@ -127,4 +128,26 @@ func TestAnOptionalFieldIsNotTakenForBlankWhileItIsWritten(t *testing.T) {
 		})
 	}
 	users.Wait()
+}
+
+// A sealed is stored with a nonce.
+type sealed struct{ set bool }
+
+func (*sealed) MarshalBinary() ([]byte, error) { return []byte(rand.Text()), nil }
+
+func (s *sealed) UnmarshalBinary([]byte) error {
+	s.set = true
+	return nil
+}
+
+func TestABlankOptionalFieldWhoseMethodsVaryStaysBlank(t *testing.T) {
+	type card struct {
+		PIN sealed `cbor:",omitzero"`
+	}
+	f := must.Have(newFormat(reflect.TypeFor[card](), 0))(t)
+	for _, stored := range []card{{}, {sealed{true}}} {
+		if back := must.Have(f.decode(must.Have(f.encode(&stored))(t)))(t).(*card); *back != stored {
+			t.Errorf("%v read back as %v", stored, *back)
+		}
+	}
 }
