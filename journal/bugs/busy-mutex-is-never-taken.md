@@ -15,3 +15,4 @@
 - **Notes:** `TestAnErrorIsReadUnderItsOwnMutex` keeps its patience of an hour. With 50 ms it accepted a lost map, and with the hour it accepts only the whole
   one. Going back would make it assert speed: after 50 ms the copy reads without the mutex, so a writer that a busy machine pauses would be reported as
   a race. `TestAnErrorWhoseMutexStaysHeldArrivesWhole` runs with the real patience.
+- **Later:** Self-marshalling values [ceased to be cloned](error-copy-adds-element-to-locked-list.md), and `TestAValueIsReadOnlyOnceItsMutexIsFree` replaced `TestAHeldMutexIsNotCopied`.

@@ -10,3 +10,4 @@
 - **Within a struct:** A type that hides its lock was still copied without it if it lay, by value, in a struct that the error led to. That part of the copy is now
   filled by the type's methods, from the original. They run once the surrounding mutexes have been released, since they may take those too. So such a value is
   marshalled twice. `TestATypeThatHidesItsLockIsMarshalledInPlaceWithinAStruct` failed before that fix.
+- **Later:** Self-marshalling values [ceased to be cloned](error-copy-adds-element-to-locked-list.md), and `TestAValueIsReadOnlyOnceItsMutexIsFree` replaced `TestAHeldMutexIsNotCopied`.

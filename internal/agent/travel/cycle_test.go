@@ -43,7 +43,7 @@ func TestCopyingAnErrorDoesNotWaitForItsOwnHold(t *testing.T) {
 	cyclic := &cardholder{name: "ann", cards: map[int]*cardholder{}}
 	cyclic.cards[1] = cyclic
 	sent := &declinedError{append([]*cardholder{cyclic}, heldUntilTheEnd(t, 10)...)}
-	c := cloner{room: maxField}
+	c := cloner{room: maxField, whole: true}
 	c.clone(reflect.ValueOf(sent.Holders))
 	got, ok := errors.AsType[*declinedError](Copy(sent))
 	if !ok || len(got.Holders) != 11 || got.Holders[0].name != "ann" || c.waited > 11*lockPatience {
@@ -53,12 +53,15 @@ func TestCopyingAnErrorDoesNotWaitForItsOwnHold(t *testing.T) {
 
 // A busy machine can prolong any wait, so one of many must be short enough.
 func TestAHeldMutexCostsOnePatience(t *testing.T) {
-	sent := &declinedError{heldUntilTheEnd(t, 1)}
+	sent := &shopError{List: make([]shop, 0)}
+	sent.Own.Main.self, sent.Own.Spare[0].self = &sent.Own.Main, &sent.Own.Spare[0]
+	sent.mu.Lock()
+	defer sent.mu.Unlock()
 	must.Eventually(t, "a copy waits no longer than it should", func() bool {
 		began := time.Now()
-		got, ok := errors.AsType[*declinedError](Copy(sent))
+		got, ok := errors.AsType[*shopError](Copy(sent))
 		waited := time.Since(began)
-		if !ok || len(got.Holders) != 1 || waited < lockPatience {
+		if !ok || got.List == nil || waited < lockPatience {
 			t.Fatalf("after %v it arrived as %#v", waited, got)
 		}
 		return waited < 2*lockPatience
@@ -81,7 +84,7 @@ func TestEachOfManyBusyMutexesIsWaitedFor(t *testing.T) {
 				busy.mu.Unlock()
 			})
 		}
-		c := cloner{room: maxField, waited: 2 * lockPatience} // Earlier waits must not shorten these.
+		c := cloner{room: maxField, whole: true, waited: 2 * lockPatience} // Earlier waits must not shorten these.
 		for i, copied := range c.clone(reflect.ValueOf(list)).Seq2() {
 			if name := reflect.Indirect(copied).FieldByName("name").String(); name != "whole" {
 				t.Fatalf("element %v of a %T arrived as %q", i, list, name)
@@ -90,10 +93,10 @@ func TestEachOfManyBusyMutexesIsWaitedFor(t *testing.T) {
 	}
 }
 
-func TestAFieldWithTooManyBusyMutexesIsLost(t *testing.T) {
+func TestAComparisonGivesUpOnTooManyBusyMutexes(t *testing.T) {
 	setPatience(t, time.Millisecond)
-	if got, ok := errors.AsType[*declinedError](Copy(&declinedError{heldUntilTheEnd(t, 100)})); ok && got.Holders != nil {
-		t.Errorf("%d arrived", len(got.Holders))
+	if private(reflect.ValueOf(heldUntilTheEnd(t, 100)), true).IsValid() {
+		t.Error("they were all read")
 	}
 }
 
@@ -104,9 +107,7 @@ type label struct {
 }
 
 func (l *label) MarshalText() ([]byte, error) {
-	if !l.mu.TryLock() {
-		return nil, errors.New("Lock would never return")
-	}
+	l.mu.Lock()
 	defer l.mu.Unlock()
 	return []byte(l.text), nil
 }
@@ -116,15 +117,23 @@ func (l *label) UnmarshalText(text []byte) error {
 	return nil
 }
 
-func TestAHeldMutexIsNotCopied(t *testing.T) {
+func TestAValueIsReadOnlyOnceItsMutexIsFree(t *testing.T) {
 	setPatience(t, time.Millisecond)
-	labels := []label{{text: "a"}}
-	labels[0].mu.Lock()
-	defer labels[0].mu.Unlock()
+	labels := make([]label, 1)
+	hold := func() {
+		labels[0].mu.Lock()
+		labels[0].text = "torn"
+		time.AfterFunc(2*patiences*lockPatience, func() {
+			labels[0].text = "a"
+			labels[0].mu.Unlock()
+		})
+	}
+	hold()
 	got, _ := errors.AsType[*sharingError](Copy(&sharingError{7, labels}))
 	if copied, _ := got.Value.([]label); len(copied) != 1 || copied[0].text != "a" {
 		t.Errorf("a list arrived as %v", got.Value)
 	}
+	hold()
 	got, _ = errors.AsType[*sharingError](Copy(&sharingError{7, &labels[0]}))
 	if copied, _ := got.Value.(*label); copied == nil || copied.text != "a" {
 		t.Errorf("a pointer arrived as %v", got.Value)

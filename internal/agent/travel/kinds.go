@@ -23,41 +23,12 @@ type plan struct {
 	// nothing in another process. It is not even read.
 	live bool
 	// deep is set if a value may lead to a map, a mutex or a type that needs its methods, so that a shallow copy of it is not enough.
-	deep   bool
-	reader reader
-}
-
-// A reader says who may read a value that travels only by its methods. If mutexes
-// that the copy takes are its only locks, it is copied under them, and its methods run on the copy.
-// Otherwise only its methods know what guards it, so they are given the original.
-type reader uint8
-
-const (
-	readByCopy           reader = iota // It needs no methods, or its only locks are mutexes among its own fields.
-	readByMethods                      // It leads to some other lock.
-	readByMethodsIfAlone               // It shows no lock. A mutex of what holds it is taken to be its guard.
-)
-
-func readerOf(t reflect.Type) reader {
-	if !codec.NeedsMethods(t) {
-		return readByCopy
-	}
-	// A WaitGroup or a channel seldom guards anything.
-	isLock := func(t reflect.Type) bool { return t.PkgPath() == "sync" && t != waitGroupType }
-	seen := map[reflect.Type]bool{waitGroupType: true}
-	if !hasMutex(t) {
-		if codec.Reaches(t, isLock, seen) {
-			return readByMethods
-		}
-		return readByMethodsIfAlone
-	}
-	seen[t] = true
-	for field := range t.Fields() {
-		if !isMutex(field.Type) && codec.Reaches(field.Type, isLock, seen) {
-			return readByMethods
-		}
-	}
-	return readByCopy
+	deep bool
+	// byMethods marks a type that travels only by its methods. Only they know what guards it and
+	// which of its addresses matter, so they are given the original, as they are in a result.
+	byMethods bool
+	// locks is set if such a type also leads to a lock. A WaitGroup or a channel seldom guards anything.
+	locks bool
 }
 
 var plans sync.Map // from reflect.Type to plan
@@ -74,7 +45,9 @@ func planOf(t reflect.Type) plan {
 	if c, err := codec.ForType(t); err != nil || codec.Reaches(t, func(t reflect.Type) bool { return t == errorType }, nil) {
 		p.live = t.Kind() == reflect.Struct && (isStream(t) || coordinates(t))
 	} else if codec.Opaque(t) || !codec.Reaches(t, func(t reflect.Type) bool { return t.Kind() == reflect.Pointer }, nil) {
-		p.codec, p.reader = c, readerOf(t)
+		p.codec, p.byMethods = c, codec.NeedsMethods(t)
+		isLock := func(t reflect.Type) bool { return t.PkgPath() == "sync" && t != waitGroupType }
+		p.locks = p.byMethods && codec.Reaches(t, isLock, map[reflect.Type]bool{waitGroupType: true})
 	}
 	plans.Store(t, p)
 	return p
@@ -115,9 +88,6 @@ func isMutex(t reflect.Type) bool {
 }
 
 func hasMutex(t reflect.Type) bool {
-	if t.Kind() != reflect.Struct {
-		return false
-	}
 	for field := range t.Fields() {
 		if isMutex(field.Type) {
 			return true

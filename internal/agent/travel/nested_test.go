@@ -42,20 +42,6 @@ type sharingError struct {
 
 func (*sharingError) Error() string { return "out of stock" }
 
-// A tally marshals itself under its own lock.
-type tally struct {
-	mu     sync.Mutex
-	counts map[string]int
-}
-
-func (t *tally) MarshalText() ([]byte, error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	return fmt.Append(nil, t.counts), nil
-}
-
-func (*tally) UnmarshalText([]byte) error { return nil }
-
 var sharedPart part
 
 // shapesOf returns the ways in which an error can lead to a map.
@@ -63,7 +49,7 @@ func shapesOf(counts map[string]int) []any {
 	sharedPart.counts = counts
 	return []any{
 		counts, part{counts}, &part{counts}, &sharedPart, []part{{counts}}, [1]*part{{counts}}, map[int]any{1: counts},
-		map[*part]bool{{counts}: true}, &sharingError{Value: counts}, &tally{counts: counts},
+		map[*part]bool{{counts}: true}, &sharingError{Value: counts},
 	}
 }
 

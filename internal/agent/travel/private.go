@@ -22,7 +22,7 @@ type cloner struct {
 	// whole also copies the variables of the binary and the errors within.
 	// Otherwise they keep their identity, and must be cloned in their turn.
 	whole bool
-	// guarded is set within a struct that has a mutex.
+	// guarded is set under an error's mutex, which is taken to guard each value that shows no lock.
 	guarded bool
 	waited  time.Duration
 	// targets holds the copy of what each pointer leads to, so a cycle is followed once.
@@ -39,7 +39,7 @@ func private(v reflect.Value, whole bool) reflect.Value {
 	return beginPrivate(v, cloner{whole: whole})()
 }
 
-// beginPrivate is the part of private that runs none of the program's methods. It returns the rest.
+// beginPrivate is the part of private that runs no method of a type with a lock. It returns the rest.
 func beginPrivate(v reflect.Value, c cloner) (finish func() reflect.Value) {
 	copied, filled := v, false
 	c.room = maxField
@@ -73,7 +73,8 @@ func (c *cloner) fillPostponed() error {
 // They are not held any longer, because the methods of the errors within may take them.
 func privateFields(v reflect.Value) []reflect.Value {
 	begun := make([]func() reflect.Value, v.NumField())
-	unlock := new(cloner).lock(v)
+	unlock := sync.OnceFunc(new(cloner).lock(v))
+	defer time.AfterFunc(patiences*lockPatience, unlock).Stop() // A method may be waiting for one, through a function or an interface.
 	for i := range begun {
 		begun[i] = beginPrivate(exposed(v.Field(i)), cloner{guarded: hasMutex(v.Type())})
 	}
@@ -110,17 +111,18 @@ func (c *cloner) fill(copied, v reflect.Value, stays bool) {
 	case c.leaves(t):
 		copied.Set(v)
 		return
+	case planOf(t).byMethods && !c.whole:
+		if planOf(t).codec.Recode(copied, addressable(v)) != nil {
+			c.room = -1
+		}
+		return
 	}
 	switch t.Kind() {
 	case reflect.Struct:
 		v = addressable(v)
 		defer c.lock(v)()
-		if !c.guarded && hasMutex(t) {
-			c.guarded = true
-			defer func() { c.guarded = false }()
-		}
 		for i := range t.NumField() {
-			if field := t.Field(i).Type; c.room >= 0 && !isMutex(field) && field != waitGroupType {
+			if c.room >= 0 && !isMutex(t.Field(i).Type) {
 				c.fill(exposed(copied.Field(i)), exposed(v.Field(i)), stays)
 			}
 		}
@@ -155,8 +157,8 @@ func (c *cloner) fill(copied, v reflect.Value, stays bool) {
 func (c *cloner) leaves(t reflect.Type) bool { return planOf(t).live || c.leavesToMethods(t) }
 
 func (c *cloner) leavesToMethods(t reflect.Type) bool {
-	reader := planOf(t).reader
-	return !c.whole && (reader == readByMethods || reader == readByMethodsIfAlone && !c.guarded)
+	p := planOf(t)
+	return !c.whole && p.byMethods && (p.locks || !c.guarded)
 }
 
 func (c *cloner) cloneTarget(pointer reflect.Value) reflect.Value {

@@ -1,11 +1,14 @@
 package travel
 
 import (
+	"container/list"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"reflect"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 )
@@ -162,5 +165,75 @@ func TestATypeThatShowsNoLockIsMarshalledInPlace(t *testing.T) {
 		if reflect.TypeOf(got.Value) != reflect.TypeOf(shape) {
 			t.Errorf("a %T arrived as %v", shape, got.Value)
 		}
+	}
+}
+
+// A queue's methods depend on the addresses within it.
+type queue struct{ stops list.List }
+
+func (q *queue) MarshalText() (text []byte, _ error) {
+	for e := q.stops.Front(); e != nil; e = e.Next() {
+		text = fmt.Append(text, e.Value)
+	}
+	return text, nil
+}
+
+func (q *queue) UnmarshalText(text []byte) error {
+	q.stops.PushBack(string(text))
+	return nil
+}
+
+type lockedQueue struct {
+	mu    sync.Mutex
+	queue queue
+}
+
+func (q *lockedQueue) MarshalText() ([]byte, error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.queue.MarshalText()
+}
+
+func (q *lockedQueue) UnmarshalText(text []byte) error { return q.queue.UnmarshalText(text) }
+
+type queuesError struct {
+	sync.Mutex
+	Bare     *queue
+	Locked   *lockedQueue
+	Deferred *deferred
+}
+
+func (*queuesError) Error() string { return "queues" }
+
+func TestMethodsNeverRunOnACopyOfTheStructure(t *testing.T) {
+	sent := &queuesError{Bare: new(queue), Locked: new(lockedQueue)}
+	sent.Bare.stops.PushBack("a")
+	sent.Locked.queue.stops.PushBack("b")
+	got, ok := errors.AsType[*queuesError](Copy(sent))
+	if !ok || got.Bare.stops.Front().Value != "a" || got.Locked.queue.stops.Front().Value != "b" {
+		t.Errorf("it arrived as %#v", got)
+	}
+}
+
+// A deferred shows no lock, although its function may take one.
+type deferred struct{ text func() string }
+
+func (l *deferred) MarshalText() ([]byte, error) { return []byte(l.text()), nil }
+
+func (l *deferred) UnmarshalText(text []byte) error {
+	l.text = func() string { return string(text) }
+	return nil
+}
+
+func TestAMethodMayTakeTheErrorsMutexUnseen(t *testing.T) {
+	setPatience(t, time.Millisecond)
+	sent := new(queuesError)
+	sent.Deferred = &deferred{func() string {
+		sent.Lock()
+		defer sent.Unlock()
+		return "a"
+	}}
+	if got, ok := errors.AsType[*queuesError](Copy(sent)); !ok || got.Deferred.text() != "a" {
+		t.Errorf("it arrived as %#v", got)
 	}
 }
