@@ -77,6 +77,14 @@ of the two declarations came first, and the record does not say. So such a pair 
 One loss is left to the program. While the first version's window is open, the second writes the first's form through its own `down`. If that
 ignores `previous`, it resets the field for the third version too. A spare copy of the form would only postpone that until the conversion is deleted.
 
+## Leads that are left
+
+- A sweep by a build of v0.5.0 leaves a record's base behind, as a run of its code on such a record showed. No read is changed, because the base is tied to
+  the bytes of its form. But the copy holds any removed field until a later library changes the record, or until a `Put` or `Delete`.
+- The model never writes a value twice. With values from 0 to 2, 6 of 16,000 chains fail, and the same ones at a084c0c. I read two of them. In one, a later
+  build's `up` ignores `previous` where the writer's did not, so the record has no base. In the other, two builds reach the same forms in different orders,
+  and an update that changes nothing leaves a form that the other order would have rewritten. Neither has been shown on a cluster.
+
 ## What CBOR would lose
 
 Reading the library's source showed what a type check has to refuse: it obeys `json:"-"`, drops unexported fields, and uses a

@@ -2,13 +2,11 @@ package state_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -75,19 +73,30 @@ func TestANewWriteAfterAnOldOneReachesAFieldThatDownDerives(t *testing.T) {
 }
 
 func TestOldWritesThatEndWhereTheyBeganReviveNothing(t *testing.T) {
-	type dollars struct{ Dollars int }
-	type cents struct{ Cents int }
-	c := ignoringPrevious(t, func(d dollars) cents { return cents{d.Dollars * 100} }, func(c cents) dollars { return dollars{c.Cents / 100} })
-	must.Pass(t, c.next.Put(c.after, "k", cents{1050}))
-	must.Pass(t, replace(c.before, c.old, dollars{0}))
-	must.Pass(t, replace(c.before, c.old, dollars{10}))
-	got, _, err := c.next.Get(c.after, "k")
-	must.Pass(t, err)
-	var wrong error
-	if got.Cents != 1000 {
-		wrong = errors.New("the cents from before both writes came back")
+	type dollars struct{ Cash, Debt int }
+	type cents struct{ Cash, Debt, Note int }
+	up, down := func(d dollars) cents { return cents{d.Cash * 100, d.Debt * 100, 0} }, func(c cents) dollars { return dollars{c.Cash / 100, c.Debt / 100} }
+	c := ignoringPrevious(t, up, down)
+	for range 2 { // The second time, the same new form must not meet the first time's detour.
+		must.Pass(t, replace(c.after, c.next, cents{1050, 250, 7}))
+		for _, step := range []struct {
+			write dollars
+			want  cents
+		}{
+			{dollars{0, 2}, cents{0, 250, 7}}, {dollars{10, 2}, cents{1000, 250, 7}}, {dollars{10, 3}, cents{1000, 300, 7}},
+			{dollars{10, 2}, cents{1000, 200, 7}}, {dollars{0, 2}, cents{0, 200, 7}},
+		} {
+			must.Pass(t, replace(c.before, c.old, step.write))
+			expectRecord(c.after, t, c.next, step.want)
+		}
 	}
-	knownbug.Expect(t, "old-writes-back-revive-replaced-value", wrong)
+
+	m := ignoringPrevious(t, eachEntry(up), eachEntry(down))
+	must.Pass(t, m.next.Put(m.after, "k", map[int]cents{1: {150, 0, 7}, 2: {250, 0, 8}, 3: {350, 0, 9}}))
+	must.Pass(t, replace(m.before, m.old, map[int]dollars{2: {5, 0}, 3: {3, 0}}))
+	must.Pass(t, replace(m.before, m.old, map[int]dollars{1: {1, 1}, 2: {2, 0}, 3: {3, 0}}))
+	m.Settle()
+	expectRecord(m.after, t, m.next, map[int]cents{1: {100, 100, 0}, 2: {200, 0, 8}, 3: {350, 0, 9}})
 }
 
 func TestAConversionThatOrdersAndAltersAListSwapsNoFields(t *testing.T) {

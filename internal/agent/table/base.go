@@ -15,7 +15,8 @@ import (
 //
 // A base is laid out as a stale form that no program declares, so builds of v0.5.0 carry it along.
 // It is a CBOR array of a digest and the older form. The digest ties it to the bytes of the newer
-// form, because such a build may replace those and leave the base behind.
+// form, because such a build may replace those and leave the base behind. It also tells apart the
+// bases of one form, which share an ID. Such a build carries only the first.
 
 // baseID returns the ID under which the base of the form id is stored.
 func baseID(id schema.ID) schema.ID { return id + 1 }
@@ -25,9 +26,41 @@ func isBase(f form, forms []form) bool {
 	return slices.ContainsFunc(forms, func(of form) bool { return baseID(of.id) == f.id })
 }
 
-// newBase returns the base that ties older to newer, for a way up.
-func (c crossing) newBase(older, newer []byte) form {
-	return form{id: baseID(c.to.ID), data: append(c.baseHead(newer), older...)}
+// A tie names one base of the form newer, by the schema of the older form.
+type tie struct {
+	older schema.ID
+	newer form
+}
+
+// detour names the base's detour, which detour.go describes.
+func (t tie) detour() tie { return tie{^t.older, t.newer} }
+
+const digestSize = 16
+
+func (t tie) head() []byte {
+	digest := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, uint64(t.older)), t.newer.data...))
+	return append([]byte{cborArray | 2, cborBytes | digestSize}, digest[:digestSize]...)
+}
+
+func (t tie) store(older []byte) form {
+	return form{id: baseID(t.newer.id), data: append(t.head(), older...)}
+}
+
+func (t tie) holds(f form) bool {
+	return f.id == baseID(t.newer.id) && bytes.HasPrefix(f.data, t.head())
+}
+
+// find returns the older form that is stored under t, or nil.
+func (t tie) find(forms []form) []byte {
+	if i := slices.IndexFunc(forms, t.holds); i >= 0 {
+		return forms[i].data[2+digestSize:]
+	}
+	return nil
+}
+
+// tie returns the tie of a way up, for the newer form among forms.
+func (c crossing) tie(forms []form) tie {
+	return tie{c.from.ID, form{id: c.to.ID, data: find(forms, c.to.ID).data}}
 }
 
 // parentBase returns the base of the form that d converts from, for a write that turns the forms old
@@ -38,7 +71,7 @@ func (d *Declaration) parentBase(old, next []form, r rule) ([]form, error) {
 		return nil, nil
 	}
 	back := d.up(0).reverse()
-	own := back.baseOf(old)
+	own := back.tie(old).find(old)
 	if own == nil && d.source(old) == 1 && (r.KeepAll || slices.Contains(r.Keep, back.to.ID)) {
 		value, err := d.read(old)
 		if err == nil {
@@ -51,23 +84,7 @@ func (d *Declaration) parentBase(old, next []form, r rule) ([]form, error) {
 	if own == nil {
 		return nil, nil
 	}
-	return []form{back.newBase(own, find(next, back.to.ID).data)}, nil
-}
-
-// baseOf returns the older form that was written with the record's newer form, or nil if that is unknown.
-func (c crossing) baseOf(forms []form) []byte {
-	if base := find(forms, baseID(c.to.ID)).data; base != nil {
-		if older, tied := bytes.CutPrefix(base, c.baseHead(find(forms, c.to.ID).data)); tied {
-			return older
-		}
-	}
-	return nil
-}
-
-func (c crossing) baseHead(newer []byte) []byte {
-	const digestSize = 16
-	digest := sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, uint64(c.from.ID)), newer...))
-	return append([]byte{cborArray | 2, cborBytes | digestSize}, digest[:digestSize]...)
+	return []form{back.tie(next).store(own)}, nil
 }
 
 // drops reports whether a writer of d removes the form id. A base goes with its form, and that of

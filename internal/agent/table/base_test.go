@@ -1,11 +1,13 @@
 package table
 
 import (
+	"errors"
 	"reflect"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/schema"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 type (
@@ -53,5 +55,49 @@ func TestABaseThatAnOlderLibraryLeftBehindIsIgnored(t *testing.T) {
 	forms[0].data = must.Have(d.forms[0].encode(&inMillis{2700}))(t)
 	if got := must.Have(d.read(forms))(t); *got.(*inMillis) != (inMillis{2000}) {
 		t.Errorf("with another value's base, it reads as %v", got)
+	}
+}
+
+// writeSeconds makes one write of the version before rounding's.
+func writeSeconds(t *testing.T, record []byte, seconds int) []byte {
+	d := Declare("t", reflect.TypeFor[inSeconds](), Options{Private: true})
+	return must.Have(d.write(&inSeconds{seconds}, must.Have(parseRecord(record))(t), ownForm))(t)
+}
+
+func TestADetourGoesWithItsBase(t *testing.T) {
+	d, record := rounding(t, 2500)
+	for i, want := range []int{3, 4, 4, 4} {
+		record = writeSeconds(t, record, i%2*2)
+		if got := len(must.Have(parseRecord(record))(t)); got != want || len(must.Have(Inspect(record))(t)) != 2 {
+			t.Errorf("write %d leaves %d forms, want %d, of which an operator sees 2", i, got, want)
+		}
+	}
+	if swept := must.Have(parseRecord(must.Have(d.rewrite(record, ownForm))(t)))(t); len(swept) != 1 {
+		t.Errorf("the sweep leaves %d forms", len(swept))
+	}
+}
+
+func TestWritesOfAnOlderLibraryThatEndWhereTheyBeganReviveNothing(t *testing.T) {
+	d, record := rounding(t, 2500)
+	forms := must.Have(parseRecord(writeSeconds(t, record, 0)))(t)
+	forms[0].data = must.Have(d.forms[1].encode(&inSeconds{2}))(t) // That is all that a write by v0.5.0 changes.
+	var wrong error
+	if got := must.Have(d.read(forms))(t); *got.(*inMillis) != (inMillis{2000}) {
+		wrong = errors.New("the value from before both writes came back")
+	}
+	knownbug.Expect(t, "old-writes-back-revive-replaced-value", wrong)
+}
+
+func TestTheBaseForAnUndoneChangeDoesNotHideAnother(t *testing.T) {
+	d, record := rounding(t, 2500)
+	same := func(from, _ any) any { return from }
+	third := Declare("t", reflect.TypeFor[inMillis](), Options{Private: true, Number: 1, From: []Conversion{
+		{Old: reflect.TypeFor[inMillis](), New: reflect.TypeFor[inMillis](), Up: same, Down: same}, d.conversions[0],
+	}})
+	record = must.Have(third.write(&inMillis{2700}, must.Have(parseRecord(record))(t), rule{Rule: schema.Rule{Write: 3, KeepAll: true}}))(t)
+	forms := must.Have(parseRecord(record))(t)
+	forms[0].current, forms[1].current = false, false
+	if got := must.Have(third.read(forms))(t); *got.(*inMillis) != (inMillis{2700}) {
+		t.Errorf("it reads as %v", got)
 	}
 }

@@ -65,8 +65,8 @@ func convert(conversion func(from, previous any) any, value any, to *format, pre
 // upgrade converts value from the form d.forms[i+1] to the next newer one, for a record that has forms.
 func (d *Declaration) upgrade(i int, value any, forms []form) (any, error) {
 	up := d.up(i)
-	previous, base := find(forms, up.to.ID), up.baseOf(forms)
-	if up.back == nil || base == nil {
+	previous := find(forms, up.to.ID)
+	if up.back == nil || up.tie(forms).find(forms) == nil {
 		return convert(up.convert, value, up.to, previous.data)
 	}
 	older, err := up.from.encode(value)
@@ -77,15 +77,18 @@ func (d *Declaration) upgrade(i int, value any, forms []form) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return up.to.decode(up.mergeUp(older, newer, previous.data, base))
+	return up.to.decode(up.mergeUp(older, newer, forms))
 }
 
-// mergeUp returns newer, which was converted from older, with the parts of previous that this lost. Base may be nil.
-func (c crossing) mergeUp(older, newer, previous, base []byte) []byte {
+// mergeUp returns newer, which was converted from older, with the parts of the record's newer form that this lost.
+func (c crossing) mergeUp(older, newer []byte, forms []form) []byte {
+	tie := c.tie(forms)
+	base := tie.find(forms)
 	if base == nil {
 		return newer
 	}
-	merged, _ := c.restore(older, newer, c.try(base, previous), previous, func(newer []byte) []byte { return c.reverse().try(newer, older) })
+	unchanged, previous := c.follow(tie.detour().find(forms), c.try(base, tie.newer.data), tie.newer.data)
+	merged, _ := c.restore(older, newer, unchanged, previous, func(newer []byte) []byte { return c.reverse().try(newer, older) })
 	return merged
 }
 
@@ -99,7 +102,7 @@ func (d *Declaration) downgrade(i int, newer []byte, forms []form) (older []byte
 	}
 	if previous.data != nil {
 		if !before.refreshed && (!before.current || !previous.current) {
-			before.data = up.mergeUp(previous.data, up.try(previous.data, before.data), before.data, up.baseOf(forms))
+			before.data = up.mergeUp(previous.data, up.try(previous.data, before.data), forms)
 		}
 		unchanged := down.try(before.data, previous.data)
 		var lists []string

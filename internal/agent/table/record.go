@@ -219,7 +219,7 @@ func (d *Declaration) write(value any, old []form, r rule) ([]byte, error) {
 			return nil, err
 		}
 		if !whole {
-			bases = append(bases, d.up(i).newBase(older, data))
+			bases = append(bases, d.up(i).tie(forms).store(older))
 		}
 		forms, data = append(forms, form{id: f.ID, current: true, data: older}), older
 	}
@@ -227,13 +227,16 @@ func (d *Declaration) write(value any, old []form, r rule) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	bases = append(parent, bases...)
+	bases = append(bases, parent...)
+	for i, f := range d.forms[:r.Write] {
+		merged = f.noteDetours(merged, forms[i].data)
+	}
 	if stamp != 0 {
 		forms = append(forms, form{id: stampID, data: binary.AppendUvarint(nil, stamp)})
 	}
 	for _, f := range merged {
 		outdated := isBase(f, forms[:r.Write]) || find(bases, f.id).data != nil
-		if f.id != stampID && find(forms, f.id).data == nil && !outdated && !d.drops(r, f.id) {
+		if f.id != stampID && find(forms[:r.Write], f.id).data == nil && !outdated && !d.drops(r, f.id) {
 			forms = append(forms, form{id: f.id, data: f.data})
 		}
 	}
