@@ -74,6 +74,7 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 	if err != nil {
 		return fmt.Errorf("connecting to the node: %w", err)
 	}
+	defer endGroupIfOrphaned(node)
 	m, orders, err := join(ctx, node, program, datagram.ListenBeside(peers))
 	if err != nil {
 		if ctx.Err() != nil {
@@ -118,6 +119,14 @@ func serveNode(ctx context.Context, program *decl.Program) error {
 		case <-time.After(orphanGrace):
 		}
 		return err
+	}
+}
+
+// endGroupIfOrphaned kills this process with the programs that it has started, if no node is left to do that.
+func endGroupIfOrphaned(node *rpc.Conn) {
+	if err := node.Err(); err != nil && syscall.Getpgrp() == os.Getpid() {
+		slog.Error("ending this process and its helpers, since the node has gone", "cause", err)
+		_ = syscall.Kill(-os.Getpid(), syscall.SIGKILL) // a process may signal its own group
 	}
 }
 

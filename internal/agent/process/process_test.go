@@ -6,15 +6,19 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/placewell/placewell"
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 const programEnv = "PROCESS_TEST_PROGRAM"
@@ -37,6 +41,12 @@ func TestMain(m *testing.M) {
 	switch os.Getenv(programEnv) {
 	case "":
 		os.Exit(m.Run())
+	case "helped":
+		helper := exec.Command("sh", "-c", "sleep 30; echo the helper lives on")
+		helper.Stdout = os.Stdout
+		if err := helper.Start(); err != nil {
+			panic(err)
+		}
 	case "unbound":
 		placewell.Method[int, int]("greeter.Forgotten")
 	}
@@ -147,5 +157,32 @@ func TestUnderANodeItOutlivesTheReaderOfItsLog(t *testing.T) {
 	cmd.Stderr = w
 	if err := cmd.Run(); cmd.ProcessState == nil || !cmd.ProcessState.Exited() { // It logs that it has no node.
 		t.Errorf("it ended with %v", err)
+	}
+}
+
+func TestItEndsItsHelpersIfItsNodeHasGone(t *testing.T) {
+	cmd := program(t, "", programEnv+"=helped", control.RoleEnv+"="+control.RoleAgent, "PATH="+os.Getenv("PATH"))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	listener := must.Have(net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}))(t)
+	defer listener.Close()
+	port := must.Have(listener.File())(t)
+	defer port.Close()
+	pair := must.Have(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0))(t)
+	ours, theirs := os.NewFile(uintptr(pair[0]), "node"), os.NewFile(uintptr(pair[1]), "process")
+	defer theirs.Close()
+	conn := must.Have(net.FileConn(ours))(t)
+	must.Pass(t, ours.Close())
+	cmd.ExtraFiles = []*os.File{theirs, port, port}
+
+	node, mux := &rpc.Server{Patient: true}, rpc.NewMux()
+	control.StartProcess.Handle(mux, func(context.Context, control.None) (control.Setup, error) {
+		node.Close()
+		return control.Setup{}, nil
+	})
+	node.Handle(control.NodeService, nil, mux.Accept)
+	go node.ServeConn(conn)
+	// The output ends only once the helper has.
+	if output, _ := cmd.CombinedOutput(); strings.Contains(string(output), "lives on") || !strings.Contains(string(output), "the node has gone") {
+		t.Errorf("it said %q", output)
 	}
 }
