@@ -207,14 +207,17 @@ func (d *Detector) peersAreWell() bool {
 }
 
 func (d *Detector) decide() {
-	d.clearing = d.clearing || d.last.OnlyCopy && d.leaksEverywhere() && d.quiet >= sharedPatience-leakGrace
+	// With too few leaks left the process would not be replaced, and would refuse the calls that could show it to be well.
+	d.clearing = d.clearing && d.leaksEnough() || d.last.OnlyCopy && d.leaksEverywhere() && d.quiet >= sharedPatience-leakGrace
 	d.diverting = d.peersAreWell() && (d.diverting || d.clearing || d.Stalled() && d.quiet-d.sharedUntil >= d.patience())
 }
 
 // leaksEverywhere reports whether a subject that once worked here leaks calls, while the other replicas stall too.
 func (d *Detector) leaksEverywhere() bool {
-	return len(d.peers) > 0 && !d.peersAreWell() && d.last.Leaked-d.leakedBefore >= enoughCalls && d.ownPatience() > 0
+	return len(d.peers) > 0 && !d.peersAreWell() && d.leaksEnough() && d.ownPatience() > 0
 }
+
+func (d *Detector) leaksEnough() bool { return d.last.Leaked-d.leakedBefore >= enoughCalls }
 
 // Clearing reports whether new calls should be refused here, so that all have leaked by the time that the process
 // is replaced. It waits for any that have not, and a module that allows only one copy is down for that long.

@@ -249,6 +249,14 @@ func TestAProcessWithAnOnlyCopyHasNoCallToWaitForWhenItIsReplaced(t *testing.T) 
 	if !m.run(time.Minute, 10, 0).untouched() || m.detectors[method].Clearing() {
 		t.Error("it still refuses calls, although the dependency has let the old ones go")
 	}
+
+	m = hung(sharedPatience)
+	for i := 1; i < len(m.calls); i++ {
+		m.calls[i].ends, m.calls[i].gaveUp = m.now, true
+	}
+	if m.run(time.Minute, 10, 0); m.detectors[method].Clearing() && m.stuck == 0 {
+		t.Error("with one call left, it neither takes calls nor asks to be replaced")
+	}
 }
 
 func TestSlowCallsAreLeftAlone(t *testing.T) {
