@@ -3,6 +3,7 @@ package agent_test
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -110,4 +111,46 @@ func TestAJobThatHangsIsNoticed(t *testing.T) {
 		wrong = errors.New("after a day, no notice names the job and its process is not replaced")
 	}
 	knownbug.Expect(t, "deadlock-everywhere-is-never-cured", wrong)
+}
+
+// unheardPeers are other replicas whose answers have yet to arrive.
+type unheardPeers struct{ noPeers }
+
+func (unheardPeers) Others(int) ([]*rpc.Conn, bool) { return nil, true }
+
+// Only the managers' word keeps calls away, and on a starved host the process may take seconds to ask for it.
+func TestAProcessThatKnowsItsCallsSpinTakesNoMore(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var spinning atomic.Bool
+	var entered atomic.Int32
+	const spinners = 16
+	p := start(t, kv.NewMemory(), module(inner, func(context.Context) error {
+		for spins := entered.Add(1) <= spinners; spins && spinning.Load(); {
+			runtime.Gosched()
+		}
+		return nil
+	}))
+	p.run(stage(control.Alone), 0)
+	watchdog := p.NewWatchdog(unheardPeers{})
+	must.Have(inner.Call(p.ctx, nil))(t)
+	watchdog.Tick(t.Context(), time.Second)
+
+	entered.Store(0)
+	spinning.Store(true)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer spinning.Store(false)
+	for range spinners {
+		calls.Go(func() { _, _ = inner.Call(p.ctx, nil) })
+	}
+	must.Eventually(t, "every call spins", func() bool { return entered.Load() == spinners })
+	must.Eventually(t, "the process has noticed", func() bool {
+		watchdog.Tick(t.Context(), time.Second)
+		return watchdog.Withdrawn()
+	})
+	var wrong error
+	if _, err := inner.Call(p.ctx, nil); err == nil {
+		wrong = errors.New("it has taken another call")
+	}
+	knownbug.Expect(t, "spin-test-fails-under-load", wrong)
 }

@@ -7,3 +7,5 @@
 - **Tried:** I had a withdrawal sent at once, without waiting for the reply to the last status. The test still failed in 1 of 30 runs, so I left that out.
 - **Also tried:** Starting the test's second when `status` shows the notice. That left the process's own delay unbounded, so [a review](../changed-tests.md) undid it.
 - **Open:** On a starved host, a process whose calls spin can go on getting requests for seconds after it has noticed. The test can then fail.
+- **Not taken:** The process could refuse calls until the managers have heard. It cannot tell whether the other replicas spin too, so under a plain overload every replica would refuse.
+- **Test:** `TestAProcessThatKnowsItsCallsSpinTakesNoMore` is an expected failure. It shows that nothing but the managers' word keeps calls away, and not the delay itself.
