@@ -16,6 +16,15 @@
   the servers start over 2 s apart. Those are ordinary events.
 - **What failed:** That rule was tried in its plainest form: a loss whenever a server in such a roll call is silent or knows of no commit. An upgrade from v0.5.0 then made
   20 of 20 stored answers and 10 of 10 running requests `unknown`, and four of the store's tests met a loss that had not happened. It was taken out.
+- **A narrower rule failed too:** a loss only if the server knows of a commit of its own, and another is silent. That spares an upgrade's first start, and it
+  made the open case right. But stopping one server and restarting the other, with nothing lost, then made the stored answers `unknown`. That is the first
+  of the two runs, and far commoner than the second, so the rule was left out.
+- **What could work, and was not built:** Only a party outside the shard can tell the two runs apart. Each stored answer could carry the latest mark of every
+  PostgreSQL shard, to be checked at a replay. That costs each keyed request a round trip to each such shard, and changes the answers' format. Or replays could be
+  refused from B's return until A answers or is replaced, which makes every retry depend on one dead machine. The managers could remember a mark each second,
+  but would miss the last second's commits. If no outside party has recorded the lost commits, no rule can notice them.
+- **The same limit** holds for rows that are put back with SQL which leaves the origin row alone. If such SQL also leaves newer rows, and the server that wrote
+  them is silent, then their answers can outlast the loss once it is unnoticed at first, or the database restarts before the next batch.
 - **Also weighed:** A broken connection is no sign, since a pooler hides it. A clock that has fallen behind is none, since a guest agent corrects it.
 - **Test:** `TestARestartedServerNoticesAResumedDatabase`, `TestAServerThatWasAwayAsksWhetherTheDatabaseWasResumed` and `TestAResumedClockRepeatsNoRevision`.
   `TestAResumedDatabaseIsNoticedWithoutTheServerThatWroteToIt` is expected to fail.

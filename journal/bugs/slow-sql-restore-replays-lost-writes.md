@@ -10,8 +10,10 @@
   clock that was set back. It is now sure too when the rows lack the last commit of every server.
 - **The same mistake elsewhere:** the first server moved the time only to its own commit, which left the answers that another had stored later.
   And rows from before a restart of the database were taken for older files, even though a server had committed under the present start.
+  If the database restarts after such a restore, a lone shard takes it for older files and keeps its answers. So the row of losses now lists the
+  times that were skipped, and the answers that date from them are trimmed. An earlier build rejects a row with that list, and v0.5.0 reads none.
 - **Not taken:** trimming what is dated after the restored head, without moving the time. New records soon have the same dates as the lost ones.
   Revisions do not part them either, since they skip at random and come with moved records.
 - **Cost:** if the database's clock was set forward between the copy and a restore with no restart, the restored keys age by that step too.
-- **Tests:** `TestASlowRestoreThatLeavesNewerRowsEndsTheirAnswers`, `TestALossThatIsMetAgainLeavesTheNewKeys`, and on PostgreSQL
-  `TestOnlyAPostgresShardThatMayHaveGoneBackEndsAnswers`.
+- **Tests:** `TestASlowRestoreThatLeavesNewerRowsEndsTheirAnswers`, `TestALossThatIsMetAgainLeavesTheNewKeys`,
+  `TestARestartAfterARestoreThatLeavesNewerRowsEndsOnlyTheirAnswers`, and on PostgreSQL `TestOnlyAPostgresShardThatMayHaveGoneBackEndsAnswers`.

@@ -153,5 +153,8 @@ func (b *Batch) passLostTime(commits []kv.Mark, first bool) {
 	if !b.Restarted() {
 		latest = max(latest, reach) // A silent server may have made the last of them.
 	}
-	b.head.now = max(b.head.now, latest)
+	if latest > b.head.now {
+		b.losses.gaps = append(b.losses.gaps, gap{ceil(b.before.now), ceil(latest)})
+		b.head.now = latest
+	}
 }

@@ -97,3 +97,25 @@ func TestALossThatIsMetAgainLeavesTheNewKeys(t *testing.T) {
 		}
 	}
 }
+
+// That looks like a start from older files, after which a lone shard keeps its answers.
+func TestARestartAfterARestoreThatLeavesNewerRowsEndsOnlyTheirAnswers(t *testing.T) {
+	d := newDatabase(t, twoServers)
+	want := map[kv.Key]string{}
+	for _, name := range []string{"one", "second"} {
+		want[d.storeAnswer(name, time.Hour)] = "done"
+		backup := maps.Clone(d.rows)
+		d.pass(time.Minute)
+		want[d.storeAnswer(name+" that is lost", time.Hour)] = ""
+		d.commit(0)
+		maps.Copy(d.rows, backup)
+		d.restart()
+		d.commit(0)
+		d.configure(kv.Settings{Map: twoServers})
+		for key, value := range want {
+			if got := d.get(key); got.Revision == 0 || string(got.Value) != value {
+				t.Errorf("%q reads as %+v, want %q", key.Name, got, value)
+			}
+		}
+	}
+}

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/field"
@@ -18,6 +19,8 @@ type losses struct {
 	// their own. Those written before trimmedTo are trimmed too.
 	revision                uint64
 	renumberedTo, trimmedTo millis
+	// gaps are the later times of lost batches. A record from one of them has outlasted a restore, and is trimmed too.
+	gaps []gap
 	// unvouched is set only in older rows, whose database had started again and awaited a verdict.
 	unvouched bool
 	// untold is set until every shard has heard of this one's last loss.
@@ -30,10 +33,17 @@ type losses struct {
 	heard []uint64
 }
 
+// A gap is the times after from, up to and including to.
+type gap struct{ from, to millis }
+
 func (l *losses) renumbers(s stored) bool {
 	return s.expiry.TrimAfter > 0 && s.written < l.renumberedTo
 }
-func (l *losses) trims(s stored) bool { return s.expiry.TrimAfter > 0 && s.written < l.trimmedTo }
+
+func (l *losses) trims(s stored) bool {
+	within := func(g gap) bool { return g.from < s.written && s.written <= g.to }
+	return s.expiry.TrimAfter > 0 && (s.written < l.trimmedTo || slices.ContainsFunc(l.gaps, within))
+}
 
 // apply returns what the losses have left of r, which is what expiry has left of s.
 func (l *losses) apply(s stored, r kv.Record) kv.Record {
@@ -52,10 +62,15 @@ func (l *losses) parse(b []byte) error {
 	}
 	in := field.Read(b)
 	l.lineage, l.revision, l.renumberedTo, l.trimmedTo, l.unvouched = in.Uint(), in.Uint(), in.Uint(), in.Uint(), in.Uint() != 0
-	var hasShards bool
-	in.Flags(&l.untold, &l.unconfirmed, &hasShards)
+	var hasShards, hasGaps bool
+	in.Flags(&l.untold, &l.unconfirmed, &hasShards, &hasGaps)
 	if hasShards {
 		l.shards = in.Int(kv.MaxShards)
+	}
+	if hasGaps {
+		for range in.Int(len(b)) {
+			l.gaps = append(l.gaps, gap{in.Uint(), in.Uint()})
+		}
 	}
 	for in.More() {
 		l.heard = append(l.heard, in.Uint())
@@ -66,9 +81,15 @@ func (l *losses) parse(b []byte) error {
 func (b *Batch) saveLosses() {
 	l := &b.losses
 	row := field.AppendUints(nil, l.lineage, l.revision, l.renumberedTo, l.trimmedTo, field.Flags(l.unvouched))
-	row = field.AppendUints(row, field.Flags(l.untold, l.unconfirmed, l.shards != 0))
+	row = field.AppendUints(row, field.Flags(l.untold, l.unconfirmed, l.shards != 0, len(l.gaps) > 0))
 	if l.shards != 0 {
 		row = field.AppendUints(row, uint64(l.shards))
+	}
+	if len(l.gaps) > 0 {
+		row = field.AppendUints(row, uint64(len(l.gaps)))
+		for _, g := range l.gaps {
+			row = field.AppendUints(row, g.from, g.to)
+		}
 	}
 	b.set(lossesKey, field.AppendUints(row, l.heard...))
 }
@@ -103,7 +124,7 @@ func (b *Batch) overtake(loss kv.Loss, trim bool) {
 	b.head.now += time.Millisecond
 	l.revision, l.renumberedTo = b.nextID(), ceil(b.head.now)
 	if trim {
-		l.trimmedTo = l.renumberedTo
+		l.trimmedTo, l.gaps = l.renumberedTo, nil
 	}
 	for len(l.heard) <= loss.Shard {
 		l.heard = append(l.heard, 0)
