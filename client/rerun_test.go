@@ -109,9 +109,9 @@ func TestAFirstAttemptThatIsCutAfterAMinuteIsRetried(t *testing.T) {
 			want              error
 		}{
 			{time.Minute, 0, nil},
-			{2 * time.Minute, 0, nil},
+			{80 * time.Second, 0, nil},
 			{time.Minute, time.Minute, client.ErrUnknown},
-			{3 * time.Minute, 0, client.ErrUnknown}, // The key may have expired.
+			{90 * time.Second, 0, client.ErrUnknown}, // A key that is kept for twice the patience is about to expire.
 			{5 * time.Minute, time.Hour, nil},
 		} {
 			proxy := cuttingProxy{c.timeout, runningUntil(time.Now().Add(10 * time.Minute))}

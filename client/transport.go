@@ -39,7 +39,7 @@ const (
 
 	// latestRetry bounds a retry that follows a long attempt, counting from the first. The
 	// request may have ended long before its connection broke, and its key does not last for ever.
-	latestRetry = 3 * time.Minute
+	latestRetry = DefaultPatience * 3 / 2
 	// maxBody is the gateway's limit for a request with a key.
 	maxBody      = 8 << 20
 	firstPause   = 25 * time.Millisecond
@@ -94,7 +94,7 @@ type Transport struct {
 	// below the nodes' --keep-keys. With 0 it is DefaultPatience, which starts
 	// again whenever a gateway says that the request is still running. It also starts
 	// again when a request with a key first loses its answer, but then ends within
-	// three minutes of the first attempt.
+	// 90 seconds of the first attempt.
 	Patience time.Duration
 }
 
