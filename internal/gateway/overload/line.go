@@ -166,6 +166,9 @@ func (l *line) observe(now clock.Time, t *Ticket, queued, timeout time.Duration)
 	// A request that was stuck while others got through says nothing about the rate that can be kept up.
 	stuck := !l.flight.counts(t) && now.Sub(l.repliedAt) < longWait
 	s.unbearable = !stuck && queued-l.window.usual > unbearable(l.gate.bearable(now))
+	if queued > longQueue && !l.limited(now) {
+		l.window.noteStall(now, queued, l.inFlight(now))
+	}
 	if l.window.add(now, s, min(shortQueue-demandShareTime, timeout/4), leeway) {
 		l.window.adjust(now, l.state(now))
 	}

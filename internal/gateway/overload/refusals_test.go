@@ -34,9 +34,9 @@ func TestAShortStallRefusesNothingOnAVerySlowRoute(t *testing.T) {
 	t.Parallel()
 	s := scenario{capacity: 1000, gateways: 4, hops: 1, slow: 1, sleep: 15 * time.Second, load: always(0.04), speed: always(1)}
 	s.disk = during(20, 35, 3000, 0) // Those that began then are in flight through a stall from 35 s to 38 s.
-	var wrong error
-	if refused := sum(s.run(0, 70)).refused; refused > 0 {
-		wrong = fmt.Errorf("%d requests were refused", refused)
+	for seed := range uint64(4) {
+		if refused := sum(s.run(seed, 70)).refused; refused > 0 {
+			t.Errorf("seed %d: %d requests were refused", seed, refused)
+		}
 	}
-	knownbug.Expect(t, "store-stall-makes-slow-route-shed", wrong)
 }

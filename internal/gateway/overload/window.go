@@ -52,6 +52,10 @@ type window struct {
 	queued, latency time.Duration
 	congested       bool // they were over the aim
 
+	// stalled is how many were in flight at the end of a slow route's last stall.
+	stalled         float64
+	stallHeardUntil clock.Time
+
 	// What the requests are like without a queue: how many come in a second, the time
 	// that they work or sleep, and the delay that is not a queue's, such as the network's.
 	rate        float64
@@ -113,6 +117,9 @@ func (w *window) limit(now clock.Time, line lineState) float64 {
 		tried := w.carrying(w.trial.rate, w.trial.excused-w.usual)
 		fair = max(fair, tried+byChance(tried))
 	}
+	if !line.shedding && now < w.stallHeardUntil {
+		fair = max(fair, w.stalled*9/8+byChance(w.stalled))
+	}
 	if line.shedding || now.Sub(w.since) > baseQueueTimeout {
 		return max(fair, w.carrying(w.floor, min(queue*11/10, line.bearable)))
 	}
@@ -146,6 +153,15 @@ func (w *window) add(now clock.Time, s sample, short, leeway time.Duration) bool
 	t.scale += scale
 	t.wanted += scale * s.ahead
 	return now.Sub(t.start) >= adjustInterval
+}
+
+// noteStall is told of a request that has ended while there is no limit. A long delay that comes all at once is a stall, since
+// a queue takes time to grow. Each request in flight has met it, and tells of it only as it ends. A slow route would refuse
+// requests for that long, with no queue left. So it may keep as many in flight as the stall has left it with, up to twice the usual.
+func (w *window) noteStall(now clock.Time, queued time.Duration, inFlight float64) {
+	if queued > w.usual+longQueue && w.queue() < shortQueue && w.work > baseQueueTimeout {
+		w.stalled, w.stallHeardUntil = min(inFlight, 2*w.carrying(w.rate, 0)), now.Add(w.work+queued)
+	}
 }
 
 // adjust ends a period.
