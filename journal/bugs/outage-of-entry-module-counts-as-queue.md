@@ -5,6 +5,6 @@
   Routes of 1 ms and 15 s refused none.
 - **Cause:** [The fix for calls between modules](outage-counts-as-queue.md) missed the gateway's own wait for a replica, so the line is shedding when the outage ends.
 - **What failed:** Telling the limiter nothing of a request that was never sent cured the test. But on four cores of a busy host, `TestCutAndLostMachineInAnOverload`
-  then failed 2 of 3 runs, against 0 of 2 before. Those are too few runs to blame the change. Yet starved replicas also look absent, so it may hide a real
-  overload, which is worse. It was not kept.
+  then passed once, refused one request too late once, and once did not count because its generator fell behind. Without the change it passed 4 of 4 runs.
+  Those are too few to blame the change. Yet starved replicas also look absent, so it may hide a real overload, which is worse. It was not kept.
 - **Test:** `TestAnEntryModulesOutageIsNoOverload` is expected to fail.
