@@ -130,7 +130,10 @@ func (s *server) spaces(ctx context.Context, _ struct{}) (reply kv.Spaces, err e
 
 func (s *server) configure(ctx context.Context, want kv.Settings) (has kv.Settings, err error) {
 	var rejected error
-	err = s.change(ctx, func(b *shard.Batch) { rejected, has = b.Configure(want), b.Settings() })
+	err = s.change(ctx, func(b *shard.Batch) {
+		rejected, has = b.Configure(want), b.Settings()
+		has.Era = b.Era()
+	})
 	return has, cmp.Or(err, rejected)
 }
 

@@ -75,28 +75,38 @@ func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err er
 	if err := s.viewRecords(ctx, 0, nil, func(v *shard.View) { settings, begun = v.Settings(), v.Leaving() }); err != nil {
 		return frozen, err
 	}
+	if settings.Map == nil {
+		return frozen, errStepOvertaken
+	}
 	s.peers.SetMap(settings.Map)
-	start := time.Now()
-	if err := s.peers.Load(ctx, len(settings.Map.Shards)-1, kv.Load{}); err != nil && (!begun || !errors.Is(err, kv.ErrFull)) {
+	start, newest := time.Now(), len(settings.Map.Shards)-1
+	if err := s.peers.Load(ctx, newest, kv.Load{}); err != nil && (!begun || !errors.Is(err, kv.ErrFull)) {
 		return frozen, err
 	}
 	frozen.probe = time.Since(start)
+	since, err := s.peers.Era(ctx, newest)
+	if err != nil {
+		return frozen, err
+	}
 
 	var grant kv.Load
-	err = s.change(ctx, func(b *shard.Batch) { grant, settings = b.Release(width), b.Settings() })
+	var era kv.Era
+	err = s.change(ctx, func(b *shard.Batch) { grant, settings, era = b.Release(width), b.Settings(), b.Era() })
 	if err != nil || grant.Grant == (kv.Span{}) {
 		return frozen, err
 	}
 	s.peers.SetMap(settings.Map)
+	grant.Since = since
+	current := step{s, grant.Grant, era}
 	var spaces []string
-	if err := s.view(ctx, nil, func(v *shard.View) { spaces = v.Spaces() }); err != nil {
+	if err := current.view(ctx, func(v *shard.View) { spaces = v.Spaces() }); err != nil {
 		return frozen, err
 	}
 	start = time.Now()
 	to := settings.Map.Owner(grant.Grant.From)
 	for _, space := range spaces {
 		began := time.Now()
-		records, err := s.copySpace(ctx, space, grant.Grant, to)
+		records, err := current.copySpace(ctx, space, to)
 		if err != nil {
 			return frozen, err
 		}
@@ -108,17 +118,38 @@ func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err er
 	if err := s.peers.Load(ctx, to, grant); err != nil {
 		return frozen, err
 	}
-	return frozen, s.discard(ctx, spaces, grant.Grant)
+	return frozen, current.discard(ctx, spaces)
 }
 
-func (s *server) copySpace(ctx context.Context, space string, span kv.Span, to int) (records int, _ error) {
-	page := kv.Page{Next: kv.Listing{From: kv.Key{Space: space}, Slot: span.From}}
-	for page.Next.Slot < span.To {
-		if err := s.view(ctx, nil, func(v *shard.View) { page = v.Page(page.Next, span.To) }); err != nil {
+var errStepOvertaken = errors.New("the shard's rows have changed under a step of the move")
+
+// A step is the move of the slots that a shard released in one era. It reads and deletes nothing in another.
+type step struct {
+	server *server
+	span   kv.Span
+	era    kv.Era
+}
+
+func (s step) view(ctx context.Context, read func(*shard.View)) error {
+	var leaving bool
+	err := s.server.viewRecords(ctx, 0, nil, func(v *shard.View) {
+		read(v)
+		leaving = v.StillLeaving(s.span, s.era)
+	})
+	if err == nil && !leaving {
+		return errStepOvertaken
+	}
+	return err
+}
+
+func (s step) copySpace(ctx context.Context, space string, to int) (records int, _ error) {
+	page := kv.Page{Next: kv.Listing{From: kv.Key{Space: space}, Slot: s.span.From}}
+	for page.Next.Slot < s.span.To {
+		if err := s.view(ctx, func(v *shard.View) { page = v.Page(page.Next, s.span.To) }); err != nil {
 			return records, err
 		}
 		if records += len(page.Entries); len(page.Entries) > 0 {
-			if err := s.peers.Load(ctx, to, kv.Load{Page: page.Append(nil)}); err != nil {
+			if err := s.server.peers.Load(ctx, to, kv.Load{Page: page.Append(nil)}); err != nil {
 				return records, err
 			}
 		}
@@ -126,11 +157,21 @@ func (s *server) copySpace(ctx context.Context, space string, span kv.Span, to i
 	return records, nil
 }
 
-func (s *server) discard(ctx context.Context, spaces []string, span kv.Span) error {
+func (s step) discard(ctx context.Context, spaces []string) error {
 	for _, space := range spaces {
-		if err := s.changeByPages(ctx, func(b *shard.Batch, from string) string { return b.Discard(span, space, from) }); err != nil {
+		err := s.server.changeByPages(ctx, func(b *shard.Batch, from string) string {
+			if !b.StillLeaving(s.span, s.era) {
+				return ""
+			}
+			return b.Discard(s.span, space, from)
+		})
+		if err != nil {
 			return err
 		}
 	}
-	return s.change(ctx, func(b *shard.Batch) { b.Forget(span) })
+	return s.server.change(ctx, func(b *shard.Batch) {
+		if b.StillLeaving(s.span, s.era) {
+			b.Forget(s.span)
+		}
+	})
 }

@@ -125,6 +125,12 @@ func (c *Client) RaiseFloor(ctx context.Context, version uint64) error {
 	}
 }
 
+// Era returns the present era of the given shard of the client's map.
+func (c *Client) Era(ctx context.Context, shard int) (Era, error) {
+	has, err := callShard(ctx, c, shard, OpConfigure, Settings{})
+	return has.Era, err
+}
+
 // Load sends records to the given shard of the client's map.
 func (c *Client) Load(ctx context.Context, shard int, load Load) error {
 	status, err := callShard(ctx, c, shard, OpLoad, load)

@@ -76,7 +76,12 @@ type Settings struct {
 	Upgraded bool
 	// Settled, in a reply, means that the shard owns just what Map gives it.
 	Settled bool
+	// Era, in a reply, is the shard's. A server of release.Previous gives none.
+	Era Era `cbor:",omitzero"`
 }
+
+// An Era names a stretch of a shard's history in which it has lost no write.
+type Era struct{ Lineage, Loss uint64 }
 
 // Load carries a page of records into a shard.
 type Load struct {
@@ -88,6 +93,8 @@ type Load struct {
 	// shard's, which the new one must not fall below.
 	Grant           Span
 	Revision, Floor uint64
+	// Since, if set, is the new shard's era from before the pages of the Grant, which it refuses in any other.
+	Since Era `cbor:",omitzero"`
 }
 
 // Span is the slots from From up to, but not including, To.

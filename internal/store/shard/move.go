@@ -15,7 +15,22 @@ import (
 //  3. and then a Grant, which makes it the owner.
 //  4. The old shard Discards its copies.
 //
-// Each step is durable and may be repeated, late or by two servers at once.
+// Each step is durable and may be repeated, late or by two servers at once. But each relies on
+// those before it, so they must all fall within one era of each shard.
+
+// Era returns the shard's era. A batch ends one if it finds that the rows have gone back.
+func (v *View) Era() kv.Era {
+	era := kv.Era{Lineage: v.losses.lineage}
+	if v.settings.index < len(v.losses.heard) {
+		era.Loss = v.losses.heard[v.settings.index]
+	}
+	return era
+}
+
+// StillLeaving reports whether span is leaving, with the records that it had in the given era.
+func (v *View) StillLeaving(span kv.Span, era kv.Era) bool {
+	return v.settings.leaving == span && v.Era() == era
+}
 
 // Giving reports whether the shard may have slots to give up.
 func (v *View) Giving() bool {
@@ -89,7 +104,7 @@ func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
 	}
 	s := &b.settings
 	switch {
-	case s.shards == nil, load.Restore != s.held:
+	case s.shards == nil, load.Restore != s.held, load.Since != kv.Era{} && load.Since != b.Era():
 		return kv.Elsewhere, nil
 	case b.full && (load.Restore || len(load.Page) == 0 && load.Grant == kv.Span{}):
 		// A giver asks with an empty load before each step. One that has begun may use the
