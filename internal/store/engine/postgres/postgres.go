@@ -44,8 +44,9 @@ const (
 
 // Codes of PostgreSQL's errors.
 const (
-	diskFull    = "53100"
-	lockTimeout = "55P03"
+	diskFull       = "53100"
+	lockTimeout    = "55P03"
+	divisionByZero = "22012"
 )
 
 // lockSchema begins a transaction that creates tables. Its lock is against other servers doing the same.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -20,13 +21,16 @@ import (
 const fullFor = time.Second
 
 const (
-	lockRows = `SELECT pg_advisory_xact_lock('placewell_rows'::regclass::oid::bigint)`
+	lockRows     = `SELECT pg_advisory_xact_lock('placewell_rows'::regclass::oid::bigint)`
+	originWriter = `coalesce((SELECT xmin::text::bigint FROM placewell_rows WHERE key = '` + engine.OriginKey + `'), 0)`
 	// readClock also reads which transaction wrote the origin. That changes when a dump is loaded, and the
 	// database's id does when a copy takes its place. Neither does when the database starts from
 	// older files, or a standby that lagged is promoted.
 	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp(), pg_relation_filenode('placewell_rows'),
-		coalesce((SELECT xmin::text::bigint FROM placewell_rows WHERE key = '` + engine.OriginKey + `'), 0),
-		(SELECT oid FROM pg_database WHERE datname = current_database())`
+		` + originWriter + `, (SELECT oid FROM pg_database WHERE datname = current_database())`
+	// sameOrigin fails unless the origin is still as readClock found it. An operator's restore does not take
+	// lockRows. But it replaces the head, so it has either ended once that is written, or waits for the commit.
+	sameOrigin = `SELECT 1 / (` + originWriter + ` = $1)::int`
 	// evictStalled ends a session that has the lock and waits for its own server in
 	// the middle of a message, which no timeout of PostgreSQL covers.
 	evictStalled = `SELECT pg_terminate_backend(pid) FROM pg_locks JOIN pg_stat_activity USING (pid)
@@ -201,6 +205,9 @@ func (t *txn) Commit(changes engine.Changes, done func(error)) {
 		t.unsent.Queue(deleteRows, deleted)
 	}
 	t.unsent.Queue(putRows, keys, values)
+	if !slices.ContainsFunc(changes.Rows, func(row engine.Row) bool { return row.Key == engine.OriginKey }) {
+		t.unsent.Queue(sameOrigin, int64(uint32(t.reading.Lineage)))
+	}
 	done(t.commit())
 }
 
@@ -232,6 +239,8 @@ func (t *txn) commit() error {
 	switch {
 	case hasCode(err, diskFull) && t.conn.Conn().PgConn().TxStatus() == 'E':
 		return outcome.Refused("%w", err)
+	case hasCode(err, divisionByZero):
+		return outcome.Refused("the database's rows were replaced during the transaction")
 	case errors.Is(err, context.DeadlineExceeded) && !t.engine.noFailover:
 		return outcome.Unknown("the database or its synchronous standby did not confirm a commit: %w", err)
 	case err != nil:
