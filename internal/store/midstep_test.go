@@ -3,7 +3,7 @@ package store_test
 import (
 	"bytes"
 	"fmt"
-	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
@@ -20,23 +20,24 @@ type cue struct {
 
 // moveThrough moves a record in each of three spaces within one step, which the cues interrupt in turn.
 func moveThrough(t *testing.T, giver, taker *localpg.Server, script ...cue) {
-	var mu sync.Mutex
-	var cues []cue
+	var due atomic.Pointer[[]cue]
+	due.Store(new([]cue))
+	play := func(cues *[]cue) {
+		if len(*cues) > 0 && due.CompareAndSwap(cues, new((*cues)[1:])) {
+			if err := (*cues)[0].on.Exec(lockShard + (*cues)[0].statement); err != nil {
+				t.Error(err)
+			}
+		}
+	}
 	address := proxy(t, clientHost, func() string { return giver.Address }, func(string) filter {
-		var asked bool
+		var asked atomic.Pointer[[]cue]
 		return func(piece []byte, isReply bool) bool {
-			mu.Lock()
-			defer mu.Unlock()
-			switch {
-			case len(cues) == 0:
-			case !isReply:
-				// The search for spaces names each once, and the read of a page names it in both bounds.
-				asked = bytes.Count(piece, []byte(cues[0].space)) == 2
-			case asked:
-				if err := cues[0].on.Exec(lockShard + cues[0].statement); err != nil {
-					t.Error(err)
+			if isReply {
+				if cues := asked.Swap(nil); cues != nil {
+					play(cues)
 				}
-				asked, cues = false, cues[1:]
+			} else if cues := due.Load(); len(*cues) > 0 && bytes.Count(piece, []byte((*cues)[0].space)) == 2 {
+				asked.Store(cues) // The search for spaces names each once, and the read of a page names it in both bounds.
 			}
 			return true
 		}
@@ -57,11 +58,14 @@ func moveThrough(t *testing.T, giver, taker *localpg.Server, script ...cue) {
 		swap(t, c.store(), kv.Write{Key: kv.Key{Space: space, Name: name}, Value: []byte("kept")}, true)
 		want[space] = contents(t, c.store(), space)
 	}
-	mu.Lock()
-	cues = script
-	mu.Unlock()
-	// As the manager does, this tries again if it meets the giver while that is empty.
-	must.Eventually(t, "the move ends", func() bool { return c.manager.Install(t.Context(), next) == nil })
+	due.Store(&script)
+	must.Eventually(t, "the move ends", func() bool {
+		err := c.manager.Install(t.Context(), next)
+		if err != nil {
+			play(due.Load()) // The giver is empty, and may read nothing more until it has rows again.
+		}
+		return err == nil
+	})
 	c.shards = next.Settled()
 	for i := range c.shards.Shards {
 		must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{Map: c.shards, Index: i}))
@@ -69,9 +73,7 @@ func moveThrough(t *testing.T, giver, taker *localpg.Server, script ...cue) {
 	for _, space := range spaces {
 		wantContents(t, c.store(), space, want[space])
 	}
-	mu.Lock()
-	defer mu.Unlock()
-	if len(cues) > 0 {
+	if cues := *due.Load(); len(cues) > 0 {
 		t.Errorf("the giver never read %s", cues[0].space)
 	}
 }
