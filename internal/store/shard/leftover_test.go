@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func (d *database) storeAnswer(name string, keep time.Duration) kv.Key {
@@ -118,4 +119,26 @@ func TestARestartAfterARestoreThatLeavesNewerRowsEndsOnlyTheirAnswers(t *testing
 			}
 		}
 	}
+}
+
+func TestALoneShardKeepsItsAnswersWhenItsSecondServerMeetsTheLoss(t *testing.T) {
+	d := newDatabase(t, twoServers)
+	key := d.storeAnswer("answer", time.Hour)
+	backup := maps.Clone(d.rows)
+	d.pass(time.Minute)
+	d.commit(1)
+	d.startFrom(backup)
+	answerAfter := func(server int) string {
+		d.commit(server)
+		d.configure(kv.Settings{Map: twoServers})
+		return string(d.get(key).Value)
+	}
+	if got := answerAfter(0); got != "done" {
+		t.Fatalf("once the first server has met the loss, the answer reads %q", got)
+	}
+	var wrong error
+	if got := answerAfter(1); got != "done" {
+		wrong = fmt.Errorf("an answer whose writes survive reads %q", got)
+	}
+	knownbug.Expect(t, "second-server-ends-lone-shards-answers", wrong)
 }
