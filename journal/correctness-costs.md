@@ -100,3 +100,28 @@ The benchmarks ran for 0.3 s each, and PostgreSQL's load for 5 s. Before is 85b9
 | PostgreSQL's p50, ms | 3.4, 3.6, 3.6 | 3.8, 3.4, 3.5 |
 
 Each table operation takes 0.2 to 0.6 µs more of its own process's time, beside about a millisecond in the store. The other differences are within the spread.
+
+## Checking PostgreSQL's origin row at each commit
+
+The same runs, with a084c0c before and 1765132 after. They also cover the detour that an old write may store, and the gateway's rule for stalls.
+
+| | before | after |
+| --- | --- | --- |
+| A local call | 67, 46, 49 | 57, 57, 72 |
+| With a value | 87, 88, 126 | 106, 105, 113 |
+| With metadata | 786, 841, 795 | 847, 868, 750 |
+| With a context that can be cancelled | 2,521, 2,422, 2,421 | 8,586, 2,682, 2,144 |
+| A remote call over a pipe | 8,800, 8,242, 9,470 | 9,970, 9,229, 8,140 |
+| A request to a busy route | 20,500, 20,976, 20,288 | 22,738, 21,991, 19,710 |
+| A request to a rare route | 239,446, 187,867, 199,049 | 216,903, 228,439, 198,514 |
+| The gateway alone | 18,634, 19,542, 21,576 | 19,233, 20,666, 18,248 |
+| The gateway alone, with a key | 33,780, 29,079, 32,929 | 30,967, 36,065, 28,560 |
+| `Get` | 845, 879, 770 | 897, 846, 773 |
+| `Put` | 1,352, 1,306, 1,229 | 1,511, 1,340, 1,433 |
+| `Update` | 4,116, 3,784, 3,480 | 4,278, 4,048, 3,052 |
+| `Update` in a rollback window | 7,610, 6,662, 5,984 | 8,083, 6,904, 5,614 |
+| PostgreSQL's p50, ms | 3.9, 4.1, 3.5 | 4.0, 4.2, 3.6 |
+| Its p99, ms | 6.4, 6.2, 5.6 | 5.9, 6.7, 6.1 |
+
+A write to PostgreSQL took 0.1 ms more in each pair of runs, and a `Put` about 0.1 µs more of its own process's time. One run of the call that can be cancelled
+is an unexplained outlier. The other differences are within the spread.
