@@ -49,7 +49,7 @@ func moveThrough(t *testing.T, giver, taker *localpg.Server, script ...cue) {
 	next := must.Have(c.shards.Add(addresses))(t)
 	// The lowest slot that moves is in the first step.
 	var name string
-	for i := 0; name == "" || kv.Slot(name) != next.Spans(1)[0].From; i++ {
+	for i, lowest := 0, next.Spans(1)[0].From; name == "" || kv.Slot(name) != lowest; i++ {
 		name = fmt.Sprint(i)
 	}
 	spaces := []string{"apples", "berries", "cherries"}
