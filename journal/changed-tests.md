@@ -93,3 +93,25 @@ A model that wrote none of these compared each test with its parent's and with 2
 | `TestNonsenseFromANodeStopsNothing` | Stricter than its parent, by reading. Beyond 24081e0 it accepts one "replaced" for each session that has said it is leaving, which is the right answer |
 | `TestPostgresCrashAndPromotion`, `TestPostgresCrashBehindPgBouncer` | Stricter than their parents, by reading. They still excuse a timeout if PostgreSQL itself was out for over 8 s of a client's 10 s, which only the host decides |
 | The spin cases, `TestAHeldMutexCostsOnePatience`, the trial's check of an overtaken deploy, and `TestOnlyADeployFailsWhenARollbackOvertakesIt` | Stricter than their parents, or new, by reading |
+
+## Changes from a084c0c to 1765132
+
+A model that wrote none of these read every test that lost a line, ran most of the old tests on the new code, and broke the product where a row says so.
+
+| test | verdict |
+| --- | --- |
+| `TestAnUpKeepsWhatAnOldWriteDidNotRound`, `TestAnUpGivesNoElementWhatAnotherHad` | **Weaker, and the old expectations were right.** At 1765132 the untouched elements of a changed list are rounded, so 1600 g reads 1000 g. That is [an open bug](bugs/list-filled-from-previous-loses-untouched-detail.md), as in v0.5.0, and the price of [no longer pairing elements](bugs/numbered-list-swaps-derived-fields.md) |
+| `TestADownThatDropsAFieldOfAListRefusesToChangeIt`, `TestADownThatIgnoresPreviousErasesNothing` | **Weaker, for a reason that holds.** Writes that remove, move or append an element used to succeed, and are now refused with the record intact. One old case took an edit for granted, which [looks just like a replacement](bugs/replaced-element-inherits-removed-field.md) |
+| `TestAFirstAttemptThatIsCutAfterAMinuteIsRetried` | Justified. The retry after two minutes [could outlast a key](bugs/renewed-patience-outlasts-short-keep-keys.md). It fails with a bound of 70 s, and with one of three minutes |
+| `TestEachOfManyBusyMutexesIsWaitedFor`, `TestAComparisonGivesUpOnTooManyBusyMutexes`, `TestCopyingAnErrorDoesNotWaitForItsOwnHold` | As strict, for the one clone that still takes a value's mutex. The first two fail if it takes none, and the second if it never gives up. An attempt to check the other clone as well failed, since that one does not read a struct with a lock at all |
+| `TestAHeldMutexCostsOnePatience` | As strict. It still fails with a tenfold wait |
+| `TestAValueIsReadOnlyOnceItsMutexIsFree` | Justified. The test that it replaced required [a read past a held mutex](bugs/error-copy-gives-up-on-values-mutex.md) |
+| `TestAMapInTheMiddleOfAWriteIsLostAndEndsNothing` | **Weaker, for a reason that holds.** It lost a self-marshalling value whose map is written without its own mutex. That shape now ends the process, where the field used to be lost. The manual forbids it, and the clone that survived it [gave correct programs wrong values](bugs/error-copy-adds-element-to-locked-list.md) |
+| `TestAFieldWithAChannelIsCopiedUnderTheErrorsMutex` | Justified. The old error had no mutex, so there was nothing to copy it under |
+| The store's tests of losses and recovery, and `TestARestoredGiverListsOnlyTheSlotsThatItKeeps` | As strict. They now give a shard its map after a loss, as the managers [must](bugs/restored-giver-and-client-both-miss-a-shard.md). That wait hides nothing in `TestARecoveredShardServesNothingUntilTheOthersKnow`, which still fails if the shard withholds nothing |
+| `TestRestoredManagersAwaitTheWordOfAMachineThatJoinedAfterTheBackup` | Stricter. It fails with managers that ignore unlisted machines |
+| Six other expected failures, in state, travel, overload and the shards | Stricter, by reading, since each now asserts the right behaviour. `TestAnUpThatIgnoresPreviousErasesNothingInAnEditedElement` asserts a refusal |
+| The tests of records, of a restarting node and of a recovered shard's confirmation | They follow a signature or gain a case, by reading |
+
+Each new test ran 20 times with the race detector, on two cores beside a CPU load, and none failed. The two in midstep_test.go took 80 to 120 s there,
+because their search for a name computed the map's spans at every try. It now does so once, and they take about 10 s.

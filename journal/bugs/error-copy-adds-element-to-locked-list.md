@@ -10,7 +10,7 @@
 - **Not fixed:** By reading, a type whose fields can travel too, and which compares an unexported pointer that leads to a map, is still marshalled from a
   clone. v0.5.0 sent its fields, and lost that pointer's identity as well.
 - **Test:** `TestMethodsNeverRunOnACopyOfTheStructure` failed before the fix. `TestAMethodMayTakeTheErrorsMutexUnseen` guards the release.
-- **Changed tests,** which no other model has reviewed: `TestAHeldMutexIsNotCopied` required a read past a held mutex, which is
+- **Changed tests,** which another model [has reviewed](../changed-tests.md): `TestAHeldMutexIsNotCopied` required a read past a held mutex, which is
   [a bug](error-copy-gives-up-on-values-mutex.md), and was replaced. `TestAHeldMutexCostsOnePatience` now holds the error's own mutex. Three other tests of
   cycle_test.go now check the clone that comparisons use, the only one that still takes a value's mutex. One shape left `shapesOf`: a type with a mutex whose map
   is written without it, which its methods now read.

@@ -7,4 +7,4 @@
 - **Not taken:** A least value for the flag would keep such a node from starting after its upgrade.
 - **Cost:** A first attempt that is cut off after 90 s or more is `unknown`, as in v0.5.0, unless `Patience` is longer.
 - **Test:** `TestAFirstAttemptThatIsCutAfterAMinuteIsRetried`. Its row for a cut after 90 s failed before the fix. Its row that required a retry after two
-  minutes required this bug, and now has 80 s. No other model has reviewed that change.
+  minutes required this bug, and now has 80 s. Another model [has reviewed](../changed-tests.md) that change.
