@@ -54,12 +54,16 @@ func (w *exitWatcher) pass() time.Duration {
 	}
 	snapshot, exited := w.fleet.Snapshot(), err == nil && !unlisted
 	for _, n := range w.inventory.machines(snapshot) {
-		if n.Exited() >= version-1 {
+		if n.Exited() >= version-1 && !n.Orphans {
 			continue
 		}
 		exited = false
-		if !n.Up && !snapshot.Partial {
-			silent[notice.Subject{Kind: "old_version_may_run", Machine: n.Machine.Name}] = fmt.Sprintf(
+		switch subject := (notice.Subject{Kind: "old_version_may_run", Machine: n.Machine.Name}); {
+		case n.Up && n.Orphans:
+			silent[subject] = "A process that an earlier node started still runs there, so OlderVersionsGone stays false until it exits. " +
+				"It holds a file named processes-* in the node's --dir."
+		case !n.Up && !snapshot.Partial:
+			silent[subject] = fmt.Sprintf(
 				"It is down, and may still run a version before %d, so OlderVersionsGone stays false. If it is switched off for good, run `placewell remove`.",
 				version)
 		}

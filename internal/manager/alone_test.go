@@ -68,3 +68,24 @@ func TestAMachineWithAClosingProcessIsNeitherDrainedNorGone(t *testing.T) {
 	stopping.stop()
 	c.lists("n0 up, n1 expired, n2 expired")
 }
+
+func TestAnOrphanedProcessHoldsBackAloneAndADrain(t *testing.T) {
+	c := startCluster(t, 1, 2, shortLease)
+	c.deploy("b1", build(3, ""))
+	witness, restarted := c.puppets[0], c.puppets[1]
+	restarted.with(func() { restarted.orphans = true })
+	c.equal(c.deploy("b2", build(3, "")).State, admin.Done)
+	c.blames("n1")
+	c.equal(witness.stageOf(2), control.Serving)
+	must(c.Drain(t.Context(), "n1", true))(t)
+	var m admin.Machine
+	c.eventually("the node has no process of its own", func() bool {
+		m = c.machine("n1")
+		return m.State != admin.MachineSilent && len(m.Processes) == 0
+	})
+	c.equal(m.State, admin.MachineDraining)
+
+	restarted.with(func() { restarted.orphans = false })
+	c.eventually("version 2 is alone", func() bool { return witness.stageOf(2) == control.Alone })
+	c.lists("n0 up, n1 drained")
+}

@@ -50,6 +50,7 @@ type puppet struct {
 	busy, deaf bool
 	silent     []string
 	leaving    bool
+	orphans    bool
 	// closing lists versions that still have a process here, whatever the orders say.
 	closing []control.Version
 	notices notice.Board
@@ -184,7 +185,7 @@ func reachesAll(v control.VersionOrders) bool {
 func (p *puppet) status() control.Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	status := control.Status{Machine: p.machine, Oldest: p.oldest, Silent: p.silent, Leaving: p.leaving, Notices: p.notices.List()}
+	status := control.Status{Machine: p.machine, Oldest: p.oldest, Silent: p.silent, Leaving: p.leaving, Orphans: p.orphans, Notices: p.notices.List()}
 	for _, version := range p.closing {
 		if p.orders.Find(version).Version == 0 {
 			status.Versions = append(status.Versions, control.VersionStatus{Version: version, Drained: true, Processes: closingProcess})

@@ -68,6 +68,7 @@ type node struct {
 	store      *kv.Client
 	gateway    *gateway.Gateway
 	supervisor *supervisor.Supervisor
+	locks      *supervisor.Locks
 	lease      *leasing.Keeper
 	standing   standing
 	notices    notice.Board
@@ -105,21 +106,20 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	binaries := filepath.Join(config.Member.Dir, "binaries")
-	blobs, err := blob.Open(binaries)
+	blobs, err := blob.Open(filepath.Join(config.Member.Dir, "binaries"))
 	if err != nil {
 		return err
 	}
-	lock, err := supervisor.OutlastOrphans(binaries)
+	locks, err := supervisor.OpenLocks(config.Member.Dir)
 	if err != nil {
 		return err
 	}
-	defer lock.Close()
+	defer locks.Close()
 	datagrams := datagram.ListenBeside(config.Members)
 	defer datagrams.Close()
 	n := &node{
 		config: config, blocklist: blocklist, dialer: &rpc.Dialer{Credential: credential, From: config.Member.From, Datagrams: datagrams},
-		changed: make(chan struct{}, 1), routers: map[control.Version]*route.Router{},
+		changed: make(chan struct{}, 1), routers: map[control.Version]*route.Router{}, locks: locks,
 	}
 	n.notices.Changed = n.notify
 	n.store = kv.NewClient(n.dialer, config.Machine.Incarnation)
@@ -131,7 +131,7 @@ func Run(ctx context.Context, config Config) error {
 	defer n.gateway.Close()
 	n.supervisor = supervisor.New(supervisor.Config{
 		Machine: config.Machine, Listen: config.Members.Addr().String(), Dialer: n.dialer, Queueing: n.gateway.TakeQueueing,
-		Blobs: blobs, Lock: lock, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Notices: &n.notices, Changed: n.notify,
+		Blobs: blobs, Locks: locks, Logs: config.Logs, Credential: forProcesses, NoReserve: config.NoReserve, Notices: &n.notices, Changed: n.notify,
 	})
 	n.standing.doubt = n.supervisor.Doubt
 	n.standing.publish = func(rights lease.Rights) {

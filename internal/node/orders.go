@@ -111,7 +111,7 @@ func (n *node) status() control.Status {
 	defer n.mu.Unlock()
 	status := control.Status{Machine: n.config.Machine, Versions: n.supervisor.Status(), Leaving: n.leaving.Load(), Via: n.via}
 	status.Slowed, status.Overloaded = n.supervisor.Room()
-	status.Stores, status.Floor = n.store.Map(), floor
+	status.Stores, status.Floor, status.Orphans = n.store.Map(), floor, n.locks.Orphans()
 	for _, v := range n.orders.Versions {
 		if status.Oldest == 0 || v.Version < status.Oldest {
 			status.Oldest = v.Version

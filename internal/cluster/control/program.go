@@ -46,7 +46,7 @@ const (
 	ControlFD = 3 // a socket to the node; the process exits when it closes
 	PeerFD    = 4 // the TCP listener for other machines
 	LocalFD   = 5 // the Unix listener for this machine
-	LockFD    = 6 // if a module limits its replicas, a lock that shows the next node that the process still runs
+	LockFD    = 6 // a lock that shows the next node that the process still runs
 )
 
 // Program is what a binary declares.

@@ -40,6 +40,8 @@ type Status struct {
 	// Oldest is the lowest version in the orders last applied. The node never
 	// again starts one below it.
 	Oldest Version
+	// Orphans is set while the machine has a process, of any version, that an earlier node started. It has no lease.
+	Orphans bool `cbor:",omitempty"`
 	// Stores is the latest shard map that the node has used, and Floor the version below which it never
 	// serves again. They show managers that have gone back in time what they have forgotten.
 	Stores *kv.Map `cbor:",omitempty"`
@@ -57,7 +59,7 @@ type Status struct {
 	Notices []notice.Notice `cbor:",omitempty"`
 }
 
-// Exited returns the version up to which the node has no process, and will never start one.
+// Exited returns the version up to which the node has no process of its own, and will never start one.
 func (s *Status) Exited() Version {
 	oldest := s.Oldest
 	for _, v := range s.Versions {
@@ -66,9 +68,9 @@ func (s *Status) Exited() Version {
 	return max(oldest, 1) - 1
 }
 
-// Empty reports whether the node has no process, not even one that is closing its modules.
+// Empty reports whether the machine has no process, not even an orphan or one that is closing its modules.
 func (s *Status) Empty() bool {
-	return !slices.ContainsFunc(s.Versions, func(v VersionStatus) bool { return len(v.Processes) > 0 })
+	return !s.Orphans && !slices.ContainsFunc(s.Versions, func(v VersionStatus) bool { return len(v.Processes) > 0 })
 }
 
 // VersionStatus is the state of one version on a node. It is listed until the

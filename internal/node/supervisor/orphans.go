@@ -1,42 +1,129 @@
 package supervisor
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/placewell/placewell/internal/cluster/control"
 )
 
-// The processes of a node that was killed take up to 2 s more to close their modules. The next node knows nothing
-// of them, so its first status would let a module that limits its replicas be opened again, here or elsewhere.
+// The processes of a node that was killed take up to 2 s more to close their modules, or any time if they are paused.
+// Each has inherited the lock on a file of that node's, which is how the next node knows of them.
 
 const (
 	// orphanWait bounds the wait, since a program that such a process started may have kept its lock.
 	orphanWait = 5 * time.Second
 	orphanPoll = 10 * time.Millisecond
+
+	lockPrefix = "processes-"
+	// limitedSuffix marks the lock of the processes whose program limits a module's replicas.
+	limitedSuffix = ".limited"
 )
 
-// OutlastOrphans waits for the exit of the processes that hold an earlier node's lock on dir. It returns this node's lock.
-func OutlastOrphans(dir string) (*os.File, error) { return outlast(dir, orphanWait) }
+// Locks holds the locks that a node gives its processes, and watches those of the nodes before it.
+type Locks struct {
+	limited, other *os.File
 
-func outlast(dir string, limit time.Duration) (*os.File, error) {
-	lock, err := os.Open(dir)
-	if err != nil {
-		return nil, err
+	mu      sync.Mutex
+	earlier []*os.File
+}
+
+// OpenLocks opens the locks in a node's directory. It first waits for earlier processes that may have a module
+// which limits its replicas, since the node's first status would let that be opened again, here or elsewhere.
+func OpenLocks(dir string) (*Locks, error) { return openLocks(dir, orphanWait) }
+
+func openLocks(dir string, limit time.Duration) (*Locks, error) {
+	l := &Locks{}
+	if err := l.open(dir); err != nil {
+		l.Close()
+		return nil, fmt.Errorf("cannot keep track of the node's processes: %w", err)
 	}
-	fd := int(lock.Fd())
-	for began := time.Now(); unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB) != nil; time.Sleep(orphanPoll) {
+	for began := time.Now(); l.held(limitedSuffix); time.Sleep(orphanPoll) {
 		if time.Since(began) > limit {
 			slog.Warn("starting although a program of the last node still runs", "waited", limit)
 			break
 		}
 	}
-	// A shared lock can be had beside that of a program which has not exited.
-	if err := unix.Flock(fd, unix.LOCK_SH|unix.LOCK_NB); err != nil {
-		lock.Close()
-		return nil, fmt.Errorf("cannot lock %s: %w", dir, err)
+	return l, nil
+}
+
+func (l *Locks) open(dir string) error {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return err
 	}
-	return lock, nil
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), lockPrefix) {
+			f, err := os.OpenFile(filepath.Join(dir, entry.Name()), os.O_RDWR, 0)
+			if err != nil {
+				return err
+			}
+			l.earlier = append(l.earlier, f)
+		}
+	}
+	if l.limited, err = os.CreateTemp(dir, lockPrefix+"*"+limitedSuffix); err != nil {
+		return err
+	}
+	if l.other, err = os.CreateTemp(dir, lockPrefix+"*"); err != nil {
+		return err
+	}
+	return errors.Join(tryLock(l.limited), tryLock(l.other))
+}
+
+func tryLock(f *os.File) error { return unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
+
+// discard removes a lock that no process has. A file that stays is removed by the next node.
+func discard(f *os.File) {
+	if f != nil {
+		_ = os.Remove(f.Name())
+		f.Close()
+	}
+}
+
+// Orphans reports whether a process of an earlier node still runs.
+func (l *Locks) Orphans() bool { return l.held("") }
+
+// held reports whether an earlier lock whose name has a suffix is still held.
+func (l *Locks) held(suffix string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.earlier = slices.DeleteFunc(l.earlier, func(f *os.File) bool {
+		free := tryLock(f) == nil
+		if free {
+			discard(f)
+		}
+		return free
+	})
+	return slices.ContainsFunc(l.earlier, func(f *os.File) bool { return strings.HasSuffix(f.Name(), suffix) })
+}
+
+// of returns the lock for a program's processes. Nil Locks have none.
+func (l *Locks) of(program *control.Program) *os.File {
+	switch {
+	case l == nil:
+		return nil
+	case slices.ContainsFunc(program.Modules, func(m control.Module) bool { return m.MaxReplicas > 0 }):
+		return l.limited
+	}
+	return l.other
+}
+
+// Close is called once the node's own processes have exited. It leaves earlier locks that are held to the next node.
+func (l *Locks) Close() {
+	discard(l.limited)
+	discard(l.other)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, f := range l.earlier {
+		f.Close()
+	}
 }

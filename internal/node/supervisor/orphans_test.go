@@ -1,6 +1,7 @@
 package supervisor
 
 import (
+	"os"
 	"testing"
 	"time"
 
@@ -8,22 +9,53 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
+// abandon leaves a node's locks to its processes alone, as if it had died.
+func (l *Locks) abandon(t *testing.T) {
+	must.Pass(t, l.limited.Close())
+	must.Pass(t, l.other.Close())
+}
+
 func TestANodeWaitsForTheLastNodesLimitedModules(t *testing.T) {
 	f, dir := newFixture(t), t.TempDir()
-	f.config.Lock = must.Have(OutlastOrphans(dir))(t)
+	f.config.Locks = must.Have(OpenLocks(dir))(t)
 	limited, free := f.version(1, control.Draining, 0), f.version(2, control.Serving, 0)
 	limited.Release.Program.Modules = []control.Module{{MaxReplicas: 1}}
 	f.order(limited, free)
 	f.await(1, running(1))
 	f.await(2, running(1))
-	must.Pass(t, f.config.Lock.Close()) // Only the process has the lock now, as if its node had died.
+	f.config.Locks.abandon(t)
 
 	const limit = 100 * time.Millisecond
 	began := time.Now()
-	must.Pass(t, must.Have(outlast(dir, limit))(t).Close())
+	must.Have(openLocks(dir, limit))(t).Close()
 	if time.Since(began) < limit {
 		t.Error("the next node did not wait")
 	}
 	f.order(free)
-	must.Pass(t, must.Have(outlast(dir, time.Hour))(t).Close()) // This hangs if the other version has the lock.
+	must.Have(openLocks(dir, time.Hour))(t).Close() // This hangs if it waits for the other version.
+}
+
+func TestANodeKnowsOfEarlierNodesProcessesUntilTheyExit(t *testing.T) {
+	f, dir := newFixture(t), t.TempDir()
+	f.config.Locks = must.Have(OpenLocks(dir))(t)
+	f.order(f.version(1, control.Serving, 0))
+	f.await(1, running(1))
+	if f.config.Locks.Orphans() {
+		t.Error("a node takes its own process for an orphan")
+	}
+	f.config.Locks.abandon(t)
+
+	must.Have(OpenLocks(dir))(t).Close() // A node in between must not lose the trace.
+	next := must.Have(OpenLocks(dir))(t)
+	if !next.Orphans() {
+		t.Error("the next node knows nothing of the process")
+	}
+	f.order()
+	for next.Orphans() { // This hangs if the exit goes unnoticed.
+		time.Sleep(orphanPoll)
+	}
+	next.Close()
+	if left := must.Have(os.ReadDir(dir))(t); len(left) > 0 {
+		t.Errorf("the nodes left %v", left)
+	}
 }

@@ -39,8 +39,8 @@ type Config struct {
 	Dialer *rpc.Dialer
 	Blobs  *blob.Store
 	Logs   *logbook.Book
-	// Lock is the result of OutlastOrphans.
-	Lock *os.File
+	// Locks are for its processes to inherit. It may be nil.
+	Locks *Locks
 	// Credential is the one that processes are given.
 	Credential *pki.Credential
 	// Queueing returns what the gateway's requests have shown since its last call.
@@ -222,10 +222,8 @@ func (s *Supervisor) addVersion(orders control.VersionOrders) *version {
 	v := &version{
 		longestRequest: orders.Release.Program.LongestTimeout(),
 		code:           orders.Release.Program.Code,
+		lock:           s.config.Locks.of(&orders.Release.Program),
 		orders:         orders, slots: map[string]*slot{}, newSources: make(chan struct{}, 1), inTheWay: make(chan struct{}),
-	}
-	if slices.ContainsFunc(orders.Release.Program.Modules, func(m control.Module) bool { return m.MaxReplicas > 0 }) {
-		v.lock = s.config.Lock
 	}
 	v.number.Store(orders.Version)
 	v.ordered, v.unorder = context.WithCancel(context.Background())
