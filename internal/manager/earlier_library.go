@@ -69,6 +69,16 @@ func (r *leaderState) listSettings(ctx context.Context, own, other *control.Rele
 // settleFunction is in a binary's table of functions just when its program can call Settle.
 const settleFunction = "placewell/internal/gateway/ledger.SettleLater"
 
+// callsSettle fails if this manager lacks the binary.
+func (r *leaderState) callsSettle(id string) (bool, error) {
+	path, err := r.blobs.Path(id)
+	if err != nil {
+		return false, err
+	}
+	binary, err := os.ReadFile(path)
+	return bytes.Contains(binary, []byte(settleFunction)), err
+}
+
 // checkEarlierLibrary refuses a build of v0.5.0 that could meet a later format. Those are written
 // once no such build is kept. A dry run may lack the binary, and is then not checked for Settle.
 func (r *leaderState) checkEarlierLibrary(d admin.Deploy) error {
@@ -89,9 +99,8 @@ func (r *leaderState) checkEarlierLibrary(d admin.Deploy) error {
 	if !r.blobs.Has(d.Release.Binary) {
 		return nil
 	}
-	path, _ := r.blobs.Path(d.Release.Binary)
-	binary, err := os.ReadFile(path)
-	if bytes.Contains(binary, []byte(settleFunction)) {
+	settles, err := r.callsSettle(d.Release.Binary)
+	if settles {
 		return refusal("whose Settle would return false for every key that is stored now")
 	}
 	return err

@@ -35,6 +35,8 @@ type rolloutRunner struct {
 	judge    *readiness.Judge
 	maxHold  time.Duration
 	assigned assignments
+	// keys is nil unless the active rollout has needed that check.
+	keys *keyCheck
 }
 
 func (c *rolloutRunner) pass() time.Duration {
@@ -92,6 +94,7 @@ func (c *rolloutRunner) refused() {
 func (c *rolloutRunner) observe() rollout.Facts {
 	facts := rollout.Facts{StoreFloor: c.stores.floor.Load()}
 	state, placers := c.running()
+	c.endKeyCheck(state.Active())
 	facts.Judging = c.judging.progress(state.Active())
 	if len(placers) == 0 {
 		return facts
@@ -137,6 +140,7 @@ func (c *rolloutRunner) observe() rollout.Facts {
 		if doubt := c.stores.doubt(state, newest.release.Program.Tables); doubt != "" && state.Active().Phase == rollout.Starting {
 			facts.Ready, facts.Waiting = false, doubt
 		}
+		c.checkKeys(state.Active(), newest.release, &facts)
 	}
 	return facts
 }

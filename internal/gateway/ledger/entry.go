@@ -28,7 +28,7 @@ const (
 	// FormatV05 is for programs that were built with v0.5.0. It is described in format1.go.
 	FormatV05 Format = 1
 	// FormatCurrent is the format, the state, the attempt, the fingerprint, the number, a byte
-	// for unknown, a count and so many links. The answer follows, until the store trims it off.
+	// for unknown or late, a count and so many links. The answer follows, until the store trims it off.
 	FormatCurrent Format = 2
 )
 
@@ -37,6 +37,8 @@ const (
 	// headSize covers the fields up to the number, which lie at the same places in every format.
 	headSize = 1 + 1 + 8 + digestSize + 8
 )
+
+const markUnknown, markLate = 1, 2
 
 type entry struct {
 	format      Format
@@ -48,6 +50,8 @@ type entry struct {
 	number uint64
 	// unknown says that the client was told Unknown, so the program may still settle the key.
 	unknown bool
+	// late says that SettleLater gave the answer. Only FormatCurrent stores it.
+	late bool
 	// links are the digests, at most 255, that were stored with a redirect.
 	links  []Digest
 	answer []byte
@@ -62,11 +66,13 @@ func (e entry) encode() (b []byte, keySize int) {
 	if e.format == FormatV05 {
 		return e.encodeFormat1()
 	}
-	var unknown byte
+	var mark byte
 	if e.unknown {
-		unknown = 1
+		mark = markUnknown
+	} else if e.late {
+		mark = markLate
 	}
-	b = e.appendLinks(append(e.head(FormatCurrent, e.fingerprint), unknown))
+	b = e.appendLinks(append(e.head(FormatCurrent, e.fingerprint), mark))
 	return append(b, e.answer...), len(b)
 }
 
@@ -102,7 +108,7 @@ func decodeEntry(b []byte) (e entry, err error) {
 	case e.format == FormatV05:
 		err = e.decodeFormat1(rest)
 	case e.format == FormatCurrent && len(rest) > 0:
-		e.unknown = rest[0] == 1
+		e.unknown, e.late = rest[0] == markUnknown, rest[0] == markLate
 		e.answer, err = e.readLinks(rest[1:])
 	default:
 		err = errUnreadable

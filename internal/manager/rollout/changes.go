@@ -91,11 +91,16 @@ func (s *State) Restore(highest control.Version, wall time.Time) *State {
 		if served.Origin != 0 {
 			s.Last++
 			// The build has served, so any consent that it needed has been given.
-			again := Request{ID: fmt.Sprint("restore-", s.Last), Build: served, Patience: DefaultPatience, AllowBreaking: true}
+			again := Request{ID: restoreID(s.Last), Build: served, Patience: DefaultPatience, AllowBreaking: true}
 			s.Rollouts = append(s.Rollouts, Rollout{Request: again, Version: s.Last, Phase: Queued, Requested: wall})
 		}
 	})
 }
+
+func restoreID(version control.Version) string { return fmt.Sprint("restore-", version) }
+
+// FollowsRestore reports whether Restore queued r, and no operator did.
+func (r Rollout) FollowsRestore() bool { return r.ID == restoreID(r.Version) }
 
 // start gives a queued rollout its turn.
 func (s *State) start(queued Rollout, wall time.Time) *State {
