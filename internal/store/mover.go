@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -84,7 +85,7 @@ func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err er
 		return frozen, err
 	}
 	frozen.probe = time.Since(start)
-	since, err := s.peers.Era(ctx, newest)
+	taker, err := s.peers.Settings(ctx, newest)
 	if err != nil {
 		return frozen, err
 	}
@@ -95,30 +96,17 @@ func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err er
 	if err != nil || grant.Grant == (kv.Span{}) {
 		return frozen, err
 	}
-	s.peers.SetMap(settings.Map)
-	grant.Since = since
-	current := step{s, grant.Grant, era}
-	var spaces []string
-	if err := current.view(ctx, func(v *shard.View) { spaces = v.Spaces() }); err != nil {
+	if len(settings.Map.Shards)-1 != newest {
+		return frozen, errStepOvertaken
+	}
+	current := step{server: s, span: grant.Grant, era: era}
+	if err := current.view(ctx, func(v *shard.View) { current.spaces = v.Spaces() }); err != nil {
 		return frozen, err
 	}
-	start = time.Now()
-	to := settings.Map.Owner(grant.Grant.From)
-	for _, space := range spaces {
-		began := time.Now()
-		records, err := current.copySpace(ctx, space, to)
-		if err != nil {
-			return frozen, err
-		}
-		if records == 0 {
-			frozen.empty = append(frozen.empty, time.Since(began))
-		}
-	}
-	frozen.copying, frozen.spaces = time.Since(start), len(spaces)
-	if err := s.peers.Load(ctx, to, grant); err != nil {
+	if err := current.offer(ctx, grant, taker, &frozen); err != nil {
 		return frozen, err
 	}
-	return frozen, current.discard(ctx, spaces)
+	return frozen, current.discard(ctx)
 }
 
 var errStepOvertaken = errors.New("the shard's rows have changed under a step of the move")
@@ -128,6 +116,7 @@ type step struct {
 	server *server
 	span   kv.Span
 	era    kv.Era
+	spaces []string
 }
 
 func (s step) view(ctx context.Context, read func(*shard.View)) error {
@@ -142,14 +131,51 @@ func (s step) view(ctx context.Context, read func(*shard.View)) error {
 	return err
 }
 
-func (s step) copySpace(ctx context.Context, space string, to int) (records int, _ error) {
-	page := kv.Page{Next: kv.Listing{From: kv.Key{Space: space}, Slot: s.span.From}}
-	for page.Next.Slot < s.span.To {
-		if err := s.view(ctx, func(v *shard.View) { page = v.Page(page.Next, s.span.To) }); err != nil {
+// offer returns nil once each slot of the grant has been taken, now or before, by the given shard or a later one.
+func (s step) offer(ctx context.Context, grant kv.Load, taker kv.Settings, frozen *freeze) error {
+	peers, start := s.server.peers, time.Now()
+	for _, space := range s.spaces {
+		began := time.Now()
+		records, err := s.copySpace(ctx, space, grant.Grant, taker.Index)
+		if err != nil {
+			return err
+		}
+		if records == 0 {
+			frozen.empty = append(frozen.empty, time.Since(began))
+		}
+	}
+	frozen.copying, frozen.spaces = frozen.copying+time.Since(start), frozen.spaces+len(s.spaces)
+	grant.Since = taker.Era
+	if err := peers.Load(ctx, taker.Index, grant); err != nil || taker.Index == len(taker.Map.Shards)-1 {
+		return err
+	}
+	account := peers.Inspect(ctx, taker.Map.Shards[taker.Index])
+	if !account.Answered() || account.Held || account.Settings.Index != taker.Index {
+		return fmt.Errorf("shard %d has not said which slots it took: %s", taker.Index+1, account.Problem)
+	}
+	peers.SetMap(account.Settings.Map)
+	for _, leg := range shard.Onward(grant.Grant, account) {
+		next, err := peers.Settings(ctx, leg.To)
+		if err != nil {
+			return err
+		}
+		grant.Grant = leg.Span
+		if err := s.offer(ctx, grant, next, frozen); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s step) copySpace(ctx context.Context, space string, span kv.Span, to int) (records int, _ error) {
+	page := kv.Page{Next: kv.Listing{From: kv.Key{Space: space}, Slot: span.From}}
+	for page.Next.Slot < span.To {
+		var heard []uint64
+		if err := s.view(ctx, func(v *shard.View) { page, heard = v.Page(page.Next, span.To), v.Heard() }); err != nil {
 			return records, err
 		}
 		if records += len(page.Entries); len(page.Entries) > 0 {
-			if err := s.server.peers.Load(ctx, to, kv.Load{Page: page.Append(nil)}); err != nil {
+			if err := s.server.peers.Load(ctx, to, kv.Load{Page: page.Append(nil), Heard: heard}); err != nil {
 				return records, err
 			}
 		}
@@ -157,8 +183,8 @@ func (s step) copySpace(ctx context.Context, space string, to int) (records int,
 	return records, nil
 }
 
-func (s step) discard(ctx context.Context, spaces []string) error {
-	for _, space := range spaces {
+func (s step) discard(ctx context.Context) error {
+	for _, space := range s.spaces {
 		err := s.server.changeByPages(ctx, func(b *shard.Batch, from string) string {
 			if !b.StillLeaving(s.span, s.era) {
 				return ""

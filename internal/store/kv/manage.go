@@ -125,10 +125,13 @@ func (c *Client) RaiseFloor(ctx context.Context, version uint64) error {
 	}
 }
 
-// Era returns the present era of the given shard of the client's map.
-func (c *Client) Era(ctx context.Context, shard int) (Era, error) {
+// Settings returns the present settings and era of the given shard of the client's map, which must be set up.
+func (c *Client) Settings(ctx context.Context, shard int) (Settings, error) {
 	has, err := callShard(ctx, c, shard, OpConfigure, Settings{})
-	return has.Era, err
+	if err == nil && (has.Map == nil || has.Index != shard) {
+		err = Elsewhere.Err()
+	}
+	return has, err
 }
 
 // Load sends records to the given shard of the client's map.

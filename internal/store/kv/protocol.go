@@ -95,6 +95,9 @@ type Load struct {
 	Revision, Floor uint64
 	// Since, if set, is the new shard's era from before the pages of the Grant, which it refuses in any other.
 	Since Era `cbor:",omitzero"`
+	// Heard has the ID of each shard's last Loss, as the old shard knew them when it read the Page.
+	// A server of release.Previous gives none.
+	Heard []uint64 `cbor:",omitempty"`
 }
 
 // Span is the slots from From up to, but not including, To.

@@ -16,7 +16,8 @@ import (
 //  4. The old shard Discards its copies.
 //
 // Each step is durable and may be repeated, late or by two servers at once. But each relies on
-// those before it, so they must all fall within one era of each shard.
+// those before it, so they must all fall within one era of each shard. If the new shard's map
+// gives some of the slots to a later one, steps 2 and 3 are repeated for those; see Onward.
 
 // Era returns the shard's era. A batch ends one if it finds that the rows have gone back.
 func (v *View) Era() kv.Era {
@@ -54,6 +55,20 @@ func (b *Batch) Release(width int) kv.Load {
 		}
 	}
 	return kv.Load{Grant: s.leaving, Revision: b.head.revision, Floor: s.floor}
+}
+
+// Heard returns the kv.Load.Heard for the pages of this view.
+func (v *View) Heard() []uint64 { return slices.Clone(v.losses.heard) }
+
+// heardMore reports whether the shard knows of a loss that a giver did not. Neither shard would
+// apply it to that giver's page: this one has done so already, and the giver will do so too late.
+func (v *View) heardMore(giver []uint64) bool {
+	for shard, id := range v.losses.heard {
+		if id != 0 && (shard >= len(giver) || giver[shard] != id) {
+			return true
+		}
+	}
+	return false
 }
 
 // Discard deletes a page of the rows that a space has in span, which must have
@@ -120,6 +135,7 @@ func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
 		keys[i] = recordKey(kv.Key{Space: page.Next.From.Space, Name: e.Name})
 	}
 	b.fetch(slices.Clone(keys))
+	overtaken := !load.Restore && b.heardMore(load.Heard)
 	for i, e := range page.Entries {
 		if s.awaits(kv.Slot(e.Name)) {
 			b.head.used = b.head.used || !load.Restore
@@ -128,6 +144,9 @@ func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
 				// A record with a lifetime is a claim. What its holder has done since
 				// the backup is lost, so the holder must see that it was interrupted.
 				e.Revision = b.nextID()
+			}
+			if overtaken && e.Expiry.TrimAfter > 0 {
+				e.Revision, e.Value = b.nextID(), e.Value[:min(e.Expiry.TrimTo, len(e.Value))]
 			}
 			b.put(keys[i], b.stored(keys[i]), e.Record, e.Expiry)
 		} else if load.Restore {
