@@ -133,6 +133,7 @@ func (s *server) configure(ctx context.Context, want kv.Settings) (has kv.Settin
 	err = s.change(ctx, func(b *shard.Batch) {
 		rejected, has = b.Configure(want), b.Settings()
 		has.Era = b.Era()
+		s.learnWhomToTell(b, want.Map)
 	})
 	return has, cmp.Or(err, rejected)
 }

@@ -3,6 +3,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -10,7 +11,10 @@ import (
 	"github.com/placewell/placewell/internal/store/shard"
 )
 
-var errWithheld = outcome.Refused("the shard may have lost writes, and serves again once it has told every other shard")
+var (
+	errWithheld     = outcome.Refused("the shard may have lost writes, and serves again once it has told every other shard")
+	errShardUnknown = errors.New("the store has a shard whose servers this one has yet to learn of")
+)
 
 // viewRecords is view for a read whose records leave the shard. Epoch is that of the latest map among its clients.
 func (s *server) viewRecords(ctx context.Context, epoch uint64, requests []*kv.Request, read func(*shard.View)) error {
@@ -59,8 +63,25 @@ func (s *server) reportLoss(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var short bool
+	err = s.change(ctx, func(b *shard.Batch) {
+		b.LossTold(loss, told)
+		left, _ := b.UntoldLoss()
+		short = left == loss
+	})
+	if err == nil && short {
+		return errShardUnknown
+	}
 	s.log.Warn("this shard may have lost writes, so the answers that were stored until now are no longer replayed")
-	return s.change(ctx, func(b *shard.Batch) { b.LossTold(loss, told) })
+	return err
+}
+
+// learnWhomToTell gives the reports of a loss the managers' map. A shard with a move to
+// repeat cannot take that map, and repeats no move until it has told every shard.
+func (s *server) learnWhomToTell(b *shard.Batch, m *kv.Map) {
+	if _, untold := b.UntoldLoss(); untold && m != nil && m.Generation() == b.Settings().Map.Generation() {
+		s.peers.SetMap(m)
+	}
 }
 
 func (s *server) hearOfLoss(ctx context.Context, loss kv.Loss) (has kv.Settings, err error) {
@@ -76,7 +97,7 @@ func (s *server) checkLoss(ctx context.Context, known kv.LossCheck) (untold bool
 		// A shard that wrongly takes itself to be alone reports its loss once the managers correct it.
 		// It need not have heard of a second that is being added, unless it has just lost writes.
 		awaitsSecond := known.Shards == 2 && known.Moving && !b.Unconfirmed()
-		untold = untold || known.Shards > 1 && b.Alone() && !awaitsSecond
+		untold = untold || b.MayHaveMissed(known.Shards) || known.Shards > 1 && b.Alone() && !awaitsSecond
 	})
 	return untold, err
 }

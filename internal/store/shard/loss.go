@@ -164,9 +164,17 @@ func (v *View) MayHaveGiven(epoch uint64) bool {
 // Unconfirmed reports whether the shard has lost writes, and has not been given the map since.
 func (v *View) Unconfirmed() bool { return v.losses.unconfirmed }
 
+// MayHaveMissed reports whether some of so many shards are unknown to this one, which has lost writes and awaits the map.
+func (v *View) MayHaveMissed(shards int) bool {
+	l := &v.losses
+	return l.unconfirmed && l.shards != 0 && shards > l.shards
+}
+
 // confirm takes the managers' map as the one that the store had at the shard's last loss.
+// Any shard that this one learns of only now has yet to be told.
 func (b *Batch) confirm(m *kv.Map) {
 	if b.losses.unconfirmed && m != nil && !b.settings.shards.Newer(m.Epoch) {
+		b.losses.untold = b.losses.untold || b.MayHaveMissed(len(m.Shards))
 		b.losses.unconfirmed, b.losses.shards = false, len(m.Shards)
 		b.saveLosses()
 	}
@@ -181,9 +189,9 @@ func (v *View) serves(slot int) bool {
 	return v.settings.owns(slot) && !l.unconfirmed && (l.shards == 0 || kv.OwnerAmong(l.shards, slot) == v.settings.index)
 }
 
-// LossTold records that all of so many shards have heard of a loss.
+// LossTold records that all of so many shards have heard of a loss, unless the store is known to have had more.
 func (b *Batch) LossTold(loss kv.Loss, shards int) {
-	if last, untold := b.UntoldLoss(); untold && last == loss {
+	if last, untold := b.UntoldLoss(); untold && last == loss && shards >= b.losses.shards {
 		b.losses.untold = false
 		if b.losses.unconfirmed {
 			b.losses.shards = max(b.losses.shards, shards)
