@@ -25,12 +25,17 @@ type attempt struct {
 
 // attempt calls the base once. Go's transport resends a request that has a key, or
 // is harmless, when a reused connection breaks, and reports only the last send. That
-// is safe, but a refusal of it says nothing of those before. So connections are counted.
+// is safe until the key may expire, but a refusal of it says nothing of those before. So connections are counted.
 func (x *exchange) attempt() attempt {
 	var sought, got atomic.Int32
+	lastSend := x.lastSend()
 	request := x.request.WithContext(httptrace.WithClientTrace(x.request.Context(), &httptrace.ClientTrace{
 		GetConn: func(string) { sought.Add(1) },
-		GotConn: func(httptrace.GotConnInfo) { got.Add(1) },
+		GotConn: func(info httptrace.GotConnInfo) {
+			if got.Add(1) > 1 && x.key != "" && time.Now().After(lastSend) {
+				info.Conn.Close() // Nothing else is sure to stop the send, whatever the request's body.
+			}
+		},
 	}))
 	if request.GetBody != nil {
 		var err error

@@ -40,6 +40,8 @@ const (
 	// latestRetry bounds a retry that follows a long attempt, counting from the first. The
 	// request may have ended long before its connection broke, and its key does not last for ever.
 	latestRetry = DefaultPatience * 3 / 2
+	// lateWake is how long after the patience a send may begin, if it was due before.
+	lateWake = time.Second
 	// maxBody is the gateway's limit for a request with a key.
 	maxBody      = 8 << 20
 	firstPause   = 25 * time.Millisecond
@@ -275,6 +277,14 @@ func (x *exchange) renew() {
 	x.renewable = time.Time{}
 }
 
+// lastSend returns the time after which a request that may have run must not be sent again.
+func (x *exchange) lastSend() time.Time {
+	if x.renewable.After(x.giveUp) {
+		return x.renewable.Add(lateWake)
+	}
+	return x.giveUp.Add(lateWake)
+}
+
 // wait pauses before the next attempt, for a random part longer than it must, so
 // that clients that were refused together do not return together.
 func (x *exchange) wait(atLeast time.Duration) error {
@@ -289,6 +299,9 @@ func (x *exchange) wait(atLeast time.Duration) error {
 	ctx := x.request.Context()
 	if !sleep.For(ctx, pause) {
 		return context.Cause(ctx)
+	}
+	if x.doubt && time.Now().After(x.lastSend()) { // The process was paused.
+		return errNoPatience
 	}
 	x.retries++
 	x.request = x.request.Clone(ctx) // the base may still be reading the last attempt's header
