@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 )
 
 // A conversion should take from `previous` what the other form lacks. Where it does not, each
@@ -136,7 +135,7 @@ func (c crossing) restore(source, result, unchanged, previous []byte, meaning fu
 	if !r.IsValid() || !u.IsValid() || !p.IsValid() {
 		return result, nil
 	}
-	meant, decided := meaning(result), c.decided(source, result)
+	meant, decided := meaning(result), c.decided(source, result, previous)
 	// try merges the parts that keep allows. If the other form then reads otherwise, it returns where.
 	try := func(keep func(string) bool) (m *merger, merged []byte, upset []string) {
 		m = &merger{keep: keep, decided: decided}
@@ -180,20 +179,6 @@ func keepInGroups(paths []string, keep func(...string) []string) {
 	for _, part := range parts {
 		keep(upsetBy[part]...)
 	}
-}
-
-// decided returns the parts of result, which was converted from source, that the conversion computes from previous.
-func (c crossing) decided(source, result []byte) []string {
-	differ := func(previous []byte) []string {
-		other := c.try(source, previous)
-		if other == nil || c.to.same(other, result) {
-			return nil
-		}
-		return differences("", c.to.valueOf(other), c.to.valueOf(result))
-	}
-	// To fill some of a list or map from previous is not to decide all of it. A counter in one shows in a second run.
-	taken := slices.DeleteFunc(differ(nil), func(path string) bool { return strings.Contains(path, "[]") || strings.HasSuffix(path, "{}") })
-	return append(taken, differ(result)...)
 }
 
 // valueOf decodes data, or returns the zero Value.

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // A difference in what the conversions give may come from a field that is renamed, rounded or derived.
@@ -27,23 +28,27 @@ func (c crossing) dropsFromList(source, unchanged, previous []byte, lists []stri
 	if len(lists) == 0 || unchanged == nil || c.to.same(unchanged, previous) {
 		return ""
 	}
-	surplus, lacks := map[string]map[string]int{}, map[string]bool{} // by path, and then by encoded value
+	surplus, lacks := map[string]map[string]int{}, map[string]bool{} // by path, and then by encoded value, or "" for a blank
 	for count, data := range map[int][]byte{1: previous, -1: unchanged} {
 		eachUnmatched("", c.to.valueOf(data), c.from.typ, func(path string, field reflect.Value, proven bool) {
 			empty := field.IsZero() || (field.Kind() == reflect.Slice || field.Kind() == reflect.Map) && field.Len() == 0
-			if empty || !strings.Contains(path, "[]") {
+			if !strings.Contains(path, "[]") {
 				return
 			}
 			if surplus[path] == nil {
 				surplus[path], lacks[path] = map[string]int{}, proven
 			}
-			surplus[path][encodeAny(field)] += count
+			if empty {
+				surplus[path][""] += count
+			} else {
+				surplus[path][encodeAny(field)] += count
+			}
 		})
 	}
+	decided := sync.OnceValue(func() parts { return c.decided(source, unchanged, previous) })
 	for _, path := range slices.Sorted(maps.Keys(surplus)) {
-		maps.DeleteFunc(surplus[path], func(_ string, count int) bool { return count == 0 })
 		wanted := slices.ContainsFunc(lists, func(list string) bool { return strings.HasPrefix(path, list) })
-		if len(surplus[path]) == 0 || !wanted || slices.Contains(c.decided(source, unchanged), path) {
+		if !wanted || !lostAny(surplus[path]) || decided().touch(path) {
 			continue
 		}
 		// A list that the other form lacks altogether is kept as one part.
@@ -52,6 +57,17 @@ func (c crossing) dropsFromList(source, unchanged, previous []byte, lists []stri
 		}
 	}
 	return ""
+}
+
+// lostAny reports whether a field lost a value, given how many more elements had each one before. A blank,
+// such as false, is lost only if another value takes its place. An element that is only added loses nothing.
+func lostAny(surplus map[string]int) bool {
+	for value, count := range surplus {
+		if value != "" && (count > 0 || count < 0 && surplus[""] > 0) {
+			return true
+		}
+	}
+	return false
 }
 
 // ignores reports whether the way back gives the same for data whatever the field at path holds. It tries a blank, and
@@ -67,7 +83,7 @@ func (c crossing) ignores(data []byte, path string) (ignored bool) {
 			case bits == 0:
 				field.SetZero()
 			default:
-				enlarge(field, bits)
+				vary(field, bits)
 			}
 		})
 		if altered, _ := c.to.encode(value.Addr().Interface()); !found || !c.from.same(c.reverse().try(altered, nil), meant) {
@@ -75,30 +91,6 @@ func (c crossing) ignores(data []byte, path string) (ignored bool) {
 		}
 	}
 	return true
-}
-
-// enlarge makes the plain parts of v other than blank, with numbers of up to so many bits.
-func enlarge(v reflect.Value, bits int) {
-	switch {
-	case opaqueEncoder(v.Type()) != nil:
-	case v.CanInt():
-		v.SetInt(1<<min(bits, v.Type().Bits()-1) - 1)
-	case v.CanUint():
-		v.SetUint(1<<min(bits, v.Type().Bits()) - 1)
-	case v.CanFloat():
-		v.SetFloat(float64(int64(1)<<bits - 1))
-	case v.Kind() == reflect.String:
-		v.SetString(v.String() + "1")
-	case v.Kind() == reflect.Bool:
-		v.SetBool(true)
-	case v.Kind() == reflect.Struct:
-		fields, _ := storedFields(v.Type(), "") // The declaration has checked them.
-		for _, f := range fields {
-			enlarge(v.FieldByIndex(f.index), bits)
-		}
-	default:
-		eachInside("", v, func(_ string, part reflect.Value) { enlarge(part, bits) })
-	}
 }
 
 // eachInside visits what a pointer, list or map holds, which visit may change.

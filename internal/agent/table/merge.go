@@ -14,7 +14,7 @@ import (
 type merger struct {
 	keep func(path string) bool
 	// decided lists the parts that the conversion computes from previous. They are never overruled.
-	decided []string
+	decided parts
 	// offered lists the paths that keep was asked about, outermost first, and unkept the lists that got what the conversion gives.
 	offered, unkept []string
 }
@@ -25,7 +25,7 @@ func (m *merger) merge(path string, result, unchanged, previous reflect.Value) r
 	t := result.Type()
 	switch {
 	case alike(unchanged, previous):
-	case alike(result, unchanged) && m.keeps(path):
+	case alike(result, unchanged) && m.keeps(path, result, previous):
 		return previous
 	case isLeaf(t):
 	case t.Kind() == reflect.Struct:
@@ -47,12 +47,23 @@ func (m *merger) merge(path string, result, unchanged, previous reflect.Value) r
 	return result
 }
 
-func (m *merger) keeps(path string) bool {
-	if slices.ContainsFunc(m.decided, func(part string) bool { return within(part, path) || within(path, part) }) {
+// keeps reports whether previous takes the place of result. It never does if they differ in a decided part.
+func (m *merger) keeps(path string, result, previous reflect.Value) bool {
+	if len(m.decided) > 0 && slices.ContainsFunc(differences(path, result, previous), m.decided.touch) {
 		return false
 	}
 	m.offered = including(m.offered, path)
 	return m.keep(path)
+}
+
+// keysOf ends the path of the set of a map's keys, which is a part beside its entries.
+const keysOf = "{?}"
+
+type parts []string
+
+// touch reports whether the part at path is one of p, holds one or lies in one.
+func (p parts) touch(path string) bool {
+	return slices.ContainsFunc(p, func(part string) bool { return within(part, path) || within(path, part) })
 }
 
 // within reports whether the part at path is the one at outer, or lies in it.
@@ -123,16 +134,22 @@ func differences(path string, a, b reflect.Value) (paths []string) {
 		for _, f := range fields {
 			add(f.path, a.FieldByIndex(f.index), b.FieldByIndex(f.index))
 		}
-	case kind == reflect.Map && a.Len() != b.Len():
-		return []string{path + "{}"}
-	case a.Len() != b.Len():
-		return []string{path + "[]"}
 	case kind == reflect.Map:
+		shared := 0
 		for key, entry := range a.Seq2() {
-			add(path+"{}", entry, b.MapIndex(key))
+			if other := b.MapIndex(key); other.IsValid() {
+				shared++
+				add(path+"{}", entry, other)
+			}
+		}
+		if shared < max(a.Len(), b.Len()) {
+			paths = append(paths, path+keysOf)
 		}
 	default:
-		for i := range a.Len() {
+		if a.Len() != b.Len() {
+			paths = []string{path + "[]"}
+		}
+		for i := range min(a.Len(), b.Len()) {
 			add(path+"[]", a.Index(i), b.Index(i))
 		}
 	}
