@@ -62,7 +62,7 @@ func (d *dispatcher) pass() time.Duration {
 		orders := common
 		orders.Stranded = n.Leaving && !refuge
 		for _, v := range versions {
-			orders.Versions = append(orders.Versions, v.orders(n.Machine.Name, chores))
+			orders.Versions = append(orders.Versions, v.orders(n.Machine, chores))
 		}
 		n.Order(orders)
 	}
@@ -129,9 +129,9 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 	return ready
 }
 
-func (v *dispatch) orders(machine string, chores assignments) control.VersionOrders {
-	orders := v.common
-	orders.Slots, orders.Sources = v.plan.Slots[machine], v.spread.sources(machine)
+func (v *dispatch) orders(node control.Machine, chores assignments) control.VersionOrders {
+	orders, machine := v.common, node.Name
+	orders.Slots, orders.Sources = v.plan.SlotsOf(node), v.spread.sources(machine)
 	orders.Replace = v.replacements.Orders(machine)
 	if v.plan.Routes != nil {
 		orders.Peers, orders.Steering = v.directory.Peers(machine), v.directory.Steering(machine)

@@ -1,6 +1,9 @@
 package control
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // NoShape marks a process that is sent no new work.
 const NoShape = -1
@@ -12,6 +15,25 @@ type Plan struct {
 	// Slots lists the processes of each machine, by the machine's name. The
 	// shape of the first is the machine's home shape.
 	Slots map[string][]Slot
+	// Holders gives, for each module with MaxReplicas(1), the node that was last told to start it, if that is known.
+	Holders map[int]Incarnation
+}
+
+// SlotsOf returns the slots of one node. They lack any only copy that another node of its name
+// was given: it may have an older copy, which the planner has yet to hear of.
+func (p Plan) SlotsOf(node Machine) []Slot {
+	slots := p.Slots[node.Name]
+	if len(p.Holders) == 0 {
+		return slots
+	}
+	slots = slices.Clone(slots)
+	for i := range slots {
+		slots[i] = slots[i].Without(func(module int) bool {
+			holder, known := p.Holders[module]
+			return known && holder != node.Incarnation
+		})
+	}
+	return slots
 }
 
 // Slot is one process that a machine should run.
@@ -30,6 +52,20 @@ type Slot struct {
 	// Heap, if set, is what Modules are likely to hold in all, going by the last version
 	// for those that this one has not measured.
 	Heap int64 `json:",omitempty"`
+}
+
+// Without returns the slot without the unwanted modules, and leaves s as it is.
+func (s Slot) Without(unwanted func(module int) bool) Slot {
+	for i, module := range slices.Backward(s.Modules) {
+		if !unwanted(module) {
+			continue
+		}
+		s.Modules = slices.Concat(s.Modules[:i], s.Modules[i+1:])
+		if i < len(s.Sizes) {
+			s.Sizes = slices.Concat(s.Sizes[:i], s.Sizes[i+1:])
+		}
+	}
+	return s
 }
 
 // Routes is the part of a plan that is the same for every machine.

@@ -35,6 +35,10 @@ type fleet struct {
 type machine struct {
 	move.Machine
 	info control.Machine
+	// incarnation is that of the node that was last present under its name.
+	incarnation control.Incarnation
+	// limited is what the log is to say of its copies of modules with a replica limit.
+	limited limitedCopies
 	// here is set while it is present, known once it has been, and joined while it
 	// has a place in the layout. former is its last place.
 	here, known, joined bool
@@ -99,13 +103,13 @@ func (p *Planner) readFleet(machines []Machine, controls Controls) bool {
 			m.Aim(m.Occupied.And(p.earlier[m.Name].Or(p.unsized)))
 		}
 		if !m.known {
-			// What it already runs may be in use, so it is taken as it is.
-			m.known, m.Held, m.Serving = true, m.Running.Or(m.Occupied.And(m.Want)), m.Running
+			// What it already runs may be in use, so it is taken as it is. It may yet start a limited module that it was told to.
+			m.known, m.Held, m.Serving = true, m.Running.Or(m.Occupied.And(m.Want)).Or(m.limited.held), m.Running
 		}
 		if altered {
 			p.dropUnlabelled(m)
 		}
-		m.seenAt = p.now
+		m.seenAt, m.incarnation = p.now, in.Incarnation
 		if in.Slowed {
 			m.slowedAt = p.now
 		}

@@ -167,17 +167,10 @@ func (p *Planner) accountForAbsent() (elsewhere []int) {
 		if m.here {
 			continue
 		}
-		leased := p.now.Sub(m.seenAt) < p.controls.Lease
-		copies := m.Held
-		if _, silent := p.controls.Silent[m.Name]; silent && leased {
-			copies = copies.Or(m.Occupied) // one that was stopping may still be at work
-		}
-		for module := range copies.All() {
+		copies := p.copiesOn(m)
+		for module := range copies.held.Or(copies.stopping).All() {
 			limit := p.rules.Modules[module].Limit
-			if declared := p.program.Modules[module]; declared.MaxReplicas == 0 && declared.MaxShare == 0 {
-				continue
-			}
-			if leased {
+			if p.leased(m) {
 				if elsewhere == nil {
 					elsewhere = make([]int, len(replicas))
 				}

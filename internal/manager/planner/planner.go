@@ -75,11 +75,15 @@ type Planner struct {
 	unsized  layout.Set
 	isolated layout.Set
 	keyed    layout.Set
+	// limited holds the modules with MaxReplicas or MaxShare.
+	limited layout.Set
 	sizes
 	growth    growth
 	isolation isolation
-	// holders gives, for each module with MaxReplicas(1), the machine that was last told to start it.
-	holders map[int]string
+	// holders gives, for each module with MaxReplicas(1), the node that was last told to start it.
+	holders map[int]holder
+	// restoredCopies is the last leader's State.Copies, until the first Step.
+	restoredCopies map[string]CopiesState
 	// probedAt is when the last module was measured.
 	probedAt clock.Time
 	// sound holds, for each class, whether it has a member on which no module has failed.
@@ -120,7 +124,7 @@ func New(release *control.Release, from *State) *Planner {
 		version: release.Version, program: &release.Program,
 		random:    rand.New(rand.NewPCG(release.Version, 0)),
 		fleet:     fleet{byName: map[string]*machine{}},
-		holders:   map[int]string{},
+		holders:   map[int]holder{},
 		review:    review{strategy: &skiRental{}, effort: 1},
 		readiness: readiness{reason: "no machine is available"},
 		plan:      control.Plan{Routes: &control.Routes{}},
@@ -138,6 +142,9 @@ func New(release *control.Release, from *State) *Planner {
 		}
 		if module.Keyed {
 			p.keyed.Add(m)
+		}
+		if module.MaxReplicas > 0 || module.MaxShare > 0 {
+			p.limited.Add(m)
 		}
 	}
 	p.unsized, p.isolation.declared, p.growth = p.rules.Everything(), p.isolated, newGrowth(len(p.rules.Modules))
@@ -187,6 +194,7 @@ func (p *Planner) Step(now clock.Time, machines []Machine, controls Controls) (c
 	p.reviewPeriodically()
 	p.advance()
 	p.noteHolders()
+	p.noteCopies()
 	if p.controls.Frozen || p.controls.Rollout || p.migration.cause != none || !p.live {
 		p.disturbedAt = now
 	}
@@ -198,8 +206,8 @@ func (p *Planner) Step(now clock.Time, machines []Machine, controls Controls) (c
 // It clears by itself if machines join.
 func (p *Planner) Problem() error { return p.problem }
 
-// Revision rises when a decision is made that a new leader should know of. It
-// does not rise with each stage of a move, nor with each report.
+// Revision rises when a decision is made that a new leader should know of. It does not rise
+// with each report, nor with each stage of a move, unless that starts or stops a module with a replica limit.
 func (p *Planner) Revision() uint64 { return p.revision }
 
 // maxNotes bounds the decisions that wait for TakeNotes. Later ones are dropped.

@@ -33,7 +33,7 @@ func (p *Planner) processes(modules layout.Set) (processes []layout.Set) {
 // publish brings the plan up to date, and reports whether that changed it.
 func (p *Planner) publish() (control.Plan, bool) {
 	shapes, stranded := p.routing.shapes, p.stranded()
-	next := control.Plan{Routes: p.steer(stranded), Slots: p.plan.Slots}
+	next := control.Plan{Routes: p.steer(stranded), Slots: p.plan.Slots, Holders: p.knownHolders()}
 	renumbered := !slices.Equal(shapes, p.routing.shapes)
 	copied := false
 	edit := func() {
@@ -59,7 +59,7 @@ func (p *Planner) publish() (control.Plan, bool) {
 			delete(next.Slots, name)
 		}
 	}
-	changed := copied || next.Routes != p.plan.Routes
+	changed := copied || next.Routes != p.plan.Routes || !maps.Equal(next.Holders, p.plan.Holders)
 	p.plan = next
 	return next, changed
 }

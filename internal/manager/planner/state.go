@@ -33,6 +33,15 @@ type State struct {
 	Doubt int64
 	// Speeds gives the machines' speeds, by name. One that is not listed has 1.
 	Speeds map[string]float64
+	// Copies gives, by machine, the copies that count against replica limits, wherever
+	// the layout would have them. It is nil, and not just empty, if v0.5.0 made the State.
+	Copies map[string]CopiesState
+}
+
+// CopiesState is the modules with a replica limit that a machine is told to run, and
+// the others that it may still be running, as indexes of State.Modules.
+type CopiesState struct {
+	Held, Stopping []int `cbor:",omitempty" json:",omitempty"`
 }
 
 // ModuleState is what starting a module cost. Memory is 0 if that is not known.
@@ -46,8 +55,9 @@ type ModuleState struct {
 	// its own. Another version inherits neither, since its code may have been mended.
 	Grown   int64  `cbor:",omitempty" json:",omitempty"`
 	Crashed string `cbor:",omitempty" json:",omitempty"`
-	// Holder is the machine that was last told to start it, if it has MaxReplicas(1).
-	Holder string `cbor:",omitempty" json:",omitempty"`
+	// Holder and Incarnation identify the node that was last told to start it, if it has MaxReplicas(1).
+	Holder      string              `cbor:",omitempty" json:",omitempty"`
+	Incarnation control.Incarnation `cbor:",omitempty" json:",omitempty"`
 }
 
 // KindState is some machines and their modules, as indexes of State.Modules.
@@ -62,7 +72,8 @@ func (p *Planner) State() *State {
 	for m, module := range p.rules.Modules {
 		s.Modules = append(s.Modules, ModuleState{
 			Name: module.Name, Memory: p.measured[m], StartSeconds: module.Start, Hint: p.hints[m],
-			Grown: p.growth.planned[m], Crashed: p.isolation.inquiry.Reason(m), Holder: p.holders[m],
+			Grown: p.growth.planned[m], Crashed: p.isolation.inquiry.Reason(m),
+			Holder: p.holders[m].name, Incarnation: p.holders[m].incarnation,
 		})
 	}
 	index := map[layout.Set]int{}
@@ -74,12 +85,15 @@ func (p *Planner) State() *State {
 		}
 		s.Kinds[at].Machines = append(s.Kinds[at].Machines, name)
 	}
-	s.Speeds = p.speeds
+	s.Speeds, s.Copies = p.speeds, p.restoredCopies
 	if p.all != nil {
-		s.Speeds = make(map[string]float64, len(p.all))
+		s.Speeds, s.Copies = make(map[string]float64, len(p.all)), map[string]CopiesState{}
 	}
 	for _, m := range p.all {
 		s.Speeds[m.Name] = m.speed
+		if m.limited != (limitedCopies{}) {
+			s.Copies[m.Name] = CopiesState{Held: m.limited.held.List(), Stopping: m.limited.stopping.List()}
+		}
 		if p.placed && m.joined {
 			record(m.Name, m.Want)
 		} else if p.placed && !m.former.Empty() {
@@ -145,7 +159,7 @@ func (p *Planner) load(s *State) {
 			p.growth.planned[now[old]] = saved.Grown
 		}
 		if same && saved.Holder != "" {
-			p.holders[now[old]] = saved.Holder
+			p.holders[now[old]] = holder{saved.Holder, saved.Incarnation}
 		}
 		if same && saved.Crashed != "" {
 			p.isolation.inquiry.Convict(now[old], saved.Crashed)
@@ -165,20 +179,38 @@ func (p *Planner) load(s *State) {
 			p.earlier[name] = modules
 		}
 	}
+	if same {
+		p.restoredCopies = s.Copies
+	}
 	// The last leader may have let it serve, so it is treated as if it does.
 	if same && len(s.Kinds) > 0 && p.unsized.Empty() {
 		p.placed, p.live, p.restored = true, true, s.Kinds
 	}
 }
 
-// expectEarlier takes the machines of a restored layout to be running it still.
+// expectEarlier takes the machines of a restored layout to be running it still, except
+// that modules with a replica limit are where the last leader counted them.
 func (p *Planner) expectEarlier() {
-	if !p.placed {
-		return
+	if p.placed {
+		for name, modules := range p.earlier {
+			m := p.machineNamed(name)
+			if m.former, m.Want, m.Held = modules, modules, modules; p.restoredCopies != nil {
+				m.Held = modules.Minus(p.limited)
+			}
+		}
+		p.earlier, p.restored = nil, nil
 	}
-	for name, modules := range p.earlier {
+	for name, copies := range p.restoredCopies {
 		m := p.machineNamed(name)
-		m.former, m.Want, m.Held = modules, modules, modules
+		for module := range p.limited.All() {
+			if slices.Contains(copies.Held, module) {
+				m.limited.held.Add(module)
+			}
+			if slices.Contains(copies.Stopping, module) {
+				m.limited.stopping.Add(module)
+			}
+		}
+		m.Held, m.Occupied = m.Held.Or(m.limited.held), m.limited.stopping
 	}
-	p.earlier, p.restored = nil, nil
+	p.restoredCopies = nil
 }

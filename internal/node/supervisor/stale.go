@@ -14,19 +14,13 @@ import (
 // withoutUnlabelled returns a slot without the modules that require a label which this machine lacks. A plan
 // keeps the slots of an absent machine, and orders may come before the planner has seen how that returned.
 func (s *Supervisor) withoutUnlabelled(program *control.Program, wanted control.Slot) control.Slot {
-	for i, module := range slices.Backward(wanted.Modules) {
+	return wanted.Without(func(module int) bool {
 		if module >= len(program.Modules) {
-			continue
+			return false
 		}
-		if label := program.Modules[module].Label; label == "" || slices.Contains(s.config.Machine.Labels, label) {
-			continue
-		}
-		wanted.Modules = slices.Concat(wanted.Modules[:i], wanted.Modules[i+1:])
-		if i < len(wanted.Sizes) {
-			wanted.Sizes = slices.Concat(wanted.Sizes[:i], wanted.Sizes[i+1:])
-		}
-	}
-	return wanted
+		label := program.Modules[module].Label
+		return label != "" && !slices.Contains(s.config.Machine.Labels, label)
+	})
 }
 
 // Evict ends a version at once and forgets it, because its number now names another build.
