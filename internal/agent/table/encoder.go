@@ -220,7 +220,10 @@ func (e encoders) structure(t reflect.Type, path string) encoder {
 			field := v.FieldByIndex(m.index)
 			var blank []byte
 			if m.marshals {
-				blank = blankOf(m.typ, *m.encode)
+				// If its methods always vary, its memory decides, before they can change it.
+				if blank = blankOf(m.typ, *m.encode); blank != nil && !bytes.Equal(blankOf(m.typ, *m.encode), blank) {
+					blank = nil
+				}
 			}
 			if m.optional && blank == nil && isBlank(field) {
 				continue
@@ -228,7 +231,7 @@ func (e encoders) structure(t reflect.Type, path string) encoder {
 			if buf, err = (*m.encode)(append(buf, m.key...), field, depth+1); err != nil {
 				return nil, err
 			}
-			// Methods that vary, as with a nonce or a time, cannot show that it is not blank.
+			// Methods that have varied since, as with a time, cannot show that it is not blank.
 			if blank != nil && (bytes.Equal(buf[start+len(m.key):], blank) || !bytes.Equal(blankOf(m.typ, *m.encode), blank)) && isBlank(field) {
 				buf = buf[:start]
 				continue

@@ -151,3 +151,26 @@ func TestABlankOptionalFieldWhoseMethodsVaryStaysBlank(t *testing.T) {
 		}
 	}
 }
+
+// A cachedSeal remembers what it was last stored as.
+type cachedSeal struct{ stored string }
+
+func (c *cachedSeal) UnmarshalBinary(data []byte) error {
+	c.stored = string(data)
+	return nil
+}
+
+func (c *cachedSeal) MarshalBinary() ([]byte, error) {
+	c.stored = rand.Text()
+	return []byte(c.stored), nil
+}
+
+func TestABlankOptionalFieldThatCachesItsEncodingStaysBlank(t *testing.T) {
+	type card struct {
+		PIN cachedSeal `cbor:",omitzero"`
+	}
+	f := must.Have(newFormat(reflect.TypeFor[card](), 0))(t)
+	if back := must.Have(f.decode(must.Have(f.encode(&card{}))(t)))(t).(*card); back.PIN.stored != "" {
+		t.Error("it read back as set")
+	}
+}
