@@ -120,9 +120,15 @@ func (c *cluster) startManager(address string) {
 	if c.dirs[address] == "" {
 		c.dirs[address] = c.TempDir()
 	}
+	var listener net.Listener
+	c.eventually("the last manager's listener has closed", func() bool {
+		var err error
+		listener, err = net.Listen("tcp", address)
+		return err == nil
+	})
 	dialer := c.dialer(pki.Manager)
 	config := manager.Config{
-		Dir: c.dirs[address], Listener: must(net.Listen("tcp", address))(c.T), Address: address, Managers: c.addresses,
+		Dir: c.dirs[address], Listener: listener, Address: address, Managers: c.addresses,
 		Credential: dialer.Credential, Dialer: dialer, Authority: c.authority, Lease: c.lease, Logger: c.logger(address),
 	}
 	c.stops[address] = c.start(func(ctx context.Context) {
