@@ -125,3 +125,11 @@ The same runs, with a084c0c before and 1765132 after. They also cover the detour
 
 A write to PostgreSQL took 0.1 ms more in each pair of runs, and a `Put` about 0.1 µs more of its own process's time. One run of the call that can be cancelled
 is an unexplained outlier. The other differences are within the spread.
+
+## Costs that were not timed in turns
+
+- If a conversion does not give back a stored value, each merge runs it up to three more times for each field that it changes or that the other form lacks. With one
+  forgotten field, single reads after an old write took about five times as long: 0.8 ms for a list of 10 elements, and 0.5 s for one of 9,000.
+- A record may hold one more copy of the old form for each part that the old version changes and changes back, up to 256 KiB for several. The new version converts each.
+- After a restore or recovery, a build of v0.5.0 that calls `Settle` waits for one lease and for a reading of every idempotency key.
+- A giver that is several moves behind copies some records once for each move.
