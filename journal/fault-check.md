@@ -807,3 +807,19 @@ These are the changes from 3875bd0 to e5b7be1, and some earlier ones to the test
 The failure above had two causes in the product. The other machines [diverted their failing payments](stalled-calls.md#calls-that-all-fail) to the one without the store, which is why it held up so many.
 And the judge [counted that fault in its baseline](judging.md#a-known-fault-counted-twice). With both fixed and the audit unchanged, it ran once more, whole, in 360 s. All 39 top-level tests passed, and none was skipped.
 The fixes' author made that run, and the fixes have had no second review.
+
+## The last runs before v0.6.0
+
+`.ci/faults` ran whole at 9d60e14, on 12 cores of a host whose other 20 were busy, and **three of its parts failed**. The scenarios, the 200 rollouts and 13 of the 14 workloads passed.
+
+| Part | What failed | Afterwards, at a419002 or b080657 |
+| --- | --- | --- |
+| The audit | 15 tests. The failures that were read were of availability, or commands and waits that timed out. | A second whole run, on 18 cores at a load average of 200, failed 6 tests in the same ways, and ran out of descriptors. Those 6 passed when run four at a time. No whole run has passed on this code. |
+| The overload triggers | `impatient:3` did not recover, which is [a known issue](bugs/overload-feeds-itself.md). | It was not run again. |
+| `faults-busy-links` | 7 violations. Those that were printed were of requests that were refused, failed or timed out. | It passed once on 16 idle cores. |
+
+Starvation is the likely cause, but that was not proved. `TestReplicasThatLeakAreReplacedInTurn` also timed out once at that load average, and then passed each time on a quieter host.
+
+At b080657, 164 of the 170 cases of known bugs were right. The other six are outdated, as their files in [bugs](bugs) explain: one fails, and five give no verdict.
+
+No model other than its author has tried a fix that came after 1765132. The last independent check of clients' records was of that commit.
