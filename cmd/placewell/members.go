@@ -39,6 +39,7 @@ type member struct {
 	listener net.Listener
 	// address is the one that other members dial.
 	address string
+	zone    string
 	metrics *metrics.Registry
 }
 
@@ -49,6 +50,7 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 	dir := flags.String("dir", "", "the `directory` for this server's data (required)")
 	listen := flags.String("listen", ":"+port, "the `address` on which to listen for other members")
 	advertise := flags.String("advertise", "", "the `address` that they should dial (default: --listen, or this host's name)")
+	zone := flags.String("zone", "", "the `name` of the zone that fails with this server; replicas are spread over zones")
 	metricsAddress := flags.String("metrics", "",
 		"serve Prometheus metrics on this `address`, to anyone who can reach it (default: nowhere)")
 	cmd.Args = cobra.NoArgs
@@ -71,7 +73,7 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 			return fmt.Errorf("--listen: %w", err)
 		}
 		defer listener.Close()
-		m := member{Member: enrol.Member{File: file, Path: *credential, Dir: *dir}, listener: listener}
+		m := member{Member: enrol.Member{File: file, Path: *credential, Dir: *dir}, listener: listener, zone: *zone}
 		if ip := listener.Addr().(*net.TCPAddr).IP; !ip.IsUnspecified() {
 			m.From = ip.String()
 		}
@@ -88,6 +90,7 @@ func serve(cmd *cobra.Command, role pki.Role, port string, run func(*cobra.Comma
 			m.metrics = new(metrics.Registry)
 			m.metrics.Add(func(p metrics.Page) {
 				p.Gauge("build_info", "Always 1. Its label is the release of Placewell that this server runs.", 1, "release", release.Current.String())
+				p.Gauge("zone_info", "Always 1. Its label is this server's --zone.", 1, "zone", *zone)
 			})
 			go func() {
 				if err := m.metrics.Serve(scrapes); err != nil {

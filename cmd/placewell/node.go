@@ -37,7 +37,6 @@ requests before it exits. A second signal ends it at once.`,
 	machine := control.Machine{Platform: hostPlatform}
 	flags := cmd.Flags()
 	flags.StringVar(&machine.Name, "name", "", "the machine's name, unique in the cluster (default: the host's)")
-	flags.StringVar(&machine.Zone, "zone", "", "the zone that fails with it; replicas are spread over zones")
 	flags.StringSliceVar(&machine.Labels, "label", nil, "a `label` that modules may require")
 	flags.Float64Var(&machine.Cores, "cores", float64(runtime.GOMAXPROCS(0)), "the cores that each of its processes may use")
 	memory := flags.Float64("module-memory-mib", 0,
@@ -93,7 +92,7 @@ requests before it exits. A second signal ends it at once.`,
 		hostname, _ := os.Hostname() // the advertised address names the machine well enough without it
 		machine.Name = cmp.Or(machine.Name, hostname, m.address)
 		machine.Address, machine.Gateway = m.address, scheme+net.JoinHostPort(host, fmt.Sprint(gateway.Port))
-		m.Name = machine.Name
+		m.Name, machine.Zone = machine.Name, m.zone
 		config.Machine, config.Member = machine, m.Member
 		go batchpoll.Run(cmd.Context())
 		return node.Run(cmd.Context(), config)
