@@ -1,0 +1,54 @@
+# Runs checks side by side, each on cores of its own, so that none can starve another.
+# Set $out to a directory for the logs, call `check` for each, longest first, and then `finish`.
+
+free=()
+for range in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do
+  free+=($(seq "${range%-*}" "${range#*-}"))
+done
+allowed=${#free[@]}
+names=()
+declare -A held=() # the cores of each running check, by its process id
+
+# check NAME CORES COMMAND... starts the command once that many cores are free.
+# A host with fewer gives it all that it has, so there the checks run in series.
+check() {
+  local name=$1 wanted=$(($2 < allowed ? $2 : allowed))
+  shift 2
+  while ((${#free[@]} < wanted)); do reclaim; done
+  local cores="${free[*]:0:wanted}"
+  free=("${free[@]:wanted}")
+  names+=("$name")
+  echo FAIL "$name" >"$out/$name.verdict" # stands unless the check gets to its end
+  record "$name" "${cores// /,}" "$@" &
+  held[$!]=$cores
+}
+
+# record runs one check, and writes its log and its verdict.
+record() {
+  local name=$1 cores=$2 began=$SECONDS verdict=ok TIMEFORMAT='%0R s, CPU %0U+%0S s' took
+  shift 2
+  echo "at $began s, $name starts on cores $cores"
+  echo "== $name: $*" >"$out/$name.log"
+  took=$({ time taskset -c "$cores" "$@" >>"$out/$name.log" 2>&1; } 2>&1) || verdict=FAIL
+  printf '%-4s  %-20s from %4d s for %s\n' "$verdict" "$name" "$began" "$took" >"$out/$name.verdict"
+}
+
+# reclaim takes back the cores of the checks that have ended, or else waits a moment.
+reclaim() {
+  sleep 0.2
+  for pid in "${!held[@]}"; do
+    if [[ ! -e /proc/$pid ]]; then
+      free+=(${held[$pid]})
+      unset "held[$pid]"
+    fi
+  done
+}
+
+# finish waits for every check, prints the verdicts, and fails if any check did.
+finish() {
+  wait
+  local verdicts=$(for name in "${names[@]}"; do cat "$out/$name.verdict"; done)
+  echo "$verdicts"
+  echo "in all, $SECONDS s on $allowed cores"
+  ! grep -qv '^ok ' <<<"$verdicts"
+}
