@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/testing/simnet"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -32,6 +31,7 @@ const (
 type cluster struct {
 	*testing.T
 	*admin.Client
+	network    *simnet.Network // nil in real time
 	authority  *pki.Authority
 	nodeDialer *rpc.Dialer
 	lease      time.Duration
@@ -46,6 +46,9 @@ type cluster struct {
 // newCluster starts nothing.
 func newCluster(t *testing.T, managers int, length time.Duration) *cluster {
 	c := &cluster{T: t, lease: length, memory: 100 * moduleMemory, dirs: map[string]string{}, stops: map[string]func(){}}
+	if simulating.Load() {
+		c.network = simnet.New(1)
+	}
 	c.authority = must(pki.NewAuthority())(t)
 	c.nodeDialer = c.dialer(pki.Node)
 	for range managers {
@@ -58,7 +61,9 @@ func newCluster(t *testing.T, managers int, length time.Duration) *cluster {
 
 // startCluster returns a cluster whose machines have joined.
 func startCluster(t *testing.T, managers, machines int, length time.Duration) *cluster {
-	t.Parallel()
+	if !simulating.Load() {
+		t.Parallel()
+	}
 	c := newCluster(t, managers, length)
 	for _, address := range c.addresses {
 		c.startManager(address)
@@ -81,18 +86,6 @@ func (c *cluster) join(machines int) {
 		c.addPuppet(fmt.Sprint("n", i))
 	}
 	c.eventually("the machines join", func() bool { return len(c.status().Machines) == machines })
-}
-
-// freeAddress is on a loopback address of its own, so that it stays free while a
-// server that restarts is down.
-func (c *cluster) freeAddress() string {
-	listener := must(net.Listen("tcp", fmt.Sprintf("127.77.%d.%d:0", rand.N(256), 1+rand.N(254))))(c.T)
-	defer listener.Close()
-	return listener.Addr().String()
-}
-
-func (c *cluster) dialer(role pki.Role) *rpc.Dialer {
-	return &rpc.Dialer{Credential: must(c.authority.Issue(role, "test"))(c.T)}
 }
 
 // start runs work until the test ends or stop is called.
@@ -120,15 +113,9 @@ func (c *cluster) startManager(address string) {
 	if c.dirs[address] == "" {
 		c.dirs[address] = c.TempDir()
 	}
-	var listener net.Listener
-	c.eventually("the last manager's listener has closed", func() bool {
-		var err error
-		listener, err = net.Listen("tcp", address)
-		return err == nil
-	})
 	dialer := c.dialer(pki.Manager)
 	config := manager.Config{
-		Dir: c.dirs[address], Listener: listener, Address: address, Managers: c.addresses,
+		Dir: c.dirs[address], Listener: c.listen(address), Address: address, Managers: c.addresses,
 		Credential: dialer.Credential, Dialer: dialer, Authority: c.authority, Lease: c.lease, Logger: c.logger(address),
 	}
 	c.stops[address] = c.start(func(ctx context.Context) {

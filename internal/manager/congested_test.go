@@ -15,7 +15,8 @@ import (
 // A congestedLink delays all that one manager reads, once it is jammed.
 type congestedLink struct {
 	net.Listener
-	jammed atomic.Bool
+	connect func(ctx context.Context, network, address string) (net.Conn, error)
+	jammed  atomic.Bool
 }
 
 func (l *congestedLink) Accept() (net.Conn, error) {
@@ -24,7 +25,7 @@ func (l *congestedLink) Accept() (net.Conn, error) {
 }
 
 func (l *congestedLink) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	conn, err := new(net.Dialer).DialContext(ctx, network, address)
+	conn, err := l.connect(ctx, network, address)
 	return congestedConn{conn, l}, err
 }
 
@@ -42,31 +43,33 @@ func (c congestedConn) Read(b []byte) (int, error) {
 }
 
 func TestALeaderWithACongestedLinkGivesWay(t *testing.T) {
-	t.Parallel()
-	c, links := newCluster(t, 3, lease.DefaultLength), map[string]*congestedLink{}
-	for _, address := range c.addresses {
-		link, dialer := &congestedLink{Listener: must(net.Listen("tcp", address))(t)}, c.dialer(pki.Manager)
-		links[address], dialer.Network = link, link.dial
-		config := manager.Config{
-			Dir: t.TempDir(), Listener: link, Address: address, Managers: c.addresses,
-			Credential: dialer.Credential, Dialer: dialer, Lease: c.lease, Logger: c.logger(address),
-		}
-		c.start(func(ctx context.Context) {
-			if err := manager.Run(ctx, config); err != nil {
-				t.Errorf("manager %s: %v", address, err)
+	simulate(t, func(t *testing.T) {
+		c, links := newCluster(t, 3, lease.DefaultLength), map[string]*congestedLink{}
+		for _, address := range c.addresses {
+			link, dialer := &congestedLink{Listener: c.listen(address)}, c.dialer(pki.Manager)
+			links[address] = link
+			link.connect, dialer.Network = dialer.Network, link.dial
+			config := manager.Config{
+				Dir: t.TempDir(), Listener: link, Address: address, Managers: c.addresses,
+				Credential: dialer.Credential, Dialer: dialer, Lease: c.lease, Logger: c.logger(address),
 			}
+			c.start(func(ctx context.Context) {
+				if err := manager.Run(ctx, config); err != nil {
+					t.Errorf("manager %s: %v", address, err)
+				}
+			})
+		}
+		c.ok(c.Bootstrap(t.Context()))
+		c.join(3)
+		leader := c.status().Leader
+		links[leader].jammed.Store(true)
+		for _, p := range c.puppets { // TCP has backed off
+			p.with(func() { p.deaf = true })
+		}
+		c.eventually("another manager leads", func() bool {
+			status, err := c.Status(t.Context())
+			return err == nil && status.Leader != leader
 		})
-	}
-	c.ok(c.Bootstrap(t.Context()))
-	c.join(3)
-	leader := c.status().Leader
-	links[leader].jammed.Store(true)
-	for _, p := range c.puppets { // TCP has backed off
-		p.with(func() { p.deaf = true })
-	}
-	c.eventually("another manager leads", func() bool {
-		status, err := c.Status(t.Context())
-		return err == nil && status.Leader != leader
+		links[leader].jammed.Store(false)
 	})
-	links[leader].jammed.Store(false)
 }

@@ -39,30 +39,32 @@ func states(replicas []admin.Replica) (all []string) {
 }
 
 func TestADeadMachineStaysListedUntilItIsRemoved(t *testing.T) {
-	c := startCluster(t, 3, 5, shortLease)
-	c.deploy("b1", build(3, ""))
-	must(c.Drain(t.Context(), "n3", true))(t)
-	stopping := c.puppets[4]
-	stopping.with(func() { stopping.leaving = true })
-	c.lists("n0 up, n1 up, n2 up, n3 drained, n4 drained")
-	for _, p := range c.puppets[1:] {
-		p.stop()
-	}
-	c.lists("n0 up, n1 expired, n2 expired")
-	c.changeLeader()
-	c.lists("n0 up, n1 expired, n2 expired")
-	c.equal(c.machine("n1").Address, "n1:1")
-	c.equal(c.deploy("b2", build(3, "")).State, admin.Done)
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 3, 5, shortLease)
+		c.deploy("b1", build(3, ""))
+		must(c.Drain(t.Context(), "n3", true))(t)
+		stopping := c.puppets[4]
+		stopping.with(func() { stopping.leaving = true })
+		c.lists("n0 up, n1 up, n2 up, n3 drained, n4 drained")
+		for _, p := range c.puppets[1:] {
+			p.stop()
+		}
+		c.lists("n0 up, n1 expired, n2 expired")
+		c.changeLeader()
+		c.lists("n0 up, n1 expired, n2 expired")
+		c.equal(c.machine("n1").Address, "n1:1")
+		c.equal(c.deploy("b2", build(3, "")).State, admin.Done)
 
-	c.mentions(c.Remove(t.Context(), "n1", "n0"), "n0 is up")
-	c.mentions(c.Remove(t.Context(), "n1", "n9"), `no machine is named "n9"`)
-	c.equal(c.listed(), "n0 up, n1 expired, n2 expired")
-	c.ok(c.Remove(t.Context(), "n1"))
-	c.equal(c.listed(), "n0 up, n2 expired")
-	c.changeLeader()
-	c.lists("n0 up, n2 expired")
+		c.mentions(c.Remove(t.Context(), "n1", "n0"), "n0 is up")
+		c.mentions(c.Remove(t.Context(), "n1", "n9"), `no machine is named "n9"`)
+		c.equal(c.listed(), "n0 up, n1 expired, n2 expired")
+		c.ok(c.Remove(t.Context(), "n1"))
+		c.equal(c.listed(), "n0 up, n2 expired")
+		c.changeLeader()
+		c.lists("n0 up, n2 expired")
 
-	c.addPuppet("n1")
-	c.addPuppet("n2")
-	c.lists("n0 up, n1 up, n2 up")
+		c.addPuppet("n1")
+		c.addPuppet("n2")
+		c.lists("n0 up, n1 up, n2 up")
+	})
 }

@@ -29,59 +29,65 @@ func (c *cluster) deployBad(d admin.Deploy, progress func(admin.Rollout)) (admin
 }
 
 func TestABadVersionIsRolledBackAndAGoodOneStands(t *testing.T) {
-	c := startCluster(t, 1, 3, shortLease)
-	c.equal(c.deploy("b1", judged("")).Verdict, "")
-	good := c.deploy("b2", judged(""))
-	c.equal(good.Verdict, admin.Good)
-	bad, err := c.deployBad(judged(answers500), nil)
-	c.mentions(err, "version 4 runs the build of version 2")
-	c.allAdmit(bad.Undone)
-	status := c.status()
-	back := status.Rollouts[3]
-	if back.Binary != good.Binary || back.Verdict != "" || back.By != "placewell" || status.Routes[0].Statuses["5xx"] == 0 {
-		t.Errorf("the rollback is %+v, and the route %+v", back, status.Routes[0])
-	}
-	// An operator who has not noticed goes no further back.
-	c.equal(must(c.Rollback(t.Context(), admin.Deploy{}, nil))(t).Version, back.Version)
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3, shortLease)
+		c.equal(c.deploy("b1", judged("")).Verdict, "")
+		good := c.deploy("b2", judged(""))
+		c.equal(good.Verdict, admin.Good)
+		bad, err := c.deployBad(judged(answers500), nil)
+		c.mentions(err, "version 4 runs the build of version 2")
+		c.allAdmit(bad.Undone)
+		status := c.status()
+		back := status.Rollouts[3]
+		if back.Binary != good.Binary || back.Verdict != "" || back.By != "placewell" || status.Routes[0].Statuses["5xx"] == 0 {
+			t.Errorf("the rollback is %+v, and the route %+v", back, status.Routes[0])
+		}
+		// An operator who has not noticed goes no further back.
+		c.equal(must(c.Rollback(t.Context(), admin.Deploy{}, nil))(t).Version, back.Version)
 
-	unjudged := build(3, answers500)
-	c.equal(c.deploy("bad", unjudged).Verdict, "")
-	c.allAdmit(5)
+		unjudged := build(3, answers500)
+		c.equal(c.deploy("bad", unjudged).Verdict, "")
+		c.allAdmit(5)
+	})
 }
 
 func TestANewLeaderGoesOnJudging(t *testing.T) {
-	c := startCluster(t, 3, 3, shortLease)
-	c.deploy("b1", judged(""))
-	c.deploy("b2", judged(""))
-	var once sync.Once
-	bad, err := c.deployBad(judged(answers500), func(r admin.Rollout) {
-		if r.State == admin.Draining {
-			once.Do(func() { c.stopLeader() })
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 3, 3, shortLease)
+		c.deploy("b1", judged(""))
+		c.deploy("b2", judged(""))
+		var once sync.Once
+		bad, err := c.deployBad(judged(answers500), func(r admin.Rollout) {
+			if r.State == admin.Draining {
+				once.Do(func() { c.stopLeader() })
+			}
+		})
+		// Only the last leader's notes can have told it of version 2's requests.
+		if c.allAdmit(bad.Undone); strings.Contains(err.Error(), "0 of 0 under") {
+			t.Error(err)
 		}
 	})
-	// Only the last leader's notes can have told it of version 2's requests.
-	if c.allAdmit(bad.Undone); strings.Contains(err.Error(), "0 of 0 under") {
-		t.Error(err)
-	}
 }
 
 func TestNoVerdictGoesBackOverABreakingChange(t *testing.T) {
-	c := startCluster(t, 1, 2, shortLease)
-	a, b := schema.Form{ID: 1, Label: "A"}, schema.Form{ID: 2, Label: "B"}
-	old, breaking := judged(""), judged(answers500)
-	old.Release.Program.Tables = []schema.Table{{Name: "stock", Forms: []schema.Form{a}, Writable: 1}}
-	breaking.Release.Program.Tables, breaking.AllowBreaking = []schema.Table{{Name: "stock", Forms: []schema.Form{b, a}, Writable: 1}}, true
-	c.deploy("b1", old)
-	bad, err := c.deployBad(breaking, nil)
-	c.mentions(err, "STILL SERVES")
-	c.mentions(err, `table "stock"`)
-	c.allAdmit(bad.Version)
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2, shortLease)
+		a, b := schema.Form{ID: 1, Label: "A"}, schema.Form{ID: 2, Label: "B"}
+		old, breaking := judged(""), judged(answers500)
+		old.Release.Program.Tables = []schema.Table{{Name: "stock", Forms: []schema.Form{a}, Writable: 1}}
+		breaking.Release.Program.Tables, breaking.AllowBreaking = []schema.Table{{Name: "stock", Forms: []schema.Form{b, a}, Writable: 1}}, true
+		c.deploy("b1", old)
+		bad, err := c.deployBad(breaking, nil)
+		c.mentions(err, "STILL SERVES")
+		c.mentions(err, `table "stock"`)
+		c.allAdmit(bad.Version)
 
-	// A later rollback passes over the build that was judged bad.
-	fixed := breaking
-	fixed.Release.Config, fixed.JudgeFor = nil, -1
-	c.deploy("fixed", fixed)
-	_, err = c.Rollback(t.Context(), admin.Deploy{}, nil)
-	c.mentions(err, `table "stock"`)
-	c.equal(must(c.Rollback(t.Context(), admin.Deploy{To: bad.Version}, nil))(t).Binary, bad.Binary)
+		// A later rollback passes over the build that was judged bad.
+		fixed := breaking
+		fixed.Release.Config, fixed.JudgeFor = nil, -1
+		c.deploy("fixed", fixed)
+		_, err = c.Rollback(t.Context(), admin.Deploy{}, nil)
+		c.mentions(err, `table "stock"`)
+		c.equal(must(c.Rollback(t.Context(), admin.Deploy{To: bad.Version}, nil))(t).Binary, bad.Binary)
+	})
 }

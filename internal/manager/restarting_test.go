@@ -38,18 +38,22 @@ func (c *cluster) stopOnlyReplica() (awaits func(*puppet) bool) {
 
 // It has one manager, so that no stall can bring another leader.
 func TestAMachineThatJoinsAwaitsTheModuleOfARestartingNode(t *testing.T) {
-	c := startCluster(t, 1, 1, 10*shortLease)
-	awaits := c.stopOnlyReplica()
-	c.equal(awaits(c.addPuppet("early")), true)
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 1, 10*shortLease)
+		awaits := c.stopOnlyReplica()
+		c.equal(awaits(c.addPuppet("early")), true)
+	})
 }
 
 func TestANewLeaderAwaitsTheModuleOfARestartingNode(t *testing.T) {
-	c := startCluster(t, 3, 1, 10*shortLease)
-	awaits := c.stopOnlyReplica()
-	c.stopLeader()
-	var wrong error
-	if !awaits(c.addPuppet("late")) {
-		wrong = errors.New("calls to the module no longer wait for it")
-	}
-	knownbug.Expect(t, "new-leader-forgets-restarting-node", wrong)
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 3, 1, 10*shortLease)
+		awaits := c.stopOnlyReplica()
+		c.stopLeader()
+		var wrong error
+		if !awaits(c.addPuppet("late")) {
+			wrong = errors.New("calls to the module no longer wait for it")
+		}
+		knownbug.Expect(t, "new-leader-forgets-restarting-node", wrong)
+	})
 }

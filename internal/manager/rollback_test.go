@@ -8,44 +8,46 @@ import (
 )
 
 func TestARollbackIsAimedAndCanBeUndone(t *testing.T) {
-	c := startCluster(t, 1, 2, shortLease)
-	for _, binary := range []string{"b1", "b2", "b3", "b4", "b4"} {
-		d := build(3, "")
-		if d.Commit, d.By, d.Message = "c-"+binary, "ann", "ship it"; binary == "b4" {
-			d.Release.Config = []byte("[m0]\ntoken = 'secret'\n")
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2, shortLease)
+		for _, binary := range []string{"b1", "b2", "b3", "b4", "b4"} {
+			d := build(3, "")
+			if d.Commit, d.By, d.Message = "c-"+binary, "ann", "ship it"; binary == "b4" {
+				d.Release.Config = []byte("[m0]\ntoken = 'secret'\n")
+			}
+			c.deploy(binary, d)
 		}
-		c.deploy(binary, d)
-	}
-	if r := c.status().Rollouts[3]; r.Commit != "c-b4" || r.By != "ann" || r.Message != "ship it" || r.Settings != "adds m0.token" {
-		t.Errorf("history has %+v", r)
-	}
-	for version, why := range map[uint64]string{5: "serves now", 9: "no version 9"} {
-		_, err := c.Rollback(t.Context(), admin.Deploy{To: version}, nil)
-		c.mentions(err, why)
-	}
-
-	// Those who race make one rollback, and so does one who comes late. It passes over version 4, which is version 5's twin.
-	var racers sync.WaitGroup
-	rollBack := func() {
-		r, err := c.Rollback(t.Context(), admin.Deploy{}, nil)
-		if err != nil || r.Version != 6 || r.Restores != 3 || r.Commit != "c-b3" || r.Settings != "removes m0.token" {
-			t.Errorf("%v: %+v", err, r)
+		if r := c.status().Rollouts[3]; r.Commit != "c-b4" || r.By != "ann" || r.Message != "ship it" || r.Settings != "adds m0.token" {
+			t.Errorf("history has %+v", r)
 		}
-	}
-	for range 3 {
-		racers.Go(rollBack)
-	}
-	racers.Wait()
-	rollBack()
+		for version, why := range map[uint64]string{5: "serves now", 9: "no version 9"} {
+			_, err := c.Rollback(t.Context(), admin.Deploy{To: version}, nil)
+			c.mentions(err, why)
+		}
 
-	for range 2 {
-		r := must(c.Rollback(t.Context(), admin.Deploy{To: 1}, nil))(t)
-		c.equal([2]uint64{r.Version, r.Restores}, [2]uint64{7, 1})
-	}
-	c.allAdmit(7)
+		// Those who race make one rollback, and so does one who comes late. It passes over version 4, which is version 5's twin.
+		var racers sync.WaitGroup
+		rollBack := func() {
+			r, err := c.Rollback(t.Context(), admin.Deploy{}, nil)
+			if err != nil || r.Version != 6 || r.Restores != 3 || r.Commit != "c-b3" || r.Settings != "removes m0.token" {
+				t.Errorf("%v: %+v", err, r)
+			}
+		}
+		for range 3 {
+			racers.Go(rollBack)
+		}
+		racers.Wait()
+		rollBack()
 
-	// Every build that a rollback has left can be restored by name.
-	r := must(c.Rollback(t.Context(), admin.Deploy{To: 4, WithSettings: true}, nil))(t)
-	c.equal(r.Restores, 4)
-	c.equal(r.Settings, "adds m0.token")
+		for range 2 {
+			r := must(c.Rollback(t.Context(), admin.Deploy{To: 1}, nil))(t)
+			c.equal([2]uint64{r.Version, r.Restores}, [2]uint64{7, 1})
+		}
+		c.allAdmit(7)
+
+		// Every build that a rollback has left can be restored by name.
+		r := must(c.Rollback(t.Context(), admin.Deploy{To: 4, WithSettings: true}, nil))(t)
+		c.equal(r.Restores, 4)
+		c.equal(r.Settings, "adds m0.token")
+	})
 }

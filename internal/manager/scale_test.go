@@ -22,6 +22,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/manager"
@@ -60,6 +61,7 @@ func TestMain(m *testing.M) {
 		}
 		os.Exit(0)
 	}
+	clock.FollowPackageTime()
 	os.Exit(m.Run())
 }
 

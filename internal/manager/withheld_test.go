@@ -11,25 +11,31 @@ import (
 )
 
 func TestStatusNamesAShardThatIsWithheld(t *testing.T) {
-	c := startCluster(t, 1, 0, shortLease)
-	c.addStore()
-	client := c.storeClient()
-	// A lone shard that is given a settled map of two takes itself to have gone back.
-	two := must(client.Map().Add([]string{c.freeAddress()}))(t).Settled()
-	c.ok(client.Configure(t.Context(), kv.Settings{Map: two}))
-	var health admin.StoreHealth
-	c.eventually("the problem is named", func() bool {
-		health = c.status().Store
-		return strings.Contains(health.Problem(), "shard 1 may have lost writes")
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 0, shortLease)
+		c.addStore()
+		client := c.storeClient()
+		// A lone shard that is given a settled map of two takes itself to have gone back.
+		two := must(client.Map().Add([]string{c.freeAddress()}))(t).Settled()
+		c.ok(client.Configure(t.Context(), kv.Settings{Map: two}))
+		var health admin.StoreHealth
+		c.eventually("the problem is named", func() bool {
+			health = c.status().Store
+			return strings.Contains(health.Problem(), "shard 1 may have lost writes")
+		})
+		shards := [][]admin.Replica{{{State: "leader"}}, {{State: "leader"}}}
+		health.Explain(shards)
+		c.equal([]bool{shards[0][0].Waiting != "", shards[1][0].Waiting != ""}, []bool{true, false})
 	})
-	shards := [][]admin.Replica{{{State: "leader"}}, {{State: "leader"}}}
-	health.Explain(shards)
-	c.equal([]bool{shards[0][0].Waiting != "", shards[1][0].Waiting != ""}, []bool{true, false})
 }
 
-func TestManagersConfirmThatARecoveredShardIsAlone(t *testing.T) { confirmRecovery(t, false) }
+func TestManagersConfirmThatARecoveredShardIsAlone(t *testing.T) {
+	simulate(t, func(t *testing.T) { confirmRecovery(t, false) })
+}
 
-func TestManagersConfirmARecoveredShardInAMoveThatIsStuck(t *testing.T) { confirmRecovery(t, true) }
+func TestManagersConfirmARecoveredShardInAMoveThatIsStuck(t *testing.T) {
+	simulate(t, func(t *testing.T) { confirmRecovery(t, true) })
+}
 
 func confirmRecovery(t *testing.T, moving bool) {
 	c := startCluster(t, 1, 0, shortLease)

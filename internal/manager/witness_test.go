@@ -2,7 +2,6 @@ package manager_test
 
 import (
 	"context"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
@@ -21,7 +20,7 @@ func (c *cluster) startStore(address string, replicas ...string) (stop func()) {
 	dialer := c.dialer(pki.Store)
 	config := store.Config{
 		Address: address, Replicas: append([]string{address}, replicas...), Dir: c.TempDir(), Dialer: dialer, Credential: dialer.Credential,
-		CacheBytes: 8 << 20, Logger: c.logger(address), Metrics: new(metrics.Registry), Listener: must(net.Listen("tcp", address))(c.T),
+		CacheBytes: 8 << 20, Logger: c.logger(address), Metrics: new(metrics.Registry), Listener: c.listen(address),
 	}
 	return c.start(func(ctx context.Context) { _ = store.Run(ctx, config) })
 }
@@ -68,85 +67,97 @@ func TestRestoredManagersLearnALaterMapFromANode(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 1, 0, shortLease)
-			first, stop := c.addStore()
-			file := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
-			c.ok(c.Backup(t.Context(), file))
-			c.ok(file.Close())
-			change(c, first, stop)
-			later := must(c.Stores(t.Context()))(t)
+			simulate(t, func(t *testing.T) {
+				c := startCluster(t, 1, 0, shortLease)
+				first, stop := c.addStore()
+				file := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
+				c.ok(c.Backup(t.Context(), file))
+				c.ok(file.Close())
+				change(c, first, stop)
+				later := must(c.Stores(t.Context()))(t)
 
-			c.emptyManager()
-			c.ok(c.Restore(t.Context(), file.Name(), false))
-			c.equal(later.Outgrows(must(c.Stores(t.Context()))(t)), true)
-			c.testify(control.Status{Stores: later}, "the managers have the later map", func() bool {
-				return !later.Outgrows(must(c.Stores(t.Context()))(t))
+				c.emptyManager()
+				c.ok(c.Restore(t.Context(), file.Name(), false))
+				c.equal(later.Outgrows(must(c.Stores(t.Context()))(t)), true)
+				c.testify(control.Status{Stores: later}, "the managers have the later map", func() bool {
+					return !later.Outgrows(must(c.Stores(t.Context()))(t))
+				})
 			})
 		})
 	}
 }
 
 func TestManagersFromJustAfterAForgetLearnOfTheNextStore(t *testing.T) {
-	c := startCluster(t, 1, 0, shortLease)
-	c.addStore()
-	c.ok(c.ForgetShards(c.Context()))
-	file := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
-	c.ok(c.Backup(t.Context(), file))
-	c.ok(file.Close())
-	c.addStore()
-	later := must(c.Stores(t.Context()))(t)
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 0, shortLease)
+		c.addStore()
+		c.ok(c.ForgetShards(c.Context()))
+		file := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
+		c.ok(c.Backup(t.Context(), file))
+		c.ok(file.Close())
+		c.addStore()
+		later := must(c.Stores(t.Context()))(t)
 
-	c.emptyManager()
-	c.ok(c.Restore(t.Context(), file.Name(), false))
-	c.testify(control.Status{Stores: later}, "the managers have the later map", func() bool {
-		return !later.Outgrows(must(c.Stores(t.Context()))(t))
+		c.emptyManager()
+		c.ok(c.Restore(t.Context(), file.Name(), false))
+		c.testify(control.Status{Stores: later}, "the managers have the later map", func() bool {
+			return !later.Outgrows(must(c.Stores(t.Context()))(t))
+		})
 	})
 }
 
 func TestManagersThatAreFoundedAgainNumberAboveANodesFloor(t *testing.T) {
-	c, d := startCluster(t, 1, 1, shortLease), build(3, "")
-	d.DryRun = true
-	c.testify(control.Status{Floor: 3}, "the numbers have jumped", func() bool {
-		next, err := c.Deploy(t.Context(), "", d, nil)
-		return err == nil && next.Version > 3
+	simulate(t, func(t *testing.T) {
+		c, d := startCluster(t, 1, 1, shortLease), build(3, "")
+		d.DryRun = true
+		c.testify(control.Status{Floor: 3}, "the numbers have jumped", func() bool {
+			next, err := c.Deploy(t.Context(), "", d, nil)
+			return err == nil && next.Version > 3
+		})
 	})
 }
 
 func TestShardAddTakesOverAShardOnlyByAllItsServers(t *testing.T) {
-	c := startCluster(t, 1, 0, shortLease)
-	servers := []string{c.freeAddress(), c.freeAddress(), c.freeAddress()}
-	for i, address := range servers {
-		c.startStore(address, servers[(i+1)%3], servers[(i+2)%3])
-	}
-	c.ok(c.AddShard(t.Context(), servers))
-	c.emptyManager()
-	c.ok(c.Bootstrap(t.Context()))
-	c.mentions(c.AddShard(t.Context(), servers[:1]), "name them all")
-	c.ok(c.AddShard(t.Context(), servers))
-	c.equal(kv.SameServers(must(c.Stores(t.Context()))(t).Shards[0], servers), true)
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 0, shortLease)
+		servers := []string{c.freeAddress(), c.freeAddress(), c.freeAddress()}
+		for i, address := range servers {
+			c.startStore(address, servers[(i+1)%3], servers[(i+2)%3])
+		}
+		c.ok(c.AddShard(t.Context(), servers))
+		c.emptyManager()
+		c.ok(c.Bootstrap(t.Context()))
+		c.mentions(c.AddShard(t.Context(), servers[:1]), "name them all")
+		c.ok(c.AddShard(t.Context(), servers))
+		c.equal(kv.SameServers(must(c.Stores(t.Context()))(t).Shards[0], servers), true)
+	})
 }
 
 func TestARestoreNumbersByTheDate(t *testing.T) {
-	c := startCluster(t, 1, 1, shortLease)
-	c.deploy("b1", build(3, ""))
-	file := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
-	c.ok(c.Backup(t.Context(), file))
-	c.ok(file.Close())
-	c.emptyManager()
-	c.ok(c.Restore(t.Context(), file.Name(), false))
-	c.eventually("the build is deployed again", func() bool { return c.status().Serving > 1 })
-	// Earlier credentials may have been a year old, and their numbers were counted from that age.
-	if serving := c.status().Serving; serving < uint64(365*24*time.Hour/(10*time.Millisecond)) {
-		t.Errorf("version %d serves", serving)
-	}
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 1, shortLease)
+		c.deploy("b1", build(3, ""))
+		file := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
+		c.ok(c.Backup(t.Context(), file))
+		c.ok(file.Close())
+		c.emptyManager()
+		c.ok(c.Restore(t.Context(), file.Name(), false))
+		c.eventually("the build is deployed again", func() bool { return c.status().Serving > 1 })
+		// Earlier credentials may have been a year old, and their numbers were counted from that age.
+		if serving := c.status().Serving; serving < uint64(365*24*time.Hour/(10*time.Millisecond)) {
+			t.Errorf("version %d serves", serving)
+		}
+	})
 }
 
 // Preparing a recovery just after a move waits out a lease, which here is longer than the test's patience.
 func TestARefusedRecoverChangesNothing(t *testing.T) {
-	c := startCluster(t, 1, 0, 2*patience)
-	first, _ := c.addStore()
-	c.addStore()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	c.mentions(c.Recover(ctx, []string{first}), "is not dead")
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 0, 2*patience)
+		first, _ := c.addStore()
+		c.addStore()
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		c.mentions(c.Recover(ctx, []string{first}), "is not dead")
+	})
 }

@@ -38,6 +38,9 @@ func Before(t Time) bool {
 }
 
 func confirm(t Time, count uint64) (before bool) {
+	if followsPackageTime {
+		return Now() < t
+	}
 	seconds, nanoseconds, _ := wallClock()
 	wall := seconds*int64(time.Second) + int64(nanoseconds)
 	recent := uint64(wall-reading.wall.Load()) < uint64(wallWindow) && count-reading.ticks.Load() < longTickWindow

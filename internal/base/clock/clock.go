@@ -21,7 +21,18 @@ func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
 // Now returns the present instant. It is a system call; to test a deadline on a
 // hot path, use Before.
-func Now() Time { return Time(system(sinceBoot)) }
+func Now() Time {
+	if followsPackageTime {
+		return Time(time.Now().UnixNano())
+	}
+	return Time(system(sinceBoot))
+}
+
+var followsPackageTime bool
+
+// FollowPackageTime makes Now and Before read package time, which testing/synctest can
+// fake. It is for TestMain alone, since that clock can step and leases are not safe on it.
+func FollowPackageTime() { followsPackageTime = true }
 
 // ThreadCPU returns the CPU time that the calling thread has used.
 func ThreadCPU() time.Duration { return time.Duration(system(unix.CLOCK_THREAD_CPUTIME_ID)) }

@@ -87,7 +87,7 @@ func (w *world) startProcess(writes *atomic.Int64) context.Context {
 }
 
 func (w *world) startProcessAt(address string, writes *atomic.Int64) context.Context {
-	client := w.newClient(pki.Process, w.network.join(w.Context(), address, w.latency))
+	client := w.newClient(pki.Process, w.network.Join(w.Context(), address, w.latency))
 	client.SetMap(must.Have(w.operator().Stores(w.Context()))(w))
 	session := table.NewSession(table.Config{Store: counted{client, writes}, Tables: []table.Any{counters}})
 	w.Cleanup(session.Close)

@@ -57,10 +57,10 @@ func withTables(ctx context.Context, store kv.Store) (_ context.Context, end fun
 
 func (w *world) startMachines() {
 	for i := range machines {
-		h := w.network.join(w.Context(), fmt.Sprint("machine-", i), nearby)
-		m := &machine{name: h.address, node: w.newClient(pki.Node, h), client: w.newClient(pki.Process, h), model: w.model}
+		h := w.network.Join(w.Context(), fmt.Sprint("machine-", i), nearby)
+		m := &machine{name: h.Address, node: w.newClient(pki.Node, h), client: w.newClient(pki.Process, h), model: w.model}
 		m.ledger = ledger.New(m.node, ledger.Retention{})
-		ctx, endSession := withTables(h.alive, watched{m.client, w.model})
+		ctx, endSession := withTables(h.Alive, watched{m.client, w.model})
 		managers := &admin.Client{Dialer: w.dialer(pki.Admin, h), Managers: addresses(w.managers)}
 
 		var running sync.WaitGroup
@@ -85,7 +85,7 @@ func (w *world) startMachines() {
 			})
 		}
 		m.stop = sync.OnceFunc(func() {
-			h.kill()
+			h.Kill()
 			endSession()
 			m.client.Close()
 			m.node.Close()

@@ -2,11 +2,12 @@ package sim
 
 import (
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/simnet"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 // newClient returns the client of a machine's node or process, which has no map yet.
-func (w *world) newClient(role pki.Role, h *host) *kv.Client {
+func (w *world) newClient(role pki.Role, h *simnet.Host) *kv.Client {
 	client := kv.NewClient(w.dialer(role, h), w.random.Uint64())
 	w.Cleanup(client.Close)
 	return client

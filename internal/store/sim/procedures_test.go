@@ -79,9 +79,9 @@ func (w *world) restart(group []*server) {
 // cutOff isolates a host for a while, which must lose nothing.
 func (w *world) cutOff(address string) {
 	w.note("%s is cut off for a while", address)
-	w.network.isolate(address, true)
+	w.network.Isolate(address, true)
 	w.serve()
-	w.network.isolate(address, false)
+	w.network.Isolate(address, false)
 }
 
 // replace moves a store replica to a new address, which changes the map.
@@ -108,10 +108,10 @@ func (w *world) outlive(group []*server, meanwhile func()) (from, to time.Time) 
 	from = time.Now()
 	time.Sleep(replicated)
 	w.note("%s is cut off", survivor.address)
-	w.network.isolate(survivor.address, true)
+	w.network.Isolate(survivor.address, true)
 	meanwhile()
 	to = w.wipe(lost...)
-	w.network.isolate(survivor.address, false)
+	w.network.Isolate(survivor.address, false)
 	w.recover(lost)
 	return from, to
 }

@@ -54,7 +54,7 @@ func (w *world) loseRelayer() {
 	seat := w.random.IntN(len(others))
 	behind, holders := others[seat], []*server{follower, others[1-seat]}
 	w.note("%s relays, and %s is cut off", follower.address, behind.address)
-	w.network.isolate(behind.address, true)
+	w.network.Isolate(behind.address, true)
 	w.wait(2 * time.Second)
 
 	w.random.Shuffle(len(holders), func(i, j int) { holders[i], holders[j] = holders[j], holders[i] })
@@ -62,9 +62,9 @@ func (w *world) loseRelayer() {
 		w.wipe(holders[0])
 		holders[1].crash()
 		w.start(holders[1])
-		w.network.isolate(behind.address, false)
+		w.network.Isolate(behind.address, false)
 	} else {
-		w.network.isolate(behind.address, false)
+		w.network.Isolate(behind.address, false)
 		w.cutOff(holders[0].address)
 	}
 	w.awaitTrusted(group)

@@ -81,8 +81,8 @@ func (w *world) restoreElsewhere() {
 		defer w.startMachines()
 	}
 	for _, m := range w.machines {
-		w.network.isolate(m.name, true)
-		defer w.network.isolate(m.name, false)
+		w.network.Isolate(m.name, true)
+		defer w.network.Isolate(m.name, false)
 	}
 	lostAt := w.destroy(slices.Concat(w.shards...)...)
 	if w.shards = nil; pick(w, true, false) {

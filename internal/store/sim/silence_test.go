@@ -16,7 +16,7 @@ import (
 func TestAClientSendsNothingToServersThatHaveBeenSilentForTwoSeconds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newStore(t, 1, nearby)
-		client := w.newClient(pki.Process, w.network.join(t.Context(), "writer", w.latency))
+		client := w.newClient(pki.Process, w.network.Join(t.Context(), "writer", w.latency))
 		client.SetMap(must.Have(w.operator().Stores(t.Context()))(w))
 		write := func(name string) error {
 			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
@@ -25,13 +25,13 @@ func TestAClientSendsNothingToServersThatHaveBeenSilentForTwoSeconds(t *testing.
 			return err
 		}
 		must.Pass(t, write("first"))
-		w.network.sever(func(_, to string) bool { return to == "writer" })
+		w.network.Sever(func(_, to string) bool { return to == "writer" })
 		if err := write("sent"); !errors.Is(err, outcome.ErrUnknown) {
 			t.Errorf("a write without a reply gave %v", err)
 		}
 		if err := write("unsent"); !errors.Is(err, outcome.ErrRefused) {
 			t.Errorf("the next gave %v", err)
 		}
-		w.network.sever(nil)
+		w.network.Sever(nil)
 	})
 }

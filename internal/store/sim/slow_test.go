@@ -18,7 +18,7 @@ func TestASlowShardIsSentLittleButItsWrites(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			const writes = 100
 			w := newStore(t, 1, nearby)
-			distant := w.network.join(w.Context(), "machine-0", latency)
+			distant := w.network.Join(w.Context(), "machine-0", latency)
 			client := w.newClient(pki.Process, distant)
 			client.SetMap(must.Have(w.operator().Stores(w.Context()))(w))
 			write := func(count int) {
@@ -29,9 +29,9 @@ func TestASlowShardIsSentLittleButItsWrites(t *testing.T) {
 				}
 			}
 			write(10)
-			distant.sent.Store(0)
+			distant.Sent.Store(0)
 			write(writes)
-			if sent := distant.sent.Load(); sent > writes*11/10 {
+			if sent := distant.Sent.Load(); sent > writes*11/10 {
 				t.Errorf("with a latency of %v, %d writes took %d packets", latency, writes, sent)
 			}
 		})

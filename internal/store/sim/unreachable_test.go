@@ -39,7 +39,7 @@ func deafToMachines(server, _, from, to string) bool    { return to == server &&
 func fromEveryone(server, _, from, to string) bool      { return from == server || to == server }
 
 func (w *world) sever(how cut, s *server, machine string) {
-	w.network.sever(func(from, to string) bool { return how(s.address, machine, from, to) })
+	w.network.Sever(func(from, to string) bool { return how(s.address, machine, from, to) })
 }
 
 // leader waits until a member of the group leads, and returns it.
@@ -78,7 +78,7 @@ func (w *world) loseForwarder() {
 		w.wipe(pick(w, group...))
 	}
 	w.serve()
-	w.network.sever(nil)
+	w.network.Sever(nil)
 	w.awaitTrusted(group)
 }
 
@@ -184,7 +184,7 @@ func TestAHalfReachableServerCostsOneShortWait(t *testing.T) {
 					if handOvers := w.total(group, "hand_overs_total"); c.handsOver && handOvers != 1 || c.longest < time.Second && !c.handsOver && handOvers != 0 {
 						t.Errorf("there were %v hand-overs", handOvers)
 					}
-					w.network.sever(nil)
+					w.network.Sever(nil)
 					expect("as it heals", 3*time.Second, 50*time.Millisecond)
 					forwarded := w.total(group, "forwarded_total")
 					if expect("after that", time.Second, 50*time.Millisecond); w.total(group, "forwarded_total") != forwarded {
@@ -211,7 +211,7 @@ func TestAShortCutFromMachinesMovesNoLead(t *testing.T) {
 		defer load.stop()
 		w.sever(fromEveryMachine, leader, "")
 		time.Sleep(2 * time.Second)
-		w.network.sever(nil)
+		w.network.Sever(nil)
 		time.Sleep(5 * time.Second)
 		if w.total(w.shards[0], "forwarded_total") == 0 || w.leader(w.shards[0]) != leader {
 			t.Error("nothing was forwarded, or the lead moved")

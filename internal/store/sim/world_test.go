@@ -21,6 +21,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/testing/simnet"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -37,7 +38,7 @@ type world struct {
 	random    *rand.Rand
 	dir       string
 	authority *pki.Authority
-	network   *network
+	network   *simnet.Network
 	latency   time.Duration // of the servers
 	began     time.Time
 
@@ -75,13 +76,13 @@ func newWorld(t *testing.T, seed uint64) *world {
 func newStore(t *testing.T, seed uint64, latency time.Duration) *world {
 	w := &world{
 		T: t, random: rand.New(rand.NewPCG(seed, 1)), dir: scratch(t), authority: must.Have(pki.NewAuthority())(t),
-		network: newNetwork(seed), latency: latency, began: time.Now(), model: newModel(),
+		network: simnet.New(seed), latency: latency, began: time.Now(), model: newModel(),
 	}
 	w.workload = workload{keys: pick(w, 1, 8, 200, 200), keyed: pick(w, 0, 0.5, 1), pause: pick(w, 100*time.Millisecond, 300*time.Millisecond)}
 	w.note("workload %+v", w.workload)
 	w.managers = w.startGroup(pki.Manager)
 	// A distant operator makes each procedure last over many writes.
-	w.adminDialer = w.dialer(pki.Admin, w.network.join(t.Context(), "operator", pick(w, nearby, 20*time.Millisecond)))
+	w.adminDialer = w.dialer(pki.Admin, w.network.Join(t.Context(), "operator", pick(w, nearby, 20*time.Millisecond)))
 	w.do("bootstrap", w.operator().Bootstrap)
 	w.addShard()
 	return w
@@ -134,8 +135,8 @@ func (w *world) begin(what string, command func(context.Context) error) (finish 
 
 func (w *world) do(what string, command func(context.Context) error) { w.begin(what, command)() }
 
-func (w *world) dialer(role pki.Role, h *host) *rpc.Dialer {
-	return &rpc.Dialer{Credential: must.Have(w.authority.Issue(role, "simulated"))(w), Network: h.dial}
+func (w *world) dialer(role pki.Role, h *simnet.Host) *rpc.Dialer {
+	return &rpc.Dialer{Credential: must.Have(w.authority.Issue(role, "simulated"))(w), Network: h.Dial}
 }
 
 // withStore gives use a new client with the managers' map, as each of the operator's commands has.
@@ -174,7 +175,7 @@ func (w *world) startGroup(role pki.Role) (group []*server) {
 }
 
 func (w *world) start(s *server) {
-	h := w.network.join(w.Context(), s.address, w.latency)
+	h := w.network.Join(w.Context(), s.address, w.latency)
 	dialer, dir, logger := w.dialer(s.role, h), filepath.Join(w.dir, s.address), slog.New(slog.DiscardHandler)
 	if *replay >= 0 {
 		logger = slog.New(slog.NewTextHandler(w.Output(), nil)).With("server", s.address)
@@ -184,12 +185,12 @@ func (w *world) start(s *server) {
 	go func() {
 		var err error
 		if s.role == pki.Manager {
-			err = manager.Run(h.alive, manager.Config{
-				Dir: dir, Listener: h, Address: h.address, Managers: members, Credential: dialer.Credential, Dialer: dialer, Logger: logger,
+			err = manager.Run(h.Alive, manager.Config{
+				Dir: dir, Listener: h, Address: h.Address, Managers: members, Credential: dialer.Credential, Dialer: dialer, Logger: logger,
 			})
 		} else {
-			err = store.Run(h.alive, store.Config{
-				Dir: dir, Listener: h, Address: h.address, Replicas: members, Credential: dialer.Credential, Dialer: dialer, Logger: logger,
+			err = store.Run(h.Alive, store.Config{
+				Dir: dir, Listener: h, Address: h.Address, Replicas: members, Credential: dialer.Credential, Dialer: dialer, Logger: logger,
 				CacheBytes: 1 << 20, Metrics: registry,
 			})
 		}
@@ -197,10 +198,10 @@ func (w *world) start(s *server) {
 	}()
 	// Its connections end first, so it can neither hand over nor answer.
 	s.crash = sync.OnceFunc(func() {
-		running := h.alive.Err() == nil
-		h.kill()
+		running := h.Alive.Err() == nil
+		h.Kill()
 		if err := <-ended; err != nil && (running && !errors.Is(err, net.ErrClosed)) {
-			w.Errorf("%s: %v", h.address, err)
+			w.Errorf("%s: %v", h.Address, err)
 		}
 	})
 	w.Cleanup(s.crash)

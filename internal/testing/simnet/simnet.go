@@ -1,4 +1,6 @@
-package sim
+// Package simnet is a network in memory, for tests that run servers in a bubble of
+// testing/synctest. A goroutine that waits on a real socket keeps a bubble's time still.
+package simnet
 
 import (
 	"bytes"
@@ -13,52 +15,56 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 )
 
-// A network joins hosts by connections in memory. Like TCP, it keeps the order of
+// A Network joins hosts by connections in memory. Like TCP, it keeps the order of
 // each direction, and holds back what a cut-off host sends or is sent.
-type network struct {
+type Network struct {
 	healed sleep.Bell
 
 	mu        sync.Mutex
 	random    *rand.Rand
-	listeners map[string]*host
+	listeners map[string]*Host
 	cut       map[string]bool
 	severed   func(from, to string) bool // nil, or true of each direction that is cut besides
 }
 
-// A host is one run of a process. It is also that process's listener.
-type host struct {
-	network *network
-	address string
+// A Host is one run of a process. It is also that process's listener.
+type Host struct {
+	network *Network
+	Address string
 	// A packet takes from latency to twice that to leave or reach the host.
 	latency time.Duration
-	// alive ends with the process, and takes its connections with it.
-	alive    context.Context
-	kill     context.CancelFunc
+	// Alive ends with the process, and takes its connections with it.
+	Alive    context.Context
+	Kill     context.CancelFunc
 	incoming chan net.Conn
-	sent     atomic.Int64 // packets
+	Sent     atomic.Int64 // packets
 }
 
-func newNetwork(seed uint64) *network {
-	return &network{random: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]*host{}, cut: map[string]bool{}}
+// New returns a network whose delays follow from the seed.
+func New(seed uint64) *Network {
+	return &Network{random: rand.New(rand.NewPCG(seed, 0)), listeners: map[string]*Host{}, cut: map[string]bool{}}
 }
 
-func (n *network) join(ctx context.Context, address string, latency time.Duration) *host {
-	h := &host{network: n, address: address, latency: latency, incoming: make(chan net.Conn)}
-	h.alive, h.kill = context.WithCancel(ctx)
+// Join adds a host that lives until ctx ends. It takes the address from any earlier host.
+func (n *Network) Join(ctx context.Context, address string, latency time.Duration) *Host {
+	h := &Host{network: n, Address: address, latency: latency, incoming: make(chan net.Conn)}
+	h.Alive, h.Kill = context.WithCancel(ctx)
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.listeners[address] = h
 	return h
 }
 
-func (n *network) isolate(address string, cut bool) {
+// Isolate cuts an address off from all others, or heals it.
+func (n *Network) Isolate(address string, cut bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.cut[address] = cut
 	n.healed.Ring()
 }
 
-func (n *network) sever(rule func(from, to string) bool) {
+// Sever cuts each direction of which the rule is true. It replaces the last rule, and may be nil.
+func (n *Network) Sever(rule func(from, to string) bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.severed = rule
@@ -66,7 +72,7 @@ func (n *network) sever(rule func(from, to string) bool) {
 }
 
 // reach waits until a packet can pass between two hosts, and reports whether ctx is still live.
-func (n *network) reach(ctx context.Context, a, b string) bool {
+func (n *Network) reach(ctx context.Context, a, b string) bool {
 	for {
 		healed := n.healed.Next()
 		n.mu.Lock()
@@ -78,25 +84,26 @@ func (n *network) reach(ctx context.Context, a, b string) bool {
 	}
 }
 
-func (n *network) delay(from, to *host) time.Duration {
+func (n *Network) delay(from, to *Host) time.Duration {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	least := from.latency + to.latency
 	return least + time.Duration(n.random.Int64N(int64(least)))
 }
 
-func (h *host) dial(ctx context.Context, _, address string) (net.Conn, error) {
+// Dial connects to another host. It suits rpc.Dialer.Network.
+func (h *Host) Dial(ctx context.Context, _, address string) (net.Conn, error) {
 	n := h.network
 	n.mu.Lock()
 	to := n.listeners[address]
 	n.mu.Unlock()
-	if to == nil || !sleep.For(ctx, n.delay(h, to)) || to.alive.Err() != nil || h.alive.Err() != nil {
+	if to == nil || !sleep.For(ctx, n.delay(h, to)) || to.Alive.Err() != nil || h.Alive.Err() != nil {
 		return nil, fmt.Errorf("dial %s: connection refused", address)
 	}
 	near, nearWire := net.Pipe()
 	far, farWire := net.Pipe()
-	open, end := context.WithCancel(h.alive)
-	stop := context.AfterFunc(to.alive, end)
+	open, end := context.WithCancel(h.Alive)
+	stop := context.AfterFunc(to.Alive, end)
 	context.AfterFunc(open, func() { stop(); nearWire.Close(); farWire.Close() })
 	go func() { defer end(); n.carry(open, h, to, nearWire, farWire) }()
 	go func() { defer end(); n.carry(open, to, h, farWire, nearWire) }()
@@ -110,7 +117,7 @@ func (h *host) dial(ctx context.Context, _, address string) (net.Conn, error) {
 }
 
 // carry copies one direction of a connection, until all that was sent has arrived.
-func (n *network) carry(open context.Context, from, to *host, in, out net.Conn) {
+func (n *Network) carry(open context.Context, from, to *Host, in, out net.Conn) {
 	type packet struct {
 		data []byte
 		due  time.Time
@@ -123,35 +130,45 @@ func (n *network) carry(open context.Context, from, to *host, in, out net.Conn) 
 			if err != nil {
 				return
 			}
-			from.sent.Add(1)
+			from.Sent.Add(1)
 			packets <- packet{bytes.Clone(buf[:size]), time.Now().Add(n.delay(from, to))}
 		}
 	}()
 	for p := range packets {
-		if sleep.For(open, time.Until(p.due)) && n.reach(open, from.address, to.address) {
+		if sleep.For(open, time.Until(p.due)) && n.reach(open, from.Address, to.Address) {
 			_, _ = out.Write(p.data) // an end that has closed drops the rest
 		}
 	}
 }
 
-func (h *host) Accept() (net.Conn, error) {
+// Accept implements net.Listener.
+func (h *Host) Accept() (net.Conn, error) {
 	select {
 	case c := <-h.incoming:
 		return c, nil
-	case <-h.alive.Done():
+	case <-h.Alive.Done():
 		return nil, net.ErrClosed
 	}
 }
 
-func (h *host) Close() error    { h.kill(); return nil }
-func (h *host) Addr() net.Addr  { return h }
-func (h *host) Network() string { return "tcp" }
-func (h *host) String() string  { return h.address }
+// Close kills the host.
+func (h *Host) Close() error {
+	h.Kill()
+	return nil
+}
+
+// Addr implements net.Listener.
+func (h *Host) Addr() net.Addr { return h }
+
+// Network implements net.Addr.
+func (h *Host) Network() string { return "tcp" }
+
+func (h *Host) String() string { return h.Address }
 
 // A conn passes for TCP, so that both ends prove their roles by TLS.
 type conn struct {
 	net.Conn
-	local, remote *host
+	local, remote *Host
 }
 
 func (c conn) LocalAddr() net.Addr  { return c.local }
