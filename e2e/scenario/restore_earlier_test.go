@@ -64,7 +64,7 @@ func isClosedTo(r *rig, e *release) {
 	servers := slices.Concat(r.Managers, r.Shards[0])
 	r.restartOn(e.binaries(r.t), servers...)
 	r.awaitLog("unknown format of the managers' state", r.Managers...)
-	r.awaitLog("has format 2", r.Shards[0]...)
+	r.awaitLog("has format 3", r.Shards[0]...)
 	r.says(r.restore("managers", "managers"), "its format is 2")
 
 	// They have harmed nothing.

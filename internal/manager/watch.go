@@ -111,12 +111,14 @@ func (s *stores) watch(ctx context.Context) error {
 		if mayHave && in.Unconfirmed || !topology.Map.Moving && topology.Map.Newer(in.Settings.Map.Epoch) {
 			want.Map = topology.Map
 		}
-		if mayHave && !in.Settings.Upgraded && in.Members == nil {
+		if mayHave && in.Settings.Format < kv.RowFormat && in.Members == nil {
 			// A PostgreSQL shard's account may be from a server of v0.5.0, which knows of no loss.
 			confirming.Go(func() error { return s.client.Confirm(ctx, topology.Map, i) })
 		}
-		want.Upgraded = !in.Settings.Upgraded && s.allUpgraded(ctx, slices.Concat(topology.Map.Shards[i], in.Members))
-		if want.Map != nil || want.Upgraded || in.Settings.Floor < floor {
+		if in.Settings.Format < kv.RowFormat && s.allUpgraded(ctx, slices.Concat(topology.Map.Shards[i], in.Members)) {
+			want.Format = kv.RowFormat
+		}
+		if want.Map != nil || want.Format != 0 || in.Settings.Floor < floor {
 			err = errors.Join(err, s.client.Configure(ctx, want))
 		}
 	}

@@ -251,7 +251,6 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		}
 	}
 	changes, idle, err := batch.Finish()
-	changes.Upgraded = batch.Settings().Upgraded
 	s.guessed.Add(int64(len(guessed)))
 	endAll(guessed, refusal(err))
 	if err != nil || idle && len(taken) == 0 {

@@ -117,6 +117,6 @@ type Changes struct {
 	// The rows with DropFrom <= key < DropTo are deleted. No key in that range may
 	// be read or written again.
 	DropFrom, DropTo string
-	// Upgraded says that servers of earlier releases cannot read the rows.
-	Upgraded bool
+	// Format is that of the rows. A server that does not know it must not take the changes.
+	Format uint64
 }

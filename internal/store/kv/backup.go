@@ -16,12 +16,12 @@ import (
 // A backup is backupHeader, then frames of a length, a running checksum and an
 // encoded Page, then an empty frame.
 const (
-	backupHeader = "placewell store backup 2\n"
-	// A backup with earlierHeader has the same layout. The number rose since
-	// earlier releases would misread the ledger's entries and the records.
-	earlierHeader = "placewell store backup 1\n"
-	maxFrame      = 3 * MaxValue
+	backupHeader = "placewell store backup 3\n"
+	maxFrame     = 3 * MaxValue
 )
+
+// readableHeaders all have the same layout. The number rises whenever an earlier release would misread the records.
+var readableHeaders = []string{"placewell store backup 1\n", "placewell store backup 2\n", backupHeader}
 
 // ErrBadBackup marks a backup that is damaged, cut short or of another format.
 var ErrBadBackup = errors.New("not a whole store backup")
@@ -84,7 +84,7 @@ func CountRecords(backup io.Reader) (records int, err error) {
 func readBackup(backup io.Reader, visit func(*Page) error) error {
 	in := bufio.NewReader(backup)
 	header := make([]byte, len(backupHeader))
-	if _, err := io.ReadFull(in, header); err != nil || string(header) != backupHeader && string(header) != earlierHeader {
+	if _, err := io.ReadFull(in, header); err != nil || !slices.Contains(readableHeaders, string(header)) {
 		return fmt.Errorf("%w: it does not start with %q", ErrBadBackup, backupHeader)
 	}
 	var sum uint32

@@ -65,15 +65,18 @@ type Spaces struct {
 	Map   *Map
 }
 
+// RowFormat is the latest format of a shard's rows. Servers of earlier releases refuse it.
+const RowFormat = 3
+
 // Settings are the parts of a shard's state that the manager sets. They only
 // rise, so that a late or repeated request is harmless.
 type Settings struct {
 	Map   *Map
 	Index int
 	Floor uint64
-	// Upgraded says that every server of the shard runs release.Current, so that its rows are
-	// in a format which earlier servers refuse. Only then may they hold a part that is new.
-	Upgraded bool
+	// Format is that of the shard's rows. The managers raise it to RowFormat once every server of the
+	// shard runs release.Current, and only then may the rows hold a part that is new.
+	Format uint64 `cbor:",omitempty"`
 	// Settled, in a reply, means that the shard owns just what Map gives it.
 	Settled bool
 	// Era, in a reply, is the shard's. A server of release.Previous gives none.

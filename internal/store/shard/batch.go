@@ -151,6 +151,7 @@ func (b *Batch) Finish() (changes engine.Changes, idle bool, err error) {
 	b.saveAlarms()
 	b.skipIfInherited()
 	idle = len(b.changed) == 0 && !b.Giving() && b.head.nextAlarm == "" && !b.head.hasTails()
+	changes.Format = b.head.format
 	changes.DropFrom, changes.DropTo = b.dropTails()
 	b.set(headKey, b.head.append(nil))
 	slices.Sort(b.changed)

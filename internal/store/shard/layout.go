@@ -32,9 +32,9 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// The versions of everything in this package's rows. A shard has originalFormat, which is all that
-// v0.5.0 and earlier releases read, until the managers say that each of its servers is upgraded.
-const originalFormat, currentFormat = 1, 2
+// originalFormat is the version of a new shard's rows, which every release reads. A shard keeps
+// the format that it has until the managers raise it to kv.RowFormat.
+const originalFormat = 1
 
 const (
 	settingsKey = "c"
@@ -117,8 +117,8 @@ func (h *head) parse(b []byte) error {
 	}
 	in := field.Read(b)
 	h.format = in.Uint()
-	if h.format < originalFormat || h.format > currentFormat {
-		return fmt.Errorf("the shard has format %d, and this program knows only up to %d", h.format, currentFormat)
+	if h.format < originalFormat || h.format > kv.RowFormat {
+		return fmt.Errorf("the shard has format %d, and this program knows only up to %d", h.format, kv.RowFormat)
 	}
 	h.revision, h.now = in.Uint(), time.Duration(in.Uint())
 	h.reading = engine.Reading{Clock: in.Uint(), Time: time.Duration(in.Uint())}

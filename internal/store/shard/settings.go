@@ -99,7 +99,7 @@ func (b *Batch) saveSettings() {
 // Settings returns the shard's settings.
 func (v *View) Settings() kv.Settings {
 	s := &v.settings
-	return kv.Settings{Map: s.shards, Index: s.index, Floor: s.floor, Settled: s.settled, Upgraded: v.head.format == currentFormat}
+	return kv.Settings{Map: s.shards, Index: s.index, Floor: s.floor, Settled: s.settled, Format: v.head.format}
 }
 
 // Configure takes whatever in want is later than what the shard has.
@@ -139,9 +139,7 @@ func (b *Batch) Configure(want kv.Settings) error {
 			s.shards = want.Map
 		}
 	}
-	if want.Upgraded {
-		b.head.format = currentFormat
-	}
+	b.head.format = max(b.head.format, min(want.Format, kv.RowFormat))
 	// A lone shard that did not see the second being added has gone back to before that.
 	// So may one that sees it just after a loss.
 	if wasAlone && !b.Alone() && (b.losses.unconfirmed || !want.Map.Moving || len(want.Map.Shards) > 2) {

@@ -15,12 +15,10 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/pace"
 	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/kv"
 )
 
 const (
-	// The first field of every command is its format. Both are laid out alike. A replica of an
-	// earlier release stops at upgradedFormat, or it might lead a shard whose rows it cannot read.
-	originalFormat, upgradedFormat = 1, 2
 	// stampKey holds the stamp of the last command applied. No row has this key.
 	stampKey = "\x00stamp"
 	// longLane is how many versions a scan may pass before their generation is
@@ -44,11 +42,9 @@ func (c *command) encode() []byte {
 	for _, row := range c.Rows {
 		size += len(row.Key) + len(row.Value) + 5
 	}
-	format := uint64(originalFormat)
-	if c.Upgraded {
-		format = upgradedFormat
-	}
-	buf := field.AppendUints(make([]byte, 0, size), format)
+	// Commands of all formats are laid out alike. A replica stops at a format that it
+	// does not know, or it might lead a shard whose rows it cannot read.
+	buf := field.AppendUints(make([]byte, 0, size), max(c.Format, 1))
 	buf = field.AppendBytes(field.AppendBytes(buf, c.base), c.stamp)
 	buf = field.AppendBytes(field.AppendBytes(buf, c.DropFrom), c.DropTo)
 	for _, row := range c.Rows {
@@ -99,8 +95,8 @@ func (m *machine) Restore(state pebble.Reader) error {
 // commands, and to skip one that others apply would split the shard.
 func (m *machine) Apply(_ *pebble.Batch, index uint64, encoded []byte) (any, error) {
 	in := field.Read(encoded)
-	if format := in.Uint(); format != originalFormat && format != upgradedFormat {
-		return nil, fmt.Errorf("command %d has format %d, and this program knows only up to %d", index, format, upgradedFormat)
+	if format := in.Uint(); format == 0 || format > kv.RowFormat {
+		return nil, fmt.Errorf("command %d has format %d, and this program knows only up to %d", index, format, kv.RowFormat)
 	}
 	base, stamp, drop := in.Bytes(), in.Bytes(), keyRange{string(in.Bytes()), string(in.Bytes())}
 	if in.Failed() {
