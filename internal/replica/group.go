@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -73,11 +72,8 @@ type Group struct {
 
 // Open starts a replica. An empty one waits for Bootstrap or for a leader.
 func Open(config Config, machine Machine) (*Group, error) {
-	if err := consensus.CheckAddresses(config.Members); err != nil {
+	if err := checkSeat(config.Address, config.Members); err != nil && len(config.Members) > 0 {
 		return nil, err
-	}
-	if !slices.Contains(config.Members, config.Address) {
-		return nil, fmt.Errorf("this replica's address %s is not one of the members %v", config.Address, config.Members)
 	}
 	config.CacheBytes = cmp.Or(config.CacheBytes, 8<<20)
 	config.MemtableBytes = cmp.Or(config.MemtableBytes, 1<<20)

@@ -47,7 +47,7 @@ func (o Operator) on(ctx context.Context, address string, f func(*rpc.Conn) erro
 	return nil
 }
 
-// describe asks a member. If it does not answer, Configured is nil.
+// describe asks a member. If it does not answer, its status is Unreachable.
 func (o Operator) describe(ctx context.Context, address string) (d description) {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
@@ -143,7 +143,7 @@ func (o Operator) AwaitTrusted(ctx context.Context, addresses ...string) error {
 // Bootstrap founds a group. Every member must be running and empty, with the
 // same Config.Members. It returns once one leads and all are trusted.
 func Bootstrap(ctx context.Context, dialer *rpc.Dialer, role pki.Role, members []string) error {
-	return Operator{dialer, role, members}.found(ctx, nil, nil)
+	return Operator{dialer, role, members}.found(ctx, nil, nil, true)
 }
 
 // Restore founds a group, like Bootstrap, with the state in a backup. If first
@@ -152,32 +152,44 @@ func (o Operator) Restore(ctx context.Context, backup io.Reader, first []byte) e
 	if backup == nil {
 		return errors.New("no backup to restore")
 	}
-	return o.found(ctx, backup, first)
+	return o.found(ctx, backup, first, true)
 }
 
-func (o Operator) found(ctx context.Context, backup io.Reader, first []byte) error {
+// Form is Bootstrap for members that may have been started with another list or none, as spares are.
+// The caller must be the only source of lists, or two groups could claim one member.
+func (o Operator) Form(ctx context.Context) error { return o.found(ctx, nil, nil, false) }
+
+// AwaitEmpty waits until every member runs, and fails unless Bootstrap can found their group.
+func (o Operator) AwaitEmpty(ctx context.Context) error { return o.awaitEmpty(ctx, true) }
+
+func (o Operator) awaitEmpty(ctx context.Context, listed bool) error {
 	if err := consensus.CheckAddresses(o.Members); err != nil {
 		return err
 	}
 	members := sorted(o.Members)
-	if err := retry(ctx, func() (waiting error) {
+	return retry(ctx, func() (waiting error) {
 		for _, d := range o.describeAll(ctx) {
 			switch {
-			case d.Configured == nil:
+			case d.Status.Unreachable:
 				waiting = outcome.Refused("every member must be running, and %s gave %s", d.Status.Address, d.Status.Waiting)
 			case d.Status.Bootstrapped:
 				return fmt.Errorf("%w: %s belongs to it", ErrBootstrapped, d.Status.Address)
-			case !slices.Equal(d.Configured, members):
+			case listed && !slices.Equal(d.Configured, members):
 				return fmt.Errorf("%s was started with the members %v, not %v", d.Status.Address, d.Configured, members)
 			}
 		}
 		return waiting
-	}); err != nil {
+	})
+}
+
+func (o Operator) found(ctx context.Context, backup io.Reader, first []byte, listed bool) error {
+	if err := o.awaitEmpty(ctx, listed); err != nil {
 		return err
 	}
+	members := sorted(o.Members)
 	// Always the same member founds, so two attempts at once cannot make two groups.
 	if err := o.on(ctx, members[0], func(conn *rpc.Conn) error {
-		stream, err := opFound.Open(ctx, conn, founding{backup != nil, first})
+		stream, err := opFound.Open(ctx, conn, founding{backup != nil, first, members})
 		if err != nil {
 			return err
 		}
@@ -254,7 +266,7 @@ func (o Operator) Replace(ctx context.Context, from, to string) error {
 		if seated(to) && !seated(from) {
 			return nil
 		}
-		if d := o.describe(ctx, to); d.Configured == nil {
+		if d := o.describe(ctx, to); d.Status.Unreachable {
 			return outcome.Refused("%s must be running, and gave %s", to, d.Status.Waiting)
 		} else if d.Status.Bootstrapped {
 			return fmt.Errorf("%s is not empty", to)

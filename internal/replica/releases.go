@@ -29,7 +29,7 @@ func (g *Group) status() Status {
 			s.Waiting = release.RefuseMember(m.Address).Error()
 		}
 	}
-	if s.Bootstrapped && s.Members == nil {
+	if s.Bootstrapped && s.Members == nil && len(g.config.Members) > 0 {
 		for _, address := range g.heard() {
 			if !slices.Contains(g.config.Members, address) {
 				s.Waiting += fmt.Sprintf("; it has heard from %s, which it was not started with: "+

@@ -57,7 +57,7 @@ type Machine interface {
 type Config struct {
 	Dir     string      // created if missing; the replica uses log, state, staging and probe in it
 	Address string      // where the other members reach Server
-	Members []string    // the first members' addresses, Address included; later the log decides
+	Members []string    // the first members' addresses, Address included, or none for a spare; later the log decides
 	Role    pki.Role    // of every member
 	Dialer  *rpc.Dialer // reaches the other members
 	Server  *rpc.Server // Open registers its services here

@@ -44,6 +44,8 @@ type description struct {
 type founding struct {
 	Restore bool   // a backup follows on the stream
 	First   []byte // a command to apply before any other
+	// Members is nil from an operator of v0.6.0, who means Config.Members.
+	Members []string `cbor:",omitempty"`
 }
 
 type replacement struct{ From, To string }
@@ -77,6 +79,16 @@ func (g *Group) serve() {
 
 func sorted(addresses []string) []string { return slices.Sorted(slices.Values(addresses)) }
 
+func checkSeat(address string, members []string) error {
+	if err := consensus.CheckAddresses(members); err != nil {
+		return err
+	}
+	if !slices.Contains(members, address) {
+		return fmt.Errorf("this replica's address %s is not one of the members %v", address, members)
+	}
+	return nil
+}
+
 func (g *Group) describe(context.Context, struct{}) (d description, err error) {
 	err = g.with(func(*consensus.Core) { d = description{g.status(), sorted(g.config.Members), g.heard()} })
 	return d, err
@@ -86,6 +98,12 @@ func (g *Group) describe(context.Context, struct{}) (d description, err error) {
 func (g *Group) found(ctx context.Context, f founding) (struct{}, error) {
 	if len(f.First) > MaxCommand {
 		return struct{}{}, fmt.Errorf("the first command is over the limit of %d bytes", MaxCommand)
+	}
+	if f.Members == nil {
+		f.Members = g.config.Members
+	}
+	if err := checkSeat(g.config.Address, f.Members); err != nil {
+		return struct{}{}, err
 	}
 	var backup io.Reader
 	if f.Restore {
@@ -104,7 +122,7 @@ func (g *Group) found(ctx context.Context, f founding) (struct{}, error) {
 		if f.Restore {
 			index = staged.Checkpoint.Index + restoreGap
 		}
-		stored := consensus.Stored{Checkpoint: consensus.Genesis(newID(), index, sorted(g.config.Members))}
+		stored := consensus.Stored{Checkpoint: consensus.Genesis(newID(), index, sorted(f.Members))}
 		if f.First != nil {
 			stored.Entries = append(stored.Entries, consensus.FirstEntry(stored.Checkpoint, f.First))
 		}

@@ -9,7 +9,7 @@ import (
 // CheckLost returns those of the lost members that do not answer. It fails if one has a state.
 func (o Operator) CheckLost(ctx context.Context, lost []string) (dead []string, err error) {
 	for _, address := range lost {
-		if d := o.describe(ctx, address); d.Configured == nil {
+		if d := o.describe(ctx, address); d.Status.Unreachable {
 			dead = append(dead, address)
 		} else if d.Status.Applied > 0 {
 			return nil, fmt.Errorf("%s is not dead: it answers, and has a state", address)
@@ -61,7 +61,7 @@ func (o Operator) survivors(ctx context.Context, lost []string) (members, former
 	}
 	former = slices.DeleteFunc(o.listedBeside(all), func(a string) bool { return slices.Contains(members, a) })
 	for _, address := range former {
-		answers := slices.ContainsFunc(all, func(d description) bool { return d.Status.Address == address && d.Configured != nil })
+		answers := slices.ContainsFunc(all, func(d description) bool { return d.Status.Address == address && !d.Status.Unreachable })
 		if !answers && !slices.Contains(lost, address) {
 			return nil, nil, fmt.Errorf("%s does not answer, and may have taken a seat since %s last heard; wait for it, or name it as lost too if it was itself replaced", address, best.Address)
 		}
