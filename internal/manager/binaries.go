@@ -77,7 +77,7 @@ func (m *manager) askToHold(ctx context.Context, address, hash string) error {
 	if address == m.Address {
 		return nil
 	}
-	conn, err := m.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: binariesService})
+	conn, err := m.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: binariesService, ByName: true})
 	if err == nil {
 		defer conn.Close()
 		_, err = opHold.Call(ctx, conn, holdRequest{hash, m.Address})

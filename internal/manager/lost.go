@@ -23,7 +23,7 @@ const salvageFrom = 3
 func (m *manager) lost(ctx context.Context, hash string, others []string) bool {
 	lacking := 0
 	for _, address := range others {
-		conn, err := m.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: binariesService})
+		conn, err := m.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: binariesService, ByName: true})
 		if err != nil {
 			continue
 		}

@@ -98,7 +98,7 @@ func Run(ctx context.Context, config Config) error {
 	m := &manager{Config: config}
 	m.Lease, m.Logger = cmp.Or(m.Lease, lease.DefaultLength), cmp.Or(m.Logger, slog.Default())
 	m.tunnels.Dialer, m.tunnels.Leader = m.Dialer, m.followed
-	m.countdowns.leaders = rpc.NewPool(m.Dialer, rpc.Target{Role: pki.Manager, Service: countdownService})
+	m.countdowns.leaders = rpc.NewPool(m.Dialer, rpc.Target{Role: pki.Manager, Service: countdownService, ByName: true})
 	defer m.countdowns.leaders.Close()
 	m.countdowns.leader, m.countdowns.next = m.followed, map[control.Version]*countdownBatch{}
 	var err error
@@ -227,7 +227,8 @@ func (m *manager) whoLeads(ctx context.Context, known admin.Leadership) (admin.L
 		changed := m.leadership.Next()
 		status, _ := m.group.Status()
 		_, err := m.leading()
-		said := admin.Leadership{Leading: err == nil, Leader: status.Leader, Waiting: status.Waiting}
+		said := admin.Leadership{Leading: err == nil, Leader: status.Leader, Waiting: status.Waiting, Address: m.Address}
+		known.Address = m.Address // A caller of v0.6.0 does not send it back.
 		if said != known || said.Leading || !sleep.AtMost(ctx, time.Hour, changed) {
 			return said, nil
 		}

@@ -27,7 +27,7 @@ func TestManagersConfirmAHalfUpgradedShardThroughItsUpgradedServer(t *testing.T)
 		describe := func(context.Context, struct{}) (kv.Description, error) { return kv.Description{Database: "one"}, nil }
 		kv.OpDescribe.Handle(mux, describe)
 		kv.OpAwait.Handle(mux, describe)
-		kv.OpFound.Handle(mux, func(context.Context, struct{}) (struct{}, error) { return struct{}{}, nil })
+		kv.OpFound.Handle(mux, func(context.Context, kv.Founding) (struct{}, error) { return struct{}{}, nil })
 		kv.OpInspect.Handle(mux, func(ctx context.Context, _ struct{}) (kv.Inspection, error) {
 			if upgraded {
 				sleep.For(ctx, 50*time.Millisecond)

@@ -36,7 +36,7 @@ type revoker struct {
 
 func newRevoker(r *leaderState) *revoker {
 	pool := func(role pki.Role) *rpc.Pool {
-		return rpc.NewPool(r.Dialer, rpc.Target{Role: role, Service: enrol.RevocationService})
+		return rpc.NewPool(r.Dialer, rpc.Target{Role: role, Service: enrol.RevocationService, ByName: true})
 	}
 	return &revoker{leaderState: r, managers: pool(pki.Manager), storeServers: pool(pki.Store), logging: newLock()}
 }

@@ -44,7 +44,7 @@ func (s *stores) rediscover(ctx context.Context) (*kv.Topology, error) {
 func (s *stores) discoverFrom(ctx context.Context, known *kv.Map) (*kv.Topology, error) {
 	var topology kv.Topology
 	if known != nil {
-		topology = kv.DiscoverTopology(known, func(servers []string) kv.Inspection { return s.client.Inspect(ctx, servers) })
+		topology = kv.DiscoverTopology(known, s.client.Inspector(ctx))
 	}
 	if err := ctx.Err(); err != nil {
 		return nil, err

@@ -63,7 +63,7 @@ func (s *stores) bestKnown(ctx context.Context) *kv.Map {
 		return later
 	}
 	// With no map, the operator has either given a store up, or founded the managers again.
-	left := kv.DiscoverTopology(later, func(servers []string) kv.Inspection { return s.client.Inspect(ctx, servers) })
+	left := kv.DiscoverTopology(later, s.client.Inspector(ctx))
 	if !slices.ContainsFunc(left.Shards, kv.Inspection.Answered) {
 		return nil
 	}
@@ -95,7 +95,7 @@ func (s *stores) credible(ctx context.Context, known *kv.Map) *kv.Map {
 	if !s.news(remembered, known) {
 		return nil
 	}
-	inspect := func(servers []string) kv.Inspection { return s.client.Inspect(ctx, servers) }
+	inspect := s.client.Inspector(ctx)
 	var own kv.Topology
 	if known != nil {
 		own = kv.DiscoverTopology(known, inspect)

@@ -111,8 +111,9 @@ func (g *Group) locked(f func()) {
 func (g *Group) dial(address string) (*rpc.Conn, error) {
 	ctx, cancel := context.WithTimeout(g.ctx, linkTimeout)
 	defer cancel()
+	status, _ := g.Status()
 	return g.config.Dialer.Dial(ctx, address, rpc.Target{
-		Role: g.config.Role, Service: memberService,
+		Role: g.config.Role, Service: memberService, ByName: true, Group: status.Group,
 		Patience: rpc.Patience{Suspect: linkTimeout / 2, GiveUp: linkTimeout},
 	})
 }

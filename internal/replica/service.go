@@ -55,7 +55,11 @@ type replacement struct{ From, To string }
 const restoreGap = 1 << 40
 
 func (g *Group) serve() {
+	g.config.Server.SetName(g.config.Address)
 	g.config.Server.Handle(memberService, []pki.Role{g.config.Role}, func(_ context.Context, peer rpc.Peer) rpc.Handler {
+		if status, _ := g.Status(); status.Bootstrapped && peer.Group != 0 && peer.Group != status.Group {
+			return nil
+		}
 		member := rpc.NewMux()
 		opEnvelopes.Handle(member, func(ctx context.Context, from string) (struct{}, error) { return g.receive(ctx, from, peer.Release) })
 		opSnapshot.Handle(member, g.receiveSnapshot)

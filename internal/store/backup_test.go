@@ -158,13 +158,13 @@ func TestBackupsFromAfarAtOnce(t *testing.T) {
 	c.addShard(1, "")
 	c.addShard(1, "")
 	kept, chains := fill(t, c.store(), "kept", 100), startChains(t, c.store)
-	afar := &kv.Map{Epoch: c.shards.Epoch}
+	afar := map[string]string{}
 	for _, servers := range c.shards.Shards {
-		afar.Shards = append(afar.Shards, []string{proxy(t, clientHost, func() string { return servers[0] }, func(string) filter {
+		afar[servers[0]] = proxy(t, clientHost, func() string { return servers[0] }, func(string) filter {
 			return func([]byte, bool) bool { time.Sleep(25 * time.Millisecond); return true }
-		})})
+		})
 	}
-	c.shards = afar
+	c.detours = afar
 	for _, name := range []string{"first", "second"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

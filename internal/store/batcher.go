@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -44,9 +45,9 @@ type job struct {
 	request kv.Request
 	change  func(*shard.Batch) // in place of request
 	answer  kv.Answer
-	relay   bool // its client listens for a follower's word
-	relayed bool // a follower has been given its receipt
-	err     error
+	relay   bool  // its client listens for a follower's word
+	relayed bool  // a follower has been given its receipt
+	err     error // of its batch, or the job's own refusal
 	// ended, if set, is called first. Then done, if set, is closed; otherwise
 	// call is answered and the job is used again.
 	ended func(*job)
@@ -62,7 +63,8 @@ func endAll(jobs []*job, err error) {
 	var replies rpc.Replies
 	var reply []byte
 	for _, j := range jobs {
-		if j.err = err; j.ended != nil {
+		j.err = cmp.Or(err, j.err)
+		if j.ended != nil {
 			j.ended(j)
 		}
 		if j.done != nil {
@@ -73,7 +75,7 @@ func endAll(jobs []*job, err error) {
 		if j.relayed {
 			replies.Defer(j.call, reply)
 		} else {
-			replies.Add(j.call, reply, err)
+			replies.Add(j.call, reply, j.err)
 		}
 		*j = job{}
 		spareJobs.Put(j)
@@ -148,17 +150,6 @@ func refusal(err error) error {
 	return outcome.Refused("%s", err.Error())
 }
 
-// view runs read on the latest state. Its error is a refusal.
-func (s *server) view(ctx context.Context, requests []*kv.Request, read func(*shard.View)) error {
-	ctx, cancel := context.WithTimeout(ctx, stallAfter)
-	defer cancel()
-	return refusal(s.engine.View(ctx, func(reader engine.Reader) error {
-		v := shard.NewView(reader, requests)
-		read(v)
-		return v.Err()
-	}))
-}
-
 // runReads answers reads until ctx ends. They do not wait for the disk, or for writes.
 func (s *server) runReads(ctx context.Context) {
 	for bucket := (pace.Bucket{Every: batchEvery, Burst: batchBurst}); ; {
@@ -170,7 +161,9 @@ func (s *server) runReads(ctx context.Context) {
 			began, jobs := time.Now(), s.reads.take([]*job{first})
 			err := s.viewRecords(ctx, latestEpoch(jobs), requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
-					j.answer = v.Get(&j.request)
+					if j.err = checkShard(j.ctx, v, j.request.Epoch); j.err == nil {
+						j.answer = v.Get(&j.request)
+					}
 				}
 			})
 			s.read.add(jobs, began, err)
@@ -233,9 +226,12 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	}
 	var taken, guessed []*job
 	for left = jobs; len(left) > 0 && batch.Room(); left = left[1:] {
-		switch j := left[0]; {
+		j := left[0]
+		switch misdirected := checkShard(j.ctx, batch.View, j.request.Epoch); {
 		case j.ctx.Err() != nil:
 			j.end(errGone)
+		case misdirected != nil:
+			j.end(misdirected)
 		case j.change != nil:
 			j.change(batch)
 			taken = append(taken, j)

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -41,6 +42,8 @@ type cluster struct {
 	// settled is the map that confirmLosses gives out.
 	settled    atomic.Pointer[kv.Map]
 	confirming sync.Once
+	// detours gives the address at which clients that are made from now on reach a server, in place of its own.
+	detours map[string]string
 }
 
 func newCluster(t *testing.T) *cluster {
@@ -50,7 +53,17 @@ func newCluster(t *testing.T) *cluster {
 }
 
 func (c *cluster) dialer(role pki.Role, host string) *rpc.Dialer {
-	return &rpc.Dialer{Credential: must.Have(c.authority.Issue(role, host))(c.t), From: host}
+	dialer := &rpc.Dialer{Credential: must.Have(c.authority.Issue(role, host))(c.t), From: host}
+	if c.detours != nil && host == clientHost {
+		dialer.Network = detoured(c.detours)
+	}
+	return dialer
+}
+
+func detoured(detours map[string]string) func(ctx context.Context, network, address string) (net.Conn, error) {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, network, cmp.Or(detours[address], address))
+	}
 }
 
 // client returns a client with the present map, which is not sent later ones.

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,8 +29,9 @@ var errNoLeader = outcome.Refused("this server follows no leader that it could f
 type forwarder struct {
 	group replicated
 	pool  *rpc.Pool
-	// leader ends at a member of this server's own group, which led when it was last asked.
-	leader atomic.Pointer[rpc.Conn]
+	// leaders has a connection for each kv.ShardID that callers have named, which names it in turn, so the leader
+	// checks a forwarded call as it does any other. Each ends at a member of this server's own group, which led when it was last asked.
+	leaders sync.Map
 
 	sent, received, handOvers atomic.Int64
 	lately                    atomic.Bool // it has received some in the last second
@@ -54,7 +56,7 @@ func (f *forwarder) await(ctx context.Context, none struct{}) (d kv.Description,
 	}
 	ctx, cancel := context.WithTimeout(ctx, awaitFor/2)
 	defer cancel()
-	conn, err := f.pool.Get(ctx, status.Leader)
+	conn, err := f.pool.GetFor(ctx, status.Leader, rpc.GroupOf(ctx))
 	if err == nil {
 		d, err = kv.OpAwait.Call(ctx, conn, none)
 	}
@@ -62,13 +64,21 @@ func (f *forwarder) await(ctx context.Context, none struct{}) (d kv.Description,
 		return d, refusal(err)
 	}
 	if d.Group != status.Group {
+		conn.Close() // The next one looks the leader's name up again.
 		return d, errNoLeader
 	}
 	// The calls that wait for a former leader end, and their clients send them again.
-	if old := f.leader.Swap(conn); old != nil && old != conn {
-		old.Close()
+	if old, had := f.leaders.Swap(rpc.GroupOf(ctx), conn); had && old != conn {
+		old.(*rpc.Conn).Close()
 	}
 	return d, nil
+}
+
+// leader returns the connection that forwards the calls of ctx's caller, or nil.
+func (f *forwarder) leader(ctx context.Context) *rpc.Conn {
+	found, _ := f.leaders.Load(rpc.GroupOf(ctx))
+	conn, _ := found.(*rpc.Conn)
+	return conn
 }
 
 // inspect is kv.OpInspect at the leader.
@@ -76,11 +86,11 @@ func (f *forwarder) inspect(ctx context.Context, none struct{}) (kv.Inspection, 
 	if _, err := f.await(ctx, none); err != nil {
 		return kv.Inspection{}, err
 	}
-	return kv.OpInspect.Call(ctx, f.leader.Load(), none)
+	return kv.OpInspect.Call(ctx, f.leader(ctx), none)
 }
 
 func (f *forwarder) forward(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
-	conn := f.leader.Load()
+	conn := f.leader(ctx)
 	if conn == nil {
 		return nil, errNoLeader
 	}

@@ -37,9 +37,7 @@ func (s *server) register(server *rpc.Server) {
 	kv.OpSnapshot.Handle(all, s.snapshot)
 	kv.OpConfigure.Handle(all, s.configure)
 	kv.OpLoad.Handle(all, s.load)
-	kv.OpFound.Handle(all, func(ctx context.Context, none struct{}) (struct{}, error) {
-		return none, s.engine.Found(ctx)
-	})
+	kv.OpFound.Handle(all, s.found)
 	s.registerUpkeep(all)
 	roles := []pki.Role{pki.Process, pki.Node, pki.Store, pki.Manager, pki.Admin, pki.Viewer}
 	server.Handle(kv.Service, roles, func(_ context.Context, peer rpc.Peer) rpc.Handler {
@@ -85,20 +83,32 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 	err = cmp.Or(err, s.history.fault())
 	// Any committed time will do. One that is too old is renewed by the batch that finds it so.
 	reached := s.history.latest().Time
-	if err == nil && reached == 0 {
-		err = s.view(ctx, nil, func(v *shard.View) { reached = v.Time() })
-	}
+	d.Holder = new(kv.Holder)
 	if err == nil {
-		d.Blank, err = s.isBlank(ctx, d)
+		err = s.viewAnyShard(ctx, nil, func(v *shard.View) {
+			reached, d.Holder.Shard = cmp.Or(reached, v.Time()), v.Settings().ID()
+		})
 	}
-	d.Time = uint64(reached.Milliseconds())
 	if err != nil {
 		return d, outcome.Refused("not serving: %s", err.Error())
 	}
+	d.Time, d.Blank = uint64(reached.Milliseconds()), d.Database != "" && d.Holder.Shard == 0
 	if group, ok := s.engine.(replicated); ok {
-		d.Group = group.Status().Group
+		status := group.Status()
+		d.Group, d.Holder.Members = status.Group, addresses(status.Members)
 	}
 	return d, nil
+}
+
+func (s *server) found(ctx context.Context, f kv.Founding) (none struct{}, _ error) {
+	d, err := s.engine.Describe(ctx)
+	if err != nil {
+		return none, err
+	}
+	if d.Database == "" && !d.Used && f.Servers != nil && !kv.SameServers(d.Replicas, f.Servers) {
+		return none, outcome.Refused("the server was started with the replicas %v, not %v", d.Replicas, f.Servers)
+	}
+	return none, s.engine.Found(ctx)
 }
 
 func (s *server) describe(ctx context.Context, _ struct{}) (kv.Description, error) {
@@ -112,7 +122,7 @@ func (s *server) describe(ctx context.Context, _ struct{}) (kv.Description, erro
 // isBlank reports whether the server uses a database that holds no shard. Rows do not show that, since a refused write leaves one.
 func (s *server) isBlank(ctx context.Context, d kv.Description) (blank bool, err error) {
 	if d.Database != "" && !s.hasShard.Load() {
-		err = s.view(ctx, nil, func(v *shard.View) { blank = v.Settings().Map == nil })
+		err = s.viewAnyShard(ctx, nil, func(v *shard.View) { blank = v.Settings().Map == nil })
 		s.hasShard.Store(err == nil && !blank)
 	}
 	return blank, err
@@ -140,6 +150,10 @@ func (s *server) configure(ctx context.Context, want kv.Settings) (has kv.Settin
 
 func (s *server) load(ctx context.Context, load kv.Load) (status kv.Status, err error) {
 	var rejected error
-	err = s.change(ctx, func(b *shard.Batch) { status, rejected = b.Load(load, time.Now()) })
+	err = s.change(ctx, func(b *shard.Batch) {
+		if rejected = checkUnnamedLoad(ctx, b.Settings(), load); rejected == nil {
+			status, rejected = b.Load(load, time.Now())
+		}
+	})
 	return status, cmp.Or(err, rejected)
 }

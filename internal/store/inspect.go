@@ -18,6 +18,13 @@ type replicated interface {
 	HandOver(address string) error
 }
 
+func addresses(members []replica.Member) (list []string) {
+	for _, member := range members {
+		list = append(list, member.Address)
+	}
+	return list
+}
+
 // registerUpkeep offers the operations with which managers and operators inspect and restore a shard.
 func (s *server) registerUpkeep(mux *rpc.Mux) {
 	kv.OpInspect.Handle(mux, s.inspect)
@@ -44,12 +51,9 @@ func (s *server) inspect(ctx context.Context, _ struct{}) (found kv.Inspection, 
 		if !status.Leading {
 			return kv.Inspection{Empty: !status.Bootstrapped, Leader: status.Leader, Problem: cmp.Or(status.Waiting, "no server leads")}, nil
 		}
-		leader = status.Address
-		for _, member := range status.Members {
-			members = append(members, member.Address)
-		}
+		leader, members = status.Address, addresses(status.Members)
 	}
-	err = s.view(ctx, nil, func(v *shard.View) { found = v.Inspect() })
+	err = s.viewAnyShard(ctx, nil, func(v *shard.View) { found = v.Inspect() })
 	found.Members, found.Leader, found.Forwarded = members, leader, s.forwarder.lately.Load()
 	return found, err
 }

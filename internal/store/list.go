@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -43,12 +44,14 @@ func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]b
 		return nil, errGone
 	}
 	var answer kv.Answer
+	var misdirected error
 	err := s.viewRecords(ctx, listing.Epoch, nil, func(v *shard.View) {
 		began := time.Now()
+		misdirected = checkShard(ctx, v, listing.Epoch)
 		answer = v.List(listing)
 		next = time.Now().Add(min(listRest*time.Since(began), longestListRest))
 	})
-	if err != nil {
+	if err = cmp.Or(err, misdirected); err != nil {
 		return nil, err
 	}
 	return answer.Append(reply), nil

@@ -149,8 +149,8 @@ func (s step) offer(ctx context.Context, grant kv.Load, taker kv.Settings, froze
 	if err := peers.Load(ctx, taker.Index, grant); err != nil || taker.Index == len(taker.Map.Shards)-1 {
 		return err
 	}
-	account := peers.Inspect(ctx, taker.Map.Shards[taker.Index])
-	if !account.Answered() || account.Held || account.Settings.Index != taker.Index {
+	account := peers.Inspector(ctx)(taker.ID(), taker.Map.Shards[taker.Index])
+	if !account.Answered() || account.Held || account.Settings.ID() != taker.ID() {
 		return fmt.Errorf("shard %d has not said which slots it took: %s", taker.Index+1, account.Problem)
 	}
 	peers.SetMap(account.Settings.Map)

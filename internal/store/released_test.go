@@ -73,7 +73,8 @@ func checkShard(t *testing.T, dir, address string) {
 	}
 	only.start()
 	defer only.stop()
-	c.shards = must.Get(c.shards.Add([]string{only.config.Listener.Addr().String()})).Settled()
+	c.shards = must.Get(c.shards.Add([]string{address})).Settled()
+	c.detours = map[string]string{address: only.config.Listener.Addr().String()}
 	s := c.store()
 	ctx := session(t, s)
 	for i := range releasedRecords {

@@ -3,7 +3,6 @@ package store_test
 import (
 	"bytes"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"sync/atomic"
 	"testing"
@@ -31,8 +30,7 @@ func TestAWriteInDoubtIsUnknownAfterARestoreAndKnownAfterARestart(t *testing.T) 
 				only, admin := c.addShard(1, databases[0])[0], c.client(pki.Admin)
 				var deaf atomic.Bool
 				stopped := make(chan struct{})
-				detour := *c.shards
-				detour.Shards = [][]string{{proxy(t, only.host(), func() string { return only.config.Address }, func(string) filter {
+				c.detours = map[string]string{only.config.Address: proxy(t, only.host(), func() string { return only.config.Address }, func(string) filter {
 					return func(data []byte, isReply bool) bool {
 						if !deaf.Load() || !isReply && len(data) > 0 {
 							return true
@@ -44,10 +42,9 @@ func TestAWriteInDoubtIsUnknownAfterARestoreAndKnownAfterARestart(t *testing.T) 
 						}
 						return false
 					}
-				})}}
-				writer := kv.NewClient(c.dialer(pki.Process, clientHost), rand.Uint64())
-				defer writer.Close()
-				writer.SetMap(&detour)
+				})}
+				writer := c.client(pki.Process)
+				c.detours = nil
 				w := kv.Write{Key: kv.Key{Space: "counters", Name: "a"}, Value: []byte("1")}
 				must.Have(writer.Get(t.Context(), w.Key))(t)
 

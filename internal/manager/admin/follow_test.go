@@ -65,3 +65,34 @@ func TestAnElectionOpensNoConnection(t *testing.T) {
 		t.Errorf("%d connections before the elections and %d after; %d never happened", before, opened.Load(), len(successors))
 	}
 }
+
+func TestANodeLeavesAManagerThatAnswersUnderTheLeadersName(t *testing.T) {
+	credential := must.Get(must.Get(pki.NewAuthority()).Issue(pki.Manager, "test"))
+	start := func(name string) string {
+		mux, server := rpc.NewMux(), &rpc.Server{Credential: credential}
+		OpLeader.Handle(mux, func(context.Context, Leadership) (Leadership, error) {
+			return Leadership{Leading: name == "m1:7400", Leader: "m1:7400", Address: name}, nil
+		})
+		server.Handle("fleet", []pki.Role{pki.Manager}, mux.Accept)
+		listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(func() { server.Close() })
+		return listener.Addr().String()
+	}
+	leader, follower := start("m1:7400"), start("m2:7400")
+	var looked atomic.Bool
+	lateNameServer := func(ctx context.Context, network, _ string) (net.Conn, error) {
+		if looked.Swap(true) {
+			return new(net.Dialer).DialContext(ctx, network, leader)
+		}
+		return new(net.Dialer).DialContext(ctx, network, follower)
+	}
+	managers := newLinks(Finder{
+		Dialer: &rpc.Dialer{Credential: credential, Network: lateNameServer},
+		Target: rpc.Target{Role: pki.Manager, Service: "fleet"}, Managers: func() []string { return []string{"m1:7400"} },
+	})
+	defer managers.close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	must.Have(managers.find(ctx, "", ""))(t)
+}

@@ -141,6 +141,11 @@ func (l *links) probe(ctx context.Context, address string, answers chan<- answer
 		if err == nil {
 			said, err = OpLeader.Call(limited, conn, said)
 		}
+		// Any manager may be asked under any alias. But the leader's own name must lead to the leader,
+		// so a connection that a stale name server sent elsewhere is closed, and the name looked up again.
+		if err == nil && said.Leader == address && said.Address != "" && said.Address != address {
+			err = fmt.Errorf("the manager there is %s", said.Address)
+		}
 		cancel()
 		switch {
 		case ctx.Err() != nil:

@@ -67,6 +67,8 @@ type Leadership struct {
 	Leading bool
 	// Leader is the leader's address, if one is known, and Waiting why none is.
 	Leader, Waiting string
+	// Address is the manager's own. One of v0.6.0 gives none.
+	Address string `cbor:",omitempty"`
 }
 
 // Deploy asks for a new version.

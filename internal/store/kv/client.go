@@ -57,20 +57,20 @@ type routes struct {
 // ever have the same incarnation.
 func NewClient(dialer *rpc.Dialer, incarnation uint64) *Client {
 	c := &Client{incarnation: incarnation, dialer: dialer, listings: make(chan struct{}, maxListings)}
-	c.pool = newPool(dialer, c.receiveReceipts)
+	c.pool = rpc.NewPool(dialer, target(ServerOnly, c.receiveReceipts))
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.routes.Store(&routes{})
 	return c
 }
 
-// NewPool returns a pool of connections to shard servers.
-func NewPool(dialer *rpc.Dialer) *rpc.Pool { return newPool(dialer, nil) }
+// NewPool returns a pool of connections to shard servers. The group that is given to its GetFor is a ShardID.
+func NewPool(dialer *rpc.Dialer) *rpc.Pool { return rpc.NewPool(dialer, target(Unnamed, nil)) }
 
-func newPool(dialer *rpc.Dialer, onNotice func([]byte)) *rpc.Pool {
+func target(shard ShardID, onNotice func([]byte)) rpc.Target {
 	// The probe fetches a reply whose datagram or receipt was lost.
 	// Giving up on a silent server is safe, since its writes are sent again.
 	patience := rpc.Patience{Probe: 20 * time.Millisecond, GiveUp: 1500 * time.Millisecond}
-	return rpc.NewPool(dialer, rpc.Target{Role: pki.Store, Service: Service, Patience: patience, OnNotice: onNotice})
+	return rpc.Target{Role: pki.Store, Service: Service, ByName: true, Group: uint64(shard), Patience: patience, OnNotice: onNotice}
 }
 
 // SetMap adopts m if it is valid and newer than the client's map, and starts to
@@ -101,7 +101,7 @@ func (c *Client) SetMap(m *Map) {
 	copy(r.links, kept)
 	for i, servers := range m.Shards {
 		if r.links[i] == nil {
-			r.links[i] = newLink(c, m.Generation(), i)
+			r.links[i] = newLink(c, m, i)
 		}
 		r.links[i].setServers(servers, m.Epoch)
 		r.links[i].search()

@@ -16,7 +16,7 @@ func (c *Client) Confirm(ctx context.Context, m *Map, shard int) error {
 			if in, _ := callServer(ctx, c, address, OpInspect); !in.Unconfirmed || in.Held {
 				return nil
 			}
-			conn, err := c.pool.Get(ctx, address)
+			conn, err := c.pool.GetFor(ctx, address, uint64(m.ID(shard)))
 			if err == nil {
 				_, err = OpConfigure.Call(ctx, conn, Settings{Map: m, Index: shard})
 			}

@@ -68,9 +68,22 @@ func (in Inspection) Answered() bool { return in.Settings.Map != nil }
 // Reseal replaces the seal From by To.
 type Reseal struct{ From, To []byte }
 
-// Inspect asks the servers of one shard, which need not be in the client's map.
-// It follows them to a leader that is not among them.
+// Inspect asks some servers for the account of whichever shard they hold.
 func (c *Client) Inspect(ctx context.Context, servers []string) Inspection {
+	return c.inspect(ctx, Unnamed, servers)
+}
+
+// An Inspector returns the account of a shard, whose map lists the given servers.
+// It gives another shard's only if none of them leads to the one that is wanted.
+type Inspector func(want ShardID, servers []string) Inspection
+
+// Inspector returns an Inspector that asks the servers. They need not be in the client's map.
+func (c *Client) Inspector(ctx context.Context) Inspector {
+	return func(want ShardID, servers []string) Inspection { return c.inspect(ctx, want, servers) }
+}
+
+// inspect follows the servers to a leader that is not among them.
+func (c *Client) inspect(ctx context.Context, want ShardID, servers []string) Inspection {
 	ctx, cancel := context.WithTimeout(ctx, inspectFor)
 	defer cancel()
 	replies := make(chan Inspection, 2*MaxServers)
@@ -91,6 +104,9 @@ func (c *Client) Inspect(ctx context.Context, servers []string) Inspection {
 			} else if !reply.Answered() && reply.Leader != "" {
 				go c.inspectThrough(ctx, address, forwarded)
 			}
+			if want != Unnamed && reply.holder().check(want, servers) != nil {
+				c.pool.Drop(address) // The next connection looks the name up again.
+			}
 			replies <- reply
 		}()
 	}
@@ -98,19 +114,29 @@ func (c *Client) Inspect(ctx context.Context, servers []string) Inspection {
 		ask(address)
 	}
 	found := Inspection{Empty: true}
-	for heard := 0; heard < len(asked); heard++ {
+	var stranger Inspection
+	for heard := 0; heard < len(asked); {
 		var reply Inspection
 		select {
 		case reply = <-replies:
+			heard++
 		case reply = <-forwarded:
 		}
-		switch {
+		switch wrong := reply.holder().check(want, servers); {
+		case want != Unnamed && wrong != nil:
+			found = Inspection{Problem: wrong.Error()}
+			if reply.Answered() {
+				stranger = reply
+			}
 		case reply.Answered(), reply.Empty && reply.Members != nil:
 			return reply
 		case !reply.Empty:
 			ask(reply.Leader)
 			found = Inspection{Problem: reply.Problem}
 		}
+	}
+	if stranger.Answered() {
+		return stranger
 	}
 	return found
 }

@@ -35,7 +35,7 @@ var (
 // A link is a client's way to one shard.
 type link struct {
 	client      *Client
-	generation  uint64
+	id          ShardID
 	shard       int
 	incarnation uint64
 	path        atomic.Pointer[path] // nil until one is found
@@ -57,13 +57,13 @@ type link struct {
 	problem   error   // the latest that a search met
 }
 
-func newLink(client *Client, generation uint64, shard int) *link {
+func newLink(client *Client, m *Map, shard int) *link {
 	// Each link has a name of its own, so that no receipt can pass for another shard's.
 	l := &link{
-		client: client, generation: generation, shard: shard, incarnation: client.incarnation ^ uint64(shard)<<shardShift,
+		client: client, id: m.ID(shard), shard: shard, incarnation: client.incarnation ^ uint64(shard)<<shardShift,
 		places: make(chan struct{}, maxUnderWay),
 	}
-	l.relays.client, l.relays.incarnation = client, l.incarnation
+	l.relays.client, l.relays.shard, l.relays.incarnation = client, l.id, l.incarnation
 	for range maxUnderWay {
 		l.leave()
 	}

@@ -19,6 +19,7 @@ const resubscribeAfter = time.Second
 // before the leader's replies could. Nothing depends on them, since a ping fetches the leader's reply.
 type listener struct {
 	client      *Client
+	shard       ShardID
 	incarnation uint64
 	offered     atomic.Bool // by the server that was last found serving
 
@@ -89,7 +90,7 @@ func (l *listener) start() {
 
 // subscribe returns when the subscription ends, as it does with its connection.
 func (l *listener) subscribe(ctx context.Context, address string, s *subscriptions) {
-	conn, err := l.client.pool.Get(ctx, address)
+	conn, err := l.client.pool.GetFor(ctx, address, uint64(l.shard))
 	if err == nil {
 		_, err = OpSubscribe.Call(ctx, conn, l.incarnation)
 	}

@@ -36,15 +36,30 @@ func (c *Client) Probe(ctx context.Context, servers []string) error {
 	return nil
 }
 
-// Describe asks one server what it is.
-func (c *Client) Describe(ctx context.Context, address string) (Description, error) {
-	return callServer(ctx, c, address, OpDescribe)
+// Describe asks whichever server is at an address what it is.
+func (c *Client) Describe(ctx context.Context, address string) (d Description, err error) {
+	anyone := target(ServerOnly, nil)
+	anyone.ByName = false
+	conn, err := c.dialer.Dial(ctx, address, anyone)
+	if err == nil {
+		defer conn.Close()
+		d, err = OpDescribe.Call(ctx, conn, struct{}{})
+	}
+	if err != nil {
+		err = fmt.Errorf("store server %s: %w", address, err)
+	}
+	return d, err
 }
 
-func callServer[Resp any](ctx context.Context, c *Client, address string, op rpc.Op[struct{}, Resp]) (reply Resp, err error) {
+// callServer asks one server about itself. The server refuses anything that is a shard's work.
+func callServer[Resp any](ctx context.Context, c *Client, address string, op rpc.Op[struct{}, Resp]) (Resp, error) {
+	return callServerWith(ctx, c, address, op, struct{}{})
+}
+
+func callServerWith[Req, Resp any](ctx context.Context, c *Client, address string, op rpc.Op[Req, Resp], request Req) (reply Resp, err error) {
 	conn, err := c.pool.Get(ctx, address)
 	if err == nil {
-		reply, err = op.Call(ctx, conn, struct{}{})
+		reply, err = op.Call(ctx, conn, request)
 	}
 	if err != nil {
 		err = fmt.Errorf("store server %s: %w", address, err)
@@ -99,7 +114,7 @@ func (c *Client) SetUpNewest(ctx context.Context, m *Map) error {
 
 func (c *Client) found(ctx context.Context, servers []string) (err error) {
 	for _, address := range servers {
-		if _, err = callServer(ctx, c, address, OpFound); err == nil {
+		if _, err = callServerWith(ctx, c, address, OpFound, Founding{servers}); err == nil {
 			break
 		}
 	}

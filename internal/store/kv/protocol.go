@@ -30,7 +30,7 @@ var (
 	// OpDescribe is answered by any server, serving or not.
 	OpDescribe = rpc.Op[struct{}, Description](12)
 	// OpFound sets up the engine of a new shard.
-	OpFound = rpc.Op[struct{}, struct{}](13)
+	OpFound = rpc.Op[Founding, struct{}](13)
 	// OpConfigure changes a shard's settings and returns them.
 	OpConfigure = rpc.Op[Settings, Settings](14)
 	// OpLoad puts records into a shard from another, or from a backup.
@@ -46,6 +46,8 @@ type Description struct {
 	// Group, in the reply to OpAwait, identifies an embedded shard. Like Database,
 	// it is new whenever the servers start empty.
 	Group uint64
+	// Holder, in the reply to OpAwait, says whose rows it serves. A server of release.Previous gives none.
+	Holder *Holder `cbor:",omitempty"`
 	// Used means that it is, or was, a shard of some cluster.
 	Used bool
 	// Blank means that its database holds no shard. It is being added, or is the wrong one.
@@ -58,6 +60,9 @@ type Description struct {
 	// Retired is a field that only a server of release.Retired sets, in the reply to OpAwait.
 	Retired bool `cbor:"Guesses,omitempty"`
 }
+
+// Founding lists the servers that a new shard is meant to have. Empty ones that were started with others refuse it.
+type Founding struct{ Servers []string }
 
 // Spaces is the reply to OpSpaces. Names need not be text.
 type Spaces struct {

@@ -103,7 +103,7 @@ func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker) error {
 // awaitShards returns the accounts of all the shards of m.
 func (c *Client) awaitShards(ctx context.Context, m *Map) (*Topology, error) {
 	draw := func() Topology {
-		return DiscoverTopology(m, func(servers []string) Inspection { return c.Inspect(ctx, servers) })
+		return DiscoverTopology(m, c.Inspector(ctx))
 	}
 	topology := draw()
 	for end := time.Now().Add(startsWithin); topology.Silence() != "" && time.Now().Before(end) && sleep.For(ctx, maxPause); {

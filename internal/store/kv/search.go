@@ -58,7 +58,8 @@ type search struct {
 	end   context.CancelFunc
 	since uint64 // the epoch of its list of servers
 	heard uint64 // the link's replies when it began
-	// hopeful counts the servers that have yet to say that they are blank.
+	// listed is that list, and hopeful counts those in it that have yet to say that they are blank.
+	listed  []string
 	hopeful atomic.Int32
 }
 
@@ -70,19 +71,19 @@ func (l *link) search() <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.searching == nil || l.searching.ctx.Err() != nil {
-		s := &search{link: l, since: l.epoch, heard: l.replies.Load()}
+		s := &search{link: l, since: l.epoch, listed: l.servers, heard: l.replies.Load()}
 		s.ctx, s.end = context.WithTimeout(l.client.ctx, RetryTimeout)
 		l.searching, l.problem = s, errors.New("no server is serving")
-		go s.run(l.servers)
+		go s.run()
 	}
 	return l.searching.ctx.Done()
 }
 
-func (s *search) run(servers []string) {
-	s.hopeful.Store(int32(len(servers)))
-	s.askAll(servers, 0)
+func (s *search) run() {
+	s.hopeful.Store(int32(len(s.listed)))
+	s.askAll(0)
 	if sleep.For(s.ctx, forwardAfter) && !s.keepPath() {
-		s.askAll(servers, ToLeader)
+		s.askAll(ToLeader)
 	}
 }
 
@@ -111,8 +112,8 @@ func (l *link) lastProblem() error {
 	return l.problem
 }
 
-func (s *search) askAll(servers []string, via uint16) {
-	for rank, address := range servers {
+func (s *search) askAll(via uint16) {
+	for rank, address := range s.listed {
 		go s.await(rank, address, via)
 	}
 }
@@ -121,7 +122,7 @@ func (s *search) askAll(servers []string, via uint16) {
 func (s *search) await(rank int, address string, via uint16) {
 	a := attempts{ctx: s.ctx, closed: s.ctx}
 	for {
-		conn, err := s.client.pool.Get(s.ctx, address)
+		conn, err := s.client.pool.GetFor(s.ctx, address, uint64(s.id))
 		p := &path{conn: conn, server: address, via: via}
 		if err == nil {
 			p.description, err = callOn(s.ctx, p, OpAwait, struct{}{})
@@ -130,11 +131,15 @@ func (s *search) await(rank int, address string, via uint16) {
 			err = release.RefuseMember("the server")
 		}
 		if err == nil {
+			err = s.verify(p)
+		}
+		if err == nil {
 			if p.description.Blank {
-				rank = MaxServers // Any server that has the shard comes first.
-				if via == 0 && s.hopeful.Add(-1) == 0 {
-					rank = 0
+				// An empty database proves nothing, so it stands for the shard only if every server has one.
+				if s.hopeful.Add(-1) > 0 {
+					return
 				}
+				rank = 0
 			}
 			if p.description.Database != "" {
 				_, err = a.wait(nil, time.Duration(rank)*precedence, errClosed)

@@ -19,7 +19,7 @@ type Topology struct {
 }
 
 // DiscoverTopology starts from a map that was once right. It calls inspect concurrently.
-func DiscoverTopology(known *Map, inspect func(servers []string) Inspection) Topology {
+func DiscoverTopology(known *Map, inspect Inspector) Topology {
 	t := Topology{Map: &Map{Epoch: known.Epoch, Shards: slices.Clone(known.Shards), Moving: known.Moving}}
 	for t.inspectRest(inspect); t.grow(); {
 		t.inspectRest(inspect)
@@ -39,18 +39,18 @@ func DiscoverTopology(known *Map, inspect func(servers []string) Inspection) Top
 	for i := range t.Shards {
 		// Its account may be older than the others': from before it was set up, or the last giver finished.
 		if t.Lost(i) || t.stranded(i) {
-			t.Shards[i] = t.validate(i, inspect(t.Map.Shards[i]))
+			t.Shards[i] = t.validate(i, inspect(t.Map.ID(i), t.Map.Shards[i]))
 		}
 	}
 	return t
 }
 
-func (t *Topology) inspectRest(inspect func([]string) Inspection) {
+func (t *Topology) inspectRest(inspect Inspector) {
 	from := len(t.Shards)
 	t.Shards = append(t.Shards, make([]Inspection, t.Map.size()-from)...)
 	var asking sync.WaitGroup
 	for i := from; i < len(t.Shards); i++ {
-		asking.Go(func() { t.Shards[i] = inspect(t.Map.Shards[i]) })
+		asking.Go(func() { t.Shards[i] = inspect(t.Map.ID(i), t.Map.Shards[i]) })
 	}
 	asking.Wait()
 }
@@ -73,7 +73,7 @@ func (t *Topology) grow() bool {
 
 // locate finds the present addresses of shard i. If the known ones do not lead to
 // its records, those that the other shards know may.
-func (t *Topology) locate(i int, inspect func([]string) Inspection) {
+func (t *Topology) locate(i int, inspect Inspector) {
 	t.Shards[i] = t.validate(i, t.Shards[i])
 	whole := func(in Inspection) bool { return in.Answered() && !in.Lacking }
 	tried := [][]string{t.Map.Shards[i]}
@@ -82,7 +82,7 @@ func (t *Topology) locate(i int, inspect func([]string) Inspection) {
 			continue
 		}
 		tried = append(tried, m.Shards[i])
-		if other := t.validate(i, inspect(m.Shards[i])); whole(other) {
+		if other := t.validate(i, inspect(t.Map.ID(i), m.Shards[i])); whole(other) {
 			t.Map.Shards[i], t.Shards[i] = m.Shards[i], other
 		}
 	}

@@ -16,8 +16,8 @@ type shardState struct {
 	Inspection
 }
 
-func inspecting(shards []shardState) func([]string) Inspection {
-	return func(servers []string) Inspection {
+func inspecting(shards []shardState) Inspector {
+	return func(_ ShardID, servers []string) Inspection {
 		for _, s := range shards {
 			if slices.ContainsFunc(servers, func(a string) bool { return slices.Contains(s.members, a) }) {
 				s.Members = s.members
@@ -124,7 +124,7 @@ func TestRestoresOfOneBackupShareNoEpoch(t *testing.T) {
 func TestAShardThatIsSetUpWhileOthersAreAskedIsNotLost(t *testing.T) {
 	two := &Map{Epoch: 3, Shards: [][]string{{"a"}, {"b"}}, Moving: true}
 	founded := false
-	topology := DiscoverTopology(two, func(servers []string) Inspection {
+	topology := DiscoverTopology(two, func(_ ShardID, servers []string) Inspection {
 		switch {
 		case servers[0] == "a":
 			return Inspection{Settings: Settings{Map: two}}

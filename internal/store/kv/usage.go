@@ -37,9 +37,6 @@ func (c *Client) Usage(ctx context.Context, address string) (Usage, error) {
 
 // HandOver asks the leader of a shard to hand over to another of its servers.
 func (c *Client) HandOver(ctx context.Context, leader, successor string) error {
-	conn, err := c.pool.Get(ctx, leader)
-	if err == nil {
-		_, err = OpHandOver.Call(ctx, conn, successor)
-	}
+	_, err := callServerWith(ctx, c, leader, OpHandOver, successor)
 	return err
 }

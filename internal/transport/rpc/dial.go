@@ -23,6 +23,9 @@ type hello struct {
 	Protocol             int
 	Service              string
 	Version, Incarnation uint64
+	// Member and Group are the Target's. A server of v0.6.0 ignores them.
+	Member string `cbor:",omitempty"`
+	Group  uint64 `cbor:",omitempty"`
 	// Release is the client's. The server gives its own as the number of its reply.
 	Release release.Number
 	// Lane offers datagrams. The server accepts with an offer of its own, as its reply.
@@ -39,10 +42,17 @@ type Target struct {
 	Service string
 	// Version and Incarnation must be the server's, unless they are 0.
 	Version, Incarnation uint64
+	// ByName says that the address which is dialled is also a member's name. A server with another
+	// name refuses the connection, so a name that still leads to a former IP address reaches nobody.
+	ByName bool
+	// Group names the group that the calls are meant for. The service checks it; see [GroupOf].
+	Group uint64
 	// Patience overrides the dialer's. A long GiveUp also lengthens the wait for the greeting's answer.
 	Patience Patience
 	// OnNotice, if set, takes what a [Notifier] sends. It must not wait for anything, or keep the bytes.
 	OnNotice func(notice []byte)
+
+	member string // the address that was dialled, if ByName is set
 }
 
 // Dialer opens connections. The zero value can open only local ones.
@@ -63,6 +73,9 @@ func (d *Dialer) Dial(ctx context.Context, address string, target Target) (*Conn
 	conn, err := d.Reach(ctx, address)
 	if err != nil {
 		return nil, err
+	}
+	if target.ByName {
+		target.member = address
 	}
 	return d.Connect(ctx, conn, target)
 }
@@ -126,7 +139,10 @@ func (d *Dialer) greet(s *socket, target Target, offer []byte) (_ *frameReader, 
 		// This must not match pki.ErrRevoked, which tells a caller that its own certificate is revoked.
 		return nil, nil, errors.New(err.Error())
 	}
-	greeting, err := encoding.Marshal(hello{protocol, target.Service, target.Version, target.Incarnation, release.Current, offer})
+	greeting, err := encoding.Marshal(hello{
+		Protocol: protocol, Service: target.Service, Version: target.Version, Incarnation: target.Incarnation,
+		Member: target.member, Group: target.Group, Release: release.Current, Lane: offer,
+	})
 	if err != nil {
 		return nil, nil, err
 	}

@@ -8,8 +8,8 @@
 //
 // A TCP connection is mutual TLS, which proves cluster and role. A Unix socket
 // is plain, and its peer must be the same user. The first frame then names a
-// service, and may demand a program version and an incarnation. A service whose
-// messages change meaning takes a new name.
+// service, and may demand a member's name, a group, a program version and an incarnation,
+// since an address proves none of those. A service whose messages change meaning takes a new name.
 //
 // If both ends of a TCP connection have a [datagram.Port], small batches of frames go as datagrams,
 // in order with the rest. Nothing else changes, since the peer still gets every frame once.

@@ -8,7 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 )
 
-// Pool keeps one connection for each address, all to the same kind of target.
+// Pool keeps one connection for each address and group, all to the same kind of target.
 type Pool struct {
 	dialer *Dialer
 	target Target
@@ -17,7 +17,12 @@ type Pool struct {
 	links  sync.WaitGroup
 
 	mu     sync.Mutex
-	latest map[string]*link
+	latest map[destination]*link
+}
+
+type destination struct {
+	address string
+	group   uint64
 }
 
 // link is one attempt to connect, which all who wait for it share.
@@ -30,22 +35,28 @@ type link struct {
 // NewPool returns a pool without connections.
 func NewPool(dialer *Dialer, target Target) *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{dialer: dialer, target: target, ctx: ctx, cancel: cancel, latest: map[string]*link{}}
+	return &Pool{dialer: dialer, target: target, ctx: ctx, cancel: cancel, latest: map[destination]*link{}}
 }
 
 // Get returns the connection to address, and dials if there is none that takes
 // calls. Dialling goes on for the next caller if ctx ends. Errors are refusals.
 func (p *Pool) Get(ctx context.Context, address string) (*Conn, error) {
+	return p.GetFor(ctx, address, p.target.Group)
+}
+
+// GetFor is Get with another Target.Group.
+func (p *Pool) GetFor(ctx context.Context, address string, group uint64) (*Conn, error) {
+	to := destination{address, group}
 	p.mu.Lock()
 	if p.ctx.Err() != nil {
 		p.mu.Unlock()
 		return nil, outcome.Refused("%w", net.ErrClosed)
 	}
-	l := p.latest[address]
+	l := p.latest[to]
 	if l == nil || l.err != nil || l.conn != nil && l.conn.closing.Load() {
 		fresh := &link{ready: make(chan struct{})}
-		l, p.latest[address] = fresh, fresh
-		p.links.Go(func() { p.keep(address, fresh) })
+		l, p.latest[to] = fresh, fresh
+		p.links.Go(func() { p.keep(to, fresh) })
 	}
 	conn := l.conn
 	p.mu.Unlock()
@@ -61,8 +72,10 @@ func (p *Pool) Get(ctx context.Context, address string) (*Conn, error) {
 }
 
 // keep dials a link and holds it until it or the pool ends.
-func (p *Pool) keep(address string, l *link) {
-	conn, err := p.dialer.Dial(p.ctx, address, p.target)
+func (p *Pool) keep(to destination, l *link) {
+	target := p.target
+	target.Group = to.group
+	conn, err := p.dialer.Dial(p.ctx, to.address, target)
 	p.mu.Lock()
 	l.conn, l.err = conn, err
 	p.mu.Unlock()
@@ -76,8 +89,21 @@ func (p *Pool) keep(address string, l *link) {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.latest[address] == l {
-		delete(p.latest, address)
+	if p.latest[to] == l {
+		delete(p.latest, to)
+	}
+}
+
+// Drop closes the connection that Get would return, if it is open.
+func (p *Pool) Drop(address string) {
+	var conn *Conn
+	p.mu.Lock()
+	if l := p.latest[destination{address, p.target.Group}]; l != nil {
+		conn = l.conn
+	}
+	p.mu.Unlock()
+	if conn != nil {
+		conn.Close()
 	}
 }
 

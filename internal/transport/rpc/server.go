@@ -28,6 +28,8 @@ type Peer struct {
 	Local bool
 	// Release is the release of Placewell that it runs.
 	Release release.Number
+	// Group is its Target's.
+	Group uint64
 }
 
 // Server serves named services on any number of listeners. Its fields must not
@@ -50,6 +52,7 @@ type Server struct {
 	slow lifetime.SlowList
 
 	mu        sync.Mutex
+	name      string
 	services  map[string]service
 	listeners []net.Listener
 	conns     map[*socket]*session // the session is nil during the greeting
@@ -62,6 +65,14 @@ type service struct {
 	roles     []pki.Role
 	accept    func(context.Context, Peer) Handler
 	intercept func(Taken) bool
+}
+
+// SetName gives the server the address by which its group knows it; see Target.ByName.
+// A server without a name answers to any.
+func (s *Server) SetName(address string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.name = address
 }
 
 // AddVersion lets a Target demand another version as well as Version.

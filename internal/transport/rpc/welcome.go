@@ -69,6 +69,7 @@ func (s *Server) admit(ctx context.Context, peer Peer, asked hello) (binding, er
 	s.mu.Lock()
 	offered, ok := s.services[asked.Service]
 	runs := asked.Version == 0 || asked.Version == s.Version || slices.Contains(s.later, asked.Version)
+	name := s.name
 	s.mu.Unlock()
 	switch {
 	case asked.Protocol != protocol:
@@ -77,24 +78,36 @@ func (s *Server) admit(ctx context.Context, peer Peer, asked hello) (binding, er
 		return binding{}, fmt.Errorf("the server has no service %q", asked.Service)
 	case !peer.Local && !slices.Contains(offered.roles, peer.Role):
 		return binding{}, fmt.Errorf("service %q is for the roles %q, not %q", asked.Service, offered.roles, peer.Role)
+	case asked.Member != "" && name != "" && asked.Member != name:
+		return binding{}, fmt.Errorf("the server is %s, not %s", name, asked.Member)
 	case !runs:
 		return binding{}, fmt.Errorf("the server runs version %d, not %d", s.Version, asked.Version)
 	case asked.Incarnation != 0 && asked.Incarnation != s.Incarnation:
 		return binding{}, fmt.Errorf("the server is incarnation %x, not %x", s.Incarnation, asked.Incarnation)
 	}
-	peer.Release = asked.Release
+	peer.Release, peer.Group = asked.Release, asked.Group
 	handler := offered.accept(ctx, peer)
 	if handler == nil {
 		return binding{}, fmt.Errorf("service %q does not take this connection", asked.Service)
 	}
 	if peer.Role == pki.Viewer {
-		return binding{handler: handler}, nil // an interceptor would bypass the handler, which limits what a viewer may do
+		return binding{handler: handler, group: peer.Group}, nil // an interceptor would bypass the handler, which limits what a viewer may do
 	}
-	return binding{handler, offered.intercept}, nil
+	return binding{handler, offered.intercept, peer.Group}, nil
 }
 
 // binding is what serves the calls of one connection.
 type binding struct {
 	handler   Handler
 	intercept func(Taken) bool // may be nil
+	group     uint64
+}
+
+// GroupOf returns the Target.Group of the connection on which a call arrived. It returns 0 if
+// the caller named none, or ctx does not descend from a handler's.
+func GroupOf(ctx context.Context) uint64 {
+	if k, ok := ctx.Value(servedKey{}).(*served); ok {
+		return k.session.group
+	}
+	return 0
 }

@@ -164,3 +164,20 @@ func FuzzClient(f *testing.F) {
 		}
 	})
 }
+
+func TestAServerAnswersOnlyToItsOwnName(t *testing.T) {
+	server := newServer(t, echo)
+	address, authority := listen(server, "tcp")
+	dialer, target := &Dialer{Credential: must.Get(authority.Issue(pki.Node, "client"))}, testTarget
+	target.ByName = true
+	for name, want := range map[string]bool{"": true, address: true, "other:7400": false} {
+		server.SetName(name)
+		conn, err := dialer.Dial(t.Context(), address, target)
+		if err == nil {
+			conn.Close()
+		}
+		if (err == nil) != want || err != nil && !strings.Contains(err.Error(), "the server is other:7400, not "+address) {
+			t.Errorf("a server named %q gave %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+// A server does no work that was meant for another shard. Rows are reached only through view and
+// through batches, and both call checkShard with the rows that the work would use. So an operation
+// needs no check of its own, and a database that is exchanged under a running server is noticed too.
+
+// checkShard refuses a call that names another shard than v shows. Empty rows pass, since they own no
+// slot and take no record until they are set up. So does the server's own work, whose ctx is no call's.
+//
+// A client of v0.6.0 names no shard. It reads and writes slots, which a shard that does not own them turns
+// away, and epoch is that of its map. It is refused by the shards of a store that its own has replaced.
+func checkShard(ctx context.Context, v *shard.View, epoch uint64) error {
+	named, has := kv.ShardID(rpc.GroupOf(ctx)), v.Settings()
+	switch client := (kv.Map{Epoch: epoch}); {
+	case named == kv.ServerOnly:
+		return outcome.Refused("the call names no shard")
+	case has.Map == nil:
+	case named != kv.Unnamed && named != has.ID():
+		return outcome.Refused("this server holds %v, and the call is for %v", has.ID(), named)
+	case client.Generation() > has.Map.Generation():
+		return outcome.Refused("this server holds %v, and the call is for store %d", has.ID(), client.Generation())
+	}
+	return nil
+}
+
+// checkUnnamedLoad refuses a step of a move from a server of v0.6.0 unless the shard's own map gives it
+// all the slots. No shard but the one that they are moving to can have such a map.
+func checkUnnamedLoad(ctx context.Context, has kv.Settings, load kv.Load) error {
+	if kv.ShardID(rpc.GroupOf(ctx)) != kv.Unnamed || has.Map == nil {
+		return nil
+	}
+	var page kv.Page
+	if len(load.Page) > 0 {
+		if err := page.Parse(load.Page); err != nil {
+			return err
+		}
+	}
+	holdsGrant := func(own kv.Span) bool { return own.From <= load.Grant.From && load.Grant.To <= own.To }
+	foreign := func(e kv.Entry) bool { return has.Map.Owner(kv.Slot(e.Name)) != has.Index }
+	if slices.ContainsFunc(page.Entries, foreign) || load.Grant != (kv.Span{}) && !slices.ContainsFunc(has.Map.Spans(has.Index), holdsGrant) {
+		return outcome.Refused("this server holds %v, and the records are moving to another", has.ID())
+	}
+	return nil
+}
+
+// view runs read on the latest state, if that is of the shard which ctx's call names. Its error is a refusal.
+func (s *server) view(ctx context.Context, requests []*kv.Request, read func(*shard.View)) error {
+	var misdirected error
+	err := s.viewAnyShard(ctx, requests, func(v *shard.View) {
+		if misdirected = checkShard(ctx, v, 0); misdirected == nil {
+			read(v)
+		}
+	})
+	return cmp.Or(err, misdirected)
+}
+
+// viewAnyShard is view without the check. It is only for replies that say which shard the server holds.
+func (s *server) viewAnyShard(ctx context.Context, requests []*kv.Request, read func(*shard.View)) error {
+	ctx, cancel := context.WithTimeout(ctx, stallAfter)
+	defer cancel()
+	return refusal(s.engine.View(ctx, func(reader engine.Reader) error {
+		v := shard.NewView(reader, requests)
+		read(v)
+		return v.Err()
+	}))
+}

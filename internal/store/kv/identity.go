@@ -1,0 +1,86 @@
+package kv
+
+import (
+	"fmt"
+	"slices"
+)
+
+// An address is not an identity: it may pass to a member of another shard while maps and name servers
+// still give it for the first. So a link names its shard when it connects, and the server compares that
+// with its rows in the transaction of every operation. The link also checks what the server says it holds.
+
+// A ShardID names one shard among all that a cluster has ever had: its store's generation, and its place in the map.
+type ShardID uint64
+
+// These are given in place of a shard's ID.
+const (
+	// Unnamed is the ID of empty rows. Clients of v0.6.0 name no shard, so it is also theirs.
+	Unnamed ShardID = 0
+	// ServerOnly is given by a caller that asks a server about itself. No shard has it.
+	ServerOnly ShardID = MaxShards + 1
+)
+
+// ID returns the ID of a shard of m.
+func (m *Map) ID(shard int) ShardID { return ShardID(m.Generation()<<32 | uint64(shard+1)) }
+
+// ID returns the ID of the shard that has these settings.
+func (s Settings) ID() ShardID {
+	if s.Map == nil {
+		return Unnamed
+	}
+	return s.Map.ID(s.Index)
+}
+
+func (id ShardID) String() string {
+	if id == ServerOnly {
+		return "no shard"
+	}
+	return fmt.Sprintf("shard %d of store %d", uint32(id), id>>32)
+}
+
+// A Holder is a serving member's account of whose rows it has.
+type Holder struct {
+	Shard ShardID
+	// Members are the present replicas of an embedded shard.
+	Members []string
+}
+
+// check returns nil if the holder is the given shard, whose map lists the given servers. Empty rows have no ID yet.
+// An empty group stands for the shard if most of its members are listed, which cannot be true of two groups.
+func (h Holder) check(want ShardID, listed []string) error {
+	strangers := slices.DeleteFunc(slices.Clone(h.Members), func(member string) bool { return slices.Contains(listed, member) })
+	switch {
+	case h.Shard != Unnamed && h.Shard != want:
+		return fmt.Errorf("it holds %v, not %v", h.Shard, want)
+	case h.Shard == Unnamed && h.Members != nil && 2*len(strangers) >= len(h.Members):
+		return fmt.Errorf("it belongs to the empty group %v, not to %v", h.Members, want)
+	}
+	return nil
+}
+
+func (in Inspection) holder() Holder { return Holder{in.Settings.ID(), in.Members} }
+
+// verify returns nil if p leads to the link's shard. Otherwise it closes the connection,
+// so that the next one looks the server's name up again.
+func (s *search) verify(p *path) error {
+	holder := p.description.Holder
+	if holder == nil {
+		// A server of v0.6.0 checks nothing. It says what it holds only to managers, operators and other
+		// store servers. The others only read and write slots, which no other shard of the store owns.
+		account, err := callOn(s.ctx, p, OpInspect, struct{}{})
+		switch {
+		case OpInspect.LackedBy(err), Forwarded(OpInspect).LackedBy(err):
+			return nil
+		case err != nil:
+			return err
+		case !account.Answered() && !account.Empty:
+			return fmt.Errorf("it does not say which shard it holds: %s", account.Problem)
+		}
+		holder = new(account.holder())
+	}
+	err := holder.check(s.id, s.listed)
+	if err != nil {
+		p.conn.Close()
+	}
+	return err
+}
