@@ -2,17 +2,13 @@ package gateway
 
 import (
 	"encoding/hex"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/transport/relay"
 )
 
 func (r *rig) restore(key kv.Key, entry string) {
@@ -75,46 +71,6 @@ func TestAKeyOfV05NeverRunsAgainAndIsReplayedOnlyToItsProvedCaller(t *testing.T)
 		}
 	}
 	r.expectRuns(0)
-}
-
-func TestAKeyIsStoredInTheFormatThatItsProgramReads(t *testing.T) {
-	for library, want := range map[release.Number]ledger.Format{release.Previous: ledger.FormatV05, release.Current: ledger.FormatCurrent} {
-		r := newRig(t, private)
-		r.declare(private, func() { r.program.Release = library })
-		r.expect(r.post("http://10.0.0.1/only", "order", keyHeader, "k"), http.StatusOK, "done")
-		r.expect(r.post("http://10.0.0.1/only", "order", keyHeader, "k"), http.StatusOK, "done", OriginalVersionHeader, "2")
-		if stored := must.Get(r.store.Get(t.Context(), ledger.Key("", "k"))).Value; ledger.Format(stored[0]) != want {
-			t.Errorf("for a build of %s, the key is stored as %x", library, stored)
-		}
-	}
-}
-
-func TestAnAnswerThatV05WouldCallAMismatchIsUnknownToIt(t *testing.T) {
-	r := newRig(t, private)
-	r.declare(private, func() { r.program.Release = release.Previous })
-	for name, value := range map[string]string{
-		"X-Forwarded-Host": "acme.example", "Baggage": "session.id=7", "If-None-Match": `"v1"`, "Content-Type": "multipart/form-data; boundary=b",
-	} {
-		for _, replayed := range []string{"", "2"} {
-			request, w := httptest.NewRequest(http.MethodGet, "http://10.0.0.1/app/a/", strings.NewReader("--b\r\n\r\n1\r\n--b--\r\n")), httptest.NewRecorder()
-			request.Header = http.Header{keyHeader: {name}, name: {value}}
-			r.ServeHTTP(w, request)
-			r.expect(w, http.StatusOK, "done", OriginalVersionHeader, replayed)
-		}
-		if format := must.Get(r.store.Get(t.Context(), ledger.Key("", name))).Value[0]; ledger.Format(format) == ledger.FormatV05 {
-			t.Errorf("v0.5.0 can read the key of a request with %s", name)
-		}
-	}
-}
-
-func TestAKeyThatMayBeSettledIsReadableAfterARollback(t *testing.T) {
-	unsure := func(http.ResponseWriter, *http.Request) { panic(relay.Result{Outcome: relay.Unknown}) }
-	r := newRig(t, unsure)
-	r.declare(unsure, func() { r.others.HasV05 = true })
-	r.expect(r.post("/only", "order", keyHeader, "k"), http.StatusGatewayTimeout, "unknown")
-	if format := must.Get(r.store.Get(t.Context(), ledger.Key("", "k"))).Value[0]; ledger.Format(format) != ledger.FormatV05 {
-		t.Errorf("a build of v0.5.0 takes a key in format %d for closed", format)
-	}
 }
 
 func TestAKeyThatCannotBeReadIsNotTakenForClosed(t *testing.T) {

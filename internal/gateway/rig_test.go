@@ -41,7 +41,6 @@ type rig struct {
 	store   *flakyStore
 	now     func() clock.Time
 	program control.Program
-	others  control.OtherBuilds
 	runs    atomic.Int32
 	changes atomic.Int32
 	// refusals is how many more requests the processes refuse. A process is tried twice.
@@ -131,7 +130,7 @@ func (r *rig) add(number control.Version, handler http.HandlerFunc) {
 			r.t.Error(err)
 		}
 	})
-	if err := r.AddVersion(&control.Release{Version: number, Program: r.program, Others: r.others}, twice{conn}); err != nil {
+	if err := r.AddVersion(&control.Release{Version: number, Program: r.program}, twice{conn}); err != nil {
 		r.t.Fatal(err)
 	}
 }

@@ -159,7 +159,7 @@ func (q *request) forward(began time.Time) error {
 	}
 	relayed := relay.Request{Version: q.version.number, Route: e.index, HTTP: q.r, Wildcards: e.wildcards, Body: q.bodyRead(), Streamed: q.bodyStreamed}
 	relayed.ID, relayed.Token, relayed.StreamsEarly = q.id[0], q.attempt.Token(), q.shortOfRoom()
-	relayed.Header, relayed.Local, relayed.ForV05 = q.header, q.local, q.version.builtWithV05
+	relayed.Header, relayed.Local = q.header, q.local
 	q.encoded = relayed.Append(buffer.Grow(q.encoded, len(relayed.Body)+512))
 	if q.replyRoom == nil {
 		q.replyRoom = make([]byte, 0, usualReply)

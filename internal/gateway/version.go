@@ -31,8 +31,6 @@ type version struct {
 	former *routeTable
 	// formerPatterns is set if some of those routes are gone, and says which are not.
 	formerPatterns map[string]bool
-	// builtWithV05 says that its program reads only that release's requests and ledger entries.
-	builtWithV05 bool
 	// ledgerFormat is one in which its program, and any that a rollback brings back, can settle its keys.
 	ledgerFormat ledger.Format
 
@@ -69,10 +67,7 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 		number: release.Version, router: router, mux: new(routeTable), traced: program.Traced, tellsCauses: program.TellCauses,
 		inHeader: []string{strconv.FormatUint(release.Version, 10)},
 		headers:  rolesOf(program), unrouted: map[string]*account{},
-		builtWithV05: program.BuiltWithV05(), ledgerFormat: ledger.FormatCurrent,
-	}
-	if v.builtWithV05 || release.Others.HasV05 {
-		v.ledgerFormat = ledger.FormatV05
+		ledgerFormat: ledger.FormatCurrent,
 	}
 	for _, r := range program.Routes {
 		if err := v.addRoute(r); err != nil {

@@ -40,7 +40,6 @@ type cluster struct {
 	dirs       map[string]string
 	stops      map[string]func()
 	puppets    []*puppet
-	release    release.Number // what the puppets say that they run
 }
 
 // newCluster starts nothing.
@@ -70,14 +69,6 @@ func startCluster(t *testing.T, managers, machines int, length time.Duration) *c
 	}
 	c.ok(c.Bootstrap(t.Context()))
 	c.join(machines)
-	return c
-}
-
-// startUpgraded starts a cluster whose two machines say that they run this release.
-func startUpgraded(t *testing.T) *cluster {
-	c := startCluster(t, 1, 0, shortLease)
-	c.release = release.Current
-	c.join(2)
 	return c
 }
 
@@ -133,7 +124,7 @@ func (c *cluster) stopLeader() (address string) {
 
 // build returns a program whose routes each call a chain of modules.
 func build(modules int, config string) admin.Deploy {
-	program := control.Program{Protocol: control.Protocol, Adoptable: true}
+	program := control.Program{Protocol: control.Protocol, Release: release.Current}
 	for i := range modules {
 		program.Modules = append(program.Modules, control.Module{Name: fmt.Sprint("m", i)})
 		program.Methods = append(program.Methods, control.Method{Name: fmt.Sprintf("m%d.Run", i), Module: i})

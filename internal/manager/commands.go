@@ -32,11 +32,11 @@ func (m *manager) acceptOperator() func(context.Context, rpc.Peer) rpc.Handler {
 	}
 }
 
-// deployForOlder answers an older command, which drops what it does not know of a program's description. It cannot be told
-// whether anything was dropped. Until the managers are upgraded, only programs of the older release are to be deployed.
+// deployForOlder answers an older command, which drops what it does not know of a newer program's description.
 func (r *leaderState) deployForOlder(ctx context.Context, d admin.Deploy) (admin.Rollout, error) {
-	if !d.Rollback && r.upgraded() {
-		return admin.Rollout{}, fmt.Errorf("this placewell command is of %s, and the managers run %s; upgrade it to deploy", release.Previous, release.Current)
+	if d.Release.Program.Release > release.Previous {
+		return admin.Rollout{}, fmt.Errorf("this placewell command is of %s, and the program is built with %s; upgrade the command to deploy it",
+			release.Previous, d.Release.Program.Release)
 	}
 	return r.deploy(ctx, d)
 }

@@ -43,11 +43,6 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 	if err := r.checkExempt(d.Exempt, d.Release.Program); err != nil {
 		return admin.Rollout{}, err
 	}
-	if d.Urgent {
-		if err := r.requireUpgraded("an urgent deploy"); err != nil {
-			return admin.Rollout{}, err
-		}
-	}
 	request := rollout.Request{
 		ID: d.ID, Rollback: d.Rollback, AllowBreaking: d.AllowBreaking, KeepSettings: d.KeepSettings && !d.Rollback, Patience: d.Patience,
 		JudgeFor: max(cmp.Or(d.JudgeFor, judge.DefaultWatch), 0), Exempt: d.Exempt, Urgent: d.Urgent, Note: rollout.Note{By: d.By, Message: d.Message},
@@ -58,13 +53,10 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 	var err error
 	request.Build, err = buildOf(d.Release)
 	if err == nil {
-		err = r.checkEarlierLibrary(d)
+		err = r.checkMembersCanRun(&d.Release.Program)
 	}
 	if err == nil {
 		err = r.checkCallerHeader(d.ID, d.Release.Program.CallerHeader)
-	}
-	if err == nil && r.state().Active().Phase == 0 { // Behind another rollout, its turn decides.
-		err = r.checkSuccessor(request.Build.Tables)
 	}
 	if err != nil {
 		return admin.Rollout{}, fmt.Errorf("this binary cannot be deployed: %w", err)
@@ -113,12 +105,6 @@ func (r *leaderState) awaitSchemas(ctx context.Context, request rollout.Request,
 // submit queues a request, and stores its release unless an earlier build has that. The caller holds r.deciding.
 func (r *leaderState) submit(request rollout.Request, release control.Release) (admin.Rollout, error) {
 	next, err := r.state().Submit(request, time.Now())
-	if err == nil && r.changesCallerHeader(release.Program.CallerHeader) {
-		err = r.commit(callersChangedKey.Set(true))
-	}
-	if err == nil {
-		err = r.noteEarlierLibrary(request, &release.Program)
-	}
 	if err != nil {
 		return admin.Rollout{}, err
 	}

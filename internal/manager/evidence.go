@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/fleet"
@@ -27,9 +26,6 @@ const (
 func (r *leaderState) checkExempt(names []string, program control.Program) error {
 	if len(names) == 0 {
 		return nil
-	}
-	if err := r.requireUpgraded("expecting a change"); err != nil {
-		return err
 	}
 	routes := program.Routes
 	_, placers := r.running()
@@ -52,27 +48,12 @@ func (r *leaderState) checkExempt(names []string, program control.Program) error
 	return nil
 }
 
-// accounted returns the profiles of the versions that run. A gateway of v0.5.0 keeps no accounts, so
-// its requests that have ended count as one cohort.
-func accounted(machine control.Machine, profiles []control.Profile, placers []*placer) (known []control.Profile) {
+// ofRunningVersions returns the profiles of the versions that have a placer.
+func ofRunningVersions(profiles []control.Profile, placers []*placer) (known []control.Profile) {
 	for _, profile := range profiles {
-		i := slices.IndexFunc(placers, func(p *placer) bool { return p.release.Version == profile.Version })
-		if i < 0 {
-			continue
+		if slices.ContainsFunc(placers, func(p *placer) bool { return p.release.Version == profile.Version }) {
+			known = append(known, profile)
 		}
-		routes := placers[i].release.Program.Routes
-		for _, t := range profile.Routes {
-			if machine.Release >= release.Current || t.Route < 0 || t.Route >= len(routes) {
-				continue
-			}
-			var ended control.Tally
-			answered, took := t.Statuses[0]+t.Statuses[1]+t.Statuses[2], control.LatencyQuantile(t.Latency, 0.5).Seconds()
-			ended.Took, ended.Squares = float64(answered)*took, float64(answered)*took*took
-			ended.Count[control.Answered], ended.Count[control.Rejected] = answered, t.Statuses[3]
-			ended.Count[control.Failed] = t.Statuses[4] - min(t.Outcomes["refused"], t.Statuses[4])
-			profile.Accounts = append(profile.Accounts, control.Account{Pattern: routes[t.Route].Pattern, Cohorts: []control.Cohort{{Ended: ended}}})
-		}
-		known = append(known, profile)
 	}
 	return known
 }

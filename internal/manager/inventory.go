@@ -56,7 +56,7 @@ func newCensus(r *leaderState, listings map[uint64]listing) *machineInventory {
 
 func (c *machineInventory) run() {
 	for sleep.For(c.leaderState.ctx, time.Second) {
-		if err := cmp.Or(c.update(nil), c.leaderState.noteEarlierGateways()); err != nil && c.leaderState.ctx.Err() == nil {
+		if err := c.update(nil); err != nil && c.leaderState.ctx.Err() == nil {
 			c.leaderState.Logger.Warn("cannot log the list of machines", "cause", err)
 		}
 	}
@@ -166,9 +166,6 @@ func (c *machineInventory) machines(snapshot fleet.Snapshot) (nodes []fleet.Node
 func (r *leaderState) remove(ctx context.Context, machines []string) (struct{}, error) {
 	if len(machines) > admin.MostRemoved {
 		return struct{}{}, fmt.Errorf("at most %d machines can be removed at once", admin.MostRemoved)
-	}
-	if err := r.requireUpgraded("removing a machine, which revokes it,"); err != nil {
-		return struct{}{}, err
 	}
 	r.awaitFleet(ctx) // A new leader takes every machine to be down.
 	return struct{}{}, r.inventory.update(machines)

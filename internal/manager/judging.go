@@ -43,7 +43,7 @@ type judging struct {
 }
 
 func (j *judging) report(machine control.Machine, report control.Report, placers []*placer) {
-	report.Profiles = accounted(machine, report.Profiles, placers)
+	report.Profiles = ofRunningVersions(report.Profiles, placers)
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.judge.Report(clock.Now(), machine.Name, report)

@@ -195,7 +195,7 @@ func (m *manager) lead(ctx context.Context, term uint64, again bool) error {
 	}()
 	if again {
 		// Whatever the last leader left undecided comes before this in the log.
-		if err := records.Commit(ctx, m.group, term, records.Original); err != nil {
+		if err := records.Commit(ctx, m.group, term, records.Previous); err != nil {
 			return err
 		}
 	}

@@ -10,7 +10,6 @@ import (
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/manager/admin"
@@ -30,7 +29,7 @@ type session struct {
 
 // acceptNode serves a node's connection, which may have opened long before this
 // manager was elected, and may outlast its term.
-func (m *manager) acceptNode(conn context.Context, peer rpc.Peer) rpc.Handler {
+func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
 	c := &nodeConn{manager: m, ctx: conn}
 	c.restart(conn)
 	mux := rpc.NewMux()
@@ -45,9 +44,6 @@ func (m *manager) acceptNode(conn context.Context, peer rpc.Peer) rpc.Handler {
 	lease.Renew.Handle(mux, within(c.session, (*session).renew))
 	lease.Count.Handle(mux, m.countdown)
 	m.tunnels.Handle(mux)
-	if peer.Release < release.Current {
-		return m.refuseRetiredNodes(mux.Serve)
-	}
 	return mux.Serve
 }
 
@@ -162,9 +158,6 @@ func (s *session) renew(ctx context.Context, request lease.Request) (lease.Grant
 }
 
 func (s *session) tell(_ context.Context, status control.Status) (control.None, error) {
-	if err := s.checkGateway(status.Machine); err != nil {
-		return control.None{}, err
-	}
 	s.mu.Lock()
 	s.driver.Leases.Heard(status)
 	s.mu.Unlock()

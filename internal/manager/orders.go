@@ -84,7 +84,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 	var programs []*control.Program
 	versions := map[control.Version]*dispatch{}
 	d.mu.Lock()
-	settling, round, others := d.driver.Settling(), d.driver.Leases.Round(), d.otherBuilds()
+	settling, round := d.driver.Settling(), d.driver.Leases.Round()
 	d.mu.Unlock()
 	for i, staged := range state.Versions()[:len(placers)] {
 		release, placement := placers[i].release, placers[i].placement.Load()
@@ -102,7 +102,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 			v.common = control.VersionOrders{Version: staged.Version, Release: release, Data: &schema.Policy{}}
 		}
 		policy := state.Data.Policy(staged.Version)
-		policy.Pack = d.upgraded() && !others.HasV05
+		policy.Pack = true
 		if !policy.Equal(*v.common.Data) {
 			v.common.Data = &policy
 		}

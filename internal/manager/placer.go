@@ -79,7 +79,6 @@ func (r *leaderState) matchPlacers() {
 		if placers[v.Version] = r.placers[v.Version]; placers[v.Version] == nil {
 			release := *r.releases[v.Build.Origin]
 			release.Version, release.Adopts = v.Version, v.Adopted
-			release.Others = r.otherBuilds()
 			placers[v.Version] = r.startPlacer(&release, placers[state.Serving.Version])
 		}
 	}

@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/probe"
-	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 const (
@@ -23,41 +21,34 @@ const (
 // checkCarried has a node show an earlier binary the settings that a rollback would carry to it.
 // Only a dry run waits for that, since a rollback that starts soon learns the same.
 func (r *leaderState) checkCarried(ctx context.Context, carried control.Release) error {
-	q := probe.Question{Binary: carried.Binary, Source: r.Address, Other: carried.Config}
-	if _, err := askNodes(ctx, r, showTime, probe.Accepts, q); err != nil {
+	q := probe.Question{Binary: carried.Binary, Source: r.Address, Settings: carried.Config}
+	if err := r.askNodes(ctx, q); err != nil {
 		return fmt.Errorf("the binary of version %d has not accepted the serving settings: %w; --with-settings restores its own", carried.Version, err)
 	}
 	return nil
 }
 
-// askNodes returns the first answer that a node gives, or else the first error.
-func askNodes[A any](ctx context.Context, r *leaderState, limit time.Duration, op rpc.Op[probe.Question, A], q probe.Question) (none A, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, limit)
+// askNodes returns nil as soon as a node does, or else the first error.
+func (r *leaderState) askNodes(ctx context.Context, q probe.Question) error {
+	ctx, cancel := context.WithTimeout(ctx, showTime)
 	defer cancel()
 	var addresses []string
 	for _, n := range r.fleet.Snapshot().Nodes {
-		if n.Up && n.Machine.Release >= release.Current && len(addresses) < probedNodes {
+		if n.Up && len(addresses) < probedNodes {
 			addresses = append(addresses, n.Machine.Address)
 		}
 	}
-	type result struct {
-		answer A
-		err    error
-	}
-	results := make(chan result, len(addresses))
+	results := make(chan error, len(addresses))
 	for _, address := range addresses {
-		go func() {
-			answer, err := probe.Ask(ctx, r.Dialer, address, op, q)
-			results <- result{answer, err}
-		}()
+		go func() { results <- probe.Ask(ctx, r.Dialer, address, q) }()
 	}
 	var first error
 	for range addresses {
-		next := <-results
-		if next.err == nil {
-			return next.answer, nil
+		err := <-results
+		if err == nil {
+			return nil
 		}
-		first = cmp.Or(first, next.err)
+		first = cmp.Or(first, err)
 	}
-	return none, cmp.Or(first, errors.New("no upgraded node is up to ask it"))
+	return cmp.Or(first, errors.New("no node is up to ask it"))
 }

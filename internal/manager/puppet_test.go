@@ -66,13 +66,13 @@ type puppet struct {
 func newPuppet(name string, memory int64) *puppet {
 	p := &puppet{changed: make(chan struct{}, 1), slack: time.Hour}
 	p.machine = control.Machine{Name: name, Incarnation: rand.Uint64(), Address: name + ":1", Cores: 1, ModuleMemory: memory}
+	p.machine.Release = release.Current
 	p.holder = lease.NewHolder(p.machine.Incarnation)
 	return p
 }
 
 func (c *cluster) addPuppet(name string) *puppet {
 	p, managers := newPuppet(name, c.memory), c.addresses
-	p.machine.Release = c.release
 	p.stop = c.start(func(ctx context.Context) { p.run(ctx, c.nodeDialer, managers) })
 	c.puppets = append(c.puppets, p)
 	return p
@@ -254,11 +254,8 @@ func (p *puppet) report() control.Report {
 		if string(v.Release.Config) == answers500 {
 			t.Statuses, ended.Count = control.Statuses{4: requests}, [control.Fates]uint64{control.Failed: requests}
 		}
-		// A gateway of v0.5.0 keeps no accounts.
-		if p.machine.Release >= release.Current {
-			cohorts := []control.Cohort{{Oldest: every / 2, Ended: ended}}
-			profile.Accounts = append(profile.Accounts, control.Account{Pattern: v.Release.Program.Routes[route].Pattern, Cohorts: cohorts})
-		}
+		cohorts := []control.Cohort{{Oldest: every / 2, Ended: ended}}
+		profile.Accounts = append(profile.Accounts, control.Account{Pattern: v.Release.Program.Routes[route].Pattern, Cohorts: cohorts})
 		profile.Routes = append(profile.Routes, t)
 	}
 	for _, slot := range v.Slots {

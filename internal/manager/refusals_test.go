@@ -4,9 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/manager/admin"
-	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
@@ -19,23 +16,6 @@ func TestAStoreIsNotGivenUpInTheMiddleOfAHealthyMove(t *testing.T) {
 	s.topology.Store(&kv.Topology{Map: moving, Shards: []kv.Inspection{giver, taker}})
 	if err := s.forget(); err == nil || !strings.Contains(err.Error(), "being added") {
 		t.Errorf("got %v", err)
-	}
-}
-
-func TestARollbackMakesNoNewBuildUntilEveryManagerIsUpgraded(t *testing.T) {
-	release := func(binary, config string) *control.Release {
-		return &control.Release{Binary: binary, Config: []byte(config), Program: control.Program{Adoptable: true}}
-	}
-	state := &rollout.State{Last: 2, Earlier: []rollout.Build{{Origin: 1, Binary: "a"}}}
-	state.Serving = rollout.Running{Version: 2, Build: rollout.Build{Origin: 2, Binary: "b"}}
-	r := &leaderState{driver: rollout.NewDriver(1, state, nil)}
-	r.releases = map[control.Version]*control.Release{1: release("a", "m.key = 1"), 2: release("b", "m.key = 2")}
-	for upgraded, want := range map[bool]string{false: "m.key = 1", true: "m.key = 2"} {
-		r.raised.Store(upgraded)
-		a, err := r.aim(rollout.Request{Rollback: true}, admin.Deploy{}, admin.CarrySettings)
-		if err != nil || string(a.release.Config) != want || (a.request.Build.Origin != 0) != upgraded {
-			t.Errorf("upgraded %v: %+v, %v", upgraded, a, err)
-		}
 	}
 }
 

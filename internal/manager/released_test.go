@@ -66,4 +66,7 @@ func checkManager(t *testing.T, dir, addresses string) {
 		p.with(func() { running = p.orders.Find(2).Release != nil && string(p.orders.Find(2).Release.Config) == "two" })
 		return running
 	})
+	if strings.HasSuffix(t.Name(), "24081e0.zip") || strings.HasSuffix(t.Name(), "a65e469.zip") {
+		checkUnboundKeysAreAwaited(c)
+	}
 }

@@ -49,13 +49,7 @@ func (r *leaderState) finishRestore(state *rollout.State, shards *kv.Map, restor
 		rolloutsKey.Set(state.Restore(highest, time.Now())),
 		holderKeys.Key(lease.Stranger).Set("machines from before the restore"),
 		records.Restored.Delete(),
-		keysUnreadKey.Set(true),
 		restoreEpochKey.Set(replica.RecoveryEpoch(r.term)),
-	}
-	if _, upgrading, err := r.earlierGateways(); err != nil {
-		return err
-	} else if upgrading { // Its gateways may have stored keys until now.
-		writes = append(writes, unboundKeysKey.Set(time.Now()))
 	}
 	if restore.ForgetStores {
 		last, err := forgottenKey.Get(r.group.State())

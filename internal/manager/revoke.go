@@ -148,9 +148,6 @@ func (s *stores) servers() []string {
 
 // revoke answers admin.OpRevoke.
 func (r *leaderState) revoke(ctx context.Context, subjects []pki.Subject) (admin.Revoked, error) {
-	if err := r.requireUpgraded("revoking a credential"); err != nil {
-		return admin.Revoked{}, err
-	}
 	for _, address := range r.stores.servers() {
 		if slices.Contains(subjects, pki.Named(pki.Store, address)) {
 			return admin.Revoked{}, fmt.Errorf("%s still serves a shard; first give its seat to another with `placewell replace`", address)

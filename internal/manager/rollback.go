@@ -28,8 +28,7 @@ type aimed struct {
 
 // rollBack carries out a rollback command. When it returns, no deploy that came before it can be cut to.
 func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d admin.Deploy) (admin.Rollout, error) {
-	carry := r.newCarrier(ctx)
-	a, err := r.aim(request, d, carry)
+	a, err := r.aim(request, d)
 	if err == nil && a.repeats == 0 {
 		err = r.awaitSchemas(ctx, a.request, d.DryRun)
 	}
@@ -54,7 +53,7 @@ func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d a
 	case err != nil:
 		return admin.Rollout{}, err
 	}
-	a, err = r.aim(request, d, carry) // Another rollout may have come meanwhile.
+	a, err = r.aim(request, d) // Another rollout may have come meanwhile.
 	if err != nil {
 		return admin.Rollout{}, err
 	}
@@ -74,7 +73,7 @@ func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d a
 // The serving settings stay, since they may hold a credential that has replaced a revoked one. The
 // target's are restored only if they were asked for, are all that differs, or are those that the
 // serving rollback left, which is then being undone.
-func (r *leaderState) aim(request rollout.Request, d admin.Deploy, carry carrier) (a aimed, err error) {
+func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err error) {
 	state := r.state()
 	if request.Target, err = r.target(state, d.To); err != nil {
 		return a, err
@@ -103,16 +102,12 @@ func (r *leaderState) aim(request rollout.Request, d admin.Deploy, carry carrier
 	a = aimed{request: request, release: *earlier}
 	var kept []string
 	if !d.WithSettings && earlier.Binary != serving.Binary && !state.Undoes(request.Target) {
-		if a.release.Config, kept, err = carry(serving, earlier); err != nil {
+		if a.release.Config, kept, err = admin.CarrySettings(serving, earlier); err != nil {
 			return a, err
 		}
 	}
 	var notes []string
-	if len(kept) > 0 && !r.upgraded() {
-		// Carried settings make a new build, and a manager of the previous release panics on a rollback to one.
-		a.release.Config = earlier.Config
-		notes = append(notes, "restores the earlier settings, since a manager is not yet upgraded")
-	} else if len(kept) > 0 {
+	if len(kept) > 0 {
 		a.request.Build = build
 		a.request.Build.Origin = state.Last + 1
 		notes = append(notes, admin.NotRestored+strings.Join(kept, ", "))

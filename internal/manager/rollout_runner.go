@@ -35,8 +35,6 @@ type rolloutRunner struct {
 	judge    *readiness.Judge
 	maxHold  time.Duration
 	assigned assignments
-	// keys is nil unless the active rollout has needed that check.
-	keys *keyCheck
 }
 
 func (c *rolloutRunner) pass() time.Duration {
@@ -47,7 +45,6 @@ func (c *rolloutRunner) pass() time.Duration {
 		return 0
 	}
 	c.mu.Lock()
-	c.driver.Overlaps = c.upgraded()
 	round := c.driver.Leases.Round()
 	action := c.driver.Step(clock.Now(), time.Now(), facts)
 	if c.driver.Leases.Round() != round {
@@ -94,7 +91,6 @@ func (c *rolloutRunner) refused() {
 func (c *rolloutRunner) observe() rollout.Facts {
 	facts := rollout.Facts{StoreFloor: c.stores.floor.Load()}
 	state, placers := c.running()
-	c.endKeyCheck(state.Active())
 	facts.Judging = c.judging.progress(state.Active())
 	if len(placers) == 0 {
 		return facts
@@ -121,7 +117,7 @@ func (c *rolloutRunner) observe() rollout.Facts {
 		facts.Blue.Waiting = cmp.Or(facts.Blue.Waiting, c.stores.doubt(state, blue.release.Program.Tables))
 	}
 	facts.MaxHold, c.assigned.checkers = c.maxHold, nil
-	refusal := cmp.Or(newest.release.Program.CheckLibrary(), c.checkSuccessor(newest.release.Program.Tables))
+	refusal := newest.release.Program.CheckLibrary()
 	switch placement := newest.placement.Load(); {
 	case refusal != nil && facts.Version != state.Serving.Version:
 		facts.Failed = refusal.Error()
@@ -140,7 +136,6 @@ func (c *rolloutRunner) observe() rollout.Facts {
 		if doubt := c.stores.doubt(state, newest.release.Program.Tables); doubt != "" && state.Active().Phase == rollout.Starting {
 			facts.Ready, facts.Waiting = false, doubt
 		}
-		c.checkKeys(state.Active(), newest.release, &facts)
 	}
 	return facts
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/admin"
@@ -79,9 +78,6 @@ func (r *leaderState) replicas() []admin.Replica {
 		described := admin.Replica{Address: member.Address, State: state}
 		if member.Release != nil {
 			described.Release = member.Release.String()
-		}
-		if described.Release == release.Retired.String() {
-			described.Waiting = release.RefuseMember(member.Address).Error()
 		}
 		replicas = append(replicas, described)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/manager/records"
 )
 
@@ -17,7 +18,7 @@ import (
 // format instead, so raising that any sooner would cost the group its majority.
 
 // upgradedKey is set by the first command of the raised format.
-const upgradedKey = records.Key[bool]("upgraded")
+const upgradedKey = records.Key[bool]("upgraded to v0.7.0")
 
 // upgraded reports whether the log may hold parts that are new in this release.
 func (r *leaderState) upgraded() bool { return r.raised.Load() }
@@ -27,7 +28,7 @@ func (r *leaderState) format() records.Format {
 	if r.upgraded() {
 		return records.Current
 	}
-	return records.Original
+	return records.Previous
 }
 
 // requireUpgraded returns an error that names what must wait, unless the format is raised or
@@ -49,7 +50,11 @@ func (r *leaderState) requireUpgraded(what string) error {
 	defer r.deciding.Unlock()
 	// Every leader reads the rollouts, so an earlier one that starts from a copy of this state stops there.
 	writes := []records.Write{upgradedKey.Set(true), rolloutsKey.Set(r.state())}
-	if r.state().Serving.Version != 0 {
+	undated, err := r.mayHaveHadV05()
+	if err != nil {
+		return err
+	}
+	if undated {
 		writes = append(writes, unboundKeysKey.Set(time.Now()))
 	}
 	if err := r.commitAs(records.Current, writes...); err != nil {
@@ -65,4 +70,28 @@ func (r *leaderState) awaitUpgrade() {
 	for !r.upgraded() && sleep.For(r.ctx, 100*time.Millisecond) {
 		_ = r.requireUpgraded("") // It is tried again.
 	}
+}
+
+// checkMembersCanRun refuses a build of this release while a manager, or a node that is up, runs the previous one.
+func (r *leaderState) checkMembersCanRun(program *control.Program) error {
+	if program.Release < release.Current {
+		return nil
+	}
+	what := "a program that is built with " + program.Release.String()
+	for _, n := range r.fleet.Snapshot().Nodes {
+		if n.Up && n.Machine.Release == release.Previous {
+			return fmt.Errorf("%s needs every node to run %s, and %s runs %s", what, release.Current, n.Machine.Name, n.Machine.Release)
+		}
+	}
+	return r.requireUpgraded(what)
+}
+
+// checkLibrary returns an error if the library of a build that the log holds is refused.
+func (r *leaderState) checkLibrary(origin control.Version) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if build := r.releases[origin]; build != nil {
+		return build.Program.CheckLibrary()
+	}
+	return nil
 }

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -100,7 +98,6 @@ func (s *stores) watch(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, tellFor)
 	defer cancel()
-	var confirming errgroup.Group
 	for i, in := range topology.Shards {
 		if !in.Answered() || in.Held {
 			continue
@@ -111,10 +108,6 @@ func (s *stores) watch(ctx context.Context) error {
 		if mayHave && in.Unconfirmed || !topology.Map.Moving && topology.Map.Newer(in.Settings.Map.Epoch) {
 			want.Map = topology.Map
 		}
-		if mayHave && in.Settings.Format < kv.RowFormat && in.Members == nil {
-			// A PostgreSQL shard's account may be from a server of v0.5.0, which knows of no loss.
-			confirming.Go(func() error { return s.client.Confirm(ctx, topology.Map, i) })
-		}
 		if in.Settings.Format < kv.RowFormat && s.allUpgraded(ctx, slices.Concat(topology.Map.Shards[i], in.Members)) {
 			want.Format = kv.RowFormat
 		}
@@ -122,7 +115,7 @@ func (s *stores) watch(ctx context.Context) error {
 			err = errors.Join(err, s.client.Configure(ctx, want))
 		}
 	}
-	return errors.Join(err, confirming.Wait())
+	return err
 }
 
 // allUpgraded reports whether each of a shard's servers answers, and runs this release.

@@ -13,11 +13,9 @@ import (
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/cores"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/enrol"
-	"github.com/placewell/placewell/internal/cluster/lease"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -78,11 +76,6 @@ func (n *node) setPath(via string) {
 // session runs the link over one connection, until any call on it fails.
 func (n *node) session(ctx context.Context, link admin.Link, accepted func()) error {
 	conn := link.Leader
-	if conn.Release() == release.Previous {
-		if _, err := lease.Count.Call(ctx, conn, 0); lease.Count.LackedBy(err) {
-			return release.RefuseMember("the leading manager")
-		}
-	}
 	ctx, end := context.WithCancelCause(ctx)
 	defer end(nil)
 	group, ctx := errgroup.WithContext(ctx)

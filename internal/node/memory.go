@@ -39,9 +39,7 @@ func (m *memory) remind(ctx context.Context, conn *rpc.Conn, inUse *kv.Map, revo
 	if m.shards.Outgrows(inUse) {
 		reminder.Stores = m.shards
 	}
-	if m.overruled, err = control.Remind.Call(ctx, conn, reminder); control.Remind.LackedBy(err) {
-		return nil
-	}
+	m.overruled, err = control.Remind.Call(ctx, conn, reminder)
 	return err
 }
 

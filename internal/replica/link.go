@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"context"
-	"errors"
 	"io"
 	"time"
 
@@ -178,10 +177,7 @@ func (g *Group) receive(ctx context.Context, from string, runs release.Number) (
 			var e consensus.Envelope
 			e, buf, err = readEnvelope(&arrived, from, buf)
 			if !noted {
-				if errors.Is(err, release.ErrRetired) {
-					runs = release.Retired
-				}
-				g.locked(func() { g.noteRelease(from, runs) })
+				g.locked(func() { g.releases[from] = runs })
 				noted = true
 			}
 			if err == nil {

@@ -8,25 +8,13 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 )
 
-// noteRelease records which release the member at address runs. The caller holds mu.
-func (g *Group) noteRelease(address string, n release.Number) {
-	if n == release.Retired && g.releases[address] != n {
-		g.config.Logger.Error("refusing a member", "cause", release.RefuseMember(address))
-	}
-	g.releases[address] = n
-}
-
 // status is the core's, with the members' releases. The caller holds mu.
 func (g *Group) status() Status {
 	s := g.core.Status()
 	s.Release = release.Current
 	for i, m := range s.Members {
-		n, heard := g.releases[m.Address]
-		if heard {
+		if n, heard := g.releases[m.Address]; heard {
 			s.Members[i].Release = &n
-		}
-		if n == release.Retired && s.Waiting != "" {
-			s.Waiting = release.RefuseMember(m.Address).Error()
 		}
 	}
 	if s.Bootstrapped && s.Members == nil && len(g.config.Members) > 0 {

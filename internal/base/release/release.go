@@ -7,13 +7,13 @@ package release
 
 import "fmt"
 
-// Number orders the releases. It is zero for v0.5.0, whose members do not give one.
+// Number orders the releases.
 type Number int
 
 // The releases that this one knows.
 const (
-	// Retired is refused. It greets as Previous does, so each service tells them apart by other means.
-	Retired Number = iota - 1
+	// Retired stands for v0.5.0 and all before it, which give no number. They are refused.
+	Retired Number = iota
 	Previous
 	Current
 )
@@ -21,10 +21,10 @@ const (
 func (n Number) String() string { return fmt.Sprintf("v0.%d.0", n+5) }
 
 // ErrRetired is the reason for refusing a member or a build of Retired.
-var ErrRetired = fmt.Errorf("release %s (a65e469) or older, which %s does not work with", Retired, Current)
+var ErrRetired = fmt.Errorf("release %s (24081e0) or older, which %s does not work with", Retired, Current)
 
 // RefuseMember returns the error for a member that runs Retired.
 func RefuseMember(name string) error {
-	return fmt.Errorf("%s runs Placewell %w; upgrade every member to %s (24081e0) first, or stop them all and start them on %s",
+	return fmt.Errorf("%s runs Placewell %w; upgrade every member to %s (9901795) first, or stop them all and start them on %s",
 		name, ErrRetired, Previous, Current)
 }

@@ -71,11 +71,11 @@ type Program struct {
 	Traced bool
 	// TellCauses lets clients read why their requests were not done.
 	TellCauses bool
-	// Adoptable is set by every library but that of release.Retired.
+	// Adoptable is always set, since a node of v0.6.0 refuses a build without it.
 	Adoptable bool
 	// Resumable lists the modules that stay open in a standby. With none, the program has no standby.
 	Resumable []int `cbor:",omitempty" json:",omitempty"`
-	// Settings names the settings that it knows, as MODULE.setting. A build of v0.5.0's library lists none.
+	// Settings names the settings that it knows, as MODULE.setting.
 	Settings []string `cbor:",omitempty" json:",omitempty"`
 	// Code says which module a function belongs to.
 	Code Code `cbor:",omitempty" json:",omitempty"`
@@ -83,7 +83,7 @@ type Program struct {
 
 // CheckLibrary returns an error if the program was built with a library that is refused.
 func (p *Program) CheckLibrary() error {
-	if p.Adoptable {
+	if p.Release != release.Retired {
 		return nil
 	}
 	return fmt.Errorf("it was built with the library of Placewell %w; build it again with %s", release.ErrRetired, release.Current)
@@ -130,9 +130,6 @@ type Route struct {
 	Timeout time.Duration
 }
 
-// BuiltWithV05 reports whether the program reads only that release's requests and ledger entries.
-func (p *Program) BuiltWithV05() bool { return p.Release < release.Current }
-
 // Release is everything that is fixed for a version.
 type Release struct {
 	Version Version
@@ -144,13 +141,4 @@ type Release struct {
 	Program Program
 	// Config is the text of the program's configuration file.
 	Config []byte
-	// Others describes the other builds that the managers kept when this version began.
-	Others OtherBuilds `cbor:",omitzero"`
-}
-
-// OtherBuilds is what a gateway must know of the builds that served before a version, or that a rollback
-// may bring back after it. Idempotency keys outlive a version, so they are shared with those builds.
-type OtherBuilds struct {
-	// HasV05 says that one of them was built with v0.5.0.
-	HasV05 bool
 }

@@ -38,8 +38,7 @@ type Profile struct {
 	Times   []RouteTime `cbor:",omitempty"`
 	Signals []Signal    `cbor:",omitempty"`
 	// NoStore says that a process cannot reach some shard.
-	NoStore bool `cbor:",omitempty"`
-	// Accounts is missing from the reports of v0.5.0.
+	NoStore  bool      `cbor:",omitempty"`
 	Accounts []Account `cbor:",omitempty"`
 	// InFlight counts the requests that the gateway has yet to finish.
 	InFlight int `cbor:",omitempty"`

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -17,10 +16,7 @@ func (g *Grantor) Heard(status control.Status) {
 		drained, exited := finished(status)
 		r.drained, r.exited = max(r.drained, drained), max(r.exited, exited)
 		r.closed = max(r.closed, g.doneUpTo(status, func(v control.VersionStatus) bool { return v.Asleep }))
-		// A node of the previous release does not say when a version is quiet.
-		r.quiet = max(r.quiet, g.doneUpTo(status, func(v control.VersionStatus) bool {
-			return v.Quiet || g.hurried[v.Version] || status.Machine.Release < release.Current
-		}))
+		r.quiet = max(r.quiet, g.doneUpTo(status, func(v control.VersionStatus) bool { return v.Quiet || g.hurried[v.Version] }))
 		g.noteRound(r, status.Versions)
 	}
 }

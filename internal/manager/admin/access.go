@@ -23,7 +23,7 @@ type Revoked struct {
 
 // Revoke ends the access of the subjects, on open connections too.
 func (c *Client) Revoke(ctx context.Context, subjects ...pki.Subject) (Revoked, error) {
-	return callUpgraded(ctx, c, "revoking a credential", OpRevoke, subjects)
+	return call(ctx, c, OpRevoke, subjects)
 }
 
 // ErrReadOnly answers a viewer that asks for more than ReadOnly allows.

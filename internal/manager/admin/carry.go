@@ -43,9 +43,6 @@ func CarrySettings(serving, earlier *control.Release) (text []byte, kept []strin
 			kept = append(kept, name)
 		}
 	}
-	if kept == nil && serving.Program.BuiltWithV05() && earlier.Program.BuiltWithV05() {
-		kept = respelled(carried, then)
-	}
 	switch {
 	case kept == nil:
 		return earlier.Config, nil, nil
@@ -53,17 +50,6 @@ func CarrySettings(serving, earlier *control.Release) (text []byte, kept []strin
 		return serving.Config, kept, nil
 	}
 	return text, kept, nil
-}
-
-// respelled names the modules whose settings differ, if only in the case of a name. Where neither
-// binary says which modules take a map, that may be another key.
-func respelled(carried, then map[string]any) (names []string) {
-	for _, module := range slices.Sorted(maps.Keys(carried)) {
-		if table, _ := carried[module].(map[string]any); len(table) > 0 && !reflect.DeepEqual(carried[module], then[module]) {
-			names = append(names, module+".*")
-		}
-	}
-	return names
 }
 
 // known is the tree of the settings that a binary takes, by their names in lower case. The
@@ -126,7 +112,7 @@ type carrier struct {
 // table returns those of now's settings that the earlier binary knows, with those of then's that the serving one does not.
 func (c *carrier) table(path string, now, then map[string]any, serving, earlier known) map[string]any {
 	carried, names := map[string]any{}, earlier
-	if serving["*"] != nil { // A binary of v0.5.0 does not say that this is a map.
+	if serving["*"] != nil {
 		names = serving
 	}
 	for key, value := range now {

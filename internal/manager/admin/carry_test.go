@@ -30,7 +30,7 @@ func TestARollbackCarriesTheSettingsThatItsBinaryKnows(t *testing.T) {
 		"in a map":               {release("m.p.x.a = 2", "m.p.*.a"), release("m.p = {x = {a = 1, b = 1}, y.b = 1}", "m.p.*.a", "m.p.*.b"), "m.p.x.a = 2\nm.p.x.b = 1", "[m.p]"},
 		"a dotted key":           {release("m.'x.com' = 2", "m.*"), release("m.x = 1", "m.x", `m."x.com"`), "m.'x.com' = 2", "[m.*]"},
 		"a key and a longer one": {release("m.x.a = 2\nm.'x.com'.a = 1", "m.*.a"), release("m.x.a = 1\nm.'x.com'.a = 1"), "m.x.a = 2\nm.'x.com'.a = 1", "[m.*]"},
-		"a key's case":           {release("m.X = 1"), release("m.x = 1"), "m.X = 1", "[m.*]"},
+		"a key's case":           {release("m.X = 1", "m.*"), release("m.x = 1", "m.*"), "m.X = 1", "[m.*]"},
 		"none known":             {release("m.key = 1"), release(""), "", "[]"},
 		"an older library":       {release("m.key = {a = ['x']}\nm.new = 1"), release("m.key = 1\nm.old = '5s'"), "m.key = {a = ['x']}\nm.old = '5s'", "[m.key]"},
 	} {

@@ -90,13 +90,13 @@ func (c *Client) Drain(ctx context.Context, machine string, on bool) (Controls, 
 
 // Remove takes machines that are down off the list, and revokes their certificates.
 func (c *Client) Remove(ctx context.Context, machines ...string) error {
-	_, err := callUpgraded(ctx, c, "removing a machine, which revokes it,", OpRemove, machines)
+	_, err := call(ctx, c, OpRemove, machines)
 	return err
 }
 
 // RemoveUnlisted tells restored managers that every machine which they do not list is switched off.
 func (c *Client) RemoveUnlisted(ctx context.Context) error {
-	_, err := callUpgraded(ctx, c, "removing unlisted machines", OpRemoveUnlisted, struct{}{})
+	_, err := call(ctx, c, OpRemoveUnlisted, struct{}{})
 	return err
 }
 
@@ -126,17 +126,6 @@ func call[Req, Resp any](ctx context.Context, c *Client, op rpc.Op[Req, Resp], r
 	return reply, err
 }
 
-// callUpgraded is call for a command that a leader of the previous release lacks, or would carry out only in part.
-func callUpgraded[Req, Resp any](ctx context.Context, c *Client, what string, op rpc.Op[Req, Resp], request Req) (reply Resp, err error) {
-	err = c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
-		if err = requireUpgraded(what, leader, conn.Release()); err == nil {
-			reply, err = op.Call(ctx, conn, request)
-		}
-		return err
-	})
-	return reply, err
-}
-
 // requireUpgraded refuses on behalf of a leader that cannot, since it ignores the fields that it does not know.
 func requireUpgraded(what, leader string, runs release.Number) error {
 	if runs < release.Current {
@@ -145,18 +134,12 @@ func requireUpgraded(what, leader string, runs release.Number) error {
 	return nil
 }
 
-// understoodBy returns an error if a leader would ignore a part of the deploy. A rollback always gets through.
+// understoodBy returns an error if a leader would ignore a part of the deploy.
 func (d Deploy) understoodBy(leader string, runs release.Number) error {
-	switch {
-	case d.Rollback:
-	case d.Urgent:
-		return requireUpgraded("an urgent deploy", leader, runs)
-	case !d.Release.Program.BuiltWithV05():
-		return requireUpgraded("a program that is built with "+release.Current.String(), leader, runs)
-	case len(d.Exempt) > 0:
-		return requireUpgraded("expecting a change", leader, runs)
+	if d.Release.Program.Release < release.Current {
+		return nil
 	}
-	return nil
+	return requireUpgraded("a program that is built with "+release.Current.String(), leader, runs)
 }
 
 // withLeader repeats do until a leader has given it a definite answer.

@@ -38,8 +38,6 @@ func ShardHealth(ctx context.Context, dialer *rpc.Dialer, store *kv.Client, stor
 		switch {
 		case err != nil:
 			return Replica{Address: address, State: "unreachable", Waiting: err.Error()}
-		case runs == release.Retired:
-			return Replica{Address: address, State: "refused", Release: runs.String(), Waiting: release.RefuseMember(address).Error()}
 		case described.Blank:
 			return Replica{Address: address, State: "empty", Release: runs.String(), Waiting: "its database holds no shard"}
 		case described.Database != "":

@@ -128,7 +128,7 @@ type Process struct {
 	Modules []string `json:"modules"`
 	Crashes int      `json:"crashes,omitempty"`
 	Problem string   `json:"problem,omitempty"`
-	// LastCrash is zero if it has not crashed, or if its node runs v0.5.0.
+	// LastCrash is zero if it has not crashed.
 	LastCrash time.Time `json:"last_crash,omitzero"`
 }
 

@@ -23,16 +23,18 @@ import (
 type Format byte
 
 const (
-	// Original is the only format that v0.5.0 and earlier releases read.
+	// Original is what v0.5.0 and earlier releases wrote.
 	Original Format = 1
+	// Previous is the latest format that v0.6.0 reads.
+	Previous Format = 2
 	// Current must be raised by each release that adds a key or a field.
-	Current Format = 2
+	Current Format = 3
 )
 
 // ErrFormat marks a command or value that this build cannot read.
 var ErrFormat = errors.New("unknown format of the managers' state")
 
-// MaxElements bounds each list and map of a value that is logged. It is all that v0.5.0 can read.
+// MaxElements bounds each list and map of a value that is logged.
 const MaxElements = 1 << 17
 
 var (

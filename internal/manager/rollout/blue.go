@@ -111,7 +111,7 @@ func (d *Driver) adopting(now clock.Time, wall time.Time, r Rollout, blue BlueFa
 // may the fix that follows it, since a bad build serves or a fault stands for as long as they wait.
 func (d *Driver) startsEarly(r Rollout) bool {
 	s := d.state
-	if !d.Overlaps || s.Standby || len(s.Older) >= MaxOlder || !r.Rollback && !s.inIncident() {
+	if s.Standby || len(s.Older) >= MaxOlder || !r.Rollback && !s.inIncident() {
 		return false
 	}
 	_, err := s.Check(r.Request) // its tables may need blue to be gone

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
 )
@@ -93,10 +92,8 @@ func TestBlueStaysWholeUntilItsProcessesAreQuiet(t *testing.T) {
 	for name, end := range map[string]func(*closer){
 		"they fall quiet": func(c *closer) { c.status.Versions[0].Quiet = true },
 		"they never do":   func(c *closer) { c.pass(settleTime, true) },
-		"a rollback":      func(c *closer) { c.submit(Request{Rollback: true}) },
 	} {
 		c := newCloser(t, true)
-		c.status.Machine.Release, c.facts.Blue.Reopens, c.facts.Blue.Waiting = release.Current, true, "it is opening its modules"
 		if c.pass(settleTime/2, true); c.Settling() != 1 || c.state.Versions()[0].Stage != control.Draining {
 			t.Fatalf("version %d is settling, and these run: %+v", c.Settling(), c.state.Versions())
 		}
@@ -107,9 +104,19 @@ func TestBlueStaysWholeUntilItsProcessesAreQuiet(t *testing.T) {
 	}
 }
 
+func TestARollbackDoesNotWaitForBlueToFallQuiet(t *testing.T) {
+	c := newCloser(t, true)
+	c.facts.Blue.Reopens, c.facts.Blue.Waiting = true, "it is opening its modules"
+	c.pass(settleTime/2, true)
+	c.submit(Request{Rollback: true})
+	c.pass(time.Second, true)
+	if versions := c.state.Versions(); len(versions) != 3 || versions[2].Stage != control.Starting {
+		t.Errorf("these run: %+v", versions)
+	}
+}
+
 func TestANewLeaderLeasesAVersionThatALaterCutLeftClosing(t *testing.T) {
 	c := newCloser(t, false)
-	c.Overlaps = true
 	c.pass(5*c.state.Lease, true)
 	c.submit(Request{Rollback: true})
 	c.facts.Version = 3
@@ -129,7 +136,6 @@ func TestANewLeaderLeasesAVersionThatALaterCutLeftClosing(t *testing.T) {
 
 func TestBlueStaysWholeUntilARoundFindsNoProcessStirred(t *testing.T) {
 	c := newCloser(t, true)
-	c.status.Machine.Release = release.Current
 	c.pass(2*c.state.Lease, true)
 	for _, stirred := range []bool{true, true, false} {
 		if c.pass(time.Second, true); c.state.Standby {

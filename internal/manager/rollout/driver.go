@@ -63,8 +63,6 @@ type Driver struct {
 	RollbackWindow time.Duration
 	// Standby is how long blue is kept warm after its drain. It may be 0.
 	Standby time.Duration
-	// Overlaps lets State.Older be used. It must not be set while a manager that would forget it may lead.
-	Overlaps bool
 
 	state *State
 	// since is when this leader first saw the active rollout in its present phase.

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
@@ -156,11 +155,8 @@ func (sl *slot) ready() bool {
 }
 
 // quiet reports whether no work of the slot is to be waited for. A process that is stopping follows
-// no orders, so only its exit shows that. One with the library of the previous release does not know this order.
+// no orders, so only its exit shows that.
 func (sl *slot) quiet(v *version) (quiet, stirred bool) {
-	if v.orders.Release.Program.Release < release.Current {
-		return true, false
-	}
 	for _, p := range sl.processes() {
 		said := p.reported()
 		if p.replaced || sl.ctx.Err() != nil || !said.Quiet || said.Round != 0 && said.Round != v.orders.Round {

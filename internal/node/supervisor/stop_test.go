@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -44,7 +43,6 @@ func TestAVersionIsNotQuietWhileOneOfItsProcessesStops(t *testing.T) {
 	f := newFixture(t)
 	f.closeTimeout = time.Hour
 	orders := f.version(1, control.Alone, closer)
-	orders.Release.Program.Release = release.Current
 	f.order(orders)
 	p := f.await(1, running(1))
 	orders.Slots, orders.Stage, orders.Settle = nil, control.Draining, true

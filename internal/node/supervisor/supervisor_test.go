@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/blob"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/lease"
@@ -138,7 +139,7 @@ func newFixture(t *testing.T) fixture {
 func (f fixture) version(number control.Version, stage control.Stage, modules ...int) control.VersionOrders {
 	return control.VersionOrders{
 		Version: number, Stage: stage, Sources: []string{f.source}, Slots: []control.Slot{{Name: "main", Modules: modules}},
-		Release: &control.Release{Version: number, Binary: f.hash, Program: control.Program{Adoptable: true}},
+		Release: &control.Release{Version: number, Binary: f.hash, Program: control.Program{Release: release.Current}},
 	}
 }
 

@@ -6,8 +6,6 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
-
-	"github.com/placewell/placewell/internal/base/release"
 )
 
 type kind uint8
@@ -30,8 +28,7 @@ const (
 	isFit               // it would make a good leader
 	isFull              // its disk is nearly full
 	isLeaderless
-	notRetired // every release sets it but release.Retired
-	// The next bit is ignored. Servers of v0.5.0 set it to ask for the lead.
+	notRetired // always set, since v0.6.0 refuses an envelope without it
 )
 
 // Envelope is a message between two members.
@@ -87,9 +84,6 @@ func ParseEnvelope(address string, data []byte) (Envelope, error) {
 	}
 	if !e.wellFormed() {
 		return Envelope{}, errEnvelope
-	}
-	if e.flags&notRetired == 0 {
-		return Envelope{}, release.RefuseMember(address)
 	}
 	return e, nil
 }

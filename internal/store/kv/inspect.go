@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -96,9 +95,6 @@ func (c *Client) inspect(ctx context.Context, want ShardID, servers []string) In
 		asked = append(asked, address)
 		go func() {
 			reply, err := callServer(ctx, c, address, OpInspect)
-			if OpInspect.LackedBy(err) {
-				err = release.RefuseMember(address)
-			}
 			if err != nil {
 				reply = Inspection{Problem: err.Error()}
 			} else if !reply.Answered() && reply.Leader != "" {

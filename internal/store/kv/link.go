@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/buffer"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -187,22 +186,13 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 		return Answer{}, err
 	}
 	defer l.writes.settle(r.Sequence)
-	breaks, forgotten, holder := l.history.breaks.Load(), false, r.Holder
-	var issued uint64
+	breaks, forgotten := l.history.breaks.Load(), false
 	err = l.do(a, func(p *path) (err error) {
 		if forgotten = r.Try > 0 && l.history.breaks.Load() != breaks; forgotten {
 			return nil
 		}
 		if r.Try == 0 {
-			issued = p.description.Time // No copy is in doubt, so the ticket may have a new date.
-		}
-		// An earlier server would understand neither of these.
-		r.Holder, r.Issued = 0, 0
-		if p.conn.Release() >= release.Current {
-			r.Holder = holder
-		}
-		if p.description.Time != 0 {
-			r.Issued = issued
+			r.Issued = p.description.Time // No copy is in doubt, so the ticket may have a new date.
 		}
 		if first := a.deadline.IsZero(); first && p.via == 0 && l.relays.offered.Load() {
 			answer, err = l.relays.swap(a, p, r, p.conn.Probe())

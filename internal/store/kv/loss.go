@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -53,12 +52,7 @@ func (c *Client) ReportLossToAll(ctx context.Context, loss Loss) (told int, _ er
 		var group errgroup.Group
 		for known := len(c.routes.Load().links); told < known; told++ {
 			to := told
-			group.Go(func() error {
-				if err := c.ReportLoss(ctx, to, loss); !OpLoss.LackedBy(err) {
-					return err
-				}
-				return nil // A server of v0.5.0 cannot be told, and the shard with the loss must not wait for its upgrade.
-			})
+			group.Go(func() error { return c.ReportLoss(ctx, to, loss) })
 		}
 		if err := group.Wait(); err != nil {
 			return 0, err
@@ -129,10 +123,8 @@ func (l *link) awaitLossTold(ctx context.Context) error {
 	for {
 		var untold bool
 		err := l.do(&attempts{ctx: ctx, closed: l.client.ctx}, func(p *path) (err error) {
-			if p.conn.Release() >= release.Current { // a server of v0.5.0 reports no losses
-				r := l.client.routes.Load()
-				untold, err = callOn(ctx, p, OpCheckLoss, LossCheck{Shards: len(r.links), Moving: r.Moving})
-			}
+			r := l.client.routes.Load()
+			untold, err = callOn(ctx, p, OpCheckLoss, LossCheck{Shards: len(r.links), Moving: r.Moving})
 			return err
 		})
 		switch {

@@ -54,11 +54,8 @@ type Description struct {
 	Blank bool `cbor:",omitempty"`
 	// Receipts, in the reply to OpAwait, means that its followers may relay them.
 	Receipts bool
-	// Time, in the reply to OpAwait, is one that the shard's clock has reached, in milliseconds. A server of
-	// release.Previous gives none, and would not understand Ticket.Issued.
+	// Time, in the reply to OpAwait, is one that the shard's clock has reached, in milliseconds.
 	Time uint64
-	// Retired is a field that only a server of release.Retired sets, in the reply to OpAwait.
-	Retired bool `cbor:"Guesses,omitempty"`
 }
 
 // Founding lists the servers that a new shard is meant to have. Empty ones that were started with others refuse it.
@@ -84,7 +81,7 @@ type Settings struct {
 	Format uint64 `cbor:",omitempty"`
 	// Settled, in a reply, means that the shard owns just what Map gives it.
 	Settled bool
-	// Era, in a reply, is the shard's. A server of release.Previous gives none.
+	// Era, in a reply, is the shard's.
 	Era Era `cbor:",omitzero"`
 }
 
@@ -104,7 +101,6 @@ type Load struct {
 	// Since, if set, is the new shard's era from before the pages of the Grant, which it refuses in any other.
 	Since Era `cbor:",omitzero"`
 	// Heard has the ID of each shard's last Loss, as the old shard knew them when it read the Page.
-	// A server of release.Previous gives none.
 	Heard []uint64 `cbor:",omitempty"`
 }
 

@@ -12,10 +12,5 @@ func (c *Client) Release(ctx context.Context, address string) (release.Number, e
 	if err != nil {
 		return 0, err
 	}
-	if conn.Release() == release.Previous {
-		if _, err := OpInspect.Call(ctx, conn, struct{}{}); OpInspect.LackedBy(err) {
-			return release.Retired, nil
-		}
-	}
 	return conn.Release(), nil
 }

@@ -35,7 +35,7 @@ func (c *Client) CallRoll(ctx context.Context, servers []string) []Mark {
 				if err == nil {
 					marks[i] = mark
 				}
-				if err == nil || OpLastCommit.LackedBy(err) || a.pause(err) != nil {
+				if err == nil || a.pause(err) != nil {
 					return
 				}
 			}

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 )
 
@@ -126,9 +125,6 @@ func (s *search) await(rank int, address string, via uint16) {
 		p := &path{conn: conn, server: address, via: via}
 		if err == nil {
 			p.description, err = callOn(s.ctx, p, OpAwait, struct{}{})
-		}
-		if p.description.Retired {
-			err = release.RefuseMember("the server")
 		}
 		if err == nil {
 			err = s.verify(p)

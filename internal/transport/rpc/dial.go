@@ -161,6 +161,8 @@ func (d *Dialer) greet(s *socket, target Target, offer []byte) (_ *frameReader, 
 	case h.op != statusOK:
 		return nil, nil, &Error{Text: string(payload), status: statusFailed}
 	}
-	s.release = release.Number(h.number)
+	if s.release = release.Number(h.number); s.release == release.Retired {
+		return nil, nil, release.RefuseMember("the server")
+	}
 	return frames, payload, s.SetDeadline(time.Time{})
 }

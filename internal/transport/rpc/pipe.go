@@ -13,7 +13,7 @@ import (
 const (
 	// window is how many unread bytes each direction of a stream may hold.
 	window = 256 << 10
-	// narrowWindow is the same for a narrow stream. A server of v0.5.0 gives credit only for this much at a time.
+	// narrowWindow is the same for a narrow stream.
 	narrowWindow = 16 << 10
 )
 

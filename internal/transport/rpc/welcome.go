@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -30,6 +32,8 @@ func (s *Server) welcome(ctx context.Context, sock *socket) (Peer, *frameReader,
 	var bound binding
 	if h.kind != kindHello || decoding.Unmarshal(payload, &asked) != nil {
 		err = errors.New("the first frame is not a greeting")
+	} else if asked.Release == release.Retired {
+		err = release.RefuseMember(cmp.Or(peer.Name, "the caller"))
 	} else {
 		bound, err = s.admit(ctx, peer, asked)
 	}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
@@ -34,6 +36,21 @@ func TestAConnectionMustProveEverything(t *testing.T) {
 		if expect(t, err, outcome.ErrRefused); err != nil && !strings.Contains(err.Error(), why) {
 			t.Errorf("%q does not say %q", err, why)
 		}
+	}
+}
+
+func TestEachEndRefusesARetiredReleaseByName(t *testing.T) {
+	server := newScript(strings.NewReader(string(frames(header{kind: kindReply}))))
+	if _, err := new(Dialer).Connect(t.Context(), server, testTarget); !errors.Is(err, release.ErrRetired) {
+		t.Errorf("the client said %v", err)
+	}
+
+	near, far := net.Pipe()
+	defer near.Close()
+	go newServer(t, echo).ServeConn(far)
+	must.Get(near.Write(appendFrame(nil, header{kind: kindHello}, must.Get(encoding.Marshal(hello{Protocol: protocol, Service: "test"})))))
+	if said, _ := io.ReadAll(near); !strings.Contains(string(said), "v0.5.0") {
+		t.Errorf("the server said %q", said)
 	}
 }
 
@@ -122,7 +139,7 @@ func frames(headers ...header) (b []byte) {
 }
 
 func FuzzServer(f *testing.F) {
-	greeting := appendFrame(nil, header{kind: kindHello}, must.Get(encoding.Marshal(hello{Protocol: protocol, Service: "test"})))
+	greeting := appendFrame(nil, header{kind: kindHello}, must.Get(encoding.Marshal(hello{Protocol: protocol, Service: "test", Release: release.Current})))
 	f.Add(greeting,
 		frames(header{kind: kindCall, id: 1, flags: flagMore, number: 6}, header{kind: kindCall, id: 1}, header{kind: kindPing}))
 	f.Add(greeting, frames(header{kind: kindCall, flags: flagStream}, header{kind: kindData},
@@ -153,7 +170,7 @@ func FuzzClient(f *testing.F) {
 	f.Add(frames(header{kind: kindClosing}, header{kind: kindWindow, id: 1}, header{kind: kindGoodbye}))
 	f.Fuzz(func(t *testing.T, said []byte) {
 		opened := make(gate)
-		peer := newScript(strings.NewReader(string(frames(header{kind: kindReply}))), opened, strings.NewReader(string(said)))
+		peer := newScript(strings.NewReader(string(frames(header{kind: kindReply, number: int64(release.Current)}))), opened, strings.NewReader(string(said)))
 		conn := must.Get(new(Dialer).Connect(t.Context(), peer, testTarget))
 		stream := must.Get(conn.Open(t.Context(), 0, nil))
 		defer stream.Close()

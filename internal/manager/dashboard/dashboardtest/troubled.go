@@ -28,7 +28,7 @@ func Troubled(modules, machines int, text func(string) string) dashboard.View {
 	}
 	v.Serving, v.Stores, v.Pending = 41, &kv.Map{}, text("12 machines are changing: starting module7")
 	v.Managers = []admin.Replica{
-		{Address: "10.0.0.1:7400", State: "leader", Release: "v0.6.0"}, {Address: "10.0.0.2:7400", State: "follower", Release: "v0.5.0"},
+		{Address: "10.0.0.1:7400", State: "leader", Release: "v0.7.0"}, {Address: "10.0.0.2:7400", State: "follower", Release: "v0.6.0"},
 		{Address: "10.0.0.3:7400", State: "catching up"},
 	}
 	v.Shards = [][]admin.Replica{{
@@ -98,7 +98,7 @@ func Troubled(modules, machines int, text func(string) string) dashboard.View {
 	for i := range machines {
 		m := admin.Machine{
 			Name: text(fmt.Sprint("web-", i)), Zone: text(fmt.Sprint("zone-", i%3)),
-			Gateway: text(fmt.Sprintf("http://10.1.%d.%d:8080", i/250, i%250)), Release: "v0.6.0",
+			Gateway: text(fmt.Sprintf("http://10.1.%d.%d:8080", i/250, i%250)), Release: "v0.7.0",
 			State: admin.MachineUp, CPU: 0.3 + 0.55*random.Float64(),
 		}
 		m.Processes = []admin.Process{{Version: 41, Modules: v.Shapes[i%8].Modules}, {Version: 42}}

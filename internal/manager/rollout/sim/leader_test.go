@@ -59,7 +59,7 @@ func (w *world) elect() *leader {
 	w.log.terms++
 	l := &leader{host: w.newHost(), term: w.log.terms, enrolling: map[control.Incarnation]bool{}}
 	l.driver = rollout.NewDriver(l.clock(), w.log.state, slices.Sorted(maps.Keys(w.log.roster)))
-	l.driver.Standby, l.driver.Overlaps = w.log.standby, true
+	l.driver.Standby = w.log.standby
 	w.judgeKnown(w.log.state)
 	w.log.leader = l
 	w.note("leader %d is elected, clock rate %d", l.term, l.rate)

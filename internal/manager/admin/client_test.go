@@ -12,11 +12,9 @@ func TestAnOlderLeaderIsNotSentWhatItWouldIgnore(t *testing.T) {
 		deploy Deploy
 		sent   bool
 	}{
-		"a plain deploy":     {Deploy{}, true},
-		"an urgent deploy":   {Deploy{Urgent: true}, false},
-		"an expected change": {Deploy{Exempt: []string{"/pay"}}, false},
-		"a newer build":      {Deploy{Release: control.Release{Program: control.Program{Release: release.Current}}}, false},
-		"a rollback":         {Deploy{Rollback: true, WithSettings: true}, true},
+		"a build of its own release": {Deploy{Urgent: true, Release: control.Release{Program: control.Program{Release: release.Previous}}}, true},
+		"a newer build":              {Deploy{Release: control.Release{Program: control.Program{Release: release.Current}}}, false},
+		"a rollback":                 {Deploy{Rollback: true, WithSettings: true}, true},
 	} {
 		// An error that passed for no answer would be tried again until the client's patience ended.
 		if err := kind.deploy.understoodBy("m1", release.Previous); (err == nil) != kind.sent || unanswered(err) {
