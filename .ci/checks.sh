@@ -1,5 +1,10 @@
 # Runs checks side by side, each on cores of its own, so that none can starve another.
-# Set $out to a directory for the logs, call `check` for each, longest first, and then `finish`.
+# A script sources this, calls `check` for each, longest first, and then `finish`.
+# Its first argument, if any, is the directory for the logs.
+
+out=${1:-$(mktemp -d)}
+mkdir -p "$out"
+echo "The logs are in $out"
 
 free=()
 for range in $(taskset -cp $$ | sed 's/.*: //; s/,/ /g'); do
@@ -18,7 +23,7 @@ check() {
   local cores="${free[*]:0:wanted}"
   free=("${free[@]:wanted}")
   names+=("$name")
-  echo FAIL "$name" >"$out/$name.verdict" # stands unless the check gets to its end
+  echo "....  $name has not ended" >"$out/$name.verdict"
   record "$name" "${cores// /,}" "$@" &
   held[$!]=$cores
 }
@@ -29,7 +34,8 @@ record() {
   shift 2
   echo "at $began s, $name starts on cores $cores"
   echo "== $name: $*" >"$out/$name.log"
-  took=$({ time taskset -c "$cores" "$@" >>"$out/$name.log" 2>&1; } 2>&1) || verdict=FAIL
+  # Bash has what it starts in the background ignore Ctrl-C, and env undoes that.
+  took=$({ time env --default-signal=INT,QUIT taskset -c "$cores" "$@" >>"$out/$name.log" 2>&1; } 2>&1) || verdict=FAIL
   printf '%-4s  %-20s from %4d s for %s\n' "$verdict" "$name" "$began" "$took" >"$out/$name.verdict"
 }
 

@@ -15,7 +15,6 @@ import (
 	"net/http/httptrace"
 	"net/http/httputil"
 	"net/textproto"
-	"runtime"
 	"strings"
 	"time"
 
@@ -95,8 +94,10 @@ func (s site) exchange(protocol string, c handlers.Case, path, key string) obser
 }
 
 // hostIsStarved reports whether over four threads have lately wanted each processor.
+// The load is the whole host's, so all its processors count, even those that the test may not use.
 func hostIsStarved() bool {
-	return must.Get(must.Get(procfs.NewDefaultFS()).LoadAvg()).Load1 > 4*float64(runtime.NumCPU())
+	host := must.Get(procfs.NewDefaultFS())
+	return must.Get(host.LoadAvg()).Load1 > 4*float64(len(must.Get(host.Stat()).CPU))
 }
 
 // exchangeOnce uses a new connection.

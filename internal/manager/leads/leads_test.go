@@ -124,6 +124,7 @@ func (w *world) wantStill() {
 }
 
 func TestLeadsSpreadOverEqualHostsBusyOrNot(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, 12, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 21, 21, []float64{0, 0.3, 1.5}[seed%3])
 		w.noise = []float64{0.05, 0.12}[seed%2]
@@ -136,6 +137,7 @@ func TestLeadsSpreadOverEqualHostsBusyOrNot(t *testing.T) {
 }
 
 func TestALargerHostLeadsMore(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, 10, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 3, 6, 1)
 		w.hosts[2].cores = 16
@@ -147,6 +149,7 @@ func TestALargerHostLeadsMore(t *testing.T) {
 }
 
 func TestALeadLeavesASlowHostWithinSeconds(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, 30, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 3, []int{1, 3}[seed%2], []float64{0.1, 0.9, 0.5}[seed/6%3])
 		w.run(2 * time.Minute)
@@ -164,6 +167,7 @@ func TestALeadLeavesASlowHostWithinSeconds(t *testing.T) {
 }
 
 func TestABurstOrNoiseMovesNothing(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, 10, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 3, 1, 1)
 		w.noise = 0.07
@@ -181,6 +185,7 @@ func TestABurstOrNoiseMovesNothing(t *testing.T) {
 }
 
 func TestLoadThatGoesWithALeadDoesNotChaseItAround(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, 50, func(t *testing.T, seed uint64) {
 		const shards = 16
 		w := newWorld(t, seed, 32, shards, 0)
@@ -206,6 +211,7 @@ func TestLoadThatGoesWithALeadDoesNotChaseItAround(t *testing.T) {
 }
 
 func TestAFaultThatComesAndGoesCausesFewMoves(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, 6, func(t *testing.T, seed uint64) {
 		w, period := newWorld(t, seed, 3, 3, 1), time.Duration(6<<seed)*time.Second
 		w.run(2 * time.Minute)
@@ -223,6 +229,7 @@ func TestAFaultThatComesAndGoesCausesFewMoves(t *testing.T) {
 }
 
 func TestAServerThatFailedIsNotChosenForAWhile(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, 3, 1, 1)
 	w.hosts[0].foreign, w.hosts[1].refuses, w.hosts[2].isSilent = 0.7, true, true
 	if moves := w.run(20 * time.Minute); moves != 3 {
@@ -243,6 +250,7 @@ func TestAServerThatFailedIsNotChosenForAWhile(t *testing.T) {
 }
 
 func TestRandomFleetsSettleAndGetNoWorse(t *testing.T) {
+	t.Parallel()
 	forSeeds(t, 20, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, 4+int(seed%9), 2+int(seed%11), 0)
 		for _, h := range w.hosts {
@@ -268,6 +276,7 @@ func TestRandomFleetsSettleAndGetNoWorse(t *testing.T) {
 }
 
 func TestMoreHostsAreAskedForOnlyWhenNoMoveHelps(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, 1, 3, 3, 1.5)
 	for range 60 {
 		if w.run(time.Second); w.balancer.Short(w.now) != nil {

@@ -61,6 +61,7 @@ func (f *fleet) run(d time.Duration) {
 }
 
 func TestSickReplicasTakeTurns(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct{ machines, sick, atOnce int }{{1, 1, 1}, {2, 2, 1}, {3, 1, 1}, {30, 30, 1}, {600, 600, 30}} {
 		f := newFleet(c.machines, c.sick, control.Stuck)
 		if f.run(3 * time.Minute); f.restarts != c.sick || f.mostOut != c.atOnce || len(f.Widespread()) > 0 {
@@ -70,6 +71,7 @@ func TestSickReplicasTakeTurns(t *testing.T) {
 }
 
 func TestAFaultOfEveryReplicaIsSeldomRestarted(t *testing.T) {
+	t.Parallel()
 	for machines, most := range map[int]int{1: 12, 3: 14, 600: 75} {
 		f := newFleet(machines, machines, control.Stuck)
 		f.relapse = f.processes[0].Sick
@@ -86,6 +88,7 @@ func TestAFaultOfEveryReplicaIsSeldomRestarted(t *testing.T) {
 }
 
 func TestOnlyMemoryThatHasStoppedGrowingIsLeftWaiting(t *testing.T) {
+	t.Parallel()
 	f := newFleet(2, 2, control.OverMemory)
 	f.relapse = f.processes[0].Sick
 	if f.run(time.Hour); f.restarts > 14 {
@@ -98,6 +101,7 @@ func TestOnlyMemoryThatHasStoppedGrowingIsLeftWaiting(t *testing.T) {
 }
 
 func TestASuccessorThatCannotStartEndsTheTurnsUnderAnyLeader(t *testing.T) {
+	t.Parallel()
 	f := newFleet(5, 5, control.OverMemory)
 	f.broken = true
 	f.run(10 * time.Minute)
@@ -108,6 +112,7 @@ func TestASuccessorThatCannotStartEndsTheTurnsUnderAnyLeader(t *testing.T) {
 }
 
 func TestTheLastReplicaWaitsForOneThatIsStarting(t *testing.T) {
+	t.Parallel()
 	f := newFleet(2, 1, control.Stuck)
 	f.LongestRequest, f.processes[1].Running = 30*time.Second, nil
 	if f.run(peerPatience / 2); f.restarts != 0 {
@@ -120,6 +125,7 @@ func TestTheLastReplicaWaitsForOneThatIsStarting(t *testing.T) {
 }
 
 func TestEveryReplicaHasItsLongestTimeoutToFinish(t *testing.T) {
+	t.Parallel()
 	for _, machines := range []int{1, 2} {
 		f := newFleet(machines, 1, control.OverMemory)
 		f.LongestRequest = 10 * time.Minute
@@ -130,6 +136,7 @@ func TestEveryReplicaHasItsLongestTimeoutToFinish(t *testing.T) {
 }
 
 func TestAReplicaThatWaitsForItsTurnGrowsByAtMostHalf(t *testing.T) {
+	t.Parallel()
 	f := newFleet(2, 2, control.OverMemory)
 	f.broken, f.leak = true, 1<<20
 	for f.restarts < 2 {

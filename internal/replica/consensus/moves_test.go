@@ -18,6 +18,7 @@ func (s *script) replace(from, to string) (refused bool) {
 }
 
 func TestRuleFormerHolderIsNotCounted(t *testing.T) {
+	t.Parallel()
 	s := asLeader(t, 3)
 	s.require(!s.replace("n3", "new"), "a seat can move")
 	s.ack(trustedPeer(3))
@@ -33,6 +34,7 @@ func TestRuleFormerHolderIsNotCounted(t *testing.T) {
 }
 
 func TestRuleFormerHolderDoesNotCampaign(t *testing.T) {
+	t.Parallel()
 	s := asTrusted(t, 3)
 	s.append(trustedPeer(2), 2, moveEntry(1, "new"))
 	s.say(trustedPeer(2), kindRaft, pb.MsgTimeoutNow, 2)
@@ -40,6 +42,7 @@ func TestRuleFormerHolderDoesNotCampaign(t *testing.T) {
 }
 
 func TestRuleMoveFollowsTheLog(t *testing.T) {
+	t.Parallel()
 	for name, undo := range map[string]func(*script, Position){
 		"a later leader's entry": func(s *script, before Position) {
 			s.deliver(s.from(trustedPeer(2), kindRaft, appendOf(3, before, nil)))
@@ -56,6 +59,7 @@ func TestRuleMoveFollowsTheLog(t *testing.T) {
 }
 
 func TestRuleCommitOfAMoveIsDurable(t *testing.T) {
+	t.Parallel()
 	s := asTrusted(t, 3)
 	s.append(trustedPeer(2), 2, moveEntry(3, "new"))
 	beat := message(pb.MsgHeartbeat, 2, Position{})
@@ -65,6 +69,7 @@ func TestRuleCommitOfAMoveIsDurable(t *testing.T) {
 }
 
 func TestRuleUnsafeMovesAreRefused(t *testing.T) {
+	t.Parallel()
 	s := asLeader(t, 3)
 	s.require(s.replace("n1", "new"), "a leader does not move its own seat")
 

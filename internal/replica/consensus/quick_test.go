@@ -23,6 +23,7 @@ func steady(seed uint64) (w *world, leader *node) {
 
 // The times here are simulated, so they test the protocol's timers, not a machine.
 func TestQuickFailoverReplacesAFrozenLeaderWhoseWakingChangesNothing(t *testing.T) {
+	t.Parallel()
 	var times []int
 	for seed := range *seedCount / 20 {
 		w, leader := steady(seed)
@@ -43,6 +44,7 @@ func TestQuickFailoverReplacesAFrozenLeaderWhoseWakingChangesNothing(t *testing.
 }
 
 func TestQuickFailoverIgnoresStallsOf200Milliseconds(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w, leader := steady(seed)
 		term := leader.core.hard.Term
@@ -57,6 +59,7 @@ func TestQuickFailoverIgnoresStallsOf200Milliseconds(t *testing.T) {
 }
 
 func TestLongerStallsOfEveryLeaderCauseOneElectionInFiveSecondsAtMost(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		w, _ := steady(seed)
 		before := len(w.leaders)
@@ -78,6 +81,7 @@ func quickChaos(seed uint64, _ disabledRules, _ func(string, ...any)) *world {
 }
 
 func TestSimulationWithQuickFailover(t *testing.T) {
+	t.Parallel()
 	forSeeds(*seedCount/8, func(seed uint64) bool {
 		_, err := try(quickChaos, seed, disabledRules{}, nil)
 		if err != nil {

@@ -15,6 +15,7 @@ func (s *script) askToRelay(leader sender, at Position, text string) {
 func (s *script) hasRelayed(texts ...string) bool { return slices.Equal(s.relayed, texts) }
 
 func TestRuleRelayWaitsForTheLeadersDisk(t *testing.T) {
+	t.Parallel()
 	s := asLeader(t, 3)
 	s.writesStall = true
 	s.propose("a")
@@ -28,6 +29,7 @@ func TestRuleRelayWaitsForTheLeadersDisk(t *testing.T) {
 }
 
 func TestRuleRelayGoesOnlyToAFollowerThatCompletesAMajority(t *testing.T) {
+	t.Parallel()
 	s := asLeader(t, 5)
 	s.propose("a")
 	s.require(!s.sends(ofKind(kindRelay)), "two of five are no majority")
@@ -47,6 +49,7 @@ func TestRuleRelayGoesOnlyToAFollowerThatCompletesAMajority(t *testing.T) {
 }
 
 func TestRuleRelayWaitsForTheFollowersDisk(t *testing.T) {
+	t.Parallel()
 	s, leader := asTrusted(t, 3), trustedPeer(2)
 	s.writesStall = true
 	s.append(leader, 2, commandData(nil))
@@ -62,6 +65,7 @@ func TestRuleRelayWaitsForTheFollowersDisk(t *testing.T) {
 }
 
 func TestRuleRelayNeedsTheEntryItself(t *testing.T) {
+	t.Parallel()
 	s := asTrusted(t, 3)
 	missed := Position{2, s.last.Index + 1}
 	s.askToRelay(trustedPeer(2), missed, "a")
@@ -73,6 +77,7 @@ func TestRuleRelayNeedsTheEntryItself(t *testing.T) {
 }
 
 func TestRuleReadWaitsForWhatWasRelayed(t *testing.T) {
+	t.Parallel()
 	s := asLeader(t, 3)
 	s.propose("a")
 	s.require(s.sends(ofKind(kindRelay)), "a synced proposal is relayed")
@@ -83,6 +88,7 @@ func TestRuleReadWaitsForWhatWasRelayed(t *testing.T) {
 }
 
 func TestACommandIsRelayedOnlyIfItsRelayerHasIt(t *testing.T) {
+	t.Parallel()
 	for acker, want := range map[uint64]bool{2: true, 3: false} {
 		s := asLeader(t, 3)
 		s.appliesStall = true

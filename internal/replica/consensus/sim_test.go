@@ -69,6 +69,7 @@ func forSeeds(count uint64, f func(seed uint64) bool) {
 }
 
 func TestSimulation(t *testing.T) {
+	t.Parallel()
 	if *replay >= 0 {
 		if _, err := try(chaos, uint64(*replay), disabledRules{}, t.Logf); err != nil {
 			t.Fatal(err)
@@ -92,6 +93,7 @@ func TestSimulation(t *testing.T) {
 }
 
 func TestSeedReplaysRun(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(16) {
 		var traces [2][]string
 		for i := range traces {
@@ -104,6 +106,7 @@ func TestSeedReplaysRun(t *testing.T) {
 }
 
 func TestSimulationCatchesFlaws(t *testing.T) {
+	t.Parallel()
 	for name, f := range map[string]disabledRules{
 		"trusted from the start":               {trustAtStart: true},
 		"trusted at the leader's commit index": {trustAtCommit: true},
@@ -189,6 +192,7 @@ func strandedCandidate(seed uint64, f disabledRules, trace func(string, ...any))
 }
 
 func TestSecondRoundIsNeeded(t *testing.T) {
+	t.Parallel()
 	var caught atomic.Int32
 	forSeeds(20, func(seed uint64) bool {
 		if _, err := try(strandedCandidate, seed, disabledRules{}, nil); err != nil {
@@ -206,6 +210,7 @@ func TestSecondRoundIsNeeded(t *testing.T) {
 
 // Random runs reach this only about once in 300,000.
 func TestNewHolderDoesNotCommitItsOwnMove(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w, leader := settled(seed, 3)
 		witness, old := w.nodes[(leader.id+1)%3], w.nodes[(leader.id+2)%3]
@@ -233,6 +238,7 @@ func TestNewHolderDoesNotCommitItsOwnMove(t *testing.T) {
 }
 
 func TestFrozenLeaderDoesNotHideTheLossOfTheOtherDisks(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(20) {
 		w, leader := settled(seed, 3)
 		term := leader.core.hard.Term

@@ -25,6 +25,7 @@ func settled(seed uint64, size int) (w *world, leader *node) {
 
 // The times here are simulated, so they test the protocol's timers, not a machine.
 func TestFailoverTime(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		limit int
 		fault func(*node)
@@ -57,6 +58,7 @@ func TestFailoverTime(t *testing.T) {
 }
 
 func TestHiccupsCauseNoElection(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		w, leader := settled(seed, 3)
 		term := leader.core.hard.Term
@@ -80,6 +82,7 @@ func TestHiccupsCauseNoElection(t *testing.T) {
 }
 
 func TestCommitCostsOneMessageEachWay(t *testing.T) {
+	t.Parallel()
 	w, _ := settled(1, 3)
 	w.slowness = 1
 	messages, before, reads := 0, len(w.commits), w.reads
@@ -101,6 +104,7 @@ func TestCommitCostsOneMessageEachWay(t *testing.T) {
 }
 
 func TestAHandOverGoesToTheChosenFollowerOrIsRefused(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(40) {
 		w, leader := settled(seed, 3+2*int(seed%2))
 		heir := w.nodes[(leader.id+1+int(seed/2)%(len(w.nodes)-1))%len(w.nodes)]

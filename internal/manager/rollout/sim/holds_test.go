@@ -44,6 +44,7 @@ func medianHold(t *testing.T, weather weather, unreachable, followers int) time.
 
 // One message in a hundred is delayed by up to 200 ms.
 func TestHolds(t *testing.T) {
+	t.Parallel()
 	const goal = 20 * time.Millisecond
 	for _, unreachable := range []int{0, holdMachines / 100} {
 		if medianHold(t, weather{latency: time.Millisecond / 2, slow: 0.01, slowest: 200 * time.Millisecond}, unreachable, 4) > goal {
@@ -55,6 +56,7 @@ func TestHolds(t *testing.T) {
 // Every gateway needs one answer just before the cut, so a slow leader sets the hold.
 // The requests that it cannot keep up with must not add much to that.
 func TestHoldsWithASlowLeader(t *testing.T) {
+	t.Parallel()
 	const packet = 40 * time.Microsecond
 	oneRound := 2 * holdMachines * packet
 	if hold := medianHold(t, weather{latency: time.Millisecond, packet: packet}, 0, 0); hold > oneRound*5/4 {
@@ -64,6 +66,7 @@ func TestHoldsWithASlowLeader(t *testing.T) {
 
 // Followers divide that work among them. Where some gateway is out of reach, so is one of them.
 func TestHoldsWithSlowFollowers(t *testing.T) {
+	t.Parallel()
 	const packet, followers = 40 * time.Microsecond, 4
 	oneRound := 2 * holdMachines * packet
 	for unreachable := range 2 {
@@ -75,6 +78,7 @@ func TestHoldsWithSlowFollowers(t *testing.T) {
 
 // The times are simulated, so they do not depend on the host.
 func TestOnlyASilentGatewayDelaysACut(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		fault func(*world)
 		most  time.Duration

@@ -196,6 +196,7 @@ func run(seed uint64, trace func(string, ...any)) *world {
 }
 
 func TestPromises(t *testing.T) {
+	t.Parallel()
 	if *oneSeed != 0 {
 		if w := run(*oneSeed, t.Logf); w.failure != nil {
 			t.Fatal(w.failure)
@@ -223,6 +224,7 @@ func TestPromises(t *testing.T) {
 }
 
 func TestSeedReplays(t *testing.T) {
+	t.Parallel()
 	var traces [2]strings.Builder
 	for i := range traces {
 		run(7, func(format string, args ...any) { fmt.Fprintf(&traces[i], format+"\n", args...) })

@@ -49,6 +49,7 @@ func (w *world) within(t *testing.T, most time.Duration, what string, done func(
 }
 
 func TestARollbackOvertakesADrainAndADeploy(t *testing.T) {
+	t.Parallel()
 	w := servingWorld(rollout.DefaultStandby, false)
 	w.nodes[0].dead = true
 	w.runFor(aLease, nil)
@@ -68,6 +69,7 @@ func TestARollbackOvertakesADrainAndADeploy(t *testing.T) {
 
 // A machine that died after the cut may be only cut off, and still admit to the bad version.
 func TestARollbackWaitsOnlyForAMachineThatDiedAfterTheCut(t *testing.T) {
+	t.Parallel()
 	for diesFirst, most := range map[bool]time.Duration{true: time.Second, false: aLease} {
 		w := servingWorld(rollout.DefaultStandby, false)
 		w.deployWithTimeout(time.Hour)
@@ -82,6 +84,7 @@ func TestARollbackWaitsOnlyForAMachineThatDiedAfterTheCut(t *testing.T) {
 }
 
 func TestARollbackWithNoStandbyAndItsFixWaitForNoDrain(t *testing.T) {
+	t.Parallel()
 	w := servingWorld(rollout.DefaultStandby, true)
 	w.deployWithTimeout(time.Hour)
 	w.within(t, time.Second, "the cut", func() bool { return w.judge.newest == 2 })
@@ -97,6 +100,7 @@ func TestARollbackWithNoStandbyAndItsFixWaitForNoDrain(t *testing.T) {
 }
 
 func TestADeadMachineHoldsUpADrainForOneLease(t *testing.T) {
+	t.Parallel()
 	for _, cold := range []bool{false, true} {
 		w := servingWorld(rollout.DefaultStandby, cold)
 		done := w.deployWithTimeout(time.Hour)
@@ -117,6 +121,7 @@ func (n *node) endRequests() {
 }
 
 func TestANewLeaderDoesNotWaitForAMachineThatIsLongDead(t *testing.T) {
+	t.Parallel()
 	w := servingWorld(0, false)
 	w.nodes[0].dead = true
 	w.runFor(3*length, nil)
@@ -127,6 +132,7 @@ func TestANewLeaderDoesNotWaitForAMachineThatIsLongDead(t *testing.T) {
 }
 
 func TestNewLeadersGoOnWithAWait(t *testing.T) {
+	t.Parallel()
 	const wait = 10 * length // the patience of every deploy
 	for name, stuck := range map[string]bool{"patience": true, "a standby": false} {
 		w := servingWorld(wait, false)
