@@ -18,8 +18,9 @@ func awaitCommand() *cobra.Command {
 		Short: "Wait until a restarted machine, manager or store server is back at work",
 		Long: `Wait until a restarted machine, manager or store server is back at work.
 
-Run it between one restart and the next. A replica that has not caught up counts
-towards no majority, so restarting another would stop its group.`,
+Run it between one restart and the next. A manager or store server is at work
+once it is healthy: it keeps up with its leader, its disk works, and its group
+commits. Until then, restarting another could stop the group.`,
 		Args: cobra.ExactArgs(1),
 	}
 	timeout := cmd.Flags().Duration("timeout", 10*time.Minute, "how long to wait before exiting with status 1")
@@ -66,9 +67,10 @@ func (o operator) atWork(ctx context.Context, name string) error {
 		if r.Address != name {
 			continue
 		}
-		if err = nil; r.Waiting != "" || !slices.Contains([]string{"leader", "follower", admin.Reachable}, r.State) {
+		if !r.Healthy() {
 			return fmt.Errorf("%s is %s. %s", name, r.State, r.Waiting)
 		}
+		err = nil
 	}
 	return err
 }

@@ -124,6 +124,7 @@ func Run(ctx context.Context, config Config) error {
 	close(opened)
 
 	m.Metrics.Add(m.measure)
+	m.Metrics.SetHealth(m.group.Healthy)
 	m.blobs.Serve(server)
 	m.blocklist.Serve(server)
 	profiling.Serve(ctx, server)

@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/planner"
+	"github.com/placewell/placewell/internal/replica"
 )
 
 func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
@@ -72,10 +73,10 @@ func (r *leaderState) replicas() []admin.Replica {
 			state = "leader"
 		case !member.Heard:
 			state = "unreachable"
-		case !member.Trusted:
+		case !member.Trusted || member.Waiting == replica.Behind:
 			state = "catching up"
 		}
-		described := admin.Replica{Address: member.Address, State: state}
+		described := admin.Replica{Address: member.Address, State: state, Waiting: member.Waiting}
 		if member.Release != nil {
 			described.Release = member.Release.String()
 		}

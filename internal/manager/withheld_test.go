@@ -45,7 +45,7 @@ func confirmRecovery(t *testing.T, moving bool) {
 	stopTwo, stopThree := c.startStore(two, one, three), c.startStore(three, one, two)
 	c.ok(c.AddShard(t.Context(), servers))
 	operator := replica.Operator{Dialer: c.dialer(pki.Admin), Role: pki.Store, Members: servers}
-	c.ok(operator.AwaitTrusted(t.Context(), servers...))
+	c.ok(operator.AwaitHealthy(t.Context(), servers...))
 	if client := c.storeClient(); moving {
 		c.ok(client.Configure(t.Context(), kv.Settings{Map: must(client.Map().Add([]string{c.freeAddress()}))(t)}))
 	}

@@ -246,7 +246,7 @@ func (c *cluster) others(m *member) []*member {
 
 func (c *cluster) awaitTrust() {
 	c.Helper()
-	must.Pass(c, c.operator().AwaitTrusted(c.ctx, c.operator().Members...))
+	must.Pass(c, c.operator().AwaitHealthy(c.ctx, c.operator().Members...))
 	c.progressed()
 }
 

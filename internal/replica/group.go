@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -54,7 +55,7 @@ type Group struct {
 	writes  chan *consensus.Write
 	applies chan *consensus.Apply
 
-	staging sync.Mutex // held while a staged state exists
+	copying atomic.Bool // a staged state exists
 
 	mu       sync.Mutex
 	core     *consensus.Core
@@ -207,6 +208,9 @@ func (g *Group) runTicker() error {
 		trouble := g.health.tick()
 		_ = g.with(func(c *consensus.Core) {
 			c.SetTrouble(trouble)
+			if g.copying.Load() {
+				c.Copying()
+			}
 			c.Tick()
 		})
 	}
@@ -243,7 +247,9 @@ func (g *Group) Status() (Status, <-chan struct{}) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	status := g.status()
-	status.Leading = status.Leading && g.ctx.Err() == nil
+	if g.ctx.Err() != nil {
+		status.Leading, status.Waiting = false, context.Cause(g.ctx).Error()
+	}
 	return status, g.changed.Next()
 }
 

@@ -120,19 +120,19 @@ func (o Operator) leader(ctx context.Context) (Status, error) {
 	return leader, nil
 }
 
-// AwaitTrusted waits for a leader, and for the given members to be trusted.
+// AwaitHealthy waits for a leader, and for the given members to be healthy.
 // Call it between the restarts of two members, or the group may lose its majority.
-func (o Operator) AwaitTrusted(ctx context.Context, addresses ...string) error {
+func (o Operator) AwaitHealthy(ctx context.Context, addresses ...string) error {
 	return retry(ctx, func() error {
 		// The leader alone will not do: it may remember a former incarnation.
 		for _, s := range (Operator{o.Dialer, o.Role, addresses}).Statuses(ctx) {
-			if !s.Trusted {
-				return outcome.Refused("%s is not trusted: %s", s.Address, s.Waiting)
+			if !s.Healthy() {
+				return outcome.Refused("%s is not healthy: %s", s.Address, s.Waiting)
 			}
 		}
 		leader, err := o.leader(ctx)
 		for _, m := range leader.Members {
-			if !m.Trusted && slices.Contains(addresses, m.Address) {
+			if (!m.Trusted || m.Waiting != "") && slices.Contains(addresses, m.Address) {
 				return outcome.Refused("%s has not caught up", m.Address)
 			}
 		}
@@ -141,7 +141,7 @@ func (o Operator) AwaitTrusted(ctx context.Context, addresses ...string) error {
 }
 
 // Bootstrap founds a group. Every member must be running and empty, with the
-// same Config.Members. It returns once one leads and all are trusted.
+// same Config.Members. It returns once one leads and all are healthy.
 func Bootstrap(ctx context.Context, dialer *rpc.Dialer, role pki.Role, members []string) error {
 	return Operator{dialer, role, members}.found(ctx, nil, nil, true)
 }
@@ -205,7 +205,7 @@ func (o Operator) found(ctx context.Context, backup io.Reader, first []byte, lis
 	}); err != nil {
 		return err
 	}
-	return o.AwaitTrusted(ctx, members...)
+	return o.AwaitHealthy(ctx, members...)
 }
 
 // Recover ends the wait of a group that has no trusted majority, by going on
@@ -252,7 +252,7 @@ func (o Operator) Recover(ctx context.Context, lost []string) error {
 }
 
 // Replace moves a member's seat to an empty replica at another address, and
-// waits until that is trusted. The old member may be dead or alive. It is safe
+// waits until that is healthy. The old member may be dead or alive. It is safe
 // to repeat.
 func (o Operator) Replace(ctx context.Context, from, to string) error {
 	if err := retry(ctx, func() error {
@@ -281,7 +281,7 @@ func (o Operator) Replace(ctx context.Context, from, to string) error {
 		return err
 	}
 	o.Members = append(slices.DeleteFunc(slices.Clone(o.Members), func(a string) bool { return a == from }), to)
-	return o.AwaitTrusted(ctx, to)
+	return o.AwaitHealthy(ctx, to)
 }
 
 // Backup writes the state as of some moment after the call, and checks it on the way.

@@ -109,5 +109,8 @@ type (
 // RecoveryEpoch is the same for two terms only if no Operator.Recover came between them.
 func RecoveryEpoch(term uint64) uint64 { return consensus.RecoveryEpoch(term) }
 
+// Behind is what a trusted replica is Waiting for while it does not keep up with its leader.
+const Behind = consensus.Behind
+
 // ErrDiskFull is the cause of a refusal for lack of space.
 var ErrDiskFull = consensus.ErrDiskFull

@@ -85,10 +85,10 @@ func (g *Group) copyState(w io.Writer) error {
 
 // stage puts a copy on disk, or an empty state if r is nil, and then runs f.
 func (g *Group) stage(r io.Reader, f func(*statedb.Staged) error) error {
-	if !g.staging.TryLock() {
+	if g.copying.Swap(true) {
 		return outcome.Refused("another copy of the state is arriving")
 	}
-	defer g.staging.Unlock()
+	defer g.copying.Store(false)
 	return g.use(func() error {
 		staged, err := g.db.Stage(r)
 		if err != nil {

@@ -26,7 +26,7 @@ func TestAShardThatAllOthersHaveForgottenHearsOfTheirLosses(t *testing.T) {
 			c.manager.SetMap(two)
 			must.Pass(t, c.manager.SetUpNewest(t.Context(), two))
 			operator := replica.Operator{Dialer: c.dialer(pki.Admin, clientHost), Role: pki.Store, Members: addresses}
-			must.Pass(t, operator.AwaitTrusted(t.Context(), addresses...))
+			must.Pass(t, operator.AwaitHealthy(t.Context(), addresses...))
 			var survivors [2]*server
 			stopSurvivor := func(shard int, servers []*server) {
 				survivors[shard] = c.serving(servers)
@@ -45,7 +45,7 @@ func TestAShardThatAllOthersHaveForgottenHearsOfTheirLosses(t *testing.T) {
 			must.Pass(t, c.manager.Install(t.Context(), two))
 			c.shards = two.Settled()
 			must.Pass(t, c.manager.Install(t.Context(), c.shards))
-			must.Pass(t, operator.AwaitTrusted(t.Context(), addresses...))
+			must.Pass(t, operator.AwaitHealthy(t.Context(), addresses...))
 			if stopSurvivor(1, second); !inAMove {
 				stopSurvivor(0, first)
 			}

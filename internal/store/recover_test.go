@@ -57,7 +57,7 @@ func (c *cluster) recoverFrom(survivor *server, servers []*server) {
 	}
 	operator := replica.Operator{Dialer: c.dialer(pki.Admin, clientHost), Role: pki.Store, Members: survivor.config.Replicas}
 	must.Pass(c.t, operator.Recover(c.t.Context(), lost))
-	must.Pass(c.t, operator.AwaitTrusted(c.t.Context(), operator.Members...))
+	must.Pass(c.t, operator.AwaitHealthy(c.t.Context(), operator.Members...))
 }
 
 func TestACachedRecordNeverWinsAfterARecovery(t *testing.T) {

@@ -104,6 +104,9 @@ func Run(ctx context.Context, config Config) error {
 		config.Register(listener)
 	}
 	config.Metrics.Add(s.measure)
+	if group, ok := storage.(replicated); ok {
+		config.Metrics.SetHealth(func() bool { return group.Status().Healthy() })
+	}
 	profiling.Serve(ctx, listener)
 	return s.serve(ctx, listener, config.Listener)
 }

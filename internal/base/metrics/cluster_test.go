@@ -150,6 +150,12 @@ func TestAnOperatorSeesTrafficAndFailures(t *testing.T) {
 	c.await(fmt.Sprintf("replica_member_healthy{member=%q}", shard[0].Address), 1, shard[:2]...)
 	c.await(fmt.Sprintf("replica_member_healthy{member=%q}", shard[2].Address), 0, shard[:2]...)
 	c.expectPage(dashboard, http.StatusOK, "2 of 3", "unreachable")
+	c.await("replica_healthy", 2, shard[:2]...)
+	c.expectPage("http://"+shard[0].Metrics+"/health", http.StatusOK)
+	c.expectPage("http://"+c.Managers[0].Metrics+"/health", http.StatusOK)
+	shard[1].Kill()
+	c.await("replica_has_leader", 0, shard[0])
+	c.expectPage("http://"+shard[0].Metrics+"/health", http.StatusServiceUnavailable)
 
 	c.Managers[0].Kill()
 	c.expectPage(dashboard, http.StatusServiceUnavailable, "no manager leads", c.Managers[0].Address)

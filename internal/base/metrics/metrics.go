@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -29,6 +30,7 @@ const (
 type Registry struct {
 	mu      sync.Mutex
 	sources []func(Page)
+	healthy atomic.Pointer[func() bool]
 }
 
 // Add makes every later scrape call source. Scrapes may overlap.
@@ -37,6 +39,22 @@ func (r *Registry) Add(source func(Page)) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.sources = append(r.sources, source)
+	}
+}
+
+// SetHealth gives the verdict for GET /health. Until then that is not found.
+func (r *Registry) SetHealth(healthy func() bool) {
+	if r != nil {
+		r.healthy.Store(&healthy)
+	}
+}
+
+// serveHealth gives no reason, since the port is open and a reason may quote an error.
+func (r *Registry) serveHealth(w http.ResponseWriter, request *http.Request) {
+	if healthy := r.healthy.Load(); healthy == nil {
+		http.NotFound(w, request)
+	} else if !(*healthy)() {
+		http.Error(w, "not healthy; `placewell status` says why", http.StatusServiceUnavailable)
 	}
 }
 
@@ -53,12 +71,13 @@ func (r *Registry) Collect(out chan<- prometheus.Metric) {
 	}
 }
 
-// Serve answers GET /metrics, and nothing else, until the listener is closed.
+// Serve answers GET /metrics and GET /health, and nothing else, until the listener is closed.
 func (r *Registry) Serve(listener net.Listener) error {
 	all := prometheus.NewRegistry()
 	all.MustRegister(r, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(all, promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes, Timeout: scrapeTimeout}))
+	mux.HandleFunc("GET /health", r.serveHealth)
 	server := http.Server{
 		Handler: mux, MaxHeaderBytes: maxHeader, ReadTimeout: scrapeTimeout,
 		WriteTimeout: 2 * scrapeTimeout, IdleTimeout: 5 * time.Minute,

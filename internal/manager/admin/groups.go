@@ -23,6 +23,11 @@ func (c *Client) Replicas(ctx context.Context) []Replica {
 	return Describe(c.group(pki.Manager, c.Managers).Statuses(ctx))
 }
 
+// Healthy gives the verdict of replica.Status.Healthy. A server on PostgreSQL is healthy if it reaches its shard's database.
+func (r Replica) Healthy() bool {
+	return r.Waiting == "" && slices.Contains([]string{"leader", "follower", Reachable}, r.State)
+}
+
 // Describe summarizes the states of a group's members.
 func Describe(statuses []replica.Status) []Replica {
 	var replicas []Replica
@@ -35,7 +40,7 @@ func Describe(statuses []replica.Status) []Replica {
 			r.State, r.Release = "unreachable", ""
 		case !s.Bootstrapped:
 			r.State = "empty"
-		case !s.Trusted:
+		case !s.Trusted || s.Waiting == replica.Behind:
 			r.State = "catching up"
 		}
 		replicas = append(replicas, r)

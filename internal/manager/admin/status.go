@@ -69,7 +69,7 @@ type Replica struct {
 	State string `json:"state"`
 	// Release is the release of Placewell that it runs, if that is known.
 	Release string `json:"release,omitempty"`
-	// Waiting says why it has no leader or is not trusted.
+	// Waiting says why it is not healthy.
 	Waiting string `json:"waiting,omitempty"`
 }
 

@@ -114,7 +114,7 @@ func (p page) figures() []figure {
 }
 
 func healthy(label string, replicas []admin.Replica) figure {
-	good := slices.DeleteFunc(slices.Clone(replicas), func(r admin.Replica) bool { return tone(r.State) != "good" })
+	good := slices.DeleteFunc(slices.Clone(replicas), func(r admin.Replica) bool { return !r.Healthy() })
 	return share(label, len(good), len(replicas))
 }
 

@@ -79,6 +79,7 @@ type Core struct {
 	election   election
 	requests   requests
 	relays     relays
+	health     health
 	held       bool
 	acks       uint64 // how many have advanced a follower's progress
 }
@@ -162,6 +163,7 @@ func (c *Core) Tick() {
 	if !c.leaderless() {
 		c.election.hadLeader = c.now
 	}
+	c.judgeHealth()
 	if c.role == raft.StateLeader {
 		c.tickLeader()
 	} else {

@@ -19,10 +19,11 @@ import (
 // batches, which has little to save, keeps every follower close.
 const deferBytes = 16 << 10
 
-// followerProgress is what a leader that defers appends knows of a follower's progress.
+// followerProgress is what a leader knows of a follower's progress, beside what Raft does.
 type followerProgress struct {
-	acked    uint64 // the highest index
-	ackOrder uint64 // when it was acknowledged, among all acknowledgements
+	logging  pursuit // of its log, after the commit index
+	acked    uint64  // the highest index
+	ackOrder uint64  // when it was acknowledged, among all acknowledgements
 	deferred Envelope
 	bytes    int // in deferred
 }

@@ -31,6 +31,12 @@ const (
 	notRetired // always set, since v0.6.0 refuses an envelope without it
 )
 
+// The flags that carry verdicts on health. Members of v0.6.0 neither set nor read them.
+const (
+	isStalled peerFlags = 1 << 6 // as a leader it cannot commit, or as a follower it has a fault of its own
+	youLag    peerFlags = 1 << 7 // it leads, and the recipient does not keep up
+)
+
 // Envelope is a message between two members.
 type Envelope struct {
 	// Address is the other member's: where an outgoing envelope goes, and

@@ -62,6 +62,7 @@ func (c *Core) Offer(e Envelope, at Checkpoint) {
 	if e.IsSnapshot() && c.node != nil && !c.disk.installing &&
 		at.Roster.Group == c.group && len(at.Roster.Addresses) == len(c.peers)-1 {
 		c.disk.offered = at
+		c.Copying()
 		e.Raft = &pb.Message{Type: e.Raft.Type, Term: e.Raft.Term, Snapshot: c.log.snapshotAt(at.Position)}
 		c.receive(e)
 	}
@@ -137,6 +138,7 @@ func (c *Core) follow(m *pb.Message) {
 			e.followedTerm, e.followedSince = m.GetTerm(), c.now
 		}
 		c.wait(c.lease())
+		c.noteLeaderCommit(m)
 	}
 	switch m.GetType() {
 	case pb.MsgApp:
@@ -231,6 +233,9 @@ func (c *Core) envelope(k kind, seat uint64, address string, m *pb.Message) Enve
 	if p := &c.peers[seat]; p.address == address {
 		e.ToIncarnation = p.incarnation
 	}
+	if c.role == raft.StateLeader && !c.keepsUp(seat) {
+		e.flags |= youLag
+	}
 	return e
 }
 
@@ -247,6 +252,9 @@ func (c *Core) flags() peerFlags {
 	}
 	if c.leaderless() {
 		is |= isLeaderless
+	}
+	if c.health.stalled {
+		is |= isStalled
 	}
 	return is
 }

@@ -23,9 +23,13 @@ type Status struct {
 	Term    uint64
 	Applied uint64
 	Members []Member
-	Waiting string         // why there is no leader or no trust, or what ails this replica, for an operator
+	Waiting string         // why it is not Healthy, for an operator
 	Release release.Number // what it runs
 }
+
+// Healthy is the one verdict on a replica: it is trusted, it has a leader and keeps up with it, its
+// disk works, and its group commits. Only a healthy replica can stand in for another that stops.
+func (s Status) Healthy() bool { return s.Waiting == "" }
 
 // Member is one member of a group, as another sees it.
 type Member struct {
@@ -33,6 +37,7 @@ type Member struct {
 	Heard   bool            // within the last second; only a leader hears everyone
 	Trusted bool            // by its own last message
 	Match   uint64          // how much of the log it holds; known only to the leader
+	Waiting string          // why it is not healthy, as Status.Waiting; known only to the leader
 	Release *release.Number // what it ran when it was last heard, or nil
 }
 
@@ -71,12 +76,15 @@ func (c *Core) Status() Status {
 	for i, address := range c.addresses {
 		m, seat := Member{Address: address}, uint64(i+1)
 		if address == c.config.Address {
-			m.Heard, m.Trusted = true, s.Trusted
+			m.Heard, m.Trusted, m.Waiting = true, s.Trusted, s.Waiting
 		} else if c.node != nil && c.present(seat, quorumTicks) {
 			m.Heard, m.Trusted = true, c.peers[seat].is(isTrusted)
 		}
 		if c.role == raft.StateLeader {
 			m.Match = c.progress()[seat].Match
+		}
+		if c.role == raft.StateLeader && seat != c.seat {
+			m.Waiting = c.memberFault(seat)
 		}
 		s.Members = append(s.Members, m)
 	}
@@ -94,14 +102,12 @@ func (c *Core) waiting() string {
 	case c.leaderless():
 		return c.whyLeaderless()
 	case !c.trustState.trusted:
-		return "restarted: catching up before it counts"
-	case c.disk.full:
-		return ErrDiskFull.Error()
-	case c.disk.waited(c.now) >= namedStallTicks:
-		return DiskStalled
+		return restarted
 	}
-	return c.disk.trouble
+	return c.fault()
 }
+
+const restarted = "restarted: catching up before it counts"
 
 // DiskStalled is what a replica is Waiting for if its disk does not answer.
 const DiskStalled = "its disk has stalled"

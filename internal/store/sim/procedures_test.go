@@ -63,7 +63,7 @@ func (w *world) reset() {
 func (w *world) awaitTrusted(group []*server) {
 	members := addresses(group)
 	w.do(fmt.Sprint("wait for ", members), func(ctx context.Context) error {
-		return replica.Operator{Dialer: w.adminDialer, Role: group[0].role, Members: members}.AwaitTrusted(ctx, members...)
+		return replica.Operator{Dialer: w.adminDialer, Role: group[0].role, Members: members}.AwaitHealthy(ctx, members...)
 	})
 }
 

@@ -52,7 +52,7 @@ func (in *Injector) AwaitReplicas(ctx context.Context, patience time.Duration) e
 		replicas, err := in.replicas(ctx)
 		for _, m := range in.Cluster.Members() {
 			in.mu.Lock()
-			if r, ok := replicas[m.Address]; ok && in.states[m].faults() == 0 && r.State != "leader" && r.State != "follower" {
+			if r, ok := replicas[m.Address]; ok && in.states[m].faults() == 0 && (r.State != "leader" && r.State != "follower" || r.Waiting != "") {
 				err = fmt.Errorf("%s is still %s: %s", m.Name, r.State, r.Waiting)
 			}
 			in.mu.Unlock()
