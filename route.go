@@ -68,10 +68,10 @@ func TellCauses() Option {
 	return Option{func(m *decl.Module) { m.TellCauses = true }}
 }
 
-// CredentialHeader names a request header that a retry must repeat exactly to get a
-// stored answer, on every route of the program. Every header must already, except those
-// of proxies, tracers and the connection. So it is needed only if the program
-// tells callers apart by one of those, such as X-Forwarded-For, or by the port in Host.
+// CredentialHeader names a request header that says who the caller is, as Authorization
+// does, on every route of the program. A retry that repeats it gets its stored answer
+// from any address. If it names Host or one of the headers that may normally change
+// between retries, such as X-Forwarded-For, that must instead be repeated exactly.
 func CredentialHeader(name string) Option {
 	return Option{func(m *decl.Module) {
 		m.CredentialHeaders = append(m.CredentialHeaders, http.CanonicalHeaderKey(name))
@@ -79,13 +79,18 @@ func CredentialHeader(name string) Option {
 }
 
 // AttemptHeader names a request header that may change between retries, on every
-// route of the program, as those of well-known proxies and tracers may. It must not
+// route of the program, such as one that a CDN or a tracer renews. It must not
 // say who the caller is: a stored answer is replayed whatever its value. A program
 // that serves one site under several names can name Host.
 func AttemptHeader(name string) Option {
 	return Option{func(m *decl.Module) {
 		m.AttemptHeaders = append(m.AttemptHeaders, http.CanonicalHeaderKey(name))
 	}}
+}
+
+// AttemptCookie is AttemptHeader for one cookie, such as a load balancer's.
+func AttemptCookie(name string) Option {
+	return Option{func(m *decl.Module) { m.AttemptCookies = append(m.AttemptCookies, name) }}
 }
 
 // Fail ends a request that ran only in part. The client gets status 500 and the

@@ -27,7 +27,7 @@ func order(t *testing.T, url, key string, flags ...string) string {
 func TestKeysWithCurlThroughGatewaysAndProxies(t *testing.T) {
 	t.Parallel()
 	needProxies(t)
-	c := startEmpty(t, local.Options{Machines: 3})
+	c := startEmpty(t, local.Options{Machines: 3, NodeFlags: []string{"--trusted-proxy", "127.0.0.1"}})
 	must.Eventually(t, "every machine is up", func() bool { return len(c.status().Machines) == len(c.Machines) })
 	c.ok("deploy", must.Get(filepath.Abs("till")))
 	one, two, three := c.Machines[0].Gateway, c.Machines[1].Gateway, c.Machines[2].Gateway
@@ -64,6 +64,18 @@ func TestKeysWithCurlThroughGatewaysAndProxies(t *testing.T) {
 	for _, door := range doors {
 		contains(t, order(t, door+"/order", "tenant", alice, "-HHost: acme.example"), "run 1: POST /order for alice 200 done")
 		contains(t, order(t, door+"/order", "tenant", alice, "-HHost: globex.example"), "422 mismatch credentials")
+		contains(t, order(t, door+"/order", "tenant", alice, "-HHost: acme.example:8001"), "422 mismatch credentials")
+	}
+
+	// The proxies connect from 127.0.0.1, and these clients from other addresses.
+	for i, first := range doors {
+		key := fmt.Sprint("office-", i)
+		for _, door := range append([]string{first}, doors...) {
+			contains(t, order(t, door+"/order", key, "--interface", "127.0.0.2"), "run 1:", "200 done")
+			for _, claim := range []string{"-HX-Forwarded-For:", "-HX-Forwarded-For: 127.0.0.2", "-HForwarded: for=127.0.0.2"} {
+				contains(t, order(t, door+"/order", key, "--interface", "127.0.0.3", claim), "422 mismatch credentials")
+			}
+		}
 	}
 }
 

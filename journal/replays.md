@@ -1,5 +1,7 @@
 # Who gets a replay, redirects, and browsers
 
+The lists of products' headers, and the leaving out of addresses and ports, are superseded by [callers.md](callers.md). Format 1 is no longer written.
+
 **Problem.** An outside check of v0.4.0 found three faults. The first two were reproduced with curl on a cluster of that release.
 
 1. A posts with `X-Auth-Token`. B reuses the key, and gets A's body and cookie, since only three headers were compared.

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/node"
 	"github.com/placewell/placewell/internal/node/logbook"
@@ -50,6 +51,8 @@ requests before it exits. A second signal ends it at once.`,
 	address := flags.String("http", ":8080", "the `address` on which to serve clients")
 	certificate := flags.String("tls-cert", "", "serve clients over TLS, with this PEM `file`; it is read again when it changes")
 	key := flags.String("tls-key", "", "the PEM `file` with the key of --tls-cert")
+	proxies := flags.StringSlice("trusted-proxy", nil,
+		"the IP address or `network` of a proxy that adds its client's address to X-Forwarded-For or Forwarded")
 	notice := flags.Duration("stop-notice", node.DefaultNotice,
 		"how long it serves on after SIGTERM, for load balancers to see its health check fail")
 	var retention ledger.Retention
@@ -72,6 +75,9 @@ requests before it exits. A second signal ends it at once.`,
 		}
 		config := node.Config{Members: m.listener, Retention: retention, Notice: *notice, Metrics: m.metrics, Logs: logbook.New(cmd.ErrOrStderr())}
 		config.NoReserve = *noReserve
+		if config.Proxies, err = gateway.ParseProxies(*proxies); err != nil {
+			return fmt.Errorf("--trusted-proxy: %w", err)
+		}
 		slog.SetDefault(slog.New(slog.NewTextHandler(config.Logs.Writer(0), nil)))
 		scheme := "http://"
 		if *certificate != "" || *key != "" {
@@ -84,14 +90,14 @@ requests before it exits. A second signal ends it at once.`,
 			return fmt.Errorf("--http: %w", err)
 		}
 		defer config.Clients.Close()
-		gateway := config.Clients.Addr().(*net.TCPAddr)
+		local := config.Clients.Addr().(*net.TCPAddr)
 		host, _, _ := net.SplitHostPort(m.address)
-		if !gateway.IP.IsUnspecified() {
-			host = gateway.IP.String()
+		if !local.IP.IsUnspecified() {
+			host = local.IP.String()
 		}
 		hostname, _ := os.Hostname() // the advertised address names the machine well enough without it
 		machine.Name = cmp.Or(machine.Name, hostname, m.address)
-		machine.Address, machine.Gateway = m.address, scheme+net.JoinHostPort(host, fmt.Sprint(gateway.Port))
+		machine.Address, machine.Gateway = m.address, scheme+net.JoinHostPort(host, fmt.Sprint(local.Port))
 		m.Name, machine.Zone = machine.Name, m.zone
 		config.Machine, config.Member = machine, m.Member
 		go batchpoll.Run(cmd.Context())

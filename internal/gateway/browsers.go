@@ -19,17 +19,7 @@ var validators = []string{"If-None-Match", "If-Modified-Since"}
 
 // ignoresValidator reports whether a header is one that the browser's cache may have added.
 func (id *identity) ignoresValidator(name string) bool {
-	return !id.literal && id.r.Method == http.MethodGet && slices.Contains(validators, name) && !slices.Contains(id.version.headers.credentials, name)
-}
-
-// asSent returns the identity that leaves neither out. v0.5.0 stored its keys
-// so, and so is a 304, which suits only the validators that it answered.
-func (id *identity) asSent() identity {
-	literal := identity{request: id.request, caller: id.caller, sum: id.sum, literal: true}
-	if id.formType != "" {
-		literal.sum = ledger.SumOf(id.bodyRead())
-	}
-	return literal
+	return !id.withValidators && id.r.Method == http.MethodGet && slices.Contains(validators, name) && !slices.Contains(id.version.headers.credentials, name)
 }
 
 // sumOfForm returns a form's sum and type without its boundary. The type is "" if the body is no form,

@@ -47,6 +47,8 @@ type Config struct {
 	// Store holds the ledger.
 	Store     kv.Store
 	Retention ledger.Retention
+	// Proxies may report the address of a client.
+	Proxies Proxies
 	// MaxRequests limits one route's requests in the gateway, streams included; see withinQuota.
 	// As many again may wait for their turn. The default is 8,192 for each core, up to 65,536, if there are descriptors for them.
 	MaxRequests int

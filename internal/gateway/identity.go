@@ -5,46 +5,25 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/transport/header"
 )
 
-// headerRoles is what a program declares of its headers. The names are canonical.
-type headerRoles struct {
-	caller      string
-	credentials []string
-	perAttempt  []string
-}
-
-func canonical(names []string) []string {
-	names = slices.Clone(names)
-	for i, name := range names {
-		names[i] = http.CanonicalHeaderKey(name)
-	}
-	return names
-}
-
-func rolesOf(program *control.Program) headerRoles {
-	return headerRoles{http.CanonicalHeaderKey(program.CallerHeader), canonical(program.CredentialHeaders), canonical(program.AttemptHeaders)}
-}
-
-// compared reports whether a retry must repeat a header or trailer.
-func (h *headerRoles) compared(name string) bool {
-	return slices.Contains(h.credentials, name) || !isAttemptHeader(name) && !slices.Contains(h.perAttempt, name)
-}
-
 // identity is a keyed request as the ledger knows it. A replay skips the program's
 // authentication, and the gateway cannot tell which header that reads. So a retry must
-// repeat them all, but for those that are known to describe only one attempt.
+// repeat them all, but for those that are known to describe only one attempt. If none is
+// known to be a credential, the program may go by the address, so it must repeat that too.
 type identity struct {
 	*request
 	// caller is set if a header that the program trusts names one. No credentials are compared then.
 	caller string
 	sum    ledger.BodySum
-	// formType stands for the Content-Type if sum is that of a form. literal is set by asSent.
+	// formType stands for the Content-Type if sum is that of a form.
 	formType string
-	literal  bool
+	// withValidators is set for a 304, which suits only the validators that it answered.
+	withValidators bool
+	// withoutAddress is set to match a key of v0.6.0 or earlier, which recorded none.
+	withoutAddress bool
 }
 
 // errManyCallers rejects a caller that comes on several lines. A proxy may join them on a
@@ -63,7 +42,7 @@ func (q *request) identify() (id identity, ok bool) {
 
 // fingerprint is what a retry must repeat. It leaves out the given cookies.
 func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
-	var room [16]string
+	var room [24]string
 	// What was asked depends on nothing that a deploy can change, so a mismatch in it is certain.
 	asked := id.sum.Digest(id.key, id.r.Method, id.r.URL.EscapedPath(), id.r.URL.RawQuery)
 	parts := append(room[:0], id.key)
@@ -77,15 +56,37 @@ func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
 			parts = id.appendCredentials(parts, header.Of(id.r.Trailer, nil), without)
 		}
 	}
-	return asked.From(id.appendSite(parts)...)
+	parts = id.appendSite(parts)
+	if id.caller == "" && !id.hasCredential() && !id.withoutAddress {
+		parts = id.appendAddresses(parts)
+	}
+	return asked.From(parts...)
 }
 
-// differsInV05 reports whether a gateway of v0.5.0 would give the request another fingerprint, and so take its retry for a mismatch.
-func (id *identity) differsInV05() bool {
-	readOtherwise := func(f header.Field) bool {
-		return id.ignoresValidator(f.Name) || baggageHeaders[f.Name] || f.Name == "Sw8-Correlation"
+// forms returns each way in which the request may have been recorded. This release never leaves out the
+// address of a request that has no credential, so only an earlier one's key matches the forms without it.
+func (id *identity) forms() (forms []identity) {
+	form := *id
+	for _, form.withValidators = range []bool{false, true} {
+		for _, form.withoutAddress = range []bool{false, true} {
+			forms = append(forms, form)
+		}
 	}
-	return id.formType != "" || len(id.appendSite(nil)) > 0 || id.caller == "" && slices.ContainsFunc(id.header, readOtherwise)
+	return forms
+}
+
+func (id *identity) hasCredential() bool {
+	return slices.ContainsFunc(id.header, func(f header.Field) bool {
+		return id.version.headers.isCredential(f.Name) && len(f.Values) > 0 && f.Values[0] != ""
+	})
+}
+
+// unlessPerAttempt returns a header's lines, or nil if the program says that they may change.
+func (id *identity) unlessPerAttempt(name string) []string {
+	if slices.Contains(id.version.headers.perAttempt, name) {
+		return nil
+	}
+	return id.header.Values(name)
 }
 
 // appendCredentials adds names and values, in a form that is the same however
@@ -99,11 +100,13 @@ func (id *identity) appendCredentials(parts []string, fields header.List, withou
 		case name == "Content-Type" && id.formType != "":
 			parts = append(parts, name, id.formType)
 		case name == "Cookie":
-			parts = appendCookies(parts, f.Values, withoutCookies)
+			parts = id.appendCookies(parts, f.Values, withoutCookies)
 		case name == "User-Agent" && !slices.Contains(id.version.headers.credentials, name):
 			parts = appendProducts(parts, value)
-		case baggageHeaders[name] && !slices.Contains(id.version.headers.credentials, name):
-			parts = appendBaggage(parts, name, value)
+		case name == "Baggage" && !slices.Contains(id.version.headers.credentials, name):
+			for _, pair := range slices.Sorted(slices.Values(appendItems(nil, f.Values))) { // Libraries write them in any order.
+				parts = append(parts, name, pair)
+			}
 		default:
 			parts = append(parts, name, value)
 		}
@@ -113,7 +116,7 @@ func (id *identity) appendCredentials(parts []string, fields header.List, withou
 
 // appendCookies does not use net/http's parser, which drops the cookies that it finds
 // malformed, although a program's own parser may read them.
-func appendCookies(parts, lines, without []string) []string {
+func (id *identity) appendCookies(parts, lines, without []string) []string {
 	nameOf := func(cookie string) string {
 		name, _, _ := strings.Cut(cookie, "=")
 		return name
@@ -121,7 +124,8 @@ func appendCookies(parts, lines, without []string) []string {
 	cookies := make([]string, 0, 16)
 	for _, line := range lines {
 		for cookie := range strings.SplitSeq(line, ";") {
-			if cookie = strings.TrimSpace(cookie); cookie != "" && !isAttemptCookie(nameOf(cookie)) && !slices.Contains(without, cookie) {
+			cookie = strings.TrimSpace(cookie)
+			if cookie != "" && !slices.Contains(id.version.headers.attemptCookies, nameOf(cookie)) && !slices.Contains(without, cookie) {
 				cookies = append(cookies, cookie)
 			}
 		}
@@ -130,21 +134,6 @@ func appendCookies(parts, lines, without []string) []string {
 	slices.SortStableFunc(cookies, func(a, b string) int { return strings.Compare(nameOf(a), nameOf(b)) })
 	for _, cookie := range cookies {
 		parts = append(parts, "Cookie", cookie)
-	}
-	return parts
-}
-
-// appendBaggage adds the pairs that are not a tracer's. Libraries write them in any order.
-func appendBaggage(parts []string, name, baggage string) []string {
-	var pairs []string
-	for pair := range strings.SplitSeq(baggage, ",") {
-		if pair = strings.TrimSpace(pair); pair != "" && !strings.HasPrefix(pair, tracerPrefix) {
-			pairs = append(pairs, pair)
-		}
-	}
-	slices.Sort(pairs)
-	for _, pair := range pairs {
-		parts = append(parts, name, pair)
 	}
 	return parts
 }

@@ -48,7 +48,7 @@ func TestACredentialInAnyHeaderFailsClosed(t *testing.T) {
 		X-Forwarded-User X-Forwarded-Email X-Forwarded-Client-Cert X-Forwarded-Access-Token X-Auth-Request-User X-Auth-Request-Id
 		Remote-User Cf-Access-Jwt-Assertion Cloudfront-Viewer-Cert-Subject X-Amzn-Oidc-Identity X-Envoy-Peer-Metadata L5d-Client-Id
 		X-Goog-Iap-Jwt-Assertion X-Ms-Client-Principal X-Ssl-Client-Dn Client-Cert X-B3-Token X-Datadog-Api-Key
-		X-Session-Trace-Id X-Oauth-Request-Id Sec-Websocket-Protocol Origin Accept X-Entry`)
+		X-Session-Trace-Id X-Oauth-Request-Id Sec-Websocket-Protocol Origin Accept X-Entry X-Acme-Trace-Id Cf-Ray`)
 	for _, name := range names {
 		as := func(values ...string) *httptest.ResponseRecorder {
 			headers := []string{keyHeader, name}
@@ -89,26 +89,30 @@ func TestOnlyEqualHeadersGetAReplay(t *testing.T) {
 }
 
 func TestAnHonestRetryIsReplayedHoweverItTravels(t *testing.T) {
-	r := undeclaredRig(t, private)
-	credentials := []string{keyHeader, "k", "X-Auth-Token", "alice"}
+	vendors := strings.Fields(`b3 X-B3-TraceId X-B3-ParentSpanId uber-trace-id X-Amzn-Trace-Id X-Cloud-Trace-Context sentry-trace
+		x-datadog-trace-id x-datadog-parent-id elastic-apm-traceparent ot-tracer-spanid Request-Id X-Correlation-ID X-Acme-Trace-Id
+		x-ms-client-request-id CF-Ray CF-Connecting-IP X-Amz-Cf-Id Fastly-FF X-Azure-Ref X-Request-Start x-envoy-expected-rq-timeout-ms
+		amz-sdk-request X-Retry-Count`)
+	r := newRig(t, private)
+	r.declare(private, func() { r.program.AttemptHeaders, r.program.AttemptCookies = vendors, []string{"AWSALB"} })
+	credentials := []string{keyHeader, "k", "Authorization", "alice"}
 	send := func(more ...string) *httptest.ResponseRecorder {
 		return r.post("/only", "order", slices.Concat(credentials, more)...)
 	}
-	steady := []string{"Cookie", "a=1; b=2", "Accept", "text/html, */*", "User-Agent", "shop/1.2 (Linux)"}
+	steady := []string{"Cookie", "a=1; b=2", "Accept", "text/html, */*", "User-Agent", "shop/1.2 (Linux)", "Baggage", "a=1,b=2"}
 	r.expect(send(append(steady, "Traceparent", "first", "X-Forwarded-For", "first")...), 200, "done")
-	for name := range strings.FieldsSeq(`traceparent tracestate b3 X-B3-TraceId X-B3-ParentSpanId uber-trace-id X-Amzn-Trace-Id
-		X-Cloud-Trace-Context sentry-trace x-datadog-trace-id x-datadog-parent-id elastic-apm-traceparent ot-tracer-spanid Request-Id
-		X-Request-ID X-Correlation-ID X-Acme-Trace-Id x-ms-client-request-id X-Forwarded-For X-Forwarded-Proto Forwarded
-		Via X-Real-IP CF-Ray CF-Connecting-IP X-Amz-Cf-Id Fastly-FF X-Azure-Ref X-Request-Start x-envoy-attempt-count
-		x-envoy-expected-rq-timeout-ms amz-sdk-request X-Stainless-Retry-Count X-Retry-Count Retry-Attempt grpc-previous-rpc-attempts
-		grpc-timeout Connection Accept-Encoding TE Expect Priority Date Referer`) {
+	standard := strings.Fields(`traceparent tracestate X-Request-ID X-Forwarded-For X-Forwarded-Proto Forwarded Via X-Real-IP
+		x-envoy-attempt-count X-Stainless-Retry-Count Retry-Attempt grpc-previous-rpc-attempts grpc-timeout Connection Accept-Encoding
+		TE Expect Priority Date Referer`)
+	for _, name := range slices.Concat(standard, vendors) {
 		if w := send(append(steady, name, "second")...); w.Body.String() != "secret" {
 			t.Errorf("with another %s: %s", name, w.Body)
 		}
 	}
-	r.expect(send(append(steady, "Baggage", "sentry-trace_id=second")...), 200, "done")
-	r.expectWithheld(send(append(steady, "Baggage", "sentry-trace_id=second,tenant=globex")...), "credentials")
-	r.expect(send("Cookie", "b=2;AWSALB=new", "Cookie", "a=1", "Accept", "text/html", "Accept", "*/*", "User-Agent", "shop/1.3 (Linux)"), 200, "done")
+	r.expectWithheld(send(append(steady, "Baggage", "tenant=globex")...), "credentials")
+	r.expectWithheld(send(append(steady, "Cookie", "_ga_1=undeclared")...), "credentials")
+	r.expect(send("Cookie", "b=2;AWSALB=new", "Cookie", "a=1", "Accept", "text/html", "Accept", "*/*", "User-Agent", "shop/1.3 (Linux)",
+		"Baggage", "b=2, a=1"), 200, "done")
 	r.expect(send(append(steady, "Cookie", "session=secret")...), 200, "done") // as the answer set it
 	r.expectWithheld(send(append(steady, "Cookie", "session=other")...), "credentials")
 	r.expectWithheld(send(append(steady[2:], "Cookie", "session=secret")...), "credentials")
@@ -212,11 +216,11 @@ func TestAnAnswerGoesOnlyToItsOwnSite(t *testing.T) {
 
 func TestARetryMayReachItsSiteByAnyGateway(t *testing.T) {
 	r := undeclaredRig(t, private)
-	for _, host := range []string{"10.0.0.1:8080", "10.0.0.2", "[::1]:8080", "localhost:8081", machineName() + ":8080"} {
+	for _, host := range []string{"10.0.0.1:8080", "10.0.0.2", "[::1]:8080", "localhost", machineName()} {
 		r.expect(r.post("http://"+host+"/only", "order", keyHeader, "direct"), 200, "done")
 		r.expect(r.post("http://"+host+"/only", "order", keyHeader, "named", "X-Forwarded-Host", "acme.example"), 200, "done")
 	}
-	r.expect(r.post("http://ACME.example.:8080/only", "order", keyHeader, "named"), 200, "done")
+	r.expect(r.post("http://ACME.example.:80/only", "order", keyHeader, "named"), 200, "done")
 	r.expect(r.post("http://acme.example/only", "order", keyHeader, "named", "Forwarded", "host=acme.example;proto=https"), 200, "done")
 	r.expectRuns(2)
 

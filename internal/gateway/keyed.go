@@ -82,11 +82,8 @@ func (q *request) serveKeyed() {
 	} else {
 		stored := q.toStore(err)
 		if cmp.Or(q.status, q.reply.Status) == http.StatusNotModified {
-			literal := id.asSent()
-			found.attempt.Require(literal.fingerprint())
-		}
-		if q.version.ledgerFormat == ledger.FormatV05 && id.differsInV05() {
-			found.attempt.HideFromV05()
+			id.withValidators = true
+			found.attempt.Require(id.fingerprint())
 		}
 		err = cmp.Or(err, book.Settle(found.attempt, q.version.number, stored, id.links(stored)...))
 	}

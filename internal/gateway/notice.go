@@ -91,7 +91,8 @@ var (
 	}
 	errOtherCredentials = notice{
 		outcome: mismatch, status: http.StatusUnprocessableEntity, differs: "credentials",
-		text: "a request with this key may have run, and its answer goes only to a retry with the same credentials and headers; " +
+		text: "a request with this key may have run, and its answer goes only to a retry with the same site and headers, " +
+			"and from the same address unless it has credentials; " +
 			"if it was yours, send it as it first was, or check its effect: under another key it could run twice",
 	}
 )

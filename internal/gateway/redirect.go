@@ -46,7 +46,7 @@ func (id *identity) followChain(ctx context.Context, key kv.Key, mayClaim bool, 
 		id.laterHop = len(passed) > 0
 		var err error
 		if mayClaim {
-			h.attempt, h.verdict, err = book.Claim(ctx, key, fingerprint, timeout, id.version.ledgerFormat)
+			h.attempt, h.verdict, err = book.Claim(ctx, key, fingerprint, timeout, ledger.FormatCurrent)
 		} else {
 			h.verdict, err = book.Look(ctx, key, fingerprint)
 		}
@@ -78,11 +78,11 @@ const maxNewCookies = 6
 // a retry from a client that has meanwhile kept the cookies which the chain set. If it
 // matches without them, it has every credential that the first attempt had. That attempt
 // may have had some of them already, as when an answer only prolongs a session.
-// It may also match as it was sent.
+// It may also match in another of its forms.
 func (id *identity) lastResort(chain []ledger.Verdict, fingerprint ledger.Fingerprint) hop {
 	h := hop{verdict: ledger.Verdict{Standing: ledger.Mismatch}, sameCaller: true}
 	sent := strings.Join(id.header.Values("Cookie"), ";")
-	subsets, forms := [][]string{nil}, []identity{*id, id.asSent()}
+	subsets, forms := [][]string{nil}, id.forms()
 	for place, record := range slices.Backward(chain) {
 		answer, _ := relay.DecodeAnswer(record.ForOwner().Answer) // one that is not kept has no header
 		for _, line := range valuesOf(answer.Header, "Set-Cookie") {

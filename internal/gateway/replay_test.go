@@ -9,8 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -84,16 +82,6 @@ func TestAFormIsReplayedWhateverItsBoundary(t *testing.T) {
 	r.expect(r.postKeyedForm("in the data", "a", "\r\n--ab"), 200, "done")
 	r.expect(r.postKeyedForm("in the data", "b", "\r\n--bb"), 422, "mismatch")
 	r.expectRuns(2)
-}
-
-func TestAFormThatV05StoredWithItsBoundaryIsReplayed(t *testing.T) {
-	r := newRig(t, echo)
-	asked := ledger.SumOf([]byte(formOf("first", "1"))).Digest("k", http.MethodPost, "/only", "")
-	fingerprint := asked.From("k", "Content-Type", "multipart/form-data; boundary=first", "", "")
-	attempt, _, err := r.ledger.Claim(t.Context(), ledger.Key("", "k"), fingerprint, time.Minute, ledger.FormatV05)
-	must.Pass(t, err)
-	must.Pass(t, r.ledger.Settle(attempt, 1, (&relay.Answer{Status: 201}).Append(nil)))
-	r.expect(r.postKeyedForm("k", "first", "1"), 201, "done")
 }
 
 func TestValidatorsMayChangeUnlessTheAnswerDependsOnThem(t *testing.T) {

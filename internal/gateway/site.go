@@ -5,11 +5,12 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 )
 
-// One program may serve several sites, such as a host or a path prefix for each tenant. A
+// One program may serve several sites, such as a host, a port or a path prefix for each tenant. A
 // retry must be for the same site. The site is compared, and is no part of the key's name,
 // because a retry under another name of the same site would then run again.
 
@@ -20,53 +21,73 @@ var (
 	pathHeaders = []string{"X-Forwarded-Prefix", "X-Forwarded-Path", "X-Forwarded-Uri", "X-Original-Uri", "X-Original-Url", "X-Envoy-Original-Path"}
 )
 
+// portHeader is where proxies that remove the port from Host put it.
+const portHeader = "X-Forwarded-Port"
+
 // appendSite adds the site that the client asked for. It adds nothing for a request that
-// only names a machine, so that a retry can go to any gateway.
+// only names a gateway, so that a retry can go to any other.
 func (id *identity) appendSite(parts []string) []string {
-	counts := func(header string) bool { return !slices.Contains(id.version.headers.perAttempt, header) }
-	lines := func(header string) []string {
-		if values := id.header.Values(header); values != nil && counts(header) {
-			return values
-		}
-		return nil
-	}
 	var last string
-	addHost := func(hostPort string) {
-		if name := siteName(hostPort); name != "" && name != last && counts("Host") {
-			parts, last = append(parts, ":host", name), name
-		}
-	}
 	if e := id.match.entry; e != nil && e.namesHost { // The host has chosen the handler, so it counts whatever it is.
 		last = hostName(id.r.Host)
 		parts = append(parts, ":host", last)
 	}
-	addHost(id.r.Host)
-	for _, header := range hostHeaders {
-		for _, line := range lines(header) {
-			for host := range strings.SplitSeq(line, ",") {
-				addHost(host)
+	if !slices.Contains(id.version.headers.perAttempt, "Host") {
+		hosts := id.appendReportedHosts(append(make([]string, 0, 4), id.r.Host))
+		for _, host := range hosts {
+			if name := siteName(host); name != "" && name != last {
+				parts, last = append(parts, ":host", name), name
 			}
 		}
-	}
-	for _, line := range lines("Forwarded") {
-		for pair := range strings.FieldsFuncSeq(line, func(c rune) bool { return c == ',' || c == ';' }) {
-			if name, host, _ := strings.Cut(pair, "="); strings.EqualFold(strings.TrimSpace(name), "host") {
-				addHost(host)
-			}
-		}
+		parts = id.appendPorts(parts, hosts)
 	}
 	for _, header := range pathHeaders {
-		if values := lines(header); values != nil {
+		if values := id.unlessPerAttempt(header); values != nil {
 			parts = append(parts, ":"+header, strings.Join(values, ", "))
 		}
 	}
 	return parts
 }
 
+func (id *identity) appendReportedHosts(hosts []string) []string {
+	for _, header := range hostHeaders {
+		hosts = appendItems(hosts, id.unlessPerAttempt(header))
+	}
+	return appendForwarded(hosts, id.unlessPerAttempt("Forwarded"), "host")
+}
+
+// appendPorts adds the ports that the client named, except the usual ones, which it need not name. The first host is that of Host.
+func (id *identity) appendPorts(parts, hosts []string) []string {
+	if id.portIsGateways() {
+		hosts = hosts[1:]
+	}
+	ports := make([]string, 0, 4)
+	for _, host := range hosts {
+		ports = append(ports, portOf(host))
+	}
+	var last string
+	for _, port := range appendItems(ports, id.unlessPerAttempt(portHeader)) {
+		if port != "" && port != "80" && port != "443" && port != last {
+			parts, last = append(parts, ":port", port), port
+		}
+	}
+	return parts
+}
+
+// portIsGateways reports whether the port in Host only leads to this gateway. A client that comes directly may
+// name the gateway's own port, or an IP address whose port is mapped to it. A proxy may name the gateway in place of the site.
+func (id *identity) portIsGateways() bool {
+	own := portOf(id.r.Host) == string(strconv.AppendUint(make([]byte, 0, 5), uint64(id.local.Port()), 10))
+	if id.isProxied() {
+		return own && siteName(id.r.Host) == ""
+	}
+	return own || isAddress(hostName(id.r.Host))
+}
+
 // siteName returns a host's name without its port, or "" if it is an IP address or names this machine.
 func siteName(hostPort string) string {
 	name := hostName(hostPort)
-	if name == "" || isAddress(name) || name == "localhost" || name == machineName() {
+	if isAddress(name) || name == "localhost" || name == machineName() {
 		return ""
 	}
 	return name
@@ -77,8 +98,13 @@ func hostName(hostPort string) string {
 	return strings.TrimSuffix(strings.ToLower(u.Hostname()), ".")
 }
 
+func portOf(hostPort string) string {
+	u := url.URL{Host: strings.Trim(hostPort, " \t\"")}
+	return u.Port()
+}
+
 func isAddress(name string) bool {
-	if name[0] > '9' && !strings.Contains(name, ":") { // which spares a name the allocation of an error
+	if name == "" || name[0] > '9' && !strings.Contains(name, ":") { // which spares a name the allocation of an error
 		return false
 	}
 	_, err := netip.ParseAddr(name)

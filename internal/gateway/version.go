@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/gateway/overload"
 	"github.com/placewell/placewell/internal/route"
 )
@@ -31,8 +30,6 @@ type version struct {
 	former *routeTable
 	// formerPatterns is set if some of those routes are gone, and says which are not.
 	formerPatterns map[string]bool
-	// ledgerFormat is one in which its program, and any that a rollback brings back, can settle its keys.
-	ledgerFormat ledger.Format
 
 	// Gateway.mu guards these.
 	inFlight int
@@ -67,7 +64,6 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 		number: release.Version, router: router, mux: new(routeTable), traced: program.Traced, tellsCauses: program.TellCauses,
 		inHeader: []string{strconv.FormatUint(release.Version, 10)},
 		headers:  rolesOf(program), unrouted: map[string]*account{},
-		ledgerFormat: ledger.FormatCurrent,
 	}
 	for _, r := range program.Routes {
 		if err := v.addRoute(r); err != nil {

@@ -53,6 +53,7 @@ type Config struct {
 	// TLS, if set, is for clients.
 	TLS       *tls.Config
 	Retention ledger.Retention
+	Proxies   gateway.Proxies
 	Logs      *logbook.Book
 	Metrics   *metrics.Registry
 	// Notice is how long a stopping node fails its health check before it closes its port.
@@ -126,7 +127,7 @@ func Run(ctx context.Context, config Config) error {
 	defer n.store.Close()
 	n.gateway = gateway.New(gateway.Config{
 		Store: n.store, Failures: config.Logs.Failures, Retention: config.Retention, Notices: &n.notices, Changed: n.notify,
-		Throttle: config.Clients.throttle,
+		Throttle: config.Clients.throttle, Proxies: config.Proxies,
 	})
 	defer n.gateway.Close()
 	n.supervisor = supervisor.New(supervisor.Config{

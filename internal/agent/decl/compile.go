@@ -110,6 +110,7 @@ func (c *compiler) add(m *Module) {
 	}
 	c.Description.CredentialHeaders = append(c.Description.CredentialHeaders, m.CredentialHeaders...)
 	c.Description.AttemptHeaders = append(c.Description.AttemptHeaders, m.AttemptHeaders...)
+	c.Description.AttemptCookies = append(c.Description.AttemptCookies, m.AttemptCookies...)
 	c.Description.TellCauses = c.Description.TellCauses || m.TellCauses
 	if m.Tracer != nil && m.Tracer != c.Tracer {
 		problems = append(problems, c.claim("the tracer", m))

@@ -30,11 +30,12 @@ type Module struct {
 	Routes   []Route
 	Checks   []func(ctx context.Context, impl any) error
 	Tasks    []Task
-	// These five are about the whole program.
+	// These six are about the whole program.
 	Tracer            spans.Tracer
 	CallerHeader      string
 	CredentialHeaders []string
 	AttemptHeaders    []string
+	AttemptCookies    []string
 	TellCauses        bool
 	// Problems are mistakes in the declaration, which Compile reports.
 	Problems []error

@@ -19,6 +19,7 @@ func (p *Program) CheckAgainst(deployed *Program) error {
 		{"tables or schemas", slices.EqualFunc(p.Tables, deployed.Tables, schema.Table.Equal)},
 		{"headers of callers, credentials or attempts", p.CallerHeader == deployed.CallerHeader &&
 			slices.Equal(p.CredentialHeaders, deployed.CredentialHeaders) && slices.Equal(p.AttemptHeaders, deployed.AttemptHeaders)},
+		{"cookies of attempts", slices.Equal(p.AttemptCookies, deployed.AttemptCookies)},
 		{"rules for telling clients the causes of failures", p.TellCauses == deployed.TellCauses},
 	} {
 		if !part.same {

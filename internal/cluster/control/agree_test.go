@@ -20,6 +20,7 @@ func TestAProcessMustDeclareWhatWasDeployed(t *testing.T) {
 		"tables":      func(p *Program) { p.Tables = nil },
 		"callers":     func(p *Program) { p.CallerHeader = "X-User" },
 		"credentials": func(p *Program) { p.CredentialHeaders = []string{"X-Token"} },
+		"cookies":     func(p *Program) { p.AttemptCookies = []string{"balancer"} },
 		"attempts":    func(p *Program) { p.AttemptHeaders = []string{"X-Try"} },
 		"causes":      func(p *Program) { p.TellCauses = true },
 	} {

@@ -67,6 +67,8 @@ type Program struct {
 	// AttemptHeaders names request headers that may change between retries, besides
 	// those that gateways know of.
 	AttemptHeaders []string
+	// AttemptCookies names cookies that may change between retries.
+	AttemptCookies []string `cbor:",omitempty" json:",omitempty"`
 	// Traced asks gateways to say how long each request waited in them.
 	Traced bool
 	// TellCauses lets clients read why their requests were not done.

@@ -56,7 +56,7 @@ func (h *received) decodeDetails(d decoder) {
 		h.TLS.CurveID, h.TLS.NegotiatedProtocol = tls.CurveID(d.Int(math.MaxUint16)), d.text()
 	}
 	h.version, h.id, h.token = d.Uint(), d.text(), d.text()
-	h.streamsEarly = d.More() && d.Uint()&1 != 0 // v0.5.0 leaves it out if it is false
+	h.streamsEarly = d.Uint()&1 != 0
 }
 
 // RequestID returns the request's ID.

@@ -82,9 +82,9 @@ func (f Fields) append(b []byte) []byte {
 }
 
 // checkFormat returns nil if b begins with a format from 1 to newest.
-func checkFormat(b []byte, newest byte) error {
-	if len(b) == 0 || b[0] == 0 || b[0] > newest {
-		return fmt.Errorf("its format is unknown to this build, which reads up to format %d", newest)
+func checkFormat(b []byte, format byte) error {
+	if len(b) == 0 || b[0] != format {
+		return fmt.Errorf("its format is unknown to this build, which reads format %d", format)
 	}
 	return nil
 }

@@ -32,9 +32,6 @@ const MaxBuffered = 256 << 10
 const (
 	answerFormat  = 1
 	requestFormat = 2
-	// requestFormatV05 is what the gateways and programs of v0.5.0 speak. It differs in
-	// having the details as the value of a first wildcard, whose name is empty.
-	requestFormatV05 = 1
 )
 
 // Outcome is how a request that ran has ended. The values are stored.

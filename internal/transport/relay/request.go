@@ -35,17 +35,12 @@ type Request struct {
 	// ID names the request. Token is its ledger.Token, or zero if it has no key.
 	ID    string
 	Token [tokenSize]byte
-	// ForV05 says that the program was built with v0.5.0, and reads only that release's format.
-	ForV05 bool
 }
 
 // Append encodes the request for Forward.
 func (r *Request) Append(b []byte) []byte {
-	h, format := r.HTTP, byte(requestFormat)
-	if r.ForV05 {
-		format = requestFormatV05
-	}
-	b = appendNumber(append(b, format, byte(field.Flags(r.Streamed))), r.Route)
+	h := r.HTTP
+	b = appendNumber(append(b, requestFormat, byte(field.Flags(r.Streamed))), r.Route)
 	for _, text := range [...]string{h.Method, h.RequestURI, h.Proto, h.Host, h.RemoteAddr, h.Pattern} {
 		b = field.AppendBytes(b, text)
 	}
@@ -55,11 +50,7 @@ func (r *Request) Append(b []byte) []byte {
 		b = field.AppendBytes(appendNumber(b, int(h.TLS.Version)), h.TLS.ServerName)
 	}
 	b = appendHeader(appendList(b, r.Header), h.Trailer)
-	if r.ForV05 {
-		b = field.AppendBytes(appendNumber(b, len(r.Wildcards)+1), "")
-	} else {
-		b = appendNumber(b, len(r.Wildcards))
-	}
+	b = appendNumber(b, len(r.Wildcards))
 	b = appendDetails(b, r)
 	for _, name := range r.Wildcards {
 		b = field.AppendBytes(field.AppendBytes(b, name), h.PathValue(name))
@@ -115,12 +106,6 @@ func (h *received) decode(b []byte) (route int, streamed bool, err error) {
 		h.Header = http.Header{}
 	}
 	wildcards := d.count()
-	if b[0] == requestFormatV05 {
-		if wildcards == 0 || d.text() != "" {
-			return 0, false, errors.New("the request comes from a gateway of v0.4.0, which this build does not serve")
-		}
-		wildcards--
-	}
 	h.decodeDetails(d.part())
 	for ; wildcards > 0 && !d.Failed(); wildcards-- {
 		h.SetPathValue(d.text(), d.text())

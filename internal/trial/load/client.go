@@ -151,7 +151,7 @@ func (c *Client) attemptAfter(earlier int, r *history.Request, g *gateway) histo
 	b = append(append(strconv.AppendInt(b, r.Key, 10), "&id="...), r.ID...)
 	b = append(append(b, " HTTP/1.1\r\nHost: "...), g.host...)
 	if r.Route.Keyed {
-		b = append(append(b, "\r\nContent-Length: 0\r\nIdempotency-Key: "...), r.ID...)
+		b = append(append(b, "\r\nContent-Length: 0\r\nAuthorization: trial\r\nIdempotency-Key: "...), r.ID...)
 	}
 	if c.CountsRetries && earlier > 0 {
 		b = strconv.AppendInt(append(b, "\r\nRetry-Attempt: "...), int64(earlier), 10)
