@@ -163,7 +163,7 @@ func TestKeysAreSharedWithGatewaysOfV06(t *testing.T) {
 			t.Errorf("a gateway of v0.6.0 finds that the key of %s has the standing %d", key, got.Standing)
 		}
 		key += " before"
-		attempt, _, err := r.ledger.Claim(t.Context(), ledger.Key("", key), ofV06(key, c.headers...), routeTimeout, ledger.FormatCurrent)
+		attempt, _, err := r.ledger.Claim(t.Context(), ledger.Key("", key), ofV06(key, c.headers...), routeTimeout)
 		must.Pass(t, err)
 		retry := slices.Concat(c.headers, []string{keyHeader, key})
 		r.expect(r.sendBy(fromPeer("192.0.2.1:1"), retry...), 409, "running")

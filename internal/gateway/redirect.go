@@ -46,7 +46,7 @@ func (id *identity) followChain(ctx context.Context, key kv.Key, mayClaim bool, 
 		id.laterHop = len(passed) > 0
 		var err error
 		if mayClaim {
-			h.attempt, h.verdict, err = book.Claim(ctx, key, fingerprint, timeout, ledger.FormatCurrent)
+			h.attempt, h.verdict, err = book.Claim(ctx, key, fingerprint, timeout)
 		} else {
 			h.verdict, err = book.Look(ctx, key, fingerprint)
 		}

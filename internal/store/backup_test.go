@@ -242,7 +242,7 @@ func TestARequestThatOutlivesARestoreStoresNoAnswer(t *testing.T) {
 	reached := &struct{ kv.Store }{c.store()}
 	keys := ledger.New(reached, ledger.Retention{})
 	defer keys.Close()
-	attempt, _, err := keys.Claim(t.Context(), key, fingerprint, time.Hour, ledger.FormatCurrent)
+	attempt, _, err := keys.Claim(t.Context(), key, fingerprint, time.Hour)
 	must.Pass(t, err)
 	var backup bytes.Buffer
 	must.Pass(t, c.client(pki.Admin).Backup(t.Context(), &backup))

@@ -32,7 +32,7 @@ func (c *cluster) useKeys(prefix string) *keysInUse {
 	c.t.Cleanup(k.book.Close)
 	for i := range 24 {
 		key := ledger.Key(prefix, fmt.Sprint(i))
-		attempt, _, err := k.book.Claim(c.t.Context(), key, ledger.Fingerprint{}, time.Hour, ledger.FormatCurrent)
+		attempt, _, err := k.book.Claim(c.t.Context(), key, ledger.Fingerprint{}, time.Hour)
 		must.Pass(c.t, err)
 		if i%3 == 0 {
 			k.running = append(k.running, attempt)

@@ -47,7 +47,7 @@ func writeShard(t *testing.T) (dir, address string) {
 	defer keys.Close()
 	for i := range releasedRecords {
 		must.Pass(t, prices.Put(ctx, fmt.Sprint(i), price{i, []string{"tea"}}))
-		attempt, _, err := keys.Claim(ctx, ledger.Key("", fmt.Sprint(i)), ledger.NewFingerprint(nil, "POST"), time.Second, ledger.FormatCurrent)
+		attempt, _, err := keys.Claim(ctx, ledger.Key("", fmt.Sprint(i)), ledger.NewFingerprint(nil, "POST"), time.Second)
 		must.Pass(t, err)
 		must.Pass(t, keys.Settle(attempt, 3, []byte(releasedAnswer(i))))
 		if i == releasedRecords/2 {

@@ -22,8 +22,6 @@ type Attempt struct {
 	revision uint64 // the last that it saw and may replace
 	// needed is set if its goal is a binding, and is how long that must last.
 	needed time.Duration
-	// hidden is set by HideFromV05.
-	hidden bool
 	// placed is set once its claim is, or may yet be, in the store.
 	placed bool
 	// verdict ends a claim; reached says whether any other goal was.
@@ -43,17 +41,10 @@ func newAttempt(key kv.Key, fingerprint Fingerprint, id uint64, limit time.Durat
 // Require replaces the fingerprint that is stored with the answer.
 func (a *Attempt) Require(fingerprint Fingerprint) { a.goal.fingerprint = fingerprint }
 
-// HideFromV05 has the answer stored in a format that gateways of v0.5.0 read as Unknown. That
-// leaves out an answer which tells Unknown itself, since a program of v0.5.0 may yet settle it.
-func (a *Attempt) HideFromV05() { a.hidden = true }
-
 // settle turns a claim that was won to storing its answer.
 func (a *Attempt) settle(version uint64, answer []byte, links ...Digest) {
 	a.goal.state, a.goal.number, a.reached = settled, version, false
 	a.goal.answer, a.goal.unknown, a.goal.links = answer, tellsUnknown(answer), links
-	if a.hidden && !a.goal.unknown {
-		a.goal.format = FormatCurrent
-	}
 }
 
 // release turns to freeing the key. The request must not have run, now or later.

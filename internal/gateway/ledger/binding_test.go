@@ -79,7 +79,7 @@ func TestABindingOutlivesTheRecordOfItsLastCaller(t *testing.T) {
 		time.Sleep(DefaultRetention.Keys)
 		expect("X-Tenant", OwnCallers)
 		late := CallerKey("late", "k")
-		attempt, _, err := book.Claim(ctx, late, Fingerprint{}, time.Second, FormatCurrent)
+		attempt, _, err := book.Claim(ctx, late, Fingerprint{}, time.Second)
 		must.Pass(t, err)
 		time.Sleep(DefaultRetention.Keys - time.Minute)
 		if got := must.Get(SettleLater(ctx, store, attempt.Token(), 1, []byte("late"))); got != Settled {

@@ -18,18 +18,14 @@ const (
 
 func (s state) binds() bool { return s == bound || s == reserved }
 
-// Format is the first byte of a stored entry. A reader takes a format that it does
-// not know to mean that the request may have run, so it neither replays nor runs it.
-type Format uint8
-
-// The formats that can be written. A program reads a request's entry when it settles it, so a
-// gateway writes a format that its program knows, and so does each that a rollback may bring back.
+// A format is the first byte of a stored entry. A reader takes one that it does not know to mean that the request
+// may have run, so it neither replays nor runs it. Programs read entries too, when they settle them.
 const (
-	// FormatV05 is for programs that were built with v0.5.0. It is described in format1.go.
-	FormatV05 Format = 1
-	// FormatCurrent is the format, the state, the attempt, the fingerprint, the number, a byte
+	// format1 is only read. It is described in format1.go.
+	format1 = 1
+	// currentFormat is the format, the state, the attempt, the fingerprint, the number, a byte
 	// for unknown or late, a count and so many links. The answer follows, until the store trims it off.
-	FormatCurrent Format = 2
+	currentFormat = 2
 )
 
 const (
@@ -41,7 +37,6 @@ const (
 const markUnknown, markLate = 1, 2
 
 type entry struct {
-	format      Format
 	state       state
 	attempt     uint64
 	fingerprint Fingerprint
@@ -50,45 +45,33 @@ type entry struct {
 	number uint64
 	// unknown says that the client was told Unknown, so the program may still settle the key.
 	unknown bool
-	// late says that SettleLater gave the answer. Only FormatCurrent stores it.
+	// late says that SettleLater gave the answer.
 	late bool
 	// links are the digests, at most 255, that were stored with a redirect.
 	links  []Digest
 	answer []byte
-	// coarse is set only by gateways of v0.5.0 and earlier, and so marks their entries.
-	coarse Fingerprint
+	// fromV05 is set if a gateway of v0.5.0 or earlier stored the entry. It is never written.
+	fromV05 bool
 	// ownerless is set if the entry does not say who its caller was. It is never written.
 	ownerless bool
 }
 
 // encode also returns how many of the bytes outlive the answer.
 func (e entry) encode() (b []byte, keySize int) {
-	if e.format == FormatV05 {
-		return e.encodeFormat1()
-	}
 	var mark byte
 	if e.unknown {
 		mark = markUnknown
 	} else if e.late {
 		mark = markLate
 	}
-	b = e.appendLinks(append(e.head(FormatCurrent, e.fingerprint), mark))
-	return append(b, e.answer...), len(b)
-}
-
-// head returns a buffer that has room for the rest of the entry.
-func (e entry) head(format Format, fingerprint Fingerprint) []byte {
-	b := make([]byte, 0, headSize+2+(1+len(e.links))*digestSize+len(e.answer))
-	b = binary.LittleEndian.AppendUint64(append(b, byte(format), byte(e.state)), e.attempt)
-	return binary.LittleEndian.AppendUint64(append(b, fingerprint[:]...), e.number)
-}
-
-func (e entry) appendLinks(b []byte) []byte {
-	b = append(b, byte(len(e.links)))
+	b = make([]byte, 0, headSize+2+len(e.links)*digestSize+len(e.answer))
+	b = binary.LittleEndian.AppendUint64(append(b, currentFormat, byte(e.state)), e.attempt)
+	b = binary.LittleEndian.AppendUint64(append(b, e.fingerprint[:]...), e.number)
+	b = append(b, mark, byte(len(e.links)))
 	for _, link := range e.links {
 		b = append(b, link[:]...)
 	}
-	return b
+	return append(b, e.answer...), len(b)
 }
 
 var errUnreadable = errors.New("the ledger's entry is in no format that this build reads")
@@ -98,16 +81,15 @@ func decodeEntry(b []byte) (e entry, err error) {
 		return entry{}, errUnreadable
 	}
 	e = entry{
-		format:      Format(b[0]),
 		state:       state(b[1]),
 		attempt:     binary.LittleEndian.Uint64(b[2:]),
 		fingerprint: Fingerprint(b[10:]),
 		number:      binary.LittleEndian.Uint64(b[headSize-8:]),
 	}
 	switch rest := b[headSize:]; {
-	case e.format == FormatV05:
+	case b[0] == format1:
 		err = e.decodeFormat1(rest)
-	case e.format == FormatCurrent && len(rest) > 0:
+	case b[0] == currentFormat && len(rest) > 0:
 		e.unknown, e.late = rest[0] == markUnknown, rest[0] == markLate
 		e.answer, err = e.readLinks(rest[1:])
 	default:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/hex"
 	"reflect"
+	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -23,13 +24,12 @@ func readsAs(b []byte, want entry) bool {
 func TestAnEntryReadsBackAndLosesOnlyItsAnswerWhenTrimmed(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		e := entry{
-			format: rapid.SampledFrom([]Format{FormatV05, FormatCurrent}).Draw(t, "format"),
-			state:  settled, attempt: rapid.Uint64().Draw(t, "attempt"), number: rapid.Uint64().Draw(t, "number"),
+			state: settled, attempt: rapid.Uint64().Draw(t, "attempt"), number: rapid.Uint64().Draw(t, "number"),
 			fingerprint: rapid.Make[Fingerprint]().Draw(t, "fingerprint"),
 			links:       append([]Digest(nil), rapid.SliceOfN(rapid.Make[Digest](), 0, 12).Draw(t, "links")...),
 			answer:      rapid.SliceOf(rapid.Byte()).Draw(t, "answer"),
 		}
-		e.unknown = e.format == FormatCurrent && rapid.Bool().Draw(t, "unknown")
+		e.unknown = rapid.Bool().Draw(t, "unknown")
 		b, keySize := e.encode()
 		trimmed := e
 		trimmed.answer = nil
@@ -40,19 +40,33 @@ func TestAnEntryReadsBackAndLosesOnlyItsAnswerWhenTrimmed(t *testing.T) {
 }
 
 func TestOnlyARequestThatWasToldUnknownCanBeSettledLater(t *testing.T) {
-	for _, format := range []Format{FormatV05, FormatCurrent} {
-		for outcome, want := range map[relay.Outcome]Settlement{relay.Done: Closed, relay.Failed: Closed, relay.Unknown: open} {
-			a := newAttempt(Key("", "k"), Fingerprint{1}, 1, simLimit, simRetention)
-			a.goal.format = format
-			a.settle(7, (&relay.Answer{Result: relay.Result{Outcome: outcome}}).Append(nil))
-			stored := a.next()
-			for _, value := range [][]byte{stored.Value, stored.Value[:stored.Expiry.TrimTo]} {
-				w, got := a.Token().settle(kv.Record{Revision: 1, Value: value}, 8, []byte("late"))
-				if got != want || got == open && Format(w.Value[0]) != format {
-					t.Errorf("in format %d, outcome %d gives %d and %x", format, outcome, got, w.Value)
-				}
+	for outcome, want := range map[relay.Outcome]Settlement{relay.Done: Closed, relay.Failed: Closed, relay.Unknown: open} {
+		a := newAttempt(Key("", "k"), Fingerprint{1}, 1, simLimit, simRetention)
+		a.settle(7, (&relay.Answer{Result: relay.Result{Outcome: outcome}}).Append(nil))
+		stored := a.next()
+		for _, value := range [][]byte{stored.Value, stored.Value[:stored.Expiry.TrimTo]} {
+			if w, got := a.Token().settle(kv.Record{Revision: 1, Value: value}, 8, []byte("late")); got != want {
+				t.Errorf("outcome %d gives %d and %x", outcome, got, w.Value)
 			}
 		}
+	}
+}
+
+// inFormat1 returns an entry as v0.6.0 stored it for a program of v0.5.0.
+func inFormat1(e entry) []byte {
+	b, _ := e.encode()
+	return slices.Concat([]byte{format1}, b[1:10], make([]byte, digestSize), b[headSize-8:headSize], []byte{0}, e.fingerprint[:], b[headSize+1:])
+}
+
+func TestAnEntryThatV06StoredInFormat1IsReadAndSettled(t *testing.T) {
+	answered := entry{state: settled, attempt: 1, fingerprint: Fingerprint{3}, number: 2, links: []Digest{{1}}, answer: []byte("answer")}
+	if !readsAs(inFormat1(answered), answered) {
+		t.Errorf("%x is misread", inFormat1(answered))
+	}
+	a := newAttempt(Key("", "k"), Fingerprint{3}, 1, 0, simRetention)
+	w, got := a.Token().settle(kv.Record{Revision: 1, Value: inFormat1(a.goal)}, 8, []byte("late"))
+	if v := judge(kv.Record{Revision: 2, Value: w.Value}, Fingerprint{3}); got != open || string(v.Answer) != "late" {
+		t.Errorf("a lapsed claim gives %d, and then %+v", got, v)
 	}
 }
 
@@ -66,8 +80,9 @@ func TestAnEntryOfV05ThatWasToldUnknownSaysSoAfterItsTrim(t *testing.T) {
 }
 
 func FuzzDecodeEntry(f *testing.F) {
-	for _, format := range []Format{FormatV05, FormatCurrent} {
-		b, _ := entry{format: format, state: settled, attempt: 1, number: 2, links: []Digest{{1}, {2}}, answer: []byte("answer")}.encode()
+	seed := entry{state: settled, attempt: 1, number: 2, links: []Digest{{1}, {2}}, answer: []byte("answer")}
+	current, _ := seed.encode()
+	for _, b := range [][]byte{current, inFormat1(seed)} {
 		f.Add(b)
 		f.Add(append(b[:headSize:headSize], (&relay.Answer{Status: 303}).Append(nil)...))
 		f.Add(append([]byte{3}, b[1:]...))
@@ -81,7 +96,7 @@ func FuzzDecodeEntry(f *testing.F) {
 			}
 			return
 		}
-		e.format, e.ownerless, e.coarse = FormatCurrent, false, Fingerprint{}
+		e.ownerless, e.fromV05 = false, false
 		if encoded, _ := e.encode(); !readsAs(encoded, e) {
 			t.Fatalf("%x is %+v, and became %x", b, e, encoded)
 		}

@@ -7,27 +7,16 @@ import (
 	"github.com/placewell/placewell/internal/base/field"
 )
 
-// In format 1, the fingerprint's place in the head holds entry.coarse. What follows the head is one of these:
+// In format 1, the fingerprint's place in the head holds a coarser one, or zero if v0.6.0 wrote it. What follows the head is one of these:
 //
 //   - An extension, and then any answer. An extension is a zero byte, the fingerprint and
-//     the links. Only this form is written.
+//     the links. v0.6.0 stored these for programs of v0.5.0.
 //   - An answer that has the extension in the name of its first header. v0.5.0 stored these.
 //   - Only an answer, if any. v0.4.0 stored these, and they do not say who the caller was.
 
-// encodeFormat1 stores a request whose client was told Unknown as a claim that has lapsed.
-// A program of v0.5.0 can settle that, and its gateways tell a retry Unknown.
-func (e entry) encodeFormat1() (b []byte, keySize int) {
-	if e.unknown {
-		e.state, e.number, e.answer = running, 0, nil
-	}
-	b = append(e.head(FormatV05, e.coarse), 0)
-	b = e.appendLinks(append(b, e.fingerprint[:]...))
-	return append(b, e.answer...), len(b)
-}
-
 // decodeFormat1 is given what follows the head.
 func (e *entry) decodeFormat1(b []byte) (err error) {
-	e.coarse = e.fingerprint
+	e.fromV05 = e.fingerprint != Fingerprint{}
 	if isExtension(b) {
 		e.answer, err = e.readExtension(b)
 		return err

@@ -105,9 +105,8 @@ func (l *Ledger) ScopeOf(ctx context.Context, key, header string) (Scope, error)
 // Claim tries to take key for a request that will end within timeout. If the
 // standing is Claimed, the caller must end the attempt with Settle or Release.
 // Every error is a refusal.
-func (l *Ledger) Claim(ctx context.Context, key kv.Key, fingerprint Fingerprint, timeout time.Duration, format Format) (*Attempt, Verdict, error) {
+func (l *Ledger) Claim(ctx context.Context, key kv.Key, fingerprint Fingerprint, timeout time.Duration) (*Attempt, Verdict, error) {
 	a := newAttempt(key, fingerprint, rand.Uint64(), timeout+storeRetryTimeout, l.retention)
-	a.goal.format = format
 	if err := l.writeUntilDecided(ctx, a, storeRetryTimeout); err != nil {
 		l.Release(a)
 		return nil, Verdict{}, outcome.Refused("claim the idempotency key: %s", err.Error())

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/placewell/placewell/internal/store/kv"
@@ -29,19 +28,4 @@ func SettleLater(ctx context.Context, store kv.Store, token Token, version uint6
 		}
 	}
 	return 0, err
-}
-
-// HasKeyThatV05CannotSettle reads the keys until it finds one that the SettleLater of v0.5.0 would wrongly call closed.
-func HasKeyThatV05CannotSettle(ctx context.Context, store kv.Store) (bool, error) {
-	found := errors.New("found")
-	err := store.Scan(ctx, Space, func(_ string, r kv.Record) error {
-		if e, _ := decodeEntry(r.Value); e.format == FormatCurrent && (e.state == running || e.unknown || e.late) {
-			return found
-		}
-		return nil
-	})
-	if errors.Is(err, found) {
-		return true, nil
-	}
-	return false, err
 }

@@ -26,7 +26,7 @@ func TestASettlementThatMeetsALossStoresNoAnswer(t *testing.T) {
 	ctx, store := t.Context(), kv.NewMemory()
 	book := New(store, Retention{})
 	defer book.Close()
-	attempt, _, err := book.Claim(ctx, Key("", "k"), Fingerprint{}, time.Hour, FormatCurrent)
+	attempt, _, err := book.Claim(ctx, Key("", "k"), Fingerprint{}, time.Hour)
 	must.Pass(t, err)
 	must.Pass(t, book.Settle(attempt, 1, []byte{1, 2}))
 	var wrong error

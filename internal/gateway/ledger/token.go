@@ -59,7 +59,7 @@ func (t Token) settle(r kv.Record, version uint64, answer []byte) (kv.Write, Set
 	seconds := func(at int) time.Duration { return time.Duration(binary.LittleEndian.Uint32(t[at:])) * time.Second }
 	w := kv.Write{Key: t.key(), If: r.Revision, Expiry: kv.Expiry{TrimAfter: seconds(24), DeleteAfter: seconds(28)}}
 	w.Value, w.Expiry.TrimTo = entry{
-		format: e.format, state: settled, attempt: ^attempt, fingerprint: e.fingerprint, coarse: e.coarse, number: version, late: true, answer: answer,
+		state: settled, attempt: ^attempt, fingerprint: e.fingerprint, number: version, late: true, answer: answer,
 	}.encode()
 	return w, open
 }

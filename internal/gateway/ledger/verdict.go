@@ -83,7 +83,7 @@ func (v Verdict) SameCaller(fingerprint Fingerprint) bool {
 func (v Verdict) Ownerless() bool { return v.found.ownerless }
 
 // StoredByV05 reports whether a gateway of v0.5.0 or earlier made the key's fingerprint.
-func (v Verdict) StoredByV05() bool { return v.found.coarse != Fingerprint{} }
+func (v Verdict) StoredByV05() bool { return v.found.fromV05 }
 
 // Redirected reports whether Settle was given links.
 func (v Verdict) Redirected() bool { return len(v.found.links) > 0 }

@@ -150,7 +150,7 @@ func (m *machine) book(ctx context.Context, room string, keyed bool, work func()
 	var attempt *ledger.Attempt
 	err := m.model.record(write{kind: claim, request: request, name: key.Name, machine: m.name}, func() (err error) {
 		var verdict ledger.Verdict
-		if attempt, verdict, err = m.ledger.Claim(ctx, key, ledger.Fingerprint{}, requestTimeout, ledger.FormatCurrent); err == nil && verdict.Standing != ledger.Claimed {
+		if attempt, verdict, err = m.ledger.Claim(ctx, key, ledger.Fingerprint{}, requestTimeout); err == nil && verdict.Standing != ledger.Claimed {
 			m.model.violate("the new key of request %d has the standing %d", request, verdict.Standing)
 		}
 		return err
