@@ -114,7 +114,8 @@ func TestDecisionsArePure(t *testing.T) {
 	impure := regexp.MustCompile(`^(time\.(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)|clock\.(Now|Before)|` +
 		`rand\.(Int|Uint|Float|N|Norm|Exp|Perm|Shuffle|Read|Text)(\d+)?(N|Float64)?)$`)
 	for _, s := range sources(t, "internal/cluster/schema", "internal/gateway/ledger", "internal/gateway/overload", "internal/cluster/lease",
-		"internal/manager/rollout", "internal/manager/planner", "internal/replica/consensus", "internal/manager/judge", "internal/manager/leads", "internal/manager/replace") {
+		"internal/manager/rollout", "internal/manager/planner", "internal/replica/consensus", "internal/manager/judge", "internal/manager/leads", "internal/manager/replace",
+		"internal/manager/heal") {
 		if s.isTest() || within(s.path, edges...) {
 			continue
 		}
