@@ -63,7 +63,7 @@ func TestGuide(t *testing.T) {
 		script, units, _ := strings.Cut(block[2], "systemctl enable --now ")
 		for host := range strings.FieldsSeq(hosts) {
 			etc := t.TempDir()
-			shell(strings.ReplaceAll(script, "/etc/placewell", etc), "HOST="+host)
+			shell(strings.ReplaceAll(script, "/etc/placewell", etc), "HOST="+host, "ZONE=zone-"+host[len(host)-1:])
 			for name := range strings.FieldsSeq(units) {
 				startUnit(t, strings.ReplaceAll(unit(name), "/etc/placewell", etc), filepath.Join(home, "cluster"))
 			}

@@ -119,6 +119,6 @@ func bootstrapCommand() *cobra.Command {
 			fmt.Fprintln(o.out, "the cluster exists already")
 			return nil
 		}
-		return o.report(err, "the cluster is founded; next, `placewell shard add`")
+		return o.report(err, "the cluster is founded; next, `placewell shard form` or `placewell shard add`")
 	})
 }

@@ -38,6 +38,7 @@ func (o operator) clusterStatus(ctx context.Context) (s clusterStatus, err error
 	defer store.Close()
 	s.Shards = admin.ShardHealth(ctx, o.Dialer, store, s.Stores)
 	s.Store.Explain(s.Shards)
+	s.AddZones(s.Shards...)
 	return s, nil
 }
 
@@ -71,14 +72,19 @@ func adviseOn(managers []admin.Replica) string {
 }
 
 func showReplicas(out io.Writer, s clusterStatus) {
-	t := newTable(out, "GROUP", "ADDRESS", "STATE", "RELEASE", "NOTE")
+	t := newTable(out, "GROUP", "ADDRESS", "STATE", "RELEASE", "ZONE", "NOTE")
 	defer t.end()
 	for _, r := range s.Managers {
-		t.row("managers", r.Address, r.State, r.Release, r.Waiting)
+		t.row("managers", r.Address, r.State, r.Release, r.Zone, r.Waiting)
 	}
 	for i, shard := range s.Shards {
 		for _, r := range shard {
-			t.row(fmt.Sprint("shard ", i+1), r.Address, r.State, r.Release, r.Waiting)
+			t.row(fmt.Sprint("shard ", i+1), r.Address, r.State, r.Release, r.Zone, r.Waiting)
+		}
+	}
+	for _, server := range s.Servers {
+		if server.Group == "" {
+			t.row("none", server.Address, server.State+" "+server.Role, "", server.Zone, "")
 		}
 	}
 }

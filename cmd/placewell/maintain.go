@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"time"
 
@@ -19,7 +20,7 @@ import (
 
 func shardCommand() *cobra.Command {
 	shard := &cobra.Command{Use: "shard", Short: "Add a store shard, find a key's, or go on after a loss"}
-	shard.AddCommand(forgetCommand(), resetCommand(), operate(&cobra.Command{
+	shard.AddCommand(formCommand(), forgetCommand(), resetCommand(), operate(&cobra.Command{
 		Use:   "add ADDRESS,...",
 		Short: "Make running, empty store servers a shard, and wait until it has its share of the data",
 		Long: `Make running, empty store servers a shard, and wait until it has its share of the data.
@@ -48,6 +49,25 @@ over its whole store instead.`,
 		return locate(stores, o.args[0])
 	}, func(out io.Writer, servers []string) { fmt.Fprintln(out, strings.Join(servers, ",")) }))
 	return shard
+}
+
+func formCommand() *cobra.Command {
+	return operate(&cobra.Command{
+		Use:   "form COUNT",
+		Short: "Make shards of spare store servers until the store has COUNT of them",
+		Long: `Make shards of spare store servers until the store has COUNT of them.
+
+Each shard takes three spares, from different zones where it can. The command waits
+for as long as there are too few. It is safe to repeat, and removes no shard.`,
+		Args: cobra.ExactArgs(1),
+	}, func(ctx context.Context, o operator) error {
+		count, err := strconv.Atoi(o.args[0])
+		if err != nil {
+			return fmt.Errorf("%q is not a number of shards", o.args[0])
+		}
+		err = o.FormShards(ctx, count, func(waiting string) { fmt.Fprintln(o.out, "waiting:", printable(waiting)) })
+		return o.report(err, "the store has its shards, and each serves its share of the data")
+	})
 }
 
 func forgetCommand() *cobra.Command {
@@ -152,7 +172,8 @@ func replaceCommand() *cobra.Command {
 		Long: `Give the seat of a manager or store replica to an empty one at another address,
 and wait until that has caught up. OLD may be dead or alive.
 
-Start NEW first, with --managers or --replicas listing it in place of OLD.`,
+NEW is a spare, or was started with --managers or --replicas listing it in place of OLD.
+If OLD runs on, it erases its state and becomes a spare.`,
 		Args: cobra.ExactArgs(2),
 	}, func(ctx context.Context, o operator) error {
 		if err := enrol.CheckAddresses(o.args); err != nil {
@@ -161,7 +182,7 @@ Start NEW first, with --managers or --replicas listing it in place of OLD.`,
 		for { // copying a large shard takes long, and the command is safe to repeat
 			err := patiently(ctx, func(ctx context.Context) error { return o.Replace(ctx, o.args[0], o.args[1]) })
 			if !errors.Is(err, errImpatient) {
-				return o.report(err, o.args[1]+" has the seat; stop "+o.args[0]+" for good")
+				return o.report(err, o.args[1]+" has the seat; stop "+o.args[0]+" for good, unless it is to be a spare")
 			}
 			fmt.Fprintln(o.out, printable(err.Error()))
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log"
@@ -24,8 +25,10 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/presence"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager"
+	"github.com/placewell/placewell/internal/manager/heal"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/transport/datagram"
@@ -163,7 +166,7 @@ func lockDir(dir string) (*os.File, error) {
 }
 
 func managerCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "manager --dir DIR", Short: "Run one replica of the manager"}
+	cmd := &cobra.Command{Use: "manager --dir DIR", Short: "Run one replica of the manager, or a spare if --credential does not list its address"}
 	managers := cmd.Flags().StringSlice("managers", nil,
 		"the `addresses` of all the managers, if this one is to replace one in --credential")
 	length := cmd.Flags().Duration("lease", lease.DefaultLength,
@@ -172,7 +175,12 @@ func managerCommand() *cobra.Command {
 		"how long a change of schema can be rolled back; give every manager the same")
 	standby := cmd.Flags().Duration("standby", rollout.DefaultStandby,
 		"how long the old version is kept warm for a rollback, or 0; give every manager the same")
+	healAfter := cmd.Flags().Duration("heal-after", heal.DefaultDelay,
+		"how long a manager or store server is silent before a spare takes its seat; give every manager the same")
 	return serve(cmd, pki.Manager, "7400", func(cmd *cobra.Command, m member) error {
+		if *healAfter < 2*time.Second {
+			return errors.New("--heal-after must be 2s or more")
+		}
 		if *window <= 0 {
 			return errors.New("--rollback-window must be above 0")
 		}
@@ -185,7 +193,7 @@ func managerCommand() *cobra.Command {
 		if len(*managers) > 0 {
 			m.File.Managers = *managers
 		}
-		if err := m.checkSeat(m.File.Managers, "--managers"); err != nil {
+		if err := m.checkSeat(*managers, "--managers"); err != nil {
 			return err
 		}
 		authority, err := m.File.Authority()
@@ -196,19 +204,22 @@ func managerCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return manager.Run(cmd.Context(), manager.Config{
-			Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: m.File.Managers, Metrics: m.metrics,
-			Lease: *length, RollbackWindow: *window, Standby: *standby,
-			Credential: credential, Dialer: &rpc.Dialer{Credential: credential, From: m.From}, Authority: authority,
-			Register: func(server *rpc.Server) { enrol.Serve(server, authority) },
+		dialer := &rpc.Dialer{Credential: credential, From: m.From}
+		return m.runReplica(cmd.Context(), manager.LogDir, m.File.Managers, dialer, func(ctx context.Context, group []string, agent *presence.Agent) error {
+			return manager.Run(ctx, manager.Config{
+				Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: group, Metrics: m.metrics,
+				Lease: *length, RollbackWindow: *window, Standby: *standby, HealAfter: *healAfter, Presence: agent,
+				Credential: credential, Dialer: dialer, Authority: authority,
+				Register: func(server *rpc.Server) { enrol.Serve(server, authority) },
+			})
 		})
 	})
 }
 
 func storeCommand() *cobra.Command {
-	const postgresEnv = "PLACEWELL_POSTGRES"
-	cmd := &cobra.Command{Use: "store --dir DIR (--replicas A,B,C | --postgres URL)", Short: "Run one server of a store shard"}
-	replicas := cmd.Flags().StringSlice("replicas", nil, "the `addresses` of all the shard's replicas, this one included")
+	const postgresEnv, shardDir = "PLACEWELL_POSTGRES", "shard"
+	cmd := &cobra.Command{Use: "store --dir DIR [--replicas A,B,C | --postgres URL]", Short: "Run a store server, which is a spare until it has a shard"}
+	replicas := cmd.Flags().StringSlice("replicas", nil, "the `addresses` of all the shard's replicas, this one included; it is then no spare")
 	postgres := cmd.Flags().String("postgres", "", "keep the shard in PostgreSQL, at this connection `string` (default $"+postgresEnv+")")
 	noFailover := cmd.Flags().Bool("postgres-no-failover", false,
 		"promise that no standby is ever promoted in the database's place, so that it may run without a synchronous one")
@@ -219,8 +230,8 @@ func storeCommand() *cobra.Command {
 	cache := cmd.Flags().Uint32("cache-mib", 256, "the memory for caching an embedded shard's data")
 	return serve(cmd, pki.Store, "7410", func(cmd *cobra.Command, m member) error {
 		database := strings.TrimSpace(cmp.Or(*postgres, os.Getenv(postgresEnv)))
-		if (database == "") == (len(*replicas) == 0) {
-			return errors.New("give either --replicas or --postgres")
+		if database != "" && len(*replicas) > 0 {
+			return errors.New("give either --replicas or --postgres, and not both")
 		}
 		if *noFailover && database == "" {
 			return errors.New("--postgres-no-failover goes with --postgres, not with --replicas")
@@ -243,10 +254,12 @@ func storeCommand() *cobra.Command {
 			return err
 		}
 		garbage.Limit() // Most of a large shard's heap is its filter of keys, which has no pointers.
-		return store.Run(cmd.Context(), store.Config{
-			Dir: filepath.Join(m.Dir, "shard"), Listener: m.listener, Address: m.address, Replicas: *replicas, Postgres: database,
-			PostgresNoFailover: *noFailover, CacheBytes: int64(*cache) * mib, Metrics: m.metrics,
-			Credential: credential, Dialer: dialer, Register: blocklist.Serve,
+		return m.runReplica(cmd.Context(), shardDir, *replicas, dialer, func(ctx context.Context, group []string, agent *presence.Agent) error {
+			return store.Run(ctx, store.Config{
+				Dir: filepath.Join(m.Dir, shardDir), Listener: m.listener, Address: m.address, Replicas: group, Postgres: database,
+				PostgresNoFailover: *noFailover, CacheBytes: int64(*cache) * mib, Metrics: m.metrics,
+				Credential: credential, Dialer: dialer, Register: blocklist.Serve, Announce: agent.Start,
+			})
 		})
 	})
 }

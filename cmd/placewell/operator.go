@@ -54,7 +54,12 @@ func operate(cmd *cobra.Command, run func(context.Context, operator) error) *cob
 		if client.Dialer.Credential.Identity().Role == pki.Viewer && !slices.Contains(viewerCommands, name) {
 			return fmt.Errorf("%w\na viewer may run: %s", admin.ErrReadOnly, strings.Join(viewerCommands, ", "))
 		}
-		return run(cmd.Context(), operator{client, args, cmd.OutOrStdout()})
+		recallManagers(client, credential)
+		err = run(cmd.Context(), operator{client, args, cmd.OutOrStdout()})
+		if unsaved := rememberManagers(cmd.Context(), client, credential); unsaved != nil {
+			fmt.Fprintf(cmd.ErrOrStderr(), "warning: cannot save the managers' present addresses; list them in %s: %v\n", credential, unsaved)
+		}
+		return err
 	}
 	return cmd
 }

@@ -46,7 +46,7 @@ func showSummary(out io.Writer, s clusterStatus) {
 		fmt.Fprintln(out, "standby   version", s.Standby)
 	}
 	if s.Stores == nil {
-		fmt.Fprintln(out, "store     no shard yet; see `placewell shard add`")
+		fmt.Fprintln(out, "store     no shard yet; see `placewell shard add` and `placewell shard form`")
 	}
 	if problem := s.Store.Problem(); problem != "" {
 		fmt.Fprintln(out, "PROBLEM  ", printable(problem))

@@ -88,6 +88,11 @@ func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Depl
 	command(m, mux, admin.OpBinaries, func(r *leaderState, _ context.Context, _ struct{}) ([]string, error) {
 		return r.wantedBinaries()
 	})
+	command(m, mux, admin.OpFormShards, (*leaderState).formShards)
+	command(m, mux, admin.OpManagers, func(r *leaderState, _ context.Context, _ struct{}) (admin.Addresses, error) {
+		return admin.Addresses{Members: r.members(), Spares: r.healer.round.Load().view.Spares(true)}, nil
+	})
+	admin.OpCheckZones.Handle(mux, m.checkZones)
 	admin.OpOwnBinaries.Handle(mux, func(context.Context, struct{}) ([]string, error) { return m.wantedBinaries() })
 	return mux
 }

@@ -51,6 +51,7 @@ type leaderState struct {
 	fleet     *fleet.Fleet
 	roster    *roster
 	revoker   *revoker
+	healer    *healer
 	inventory *machineInventory
 	traffic   traffic.Meter
 	judging   judging
@@ -99,7 +100,8 @@ func (r *leaderState) load() error {
 	r.raised.Store(raised)
 	alone, errAlone := aloneKey.Get(log)
 	r.alone.Store(alone)
-	if err := errors.Join(errRaised, errAlone, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
+	servers, errServers := serversKey.Get(log)
+	if err := errors.Join(errServers, errRaised, errAlone, err1, err2, err3, err4, err5, err6, err7, err8, r.enforceLogged()); err != nil {
 		return err
 	}
 	if state == nil {
@@ -133,6 +135,7 @@ func (r *leaderState) load() error {
 			r.fleet.Reserve(control.Machine{Name: l.Name, Address: l.Address, Boot: l.Boot, Incarnation: l.Incarnation})
 		}
 	}
+	r.healer = newHealer(r, servers)
 	_ = r.requireUpgraded("") // A new cluster is upgraded before its first command. Otherwise awaitUpgrade tries again.
 	return nil
 }
@@ -148,6 +151,7 @@ func (r *leaderState) run() {
 	r.jobs.Go(r.revoker.run)
 	r.jobs.Go(r.inventory.run)
 	r.jobs.Go(r.stores.run)
+	r.jobs.Go(r.healer.run)
 	r.jobs.Go(r.watchPaths)
 	r.jobs.Go(r.watchHearing)
 	r.jobs.Go(r.runJudge)

@@ -17,6 +17,7 @@
 //	audit.go           keeps the catalog of schemas true to the records
 //	upgrade.go         raises the log's format once every manager is upgraded
 //	revoke.go          logs revocations, and takes them to managers and stores
+//	healing.go         polls the managers and stores, and gives dead members' seats to spares
 //	commands.go        answers operators
 package manager
 
@@ -40,6 +41,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/cluster/lease"
+	"github.com/placewell/placewell/internal/cluster/presence"
 	"github.com/placewell/placewell/internal/cluster/tunnel"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
@@ -53,11 +55,14 @@ import (
 // so a snapshot is as cheap as a long log for a manager that is behind.
 const logBytes = 1 << 20
 
+// LogDir is the subdirectory that holds a manager's replica.
+const LogDir = "log"
+
 // Config describes one manager.
 type Config struct {
 	Dir      string
 	Listener net.Listener
-	// Address is where others reach Listener, and is one of Managers.
+	// Address is where others reach Listener, and is one of Managers unless that is empty, as for a spare.
 	Address    string
 	Managers   []string
 	Credential *pki.Credential
@@ -72,6 +77,10 @@ type Config struct {
 	RollbackWindow time.Duration
 	// Standby is how long an old version is kept warm while this manager leads. It may be 0.
 	Standby time.Duration
+	// Presence, if set, lets the leader poll this manager.
+	Presence *presence.Agent
+	// HealAfter, if set, replaces heal.DefaultDelay while this manager leads.
+	HealAfter time.Duration
 	// Logger defaults to slog.Default.
 	Logger  *slog.Logger
 	Metrics *metrics.Registry
@@ -82,6 +91,7 @@ type manager struct {
 	group      *replica.Group
 	blobs      *blob.Store
 	blocklist  *enrol.Blocklist
+	directory  *directory
 	tunnels    tunnel.Server
 	countdowns countdownBatcher
 	// resigned is when watchPaths last gave up the lead.
@@ -95,7 +105,8 @@ type manager struct {
 // Run runs a manager until ctx ends or its disk fails. It closes the listener.
 func Run(ctx context.Context, config Config) error {
 	defer config.Listener.Close()
-	m := &manager{Config: config}
+	m := &manager{Config: config, directory: newDirectory(config.Dialer)}
+	defer m.directory.close()
 	m.Lease, m.Logger = cmp.Or(m.Lease, lease.DefaultLength), cmp.Or(m.Logger, slog.Default())
 	m.tunnels.Dialer, m.tunnels.Leader = m.Dialer, m.followed
 	m.countdowns.leaders = rpc.NewPool(m.Dialer, rpc.Target{Role: pki.Manager, Service: countdownService, ByName: true})
@@ -111,7 +122,7 @@ func Run(ctx context.Context, config Config) error {
 	server := &rpc.Server{Credential: m.Credential}
 	opened := make(chan struct{})
 	m.group, err = replica.Open(replica.Config{
-		Dir: filepath.Join(m.Dir, "log"), Address: m.Address, Members: m.Managers,
+		Dir: filepath.Join(m.Dir, LogDir), Address: m.Address, Members: m.Managers,
 		Role: pki.Manager, Dialer: m.Dialer, Server: server, Logger: m.Logger, LogBytes: logBytes,
 		CatchUp: func(ctx context.Context, others []string) error {
 			<-opened
@@ -137,9 +148,14 @@ func Run(ctx context.Context, config Config) error {
 	counts := rpc.NewMux()
 	lease.Count.Handle(counts, m.ownCountdown)
 	server.Handle(countdownService, []pki.Role{pki.Manager}, counts.Accept)
+	server.Handle(presence.HelloService, []pki.Role{pki.Manager, pki.Store}, m.acceptHello)
 	if m.Register != nil {
 		m.Register(server)
 	}
+	m.Presence.Start(ctx, server, func() replica.Status {
+		status, _ := m.group.Status()
+		return status
+	})
 
 	jobs, ctx := errgroup.WithContext(ctx)
 	served := make(chan error, 1)
@@ -230,6 +246,9 @@ func (m *manager) whoLeads(ctx context.Context, known admin.Leadership) (admin.L
 		_, err := m.leading()
 		said := admin.Leadership{Leading: err == nil, Leader: status.Leader, Waiting: status.Waiting, Address: m.Address}
 		known.Address = m.Address // A caller of v0.6.0 does not send it back.
+		if !status.Bootstrapped {
+			said.Leader = m.Presence.Leader() // A spare shows the way to whoever knows only former managers.
+		}
 		if said != known || said.Leading || !sleep.AtMost(ctx, time.Hour, changed) {
 			return said, nil
 		}

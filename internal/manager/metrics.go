@@ -23,6 +23,10 @@ func (m *manager) measure(p metrics.Page) {
 	measureRollouts(p, s.Rollouts)
 	p.Flag("release_regressed", "Whether the version that serves has been doing worse than the one before, since its verdict.", r.judging.hasRegressed())
 	measurePlacement(p, s)
+	for _, server := range s.Servers {
+		p.Gauge("server_info", "Always 1, for each manager and store server.", 1,
+			"address", server.Address, "role", server.Role, "zone", server.Zone, "group", server.Group, "state", server.State)
+	}
 	conditions, actions := notice.Count(r.allNotices(r.fleet.Snapshot()))
 	for kind, n := range conditions {
 		p.Gauge("fleet_conditions", "Standing conditions in the whole cluster.", float64(n), "kind", kind)

@@ -118,8 +118,10 @@ func (v *revoker) spread(ctx context.Context) (missed []string) {
 			})
 		}
 	}
-	exchange(v.managers, v.members())
-	exchange(v.storeServers, v.stores.servers())
+	// A spare manager signs certificates too, so it must know which tokens are revoked.
+	view := v.healer.round.Load().view
+	exchange(v.managers, slices.Concat(v.members(), view.Spares(true)))
+	exchange(v.storeServers, slices.Concat(v.stores.servers(), view.Spares(false)))
 	calls.Wait()
 	slices.Sort(missed)
 	return missed

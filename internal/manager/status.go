@@ -22,8 +22,9 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 	status := admin.Status{
 		Leader: r.Address, Serving: state.Serving.Version, Managers: r.replicas(), Stores: r.stores.shards.Load(),
 		Controls: *r.controls.Load(), Rollouts: r.history(), ModuleStarts: r.oldMoves.Load(),
-		Store: r.stores.health(r.stores.latest()),
+		Store: r.stores.health(r.stores.latest()), Servers: r.healer.servers(),
 	}
+	status.AddZones(status.Managers)
 	if state.Restored {
 		status.Serving = 0
 	}

@@ -173,6 +173,9 @@ func (s *stores) add(ctx context.Context, servers []string) (*kv.Map, error) {
 	if err := s.client.Probe(ctx, servers); err != nil {
 		return nil, fmt.Errorf("the new shard's servers: %s", err.Error())
 	}
+	if err := s.checkNewShard(ctx, servers); err != nil {
+		return nil, err
+	}
 	return next, s.replace(next, topology.Map == nil)
 }
 

@@ -105,10 +105,14 @@ func (s *server) found(ctx context.Context, f kv.Founding) (none struct{}, _ err
 	if err != nil {
 		return none, err
 	}
-	if d.Database == "" && !d.Used && f.Servers != nil && !kv.SameServers(d.Replicas, f.Servers) {
+	if f.Servers == nil {
+		f.Servers = d.Replicas // The manager is of v0.6.0.
+	}
+	// A shard that has outlived its first list has a former spare, which has none, and that one founds it.
+	if len(d.Replicas) > 0 && !d.Used && !kv.SameServers(d.Replicas, f.Servers) {
 		return none, outcome.Refused("the server was started with the replicas %v, not %v", d.Replicas, f.Servers)
 	}
-	return none, s.engine.Found(ctx)
+	return none, s.engine.Found(ctx, f.Servers)
 }
 
 func (s *server) describe(ctx context.Context, _ struct{}) (kv.Description, error) {

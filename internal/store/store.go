@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 
 	"github.com/placewell/placewell/internal/base/metrics"
+	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/engine/embedded"
 	"github.com/placewell/placewell/internal/store/engine/postgres"
@@ -29,7 +30,7 @@ import (
 // readers is how many batches of reads may be under way.
 const readers = 2
 
-// Config describes one shard server. Either Replicas or Postgres must be set.
+// Config describes one shard server. With neither Replicas nor Postgres, it is a spare.
 type Config struct {
 	Listener   net.Listener
 	Credential *pki.Credential
@@ -38,6 +39,8 @@ type Config struct {
 	Metrics    *metrics.Registry
 	// Register, if set, adds other services to the server.
 	Register func(*rpc.Server)
+	// Announce, if set, is called before the server accepts connections. Status is nil on PostgreSQL.
+	Announce func(ctx context.Context, server *rpc.Server, status func() replica.Status)
 
 	// Replicas are the addresses of an embedded shard's servers, and Address is
 	// this one's. Dir holds its data, or a PostgreSQL server's note of its last commit.
@@ -108,13 +111,20 @@ func Run(ctx context.Context, config Config) error {
 		config.Metrics.SetHealth(func() bool { return group.Status().Healthy() })
 	}
 	profiling.Serve(ctx, listener)
+	if config.Announce != nil {
+		var status func() replica.Status
+		if s.forwarder.group != nil {
+			status = s.forwarder.group.Status
+		}
+		config.Announce(ctx, listener, status)
+	}
 	return s.serve(ctx, listener, config.Listener)
 }
 
 func open(config Config, listener *rpc.Server, relay *relay) (engine.Engine, error) {
 	switch {
-	case (config.Postgres == "") == (len(config.Replicas) == 0):
-		return nil, errors.New("a store server needs either replicas or a PostgreSQL connection string")
+	case config.Postgres != "" && len(config.Replicas) > 0:
+		return nil, errors.New("a store server cannot have both replicas and a PostgreSQL connection string")
 	case config.Postgres != "":
 		return postgres.Open(postgres.Config{
 			Connection: config.Postgres, Cluster: config.Credential.Cluster(), NoFailover: config.PostgresNoFailover, Logger: config.Logger,

@@ -27,6 +27,8 @@ type Client struct {
 	// Dialer holds an admin credential.
 	Dialer   *rpc.Dialer
 	Managers []string
+	// Remembered may be later than Managers. Only a bootstrap or a restore ignores it.
+	Remembered Addresses
 	// Patience replaces DefaultPatience.
 	Patience time.Duration
 
@@ -177,7 +179,7 @@ func (c *Client) connect(ctx context.Context, patience time.Duration) (*rpc.Conn
 		ctx, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
 		target := rpc.Target{Role: pki.Manager, Service: Service}
-		managers := newLinks(Finder{Dialer: c.Dialer, Target: target, Managers: func() []string { return c.Managers }})
+		managers := newLinks(Finder{Dialer: c.Dialer, Target: target, Managers: c.everyAddress})
 		found, err := managers.find(ctx, c.link.address, "")
 		managers.close(found.conn, found.carrier)
 		if err != nil {

@@ -15,12 +15,18 @@ import (
 // Bootstrap founds the cluster. Every manager must be running and empty. If it
 // exists already, the error is replica.ErrBootstrapped.
 func (c *Client) Bootstrap(ctx context.Context) error {
+	if err := c.group(pki.Manager, c.Managers).AwaitEmpty(ctx); err != nil {
+		return err
+	}
+	if err := c.checkZones(ctx, c.Managers[0], Proposal{Managers: true, Members: c.Managers}); err != nil {
+		return err
+	}
 	return replica.Bootstrap(ctx, c.Dialer, pki.Manager, c.Managers)
 }
 
 // Replicas asks each manager for its own state. It needs no leader.
 func (c *Client) Replicas(ctx context.Context) []Replica {
-	return Describe(c.group(pki.Manager, c.Managers).Statuses(ctx))
+	return Describe(c.group(pki.Manager, c.members()).Statuses(ctx))
 }
 
 // Healthy gives the verdict of replica.Status.Healthy. A server on PostgreSQL is healthy if it reaches its shard's database.
@@ -56,7 +62,11 @@ func (c *Client) Replace(ctx context.Context, old, fresh string) error {
 		return err
 	}
 	// Finding the leader also finds a path to it. If there is none, the group says why.
-	_, _, _ = c.connect(ctx, busyTime)
+	if _, _, err := c.connect(ctx, busyTime); err == nil {
+		if err := c.checkReplacement(ctx, role, members, old, fresh); err != nil {
+			return err
+		}
+	}
 	seatless := false // A PostgreSQL shard's servers form no group.
 	if role == pki.Store {
 		store := kv.NewClient(c.dialer(), 0)
@@ -103,8 +113,8 @@ func (c *Client) Recover(ctx context.Context, dead []string) error {
 // groupOf finds the group with a member at address, or the shard in which that has
 // already given its seat to a successor. For a manager it needs no leader.
 func (c *Client) groupOf(ctx context.Context, address string, successors ...string) (pki.Role, []string, error) {
-	managers := slices.Clone(c.Managers)
-	for _, s := range c.group(pki.Manager, c.Managers).Statuses(ctx) {
+	managers := slices.Clone(c.members())
+	for _, s := range c.group(pki.Manager, c.members()).Statuses(ctx) {
 		for _, member := range s.Members {
 			if !slices.Contains(managers, member.Address) {
 				managers = append(managers, member.Address)

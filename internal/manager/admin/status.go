@@ -18,6 +18,8 @@ type Status struct {
 	Leader   string    `json:"leader"`
 	Serving  uint64    `json:"serving"`
 	Managers []Replica `json:"managers"`
+	// Servers lists every manager and store server, spares included.
+	Servers []Server `json:"servers,omitempty"`
 	// Standby is the version that is kept warm for a rollback, or 0.
 	Standby uint64 `json:"standby,omitempty"`
 	// Stores is nil until a shard has been added.
@@ -65,6 +67,7 @@ func (s Status) ModuleReplicas() map[string]int {
 // Replica is one member of the managers' group, or of a shard's.
 type Replica struct {
 	Address string `json:"address"`
+	Zone    string `json:"zone,omitempty"`
 	// State is "leader", "follower", "catching up", "empty" or "unreachable".
 	State string `json:"state"`
 	// Release is the release of Placewell that it runs, if that is known.

@@ -17,8 +17,8 @@ import (
 type Engine interface {
 	// Describe works even if the server cannot serve.
 	Describe(ctx context.Context) (kv.Description, error)
-	// Found sets up a new shard. It does nothing to an existing one.
-	Found(ctx context.Context) error
+	// Found sets up a new shard of the given servers. It does nothing to an existing one.
+	Found(ctx context.Context, servers []string) error
 	// Await returns once this server can run transactions.
 	Await(ctx context.Context) (kv.Description, error)
 	// View runs read on a durable state that holds every transaction committed

@@ -29,7 +29,7 @@ func (c *Client) Probe(ctx context.Context, servers []string) error {
 			return fmt.Errorf("%w: %s already holds a shard", ErrBadMap, address)
 		case d.Database != database:
 			return fmt.Errorf("%w: %s and %s do not use the same database", ErrBadMap, servers[0], address)
-		case database == "" && !SameServers(d.Replicas, servers):
+		case len(d.Replicas) > 0 && !SameServers(d.Replicas, servers):
 			return fmt.Errorf("%w: %s was started with the replicas %v, not %v", ErrBadMap, address, d.Replicas, servers)
 		}
 	}

@@ -98,11 +98,11 @@ func (e *Engine) Describe(context.Context) (kv.Description, error) {
 func (e *Engine) Measure(p metrics.Page) { e.group.Measure(p) }
 
 // Found implements engine.Engine.
-func (e *Engine) Found(ctx context.Context) error {
+func (e *Engine) Found(ctx context.Context, servers []string) error {
 	if status, _ := e.group.Status(); status.Leader != "" {
 		return nil
 	}
-	err := replica.Bootstrap(ctx, e.config.Dialer, pki.Store, e.config.Replicas)
+	err := replica.Operator{Dialer: e.config.Dialer, Role: pki.Store, Members: servers}.Form(ctx)
 	if errors.Is(err, replica.ErrBootstrapped) {
 		return nil
 	}

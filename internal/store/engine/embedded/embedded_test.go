@@ -31,7 +31,7 @@ func openAlone(t *testing.T) *Engine {
 	must.Pass(t, err)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { must.Pass(t, errors.Join(e.Close(), server.Close())) })
-	must.Pass(t, e.Found(t.Context()))
+	must.Pass(t, e.Found(t.Context(), e.config.Replicas))
 	_, err = e.Await(t.Context())
 	must.Pass(t, err)
 	return e

@@ -193,7 +193,7 @@ func (e *Engine) Describe(ctx context.Context) (d kv.Description, err error) {
 }
 
 // Found implements engine.Engine. The first connection makes the tables.
-func (e *Engine) Found(ctx context.Context) error {
+func (e *Engine) Found(ctx context.Context, _ []string) error {
 	_, err := e.Describe(ctx)
 	return err
 }

@@ -102,7 +102,7 @@ func wantRefusal(t *testing.T, e *Engine, reason string) {
 	_, awaited := e.Await(t.Context())
 	_, read := counter(t.Context(), e)
 	for what, err := range map[string]error{
-		"describe": described, "found": e.Found(t.Context()), "await": awaited, "read": read, "write": increment(t.Context(), e),
+		"describe": described, "found": e.Found(t.Context(), nil), "await": awaited, "read": read, "write": increment(t.Context(), e),
 	} {
 		if err == nil || !strings.Contains(err.Error(), reason) {
 			t.Errorf("%s gave %v, want an error about %q", what, err, reason)

@@ -1,0 +1,60 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// managersFiles returns where the command may keep the managers' present addresses: beside the credential or, if that
+// is read-only, in the user's cache. The name depends on the credential's list, so an operator who corrects that is obeyed.
+func managersFiles(c *admin.Client, credential string) []string {
+	sum := sha256.Sum256(fmt.Appendln(nil, c.Dialer.Credential.Cluster(), c.Managers))
+	name := fmt.Sprintf(".placewell-managers-%x.json", sum[:8])
+	paths := []string{filepath.Join(filepath.Dir(credential), name)}
+	if cache, err := os.UserCacheDir(); err == nil {
+		paths = append(paths, filepath.Join(cache, "placewell", name))
+	}
+	return paths
+}
+
+// recallManagers gives the client what rememberManagers saved. A file that is absent or damaged leaves it the credential's list.
+func recallManagers(c *admin.Client, credential string) {
+	for _, path := range managersFiles(c, credential) {
+		var saved admin.Addresses
+		if text, err := os.ReadFile(path); err == nil && json.Unmarshal(text, &saved) == nil {
+			c.Remembered = saved
+		}
+	}
+}
+
+// rememberManagers saves the managers and their spares, so that later commands find them once the first addresses are all gone.
+func rememberManagers(ctx context.Context, c *admin.Client, credential string) error {
+	present, known := c.PresentManagers(ctx), c.Remembered
+	if known.Members == nil {
+		known.Members = c.Managers
+	}
+	if present.Members == nil || kv.SameServers(present.Members, known.Members) && slices.Equal(present.Spares, known.Spares) {
+		return nil
+	}
+	text, err := json.Marshal(present)
+	if err != nil {
+		return err
+	}
+	for _, path := range managersFiles(c, credential) {
+		if err = errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), renameio.WriteFile(path, text, 0o600)); err == nil {
+			break
+		}
+	}
+	return err
+}

@@ -1,0 +1,186 @@
+package e2e
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/trial/local"
+)
+
+// healAfter is short, so a busy host may have members replaced that the test has not killed. Only the results are checked.
+const healAfter = "3s"
+
+// unfounded returns a cluster whose managers are empty and in the given zones, and whose other members are empty and stopped.
+func unfounded(t *testing.T, zones ...string) cluster {
+	c := startEmpty(t, local.Options{Managers: len(zones), ManagerFlags: []string{"--heal-after", healAfter}})
+	for _, m := range c.Members() {
+		m.Kill()
+		must.Pass(t, os.RemoveAll(m.Dir))
+	}
+	for i, m := range c.Managers {
+		c.add(m, "--zone", zones[i])
+	}
+	return c
+}
+
+// spares starts a server in each zone, and tells it nothing else.
+func (c cluster) spares(role string, zones ...string) (spares []*local.Member) {
+	for _, zone := range zones {
+		m := c.NewMember(role, fmt.Sprint(role, "-", zone, "-", len(must.Get(os.ReadDir(c.Dir+"/logs")))), "--zone", zone)
+		if role == "manager" {
+			m.AddFlags("--heal-after", healAfter)
+		}
+		spares = append(spares, c.add(m))
+	}
+	return spares
+}
+
+// awaitStatus waits through any time without a leader.
+func (c cluster) awaitStatus(what string, holds func(status) bool) {
+	c.t.Helper()
+	must.Eventually(c.t, what, func() bool {
+		_, _, err := c.try("status")
+		return err == nil && holds(c.status())
+	})
+}
+
+func (s status) server(m *local.Member) admin.Server {
+	if i := slices.IndexFunc(s.Servers, func(server admin.Server) bool { return server.Address == m.Address }); i >= 0 {
+		return s.Servers[i]
+	}
+	return admin.Server{}
+}
+
+func (c cluster) awaitState(state string, members ...*local.Member) {
+	c.t.Helper()
+	c.awaitStatus(addresses(members...)+" are each a "+state, func(s status) bool {
+		return !slices.ContainsFunc(members, func(m *local.Member) bool { return s.server(m).State != state })
+	})
+}
+
+// awaitLayout waits until the managers and each shard are whole, and in zones that match.
+func (c cluster) awaitLayout(matches func(zones string) bool) {
+	c.t.Helper()
+	c.awaitStatus("every group is whole and in its zones", func(s status) bool {
+		return !slices.ContainsFunc(append(s.Shards, s.Managers), func(group []admin.Replica) bool {
+			var zones []string
+			for _, r := range group {
+				zones = append(zones, r.Zone)
+			}
+			return !settled(group) || !matches(strings.Join(slices.Sorted(slices.Values(zones)), ""))
+		})
+	})
+}
+
+func spread(zones string) bool { return zones == "abc" }
+
+func (c cluster) awaitNotice(kind, text string) {
+	c.t.Helper()
+	c.awaitStatus("a notice says: "+text, func(s status) bool {
+		return slices.ContainsFunc(s.Notices, func(n notice.Notice) bool { return n.Kind == kind && strings.Contains(n.Text, text) })
+	})
+}
+
+func (c cluster) serveProbe() (gateway string) {
+	c.add(c.Machines[0])
+	c.awaitStatus("the machine is up", func(s status) bool { return len(s.Machines) == 1 })
+	c.ok(c.deployment(`greeting = "one"`)...)
+	return c.Machines[0].Gateway
+}
+
+func TestSparesReplaceEveryFirstMemberAndTheOldDisksReturn(t *testing.T) {
+	t.Parallel()
+	c := unfounded(t, "a", "b", "c")
+	stores := c.spares("store", "a", "b", "c")
+	c.ok("bootstrap")
+	c.ok("shard", "form", "1")
+	gateway := c.serveProbe()
+	send(retrying, http.MethodPost, gateway+"/count/kept")
+
+	stores[0].Kill()
+	c.awaitNotice("member_down", "start a spare")
+	later := slices.Concat(c.spares("manager", "a", "b", "c"), c.spares("store", "a", "b", "c"))
+	for i := range 3 {
+		c.Managers[i].Kill()
+		stores[i].Kill()
+		c.awaitState(admin.ServerMember, later[i], later[3+i])
+		c.awaitLayout(spread)
+	}
+	contains(t, c.ok("status"), "member_replaced", "silent store")
+
+	t.Log("members that restart find the managers, though their files list only the dead")
+	for _, m := range []*local.Member{c.Machines[0], later[0], later[3]} {
+		m.Kill()
+		must.Pass(t, m.Start())
+	}
+	c.awaitLayout(spread)
+	awaitGreeting(t, gateway, "one")
+	expect(t, gateway+"/count/kept", "1")
+
+	t.Log("all the first members return at once")
+	first := slices.Concat(c.Managers, stores)
+	for _, m := range first {
+		must.Pass(t, m.Start())
+	}
+	c.awaitState(admin.ServerSpare, first...)
+	for _, m := range c.Managers {
+		if _, since, _ := strings.Cut(logOf(m), "erasing"); since == "" || strings.Contains(since, "leading") {
+			t.Errorf("%s was not erased, or has led since", m.Name)
+		}
+	}
+	c.ok("shard", "form", "2")
+	expect(t, gateway+"/count/kept", "1")
+}
+
+func TestALostZoneIsMendedAndTheLayoutReturns(t *testing.T) {
+	t.Parallel()
+	c := unfounded(t, "a", "b", "c")
+	lost := append(c.spares("store", "c"), c.Managers[2])
+	c.spares("store", "a", "a", "b")
+	c.spares("manager", "b")
+	c.ok("bootstrap")
+	c.ok("shard", "form", "1")
+	c.awaitLayout(spread)
+	for _, m := range lost {
+		m.Kill()
+	}
+	c.awaitNotice("member_down", "silent for 9s")
+	c.awaitLayout(func(zones string) bool { return zones == "aab" || zones == "abb" })
+	for _, m := range lost {
+		must.Pass(t, m.Start())
+	}
+	c.awaitNotice("zone_would_stop_group", "the loss of zone a would stop shard 1")
+	c.awaitLayout(spread)
+}
+
+func TestCommandsRefuseAGroupThatOneZoneWouldStop(t *testing.T) {
+	t.Parallel()
+	c := unfounded(t, "a", "a", "b")
+	stores := c.spares("store", "a", "b", "c", "a")
+	for _, m := range stores {
+		must.Eventually(t, m.Name+" has found the managers", func() bool { return strings.Contains(logOf(c.Managers[0]), "address="+m.Address) })
+	}
+	contains(t, c.fails("bootstrap"), "the loss of zone a would stop")
+	c.Managers[1].Kill()
+	c.add(c.Managers[1], "--zone", "c")
+	c.ok("bootstrap")
+	c.awaitState(admin.ServerSpare, stores...)
+
+	contains(t, c.fails("shard", "add", addresses(stores[0], stores[1], stores[3])), "the loss of zone a would stop")
+	c.ok("shard", "add", addresses(stores[:3]...))
+	contains(t, c.fails("replace", stores[1].Address, stores[3].Address), "the loss of zone a would stop")
+	c.ok("replace", stores[0].Address, stores[3].Address)
+	c.awaitState(admin.ServerSpare, stores[0])
+
+	t.Log("managers that know nothing form no shard beside a store that has data")
+	c.wipe(c.Managers...)
+	c.ok("bootstrap")
+	contains(t, c.fails("shard", "form", "1"), "holds a shard that the managers do not know")
+}

@@ -1,0 +1,180 @@
+// Package presence keeps the leading manager and every manager and store server known to each other.
+//
+// The leader polls each server that it knows of. A poll tells the server who the managers are now, and
+// its answer tells the leader the server's zone and what its replica holds. A server that nobody
+// polls says hello to the managers, which is how they learn of a spare.
+package presence
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/enrol"
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/transport/pki"
+	"github.com/placewell/placewell/internal/transport/rpc"
+)
+
+const (
+	// Service is served by managers and store servers.
+	Service = "presence"
+	// HelloService is served by managers.
+	HelloService = "presence-hello"
+
+	// OpPoll is the op of Service.
+	OpPoll = rpc.Op[Order, Report](1)
+	// OpHello is the op of HelloService. Only the leader answers with more than the zero Order.
+	OpHello = rpc.Op[Report, Order](1)
+
+	// Every is the time between polls or hellos, and the time that each may take.
+	Every = time.Second
+	// forgottenAfter is how long a server goes without a poll before it says hello.
+	forgottenAfter = 3 * Every
+)
+
+// Report is what a server says of itself.
+type Report struct {
+	Address, Zone string
+	// Listed means that it was started with a list of its group's members.
+	Listed bool
+	// Replica is nil on PostgreSQL.
+	Replica *replica.Status
+}
+
+// Order is what the leading manager tells a server. The zero value says nothing.
+type Order struct {
+	Leader string
+	// Managers lists the members of their group, and then their spares.
+	Managers []string
+	// Replaced means that another server has the seat that this one's disk remembers.
+	Replaced bool
+	Erase    *Erase
+}
+
+// Erase tells a replaced server to become a spare. The order may be late, so the server
+// obeys only if it still holds no other group's state, and less of Group's log than Before.
+type Erase struct{ Group, Before uint64 }
+
+// ErrReplaced ends a server whose state is to be erased.
+var ErrReplaced = errors.New("this server has been replaced, and its group is whole without it")
+
+// Agent speaks for one manager or store server. A nil one does nothing.
+type Agent struct {
+	Member enrol.Member
+	Zone   string
+	Listed bool
+	Dialer *rpc.Dialer
+	// Stop ends the server, with the cause ErrReplaced.
+	Stop context.CancelCauseFunc
+
+	status func() replica.Status
+
+	mu     sync.Mutex
+	polled time.Time
+	latest Order
+}
+
+// Start answers polls and says hello until ctx ends. Status is nil on PostgreSQL.
+//
+// Call it before the server accepts connections. It does not return while the leading manager says that
+// the server was replaced, so that the former members of a group cannot return together and elect a leader.
+// If no manager leads, or none answers soon, the server starts.
+func (a *Agent) Start(ctx context.Context, server *rpc.Server, status func() replica.Status) {
+	if a == nil {
+		return
+	}
+	a.status = status
+	mux := rpc.NewMux()
+	OpPoll.Handle(mux, func(_ context.Context, order Order) (Report, error) {
+		a.obey(order)
+		return a.report(), nil
+	})
+	server.Handle(Service, []pki.Role{pki.Manager}, mux.Accept)
+	for status != nil && status().Applied > 0 && a.hello(ctx).Replaced && sleep.For(ctx, Every) {
+		slog.Warn("this server has been replaced; it becomes a spare once its group is whole")
+	}
+	go func() {
+		for ctx.Err() == nil {
+			if a.Leader() == "" {
+				a.hello(ctx)
+			}
+			sleep.For(ctx, Every)
+		}
+	}()
+}
+
+// Leader returns the manager that polls this server, or "" if none has lately.
+func (a *Agent) Leader() string {
+	if a == nil {
+		return ""
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if time.Since(a.polled) > forgottenAfter {
+		return ""
+	}
+	return a.latest.Leader
+}
+
+func (a *Agent) report() Report {
+	r := Report{Address: a.Member.Name, Zone: a.Zone, Listed: a.Listed}
+	if a.status != nil {
+		r.Replica = new(a.status())
+	}
+	return r
+}
+
+func (a *Agent) obey(order Order) {
+	if order.Leader == "" {
+		return
+	}
+	if erase := order.Erase; erase != nil && a.status != nil {
+		if s := a.status(); (s.Group == erase.Group || s.Group == 0) && s.Applied < erase.Before {
+			a.Stop(ErrReplaced)
+		}
+	}
+	a.mu.Lock()
+	changed := !slices.Equal(order.Managers, a.latest.Managers)
+	a.polled, a.latest = time.Now(), order
+	a.mu.Unlock()
+	if changed {
+		if err := a.Member.RememberManagers(order.Managers); err != nil {
+			slog.Warn("cannot save the managers' addresses", "cause", err)
+		}
+	}
+}
+
+// hello tells every manager of this server, and obeys and returns the leader's answer.
+func (a *Agent) hello(ctx context.Context) Order {
+	managers, report := a.Member.Managers(), a.report()
+	answers := make(chan Order, len(managers))
+	for _, address := range managers {
+		go func() {
+			order, _ := a.greet(ctx, address, report) // Another may answer.
+			answers <- order
+		}()
+	}
+	for range managers {
+		if order := <-answers; order.Leader != "" {
+			a.obey(order)
+			return order
+		}
+	}
+	return Order{}
+}
+
+func (a *Agent) greet(ctx context.Context, address string, report Report) (Order, error) {
+	ctx, cancel := context.WithTimeout(ctx, Every)
+	defer cancel()
+	conn, err := a.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: HelloService})
+	if err != nil {
+		return Order{}, err
+	}
+	defer conn.Close()
+	return OpHello.Call(ctx, conn, report)
+}

@@ -1,0 +1,218 @@
+package manager
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/clock"
+	"github.com/placewell/placewell/internal/base/release"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/cluster/presence"
+	"github.com/placewell/placewell/internal/manager/heal"
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/transport/pki"
+)
+
+// forgetAfter is how long a silent server that has no seat stays listed.
+const forgetAfter = 24 * time.Hour
+
+// The healer polls the managers and store servers, and carries out what package heal decides.
+type healer struct {
+	*leaderState
+	// round is the outcome of the latest poll. It is never nil, and is not changed once it is stored.
+	round atomic.Pointer[healingRound]
+	// taken holds the spares that are being seated. An address is added only under stores.editing, so no new shard has it too.
+	taken sync.Map
+	// forming is held from counting the shards until one more has been logged.
+	forming lock
+
+	// Only run uses these.
+	decider       heal.Healer
+	known, logged map[string]knownServer
+	lastUp        map[string]time.Time
+}
+
+type healingRound struct {
+	number  int
+	view    heal.View
+	erase   map[string]heal.Group
+	notices []notice.Notice
+}
+
+func newHealer(r *leaderState, logged map[string]knownServer) *healer {
+	h := &healer{leaderState: r, forming: newLock(), logged: logged, known: map[string]knownServer{}, lastUp: map[string]time.Time{}}
+	h.decider.Delay = cmp.Or(r.HealAfter, heal.DefaultDelay)
+	maps.Copy(h.known, logged)
+	h.round.Store(&healingRound{view: h.look(nil)})
+	return h
+}
+
+func (h *healer) run() {
+	for next := time.Now(); sleep.For(h.ctx, time.Until(next)); {
+		next = time.Now().Add(presence.Every)
+		h.step()
+	}
+}
+
+func (h *healer) step() {
+	last := h.round.Load()
+	for address, greeter := range h.directory.greeters() {
+		greeter.Former = h.known[address].Former
+		h.known[address] = greeter
+	}
+	plain := h.order(last.view)
+	view := h.look(h.directory.poll(h.ctx, h.known, func(address string) presence.Order {
+		order := plain
+		if from, erase := last.erase[address]; erase {
+			order.Erase = &presence.Erase{Group: from.ID, Before: from.Applied}
+		}
+		return order
+	}))
+	view.Paused = h.paused(view)
+	if h.confirm(h.ctx) != nil {
+		return // A manager that is cut off must not take that for the silence of others.
+	}
+	plan := h.decider.Step(clock.Now(), view)
+	h.round.Store(&healingRound{last.number + 1, view, plan.Erase, healingNotices(view, plan.Down, last.notices)})
+	h.remember(view)
+	for _, move := range plan.Moves {
+		h.jobs.Go(func() { h.move(move) })
+	}
+}
+
+// look builds a view from a poll's reports. Members that were not known are polled from the next round on.
+func (h *healer) look(reports map[string]*presence.Report) heal.View {
+	own, _ := h.group.Status()
+	managers := describeGroup("managers", h.members(), own)
+	managers.Managers = true
+	view := heal.View{Servers: map[string]heal.Server{}, Groups: []heal.Group{managers}, Paused: true}
+	if shards := h.stores.shards.Load(); shards != nil {
+		for i, servers := range shards.Shards {
+			view.Groups = append(view.Groups, describeShard(i, servers, reports))
+		}
+	}
+	for _, g := range view.Groups {
+		for _, m := range g.Members {
+			known := h.known[m.Address]
+			known.Manager, known.Former = g.Managers, cmp.Or(g.ID, known.Former)
+			h.known[m.Address] = known
+		}
+	}
+	for address, known := range h.known {
+		view.Servers[address] = describeServer(address, known, reports[address])
+	}
+	for _, n := range h.fleet.Snapshot().Nodes {
+		if n.Up && !slices.Contains(view.NodeZones, n.Machine.Zone) {
+			view.NodeZones = append(view.NodeZones, n.Machine.Zone)
+		}
+	}
+	return view
+}
+
+// paused reports whether some member runs an earlier release, or the store waits for an operator.
+// A store server of such a release answers no poll, so this marks it as up in the view.
+func (h *healer) paused(view heal.View) bool {
+	ctx, cancel := context.WithTimeout(h.ctx, presence.Every/4)
+	defer cancel()
+	var asking sync.WaitGroup
+	var earlier sync.Map
+	for _, address := range h.stores.servers() {
+		if !view.Servers[address].Up {
+			asking.Go(func() {
+				if runs, err := h.stores.client.Release(ctx, address); err == nil {
+					earlier.Store(address, runs < release.Current)
+				}
+			})
+		}
+	}
+	asking.Wait()
+	topology := h.stores.topology.Load()
+	paused := !h.upgraded() || topology == nil || topology.Fault() != ""
+	for address, server := range view.Servers {
+		if old, answered := earlier.Load(address); answered {
+			server.Up, server.Reserved = true, true
+			view.Servers[address], paused = server, paused || old.(bool)
+		}
+	}
+	for _, n := range h.fleet.Snapshot().Nodes {
+		paused = paused || n.Up && n.Machine.Release < release.Current
+	}
+	return paused
+}
+
+// remember logs the servers, if they have changed.
+func (h *healer) remember(view heal.View) {
+	for address, s := range view.Servers {
+		seated := view.GroupOf(address) != ""
+		if s.Up || seated || h.lastUp[address].IsZero() {
+			h.lastUp[address] = time.Now()
+		}
+		if s.Up && !seated && !s.Reserved && s.Holds == 0 {
+			s.Former = 0
+		}
+		h.known[address] = knownServer{s.Manager, s.Zone, s.Former}
+		if time.Since(h.lastUp[address]) > forgetAfter {
+			delete(h.known, address)
+			delete(h.lastUp, address)
+		}
+	}
+	if h.upgraded() && !maps.Equal(h.known, h.logged) && h.commit(serversKey.Set(h.known)) == nil {
+		h.logged = maps.Clone(h.known)
+	}
+}
+
+// order returns what every server is told.
+func (h *healer) order(view heal.View) presence.Order {
+	return presence.Order{Leader: h.Address, Managers: slices.Concat(view.Groups[0].Addresses(), view.Spares(true))}
+}
+
+// answerHello tells a server that starts with a state whether it has been replaced.
+func (h *healer) answerHello(address string, s heal.Server) presence.Order {
+	view := h.round.Load().view
+	order := h.order(view)
+	if from, erase := view.Replaced(address, s); from != nil && s.Applied > 0 {
+		order.Replaced = true
+		if erase {
+			order.Erase = &presence.Erase{Group: from.ID, Before: from.Applied}
+		}
+	}
+	return order
+}
+
+// move gives a seat to a spare, as `placewell replace` does. The copy then goes on by itself, and the shard map follows the shard.
+func (h *healer) move(move heal.Move) {
+	h.stores.editing.Lock()
+	_, taken := h.taken.LoadOrStore(move.To, true)
+	listed := slices.Contains(h.stores.servers(), move.To)
+	h.stores.editing.Unlock()
+	if taken {
+		return
+	}
+	defer h.taken.Delete(move.To)
+	if listed {
+		return
+	}
+	kind, why := "member_moved", "so that the loss of one zone cannot stop it"
+	if move.Dead {
+		kind, why = "member_replaced", "which is dead"
+	}
+	text := fmt.Sprintf("%s: %s takes the seat of %s, %s", move.Group.Name, move.To, move.From, why)
+	h.Logger.Warn(text)
+	h.notices.Record(notice.Subject{Kind: kind}, text)
+	group := replica.Operator{Dialer: h.Dialer, Role: pki.Store, Members: move.Group.Addresses()}
+	if move.Group.Managers {
+		group.Role = pki.Manager
+	}
+	ctx, cancel := context.WithTimeout(h.ctx, heal.MoveTime)
+	defer cancel()
+	if err := group.Replace(ctx, move.From, move.To); err != nil {
+		h.Logger.Info("a spare has yet to catch up, or to get its seat", "spare", move.To, "cause", err)
+	}
+}

@@ -1,0 +1,183 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/cluster/notice"
+	"github.com/placewell/placewell/internal/cluster/presence"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/manager/heal"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// downAfter is how long a member is silent before a notice names it. A restart takes less.
+const downAfter = 10 * time.Second
+
+// healingNotices names the silent members, and the groups that one zone's loss would stop. They
+// are kept off the leader's board, where those of one lost zone would leave room for nothing else.
+func healingNotices(view heal.View, down []heal.Down, before []notice.Notice) (notices []notice.Notice) {
+	raise := func(kind, about, text string) {
+		n := notice.Notice{Subject: notice.Subject{Kind: kind, Machine: about}, Text: text, Since: time.Now()}
+		if at := slices.IndexFunc(before, func(old notice.Notice) bool { return old.Subject == n.Subject }); at >= 0 {
+			n.Since = before[at].Since
+		}
+		notices = append(notices, n)
+	}
+	for _, d := range down {
+		if d.For >= min(downAfter, d.Delay/2) {
+			raise("member_down", d.Address, fmt.Sprintf("this member of %s does not answer; %s", groupName(d.Group), advise(d)))
+		}
+	}
+	for _, g := range view.Groups {
+		if zone, excess := view.Exposure(g.Addresses(), g.Database); excess > 0 && view.Zoned() {
+			advice := "start a spare in a zone where it has fewer members, and one moves there"
+			if g.Database || len(g.Members) == 1 {
+				advice = "it needs servers in other zones, and no spare can mend that"
+			}
+			raise("zone_would_stop_group", g.Name, fmt.Sprintf("the loss of zone %s would stop %s; %s", zone, groupName(g), advice))
+		}
+	}
+	return notices
+}
+
+func groupName(g heal.Group) string {
+	if g.Managers {
+		return "the managers"
+	}
+	return g.Name
+}
+
+func advise(d heal.Down) string {
+	switch {
+	case d.Group.Database:
+		return "start it again, or start another on the same database and run `placewell replace`"
+	case d.Obstacle == heal.NoMajority:
+		return "no spare can help a group that does not serve, so start it again, or see `placewell recover --help`"
+	case d.Obstacle == heal.Paused:
+		return "start it again or run `placewell replace`, since healing waits for an upgrade, or for the store's problem to be mended"
+	case d.Obstacle == heal.NoSpare:
+		return "start it again, or start a spare, which takes its seat"
+	}
+	return fmt.Sprintf("a spare takes its seat once it has been silent for %v", d.Delay)
+}
+
+// servers lists the managers and store servers for a status.
+func (h *healer) servers() (servers []admin.Server) {
+	view := h.round.Load().view
+	spares := slices.Concat(view.Spares(true), view.Spares(false))
+	for _, address := range slices.Sorted(maps.Keys(view.Servers)) {
+		known := view.Servers[address]
+		s := admin.Server{Address: address, Role: "store", Zone: known.Zone, Group: view.GroupOf(address), State: admin.ServerUnused}
+		if known.Manager {
+			s.Role = "manager"
+		}
+		switch {
+		case !known.Up:
+			s.State = admin.ServerSilent
+		case s.Group != "":
+			s.State = admin.ServerMember
+		case slices.Contains(spares, address):
+			s.State = admin.ServerSpare
+		}
+		servers = append(servers, s)
+	}
+	return servers
+}
+
+// checkZones answers admin.OpCheckZones. It needs no leader, since it comes before a bootstrap.
+func (m *manager) checkZones(ctx context.Context, p admin.Proposal) (none struct{}, _ error) {
+	view, asked := heal.View{Servers: map[string]heal.Server{}}, m.directory.greeters()
+	if r := m.leaderState.Load(); r != nil {
+		known := r.healer.round.Load().view
+		view.NodeZones = known.NodeZones
+		maps.Copy(view.Servers, known.Servers)
+	}
+	for _, address := range p.Members {
+		asked[address] = knownServer{Manager: p.Managers}
+	}
+	database := false
+	for address, report := range m.directory.poll(ctx, asked, func(string) presence.Order { return presence.Order{} }) {
+		view.Servers[address] = describeServer(address, asked[address], report)
+		database = database || report.Replica == nil && slices.Contains(p.Members, address)
+	}
+	if !view.Zoned() {
+		return none, nil
+	}
+	for _, address := range p.Members {
+		if !view.Servers[address].Up && !slices.Contains(p.Present, address) {
+			return none, outcome.Refused("%s must be running and known by that address, and does not say which zone it is in", address)
+		}
+	}
+	// A group that is exposed already can still be repaired.
+	_, before := view.Exposure(p.Present, database)
+	if zone, excess := view.Exposure(p.Members, database); excess > before {
+		return none, fmt.Errorf("the loss of zone %s would stop a group of %s; choose servers in other zones", zone, strings.Join(p.Members, ","))
+	}
+	return none, nil
+}
+
+// checkNewShard refuses servers that one zone's loss would stop, or that are being seated elsewhere. The caller holds s.editing.
+func (s *stores) checkNewShard(ctx context.Context, servers []string) error {
+	for _, address := range servers {
+		if _, taken := s.leaderState.healer.taken.Load(address); taken {
+			return outcome.Refused("the spare %s is being given a seat in another shard", address)
+		}
+	}
+	_, err := s.leaderState.checkZones(ctx, admin.Proposal{Members: servers})
+	return err
+}
+
+// formShards answers admin.OpFormShards. It starts to add at most one shard.
+func (r *leaderState) formShards(ctx context.Context, want int) (admin.Forming, error) {
+	if err := r.requireUpgraded("forming shards from spares"); err != nil {
+		return admin.Forming{}, err
+	}
+	if want < 1 || want > kv.MaxShards {
+		return admin.Forming{}, fmt.Errorf("a store has 1 to %d shards, not %d", kv.MaxShards, want)
+	}
+	// Two commands at once must not both add the last shard.
+	r.healer.forming.Lock()
+	defer r.healer.forming.Unlock()
+	topology, err := r.stores.discover(ctx)
+	if err != nil {
+		return admin.Forming{}, err
+	}
+	var shards [][]string
+	if topology.Map != nil {
+		shards = topology.Map.Shards
+	}
+	round, have := r.healer.round.Load(), len(shards)
+	switch {
+	case topology.Fault() != "":
+		return admin.Forming{}, errors.New(topology.Fault())
+	case have > 0 && topology.Map.Moving:
+		return admin.Forming{Shards: have - 1, Waiting: fmt.Sprintf("shard %d (%s) is getting its share of the data", have, strings.Join(shards[have-1], ","))}, nil
+	case have >= want:
+		return admin.Forming{Shards: have}, nil
+	case round.number < firstRounds || len(round.view.Groups) != 1+have:
+		return admin.Forming{Shards: have, Waiting: "the managers are finding the spares"}, nil
+	}
+	for address, s := range round.view.Servers {
+		if have == 0 && !s.Manager && s.Applied > 0 {
+			return admin.Forming{}, fmt.Errorf("%s holds a shard that the managers do not know; to use its store, run `placewell shard add` "+
+				"with that shard's addresses, and otherwise stop it or start it empty", address)
+		}
+	}
+	servers := round.view.NewShard()
+	if servers == nil {
+		return admin.Forming{Shards: have, Waiting: fmt.Sprintf("shard %d needs %d spare store servers, in different zones if there are three; the spares are %v",
+			have+1, heal.ShardSize, round.view.Spares(false))}, nil
+	}
+	_, err = r.stores.add(ctx, servers)
+	return admin.Forming{Shards: have, Waiting: fmt.Sprintf("shard %d (%s) is getting its share of the data", have+1, strings.Join(servers, ","))}, err
+}
+
+// firstRounds is how many polls it takes a leader to hear from every server that runs.
+const firstRounds = 3
