@@ -1,6 +1,45 @@
 package placewell
 
-import "github.com/placewell/placewell/internal/base/outcome"
+import (
+	"reflect"
+
+	"github.com/placewell/placewell/internal/agent/travel"
+	"github.com/placewell/placewell/internal/base/outcome"
+)
+
+// Sentinel declares an error that callers look for with errors.Is, and returns it.
+// Call it for a package-level variable, beside the contracts that return the error:
+//
+//	var ErrNoCustomer = placewell.Sentinel(errors.New("no such customer"))
+//	var _ = placewell.Sentinel(redis.Nil) // another package's
+//
+// An error crosses a call as its text and as what is declared. If errors.Is is asked about
+// an undeclared error that the original may have matched, it panics and says what to write.
+// The errors of Placewell, and the common ones of the standard library, are declared already.
+func Sentinel[E error](err E) E {
+	travel.DeclareSentinel(err)
+	return err
+}
+
+// ErrorType declares a type that callers look for with errors.As, which then gives a copy.
+// It is an error at start-up unless E is an error that is valid as a method's result.
+//
+//	var _ = placewell.ErrorType[*SoldOut]()
+//
+// An interface is found through the declared types that implement it. E need be
+// an interface only to have errors that have their own As method asked for one.
+func ErrorType[E any]() struct{} {
+	travel.DeclareType(reflect.TypeFor[E]())
+	return struct{}{}
+}
+
+// ErrorTypeOf is ErrorType for a type that its package does not export.
+//
+//	var _ = placewell.ErrorTypeOf(status.Error(codes.Unknown, "")) // gRPC's
+func ErrorTypeOf(example error) struct{} {
+	travel.DeclareType(reflect.TypeOf(example))
+	return struct{}{}
+}
 
 var (
 	// ErrRefused matches the error of a call or table operation that provably

@@ -26,7 +26,8 @@ func (c Contract[A, R]) Name() string { return c.method.Name }
 // method sees its deadline, cancellation and Metadata, and no other value.
 //
 // The error is the method's own, or matches ErrRefused, ErrUnknown, ErrPanicked or
-// ErrRecursion, or says that a value has a cycle or is too large to send.
+// ErrRecursion, or says that a value has a cycle or is too large to send. The method's
+// own is a copy, in which errors.Is and errors.As find what Sentinel and ErrorType declare.
 func (c Contract[A, R]) Call(ctx context.Context, arg A) (R, error) {
 	return agent.Call[A, R](ctx, c.method, arg)
 }

@@ -1,5 +1,7 @@
 # Errors across processes
 
+**Superseded** by [declared errors](declared-errors.md). This mechanism has been deleted.
+
 **Problem.** `errors.Is` and `errors.As` must give the same answers whether a call was local or remote, with nothing to register.
 
 **One path.** A local error is taken apart just as a remote one is. So whatever is lost, such as `==` or a field that cannot travel, is lost

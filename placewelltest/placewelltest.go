@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"net/http/httptest"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/placewell/placewell"
@@ -95,7 +96,8 @@ func Start(t testing.TB, layout Layout, config Config) *Program {
 	p := &Program{t: t, faults: newFaults(program.Description.Methods, config.Seed)}
 	box, err := onebox.Start(t.Context(), onebox.Config{
 		Program: program, Settings: values, Intercept: p.faults.intercept,
-		Divert: &agent.Diversion{Armed: &p.faults.armed, Wants: p.faults.divert},
+		Divert:     &agent.Diversion{Armed: &p.faults.armed, Wants: p.faults.divert},
+		Undeclared: failer(t),
 	}, first)
 	if err != nil {
 		t.Fatal(err)
@@ -123,6 +125,24 @@ func Start(t testing.TB, layout Layout, config Config) *Program {
 		server.Close()
 	})
 	return p
+}
+
+// failer returns a function that fails the test, and does nothing once the test is over.
+func failer(t testing.TB) func(error) {
+	var mu sync.Mutex
+	over := false
+	t.Cleanup(func() {
+		mu.Lock()
+		defer mu.Unlock()
+		over = true
+	})
+	return func(problem error) {
+		mu.Lock()
+		defer mu.Unlock()
+		if !over {
+			t.Error(problem)
+		}
+	}
 }
 
 // withFakes returns copies of the modules without the faked methods, and a

@@ -18,8 +18,10 @@ type Hold struct {
 	Count int
 }
 
-// SoldOut is Reserve's error when too few are left.
+// SoldOut is Reserve's error when too few are left. It is declared, so that callers find it with errors.As.
 type SoldOut struct{ Left int }
+
+var _ = placewell.ErrorType[SoldOut]()
 
 func (e SoldOut) Error() string { return fmt.Sprintf("only %d left", e.Left) }
 

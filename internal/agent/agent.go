@@ -20,7 +20,6 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/agent/timing"
 	"github.com/placewell/placewell/internal/agent/traffic"
-	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/failure"
 	"github.com/placewell/placewell/internal/cluster/notice"
@@ -47,6 +46,8 @@ type Config struct {
 	Failures *failure.Book
 	// Divert is for tests, and may be nil.
 	Divert *Diversion
+	// Undeclared, if set, is told of each missing declaration of an error.
+	Undeclared func(problem error)
 	// Yield makes modules that start before the cut take their memory at an even pace, and later
 	// ones give way to requests. It is for an agent that has its process to itself.
 	Yield bool
@@ -105,7 +106,6 @@ type method struct {
 
 // New returns an agent that has no lease and runs no module.
 func New(config Config) *Agent {
-	travel.NoteSentinels()
 	program := config.Program
 	a := &Agent{
 		config: config, methods: make([]method, len(program.Bindings)), byID: make([]*method, len(decl.Declared())),

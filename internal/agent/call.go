@@ -34,7 +34,7 @@ func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (result R, err e
 	}
 	if !b.FlatArg && c.replica != nil {
 		if arg, err = b.Arg.Copy(arg); err != nil {
-			return result, b.BadArg(err)
+			return result, travel.Copy(b.BadArg(err), c.scope)
 		}
 	}
 	switch f := c.enter(); {
@@ -72,7 +72,7 @@ func run[A, R any](c *callState, f *frame, b *decl.Bound[A, R], arg A) (result R
 		}
 	}
 	if err != nil {
-		err = travel.Copy(err)
+		err = travel.Copy(err, c.scope)
 	}
 	c.returned = true
 	return result, err

@@ -210,7 +210,7 @@ func (c *callState) leave(err *error) {
 }
 
 func (c *callState) panicked(err *error, value any) {
-	*err = travel.Copy(c.scope.frame(c.site.To, c.depth).panicked(c.site.Contract.Name, value))
+	*err = travel.Copy(c.scope.frame(c.site.To, c.depth).panicked(c.site.Contract.Name, value), c.scope)
 }
 
 // awaitLocalCalls returns once none runs in a module whose replica is withdrawn.

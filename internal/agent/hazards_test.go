@@ -31,7 +31,7 @@ func (v touchy) MarshalText() ([]byte, error) { return []byte(v.Text[1:]), nil }
 func (v *touchy) UnmarshalText([]byte) error  { v.hook = nil; return errRejected }
 
 var (
-	errRejected = errors.New("rejected")
+	errRejected = placewell.Sentinel(errors.New("rejected"))
 	picky       = placewell.Method[touchy, int]("picky.Run")
 )
 

@@ -44,7 +44,7 @@ func (c *chain) enter(method int) (repeated bool) {
 	return repeated
 }
 
-// runawayError says which bound a recursion passed. Its field is exported so that it travels.
+// runawayError says which bound a recursion passed.
 type runawayError struct{ Reason string }
 
 func (e runawayError) Error() string { return outcome.ErrRecursion.Error() + ": " + e.Reason }

@@ -37,7 +37,7 @@ func callRemote[A, R any](c *callState, b *decl.Bound[A, R], key string, arg A) 
 	request.B = c.appendHeader(request.B)
 	headerSize := len(request.B)
 	if request.B, err = b.Arg.Append(request.B, &arg); err != nil {
-		return result, b.BadArg(err)
+		return result, travel.Copy(b.BadArg(err), c.scope)
 	}
 	sent, room := request.B, request // a small reply follows the request in its buffer
 	to.request.note(sent)
@@ -52,7 +52,7 @@ func callRemote[A, R any](c *callState, b *decl.Bound[A, R], key string, arg A) 
 	to.reply.note(reply)
 	c.site.Edge.SampleBytes(len(sent) - headerSize + len(reply))
 	if err := b.Result.Decode(reply, &result); err != nil {
-		return result, b.BadResult(err)
+		return result, travel.Copy(b.BadResult(err), c.scope)
 	}
 	return result, nil
 }
@@ -122,10 +122,13 @@ func (s *scope) send(target route.Target, request []byte, room *buffer.Buffer, t
 		s.request.ranAway.Store(true)
 		a.recursions.halt(s.request.chain.tree)
 	}
+	if flags&replyUndeclared != 0 {
+		s.request.failUndeclared(errUndeclaredElsewhere)
+	}
 	if flags&replyError == 0 {
 		return body, "", nil
 	}
-	theirs, err := travel.Decode(body)
+	theirs, err := travel.Decode(body, s)
 	if err != nil {
 		return nil, "", outcome.Unknown("%w", err)
 	}

@@ -41,8 +41,9 @@ type request struct {
 	// mayResume is set once the handler has its settle token. The program may then finish the work
 	// later, so the client is never told that it has stopped.
 	mayResume atomic.Bool
-	// failure is set by Fail.
-	failure atomic.Pointer[error]
+	// failure is set by Fail, and with undeclared once its work has met a missing declaration of an error.
+	failure    atomic.Pointer[error]
+	undeclared atomic.Bool
 	// handler is the frame of its HTTP handler, if that runs here. Only that frame has the
 	// exchange's values, since a method in another process would not.
 	handler  *frame

@@ -83,13 +83,16 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	case end.lapsed:
 		return nil, a.locate(outcome.Unknown("the process lost its lease while it ran %s", m.name))
 	case end.err != nil:
-		result, flags = travel.Append(reply, a.locate(end.err)), replyError
+		result, flags = travel.Append(reply, a.location(), end.err), replyError
 	}
 	if end.unknown {
 		flags |= replySawUnknown
 	}
 	if end.ranAway {
 		flags |= replyRanAway
+	}
+	if served.scope.request.undeclared.Load() {
+		flags |= replyUndeclared
 	}
 	m.reply.note(result)
 	if h.timed {
@@ -101,10 +104,18 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 // locate makes an error that leaves the process name its machine, if the program
 // tells causes. A cause then lists every machine that its failure passed through.
 func (a *Agent) locate(err error) error {
-	if !a.config.Program.Description.TellCauses || a.config.Machine == "" {
+	if a.location() == "" {
 		return err
 	}
-	return fmt.Errorf("on %s: %w", a.config.Machine, err)
+	return fmt.Errorf("%s%w", a.location(), err)
+}
+
+// location is what locate puts before an error's text.
+func (a *Agent) location() string {
+	if !a.config.Program.Description.TellCauses || a.config.Machine == "" {
+		return ""
+	}
+	return "on " + a.config.Machine + ": "
 }
 
 // ending is how admitted work ended.

@@ -38,6 +38,7 @@ const (
 	replyError = 1 << iota
 	replySawUnknown
 	replyRanAway
+	replyUndeclared
 )
 
 var errBadHeader = errors.New("malformed call")

@@ -1,4 +1,6 @@
-# Open in part: an error's map under another lock could still crash its process
+# An error's map under another lock could still crash its process
+
+**Closed** by [declared errors](../declared-errors.md), which deleted the mechanism described below. The test is now `TestAnUndeclaredErrorIsNeitherReadNorLocked`.
 
 - **Found by:** a model trying to break [the fix](error-with-nested-guarded-map-crashes.md).
 - **How it showed:** A goroutine overwrote the entries of a `map[string]any` with values of several types. After millions of calls the process died

@@ -1,5 +1,7 @@
 # A fresh error matched a sentinel with its text
 
+**Closed** by [declared errors](../declared-errors.md), which deleted the mechanism described below. The test is now `TestAFreshErrorDoesNotMatchASentinelWithItsText`.
+
 - **Found by:** a model, while fixing [two sentinels with one text](sentinels-with-one-text-match.md).
 - **How it showed:** After a call, `errors.Is` took a new `fmt.Errorf` for a package's sentinel that had the same text.
 - **Cause:** Two errors were told apart by their variables only if both had some. Each process listed its variables at its own first error, so an

@@ -1,4 +1,6 @@
-# Open: an error whose mutex is held for over 50 ms can crash its process
+# An error whose mutex is held for over 50 ms can crash its process
+
+**Closed** by [declared errors](../declared-errors.md), which deleted the mechanism described below. The test is now `TestAnUndeclaredErrorIsNeitherReadNorLocked`.
 
 - **Found by:** a model trying to break [the fix for cloned values](error-copy-adds-element-to-locked-list.md), which brought it back. v0.5.0 has it too.
 - **How it shows:** A writer held an error's mutex for 100 ms at a time, and changed the map of a field that marshals itself. The process died about 40 times in 30 s.

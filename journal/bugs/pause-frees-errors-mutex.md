@@ -1,4 +1,6 @@
-# Open: a pause frees an error's mutex in the middle of its copy
+# A pause frees an error's mutex in the middle of its copy
+
+**Closed** by [declared errors](../declared-errors.md), which deleted the mechanism described below. The test is now `TestAnUndeclaredErrorIsNeitherReadNorLocked`.
 
 - **Found by:** a model trying to break [the fix for cloned values](error-copy-adds-element-to-locked-list.md), which caused it.
 - **How it shows:** After a pause of 1.2 s, a map that always sums to 2,000 arrived with another sum. That took from 1 to 37 pauses.

@@ -133,33 +133,19 @@ func ForType(t reflect.Type) (*Dynamic, error) {
 // Flat reports whether assignment is already a full copy of a value.
 func (d *Dynamic) Flat() bool { return d.program.flat() }
 
-// Append adds the encoding of v to buf. It must be addressable and of the codec's type, and its methods run on v itself.
-func (d *Dynamic) Append(buf []byte, v reflect.Value) ([]byte, error) {
-	return encode(buf, d.program, v.Addr().UnsafePointer())
+// Encode returns the encoding of v, which must be of the codec's type. Each value
+// of type error within it is encoded by appendError, in place of its delegate.
+func (d *Dynamic) Encode(v any, appendError func(buf []byte, err error) ([]byte, error)) ([]byte, error) {
+	box := reflect.New(d.program.typ)
+	box.Elem().Set(reflect.ValueOf(v))
+	return encodeWith(nil, d.program, box.UnsafePointer(), customOf(appendError, nil))
 }
 
-// Decode returns the value that data encodes.
-func (d *Dynamic) Decode(data []byte) (any, error) {
+// Decode returns the value that Encode made data from. Its errors are what decodeError makes of appendError's bytes.
+func (d *Dynamic) Decode(data []byte, decodeError func(data []byte) (error, error)) (any, error) {
 	box := reflect.New(d.program.typ)
-	if err := decode(data, d.program, box.UnsafePointer()); err != nil {
+	if err := decodeWith(data, d.program, box.UnsafePointer(), customOf(nil, decodeError)); err != nil {
 		return nil, err
 	}
 	return box.Elem().Interface(), nil
-}
-
-// Copy returns a value that shares nothing mutable with v.
-func (d *Dynamic) Copy(v any) (any, error) {
-	box := d.box(v)
-	if err := detach(d.program, box.UnsafePointer()); err != nil {
-		return nil, err
-	}
-	return box.Elem().Interface(), nil
-}
-
-func (d *Dynamic) box(v any) reflect.Value {
-	box := reflect.New(d.program.typ)
-	if v != nil {
-		box.Elem().Set(reflect.ValueOf(v))
-	}
-	return box
 }

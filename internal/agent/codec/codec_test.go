@@ -217,20 +217,18 @@ func TestDynamicAndDelegated(t *testing.T) {
 	type failure struct {
 		Cause reason
 		Codes []int
+		Err   error
 	}
-	sent := &failure{because(strings.Repeat("long ", 100)), []int{7}}
+	codec.Delegate(func([]byte, error) ([]byte, error) { return nil, errors.ErrUnsupported }, nil)
+	sent := &failure{because(strings.Repeat("long ", 100)), []int{7}, errors.New("own way")}
 	c, err := codec.ForType(reflect.TypeOf(sent))
 	if err != nil {
 		t.Fatal(err)
 	}
-	data, appendErr := c.Append(nil, reflect.ValueOf(&sent).Elem())
-	remote, decodeErr := c.Decode(data)
-	local, copyErr := c.Copy(sent)
-	if err := errors.Join(appendErr, decodeErr, copyErr); err != nil {
-		t.Fatal(err)
-	}
-	if !reflect.DeepEqual(remote, sent) || !reflect.DeepEqual(local, sent) || local == any(sent) {
-		t.Errorf("got %v and %v, want copies of %v", remote, local, sent)
+	data, encodeErr := c.Encode(sent, func(buf []byte, err error) ([]byte, error) { return append(buf, err.Error()...), nil })
+	got, decodeErr := c.Decode(data, func(data []byte) (error, error) { return errors.New(string(data)), nil })
+	if err := errors.Join(encodeErr, decodeErr); err != nil || !reflect.DeepEqual(got, sent) {
+		t.Errorf("got %v and %v, want a copy of %v", got, err, sent)
 	}
 }
 

@@ -57,16 +57,12 @@ func delegated(t reflect.Type) *custom {
 	return timeCustom(t)
 }
 
-// Opaque reports whether a t travels, or may travel, by a rule of its own and not
-// field by field: as a time, a protobuf message, or through its methods.
-func Opaque(t reflect.Type) bool {
-	return delegated(t) != nil || marshaller(t) != nil || t.Kind() == reflect.Struct && isProtobuf(t)
-}
-
-// NeedsMethods reports whether a t travels by its own methods because its fields cannot. Nothing else then reads it.
-func NeedsMethods(t reflect.Type) bool {
-	c := compiler{programs: map[reflect.Type]*program{}, plain: true}
-	return delegated(t) == nil && marshaller(t) != nil && c.emitStructure(newProgram(t), t, 0, "") != nil
+// customOr returns errors if that is set and the op is for a value of type error, and otherwise the op's own custom.
+func (o *op) customOr(errors *custom) *custom {
+	if errors != nil && o.typ == reflect.TypeFor[error]() {
+		return errors
+	}
+	return o.custom
 }
 
 type binaryValue interface {

@@ -23,14 +23,18 @@ type decoder struct {
 	chunk       []byte
 	used        int
 	stringBytes int
+	// errors is as in an encoder.
+	errors *custom
 }
 
 // decode fills v, which must be zero.
-func decode(data []byte, p *program, v unsafe.Pointer) error {
+func decode(data []byte, p *program, v unsafe.Pointer) error { return decodeWith(data, p, v, nil) }
+
+func decodeWith(data []byte, p *program, v unsafe.Pointer, errors *custom) error {
 	if len(data) > MaxSize {
 		return ErrTooLarge
 	}
-	d := decoder{data: data, unclaimed: len(data)}
+	d := decoder{data: data, unclaimed: len(data), errors: errors}
 	if p.strings {
 		if header, ok := d.take(headerSize); ok {
 			d.stringBytes = min(int(binary.LittleEndian.Uint32(header)), len(data))
@@ -137,7 +141,7 @@ func (d *decoder) leaf(o *op, at unsafe.Pointer) {
 		d.variant(o, at)
 	case opCustom:
 		if data, ok := d.take(d.number()); ok && d.err == nil {
-			if err := o.custom.decode(data, at); err != nil {
+			if err := o.customOr(d.errors).decode(data, at); err != nil {
 				d.fail(fmt.Errorf("%w: %s: %w", ErrCorrupt, o.typ, err))
 			}
 		}

@@ -16,10 +16,16 @@ type encoder struct {
 	// limit is the length that the buffer may reach.
 	limit       int
 	stringBytes int
+	// errors, if set, moves the values of type error in place of their delegate.
+	errors *custom
 }
 
 func encode(buf []byte, p *program, v unsafe.Pointer) ([]byte, error) {
-	e := encoder{limit: len(buf) + MaxSize}
+	return encodeWith(buf, p, v, nil)
+}
+
+func encodeWith(buf []byte, p *program, v unsafe.Pointer, errors *custom) ([]byte, error) {
+	e := encoder{limit: len(buf) + MaxSize, errors: errors}
 	out := buf
 	if p.strings {
 		out = binary.LittleEndian.AppendUint32(out, 0)
@@ -151,7 +157,7 @@ func (e *encoder) variant(buf []byte, o *op, union reflect.Value) []byte {
 // rare case that it takes more than one byte.
 func (e *encoder) custom(buf []byte, o *op, at unsafe.Pointer) []byte {
 	start := len(buf)
-	out, err := o.custom.append(append(buf, 0), at)
+	out, err := o.customOr(e.errors).append(append(buf, 0), at)
 	if err != nil {
 		e.fail(fmt.Errorf("encoding %s: %w", o.typ, err))
 		return buf

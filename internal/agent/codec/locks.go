@@ -9,12 +9,12 @@ import (
 // Those methods must run on the original: a shallow copy is made without the lock, and may have
 // a copy of the lock that is held for good. Only encoding visits the original.
 
-// HasLock reports whether a t leads to something with which goroutines take turns.
-func HasLock(t reflect.Type) bool {
+// hasLock reports whether a t leads to something with which goroutines take turns.
+func hasLock(t reflect.Type) bool {
 	return Reaches(t, func(t reflect.Type) bool { return t.PkgPath() == "sync" || t.Kind() == reflect.Chan }, nil)
 }
 
-func (o op) marshalsLock() bool { return o.code == opCustom && HasLock(o.typ) }
+func (o op) marshalsLock() bool { return o.code == opCustom && hasLock(o.typ) }
 
 // recode replaces the value at v with the decoding of its encoding.
 func recode(p *program, v unsafe.Pointer) error {
@@ -24,16 +24,6 @@ func recode(p *program, v unsafe.Pointer) error {
 	}
 	reflect.NewAt(p.typ, v).Elem().SetZero()
 	return decode(data, p, v)
-}
-
-// Recode sets the zero value to to the decoding of from's encoding. Both must be
-// addressable and of the codec's type, and the methods run on each where it lies.
-func (d *Dynamic) Recode(to, from reflect.Value) error {
-	data, err := d.Append(nil, from)
-	if err != nil {
-		return err
-	}
-	return decode(data, d.program, to.Addr().UnsafePointer())
 }
 
 // Reaches reports whether t or any type within it is wanted. It skips those already seen.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/spans"
 	"github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
@@ -33,7 +34,7 @@ func Compile(modules []*Module) (*Program, error) {
 		return nil, errors.New("a program needs at least one module, each made by Define")
 	}
 	tables, err := table.Declared()
-	c := compiler{problems: []error{err}, owners: map[string]string{}, mux: http.NewServeMux()}
+	c := compiler{problems: []error{err, travel.Check()}, owners: map[string]string{}, mux: http.NewServeMux()}
 	c.Description = control.Program{Protocol: control.Protocol, Release: release.Current, Adoptable: true, Tables: tables, Code: codeOf(modules)}
 	for _, m := range modules {
 		c.add(m)

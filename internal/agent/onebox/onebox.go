@@ -50,6 +50,8 @@ type Config struct {
 	// Divert can make a call leave that would have stayed.
 	Intercept func(method int, send func() error) error
 	Divert    *agent.Diversion
+	// Undeclared is as in agent.Config.
+	Undeclared func(problem error)
 	// Store, if set, takes the place of an empty one in memory.
 	Store kv.Store
 }
@@ -104,7 +106,7 @@ func Start(ctx context.Context, config Config, layout Layout) (*Box, error) {
 func (b *Box) addProcess(ctx context.Context, index int, store kv.Store) error {
 	a := agent.New(agent.Config{
 		Program: b.config.Program, Settings: b.config.Settings, Version: version, Store: store,
-		Router: router{b, index}, Divert: b.config.Divert,
+		Router: router{b, index}, Divert: b.config.Divert, Undeclared: b.config.Undeclared,
 		Changed: func() {
 			sleep.Wake(b.changed)
 		},

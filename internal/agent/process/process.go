@@ -14,6 +14,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/decl"
 	"github.com/placewell/placewell/internal/agent/settings"
+	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/cluster/control"
 )
 
@@ -22,6 +23,7 @@ func Run(modules []*decl.Module) error {
 	role := os.Getenv(control.RoleEnv)
 	// A program that a module starts must not take itself for this process.
 	os.Unsetenv(control.RoleEnv)
+	travel.Seal()
 	program, err := decl.Compile(modules)
 	if err != nil {
 		return err

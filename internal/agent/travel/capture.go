@@ -1,263 +1,250 @@
 package travel
 
 import (
-	"cmp"
-	"crypto/elliptic"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"reflect"
-	"runtime"
 	"slices"
-
-	"github.com/placewell/placewell/internal/base/outcome"
+	"unsafe"
 )
 
-// A value is the copy of part of an error. Its type is known from where it lies, and
-// the zero value stands for that type's.
-type value struct {
-	Form form
-	Data []byte
-	// Elems are the fields of a struct, the elements of a list, the keys and elements
-	// of a map in turn, or what a pointer or an interface holds.
-	Elems []value
-	// Number is as the form says.
-	Number int64
-	// Variable is set for a pointer to a variable of the binary.
-	Variable variable
-	// Holders is set for a pointer to a sentinel that was made at run time, as in a link.
-	Holders []int64
-	Error   *link
-	// Arrived marks an error that had already travelled. It stays a link, as its holder knew it.
-	Arrived bool
+// The limits on one error. docs/limits.md lists them.
+const (
+	maxLinks = 4096
+	// Each text is cut at maxText, or at shortText once the texts before it have used allTexts.
+	maxText, shortText, allTexts = 16 << 10, 256, 256 << 10
+	// allValues bounds the encodings of its declared values together.
+	allValues = 4 << 20
+	// maxRest bounds the search for sentinels beyond maxLinks, which only an Unwrap without end reaches.
+	maxRest = 1 << 20
+)
+
+var (
+	errCycle    = errors.New("it has a cycle")
+	errTooLarge = fmt.Errorf("an error may hold only %d errors, and %d MiB of declared values", maxLinks, allValues>>20)
+)
+
+// A capturer turns one error's tree into links.
+type capturer struct {
+	*declarations
+	links []link
+	// seen has the index of each error's link, or unfinished while its own are being made.
+	seen                  map[identity]int
+	textBytes, valueBytes int
 }
 
-type form uint8
+const unfinished = -1
 
-const (
-	formZero      form = iota
-	formEncoded        // Data is from the codec.
-	formComposite      // It is in Elems. For an interface, Number is the place of the type.
-	formNumber         // Number is a uintptr.
-	formCode           // Number is the place of a uintptr that points into code, as in a stack trace.
-	formType           // Number is the place of the type that a pointer describes.
-	formCurve          // Number is an index in curves.
-	formClosed         // It is a sync.Once that has run, or an HTTP body.
-	formError          // Error is an error in an interface.
-	formCause          // Number is an index in Causes, so that a chain does not double at each level.
-)
+// An identity is equal for two errors if they are one. Unlike ==, it accepts every type.
+type identity struct {
+	words [2]unsafe.Pointer
+	// arrived is set in place of words for an error that has crossed before.
+	arrived node
+	// converted marks the result of an As method, whose own As method is not asked.
+	converted bool
+}
 
-// A budget holds all of one error to the limits.
-type budget struct{ links, depth int }
-
-func capture(err error) *link { return (&budget{links: maxLinks}).capture(err) }
-
-func (b *budget) capture(err error) *link {
+func identityOf(err error, converted bool) identity {
 	if a, ok := err.(arrived); ok {
-		return a.tree()
+		return identity{arrived: a.self()}
 	}
-	b.links--
-	v := reflect.ValueOf(err)
-	l := &link{Type: placeOfType(v.Type()), Text: textOf(err), Holders: holdersOf(v)}
-	l.Timeout, l.Temporary, _ = timingOf(err)
-	safely(func() {
-		l.Refused, l.Unknown = outcome.Retryable(err), errors.Is(err, outcome.ErrUnknown)
-		m, ok := err.(matcher)
-		l.Refusal = same(err, outcome.ErrRefused) || ok && m.Is(outcome.ErrRefused)
-	})
-	c := copier{budget: b, link: l, causes: causesOf(err)}
-	for _, cause := range c.causes {
-		if b.links > 0 {
-			l.Causes = append(l.Causes, b.capture(cause))
-		}
+	return identity{words: *(*[2]unsafe.Pointer)(unsafe.Pointer(&err)), converted: converted}
+}
+
+func capture(err error) []link {
+	c := capturer{declarations: declared(), seen: map[identity]int{}}
+	c.add(err, false)
+	return c.links
+}
+
+// add returns the index of err's link, or unfinished if err contains itself.
+func (c *capturer) add(err error, converted bool) int {
+	id := identityOf(err, converted)
+	if index, seen := c.seen[id]; seen {
+		return index
 	}
-	c.causes = c.causes[:len(l.Causes)]
-	l.Value = c.root(v)
-	l.Exact = c.holdsSentinel && !anonymous[v.Type()] && !l.agrees()
-	// A whole copy is never withheld, since its text may depend on the time or an address.
-	l.Withheld = (l.Lost != "" || c.stoodIn) && !l.agrees() || l.Lost != "" && !l.otherMethodsAgree(err)
+	c.seen[id] = unfinished
+	var l link
+	if id.arrived.tree != nil {
+		l = c.passOn(id.arrived)
+	} else {
+		l = c.describe(err, converted)
+	}
+	c.seen[id] = c.append(l)
+	return c.seen[id]
+}
+
+func (c *capturer) append(l link) int {
+	c.links = append(c.links, l)
+	return len(c.links) - 1
+}
+
+func (c *capturer) full() bool { return len(c.seen) >= maxLinks }
+
+// describe calls each of err's methods by itself, so that one which panics costs only its own answer.
+func (c *capturer) describe(err error, converted bool) link {
+	text := textOf(err)
+	l := link{
+		Text: c.cut(text), Digest: digestOf(text), Type: idOf(reflect.TypeOf(err)),
+		Sentinel: c.idOf(err), Matches: c.matches(err), Methods: methodsOf(err),
+	}
+	if t, ok := err.(timeout); ok {
+		safely(func() { l.Timeout = t.Timeout() })
+	}
+	if t, ok := err.(temporary); ok {
+		safely(func() { l.Temporary = t.Temporary() })
+	}
+	l.Causes = c.addCauses(causesOf(err))
+	if form := c.types[reflect.TypeOf(err)]; form != nil && l.Sentinel == 0 {
+		c.encode(&l, form, err)
+	}
+	if l.Methods.As && !converted {
+		c.convert(&l, err)
+	}
 	return l
 }
 
-// A copier takes the value of one link. Each of the error's fields travels whole, or not at all.
-type copier struct {
-	*budget
-	link   *link
-	causes []error // the originals of link.Causes
-	// room is the bytes left for the present field. It is negative once that is lost.
-	room int
-	// These are set if some error within will arrive as a stand-in, or is maybeSentinel.
-	stoodIn, holdsSentinel bool
+// passOn returns the link of an error that has crossed before, with what it refers to added to this tree.
+func (c *capturer) passOn(n node) link {
+	was := n.link()
+	l := *was
+	l.Text, l.Fields, l.Conversions = c.cut(l.Text), nil, nil
+	l.Causes = c.addCauses(n.causes())
+	for _, field := range was.Fields {
+		l.Fields = append(l.Fields, c.addValue(n.at(field), false))
+	}
+	for _, each := range was.Conversions {
+		l.Conversions = append(l.Conversions, conversion{each.To, c.addValue(n.at(each.Link), true)})
+	}
+	c.charge(&l)
+	return l
 }
 
-func (c *copier) root(v reflect.Value) (root value) {
-	t := v.Type()
-	switch {
-	case t.Kind() == reflect.Pointer && !v.IsNil():
-		return value{Form: formComposite, Variable: variableOf(v), Elems: []value{c.root(v.Elem())}}
-	case t.Kind() != reflect.Struct:
-		return c.field(t.String(), private(v, false))
+func (c *capturer) cut(text string) string {
+	limit := maxText
+	if c.textBytes > allTexts {
+		limit = shortText
 	}
-	if v = addressable(v); planOf(t).codec != nil {
-		if root = c.field(t.String(), private(v, false)); root.Form != formZero {
-			return root
+	text = text[:min(len(text), limit)]
+	c.textBytes += len(text)
+	return text
+}
+
+// matches returns the declared sentinels that err is by itself, without its causes.
+func (c *capturer) matches(err error) (ids []sentinelID) {
+	if a, ok := err.(arrived); ok {
+		return slices.Clone(a.self().link().Matches)
+	}
+	if id := c.idOf(err); id != 0 {
+		ids = append(ids, id)
+	}
+	if m, ok := err.(matcher); ok {
+		for id, sentinel := range c.sentinels {
+			safely(func() {
+				if m.Is(sentinel) {
+					ids = append(ids, id)
+				}
+			})
 		}
-		c.link.Lost = "" // Its smaller fields may still fit.
 	}
-	root = value{Form: formComposite, Elems: make([]value, t.NumField())}
-	for i, field := range privateFields(v) {
-		switch {
-		case isMutex(t.Field(i).Type):
-		case t.Field(i).Type != onceType:
-			root.Elems[i] = c.field(t.Field(i).Name, field)
-		case !field.IsZero():
-			root.Elems[i].Form = formClosed
+	return ids
+}
+
+// addCauses leaves out a cause that leads back to its own error, since a search would find nothing new there.
+func (c *capturer) addCauses(causes []error) (indexes []int) {
+	for i, cause := range causes {
+		if c.full() {
+			return append(indexes, c.addRest(causes[i:]))
+		}
+		if index := c.add(cause, false); index != unfinished {
+			indexes = append(indexes, index)
 		}
 	}
-	return root
+	return indexes
 }
 
-func (c *copier) field(name string, v reflect.Value) value {
-	c.room = maxField
-	var taken value
-	whole := false
-	safely(func() { taken, whole = c.take(v), c.room >= 0 })
-	if !whole {
-		c.link.Lost = cmp.Or(c.link.Lost, name)
-		return value{}
+// addValue is add for an error that is no cause, and so cannot be left out.
+func (c *capturer) addValue(err error, converted bool) int {
+	if _, seen := c.seen[identityOf(err, converted)]; !seen && c.full() {
+		return c.addRest([]error{err})
 	}
-	return taken
+	return c.add(err, converted)
 }
 
-func (c *copier) lose() value {
-	c.room = -1
-	return value{}
-}
-
-// take takes a value that private has returned, or a part of one.
-func (c *copier) take(v reflect.Value) value {
-	if c.room--; !v.IsValid() || c.room < 0 || c.depth >= maxDepth {
-		return c.lose()
+// addRest adds one link for errors that do not fit, so that the declared sentinels among them are still found.
+func (c *capturer) addRest(rest []error) int {
+	l := link{Text: "more errors, which were left out", Rest: true}
+	seen := map[identity]bool{}
+	for len(rest) > 0 && len(seen) < maxRest {
+		err := rest[0]
+		rest = rest[1:]
+		if id := identityOf(err, false); !seen[id] {
+			seen[id] = true
+			l.Matches = append(l.Matches, c.matches(err)...)
+			rest = append(rest, causesOf(err)...)
+		}
 	}
-	c.depth++
-	defer func() { c.depth-- }()
-	switch p := planOf(v.Type()); {
-	case p.codec != nil:
-		var data []byte
-		encoded := false
-		safely(func() { // It may run a type's own methods.
-			var err error
-			data, err = p.codec.Append(nil, addressable(v))
-			encoded = err == nil
+	slices.Sort(l.Matches)
+	l.Matches = slices.Compact(l.Matches)
+	return c.append(l)
+}
+
+// encode sets the link's Value, or else its Lost.
+func (c *capturer) encode(l *link, form *errorForm, original error) {
+	err := errors.New("a method that marshals it panicked")
+	safely(func() {
+		l.Value, err = form.codec.Encode(form.to(original), func(buf []byte, field error) ([]byte, error) {
+			if field == nil {
+				return buf, nil
+			}
+			if _, seen := c.seen[identityOf(field, false)]; !seen && c.full() {
+				return buf, errTooLarge
+			}
+			index := c.add(field, false)
+			if index == unfinished {
+				return buf, errCycle
+			}
+			l.Fields = append(l.Fields, index)
+			return binary.AppendUvarint(buf, uint64(len(l.Fields)-1)), nil
 		})
-		if c.room -= len(data); !encoded {
-			return c.lose()
-		}
-		return value{Form: formEncoded, Data: data}
-	case p.live && (c.room < maxField-1 || !v.IsZero()): // Only a field of the error itself is safe to test.
-		return c.lose()
-	case p.live:
-		return value{}
-	case v.Kind() == reflect.Struct:
-		return c.takeStruct(addressable(v))
-	case v.Kind() != reflect.Array && v.IsZero():
-		return value{}
-	case isDescriptor(v.Type()) && typeAt(place(v.UnsafePointer())) == nil: // It was made at run time.
-		return c.lose()
-	case isDescriptor(v.Type()):
-		return value{Form: formType, Number: place(v.UnsafePointer())}
+	})
+	if err != nil {
+		l.Value, l.Fields, l.Lost = nil, nil, c.cut(textOf(err))
 	}
-	taken := value{Form: formComposite}
-	switch v.Kind() {
-	case reflect.Uintptr:
-		if runtime.FuncForPC(uintptr(v.Uint())) != nil {
-			return value{Form: formCode, Number: int64(v.Uint()) - origin()}
-		}
-		return value{Form: formNumber, Number: int64(v.Uint())}
-	case reflect.Interface:
-		return c.takeInterface(v)
-	case reflect.Pointer:
-		target := v.Elem()
-		if taken.Variable = variableOf(v); taken.Variable.Place != 0 {
-			target = private(target, false)
-		}
-		taken.Holders, taken.Elems = holdersOf(v), []value{c.take(target)}
-	case reflect.Slice, reflect.Array:
-		for i := 0; i < v.Len() && c.room >= 0; i++ {
-			taken.Elems = append(taken.Elems, c.take(v.Index(i)))
-		}
-	case reflect.Map:
-		for entry := v.MapRange(); c.room >= 0 && entry.Next(); {
-			taken.Elems = append(taken.Elems, c.take(entry.Key()), c.take(entry.Value()))
-		}
-	default:
-		return c.lose()
-	}
-	return taken
+	c.charge(l)
 }
 
-func (c *copier) takeStruct(v reflect.Value) value {
-	taken, exchange := value{Form: formComposite, Elems: make([]value, v.NumField())}, isExchange(v.Type())
-	for i := range taken.Elems {
-		switch field := exposed(v.Field(i)); {
-		case exchange && field.Type() == bodyType && !field.IsNil():
-			taken.Elems[i].Form = formClosed
-		case exchange && slices.Contains([]reflect.Kind{reflect.Interface, reflect.Func, reflect.Chan}, field.Kind()):
-		default:
-			taken.Elems[i] = c.take(field)
+func (c *capturer) charge(l *link) {
+	if c.valueBytes+len(l.Value) > allValues {
+		l.Value, l.Lost = nil, errTooLarge.Error()
+	}
+	c.valueBytes += len(l.Value)
+}
+
+// convert asks err's As method for each declared type. Package errors does not ask it for a type that err has.
+func (c *capturer) convert(l *link, err error) {
+	for t := range c.types {
+		if reflect.TypeOf(err).AssignableTo(t) {
+			continue
 		}
-	}
-	return taken
-}
-
-func (c *copier) takeInterface(v reflect.Value) value {
-	held := v.Elem()
-	switch x := held.Interface().(type) {
-	case error:
-		return c.takeError(x, v.Type())
-	case elliptic.Curve:
-		if i := slices.Index(curves(), any(x)); i >= 0 {
-			return value{Form: formCurve, Number: int64(i)}
+		var value error
+		absent := false
+		safely(func() {
+			target := reflect.New(t)
+			absent = !err.(converter).As(target.Interface())
+			value, _ = target.Elem().Interface().(error)
+		})
+		if absent {
+			continue
 		}
-	}
-	if typeAt(placeOfType(held.Type())) != held.Type() { // It was made at run time.
-		return c.lose()
-	}
-	return value{Form: formComposite, Number: placeOfType(held.Type()), Elems: []value{c.take(held)}}
-}
-
-// takeError takes an error that lies in an interface of the given type.
-func (c *copier) takeError(err error, holder reflect.Type) value {
-	var taken value
-	var inner *link
-	if i := slices.IndexFunc(c.causes, func(cause error) bool { return same(cause, err) }); i >= 0 {
-		inner, taken = c.link.Causes[i], value{Form: formCause, Number: int64(i)}
-	} else if c.links > 0 {
-		inner = c.capture(err)
-		taken = value{Form: formError, Error: inner}
-	} else {
-		return c.lose()
-	}
-	c.holdsSentinel = c.holdsSentinel || inner.maybeSentinel()
-	_, stands := err.(timed) //nolint:errorlint // it is about this error, not its chain
-	_, travelled := err.(arrived)
-	if taken.Arrived = travelled && !stands; !taken.Arrived && (inner.Withheld || inner.Refusal) {
-		if c.stoodIn = true; !reflect.TypeOf(inner.standIn()).AssignableTo(holder) {
-			return c.lose()
+		index := unfinished
+		if value != nil {
+			index = c.addValue(value, true)
 		}
+		if index == unfinished {
+			index = c.append(link{Lost: "an As method panicked, or gave a value that is no error or that contains itself"})
+		}
+		l.Conversions = append(l.Conversions, conversion{descriptorID(t), index})
 	}
-	return taken
-}
-
-// addressable returns v, or a copy of it, whose fields can be exposed.
-func addressable(v reflect.Value) reflect.Value {
-	if v.CanAddr() {
-		return v
-	}
-	copied := reflect.New(v.Type()).Elem()
-	copied.Set(v)
-	return copied
-}
-
-// exposed gives access to a field even if it is unexported.
-func exposed(field reflect.Value) reflect.Value {
-	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
 }

@@ -1,243 +1,136 @@
-package travel
+package travel_test
 
 import (
 	"context"
-	"crypto/ecdsa"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
+	"math/rand/v2"
 	"net"
-	"net/http"
-	"net/netip"
 	"net/url"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"reflect"
-	"runtime"
-	"slices"
-	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
-	"time"
 
-	"pgregory.net/rapid"
-
+	"github.com/placewell/placewell/internal/agent/travel"
+	"github.com/placewell/placewell/internal/base/field"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 )
 
-// These are errors as users write them.
-type (
-	apiError struct{ Response *http.Response }
-	detailed struct {
-		Detail any
-		fields map[string]any
-		at     time.Time
-		peer   netip.Addr
+var (
+	declaredTargets = []error{
+		errMissing, errNamesake, errNoCustomer, errNoDiscount, errPlain, errOwnText, errsByCode[1], errsByCode[2], errsByCode[3],
+		io.EOF, fs.ErrNotExist, context.DeadlineExceeded, outcome.ErrUnknown,
 	}
-	kind       struct{ name string }
-	classified struct {
-		kind  *kind
-		inner error
-	}
-	lazy struct {
-		mu     sync.Mutex
-		once   sync.Once
-		text   string
-		builds int
-	}
-	traced struct{ stack []uintptr }
-	batch  struct {
-		items map[int]struct{ err error }
-		first net.Error
-	}
+	undeclaredTargets = []error{errForgotten, errForgottenStatus, errUnrelated, level(1), level(2), code(1), code(2), syscall.ENOENT, batch{}}
+	declaredTypes     = []any{new(code), new(*status), new(kinded), new(batch), new(*url.Error), new(syscall.Errno)}
+	otherTypes        = []any{new(*plain), new(level), new(coder), new(askedFor), new(*guarded), new(net.Error), new(interface{ Timeout() bool })}
 )
 
-var kindMissing, kindNamesake = &kind{"missing"}, &kind{"missing"}
-
-func (e *apiError) Error() string { return e.Response.Request.Method + " " + e.Response.Status }
-func (e *apiError) Status() int   { return e.Response.StatusCode }
-func (e *apiError) Peer() string  { return e.Response.TLS.PeerCertificates[0].Subject.String() }
-
-func (e *detailed) Error() string { return fmt.Sprintf("details of type %T", e.Detail) }
-func (e *detailed) Fields() string {
-	return fmt.Sprintf("%T %v %#v %v %v", e.Detail, e.Detail, e.fields, e.at.UnixNano(), e.peer)
-}
-
-func (e classified) Error() string { return "classified" }
-func (e classified) Unwrap() error { return e.inner }
-func (e classified) Missing() bool { return e.kind == kindMissing }
-func (e classified) AtEnd() bool   { return e.inner == io.EOF } //nolint:errorlint // users do this
-func (e classified) Path() bool {
-	_, ok := e.inner.(*fs.PathError) //nolint:errorlint // users do this
-	return ok
-}
-
-func (e *lazy) Error() string {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	e.once.Do(func() { e.text, e.builds = "lazy", e.builds+1 })
-	return e.text
-}
-func (e *lazy) Builds() int { return e.builds }
-
-func (e traced) Error() string { return "traced" }
-func (e traced) Where() string { return runtime.FuncForPC(e.stack[0]).Name() }
-
-func (e *batch) Error() string { return fmt.Sprint(e.items[1].err, e.first) }
-func (e *batch) Slow() bool    { return e.first.Timeout() && os.IsTimeout(e.items[1].err) }
-
-func allErrors() map[string]error {
-	all := libraryErrors()
-	stack := make([]uintptr, 1)
-	runtime.Callers(1, stack)
-	maps.Copy(all, map[string]error{
-		"details": &detailed{
-			Detail: []any{1, level(2), nil, kind{"k"}}, fields: map[string]any{"a": []string{}, "b": 1.5},
-			at: time.Now(), peer: netip.MustParseAddr("fe80::1%eth0"),
-		},
-		"kind": classified{kindMissing, io.EOF}, "other kind": classified{kindNamesake, all["open"]},
-		"made": classified{inner: errMade}, "lazy": new(lazy), "traced": traced{stack},
-		"batch": &batch{map[int]struct{ err error }{1: {all["client timeout"]}}, &net.DNSError{IsTimeout: true}},
-	})
-	for i, sample := range samples() {
-		all[fmt.Sprint("sample ", i)] = sample
+// randomTree returns the same tree for a seed in every process. Cross is applied to some of its branches.
+func randomTree(r *rand.Rand, depth int, cross func(error) error) error {
+	if depth == 0 {
+		leaves := append([]error{errors.New("missing"), fmt.Errorf("lookup: %w", errMissing), &plain{2}, new(guarded), batch{}}, declaredTargets...)
+		leaves = append(leaves, errForgotten, errForgottenStatus, level(1), code(1), syscall.ENOENT)
+		return leaves[r.IntN(len(leaves))]
 	}
-	return all
-}
-
-var sentinels = []error{
-	errMissing, errNamesake, errMade, io.EOF, io.ErrUnexpectedEOF, context.DeadlineExceeded, context.Canceled, level(3), level(4),
-	fs.ErrNotExist, fs.ErrExist, syscall.ENOENT, syscall.EADDRINUSE, os.ErrDeadlineExceeded, net.ErrClosed, strconv.ErrRange,
-	strconv.ErrSyntax, errors.ErrUnsupported, http.ErrNotSupported, outcome.ErrUnknown,
-}
-
-func typesIn(err error) []reflect.Type {
-	types := []reflect.Type{reflect.TypeOf(err)}
-	for _, cause := range causesOf(err) {
-		types = append(types, typesIn(cause)...)
+	inner := randomTree(r, r.IntN(depth), cross)
+	switch r.IntN(10) {
+	case 0:
+		return errors.Join(inner, randomTree(r, depth-1, cross))
+	case 1:
+		return batch{inner, randomTree(r, depth-1, cross)}
+	case 2:
+		return &status{Code: 403 + r.IntN(2), Cause: inner}
+	case 3:
+		return kinded{randomTree(r, 0, cross)}
+	case 4:
+		return hiding{inner}
+	case 5:
+		return slow{inner}
+	case 6:
+		return &url.Error{Op: "Get", Err: inner}
+	case 7:
+		return fmt.Errorf("passed up: %w", cross(inner))
 	}
-	return types
+	return fmt.Errorf("wrapped: %w", inner)
 }
 
-type exitCoder interface{ ExitCode() int }
-
-// targetsOf returns each type in err's tree, and the interfaces that callers ask for.
-func targetsOf(err error) []reflect.Type {
-	return append(slices.DeleteFunc(slices.Compact(typesIn(err)), func(t reflect.Type) bool { return anonymous[t] }),
-		reflect.TypeFor[net.Error](), reflect.TypeFor[runtime.Error](), timeoutType, reflect.TypeFor[temporary](),
-		reflect.TypeFor[fmt.Stringer](), reflect.TypeFor[exitCoder](), reflect.TypeFor[*url.Error]())
+func treeOf(seed uint64, cross func(error) error) error {
+	return randomTree(rand.New(rand.NewPCG(seed, 0)), 5, cross)
 }
 
-// observe returns all that errors.Is and errors.As tell of err: for each error found, its
-// type, its exported fields, and the results of every method that takes no argument.
-func observe(err error, targets []reflect.Type) string {
-	var seen strings.Builder
-	matches := func(err error) {
-		for _, sentinel := range sentinels {
-			fmt.Fprint(&seen, errors.Is(err, sentinel), " ")
+func staying(err error) error  { return err }
+func crossing(err error) error { return travel.Copy(err, nil) }
+
+// compare holds got to the rule: a declared target has plain Go's answer, and any other has that or an alarm.
+func compare(t *testing.T, name string, original, got error) {
+	t.Helper()
+	check := func(target any, isDeclared bool, question func(error) bool) {
+		t.Helper()
+		want, wantPanic := ask(func() bool { return question(original) })
+		answer, alarm := ask(func() bool { return question(got) })
+		if wantPanic == "" && (alarm == "" && answer != want || alarm != "" && (isDeclared || !strings.HasPrefix(alarm, "placewell: "))) {
+			t.Errorf("%s, %q: for %T %[3]v, plain Go says %v, and the copy %v %s", name, original, target, want, answer, alarm)
 		}
 	}
-	seen.WriteString(err.Error())
-	matches(err)
-	for _, t := range targets {
-		target := reflect.New(t)
-		if !errors.As(err, target.Interface()) {
-			continue
-		}
-		found := target.Elem().Interface().(error)
-		fmt.Fprintf(&seen, "\n%v is %T %v %v ", t, found, os.IsTimeout(found), os.IsNotExist(found))
-		matches(found)
-		for method, bound := range reflect.ValueOf(found).Methods() {
-			if bound.Type().NumIn() == 0 {
-				for _, result := range bound.Call(nil) {
-					fmt.Fprintf(&seen, "\n  %s() = %s", method.Name, show(result))
-				}
-			}
-		}
-		if v := reflect.Indirect(reflect.ValueOf(found)); v.Kind() == reflect.Struct {
-			for field, value := range v.Fields() {
-				if field.IsExported() && field.Type != reflect.TypeFor[net.Conn]() && field.Type != reflect.TypeFor[reflect.Value]() {
-					fmt.Fprintf(&seen, "\n  %s = %s", field.Name, show(value))
-				}
+	for i, target := range append(declaredTargets, undeclaredTargets...) {
+		check(target, i < len(declaredTargets), func(err error) bool { return errors.Is(err, target) })
+	}
+	for i, example := range append(declaredTypes, otherTypes...) {
+		check(example, i < len(declaredTypes), func(err error) bool { return errors.As(err, reflect.New(reflect.TypeOf(example).Elem()).Interface()) })
+	}
+	want, _ := errors.AsType[*status](original)
+	if found, _ := errors.AsType[*status](got); want != nil && (found == want || found.Code != want.Code) {
+		t.Errorf("%s: errors.As gave %p %[2]v, want a copy of %p %[3]v", name, found, want)
+	}
+	slower, _ := errors.AsType[net.Error](original)
+	if found, _ := errors.AsType[*url.Error](got); reflect.TypeOf(slower) == reflect.TypeOf(found) && slower.Timeout() != found.Timeout() {
+		t.Errorf("%s: the copy of %v has another Timeout", name, slower)
+	}
+}
+
+const seeds = 500
+
+func TestACopyAnswersAsItsOriginalOrRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(seeds) {
+		original := treeOf(seed, staying)
+		for where, got := range copiesOf(t, treeOf(seed, crossing)) {
+			compare(t, fmt.Sprint("seed ", seed, ", ", where), original, got)
+			if got.Error() != original.Error() {
+				t.Errorf("seed %d, %s: the text is %q, want %q", seed, where, got, original)
 			}
 		}
 	}
-	return seen.String()
 }
 
-// show prints a value without its addresses.
-func show(v reflect.Value) string {
-	switch x := v.Interface().(type) {
-	case error:
-		return fmt.Sprintln(x, slices.Index(sentinels[:2], x), x == io.EOF, x == strconv.ErrRange, errors.Unwrap(x)) //nolint:errorlint // identity is meant
-	case *syscall.Rusage:
-		return fmt.Sprint(*x)
-	case *http.Response:
-		return fmt.Sprint(x.Header, x.Request.URL)
-	case []*x509.Certificate:
-		return show(reflect.ValueOf(x[0]))
-	case *x509.Certificate:
-		if key, ok := x.PublicKey.(*ecdsa.PublicKey); ok {
-			signed := x.CheckSignature(x.SignatureAlgorithm, x.RawTBSCertificate, x.Signature)
-			return fmt.Sprintf("%v %s %x %v", x.Subject, key.Params().Name, must.Get(key.Bytes()), signed)
+// The other process ranges over errsByCode in its own order, and its errOwnText has another text.
+func TestErrorsMeanTheSameInAnotherProcess(t *testing.T) {
+	t.Parallel()
+	const variable = "TRAVEL_TEST_OUTPUT"
+	if path := os.Getenv(variable); path != "" {
+		var out []byte
+		for seed := range uint64(seeds) {
+			out = field.AppendBytes(out, travel.Append(nil, "", treeOf(seed, crossing)))
 		}
-		return fmt.Sprint(x.Subject, x.NotAfter, x.IPAddresses, x.PublicKey)
+		must.Pass(t, os.WriteFile(path, out, 0o600))
+		return
 	}
-	return fmt.Sprintf("%+v", v)
-}
-
-func copiesOf(t must.Test, err error) map[string]error {
-	remote := must.Have(Decode(Append(nil, err)))(t)
-	return map[string]error{"local": Copy(err), "remote": remote, "passed up": Copy(fmt.Errorf("%w", remote))}
-}
-
-func TestEveryMethodAnswersAsTheOriginals(t *testing.T) {
-	for name, original := range allErrors() {
-		t.Run(name, func(t *testing.T) {
-			targets := targetsOf(original)
-			for where, got := range copiesOf(t, original) {
-				if got, want := observe(got, targets), observe(original, targets); got != want {
-					t.Errorf("%s:\n%s\nwant\n%s", where, got, want)
-				}
-			}
-		})
+	path := filepath.Join(t.TempDir(), "errors")
+	sender := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	sender.Env = append(os.Environ(), variable+"="+path)
+	if output, err := sender.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, output)
 	}
-}
-
-func TestAnyTreeOfErrorsKeepsItsMeaning(t *testing.T) {
-	all := allErrors()
-	leaves := slices.Clone(sentinels)
-	for _, name := range slices.Sorted(maps.Keys(all)) {
-		if !strings.HasPrefix(name, "sample") { // Some of those fill the limits by themselves.
-			leaves = append(leaves, all[name])
-		}
+	in := field.Read(must.Have(os.ReadFile(path))(t))
+	for seed := range uint64(seeds) {
+		compare(t, fmt.Sprint("seed ", seed), treeOf(seed, staying), must.Have(travel.Decode(in.Bytes(), nil))(t))
 	}
-	var draw func(t *rapid.T, depth int) error
-	draw = func(t *rapid.T, depth int) error {
-		if depth == 0 {
-			return leaves[rapid.IntRange(0, len(leaves)-1).Draw(t, "leaf")]
-		}
-		inner, other := draw(t, depth-1), draw(t, rapid.IntRange(0, depth/2).Draw(t, "depth"))
-		wrapped := []error{
-			fmt.Errorf("in: %w", inner), fmt.Errorf("%w, %w", other, inner), errors.Join(inner, other), many{inner, other},
-			&url.Error{Op: "Get", Err: inner}, &net.OpError{Op: "accept", Addr: &net.TCPAddr{Port: 1}, Err: inner},
-			os.NewSyscallError("read", inner), &fs.PathError{Op: "open", Err: inner}, &strconv.NumError{Err: inner},
-			classified{kindMissing, inner}, &coded{code: 404, cause: inner}, &loop{inner}, &detailed{Detail: inner},
-		}
-		return wrapped[rapid.IntRange(0, len(wrapped)-1).Draw(t, "wrapper")]
-	}
-	rapid.Check(t, func(t *rapid.T) {
-		original := draw(t, rapid.IntRange(1, 5).Draw(t, "depth"))
-		targets := targetsOf(original)
-		for where, got := range copiesOf(t, original) {
-			if got, want := observe(got, targets), observe(original, targets); got != want {
-				t.Fatalf("%s:\n%s\nwant\n%s", where, got, want)
-			}
-		}
-	})
 }

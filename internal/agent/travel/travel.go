@@ -1,35 +1,31 @@
 // Package travel carries errors from a method to its caller. An error that stays
 // in its process takes the same path as one that leaves it, so both mean the same.
 //
-// What arrives is a tree with the text of each error and of all that it wraps.
-// errors.Is and errors.As work on it with no registration, because both ends are
-// one binary: a type, or an error in a package-level variable, is named by its
-// place in that binary.
+// An error crosses as its text and as what the program declared: the sentinels that it
+// is, and the values of the types that it holds. Nothing else of it is read, except
+// through the methods that package errors and package net look for.
 //
-// errors.As gives a deep copy of the original. If a field cannot travel, the copy
-// is given only if its methods are known to answer as before.
+// What arrives also knows the type and a digest of the text of each error that was in the
+// tree. So errors.Is and errors.As can tell when the original may have matched a target that
+// is not declared. They then panic, because either answer could send the program down the wrong branch.
 package travel
 
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/placewell/placewell/internal/agent/codec"
 )
 
-// The limits on one error. What is beyond them is left out.
-const (
-	maxLinks = 256
-	maxText  = 16 << 10
-	maxField = 128 << 10
-	maxDepth = 2000
-)
+// A Witness is told when a missing declaration is found, in case the program recovers from the panic.
+type Witness interface{ SawUndeclared(problem error) }
 
-var linkCodec *codec.Codec[link]
+var linksCodec *codec.Codec[[]link]
 
 func init() {
 	var err error
-	if linkCodec, err = codec.For[link](); err != nil {
+	if linksCodec, err = codec.For[[]link](); err != nil {
 		panic(err)
 	}
 	// An error inside an argument or result travels as a returned one does.
@@ -37,18 +33,19 @@ func init() {
 		if err == nil {
 			return buf, nil
 		}
-		return Append(buf, err), nil
+		return Append(buf, "", err), nil
 	}, func(data []byte) (error, error) {
 		if len(data) == 0 {
 			return nil, nil
 		}
-		return Decode(data)
+		return Decode(data, nil)
 	})
+	declareBuiltIns()
 }
 
 // Copy returns err as its caller gets it. It no longer matches ErrRefused, since
-// the method that returned it ran.
-func Copy(err error) error { return capture(err).returned() }
+// the method that returned it ran. The witness may be nil.
+func Copy(err error, witness Witness) error { return arrive(capture(err), witness) }
 
 // errUnmatched is in no error's tree.
 var errUnmatched = errors.New("unmatched")
@@ -65,24 +62,37 @@ func Safe(err error) error {
 	if sound {
 		return err
 	}
-	return Copy(err)
+	return Copy(err, nil)
 }
 
-// Append adds the encoding of Copy(err) to buf.
-func Append(buf []byte, err error) []byte {
-	l := capture(err)
-	encoded, tooLarge := linkCodec.Append(buf, l)
-	if tooLarge != nil {
-		encoded, _ = linkCodec.Append(buf, &link{Text: l.Text, Refused: l.Refused, Unknown: l.Unknown}) // this is small
-	}
+// Append adds the encoding of err's copy to buf, with prefix before its text.
+func Append(buf []byte, prefix string, err error) []byte {
+	links := capture(err)
+	root := &links[len(links)-1]
+	root.Text = prefix + root.Text
+	encoded, _ := linksCodec.Append(buf, &links) // The limits of a capture lie far below the codec's.
 	return encoded
 }
 
-// Decode returns the error that Append encoded, or else why it cannot.
-func Decode(data []byte) (decoded, err error) {
-	l := new(link)
-	if err := linkCodec.Decode(data, l); err != nil {
+// Decode returns the error that Append encoded, or else why it cannot. The data must
+// come from this build, since it names types by their place in the binary.
+func Decode(data []byte, witness Witness) (decoded, err error) {
+	var links []link
+	if err := linksCodec.Decode(data, &links); err != nil {
 		return nil, fmt.Errorf("decoding an error: %w", err)
 	}
-	return l.returned(), nil
+	sound := len(links) > 0
+	for i := range links {
+		sound = sound && !slices.ContainsFunc(links[i].references(), func(to int) bool { return to < 0 || to >= i })
+	}
+	if !sound {
+		return nil, fmt.Errorf("decoding an error: %w", codec.ErrCorrupt)
+	}
+	return arrive(links, witness), nil
+}
+
+// safely runs methods of the program's errors, which may panic, as most do on a nil pointer.
+func safely(run func()) {
+	defer func() { _ = recover() }()
+	run()
 }

@@ -1,194 +1,212 @@
-package travel
+package travel_test
 
 import (
-	"bytes"
-	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"net"
+	"net/url"
 	"os"
-	"os/exec"
 	"reflect"
+	"strings"
 	"syscall"
 	"testing"
 
-	"github.com/placewell/placewell/internal/agent/codec"
+	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 )
 
-var (
-	errMissing  = errors.New("not found")
-	errNamesake = errors.New("not found")
-	errMade     = fmt.Errorf("made at %s time", "run")
-)
-
-type coded struct {
-	code  int
-	Tags  []string
-	wake  chan int // cannot travel
-	cause error
-}
-
-func (c *coded) Error() string        { return fmt.Sprint("code ", c.code) }
-func (c *coded) Unwrap() error        { return c.cause }
-func (c *coded) Is(target error) bool { return c.code == 404 && target == errMissing }
-
-type level int
-
-func (l level) Error() string { return "level" }
-
-type many []error
-
-func (m many) Error() string   { return "many" }
-func (m many) Unwrap() []error { return m }
-
-type loop struct{ next error }
-
-func (l *loop) Error() string { return "loop" }
-
-func samples() []error {
-	nested := io.EOF
-	for i := range 100 {
-		nested = &coded{code: i, cause: nested}
-	}
-	circle := new(loop)
-	circle.next = circle
-	return []error{
-		errMissing, errNamesake, errMade, errors.New("not found"), io.EOF, context.DeadlineExceeded, context.Canceled,
-		fmt.Errorf("wrapped: %w", errMissing), errors.Join(errMade, level(3)), many{level(4), errNamesake},
-		&coded{code: 404, Tags: []string{"a"}, wake: make(chan int)}, &coded{code: 500, cause: io.EOF},
-		&fs.PathError{Op: "open", Path: "/x", Err: syscall.ENOENT}, &net.OpError{Op: "read", Err: os.ErrDeadlineExceeded},
-		outcome.Unknown("lost"), nested, circle,
-	}
-}
-
-const senderEnv = "TRAVEL_TEST_SENDER"
-
-// A report is an error from another process, with all that could be seen of it there.
-type report struct {
-	Encoded []byte
-	Targets []int64
-	Seen    string
-}
-
-func TestMain(m *testing.M) {
-	if os.Getenv(senderEnv) == "" {
-		os.Exit(m.Run())
-	}
-	reports := map[string]report{}
-	for name, err := range allErrors() {
-		r := report{Encoded: Append(nil, err), Seen: observe(err, targetsOf(err))}
-		for _, t := range targetsOf(err) {
-			r.Targets = append(r.Targets, placeOfType(t))
-		}
-		reports[name] = r
-	}
-	if err := gob.NewEncoder(os.Stdout).Encode(reports); err != nil {
-		panic(err)
-	}
-}
-
-func TestErrorsMeanTheSameInAnotherProcess(t *testing.T) {
-	sender := exec.Command(os.Args[0])
-	sender.Env = append(os.Environ(), senderEnv+"=1")
-	var reports map[string]report
-	must.Pass(t, gob.NewDecoder(bytes.NewReader(must.Have(sender.Output())(t))).Decode(&reports))
-	if len(reports) <= len(samples()) {
-		t.Fatalf("the sender gave %d errors", len(reports))
-	}
-	for name, r := range reports {
-		var targets []reflect.Type
-		for _, at := range r.Targets {
-			targets = append(targets, typeAt(at))
-		}
-		if got := observe(must.Have(Decode(r.Encoded))(t), targets); got != r.Seen {
-			t.Errorf("%s:\n%s\nwant\n%s", name, got, r.Seen)
-		}
-	}
-}
-
-type claimsRefusal struct{}
-
-func (claimsRefusal) Error() string        { return "claims" }
-func (claimsRefusal) Is(target error) bool { return target == outcome.ErrRefused }
-
-func TestNothingThatRanLooksRefused(t *testing.T) {
-	for _, refusal := range []error{outcome.ErrRefused, outcome.Refused("busy"), claimsRefusal{}, &coded{cause: claimsRefusal{}}} {
-		for _, got := range []error{Copy(refusal), Copy(fmt.Errorf("again: %w", Copy(refusal)))} {
-			if errors.Is(got, outcome.ErrRefused) || !outcome.Retryable(got) {
-				t.Errorf("%v: refused %v, retryable %v", got, errors.Is(got, outcome.ErrRefused), outcome.Retryable(got))
+func TestAnAlarmSaysWhatToWrite(t *testing.T) {
+	t.Parallel()
+	isForgotten := func(err error) (bool, string) { return is(err, errForgotten) }
+	for name, c := range map[string]struct {
+		err  error
+		ask  func(error) (bool, string)
+		want string
+	}{
+		"sentinel":     {errors.Join(io.EOF, fmt.Errorf("in: %w", errForgotten)), isForgotten, `"forgotten", which is not declared; write ` + "`var _ = placewell.Sentinel("},
+		"in a field":   {kinded{errForgotten}, isForgotten, "placewell.Sentinel("},
+		"Is method":    {hiding{errForgotten}, isForgotten, "placewell.ErrorType[travel_test.hiding]()"},
+		"value":        {level(1), func(err error) (bool, string) { return is(err, level(1)) }, "placewell.ErrorType[travel_test.level]()"},
+		"type":         {&plain{}, as[*plain], "`var _ = placewell.ErrorType[*travel_test.plain]()`"},
+		"interface":    {slow{&plain{}}, as[coder], "placewell.ErrorType[*travel_test.plain]()"},
+		"As method":    {hiding{&plain{}}, as[coder], "placewell.ErrorType[travel_test.coder]()"},
+		"invalid type": {new(guarded), as[*guarded], "cannot be declared: *travel_test.guarded.Mutex cannot travel"},
+		"large value":  {&status{notes: map[string]string{"": strings.Repeat("x", 5<<20)}}, as[*status], "4 MiB"},
+	} {
+		for where, got := range copiesOf(t, c.err) {
+			if _, alarm := c.ask(got); !strings.Contains(alarm, c.want) {
+				t.Errorf("%s, %s: the alarm is %q, want %q in it", name, where, alarm, c.want)
 			}
 		}
 	}
-	for _, refusal := range []error{outcome.ErrRefused, outcome.Refused("busy"), classified{inner: claimsRefusal{}}} {
-		if found, ok := errors.AsType[*coded](Copy(&coded{cause: refusal})); !ok || errors.Is(found, outcome.ErrRefused) || !outcome.Retryable(found) {
-			t.Errorf("%v: errors.As gave %v, %v, which should be retryable and not refused", refusal, found, ok)
+}
+
+// Libraries ask about their own errors, which no program declares.
+func TestAQuestionThatNothingCouldMatchRaisesNoAlarm(t *testing.T) {
+	t.Parallel()
+	_, missing := os.Open("no such file")
+	original := errors.Join(
+		errors.New("fresh"), errForgotten, errMissing, missing, level(1), slow{new(guarded)},
+		&status{Code: 404}, kinded{errForgotten}, struct{ error }{errUnrelated}, &net.OpError{Err: os.ErrDeadlineExceeded})
+	for where, got := range copiesOf(t, original) {
+		for name, question := range map[string]func() (bool, string){
+			"another text":           func() (bool, string) { return is(got, errUnrelated) },
+			"another value":          func() (bool, string) { return is(got, level(2)) },
+			"a declared one's text":  func() (bool, string) { return is(got, errors.New("missing")) },
+			"another number":         func() (bool, string) { return is(got, syscall.EPIPE) },
+			"an uncomparable target": func() (bool, string) { return is(got, batch{}) },
+			"another type":           func() (bool, string) { return as[*plain](got) },
+			"another interface":      func() (bool, string) { return as[coder](got) },
+		} {
+			if answer, alarm := question(); answer || alarm != "" {
+				t.Errorf("%s, %s: got %v %s", where, name, answer, alarm)
+			}
 		}
 	}
-	if outcome.Retryable(Copy(errors.Join(outcome.ErrRefused, outcome.ErrUnknown))) {
-		t.Error("an error with an unknown part is retryable")
-	}
 }
 
-func TestAnErrorIsACopy(t *testing.T) {
-	original := &coded{Tags: []string{"a"}}
-	copied := Copy(original)
-	original.Tags[0] = "changed"
-	if got, _ := errors.AsType[*coded](copied); got.Tags[0] != "a" {
-		t.Errorf("got %v", got.Tags)
-	}
-}
-
-func TestANilPointerTravels(t *testing.T) {
-	if got, ok := errors.AsType[*coded](Copy((*coded)(nil))); !ok || got != nil {
-		t.Errorf("got %v, %v", got, ok)
-	}
-}
-
-func TestErrorsInsideValuesTravel(t *testing.T) {
-	c, err := codec.For[[]error]()
-	if err != nil {
-		t.Fatal(err)
-	}
-	if got, err := c.Copy([]error{nil, errMissing}); err != nil || got[0] != nil || !errors.Is(got[1], errMissing) {
-		t.Errorf("got %v, %v", got, err)
-	}
-}
-
-func FuzzDecode(f *testing.F) {
-	for _, err := range allErrors() {
-		f.Add(Append(nil, err))
-	}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		decoded, err := Decode(data)
-		if err != nil {
-			return
+func TestAFreshErrorDoesNotMatchASentinelWithItsText(t *testing.T) {
+	t.Parallel()
+	for where, got := range copiesOf(t, errors.Join(errors.New("one"), fmt.Errorf("lookup: %w", errMissing), errNoCustomer)) {
+		if errors.Is(got, errsByCode[1]) || errors.Is(got, errNoDiscount) || errors.Is(got, errNamesake) || !errors.Is(got, errNoCustomer) {
+			t.Errorf("%s: it does not match just what the original did", where)
 		}
-		_, _ = errors.AsType[*coded](decoded)
-		_, _ = errors.AsType[net.Error](decoded)
-		_, _ = errors.AsType[classified](decoded)
-		_, _ = errors.AsType[*detailed](decoded)
-		if errors.Is(decoded, outcome.ErrRefused) {
-			t.Error("a returned error looks refused")
-		}
-	})
+	}
 }
 
-type twice struct{ first, last error }
-
-func (e *twice) Error() string { return "twice" }
-func (e *twice) Unwrap() error { return e.last }
-
-func TestACauseInTwoFieldsIsCopiedOnce(t *testing.T) {
-	chain := io.EOF
-	for range 100 {
-		chain = &twice{chain, chain}
+// The race detector fails this test if the copy reads the map, and it hangs if the copy takes the mutex.
+func TestAnUndeclaredErrorIsNeitherReadNorLocked(t *testing.T) {
+	t.Parallel()
+	busy := &guarded{counts: map[int]int{}}
+	busy.Lock()
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		for i := range 10_000 {
+			busy.counts[i]++
+		}
+	}()
+	for where, got := range copiesOf(t, &status{Code: 7, Cause: busy}) {
+		if found, ok := errors.AsType[*status](got); !ok || found.Code != 7 || found.Cause.Error() != "guarded" {
+			t.Errorf("%s: got %v", where, found)
+		}
 	}
-	if found, ok := errors.AsType[*twice](Copy(chain)); !ok || !same(found.first, found.last) || !errors.Is(found, io.EOF) {
-		t.Errorf("got %v, %v", found, ok)
+	<-written
+}
+
+func TestADeclaredValueIsACopyWithTrueErrorsInItsFields(t *testing.T) {
+	t.Parallel()
+	original := &status{Code: 1, notes: map[string]string{"k": "v"}, Cause: batch{errMissing, &status{Code: 2}, code(3), nil}}
+	for where, got := range copiesOf(t, fmt.Errorf("in: %w", original)) {
+		found, _ := errors.AsType[*status](got)
+		if !reflect.DeepEqual(found, original) || found.Cause.(batch)[0] != errMissing { //nolint:errorlint // its methods may do this
+			t.Errorf("%s: got %#v", where, found)
+		}
+		found.notes["k"] = "changed"
+		if again, _ := errors.AsType[*status](got); again.notes["k"] != "v" || original.notes["k"] != "v" {
+			t.Errorf("%s: the copy is shared", where)
+		}
+	}
+	if found, _ := errors.AsType[*plain](travel.Copy(errPlain, nil)); found != errPlain {
+		t.Errorf("a sentinel arrived as %p, want %p", found, errPlain)
+	}
+}
+
+func TestARefusalThatIsPassedUpIsOnlyRetryable(t *testing.T) {
+	t.Parallel()
+	for _, refusal := range []error{outcome.Refused("full"), outcome.ErrRefused, errBusy, refusing{"no"}, hiding{outcome.ErrRefused}} {
+		for where, got := range copiesOf(t, &status{Cause: refusal}) {
+			found, _ := errors.AsType[*status](got)
+			for _, err := range []error{got, found} {
+				if errors.Is(err, outcome.ErrRefused) || !outcome.Retryable(err) {
+					t.Errorf("%s: %T around %v should be retryable and not refused", where, err, refusal)
+				}
+			}
+		}
+	}
+	if outcome.Retryable(travel.Copy(errors.Join(outcome.ErrRefused, outcome.ErrUnknown), nil)) {
+		t.Error("an unknown outcome is retryable")
+	}
+}
+
+func TestSentinelsAreFoundBeyondTheLimits(t *testing.T) {
+	t.Parallel()
+	deep, wide := errors.Join(errMissing, errForgotten, code(1)), batch{}
+	for i := range 5000 {
+		deep, wide = &fs.PathError{Err: slow{deep}}, append(wide, level(i))
+	}
+	for _, original := range []error{deep, errors.Join(append(wide, errMissing, errForgotten, code(1))...)} {
+		for where, got := range copiesOf(t, original) {
+			_, isAlarm := is(got, errForgotten)
+			_, asAlarm := as[code](got)
+			if !errors.Is(got, errMissing) || errors.Is(got, errNamesake) || !strings.Contains(isAlarm, "4096") || !strings.Contains(asAlarm, "4096") {
+				t.Errorf("%s: a declared sentinel changed, or the alarms are %q and %q", where, isAlarm, asAlarm)
+			}
+		}
+	}
+}
+
+func TestAChainOfDeclaredErrorsCrossesOnce(t *testing.T) {
+	t.Parallel()
+	err := errMissing
+	for range 1000 {
+		err = batch{err}
+	}
+	if size := len(travel.Append(nil, "", err)); size > 100<<10 {
+		t.Errorf("it takes %d bytes", size)
+	}
+}
+
+func TestALongTextIsCutButStillRecognised(t *testing.T) {
+	t.Parallel()
+	long := errors.New(strings.Repeat("x", 1<<20))
+	got := travel.Copy(long, nil)
+	if _, alarm := is(got, long); len(got.Error()) != 16<<10 || alarm == "" {
+		t.Errorf("the text has %d bytes, and the alarm is %q", len(got.Error()), alarm)
+	}
+}
+
+func TestACycleOrANilPointerDoesNoHarm(t *testing.T) {
+	t.Parallel()
+	ring := &status{Code: 1}
+	ring.Cause = errors.Join(ring, errMissing)
+	self := &status{Code: 2}
+	self.Cause = self
+	for where, got := range copiesOf(t, errors.Join(self, ring, (*fs.PathError)(nil))) {
+		found, ok := errors.AsType[*fs.PathError](got)
+		if _, alarm := as[*status](got); !strings.Contains(alarm, "cycle") || !errors.Is(got, errMissing) || !ok || found != nil {
+			t.Errorf("%s: the alarm is %q, and the nil pointer %v, %v", where, alarm, found, ok)
+		}
+	}
+	if err := travel.Safe((*fs.PathError)(nil)); err.Error() == "" || errors.Is(err, io.EOF) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestATimeoutNeedsNoDeclarationAndNoErrorsAs(t *testing.T) {
+	t.Parallel()
+	for _, original := range []error{slow{}, os.ErrDeadlineExceeded, &url.Error{Err: slow{}}, &url.Error{Err: io.EOF}, io.EOF} {
+		copies := copiesOf(t, original)
+		copies["located"] = must.Have(travel.Decode(travel.Append(nil, "on n1: ", original), nil))(t)
+		for where, got := range copies {
+			_, wasNet := original.(net.Error) //nolint:errorlint // programs do this
+			_, isNet := got.(net.Error)       //nolint:errorlint // programs do this
+			if want := os.IsTimeout(original); os.IsTimeout(got) != want || isNet != (want && wasNet) {
+				t.Errorf("%v, %s: os.IsTimeout says %v, and the assertion %v", original, where, os.IsTimeout(got), isNet)
+			}
+		}
+	}
+}
+
+func TestATruncatedErrorIsRefused(t *testing.T) {
+	t.Parallel()
+	data := travel.Append(nil, "", &status{Cause: errMissing})
+	for n := range data {
+		if _, err := travel.Decode(data[:n], nil); err == nil {
+			t.Fatalf("%d bytes of %d were accepted", n, len(data))
+		}
 	}
 }

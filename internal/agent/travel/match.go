@@ -1,0 +1,134 @@
+package travel
+
+import (
+	"errors"
+	"reflect"
+	"slices"
+
+	"github.com/placewell/placewell/internal/base/outcome"
+)
+
+// Is and As answer for one link, as package errors expects. Each gives the answer that the original
+// would have given, or panics. A declared sentinel always has an answer, so the runtime's own questions do.
+
+// Is reports whether the original was target, or said that it matched it.
+func (n node) Is(target error) bool {
+	l, d := n.link(), declared()
+	switch id := d.idOf(target); {
+	case id == 0:
+		return n.isUndeclared(d, target)
+	case id == d.ids[outcome.ErrRefused]:
+		return false // The method that returned it ran.
+	case id == d.ids[outcome.ErrRefusedWithin] && slices.Contains(l.Matches, d.ids[outcome.ErrRefused]):
+		return true
+	default:
+		return slices.Contains(l.Matches, id)
+	}
+}
+
+func (n node) isUndeclared(d *declarations, target error) bool {
+	l, b := n.link(), builder{declarations: d}
+	if other, ok := target.(arrived); ok {
+		if value := b.build(other.self()); value != nil {
+			return n.Is(value)
+		}
+	}
+	if sentinel := d.sentinels[l.Sentinel]; sentinel != nil {
+		return errors.Is(sentinel, target)
+	}
+	var value error
+	if l.Methods.Is || l.Type == idOf(reflect.TypeOf(target)) {
+		value = b.build(n)
+	}
+	switch {
+	case value == nil:
+	case isComparable(value) && value == target: //nolint:errorlint // this is the comparison that errors.Is makes
+		return true
+	case l.Methods.Is && value.(matcher).Is(target):
+		return true
+	}
+	// A copy of a flat value is == to all that the original was.
+	flat := value != nil && d.types[reflect.TypeOf(value)].codec.Flat()
+	switch {
+	case !flat && l.mayHaveBeen(target):
+		n.alarm(missingSentinel(target))
+	case l.Rest:
+		n.alarm(beyondLimit("errors.Is", target))
+	case l.Methods.Is && value == nil:
+		n.alarm(unaskedIs(l, target))
+	}
+	for field := range b.fields {
+		if l.Methods.Is && field.link().mayHaveBeen(target) { // The method may have compared the field with target.
+			n.alarm(missingSentinel(target))
+		}
+	}
+	return false
+}
+
+// mayHaveBeen reports whether the original had the type and text of a target that is not declared.
+func (l *link) mayHaveBeen(target error) bool {
+	if l.Sentinel != 0 || l.Rest || !isComparable(target) {
+		return false
+	}
+	if other, ok := target.(arrived); ok {
+		return l.Type == other.self().link().Type && l.Digest == other.self().link().Digest
+	}
+	return l.Type == idOf(reflect.TypeOf(target)) && l.Digest == digestOf(textOf(target))
+}
+
+// As gives target a new copy of the original if that was of its type, or of what the original's As method gave.
+func (n node) As(target any) bool {
+	l, d, into := n.link(), declared(), reflect.ValueOf(target).Elem()
+	want := into.Type()
+	_, isDeclared := d.types[want]
+	switch {
+	case l.Rest:
+	case l.mayHaveHad(want):
+		return n.give(d, into)
+	case !l.Methods.As:
+		return false
+	case isDeclared:
+		i := slices.IndexFunc(l.Conversions, func(c conversion) bool { return c.To == descriptorID(want) })
+		return i >= 0 && n.at(l.Conversions[i].Link).give(d, into)
+	}
+	b := builder{declarations: d}
+	value := b.build(n)
+	switch {
+	case value != nil && value.(converter).As(target):
+		return true
+	case isRuntimes(want):
+		return false
+	case l.Rest:
+		n.alarm(beyondLimit("errors.As", want))
+	case value == nil:
+		n.alarm(unaskedAs(l, want))
+	}
+	for field := range b.fields {
+		if t := field.link().Type.resolve(); t != nil && t.AssignableTo(want) && d.types[t] == nil { // The method may have tested the field's type.
+			n.alarm(missingType(field.link(), want))
+		}
+	}
+	return false
+}
+
+// mayHaveHad reports whether the original may have been assignable to want. It was, if its type has a name.
+func (l *link) mayHaveHad(want reflect.Type) bool {
+	if want.Kind() != reflect.Interface {
+		return l.Type == idOf(want)
+	}
+	return l.Type == unnamedType || l.Type.resolve().Implements(want)
+}
+
+// give sets into to the original's sentinel or copy, or to a stand-in if that has the methods that are asked for.
+func (n node) give(d *declarations, into reflect.Value) bool {
+	b := builder{declarations: d}
+	value := b.build(n)
+	if value == nil {
+		value = n.standIn()
+	}
+	if !reflect.TypeOf(value).AssignableTo(into.Type()) {
+		n.alarm(missingType(n.link(), into.Type()))
+	}
+	into.Set(reflect.ValueOf(value))
+	return true
+}
