@@ -28,11 +28,12 @@ type attempt struct {
 // is safe until the key may expire, but a refusal of it says nothing of those before. So connections are counted.
 func (x *exchange) attempt() attempt {
 	var sought, got atomic.Int32
-	lastSend := x.lastSend()
+	lastSend, doubt := x.lastSend(), x.doubt
 	request := x.request.WithContext(httptrace.WithClientTrace(x.request.Context(), &httptrace.ClientTrace{
 		GetConn: func(string) { sought.Add(1) },
 		GotConn: func(info httptrace.GotConnInfo) {
-			if got.Add(1) > 1 && x.key != "" && time.Now().After(lastSend) {
+			mayHaveRun := got.Add(1) > 1 || doubt // A retry may have waited long for its first connection.
+			if mayHaveRun && x.key != "" && time.Now().After(lastSend) {
 				info.Conn.Close() // Nothing else is sure to stop the send, whatever the request's body.
 			}
 		},

@@ -75,3 +75,26 @@ func TestGosTransportResendsNoKeyAfterThePatience(t *testing.T) {
 		})
 	}
 }
+
+func TestARetryWhoseConnectionComesAfterThePatienceIsNotSent(t *testing.T) {
+	for wait, want := range map[time.Duration]error{30 * time.Second: nil, 7 * time.Hour: client.ErrUnknown} {
+		synctest.Test(t, func(t *testing.T) {
+			g, dials := new(breakingGateway), 0
+			g.requests.Store(1) // The first request is then the one that is left unanswered.
+			base := &http.Transport{DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+				if dials++; dials == 2 {
+					time.Sleep(wait)
+				}
+				return g.dial(ctx, network, address)
+			}}
+			defer base.CloseIdleConnections()
+			response, err := (&http.Client{Transport: &client.Transport{Base: base}}).Post("http://gateway.test", "text/plain", strings.NewReader("order"))
+			if err == nil {
+				response.Body.Close()
+			}
+			if sends := g.requests.Load() - 1; !errors.Is(err, want) || (sends == 1) != (want != nil) {
+				t.Errorf("with a connection after %v, got %v after %d sends", wait, err, sends)
+			}
+		})
+	}
+}
