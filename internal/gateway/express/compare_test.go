@@ -54,6 +54,17 @@ func compare(t *testing.T, handler http.HandlerFunc, input string, split int) {
 			answers[i] = transcript(t, s, input, split)
 		})
 	}
+	var framing framingWatch
+	if framing.see([]byte(input)); framing.ambiguous.Load() {
+		// Unlike net/http, it closes the connection. Until then it must read the same requests.
+		for i, got := range answers[1][:len(answers[1])-1] {
+			open := strings.NewReplacer("close=true", "close=false")
+			if i >= len(answers[0]) || open.Replace(got) != open.Replace(answers[0][i]) {
+				t.Errorf("for %q, it said %.2000q, and net/http %.2000q", input, answers[1], answers[0])
+			}
+		}
+		return
+	}
 	if want, got := strings.Join(answers[0], "\n"), strings.Join(answers[1], "\n"); got != want || runs[0].Load() != runs[1].Load() {
 		t.Errorf("for %q, after %d runs:\n%.2000s\nnet/http, after %d:\n%.2000s", input, runs[1].Load(), got, runs[0].Load(), want)
 	}

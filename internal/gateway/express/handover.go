@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"net/http"
 	"time"
@@ -53,7 +54,8 @@ func (*handedOver) Addr() net.Addr { return &net.TCPAddr{} }
 // handover is a connection that first gives again what the lane has read of it.
 type handover struct {
 	net.Conn
-	again []byte
+	again   []byte
+	framing framingWatch
 	// first gets net/http's writer for the first request, if the lane is running that.
 	first chan *borrowedWriter
 	// taken ends once a request has reached the handler, or the connection is closed.
@@ -70,11 +72,17 @@ type secureHandover struct {
 func (h secureHandover) ConnectionState() tls.ConnectionState { return *h.state }
 
 func (h *handover) Read(p []byte) (int, error) {
+	if h.framing.over.Load() {
+		return 0, io.EOF
+	}
 	if len(h.again) == 0 {
-		return h.Conn.Read(p)
+		n, err := h.Conn.Read(p)
+		h.framing.see(p[:n])
+		return n, err
 	}
 	n := copy(p, h.again)
 	h.again = h.again[n:]
+	h.framing.see(p[:n])
 	return n, nil
 }
 
@@ -132,6 +140,10 @@ func (s *Server) serveInFull(w http.ResponseWriter, r *http.Request) {
 	}
 	if ok {
 		h.take()
+	}
+	if ok && r.ProtoMajor == 1 {
+		h.framing.serve(s.handler, w, r)
+		return
 	}
 	s.handler.ServeHTTP(w, r)
 }

@@ -1,0 +1,68 @@
+package express
+
+import (
+	"bytes"
+	"net/http"
+	"sync/atomic"
+)
+
+// A request with both Transfer-Encoding and Content-Length must be the last on its connection (RFC 9112, section 6.1),
+// because a proxy in front may have ended it elsewhere, and would then take the next response for another client's.
+// net/http deletes one of the two before any handler can see it, so the bytes are watched on their way there.
+
+const transferEncoding, contentLength = "transfer-encoding:", "content-length:"
+
+// framingWatch looks for both fields between two empty lines. It does not know heads from bodies,
+// so a body that quotes such a head closes its connection too, which HTTP always allows.
+type framingWatch struct {
+	// line is the start of the present line, and size is how much of it has been read.
+	line [len(transferEncoding)]byte
+	size int
+
+	hasEncoding, hasLength bool
+	// ambiguous is set by the goroutine that reads, and over once the last request has been served.
+	ambiguous, over atomic.Bool
+}
+
+func (f *framingWatch) see(p []byte) {
+	for ended := true; ended; {
+		var part []byte
+		part, p, ended = bytes.Cut(p, []byte("\n"))
+		f.size += copy(f.line[f.size:], part)
+		if ended {
+			f.endLine(f.line[:f.size])
+			f.size = 0
+		}
+	}
+}
+
+func (f *framingWatch) endLine(line []byte) {
+	switch {
+	case len(line) == 0 || string(line) == "\r":
+		f.hasEncoding, f.hasLength = false, false
+	case hasName(line, transferEncoding):
+		f.hasEncoding = true
+	case hasName(line, contentLength):
+		f.hasLength = true
+	}
+	if f.hasEncoding && f.hasLength {
+		f.ambiguous.Store(true)
+	}
+}
+
+func hasName(line []byte, name string) bool {
+	return len(line) >= len(name) && bytes.EqualFold(line[:len(name)], []byte(name))
+}
+
+// serve serves an HTTP/1 request. The handler may replace the header that closes the connection,
+// so after the last request nothing more is read, and what net/http has read already is dropped.
+func (f *framingWatch) serve(handler http.Handler, w http.ResponseWriter, r *http.Request) {
+	if f.over.Load() {
+		panic(http.ErrAbortHandler)
+	}
+	if f.ambiguous.Load() {
+		w.Header().Set("Connection", "close")
+		defer f.over.Store(true)
+	}
+	handler.ServeHTTP(w, r)
+}
