@@ -72,6 +72,7 @@ func TellCauses() Option {
 // does, on every route of the program. A retry that repeats it gets its stored answer
 // from any address. If it names Host or one of the headers that may normally change
 // between retries, such as X-Forwarded-For, that must instead be repeated exactly.
+// With X-Forwarded-For, even a request that has a credential must keep its address.
 func CredentialHeader(name string) Option {
 	return Option{func(m *decl.Module) {
 		m.CredentialHeaders = append(m.CredentialHeaders, http.CanonicalHeaderKey(name))

@@ -9,8 +9,10 @@ import (
 	"github.com/placewell/placewell/internal/transport/header"
 )
 
+const forwardedFor = "X-Forwarded-For"
+
 // addressHeaders are where a proxy reports its client's address, after any that the client reported.
-var addressHeaders = []string{"X-Forwarded-For", "Forwarded", "X-Real-Ip"}
+var addressHeaders = []string{forwardedFor, "Forwarded", "X-Real-Ip"}
 
 // Proxies are the networks whose word on a client's address the operator trusts.
 type Proxies []netip.Prefix

@@ -64,8 +64,6 @@ func (r *rig) expectClasses(classes [][]way, headers ...string) {
 	r.expectRuns(runs)
 }
 
-const forwardedFor = "X-Forwarded-For"
-
 func TestWithoutACredentialAnAnswerGoesOnlyToItsAddress(t *testing.T) {
 	for _, headers := range [][]string{nil, {"Cookie", "theme=dark"}, {"X-Undeclared", "1"}, {"Authorization", ""}} {
 		newRig(t, private).expectClasses([][]way{
@@ -113,7 +111,7 @@ func TestARetryWithACredentialMayComeFromAnyAddress(t *testing.T) {
 	}
 	r := newRig(t, private)
 	r.declare(private, func() { r.program.CredentialHeaders = []string{"Host", forwardedFor} })
-	r.expectClasses([][]way{{fromPeer("192.0.2.1:1")}, {fromPeer("192.0.2.2:1")}}, forwardedFor, "192.0.2.9")
+	r.expectClasses([][]way{{fromPeer("192.0.2.1:1")}, {fromPeer("192.0.2.2:1")}}, "Authorization", "alice")
 }
 
 func TestSitesAreToldApartByTheirPortsAndGatewaysAreNot(t *testing.T) {

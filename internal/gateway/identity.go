@@ -57,14 +57,14 @@ func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
 		}
 	}
 	parts = id.appendSite(parts)
-	if id.caller == "" && !id.hasCredential() && !id.withoutAddress {
+	if id.goesByAddress() && !id.withoutAddress {
 		parts = id.appendAddresses(parts)
 	}
 	return asked.From(parts...)
 }
 
 // forms returns each way in which the request may have been recorded. This release never leaves out the
-// address of a request that has no credential, so only an earlier one's key matches the forms without it.
+// address of a request that goes by it, so only an earlier one's key matches the forms without it.
 func (id *identity) forms() (forms []identity) {
 	form := *id
 	for _, form.withValidators = range []bool{false, true} {
@@ -75,10 +75,11 @@ func (id *identity) forms() (forms []identity) {
 	return forms
 }
 
-func (id *identity) hasCredential() bool {
-	return slices.ContainsFunc(id.header, func(f header.Field) bool {
-		return id.version.headers.isCredential(f.Name) && len(f.Values) > 0 && f.Values[0] != ""
-	})
+// goesByAddress reports whether the address says who the caller is, because nothing else does or the program has declared that.
+func (id *identity) goesByAddress() bool {
+	roles := &id.version.headers
+	isCredential := func(f header.Field) bool { return roles.isCredential(f.Name) && len(f.Values) > 0 && f.Values[0] != "" }
+	return id.caller == "" && (!slices.ContainsFunc(id.header, isCredential) || slices.Contains(roles.credentials, forwardedFor))
 }
 
 // unlessPerAttempt returns a header's lines, or nil if the program says that they may change.
