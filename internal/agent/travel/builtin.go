@@ -33,7 +33,7 @@ var (
 		http.ErrAbortHandler, http.ErrBodyReadAfterClose, http.ErrHandlerTimeout, http.ErrMissingFile, http.ErrNoCookie, http.ErrNotSupported,
 		sql.ErrConnDone, sql.ErrNoRows, sql.ErrTxDone, driver.ErrBadConn,
 		strconv.ErrRange, strconv.ErrSyntax,
-		errUnmatched,
+		codec.ErrTooLarge, codec.ErrTooDeep, errUnmatched,
 	}
 	builtInTypes = []reflect.Type{
 		reflect.TypeFor[*fs.PathError](), reflect.TypeFor[*os.LinkError](), reflect.TypeFor[*os.SyscallError](),
