@@ -50,7 +50,10 @@ type rollout struct {
 	Cut           time.Time
 }
 
+type server struct{ State string }
+
 type status struct {
+	Servers  []server
 	Managers []replica
 	Shards   [][]replica
 	Machines []machine
