@@ -2,10 +2,11 @@ package state_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/testing/knownbug"
+	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
 
@@ -17,24 +18,25 @@ func noise(seed byte, kib int) string {
 }
 
 func TestALargeRecordCanBeWrittenDuringATwoWayChange(t *testing.T) {
-	first, large := statetest.NewTable[nameOnly]("contacts"), noise(1, 1000)
+	reverse := func(text []byte) []byte { slices.Reverse(text); return text }
+	first := statetest.NewTable[[]byte]("t")
+	second := statetest.NewTable[[]byte]("t", state.Number(1), state.From(reverse, reverse))
 	store := statetest.NewStore(t)
-	before := store.Deploy(first).Context()
-	must.Pass(t, first.Put(before, "k", nameOnly{large}))
-	after := store.Deploy(restored).Context()
-	must.Pass(t, replace(after, restored, withPhone{large, "555"}))
-	must.Pass(t, replace(before, first, nameOnly{"a" + large}))
-	expectRefusal(t, replace(after, restored, withPhone{large, string(make([]byte, 30<<10))}), "the limit is")
+	blue, green := store.Deploy(first).Context(), store.Deploy(second).Context()
+	must.Pass(t, first.Put(blue, "k", []byte(noise(1, 1023))))
+	must.Pass(t, second.Put(green, "k", []byte(noise(2, 1023))))
+	expect(blue, t, first, reverse([]byte(noise(2, 1023))))
+	expectError(t, second.Put(green, "k", []byte(noise(3, 1024))), "the limit is")
 	store.Settle()
-	if got, _, err := restored.Get(after, "k"); err != nil || got != (withPhone{"a" + large, "555"}) {
-		t.Errorf("got %d bytes and %q: %v", len(got.Name), got.Phone, err)
-	}
+	last := store.Deploy(second).Context()
+	store.Settle()
+	expect(last, t, second, []byte(noise(2, 1023)))
 }
 
 func TestALargeRecordCanBeReplacedAfterARollback(t *testing.T) {
-	first := statetest.NewTable[nameOnly]("contacts")
 	store := statetest.NewStore(t)
-	store.Deploy(first)
-	must.Pass(t, restored.Put(store.Deploy(restored).Context(), "k", withPhone{noise(1, 600), "555"}))
-	knownbug.Expect(t, "large-record-unwritable-after-two-way-change", replace(store.Deploy(first).Context(), first, nameOnly{noise(2, 600)}))
+	store.Deploy(names)
+	must.Pass(t, phones.Put(store.Deploy(phones).Context(), "k", withPhone{noise(1, 1000), "555"}))
+	must.Pass(t, names.Put(store.Deploy(names).Context(), "k", nameOnly{noise(2, 1000)}))
+	expect(store.Deploy(phones).Context(), t, phones, withPhone{noise(2, 1000), "555"})
 }

@@ -9,26 +9,33 @@ import (
 // An Option describes a table's schema.
 type Option func(*table.Options)
 
-// Number tells apart schemas whose types have the same structure. Raise it when
-// only the meaning changes, say from dollars to cents. The default is 0.
+// Number names a table's schema. The default is 0. Raise it for any change but adding or removing
+// a field, say from dollars to cents, and keep it when the conversion is deleted.
 func Number(n uint64) Option {
 	return func(o *table.Options) { o.Number = n }
 }
 
-// From declares the table's previous schema, Old, and how to convert from it.
-// Its own options describe Old. For several schemas, list the newest From first.
+// Rest carries the stored fields that a struct does not declare, so that another version can add
+// or remove some. Embed it in each struct that a record holds in a slice, array, map or pointer:
 //
-//	var Prices = state.NewTable[Price]("prices", state.From(priceUp, priceDown))
+//	type Line struct {
+//		state.Rest
+//		Item string
+//	}
 //
-// Each function gets the value to convert and, if the record has ever been
-// stored in the other form, the value that it last had there. Take from previous
-// only the fields that the other form lacks: that is what keeps them while two
-// versions update one record, and for a later one that adds them again. Neither
-// function may change its arguments, or do anything but compute its result.
+// Copy it along with the struct's other fields, and leave its contents alone. Other structs need none.
+type Rest = table.Rest
+
+// From declares the table's previous schema, Old, and how to convert from it. The table needs a higher
+// Number than Old, which From's own options describe. For several schemas, list the newest From first.
 //
-// With down, a rollout fails no request and can be rolled back. If down is nil
-// the change is breaking, and the operator must allow it.
-func From[Old, New any](up func(old Old, previous *New) New, down func(value New, previous *Old) Old, options ...Option) Option {
+//	var Prices = state.NewTable[Cents]("prices", state.Number(1), state.From(toCents, toDollars))
+//
+// With down, a rollout fails no old request and can be rolled back, because records stay in the old
+// schema until the first deploy after the rollback window. A write is refused unless the value
+// comes back the same from the other schema. If down is nil the change is breaking, and the
+// operator must allow it. Neither function may do anything but compute its result.
+func From[Old, New any](up func(Old) New, down func(New) Old, options ...Option) Option {
 	conversion := table.Conversion{
 		Old: reflect.TypeFor[Old](), New: reflect.TypeFor[New](),
 		Up: untyped(up), Down: untyped(down),
@@ -37,15 +44,11 @@ func From[Old, New any](up func(old Old, previous *New) New, down func(value New
 	return func(o *table.Options) { o.From = append(o.From, conversion) }
 }
 
-func untyped[A, B any](convert func(A, *B) B) func(from, previous any) any {
+func untyped[A, B any](convert func(A) B) func(from any) any {
 	if convert == nil {
 		return nil
 	}
-	return func(from, previous any) any {
-		last, _ := previous.(*B)
-		result := convert(*from.(*A), last)
-		return &result
-	}
+	return func(from any) any { return new(convert(*from.(*A))) }
 }
 
 func gather(options []Option) table.Options {

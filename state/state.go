@@ -36,7 +36,6 @@ var ErrBadCursor = table.ErrBadCursor
 type declaration = table.Declaration
 
 // A Table maps string keys of up to 1 KiB to values of type T, of up to 1 MiB.
-// While a record is stored in several schemas, they share that limit.
 type Table[T any] struct{ *declaration }
 
 // NewTable declares a table. Call it at package level, so that a deploy can check
@@ -47,8 +46,8 @@ type Table[T any] struct{ *declaration }
 // MarshalBinary and UnmarshalBinary. Anything that would not come back as it
 // went in stops the program at start-up, with an error that names the field.
 //
-// Adding, removing, renaming or retyping a field changes the table's schema,
-// and needs a conversion: see From.
+// A later version may add and remove fields: see Rest. Any other change, such as
+// a field's name, type or meaning, needs a conversion: see From.
 func NewTable[T any](name string, options ...Option) *Table[T] {
 	return &Table[T]{table.Declare(name, reflect.TypeFor[T](), gather(options))}
 }
@@ -58,8 +57,8 @@ func (t *Table[T]) Get(ctx context.Context, key string) (value T, exists bool, e
 	return table.Get[T](ctx, t.declaration, key)
 }
 
-// Put sets the value of key. It replaces the whole record, including any fields
-// that only another version knows; Update keeps those.
+// Put sets the value of key. Like Update, it keeps the fields that only another
+// version declares. Delete removes those too.
 func (t *Table[T]) Put(ctx context.Context, key string, value T) error {
 	return table.Put(ctx, t.declaration, key, value)
 }

@@ -111,8 +111,6 @@ func TestUpdateCreatesKeepsAndDeletes(t *testing.T) {
 
 func TestMistakesAreNamed(t *testing.T) {
 	type line struct{ price int } //nolint:unused // its being unexported is the mistake
-	type twin struct{ Units, Legacy int }
-	toTwin := func(old v1, _ *twin) twin { return twin(old) }
 	for want, table := range map[string]statetest.Table{
 		".Lines[].price cannot be stored: it is unexported": statetest.NewTable[struct{ Lines []line }]("t"),
 		".Extra[] cannot be stored: the type inside":        statetest.NewTable[struct{ Extra map[string]any }]("t"),
@@ -131,9 +129,9 @@ func TestMistakesAreNamed(t *testing.T) {
 		"like a pointer to nil":     statetest.NewTable[*[]int]("t"),
 		"would not equal itself":    statetest.NewTable[map[*int]int]("t"),
 		"a name must be":            statetest.NewTable[int]("no spaces"),
-		"higher state.Number":       statetest.NewTable[twin]("t", state.From(toTwin, nil)),
-		"conversions newest first":  statetest.NewTable[v3]("t", state.From(up12, down21), state.From(up23, down32)),
-		"to state_test.v2 is nil":   statetest.NewTable[v2]("t", state.From(nil, down21)),
+		"add state.Number(1)":       statetest.NewTable[v2]("t", state.From(up12, down21)),
+		"conversions newest first":  statetest.NewTable[v3]("t", state.Number(2), state.From(up12, down21), state.From(up23, down32)),
+		"to state_test.v2 is nil":   statetest.NewTable[v2]("t", state.Number(1), state.From(nil, down21)),
 		"declared twice, different": table2,
 	} {
 		if err := statetest.NewStore(t).Check(table1, table); err == nil || !strings.Contains(err.Error(), want) {

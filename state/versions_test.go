@@ -14,53 +14,38 @@ import (
 	"github.com/placewell/placewell/state/statetest"
 )
 
-// Three schemas of one table. Each changes the unit and adds a field, and the
-// second also drops one.
+// Three schemas of one table. Each changes the unit.
 type (
-	v1 struct{ Units, Legacy int }
-	v2 struct{ Tenths, Second int }
-	v3 struct{ Hundredths, Second, Third int }
+	v1 struct{ Units int }
+	v2 struct{ Tenths int }
+	v3 struct{ Hundredths int }
 )
 
-func orZero[T any](previous *T) (value T) {
-	if previous != nil {
-		value = *previous
-	}
-	return value
-}
-
-func up12(old v1, previous *v2) v2   { return v2{old.Units * 10, orZero(previous).Second} }
-func down21(now v2, previous *v1) v1 { return v1{now.Tenths / 10, orZero(previous).Legacy} }
-func up23(old v2, previous *v3) v3   { return v3{old.Tenths * 10, old.Second, orZero(previous).Third} }
-func down32(now v3, _ *v2) v2        { return v2{now.Hundredths / 10, now.Second} }
+func up12(old v1) v2   { return v2{old.Units * 10} }
+func down21(now v2) v1 { return v1{now.Tenths / 10} }
+func up23(old v2) v3   { return v3{old.Tenths * 10} }
+func down32(now v3) v2 { return v2{now.Hundredths / 10} }
 
 var (
 	table1 = statetest.NewTable[v1]("t")
-	table2 = statetest.NewTable[v2]("t", state.From(up12, down21))
-	table3 = statetest.NewTable[v3]("t", state.From(up23, down32), state.From(up12, down21))
+	table2 = statetest.NewTable[v2]("t", state.Number(1), state.From(up12, down21))
+	table3 = statetest.NewTable[v3]("t", state.Number(2), state.From(up23, down32, state.Number(1)), state.From(up12, down21))
 )
 
-// A tally counts the updates of a record: all of them, then those by builds that
-// know Legacy, Second and Third.
-type tally struct{ all, legacy, second, third int }
-
-// bump raises every field that a build knows, and checks them against want.
-func bump(ctx context.Context, build int, key string, want *tally) error {
+// bump adds a unit to a record as one build, and checks that it then has want.
+func bump(ctx context.Context, build int, key string, want int) error {
 	var got, expected any
 	var err error
-	switch want.all++; build {
+	switch build {
 	case 1:
-		want.legacy++
-		expected = v1{want.all, want.legacy}
-		got, err = table1.Update(ctx, key, func(v *v1, _ bool) error { v.Units++; v.Legacy++; return nil })
+		expected = v1{want}
+		got, err = table1.Update(ctx, key, func(v *v1, _ bool) error { v.Units++; return nil })
 	case 2:
-		want.second++
-		expected = v2{want.all * 10, want.second}
-		got, err = table2.Update(ctx, key, func(v *v2, _ bool) error { v.Tenths += 10; v.Second++; return nil })
+		expected = v2{want * 10}
+		got, err = table2.Update(ctx, key, func(v *v2, _ bool) error { v.Tenths += 10; return nil })
 	case 3:
-		want.second, want.third = want.second+1, want.third+1
-		expected = v3{want.all * 100, want.second, want.third}
-		got, err = table3.Update(ctx, key, func(v *v3, _ bool) error { v.Hundredths += 100; v.Second++; v.Third++; return nil })
+		expected = v3{want * 100}
+		got, err = table3.Update(ctx, key, func(v *v3, _ bool) error { v.Hundredths += 100; return nil })
 	}
 	if err == nil && got != expected {
 		err = fmt.Errorf("build %d got %+v for key %s, want %+v", build, got, key, expected)
@@ -68,18 +53,19 @@ func bump(ctx context.Context, build int, key string, want *tally) error {
 	return err
 }
 
-func TestNoUpdateOrFieldIsLostOverChainsAndRollbacks(t *testing.T) {
+func TestNoUpdateIsLostOverChainsAndRollbacks(t *testing.T) {
 	tables := []statetest.Table{1: table1, 2: table2, 3: table3}
 	for seed := range uint64(200) {
 		r := rand.New(rand.NewPCG(seed, 0))
-		store, want := statetest.NewStore(t), make([]tally, 6)
+		store, want := statetest.NewStore(t), make([]int, 6)
 		builds, versions := []int{1}, []*statetest.Version{store.Deploy(table1)}
 		for range 8 {
 			builds = append(builds, 1+r.IntN(3))
 			versions = append(versions, store.Deploy(tables[builds[len(builds)-1]]))
 			for range 10 {
 				i, key := len(builds)-1-r.IntN(2), r.IntN(len(want))
-				if err := bump(versions[i].Context(), builds[i], fmt.Sprint(key), &want[key]); err != nil {
+				want[key]++
+				if err := bump(versions[i].Context(), builds[i], fmt.Sprint(key), want[key]); err != nil {
 					t.Fatalf("seed %d, builds %v: %v", seed, builds, err)
 				}
 			}
@@ -88,7 +74,7 @@ func TestNoUpdateOrFieldIsLostOverChainsAndRollbacks(t *testing.T) {
 }
 
 func TestASweepLetsConversionsBeDeleted(t *testing.T) {
-	store, bare := statetest.NewStore(t), statetest.NewTable[v2]("t")
+	store, bare := statetest.NewStore(t), statetest.NewTable[v2]("t", state.Number(1))
 	blue := store.Deploy(table1)
 	for i := range 100 {
 		must.Pass(t, table1.Put(blue.Context(), fmt.Sprint(i), v1{Units: i}))
@@ -101,6 +87,9 @@ func TestASweepLetsConversionsBeDeleted(t *testing.T) {
 	if err := table1.Put(blue.Context(), "late", v1{}); !errors.Is(err, outcome.ErrRefused) {
 		t.Errorf("a write from a version that is gone gave %v", err)
 	}
+	store.Settle()
+	expectError(t, store.Check(bare), "until a later deploy has swept the table")
+	must.Pass(t, table2.Put(store.Deploy(table2).Context(), "0", v2{}))
 	store.Settle()
 	for _, key := range []string{"0", "1"} {
 		if _, _, err := table1.Get(blue.Context(), key); err == nil {
@@ -122,7 +111,7 @@ func TestABreakingChangeRefusesBlueAndMisleadsNobody(t *testing.T) {
 	type price struct{ Amount int }
 	dollars := statetest.NewTable[price]("t")
 	cents := statetest.NewTable[price]("t", state.Number(1),
-		state.From(func(old price, _ *price) price { return price{old.Amount * 100} }, nil))
+		state.From(func(old price) price { return price{old.Amount * 100} }, nil))
 	raise := func(p *price, _ bool) error { p.Amount++; return nil }
 
 	store := statetest.NewStore(t)
@@ -148,20 +137,5 @@ func TestABreakingChangeRefusesBlueAndMisleadsNobody(t *testing.T) {
 	}
 	if store.Check(dollars) == nil {
 		t.Error("a rollback was accepted")
-	}
-}
-
-func TestPutAndDeleteDropOtherForms(t *testing.T) {
-	store := statetest.NewStore(t)
-	blue, green := store.Deploy(table1).Context(), store.Deploy(table2).Context()
-	must.Pass(t, table2.Put(green, "put", v2{10, 7}))
-	must.Pass(t, table2.Put(green, "deleted", v2{10, 7}))
-	must.Pass(t, table1.Put(blue, "put", v1{Units: 1}))
-	must.Pass(t, table1.Delete(blue, "deleted"))
-	must.Pass(t, bump(blue, 1, "deleted", &tally{}))
-	for _, key := range []string{"put", "deleted"} {
-		if got, _, err := table2.Get(green, key); err != nil || got != (v2{Tenths: 10}) {
-			t.Errorf("%s: got %+v, %v", key, got, err)
-		}
 	}
 }

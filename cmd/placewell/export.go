@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -13,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	agenttable "github.com/placewell/placewell/internal/agent/table"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -20,6 +20,7 @@ import (
 type exportedRecord struct {
 	Key       *string `json:"key,omitempty"`
 	KeyBase64 []byte  `json:"key_base64,omitempty"`
+	Schema    any     `json:"schema"`
 	Value     any     `json:"value"`
 }
 
@@ -27,14 +28,16 @@ func exportCommand() *cobra.Command {
 	return operate(&cobra.Command{
 		Use:   "export TABLE",
 		Short: "Print every record of a table, as one line of JSON each",
-		Long: `Print every record of a table as {"key": ..., "value": ...}, one on each line and in no
-useful order. The store paces the reading, so that requests are not slowed.
+		Long: `Print every record of a table as {"key": ..., "schema": ..., "value": ...}, one on each
+line and in no useful order. A value is as it is stored, in the schema of that number, which
+may differ between records. The store paces the reading, so that requests are not slowed.
 
 A record that exists for the whole export appears once, with a value that it had during
 the export. For the whole store at one instant, use "placewell backup store".`,
 		Args: cobra.ExactArgs(1),
 	}, func(ctx context.Context, o operator) error {
-		if err := checkTableName(o.args[0]); err != nil {
+		table, err := o.table(ctx, o.args[0])
+		if err != nil {
 			return err
 		}
 		store, err := o.store(ctx)
@@ -42,16 +45,16 @@ the export. For the whole store at one instant, use "placewell backup store".`,
 			return err
 		}
 		defer store.Close()
-		return export(ctx, store, o.args[0], o.out)
+		return export(ctx, store, table, o.out)
 	})
 }
 
 // export goes on past a record that cannot be read, and then fails.
-func export(ctx context.Context, store kv.Store, table string, out io.Writer) error {
+func export(ctx context.Context, store kv.Store, table schema.Summary, out io.Writer) error {
 	var written, unreadable int
 	var firstProblem error
-	err := store.Scan(ctx, table, func(key string, record kv.Record) error {
-		line, err := exportLine(key, record.Value)
+	err := store.Scan(ctx, table.Name, func(key string, record kv.Record) error {
+		line, err := exportLine(table, key, record.Value)
 		if err != nil {
 			unreadable++
 			firstProblem = cmp.Or(firstProblem, fmt.Errorf("key %.80q: %w", key, err))
@@ -66,18 +69,18 @@ func export(ctx context.Context, store kv.Store, table string, out io.Writer) er
 		return fmt.Errorf("the export is incomplete: %w", err)
 	case unreadable > 0:
 		return fmt.Errorf("the export lacks %d records that cannot be read, of which the first has %w", unreadable, firstProblem)
-	case written == 0:
-		return noRecords(table)
+	case written == 0 && len(table.Stored) == 0:
+		return noRecords(table.Name)
 	}
 	return nil
 }
 
-func exportLine(key string, stored []byte) (string, error) {
-	forms, err := inspectRecord(stored)
+func exportLine(table schema.Summary, key string, stored []byte) (string, error) {
+	forms, err := inspectRecord(table, stored)
 	if err != nil {
 		return "", err
 	}
-	record := exportedRecord{Key: &key, Value: forms[0].Value}
+	record := exportedRecord{Key: &key, Schema: forms[0].Schema, Value: forms[0].Value}
 	if !utf8.ValidString(key) {
 		record.Key, record.KeyBase64 = nil, []byte(key)
 	}
@@ -88,23 +91,13 @@ func exportLine(key string, stored []byte) (string, error) {
 	return line.String(), err
 }
 
-func checkTableName(name string) error {
-	if !agenttable.IsName(name) {
-		return fmt.Errorf("no table can be named %q; use the name given to state.NewTable", name)
-	}
-	return nil
-}
-
 func noRecords(table string) error {
 	return fmt.Errorf("table %q has no records, or there is no such table", table)
 }
 
 // inspectRecord returns at least one form.
-func inspectRecord(stored []byte) ([]agenttable.StoredForm, error) {
-	forms, err := agenttable.Inspect(stored)
-	if err == nil && len(forms) == 0 {
-		err = errors.New("it has no form")
-	}
+func inspectRecord(table schema.Summary, stored []byte) ([]agenttable.StoredForm, error) {
+	forms, err := agenttable.Inspect(stored, table.Numbers)
 	if err != nil {
 		return nil, fmt.Errorf("the record has %d bytes, which cannot be read: %w", len(stored), err)
 	}

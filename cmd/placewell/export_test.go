@@ -9,6 +9,7 @@ import (
 	agenttable "github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/terminal"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -26,14 +27,14 @@ func TestAnExportLosesNothingAndSaysWhatItLacks(t *testing.T) {
 	must.Pass(t, err)
 
 	var out strings.Builder
-	if err := export(ctx, store, "notes", terminal.Writer{To: &out}); err == nil || !strings.Contains(err.Error(), `key "broken"`) {
+	if err := export(ctx, store, schema.Summary{Name: "notes"}, terminal.Writer{To: &out}); err == nil || !strings.Contains(err.Error(), `key "broken"`) {
 		t.Errorf("the export gave %v", err)
 	}
 	want := []string{
-		`{"key":"","value":"<a>\n"}`,
-		`{"key":"\u001b[2J","value":"\u009b\u007f"}`,
-		`{"key":"long","value":"` + long + `"}`,
-		`{"key_base64":"/w==","value":"\"\\xfe\""}`,
+		`{"key":"","schema":0,"value":"<a>\n"}`,
+		`{"key":"\u001b[2J","schema":0,"value":"\u009b\u007f"}`,
+		`{"key":"long","schema":0,"value":"` + long + `"}`,
+		`{"key_base64":"/w==","schema":0,"value":"\"\\xfe\""}`,
 	}
 	if got := slices.Sorted(strings.FieldsSeq(out.String())); !slices.Equal(got, want) {
 		t.Errorf("got %.80q, want %.80q", got, want)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -22,30 +23,33 @@ type storedRecord struct {
 	Table    string `json:"table"`
 	Key      string `json:"key,omitempty"`
 	Revision uint64 `json:"revision,omitempty"`
-	// Value is the first of the forms, which is that of the last writer.
-	Value any          `json:"value,omitempty"`
-	Forms []storedForm `json:"forms,omitempty"`
-	Keys  []string     `json:"keys,omitempty"`
+	// Schema and Value are those of the first of the forms. Only v0.6.0 and older stored others.
+	Schema any          `json:"schema,omitempty"`
+	Value  any          `json:"value,omitempty"`
+	Forms  []storedForm `json:"forms,omitempty"`
+	Keys   []string     `json:"keys,omitempty"`
+
+	table schema.Summary
 }
 
 type storedForm struct {
-	Schema  string `json:"schema"`
-	Current bool   `json:"current"`
-	Value   any    `json:"value"`
+	Schema  any  `json:"schema"`
+	Current bool `json:"current"`
+	Value   any  `json:"value"`
 }
 
 func recordCommand() *cobra.Command {
 	return query(&cobra.Command{
 		Use:   "record TABLE [KEY]",
 		Short: "Print a record of a table, or some of the table's keys",
-		Long: `Print a record as JSON, as its last writer stored it. The read is linearizable, and
-needs neither the program nor its types. Bytes are in base64. --json adds the revision
-and the forms that the record has for other versions. Without a key, list a few keys.
-"placewell export" prints them all.`,
+		Long: `Print a record as JSON, as it is stored. The read is linearizable, and needs neither the
+program nor its types. Bytes are in base64. If the table may hold another schema than the
+program's own, a first line names the record's. --json always gives that, and the revision.
+Without a key, list a few keys. "placewell export" prints them all.`,
 		Args: cobra.RangeArgs(1, 2),
-	}, func(ctx context.Context, o operator) (r storedRecord, _ error) {
+	}, func(ctx context.Context, o operator) (r storedRecord, err error) {
 		r.Table = o.args[0]
-		if err := checkTableName(r.Table); err != nil {
+		if r.table, err = o.table(ctx, r.Table); err != nil {
 			return r, err
 		}
 		store, err := o.store(ctx)
@@ -71,13 +75,13 @@ func (r *storedRecord) read(ctx context.Context, store kv.Store, key string) err
 	if record.Revision == 0 {
 		return fmt.Errorf("table %q has no record with the key %q; `placewell record %[1]s` lists some keys", r.Table, key)
 	}
-	forms, err := inspectRecord(record.Value)
+	forms, err := inspectRecord(r.table, record.Value)
 	if err != nil {
 		return err
 	}
-	r.Key, r.Revision, r.Value = key, record.Revision, forms[0].Value
+	r.Key, r.Revision, r.Schema, r.Value = key, record.Revision, forms[0].Schema, forms[0].Value
 	for _, f := range forms {
-		r.Forms = append(r.Forms, storedForm{fmt.Sprintf("%016x", uint64(f.Schema)), f.Current, f.Value})
+		r.Forms = append(r.Forms, storedForm{f.Schema, f.Current, f.Value})
 	}
 	return nil
 }
@@ -105,6 +109,9 @@ func showRecord(out io.Writer, r storedRecord) {
 		fmt.Fprintln(out, strconv.Quote(key))
 	}
 	if r.Keys == nil {
+		if r.table.Mixed || r.table.Number != nil && r.Schema != any(*r.table.Number) {
+			fmt.Fprintf(out, "in schema %v:\n", r.Schema)
+		}
 		encoder := json.NewEncoder(out)
 		encoder.SetEscapeHTML(false)
 		encoder.SetIndent("", "  ")

@@ -48,6 +48,7 @@ this host, since it is run here to list its modules.`,
 	// start at over 40% of its peak (journal/saved-traffic.md).
 	traffic := cmd.Flags().String("traffic", "", "a `file` from \"placewell traffic\", for which to make the first layout")
 	d := rolloutFlags(cmd)
+	fieldFlags(cmd, d)
 	cmd.Flags().StringArrayVar(&d.Exempt, "expect-change", nil,
 		"a route's `pattern` whose errors or latency are meant to change, or signal:NAME, job:NAME or background:MODULE; may be repeated")
 	// An urgent deploy gets through a fleet that is overloaded, at a cost to its requests. That is why it
@@ -95,7 +96,7 @@ this host, since it is run here to list its modules.`,
 		fmt.Fprintln(o.out, "settings:", chosen)
 		d.Release, d.KeepSettings, d.Commit = p.release, chosen.keep, cmp.Or(d.Commit, commitOf(p.binary))
 		if d.ID == "" {
-			if done, err := o.nameRollout(ctx, d, p, before, *again); done || err != nil {
+			if done, err := o.nameRollout(ctx, d, p, before, *again || len(d.Erase) > 0); done || err != nil {
 				return err
 			}
 		}

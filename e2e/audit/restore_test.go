@@ -66,9 +66,14 @@ func TestRestoreEverythingIntoOneShard(t *testing.T) {
 
 var shortWindow = []string{"--rollback-window", "1s"}
 
-// dropPhone deploys the narrow schema, and waits for the sweep that makes its conversion needless.
+// dropPhone deploys the narrow schema twice, and waits for the sweep that makes its conversion needless.
 func (r *rig) dropPhone() {
 	r.deploy("drop")
+	r.await("the rollback window has closed", func() bool {
+		tables, err := r.Cluster.Run(r.t.Context(), "tables")
+		return err == nil && strings.Contains(string(tables), "due to be swept")
+	})
+	must.Pass(r.t, r.release("drop", r.deployment("drop", "--again")...))
 	r.await("the sweep has ended", func() bool {
 		_, err := r.Cluster.Run(r.t.Context(), r.deployment("bare", "--dry-run")...)
 		return err == nil

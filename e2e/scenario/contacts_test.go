@@ -22,32 +22,37 @@ func TestAFieldThatIsAddedAgainOutlivesOldRequestsAndRollbacks(t *testing.T) {
 			t.Errorf("%s: got %+v, want %s", path, got, want)
 		}
 	}
-	swept := func() bool { return r.deploy(r.binary("new"), "--dry-run") == nil }
 	expect("/contact/k?name=first&phone=removed", "1 {first removed}")
-	must.Pass(t, r.deploy(r.binary("both")))
-	must.Eventually(t, "the window closes and the sweep ends", swept)
+	must.Pass(t, r.deploy(r.binary("nophone")))
+	r.says(r.deploy(r.binary("old")), `table "contacts"`, "the field Phone was removed")
+	r.says(r.deploy(r.binary("nophone"), "--erase", "contacts:Fax"), "no removed field Fax")
+	must.Eventually(t, "the window closes", func() bool { return r.deploy(r.binary("nophone"), "--erase", "contacts:Phone") == nil })
+	must.Eventually(t, "the sweep ends", func() bool { return r.deploy(r.binary("old"), "--dry-run") == nil })
+	if exported := r.ok("export", "contacts"); strings.Contains(exported, "removed") {
+		t.Errorf("the store still has the phone: %s", exported)
+	}
 
 	// The old request writes only once the new version has stored the phone.
 	var wg sync.WaitGroup
-	wg.Go(func() { expect("/contact/k?name=second&await=signal", "2 {second}") })
+	wg.Go(func() { expect("/contact/k?name=second&await=signal", "3 {second}") })
 	wg.Go(func() {
-		if err := r.deploy(r.binary("new")); err != nil {
+		if err := r.deploy(r.binary("old")); err != nil {
 			t.Error(err)
 		}
 	})
-	must.Eventually(t, "version 3 serves", func() bool { return strings.HasPrefix(r.send("/contact/other").body, "3 ") })
-	expect("/contact/k", "3 {first }")
-	expect("/contact/k?phone=555", "3 {first 555}")
-	expect("/contact/signal?name=now", "3 {now }")
+	must.Eventually(t, "version 4 serves", func() bool { return strings.HasPrefix(r.send("/contact/other").body, "4 ") })
+	expect("/contact/k", "4 {first }")
+	expect("/contact/k?phone=555", "4 {first 555}")
+	expect("/contact/signal?name=now", "4 {now }")
 	wg.Wait()
-	expect("/contact/k", "3 {second 555}")
+	expect("/contact/k", "4 {second 555}")
 
 	must.Have(r.run("rollback"))(t)
-	expect("/contact/k?name=third", "4 {third}")
-	time.Sleep(5 * time.Second) // the window of version 3 closes
-	expect("/contact/k?name=fourth", "4 {fourth}")
-	must.Pass(t, r.deploy(r.binary("new")))
-	expect("/contact/k", "5 {fourth 555}")
+	expect("/contact/k?name=third", "5 {third}")
+	time.Sleep(5 * time.Second) // the window of version 4 closes
+	expect("/contact/k?name=fourth", "5 {fourth}")
+	must.Pass(t, r.deploy(r.binary("old")))
+	expect("/contact/k", "6 {fourth 555}")
 }
 
 func TestAnUnknownWriteIsNotReportedAsTheHandlersError(t *testing.T) {

@@ -46,7 +46,7 @@ func buildAndEnter() error {
 	const unruly, moody = "./testdata/unruly", "./testdata/moody"
 	for name, pkg := range map[string]string{
 		"placewell": "./cmd/placewell", "old": unruly, "both": unruly, "new": unruly, "sickly": "./testdata/sickly", "bulky": "./testdata/bulky",
-		"moody": moody, "renamed": moody, "moved": moody, "resumable": moody, "split": moody,
+		"nophone": unruly, "rebuilt": unruly, "moody": moody, "renamed": moody, "moved": moody, "resumable": moody, "split": moody,
 	} {
 		build := exec.Command("go", "build", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name), pkg)
 		if name == "placewell" {

@@ -123,8 +123,14 @@ func (r *rig) sweep() {
 	r.awaitSweep()
 }
 
+// awaitSweep makes the second deploy, which a build of this release needs once its rollback window has closed.
 func (r *rig) awaitSweep() {
-	must.Eventually(r.t, "the sweep ends", func() bool { return r.deploy(r.binary("new"), "--dry-run") == nil })
+	must.Eventually(r.t, "the sweep ends", func() bool {
+		if tables, _ := r.run("tables"); strings.Contains(string(tables), "due to be swept") {
+			must.Pass(r.t, r.deploy(r.binary("both"), "--again"))
+		}
+		return r.deploy(r.binary("new"), "--dry-run") == nil
+	})
 }
 
 func newRestoreRig(t *testing.T, shards int) *rig {

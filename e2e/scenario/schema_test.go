@@ -122,7 +122,11 @@ func TestWindowClosesAndSweepFinishes(t *testing.T) {
 			if err := r.deploy(r.binary("new")); !rejected(err) {
 				t.Fatal("a build that cannot read the old records got", err)
 			}
-			must.Eventually(t, "the window closes", func() bool { _, err := r.run("rollback", "--dry-run"); return rejected(err) })
+			must.Eventually(t, "the window closes", func() bool { return strings.Contains(r.ok("tables"), "due to be swept") })
+			must.Pass(t, r.deploy(r.binary("both"), "--again"))
+			if _, err := r.run("rollback", "1", "--dry-run"); !rejected(err) {
+				t.Fatal("a rollback to a build that cannot read the new records got", err)
+			}
 			for _, m := range r.Members() {
 				m.Kill()
 			}

@@ -17,7 +17,7 @@ import (
 	"github.com/placewell/placewell/state/statetest"
 )
 
-var surnames = state.NewTable[[]byte]("surnames", state.From(func(name string, _ *[]byte) []byte { return []byte(strings.Fields(name)[1]) }, nil))
+var surnames = state.NewTable[[]byte]("surnames", state.Number(1), state.From(func(name string) []byte { return []byte(strings.Fields(name)[1]) }, nil))
 
 type scanCounter struct {
 	kv.Store

@@ -263,8 +263,8 @@ func (s *stores) survey(ctx context.Context, topology *kv.Topology, state *rollo
 			return nil, err
 		}
 		found[name] = nil
-		for _, ids := range sets {
-			found[name] = append(found[name], labels.Labelled(name, ids))
+		for _, set := range sets {
+			found[name] = append(found[name], labels.Labelled(name, set))
 		}
 	}
 	return found, nil
@@ -298,7 +298,7 @@ func (s *stores) health(topology *kv.Topology) (h admin.StoreHealth) {
 			h.Withheld = append(h.Withheld, i)
 		}
 	}
-	err := state.Data.Check(state.Serving.Build.Tables, true)
+	err := state.Data.CheckReads(state.Serving.Build.Tables)
 	if err != nil && !h.Reading && state.Active().Phase != rollout.Starting {
 		h.Unreadable = fmt.Sprintf("the managers' latest build does not match the store: %v, or the build that wrote those records", err)
 	}

@@ -57,6 +57,7 @@ func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Depl
 	command(m, mux, admin.OpRevoke, (*leaderState).revoke)
 	command(m, mux, admin.OpStatus, (*leaderState).status)
 	command(m, mux, admin.OpDashboard, (*leaderState).dashboard)
+	command(m, mux, admin.OpTables, (*leaderState).tables)
 	command(m, mux, admin.OpExplain, (*leaderState).explain)
 	command(m, mux, admin.OpTraffic, (*leaderState).exportTraffic)
 	command(m, mux, admin.OpExpectTraffic, (*leaderState).expectTraffic)

@@ -61,7 +61,7 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 	if err != nil {
 		return admin.Rollout{}, fmt.Errorf("this binary cannot be deployed: %w", err)
 	}
-	request.Build.Commit = d.Commit
+	request.Build.Commit, request.Erase, request.Revive = d.Commit, d.Erase, d.Revive
 	if err := r.awaitSchemas(ctx, request, d.DryRun); err != nil {
 		return admin.Rollout{}, err
 	}

@@ -28,7 +28,7 @@ func FuzzProgram(f *testing.F) {
 		}
 		build, err := buildOf(release)
 		var catalog schema.Catalog
-		if err != nil || catalog.Admit(1, build.Tables, false) != nil {
+		if err != nil || catalog.Admit(1, build.Tables, schema.Consent{}) != nil {
 			return
 		}
 		catalog.Cut(1)

@@ -102,7 +102,6 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 			v.common = control.VersionOrders{Version: staged.Version, Release: release, Data: &schema.Policy{}}
 		}
 		policy := state.Data.Policy(staged.Version)
-		policy.Pack = true
 		if !policy.Equal(*v.common.Data) {
 			v.common.Data = &policy
 		}

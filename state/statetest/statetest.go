@@ -5,9 +5,9 @@
 //	store := statetest.NewStore(t)
 //	blue := store.Deploy(old)
 //	green := store.Deploy(Prices)
-//	Prices.Put(green.Context(), "tea", Price{Cents: 250, Currency: "EUR"})
+//	Prices.Put(green.Context(), "tea", Price{Cents: 200})
 //	old.Update(blue.Context(), "tea", raise)
-//	price, _, err := Prices.Get(green.Context(), "tea") // is the currency still there?
+//	price, _, err := Prices.Get(green.Context(), "tea") // has it been raised?
 package statetest
 
 import (
@@ -37,7 +37,8 @@ type Store struct {
 	t        testing.TB
 	memory   *kv.Memory
 	catalog  schema.Catalog
-	versions []*Version // version n is at n-1
+	versions []*Version     // version n is at n-1
+	next     schema.Consent // for the next deploy
 }
 
 // A Version is one deployed set of tables.
@@ -59,7 +60,7 @@ func (s *Store) Check(tables ...Table) error {
 	if err != nil {
 		return err
 	}
-	return s.catalog.Check(described, false)
+	return s.catalog.Check(described, s.consent(tables))
 }
 
 // Deploy cuts over to a version that declares tables. The version before it
@@ -67,36 +68,52 @@ func (s *Store) Check(tables ...Table) error {
 // To roll back, deploy the old tables again.
 func (s *Store) Deploy(tables ...Table) *Version {
 	s.t.Helper()
-	return s.deploy(tables, false)
+	return s.deploy(tables, s.consent(tables))
 }
 
 // DeployBreaking is Deploy with the operator's consent to a breaking change.
 func (s *Store) DeployBreaking(tables ...Table) *Version {
 	s.t.Helper()
-	return s.deploy(tables, true)
+	consent := s.consent(tables)
+	consent.Breaking = true
+	return s.deploy(tables, consent)
 }
 
-func (s *Store) deploy(tables []Table, allowBreaking bool) *Version {
+// Erase has the next deploy erase a removed field, as `placewell deploy --erase TABLE:FIELD` does.
+func (s *Store) Erase(table, field string) {
+	s.next.Erase = append(s.next.Erase, schema.FieldName{Table: table, Path: field})
+}
+
+// Revive lets the next deploy see a removed field's old values, as `placewell deploy --revive TABLE:FIELD` does.
+func (s *Store) Revive(table, field string) {
+	s.next.Revive = append(s.next.Revive, schema.FieldName{Table: table, Path: field})
+}
+
+// consent takes a deploy of the very tables that an earlier version had for a rollback.
+func (s *Store) consent(tables []Table) schema.Consent {
+	consent := s.next
+	consent.Rollback = len(s.versions) > 0 && s.origin(tables) < s.origin(s.versions[len(s.versions)-1].tables)
+	return consent
+}
+
+func (s *Store) deploy(tables []Table, consent schema.Consent) *Version {
 	s.t.Helper()
 	s.Drain()
 	number := s.serving() + 1
 	described, err := table.Describe(tables)
 	s.must(err)
-	s.must(s.catalog.Admit(number, described, allowBreaking))
-	if len(s.versions) > 0 && s.origin(tables) < s.origin(s.versions[len(s.versions)-1].tables) {
-		s.catalog.RollBack(number)
-	}
+	s.must(s.catalog.Admit(number, described, consent))
+	s.next = schema.Consent{}
 	s.catalog.Cut(number)
 	session := table.NewSession(table.Config{Store: s.memory, Version: number, Tables: append([]Table{}, tables...)})
+	session.SetPolicy(new(s.catalog.Policy(number)))
 	s.t.Cleanup(session.Close)
 	version := &Version{context.WithValue(s.t.Context(), table.SessionKey{}, session), session, slices.Clone(tables)}
 	s.versions = append(s.versions, version)
-	s.spreadPolicy()
 	return version
 }
 
 // origin returns the number of the first version that declared these very tables, or else the next number.
-// As in a cluster, a cut to an earlier origin is a rollback.
 func (s *Store) origin(tables []Table) int {
 	for i, v := range s.versions {
 		isNew := func(t Table) bool { return !slices.Contains(v.tables, t) }
@@ -114,18 +131,16 @@ func (s *Store) Drain() {
 	if s.serving() > 1 {
 		s.must(s.memory.RaiseFloor(s.t.Context(), s.serving()))
 		s.catalog.Gone(s.serving() - 1)
-		s.spreadPolicy()
 	}
 }
 
-// Settle drains, closes the rollback window and sweeps the old records, as a
-// cluster does an hour after the old version exits. The next version needs no
-// conversion from any but the newest schema.
+// Settle drains, closes the rollback window and finishes any sweep, as a cluster does an hour
+// after the old version exits. The next deploy of a two-way conversion writes the new schema, and once
+// that one has settled, no version needs the conversion.
 func (s *Store) Settle() {
 	s.t.Helper()
 	s.Drain()
 	s.catalog.CloseWindow(s.serving())
-	s.spreadPolicy()
 	for _, name := range s.catalog.Sweeps(s.serving()) {
 		s.must(s.versions[s.serving()-1].session.Sweep(s.t.Context(), name))
 		s.catalog.Swept(s.serving(), name)
@@ -133,14 +148,6 @@ func (s *Store) Settle() {
 }
 
 func (s *Store) serving() uint64 { return uint64(len(s.versions)) }
-
-func (s *Store) spreadPolicy() {
-	for i, v := range s.versions {
-		policy := s.catalog.Policy(uint64(i + 1))
-		policy.Pack = true
-		v.session.SetPolicy(&policy)
-	}
-}
 
 func (s *Store) must(err error) {
 	s.t.Helper()

@@ -12,14 +12,9 @@ type (
 	narrow struct{ Name string }
 )
 
-func toNarrow(w wide, _ *narrow) narrow { return narrow{w.Name} }
+func toNarrow(w wide) narrow { return narrow{w.Name} }
 
-func toWide(n narrow, previous *wide) wide {
-	if previous == nil {
-		return wide{Name: n.Name}
-	}
-	return wide{n.Name, previous.Phone}
-}
+func toWide(n narrow) wide { return wide{Name: n.Name} }
 
 type operation func(context.Context, work) (wire.Answer, error)
 
@@ -35,11 +30,11 @@ func declareContacts() operation {
 	wideName := func(w *wide) *string { return &w.Name }
 	switch build {
 	case "drop":
-		return lists(name, nil, state.From(toNarrow, toWide))
+		return lists(name, nil, state.Number(1), state.From(toNarrow, toWide))
 	case "bare":
-		return lists(name, nil)
+		return lists(name, nil, state.Number(1))
 	case "readd":
-		return lists(wideName, func(w *wide) *string { return &w.Phone }, state.From(toWide, toNarrow))
+		return lists(wideName, func(w *wide) *string { return &w.Phone }, state.Number(1))
 	}
 	return lists(wideName, nil)
 }

@@ -24,7 +24,7 @@ func BenchmarkOperations(b *testing.B) {
 		})
 	}
 	measure("update", func() { _, _ = blue.Update(ctx, "a", increment) })
-	measure("update-two-forms", func() {
+	measure("update-converted", func() {
 		_, _ = green.Update(ctx, "b", func(t *tenths, _ bool) error { t.Tenths += 10; return nil })
 	})
 	measure("get", func() { _, _, _ = blue.Get(ctx, "a") })

@@ -45,8 +45,8 @@ type writer struct {
 }
 
 // update applies edit to the record of key atomically, and returns its error.
-func (o operation) update(ctx context.Context, key kv.Key, edit edit) error {
-	err := o.submit(key, &update{ctx: ctx, edit: edit, origin: o.Origin})
+func (o operation) update(ctx context.Context, key kv.Key, always bool, edit edit) error {
+	err := o.submit(key, &update{ctx: ctx, edit: edit, always: always, origin: o.Origin})
 	if p, ok := errors.AsType[*panicked](err); ok {
 		panic(p)
 	}

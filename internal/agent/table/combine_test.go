@@ -14,6 +14,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
 
@@ -162,7 +163,7 @@ func TestASweepLosesNoConcurrentUpdateAndSurvivesFaults(t *testing.T) {
 		}
 		group.Wait()
 		store.late.Wait()
-		bare := statetest.NewTable[tenths]("counters")
+		bare := statetest.NewTable[tenths]("counters", state.Number(1))
 		ctx := context.WithValue(t.Context(), table.SessionKey{},
 			table.NewSession(table.Config{Store: store.Store, Tables: []table.Any{bare}}))
 		for i := range keys {

@@ -28,11 +28,10 @@ type Options struct {
 }
 
 // A Conversion leads from an older form to the next newer one, and perhaps back.
-// Its functions take a pointer to a value and a pointer, or nil, to the value
-// that the other form last had, and return a pointer to the converted value.
+// Its functions take and return pointers to values.
 type Conversion struct {
 	Old, New reflect.Type
-	Up, Down func(from, previous any) any
+	Up, Down func(from any) any
 	// Options is about the older form.
 	Options Options
 }
@@ -80,10 +79,6 @@ func (d *Declaration) addForms(t reflect.Type, options Options) error {
 		if err != nil {
 			return err
 		}
-		if i := d.index(f.ID); i >= 0 {
-			return fmt.Errorf("%s and %s have the same structure and number, so their records cannot be told apart; "+
-				"give the newer a higher state.Number", d.forms[i].Label, f.Label)
-		}
 		d.forms, d.schema.Forms = append(d.forms, f), append(d.schema.Forms, f.Form)
 		if len(pending) == 0 {
 			return nil
@@ -92,6 +87,9 @@ func (d *Declaration) addForms(t reflect.Type, options Options) error {
 		switch {
 		case c.New != t:
 			return fmt.Errorf("a conversion leads to %s where one to %s is needed; list conversions newest first", c.New, t)
+		case c.Options.Number >= options.Number:
+			return fmt.Errorf("%s is converted from %s, so it needs a higher number; add state.Number(%d) to its options, "+
+				"or delete the state.From if it only adds or removes fields, or if v0.6.0 has swept the table", t, c.Old, c.Options.Number+1)
 		case c.Up == nil:
 			return fmt.Errorf("the conversion from %s to %s is nil", c.Old, t)
 		case len(d.forms) == maxForms:
@@ -134,11 +132,6 @@ func Describe(tables []Any) ([]schema.Table, error) {
 		}
 	}
 	return described, errors.Join(problems...)
-}
-
-// index returns the place of the form id in d.forms, or -1.
-func (d *Declaration) index(id schema.ID) int {
-	return slices.IndexFunc(d.forms, func(f *format) bool { return f.ID == id })
 }
 
 func (d *Declaration) key(name string) kv.Key { return kv.Key{Space: d.schema.Name, Name: name} }

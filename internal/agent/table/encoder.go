@@ -12,7 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
-// The CBOR library decodes values, but does not encode their structure. It obeys
+// The CBOR library does not encode the structure of values. It obeys
 // omitempty and omitzero, whose ideas of nothing include an empty slice, -0 and
 // whatever an IsZero method says, and no option turns that off. The encoders here
 // leave out a field only if decoding will restore it, and otherwise write the
@@ -25,6 +25,9 @@ type encoder func(buf []byte, v reflect.Value, depth int) ([]byte, error)
 const (
 	cborUint, cborNegative, cborBytes, cborText, cborArray, cborMap        = 0x00, 0x20, 0x40, 0x60, 0x80, 0xa0
 	cborFalse, cborTrue, cborNull, cborUndefined, cborFloat32, cborFloat64 = 0xf4, 0xf5, 0xf6, 0xf7, 0xfa, 0xfb
+	cborTag                                                                = 0xc0
+	// cborMajor masks the kind of an item in its first byte.
+	cborMajor = 0xe0
 )
 
 var errTooDeep = fmt.Errorf("it has a cycle, or is nested more than %d deep", maxNesting)
@@ -209,6 +212,10 @@ func (e encoders) structure(t reflect.Type, path string) encoder {
 		members = append(members, member{f, appendText(nil, f.name), e.of(f.typ, f.path), f.optional && holdsMarshaller(f.typ)})
 	}
 	slices.SortFunc(members, func(a, b member) int { return bytes.Compare(a.key, b.key) })
+	rest := restIn(t)
+	declares := func(name string) bool {
+		return slices.ContainsFunc(fields, func(f storedField) bool { return f.name == name })
+	}
 	return func(buf []byte, v reflect.Value, depth int) ([]byte, error) {
 		head, n := len(buf), uint64(0)
 		buf, err := open(buf, cborMap, 0, depth)
@@ -238,54 +245,14 @@ func (e encoders) structure(t reflect.Type, path string) encoder {
 			}
 			n++
 		}
+		if rest != nil {
+			var added uint64
+			if buf, added, err = appendRest(buf, v.FieldByIndex(rest).Interface().(Rest), declares); err != nil {
+				return nil, fmt.Errorf("%s: %w", path, err)
+			}
+			n += added
+		}
 		var counted [9]byte
 		return slices.Replace(buf, head, head+1, appendHead(counted[:0], cborMap, n)...), nil
 	}
-}
-
-// blankOf returns the encoding of a new t, or nil if it has none.
-// Other goroutines may be changing a value that marshals itself, under a lock that only its methods take, so its
-// memory can look blank when it is not. It is therefore left out only if its methods agree.
-func blankOf(t reflect.Type, encode encoder) (blank []byte) {
-	defer func() { _ = recover() }() // Methods need not work on the zero value.
-	if data, err := encode(nil, reflect.New(t).Elem(), 0); err == nil {
-		return data
-	}
-	return nil
-}
-
-// holdsMarshaller reports whether t's own memory holds a struct or array that marshals itself.
-func holdsMarshaller(t reflect.Type) bool {
-	switch {
-	case t == timeType || t == bigIntType:
-	case t.Kind() == reflect.Array:
-		return marshallerOf(t) != nil || holdsMarshaller(t.Elem())
-	case t.Kind() == reflect.Struct:
-		return marshallerOf(t) != nil || slices.ContainsFunc(slices.Collect(t.Fields()), func(f reflect.StructField) bool { return holdsMarshaller(f.Type) })
-	}
-	return false
-}
-
-// isBlank reports whether v is just as a new variable would be. Unlike
-// reflect.Value.IsZero, it tells -0 from 0.
-func isBlank(v reflect.Value) bool {
-	switch v.Kind() {
-	case reflect.Float32, reflect.Float64:
-		return math.Float64bits(v.Float()) == 0
-	case reflect.Struct:
-		for i := range v.NumField() {
-			if !isBlank(v.Field(i)) {
-				return false
-			}
-		}
-		return true
-	case reflect.Array:
-		for i := range v.Len() {
-			if !isBlank(v.Index(i)) {
-				return false
-			}
-		}
-		return true
-	}
-	return v.IsZero()
 }

@@ -19,9 +19,9 @@ type tenths struct{ Tenths int }
 // One table of counters, as two versions see it.
 var (
 	blue  = statetest.NewTable[int]("counters")
-	green = statetest.NewTable[tenths]("counters", state.From(
-		func(n int, _ *tenths) tenths { return tenths{n * 10} },
-		func(t tenths, _ *int) int { return t.Tenths / 10 }))
+	green = statetest.NewTable[tenths]("counters", state.Number(1), state.From(
+		func(n int) tenths { return tenths{n * 10} },
+		func(t tenths) int { return t.Tenths / 10 }))
 )
 
 func increment(n *int, _ bool) error { *n++; return nil }

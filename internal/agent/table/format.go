@@ -35,6 +35,7 @@ type format struct {
 	schema.Form
 	typ     reflect.Type
 	encoder encoder
+	root    *part
 	// marshals is set if some part is stored by methods of its own.
 	marshals bool
 }
@@ -48,6 +49,8 @@ func newFormat(t reflect.Type, number uint64) (*format, error) {
 	hash := sha256.Sum256(fmt.Appendf(nil, "%d %s", number, shape))
 	f := &format{typ: t, encoder: *encoders{}.of(t, t.String()), marshals: len(w.opaque) > 0}
 	f.Form = schema.Form{ID: schema.ID(binary.BigEndian.Uint64(hash[:])), Label: t.String(), Opaque: strings.Join(slices.Compact(w.opaque), ", ")}
+	f.Number = number
+	f.root, f.Fields = partsOf(t)
 	if number != 0 {
 		f.Label += fmt.Sprintf(" number %d", number)
 	}
@@ -60,8 +63,8 @@ func (f *format) encode(value any) ([]byte, error) {
 	scratch := buffer.Get(4 << 10)
 	defer scratch.Free()
 	data, err := f.encoder(scratch.B, reflect.ValueOf(value).Elem(), 0)
-	if err == nil && f.marshals {
-		err = decoding.Wellformed(data) // what the methods wrote may be nested too
+	if err == nil {
+		err = decoding.Wellformed(data) // What methods wrote, a Rest and a zone may be nested too.
 	}
 	if err != nil {
 		return nil, fmt.Errorf("this %s cannot be stored: %w", f.Label, err)
@@ -70,12 +73,22 @@ func (f *format) encode(value any) ([]byte, error) {
 }
 
 func (f *format) decode(data []byte) (any, error) {
+	decoded, err := f.decodeWithout(data, nil)
+	return decoded.value, err
+}
+
+// decodeWithout passes over the fields whose paths are erased.
+func (f *format) decodeWithout(data []byte, erased []string) (decoded, error) {
 	if f.marshals {
 		data = bytes.Clone(data) // a method may keep its input, and the record is shared
 	}
-	value := f.zero()
-	if err := decoding.Unmarshal(data, value); err != nil {
-		return nil, fmt.Errorf("decoding a stored %s: %w", f.Label, err)
+	d := decoder{decoded{value: f.zero()}, erased, data}
+	err := decoding.Wellformed(data)
+	if err == nil {
+		err = d.part(f.root, reflect.ValueOf(d.value).Elem(), true)
 	}
-	return value, nil
+	if err != nil {
+		return decoded{}, fmt.Errorf("decoding a stored %s: %w", f.Label, err)
+	}
+	return d.decoded, nil
 }

@@ -16,7 +16,8 @@ import (
 
 // StoredForm is one form of a record, as an operator sees it.
 type StoredForm struct {
-	Schema schema.ID
+	// Schema is its number, or as text the hash that an earlier release gave it, if no number is known for that.
+	Schema any
 	// Current is false for a form that the last write did not produce.
 	Current bool
 	// Value has only what package json can encode.
@@ -24,22 +25,23 @@ type StoredForm struct {
 }
 
 // Inspect decodes a stored record with no declaration, since CBOR names its own fields. The
-// first form is that of the last writer.
-func Inspect(record []byte) ([]StoredForm, error) {
+// first form is that of the last writer. Numbers is as in schema.History.
+func Inspect(record []byte, numbers map[schema.ID]uint64) ([]StoredForm, error) {
 	forms, err := parseRecord(record)
 	if err != nil {
 		return nil, err
 	}
 	var stored []StoredForm
 	for _, f := range forms {
-		if f.id == stampID || isBase(f, forms) {
-			continue
+		var name any = fmt.Sprintf("%016x", uint64(f.hash))
+		if number, known := f.numberIn(numbers); known {
+			name = number
 		}
 		value, err := plainValue(f.data)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", errCorrupt, err)
 		}
-		stored = append(stored, StoredForm{f.id, f.current, value})
+		stored = append(stored, StoredForm{name, !f.stale, value})
 	}
 	return stored, nil
 }
@@ -54,8 +56,12 @@ func (k *encodedKey) UnmarshalCBOR(data []byte) error {
 
 // plainValue decodes one item. What JSON lacks, such as NaN or a key that is a struct, becomes text.
 func plainValue(data []byte) (any, error) {
-	const majorType = 0xe0
-	switch data[0] & majorType {
+	if z, rest := readZone(data); z.name != "" {
+		var text string
+		err := decoding.Unmarshal(rest, &text)
+		return plainText(text + "[" + z.name + "]"), err // as in RFC 9557
+	}
+	switch data[0] & cborMajor {
 	case cborArray:
 		var items []cbor.RawMessage
 		err := decoding.Unmarshal(data, &items)

@@ -30,17 +30,17 @@ func TestInspectNeedsNoDeclaration(t *testing.T) {
 	}
 	d := Declare("varied", reflect.TypeFor[varied](), Options{Private: true})
 	must.Pass(t, d.err)
-	record := must.Get(d.write(&varied{
+	record := recordOf(d, schema.Use{}, &varied{
 		"tea", math.MaxUint64, -3, math.Inf(1), []byte("hi"), time.Date(2027, 1, 6, 5, 0, 0, 0, time.UTC), netip.MustParseAddr("192.0.2.1"),
 		new(big.Int).Lsh(big.NewInt(1), 70), nil, map[int][]bool{7: {true}}, map[cell]string{{1, 2}: "a"},
-	}, nil, rule{schema.Rule{Write: 1, Stamp: true}, 9}))
-	forms := must.Get(Inspect(record))
+	})
+	forms := must.Get(Inspect(record, nil))
 	const want = `{"At":"2027-01-06T05:00:00Z","ByCell":{"{\"X\": 1, \"Y\": 2}":"a"},"ByID":{"7":[true]},"Debt":-3,"Host":"wAACAQ==",` +
 		`"Large":18446744073709551615,"Name":"tea","None":null,"Ratio":"Infinity","Raw":"aGk=","Sum":1180591620717411303424}`
 	if got := must.Get(json.Marshal(forms[0].Value)); len(forms) != 1 || !forms[0].Current || string(got) != want {
 		t.Errorf("got %d forms, and the first is\n%s", len(forms), got)
 	}
-	if _, err := Inspect(record[:len(record)/2]); err == nil {
+	if _, err := Inspect(record[:len(record)/2], nil); err == nil {
 		t.Error("half a record was read")
 	}
 }

@@ -12,9 +12,6 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// zeroTime stands for the zero time where null would be taken for a nil pointer.
-const zeroTime = "0001-01-01T00:00:00Z"
-
 // marshalSamples is how many marshallings must be alike to show that they always are. The
 // order of a small map repeats seven times in eight.
 const marshalSamples = 200
@@ -35,20 +32,6 @@ func opaqueEncoder(t reflect.Type) func(buf []byte, v reflect.Value) ([]byte, er
 	return nil
 }
 
-// appendTime keeps the instant and the offset. RFC 3339 has no seconds in an
-// offset, and to round one would move the instant.
-func appendTime(buf []byte, t time.Time) ([]byte, error) {
-	text, err := t.AppendText(make([]byte, 0, len(time.RFC3339Nano)))
-	_, offset := t.Zone()
-	if offset%60 != 0 {
-		err = errors.New("its zone is not a whole number of minutes from UTC")
-	}
-	if t.IsZero() && (offset == 0 || err != nil) {
-		return append(buf, cborNull), nil
-	}
-	return appendText(buf, text), err
-}
-
 // appendMarshalled stores a value by its own methods, once it has seen them read
 // it back. Only they know which of its fields matter, and which lock guards them. So
 // the copy is accepted if it can marshal alike, or if the value itself does not always.
@@ -66,8 +49,11 @@ func appendMarshalled(buf []byte, v reflect.Value) ([]byte, error) {
 		again, err := cbor.Marshal(other)
 		return err == nil && bytes.Equal(again, data)
 	}
-	if u := urlIn(v); u != nil && marshalsAlike(u) && !sameParts(u, urlIn(reflect.ValueOf(back).Elem())) {
+	if u := embedded[url.URL](v); u != nil && marshalsAlike(u) && !sameParts(u, embedded[url.URL](reflect.ValueOf(back).Elem())) {
 		return nil, errors.New("this URL would read back with another host, path, query or fragment")
+	}
+	if t := embedded[time.Time](v); t != nil && losesZone(*t, *embedded[time.Time](reflect.ValueOf(back).Elem())) {
+		return nil, fmt.Errorf("the methods of %s would lose the name of its zone; give the time.Time in it a name, or store it in UTC", v.Type())
 	}
 	for range marshalSamples {
 		if marshalsAlike(back) || !marshalsAlike(value) {
@@ -77,13 +63,13 @@ func appendMarshalled(buf []byte, v reflect.Value) ([]byte, error) {
 	return nil, fmt.Errorf("the methods of %s would read it back as another value", v.Type())
 }
 
-// urlIn returns v if it is a URL, or the URL that is all that v embeds, or nil.
-func urlIn(v reflect.Value) *url.URL {
+// embedded returns v if it is a T, or the T that is all that v embeds, or nil.
+func embedded[T any](v reflect.Value) *T {
 	switch t := v.Type(); {
-	case t == reflect.TypeFor[url.URL]():
-		return (*url.URL)(v.Addr().UnsafePointer())
+	case t == reflect.TypeFor[T]():
+		return (*T)(v.Addr().UnsafePointer())
 	case t.Kind() == reflect.Struct && t.NumField() == 1 && t.Field(0).Anonymous:
-		return urlIn(v.Field(0))
+		return embedded[T](v.Field(0))
 	}
 	return nil
 }

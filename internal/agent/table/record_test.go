@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -18,7 +19,10 @@ type sample struct {
 	Parts map[string][]*sample
 }
 
-var ownForm = rule{Rule: schema.Rule{Write: 1}}
+// recordOf returns the record that a Put of value makes, if there was none.
+func recordOf(d *Declaration, use schema.Use, value any) []byte {
+	return must.Get(d.write(must.Get(d.forms[0].encode(value)), 0, stored{}, use, true))
+}
 
 func declareSample() *Declaration {
 	return Declare("sample", reflect.TypeFor[sample](), Options{Number: 2, Private: true})
@@ -26,13 +30,15 @@ func declareSample() *Declaration {
 
 // If this fails, the records in existing stores have become unreadable.
 func TestTheStoredFormatIsFixed(t *testing.T) {
-	const want = "0101" + "214cde87ab24c7ab" + "38" + // one current form: its schema, length and CBOR
-		"a3645768656e781e313937302d30312d30315430303a30303a30312e3030303030303030355a646e616d656161655061727473a1616281f6" +
-		"0000000000000007" + "01" + "01" // and a stale one
+	const data = "a3645768656e781e313937302d30312d30315430303a30303a30312e3030303030303030355a646e616d656161655061727473a1616281f6"
 	value := &sample{"a", time.Unix(1, 5).UTC(), map[string][]*sample{"b": {nil}}}
-	data, err := declareSample().write(value, []form{{id: 7, current: true, data: []byte{1}}}, ownForm)
-	if got := hex.EncodeToString(data); err != nil || got != want {
-		t.Errorf("got %s and %v", got, err)
+	for want, use := range map[string]schema.Use{
+		"03" + "02" + "09" + data:                 {Erasures: []schema.Erasure{{Version: 9}}}, // the schema's number, and the erasure
+		"0101" + "214cde87ab24c7ab" + "38" + data: {Hashed: true},                             // one current form: its hash and length
+	} {
+		if got := hex.EncodeToString(recordOf(declareSample(), use, value)); got != want {
+			t.Errorf("got %s, want %s", got, want)
+		}
 	}
 }
 
@@ -81,24 +87,16 @@ func TestTheCacheIsBoundedAndKeepsWhatIsInUse(t *testing.T) {
 
 func FuzzRecord(f *testing.F) {
 	d := declareSample()
-	seed, _ := d.write(&sample{"a", time.Unix(1, 5), map[string][]*sample{"b": {{}}}}, []form{{id: 7, current: true, data: []byte{1}}}, ownForm)
-	f.Add(seed)
+	for _, use := range []schema.Use{{}, {Hashed: true}} {
+		f.Add(recordOf(d, use, &sample{"a", time.Unix(1, 5).In(time.FixedZone("EST", -18000)), map[string][]*sample{"b": {{}}}}))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		forms, err := parseRecord(data)
+		_, _ = Inspect(data, nil)
+		next, err := d.edit(data, schema.Use{}, false, func(any) error { return nil })
 		if err != nil {
 			return
 		}
-		value, err := d.read(forms)
-		if err != nil {
-			return
-		}
-		if data, err = d.write(value, forms, ownForm); err != nil {
-			return
-		}
-		if forms, err = parseRecord(data); err == nil {
-			_, err = d.read(forms)
-		}
-		if err != nil {
+		if _, err := d.open(next, schema.Use{}); err != nil {
 			t.Fatalf("wrote a record that cannot be read: %v", err)
 		}
 	})
@@ -108,25 +106,5 @@ func TestAFormNamesThePackagesOfItsOpaqueTypes(t *testing.T) {
 	f, err := newFormat(reflect.TypeFor[struct{ From, To netip.Addr }](), 0)
 	if err != nil || f.Opaque != "net/netip.Addr" {
 		t.Errorf("got %+v, %v", f, err)
-	}
-}
-
-func TestARecordIsPackedOnlyIfItMustBeAndMayBe(t *testing.T) {
-	large := make([]byte, 600<<10)
-	forms, packing := []form{{id: 1, current: true, data: large}, {id: 2, data: large}}, rule{Rule: schema.Rule{Pack: true}}
-	if _, err := ownForm.encode(forms); err == nil {
-		t.Error("it was packed although a build that cannot read it is kept")
-	}
-	if alone, _ := packing.encode(forms[:1]); alone[0] != recordFormat {
-		t.Error("a record that fits was packed")
-	}
-	packed, _ := packing.encode(forms)
-	if got, err := parseRecord(packed); err != nil || !reflect.DeepEqual(got, forms) || len(packed) != leastPacked {
-		t.Errorf("%d bytes gave %d forms: %v", len(packed), len(got), err)
-	}
-	for _, damaged := range [][]byte{packed[:1], packed[:20]} {
-		if _, err := parseRecord(damaged); err == nil {
-			t.Errorf("its first %d bytes were accepted", len(damaged))
-		}
 	}
 }

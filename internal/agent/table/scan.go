@@ -35,7 +35,7 @@ func Scan[T any](ctx context.Context, d *Declaration, cursor string, limit int, 
 		if count == limit || size >= scanBytes {
 			return errPageFull
 		}
-		value, err := decode[T](d, record.Value)
+		value, err := decode[T](d, record.Value, s.use(d))
 		if err != nil {
 			return fmt.Errorf("key %.80q: %w", key, err)
 		}

@@ -85,9 +85,12 @@ func NewSession(config Config) *Session {
 	return s
 }
 
-// SetPolicy replaces the policy. With none, every form that can be written is, and
-// no form is dropped.
-func (s *Session) SetPolicy(p *schema.Policy) { s.policy.Store(p) }
+// SetPolicy replaces the policy. Until it has one, a session writes each table's own schema.
+func (s *Session) SetPolicy(p *schema.Policy) {
+	if p != nil {
+		s.policy.Store(p)
+	}
+}
 
 // SetVersion replaces the version, when a rollback adopts the process. Its policy must be set first.
 func (s *Session) SetVersion(version uint64) { s.version.Store(version) }
@@ -95,9 +98,12 @@ func (s *Session) SetVersion(version uint64) { s.version.Store(version) }
 // Close ends the combined writes under way, and refuses further operations.
 func (s *Session) Close() { s.cancel() }
 
-// rule returns how this process must now write the records of d.
-func (s *Session) rule(d *Declaration) rule {
-	return rule{s.policy.Load().Rule(d.schema), s.version.Load()}
+// use returns how this process reads and writes the records of d.
+func (s *Session) use(d *Declaration) schema.Use {
+	if p := s.policy.Load(); p != nil {
+		return p.Uses[d.schema.Name]
+	}
+	return schema.Use{}
 }
 
 func (s *Session) admit(ctx context.Context, write bool) error {

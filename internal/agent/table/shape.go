@@ -14,7 +14,7 @@ import (
 )
 
 // A shapeWriter describes how a type is stored, and refuses one that would not
-// come back as it went in. The description is hashed into every record, so it
+// come back as it went in. The description is hashed into earlier releases' records, so it
 // must never change for a given type. It leaves out what a refactoring may
 // change freely: the names of types, and the order of fields.
 type shapeWriter struct {
@@ -106,7 +106,7 @@ func (w *shapeWriter) fields(t reflect.Type, path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	slices.SortStableFunc(fields, func(a, b storedField) int { return strings.Compare(a.name, b.name) })
+	slices.SortStableFunc(fields, byName)
 	var text strings.Builder
 	for i, f := range fields {
 		if i > 0 && fields[i-1].name == f.name {
@@ -130,18 +130,22 @@ type storedField struct {
 	optional bool
 }
 
+func byName(a, b storedField) int { return strings.Compare(a.name, b.name) }
+
+func tagOf(f reflect.StructField) string { return cmp.Or(f.Tag.Get("cbor"), f.Tag.Get("json")) }
+
 // storedFields lists the fields of t. Those of an embedded struct count as t's own.
 func storedFields(t reflect.Type, parent string) ([]storedField, error) {
 	var fields []storedField
 	for f := range t.Fields() {
 		path := parent + "." + f.Name
-		tag := cmp.Or(f.Tag.Get("cbor"), f.Tag.Get("json"))
+		tag := tagOf(f)
 		name, flags, _ := strings.Cut(tag, ",")
 		inline := f.Anonymous && name == ""
 		switch {
 		case strings.Contains(flags, "array") || strings.Contains(flags, "keyasint"):
 			return nil, unfit(path, "its tag %q is not supported, as fields are stored by name", tag)
-		case f.Name == "_":
+		case f.Name == "_" || isRest(f):
 		case tag == "-":
 			return nil, unfit(path, "its tag would leave it out; add the tag cbor:%q", f.Name)
 		case inline && f.Type.Kind() == reflect.Struct:

@@ -12,26 +12,34 @@ import (
 // IsName reports whether a space of the store can be a table.
 func IsName(space string) bool { return validName.MatchString(space) }
 
-// Survey reads a whole table, and returns each set of current forms that some
-// record has. It needs no declaration. A malformed record is passed over, since no
+// Survey reads a whole table, and returns each set of forms that some record has, the
+// current ones first. It needs no declaration. A malformed record is passed over, since no
 // choice of build would make it readable.
-func Survey(ctx context.Context, store kv.Store, name string) (sets [][]schema.ID, err error) {
-	var set []schema.ID
+func Survey(ctx context.Context, store kv.Store, name string) (sets [][]schema.Form, err error) {
+	var seen [][]form
+	sameName := func(a, b form) bool { return a.hash == b.hash && a.number == b.number && a.stale == b.stale }
 	err = store.Scan(ctx, name, func(_ string, record kv.Record) error {
-		forms, _ := parseRecord(record.Value)
-		set = set[:0]
-		for _, f := range forms {
-			if f.current {
-				set = append(set, f.id)
-			}
-		}
-		if len(set) > 0 && !slices.ContainsFunc(sets, func(seen []schema.ID) bool { return slices.Equal(seen, set) }) {
-			sets = append(sets, slices.Clone(set))
+		forms, err := parseRecord(record.Value)
+		if err == nil && !slices.ContainsFunc(seen, func(other []form) bool { return slices.EqualFunc(forms, other, sameName) }) {
+			seen = append(seen, forms)
 		}
 		return nil
 	})
 	if err != nil {
 		return nil, fmt.Errorf("reading table %q: %w", name, err)
 	}
+	sets = make([][]schema.Form, len(seen))
+	for i, forms := range seen {
+		for _, f := range forms {
+			sets[i] = append(sets[i], f.schema())
+		}
+	}
 	return sets, nil
+}
+
+func (f form) schema() schema.Form {
+	if f.hash == 0 {
+		return schema.Numbered(f.number)
+	}
+	return schema.Form{ID: f.hash, Label: "another build's type", Stale: f.stale}
 }

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -18,10 +20,9 @@ const sweepWidth = 16
 // ErrBadRecord marks a sweep that met a record which the program cannot rewrite. Another try will fail alike.
 var ErrBadRecord = errors.New("the record cannot be converted")
 
-// Sweep gives each record of the named table the program's own form, and drops
-// the older forms that nobody wants any more. It can be repeated, and does nothing
-// twice. A record that cannot be rewritten fails the sweep, but does not hold up
-// the others.
+// Sweep brings each record of the named table to the schema that this version writes, and takes
+// the erased fields out of it. It can be repeated, and does nothing twice. A record that cannot be
+// rewritten fails the sweep, but does not hold up the others.
 func (s *Session) Sweep(ctx context.Context, name string) error {
 	i := slices.IndexFunc(s.config.Tables, func(t Any) bool { return t.declaration().schema.Name == name })
 	if i < 0 {
@@ -32,14 +33,14 @@ func (s *Session) Sweep(ctx context.Context, name string) error {
 	var failed atomic.Int64
 	group.SetLimit(sweepWidth)
 	rewrite := func(old []byte) ([]byte, error) {
-		next, err := guard(func(old []byte) ([]byte, error) { return d.rewrite(old, s.rule(d)) }, old)
+		next, err := guard(func(old []byte) ([]byte, error) { return d.rewrite(old, s.use(d)) }, old)
 		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrBadRecord, err)
 		}
 		return next, nil
 	}
 	scanErr := s.config.Store.Scan(ctx, name, func(key string, record kv.Record) error {
-		if forms, err := parseRecord(record.Value); err == nil && d.isSwept(forms, s.rule(d)) {
+		if next, err := rewrite(record.Value); err == nil && bytes.Equal(next, record.Value) {
 			return nil
 		}
 		record.Value = slices.Clone(record.Value)
@@ -62,28 +63,18 @@ func (s *Session) Sweep(ctx context.Context, name string) error {
 	return nil
 }
 
-// isSwept reports whether a record needs no sweep.
-func (d *Declaration) isSwept(forms []form, r rule) bool {
-	return d.source(forms) == 0 && !slices.ContainsFunc(forms, d.obsolete(forms, r))
-}
-
-func (d *Declaration) obsolete(forms []form, r rule) func(form) bool {
-	r, _ = r.on(forms)
-	return func(f form) bool { return d.drops(r, f.id) }
-}
-
-// rewrite is the edit of a sweep.
-func (d *Declaration) rewrite(old []byte, r rule) ([]byte, error) {
-	forms, err := parseRecord(old)
+// rewrite is the edit of a sweep. It returns old itself if that needs none.
+func (d *Declaration) rewrite(old []byte, use schema.Use) ([]byte, error) {
+	s, err := d.open(old, use)
 	if err != nil || old == nil {
 		return old, err
 	}
-	if d.source(forms) == 0 {
-		return r.encode(slices.DeleteFunc(forms, d.obsolete(forms, r)))
+	if !s.stripped && (d.isAhead(s, use) || s.place == use.Form && use.Hashed) {
+		return old, nil
 	}
-	value, err := d.read(forms)
+	data, err := d.forms[s.place].encode(s.value)
 	if err != nil {
 		return nil, err
 	}
-	return d.write(value, forms, r)
+	return d.write(data, s.place, s, use, false)
 }

@@ -1,6 +1,6 @@
-// Package table keeps typed, linearizable records in the store, in forms that
-// several versions of a program can use at once. Package state is its public
-// face, and package schema decides which forms a version writes.
+// Package table keeps typed, linearizable records in the store, which several
+// versions of a program can use at once. Package state is its public face, and
+// package schema decides which schema a version writes.
 package table
 
 import (
@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -29,35 +30,26 @@ func Get[T any](ctx context.Context, d *Declaration, key string) (value T, found
 	if err != nil || record.Revision == 0 {
 		return value, false, d.fail(ctx, key, err)
 	}
-	value, err = decode[T](d, record.Value)
+	value, err = decode[T](d, record.Value, s.use(d))
 	return value, err == nil, d.fail(ctx, key, err)
 }
 
-// decode returns the value of a stored record in d's own form.
-func decode[T any](d *Declaration, record []byte) (value T, err error) {
-	forms, err := parseRecord(record)
+// decode returns the value of a stored record in d's own schema.
+func decode[T any](d *Declaration, record []byte, use schema.Use) (value T, err error) {
+	s, err := d.open(record, use)
 	if err != nil {
 		return value, err
 	}
-	v, err := d.read(forms)
-	if err != nil {
-		return value, err
-	}
-	return *v.(*T), nil
+	return *d.read(s).(*T), nil
 }
 
-// Put replaces the record of key, with all its forms.
+// Put sets the value of key. It is an update, since it must keep the fields that T lacks.
 func Put[T any](ctx context.Context, d *Declaration, key string, value T) error {
-	s, err := enter(ctx, d, key, true)
-	defer s.end()
-	if err != nil {
-		return d.fail(ctx, key, err)
-	}
-	data, err := d.write(&value, nil, s.rule(d))
-	if err == nil {
-		err = s.overwrite(ctx, kv.Write{Key: d.key(key), Always: true, Value: data})
-	}
-	return d.fail(ctx, key, err)
+	_, err := modify(ctx, d, key, true, func(stored *T, _ bool) error {
+		*stored = value
+		return nil
+	})
+	return err
 }
 
 // Delete removes the record of key, if there is one.
@@ -65,21 +57,21 @@ func Delete(ctx context.Context, d *Declaration, key string) error {
 	s, err := enter(ctx, d, key, true)
 	defer s.end()
 	if err == nil {
-		err = s.overwrite(ctx, kv.Write{Key: d.key(key), Always: true, Delete: true})
+		began := time.Now()
+		_, _, err = s.swap(ctx, s.author, kv.Write{Key: d.key(key), Always: true, Delete: true})
+		noteSlowStore(s.Origin, time.Since(began), err)
 	}
 	return d.fail(ctx, key, err)
-}
-
-func (o operation) overwrite(ctx context.Context, w kv.Write) error {
-	began := time.Now()
-	_, _, err := o.swap(ctx, o.author, w)
-	noteSlowStore(o.Origin, time.Since(began), err)
-	return err
 }
 
 // Update changes the value of key atomically, and returns the new value. An
 // error from change is returned as it is.
 func Update[T any](ctx context.Context, d *Declaration, key string, change func(*T, bool) error) (T, error) {
+	return modify(ctx, d, key, false, change)
+}
+
+// modify is Update, and with whole as in Declaration.edit.
+func modify[T any](ctx context.Context, d *Declaration, key string, whole bool, change func(*T, bool) error) (T, error) {
 	var zero T
 	s, err := enter(ctx, d, key, true)
 	defer s.end()
@@ -91,19 +83,16 @@ func Update[T any](ctx context.Context, d *Declaration, key string, change func(
 		value *T
 		err   error
 	}
-	err = s.update(ctx, d.key(key), func(old []byte) ([]byte, error) {
-		forms, err := parseRecord(old)
-		if err != nil {
-			return nil, err
-		}
-		v, err := d.read(forms)
-		if err != nil {
-			return nil, err
-		}
-		last.value = v.(*T)
-		switch last.err = change(last.value, old != nil); {
+	err = s.update(ctx, d.key(key), whole, func(old []byte) ([]byte, error) {
+		last.err = nil
+		next, err := d.edit(old, s.use(d), whole, func(value any) error {
+			last.value = value.(*T)
+			last.err = change(last.value, old != nil)
+			return last.err
+		})
+		switch {
 		case last.err == nil:
-			return d.write(v, forms, s.rule(d))
+			return next, err
 		case errors.Is(last.err, ErrDelete):
 			last.value, last.err = new(T), nil
 			return nil, nil

@@ -19,6 +19,8 @@ type edit func(old []byte) ([]byte, error)
 type update struct {
 	ctx  context.Context
 	edit edit
+	// always makes it write even if the edit changes nothing, so that the store refuses a replaced author.
+	always bool
 	// origin is as in Charge.
 	origin context.Context
 	// done is closed when err is final. It is nil while the caller is the writer.
@@ -51,7 +53,8 @@ func (u *update) run(p *pipeline, value []byte) (next []byte, live bool) {
 	u.worked += took
 	p.runs.Add(1)
 	p.edited.Add(int64(took))
-	if u.changed = u.err == nil && !bytes.Equal(next, value); !u.changed {
+	u.changed = u.err == nil && (u.always || !bytes.Equal(next, value))
+	if !u.changed {
 		next = value
 	}
 	return next, true

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// maxWindows bounds the gone versions whose forms are still written.
+// maxWindows bounds the gone versions that can be rolled back to.
 const maxWindows = 8
 
 // Phase is how far a version has come, as far as its data is concerned.
@@ -23,6 +23,9 @@ type Release struct {
 	Version uint64
 	Phase   Phase
 	Tables  []Table
+	// Uses has an entry for each table that is not hashed.
+	Uses     map[string]Use `cbor:",omitempty"`
+	Rollback bool           `cbor:",omitempty"`
 }
 
 // Catalog knows what the store may hold and who may want to read it. The zero
@@ -37,15 +40,16 @@ type Catalog struct {
 	// Held lists, for each table, the least sets of current forms that its
 	// records may have. It outlives a table's declaration, as the records do.
 	Held map[string][][]Form
+	// Histories has the fields of each table that a build later than v0.6.0 has written.
+	Histories map[string]History `cbor:",omitempty"`
+	// Last has, for each table, the declaration that served last.
+	Last map[string]Table `cbor:",omitempty"`
+
+	// The rest is about hashed schemas.
+
 	// Past lists, for each table, its latest declarations that had a conversion, in
 	// the order in which they served. It tells a rollback from a new change.
 	Past map[string][]Table
-
-	// A manager of v0.5.0 drops the next two fields. Both only add refusals and sweeps,
-	// and fill again from the versions that write, so they need no raised format.
-
-	// Last has, for each table, the declaration that served last.
-	Last map[string]Table `cbor:",omitempty"`
 	// Stored lists, for each table, the forms that a record may have, current or stale.
 	Stored map[string][]Form `cbor:",omitempty"`
 }
@@ -53,24 +57,34 @@ type Catalog struct {
 // Clone returns a catalog that is not affected by changes to c.
 func (c *Catalog) Clone() Catalog {
 	return Catalog{
-		Releases: slices.Clone(c.Releases), Held: maps.Clone(c.Held), Past: maps.Clone(c.Past),
-		Last: maps.Clone(c.Last), Stored: maps.Clone(c.Stored),
+		Releases: slices.Clone(c.Releases), Held: maps.Clone(c.Held), Histories: maps.Clone(c.Histories),
+		Last: maps.Clone(c.Last), Past: maps.Clone(c.Past), Stored: maps.Clone(c.Stored),
 	}
 }
 
 // Admit records that version is about to start, in place of any other that has
 // not been cut to. If Check fails, it returns that error and changes nothing.
-func (c *Catalog) Admit(version uint64, tables []Table, allowBreaking bool) error {
+func (c *Catalog) Admit(version uint64, tables []Table, consent Consent) error {
 	if c.find(version) != nil {
 		return nil
 	}
-	if err := c.Check(tables, allowBreaking); err != nil {
+	if err := c.Check(tables, consent); err != nil {
 		return err
 	}
-	c.remove(func(r Release) bool { return r.Phase == Admitted })
-	c.Releases = append(c.Releases, Release{Version: version, Phase: Admitted, Tables: tables})
-	c.noteWrites()
+	c.admit(version, tables, consent)
 	return nil
+}
+
+func (c *Catalog) admit(version uint64, tables []Table, consent Consent) {
+	c.remove(func(r Release) bool { return r.Phase == Admitted })
+	r := Release{Version: version, Phase: Admitted, Tables: tables, Rollback: consent.Rollback}
+	for _, t := range tables {
+		if !t.Hashed() {
+			put(&r.Uses, t.Name, c.use(version, t, consent))
+		}
+	}
+	c.Releases = append(c.Releases, r)
+	c.noteWrites()
 }
 
 // Drop forgets a version that was admitted and will never be cut to.
@@ -81,15 +95,23 @@ func (c *Catalog) Drop(version uint64) {
 
 // Cut records that an admitted version may write from now on.
 func (c *Catalog) Cut(version uint64) {
-	if r := c.find(version); r != nil && r.Phase == Admitted {
-		r.Phase = Writing
-		// The version before is noted too, in case the catalog is older than Past.
-		for _, writer := range c.Releases {
-			if writer.Phase == Writing {
-				c.notePast(writer.Tables...)
-			}
+	r := c.find(version)
+	if r == nil || r.Phase != Admitted {
+		return
+	}
+	r.Phase = Writing
+	// The version before is noted too, in case the catalog is older than Past.
+	for _, writer := range c.Releases {
+		if writer.Phase == Writing {
+			c.notePast(writer.Tables...)
 		}
-		c.noteWrites()
+	}
+	c.noteWrites()
+	for _, t := range r.Tables {
+		if !t.Hashed() {
+			c.noteFields(*r, t)
+			delete(c.Stored, t.Name) // The operator has given up any further forms.
+		}
 	}
 }
 
@@ -125,8 +147,8 @@ func (c *Catalog) Windows() []uint64 {
 	return versions
 }
 
-// CloseWindow stops the writing of forms for the sake of the gone versions up
-// to version. Call it RollbackWindow after Gone.
+// CloseWindow gives up rolling back to the gone versions up to version.
+// Call it RollbackWindow after Gone.
 func (c *Catalog) CloseWindow(version uint64) {
 	c.remove(func(r Release) bool { return r.Version <= version && r.Phase == Retired })
 	c.noteWrites()
@@ -134,9 +156,13 @@ func (c *Catalog) CloseWindow(version uint64) {
 
 // Policy returns the present policy of a version.
 func (c *Catalog) Policy(version uint64) Policy {
-	policy := Policy{Write: map[string]int{}, Keep: map[string][]ID{}, Stamp: map[string]bool{}}
+	policy := Policy{Write: map[string]int{}, Keep: map[string][]ID{}, Stamp: map[string]bool{}, Pack: true}
 	if r := c.find(version); r != nil {
+		policy.Uses = r.Uses
 		for _, t := range r.Tables {
+			if !t.Hashed() {
+				continue
+			}
 			policy.Write[t.Name] = len(c.written(t))
 			if kept := c.kept(t); kept != nil {
 				policy.Keep[t.Name], policy.Stamp[t.Name] = kept, c.stamps(version, t)
@@ -154,10 +180,7 @@ func (c *Catalog) Sweeps(version uint64) []string {
 	}
 	var names []string
 	for _, t := range r.Tables {
-		lacksOwn := func(set []Form) bool { return !includes(set, t.Forms[:1]) }
-		wanted := slices.ContainsFunc(c.Held[t.Name], lacksOwn) || len(c.unswept(t)) > 0
-		// A sweep runs once, so it waits until a reversal lets it drop the old form.
-		if wanted && len(c.written(t)) == 1 && len(c.reversedBy(t)) == 0 {
+		if t.Hashed() && c.needsHashedSweep(t) || !t.Hashed() && c.needsSweep(t, r.Uses[t.Name]) {
 			names = append(names, t.Name)
 		}
 	}
@@ -167,45 +190,43 @@ func (c *Catalog) Sweeps(version uint64) []string {
 // Swept records that version has finished a sweep that Sweeps asked for. It is
 // ignored if the sweep is no longer wanted.
 func (c *Catalog) Swept(version uint64, table string) {
-	if slices.Contains(c.Sweeps(version), table) {
-		t, _ := c.find(version).table(table)
-		c.Held[table] = [][]Form{t.Forms[:1]}
-		gone := Table{Forms: c.unswept(t)}
-		put(&c.Stored, table, slices.DeleteFunc(slices.Clone(c.Stored[table]), func(f Form) bool { return gone.knows(f.ID) }))
+	if !slices.Contains(c.Sweeps(version), table) {
+		return
 	}
-}
-
-// unswept returns the older forms of t that records may have, and that a sweep will remove.
-func (c *Catalog) unswept(t Table) []Form {
-	stored, lasting := Table{Forms: c.Stored[t.Name]}, c.keptForGood(t)
-	return slices.DeleteFunc(slices.Clone(t.Forms[1:]), func(f Form) bool {
-		return !stored.knows(f.ID) || slices.Contains(lasting, f.ID)
-	})
-}
-
-// written returns the forms that a writer of t must write so that every version
-// that can be served is. Forms in between are written too, since a merge on the
-// way back up would otherwise lose the fields that they introduced.
-func (c *Catalog) written(t Table) []Form {
-	last := 0
-	for _, r := range c.Releases {
-		if reader, ok := r.table(t.Name); ok {
-			last = max(last, reader.firstKnown(t.Forms[:t.Writable]))
-		}
+	r := c.find(version)
+	if t, _ := r.table(table); t.Hashed() {
+		c.noteHashedSweep(t)
+	} else {
+		c.noteSweep(t, r.Uses[table])
 	}
-	return t.Forms[:last+1]
 }
 
 // noteWrites restores the invariant after a change to who writes what.
 func (c *Catalog) noteWrites() {
 	for _, r := range c.Releases {
-		if r.Phase == Writing {
-			for _, t := range r.Tables {
+		if r.Phase != Writing {
+			continue
+		}
+		for _, t := range r.Tables {
+			if t.Hashed() {
 				c.hold(t.Name, c.written(t))
-				put(&c.Last, t.Name, t)
+			} else {
+				c.hold(t.Name, []Form{r.Uses[t.Name].stored(t)})
 			}
+			put(&c.Last, t.Name, t)
 		}
 	}
+}
+
+// last returns the declaration of a table that served last, even if no version has it now.
+func (c *Catalog) last(table string) (Table, bool) {
+	for _, r := range slices.Backward(c.Releases) {
+		if t, ok := r.table(table); ok && r.Phase != Admitted {
+			return t, true
+		}
+	}
+	t, ok := c.Last[table]
+	return t, ok
 }
 
 // hold notes that records of a table may have forms as their current ones.
@@ -220,24 +241,11 @@ func (c *Catalog) hold(table string, forms []Form) {
 	put(&c.Held, table, append(sets, forms))
 }
 
-// store adds forms to Stored. The latest writer that names a form's packages decides them.
-func (c *Catalog) store(table string, forms []Form) {
-	stored := slices.Clone(c.Stored[table])
-	for _, f := range forms {
-		if i := (Table{Forms: stored}).index(f.ID); i < 0 {
-			stored = append(stored, f)
-		} else if f.Opaque != "" {
-			stored[i] = f
-		}
-	}
-	put(&c.Stored, table, stored)
-}
-
-func put[V any](m *map[string]V, table string, value V) {
+func put[K comparable, V any](m *map[K]V, key K, value V) {
 	if *m == nil {
-		*m = map[string]V{}
+		*m = map[K]V{}
 	}
-	(*m)[table] = value
+	(*m)[key] = value
 }
 
 // soleWriter returns the release of version if it writes and no other does.

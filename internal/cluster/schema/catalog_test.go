@@ -1,6 +1,7 @@
 package schema_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/schema"
 )
 
-// build declares the table "t" with the given forms, of which it writes some.
+// build declares the table "t" as a build of v0.6.0 does, with the given forms, of which it writes some.
 func build(writable int, ids ...schema.ID) []schema.Table {
 	t := schema.Table{Name: "t", Writable: writable}
 	for _, id := range ids {
@@ -24,7 +25,7 @@ func build(writable int, ids ...schema.ID) []schema.Table {
 
 func rollOut(t *testing.T, c *schema.Catalog, version uint64, tables []schema.Table) {
 	t.Helper()
-	if err := c.Admit(version, tables, false); err != nil {
+	if err := c.Admit(version, tables, schema.Consent{}); err != nil {
 		t.Fatal(err)
 	}
 	c.Cut(version)
@@ -40,7 +41,7 @@ func expect(t *testing.T, c *schema.Catalog, version uint64, forms int, sweep bo
 
 func check(t *testing.T, c *schema.Catalog, tables []schema.Table, want error) {
 	t.Helper()
-	if err := c.Check(tables, false); !errors.Is(err, want) || err != nil && !strings.Contains(err.Error(), `table "t"`) {
+	if err := c.Check(tables, schema.Consent{}); !errors.Is(err, want) || err != nil && !strings.Contains(err.Error(), `table "t"`) {
 		t.Fatalf("got %v, want %v", err, want)
 	}
 }
@@ -69,7 +70,7 @@ func TestAPendingRollbackHoldsItsWindowOpen(t *testing.T) {
 	var c schema.Catalog
 	rollOut(t, &c, 1, build(1, 1))
 	rollOut(t, &c, 2, build(2, 2, 1))
-	if err := c.Admit(3, build(1, 1), false); err != nil {
+	if err := c.Admit(3, build(1, 1), schema.Consent{}); err != nil {
 		t.Fatal(err)
 	}
 	c.CloseWindow(1)
@@ -82,7 +83,7 @@ func TestAGreenThatWasNeverCutToLeavesNoTrace(t *testing.T) {
 	var c schema.Catalog
 	rollOut(t, &c, 1, build(1, 1))
 	before := c.Clone()
-	if err := c.Admit(2, build(1, 2, 1), true); err != nil {
+	if err := c.Admit(2, build(1, 2, 1), schema.Consent{Breaking: true}); err != nil {
 		t.Fatal(err)
 	}
 	if c.Drop(2); !reflect.DeepEqual(c, before) {
@@ -100,7 +101,7 @@ func TestRecordsOutliveTheirDeclaration(t *testing.T) {
 
 func TestMalformedDeclarations(t *testing.T) {
 	for _, tables := range [][]schema.Table{build(1), build(0, 1), append(build(1, 1), build(1, 1)...)} {
-		if err := new(schema.Catalog).Check(tables, true); err == nil {
+		if err := new(schema.Catalog).Check(tables, schema.Consent{Breaking: true}); err == nil {
 			t.Errorf("%+v was accepted", tables)
 		}
 	}
@@ -129,6 +130,10 @@ type model struct {
 	policies     map[uint64][]*schema.Policy
 }
 
+func has(forms []schema.Form, f schema.Form) bool {
+	return slices.ContainsFunc(forms, func(other schema.Form) bool { return other.ID == f.ID })
+}
+
 func (m *model) step(r *rand.Rand) {
 	switch r.IntN(7) {
 	case 0, 1:
@@ -136,7 +141,7 @@ func (m *model) step(r *rand.Rand) {
 		r.Shuffle(len(ids), reflect.Swapper(ids))
 		ids = ids[:1+r.IntN(3)]
 		tables, breaking := build(1+r.IntN(len(ids)), ids...), r.IntN(4) == 0
-		if m.top++; m.catalog.Admit(m.top, tables, breaking) == nil {
+		if m.top++; m.catalog.Admit(m.top, tables, schema.Consent{Breaking: breaking}) == nil {
 			m.pending, m.tables[m.top], m.breaking[m.top] = m.top, tables[0], breaking
 		}
 	case 2:
@@ -156,13 +161,14 @@ func (m *model) step(r *rand.Rand) {
 		if len(m.catalog.Sweeps(m.green)) > 0 {
 			m.catalog.Swept(m.green, "t")
 			own := m.tables[m.green].Forms[0]
-			m.records = slices.DeleteFunc(m.records, func(forms []schema.Form) bool { return !slices.Contains(forms, own) })
+			m.records = slices.DeleteFunc(m.records, func(forms []schema.Form) bool { return !has(forms, own) })
 		}
 	}
 	for _, v := range []uint64{m.blue, m.green, m.pending} {
 		m.policies[v] = append(m.policies[v], new(m.catalog.Policy(v)))
 		if t, ok := m.tables[v]; ok && v != m.pending {
-			m.records = append(m.records, t.Forms[:m.policies[v][r.IntN(len(m.policies[v]))].Rule(t).Write])
+			written := cmp.Or(m.policies[v][r.IntN(len(m.policies[v]))].Write["t"], t.Writable)
+			m.records = append(m.records, t.Forms[:written])
 		}
 	}
 }
@@ -178,7 +184,7 @@ func TestEveryLiveVersionCanReadEveryRecord(t *testing.T) {
 				readers = append(readers, m.blue)
 			}
 			for _, v := range readers {
-				known := func(f schema.Form) bool { return slices.Contains(m.tables[v].Forms, f) }
+				known := func(f schema.Form) bool { return has(m.tables[v].Forms, f) }
 				for _, record := range m.records {
 					if v != 0 && !slices.ContainsFunc(record, known) {
 						t.Fatalf("seed %d, step %d: version %d cannot read %v: %+v", seed, step, v, record, m.catalog)
@@ -207,7 +213,7 @@ func TestATypeFromAnotherPackageNeedsConsent(t *testing.T) {
 	rollOut(t, &c, 2, from("")) // an earlier library
 	check(t, &c, from("a/decimal.Decimal"), nil)
 	check(t, &c, from("b/decimal.Decimal"), schema.ErrBreaking)
-	if err := c.Admit(3, from("b/decimal.Decimal"), true); err != nil {
+	if err := c.Admit(3, from("b/decimal.Decimal"), schema.Consent{Breaking: true}); err != nil {
 		t.Fatal(err)
 	}
 	c.Cut(3)

@@ -4,31 +4,68 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
-	"strings"
 )
 
 var (
-	// ErrUnreadable marks a binary that could meet a record it cannot read.
-	ErrUnreadable = errors.New("this binary cannot read what the store may hold")
+	// ErrUnreadable marks a binary that could meet a record which it cannot read, or write back whole.
+	ErrUnreadable = errors.New("this binary does not fit what the store may hold")
 	// ErrBreaking marks a change that needs the operator's consent.
 	ErrBreaking = errors.New("breaking schema change")
+	// ErrRemoved marks a binary that would bring back the values of a removed field.
+	ErrRemoved = errors.New("a removed field would return")
 )
+
+// Consent is what the operator has said about a version's tables.
+type Consent struct {
+	// Breaking allows a change that shuts out a version which runs or could be rolled back to.
+	Breaking bool
+	// Rollback is set if the build has served before, and so may see the fields that it had.
+	Rollback bool
+	// Erase names removed fields to forget, and Revive those whose old values are wanted back.
+	Erase, Revive []FieldName
+}
+
+func (c Consent) revives(name FieldName) bool {
+	return slices.ContainsFunc(c.Revive, func(n FieldName) bool { return n.Table == name.Table && within(name.Path, n.Path) })
+}
 
 // Check says whether a binary that declares tables may be deployed, or rolled
 // back to, now. The error names every table that is in the way.
-func (c *Catalog) Check(tables []Table, allowBreaking bool) error {
+func (c *Catalog) Check(tables []Table, consent Consent) error {
+	err := eachTable(tables, func(t Table) error {
+		if t.Hashed() {
+			return cmp.Or(c.checkReads(t), c.checkHashed(t, consent.Breaking))
+		}
+		err := cmp.Or(c.checkOneForm(t, true), c.checkReads(t), c.checkOneForm(t, consent.Breaking), c.checkFields(t, consent))
+		if err == nil && !consent.Breaking {
+			err = cmp.Or(c.checkPackages(t), c.checkOthers(t, consent), c.checkOneWay(t))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return c.checkNames(tables, consent)
+}
+
+// CheckReads is the part of Check that a survey of the records can turn against a version which has been admitted.
+func (c *Catalog) CheckReads(tables []Table) error {
+	return eachTable(tables, func(t Table) error {
+		if t.Hashed() {
+			return cmp.Or(c.checkReads(t), c.checkHashed(t, true))
+		}
+		return c.checkReads(t)
+	})
+}
+
+func eachTable(tables []Table, check func(Table) error) error {
 	var problems []error
 	for i, t := range tables {
 		err := t.validate(tables[:i])
 		if err == nil {
-			err = c.checkReads(t)
-		}
-		if err == nil {
-			err = cmp.Or(c.checkSuccession(t), c.checkReversal(t))
-		}
-		if err == nil && !allowBreaking {
-			err = cmp.Or(c.checkDeletedDown(t), c.checkWrites(t), c.checkPackages(t))
+			err = check(t)
 		}
 		if err != nil {
 			problems = append(problems, fmt.Errorf("table %q: %w", t.Name, err))
@@ -49,112 +86,142 @@ func (t Table) validate(earlier []Table) error {
 
 func (c *Catalog) checkReads(t Table) error {
 	for _, set := range c.Held[t.Name] {
-		if t.firstKnown(set) < 0 {
-			return fmt.Errorf("%w: some records may be only %s, and it reads only %s; "+
-				"deploy a build that converts from %s with state.From",
-				ErrUnreadable, labels(set), labels(t.Forms), labels(set[:1]))
+		if c.reads(t, set...) {
+			continue
+		}
+		advice := "keep or add a conversion from it with state.From, until a later deploy has swept the table"
+		if !t.Hashed() && !set[0].isNumbered() {
+			advice += "; v0.6.0 or older stored it, so to add or remove a field, first deploy its type unchanged with this library"
+		}
+		return fmt.Errorf("%w: some records may be only %s, and it reads only %s; %s", ErrUnreadable, labels(set), labels(t.Forms), advice)
+	}
+	return nil
+}
+
+// checkFields checks each form of t that records have, or that it would write.
+func (c *Catalog) checkFields(t Table, consent Consent) error {
+	use := c.use(math.MaxUint64, t, consent)
+	for i, f := range t.Forms {
+		if i != use.Form && !c.holds(t, f) {
+			continue
+		}
+		// A deploy is told at once what the conversion will lose. A rollback that converts no record is not held up.
+		converts := i > use.Form || i > 0 && !consent.Rollback
+		if err := c.Histories[t.Name].checkFields(t.Name, f, c.fields(t.Name, f.Number), converts, consent); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// last returns the declaration of a table that served last, even if no version has it now.
-func (c *Catalog) last(table string) (Table, bool) {
-	for _, r := range slices.Backward(c.Releases) {
-		if t, ok := r.table(table); ok && r.Phase != Admitted {
-			return t, true
-		}
-	}
-	t, ok := c.Last[table]
-	return t, ok
-}
-
-// checkSuccession refuses a table that can read every record, and would still lose
-// track of a part of them. It must either go back to a schema that the last writer
-// converts from, or go on from that writer's own with all that is still to be swept.
-func (c *Catalog) checkSuccession(t Table) error {
-	last, ok := c.last(t.Name)
-	// After a restore, the records may be those of a later writer than the catalog knows.
-	if !ok || !slices.ContainsFunc(c.Held[t.Name], func(set []Form) bool { return last.firstKnown(set) >= 0 }) {
-		return nil
-	}
-	// A record is read from the first of its forms that the reader knows.
-	if first := t.firstKnown(last.Forms); first > 0 && last.Forms[first].ID == t.Forms[0].ID {
-		return nil
-	}
-	if own := last.Forms[:1]; !t.knows(own[0].ID) {
-		return fmt.Errorf("%w: the latest records are %s, and it would read them through an older schema and lose the fields that this one added; "+
-			"keep that type, and convert from it with state.From", ErrUnreadable, labels(own))
-	}
-	left := slices.DeleteFunc(c.unswept(last), func(f Form) bool { return t.knows(f.ID) })
-	if len(left) > 0 && last.index(t.Forms[0].ID) <= 0 && !c.released(t) {
-		return fmt.Errorf("%w: records may still hold %s, which only a build that converts from it can remove; "+
-			"keep that conversion until the table has been swept", ErrUnreadable, labels(left))
-	}
-	return nil
-}
-
-// released reports whether t is the declaration of a version that runs or can be rolled back to.
-func (c *Catalog) released(t Table) bool {
-	return slices.ContainsFunc(c.Releases, func(r Release) bool { other, _ := r.table(t.Name); return other.Equal(t) })
-}
-
-// checkWrites refuses a table whose records would be closed to a version that runs, or
-// to one that can still be rolled back to.
-func (c *Catalog) checkWrites(t Table) error {
+// checkOthers refuses a table after whose cut a version that runs, or that can be rolled back to,
+// would no longer fit the records.
+func (c *Catalog) checkOthers(t Table, consent Consent) error {
+	after := c.Clone()
+	after.admit(math.MaxUint64, []Table{t}, consent)
+	after.Cut(math.MaxUint64)
 	for _, r := range slices.Backward(c.Releases) {
 		other, ok := r.table(t.Name)
+		if !ok || r.Phase == Admitted || r.Phase == Retired && c.checkFits(other) != nil {
+			continue
+		}
+		err := after.checkFits(other)
 		switch {
-		case !ok || other.reads(t):
+		case err == nil:
 		case r.Phase == Writing:
-			return fmt.Errorf("%w: version %d cannot read %s, so its last requests may fail and there is no "+
-				"rolling back; add a conversion back to %s, or pass --allow-breaking",
-				ErrBreaking, r.Version, labels(t.Forms[:1]), labels(other.Forms[:1]))
-		case r.Phase == Retired && c.checkReads(other) == nil:
-			return fmt.Errorf("%w: version %d cannot read %s, so its rollback window would end at once; "+
-				"keep a conversion back to %s until that window closes, or pass --allow-breaking",
-				ErrBreaking, r.Version, labels(t.Forms[:1]), labels(other.Forms[:1]))
+			return fmt.Errorf("%w: the last requests of version %d may fail, and there is no rolling back, since %w; "+
+				"or pass --allow-breaking", ErrBreaking, r.Version, err)
+		default:
+			return fmt.Errorf("%w: the rollback window of version %d would end at once, since %w; "+
+				"or wait until that window closes, or pass --allow-breaking", ErrBreaking, r.Version, err)
 		}
 	}
 	return nil
 }
 
-// checkDeletedDown refuses a one-way conversion that has been two-way, until the table is swept. An
-// older version may have updated a record that has the newer form, and if up ignores that form, only
-// down could tell which of its fields to keep.
-func (c *Catalog) checkDeletedDown(t Table) error {
-	if t.Writable == len(t.Forms) || c.released(t) {
-		return nil
+// checkFits says why a version that has served could not go on using a table.
+func (c *Catalog) checkFits(t Table) error {
+	for _, set := range c.Held[t.Name] {
+		switch {
+		case c.reads(t, set...):
+		case t.Hashed():
+			return errors.New("it has the library of v0.6.0, and reads only its own types; deploy them unchanged with this library first")
+		default:
+			return fmt.Errorf("it cannot read %s; convert back to %s with the second function of state.From", labels(set), t.Forms[0].Label)
+		}
 	}
-	pair := t.Forms[t.Writable-1 : t.Writable+1]
-	twoWay := func(other Table) bool { return includes(other.Forms[:other.Writable], pair) }
+	for _, f := range t.Forms {
+		if t.Hashed() || !c.holds(t, f) {
+			continue
+		}
+		if err := c.checkCarries(t.Name, f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCarries is the part of checkFits that concerns the fields of one form.
+func (c *Catalog) checkCarries(table string, f Form) error {
+	declared := byPath(f.Fields)
+	for _, field := range f.Fields {
+		if c.Histories[table].erasing(f.Number, field.Path) {
+			return fmt.Errorf("it declares %s, which would be erased; erase it in a later deploy", describe(field.Path))
+		}
+	}
+	for _, was := range c.fields(table, f.Number) {
+		now, declares := declared[was.Path]
+		switch {
+		case declares && now.Type != was.Type:
+			return fmt.Errorf("it declares %s as %s; give the field another name", describe(was.Path), now.Type)
+		case !declares && declared[parentOf(was.Path)].Closed:
+			return fmt.Errorf("it cannot carry %s; first deploy a build in which that struct embeds a state.Rest", describe(was.Path))
+		}
+	}
+	return nil
+}
+
+// checkOneWay refuses a conversion that has no way back, unless it serves already. Nothing can show that it loses nothing.
+func (c *Catalog) checkOneWay(t Table) error {
 	last, _ := c.last(t.Name)
-	deleted := slices.ContainsFunc(c.Past[t.Name], twoWay) && (twoWay(last) || !includes(last.Forms, pair))
-	if deleted && includes(slices.Concat(c.Stored[t.Name], slices.Concat(c.Held[t.Name]...)), pair[1:]) {
-		return fmt.Errorf("%w: it ends any rollback window, and records that were last written as %s lose the fields of %s that up "+
-			"does not take from previous; keep the conversion back until the table has been swept, or pass --allow-breaking",
-			ErrBreaking, labels(pair[1:]), labels(pair[:1]))
-	}
-	return nil
-}
-
-// checkPackages refuses a form that has a stored one's ID, and takes a type from another package.
-func (c *Catalog) checkPackages(t Table) error {
-	for _, stored := range c.Stored[t.Name] {
-		i := t.index(stored.ID)
-		if i >= 0 && stored.Opaque != "" && t.Forms[i].Opaque != "" && t.Forms[i].Opaque != stored.Opaque {
-			return fmt.Errorf("%w: its records were marshalled by %s, and it would read them with %s; give the new schema a higher "+
-				"state.Number and convert with state.From, or pass --allow-breaking if the code only moved and writes the same bytes",
-				ErrBreaking, stored.Opaque, t.Forms[i].Opaque)
+	for _, f := range t.Forms[t.Writable:] {
+		_, serves := Table{Forms: last.Forms[last.Writable:]}.form(f.Number)
+		if c.holds(t, f) && !serves {
+			return fmt.Errorf("%w: its conversion from %s has no way back, and records lose what it leaves out; "+
+				"give state.From its second function, or pass --allow-breaking", ErrBreaking, f.Label)
 		}
 	}
 	return nil
 }
 
-func labels(forms []Form) string {
-	names := make([]string, len(forms))
-	for i, f := range forms {
-		names[i] = fmt.Sprintf("%s (schema %08x)", f.Label, uint64(f.ID)>>32)
+// checkNames refuses a name in consent that would do nothing, or erase a field that is in use.
+func (c *Catalog) checkNames(tables []Table, consent Consent) error {
+	for _, name := range consent.Erase {
+		t, _ := Release{Tables: tables}.table(name.Table)
+		erasures := c.erasures(0, t, Consent{Erase: []FieldName{name}})
+		if len(erasures) == 0 {
+			return fmt.Errorf("table %q: there is no removed field %s to erase; records must hold it, and the build must declare "+
+				"the struct around it and not the field", name.Table, name.Path)
+		}
+		for _, r := range c.Releases {
+			other, _ := r.table(name.Table)
+			if r.Phase == Writing && slices.ContainsFunc(erasures, other.declares) {
+				return fmt.Errorf("table %q: version %d still uses %s; remove it in one deploy, and erase it in a later one",
+					name.Table, r.Version, describe(name.Path))
+			}
+		}
 	}
-	return strings.Join(names, " and ")
+	for _, name := range consent.Revive {
+		t, _ := Release{Tables: tables}.table(name.Table)
+		if !slices.ContainsFunc(t.Forms, func(f Form) bool { return t.declares(Erasure{Number: f.Number, Path: name.Path}) }) {
+			return fmt.Errorf("table %q: the build has no field %s to revive", name.Table, name.Path)
+		}
+	}
+	return nil
+}
+
+// declares reports whether t has the field that e erases.
+func (t Table) declares(e Erasure) bool {
+	f, _ := t.form(e.Number)
+	return slices.ContainsFunc(f.Fields, func(field Field) bool { return field.Path == e.Path })
 }

@@ -44,14 +44,13 @@ func (h Holdings) Differences(other Holdings) []string {
 	})
 }
 
-// Labelled returns the forms with the given IDs, under the labels that h has for them.
-func (h Holdings) Labelled(table string, ids []ID) []Form {
-	known := slices.Concat(h[table]...)
-	forms := make([]Form, len(ids))
-	for i, id := range ids {
-		forms[i] = Form{ID: id, Label: "another build's type"}
-		if at := slices.IndexFunc(known, func(f Form) bool { return f.ID == id }); at >= 0 {
-			forms[i] = known[at]
+// Labelled returns forms, with the labels that h has for those that are hashed.
+func (h Holdings) Labelled(table string, forms []Form) []Form {
+	known := Table{Forms: slices.Concat(h[table]...)}
+	forms = slices.Clone(forms)
+	for i, f := range forms {
+		if at := known.index(f.ID); at >= 0 && !f.isNumbered() {
+			forms[i].Label = known.Forms[at].Label
 		}
 	}
 	return forms
@@ -72,7 +71,9 @@ func (c *Catalog) Found(found Holdings, before *Catalog) {
 			for i := range set {
 				set[i].Opaque = ""
 			}
-			c.hold(table, set)
+			current := slices.DeleteFunc(slices.Clone(set), func(f Form) bool { return f.Stale })
+			c.hold(table, current)
+			c.store(table, set[len(current):])
 		}
 	}
 	c.noteWrites()
@@ -83,6 +84,6 @@ func (c *Catalog) Found(found Holdings, before *Catalog) {
 func ReadsAllOf(tables, others []Table) bool {
 	return !slices.ContainsFunc(tables, func(t Table) bool {
 		other, declared := Release{Tables: others}.table(t.Name)
-		return !declared || !includes(t.Forms, other.Forms)
+		return !declared || t.Hashed() != other.Hashed() || !includes(t.Forms, other.Forms)
 	})
 }

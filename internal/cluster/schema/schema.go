@@ -1,32 +1,55 @@
-// Package schema decides, with no I/O, which forms of a table's records each
-// version may read and must write.
+// Package schema decides, with no I/O, which schema of a table each version writes, and
+// which deploys would lose or misread a record.
 //
-// A record holds its value in one or more forms. The forms written by its last
-// write are current, and a version can read the record if it knows any of them.
+// A record has one form. A schema is named by the number that the program gives it. Within
+// one number, fields come and go freely: a name keeps its type, and each version carries the
+// fields that it does not declare. Between numbers, the program converts.
+//
+// Builds of v0.6.0 name a schema by a hash of its type instead, and store several forms in one
+// record. Such schemas are called hashed, and the files of that name hold the rules for them.
 package schema
 
 import (
-	"maps"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"reflect"
 	"slices"
+	"strings"
 	"time"
 )
 
-// RollbackWindow is how long after a version has gone its forms are still
-// written, so that it can be deployed again.
+// RollbackWindow is how long after a version has gone the records stay readable to it, so
+// that it can be deployed again.
 const RollbackWindow = time.Hour
 
-// ID names one schema: a hash of a type's structure and its number.
+// ID names the schema that a record has.
 type ID uint64
 
-// Form is one schema that a program knows.
+// Form is one schema that a program knows, or that a record has.
 type Form struct {
+	// ID is a hash of the number and the type's structure, unless the form comes from Numbered.
 	ID ID
 	// Label names the Go type and the number, for messages only.
 	Label string
 	// Opaque names, with their import paths, the types in it that marshal themselves.
-	// The ID covers only their short names. It is empty for a build of v0.5.0's library.
+	// The ID covers only their short names.
 	Opaque string `cbor:",omitempty" json:",omitempty"`
+	Number uint64 `cbor:",omitempty" json:",omitempty"`
+	// Fields describes the whole value, and then each field after the one that holds it.
+	// A build of v0.6.0 gives neither Fields nor Number.
+	Fields []Field `cbor:",omitempty" json:",omitempty"`
+	// Stale marks a form that a survey found in a record, and that its last write did not produce.
+	Stale bool `cbor:",omitempty" json:",omitempty"`
 }
+
+// Numbered returns the form of the records that name their schema by its number.
+func Numbered(number uint64) Form {
+	hash := sha256.Sum256(fmt.Appendf(nil, "number %d", number))
+	return Form{ID: ID(binary.BigEndian.Uint64(hash[:])), Label: fmt.Sprint("schema number ", number), Number: number}
+}
+
+func (f Form) isNumbered() bool { return f.ID == Numbered(f.Number).ID }
 
 // Table is what a program declares about one table.
 type Table struct {
@@ -37,9 +60,13 @@ type Table struct {
 	Writable int
 }
 
-// Policy tells the processes of one version how to use the tables. It only ever
-// spares them work: a process with an old policy, or none, is still correct.
+// Policy tells the processes of one version how to use the tables.
 type Policy struct {
+	// Uses is fixed when the version is admitted, so no process can have an outdated one.
+	Uses map[string]Use `cbor:",omitempty"`
+
+	// The rest is for builds of v0.6.0, which are correct with an outdated one.
+
 	// Write says, for each table, how many of its first Forms a write must hold.
 	Write map[string]int
 	// Keep lists, for each table, the older forms that must stay in a record even
@@ -48,58 +75,46 @@ type Policy struct {
 	// Stamp marks the tables whose records must name the version that wrote them.
 	// An earlier version drops no form from such a record, whatever its policy.
 	Stamp map[string]bool
-	// Pack allows large records in a format that builds of v0.5.0 cannot read. The
-	// managers set it while they keep no such build, and one that runs alone may always pack.
+	// Pack allows the forms of a large record to be compressed together.
 	Pack bool `cbor:",omitempty"`
 }
 
-// A Rule is the policy for one table.
-type Rule struct {
-	Write int
-	Keep  []ID
-	// KeepAll stands for a Keep that lists every form.
-	KeepAll bool
-	Stamp   bool
-	Pack    bool
-}
-
-// Rule returns the policy for t. p may be nil.
-func (p *Policy) Rule(t Table) Rule {
-	if p == nil || p.Write[t.Name] < 1 {
-		return Rule{Write: t.Writable, KeepAll: true, Stamp: len(t.Forms) > 1, Pack: p == nil || p.Pack}
-	}
-	return Rule{Write: min(p.Write[t.Name], t.Writable), Keep: p.Keep[t.Name], Stamp: p.Stamp[t.Name], Pack: p.Pack}
-}
-
-// Drops reports whether a writer of t removes the form id from a record.
-func (r Rule) Drops(t Table, id ID) bool {
-	return t.index(id) >= r.Write && !r.KeepAll && !slices.Contains(r.Keep, id)
-}
-
 // Equal reports whether two policies say the same.
-func (p Policy) Equal(other Policy) bool {
-	return maps.Equal(p.Write, other.Write) && maps.EqualFunc(p.Keep, other.Keep, slices.Equal) &&
-		maps.Equal(p.Stamp, other.Stamp) && p.Pack == other.Pack
-}
+func (p Policy) Equal(other Policy) bool { return reflect.DeepEqual(p, other) }
 
 // Equal reports whether two tables have the same name, and read and write alike.
 func (t Table) Equal(other Table) bool {
-	return t.Name == other.Name && t.Writable == other.Writable &&
-		slices.EqualFunc(t.Forms, other.Forms, func(a, b Form) bool { return a.ID == b.ID })
+	same := func(a, b Form) bool { return a.ID == b.ID && slices.Equal(a.Fields, b.Fields) }
+	return t.Name == other.Name && t.Writable == other.Writable && slices.EqualFunc(t.Forms, other.Forms, same)
 }
 
-// knows reports whether t can read the form id.
-func (t Table) knows(id ID) bool { return t.index(id) >= 0 }
+// Hashed reports whether t was declared by a build of v0.6.0 or older.
+func (t Table) Hashed() bool { return len(t.Forms) == 0 || len(t.Forms[0].Fields) == 0 }
 
-// reads reports whether t can read what writer can write.
-func (t Table) reads(writer Table) bool { return t.firstKnown(writer.Forms[:writer.Writable]) >= 0 }
+// knows reports whether one of t's forms has the given hash.
+func (t Table) knows(id ID) bool { return t.index(id) >= 0 }
 
 // index returns the place of the form id in t.Forms, or -1.
 func (t Table) index(id ID) int {
 	return slices.IndexFunc(t.Forms, func(f Form) bool { return f.ID == id })
 }
 
-// firstKnown returns the index of the first of forms that t can read, or -1.
-func (t Table) firstKnown(forms []Form) int {
-	return slices.IndexFunc(forms, func(f Form) bool { return t.knows(f.ID) })
+// form returns t's form that has a number.
+func (t Table) form(number uint64) (Form, bool) {
+	i := slices.IndexFunc(t.Forms, func(f Form) bool { return f.Number == number })
+	if i < 0 || t.Hashed() {
+		return Form{}, false
+	}
+	return t.Forms[i], true
+}
+
+func labels(forms []Form) string {
+	names := make([]string, len(forms))
+	for i, f := range forms {
+		names[i] = f.Label
+		if !f.isNumbered() {
+			names[i] += fmt.Sprintf(" (schema %08x)", uint64(f.ID)>>32)
+		}
+	}
+	return strings.Join(names, " and ")
 }

@@ -34,6 +34,6 @@ var ErrReadOnly = errors.New("this credential is read-only, and cannot change th
 func ReadOnly(op uint16) bool {
 	return tunnel.Opens(op) || slices.Contains([]uint16{
 		uint16(OpLeader), uint16(OpStatus), uint16(OpHistory), uint16(OpAwait), uint16(OpExplain),
-		uint16(OpStores), uint16(OpCheckStore), uint16(OpDashboard), uint16(OpTraffic), uint16(OpManagers),
+		uint16(OpStores), uint16(OpTables), uint16(OpCheckStore), uint16(OpDashboard), uint16(OpTraffic), uint16(OpManagers),
 	}, op)
 }

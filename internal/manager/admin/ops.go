@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -84,6 +85,8 @@ type Deploy struct {
 	KeepSettings bool
 	// AllowBreaking consents to a change of schema that cannot be converted back.
 	AllowBreaking bool
+	// Erase and Revive are as in schema.Consent.
+	Erase, Revive []schema.FieldName `cbor:",omitempty"`
 	// DryRun makes every check, and starts nothing.
 	DryRun bool
 	// Urgent starts the version, and cuts to it, even if the fleet is overloaded.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/cluster/schema"
 )
 
 // After a cut, blue drains, may stand by, and then retires. Those steps belong to the State
@@ -61,7 +62,7 @@ func (s *State) inIncident() bool { return s.rollout(s.Serving.Version).Rollback
 // that a rollback has left are not, nor are any while an older version has yet to be fenced.
 func (s *State) mayGoBack() bool {
 	return s.blueRuns() && s.Blue.Build.Origin != 0 && !s.inIncident() && len(s.Older) == 0 &&
-		s.Data.Check(s.Blue.Build.Tables, false) == nil
+		s.Data.Check(s.Blue.Build.Tables, schema.Consent{Rollback: true}) == nil
 }
 
 // Adopting returns the queued rollback that blue's processes could serve, or the zero value.

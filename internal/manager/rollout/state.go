@@ -65,6 +65,8 @@ type Request struct {
 	Build         Build
 	Rollback      bool
 	AllowBreaking bool
+	// Erase and Revive are as in schema.Consent.
+	Erase, Revive []schema.FieldName `cbor:",omitempty"`
 	// KeepSettings gives the build the settings that serve when its turn comes.
 	KeepSettings bool
 	// Urgent starts green, and cuts to it, even if the fleet is overloaded.
@@ -78,6 +80,10 @@ type Request struct {
 	// Exempt names what is meant to change, as judge.Watch does.
 	Exempt []string `cbor:",omitempty"`
 	Note   Note
+}
+
+func (r Request) consent() schema.Consent {
+	return schema.Consent{Breaking: r.AllowBreaking, Rollback: r.Rollback, Erase: r.Erase, Revive: r.Revive}
 }
 
 // IsUrgent reports whether the version must not wait for room.

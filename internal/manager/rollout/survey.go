@@ -19,7 +19,7 @@ func (s *State) Surveyed(found schema.Holdings, before *State, wall time.Time) *
 		s.Data.Found(found, &began)
 	})
 	if green := next.Active(); green.Phase == Starting {
-		if err := next.Data.Check(green.Build.Tables, true); err != nil {
+		if err := next.Data.CheckReads(green.Build.Tables); err != nil {
 			return next.drop(green.Version, err.Error(), wall)
 		}
 	}

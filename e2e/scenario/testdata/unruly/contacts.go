@@ -15,17 +15,8 @@ type (
 	nameOnly  struct{ Name string }
 )
 
-func dropPhone(c withPhone, _ *nameOnly) nameOnly { return nameOnly{c.Name} }
-
-func addPhone(c nameOnly, previous *withPhone) withPhone {
-	if previous == nil {
-		return withPhone{Name: c.Name}
-	}
-	return withPhone{c.Name, previous.Phone}
-}
-
-// contacts declares a table whose phone the second shape removes and the third
-// adds again, and returns a handler that sets the fields given in the query.
+// contacts declares a table whose phone some shapes remove,
+// and returns a handler that sets the fields given in the query.
 func contacts() func(*front, http.ResponseWriter, *http.Request) {
 	set := func(field *string, r *http.Request, name string) {
 		if r.Form.Has(name) {
@@ -33,14 +24,11 @@ func contacts() func(*front, http.ResponseWriter, *http.Request) {
 		}
 	}
 	setBoth := func(c *withPhone, r *http.Request) { set(&c.Name, r, "name"); set(&c.Phone, r, "phone") }
-	switch shape {
-	case "old":
-		return serveContact(state.NewTable[withPhone]("contacts"), setBoth)
-	case "both":
-		return serveContact(state.NewTable[nameOnly]("contacts", state.From(dropPhone, addPhone)),
+	if shape == "nophone" || shape == "rebuilt" {
+		return serveContact(state.NewTable[nameOnly]("contacts"),
 			func(c *nameOnly, r *http.Request) { set(&c.Name, r, "name") })
 	}
-	return serveContact(state.NewTable[withPhone]("contacts", state.From(addPhone, dropPhone)), setBoth)
+	return serveContact(state.NewTable[withPhone]("contacts"), setBoth)
 }
 
 // serveContact answers any error with 409. With "await", it first waits until the

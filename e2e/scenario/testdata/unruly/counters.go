@@ -9,7 +9,8 @@ import (
 	"github.com/placewell/placewell/state"
 )
 
-// shape is set by the linker: "old", "both" or "new".
+// shape is set by the linker: "old", "both" or "new". The shape "nophone" is "old" without one field,
+// and "rebuilt" has the types that "both" had in the releases up to v0.6.0, which needed no number.
 var shape string
 
 type (
@@ -22,14 +23,16 @@ type (
 func counters() func(*front, http.ResponseWriter, *http.Request) {
 	addTenths := func(c *tenths, n int) int { c.Tenths += 10 * n; return c.Tenths / 10 }
 	switch shape {
-	case "old":
+	case "rebuilt":
+		return serve(state.NewTable[tenths]("counters"), addTenths)
+	case "old", "nophone":
 		return serve(state.NewTable[units]("counters"), func(c *units, n int) int { c.Units += n; return c.Units })
 	case "both":
-		return serve(state.NewTable[tenths]("counters", state.From(
-			func(old units, _ *tenths) tenths { return tenths{10 * old.Units} },
-			func(c tenths, _ *units) units { return units{c.Tenths / 10} })), addTenths)
+		return serve(state.NewTable[tenths]("counters", state.Number(1), state.From(
+			func(old units) tenths { return tenths{10 * old.Units} },
+			func(c tenths) units { return units{c.Tenths / 10} })), addTenths)
 	}
-	return serve(state.NewTable[tenths]("counters"), addTenths)
+	return serve(state.NewTable[tenths]("counters", state.Number(1)), addTenths)
 }
 
 func serve[T any](table *state.Table[T], add func(*T, int) int) func(*front, http.ResponseWriter, *http.Request) {

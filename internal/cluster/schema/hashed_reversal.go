@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// A schema is named by its structure, so a field that is removed and then added
+// A hashed schema is named by its structure, so a field that is removed and then added
 // again brings an old schema back. One version then converts from A to B, and the
 // next from B to A. Each takes the other's own form for an old one, which it
 // would drop, and with it the fields that only the other knows. Such a pair of
@@ -29,16 +29,6 @@ func (t Table) contested(protected func(newer, older ID) bool) []ID {
 		}
 	}
 	return ids
-}
-
-// Reversed names a table whose declaration reverses the one in others, or returns "".
-func Reversed(tables, others []Table) string {
-	for _, t := range tables {
-		if other, _ := (Release{Tables: others}).table(t.Name); t.contested(other.reverses) != nil {
-			return t.Name
-		}
-	}
-	return ""
 }
 
 // reversedBy returns the releases that reverse some pair of t's forms.
@@ -112,7 +102,7 @@ func (c *Catalog) stamps(version uint64, t Table) bool {
 func (c *Catalog) notePast(tables ...Table) {
 	for _, t := range tables {
 		past := c.Past[t.Name]
-		if len(t.Forms) == 1 || len(past) > 0 && past[len(past)-1].Equal(t) {
+		if !t.Hashed() || len(t.Forms) == 1 || len(past) > 0 && past[len(past)-1].Equal(t) {
 			continue
 		}
 		// Clones share the list, so it is replaced and not edited.

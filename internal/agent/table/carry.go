@@ -1,0 +1,84 @@
+package table
+
+import (
+	"errors"
+	"slices"
+)
+
+// An entry is one field of an encoded struct.
+type entry struct {
+	name  string
+	value []byte
+}
+
+func entriesOf(encoded []byte) (entries []entry, _ error) {
+	d := decoder{data: encoded}
+	n, err := d.head(cborMap)
+	for i := 0; i < n && err == nil; i++ {
+		var name, value []byte
+		if name, err = d.name(); err == nil {
+			value, err = d.item()
+		}
+		entries = append(entries, entry{string(name), value})
+	}
+	return entries, err
+}
+
+func appendStruct(buf []byte, entries []entry) []byte {
+	buf = appendHead(buf, cborMap, uint64(len(entries)))
+	for _, e := range entries {
+		buf = append(appendText(buf, e.name), e.value...)
+	}
+	return buf
+}
+
+// carry adds the kept fields to data, which encodes the struct p. An inner struct that has a Rest
+// brings its own, since the program may have moved it, unless the whole value is a new one.
+func (d decoded) carry(p *part, data []byte, whole bool) ([]byte, error) {
+	entries, err := entriesOf(data)
+	if err != nil {
+		return nil, err
+	}
+	find := func(name string) int { return slices.IndexFunc(entries, func(e entry) bool { return e.name == name }) }
+	for _, name := range p.structs {
+		i := find(name)
+		inner := []byte{cborMap} // Its tag may have let it be left out.
+		if i >= 0 {
+			inner = entries[i].value
+		}
+		if inner, err = d.carry(p.members[name].part, inner, whole); err != nil {
+			return nil, err
+		}
+		if i >= 0 {
+			entries[i].value = inner
+		} else if len(inner) > 1 {
+			entries = append(entries, entry{name, inner})
+		}
+	}
+	if whole || p.rest == nil || p.path == "" {
+		for _, e := range d.kept[p] {
+			if find(e.name) < 0 {
+				entries = append(entries, e)
+			}
+		}
+	}
+	return appendStruct(nil, entries), nil
+}
+
+// appendRest appends the fields in rest to those of a struct, but for any that the struct declares itself.
+func appendRest(buf []byte, rest Rest, declares func(name string) bool) (_ []byte, added uint64, _ error) {
+	if rest.UnknownFields == "" {
+		return buf, 0, nil
+	}
+	entries, err := entriesOf([]byte(rest.UnknownFields))
+	if err != nil {
+		return nil, 0, errors.New("its state.Rest does not come from a table")
+	}
+	for _, e := range entries {
+		if !declares(e.name) {
+			buf = append(appendText(buf, e.name), e.value...)
+			added++
+		}
+	}
+	return buf, added, nil
+}

@@ -1,0 +1,196 @@
+package table
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/placewell/placewell/internal/cluster/schema"
+)
+
+// The CBOR library drops the fields that a type does not declare. So structs, and what holds them,
+// are decoded here, and the library decodes the rest.
+
+// A decoded is a value, and the stored fields that its type does not declare.
+type decoded struct {
+	value any
+	// kept has those of the structs that lie in no list, map or pointer. They stay in their place.
+	kept map[*part][]entry
+	// unknown is the path of some such field, and dropped that of one which is neither kept nor in a Rest.
+	unknown, dropped string
+	// stripped is set if the record held a field that has been erased.
+	stripped bool
+}
+
+// uncarried returns the path of a field that a write would lose, or "". Another schema has a place for none.
+func (d decoded) uncarried(sameSchema bool) string {
+	if sameSchema {
+		return d.dropped
+	}
+	return d.unknown
+}
+
+// A decoder reads CBOR that is known to be well formed.
+type decoder struct {
+	decoded
+	erased []string
+	data   []byte
+}
+
+// part decodes the next item into v. With fixed, v lies in no list, map or pointer.
+func (d *decoder) part(p *part, v reflect.Value, fixed bool) (err error) {
+	switch {
+	case p.kind == reflect.Invalid:
+		d.data, err = decoding.UnmarshalFirst(d.data, v.Addr().Interface())
+	case d.data[0] == cborNull:
+		d.data = d.data[1:]
+	case p.typ == timeType:
+		d.data, err = decodeTime(d.data, v.Addr().Interface().(*time.Time))
+	case p.kind == reflect.Struct:
+		return d.structure(p, v, fixed)
+	case p.kind == reflect.Map:
+		return d.mapping(p, v)
+	case p.kind == reflect.Pointer:
+		v.Set(reflect.New(p.typ.Elem()))
+		return d.part(p.elem, v.Elem(), false)
+	default:
+		return d.sequence(p, v)
+	}
+	return p.blame(err)
+}
+
+func (p *part) blame(err error) error {
+	if err == nil || p.path == "" {
+		return err
+	}
+	return fmt.Errorf("the field %s: %w", p.path, err)
+}
+
+func (d *decoder) sequence(p *part, v reflect.Value) error {
+	n, err := d.head(cborArray)
+	switch {
+	case err != nil:
+		return p.blame(err)
+	case p.kind == reflect.Slice:
+		v.Set(reflect.MakeSlice(p.typ, n, n))
+	case n != v.Len():
+		return p.blame(errOtherType)
+	}
+	for i := 0; i < n && err == nil; i++ {
+		err = d.part(p.elem, v.Index(i), false)
+	}
+	return err
+}
+
+func (d *decoder) mapping(p *part, v reflect.Value) error {
+	n, err := d.head(cborMap)
+	if err != nil {
+		return p.blame(err)
+	}
+	v.Set(reflect.MakeMapWithSize(p.typ, n))
+	for range n {
+		key, elem := reflect.New(p.typ.Key()), reflect.New(p.typ.Elem()).Elem()
+		if d.data, err = decoding.UnmarshalFirst(d.data, key.Interface()); err != nil {
+			return p.blame(err)
+		}
+		if err := d.part(p.elem, elem, false); err != nil {
+			return err
+		}
+		v.SetMapIndex(key.Elem(), elem)
+	}
+	return nil
+}
+
+func (d *decoder) structure(p *part, v reflect.Value, fixed bool) error {
+	n, err := d.head(cborMap)
+	if err != nil {
+		return p.blame(err)
+	}
+	var unknown []entry
+	for range n {
+		name, err := d.name()
+		if err != nil {
+			return p.blame(err)
+		}
+		m, declared := p.members[string(name)]
+		switch {
+		case len(d.erased) > 0 && slices.Contains(d.erased, schema.Path(p.path, string(name))):
+			d.stripped = true
+			_, err = d.item()
+		case declared:
+			err = d.part(m.part, v.FieldByIndex(m.index), fixed)
+		default:
+			e := entry{name: string(name)}
+			e.value, err = d.item()
+			unknown = append(unknown, e)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if len(unknown) > 0 {
+		d.keep(p, v, unknown, fixed)
+	}
+	return nil
+}
+
+func (d *decoder) keep(p *part, v reflect.Value, unknown []entry, fixed bool) {
+	d.unknown = schema.Path(p.path, unknown[0].name)
+	if p.rest != nil {
+		v.FieldByIndex(p.rest).Set(reflect.ValueOf(Rest{string(appendStruct(nil, unknown))}))
+	}
+	switch {
+	case fixed && d.kept == nil:
+		d.kept = map[*part][]entry{p: unknown}
+	case fixed:
+		d.kept[p] = unknown
+	case p.rest == nil:
+		d.dropped = d.unknown
+	}
+}
+
+var errOtherType = errors.New("it is stored as another type")
+
+// head reads the start of an array, a map or a text, and returns its length.
+func (d *decoder) head(major byte) (int, error) {
+	n, rest, ok := readHead(d.data, major)
+	if !ok || n > uint64(len(rest)) {
+		return 0, errOtherType
+	}
+	d.data = rest
+	return int(n), nil
+}
+
+func readHead(data []byte, major byte) (n uint64, rest []byte, ok bool) {
+	if len(data) == 0 || data[0]&cborMajor != major {
+		return 0, nil, false
+	}
+	short := data[0] &^ cborMajor
+	if short < 24 {
+		return uint64(short), data[1:], true
+	}
+	size := 1 << (short - 24)
+	if size > 8 || len(data) <= size {
+		return 0, nil, false
+	}
+	for _, b := range data[1 : 1+size] {
+		n = n<<8 | uint64(b)
+	}
+	return n, data[1+size:], true
+}
+
+func (d *decoder) name() ([]byte, error) {
+	n, err := d.head(cborText)
+	name := d.data[:n]
+	d.data = d.data[n:]
+	return name, err
+}
+
+func (d *decoder) item() (item cbor.RawMessage, err error) {
+	d.data, err = decoding.UnmarshalFirst(d.data, &item)
+	return item, err
+}

@@ -1,0 +1,155 @@
+package table
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/placewell/placewell/internal/cluster/schema"
+)
+
+// Rest holds the stored fields that the struct around it does not declare.
+type Rest struct {
+	// UnknownFields is their names and values in CBOR. It is exported so that a call can copy it.
+	UnknownFields string `json:"-" xml:"-"`
+}
+
+var restType = reflect.TypeFor[Rest]()
+
+// A part is a type at one place in a stored value. A recursive type leads back to an outer part.
+type part struct {
+	typ reflect.Type
+	// path is that of the field which holds it, as in schema.Field.
+	path string
+	// kind is Invalid if it holds no struct and no time, so that the CBOR library can decode it.
+	kind    reflect.Kind
+	elem    *part
+	members map[string]member
+	// structs names the members that are structs themselves.
+	structs []string
+	// rest is the index of a struct's Rest, or nil.
+	rest []int
+}
+
+type member struct {
+	index []int
+	*part
+}
+
+// A partWriter builds the parts of a type that a shapeWriter has accepted, and describes its fields.
+type partWriter struct {
+	open   []*part
+	fields []schema.Field
+	// structs has the struct in each of fields, or nil.
+	structs []*part
+}
+
+func partsOf(t reflect.Type) (*part, []schema.Field) {
+	var w partWriter
+	root := w.field(t, "")
+	moving := map[*part]bool{}
+	root.findMoving(false, moving)
+	for i, p := range w.structs {
+		w.fields[i].Closed = p != nil && p.rest == nil && moving[p]
+	}
+	return root, w.fields
+}
+
+func (w *partWriter) field(t reflect.Type, path string) *part {
+	w.fields = append(w.fields, schema.Field{Path: path})
+	w.structs = append(w.structs, nil)
+	return w.part(t, len(w.fields)-1)
+}
+
+// part returns the part for t, and adds it to the type of w.fields[at].
+func (w *partWriter) part(t reflect.Type, at int) *part {
+	f := &w.fields[at]
+	if i := slices.IndexFunc(w.open, func(p *part) bool { return p.typ == t }); i >= 0 {
+		f.Type += fmt.Sprintf("^%d", len(w.open)-i)
+		return w.open[i]
+	}
+	p := &part{typ: t, path: f.Path, kind: t.Kind()}
+	w.open = append(w.open, p)
+	defer func() { w.open = w.open[:len(w.open)-1] }()
+	switch {
+	case t == timeType:
+		f.Type += t.String()
+	case opaqueEncoder(t) != nil:
+		f.Type += t.String()
+		f.Package, p.kind = t.PkgPath(), reflect.Invalid
+	case p.kind == reflect.Struct:
+		f.Type += "struct"
+		w.structs[at] = p
+		w.members(p)
+	case p.kind == reflect.Pointer || p.kind == reflect.Slice || p.kind == reflect.Array || p.kind == reflect.Map:
+		f.Type += prefixOf(t)
+		p.elem = w.part(t.Elem(), at)
+		if p.elem.kind == reflect.Invalid {
+			p.kind = reflect.Invalid
+		}
+	default:
+		f.Type += t.Kind().String()
+		p.kind = reflect.Invalid
+	}
+	return p
+}
+
+func (w *partWriter) members(p *part) {
+	fields, _ := storedFields(p.typ, "")
+	slices.SortFunc(fields, byName)
+	p.members, p.rest = map[string]member{}, restIn(p.typ)
+	for _, f := range fields {
+		m := member{f.index, w.field(f.typ, schema.Path(p.path, f.name))}
+		p.members[f.name] = m
+		if m.kind == reflect.Struct && m.typ != timeType {
+			p.structs = append(p.structs, f.name)
+		}
+	}
+}
+
+func prefixOf(t reflect.Type) string {
+	switch t.Kind() {
+	case reflect.Pointer:
+		return "*"
+	case reflect.Array:
+		return fmt.Sprintf("[%d]", t.Len())
+	case reflect.Map:
+		key, _ := new(shapeWriter).shape(t.Key(), "")
+		return "map[" + key + "]"
+	}
+	return "[]"
+}
+
+// findMoving marks the parts that lie in a list, a map or a pointer. The program can move or copy
+// such a struct, so nothing outside it can tell which stored fields are its own.
+func (p *part) findMoving(moves bool, moving map[*part]bool) {
+	if moving[p] {
+		return
+	}
+	moving[p] = moves
+	if p.elem != nil {
+		p.elem.findMoving(true, moving)
+	}
+	for _, m := range p.members {
+		m.findMoving(moves, moving)
+	}
+}
+
+// restIn returns the index of the Rest of a struct, or else of a struct that it embeds, or nil.
+func restIn(t reflect.Type) (index []int) {
+	for f := range t.Fields() {
+		if isRest(f) {
+			return f.Index
+		}
+		if name, _, _ := strings.Cut(tagOf(f), ","); index != nil || !f.Anonymous || name != "" || f.Type.Kind() != reflect.Struct {
+			continue
+		}
+		if inner := restIn(f.Type); inner != nil {
+			index = slices.Concat(f.Index, inner)
+		}
+	}
+	return index
+}
+
+func isRest(f reflect.StructField) bool { return f.Type == restType && f.IsExported() }

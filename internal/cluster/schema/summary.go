@@ -1,0 +1,63 @@
+package schema
+
+import (
+	"maps"
+	"slices"
+)
+
+// A Summary tells an operator where one table stands.
+type Summary struct {
+	Name string `json:"name"`
+	// Number is that of the schema that served last. A build of v0.6.0 gives none.
+	Number *uint64 `json:"schema,omitempty"`
+	// Stored names the schemas that records may have. Mixed is set unless that is only the one that served last.
+	Stored []string `json:"stored"`
+	Mixed  bool     `json:"mixed"`
+	// Due is set if a deploy of the same tables would now write a newer schema, and sweep.
+	Due bool `json:"due"`
+	// Sweeping is set while the serving version rewrites records.
+	Sweeping bool `json:"sweeping"`
+	// Carried lists the fields that records may hold, and that the last declaration lacks.
+	Carried []string `json:"carried,omitempty"`
+	// Numbers is as in History.
+	Numbers map[ID]uint64 `json:"-" cbor:"Numbers"`
+}
+
+// Summaries describes, in order of name, each table that a version has declared or that has records.
+func (c *Catalog) Summaries(serving uint64) []Summary {
+	var summaries []Summary
+	sweeps := c.Sweeps(serving)
+	for _, name := range slices.Sorted(maps.Keys(c.Held)) {
+		t, declared := c.last(name)
+		s := Summary{Name: name, Sweeping: slices.Contains(sweeps, name), Numbers: c.Histories[name].Numbers}
+		for _, set := range c.Held[name] {
+			s.Stored = append(s.Stored, labels(set))
+			s.Mixed = s.Mixed || !declared || c.place(t, set[0]) != 0
+		}
+		if !t.Hashed() {
+			s.Number, s.Carried = &t.Forms[0].Number, c.carried(t)
+		}
+		if r := c.find(serving); r != nil && !t.Hashed() {
+			next := c.use(serving+1, t, Consent{})
+			_, uses := r.Uses[name]
+			s.Due = uses && !s.Sweeping && c.needsSweep(t, next)
+		}
+		summaries = append(summaries, s)
+	}
+	return summaries
+}
+
+// carried returns the outermost fields that t lacks.
+func (c *Catalog) carried(t Table) (paths []string) {
+	for _, f := range t.Forms {
+		declared := byPath(f.Fields)
+		for _, field := range c.Histories[t.Name].Fields[f.Number] {
+			_, declares := declared[field.Path]
+			_, hasParent := declared[parentOf(field.Path)]
+			if hasParent && !declares {
+				paths = append(paths, field.Path)
+			}
+		}
+	}
+	return paths
+}

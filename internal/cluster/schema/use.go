@@ -1,0 +1,143 @@
+package schema
+
+import (
+	"slices"
+)
+
+// A Use says how one version reads and writes one table. The zero value writes the version's own schema.
+type Use struct {
+	// Form is the place in the table's Forms of the schema that it writes. A record that has a newer
+	// one keeps that, so no record ever goes back.
+	Form int `cbor:",omitempty"`
+	// Hashed has that schema named by its hash, so that a build of v0.6.0 can read the record.
+	Hashed bool `cbor:",omitempty"`
+	// Numbers and Erasures are as in History.
+	Numbers  map[ID]uint64 `cbor:",omitempty"`
+	Erasures []Erasure     `cbor:",omitempty"`
+}
+
+// Erased returns the version of the latest erasure, or 0.
+func (u Use) Erased() uint64 { return latest(u.Erasures) }
+
+func latest(erasures []Erasure) uint64 {
+	if len(erasures) == 0 {
+		return 0
+	}
+	return erasures[len(erasures)-1].Version
+}
+
+// stored returns the form of the records that u writes.
+func (u Use) stored(t Table) Form {
+	f := t.Forms[u.Form]
+	if u.Hashed {
+		return Form{ID: f.ID, Label: f.Label, Opaque: f.Opaque}
+	}
+	return Numbered(f.Number)
+}
+
+// place returns the place in t.Forms of the form with which t reads a stored one, or -1.
+func (c *Catalog) place(t Table, stored Form) int {
+	if t.Hashed() {
+		return t.index(stored.ID)
+	}
+	number, known := c.Histories[t.Name].Numbers[stored.ID]
+	return slices.IndexFunc(t.Forms, func(f Form) bool {
+		return f.ID == stored.ID || known && f.Number == number || Numbered(f.Number).ID == stored.ID
+	})
+}
+
+// reads reports whether t can read a record whose current forms are set.
+func (c *Catalog) reads(t Table, set ...Form) bool {
+	return slices.ContainsFunc(set, func(stored Form) bool { return c.place(t, stored) >= 0 })
+}
+
+// holds reports whether t may read some record with its form f.
+func (c *Catalog) holds(t Table, f Form) bool {
+	return c.reads(Table{Name: t.Name, Forms: []Form{f}}, slices.Concat(c.Held[t.Name]...)...)
+}
+
+// use decides how a version that is admitted now uses the table t.
+func (c *Catalog) use(version uint64, t Table, consent Consent) Use {
+	h := c.Histories[t.Name]
+	erasures := slices.Concat(h.Erasures, c.erasures(version, t, consent))
+	var choices []Use
+	for i := range t.Writable {
+		choices = append(choices, Use{Form: i})
+		if len(erasures) == 0 { // A hashed record has no place to name an erasure.
+			choices = append(choices, Use{Form: i, Hashed: true})
+		}
+	}
+	use, ok := c.inherit(t, consent)
+	if !ok {
+		use = c.choose(t, choices)
+		use.Erasures = erasures
+	}
+	use.Numbers = h.Numbers
+	return use
+}
+
+// inherit gives a rollback the use of an earlier version that declares the same and still runs. The
+// rollback may adopt that version's processes, and they can write before they have their new policy.
+func (c *Catalog) inherit(t Table, consent Consent) (Use, bool) {
+	for _, r := range c.Releases {
+		if other, _ := r.table(t.Name); consent.Rollback && r.Phase == Writing && other.Equal(t) {
+			return r.Uses[t.Name], true
+		}
+	}
+	return Use{}, false
+}
+
+// choose returns the first of choices that every version can read which runs or can be rolled back to.
+// If the change is breaking, it spares at least those that run.
+func (c *Catalog) choose(t Table, choices []Use) Use {
+	for _, windows := range []bool{true, false} {
+		for _, use := range choices {
+			shutsOut := func(r Release) bool {
+				other, ok := r.table(t.Name)
+				matters := r.Phase == Writing || windows && r.Phase == Retired && c.checkReads(other) == nil
+				return ok && matters && !c.reads(other, use.stored(t))
+			}
+			if !slices.ContainsFunc(c.Releases, shutsOut) {
+				return use
+			}
+		}
+	}
+	return choices[0]
+}
+
+// erasures returns what consent erases from t: each named field that records may hold, and
+// that t leaves out of a struct which it declares.
+func (c *Catalog) erasures(version uint64, t Table, consent Consent) (erasures []Erasure) {
+	for _, name := range consent.Erase {
+		for _, f := range t.Forms {
+			declared := byPath(f.Fields)
+			_, declares := declared[name.Path]
+			_, hasParent := declared[parentOf(name.Path)]
+			_, stored := byPath(c.fields(t.Name, f.Number))[name.Path]
+			if name.Table == t.Name && stored && hasParent && !declares {
+				erasures = append(erasures, Erasure{version, f.Number, name.Path})
+			}
+		}
+	}
+	return erasures
+}
+
+// outdates reports whether a sweep by use would rewrite a record whose current forms are set.
+func (c *Catalog) outdates(t Table, use Use, set []Form) bool {
+	place := c.place(t, set[0])
+	return place > use.Form || place == use.Form && !use.Hashed && !set[0].isNumbered()
+}
+
+// needsSweep reports whether some record may be in an older form than use writes, or hold an erased field.
+func (c *Catalog) needsSweep(t Table, use Use) bool {
+	outdated := func(set []Form) bool { return c.outdates(t, use, set) }
+	return use.Erased() > c.Histories[t.Name].Swept || slices.ContainsFunc(c.Held[t.Name], outdated)
+}
+
+func (c *Catalog) noteSweep(t Table, use Use) {
+	outdated := func(set []Form) bool { return c.outdates(t, use, set) }
+	put(&c.Held, t.Name, slices.DeleteFunc(slices.Clone(c.Held[t.Name]), outdated))
+	h := c.Histories[t.Name]
+	h.Swept = max(h.Swept, use.Erased())
+	put(&c.Histories, t.Name, h)
+}
