@@ -73,15 +73,37 @@ func TestAnErrorWithAWriteStillRunningIsUnknown(t *testing.T) {
 	}
 }
 
+func TestASuccessWithAWriteStillRunningIsDone(t *testing.T) {
+	for _, modulesHere := range [][]int{{1}, {0, 1}} {
+		store := newSlowStore()
+		detach := func(ctx context.Context) error { return store.giveUpOnAWrite(context.WithoutCancel(ctx)) }
+		modules := []placewell.Module{module(inner, detach), front(func(w http.ResponseWriter, r *http.Request) {
+			_, _ = inner.Call(r.Context(), nil)
+			_, _ = io.WriteString(w, "accepted")
+		})}
+		here, there := start(t, store, modules...), start(t, store, modules...)
+		here.connect(there)
+		there.run(stage(control.Alone), 0)
+		here.run(stage(control.Alone), modulesHere...)
+		if got := here.post(); got.Outcome != relay.Done || string(got.Body) != "accepted" {
+			t.Errorf("with the modules %v beside the handler, it gave %v, %q", modulesHere, got.Outcome, got.Body)
+		}
+		close(store.release)
+	}
+}
+
 func TestAnErrorAfterAnUnknownCallIsNeverStreamed(t *testing.T) {
-	for _, body := range []string{"not paid", strings.Repeat("x", 4<<20)} {
+	for _, c := range []struct {
+		status int
+		body   string
+	}{{402, "not paid"}, {402, strings.Repeat("x", 4<<20)}, {200, `{"errors":[{"message":"not paid"}]}`}, {200, strings.Repeat("x", 4<<20)}} {
 		p := start(t, kv.NewMemory(), module(inner, func(context.Context) error { return outcome.Unknown("lost") }),
 			front(func(w http.ResponseWriter, r *http.Request) {
 				_, _ = inner.Call(r.Context(), nil)
-				w.WriteHeader(http.StatusPaymentRequired)
-				_, _ = io.WriteString(w, body)
+				w.WriteHeader(c.status)
+				_, _ = io.WriteString(w, c.body)
 				if _ = http.NewResponseController(w).Flush(); w.(interface{ Streaming() bool }).Streaming() {
-					t.Errorf("an error of %d bytes has begun to be sent", len(body))
+					t.Errorf("an error of %d bytes has begun to be sent", len(c.body))
 				}
 			}))
 		p.run(stage(control.Alone), 0, 1)

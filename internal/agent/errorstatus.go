@@ -2,18 +2,66 @@ package agent
 
 import (
 	"cmp"
+	"context"
 	"net/http"
+	"strings"
+
+	"github.com/placewell/placewell/internal/base/outcome"
 )
 
-// reportsError reports whether the handler's answer tells the client that the work
-// was not done. Such an answer invites a repeat, so it must give way to unknown if
-// any of the work may have been done. The 4xx of an unkeyed read stands: a lookup
-// that cancels its other calls once one finds nothing must not fail for that.
+// An answer that says that the work was not done invites a repeat, so it must give way to unknown if any
+// of the work may have been done. The runtime reads no body to learn that, but for a stream's last message.
+
+// errMayHideUnknown is the cause for a request whose answer may have been a success.
+var errMayHideUnknown = outcome.Unknown("the handler wrote a 200 after a call or write had ended unknown, " +
+	"and did not call Succeed to say that this is no report of an error")
+
+// Succeed marks the handler's 200 as a success. Outside a handler, it does nothing.
+func Succeed(ctx context.Context) {
+	if f := frameOf(ctx); f != nil && f == f.scope.request.handler {
+		f.scope.request.succeeded.Store(true)
+	}
+}
+
+// inDoubt reports whether a call or write of the request has ended unknown, or may still be running.
+func (r *request) inDoubt() bool {
+	return r.calls.Load() > 0 || r.unknown.Load() || r.leftRunning.Load()
+}
+
+// reportsError reports whether the answer says, or may say, that the work was not done. The 4xx of
+// a read stands: a lookup that cancels its other calls once one finds nothing must not fail for that.
 func (w *response) reportsError() bool {
-	h := w.Header()
-	if code := cmp.Or(h.Get("Grpc-Status"), h.Get(http.TrailerPrefix+"Grpc-Status")); code != "" && code != "0" || w.lastWithheld {
+	if code := w.grpcStatus(); code != "" && code != "0" || w.withheld {
 		return true
 	}
-	read := !w.keyed && (w.method == http.MethodGet || w.method == http.MethodHead || w.method == http.MethodOptions)
-	return w.status >= http.StatusInternalServerError || w.status >= http.StatusBadRequest && !read
+	return w.status >= http.StatusInternalServerError || w.status >= http.StatusBadRequest && !w.isRead()
+}
+
+func (w *response) grpcStatus() string {
+	return cmp.Or(w.Header().Get("Grpc-Status"), w.Header().Get(http.TrailerPrefix+"Grpc-Status"))
+}
+
+func (w *response) isRead() bool {
+	return !w.keyed && (w.method == http.MethodGet || w.method == http.MethodHead || w.method == http.MethodOptions)
+}
+
+// mayHideUnknown reports whether what the handler writes now could be the report of an ErrUnknown. GraphQL, JSON-RPC
+// and their like put errors in the body of a 200, so only the handler can tell. gRPC and the protocols that have a last message say it there.
+func (w *response) mayHideUnknown() bool {
+	r := w.scope.request
+	if !r.unknown.Load() || r.succeeded.Load() || w.isRead() || w.status > http.StatusOK || w.inMessages() {
+		return false
+	}
+	kind, _, _ := strings.Cut(w.Header().Get("Content-Type"), "+")
+	return kind != "application/grpc"
+}
+
+// overruled reports whether the answer is sure to give way to unknown. The client must then see no more of it, since
+// an error could arrive whole. Only a handler that is streaming gets an error, as it might otherwise never return.
+func (w *response) overruled() (bool, error) {
+	if w.withheld = w.withheld || w.mayHideUnknown(); w.withheld && w.Streaming() {
+		return true, errMayHideUnknown
+	}
+	r := w.scope.request
+	return (r.unknown.Load() || r.leftRunning.Load()) && !w.Streaming() && w.reportsError(), nil
 }

@@ -45,6 +45,9 @@ func (a *Agent) serveHTTP(ctx context.Context, x *relay.Exchange) (result relay.
 		if failure := f.scope.request.failure.Load(); failure != nil {
 			return *failure
 		}
+		if err == nil && w.withheld && w.last == nil {
+			err = errMayHideUnknown
+		}
 		if err != nil && f.Err() == nil {
 			Logger(f).Warn("request failed", "route", route.Pattern, "error", err)
 		}
@@ -120,8 +123,10 @@ type response struct {
 	cutShort atomic.Bool
 	hijacked bool
 	// last is nil unless the body ends in such a message, which is known once wrote is set.
-	last                *lastMessage
-	wrote, lastWithheld bool
+	last  *lastMessage
+	wrote bool
+	// withheld is set once a part of the body has been kept from the client, so that the rest cannot stand.
+	withheld bool
 	// method is noted before the handler can change the request.
 	method string
 	// keyParam is the route's, and returned is set if the handler did not panic.
@@ -134,6 +139,7 @@ func (w *response) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 		w.traceRequest(tracer, r)
 	}
 	w.keyed, w.method = r.Header["Idempotency-Key"] != nil, r.Method
+	keepLastMessageReadable(r.Header)
 	if w.keyParam != "" {
 		defer w.noteKeyIfFailed(r)
 	}
@@ -155,45 +161,45 @@ func (w *response) WriteHeader(status int) {
 	if w.status < http.StatusOK {
 		w.status = status
 	}
+	if status >= http.StatusOK {
+		w.inMessages()
+	}
 	w.Exchange.WriteHeader(status)
 }
 
-// isOverruled reports whether the answer is sure to give way to unknown. The client must then see none
-// of it, since an error that had begun could arrive whole.
-func (w *response) isOverruled() bool {
-	return w.scope.request.unknown.Load() && !w.Streaming() && w.reportsError()
-}
-
 func (w *response) Write(p []byte) (int, error) {
-	if w.isOverruled() {
+	if len(p) == 0 { // It reports nothing.
+		return w.Exchange.Write(p)
+	}
+	overruled, err := w.overruled()
+	switch {
+	case err != nil:
+		return 0, err
+	case overruled:
 		return len(p), nil
+	case !w.inMessages():
+		return w.Exchange.Write(p)
 	}
-	if w.inMessages() {
-		before := w.last.hold(p)
-		n, err := w.Exchange.Write(before)
-		if err == nil {
-			n = len(p)
-		}
-		return n, err
+	before, err := w.last.hold(p)
+	if err == nil {
+		_, err = w.Exchange.Write(before)
 	}
-	return w.Exchange.Write(p)
+	if err != nil {
+		return 0, err
+	}
+	return len(p), nil
 }
 
 func (w *response) WriteString(s string) (int, error) {
-	if w.isOverruled() {
-		return len(s), nil
-	}
-	if w.inMessages() {
+	if w.scope.request.inDoubt() || w.inMessages() {
 		return w.Write([]byte(s))
 	}
 	return w.Exchange.WriteString(s)
 }
 
+// ReadFrom goes through Write unless the answer is sure to stand, since the reader may make calls.
 func (w *response) ReadFrom(from io.Reader) (int64, error) {
-	if w.isOverruled() {
-		return io.Copy(io.Discard, from)
-	}
-	if w.inMessages() {
+	if !w.isRead() || w.scope.request.inDoubt() || w.inMessages() {
 		return io.Copy(struct{ io.Writer }{w}, from)
 	}
 	return w.Exchange.ReadFrom(from)
@@ -203,7 +209,7 @@ func (w *response) Flush() { _ = w.FlushError() }
 
 func (w *response) FlushError() error {
 	// An error waits for the handler's return while something is in doubt.
-	if r := w.scope.request; (r.calls.Load() > 0 || r.unknown.Load()) && !w.Streaming() && w.reportsError() {
+	if w.scope.request.inDoubt() && !w.Streaming() && w.reportsError() {
 		return nil
 	}
 	if strings.HasPrefix(w.Header().Get("Content-Type"), "text/event-stream") {

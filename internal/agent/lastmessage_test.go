@@ -24,7 +24,7 @@ func TestAnErrorInAStreamsLastMessageGivesWayToUnknown(t *testing.T) {
 		inDoubt, done bool
 	}{
 		{"application/connect+proto", 0x02, `{"error":{"code":"unavailable"}}`, true, false},
-		{"application/connect+proto", 0x02, `{"error":{"code":"unavailable"}}`, false, true},
+		{"application/connect+proto", 0x02, `{"error":{"code":"not_found"}}`, false, true},
 		{"application/connect+json", 0x02, `{"metadata":{"error":["x"]}}`, true, true},
 		{"application/connect+json", 0x03, zipped.String(), true, true},
 		{"application/grpc-web+proto", 0x80, "Grpc-Status: 14\r\n", true, false},

@@ -118,6 +118,9 @@ func (s *scope) send(target route.Target, request []byte, room *buffer.Buffer, t
 	if flags&replySawUnknown != 0 {
 		s.request.SawUnknown()
 	}
+	if flags&replyLeftRunning != 0 {
+		s.request.leftRunning.Store(true)
+	}
 	if flags&replyRanAway != 0 {
 		s.request.ranAway.Store(true)
 		a.recursions.halt(s.request.chain.tree)

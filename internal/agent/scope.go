@@ -25,6 +25,8 @@ type request struct {
 	origin context.Context
 	// unknown is set once anything in it has had an unknown outcome.
 	unknown atomic.Bool
+	// leftRunning is set once a method in another process has returned with calls or writes under way, and succeeded by Succeed.
+	leftRunning, succeeded atomic.Bool
 	// calls counts the table writes under way, and the calls that may outlast the handler or method. It leaves out the local
 	// calls of owner, which is the goroutine that runs the handler or method, if that is known.
 	calls atomic.Int32

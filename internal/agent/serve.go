@@ -85,8 +85,10 @@ func (a *Agent) serveCall(ctx context.Context, request, reply []byte) ([]byte, e
 	case end.err != nil:
 		result, flags = travel.Append(reply, a.location(), end.err), replyError
 	}
-	if end.unknown {
+	if served.scope.request.unknown.Load() {
 		flags |= replySawUnknown
+	} else if end.unknown {
+		flags |= replyLeftRunning
 	}
 	if end.ranAway {
 		flags |= replyRanAway
@@ -172,7 +174,7 @@ func (a *Agent) admit(ctx context.Context, e *versionState, edge *traffic.Edge, 
 	return ending{
 		err:     err,
 		late:    late,
-		unknown: s.request.calls.Load() > 0 || s.request.unknown.Load(),
+		unknown: s.request.inDoubt(),
 		ranAway: s.request.ranAway.Load(),
 		lapsed:  !a.lease.valid() || s.lease.Err() != nil,
 	}, nil

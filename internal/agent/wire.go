@@ -37,6 +37,7 @@ type header struct {
 const (
 	replyError = 1 << iota
 	replySawUnknown
+	replyLeftRunning
 	replyRanAway
 	replyUndeclared
 )
