@@ -128,6 +128,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"embedded pointer":          statetest.NewTable[struct{ *audit }]("t"),
 		"like a pointer to nil":     statetest.NewTable[*[]int]("t"),
 		"would not equal itself":    statetest.NewTable[map[*int]int]("t"),
+		"may have no state.Rest":    statetest.NewTable[map[oldLine]int]("t"),
 		"a name must be":            statetest.NewTable[int]("no spaces"),
 		"add state.Number(1)":       statetest.NewTable[v2]("t", state.From(up12, down21)),
 		"conversions newest first":  statetest.NewTable[v3]("t", state.Number(2), state.From(up12, down21), state.From(up23, down32)),

@@ -33,14 +33,16 @@ func (d *Declaration) open(record []byte, use schema.Use) (stored, error) {
 		return stored{}, err
 	}
 	for _, f := range forms {
-		number, known := f.numberIn(use.Numbers)
-		place := slices.IndexFunc(d.forms, func(own *format) bool { return own.ID == f.hash || known && own.Number == number })
+		place := d.placeOf(f, use)
 		if place < 0 || f.stale {
 			continue
 		}
+		if slices.ContainsFunc(forms, func(other form) bool { i := d.placeOf(other, use); return other.stale && i >= 0 && i < place }) {
+			return stored{}, errTwoForms
+		}
 		var erased []string
 		for _, e := range use.Erasures {
-			if e.Version > f.erased && e.Number == d.forms[place].Number {
+			if e.Stamp > f.erased && e.Number == d.forms[place].Number {
 				erased = append(erased, e.Path)
 			}
 		}
@@ -48,6 +50,12 @@ func (d *Declaration) open(record []byte, use schema.Use) (stored, error) {
 		return stored{f, place, value}, err
 	}
 	return stored{}, ErrUnknownSchema
+}
+
+// placeOf returns the place of f's schema in d.forms, or -1.
+func (d *Declaration) placeOf(f form, use schema.Use) int {
+	number, known := f.numberIn(use.Numbers)
+	return slices.IndexFunc(d.forms, func(own *format) bool { return own.ID == f.hash || known && own.Number == number })
 }
 
 // read returns a pointer to the value of a record in d's own schema. It may change s.value.

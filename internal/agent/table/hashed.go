@@ -2,6 +2,7 @@ package table
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -29,6 +30,10 @@ const (
 	// maxForms bounds the forms of a table and of a record.
 	maxForms = 16
 )
+
+// errTwoForms is for a record that an old version wrote after a new one. Deploys are checked
+// for such records, but a restore can put them under a build that serves.
+var errTwoForms = errors.New("the record has two forms, which only a build of v0.6.0 can merge; let one sweep the table")
 
 var unpacker = sync.OnceValue(func() *zstd.Decoder {
 	return must.Get(zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxForms*kv.MaxValue)))

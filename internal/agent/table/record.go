@@ -13,7 +13,7 @@ import (
 
 // A stored record is one value:
 //
-//	record   recordFormat, uvarint number of the schema, uvarint version of an erasure, CBOR
+//	record   recordFormat, uvarint number of the schema, uvarint stamp of an erasure, CBOR
 //
 // The erasure is the latest that its writer knew, as in schema.Erasure. hashed.go has the earlier formats.
 const recordFormat = 3

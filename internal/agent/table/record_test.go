@@ -33,8 +33,8 @@ func TestTheStoredFormatIsFixed(t *testing.T) {
 	const data = "a3645768656e781e313937302d30312d30315430303a30303a30312e3030303030303030355a646e616d656161655061727473a1616281f6"
 	value := &sample{"a", time.Unix(1, 5).UTC(), map[string][]*sample{"b": {nil}}}
 	for want, use := range map[string]schema.Use{
-		"03" + "02" + "09" + data:                 {Erasures: []schema.Erasure{{Version: 9}}}, // the schema's number, and the erasure
-		"0101" + "214cde87ab24c7ab" + "38" + data: {Hashed: true},                             // one current form: its hash and length
+		"03" + "02" + "09" + data:                 {Erasures: []schema.Erasure{{Stamp: 9}}}, // the schema's number, and the erasure
+		"0101" + "214cde87ab24c7ab" + "38" + data: {Hashed: true},                           // one current form: its hash and length
 	} {
 		if got := hex.EncodeToString(recordOf(declareSample(), use, value)); got != want {
 			t.Errorf("got %s, want %s", got, want)

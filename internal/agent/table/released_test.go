@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
 
@@ -129,6 +130,28 @@ func TestRecordsInTwoFormsAreRefusedByManagersThatNeverSawTheChange(t *testing.T
 			}
 		}
 		must.Pass(t, check(r.Swept))
+	})
+}
+
+func TestARecordThatNeedsAMergeIsNotReadWithoutOne(t *testing.T) {
+	type dollars struct {
+		Dollars int
+		Note    string
+		At      time.Time
+	}
+	up := func(d dollars) price { return price{100 * d.Dollars, "USD", d.Note, d.At} }
+	converting := statetest.NewTable[price]("prices", state.Number(1), state.From(up, nil))
+	eachRelease(t, func(t *testing.T, r release) {
+		session := table.NewSession(table.Config{Store: storeOf(r.Records), Tables: []table.Any{converting}})
+		numbers := map[schema.ID]uint64{tablesOf(prices)[0].Forms[0].ID: 1}
+		session.SetPolicy(&schema.Policy{Uses: map[string]schema.Use{"prices": {Numbers: numbers}}})
+		ctx := context.WithValue(t.Context(), table.SessionKey{}, session)
+		if got, _, err := converting.Get(ctx, "both"); err == nil || !strings.Contains(err.Error(), "two forms") {
+			t.Errorf("got %v, %v", got, err)
+		}
+		if got, _, err := converting.Get(ctx, "new"); err != nil || got.Cents != 250 {
+			t.Errorf("a record whose last write was the new version's gave %v, %v", got, err)
+		}
 	})
 }
 

@@ -85,9 +85,10 @@ func NewSession(config Config) *Session {
 	return s
 }
 
-// SetPolicy replaces the policy. Until it has one, a session writes each table's own schema.
+// SetPolicy replaces the policy, unless p says nothing, as for a version that the managers have
+// forgotten. Until it has one, a session writes each table's own schema.
 func (s *Session) SetPolicy(p *schema.Policy) {
-	if p != nil {
+	if p != nil && p.Uses != nil {
 		s.policy.Store(p)
 	}
 }

@@ -87,6 +87,9 @@ func (w *shapeWriter) structure(t reflect.Type, path string) (string, error) {
 		if c, err := codec.ForType(t.Key()); err != nil || !c.Flat() {
 			return "", unfit(path, "a key of type %s would not equal itself once read back", t.Key())
 		}
+		if codec.Reaches(t.Key(), func(t reflect.Type) bool { return t == restType }, nil) {
+			return "", unfit(path, "a key of type %s cannot gain or lose fields, so it may have no state.Rest", t.Key())
+		}
 		return w.around("map["+key+"]", t.Elem(), path+"[]")
 	case reflect.Interface:
 		return "", unfit(path, "the type inside the interface %s would be lost", t)

@@ -62,6 +62,18 @@ func (c *Catalog) Clone() Catalog {
 	}
 }
 
+// only returns a clone that has what concerns one table.
+func (c *Catalog) only(table string) Catalog {
+	part := Catalog{Held: map[string][][]Form{table: c.Held[table]}, Histories: map[string]History{table: c.Histories[table]}}
+	for _, r := range c.Releases {
+		if t, ok := r.table(table); ok {
+			r.Tables = []Table{t}
+			part.Releases = append(part.Releases, r)
+		}
+	}
+	return part
+}
+
 // Admit records that version is about to start, in place of any other that has
 // not been cut to. If Check fails, it returns that error and changes nothing.
 func (c *Catalog) Admit(version uint64, tables []Table, consent Consent) error {
@@ -80,7 +92,7 @@ func (c *Catalog) admit(version uint64, tables []Table, consent Consent) {
 	r := Release{Version: version, Phase: Admitted, Tables: tables, Rollback: consent.Rollback}
 	for _, t := range tables {
 		if !t.Hashed() {
-			put(&r.Uses, t.Name, c.use(version, t, consent))
+			put(&r.Uses, t.Name, c.use(t, consent))
 		}
 	}
 	c.Releases = append(c.Releases, r)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 )
 
 var (
@@ -25,6 +26,8 @@ type Consent struct {
 	Rollback bool
 	// Erase names removed fields to forget, and Revive those whose old values are wanted back.
 	Erase, Revive []FieldName
+	// At is when the version is admitted.
+	At time.Time
 }
 
 func (c Consent) revives(name FieldName) bool {
@@ -47,7 +50,7 @@ func (c *Catalog) Check(tables []Table, consent Consent) error {
 	if err != nil {
 		return err
 	}
-	return c.checkNames(tables, consent)
+	return cmp.Or(checkSize(tables), c.checkNames(tables, consent))
 }
 
 // CheckReads is the part of Check that a survey of the records can turn against a version which has been admitted.
@@ -100,7 +103,7 @@ func (c *Catalog) checkReads(t Table) error {
 
 // checkFields checks each form of t that records have, or that it would write.
 func (c *Catalog) checkFields(t Table, consent Consent) error {
-	use := c.use(math.MaxUint64, t, consent)
+	use := c.use(t, consent)
 	for i, f := range t.Forms {
 		if i != use.Form && !c.holds(t, f) {
 			continue
@@ -117,7 +120,7 @@ func (c *Catalog) checkFields(t Table, consent Consent) error {
 // checkOthers refuses a table after whose cut a version that runs, or that can be rolled back to,
 // would no longer fit the records.
 func (c *Catalog) checkOthers(t Table, consent Consent) error {
-	after := c.Clone()
+	after := c.only(t.Name)
 	after.admit(math.MaxUint64, []Table{t}, consent)
 	after.Cut(math.MaxUint64)
 	for _, r := range slices.Backward(c.Releases) {
@@ -198,7 +201,7 @@ func (c *Catalog) checkOneWay(t Table) error {
 func (c *Catalog) checkNames(tables []Table, consent Consent) error {
 	for _, name := range consent.Erase {
 		t, _ := Release{Tables: tables}.table(name.Table)
-		erasures := c.erasures(0, t, Consent{Erase: []FieldName{name}})
+		erasures := c.erasures(t, Consent{Erase: []FieldName{name}})
 		if len(erasures) == 0 {
 			return fmt.Errorf("table %q: there is no removed field %s to erase; records must hold it, and the build must declare "+
 				"the struct around it and not the field", name.Table, name.Path)

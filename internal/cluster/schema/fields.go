@@ -23,6 +23,26 @@ type Field struct {
 
 var escapeName = strings.NewReplacer("%", "%25", ".", "%2E")
 
+// maxFieldBytes bounds a program's description of its fields. The managers log that of about 25 builds in one command.
+const maxFieldBytes = 256 << 10
+
+func checkSize(tables []Table) error {
+	const overhead = 6
+	size := 0
+	for _, t := range tables {
+		for _, f := range t.Forms {
+			for _, field := range f.Fields {
+				size += overhead + len(field.Path) + len(field.Type) + len(field.Package)
+			}
+		}
+	}
+	if size > maxFieldBytes {
+		return fmt.Errorf("the names and types of its tables' fields take %d bytes, and the limit is %d; "+
+			"store a large struct through MarshalBinary and UnmarshalBinary", size, maxFieldBytes)
+	}
+	return nil
+}
+
 // Path returns the path of the field that is stored as name, in the struct at parent.
 func Path(parent, name string) string {
 	return strings.TrimPrefix(parent+"."+escapeName.Replace(name), ".")
@@ -50,12 +70,13 @@ func byPath(fields []Field) map[string]Field {
 
 // An Erasure is an operator's order to forget a field. Each record names the latest erasure
 // that its writer knew, and a reader applies the later ones. So an erased value is gone from
-// that version's cut on, and stays gone even if an old record comes back from a backup.
+// the cut of the deploy that gave the order, and stays gone even if an old record comes back from a backup.
 type Erasure struct {
-	// Version is the one whose deploy gave the order.
-	Version uint64
-	Number  uint64
-	Path    string
+	// Stamp is the Unix time of that deploy, or more if the erasure before has that. Versions would not do,
+	// since a store may be restored into a cluster that counts them afresh.
+	Stamp  uint64
+	Number uint64
+	Path   string
 }
 
 // History is what the catalog remembers of one table's numbered schemas. Clones of a catalog
@@ -65,14 +86,14 @@ type History struct {
 	Fields map[uint64][]Field
 	// Numbers gives the number of each hashed schema that a build has declared again.
 	Numbers map[ID]uint64 `cbor:",omitempty"`
-	// Erasures is in order of version. Those up to the version Swept have left every record.
+	// Erasures is in order of stamp. Those up to the stamp Swept have left every record.
 	Erasures []Erasure `cbor:",omitempty"`
 	Swept    uint64    `cbor:",omitempty"`
 }
 
 // erasing reports whether a field has been erased, and some record may still hold it.
 func (h History) erasing(number uint64, path string) bool {
-	return slices.ContainsFunc(h.Erasures, func(e Erasure) bool { return e.Version > h.Swept && e.Number == number && e.Path == path })
+	return slices.ContainsFunc(h.Erasures, func(e Erasure) bool { return e.Stamp > h.Swept && e.Number == number && e.Path == path })
 }
 
 // merged returns known, followed by those of more whose paths it lacks.
@@ -103,7 +124,7 @@ func (c *Catalog) fields(table string, number uint64) []Field {
 func (c *Catalog) noteFields(r Release, t Table) {
 	h := c.Histories[t.Name]
 	h.Fields, h.Numbers = maps.Clone(h.Fields), maps.Clone(h.Numbers)
-	erased := slices.DeleteFunc(slices.Clone(r.Uses[t.Name].Erasures), func(e Erasure) bool { return e.Version != r.Version })
+	erased := slices.DeleteFunc(slices.Clone(r.Uses[t.Name].Erasures), func(e Erasure) bool { return e.Stamp <= latest(h.Erasures) })
 	h.Erasures = slices.Concat(h.Erasures, erased)
 	for _, f := range t.Forms {
 		if !c.holds(t, f) {

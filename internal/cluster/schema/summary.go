@@ -38,7 +38,7 @@ func (c *Catalog) Summaries(serving uint64) []Summary {
 			s.Number, s.Carried = &t.Forms[0].Number, c.carried(t)
 		}
 		if r := c.find(serving); r != nil && !t.Hashed() {
-			next := c.use(serving+1, t, Consent{})
+			next := c.use(t, Consent{})
 			_, uses := r.Uses[name]
 			s.Due = uses && !s.Sweeping && c.needsSweep(t, next)
 		}

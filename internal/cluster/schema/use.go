@@ -16,14 +16,14 @@ type Use struct {
 	Erasures []Erasure     `cbor:",omitempty"`
 }
 
-// Erased returns the version of the latest erasure, or 0.
+// Erased returns the stamp of the latest erasure, or 0.
 func (u Use) Erased() uint64 { return latest(u.Erasures) }
 
 func latest(erasures []Erasure) uint64 {
 	if len(erasures) == 0 {
 		return 0
 	}
-	return erasures[len(erasures)-1].Version
+	return erasures[len(erasures)-1].Stamp
 }
 
 // stored returns the form of the records that u writes.
@@ -57,9 +57,9 @@ func (c *Catalog) holds(t Table, f Form) bool {
 }
 
 // use decides how a version that is admitted now uses the table t.
-func (c *Catalog) use(version uint64, t Table, consent Consent) Use {
+func (c *Catalog) use(t Table, consent Consent) Use {
 	h := c.Histories[t.Name]
-	erasures := slices.Concat(h.Erasures, c.erasures(version, t, consent))
+	erasures := slices.Concat(h.Erasures, c.erasures(t, consent))
 	var choices []Use
 	for i := range t.Writable {
 		choices = append(choices, Use{Form: i})
@@ -107,7 +107,8 @@ func (c *Catalog) choose(t Table, choices []Use) Use {
 
 // erasures returns what consent erases from t: each named field that records may hold, and
 // that t leaves out of a struct which it declares.
-func (c *Catalog) erasures(version uint64, t Table, consent Consent) (erasures []Erasure) {
+func (c *Catalog) erasures(t Table, consent Consent) (erasures []Erasure) {
+	stamp := max(uint64(max(consent.At.Unix(), 0)), latest(c.Histories[t.Name].Erasures)+1)
 	for _, name := range consent.Erase {
 		for _, f := range t.Forms {
 			declared := byPath(f.Fields)
@@ -115,7 +116,7 @@ func (c *Catalog) erasures(version uint64, t Table, consent Consent) (erasures [
 			_, hasParent := declared[parentOf(name.Path)]
 			_, stored := byPath(c.fields(t.Name, f.Number))[name.Path]
 			if name.Table == t.Name && stored && hasParent && !declares {
-				erasures = append(erasures, Erasure{version, f.Number, name.Path})
+				erasures = append(erasures, Erasure{stamp, f.Number, name.Path})
 			}
 		}
 	}

@@ -55,7 +55,7 @@ func (s *State) Check(request Request) (Build, error) {
 	if request.Rollback && build.Origin == 0 {
 		return Build{}, ErrNoEarlierBuild
 	}
-	return build, s.Data.Check(build.Tables, request.consent())
+	return build, s.Data.Check(build.Tables, request.consent(time.Time{}))
 }
 
 // Abort drops a rollout before its cut. If it is dropped already, nothing changes.
@@ -107,7 +107,7 @@ func (s *State) start(queued Rollout, wall time.Time) *State {
 	return s.edit(queued.Version, func(s *State, r *Rollout) {
 		build, err := s.Check(r.Request)
 		if err == nil {
-			err = s.Data.Admit(r.Version, build.Tables, r.consent())
+			err = s.Data.Admit(r.Version, build.Tables, r.consent(wall))
 		}
 		r.Build = build
 		if err != nil {

@@ -82,8 +82,8 @@ type Request struct {
 	Note   Note
 }
 
-func (r Request) consent() schema.Consent {
-	return schema.Consent{Breaking: r.AllowBreaking, Rollback: r.Rollback, Erase: r.Erase, Revive: r.Revive}
+func (r Request) consent(wall time.Time) schema.Consent {
+	return schema.Consent{Breaking: r.AllowBreaking, Rollback: r.Rollback, Erase: r.Erase, Revive: r.Revive, At: wall}
 }
 
 // IsUrgent reports whether the version must not wait for room.

@@ -1,0 +1,123 @@
+package schema_test
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/schema"
+)
+
+// form returns a schema that is a struct of strings.
+func form(number uint64, names ...string) schema.Form {
+	f := schema.Form{Label: fmt.Sprint("N", number), Number: number, Fields: []schema.Field{{Type: "struct"}}}
+	f.ID = schema.ID(crc32.ChecksumIEEE(fmt.Append(nil, number, names)))
+	for _, name := range names {
+		f.Fields = append(f.Fields, schema.Field{Path: name, Type: "string"})
+	}
+	return f
+}
+
+func twoWay(forms ...schema.Form) []schema.Table {
+	return []schema.Table{{Name: "t", Forms: forms, Writable: len(forms)}}
+}
+
+func TestAVersionsSchemaIsFixedAndARollbackThatMayAdoptItKeepsIt(t *testing.T) {
+	var c schema.Catalog
+	converting := twoWay(form(1, "A"), form(0, "A"))
+	writes := func(version uint64, want int, sweeps bool) {
+		t.Helper()
+		if got := c.Policy(version).Uses["t"].Form; got != want || (len(c.Sweeps(version)) > 0) != sweeps {
+			t.Fatalf("version %d writes form %d and sweeps %v", version, got, c.Sweeps(version))
+		}
+	}
+	rollOut(t, &c, 1, twoWay(form(0, "A")))
+	rollOut(t, &c, 2, converting)
+	if c.Summaries(2)[0].Due {
+		t.Error("a sweep is due inside the window")
+	}
+	c.CloseWindow(1)
+	writes(2, 1, false)
+	if s := c.Summaries(2)[0]; !s.Due || !s.Mixed {
+		t.Errorf("after the window, the summary is %+v", s)
+	}
+
+	must.Pass(t, c.Admit(3, converting, schema.Consent{}))
+	c.Cut(3)
+	writes(3, 0, false)
+	must.Pass(t, c.Admit(4, converting, schema.Consent{Rollback: true}))
+	c.Cut(4)
+	c.Gone(3)
+	writes(4, 1, false)
+
+	rollOut(t, &c, 5, converting)
+	writes(5, 0, true)
+	check(t, &c, twoWay(form(1, "A")), schema.ErrUnreadable)
+	c.Swept(5, "t")
+	check(t, &c, twoWay(form(1, "A")), nil)
+}
+
+// A store may be restored into a new cluster, whose erasures must still come after those that its records name.
+func TestErasuresAreStampedByTheClockAndNeverGoBack(t *testing.T) {
+	var c schema.Catalog
+	rollOut(t, &c, 1, twoWay(form(0, "A", "B", "C")))
+	rollOut(t, &c, 2, twoWay(form(0, "A")))
+	c.CloseWindow(1)
+	if got := c.Summaries(2)[0].Carried; !slices.Equal(got, []string{"B", "C"}) {
+		t.Errorf("the records carry %v", got)
+	}
+	for i, name := range []string{"B", "C"} {
+		version := uint64(3 + i)
+		consent := schema.Consent{Erase: []schema.FieldName{{Table: "t", Path: name}}, At: time.Unix(int64(1000-i), 0)}
+		must.Pass(t, c.Admit(version, twoWay(form(0, "A")), consent))
+		c.Cut(version)
+		if got := c.Policy(version).Uses["t"].Erased(); got != uint64(1000+i) {
+			t.Errorf("the erasure of %s has the stamp %d", name, got)
+		}
+	}
+}
+
+func TestAFieldsTypeFromAnotherPackageNeedsConsent(t *testing.T) {
+	from := func(path string) []schema.Table {
+		f := form(0, "Total")
+		f.Fields[1].Package = path
+		return twoWay(f)
+	}
+	var c schema.Catalog
+	rollOut(t, &c, 1, from("a/decimal"))
+	check(t, &c, from("b/decimal"), schema.ErrBreaking)
+	must.Pass(t, c.Admit(2, from("b/decimal"), schema.Consent{Breaking: true}))
+	c.Cut(2)
+	check(t, &c, from("b/decimal"), nil)
+}
+
+func TestTheFormOfARolledBackBuildOfTheEarlierReleaseIsErasedOnlyWithConsent(t *testing.T) {
+	var c schema.Catalog
+	rebuilt := twoWay(form(0, "A"))
+	hash := rebuilt[0].Forms[0].ID
+	rollOut(t, &c, 1, build(1, hash))
+	rollOut(t, &c, 2, build(2, 2, hash))
+	rollOut(t, &c, 3, build(1, hash))
+	c.CloseWindow(2)
+	check(t, &c, rebuilt, schema.ErrBreaking)
+	must.Pass(t, c.Admit(4, rebuilt, schema.Consent{Breaking: true}))
+	c.Cut(4)
+	check(t, &c, rebuilt, nil)
+	check(t, &c, build(1, hash), nil)
+	// A build of the earlier release would add a form, which version 4 drops.
+	if err := c.Check(build(2, 2, hash), schema.Consent{}); !errors.Is(err, schema.ErrBreaking) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAProgramWithTooManyFieldsIsRefused(t *testing.T) {
+	err := new(schema.Catalog).Check(twoWay(form(0, strings.Repeat("A", 256<<10))), schema.Consent{})
+	if err == nil || !strings.Contains(err.Error(), "the limit is") {
+		t.Errorf("got %v", err)
+	}
+}
