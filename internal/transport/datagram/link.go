@@ -14,7 +14,8 @@
 //
 // A gap reveals a loss. The last datagram leaves no gap, so the owner must use the stream when it has
 // waited too long, as a ping does. After a loss the sender keeps to the stream, for longer each
-// time, so that TCP controls congestion. It also does so until the peer has answered a probe.
+// time, so that TCP controls congestion. It also does so until the peer has answered a probe,
+// which is as large as any datagram that will follow, and whenever its own window is full.
 //
 // A Link has no socket, clock or lock. Its sending and its receiving methods may run side by side,
 // but each kind must run one at a time.
@@ -28,10 +29,10 @@ import (
 const (
 	// MaxBatch is the most bytes that one Send takes.
 	MaxBatch = 16 << 10
-	// window is the most bytes that may await an acknowledgement, and that a receiver holds.
-	window = 64 << 10
+	// mostWindow is the most bytes that may await an acknowledgement, and that a receiver holds.
+	mostWindow = 64 << 10
 	// acknowledgeAfter is how many bytes earn an acknowledgement a datagram of its own.
-	acknowledgeAfter = window / 4
+	acknowledgeAfter = mostWindow / 4
 	// MaxSize is the size of the largest datagram, which fills a jumbo frame.
 	MaxSize = 8900
 	// MinSize is the least size with which a link is worth having.
@@ -44,8 +45,8 @@ type Config struct {
 	PeerID uint32
 	// SendSecret and ReceiveSecret are the peer's, the other way round. Each serves one link alone.
 	SendSecret, ReceiveSecret []byte
-	// Size is that of the largest datagram that the path carries whole.
-	Size int
+	// Size returns that of the largest datagram that the path now carries whole. It is called before each probe.
+	Size func() int
 	// Write sends a datagram, or drops it. It must not keep the bytes.
 	Write func(datagram []byte)
 	// Deliver is given the lane's bytes in order. It must not keep them.
@@ -74,7 +75,10 @@ type progress struct {
 // NewLink returns a link that has yet to probe its path.
 func NewLink(c Config) *Link {
 	return &Link{
-		sender:   sender{peerID: c.PeerID, keys: keys{secret: c.SendSecret}, size: min(c.Size, MaxSize), write: c.Write, confirmedBy: never},
+		sender: sender{
+			peerID: c.PeerID, keys: keys{secret: c.SendSecret}, pathSize: c.Size, write: c.Write,
+			confirmedBy: never, congestion: newCongestion(),
+		},
 		receiver: receiver{keys: keys{secret: c.ReceiveSecret}, deliver: c.Deliver, reportedAt: never},
 	}
 }

@@ -16,7 +16,8 @@ type end struct {
 	t    rapid.TB
 	peer *end
 	now  *time.Duration
-	size int
+	// size is what TCP knows of the path, and carries, if set, is less.
+	size, carries int
 
 	// flying and stream are on their way to the peer.
 	flying [][]byte
@@ -40,7 +41,7 @@ func newPair(t rapid.TB, size int) (a, b *end) {
 	a, b = &end{t: t, now: now, size: size}, &end{t: t, now: now, size: size}
 	a.peer, b.peer = b, a
 	for i, e := range []*end{a, b} {
-		e.Link = NewLink(Config{SendSecret: secrets[i], ReceiveSecret: secrets[1-i], Size: size, Write: e.write, Deliver: e.deliver})
+		e.Link = NewLink(Config{SendSecret: secrets[i], ReceiveSecret: secrets[1-i], Size: func() int { return e.size }, Write: e.write, Deliver: e.deliver})
 	}
 	return a, b
 }
@@ -48,6 +49,9 @@ func newPair(t rapid.TB, size int) (a, b *end) {
 func (e *end) write(datagram []byte) {
 	if len(datagram) > e.size {
 		e.t.Fatalf("a datagram of %d bytes is over the path's %d", len(datagram), e.size)
+	}
+	if e.carries != 0 && len(datagram) > e.carries {
+		return
 	}
 	e.flying, e.datagrams = append(e.flying, slices.Clone(datagram)), e.datagrams+1
 }

@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"crypto/fips140"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -25,6 +26,10 @@ type Port struct {
 func ListenBeside(listener net.Listener) *Port {
 	address, ok := listener.Addr().(*net.TCPAddr)
 	if !ok {
+		return nil
+	}
+	if fips140.Enforced() {
+		slog.Info("every message will go over TCP, since FIPS 140-only mode forbids the datagrams' cipher")
 		return nil
 	}
 	socket, err := rawsock.ListenDatagrams(net.UDPAddrFromAddrPort(address.AddrPort()))

@@ -121,7 +121,7 @@ func (l *Link) take(g *segment) error {
 // hold keeps a segment for later. Without room it is lost, like any other.
 func (r *receiver) hold(g segment) {
 	at, held := slices.BinarySearchFunc(r.early, g.offset, func(e segment, offset uint64) int { return cmp.Compare(e.offset, offset) })
-	if !held && r.earlySize+len(g.data) <= window {
+	if !held && r.earlySize+len(g.data) <= mostWindow {
 		g.data = slices.Clone(g.data)
 		r.early, r.earlySize = slices.Insert(r.early, at, g), r.earlySize+len(g.data)
 	}

@@ -15,8 +15,11 @@ const (
 type sender struct {
 	peerID uint32
 	keys   keys
-	size   int
 	write  func([]byte)
+	// size is what pathSize gave for the last probe.
+	size       int
+	pathSize   func() int
+	congestion congestion
 
 	packet  uint64 // the last one's number
 	scratch []byte
@@ -35,16 +38,19 @@ type sender struct {
 func (l *Link) Send(batch []byte, streamed uint64, now time.Duration) bool {
 	s := &l.sender
 	l.forgetAcknowledged()
-	if len(batch) > MaxBatch {
+	before, after := len(s.unacknowledged), len(s.unacknowledged)+len(batch)
+	// A batch that takes most of the window would be sent twice, as a repair, if another followed it.
+	window := s.congestion.current(now)
+	if len(batch) > min(MaxBatch, window/2) {
 		return false
 	}
-	open := l.peerReceived.packet.Load() >= s.confirmedBy
-	congested := l.lost.Load() || len(s.unacknowledged)+len(batch) > window
-	if congested {
+	open, lost := l.open(), l.lost.Load()
+	if lost {
 		l.lost.Store(false)
+		s.congestion.lost()
 	}
 	switch {
-	case open && congested:
+	case open && (lost || after > window):
 		s.backOff(now, now-s.probeAt < calmAfter)
 		s.confirmedBy = never
 		return false
@@ -53,12 +59,20 @@ func (l *Link) Send(batch []byte, streamed uint64, now time.Duration) bool {
 		return false
 	}
 	s.unacknowledged = append(s.unacknowledged, batch...)
+	s.congestion.sent(after, now)
+	// The peer acknowledges by itself too late for a small window, so the batch that nearly fills one asks it to.
+	nearlyFull, end := 3*window/4, s.offset+uint64(len(batch))
+	ask := before < nearlyFull && nearlyFull <= after && nearlyFull < acknowledgeAfter
 	for data := range slices.Chunk(batch, s.size-overhead) {
-		l.transmit(segment{offset: s.offset, after: streamed, data: data})
-		s.offset += uint64(len(data))
+		g := segment{offset: s.offset, after: streamed, data: data}
+		s.offset = g.end()
+		g.probe = ask && s.offset == end
+		l.transmit(g)
 	}
 	return true
 }
+
+func (l *Link) open() bool { return l.peerReceived.packet.Load() >= l.sender.confirmedBy }
 
 func (s *sender) backOff(now time.Duration, again bool) {
 	if !again {
@@ -74,17 +88,32 @@ func (l *Link) probe(now time.Duration) {
 	if now < s.probeAt {
 		return
 	}
+	size := min(max(s.pathSize(), MinSize), MaxSize)
 	if s.confirmedBy == never {
-		s.confirmedBy = s.packet + 1
+		s.confirmedBy, s.size = s.packet+1, size
 		s.probeAt = now + max(s.backoff, firstBackoff)
 	} else {
+		s.size = min(s.size, size) // An earlier probe may yet confirm the path.
 		s.backOff(now, true)
 	}
-	l.transmit(segment{probe: true})
+	l.transmitEmpty(true)
 }
 
 // Acknowledge sends a datagram with no data, as Owed asks for.
-func (l *Link) Acknowledge() { l.transmit(segment{}) }
+func (l *Link) Acknowledge() { l.transmitEmpty(false) }
+
+var padding [MaxSize]byte
+
+// transmitEmpty pads any datagram whose arrival would open the lane, so that the lane opens only
+// if the path carries full ones, as in RFC 8899. Padding ends at offset 0, so every receiver has had it.
+func (l *Link) transmitEmpty(probe bool) {
+	g := segment{probe: probe}
+	if s := &l.sender; s.confirmedBy != never && !l.open() {
+		g.data = padding[:s.size-overhead]
+		g.offset = -uint64(len(g.data))
+	}
+	l.transmit(g)
+}
 
 func (l *Link) transmit(g segment) {
 	s := &l.sender
@@ -104,6 +133,7 @@ func (l *Link) tell(g *segment) {
 func (l *Link) forgetAcknowledged() {
 	s := &l.sender
 	if left := s.offset - l.peerReceived.offset.Load(); left < uint64(len(s.unacknowledged)) {
+		s.congestion.acknowledged(len(s.unacknowledged)-int(left), len(s.unacknowledged), s.size)
 		kept := s.unacknowledged[len(s.unacknowledged)-int(left):]
 		s.unacknowledged = s.unacknowledged[:copy(s.unacknowledged, kept)]
 	}

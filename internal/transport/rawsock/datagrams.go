@@ -22,6 +22,9 @@ func ListenDatagrams(address *net.UDPAddr) (*Datagrams, error) {
 	}
 	_ = conn.SetReadBuffer(receiveBuffer) // with a smaller one, a stall loses more
 	raw, err := conn.SyscallConn()
+	if err == nil {
+		err = raw.Control(forbidFragments)
+	}
 	return &Datagrams{conn, raw}, err
 }
 

@@ -22,6 +22,13 @@ type message struct {
 	size   uint32
 }
 
+// forbidFragments has the kernel drop a datagram that is over the path's MTU, as RFC 8085 section 3.2 asks.
+// Each option fails on a socket that lacks its family.
+func forbidFragments(fd uintptr) {
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DO)
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_MTU_DISCOVER, unix.IPV6_PMTUDISC_DO)
+}
+
 // ordering tells the race detector that a datagram is read after it was written.
 var ordering atomic.Uint32
 

@@ -4,6 +4,9 @@ package rawsock
 
 import "net/netip"
 
+// forbidFragments does nothing, since only Linux runs the members that exchange datagrams.
+func forbidFragments(uintptr) {}
+
 // Receive gives take each datagram, cut to size, until the socket is closed.
 func (d *Datagrams) Receive(size int, take func(datagram []byte)) {
 	room := make([]byte, size)

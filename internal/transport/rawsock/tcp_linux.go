@@ -1,6 +1,7 @@
 package rawsock
 
 import (
+	"strings"
 	"syscall"
 	"time"
 	"unsafe"
@@ -24,6 +25,16 @@ func (c *Conn) Path() (roundTrip time.Duration, segmentSize int) {
 		}
 	})
 	return roundTrip, segmentSize
+}
+
+// HeedLoss has a TCP connection slow down when it loses packets. BBR does not, and overruns a slow link's
+// short queue with each burst. It is replaced by Reno, which Linux lets every user choose. Other choices stand.
+func (c *Conn) HeedLoss() {
+	_ = c.raw.Control(func(fd uintptr) { // it fails only once closed
+		if name, _ := unix.GetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION); strings.HasPrefix(name, "bbr") {
+			_ = unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") // BBR only loses more
+		}
+	})
 }
 
 // raw makes a system call on a socket that skips the file layer, and Go's scheduler.

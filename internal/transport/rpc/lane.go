@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/transport/datagram"
+	"github.com/placewell/placewell/internal/transport/rawsock"
 )
 
 // lane joins a connection to a datagram.Link. The link's bytes are whole batches of
@@ -65,10 +66,14 @@ func (l *lane) join(offer []byte, client bool) {
 	if client {
 		config.SendSecret, config.ReceiveSecret = config.ReceiveSecret, config.SendSecret
 	}
-	_, config.Size = l.socket.path()
-	config.Size = max(config.Size, datagram.MinSize)
+	config.Size = func() int {
+		_, segmentSize := l.socket.path()
+		return segmentSize
+	}
 	peer := l.socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr()
 	config.Write = l.port.Writer(netip.AddrPortFrom(peer, binary.LittleEndian.Uint16(offer[4:])))
+	// The lane gives way to the stream at a loss, which helps only if the stream slows down too.
+	l.socket.Conn.(*rawsock.Conn).HeedLoss()
 	l.link, l.socket.lane = datagram.NewLink(config), l
 }
 
