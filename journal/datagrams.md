@@ -50,6 +50,8 @@ Each process now connects to every store server by itself, so a rollout makes mo
 - A lost call whose deadline passed before the ping stayed in the lane until the link's next use. A deadline now sends the repair.
 - A machine's loss was read from TCP's counters, which now see few of its packets ([sick-machines](sick-machines.md)).
 
+The lane has since been given a congestion window, probes of full size, and Reno again: see [real networks](real-networks.md).
+
 ## What each part gained
 
 Twenty real one-core machines at 0.75 of peak, in the steady state, within 25 minutes. The first two rows took turns.

@@ -31,9 +31,10 @@ func nodeCommand() *cobra.Command {
 		Short: "Run a machine's gateway and its share of the program",
 		Long: `Run a machine's gateway and its share of the program.
 
-The program's processes listen on the 32 ports after --listen. On SIGTERM the
-node fails its health check, has its modules moved elsewhere and finishes its
-requests before it exits. A second signal ends it at once.`,
+The program's processes listen on the 32 ports after --listen, and other machines
+dial them at the 32 ports after --advertise. On SIGTERM the node fails its health
+check, has its modules moved elsewhere and finishes its requests before it exits.
+A second signal ends it at once.`,
 	}
 	machine := control.Machine{Platform: hostPlatform}
 	flags := cmd.Flags()

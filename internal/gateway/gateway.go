@@ -84,6 +84,7 @@ type Gateway struct {
 	waiting   atomic.Int64 // of them, for their turn
 	openEnded atomic.Int64 // event streams and upgrades among the requests
 	leaving   atomic.Bool
+	cutOff    atomic.Bool
 	lastLog   atomic.Int64
 	egress    egress
 	origins   originGrants
@@ -152,6 +153,9 @@ func (g *Gateway) Server() *http.Server {
 // SetLeaving fails the health check from now on. Requests are still served, but each response
 // is the last on its connection. Closing an idle one instead would race with its next request.
 func (g *Gateway) SetLeaving() { g.leaving.Store(true) }
+
+// SetCutOff says whether the machine has lost its modules to others that it cannot call. Its health check then fails.
+func (g *Gateway) SetCutOff(cutOff bool) { g.cutOff.Store(cutOff) }
 
 // Close takes away the gateway's rights and stops its background work. Shut its
 // server down first, to let requests finish.

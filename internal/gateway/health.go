@@ -25,6 +25,8 @@ func (g *Gateway) health(w http.ResponseWriter, r *http.Request) {
 	switch {
 	case g.leaving.Load():
 		answer = refusal("this machine is shutting down")
+	case g.cutOff.Load():
+		answer = refusal("this machine cannot call the others")
 	case !ok || number != 0 && v == nil:
 		answer = errNoRight
 	case query.Has("path"):

@@ -16,6 +16,10 @@ func TestTheHealthCheckSaysWhichRoutesRunHere(t *testing.T) {
 		r.expect(r.post(HealthPath+"?"+unrouted, ""), 404, "refused")
 	}
 	r.expectRuns(0)
+	r.SetCutOff(true)
+	r.expect(r.post(HealthPath, ""), 503, "refused")
+	r.SetCutOff(false)
+	r.expect(r.post(HealthPath, ""), 200, "done")
 	r.SetRights(lease.Rights{})
 	r.expect(r.post(HealthPath+"?path=/app/a/b", ""), 503, "refused")
 }

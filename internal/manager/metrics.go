@@ -79,7 +79,7 @@ func measurePlacement(p metrics.Page, s admin.Status) {
 		p.Gauge("machines_by_release", "Machines that are up, by the release of Placewell that their node runs.", n, "release", name)
 	}
 	for _, state := range []string{
-		admin.MachineUp, admin.MachineSilent, admin.MachineExpired, admin.MachineDraining, admin.MachineDrained,
+		admin.MachineUp, admin.MachineSilent, admin.MachineExpired, admin.MachineDraining, admin.MachineDrained, admin.MachineUnreachable,
 	} {
 		p.Gauge("machines", "Machines by their state.", states[state], "state", state)
 	}

@@ -40,6 +40,7 @@ func (m *manager) acceptNode(conn context.Context, _ rpc.Peer) rpc.Handler {
 	control.TellStatus.Handle(mux, within(c.session, (*session).tell))
 	rpc.Op[uint64, cbor.RawMessage](control.WatchOrders).Handle(mux, within(c.session, (*session).watch))
 	control.SendReport.Handle(mux, within(c.session, (*session).report))
+	control.Witnesses.Handle(mux, within(c.session, (*session).witnesses))
 	control.Remind.Handle(mux, within(c.session, (*session).remind))
 	lease.Renew.Handle(mux, within(c.session, (*session).renew))
 	lease.Count.Handle(mux, m.countdown)
@@ -170,6 +171,10 @@ func (s *session) tell(_ context.Context, status control.Status) (control.None, 
 
 func (s *session) watch(ctx context.Context, last uint64) (cbor.RawMessage, error) {
 	return s.link.Watch(ctx, last)
+}
+
+func (s *session) witnesses(context.Context, control.None) ([]control.Contact, error) {
+	return s.link.Witnesses(), nil
 }
 
 func (s *session) report(_ context.Context, report control.Report) (control.None, error) {

@@ -293,7 +293,7 @@ func silences(release *control.Release, snapshot fleet.Snapshot) map[string]time
 // emptying reports whether a machine is to run no modules. Drained is in order.
 func emptying(n fleet.Node, drained []string) bool {
 	_, found := slices.BinarySearch(drained, n.Machine.Name)
-	return found || n.Leaving
+	return found || n.Leaving || n.Shunned
 }
 
 // plausible reports whether a status, which the user's code helped to write,

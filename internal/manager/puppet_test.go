@@ -51,6 +51,8 @@ type puppet struct {
 	silent     []string
 	leaving    bool
 	orphans    bool
+	// unreachable is its verdict on itself.
+	unreachable string
 	// closing lists versions that still have a process here, whatever the orders say.
 	closing []control.Version
 	notices notice.Board
@@ -186,6 +188,7 @@ func (p *puppet) status() control.Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	status := control.Status{Machine: p.machine, Oldest: p.oldest, Silent: p.silent, Leaving: p.leaving, Orphans: p.orphans, Notices: p.notices.List()}
+	status.Unreachable = p.unreachable
 	for _, version := range p.closing {
 		if p.orders.Find(version).Version == 0 {
 			status.Versions = append(status.Versions, control.VersionStatus{Version: version, Drained: true, Processes: closingProcess})

@@ -94,7 +94,7 @@ func describeMachine(n fleet.Node, programs map[control.Version]*control.Program
 	if !n.Up {
 		return m
 	}
-	m.CPU, m.Release = n.CPU, n.Machine.Release.String()
+	m.CPU, m.Release, m.Problem = n.CPU, n.Machine.Release.String(), n.Unreachable
 	for _, v := range n.Versions {
 		m.Problem = cmp.Or(m.Problem, v.Problem)
 		for _, p := range v.Processes {
@@ -122,6 +122,8 @@ func (r *leaderState) machineState(n fleet.Node, drained []string) string {
 		return admin.MachineExpired
 	}
 	switch {
+	case n.Unreachable != "" && !n.Leaving && !slices.Contains(drained, n.Machine.Name):
+		return admin.MachineUnreachable
 	case !emptying(n, drained):
 		return admin.MachineUp
 	case !n.Empty():

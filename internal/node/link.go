@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"reflect"
@@ -18,6 +19,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/enrol"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/node/supervisor"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -73,6 +75,19 @@ func (n *node) setPath(via string) {
 	n.notices.Raise(subject, "It has no direct path to the leading manager, and serves on through the manager at "+via+".")
 }
 
+// noteReach tells the operator whether the other machines can call this one.
+func (n *node) noteReach(problem string) {
+	subject := notice.Subject{Kind: "machine_unreachable"}
+	if problem == "" {
+		slog.Info("the other machines can call this one again")
+		n.notices.Clear(subject)
+		return
+	}
+	slog.Warn("the other machines cannot call this one", "cause", problem)
+	n.notices.Raise(subject, fmt.Sprintf("Other machines cannot call it, so it gets no work. Check that they can resolve %s, and reach that port and the %d after it.",
+		n.config.Machine.Address, supervisor.Ports))
+}
+
 // session runs the link over one connection, until any call on it fails.
 func (n *node) session(ctx context.Context, link admin.Link, accepted func()) error {
 	conn := link.Leader
@@ -95,6 +110,12 @@ func (n *node) session(ctx context.Context, link admin.Link, accepted func()) er
 		group.Go(func() error { return n.lease.Renew(ctx, conn, link.Followers, group) })
 		group.Go(func() error { return n.watchOrders(ctx, conn, memory) })
 		group.Go(func() error { return n.report(ctx, conn) })
+		group.Go(func() error {
+			n.reach.Run(ctx, func(ctx context.Context) ([]control.Contact, error) {
+				return control.Witnesses.Call(ctx, conn, control.None{})
+			})
+			return nil
+		})
 		return n.tellChanges(ctx, conn, status)
 	})
 	err := group.Wait()

@@ -33,6 +33,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/node/leasing"
 	"github.com/placewell/placewell/internal/node/logbook"
+	"github.com/placewell/placewell/internal/node/reach"
 	"github.com/placewell/placewell/internal/node/supervisor"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -72,6 +73,7 @@ type node struct {
 	locks      *supervisor.Locks
 	lease      *leasing.Keeper
 	standing   standing
+	reach      reach.Checker
 	notices    notice.Board
 	// changed holds a token while the status may differ from the last one sent.
 	changed            chan struct{}
@@ -142,7 +144,9 @@ func Run(ctx context.Context, config Config) error {
 	}
 	n.lease = leasing.New(config.Machine.Incarnation, func(rights lease.Rights) { n.standing.takeRights(clock.Now(), rights) })
 	config.Metrics.Add(n.measure)
-	members := &rpc.Server{Credential: credential}
+	members := &rpc.Server{Credential: credential, Incarnation: config.Machine.Incarnation}
+	reach.Serve(members, n.dialer)
+	n.reach = reach.Checker{Dialer: n.dialer, Server: members, Listen: n.supervisor.ListenForPeers, Changed: n.noteReach}
 	blobs.ServeDownloads(members)
 	probe.Serve(members, blobs, n.dialer)
 	config.Logs.Serve(members)

@@ -110,6 +110,7 @@ func (n *node) status() control.Status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	status := control.Status{Machine: n.config.Machine, Versions: n.supervisor.Status(), Leaving: n.leaving.Load(), Via: n.via}
+	status.Unreachable = n.reach.Problem()
 	status.Slowed, status.Overloaded = n.supervisor.Room()
 	status.Stores, status.Floor, status.Orphans = n.store.Map(), floor, n.locks.Orphans()
 	for _, v := range n.orders.Versions {
@@ -117,7 +118,7 @@ func (n *node) status() control.Status {
 			status.Oldest = v.Version
 		}
 	}
-	notices := n.notices.List()
+	notices, disconnected := n.notices.List(), false
 	for i := range status.Versions {
 		v := &status.Versions[i]
 		v.Drained, v.MaxHold = n.gateway.Drained(v.Version), n.gateway.MaxHold(v.Version)
@@ -134,8 +135,10 @@ func (n *node) status() control.Status {
 		// The peers of a version that takes no requests may be paused or have exited, which says nothing of their machines.
 		if stage := n.orders.Find(v.Version).Stage; stage > control.Starting && stage < control.Standby {
 			status.Silent = append(status.Silent, silent...)
+			disconnected = disconnected || !v.Connected
 		}
 	}
+	n.gateway.SetCutOff(disconnected && status.Unreachable != "")
 	status.Notices = notice.Merge(notice.Most, notices)
 	slices.Sort(status.Silent)
 	status.Silent = slices.Compact(status.Silent)

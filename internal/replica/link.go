@@ -111,6 +111,8 @@ func (g *Group) dial(address string) (*rpc.Conn, error) {
 	ctx, cancel := context.WithTimeout(g.ctx, linkTimeout)
 	defer cancel()
 	status, _ := g.Status()
+	// Followers dial each other only in an election, which must not wait for a name server.
+	go g.config.Dialer.LookUp(g.ctx, addresses(status.Members)...)
 	return g.config.Dialer.Dial(ctx, address, rpc.Target{
 		Role: g.config.Role, Service: memberService, ByName: true, Group: status.Group,
 		Patience: rpc.Patience{Suspect: linkTimeout / 2, GiveUp: linkTimeout},

@@ -49,6 +49,7 @@ func (o Operator) on(ctx context.Context, address string, f func(*rpc.Conn) erro
 
 // describe asks a member. If it does not answer, its status is Unreachable.
 func (o Operator) describe(ctx context.Context, address string) (d description) {
+	o.Dialer.LookUp(ctx, address)
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
 	if err := o.on(ctx, address, func(conn *rpc.Conn) (err error) {

@@ -48,6 +48,8 @@ type Status struct {
 	Floor  Version `cbor:",omitempty"`
 	// Silent names machines that have stopped answering this one.
 	Silent []string
+	// Unreachable says why other machines cannot call this one, if they cannot.
+	Unreachable string `cbor:",omitempty"`
 	// Leaving is set while the node shuts down, so that work is moved away.
 	Leaving bool
 	// Slowed is set while requests leave its background work only a little CPU, and Overloaded while they leave none.

@@ -27,6 +27,7 @@ func ShardHealth(ctx context.Context, dialer *rpc.Dialer, store *kv.Client, stor
 	if stores == nil {
 		return nil
 	}
+	dialer.LookUp(ctx, slices.Concat(stores.Shards...)...)
 	ctx, cancel := context.WithTimeout(ctx, shardPatience)
 	defer cancel()
 	ask := func(address string, database *string) Replica {

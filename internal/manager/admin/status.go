@@ -92,6 +92,8 @@ const (
 	MachineDraining = "draining" // its modules are being moved away
 	MachineDrained  = "drained"  // it runs no modules; its gateway still serves
 	MachineExpired  = "expired"  // its lease has ended
+	// MachineUnreachable is that of a machine which the others cannot call. Its gateway still serves.
+	MachineUnreachable = "unreachable"
 )
 
 // Machine is one node.

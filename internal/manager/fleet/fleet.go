@@ -32,6 +32,8 @@ type Node struct {
 	*control.Status
 	// Up says that it is connected and answers.
 	Up bool
+	// Shunned says that it gets no work, because it is unreachable and another node is not.
+	Shunned bool
 	// CPU is the share of its cores that it last reported in use, and Loss the share of its packets lost.
 	CPU, Loss float64
 	// Unheard is how long ago it last sent anything, when the Snapshot was taken.
@@ -127,6 +129,7 @@ func (f *Fleet) Snapshot() Snapshot {
 		s.Nodes[i] = n.Node
 		s.Nodes[i].Unheard = now.Sub(n.heard)
 	}
+	shunUnreachable(s.Nodes)
 	return s
 }
 
@@ -161,15 +164,19 @@ func (f *Fleet) Run(ctx context.Context) {
 	}
 }
 
+func (f *Fleet) inOrder() []*node {
+	if f.sorted == nil {
+		f.sorted = slices.SortedFunc(maps.Values(f.nodes), byName)
+	}
+	return f.sorted
+}
+
+func byName(a, b *node) int { return cmp.Compare(a.Machine.Name, b.Machine.Name) }
+
 // assess marks silent nodes down, sends orders that have waited, and decides whether the picture is partial.
 func (f *Fleet) assess(now time.Time) {
-	if f.sorted == nil {
-		f.sorted = slices.SortedFunc(maps.Values(f.nodes), func(a, b *node) int {
-			return cmp.Compare(a.Machine.Name, b.Machine.Name)
-		})
-	}
 	up, missing := 0, 0
-	f.sorted = slices.DeleteFunc(f.sorted, func(n *node) bool {
+	f.sorted = slices.DeleteFunc(f.inOrder(), func(n *node) bool {
 		// A node renews four times a lease. One that misses a renewal loses its
 		// work well before it loses its lease.
 		quiet := now.Sub(n.heard)

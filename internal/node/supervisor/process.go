@@ -6,11 +6,9 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"slices"
-	"strconv"
 	"sync"
 	"syscall"
 	"time"
@@ -65,12 +63,11 @@ func (s *Supervisor) start(version func() control.Version, binary string, lock *
 	if err != nil {
 		return nil, err
 	}
-	peers, port, peersErr := listenAfter(s.config.Listen)
+	peers, address, peersErr := s.listenForProcess()
 	local, localErr := listen("unix", route.LocalAddress(p.incarnation))
 	inherited = []*os.File{theirs, peers, local} // ControlFD, PeerFD, LocalFD
 
-	host, _, _ := net.SplitHostPort(s.config.Machine.Address)
-	p.address = net.JoinHostPort(host, strconv.Itoa(port))
+	p.address = address
 	p.cmd = exec.Command(binary)
 	p.cmd.Args[0] = fmt.Sprintf("placewell-version-%d", version())
 	p.cmd.Env = append(s.limits(), os.Environ()...) // the operator's own settings win

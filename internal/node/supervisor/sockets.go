@@ -36,27 +36,47 @@ func listen(network, address string) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
+	return asFile(listener)
+}
+
+// asFile trades a listener for its socket.
+func asFile(listener net.Listener) (*os.File, error) {
 	defer listener.Close()
 	return listener.(interface{ File() (*os.File, error) }).File()
 }
 
-// listenAfter listens on the first one of the ports after that of address which is free for UDP too.
-// A process that is stopping keeps its UDP port for longer than its listener.
-func listenAfter(address string) (*os.File, int, error) {
-	host, text, _ := net.SplitHostPort(address)
-	base, _ := strconv.Atoi(text)
-	for port := base + 1; port <= base+Ports; port++ {
-		candidate := net.JoinHostPort(host, strconv.Itoa(port))
+// ListenForPeers listens on the first of the processes' ports that is free for UDP too, since a process that is
+// stopping keeps its UDP port for longer than its listener. It returns the address that other machines should
+// dial, which is as far after the node's advertised port as the listener is after the node's own.
+func (s *Supervisor) ListenForPeers() (_ net.Listener, advertised string, _ error) {
+	for offset := 1; offset <= Ports; offset++ {
+		candidate := addToPort(s.config.Listen, offset)
 		datagrams, err := net.ListenPacket("udp", candidate)
 		if errors.Is(err, syscall.EADDRINUSE) {
 			continue
 		} else if err == nil {
 			datagrams.Close()
 		}
-		file, err := listen("tcp", candidate)
+		listener, err := net.Listen("tcp", candidate)
 		if !errors.Is(err, syscall.EADDRINUSE) {
-			return file, port, err
+			return listener, addToPort(s.config.Machine.Address, offset), err
 		}
 	}
-	return nil, 0, fmt.Errorf("ports %d to %d are all in use", base+1, base+Ports)
+	return nil, "", fmt.Errorf("the %d ports after %s are all in use", Ports, s.config.Listen)
+}
+
+// listenForProcess is ListenForPeers for a child.
+func (s *Supervisor) listenForProcess() (_ *os.File, advertised string, _ error) {
+	listener, advertised, err := s.ListenForPeers()
+	if err != nil {
+		return nil, "", err
+	}
+	file, err := asFile(listener)
+	return file, advertised, err
+}
+
+func addToPort(address string, offset int) string {
+	host, text, _ := net.SplitHostPort(address)
+	port, _ := strconv.Atoi(text)
+	return net.JoinHostPort(host, strconv.Itoa(port+offset))
 }

@@ -127,7 +127,7 @@ func newFixture(t *testing.T) fixture {
 	self := must.Get(os.Open(must.Get(os.Executable())))
 	defer self.Close()
 	s := New(Config{
-		Machine: control.Machine{Name: "n", Address: "127.0.0.1:1", Cores: 1}, Listen: listener.Addr().String(),
+		Machine: control.Machine{Name: "n", Address: listener.Addr().String(), Cores: 1}, Listen: listener.Addr().String(),
 		Dialer: &rpc.Dialer{Credential: must.Get(authority.Issue(pki.Node, "n"))}, Credential: must.Get(authority.Issue(pki.Process, "n")),
 		Blobs: must.Get(blob.Open(t.TempDir())), Logs: logbook.New(io.Discard), Changed: func() {},
 		Queueing: func() overload.Reading { return overload.Reading{} },

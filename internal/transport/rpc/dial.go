@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -58,7 +59,7 @@ type Target struct {
 // Dialer opens connections. The zero value can open only local ones.
 type Dialer struct {
 	Credential *pki.Credential
-	// From is the local IP address of TCP connections, or empty for any.
+	// From is the local IP address of TCP connections within its family, or empty for any.
 	From     string
 	Patience Patience
 	// Datagrams, if set, carries the small messages to servers that have such a port too.
@@ -82,21 +83,22 @@ func (d *Dialer) Dial(ctx context.Context, address string, target Target) (*Conn
 
 // Reach is the first half of Dial: it opens a connection, and sends nothing on it.
 func (d *Dialer) Reach(ctx context.Context, address string) (net.Conn, error) {
-	network, dialer := "tcp", net.Dialer{Timeout: openTimeout}
+	network := "tcp"
 	if strings.HasPrefix(address, "@") {
 		network = "unix"
-	} else if d.From != "" {
-		ip := net.ParseIP(d.From)
-		if ip == nil {
-			return nil, outcome.Refused("cannot dial from %q, which is not an IP address", d.From)
-		}
-		dialer.LocalAddr = &net.TCPAddr{IP: ip}
 	}
-	dial := dialer.DialContext
-	if d.Network != nil {
-		dial = d.Network
+	var conn net.Conn
+	from, err := netip.ParseAddr(d.From)
+	switch {
+	case err != nil && d.From != "":
+		err = fmt.Errorf("cannot dial from %q, which is not an IP address", d.From)
+	case d.Network != nil:
+		conn, err = d.Network(ctx, network, address)
+	case network == "unix":
+		conn, err = (&net.Dialer{Timeout: openTimeout}).DialContext(ctx, network, address)
+	default:
+		conn, err = names.dial(ctx, from, address)
 	}
-	conn, err := dial(ctx, network, address)
 	if err != nil {
 		return nil, outcome.Refused("%w", err)
 	}
