@@ -99,14 +99,11 @@ func (q *request) countFate(now clock.Time, clientGone bool) {
 	if q.openEnded || c.account != &e.account {
 		c = e.account.latest(now)
 	}
-	switch fate, has := q.fate(took, clientGone); {
-	case !has:
+	fate, has := q.fate(took, clientGone)
+	if !has {
 		return
-	case fate == control.Answered:
-		c.ended.Answer(took)
-	default:
-		c.ended.Count[fate]++
 	}
+	c.ended.End(fate, took)
 	// Only a reply tells a queue from a handler that hangs.
 	if q.outcome == done && q.stream == nil {
 		c.ended.Timed++
@@ -128,6 +125,8 @@ func (q *request) fate(took time.Duration, clientGone bool) (_ control.Fate, has
 		return control.Failed, true
 	case max(q.status, q.grpcStatus) >= http.StatusBadRequest:
 		return control.Rejected, true
+	case q.status >= http.StatusMultipleChoices && q.status != http.StatusNotModified:
+		return control.Redirected, true
 	}
 	return control.Answered, true
 }
@@ -163,9 +162,5 @@ func (q *request) countFormer(pattern string, now clock.Time, clientGone bool) {
 	if v.unrouted[pattern] == nil {
 		v.unrouted[pattern] = new(account)
 	}
-	if ended := &v.unrouted[pattern].latest(now).ended; fate == control.Answered {
-		ended.Answer(took)
-	} else {
-		ended.Count[fate]++
-	}
+	v.unrouted[pattern].latest(now).ended.End(fate, took)
 }

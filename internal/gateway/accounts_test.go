@@ -39,6 +39,8 @@ func TestEveryRequestHasOneFate(t *testing.T) {
 		})
 		r.post("/app/0s/?status=200", "")
 		r.post("/app/0s/?status=401", "")
+		r.post("/app/0s/?status=307", "")
+		r.post("/app/0s/?status=304", "")
 		for range 2 { // the replay is not counted
 			r.expect(r.post("/app/0s/?status=503", "", "Idempotency-Key", "k"), 500, "done")
 		}
@@ -49,7 +51,7 @@ func TestEveryRequestHasOneFate(t *testing.T) {
 		go r.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodPost, "/app/hang/", nil))
 		time.Sleep(time.Second)
 
-		want := [control.Fates]uint64{control.Answered: 1, control.Rejected: 1, control.Failed: 2}
+		want := [control.Fates]uint64{control.Answered: 3, control.Redirected: 1, control.Rejected: 1, control.Failed: 2}
 		if ended, waiting, _ := r.takeAccounts(); ended.Count != want || waiting != 1 {
 			t.Errorf("%+v, and %d waiting", ended, waiting)
 		}

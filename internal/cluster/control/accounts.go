@@ -18,6 +18,8 @@ const (
 	Shed
 	// Unrouted means that the version has no route for it, although the version before had.
 	Unrouted
+	// Redirected counts those of the Answered that were sent elsewhere. A gateway of v0.6.0 leaves it out.
+	Redirected
 	// Fates is the number of fates.
 	Fates
 )
@@ -43,6 +45,24 @@ func (t *Tally) Answer(took time.Duration) {
 	t.Count[Answered]++
 	t.Took += seconds
 	t.Squares += seconds * seconds
+}
+
+// End counts a request under its fate.
+func (t *Tally) End(fate Fate, took time.Duration) {
+	if fate == Answered || fate == Redirected {
+		t.Answer(took)
+	}
+	if fate != Answered {
+		t.Count[fate]++
+	}
+}
+
+// Requests returns how many requests have ended.
+func (t *Tally) Requests() (n uint64) {
+	for _, count := range t.Count[:Redirected] {
+		n += count
+	}
+	return n
 }
 
 // Add adds other's requests.

@@ -26,6 +26,8 @@ type Baseline struct {
 	// Work has only the signals that came regularly.
 	Work         Work
 	Busy, Steady bool
+	// LacksRedirects says that some of it comes from a gateway of v0.6.0, which does not count those.
+	LacksRedirects bool `cbor:",omitempty"`
 }
 
 // Usual is how the old version did on one route. Recent is the end of All, and Last the end of Recent.
@@ -107,6 +109,7 @@ func (b *Baseline) inherit(earlier Baseline) {
 		b.Routes[key] = u
 	}
 	b.Work.add(earlier.Work)
+	b.LacksRedirects = b.LacksRedirects || earlier.LacksRedirects
 	b.Busy, b.Steady = b.Busy || earlier.Busy, b.Steady || earlier.Steady
 }
 

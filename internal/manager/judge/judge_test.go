@@ -131,6 +131,7 @@ var badBuilds = map[string]struct {
 	"everything hangs":           {build(func(e *effect) { e.hangs = 1 }), 9.5, "still waiting"},
 	"half hang":                  {build(func(e *effect) { e.hangs = 0.5 }), 9.5, "still waiting"},
 	"half hang, and clients go":  {func(w *world) { w.clientTimeout = 1; build(func(e *effect) { e.hangs = 0.5 })(w) }, 9.5, "abandoned"},
+	"one route redirects":        {build(func(e *effect) { e.redirected = 1 }, busy), 9.5, "redirected"},
 	"one route answers 401":      {build(func(e *effect) { e.rejected = 1 }, busy), 9.5, "4xx"},
 	"one route is gone":          {build(func(e *effect) { e.unrouted = 1 }, other), 9.5, "no longer routed"},
 	"a renamed wildcard fails":   {build(func(e *effect) { e.pattern, e.errors = "/busy/{booking}", 1 }, busy), 9.5, "--expect-change '/busy/{booking}'"},

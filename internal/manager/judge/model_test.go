@@ -44,7 +44,7 @@ type effect struct {
 	at             float64
 	route, gateway int
 	// These are shares: shed of all requests, and the others of the rest. Misses take missDelay longer.
-	shed, errors, rejected, unrouted, hangs, misses float64
+	shed, errors, rejected, redirected, unrouted, hangs, misses float64
 	// load, cpu and signals are factors that start at 1.
 	load, cpu, signals float64
 	// delay and queued are added to the latency, and errorAfter is how long an error takes.
@@ -58,7 +58,9 @@ type effect struct {
 type world struct {
 	random   *rand.Rand
 	machines int
-	routes   []route
+	// lacksRedirects is a version whose reports do not count its redirects, or 0.
+	lacksRedirects control.Version
+	routes         []route
 	// causes change what befalls requests, and faults what the leader sees.
 	causes []func(e *effect)
 	faults []func(at float64, fleet *judge.Fleet)
@@ -156,6 +158,7 @@ func (w *world) admit(at float64, g *gateway, index int, part float64) {
 			n := float64(b.count)
 			b.end, b.ended.Count[fate] = at+min(took, w.clientTimeout), b.count
 			if fate == control.Answered {
+				b.ended.Count[control.Redirected] = uint64(n * e.redirected)
 				b.ended.Took, b.ended.Squares, b.ended.Fastest = n*took, n*took*took, took
 				g.signals[1][version] += w.poisson(n * e.signals / 2)
 			}
@@ -229,6 +232,7 @@ func (w *world) run() (verdict judge.Verdict, _ float64) {
 		machines[i] = judge.Machine{Name: fmt.Sprint("m", i), Up: true}
 	}
 	j, logged := new(judge.Judge), judge.Notes{}
+	j.LacksRedirects(w.lacksRedirects)
 	for step := -int(history / tick); ; step++ {
 		at := float64(step) * tick
 		now := clock.Time(time.Hour + seconds(at))

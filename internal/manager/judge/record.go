@@ -73,13 +73,7 @@ func (r *Requests) add(other *Requests) {
 	r.Overdue += other.Overdue
 }
 
-func (r Requests) arrived() uint64 {
-	n := r.Waiting + r.Overdue
-	for _, count := range r.Ended.Count {
-		n += count
-	}
-	return n
-}
+func (r Requests) arrived() uint64 { return r.Waiting + r.Overdue + r.Ended.Requests() }
 
 func sum(t timeline[Requests]) (all Requests) {
 	for i := range t {

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// leastRise is the smallest rise in the share of failures that matters, and leastRejected that in rejections.
+	// leastRise is the smallest rise in the share of failures that matters, and leastRejected that in rejections or redirects.
 	leastRise, leastRejected = 0.01, 0.25
 	// A route is slow if it takes slowFactor times as long as before, and slowMargin seconds more.
 	slowFactor, slowMargin = 3, 0.1
@@ -112,15 +112,19 @@ var lost = &sign{
 	},
 }
 
-// rejected is the share of 4xx answers. Clients cause most of those, so only a large rise counts.
-var rejected = &sign{
-	measure: func(r Requests) sample { return count(r, r.Ended.Count[control.Rejected]) }, chance: binomial,
-	limit: func(usual, n float64) float64 { return min(usual+min(leastRejected, max(1-usual, 0)/2)+3/n, 1) },
-	allow: func(limit float64, _ Requests, c conditions) float64 { return limit + (1-limit)*c.faults },
-	describe: func(now, before Requests) string {
-		return fmt.Sprintf("%d of %d requests had a 4xx answer, against %d of %d",
-			now.Ended.Count[control.Rejected], now.arrived(), before.Ended.Count[control.Rejected], before.arrived())
-	},
+// Clients cause most rejections and redirects, so only a large rise in either counts.
+var rejected, redirected = shareOf(control.Rejected, "had a 4xx answer"), shareOf(control.Redirected, "were redirected")
+
+func shareOf(fate control.Fate, what string) *sign {
+	return &sign{
+		measure: func(r Requests) sample { return count(r, r.Ended.Count[fate]) }, chance: binomial,
+		limit: func(usual, n float64) float64 { return min(usual+min(leastRejected, max(1-usual, 0)/2)+3/n, 1) },
+		allow: func(limit float64, _ Requests, c conditions) float64 { return limit + (1-limit)*c.faults },
+		describe: func(now, before Requests) string {
+			return fmt.Sprintf("%d of %d requests %s, against %d of %d",
+				now.Ended.Count[fate], now.arrived(), what, before.Ended.Count[fate], before.arrived())
+		},
+	}
 }
 
 // slow is the mean time to an answer.
