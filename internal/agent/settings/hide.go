@@ -7,14 +7,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 
 	"github.com/placewell/placewell/internal/base/redact"
 )
 
 const (
-	// shortestHidden leaves values such as 8 and "on" in a text. They are no secrets, and would match by chance.
-	shortestHidden = 4
+	// longestAlone is the length of the longest value that is likely to be part of an unrelated number, address or name.
+	longestAlone = 3
 	// longestByChance is the length of the longest value that is likely to be part of an unrelated word.
 	longestByChance = 6
 )
@@ -45,7 +44,7 @@ func noteValues(names map[string]string, name string, value any) {
 		}
 	}
 	for _, spelling := range spellings {
-		if len(spelling) >= shortestHidden && (names[spelling] == "" || name < names[spelling]) {
+		if spelling != "" && (names[spelling] == "" || name < names[spelling]) {
 			names[spelling] = name
 		}
 	}
@@ -70,13 +69,26 @@ func secretsOf(file map[string]any) (secrets []secret) {
 	return secrets
 }
 
-// at reports whether the secret starts at text[i]. A short one does not count inside a longer word, as "prod" in "products".
+// These find the rest of a word around a value. A part may also be a digit, or be joined by a dot.
+var (
+	endsInLetter, startsWithLetter = regexp.MustCompile(`\pL$`), regexp.MustCompile(`^\pL`)
+	endsInPart, startsWithPart     = regexp.MustCompile(`[\pL\d]\.?$`), regexp.MustCompile(`^\.?[\pL\d]`)
+)
+
+// at reports whether the secret starts at text[i]. A short one does not count inside a
+// longer word, as "prod" in "products" or 10 in "10.0.0.1".
 func (s secret) at(text string, i int) bool {
 	if !strings.HasPrefix(text[i:], s.spelling) {
 		return false
 	}
-	inWord := func(j int) bool { return j >= 0 && j < len(text) && unicode.IsLetter(rune(text[j])) }
-	return len(s.spelling) > longestByChance || !inWord(i-1) && !inWord(i+len(s.spelling))
+	before, after := text[:i], text[i+len(s.spelling):]
+	switch {
+	case len(s.spelling) <= longestAlone:
+		return !endsInPart.MatchString(before[max(i-2, 0):]) && !startsWithPart.MatchString(after)
+	case len(s.spelling) <= longestByChance:
+		return !endsInLetter.MatchString(before[max(i-1, 0):]) && !startsWithLetter.MatchString(after)
+	}
+	return true
 }
 
 // HideText returns a program's text without the values of its settings, or any credential.

@@ -118,8 +118,8 @@ func TestAProgramsErrorsLoseTheValuesOfItsSettings(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	err = values.Hide(fmt.Errorf("dial admin:hunter%%32@db 8 times with hunter2: %w", io.EOF))
-	if want := "dial [value of billing.password] 8 times with [value of billing.password]: EOF"; err.Error() != want || !errors.Is(err, io.EOF) {
+	err = values.Hide(fmt.Errorf("dial admin:hunter%%32@db at 8.0.0.8:80 as \"8\" with hunter2: %w", io.EOF))
+	if want := `dial [value of billing.password] at 8.0.0.8:80 as "[value of billing.pool_size]" with [value of billing.password]: EOF`; err.Error() != want || !errors.Is(err, io.EOF) {
 		t.Errorf("got %v", err)
 	}
 }
