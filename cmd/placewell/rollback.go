@@ -53,7 +53,7 @@ To undo a rollback, name the version that it left. That restores its settings to
 			var once sync.Once
 			announce := func(r admin.Rollout) { once.Do(func() { announceRollback(o.out, r, *d, before) }) }
 			r, err := o.Rollback(ctx, *d, func(r admin.Rollout) { announce(r); progress(r) })
-			if errors.Is(err, admin.ErrDropped) && keepsSettings(r) {
+			if errors.Is(err, admin.ErrDropped) && r.KeepsSettings() {
 				return r, fmt.Errorf("%w\nif the serving settings are the cause, repeat the command with --with-settings", err)
 			}
 			if err == nil {
@@ -64,8 +64,6 @@ To undo a rollback, name the version that it left. That restores its settings to
 	})
 }
 
-func keepsSettings(r admin.Rollout) bool { return strings.HasPrefix(r.Settings, admin.NotRestored) }
-
 // announceRollback says what a rollback restores, what it drops, and how to undo it. Before is the history before the command.
 func announceRollback(out io.Writer, r admin.Rollout, d admin.Deploy, before []admin.Rollout) {
 	if r.ID != d.ID {
@@ -74,7 +72,7 @@ func announceRollback(out io.Writer, r admin.Rollout, d admin.Deploy, before []a
 	}
 	fmt.Fprintf(out, "version %d restores the build of version %d: binary %.12s, commit %s\n", r.Version, r.Restores, r.Binary, shortCommit(r.Commit))
 	fmt.Fprintln(out, "settings:", printable(cmp.Or(r.Settings, "no change")))
-	if keepsSettings(r) {
+	if r.KeepsSettings() {
 		fmt.Fprintf(out, "to restore those too: placewell rollback %d --with-settings\n", r.Restores)
 	}
 	for _, each := range before {

@@ -127,6 +127,9 @@ func (r *leaderState) judgeOnce() error {
 		return r.conclude(green.Version, r.verdictOnTwin(state, green.Version))
 	}
 	watch := judge.Watch{Blue: state.Before(green.Version), Green: green.Version, Length: green.JudgeFor, Exempt: green.Exempt}
+	if green.Rollback { // It tries a bad release's settings on the binary before that release.
+		watch.Blue = state.Before(watch.Blue)
+	}
 	for _, route := range release.Program.Routes {
 		watch.Routes = append(watch.Routes, route.Pattern)
 	}
@@ -228,19 +231,14 @@ func (r *leaderState) conclude(version control.Version, verdict judge.Verdict) e
 		return nil
 	}
 	next := state.Judged(string(verdict.Result), verdict.Text, verdict.Result == judge.Bad)
+	var added *control.Release
 	if verdict.Result == judge.Bad {
-		// Without AllowBreaking, Submit refuses a build that could not read what this one writes.
-		back := rollout.Request{
-			ID: fmt.Sprint("undo-", version, "-", state.Last), Rollback: true, Target: state.Earlier[len(state.Earlier)-1].Origin,
-			Note: rollout.Note{By: "placewell", Message: fmt.Sprintf("version %d was judged bad", version)},
-		}
-		back.Note.Settings = r.changedSettings(back, nil)
-		if undone, err := next.Submit(back, time.Now()); err == nil {
-			next = undone
+		if undone, carried, err := r.undo(next, state.Active()); err == nil {
+			next, added = undone, carried
 		} else {
 			next = state.Judged(string(judge.Bad), fmt.Sprintf("%s; it cannot be rolled back: %v", verdict.Text, err), true)
 		}
 	}
 	r.Logger.Info("verdict", "version", version, "result", verdict.Result, "evidence", verdict.Text)
-	return r.advance(next, nil)
+	return r.advance(next, added)
 }

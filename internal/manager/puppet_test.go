@@ -2,9 +2,12 @@ package manager_test
 
 import (
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -30,6 +33,11 @@ const (
 	// With this one they start, and every answer is a 500.
 	answers500 = "answers 500"
 )
+
+// brokenBinary answers 500 whatever its configuration.
+const brokenBinary = "broken"
+
+var brokenHash = fmt.Sprintf("%x", sha256.Sum256([]byte(brokenBinary)))
 
 var closingProcess = []control.ProcessStatus{{Slot: "closing", Incarnation: 1, Busy: []int{0}}}
 
@@ -254,7 +262,7 @@ func (p *puppet) report() control.Report {
 		t := control.RouteTraffic{Route: route, Requests: requests, Latency: latency, Outcomes: map[string]uint64{"done": requests}}
 		t.Statuses[1] = requests
 		ended := control.Tally{Count: [control.Fates]uint64{control.Answered: requests}}
-		if string(v.Release.Config) == answers500 {
+		if strings.Contains(string(v.Release.Config), answers500) || v.Release.Binary == brokenHash {
 			t.Statuses, ended.Count = control.Statuses{4: requests}, [control.Fates]uint64{control.Failed: requests}
 		}
 		cohorts := []control.Cohort{{Oldest: every / 2, Ended: ended}}

@@ -68,6 +68,33 @@ func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d a
 	return r.describe(a.repeats)
 }
 
+// undo queues the rollback of a version that was judged bad. The caller holds r.deciding.
+//
+// It keeps the serving settings, as an operator's rollback does. If they differ from the earlier ones, they
+// may be the fault, so that rollback is judged too. The earlier values return only once the later
+// ones have failed with the earlier binary.
+func (r *leaderState) undo(state *rollout.State, bad rollout.Rollout) (*rollout.State, *control.Release, error) {
+	// Without AllowBreaking, Submit refuses a build that could not read what this one writes.
+	request := rollout.Request{
+		ID: fmt.Sprint("undo-", bad.Version, "-", state.Last), Rollback: true,
+		Target: cmp.Or(bad.Target, state.Earlier[len(state.Earlier)-1].Origin),
+		Note:   rollout.Note{By: "placewell", Message: fmt.Sprintf("version %d was judged bad", bad.Version)},
+	}
+	a, err := r.aimAt(state, request, false)
+	if err != nil {
+		return nil, nil, err
+	}
+	next, err := state.Submit(a.request, time.Now())
+	if err != nil || a.request.Build.Origin == 0 {
+		return next, nil, err
+	}
+	a.release.Version = next.Last
+	if r.upgraded() { // A manager of v0.6.0 would compare it with the bad version.
+		next = next.Watch(next.Last, bad.JudgeFor)
+	}
+	return next, &a.release, nil
+}
+
 // aim chooses the binary and the settings that a rollback restores.
 //
 // The serving settings stay, since they may hold a credential that has replaced a revoked one. The
@@ -84,6 +111,18 @@ func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err
 			return aimed{repeats: undoing.Version}, nil
 		}
 	}
+	a, err = r.aimAt(state, request, d.WithSettings || state.Undoes(request.Target))
+	if err != nil {
+		return a, err
+	}
+	if err := r.checkCallerHeader(d.ID, a.release.Program.CallerHeader); err != nil {
+		return aimed{}, fmt.Errorf("the build of version %d cannot be restored: %w", request.Target, err)
+	}
+	return a, nil
+}
+
+// aimAt is aim for a request that has its target.
+func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, withSettings bool) (a aimed, err error) {
 	if err := r.checkLibrary(request.Target); err != nil {
 		return a, fmt.Errorf("the build of version %d cannot be restored: %w", request.Target, err)
 	}
@@ -95,13 +134,9 @@ func (r *leaderState) aim(request rollout.Request, d admin.Deploy) (a aimed, err
 		return a, fmt.Errorf("the build of version %d serves now; `placewell abort` drops a rollback that is leaving it", request.Target)
 	}
 
-	if err := r.checkCallerHeader(d.ID, earlier.Program.CallerHeader); err != nil {
-		return a, fmt.Errorf("the build of version %d cannot be restored: %w", request.Target, err)
-	}
-
 	a = aimed{request: request, release: *earlier}
 	var kept []string
-	if !d.WithSettings && earlier.Binary != serving.Binary && !state.Undoes(request.Target) {
+	if !withSettings && earlier.Binary != serving.Binary {
 		if a.release.Config, kept, err = admin.CarrySettings(serving, earlier); err != nil {
 			return a, err
 		}
@@ -169,9 +204,6 @@ func (r *leaderState) changedSettings(request rollout.Request, release *control.
 	state := r.state()
 	_, from := state.NextSettings()
 	r.mu.Lock()
-	if request.Rollback {
-		from, release = state.Serving.Build.Origin, r.releases[request.Target]
-	}
 	before := r.releases[from]
 	r.mu.Unlock()
 	none := &control.Release{}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -92,16 +93,25 @@ func (c *Client) roll(
 	if r.Undone == 0 {
 		return r, fmt.Errorf("version %d was %w, and STILL SERVES: %s", r.Version, ErrBad, r.Evidence)
 	}
-	back, err := call(ctx, c, OpAwait, Rollout{Version: r.Undone})
-	if err == nil {
-		back, err = c.awaitUndoing(ctx, back, progress)
+	back := r
+	for err == nil && back.Verdict == Bad && back.Undone != 0 { // A rollback that keeps the settings may be bad too.
+		if back, err = call(ctx, c, OpAwait, Rollout{Version: back.Undone}); err == nil {
+			back, err = c.awaitUndoing(ctx, back, progress)
+		}
+	}
+	bad := fmt.Errorf("version %d was %w: %s", r.Version, ErrBad, r.Evidence)
+	if back.KeepsSettings() && (err != nil || back.Verdict == Doubtful) {
+		bad = fmt.Errorf("%w\nif its settings are the cause, run `placewell rollback %d --with-settings`", bad, back.Restores)
 	}
 	if err != nil {
-		return r, fmt.Errorf("version %d was %w: %s\nits rollback has not succeeded: %w", r.Version, ErrBad, r.Evidence, err)
+		return r, fmt.Errorf("%w\nits rollback has not succeeded: %w", bad, err)
 	}
-	return r, fmt.Errorf("version %d was %w: %s\nit was rolled back: version %d runs the build of version %d",
-		r.Version, ErrBad, r.Evidence, back.Version, back.Restores)
+	return r, fmt.Errorf("%w\nit was rolled back: version %d runs the build of version %d\nsettings: %s",
+		bad, back.Version, back.Restores, cmp.Or(back.Settings, "no change"))
 }
+
+// KeepsSettings reports whether a rollback keeps some of the serving settings in place of its target's.
+func (r Rollout) KeepsSettings() bool { return strings.HasPrefix(r.Settings, NotRestored) }
 
 // whileLeading runs do, and ends its context if the manager at conn stops leading. One
 // that has given way because its disk has stalled would never finish storing a binary.
@@ -129,7 +139,7 @@ func (c *Client) awaitUndoing(ctx context.Context, back Rollout, progress func(R
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	back, err := c.await(ctx, back, func(r Rollout) {
-		if r.State == Draining {
+		if r.State == Draining && (!r.KeepsSettings() || r.Verdict != "") {
 			time.AfterFunc(undoneDrain, func() { cancel(ErrBad) })
 		}
 		if progress != nil {

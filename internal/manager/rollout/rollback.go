@@ -26,6 +26,11 @@ func (r Rollout) Unjudged() bool {
 	return (r.Phase == Draining || r.Phase == Retiring) && r.JudgeFor > 0 && r.Verdict == ""
 }
 
+// Watch has a rollback judged, which Submit leaves unjudged.
+func (s *State) Watch(version control.Version, length time.Duration) *State {
+	return s.edit(version, func(_ *State, r *Rollout) { r.JudgeFor = length })
+}
+
 // Judged records the verdict on the version that serves.
 func (s *State) Judged(verdict, evidence string, bad bool) *State {
 	return s.editServing(func(s *State, r *Rollout) {
