@@ -32,7 +32,7 @@ func (r *rig) sendKeyed(key string, headers ...string) reply {
 func (r *rig) checkKeys(e *release) {
 	for key, headers := range callers {
 		want := "done"
-		if e == retired || key == "site" {
+		if e == oldest || e == retired && key == "site" {
 			want = "unknown"
 		}
 		if got := r.sendKeyed(key, headers...); got.outcome != want || (got.body == storedAnswer) != (want == "done") {
@@ -97,7 +97,7 @@ func TestUpgradeOfTheManagersAloneRaisesNoProblem(t *testing.T) {
 }
 
 func TestUpgradeBuildsEarlierExamples(t *testing.T) {
-	for _, e := range []*release{previous, retired} {
+	for _, e := range earlier {
 		for _, name := range []string{"hello", "shop"} {
 			// The overlay puts the earlier files in a directory of today's module.
 			dir, files := must.Have(filepath.Abs("../../examples/earlier"))(t), map[string]string{}

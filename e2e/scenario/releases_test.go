@@ -24,8 +24,10 @@ type release struct {
 }
 
 var (
-	previous = &release{name: "v0.5.0", checkout: flag.String("previous", "", "a checkout of v0.5.0")}
-	retired  = &release{name: "v0.4.0", checkout: flag.String("retired", "", "a checkout of v0.4.0")}
+	previous = &release{name: "v0.6.0", checkout: flag.String("previous", "", "a checkout of v0.6.0")}
+	retired  = &release{name: "v0.5.0", checkout: flag.String("retired", "", "a checkout of v0.5.0")}
+	oldest   = &release{name: "v0.4.0", checkout: flag.String("oldest", "", "a checkout of v0.4.0")}
+	earlier  = []*release{previous, retired, oldest}
 )
 
 // cores keeps the other tests of upgrades from running beside the one under load, in which no request may fail.
@@ -45,9 +47,11 @@ func (e *release) source(t *testing.T) string {
 func (e *release) binaries(t *testing.T) string {
 	dir := filepath.Join(e.source(t), "binaries")
 	e.built.Do(func() {
-		// Both libraries get the same program, which uses nothing that either lacks.
-		unruly := filepath.Join(*e.checkout, "unruly")
-		must.Pass(t, os.CopyFS(unruly, os.DirFS(filepath.Join(previous.source(t), "e2e/scenario/testdata/unruly"))))
+		const program = "e2e/scenario/testdata/unruly"
+		unruly := filepath.Join(*e.checkout, program)
+		if e == oldest { // It has no such program, and that of the next release uses nothing that it lacks.
+			must.Pass(t, os.CopyFS(unruly, os.DirFS(filepath.Join(retired.source(t), program))))
+		}
 		for _, name := range append([]string{"placewell"}, shapes...) {
 			build := exec.Command("go", "build", "-trimpath", "-ldflags=-w -X main.shape="+name, "-o", filepath.Join(dir, name))
 			build.Dir, build.Stderr = unruly, t.Output()

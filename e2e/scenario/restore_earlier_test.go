@@ -12,7 +12,7 @@ import (
 
 func forEachRelease(t *testing.T, test func(*rig, *release)) {
 	t.Parallel()
-	for _, e := range []*release{previous, retired} {
+	for _, e := range earlier {
 		t.Run(e.name, func(t *testing.T) { test(newEarlierRig(t, e), e) })
 	}
 }
@@ -33,7 +33,7 @@ func TestUpgradeOpensEarlierDisks(t *testing.T) {
 			r.t.Fatalf("the status was %+v, and is %+v", before, after)
 		}
 		r.ok("freeze", "--undo")
-		if e == retired {
+		if e != previous {
 			refusesRetiredBuilds(r)
 		}
 		r.awaitService()
@@ -44,14 +44,13 @@ func TestUpgradeOpensEarlierDisks(t *testing.T) {
 	})
 }
 
-// refusesRetiredBuilds starts with a build of v0.4.0 as the one that serves, and ends with today's.
+// refusesRetiredBuilds starts with a build of a retired release as the one that serves, and ends with today's.
 func refusesRetiredBuilds(r *rig) {
-	r.awaitProblem("a65e469")
+	r.awaitProblem("24081e0")
 	r.awaitProblem("the build is refused")
-	r.says(r.deploy(r.binary("both")), "a65e469", "build it again")
-	r.says(r.deploy(today()+"/new"), "contacts", "could erase", "a65e469")
+	r.says(r.deploy(r.binary("both")), "24081e0", "build it again")
 	must.Pass(r.t, r.deploy(today()+"/both"))
-	r.says(r.try("rollback"), "a65e469")
+	r.says(r.try("rollback"), "24081e0")
 }
 
 // isClosedTo checks that an earlier release refuses the disks and backups of an upgraded cluster.
@@ -65,14 +64,14 @@ func isClosedTo(r *rig, e *release) {
 	r.restartOn(e.binaries(r.t), servers...)
 	r.awaitLog("unknown format of the managers' state", r.Managers...)
 	r.awaitLog("has format 3", r.Shards[0]...)
-	r.says(r.restore("managers", "managers"), "its format is 2")
+	r.says(r.restore("managers", "managers"), "its format is 3")
 
 	// They have harmed nothing.
 	r.restartOn(today(), r.Members()...)
 	r.awaitService()
 	r.count(1, 5)
 	r.install(e.binaries(r.t), "placewell")
-	r.says(r.restore("store", "store"), "store backup 1")
+	r.says(r.restore("store", "store"), "store backup")
 }
 
 // The stores' disks and the backups are of an earlier release. The shards of v0.4.0
@@ -93,7 +92,7 @@ func TestUpgradeRestoresEarlierBackups(t *testing.T) {
 			m.Kill()
 		}
 		r.install(today(), "placewell")
-		if e == retired {
+		if e != previous {
 			r.install(today(), shapes...)
 		}
 		r.start(slices.Concat(stores, r.Machines)...)

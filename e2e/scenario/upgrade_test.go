@@ -66,7 +66,7 @@ func TestUpgradeUnderLoad(t *testing.T) {
 			}
 			faults.Operator.Say("%s is upgraded", m.Name)
 		}
-		if status, err := c.Run(ctx, "status"); !strings.Contains(string(status), fmt.Sprintf("members   %d on v0.6.0\n", len(members))) {
+		if status, err := c.Run(ctx, "status"); !strings.Contains(string(status), fmt.Sprintf("members   %d on v0.7.0\n", len(members))) {
 			t.Errorf("the status does not show every member as upgraded (%v):\n%s", err, status)
 		}
 		return reach(ctx, faults, 2, admin.Done)
@@ -107,7 +107,7 @@ func TestUpgradeThatStopsHalfWay(t *testing.T) {
 	must.Pass(t, r.deploy(r.binary("both")))
 	r.count(1, 2)
 	r.install(today(), "placewell")
-	if status := r.ok("status"); !strings.Contains(status, "6 on v0.5.0, 2 on v0.6.0") {
+	if status := r.ok("status"); !strings.Contains(status, "6 on v0.6.0, 2 on v0.7.0") {
 		t.Errorf("the status does not show the releases:\n%s", status)
 	}
 
@@ -120,14 +120,18 @@ func TestUpgradeThatStopsHalfWay(t *testing.T) {
 	r.count(1, 3)
 }
 
-// The older command would drop the parts of a program's description that it does not know.
-func TestUpgradedManagersRefuseTheOlderCommandsDeploy(t *testing.T) {
+// The older command would drop the parts of a program's description that it does not know, and so would older members.
+func TestUpgradeComesBeforeABuildOfThisRelease(t *testing.T) {
 	r := newEarlierRig(t, previous)
+	rebuilt := today() + "/old"
+	r.install(today(), "placewell")
+	r.says(r.deploy(rebuilt), "needs every manager to run v0.7.0")
 	r.restartOn(today(), r.Managers...)
 	r.awaitLog("every manager is upgraded", r.Managers...)
+	r.awaitService()
+	r.says(r.deploy(rebuilt), "needs every node to run v0.7.0")
 	r.install(previous.binaries(t), "placewell")
-	r.says(r.deploy(r.binary("both")), "upgrade it to deploy")
-	r.install(today(), "placewell")
+	r.says(r.deploy(rebuilt), "upgrade the command")
 	must.Pass(t, r.deploy(r.binary("both")))
 }
 
@@ -150,20 +154,25 @@ func (r *rig) giveLead(chosen *local.Member, group []*local.Member) {
 	})
 }
 
-// One member of each kind is upgraded straight from v0.4.0, and then all the managers.
+// One member of each kind is upgraded straight from v0.5.0, and then all the managers.
 func TestUpgradeRefusesRetiredMembers(t *testing.T) {
 	r := newEarlierRig(t, retired)
 	manager, store := r.Managers[0], r.Shards[0][0]
 	r.restartOn(today(), manager, store)
-	r.awaitLog("a65e469", manager)
-	r.awaitLog("a65e469", store)
-	r.says(r.try("await", manager.Address, "--timeout=2s"), "a65e469")
+	r.awaitLog("24081e0", manager)
+	r.awaitLog("24081e0", store)
+	r.says(r.try("await", manager.Address, "--timeout=2s"), "24081e0")
 	r.awaitService()
 	r.count(1, 2)
 	r.restartOn(today(), r.Machines[1])
-	r.awaitLog("the leading manager runs Placewell release v0.4.0", r.Machines[1])
+	r.awaitLog("runs Placewell release v0.5.0", r.Machines[1])
 
 	r.restartOn(today(), r.Managers...)
-	r.awaitProblem(r.Shards[0][1].Address + " runs Placewell release v0.4.0")
-	r.awaitProblem(fmt.Sprintf("the node %q runs Placewell release v0.4.0", r.Machines[0].Name))
+	r.awaitLog("runs Placewell release v0.5.0", r.Machines[0])
+	must.Eventually(t, "the status names the release of an old store server", func() bool {
+		status, _ := r.run("status")
+		return slices.ContainsFunc(strings.Split(string(status), "\n"), func(line string) bool {
+			return strings.Contains(line, r.Shards[0][1].Address) && strings.Contains(line, "runs Placewell release v0.5.0")
+		})
+	})
 }
