@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -96,6 +97,9 @@ func areSmall(envelopes []consensus.Envelope) bool {
 func (g *Group) runLink(l *link) {
 	if err := g.pump(l); err != nil {
 		g.config.Logger.Debug("lost a member", "member", l.address, "error", err)
+		if errors.Is(err, release.ErrRetired) {
+			g.locked(func() { g.noteRetired(l.address) })
+		}
 		sleep.For(g.ctx, redialAfter)
 	}
 	g.locked(func() { delete(g.links, l.address) })

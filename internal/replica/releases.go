@@ -8,13 +8,26 @@ import (
 	"github.com/placewell/placewell/internal/base/release"
 )
 
+// noteRetired records that the member at address was refused for its release. The caller holds mu.
+func (g *Group) noteRetired(address string) {
+	if n, heard := g.releases[address]; !heard || n != release.Retired {
+		g.config.Logger.Error("refusing a member", "cause", release.RefuseMember(address))
+	}
+	g.releases[address] = release.Retired
+}
+
 // status is the core's, with the members' releases. The caller holds mu.
 func (g *Group) status() Status {
 	s := g.core.Status()
 	s.Release = release.Current
 	for i, m := range s.Members {
-		if n, heard := g.releases[m.Address]; heard {
-			s.Members[i].Release = &n
+		n, heard := g.releases[m.Address]
+		if !heard {
+			continue
+		}
+		s.Members[i].Release = &n
+		if n == release.Retired && s.Waiting != "" {
+			s.Waiting = release.RefuseMember(m.Address).Error()
 		}
 	}
 	if s.Bootstrapped && s.Members == nil && len(g.config.Members) > 0 {
