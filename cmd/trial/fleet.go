@@ -74,7 +74,7 @@ evidence is missing; 3 the generator fell behind.`,
 	f.StringVar(&h.Data, "data", os.TempDir(), "the `directory` under which members keep their disks and logs, until the next run")
 	f.StringVar(&h.Out, "out", ".", "the `directory` for the ends of the logs, and the first host's report.json and summary.txt")
 	f.StringVar(&h.Scenario.Name, "scenario", fleet.Rollout, "steady; rollout; full, which adds a bad release and a rollout with faults; "+
-		"or tail, with five faults in turn")
+		"tail, with five faults in turn; or zone-kill, zone-cut or zone-loss, which strike the leader's zone in a rollout")
 	f.Float64Var(&h.Scenario.Load, "load", 1, "share of the workload's peak")
 	f.Float64Var(&h.Scenario.SteadyS, "steady", 30, "seconds at that load before the first event, after the ramp")
 	f.StringSliceVar(&h.Scenario.Ramp, "ramp", []string{"30:0.15", "15:0.5"}, "the `steps` that warm the cluster up, each SECONDS:SHARE of --load")
@@ -84,6 +84,7 @@ evidence is missing; 3 the generator fell behind.`,
 	f.IntVar(&h.ManagerHosts, "manager-hosts", 0, "hosts for them; with 0 they run on the first host")
 	f.IntVar(&h.Shards, "shards", 1, "shards of the store, of three replicas each")
 	f.IntVar(&h.StoreHosts, "store-hosts", 3, "hosts over which those are spread")
+	f.IntVar(&h.Zones, "zones", 0, zonesUsage)
 	f.IntVar(&h.ClientHosts, "client-hosts", 2, "hosts that send the traffic")
 	f.IntVar(&h.NodesPerHost, "nodes-per-host", 1, "machines on each of the other hosts, each with cores of its own")
 	f.IntVar(&h.CoresPerNode, "cores-per-node", 0, "the cores of each (default: an equal share of the host's)")

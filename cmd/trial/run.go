@@ -19,6 +19,8 @@ import (
 // insideEnv gives the trial's copy in a namespace the directory with the binaries.
 const insideEnv = "PLACEWELL_TRIAL_INSIDE"
 
+const zonesUsage = "zones over which the members are spread (default: 3 if a fault strikes a zone, or else none)"
+
 type run struct {
 	trial.Local
 	report string
@@ -53,6 +55,7 @@ Exit status: 0 no promise was broken; 1 one was; 2 no verdict; 3 the generator f
 	f.StringVar(&r.History, "history", "", "write each attempt to this `file`")
 	f.IntVar(&r.Managers, "managers", 5, "manager replicas")
 	f.IntVar(&r.Shards, "shards", 1, "shards of the embedded store, of three replicas each")
+	f.IntVar(&r.Zones, "zones", 0, zonesUsage)
 	f.StringArrayVar(&r.Postgres, "postgres", nil, "keep a shard in the PostgreSQL at this `URL` (repeatable)")
 	f.BoolVar(&r.PostgresNoFailover, "postgres-no-failover", false, "accept such a database without a synchronous standby")
 	f.StringVar(&r.Dir, "dir", "", "keep the program, disks and logs in this new `directory`")

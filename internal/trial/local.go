@@ -25,7 +25,9 @@ import (
 // Local is a trial on one host. Call Compile, and then Run or Serve.
 type Local struct {
 	Settings
-	Managers, Shards   int
+	Managers, Shards int
+	// Zones is as for fault.ZonesFor.
+	Zones              int
 	Postgres           []string
 	PostgresNoFailover bool
 	// ManagerFlags go to every manager.
@@ -59,7 +61,7 @@ func (l *Local) options(w *workload.Workload) local.Options {
 		ManagerFlags: l.ManagerFlags,
 		Binary:       filepath.Join(l.binaries(), program.Command), Dir: filepath.Dir(l.Logs()),
 		Managers: l.Managers, Shards: l.Shards, Machines: l.Machines, Postgres: l.Postgres, PostgresNoFailover: l.PostgresNoFailover,
-		Cores: w.Machine.Cores, ModuleMemoryMiB: w.Machine.ModuleMemoryMiB,
+		Zones: fault.ZonesFor(w, l.Zones), Cores: w.Machine.Cores, ModuleMemoryMiB: w.Machine.ModuleMemoryMiB,
 	}
 }
 

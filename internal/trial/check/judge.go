@@ -24,6 +24,8 @@ const (
 	Recovery = 30 * time.Second
 	// strictRecovery replaces it in a strict run.
 	strictRecovery = 5 * time.Second
+	// ZoneFailover is how long the loss of a zone may fail requests in a strict run, however long it lasts.
+	ZoneFailover = 15 * time.Second
 	// Aftermath is how long after a fault's end its latency is still measured.
 	Aftermath = 5 * time.Second
 	// cutSlack covers the difference between a cut's recorded and true instants.
@@ -128,7 +130,9 @@ func (v Violations) checkBuilds(hosts []Host, t *history.Timeline) {
 func (v Violations) checkRollouts(t *history.Timeline) {
 	var schemas []string // of the rollouts that a rollback can undo
 	for _, r := range t.Rollouts {
-		faulty := DuringFault(t, r.Given, r.Returned)
+		faulty := slices.ContainsFunc(t.Faults, func(f history.Fault) bool {
+			return excuses(t, f, r.Given, r.Returned) && (!t.Strict || !f.OneZone)
+		})
 		// The rollback of a bad release drops the deploys that wait behind it.
 		overtaken := r.Cut == 0 && slices.ContainsFunc(t.Rollouts, func(back history.Rollout) bool {
 			return back.Do == history.AutoRollback && r.Given <= back.Given && back.Given <= r.Returned
@@ -174,6 +178,9 @@ func DuringFault(t *history.Timeline, from, to time.Duration) bool {
 }
 
 func excuses(t *history.Timeline, f history.Fault, from, to time.Duration) bool {
+	if t.Strict && f.OneZone {
+		return to >= f.Start && from <= f.Start+ZoneFailover
+	}
 	if t.Strict {
 		return !f.Tolerated && overlaps(f, from, to, strictRecovery)
 	}

@@ -55,7 +55,10 @@ func (in *Injector) dropPackets(e workload.Event, v victims) (undo func() error,
 		peers = Peers(in.Cluster, e.From)
 	}
 	for _, m := range peers {
-		l.peers = append(l.peers, m.IP)
+		// The members of a zone that is cut off still reach one another.
+		if !e.Who.IsZone() || !slices.Contains(v.members, m) {
+			l.peers = append(l.peers, m.IP)
+		}
 	}
 	heal := func() error { return nil }
 	if len(l.targets)+len(l.sharers) > 0 {

@@ -37,7 +37,8 @@ func (in *Injector) tolerated(b blow) bool {
 	}
 	return len(b.members) > 0 && slices.ContainsFunc(in.groups(), func(group []*local.Member) bool {
 		spared := slices.DeleteFunc(slices.Clone(group), func(m *local.Member) bool { return struck[m] })
-		return slices.Contains(group, b.members[0]) && 2*len(spared) > len(group)
+		outside := func(m *local.Member) bool { return !slices.Contains(group, m) }
+		return !slices.ContainsFunc(b.members, outside) && 2*len(spared) > len(group)
 	})
 }
 

@@ -95,6 +95,8 @@ func (in *Injector) candidates(t workload.Target) (members []*local.Member) {
 	switch t.Kind {
 	case workload.Leader, workload.Managers:
 		return in.Cluster.Managers
+	case workload.Zones, workload.LeaderZone:
+		return in.Cluster.Members()
 	case workload.Stores, workload.StoreLeader:
 		for _, shard := range in.Cluster.Shards {
 			members = append(members, shard...)

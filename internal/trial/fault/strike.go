@@ -86,6 +86,7 @@ func impairs(e workload.Event) bool {
 // describe returns the record of a fault that starts now.
 func (in *Injector) describe(e workload.Event, members []*local.Member) history.Fault {
 	f := history.Fault{Do: e.Do, Target: e.Target, Start: time.Since(in.origin)}
+	f.OneZone = e.Who.IsZone() && e.Who.Count(0) == 1
 	for _, m := range members {
 		if f.Members = append(f.Members, m.Name); m.Gateway != "" {
 			f.Machines = append(f.Machines, Identity(m))

@@ -18,6 +18,10 @@ import (
 // Fits returns an error if an event asks for more members than a cluster has.
 func Fits(w *workload.Workload, o local.Options) error {
 	sizes := map[string]int{workload.Managers: o.Managers, workload.Stores: local.ShardReplicas, workload.Machines: o.Machines}
+	sizes[workload.Zones] = o.Zones
+	if err := checkZones(w, o); err != nil {
+		return err
+	}
 	if len(o.Postgres) > 0 {
 		sizes[workload.Stores] = 1
 	}
@@ -66,6 +70,8 @@ func (in *Injector) choose(ctx context.Context, e workload.Event) (v Victims, er
 	switch kind := e.Who.Kind; {
 	case kind == workload.Leader:
 		members, err = in.leadingManager(ctx)
+	case e.Who.IsZone():
+		members, err = in.chooseZones(ctx, e.Who)
 	case kind == workload.Managers:
 		members = in.draw(in.Cluster.Managers, e.Who)
 	case kind == workload.Stores:

@@ -41,6 +41,8 @@ type Layout struct {
 	Shards, StoreHosts     int
 	ClientHosts            int
 	NodesPerHost           int
+	// Zones is as for fault.ZonesFor. The hosts of each role are divided among them in order.
+	Zones int
 	// CoresPerNode is 0 for an equal share of the host's.
 	CoresPerNode int
 	// Each member of that kind gets these flags too.
@@ -108,9 +110,11 @@ func (l *Layout) resolve(ctx context.Context) (ips []netip.Addr, err error) {
 // place lays out every member, as the host with that index sees them.
 func (l *Layout) place(c *local.Cluster, ips []netip.Addr, here int, w *workload.Workload) (*site, error) {
 	s := &site{Layout: *l, ips: ips, cluster: c, members: make([][]*local.Member, len(ips))}
+	s.Zones = fault.ZonesFor(w, l.Zones)
 	add := func(host int, role, name string, flags []string) *local.Member {
 		m := c.MemberAt(role, name, ips[host], len(s.members[host]))
 		m.AddFlags(flags...)
+		m.PutInZone(s.zoneOf(host), s.Zones)
 		m.Remote, s.members[host] = host != here, append(s.members[host], m)
 		return m
 	}
@@ -140,6 +144,18 @@ func (l *Layout) place(c *local.Cluster, ips []netip.Addr, here int, w *workload
 	return s, errors.Join(s.tellApart(w), s.fits(w))
 }
 
+// zoneOf returns the number of the zone of a host that runs members.
+func (s *site) zoneOf(host int) int {
+	first, count := s.firstNode(), len(s.Hosts)-s.firstNode()
+	switch s.role(host) {
+	case managerRole:
+		first, count = 1, max(s.ManagerHosts, 1)
+	case storeRole:
+		first, count = s.firstStore(), s.StoreHosts
+	}
+	return max(host-first, 0) * s.Zones / count
+}
+
 // tellApart gives the members that share a host what distinguishes their packets.
 func (s *site) tellApart(w *workload.Workload) error {
 	for host, members := range s.members {
@@ -166,7 +182,10 @@ func (s *site) fits(w *workload.Workload) error {
 			return fmt.Errorf("the partition from the leader at %vs needs a host for each manager", e.AtS)
 		}
 	}
-	return fault.Fits(w, local.Options{Managers: s.Managers, Machines: s.machines()})
+	if s.Zones > 0 && (min(s.ManagerHosts, len(s.Hosts)-s.firstNode()) < s.Zones || s.StoreHosts%s.Zones != 0) {
+		return fmt.Errorf("each of %d zones needs a host for managers, one for modules, and an equal share of the --store-hosts", s.Zones)
+	}
+	return fault.Fits(w, local.Options{Managers: s.Managers, Machines: s.machines(), Zones: s.Zones})
 }
 
 // pin gives each of a host's nodes cores of its own.

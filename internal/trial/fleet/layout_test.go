@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"fmt"
 	"net/netip"
 	"os"
 	"strings"
@@ -75,5 +76,33 @@ func TestARampComesBeforeTheFirstEvent(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "SECONDS:SHARE") {
 			t.Errorf("%s gave %v", step, err)
 		}
+	}
+}
+
+func TestEachZoneHasAReplicaOfEveryShardAndAThirdOfTheMachines(t *testing.T) {
+	l := Layout{Managers: 5, ManagerHosts: 3, Shards: 8, StoreHosts: 12, ClientHosts: 2, NodesPerHost: 4}
+	var ips []netip.Addr
+	for ip := netip.MustParseAddr("127.1.0.1"); len(ips) < l.firstNode()+30; ip = ip.Next() {
+		ips, l.Hosts = append(ips, ip), append(l.Hosts, ip.String())
+	}
+	c := must.Have(l.place(local.Assemble("", ""), ips, 0, larkspur(t, ZoneKill)))(t).cluster
+	expect := func(members []*local.Member, want string) {
+		counts := map[string]int{}
+		for _, m := range members {
+			counts[m.Zone]++
+		}
+		if got := fmt.Sprint(counts); got != want {
+			t.Errorf("%s and its like are in %s", members[0].Name, got)
+		}
+	}
+	expect(c.Managers, "map[zone1:2 zone2:2 zone3:1]")
+	expect(c.Machines, "map[zone1:40 zone2:40 zone3:40]")
+	for _, shard := range c.Shards {
+		expect(shard, "map[zone1:1 zone2:1 zone3:1]")
+	}
+
+	l.StoreHosts = 11
+	if _, err := l.place(local.Assemble("", ""), ips, 0, larkspur(t, ZoneKill)); err == nil {
+		t.Error("11 hosts were divided among three zones")
 	}
 }

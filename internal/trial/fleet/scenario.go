@@ -18,12 +18,24 @@ const (
 	Full = "full"
 	// Tail has five faults in turn, each of one member, through two rollouts.
 	Tail = "tail"
+	// In these the leading manager's zone is struck in a rollout, and later returns. It is
+	// killed, cut off silently from the clients too, or made to lose 2% of its packets.
+	ZoneKill = "zone-kill"
+	ZoneCut  = "zone-cut"
+	ZoneLoss = "zone-loss"
 )
 
 // Each of Tail's faults lasts tailFaultS, and the next comes once its aftermath has been measured.
 const (
 	tailFaultS = 7
 	tailEveryS = 13
+)
+
+// A zone is struck zoneAfterS into the rollout, for zoneFaultS, and the traffic goes on for zoneReturnS after that.
+const (
+	zoneAfterS  = 5
+	zoneFaultS  = 60
+	zoneReturnS = 30
 )
 
 // Scenario replaces a workload's phases and events. It keeps the program and the first mix.
@@ -104,6 +116,12 @@ func (s Scenario) events(start float64) (events []event, seconds float64, err er
 			events = append(events, strike(start+2+float64(i)*tailEveryS, f[0], f[1], tailFaultS))
 		}
 		return events, max(s.RolloutS, 5*tailEveryS+5), nil
+	case ZoneKill, ZoneCut, ZoneLoss:
+		blow := strike(start+zoneAfterS, workload.Kill, workload.LeaderZone, zoneFaultS)
+		if s.Name != ZoneKill {
+			blow["do"], blow["percent"] = workload.Loss, map[string]int{ZoneCut: 100, ZoneLoss: 2}[s.Name]
+		}
+		return []event{rollout(start), blow}, max(s.RolloutS, zoneAfterS+zoneFaultS+zoneReturnS), nil
 	}
-	return nil, 0, fmt.Errorf("--scenario is %q, but must be %s, %s, %s or %s", s.Name, Steady, Rollout, Full, Tail)
+	return nil, 0, fmt.Errorf("--scenario is %q, but must be %s, %s, %s, %s, %s, %s or %s", s.Name, Steady, Rollout, Full, Tail, ZoneKill, ZoneCut, ZoneLoss)
 }

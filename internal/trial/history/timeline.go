@@ -83,6 +83,8 @@ type Fault struct {
 	// Tolerated is set if it left a working majority of the managers or of a
 	// shard, and struck nothing else, so that no client need notice.
 	Tolerated bool
+	// OneZone is set if it struck every member of one zone, which the others must soon make up for.
+	OneZone bool
 	// Machines are those that it struck, or on which it struck a module.
 	Machines []Machine
 	// Confined is set if it struck whole machines and nothing else, so that it

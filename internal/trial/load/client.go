@@ -115,7 +115,7 @@ func (c *Client) pick(last *gateway) *gateway {
 			at = rand.N(len(c.gateways))
 		}
 		if g := c.gateways[at%len(c.gateways)]; g != last {
-			if time.Duration(g.avoidUntil.Load()) <= now {
+			if time.Duration(g.avoidUntil.Load()) <= now && !g.unhealthy.Load() {
 				return g
 			}
 			fallback = g

@@ -39,6 +39,8 @@ type gateway struct {
 	url, host string
 	// avoidUntil is a time.Duration on the client's clock.
 	avoidUntil atomic.Int64
+	// unhealthy is set while it fails its health checks, if there are any.
+	unhealthy atomic.Bool
 	// dials has an element for each recent dial of the whole client.
 	dials chan struct{}
 	// room has an element for each socket of the whole client, which so never runs out of descriptors.

@@ -56,6 +56,11 @@ func (c *Client) Send(ctx context.Context, w *workload.Workload, t Traffic, reco
 	for i := range t.Hoppers {
 		wg.Go(func() { c.hop(scheduled, w, t.KeyBase, fmt.Sprintf("%shop%d-", prefix, i), record) })
 	}
+	if w.StrikesZones() {
+		for _, g := range c.gateways {
+			wg.Go(func() { c.checkHealth(scheduled, g) })
+		}
+	}
 	slots, count := make(chan struct{}, maxInFlight), 0
 	for a := range arrivals(w, t.Rate, rand.New(rand.NewPCG(t.Seed, uint64(t.Share)))) {
 		if !sleep(ctx, a.due-c.now()) {

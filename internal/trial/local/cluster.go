@@ -49,6 +49,8 @@ type Options struct {
 	// "", a temporary directory is used and removed.
 	Dir                        string
 	Managers, Shards, Machines int
+	// Zones, unless it is 0, is the number of zones over which each kind of member is spread in turn.
+	Zones int
 	// Postgres holds a connection string for each shard, in place of Shards.
 	Postgres []string
 	// PostgresNoFailover lets those databases run without a synchronous standby.
@@ -148,6 +150,7 @@ func (c *Cluster) layOut(o Options) {
 		if o.Lease != 0 {
 			m.AddFlags("--lease", o.Lease.String())
 		}
+		m.PutInZone(i, o.Zones)
 		c.Managers = append(c.Managers, m)
 	}
 	for i, url := range o.Postgres {
@@ -162,8 +165,9 @@ func (c *Cluster) layOut(o Options) {
 		for j := range ShardReplicas {
 			shard = append(shard, c.NewMember("store", fmt.Sprintf("store%d%c", i+1, 'a'+j)))
 		}
-		for _, m := range shard {
+		for j, m := range shard {
 			m.AddFlags("--replicas", Addresses(shard))
+			m.PutInZone(i+j, o.Zones)
 		}
 		c.Shards = append(c.Shards, shard)
 	}
@@ -180,6 +184,7 @@ func (c *Cluster) layOut(o Options) {
 		if o.ModuleMemoryMiB > 0 {
 			m.AddFlags("--module-memory-mib", strconv.FormatFloat(o.ModuleMemoryMiB, 'f', -1, 64))
 		}
+		m.PutInZone(i, o.Zones)
 		c.Machines = append(c.Machines, m)
 	}
 }

@@ -25,6 +25,8 @@ type Member struct {
 	Gateway string
 	// Dir is its disk, and Log the file that takes its output.
 	Dir, Log string
+	// Zone is empty in a cluster without zones.
+	Zone string
 	// Remote is set if it runs on another host. Nothing that is done to it here has any effect.
 	Remote bool
 	// Cores, if there are any, are the only ones on which it runs.
@@ -54,6 +56,14 @@ type run struct {
 
 // AddFlags lengthens the command line of the member's next start.
 func (m *Member) AddFlags(flags ...string) { m.args = append(m.args, flags...) }
+
+// PutInZone gives the member one of that many zones, by its number from 0. With no zones it does nothing.
+func (m *Member) PutInZone(number, zones int) {
+	if zones > 0 {
+		m.Zone = fmt.Sprint("zone", 1+number%zones)
+		m.AddFlags("--zone", m.Zone)
+	}
+}
 
 // Start starts the member's server, unless it was started and not killed since.
 func (m *Member) Start() error {

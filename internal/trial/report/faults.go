@@ -99,6 +99,9 @@ func (x run) faults() ([]Fault, []Cause) {
 		f.Touched, f.TouchedCauses = int64(len(touched[i])), touched[i].commonest()
 		f.Untouched, f.UntouchedCauses = int64(len(untouched[i])), untouched[i].commonest()
 		f.NotDone = f.Touched + f.Untouched
+		if all[i].OneZone {
+			f.Zone = x.zoneLoss(all[i], f.NotDone, steady)
+		}
 	}
 	return faults, noFault.commonest()
 }

@@ -115,6 +115,8 @@ type Fault struct {
 	// During is from 1 s after it struck until it healed, and Waking the 5 s after that.
 	During Tail `json:"during"`
 	Waking Tail `json:"waking"`
+	// Zone is set if it struck one zone.
+	Zone *ZoneLoss `json:"zone,omitempty"`
 }
 
 // Tail is the first route's latency for the requests that were due in some part of a fault.

@@ -44,6 +44,7 @@ func (r *Report) Print(out io.Writer) {
 	PrintGroups(out, r.Groups)
 	r.printTables(out)
 	r.printTails(out)
+	r.printZones(out)
 	r.Hosts.print(out)
 	for _, x := range r.Rollouts {
 		if x.BadFor != 0 {

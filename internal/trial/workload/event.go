@@ -53,6 +53,8 @@ const (
 	Stores      = "stores"
 	Machines    = "machines"
 	OneModule   = "module"
+	Zones       = "zones"
+	LeaderZone  = "leader_zone"
 )
 
 // Event is a command or a fault.
@@ -95,6 +97,11 @@ func (w *Workload) Has(do string) bool {
 // DropsPackets reports whether any event needs the packet filter.
 func (w *Workload) DropsPackets() bool { return w.Has(Partition) || w.Has(Loss) }
 
+// StrikesZones reports whether any event strikes a whole zone.
+func (w *Workload) StrikesZones() bool {
+	return slices.ContainsFunc(w.Events, func(e Event) bool { return e.Who.IsZone() })
+}
+
 // Target says whom a fault strikes.
 type Target struct {
 	Kind    string
@@ -102,6 +109,9 @@ type Target struct {
 	count   int
 	percent float64
 }
+
+// IsZone reports whether the target is every member of some zones.
+func (t Target) IsZone() bool { return t.Kind == Zones || t.Kind == LeaderZone }
 
 // Count is how many of that many members the target strikes.
 func (t Target) Count(members int) int {
@@ -203,7 +213,7 @@ func (w *Workload) parseTarget(text string) (Target, error) {
 	kind, rest, _ := strings.Cut(text, ":")
 	number, isShare := strings.CutSuffix(rest, "%")
 	switch {
-	case text == Leader || text == StoreLeader:
+	case text == Leader || text == StoreLeader || text == LeaderZone:
 		return Target{Kind: kind, count: 1}, nil
 	case kind == OneModule:
 		if !slices.ContainsFunc(w.Modules, func(m *Module) bool { return m.Name == rest }) {
@@ -214,10 +224,10 @@ func (w *Workload) parseTarget(text string) (Target, error) {
 		if p, err := strconv.ParseFloat(number, 64); err == nil && p > 0 && p <= 100 {
 			return Target{Kind: kind, percent: p}, nil
 		}
-	case kind == Machines || kind == Managers || kind == Stores:
+	case kind == Machines || kind == Managers || kind == Stores || kind == Zones:
 		if n, err := strconv.Atoi(rest); err == nil && n > 0 {
 			return Target{Kind: kind, count: n}, nil
 		}
 	}
-	return Target{}, errors.New("want leader, store_leader, managers:N, stores:N, machines:N, machines:N% or module:NAME")
+	return Target{}, errors.New("want leader, store_leader, leader_zone, managers:N, stores:N, machines:N, machines:N%, zones:N or module:NAME")
 }
