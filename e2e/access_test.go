@@ -92,6 +92,8 @@ func TestAnOperatorRevokesCredentials(t *testing.T) {
 	contains(t, c.ok("revoke", file("ann")), "revoked: ")
 	contains(t, c.fails("status", "--credential", file("ann")), `admin "ann" has been revoked`)
 	c.ok("status", "--credential", file("bob"))
+	contains(t, c.fails("revoke", "admin", "bop"), "check the spelling")
+	contains(t, c.fails("revoke", "node", "machine"), "check the spelling")
 	c.ok("revoke", "admin", "bob")
 	contains(t, c.fails("freeze", "--credential", file("bob")), "has been revoked")
 

@@ -57,3 +57,17 @@ upgraded leader on, which is before any node is upgraded.
 The managers ask each shard once a second, and a shard that was electing a leader just then was reported as silent. `status` now reports a
 silence only after 2 s. A replica that had just started advised `recover` for the peers that it had not heard yet. It now gives that advice only
 after 10 s without a leader, and for a member that has been silent as long. `TestUpgradeUnderLoad` reads the status five times a second, and fails at either alarm.
+
+## v0.7.0: one check in the greeting
+
+Members of v0.6.0 give their release when they connect, and all before them give none. So one check at each end of the greeting now refuses both
+older releases, and the table above of ways to tell them apart is gone. With it went the managers' guards for builds of v0.5.0: asking a binary
+which settings it knows, reading every key after a restore, and telling gateways which builds are kept. That was about 650 lines of the product.
+
+The managers' state, the shards' rows and both backups are at format 3. Two things that v0.6.0 checks must still be sent, though they now say
+nothing: `Program.Adoptable`, and a flag in each envelope.
+
+One guard stays. A store may still hold keys of v0.5.0, which are bound to no `CallerHeader`, if its disks come straight from that release or it left
+it less than a day ago. The managers date those keys as they raise the format, and a change of the header waits until they have expired.
+
+The upgrade tests caught two slips: the managers' backup had been left at format 2, and a replica no longer said why it refused a peer.

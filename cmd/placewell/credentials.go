@@ -122,3 +122,15 @@ func bootstrapCommand() *cobra.Command {
 		return o.report(err, "the cluster is founded; next, `placewell shard form` or `placewell shard add`")
 	})
 }
+
+// formerAuthority reads a manager's file, or returns nil if path is empty.
+func formerAuthority(path string) (*pki.Authority, error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := enrol.Load(path, pki.Manager)
+	if err != nil {
+		return nil, err
+	}
+	return file.Authority()
+}

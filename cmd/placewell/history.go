@@ -33,7 +33,7 @@ func showRollouts(out io.Writer, rollouts []admin.Rollout) {
 			return then.Sub(r.Requested).Round(100 * time.Millisecond).String()
 		}
 		t.row(r.Version, fmt.Sprintf("%.12s", r.Binary), r.State, r.Requested.Local().Format(time.DateTime),
-			since(r.Cut), since(r.Ended), fmt.Sprintf("%.1f ms", r.MaxHoldMS), shortCommit(r.Commit), cmp.Or(r.By, "-"), note(r))
+			since(r.Cut), since(r.Ended), fmt.Sprintf("%.1f ms", r.MaxHoldMS), shortCommit(r.Commit), cmp.Or(r.Author(), "-"), note(r))
 	}
 }
 

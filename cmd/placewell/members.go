@@ -177,6 +177,8 @@ func managerCommand() *cobra.Command {
 		"how long the old version is kept warm for a rollback, or 0; give every manager the same")
 	healAfter := cmd.Flags().Duration("heal-after", heal.DefaultDelay,
 		"how long a manager or store server is silent before a spare takes its seat; give every manager the same")
+	formerPath := cmd.Flags().String("former-credential", "",
+		"the manager.json `file` under which a backup was taken, if it is restored under new credentials")
 	return serve(cmd, pki.Manager, "7400", func(cmd *cobra.Command, m member) error {
 		if *healAfter < 2*time.Second {
 			return errors.New("--heal-after must be 2s or more")
@@ -200,6 +202,10 @@ func managerCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		former, err := formerAuthority(*formerPath)
+		if err != nil {
+			return fmt.Errorf("--former-credential: %w", err)
+		}
 		credential, err := enrol.SelfSigned(cmd.Context(), authority, m.Name)
 		if err != nil {
 			return err
@@ -209,7 +215,7 @@ func managerCommand() *cobra.Command {
 			return manager.Run(ctx, manager.Config{
 				Dir: m.Dir, Listener: m.listener, Address: m.address, Managers: group, Metrics: m.metrics,
 				Lease: *length, RollbackWindow: *window, Standby: *standby, HealAfter: *healAfter, Presence: agent,
-				Credential: credential, Dialer: dialer, Authority: authority,
+				Credential: credential, Dialer: dialer, Authority: authority, Former: former,
 				Register: func(server *rpc.Server) { enrol.Serve(server, authority) },
 			})
 		})

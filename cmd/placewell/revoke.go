@@ -61,6 +61,7 @@ func revokeCommand() *cobra.Command {
   revoke node MACHINE    a machine and its processes, even if it is up
   revoke store ADDRESS   a store server that is no longer in a shard
 
+It exits with 1 if the managers have never seen the name, which may be misspelt.
 Members that joined with a token stay when the token is revoked.`,
 		Args: cobra.RangeArgs(1, 2),
 	}, func(ctx context.Context, o operator) error {
@@ -113,13 +114,16 @@ func subjectOf(args []string, cluster string) (pki.Subject, error) {
 	return pki.TokenSubject(file.Token), nil
 }
 
-// reportRevoked says what revoke has done. It fails if the admin who was named may hold a file under another name.
+// reportRevoked says what revoke has done. It fails if whoever was meant may hold a file under another name.
 func reportRevoked(out io.Writer, args []string, revoked admin.Revoked) error {
 	defer warnOfMissed(out, revoked)
 	if revoked.Unnamed && len(args) == 2 && pki.Role(args[0]) == pki.Admin {
 		return fmt.Errorf("%q may still have access: that name is now revoked, but every admin's file from v0.5.0 or older is named %q; "+
 			"run `placewell revoke FILE` on a copy of the file, or give the other admins new files and run `placewell revoke admin %[2]s`",
 			args[1], enrol.FirstOperator)
+	}
+	if len(revoked.Unseen) > 0 {
+		return fmt.Errorf("no %s named %q has ever reached these managers, so check the spelling; that name is revoked all the same", args[0], args[1])
 	}
 	fmt.Fprintln(out, "revoked:", printable(strings.Join(args, " ")))
 	return nil

@@ -68,7 +68,7 @@ To undo a rollback, name the version that it left. That restores its settings to
 func announceRollback(out io.Writer, r admin.Rollout, d admin.Deploy, before []admin.Rollout) {
 	if r.ID != d.ID {
 		fmt.Fprintf(out, "nothing new to do: version %d is that rollback, asked for by %s at %s; to go further back, name a version\n",
-			r.Version, printable(cmp.Or(r.By, "someone")), r.Requested.Local().Format(time.TimeOnly))
+			r.Version, printable(cmp.Or(r.Author(), "someone")), r.Requested.Local().Format(time.TimeOnly))
 	}
 	fmt.Fprintf(out, "version %d restores the build of version %d: binary %.12s, commit %s\n", r.Version, r.Restores, r.Binary, shortCommit(r.Commit))
 	fmt.Fprintln(out, "settings:", printable(cmp.Or(r.Settings, "no change")))

@@ -31,6 +31,8 @@ func chooseSettings(file string, none bool, before admin.Settings) (settings, er
 	switch {
 	case none:
 		return settings{before: before}, nil
+	case file == "" && admin.IsSealed(before.Text):
+		return settings{}, fmt.Errorf("the cluster's settings are %w", admin.ErrSealed)
 	case file == "":
 		return settings{text: before.Text, keep: true, before: before}, nil
 	case strings.ContainsAny(file, "\n=") && !exists(file):

@@ -18,7 +18,7 @@ func TestRestartedNodesRemindRestoredManagers(t *testing.T) {
 	r.backUp("managers", "managers")
 	second := r.newShard("second")
 	r.ok("shard", "add", addressesOf(second))
-	r.ok("revoke", "viewer", "mallory")
+	r.says(r.try("revoke", "viewer", "mallory"), "revoked all the same")
 	r.count(1, 2)
 	listsMallory := func(dir string) bool {
 		text, _ := os.ReadFile(filepath.Join(dir, "revoked.json")) // It may be absent.

@@ -33,6 +33,7 @@ type cluster struct {
 	*admin.Client
 	network    *simnet.Network // nil in real time
 	authority  *pki.Authority
+	former     *pki.Authority
 	nodeDialer *rpc.Dialer
 	lease      time.Duration
 	memory     int64
@@ -107,7 +108,7 @@ func (c *cluster) startManager(address string) {
 	dialer := c.dialer(pki.Manager)
 	config := manager.Config{
 		Dir: c.dirs[address], Listener: c.listen(address), Address: address, Managers: c.addresses,
-		Credential: dialer.Credential, Dialer: dialer, Authority: c.authority, Lease: c.lease, Logger: c.logger(address),
+		Credential: dialer.Credential, Dialer: dialer, Authority: c.authority, Former: c.former, Lease: c.lease, Logger: c.logger(address),
 	}
 	c.stops[address] = c.start(func(ctx context.Context) {
 		if err := manager.Run(ctx, config); err != nil {

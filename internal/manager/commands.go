@@ -22,14 +22,25 @@ const maxControls = 5000
 func (m *manager) acceptOperator() func(context.Context, rpc.Peer) rpc.Handler {
 	mux, older := m.commands((*leaderState).deploy), m.commands((*leaderState).deployForOlder)
 	return func(_ context.Context, peer rpc.Peer) rpc.Handler {
+		m.sightings.note(peer.Role, peer.Name)
+		serve := mux.Serve
 		if peer.Role == pki.Viewer {
-			return mux.Only(admin.ReadOnly, admin.ErrReadOnly)
+			serve = mux.Only(admin.ReadOnly, admin.ErrReadOnly)
+		} else if peer.Release < release.Current {
+			serve = older.Serve
 		}
-		if peer.Release < release.Current {
-			return older.Serve
+		return func(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
+			return serve(context.WithValue(ctx, operatorKey{}, peer.Name), op, request, reply)
 		}
-		return mux.Serve
 	}
+}
+
+type operatorKey struct{}
+
+// operatorOf returns the name in the credential that gave a command.
+func operatorOf(ctx context.Context) string {
+	name, _ := ctx.Value(operatorKey{}).(string)
+	return name
 }
 
 // deployForOlder answers an older command, which drops what it does not know of a newer program's description.

@@ -47,6 +47,9 @@ func (r *leaderState) deploy(ctx context.Context, d admin.Deploy) (admin.Rollout
 		ID: d.ID, Rollback: d.Rollback, AllowBreaking: d.AllowBreaking, KeepSettings: d.KeepSettings && !d.Rollback, Patience: d.Patience,
 		JudgeFor: max(cmp.Or(d.JudgeFor, judge.DefaultWatch), 0), Exempt: d.Exempt, Urgent: d.Urgent, Note: rollout.Note{By: d.By, Message: d.Message},
 	}
+	if r.upgraded() {
+		request.Note.Credential = operatorOf(ctx)
+	}
 	if d.Rollback {
 		return r.rollBack(ctx, request, d)
 	}
@@ -235,7 +238,7 @@ func (r *leaderState) history() []admin.Rollout {
 		}
 		history[i] = admin.Rollout{
 			ID: each.ID, Version: each.Version, Binary: each.Build.Binary, Rollback: each.Rollback,
-			Commit: each.Build.Commit, By: each.Note.By, Message: each.Note.Message, Settings: each.Note.Settings,
+			Commit: each.Build.Commit, By: each.Note.By, Credential: each.Note.Credential, Message: each.Note.Message, Settings: each.Note.Settings,
 			SettingsPending: settingsPending(each), Verdict: each.Verdict, Evidence: each.Evidence, Undone: each.Undone,
 			State: each.Phase.String(), Reason: each.Reason, MaxHoldMS: each.MaxHold.Seconds() * 1000,
 			Requested: each.Requested, Started: each.Started, Cut: each.Cut, Ended: each.Ended,

@@ -124,6 +124,9 @@ func (r *leaderState) load() error {
 	r.driver = rollout.NewDriver(clock.Now(), state, slices.Collect(maps.Keys(holders)))
 	// A standby puts off the start of the window, so it is no longer than that.
 	r.driver.RollbackWindow, r.driver.Standby = r.RollbackWindow, min(r.Standby, cmp.Or(r.RollbackWindow, r.Standby))
+	if err := r.unseal(releases); err != nil {
+		return err
+	}
 	r.releases, r.plans, r.placers = releases, plans, map[control.Version]*placer{}
 	r.controls.Store(&controls)
 	r.roster, r.inventory, r.stores = newRoster(r, holders), newCensus(r, listings), newStores(r, shards)
@@ -201,7 +204,7 @@ func (r *leaderState) state() *rollout.State {
 func (r *leaderState) advance(next *rollout.State, added *control.Release) error {
 	writes := []records.Write{rolloutsKey.Set(next)}
 	if added != nil {
-		writes = append(writes, releaseKeys.Key(added.Version).Set(added))
+		writes = append(writes, r.storeRelease(added.Version, added))
 	}
 	kept := map[control.Version]*control.Release{}
 	r.mu.Lock()

@@ -67,8 +67,8 @@ type Config struct {
 	Managers   []string
 	Credential *pki.Credential
 	Dialer     *rpc.Dialer
-	// Authority proves revocations.
-	Authority *pki.Authority
+	// Authority proves revocations and seals settings. Former, if set, opens those of a backup that it sealed.
+	Authority, Former *pki.Authority
 	// Register, if set, adds other services to the manager's server.
 	Register func(*rpc.Server)
 	// Lease replaces lease.DefaultLength. Only a cluster's first leader reads it.
@@ -92,6 +92,7 @@ type manager struct {
 	blobs      *blob.Store
 	blocklist  *enrol.Blocklist
 	directory  *directory
+	sightings  sightings
 	tunnels    tunnel.Server
 	countdowns countdownBatcher
 	// resigned is when watchPaths last gave up the lead.

@@ -48,6 +48,9 @@ type placer struct {
 	planner  *planner.Planner
 	revision uint64
 	logged   time.Time
+	// loggedState is what the next leader would begin from, and withheld says that the nodes lack a later plan.
+	loggedState *planner.State
+	withheld    bool
 	// lastState is what a planner that panics begins again from, at pausedUntil.
 	lastState   *planner.State
 	pausedUntil time.Time
@@ -117,6 +120,7 @@ func (r *leaderState) startPlacer(release *control.Release, blue *placer) *place
 			p.assumeExpected(rollouts)
 		}
 		p.lastState = p.planner.State()
+		p.loggedState = p.lastState
 		p.mu.Unlock()
 		repeat(ctx, &r.changed, p.step)
 		p.ask(func(plan *planner.Planner) { r.oldMoves.Add(plan.Summary().Starts.Move) })
@@ -227,11 +231,15 @@ func (p *placer) step() time.Duration {
 	for _, note := range notes {
 		r.Logger.Info("placement", "version", p.release.Version, "decision", note)
 	}
-	// A decision is logged before nodes act on it. If the log refuses, as when its
-	// disk is full, repairs must go on all the same.
+	// A decision is logged before nodes act on it. If the log refuses, as when its disk is full, repairs go
+	// on all the same, unless they start a limited copy: the next leader would not count that one.
 	if state != nil && p.log(state) == nil {
-		p.revision, p.logged = revision, time.Now()
+		p.revision, p.logged, p.loggedState = revision, time.Now(), state
+	} else if state != nil && state.AddsLimitedCopy(p.loggedState) {
+		p.withheld = true
+		return stepEvery
 	}
+	changed, p.withheld = changed || p.withheld, false
 	last := p.placement.Swap(next)
 	if last == nil || changed || last.Ready != next.Ready {
 		r.changed.Ring()

@@ -1,10 +1,16 @@
 package manager
 
 import (
+	"context"
+	"log/slog"
 	"testing"
+	"time"
 
+	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/cluster/control"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/fleet"
+	"github.com/placewell/placewell/internal/manager/planner"
 	"github.com/placewell/placewell/internal/manager/rollout"
 )
 
@@ -24,6 +30,28 @@ func TestARolloutThatWaitsForRoomLetsTheServingVersionRegroup(t *testing.T) {
 		nodes := []fleet.Node{{Up: true, Status: &control.Status{Overloaded: c.overloaded}}}
 		if got := heldByRollout(state, c.version, nodes); got != c.want {
 			t.Errorf("%+v: it is %v", c, got)
+		}
+	}
+}
+
+func TestAPlanThatTheLogRefusedStartsNoLimitedCopy(t *testing.T) {
+	for limit, published := range map[int]bool{0: true, 1: false} {
+		refusing, cancel := context.WithCancel(t.Context())
+		cancel()
+		release := &control.Release{Version: 1, Program: control.Program{Modules: []control.Module{{Name: "a", MaxReplicas: limit}}}}
+		r := &leaderState{manager: new(manager), ctx: refusing, plans: map[control.Version]*planner.State{}}
+		r.Logger, r.fleet = slog.New(slog.DiscardHandler), fleet.New(time.Hour, nil, func() {})
+		r.driver = rollout.NewDriver(clock.Now(), &rollout.State{Lease: time.Hour, Serving: rollout.Running{Version: 1}}, nil)
+		r.controls.Store(new(admin.Controls))
+		machine := control.Machine{Name: "m", Incarnation: 1, Cores: 1, ModuleMemory: 1 << 30}
+		if err := r.fleet.Connect().Tell(&control.Status{Machine: machine}); err != nil {
+			t.Fatal(err)
+		}
+		p := &placer{leaderState: r, release: release, planner: planner.New(release, nil)}
+		p.loggedState = p.planner.State()
+		p.step()
+		if placement := p.placement.Load(); (placement != nil && len(placement.Plan.Slots) > 0) != published {
+			t.Errorf("with a limit of %d, the nodes are given %+v", limit, placement)
 		}
 	}
 }

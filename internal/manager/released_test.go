@@ -3,18 +3,23 @@ package manager_test
 import (
 	"io"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/testing/released"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 func TestWhatAReleaseStoredOpensWhole(t *testing.T) {
 	t.Parallel()
 	released.Test(t, writeManager, checkManager)
 }
+
+// authorityFile keeps the key of the settings with a directory. Up to v0.6.0 they needed none.
+const authorityFile = "authority.pem"
 
 // writeManager leaves one rollout in Pebble's files, and one only in the log.
 func writeManager(t *testing.T) (dir, addresses string) {
@@ -35,6 +40,7 @@ func writeManager(t *testing.T) (dir, addresses string) {
 	c.deploy("b2", build(3, "two"))
 	must(c.KeepApart(t.Context(), "m0", "m1", true))(t)
 	c.stops[address]()
+	c.ok(os.WriteFile(filepath.Join(c.dirs[address], authorityFile), c.authority.Encode(), 0o600))
 	return c.dirs[address], address + " " + shard[0]
 }
 
@@ -50,6 +56,9 @@ func checkManager(t *testing.T, dir, addresses string) {
 		return err == nil
 	})
 	c.addresses[0], c.dirs[address] = address, dir
+	if encoded, err := os.ReadFile(filepath.Join(dir, authorityFile)); err == nil {
+		c.former = must(pki.DecodeAuthority(encoded))(t)
+	}
 	c.startManager(address)
 	history := must(c.History(t.Context()))(t)
 	c.equal(len(history), 2)

@@ -74,6 +74,9 @@ func (v *revoker) run() {
 				v.Logger.Warn("cannot log the revocations", "cause", err)
 			}
 		}
+		if err := v.logSightings(); err != nil && v.ctx.Err() == nil {
+			v.Logger.Warn("cannot log the names in use", "cause", err)
+		}
 		sleep.For(v.ctx, spreadEvery)
 	}
 }
@@ -158,5 +161,6 @@ func (r *leaderState) revoke(ctx context.Context, subjects []pki.Subject) (admin
 	if err := r.revoker.log(subjects...); err != nil {
 		return admin.Revoked{}, err
 	}
-	return admin.Revoked{Missed: r.revoker.spread(ctx), Unnamed: enrol.HasUnnamedAdmins(r.Credential)}, nil
+	unseen, err := r.unseen(subjects)
+	return admin.Revoked{Missed: r.revoker.spread(ctx), Unnamed: enrol.HasUnnamedAdmins(r.Credential), Unseen: unseen}, err
 }

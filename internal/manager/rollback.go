@@ -134,6 +134,10 @@ func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, withS
 		return a, fmt.Errorf("the build of version %d serves now; `placewell abort` drops a rollback that is leaving it", request.Target)
 	}
 
+	if admin.IsSealed(serving.Config) && !withSettings {
+		return a, fmt.Errorf("the serving settings are %w", admin.ErrSealed)
+	}
+
 	a = aimed{request: request, release: *earlier}
 	var kept []string
 	if !withSettings && earlier.Binary != serving.Binary {

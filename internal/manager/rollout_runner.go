@@ -117,7 +117,7 @@ func (c *rolloutRunner) observe() rollout.Facts {
 		facts.Blue.Waiting = cmp.Or(facts.Blue.Waiting, c.stores.doubt(state, blue.release.Program.Tables))
 	}
 	facts.MaxHold, c.assigned.checkers = c.maxHold, nil
-	refusal := newest.release.Program.CheckLibrary()
+	refusal := checkRunnable(newest.release)
 	switch placement := newest.placement.Load(); {
 	case refusal != nil && facts.Version != state.Serving.Version:
 		facts.Failed = refusal.Error()

@@ -41,7 +41,7 @@ func (r *leaderState) keepSettings() error {
 	if bytes.Equal(release.Config, own.Config) {
 		return nil
 	}
-	if err := r.commit(releaseKeys.Key(next.Build.Origin).Set(&release)); err != nil {
+	if err := r.commit(r.storeRelease(next.Build.Origin, &release)); err != nil {
 		return err
 	}
 	r.mu.Lock()

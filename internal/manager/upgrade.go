@@ -49,7 +49,7 @@ func (r *leaderState) requireUpgraded(what string) error {
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
 	// Every leader reads the rollouts, so an earlier one that starts from a copy of this state stops there.
-	writes := []records.Write{upgradedKey.Set(true), rolloutsKey.Set(r.state())}
+	writes := append(r.sealAll(), upgradedKey.Set(true), rolloutsKey.Set(r.state()))
 	undated, err := r.mayHaveHadV05()
 	if err != nil {
 		return err

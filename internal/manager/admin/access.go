@@ -19,6 +19,8 @@ type Revoked struct {
 	Missed []string
 	// Unnamed says that admins' files may be valid which no name but enrol.FirstOperator revokes.
 	Unnamed bool `cbor:",omitempty"`
+	// Unseen lists the names that no credential is known to have used. They are revoked all the same.
+	Unseen []pki.Subject `cbor:",omitempty"`
 }
 
 // Revoke ends the access of the subjects, on open connections too.

@@ -41,7 +41,7 @@ type manifest struct {
 var ErrBadBackup = errors.New("not a whole backup of the managers")
 
 // Backup writes the managers' state and binaries, while they serve. It holds the
-// program's configuration, secrets included, but no credential and no shared data.
+// program's configuration, encrypted under the managers' credential, but no credential and no shared data.
 func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 	return c.backUp(ctx, w, source{
 		state:    func(w io.Writer) error { return c.group(pki.Manager, c.known()).Backup(ctx, w) },

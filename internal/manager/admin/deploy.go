@@ -174,3 +174,11 @@ func (c *Client) await(ctx context.Context, r Rollout, progress func(Rollout)) (
 		}
 	}
 }
+
+// Author says who asked for a rollout: the credential's name, and then whom its holder named.
+func (r Rollout) Author() string {
+	if r.Credential == "" || r.By == "" {
+		return cmp.Or(r.Credential, r.By)
+	}
+	return r.Credential + " for " + r.By
+}

@@ -1,7 +1,9 @@
 package admin
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"reflect"
@@ -31,6 +33,16 @@ type Settings struct {
 func (c *Client) Settings(ctx context.Context) (Settings, error) {
 	return call(ctx, c, OpSettings, struct{}{})
 }
+
+// SealedPrefix begins settings that are encrypted. No file of settings can begin with it.
+const SealedPrefix = "sealed settings\n"
+
+// IsSealed reports whether settings are still encrypted. The managers give them so only if they lack the key.
+func IsSealed(text []byte) bool { return bytes.HasPrefix(text, []byte(SealedPrefix)) }
+
+// ErrSealed is the reason for refusing to run such settings.
+var ErrSealed = errors.New("encrypted under another manager.json than these managers have; " +
+	"restart them with --former-credential naming that file, or deploy with --config")
 
 // ChangedSettings names the settings that differ between two files. Listed has the names that their programs give.
 func ChangedSettings(before, after []byte, listed ...string) string {

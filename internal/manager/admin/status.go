@@ -174,6 +174,8 @@ type Rollout struct {
 	// Restores is the version that first ran the build which a rollback restores.
 	Restores uint64 `json:"restores,omitempty"`
 	Commit   string `json:"commit,omitempty"`
+	// Credential is the name in the certificate that asked for it, or empty if the runtime did.
+	Credential string `json:"credential,omitempty"`
 	// By is who asked for it, by their own account.
 	By      string `json:"by,omitempty"`
 	Message string `json:"message,omitempty"`

@@ -214,3 +214,15 @@ func (p *Planner) expectEarlier() {
 	}
 	p.restoredCopies = nil
 }
+
+// AddsLimitedCopy reports whether s has a machine run a module with a replica limit that it did not have in before.
+func (s *State) AddsLimitedCopy(before *State) bool {
+	for name, copies := range s.Copies {
+		for _, module := range copies.Held {
+			if !slices.Contains(before.Copies[name].Held, module) || s.Modules[module].Incarnation != before.Modules[module].Incarnation {
+				return true
+			}
+		}
+	}
+	return false
+}

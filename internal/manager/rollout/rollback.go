@@ -16,6 +16,8 @@ const openMargin = 3 * time.Second
 type Note struct {
 	// By is who asked for it, by their own account.
 	By, Message string `cbor:",omitempty"`
+	// Credential is the name in the certificate that asked for it, or empty if the runtime did.
+	Credential string `cbor:",omitempty"`
 	// Settings names the settings that it changes, and never holds their values.
 	Settings string `cbor:",omitempty"`
 }

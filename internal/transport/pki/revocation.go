@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"math"
+	"strings"
 	"sync"
 )
 
@@ -33,6 +34,12 @@ func Numbered(serial string) Subject { return Subject("certificate " + serial) }
 func TokenSubject(token string) Subject {
 	sum := sha256.Sum256([]byte(token))
 	return Subject(fmt.Sprintf("token %x", sum[:12]))
+}
+
+// IsName reports whether Named made the subject.
+func (s Subject) IsName() bool {
+	kind, _, _ := strings.Cut(string(s), " ")
+	return kind != "certificate" && kind != "token"
 }
 
 // Revocations counts how often each subject has been revoked. A value never changes, and nil is the empty list.
