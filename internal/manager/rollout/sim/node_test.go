@@ -177,7 +177,7 @@ func (n *node) tell() {
 		}
 		drained := idle && n.holder.Rights().Closed(v, n.clock())
 		asleep := v == n.holder.Rights().Standby
-		status.Versions = append(status.Versions, control.VersionStatus{Version: v, Drained: drained, Asleep: asleep})
+		status.Versions = append(status.Versions, control.VersionStatus{Version: v, Drained: drained, Quiet: drained, Asleep: asleep})
 	}
 	n.send(n.host, l.host, func() { l.hear(status) })
 }
