@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/placewell/placewell/client"
@@ -135,21 +136,47 @@ func TestAnAnswerIsUnknownAfterAShardIsReset(t *testing.T) {
 	})
 }
 
+func startDatabase(t *testing.T) *localpg.Server {
+	server, err := localpg.New("shared_buffers = 16MB")
+	if errors.Is(err, localpg.ErrNotInstalled) && os.Getenv("CI") != "true" {
+		t.Skip(err)
+	}
+	must.Pass(t, err)
+	t.Cleanup(func() { must.Pass(t, server.Close()) })
+	return server
+}
+
+// resume runs the command that the status names for a shard which has stopped.
+func (c cluster) resume() {
+	must.Eventually(c.t, "the status names the command", func() bool {
+		return strings.Contains(c.status().Store.Fault, "`placewell shard resume --accept-data-loss`")
+	})
+	c.ok("shard", "resume", "--accept-data-loss")
+}
+
+// The only server has lost what it knew, as when its whole machine goes back to a snapshot.
+func TestTheManagersNoticeADatabaseThatWentBackWithItsServer(t *testing.T) {
+	t.Parallel()
+	database := startDatabase(t)
+	c := start(t, local.Options{Postgres: []string{database.URL(database.Address)}, PostgresNoFailover: true, Lease: shortLease})
+	server := c.Shards[0][0]
+	older := must.Have(database.NewCopy())(t)
+	t.Cleanup(func() { must.Pass(t, older.Close()) })
+	c.ok("shard", "resume", "--accept-data-loss") // The leader looks at the shard until the new version serves.
+	server.Kill()
+	must.Pass(t, os.Remove(filepath.Join(server.Dir, "shard", "database-start")))
+	server.AddFlags("--postgres", older.URL(older.Address))
+	must.Pass(t, server.Start())
+	c.resume()
+}
+
 func TestAnAnswerIsUnknownAfterAPostgresShardIsRestored(t *testing.T) {
 	t.Parallel()
-	needDatabase := func() *localpg.Server {
-		server, err := localpg.New("shared_buffers = 16MB")
-		if errors.Is(err, localpg.ErrNotInstalled) && os.Getenv("CI") != "true" {
-			t.Skip(err)
-		}
-		must.Pass(t, err)
-		t.Cleanup(func() { must.Pass(t, server.Close()) })
-		return server
-	}
-	kept, restored := needDatabase(), needDatabase()
+	kept, restored := startDatabase(t), startDatabase(t)
 	c := start(t, local.Options{Postgres: []string{kept.URL(kept.Address), restored.URL(restored.Address)}, PostgresNoFailover: true})
 	must.Pass(t, restored.Exec("CREATE TABLE dump AS TABLE placewell_rows"))
 	checkLoss(t, c, func() {
 		must.Pass(t, restored.Exec("DELETE FROM placewell_rows; INSERT INTO placewell_rows TABLE dump"))
+		c.resume()
 	})
 }

@@ -1,5 +1,7 @@
 # Answers whose writes may have been lost
 
+**Superseded** by [generations](generations.md). The shards no longer tell each other of losses.
+
 **Problem.** An outside check of v0.5.0 made 20 keyed writes to two shards and ran `recover --accept-data-loss` on one. Eleven retries were told
 `done` for a record that was empty, because their keys were on the other shard. `shard reset` and a restored PostgreSQL database did the same.
 The three `TestAnAnswerIsUnknownAfter…` tests in `e2e` show it on real processes.

@@ -8,11 +8,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/placewell/placewell/internal/base/durable"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
 )
 
@@ -135,7 +139,7 @@ func restoreCommand() *cobra.Command {
 			return err
 		}
 		defer store.Close()
-		if err := store.Restore(ctx, file); err != nil {
+		if err := o.RestoreStore(ctx, store, file); err != nil {
 			return err
 		}
 		return o.reportStore(ctx, "the store is restored")
@@ -156,6 +160,28 @@ func (o operator) reportStore(ctx context.Context, done string) error {
 		return errors.New(health.Unreadable)
 	case health.Problem() != "":
 		fmt.Fprintln(o.out, "but", printable(health.Problem()))
+	default:
+		return o.awaitRestart(ctx)
 	}
 	return nil
+}
+
+// restartWithin is how long a command waits for the version that follows it.
+const restartWithin = 30 * time.Second
+
+// awaitRestart returns once the build serves again, unless it has no machine to serve on, or is slow to start.
+func (o operator) awaitRestart(ctx context.Context) error {
+	for end := time.Now().Add(restartWithin); sleep.For(ctx, 100*time.Millisecond); {
+		status, err := o.Status(ctx)
+		if err != nil || status.Serving != 0 || len(status.Rollouts) == 0 {
+			return err
+		}
+		starting := slices.ContainsFunc(status.Rollouts, func(r admin.Rollout) bool { return r.Ended.IsZero() })
+		staffed := slices.ContainsFunc(status.Machines, func(m admin.Machine) bool { return m.State == "up" })
+		if !starting || !staffed || time.Now().After(end) {
+			fmt.Fprintln(o.out, "requests are refused until the build has been deployed again; see `placewell status`")
+			return nil
+		}
+	}
+	return ctx.Err()
 }

@@ -20,7 +20,7 @@ import (
 
 func shardCommand() *cobra.Command {
 	shard := &cobra.Command{Use: "shard", Short: "Add a store shard, find a key's, or go on after a loss"}
-	shard.AddCommand(formCommand(), forgetCommand(), resetCommand(), operate(&cobra.Command{
+	shard.AddCommand(formCommand(), forgetCommand(), resetCommand(), resumeCommand(), operate(&cobra.Command{
 		Use:   "add ADDRESS,...",
 		Short: "Make running, empty store servers a shard, and wait until it has its share of the data",
 		Long: `Make running, empty store servers a shard, and wait until it has its share of the data.
@@ -99,7 +99,28 @@ request is told "unknown". To avoid that, use "restore store" instead.`,
 		if len(names) == 0 {
 			return o.report(err, "no shard has lost records, so nothing was changed")
 		}
-		return o.report(err, "serving again, without what was lost: "+strings.Join(names, ", "))
+		if err != nil {
+			return err
+		}
+		return o.reportStore(ctx, "serving again, without what was lost: "+strings.Join(names, ", "))
+	})
+}
+
+func resumeCommand() *cobra.Command {
+	return losing(&cobra.Command{
+		Use:   "resume --accept-data-loss",
+		Short: "Let shards serve again whose PostgreSQL database was restored",
+		Long: `Let shards serve again whose PostgreSQL database was restored.
+
+Run it after every restore of a shard's database, once all the rows are in place.
+It begins a new generation of the store: the build is deployed again, and the retry
+of an earlier request is told "unknown", or runs again if its key was lost too.`,
+		Args: cobra.NoArgs,
+	}, "the writes that the rows lack would be given up, and retries whose keys are lost would run again", func(ctx context.Context, o operator) error {
+		if err := patiently(ctx, func(ctx context.Context) error { return o.BeginGeneration(ctx, admin.Resumed) }); err != nil {
+			return err
+		}
+		return o.reportStore(ctx, "the store is in a new generation")
 	})
 }
 
@@ -200,32 +221,15 @@ others again, empty, at their old addresses. The group goes on from the best dis
 that is left. If the lost replicas can come back with their disks, start them
 instead, and nothing is lost.
 
-The managers may have forgotten a rollout. So they deploy the last build that they
-know again, under a number above any before, and service returns with that cut.`,
+The managers may have forgotten a rollout, and the program may remember writes that a
+shard has lost. So the last build is deployed again, under a number above any before,
+and service returns with that cut.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	return losing(cmd, "writes that only the dead replicas held would be lost, and those must never return", func(ctx context.Context, o operator) error {
-		// A shard's recovery may first have to outwait the clients of a recent move.
-		patience := admin.DefaultPatience + 2*kv.RetryTimeout
-		waiting, cancel := context.WithTimeoutCause(ctx, patience, fmt.Errorf("still waiting after %v", patience))
-		defer cancel()
-		if err := o.Recover(waiting, o.args); err != nil {
+		if err := patiently(ctx, func(ctx context.Context) error { return o.Recover(ctx, o.args) }); err != nil {
 			return err
 		}
-		o.awaitLosses(ctx)
 		return o.reportStore(ctx, "the group has a leader again")
 	})
-}
-
-// awaitLosses gives a recovered shard time to stop the others from replaying their answers.
-// It goes on by itself if one is down, and reportStore then names that one.
-func (o operator) awaitLosses(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
-	defer cancel()
-	if store, err := o.store(ctx); err == nil {
-		defer store.Close()
-		if !store.AwaitLosses(ctx) {
-			fmt.Fprintln(o.out, "a recovered shard serves only once every other shard has heard of its loss; until then those may replay answers")
-		}
-	}
 }

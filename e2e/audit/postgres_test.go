@@ -28,8 +28,6 @@ func startDatabase(t *testing.T) *localpg.Server {
 
 // The rows of one shard of two go back while everything runs. One machine has the lost records in
 // its cache, as in TestRecoverShardBehindACache, and the other shard has answers that vouch for them.
-// No request gives the shard a reason
-// to notice before those answers are asked for again.
 func TestPostgresRowsArePutBack(t *testing.T) {
 	t.Parallel()
 	for name, tables := range map[string][]string{"rows": {"placewell_rows"}, "rows and head": {"placewell_shard", "placewell_rows"}} {
@@ -55,7 +53,9 @@ func TestPostgresRowsArePutBack(t *testing.T) {
 			}
 			r.outage("put the rows back", func() {
 				must.Pass(t, restored.Exec(restoring))
-				loss.Struck, loss.Mended = wire.Now(), wire.Now()
+				loss.Struck = wire.Now()
+				r.do("shard", "resume", "--accept-data-loss")
+				loss.Mended = wire.Now()
 				r.With(func(h *History) { h.Losses = append(h.Losses, loss) })
 				for _, request := range keyed {
 					r.Send(request, retry, r.Gateway())

@@ -293,11 +293,7 @@ func (s *stores) health(topology *kv.Topology) (h admin.StoreHealth) {
 	}
 	state := s.leaderState.state()
 	h.Fault, h.Silence, h.Reading = topology.Fault(), topology.Silence(), inDispute(topology, state)
-	for i, in := range topology.Shards {
-		if in.Withheld {
-			h.Withheld = append(h.Withheld, i)
-		}
-	}
+	h.Stopped = topology.Stopped()
 	err := state.Data.CheckReads(state.Serving.Build.Tables)
 	if err != nil && !h.Reading && state.Active().Phase != rollout.Starting {
 		h.Unreadable = fmt.Sprintf("the managers' latest build does not match the store: %v, or the build that wrote those records", err)

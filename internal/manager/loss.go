@@ -3,13 +3,9 @@ package manager
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"slices"
-	"time"
 
-	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/store/kv"
 )
@@ -47,81 +43,45 @@ func forgetting(shards *kv.Map) []records.Write {
 	return []records.Write{storesKey.Delete(), forgottenKey.Set(shards.Epoch)}
 }
 
-// reset has each damaged shard serve again, without the records that it has lost.
+// reset has each damaged shard serve again in a new generation, without the records that it has lost.
 // It goes oldest first, since mending a giver can show that a taker lacks slots.
-func (s *stores) reset(ctx context.Context) (names []string, err error) {
+func (s *stores) reset(ctx context.Context) (names []string, _ error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
 	defer s.work.Ring()
-	if s.unwitnessed() {
-		return nil, outcome.Refused(awaitingWitnesses)
-	}
+	var generation kv.Generation
 	for i := 0; ; i++ {
-		topology, err := s.rediscover(ctx)
+		topology, err := s.discoverAll(ctx)
 		if err != nil || i >= len(topology.Shards) {
 			return names, err
-		}
-		if silence := topology.Silence(); silence != "" {
-			return nil, outcome.Refused("every shard must answer, and %s", silence)
 		}
 		if !topology.Shards[i].Held && !slices.Contains(topology.Damaged(), i) {
 			continue
 		}
-		// The other shards must stop replaying answers before this one serves without their writes.
-		loss := kv.Loss{Shard: i, ID: rand.Uint64() | 1}
-		for to, other := range topology.Shards {
-			if other.Answered() {
-				if err := s.client.ReportLoss(ctx, to, loss); err != nil {
-					return nil, err
-				}
-			}
-		}
-		var kept []kv.Span
-		for _, giver := range topology.Shards[:i] {
-			kept = append(kept, giver.Keeps...)
-		}
-		if topology.Shards[i].Empty {
-			if err := s.client.Hold(ctx, i); err != nil {
+		if generation.Number == 0 {
+			if generation, err = s.beginGeneration(ctx, topology, admin.Reset); err != nil {
 				return nil, err
 			}
 		}
-		if err := s.client.Claim(ctx, i, kept...); err != nil {
+		if err := s.resetShard(ctx, topology, i, generation); err != nil {
 			return nil, err
 		}
 		names = append(names, topology.Name(i))
 	}
 }
 
-// prepareRecovery returns once the shard with a given server may go back in time. In
-// a move it could then own slots again that the newest shard has been granted, and
-// clients ask the giver first. So they are told that the move is over: they ask only
-// the newest shard, and wait for the slots that have yet to reach it.
-func (s *stores) prepareRecovery(ctx context.Context, server string) error {
-	safe, err := s.endMove(ctx, server)
-	if err == nil && !sleep.For(ctx, time.Until(safe)) {
-		return fmt.Errorf("clients may follow the map of an earlier move for %v more", time.Until(safe).Round(time.Second))
+func (s *stores) resetShard(ctx context.Context, topology *kv.Topology, shard int, generation kv.Generation) error {
+	if topology.Shards[shard].Empty {
+		if err := s.client.Hold(ctx, shard); err != nil {
+			return err
+		}
+		if err := s.client.Begin(ctx, generation, []int{shard}, func(int) bool { return true }); err != nil {
+			return err
+		}
 	}
-	return err
-}
-
-// endMove returns the time after which no client asks a giver first. A node that has
-// not heard of the map by the end of its lease serves nothing, and an operation that
-// began before then is given up after kv.RetryTimeout.
-func (s *stores) endMove(ctx context.Context, server string) (safe time.Time, err error) {
-	s.editing.Lock()
-	defer s.editing.Unlock()
-	topology, err := s.rediscover(ctx)
-	if err != nil {
-		return safe, err
+	var kept []kv.Span
+	for _, giver := range topology.Shards[:shard] {
+		kept = append(kept, giver.Keeps...)
 	}
-	switch last := len(topology.Shards) - 1; {
-	case last < 1 || slices.Contains(topology.Map.Shards[last], server):
-		return safe, nil
-	case !topology.Map.Moving || topology.Shards[last].Empty:
-	case !topology.Shards[last].Answered():
-		return safe, outcome.Refused("records are moving to %s, which does not answer; start or recover that one first", topology.Name(last))
-	default:
-		err = s.replace(topology.Map.Settled(), false)
-	}
-	return s.moved.Add(s.leaderState.state().Lease + kv.RetryTimeout), err
+	return s.client.Claim(ctx, shard, kept...)
 }

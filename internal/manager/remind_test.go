@@ -60,7 +60,7 @@ func TestRestoredManagersLearnALaterMapFromARestartedNode(t *testing.T) {
 		"the first was reset":             {reset, false, 2},
 		"the operator went on without it": {reset, true, 1},
 		"the store was restored": {func(c *cluster, backup *bytes.Buffer) {
-			c.ok(c.storeClient().Restore(c.Context(), bytes.NewReader(backup.Bytes())))
+			c.ok(c.RestoreStore(c.Context(), c.storeClient(), bytes.NewReader(backup.Bytes())))
 		}, false, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -175,7 +175,7 @@ func TestASilentShardIsNotTakenForAnEmptyOne(t *testing.T) {
 		stopFirst = c.startStore(first)
 		restore(false)
 		c.ok(c.AwaitShards(t.Context()))
-		c.ok(c.storeClient().Restore(t.Context(), bytes.NewReader(backup.Bytes())))
+		c.ok(c.RestoreStore(t.Context(), c.storeClient(), bytes.NewReader(backup.Bytes())))
 		stopFirst()
 
 		c.remind(control.Memory{Stores: later})

@@ -36,17 +36,17 @@ type stores struct {
 	// editing is held from reading the map until its successor is logged. It is
 	// never taken with leaderState.deciding held.
 	editing lock
-	// moved is the latest time at which the map may have been a moving one. Editing guards it.
-	moved   time.Time
 	began   time.Time    // when this manager began to lead
 	notices shardNotices // only watch uses it
+	// seen has the mark that each shard last showed to watch.
+	seen map[kv.ShardID]kv.Mark
 	// remembered is the latest map that a node has on its disk, and doubted the last that was not taken.
 	// Postponed is the last that could not be judged, because a shard was silent.
 	remembered, doubted, postponed atomic.Pointer[kv.Map]
 }
 
 func newStores(r *leaderState, shards *kv.Map) *stores {
-	s := &stores{leaderState: r, editing: newLock(), moved: time.Now(), began: time.Now()}
+	s := &stores{leaderState: r, editing: newLock(), began: time.Now(), seen: map[kv.ShardID]kv.Mark{}}
 	s.shards.Store(shards)
 	s.client = kv.NewClient(r.Dialer, rand.Uint64())
 	s.client.SetMap(shards)
@@ -150,6 +150,8 @@ func (s *stores) add(ctx context.Context, servers []string) (*kv.Map, error) {
 	}
 	has := topology.Map != nil && slices.ContainsFunc(topology.Map.Shards, func(shard []string) bool { return kv.SameServers(shard, servers) })
 	switch {
+	case has && topology.Map.Moving && topology.Stopped() != nil && topology.Outdated() == "":
+		return topology.Map, nil // The move goes on once the shard is resumed.
 	case topology.Fault() != "":
 		return nil, errors.New(topology.Fault())
 	case has && topology.Map.Moving:
@@ -262,9 +264,7 @@ func (s *stores) replace(next *kv.Map, fresh bool) error {
 	}
 	// The client learns first, so that no floor can miss a shard that nodes use.
 	s.client.SetMap(next)
-	if old := s.shards.Swap(next); old == nil || old.Moving || len(old.Shards) != len(next.Shards) {
-		s.moved = time.Now()
-	}
+	s.shards.Store(next)
 	s.work.Ring()
 	s.leaderState.changed.Ring()
 	return nil

@@ -99,21 +99,30 @@ func (s *stores) watch(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, tellFor)
 	defer cancel()
 	for i, in := range topology.Shards {
-		if !in.Answered() || in.Held {
+		if in.Empty || in.Held {
+			delete(s.seen, topology.Map.ID(i))
+		}
+		if !in.Answered() || in.Held || in.Stopped {
 			continue
 		}
 		want := kv.Settings{Index: i, Floor: floor}
 		// A moving map is first given out by install, which keeps to an order.
-		mayHave := !topology.Map.Moving || len(in.Settings.Map.Shards) == len(topology.Map.Shards)
-		if mayHave && in.Unconfirmed || !topology.Map.Moving && topology.Map.Newer(in.Settings.Map.Epoch) {
+		if !topology.Map.Moving && topology.Map.Newer(in.Settings.Map.Epoch) {
 			want.Map = topology.Map
 		}
 		if in.Settings.Format < kv.RowFormat && s.allUpgraded(ctx, slices.Concat(topology.Map.Shards[i], in.Members)) {
 			want.Format = kv.RowFormat
 		}
-		if want.Map != nil || want.Format != 0 || in.Settings.Floor < floor {
-			err = errors.Join(err, s.client.Configure(ctx, want))
+		if seen := s.seen[topology.Map.ID(i)]; seen.Clock != in.Mark.Clock || seen.Generation > in.Mark.Generation || seen.Time > in.Mark.Time {
+			want.Seen = seen // The rows may have gone back, which only the shard can tell from a restart.
 		}
+		if want != (kv.Settings{Index: i, Floor: floor}) || in.Settings.Floor < floor {
+			if failure := s.client.Configure(ctx, want); failure != nil {
+				err = errors.Join(err, failure)
+				continue
+			}
+		}
+		s.seen[topology.Map.ID(i)] = in.Mark
 	}
 	return err
 }

@@ -150,7 +150,6 @@ func TestARestoreNumbersByTheDate(t *testing.T) {
 	})
 }
 
-// Preparing a recovery just after a move waits out a lease, which here is longer than the test's patience.
 func TestARefusedRecoverChangesNothing(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startCluster(t, 1, 0, 2*patience)
@@ -159,5 +158,6 @@ func TestARefusedRecoverChangesNothing(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), patience)
 		defer cancel()
 		c.mentions(c.Recover(ctx, []string{first}), "is not dead")
+		c.equal(c.storeClient().Inspect(ctx, []string{first}).Settings.Generation, uint64(0))
 	})
 }

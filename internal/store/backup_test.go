@@ -72,7 +72,7 @@ func restored(t *testing.T, backup []byte) kv.Store {
 	t.Helper()
 	c := newCluster(t)
 	c.addShard(1, "")
-	must.Pass(t, c.client(pki.Admin).Restore(t.Context(), bytes.NewReader(backup)))
+	must.Pass(t, c.client(pki.Admin).Restore(t.Context(), bytes.NewReader(backup), c.beginGeneration))
 	return c.store()
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/base/pace"
-	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store/engine"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/shard"
@@ -48,6 +47,8 @@ type job struct {
 	relay   bool  // its client listens for a follower's word
 	relayed bool  // a follower has been given its receipt
 	err     error // of its batch, or the job's own refusal
+	// whileStopped lets its change be made in a shard that has stopped.
+	whileStopped bool
 	// ended, if set, is called first. Then done, if set, is closed; otherwise
 	// call is answered and the job is used again.
 	ended func(*job)
@@ -117,13 +118,6 @@ func requestsOf(jobs []*job) []*kv.Request {
 	return requests
 }
 
-func latestEpoch(jobs []*job) (epoch uint64) {
-	for _, j := range jobs {
-		epoch = max(epoch, j.request.Epoch)
-	}
-	return epoch
-}
-
 // mayFit returns the first jobs, as far as their values could go into one batch. Reading
 // ahead for the others would fetch their records again for each batch that they wait for.
 func mayFit(jobs []*job) []*job {
@@ -159,7 +153,7 @@ func (s *server) runReads(ctx context.Context) {
 		case first := <-s.reads:
 			paceBatches(&bucket)
 			began, jobs := time.Now(), s.reads.take([]*job{first})
-			err := s.viewRecords(ctx, latestEpoch(jobs), requestsOf(jobs), func(v *shard.View) {
+			err := s.viewRecords(ctx, requestsOf(jobs), func(v *shard.View) {
 				for _, j := range jobs {
 					if j.err = checkShard(j.ctx, v, j.request.Epoch); j.err == nil {
 						j.answer = v.Get(&j.request)
@@ -218,6 +212,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	if batch.Settings().Map == nil {
 		present = 0 // So a new shard calls the roll, and its servers are connected before one must be answered in time.
 	}
+	wasStopped := batch.Stopped()
 	if !s.history.check(batch) {
 		txn.Abort()
 		cancel()
@@ -232,11 +227,11 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 			j.end(errGone)
 		case misdirected != nil:
 			j.end(misdirected)
+		case batch.Stopped() && !j.whileStopped:
+			j.end(errStopped)
 		case j.change != nil:
 			j.change(batch)
 			taken = append(taken, j)
-		case batch.Withheld():
-			j.end(errWithheld)
 		default:
 			if j.answer = batch.Swap(&j.request); j.answer.Guessed() {
 				guessed = append(guessed, j)
@@ -249,7 +244,10 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	changes, idle, err := batch.Finish()
 	s.guessed.Add(int64(len(guessed)))
 	endAll(guessed, refusal(err))
-	if err != nil || idle && len(taken) == 0 {
+	stopped := batch.Stopped()
+	s.reportStop(stopped)
+	// A stopped shard writes nothing, since an operator may still be loading its rows.
+	if err != nil || idle && len(taken) == 0 || wasStopped && stopped {
 		txn.Abort()
 		cancel()
 		if err == nil {
@@ -261,12 +259,12 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		return left, false
 	}
 	giving, mark, hasShard := batch.Giving(), batch.Mark(), batch.Settings().Map != nil
-	_, lossUntold := batch.UntoldLoss()
 	s.history.committing.Lock()
 	defer s.history.committing.Unlock()
 	commit(txn, changes, taken, func(relayed bool, err error) {
 		cancel()
-		if err == nil {
+		// The mark of a stopped shard would stop the right database too, if the server is pointed back at that.
+		if err == nil && !stopped {
 			s.hasShard.CompareAndSwap(false, hasShard)
 			s.history.present.Store(present)
 			if err = s.history.note(mark); err != nil {
@@ -281,9 +279,6 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		s.report(err)
 		if err == nil && giving {
 			s.wakeMover()
-		}
-		if err == nil && lossUntold {
-			sleep.Wake(s.lossUntold)
 		}
 	})
 	return left, batch.Backlog()

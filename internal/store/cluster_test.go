@@ -10,14 +10,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/metrics"
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/store"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/store/localpg"
@@ -39,9 +37,8 @@ type cluster struct {
 	dir       string
 	// failsOver is set by a test that promotes a standby. Other databases may run alone.
 	failsOver bool
-	// settled is the map that confirmLosses gives out.
-	settled    atomic.Pointer[kv.Map]
-	confirming sync.Once
+	// generations counts those that the test has begun.
+	generations atomic.Uint64
 	// detours gives the address at which clients that are made from now on reach a server, in place of its own.
 	detours map[string]string
 }
@@ -132,39 +129,34 @@ func (c *cluster) addShard(count int, database string) []*server {
 	servers, addresses := c.startServers(count, database)
 	must.Pass(c.t, c.manager.Probe(c.t.Context(), addresses))
 	next := must.Have(c.shards.Add(addresses))(c.t)
-	c.settled.Store(nil)
 	must.Pass(c.t, c.manager.Install(c.t.Context(), next))
 	c.shards = next.Settled()
+	c.manager.SetMap(c.shards)
 	for i := range c.shards.Shards {
 		must.Pass(c.t, c.manager.Configure(c.t.Context(), kv.Settings{Map: c.shards, Index: i}))
-	}
-	if c.settled.Store(c.shards); database != "" {
-		c.confirmLosses()
 	}
 	return servers
 }
 
-// confirmLosses gives the map from now on to each shard that has met a loss, as the manager does.
-func (c *cluster) confirmLosses() {
-	c.confirming.Do(func() {
-		client := c.client(pki.Manager)
-		confirm := func(m *kv.Map, shard int) {
-			ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second)
-			defer cancel()
-			if client.SetMap(m); client.Inspect(ctx, m.Shards[shard]).Unconfirmed {
-				_ = client.Configure(ctx, kv.Settings{Map: m, Index: shard}) // The next round tries again.
-			}
-		}
-		var running sync.WaitGroup
-		c.t.Cleanup(running.Wait)
-		running.Go(func() {
-			for sleep.For(c.t.Context(), 200*time.Millisecond) {
-				for shard, m := 0, c.settled.Load(); m != nil && shard < len(m.Shards); shard++ {
-					confirm(m, shard)
-				}
-			}
-		})
-	})
+// beginGeneration does what the manager does for `shard resume`.
+func (c *cluster) beginGeneration(ctx context.Context) error {
+	next := kv.Generation{Number: c.generations.Add(1), Map: c.manager.Map()}
+	var shards []int
+	for i := range next.Map.Shards {
+		shards = append(shards, i)
+	}
+	return c.manager.Begin(ctx, next, shards, func(int) bool { return true })
+}
+
+func (c *cluster) stopped(shard int) bool {
+	return c.manager.Inspect(c.t.Context(), c.manager.Map().Shards[shard]).Stopped
+}
+
+// resume requires the shard to stop, and has it serve again.
+func (c *cluster) resume(shard int) {
+	c.t.Helper()
+	must.Eventually(c.t, "the shard has stopped", func() bool { return c.stopped(shard) })
+	must.Pass(c.t, c.beginGeneration(c.t.Context()))
 }
 
 // serving returns the first of the servers that can serve.

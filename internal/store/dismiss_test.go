@@ -74,7 +74,7 @@ func TestAJobsFormerRunsStayRefusedAfterARestoreAndAnAddedShard(t *testing.T) {
 
 	c = newCluster(t)
 	c.addShard(1, "")
-	must.Pass(t, c.client(pki.Admin).Restore(t.Context(), bytes.NewReader(backup.Bytes())))
+	must.Pass(t, c.client(pki.Admin).Restore(t.Context(), bytes.NewReader(backup.Bytes()), c.beginGeneration))
 	runJob(t, c.store())
 	c.addShard(1, "")
 	store := c.store()

@@ -24,14 +24,14 @@ func (s *server) register(server *rpc.Server) {
 		mux.Handle(kv.OpList, s.list)
 		kv.OpAwait.Handle(mux, s.await)
 		kv.OpDescribe.Handle(mux, s.describe)
-		kv.OpCheckLoss.Handle(mux, s.checkLoss)
+		kv.OpCheckLoss.Handle(mux, checkLoss)
 		kv.OpSubscribe.Handle(mux, s.relay.subscribe)
 		kv.Forwarded(kv.OpAwait).Handle(mux, s.forwarder.await)
 		s.forwarder.offer(mux, kv.OpGet, kv.OpSwap, kv.OpList, uint16(kv.OpCheckLoss))
 	}
 	s.forwarder.offer(all, uint16(kv.OpSpaces), uint16(kv.OpConfigure), uint16(kv.OpLoad), uint16(kv.OpReseal), uint16(kv.OpHold), uint16(kv.OpClaim))
-	s.forwarder.offer(all, uint16(kv.OpLoss), uint16(kv.OpRestore))
-	kv.OpLoss.Handle(all, s.hearOfLoss)
+	s.forwarder.offer(all, uint16(kv.OpBegin), uint16(kv.OpRestore))
+	kv.OpBegin.Handle(all, s.beginGeneration)
 	kv.OpLastCommit.Handle(all, s.history.lastCommit)
 	kv.OpSpaces.Handle(all, s.spaces)
 	kv.OpSnapshot.Handle(all, s.snapshot)
@@ -81,18 +81,16 @@ func (s *server) await(ctx context.Context, _ struct{}) (kv.Description, error) 
 	defer cancel()
 	d, err := s.engine.Await(ctx)
 	err = cmp.Or(err, s.history.fault())
-	// Any committed time will do. One that is too old is renewed by the batch that finds it so.
-	reached := s.history.latest().Time
 	d.Holder = new(kv.Holder)
 	if err == nil {
 		err = s.viewAnyShard(ctx, nil, func(v *shard.View) {
-			reached, d.Holder.Shard = cmp.Or(reached, v.Time()), v.Settings().ID()
+			d.Time, d.Holder.Shard = v.Date(), v.Settings().ID()
 		})
 	}
 	if err != nil {
 		return d, outcome.Refused("not serving: %s", err.Error())
 	}
-	d.Time, d.Blank = uint64(reached.Milliseconds()), d.Database != "" && d.Holder.Shard == 0
+	d.Blank = d.Database != "" && d.Holder.Shard == 0
 	if group, ok := s.engine.(replicated); ok {
 		status := group.Status()
 		d.Group, d.Holder.Members = status.Group, addresses(status.Members)
@@ -144,11 +142,7 @@ func (s *server) spaces(ctx context.Context, _ struct{}) (reply kv.Spaces, err e
 
 func (s *server) configure(ctx context.Context, want kv.Settings) (has kv.Settings, err error) {
 	var rejected error
-	err = s.change(ctx, func(b *shard.Batch) {
-		rejected, has = b.Configure(want), b.Settings()
-		has.Era = b.Era()
-		s.learnWhomToTell(b, want.Map)
-	})
+	err = s.change(ctx, func(b *shard.Batch) { rejected, has = b.Configure(want), b.Settings() })
 	return has, cmp.Or(err, rejected)
 }
 

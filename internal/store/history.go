@@ -25,7 +25,7 @@ import (
 
 // clockFile has a PostgreSQL server's last commit. With it a restarted server notices older rows in a database
 // that shows no new start: a copy that has been running all along, or one resumed from a snapshot of memory.
-// It is synced only for the first commit after a start, so after a power loss its time may be too early.
+// It is synced only for the first commit of a start or a generation, so after a power loss its time may be too early.
 const clockFile = "database-start"
 
 // A history is what a server knows of its own commits; see shard.Batch.CheckHistory.
@@ -58,10 +58,13 @@ func readClockFile(config Config) (dir string, last kv.Mark, err error) {
 	if err != nil {
 		return "", last, err
 	}
-	clock, since, _ := strings.Cut(string(text), " ")
-	if last.Clock, err = strconv.ParseUint(clock, 10, 64); err == nil && since != "" {
-		last.Since, err = time.ParseDuration(since)
-	}
+	// Earlier releases wrote only the first one or two fields.
+	fields := append(strings.Fields(string(text)), "0", "0", "0")
+	var errs [3]error
+	last.Clock, errs[0] = strconv.ParseUint(fields[0], 10, 64)
+	last.Time, errs[1] = time.ParseDuration(fields[1])
+	last.Generation, errs[2] = strconv.ParseUint(fields[2], 10, 64)
+	err = errors.Join(errs[:]...)
 	if err != nil {
 		return "", last, fmt.Errorf("%s is damaged, and may be deleted: %w", path, err)
 	}
@@ -81,7 +84,7 @@ func (h *history) note(commit kv.Mark) error {
 	h.last.Store(&commit)
 	switch {
 	case h.dir == "":
-	case commit.Clock == before.Clock:
+	case commit.Clock == before.Clock && commit.Generation == before.Generation:
 		h.advanceFile()
 	default:
 		if err := h.save(); err != nil {
@@ -91,10 +94,14 @@ func (h *history) note(commit kv.Mark) error {
 	return nil
 }
 
-// fileText has one length for each clock, so that it can be overwritten in place.
+// fileText has one length for each clock and generation, so that it can be overwritten in place.
 func (h *history) fileText() []byte {
 	last := h.latest()
-	return fmt.Appendf(nil, "%d %024dns", last.Clock, last.Time)
+	text := fmt.Appendf(nil, "%d %024dns", last.Clock, last.Time)
+	if last.Generation != 0 { // Until then, a server of release.Previous may have to read the file again.
+		text = fmt.Appendf(text, " %d", last.Generation)
+	}
+	return text
 }
 
 // advanceFile ignores errors, since the file stays true without it, and a bad disk must not stop the shard.
@@ -159,10 +166,9 @@ func (h *history) check(b *shard.Batch) bool {
 	}
 	if b.Err() == nil && b.Settings().Map == nil {
 		// The last commit was to a shard that this empty one has replaced. Its time still matters if a dump is being loaded.
-		last := h.latest()
-		h.last.Store(&kv.Mark{Since: max(last.Time, last.Since)})
+		h.last.Store(&kv.Mark{Time: h.latest().Time})
 	}
-	b.CheckHistory(h.latest(), roll)
+	b.CheckHistory(append(roll, h.latest())...)
 	return true
 }
 
@@ -173,9 +179,4 @@ func (s *server) callRoll(ctx context.Context, b *shard.Batch) {
 	ctx, cancel := context.WithTimeout(ctx, stallAfter)
 	defer cancel()
 	s.history.roll, s.history.rollClock = s.peers.CallRoll(ctx, servers), b.Mark().Clock
-	for i, commit := range s.history.roll {
-		if commit.Time == 0 && b.Restarted() {
-			s.log.Warn("the database has started again, and a server that is silent or has restarted cannot show that it lost nothing", "server", servers[i])
-		}
-	}
 }

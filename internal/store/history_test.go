@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -19,7 +20,7 @@ import (
 func (c *cluster) awaitCommits(shard int) {
 	must.Eventually(c.t, "every server has committed", func() bool {
 		roll := c.manager.CallRoll(c.t.Context(), c.shards.Shards[shard])
-		return !slices.ContainsFunc(roll, func(m kv.Mark) bool { return m.Time == 0 })
+		return !slices.ContainsFunc(roll, func(m kv.Mark) bool { return m.Clock == 0 })
 	})
 }
 
@@ -38,24 +39,37 @@ func pointedAt(t *testing.T, first *localpg.Server) (string, *atomic.Pointer[loc
 	})), target
 }
 
-func TestAFailoverKeepsTheAnswersIfEveryServerRuns(t *testing.T) {
+func TestAFailoverStopsNoShard(t *testing.T) {
 	t.Parallel()
-	primary, c := startPostgres(t), newCluster(t)
-	standby := startStandby(t, primary)
-	c.failsOver = true
-	c.addShard(2, primary.URL(primary.Address, standby.Address))
-	c.addShard(1, "")
-	before := c.useKeys("before")
-	c.awaitCommits(0)
-	primary.Crash()
-	promote(t, standby)
-	before.want(ledger.Answered, true)
+	for name, takesAServer := range map[string]bool{"every server runs": false, "a server dies with the primary": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			primary, c := startPostgres(t), newCluster(t)
+			standby := startStandby(t, primary)
+			c.failsOver = true
+			first := c.addShard(2, primary.URL(primary.Address, standby.Address))[0]
+			c.addShard(1, "")
+			before := c.useKeys("before")
+			c.awaitCommits(0)
+			primary.Crash()
+			if takesAServer {
+				first.stop()
+			}
+			promote(t, standby)
+			before.want(ledger.Answered, true)
+			if takesAServer {
+				first.start()
+				c.serving([]*server{first})
+			}
+			c.useKeys("after").want(ledger.Answered, true)
+		})
+	}
 }
 
 // The second server's last commit is in the backup, so it has seen nothing that was lost.
 func TestAServerThatWasCutOffDoesNotHideARestore(t *testing.T) {
 	t.Parallel()
-	for name, lone := range map[string]bool{"one shard": true, "two shards": false} {
+	for name, silent := range map[string]bool{"the first server answers": false, "the first server returns later": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			database, c := startPostgres(t), newCluster(t)
@@ -64,11 +78,7 @@ func TestAServerThatWasCutOffDoesNotHideARestore(t *testing.T) {
 			servers[1].stop()
 			servers[1].config.Postgres = url
 			servers[1].start()
-			retries := ledger.Answered
-			if !lone {
-				c.addShard(1, "")
-				retries = ledger.Unknown
-			}
+			c.addShard(1, "")
 			before := c.useKeys("before")
 			c.awaitCommits(0)
 			target.Store(&localpg.Server{})
@@ -77,50 +87,53 @@ func TestAServerThatWasCutOffDoesNotHideARestore(t *testing.T) {
 			backup := copyOf(t, database)
 			fill(t, c.store(), "lost", 10)
 
-			servers[0].stop()
+			if silent {
+				servers[0].stop()
+			}
 			database.Crash()
 			target.Store(backup)
-			before.want(retries, false)
+			if silent {
+				fill(t, c.store(), "meanwhile", 10)
+				servers[0].config.Postgres = url
+				servers[0].start()
+			}
+			c.resume(0)
+			before.want(ledger.Unknown, false)
 		})
 	}
 }
 
-func TestAReturnToADatabaseThatKeptRunningIsALoss(t *testing.T) {
+func TestAServerThatWasPointedAtAnOldCopyServesAgainFromTheOriginal(t *testing.T) {
 	t.Parallel()
 	original, c := startPostgres(t), newCluster(t)
-	server := c.addShard(1, original.URL(original.Address))[0]
-	c.addShard(1, "")
-	restartOn := func(database *localpg.Server) {
-		server.stop()
-		server.config.Postgres = database.URL(database.Address)
-		server.start()
-	}
-	restartOn(copyOf(t, original))
-	c.manager.AwaitLosses(t.Context())
-	onTheCopy := c.useKeys("on the copy")
-	onTheCopy.answers = slices.DeleteFunc(onTheCopy.answers, func(key kv.Key) bool { return c.shards.Owner(kv.Slot(key.Name)) == 0 })
-	restartOn(original)
-	onTheCopy.want(ledger.Unknown, false)
+	only := c.addShard(1, original.URL(original.Address))[0]
+	copied := copyOf(t, original)
+	before := c.useKeys("before")
+	only.restartOn(copied)
+	must.Eventually(t, "the copy has stopped", func() bool { return c.stopped(0) })
+	only.restartOn(original)
+	before.want(ledger.Answered, true)
 }
 
-func TestASecondReturnToACopyThatKeptRunningIsALoss(t *testing.T) {
+func (s *server) restartOn(database *localpg.Server) {
+	s.stop()
+	s.config.Postgres = database.URL(database.Address)
+	s.start()
+}
+
+func TestEachReturnToADatabaseThatKeptRunningStopsTheShard(t *testing.T) {
 	t.Parallel()
 	original, c := startPostgres(t), newCluster(t)
-	server := c.addShard(1, original.URL(original.Address))[0]
+	only := c.addShard(1, original.URL(original.Address))[0]
 	c.addShard(1, "")
 	copied := copyOf(t, original)
-	restartOn := func(database *localpg.Server) {
-		server.stop()
-		server.config.Postgres = database.URL(database.Address)
-		server.start()
-		c.manager.AwaitLosses(t.Context())
+	for i, database := range []*localpg.Server{copied, original, copied} {
+		lost := c.useKeys(fmt.Sprint(i))
+		lost.answers = slices.DeleteFunc(lost.answers, func(key kv.Key) bool { return c.shards.Owner(kv.Slot(key.Name)) == 0 })
+		only.restartOn(database)
+		c.resume(0)
+		lost.want(ledger.Unknown, false)
 	}
-	restartOn(copied)
-	restartOn(original)
-	lost := c.useKeys("on the original")
-	lost.answers = slices.DeleteFunc(lost.answers, func(key kv.Key) bool { return c.shards.Owner(kv.Slot(key.Name)) == 0 })
-	restartOn(copied)
-	lost.want(ledger.Unknown, false)
 }
 
 func TestAServerThatCannotWriteItsDiskLeavesTheShardToAnother(t *testing.T) {
@@ -143,15 +156,4 @@ func TestAServerThatCannotWriteItsDiskLeavesTheShardToAnother(t *testing.T) {
 	must.Eventually(t, "it serves again", func() bool { return health().State == admin.Reachable })
 	before.running = nil
 	before.want(ledger.Answered, true)
-}
-
-func TestAnswersAreReplayedWhileAPostgresShardAwaitsItsSetUp(t *testing.T) {
-	t.Parallel()
-	old, added, c := startPostgres(t), startPostgres(t), newCluster(t)
-	c.addShard(1, old.URL(old.Address))
-	k := c.useKeys("before")
-	servers, addresses := c.startServers(2, added.URL(added.Address))
-	c.serving(servers)
-	k.client.SetMap(must.Have(c.shards.Add(addresses))(t))
-	k.want(ledger.Answered, true)
 }

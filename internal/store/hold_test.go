@@ -31,7 +31,7 @@ func TestAnUnfinishedRestoreServesNobodyAndLeavesNothing(t *testing.T) {
 	c := newCluster(t)
 	c.addShard(1, "")
 	admin := c.client(pki.Admin)
-	must.Pass(t, admin.Restore(t.Context(), first))
+	must.Pass(t, admin.Restore(t.Context(), first, c.beginGeneration))
 	must.Pass(t, admin.Reseal(t.Context(), 0, nil, []byte("seal")))
 
 	must.Pass(t, admin.Hold(t.Context(), 0))
@@ -43,7 +43,7 @@ func TestAnUnfinishedRestoreServesNobodyAndLeavesNothing(t *testing.T) {
 		t.Error("a store was backed up in the middle of its restore")
 	}
 
-	must.Pass(t, admin.Restore(t.Context(), second))
+	must.Pass(t, admin.Restore(t.Context(), second, c.beginGeneration))
 	wantContents(t, admin, "first", nil)
 	wantContents(t, admin, "second", want)
 	if err := admin.Reseal(t.Context(), 0, []byte("seal"), []byte("next")); !errors.Is(err, kv.ErrSealBroken) {
@@ -80,9 +80,9 @@ func TestARestoreThatAnotherHasDisplacedFails(t *testing.T) {
 	second := func() {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		_ = c.client(pki.Admin).Restore(ctx, rereader{bytes.NewReader(backup), cancel})
+		_ = c.client(pki.Admin).Restore(ctx, rereader{bytes.NewReader(backup), cancel}, c.beginGeneration)
 	}
-	if err := c.client(pki.Admin).Restore(t.Context(), rereader{bytes.NewReader(backup), second}); !errors.Is(err, kv.ErrRestoreDisplaced) {
+	if err := c.client(pki.Admin).Restore(t.Context(), rereader{bytes.NewReader(backup), second}, c.beginGeneration); !errors.Is(err, kv.ErrRestoreDisplaced) {
 		t.Errorf("the first restore gave %v", err)
 	}
 }
@@ -94,7 +94,7 @@ func TestARestoreThatHasOpenedOneShardCanBeRepeated(t *testing.T) {
 	c.addShard(1, "")
 	second := c.addShard(1, "")[0]
 	admin := c.client(pki.Admin)
-	must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup)))
+	must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup), c.beginGeneration))
 
 	// The second shard is taken back to where its last step had not arrived.
 	mark := admin.Inspect(t.Context(), c.shards.Shards[1]).Restore
@@ -112,7 +112,7 @@ func TestARestoreThatHasOpenedOneShardCanBeRepeated(t *testing.T) {
 		written := swap(t, admin, kv.Write{Key: kv.Key{Space: "s", Name: name}, Always: true, Value: []byte("later")}, true)
 		want[name] = fmt.Sprint(written.Revision, "later")
 	}
-	must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup)))
+	must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup), c.beginGeneration))
 	wantContents(t, admin, "s", want)
 }
 
@@ -126,9 +126,9 @@ func TestAFinishedRestoreIsNeverErased(t *testing.T) {
 	admin := c.client(pki.Admin)
 	var empty bytes.Buffer
 	must.Pass(t, admin.Backup(t.Context(), &empty))
-	must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup)))
-	must.Pass(t, admin.Restore(t.Context(), rereader{bytes.NewReader(backup), func() { t.Error("the repeat erased the store") }}))
-	if err := admin.Restore(t.Context(), bytes.NewReader(empty.Bytes())); err == nil {
+	must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup), c.beginGeneration))
+	must.Pass(t, admin.Restore(t.Context(), rereader{bytes.NewReader(backup), func() { t.Error("the repeat erased the store") }}, c.beginGeneration))
+	if err := admin.Restore(t.Context(), bytes.NewReader(empty.Bytes()), c.beginGeneration); err == nil {
 		t.Error("another backup was restored over it")
 	}
 	wantContents(t, admin, "s", want)

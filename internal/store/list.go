@@ -45,7 +45,7 @@ func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]b
 	}
 	var answer kv.Answer
 	var misdirected error
-	err := s.viewRecords(ctx, listing.Epoch, nil, func(v *shard.View) {
+	err := s.viewRecords(ctx, nil, func(v *shard.View) {
 		began := time.Now()
 		misdirected = checkShard(ctx, v, listing.Epoch)
 		answer = v.List(listing)

@@ -2,9 +2,11 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -60,7 +62,12 @@ func moveThrough(t *testing.T, giver, taker *localpg.Server, script ...cue) {
 	}
 	due.Store(&script)
 	must.Eventually(t, "the move ends", func() bool {
-		err := c.manager.Install(t.Context(), next)
+		if c.manager.SetMap(next); c.stopped(0) || c.stopped(1) {
+			_ = c.beginGeneration(t.Context()) // The next round tries again.
+		}
+		brief, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		err := c.manager.Install(brief, next)
 		if err != nil {
 			play(due.Load()) // The giver is empty, and may read nothing more until it has rows again.
 		}

@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/sleep"
@@ -73,7 +72,7 @@ func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err er
 	// Slots are released only while their new shard answers, and has room.
 	var settings kv.Settings
 	var begun bool
-	if err := s.viewRecords(ctx, 0, nil, func(v *shard.View) { settings, begun = v.Settings(), v.Leaving() }); err != nil {
+	if err := s.viewRecords(ctx, nil, func(v *shard.View) { settings, begun = v.Settings(), v.Leaving() }); err != nil {
 		return frozen, err
 	}
 	if settings.Map == nil {
@@ -81,29 +80,24 @@ func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err er
 	}
 	s.peers.SetMap(settings.Map)
 	start, newest := time.Now(), len(settings.Map.Shards)-1
-	if err := s.peers.Load(ctx, newest, kv.Load{}); err != nil && (!begun || !errors.Is(err, kv.ErrFull)) {
+	if err := s.peers.Load(ctx, newest, kv.Load{Generation: settings.Generation}); err != nil && (!begun || !errors.Is(err, kv.ErrFull)) {
 		return frozen, err
 	}
 	frozen.probe = time.Since(start)
-	taker, err := s.peers.Settings(ctx, newest)
-	if err != nil {
-		return frozen, err
-	}
 
 	var grant kv.Load
-	var era kv.Era
-	err = s.change(ctx, func(b *shard.Batch) { grant, settings, era = b.Release(width), b.Settings(), b.Era() })
+	err = s.change(ctx, func(b *shard.Batch) { grant, settings = b.Release(width), b.Settings() })
 	if err != nil || grant.Grant == (kv.Span{}) {
 		return frozen, err
 	}
 	if len(settings.Map.Shards)-1 != newest {
 		return frozen, errStepOvertaken
 	}
-	current := step{server: s, span: grant.Grant, era: era}
+	current := step{server: s, span: grant.Grant, generation: grant.Generation, taker: newest}
 	if err := current.view(ctx, func(v *shard.View) { current.spaces = v.Spaces() }); err != nil {
 		return frozen, err
 	}
-	if err := current.offer(ctx, grant, taker, &frozen); err != nil {
+	if err := current.offer(ctx, grant, &frozen); err != nil {
 		return frozen, err
 	}
 	return frozen, current.discard(ctx)
@@ -111,19 +105,20 @@ func (s *server) moveStep(ctx context.Context, width int) (frozen freeze, err er
 
 var errStepOvertaken = errors.New("the shard's rows have changed under a step of the move")
 
-// A step is the move of the slots that a shard released in one era. It reads and deletes nothing in another.
+// A step is the move of the slots that a shard released in one generation. It reads and deletes nothing in another.
 type step struct {
-	server *server
-	span   kv.Span
-	era    kv.Era
-	spaces []string
+	server     *server
+	span       kv.Span
+	generation uint64
+	taker      int
+	spaces     []string
 }
 
 func (s step) view(ctx context.Context, read func(*shard.View)) error {
 	var leaving bool
-	err := s.server.viewRecords(ctx, 0, nil, func(v *shard.View) {
+	err := s.server.viewRecords(ctx, nil, func(v *shard.View) {
 		read(v)
-		leaving = v.StillLeaving(s.span, s.era)
+		leaving = v.StillLeaving(s.span, s.generation)
 	})
 	if err == nil && !leaving {
 		return errStepOvertaken
@@ -131,12 +126,12 @@ func (s step) view(ctx context.Context, read func(*shard.View)) error {
 	return err
 }
 
-// offer returns nil once each slot of the grant has been taken, now or before, by the given shard or a later one.
-func (s step) offer(ctx context.Context, grant kv.Load, taker kv.Settings, frozen *freeze) error {
-	peers, start := s.server.peers, time.Now()
+// offer returns nil once the new shard has taken each slot of the grant, now or before.
+func (s step) offer(ctx context.Context, grant kv.Load, frozen *freeze) error {
+	start := time.Now()
 	for _, space := range s.spaces {
 		began := time.Now()
-		records, err := s.copySpace(ctx, space, grant.Grant, taker.Index)
+		records, err := s.copySpace(ctx, space)
 		if err != nil {
 			return err
 		}
@@ -144,40 +139,22 @@ func (s step) offer(ctx context.Context, grant kv.Load, taker kv.Settings, froze
 			frozen.empty = append(frozen.empty, time.Since(began))
 		}
 	}
-	frozen.copying, frozen.spaces = frozen.copying+time.Since(start), frozen.spaces+len(s.spaces)
-	grant.Since = taker.Era
-	if err := peers.Load(ctx, taker.Index, grant); err != nil || taker.Index == len(taker.Map.Shards)-1 {
-		return err
-	}
-	account := peers.Inspector(ctx)(taker.ID(), taker.Map.Shards[taker.Index])
-	if !account.Answered() || account.Held || account.Settings.ID() != taker.ID() {
-		return fmt.Errorf("shard %d has not said which slots it took: %s", taker.Index+1, account.Problem)
-	}
-	peers.SetMap(account.Settings.Map)
-	for _, leg := range shard.Onward(grant.Grant, account) {
-		next, err := peers.Settings(ctx, leg.To)
-		if err != nil {
-			return err
-		}
-		grant.Grant = leg.Span
-		if err := s.offer(ctx, grant, next, frozen); err != nil {
-			return err
-		}
-	}
-	return nil
+	frozen.copying, frozen.spaces = time.Since(start), len(s.spaces)
+	return s.server.peers.Load(ctx, s.taker, grant)
 }
 
-func (s step) copySpace(ctx context.Context, space string, span kv.Span, to int) (records int, _ error) {
-	page := kv.Page{Next: kv.Listing{From: kv.Key{Space: space}, Slot: span.From}}
-	for page.Next.Slot < span.To {
-		var heard []uint64
-		if err := s.view(ctx, func(v *shard.View) { page, heard = v.Page(page.Next, span.To), v.Heard() }); err != nil {
+func (s step) copySpace(ctx context.Context, space string) (records int, _ error) {
+	page := kv.Page{Next: kv.Listing{From: kv.Key{Space: space}, Slot: s.span.From}}
+	for page.Next.Slot < s.span.To {
+		if err := s.view(ctx, func(v *shard.View) { page = v.Page(page.Next, s.span.To) }); err != nil {
 			return records, err
 		}
-		if records += len(page.Entries); len(page.Entries) > 0 {
-			if err := s.server.peers.Load(ctx, to, kv.Load{Page: page.Append(nil), Heard: heard}); err != nil {
-				return records, err
-			}
+		if len(page.Entries) == 0 {
+			continue
+		}
+		records += len(page.Entries)
+		if err := s.server.peers.Load(ctx, s.taker, kv.Load{Page: page.Append(nil), Generation: s.generation}); err != nil {
+			return records, err
 		}
 	}
 	return records, nil
@@ -186,7 +163,7 @@ func (s step) copySpace(ctx context.Context, space string, span kv.Span, to int)
 func (s step) discard(ctx context.Context) error {
 	for _, space := range s.spaces {
 		err := s.server.changeByPages(ctx, func(b *shard.Batch, from string) string {
-			if !b.StillLeaving(s.span, s.era) {
+			if !b.StillLeaving(s.span, s.generation) {
 				return ""
 			}
 			return b.Discard(s.span, space, from)
@@ -196,7 +173,7 @@ func (s step) discard(ctx context.Context) error {
 		}
 	}
 	return s.server.change(ctx, func(b *shard.Batch) {
-		if b.StillLeaving(s.span, s.era) {
+		if b.StillLeaving(s.span, s.generation) {
 			b.Forget(s.span)
 		}
 	})

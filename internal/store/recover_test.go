@@ -64,11 +64,11 @@ func TestACachedRecordNeverWinsAfterARecovery(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	servers := c.addShard(3, "")
-	c.confirmLosses()
 	for _, survivor := range servers[:2] {
 		survivor.stop()
 		stale := c.cacheLostWrite()
 		c.recoverFrom(survivor, servers)
+		c.resume(0)
 		c.wantNoStaleWin(stale)
 	}
 }
@@ -78,17 +78,18 @@ func TestACachedRecordNeverWinsAfterTwoRecoveriesFromOneDisk(t *testing.T) {
 	t.Parallel()
 	c, saved := newCluster(t), t.TempDir()
 	servers := c.addShard(3, "")
-	c.confirmLosses()
 	survivor := servers[0]
 	survivor.stop()
 	must.Pass(t, os.CopyFS(saved, os.DirFS(survivor.config.Dir)))
 	c.recoverFrom(survivor, servers)
+	c.resume(0)
 	stale := c.cacheLostWrite()
 
 	survivor.stop()
 	must.Pass(t, os.RemoveAll(survivor.config.Dir))
 	must.Pass(t, os.CopyFS(survivor.config.Dir, os.DirFS(saved)))
 	c.recoverFrom(survivor, servers)
+	c.resume(0)
 	c.wantNoStaleWin(stale)
 }
 
@@ -107,6 +108,7 @@ func TestACachedRecordNeverWinsAfterPostgresWentBack(t *testing.T) {
 		primary.Crash()
 		must.Pass(t, standby.Start())
 		must.Pass(t, standby.Exec("SELECT pg_promote()"))
+		c.resume(0)
 		c.wantNoStaleWin(stale)
 	})
 	for _, empty := range []string{"TRUNCATE", "DELETE FROM"} {
@@ -117,6 +119,7 @@ func TestACachedRecordNeverWinsAfterPostgresWentBack(t *testing.T) {
 			must.Pass(t, primary.Exec("CREATE TABLE dump AS TABLE placewell_rows"))
 			stale := c.cacheLostWrite()
 			must.Pass(t, primary.Exec(empty+" placewell_rows; INSERT INTO placewell_rows TABLE dump"))
+			c.resume(0)
 			c.wantNoStaleWin(stale)
 		})
 	}

@@ -66,7 +66,7 @@ func TestAWriteInDoubtIsUnknownAfterARestoreAndKnownAfterARestart(t *testing.T) 
 					must.Pass(t, os.RemoveAll(only.config.Dir))
 				}
 				if only.start(); event == "restore" {
-					must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup.Bytes())))
+					must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup.Bytes()), c.beginGeneration))
 				}
 				deaf.Store(false)
 

@@ -53,8 +53,7 @@ func TestARestoredGiverShowsNoMovedRecordBeforeItsFirstBatch(t *testing.T) {
 				return err
 			}
 			read := kv.Request{Write: kv.Write{Key: key}}
-			must.Eventually(t, "the server reads its database", func() bool { return ask(kv.OpGet, read.Append(nil)) == nil })
-			read.Epoch = c.shards.Epoch
+			c.serving([]*server{giver})
 			listing := kv.Listing{Epoch: read.Epoch, From: kv.Key{Space: key.Space}, Slot: kv.Slot(key.Name)}
 			for op, request := range map[uint16][]byte{kv.OpGet: read.Append(nil), kv.OpList: listing.Append(nil)} {
 				if err := ask(op, request); !errors.Is(err, outcome.ErrRefused) {
@@ -62,7 +61,10 @@ func TestARestoredGiverShowsNoMovedRecordBeforeItsFirstBatch(t *testing.T) {
 				}
 			}
 			must.Pass(t, database.Exec(batches))
-			must.Eventually(t, "the shard has checked its rows", func() bool { return ask(kv.OpGet, read.Append(nil)) == nil })
+			must.Eventually(t, "the shard has stopped", func() bool { return c.stopped(0) })
+			if c.beginGeneration(t.Context()) == nil {
+				t.Error("it serves again from rows that are older than the second shard")
+			}
 		})
 	}
 }

@@ -103,12 +103,12 @@ func TestBackupAndRestore(t *testing.T) {
 			fresh.addShard(1, database)
 			fresh.addShard(1, "")
 			admin := fresh.client(pki.Admin)
-			if err := admin.Restore(t.Context(), bytes.NewReader(backup.Bytes()[:backup.Len()-1])); !errors.Is(err, kv.ErrBadBackup) {
+			if err := admin.Restore(t.Context(), bytes.NewReader(backup.Bytes()[:backup.Len()-1]), fresh.beginGeneration); !errors.Is(err, kv.ErrBadBackup) {
 				t.Errorf("a backup without its end gave %v", err)
 			}
 			wantContents(t, admin, "a", nil)
 			for range 2 {
-				must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup.Bytes())))
+				must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup.Bytes()), fresh.beginGeneration))
 			}
 			for space, records := range want {
 				wantContents(t, admin, space, records)
@@ -116,7 +116,7 @@ func TestBackupAndRestore(t *testing.T) {
 			if r := swap(t, admin, kv.Write{Key: key, Always: true}, true); r.Revision <= later.Revision {
 				t.Errorf("revision %d follows %d", r.Revision, later.Revision)
 			}
-			if err := admin.Restore(t.Context(), bytes.NewReader(backup.Bytes())); err == nil {
+			if err := admin.Restore(t.Context(), bytes.NewReader(backup.Bytes()), fresh.beginGeneration); err == nil {
 				t.Error("a store in use was overwritten")
 			}
 		})

@@ -23,6 +23,7 @@ const maxSnapshots = 3
 
 var (
 	errManySnapshots = outcome.Refused("%d other backups are being taken", maxSnapshots)
+	errNewGeneration = errors.New("a generation of the store has just begun")
 	errPauseOver     = errors.New("it resumed before the other shards had paused")
 	errSnapshotIdle  = errors.New("the backup read nothing for " + engine.SnapshotIdle.String())
 )
@@ -64,7 +65,7 @@ func (s *server) pinWhilePaused(snapshot *leasedSnapshot, stream io.ReadWriter, 
 		var failure error
 		err := s.change(snapshot.ctx, func(b *shard.Batch) {
 			if !b.MayCopy() {
-				failure = errWithheld
+				failure = errNewGeneration
 				return
 			}
 			ctx, cancel := context.WithTimeoutCause(snapshot.ctx, cmp.Or(limit, kv.MaxPause), errPauseOver)

@@ -2,7 +2,7 @@
 // batches, has package shard decide them, and has an engine make them durable.
 //
 // One goroutine runs the batches of writes, a few run those of reads, one sends
-// receipts, one moves slots to a new shard, and one reports lost writes. A server holds no state that
+// receipts, and one moves slots to a new shard. A server holds no state that
 // matters: after any failure, clients send their writes again, to whichever server then serves.
 package store
 
@@ -69,9 +69,9 @@ type server struct {
 	relay         *relay
 	forwarder     forwarder
 	giving        chan struct{} // wakes the mover
-	lossUntold    chan struct{} // wakes runLossReports
 	history       history
 	failing       atomic.Bool
+	stopped       atomic.Bool     // as the last batch found the shard
 	hasShard      atomic.Bool     // once its database has been seen to
 	snapshots     atomic.Int32    // that are open
 	working       context.Context // ends before the engine is closed
@@ -94,7 +94,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	s := &server{
 		engine: storage, peers: kv.NewClient(config.Dialer, rand.Uint64()), log: config.Logger, relay: relay,
-		reads: make(queue, maxQueued), writes: make(queue, maxQueued), giving: make(chan struct{}, 1), lossUntold: make(chan struct{}, 1),
+		reads: make(queue, maxQueued), writes: make(queue, maxQueued), giving: make(chan struct{}, 1),
 	}
 	s.keyTurns = keyTurns{submit: s.writes.add, lines: map[kv.Key]*turnQueue{}}
 	s.history.dir = dir
@@ -145,7 +145,6 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 		loops.Go(func() { s.runReads(work) })
 	}
 	others.Go(func() { s.runMover(work) })
-	others.Go(func() { s.runLossReports(work) })
 	others.Go(func() { s.relay.run(work) })
 	others.Go(func() { s.runHandOvers(work) })
 	broken := make(chan error, 1)

@@ -1,5 +1,7 @@
 # A backup kept the answers to lost writes, if the shard had forgotten its neighbour
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by:** a model trying to break the fixes.
 - **How it showed:** The first shard was restored to before the first `shard add` while a backup waited. After that backup was restored, 12 retries were told `done` for absent records.
 - **Cause:** The shard took itself to be alone, so it had no loss to tell, and gave its snapshot before the managers corrected its map.

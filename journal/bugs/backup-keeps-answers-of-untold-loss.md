@@ -1,5 +1,7 @@
 # A backup kept the answers to writes that a shard had just lost
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by:** a model testing recovery.
 - **How it showed:** A backup was waiting as a restored PostgreSQL database came up. It lacked 13 writes, and held another shard's answers for 6 of them.
 - **Cause:** A snapshot was taken whether or not the other shards had heard of the loss.

@@ -1,5 +1,7 @@
 # Replays were refused while an embedded shard was added
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by:** a model running the whole audit, in which four tests failed for it.
 - **How it showed:** With no fault, retries got 503 "may have lost writes" until the new shard had a leader.
 - **Cause:** This was a regression from [noticing every restore of PostgreSQL](postgres-second-restore-replays-lost-write.md). A replay waits for each shard

@@ -1,5 +1,7 @@
 # A PostgreSQL server that returned late after a restore expired the new keys
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by:** a model trying to break the fixes. No release had it.
 - **How it showed:** A database was restored from a backup that was older than `--keep-keys`. A second server returned later, and 20 of 20 retries of new requests ran again.
 - **Cause:** Every server that noticed a loss moved the shard's time up to its own last commit, which aged all that had been written since the restore.

@@ -1,5 +1,7 @@
 # A shard that was added after a backup never heard of the loss
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by** a model testing restores, on real processes.
 - **How it showed:** two shards shared a PostgreSQL instance, which was started from a backup of before the third shard was added. The third
   kept its answers, and replayed 80 of 300 retries as `done` for writes that were gone.

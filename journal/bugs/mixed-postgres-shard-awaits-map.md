@@ -1,5 +1,7 @@
 # A half-upgraded PostgreSQL shard served nothing after its database restarted
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by** a model testing upgrades, on real processes. It came with [the wait for the map](restored-giver-and-client-both-miss-a-shard.md).
 - **How it showed:** one of a shard's two servers still ran v0.5.0, and answered the managers sooner than the other. After a restart of PostgreSQL
   every read and write failed until that server was upgraded.

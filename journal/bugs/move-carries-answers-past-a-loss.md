@@ -1,5 +1,7 @@
 # A move carried stored answers past another shard's loss
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by:** a model testing recovery.
 - **How it showed:** During `shard add`, one shard was restored while another giver was frozen. Then 395 of 400 retries were replayed `done` for
   writes that were gone.

@@ -1,5 +1,7 @@
 # A restore of PostgreSQL during `shard add` lost records that the backup held
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by:** a model testing the operator's tools. v0.5.0 has it too.
 - **How it showed:** The database of both shards was started from a base backup during a move. About 1,000 of 20,000 records vanished, `shard add` exited 0, and
   `status` showed no problem.

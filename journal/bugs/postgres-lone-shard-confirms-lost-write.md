@@ -1,5 +1,7 @@
 # A lone PostgreSQL shard confirms a lost write
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by:** a model trying to break the fixes.
 - **How it showed:** With one shard and a second server that had not noticed the restore, a keyed request that outlasted it was told `done`.
 - **Cause:** A lone shard had no witness, on the assumption that its answers are lost with its writes. Its claims are not.

@@ -1,5 +1,7 @@
 # Writes made after a PostgreSQL restore were lost while a shard was being added
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by** a model testing the store. v0.5.0 has it too.
 - **How it showed:** a giving shard's database was started from a backup of before `shard add`, while the move ran. Of 1,279 writes that were
   confirmed afterwards, 89 were gone, and `status` showed no problem.

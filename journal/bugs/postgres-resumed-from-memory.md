@@ -8,7 +8,7 @@
 - **Fixed in part:** A server overwrites its file before it acknowledges each commit, and answers a roll call from it after a restart. One that starts, or has not
   reached the database for 2 s, calls the roll before it serves. A loss also makes the revisions skip, since their clock may have gone back with the rows.
 - **Cost:** One unsynced overwrite of a small file for each batch on PostgreSQL. While a server is down, another that starts or has stalled writes 2 s later.
-- **Open:** It goes unnoticed if every server that has committed since the snapshot is silent or has lost its file, or lost the file's last half minute with its
+- **Now an [assumption](../../docs/guarantees.md#what-they-assume):** It goes unnoticed if every server that has committed since the snapshot is silent or has lost its file, or lost the file's last half minute with its
   power. So may a snapshot that is resumed within 2 s.
 - **Why:** Take two runs in which server B is away, and returns to find A dead. In one, A died just after the rows that B finds. In the other, A went on, and the
   database was resumed from those rows with its clock corrected. B sees the same in both, so no rule can tell them apart. It can only take both for a loss.
@@ -23,8 +23,6 @@
   PostgreSQL shard, to be checked at a replay. That costs each keyed request a round trip to each such shard, and changes the answers' format. Or replays could be
   refused from B's return until A answers or is replaced, which makes every retry depend on one dead machine. The managers could remember a mark each second,
   but would miss the last second's commits. If no outside party has recorded the lost commits, no rule can notice them.
-- **The same limit** holds for rows that are put back with SQL which leaves the origin row alone. If such SQL also leaves newer rows, and the server that wrote
-  them is silent, then their answers can outlast the loss once it is unnoticed at first, or the database restarts before the next batch.
+- **Since [generations](../generations.md),** the leading manager does remember a mark each second, and a trigger notices rows that SQL puts back.
 - **Also weighed:** A broken connection is no sign, since a pooler hides it. A clock that has fallen behind is none, since a guest agent corrects it.
 - **Test:** `TestARestartedServerNoticesAResumedDatabase`, `TestAServerThatWasAwayAsksWhetherTheDatabaseWasResumed` and `TestAResumedClockRepeatsNoRevision`.
-  `TestAResumedDatabaseIsNoticedWithoutTheServerThatWroteToIt` is expected to fail.

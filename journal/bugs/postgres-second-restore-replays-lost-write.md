@@ -1,5 +1,7 @@
 # A second restore of a PostgreSQL shard replays a lost write
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by:** a model trying to break the fixes.
 - **How it showed:** After a restore to early files and then to later ones, a retry was told `done` for a write that was lost.
 - **Cause:** The shard looked for signs of a loss, and assumed none without one. The signs compared times from different histories.

@@ -1,5 +1,7 @@
 # postgres-stale-witness-hides-restore
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 **Found by** a model testing the PostgreSQL connector. One server was paused from before a base backup. The database and the other server were lost, the database started
 from that backup, and retries were told `done` for 6 of 15 lost writes.
 

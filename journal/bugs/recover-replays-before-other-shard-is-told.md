@@ -1,5 +1,7 @@
 # A recovered shard served before the others knew of its loss
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by:** a model testing recovery.
 - **How it showed:** One shard was recovered while another was down. Confirmed writes read as absent, and when the other returned, it replayed `done` for them.
 - **Cause:** A shard reported its loss in the background, and a replay asks only the shards in PostgreSQL.

@@ -1,5 +1,7 @@
 # A shard that had forgotten its neighbour served before it told of its loss
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by:** a model fixing recovery, as what that fix had left.
 - **How it showed:** A shard was recovered from a disk that was older than the first `shard add`. For about a second, lost records read as absent while
   the other shard replayed `done` for them.

@@ -1,5 +1,7 @@
 # A restored shard lost the writes of a client that had missed the same `shard add`
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by** a model fixing [the loss of later writes](postgres-restore-during-shard-add-loses-later-writes.md). It was shown on the shards' logic
   alone, and not on real processes.
 - **How it showed:** a shard went back to before a `shard add`, and no other that it knew of remembered the new one. A client whose map was

@@ -1,5 +1,7 @@
 # A restored shard discarded records, if two shards had been added after its backup
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by:** a model testing recovery.
 - **How it showed:** Three shards shared a PostgreSQL instance, which was restored to when there was one shard with all 600 records. The move after
   `shard reset` deleted 89 of them.

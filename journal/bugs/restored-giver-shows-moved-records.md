@@ -1,5 +1,7 @@
 # A restored PostgreSQL shard showed old copies of records that had moved
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by** a model fixing [the loss of later writes](postgres-restore-during-shard-add-loses-later-writes.md), in the code and then with a test.
 - **How it showed:** between a restore and the shard's first batch, a read of a moved key got the backup's record, although the new shard had
   confirmed a later write. That moment lasts up to 250 ms, or about 2 s if a server is silent.

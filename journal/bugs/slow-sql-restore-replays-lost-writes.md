@@ -1,5 +1,7 @@
 # A slow restore with SQL that left newer rows replayed answers for lost writes
 
+**Superseded** by [generations](../generations.md), which replaced this fix.
+
 - **Found by** a model testing the store. It was a regression of 8c44c80.
 - **How it showed:** only the rows that differ from a copy were put back, newer rows stayed, and the table was locked for over 2 s. Retries of the
   requests since the copy were told `done`, although their writes were gone.

@@ -2,6 +2,8 @@ package lease
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
@@ -101,6 +103,9 @@ func (g *Grantor) Enrol(now clock.Time, id control.Incarnation) {
 
 // Enrolled reports whether a holder can be granted a lease.
 func (g *Grantor) Enrolled(id control.Incarnation) bool { return g.holders[id] != nil }
+
+// Roster lists the enrolled holders.
+func (g *Grantor) Roster() []control.Incarnation { return slices.Collect(maps.Keys(g.holders)) }
 
 // Grant answers an enrolled holder. Between the request's arrival and now, a
 // whole quorum round must have shown that the caller still leads. Rights end

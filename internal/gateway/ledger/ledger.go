@@ -32,8 +32,6 @@ const (
 	releaseWait         = time.Second
 	releaseRetryTimeout = time.Minute
 	maxReleases         = 4096
-	// lossWait is how long a replay waits for a shard to say that it has lost nothing.
-	lossWait = time.Second
 	// slowWrite is how long a write runs before its time limit gets a timer.
 	slowWrite = 500 * time.Millisecond
 )
@@ -111,8 +109,7 @@ func (l *Ledger) Claim(ctx context.Context, key kv.Key, fingerprint Fingerprint,
 		l.Release(a)
 		return nil, Verdict{}, outcome.Refused("claim the idempotency key: %s", err.Error())
 	}
-	verdict, err := l.confirm(ctx, key, fingerprint, a.verdict)
-	return a, verdict, err
+	return a, a.verdict, nil
 }
 
 // Look says what is known of key, without claiming it.
@@ -121,29 +118,7 @@ func (l *Ledger) Look(ctx context.Context, key kv.Key, fingerprint Fingerprint) 
 	if err != nil {
 		return Verdict{}, err
 	}
-	return l.confirm(ctx, key, fingerprint, judge(r, fingerprint))
-}
-
-// confirm reads a stored answer again, once the store has dropped any whose writes it has lost.
-// Only a store with several shards in PostgreSQL needs that, and only a retry meets an answer.
-func (l *Ledger) confirm(ctx context.Context, key kv.Key, fingerprint Fingerprint, v Verdict) (Verdict, error) {
-	store, ok := l.store.(*kv.Client)
-	if !ok || len(v.found.answer) == 0 {
-		return v, nil
-	}
-	waiting, cancel := context.WithTimeout(ctx, lossWait)
-	defer cancel()
-	switch asked, err := store.AwaitSilentLosses(waiting); {
-	case err != nil:
-		return Verdict{}, err
-	case !asked:
-		return v, nil
-	}
-	r, err := store.Get(ctx, key)
-	if again := judge(r, fingerprint); again.Standing != Free {
-		return again, err
-	}
-	return Verdict{Standing: Unknown}, err
+	return judge(r, fingerprint), nil
 }
 
 // Settle records that version ran the request. If answer is empty or over

@@ -8,18 +8,17 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
-// renumberingStore gives a record a new revision just after it is read, as another shard's loss does.
-type renumberingStore struct{ kv.Store }
+// An overtakenStore begins a generation just after a record is read, as another shard's loss does.
+type overtakenStore struct{ *kv.Memory }
 
-func (s renumberingStore) Get(ctx context.Context, key kv.Key) (kv.Record, error) {
-	r, err := s.Store.Get(ctx, key)
+func (s overtakenStore) Get(ctx context.Context, key kv.Key) (kv.Record, error) {
+	r, err := s.Memory.Get(ctx, key)
 	if err == nil {
 		_, _, err = s.Swap(ctx, kv.Write{Key: key, If: r.Revision, Value: r.Value})
 	}
-	return r, err
+	return r, errors.Join(err, s.RaiseFloor(ctx, 2))
 }
 
 func TestASettlementThatMeetsALossStoresNoAnswer(t *testing.T) {
@@ -29,9 +28,10 @@ func TestASettlementThatMeetsALossStoresNoAnswer(t *testing.T) {
 	attempt, _, err := book.Claim(ctx, Key("", "k"), Fingerprint{}, time.Hour)
 	must.Pass(t, err)
 	must.Pass(t, book.Settle(attempt, 1, []byte{1, 2}))
-	var wrong error
-	if got, err := SettleLater(ctx, renumberingStore{store}, attempt.Token(), 1, []byte{1, 0}); err == nil && got == Settled {
-		wrong = errors.New("an answer was stored for work that may have been lost")
+	if got, err := SettleLater(ctx, overtakenStore{store}, attempt.Token(), 1, []byte{1, 0}); !errors.Is(err, kv.ErrFenced) {
+		t.Errorf("settling work that may have been lost gave %v, %v", got, err)
 	}
-	knownbug.Expect(t, "settle-stores-answer-after-loss", wrong)
+	if got, err := SettleLater(ctx, store, attempt.Token(), 3, []byte{1, 0}); got != Settled {
+		t.Errorf("a version of the new generation gets %v, %v", got, err)
+	}
 }

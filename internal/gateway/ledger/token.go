@@ -41,7 +41,8 @@ const (
 )
 
 // settle says what a record allows, and gives the write if that is open. The write is conditional
-// on the record, so it loses to a gateway's answer that lands first.
+// on the record, so it loses to a gateway's answer that lands first. It carries the program's version,
+// so a process that saw the work in an earlier generation of the store cannot vouch for it in this one.
 //
 // It stores the complement of the attempt. A gateway that was only slow then finds that the key
 // is not its own, and tells its client Unknown rather than give it a second answer.
@@ -57,7 +58,7 @@ func (t Token) settle(r kv.Record, version uint64, answer []byte) (kv.Write, Set
 		return kv.Write{}, StillRunning
 	}
 	seconds := func(at int) time.Duration { return time.Duration(binary.LittleEndian.Uint32(t[at:])) * time.Second }
-	w := kv.Write{Key: t.key(), If: r.Revision, Expiry: kv.Expiry{TrimAfter: seconds(24), DeleteAfter: seconds(28)}}
+	w := kv.Write{Key: t.key(), If: r.Revision, Version: version, Expiry: kv.Expiry{TrimAfter: seconds(24), DeleteAfter: seconds(28)}}
 	w.Value, w.Expiry.TrimTo = entry{
 		state: settled, attempt: ^attempt, fingerprint: e.fingerprint, number: version, late: true, answer: answer,
 	}.encode()

@@ -93,19 +93,7 @@ func (c *Client) Recover(ctx context.Context, dead []string) error {
 		return err
 	}
 	if role == pki.Store {
-		mayHaveDisk := func(s replica.Status) bool {
-			return s.Bootstrapped || s.Unreachable && !slices.Contains(dead, s.Address)
-		}
-		if !slices.ContainsFunc(c.group(role, members).Statuses(ctx), mayHaveDisk) {
-			return errors.New("the shard has no disk left to recover from; start its servers empty, and " + kv.AfterLoss)
-		}
-		// Preparing ends a move early, so it is only for a shard that will go back in time.
-		if _, err := c.group(role, members).CheckLost(ctx, dead); err != nil || c.group(role, members).Serves(ctx) {
-			return err
-		}
-		if _, err := call(ctx, c, OpPrepareRecovery, dead[0]); err != nil {
-			return err
-		}
+		return c.recoverShard(ctx, members, dead)
 	}
 	return c.group(role, members).Recover(ctx, dead)
 }

@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -74,8 +73,8 @@ type StoreHealth struct {
 	Unreadable string `json:"unreadable,omitempty"`
 	// Silence names a shard that does not answer.
 	Silence string `json:"silence,omitempty"`
-	// Withheld lists the shards, from 0, that serve nothing until they have told the others of lost writes.
-	Withheld []int `json:"withheld,omitempty"`
+	// Stopped lists the shards, from 0, that have gone back in time and serve nothing.
+	Stopped []int `json:"stopped,omitempty"`
 	// Reading is set while it is not known which schemas the records have.
 	Reading bool `json:"reading,omitempty"`
 	// Asking is set while restored managers may yet learn of more shards from the machines.
@@ -84,26 +83,18 @@ type StoreHealth struct {
 
 // Problem returns the gravest thing that is wrong, or "".
 func (h StoreHealth) Problem() string {
-	problem := cmp.Or(h.Fault, h.Unreadable, h.Silence)
-	switch {
-	case len(h.Withheld) == 0:
-		return problem
-	case problem == "":
-		return withholding(h.Withheld[0])
+	if h.Stopped != nil && h.Silence != "" {
+		return h.Fault + "; but first, " + h.Silence
 	}
-	return problem + "; " + withholding(h.Withheld[0])
+	return cmp.Or(h.Fault, h.Unreadable, h.Silence)
 }
 
-func withholding(shard int) string {
-	return fmt.Sprintf("shard %d may have lost writes, and serves again once it has told every other shard", shard+1)
-}
-
-// Explain adds to the result of ShardHealth what the servers of withheld shards wait for.
+// Explain adds to the result of ShardHealth what the servers of stopped shards wait for.
 func (h StoreHealth) Explain(shards [][]Replica) {
 	for i, servers := range shards {
 		for j := range servers {
-			if slices.Contains(h.Withheld, i) && servers[j].Waiting == "" {
-				servers[j].Waiting = withholding(i)
+			if slices.Contains(h.Stopped, i) && servers[j].Waiting == "" {
+				servers[j].Waiting = "its shard has gone back in time, and has stopped"
 			}
 		}
 	}

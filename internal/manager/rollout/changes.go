@@ -71,27 +71,32 @@ func (s *State) Abort(version control.Version, wall time.Time) (*State, error) {
 	return nil, fmt.Errorf("version %d has been cut to; roll back instead", version)
 }
 
-// Restore returns the state with which to go on from a backup of s, given that
-// no version above highest was made since. Whatever was under way is dropped,
-// and the build that served is queued again under a new number.
+// Restore returns the state with which to go on from a backup of s, given that no version above highest was made since.
 func (s *State) Restore(highest control.Version, wall time.Time) *State {
+	next := s.Restart(highest, "the managers were restored from a backup", wall)
+	next.Data.Restored()
+	return next
+}
+
+// Restart returns the state in which no version up to highest, nor any that s knows, may run or write. Its Floor
+// is a new number above them all. Whatever was under way is dropped, and the build that served is queued again.
+func (s *State) Restart(highest control.Version, cause string, wall time.Time) *State {
 	served := s.Serving.Build
 	return s.edit(0, func(s *State, _ *Rollout) {
 		for i := range s.Rollouts {
 			if r := &s.Rollouts[i]; r.Phase < Done {
 				s.Data.Drop(r.Version)
-				r.end(Dropped, "the managers were restored from a backup", wall)
+				r.end(Dropped, cause, wall)
 			}
 		}
-		s.Data.Restored()
 		s.Last = max(s.Last, highest) + 1
-		// The backup's floor would lease versions that have since been declared gone.
+		// A backup's floor would lease versions that have since been declared gone.
 		s.Serving.Version, s.Floor, s.Blue, s.Standby, s.Restored = s.Last, s.Last, Running{}, false, true
 		s.Serving.Adopted, s.Older, s.Closing = 0, nil, 0
 		if served.Origin != 0 {
 			s.Last++
 			// The build has served, so any consent that it needed has been given.
-			again := Request{ID: restoreID(s.Last), Build: served, Patience: DefaultPatience, AllowBreaking: true}
+			again := Request{ID: restoreID(s.Last), Build: served, Patience: DefaultPatience, AllowBreaking: true, Note: Note{Message: cause}}
 			s.Rollouts = append(s.Rollouts, Rollout{Request: again, Version: s.Last, Phase: Queued, Requested: wall})
 		}
 	})

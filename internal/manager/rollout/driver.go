@@ -127,6 +127,13 @@ func (d *Driver) Settling() control.Version { return d.settling }
 
 // Committed says that next has been logged.
 func (d *Driver) Committed(now clock.Time, next *State) {
+	if next.Restored && next.Floor != d.state.Floor {
+		// After a Restart it assumes what a new leader would: that every right which could have been granted was.
+		fresh := NewDriver(now, next, d.Leases.Roster())
+		fresh.RollbackWindow, fresh.Standby = d.RollbackWindow, d.Standby
+		*d = *fresh
+		return
+	}
 	was, is := d.state.Active(), next.Active()
 	switch {
 	case next.Serving.Version != d.state.Serving.Version:

@@ -137,7 +137,7 @@ type State struct {
 	Waited time.Duration
 	// Floor is the oldest version whose processes may be leased.
 	Floor control.Version
-	// Restored is set from a restore until the next cut. Serving then stands for
+	// Restored is set from a Restart until the next cut. Serving then stands for
 	// whatever ran last, and is neither run nor admitted.
 	Restored bool
 	// Earlier holds the other builds that have served, which a rollback can restore, latest last.

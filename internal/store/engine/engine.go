@@ -49,17 +49,16 @@ type Reader interface {
 	Range(from, to string, rows, bytes int) ([]Row, error)
 }
 
-// A LineageReader is the Reader of a View whose engine knows the Lineage that its next transaction will read.
-type LineageReader interface{ Lineage() uint64 }
-
-// A ClockReader is the Reader of a View whose rows may have gone back. ReadClock costs a round trip.
-type ClockReader interface{ ReadClock() (Reading, error) }
+// A ClockReader is the Reader of a View or a Txn.
+type ClockReader interface {
+	// Clock may be called after the first Get. In a View, only a clock that MayRewind is read.
+	Clock() Reading
+}
 
 // Txn is a transaction. Nothing that it read counts until it has committed.
 type Txn interface {
 	Reader
-	// Clock may be called after the first Get.
-	Clock() Reading
+	ClockReader
 	// Full reports whether the transaction should add no data.
 	Full() bool
 	// Commit calls done, perhaps later and on another goroutine, with nil or an
@@ -104,7 +103,7 @@ type Reading struct {
 	MayRewind bool
 }
 
-// OriginKey is a row that is written only once, so that an engine can tell if it is put back from a copy.
+// OriginKey is a row that is written only once, so that an engine can tell if the rows have been put back from a copy.
 const OriginKey = "o"
 
 // MaxChanges is the most bytes that the Changes of a transaction may hold.

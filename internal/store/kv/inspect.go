@@ -48,10 +48,11 @@ type Inspection struct {
 	Held bool
 	// Lacking means that it does not own every slot that its map gives it.
 	Lacking bool
-	// Withheld means that it serves no record until it has told the other shards of lost writes.
-	Withheld bool `cbor:",omitempty"`
-	// Unconfirmed means that it has lost writes, and serves no record until it is given the map again.
-	Unconfirmed bool `cbor:",omitempty"`
+	// Stopped means that it has gone back in time, and serves nothing until a new Generation begins.
+	// It has the name under which a server of release.Previous says that it has lost writes.
+	Stopped bool `cbor:"Unconfirmed,omitempty"`
+	// Mark is where its rows stand, if they are in a database.
+	Mark Mark `cbor:",omitzero"`
 	// Keeps lists the slots that it owns or is giving up.
 	Keeps []Span
 	// Seal is a note that the managers keep in the shard's log. It goes back in time

@@ -70,7 +70,7 @@ type Write struct {
 
 // Expiry limits how long a record is kept. The zero value keeps it for ever.
 type Expiry struct {
-	// After TrimAfter, if it is set, only the first TrimTo bytes remain.
+	// After TrimAfter, if it is set, only the first TrimTo bytes remain. A new Generation trims the record at once.
 	TrimAfter   time.Duration
 	TrimTo      int
 	DeleteAfter time.Duration

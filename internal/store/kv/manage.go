@@ -140,15 +140,6 @@ func (c *Client) RaiseFloor(ctx context.Context, version uint64) error {
 	}
 }
 
-// Settings returns the present settings and era of the given shard of the client's map, which must be set up.
-func (c *Client) Settings(ctx context.Context, shard int) (Settings, error) {
-	has, err := callShard(ctx, c, shard, OpConfigure, Settings{})
-	if err == nil && (has.Map == nil || has.Index != shard) {
-		err = Elsewhere.Err()
-	}
-	return has, err
-}
-
 // Load sends records to the given shard of the client's map.
 func (c *Client) Load(ctx context.Context, shard int, load Load) error {
 	status, err := callShard(ctx, c, shard, OpLoad, load)

@@ -35,6 +35,8 @@ var (
 	OpConfigure = rpc.Op[Settings, Settings](14)
 	// OpLoad puts records into a shard from another, or from a backup.
 	OpLoad = rpc.Op[Load, Status](15)
+	// OpCheckLoss is what a gateway of release.Previous asks before a replay. The answer is always no.
+	OpCheckLoss = rpc.Op[struct{}, bool](44)
 )
 
 // Description is what a server says of itself.
@@ -54,7 +56,7 @@ type Description struct {
 	Blank bool `cbor:",omitempty"`
 	// Receipts, in the reply to OpAwait, means that its followers may relay them.
 	Receipts bool
-	// Time, in the reply to OpAwait, is one that the shard's clock has reached, in milliseconds.
+	// Time, in the reply to OpAwait, is a date for Ticket.Issued.
 	Time uint64
 }
 
@@ -79,14 +81,13 @@ type Settings struct {
 	// Format is that of the shard's rows. The managers raise it to RowFormat once every server of the
 	// shard runs release.Current, and only then may the rows hold a part that is new.
 	Format uint64 `cbor:",omitempty"`
+	// Seen, in a request, is a Mark that the shard has shown. It stops if its rows lack that.
+	Seen Mark `cbor:",omitzero"`
 	// Settled, in a reply, means that the shard owns just what Map gives it.
 	Settled bool
-	// Era, in a reply, is the shard's.
-	Era Era `cbor:",omitzero"`
+	// Generation, in a reply, is the number of the shard's.
+	Generation uint64 `cbor:",omitempty"`
 }
-
-// An Era names a stretch of a shard's history in which it has lost no write.
-type Era struct{ Lineage, Loss uint64 }
 
 // Load carries a page of records into a shard.
 type Load struct {
@@ -98,10 +99,8 @@ type Load struct {
 	// shard's, which the new one must not fall below.
 	Grant           Span
 	Revision, Floor uint64
-	// Since, if set, is the new shard's era from before the pages of the Grant, which it refuses in any other.
-	Since Era `cbor:",omitzero"`
-	// Heard has the ID of each shard's last Loss, as the old shard knew them when it read the Page.
-	Heard []uint64 `cbor:",omitempty"`
+	// Generation is that in which the old shard began the step. The new shard takes no load from one before its own.
+	Generation uint64 `cbor:",omitempty"`
 }
 
 // Span is the slots from From up to, but not including, To.
@@ -119,7 +118,7 @@ type Ticket struct {
 	// Try counts the earlier copies whose fate the client does not know. Once a
 	// shard has answered a try, it applies no earlier one.
 	Try uint64
-	// Issued, if set, is a time that the shard's clock had reached before any copy was sent.
+	// Issued, if set, is a date that the shard gave before any copy was sent.
 	// From it the shard can tell whether it may have forgotten one.
 	Issued uint64
 }

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -62,7 +61,10 @@ type RestoreStep struct {
 // its engine and number of shards. Shards whose servers are empty are set up again.
 // It checks the whole backup before it changes anything, and the store serves nobody
 // from then until it has all of it. After an error, it may be run again.
-func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker) error {
+//
+// Once every shard is held, it calls beginGeneration. The records are loaded into that
+// generation, so the backup's answers stay: it is of one instant, and has their writes.
+func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker, beginGeneration func(context.Context) error) error {
 	m := c.Map()
 	if m == nil {
 		return errNoShards
@@ -87,10 +89,13 @@ func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker) error {
 		// It could take a write while the others are being erased, and the restore could then never end.
 		return fmt.Errorf("%w, and %s serves an earlier restore. %s", InUse.Err(), topology.Name(opened), startEmpty)
 	default:
-		if err := cmp.Or(checkUnused(topology), r.checkReleases(ctx)); err != nil {
+		if err := cmp.Or(checkUnused(topology), c.RequireRelease(ctx, m)); err != nil {
 			return err
 		}
 		if err := r.begin(ctx, digest); err != nil {
+			return err
+		}
+		if err := beginGeneration(ctx); err != nil {
 			return err
 		}
 		if err := r.load(ctx, backup); err != nil {
@@ -126,6 +131,9 @@ func checkUnused(topology *Topology) error {
 		if in.Used {
 			return fmt.Errorf("%w, and %s was. %s", InUse.Err(), topology.Name(i), startEmpty)
 		}
+		if in.Stopped {
+			return fmt.Errorf("%s has stopped. %s", topology.Name(i), startEmpty)
+		}
 	}
 	return nil
 }
@@ -135,18 +143,6 @@ type restore struct {
 	client *Client
 	shards *Map
 	marks  []RestoreMark
-}
-
-// checkReleases refuses servers that cannot record a restore. One that is silent is left to the steps.
-func (r *restore) checkReleases(ctx context.Context) error {
-	for _, address := range slices.Concat(r.shards.Shards...) {
-		asking, cancel := context.WithTimeout(ctx, inspectFor)
-		runs, err := r.client.Release(asking, address)
-		if cancel(); err == nil && runs < release.Current {
-			return fmt.Errorf("a restore needs every store server to run %s, and %s runs %s", release.Current, address, runs)
-		}
-	}
-	return nil
 }
 
 // onlyOpeningIsLeft reports whether one attempt gave every shard all of this backup, and has not opened them all.

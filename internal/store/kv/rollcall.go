@@ -12,16 +12,12 @@ import (
 // commit that is under way has ended. It needs no database.
 var OpLastCommit = rpc.Op[struct{}, Mark](46)
 
-// A Mark is a point in a shard's history: one start of its database, and the shard's time in a batch.
+// A Mark is a point in a shard's history: a generation, one start of its database, and the shard's time in a batch.
 type Mark struct {
+	Generation uint64 `cbor:",omitempty"`
 	// Clock is 0 if the server knows of no commit.
 	Clock uint64
-	// Time is 0 if the server has committed nothing since it started.
-	Time time.Duration
-	// Since is set only in place of Time. It is from the server's disk, and the last commit may be later.
-	Since time.Duration
-	// Lineage and Loss tell the server that made the commit whether a loss has been noted since.
-	Lineage, Loss uint64 `cbor:"-"`
+	Time  time.Duration
 }
 
 // CallRoll returns the last commit of each server, or the zero Mark for one that has not answered when ctx ends.

@@ -93,10 +93,6 @@ func (c *Client) snapshots(ctx context.Context) (snapshots, error) {
 			if c.SetMap(s.Map); s.Map.size() > len(all) {
 				err = errors.New("a shard was added")
 			}
-			// A shard that has gone back to when it was alone has told no other of the writes that it lost.
-			if s.Map.size() == 1 && len(all) > 1 {
-				err = errors.New("the first shard has yet to hear of the others from the managers")
-			}
 		}
 		if err == nil {
 			return all, nil

@@ -149,6 +149,12 @@ func (t *Topology) Fault() string {
 	if slices.ContainsFunc(t.Shards, func(in Inspection) bool { return in.Held }) {
 		return "the store serves nothing until its restore ends; if `placewell restore store` has stopped, run it again"
 	}
+	if fault := t.Outdated(); fault != "" {
+		return fault
+	}
+	if stopped := t.Stopped(); stopped != nil {
+		return t.Name(stopped[0]) + " has gone back in time, and has stopped; " + AfterStop
+	}
 	damaged := t.Damaged()
 	switch {
 	case damaged == nil:
@@ -157,6 +163,27 @@ func (t *Topology) Fault() string {
 		return t.Name(damaged[0]) + " has lost its records, since all its servers are empty; " + AfterLoss
 	}
 	return t.Name(damaged[0]) + " has lost records that were moved to it; " + AfterLoss
+}
+
+// Stopped lists the shards that have gone back in time, and serve nothing.
+func (t *Topology) Stopped() (shards []int) {
+	for i, in := range t.Shards {
+		if in.Stopped {
+			shards = append(shards, i)
+		}
+	}
+	return shards
+}
+
+// Outdated names a stopped shard that cannot be resumed, and what to do about it, or returns "".
+func (t *Topology) Outdated() string {
+	for _, i := range t.Stopped() {
+		if t.Shards[i].Settings.Predates(t.Map) {
+			return t.Name(i) + " has gone back to before the last `shard add`, so it cannot serve again; " +
+				"give it later rows, or start its servers empty and " + AfterLoss
+		}
+	}
+	return ""
 }
 
 // Silence names a shard that is not known to be empty and gave no account, or returns "".

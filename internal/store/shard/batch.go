@@ -26,7 +26,6 @@ const (
 // counts only once the Changes from Finish have been committed, unless it is a guess.
 type Batch struct {
 	*View
-	before   head // as the batch found it
 	full     bool
 	changed  []string // keys, some more than once
 	size     int      // of the changes
@@ -42,8 +41,7 @@ func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 		View: NewView(txn, writes), full: txn.Full(), changed: make([]string, 0, 8+3*len(writes)),
 		sessions: map[uint64]*session{}, alarms: map[millis][]byte{},
 	}
-	b.before = b.head
-	reading := txn.Clock()
+	reading := b.reading
 	b.paceRevisions(reading)
 	if reading.Clock == b.head.reading.Clock {
 		b.head.now += surely(min(max(reading.Time-b.head.reading.Time, 0), maxStep))
@@ -130,6 +128,7 @@ func (b *Batch) put(key string, old stored, r kv.Record, e kv.Expiry) {
 			TrimAfter: duration(ceil(e.TrimAfter)), TrimTo: min(e.TrimTo, kv.MaxValue),
 			DeleteAfter: duration(ceil(e.DeleteAfter)),
 		}
+		s.generation = b.generation.number
 		s.written = ceil(b.head.now) - millis(r.Age/time.Millisecond)
 		kept := 0
 		if e.TrimAfter > 0 {

@@ -1,13 +1,12 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestARestoredGiverSendsNoWriteInDoubtElsewhere(t *testing.T) {
@@ -17,21 +16,21 @@ func TestARestoredGiverSendsNoWriteInDoubtElsewhere(t *testing.T) {
 		key.Name = fmt.Sprint(i)
 	}
 	backup := maps.Clone(giver.rows)
-	write := kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{Key: key, Value: []byte("once")}}
+	write := kv.Request{Ticket: kv.Ticket{Client: 1, Issued: NewView(giver, nil).Date()}, Write: kv.Write{Key: key, Value: []byte("once")}}
 	if got := giver.swap(write); got.Status != kv.OK {
 		t.Fatalf("the first try gave %+v", got)
 	}
 	f.begin()
+	for f.step(0) {
+	}
+	f.rewind(0, backup)
 	f.finish()
-	f.rewind(0, backup, 0)
-	f.finish()
+	giver.pass(time.Second)
 	if got := f.shards[1].get(key); string(got.Value) != "once" {
 		t.Fatalf("the record has not moved: %+v", got)
 	}
 	write.Try++
-	var wrong error
-	if giver.swap(write).Status == kv.Elsewhere {
-		wrong = errors.New("the writer is told that no copy was applied, so it will send another to the new shard")
+	if got := giver.swap(write); got.Status != kv.Outdated {
+		t.Errorf("the writer is told %+v, as if no copy had been applied", got)
 	}
-	knownbug.Expect(t, "write-in-doubt-applies-twice-after-giver-restore", wrong)
 }

@@ -18,7 +18,7 @@ func (v *View) Inspect() kv.Inspection {
 	}
 	return kv.Inspection{
 		Settings: v.Settings(), Used: v.head.used, Held: s.held, Seal: v.row(sealKey), Restore: v.restoreMark(),
-		Withheld: v.Withheld(), Unconfirmed: v.Unconfirmed(),
+		Stopped: v.Stopped(), Mark: v.shownMark(),
 		Keeps:   s.owned.with(s.leaving),
 		Lacking: len(spans(s.shards.Spans(s.index)).without(s.owned...)) > 0,
 	}
@@ -50,9 +50,9 @@ func (b *Batch) Hold(want kv.Settings) (kv.Status, error) {
 		return 0, fmt.Errorf("%w: its shard %d is shard %d of %d", kv.ErrBadMap, want.Index, s.index, len(s.shards.Shards))
 	}
 	*s = settings{floor: s.floor, shards: want.Map, index: want.Index, held: true}
-	if b.losses.shards != 0 {
-		b.losses.shards = 0 // It counted the shards of the store that this one replaces.
-		b.saveLosses()
+	if b.generation.shards != 0 {
+		b.generation.shards = 0 // It counted the shards of the store that this one replaces.
+		b.saveGeneration()
 	}
 	b.set(sealKey, nil)
 	b.set(restoreKey, nil)

@@ -7,7 +7,7 @@
 //
 //	c                    settings: map, floor and owned slots
 //	h                    head: format, revision counter, time, progress of expiry
-//	l                    losses: which records a loss of writes has overtaken
+//	l                    generation: its number, and whether the shard has stopped
 //	m                    the managers' seal
 //	n                    the mark of the latest restore
 //	o                    engine.OriginKey
@@ -37,14 +37,14 @@ import (
 const originalFormat = 1
 
 const (
-	settingsKey = "c"
-	headKey     = "h"
-	lossesKey   = "l"
-	recordTag   = "r"
-	sessionTag  = "s"
-	tailTag     = "t"
-	cancelTag   = "v"
-	alarmTag    = "x"
+	settingsKey   = "c"
+	headKey       = "h"
+	generationKey = "l"
+	recordTag     = "r"
+	sessionTag    = "s"
+	tailTag       = "t"
+	cancelTag     = "v"
+	alarmTag      = "x"
 )
 
 // millis is a duration, or a time on the shard's clock, in milliseconds.
@@ -139,6 +139,8 @@ type stored struct {
 	// tail, if not 0, is the id of the row with tailSize more bytes of the value.
 	tail     uint64
 	tailSize int
+	// generation is the one in which the record was written.
+	generation uint64
 }
 
 func (s *stored) expires() bool { return s.expiry != kv.Expiry{} }
@@ -160,6 +162,9 @@ func (s *stored) encode() []byte {
 		buf = field.AppendUints(buf, ceil(e.TrimAfter), uint64(e.TrimTo), ceil(e.DeleteAfter),
 			s.written, s.alarm.due, s.alarm.id, s.tail, uint64(s.tailSize))
 	}
+	if s.generation != 0 {
+		buf = field.AppendUints(buf, s.generation)
+	}
 	return buf
 }
 
@@ -172,6 +177,9 @@ func (s *stored) parse(b []byte) error {
 	if in.More() {
 		s.expiry = kv.Expiry{TrimAfter: duration(in.Uint()), TrimTo: in.Int(kv.MaxValue), DeleteAfter: duration(in.Uint())}
 		s.written, s.alarm, s.tail, s.tailSize = in.Uint(), alarm{in.Uint(), in.Uint()}, in.Uint(), in.Int(kv.MaxValue)
+	}
+	if in.More() {
+		s.generation = in.Uint()
 	}
 	return in.End()
 }

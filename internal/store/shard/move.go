@@ -16,21 +16,11 @@ import (
 //  4. The old shard Discards its copies.
 //
 // Each step is durable and may be repeated, late or by two servers at once. But each relies on
-// those before it, so they must all fall within one era of each shard. If the new shard's map
-// gives some of the slots to a later one, steps 2 and 3 are repeated for those; see Onward.
+// those before it, so they must all fall within one generation.
 
-// Era returns the shard's era. A batch ends one if it finds that the rows have gone back.
-func (v *View) Era() kv.Era {
-	era := kv.Era{Lineage: v.losses.lineage}
-	if v.settings.index < len(v.losses.heard) {
-		era.Loss = v.losses.heard[v.settings.index]
-	}
-	return era
-}
-
-// StillLeaving reports whether span is leaving, with the records that it had in the given era.
-func (v *View) StillLeaving(span kv.Span, era kv.Era) bool {
-	return v.settings.leaving == span && v.Era() == era
+// StillLeaving reports whether span is leaving, with the records that it had in the given generation.
+func (v *View) StillLeaving(span kv.Span, generation uint64) bool {
+	return v.settings.leaving == span && v.generation.number == generation
 }
 
 // Giving reports whether the shard may have slots to give up.
@@ -54,21 +44,7 @@ func (b *Batch) Release(width int) kv.Load {
 			b.saveSettings()
 		}
 	}
-	return kv.Load{Grant: s.leaving, Revision: b.head.revision, Floor: s.floor}
-}
-
-// Heard returns the kv.Load.Heard for the pages of this view.
-func (v *View) Heard() []uint64 { return slices.Clone(v.losses.heard) }
-
-// heardMore reports whether the shard knows of a loss that a giver did not. Neither shard would
-// apply it to that giver's page: this one has done so already, and the giver will do so too late.
-func (v *View) heardMore(giver []uint64) bool {
-	for shard, id := range v.losses.heard {
-		if id != 0 && (shard >= len(giver) || giver[shard] != id) {
-			return true
-		}
-	}
-	return false
+	return kv.Load{Grant: s.leaving, Revision: b.head.revision, Floor: s.floor, Generation: b.generation.number}
 }
 
 // Discard deletes a page of the rows that a space has in span, which must have
@@ -119,7 +95,7 @@ func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
 	}
 	s := &b.settings
 	switch {
-	case s.shards == nil, load.Restore != s.held, load.Since != kv.Era{} && load.Since != b.Era():
+	case s.shards == nil, load.Restore != s.held, !load.Restore && load.Generation < b.generation.number:
 		return kv.Elsewhere, nil
 	case b.full && (load.Restore || len(load.Page) == 0 && load.Grant == kv.Span{}):
 		// A giver asks with an empty load before each step. One that has begun may use the
@@ -129,13 +105,15 @@ func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
 		// The old store gave out revisions after the backup too, but fewer than one
 		// a microsecond.
 		b.head.revision = max(b.head.revision, uint64(today.UnixMicro()))
+	case load.Generation > b.generation.number:
+		// A shard that is added learns of the generation from its givers.
+		b.enter(load.Generation, 0)
 	}
 	keys := make([]string, len(page.Entries))
 	for i, e := range page.Entries {
 		keys[i] = recordKey(kv.Key{Space: page.Next.From.Space, Name: e.Name})
 	}
 	b.fetch(slices.Clone(keys))
-	overtaken := !load.Restore && b.heardMore(load.Heard)
 	for i, e := range page.Entries {
 		if s.awaits(kv.Slot(e.Name)) {
 			b.head.used = b.head.used || !load.Restore
@@ -144,9 +122,6 @@ func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
 				// A record with a lifetime is a claim. What its holder has done since
 				// the backup is lost, so the holder must see that it was interrupted.
 				e.Revision = b.nextID()
-			}
-			if overtaken && e.Expiry.TrimAfter > 0 {
-				e.Revision, e.Value = b.nextID(), e.Value[:min(e.Expiry.TrimTo, len(e.Value))]
 			}
 			b.put(keys[i], b.stored(keys[i]), e.Record, e.Expiry)
 		} else if load.Restore {

@@ -31,7 +31,7 @@ func (m *mover) advance(width int) {
 	case 1:
 		m.page = NewView(m.from, nil).Page(kv.Listing{From: kv.Key{Space: "s"}, Slot: span.From}, span.To)
 	case 2:
-		load(kv.Load{Page: m.page.Append(nil)})
+		load(kv.Load{Page: m.page.Append(nil), Generation: m.grant.Generation})
 	case 3:
 		load(m.grant)
 	case 4:
@@ -115,28 +115,6 @@ func TestMovesSurviveRivalsAndCrashes(t *testing.T) {
 			}
 		}
 	})
-}
-
-func TestAShardThatIsTwoMapsBehindRepeatsEachMove(t *testing.T) {
-	three := &kv.Map{Epoch: 6, Shards: [][]string{{"a"}, {"b"}, {"c"}}}
-	old := newTable(t, oneShard)
-	for shards := 2; shards <= 3; shards++ {
-		before := NewView(old, nil).Settings().Map
-		old.configure(kv.Settings{Map: three})
-		m := NewView(old, nil).Settings().Map
-		if len(m.Shards) != shards || !m.Newer(before.Epoch) {
-			t.Fatalf("it went from %+v to %+v", before, m)
-		}
-		var span kv.Span
-		old.run(func(b *Batch) { span = b.Release(kv.Slots).Grant })
-		if m.Owner(span.From) != shards-1 || m.Owner(span.To-1) != shards-1 {
-			t.Fatalf("of %d shards, the newest is not to have all of %v", shards, span)
-		}
-		old.run(func(b *Batch) { b.Forget(span) })
-	}
-	if s := NewView(old, nil).Settings(); !s.Settled || s.Map.Epoch != three.Epoch {
-		t.Fatalf("it ended with %+v", s)
-	}
 }
 
 // A giver that has gone back in time releases its slots again, in other spans.

@@ -10,10 +10,11 @@ import (
 
 // A fleet is the shards of a store, with the managers' map.
 type fleet struct {
-	t      *testing.T
-	m      *kv.Map
-	shards []*table
-	writes uint64
+	t          *testing.T
+	m          *kv.Map
+	shards     []*table
+	writes     uint64
+	generation uint64
 }
 
 func newFleet(t *testing.T) *fleet {
@@ -33,10 +34,9 @@ func (f *fleet) begin() {
 	f.announce()
 }
 
-// announce ignores the refusal of a shard that has an earlier move to repeat.
 func (f *fleet) announce() {
 	for i, tb := range f.shards {
-		tb.run(func(b *Batch) { _ = b.Configure(kv.Settings{Map: f.m, Index: i}) })
+		tb.configure(kv.Settings{Map: f.m, Index: i})
 	}
 }
 
@@ -63,16 +63,15 @@ func (f *fleet) finish() {
 	f.announce()
 }
 
-// rewind puts a shard's rows back. It then tells of its loss, and learns that there are so many shards.
-func (f *fleet) rewind(shard int, rows map[string][]byte, learns int) {
-	tb := f.shards[shard]
-	tb.rows = maps.Clone(rows)
-	tb.run(func(b *Batch) {
-		b.lose(false)
-		if loss, untold := b.UntoldLoss(); untold {
-			b.LossTold(loss, learns)
-		}
-	})
+// rewind puts a shard's rows back, and reports whether it then serves in a new generation.
+func (f *fleet) rewind(shard int, rows map[string][]byte) (serves bool) {
+	f.shards[shard].rows = maps.Clone(rows)
+	f.shards[shard].run((*Batch).stop)
+	f.generation++
+	for _, tb := range f.shards {
+		tb.begin(kv.Generation{Number: f.generation, Map: f.m})
+	}
+	return f.shards[shard].resume(f.generation, f.m)
 }
 
 // write offers each of some keys to the oldest shard first, as a client does in a move. It returns those that were taken.
@@ -103,44 +102,44 @@ func (f *fleet) wantKept(keys []kv.Key) {
 	}
 }
 
-func TestWritesOutliveTheMovesThatARestoredGiverRepeats(t *testing.T) {
+func TestARestoredGiverIsRefusedOrRepeatsItsMoveWithNoLoss(t *testing.T) {
 	// Each stage follows the one before. The first shard goes back from any to any earlier one.
-	stages := []func(*fleet){
-		func(*fleet) {},
-		func(f *fleet) { f.begin(); f.step(0) },
-		func(f *fleet) { f.step(0); f.step(0) },
-		(*fleet).finish,
-		func(f *fleet) { f.begin(); f.step(0) },
-		func(f *fleet) { f.step(0) },
-		(*fleet).finish,
+	stages := []struct {
+		reach func(*fleet)
+		// earliest is the first stage to which the shard may go back from this one.
+		earliest int
+	}{
+		{func(*fleet) {}, 0},
+		{func(f *fleet) { f.begin(); f.step(0) }, 0},
+		{func(f *fleet) { f.step(0); f.step(0) }, 0},
+		{(*fleet).finish, 1},
+		{func(f *fleet) { f.begin(); f.step(0) }, 3},
+		{func(f *fleet) { f.step(0) }, 3},
+		{(*fleet).finish, 4},
 	}
 	for lost := range stages {
 		for saved := range lost {
-			// The other shards may have forgotten the newest too.
-			for _, informed := range []bool{true, false} {
-				t.Run(fmt.Sprintf("from %d to %d, informed %v", lost, saved, informed), func(t *testing.T) {
-					f := newFleet(t)
-					var backup map[string][]byte
-					for i, stage := range stages[:lost+1] {
-						if stage(f); i == saved {
-							backup = maps.Clone(f.shards[0].rows)
-						}
+			t.Run(fmt.Sprintf("from %d to %d", lost, saved), func(t *testing.T) {
+				f := newFleet(t)
+				var backup map[string][]byte
+				for i, stage := range stages[:lost+1] {
+					if stage.reach(f); i == saved {
+						backup = maps.Clone(f.shards[0].rows)
 					}
-					learns := 0
-					if informed {
-						learns = len(f.shards)
-					}
-					f.rewind(0, backup, learns)
-					taken := f.write(f.m.Epoch, "early")
-					if informed && saved > 0 {
-						taken = append(taken, f.write(0, "from an old map")...)
-					}
-					f.announce()
-					taken = append(taken, f.write(f.m.Epoch, "late")...)
-					f.finish()
-					f.wantKept(taken)
-				})
-			}
+				}
+				serves := f.rewind(0, backup)
+				if serves != (saved >= stages[lost].earliest) || NewView(f.shards[0], nil).Stopped() == serves {
+					t.Fatalf("serves = %v", serves)
+				}
+				if !serves {
+					return
+				}
+				taken := append(f.write(f.m.Epoch, "early"), f.write(0, "from an old map")...)
+				f.announce()
+				taken = append(taken, f.write(f.m.Epoch, "late")...)
+				f.finish()
+				f.wantKept(taken)
+			})
 		}
 	}
 }
@@ -154,7 +153,7 @@ func TestWritesOutliveTheRestoreOfATaker(t *testing.T) {
 		if f.step(0); ended {
 			f.finish()
 		}
-		f.rewind(1, backup, 2)
+		f.rewind(1, backup)
 		f.announce()
 		taken := f.write(f.m.Epoch, "after")
 		f.finish()
@@ -168,7 +167,7 @@ func TestWritesOutliveTheRestoreOfATaker(t *testing.T) {
 func TestARestoredGiverListsOnlyTheSlotsThatItKeeps(t *testing.T) {
 	f := newFleet(t)
 	f.begin()
-	f.rewind(0, f.shards[0].rows, 2)
+	f.rewind(0, f.shards[0].rows)
 	f.announce()
 	v := NewView(f.shards[0], nil)
 	var page kv.Page
@@ -181,7 +180,7 @@ func TestARestoredGiverListsOnlyTheSlotsThatItKeeps(t *testing.T) {
 func TestAnEarlierLossMakesNoKeyWaitForALaterMove(t *testing.T) {
 	f := newFleet(t)
 	for range 2 {
-		f.rewind(0, f.shards[0].rows, len(f.shards))
+		f.rewind(0, f.shards[0].rows)
 		f.announce()
 		f.begin()
 		if taken := f.write(f.m.Epoch, fmt.Sprint(f.m.Epoch, "-")); len(taken) != 60 {
@@ -191,14 +190,20 @@ func TestAnEarlierLossMakesNoKeyWaitForALaterMove(t *testing.T) {
 	}
 }
 
-// Nobody that the shard or the client knows of can tell them of the second shard.
-func TestAGiverThatForgotAMoveTakesNoWriteFromAClientThatMissedIt(t *testing.T) {
+// Its servers have seen nothing of the loss, but the managers' map shows it.
+func TestAShardThatHasMissedAWholeMoveStops(t *testing.T) {
 	f := newFleet(t)
-	backup, epoch := maps.Clone(f.shards[0].rows), f.m.Epoch
+	giver := f.shards[0]
+	backup := maps.Clone(giver.rows)
 	f.begin()
 	f.finish()
-	f.rewind(0, backup, 0)
-	taken := f.write(epoch, "after")
-	f.finish()
-	f.wantKept(taken)
+	giver.rows = backup
+	giver.run(func(b *Batch) {
+		if err := b.Configure(kv.Settings{Map: f.m}); err == nil {
+			t.Error("it took the map")
+		}
+	})
+	if !NewView(giver, nil).Stopped() {
+		t.Error("it serves")
+	}
 }

@@ -15,9 +15,9 @@ const SessionLife = 24 * time.Hour
 
 // outdated reports whether the shard may have applied a copy of the write and forgotten it. Every
 // copy arrives after the ticket's date, so its verdict is kept for SessionLife from that date at least.
-// A date in the future is from a part of the shard's history that has been lost.
+// A date from another generation, whose verdicts may be lost, is ages away.
 func (b *Batch) outdated(t kv.Ticket) bool {
-	return t.Issued != 0 && (t.Issued > b.now() || b.now()-t.Issued >= ceil(SessionLife))
+	return t.Issued != 0 && b.Date()-t.Issued >= ceil(SessionLife)
 }
 
 // A session is what a shard remembers of one client: at most kv.MaxUnsettled

@@ -99,13 +99,16 @@ func (b *Batch) saveSettings() {
 // Settings returns the shard's settings.
 func (v *View) Settings() kv.Settings {
 	s := &v.settings
-	return kv.Settings{Map: s.shards, Index: s.index, Floor: s.floor, Settled: s.settled, Format: v.head.format}
+	return kv.Settings{Map: s.shards, Index: s.index, Floor: s.floor, Settled: s.settled, Format: v.head.format, Generation: v.generation.number}
 }
 
 // Configure takes whatever in want is later than what the shard has.
 func (b *Batch) Configure(want kv.Settings) error {
 	s := &b.settings
-	wasAlone := b.Alone()
+	if b.watched() && b.lacks(want.Seen) {
+		b.stop()
+		return fmt.Errorf("shard %d has lost writes that it had shown", s.index+1)
+	}
 	if want.Map != nil {
 		if err := want.Map.Validate(); err != nil {
 			return err
@@ -125,27 +128,17 @@ func (b *Batch) Configure(want kv.Settings) error {
 		case want.Index != s.index:
 			return fmt.Errorf("%w: its shard %d is shard %d", kv.ErrBadMap, want.Index, s.index)
 		case !want.Map.Newer(s.shards.Epoch):
-		case n < len(s.shards.Shards) || n > len(s.shards.Shards) && !s.settled:
-			if n > len(s.shards.Shards) {
-				b.confirm(want.Map) // The shard's own keys need not wait for it to repeat a move.
-			}
+		case n < len(s.shards.Shards):
 			return fmt.Errorf("%w: shard %d has a map of %d shards that it cannot leave for one of %d",
 				kv.ErrBadMap, s.index, len(s.shards.Shards), n)
-		case n > len(s.shards.Shards)+1:
-			// A shard that has gone back in time repeats its moves one by one, since Release
-			// gives only to the newest shard. Each move took two epochs, so one is free here.
-			s.shards = &kv.Map{Epoch: s.shards.Epoch + 1, Shards: want.Map.Shards[:len(s.shards.Shards)+1]}
+		case b.Settings().Predates(want.Map):
+			b.stop()
+			return fmt.Errorf("%w: the rows of shard %d are from before the last was added", kv.ErrBadMap, s.index)
 		default:
 			s.shards = want.Map
 		}
 	}
 	b.head.format = max(b.head.format, min(want.Format, kv.RowFormat))
-	// A lone shard that did not see the second being added has gone back to before that.
-	// So may one that sees it just after a loss.
-	if wasAlone && !b.Alone() && (b.losses.unconfirmed || !want.Map.Moving || len(want.Map.Shards) > 2) {
-		b.lose(false)
-	}
-	b.confirm(want.Map)
 	s.floor = max(s.floor, want.Floor)
 	b.saveSettings()
 	return nil

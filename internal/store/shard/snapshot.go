@@ -14,9 +14,9 @@ func (v *View) Holdings() kv.Holdings {
 	return kv.Holdings{Map: s.shards, Owned: s.owned, Leaving: s.leaving}
 }
 
-// MayCopy reports whether the state from which the batch began is fit for a backup. It is
-// not while a loss is untold, nor if only this batch takes the answers that a loss has ended.
-func (b *Batch) MayCopy() bool { return !b.Withheld() && !slices.Contains(b.changed, lossesKey) }
+// MayCopy reports whether the state from which the batch began is fit for a backup.
+// It is not if this batch has begun a generation, since it has the answers of the last.
+func (b *Batch) MayCopy() bool { return !slices.Contains(b.changed, generationKey) }
 
 // Copy visits every record in the shard's Holdings. The reader's state must not change.
 func Copy(reader engine.Reader, visit func(*kv.Page) error) error {
@@ -29,7 +29,7 @@ func Copy(reader engine.Reader, visit func(*kv.Page) error) error {
 		for _, span := range held {
 			for next := (kv.Listing{From: kv.Key{Space: space}, Slot: span.From}); next.Slot < span.To; {
 				// A view keeps the rows that it has read, so each page gets a new one.
-				v := &View{reader: reader, rows: map[string][]byte{}, head: whole.head, losses: whole.losses, err: whole.err}
+				v := &View{reader: reader, rows: map[string][]byte{}, head: whole.head, generation: whole.generation, err: whole.err}
 				page := v.Page(next, span.To)
 				if v.err == nil && len(page.Entries) > 0 {
 					v.err = visit(&page)

@@ -18,18 +18,21 @@ const (
 // A View reads one state of a shard. Its first error sticks, and whatever it
 // returns after that is meaningless: check Err before using any result.
 type View struct {
-	reader   engine.Reader
-	rows     map[string][]byte
-	head     head
-	settings settings
-	losses   losses
-	err      error
+	reader     engine.Reader
+	rows       map[string][]byte
+	head       head
+	settings   settings
+	generation generation
+	// reading is the engine's, and last is the mark of the last batch that the rows held when they were read.
+	reading engine.Reading
+	last    kv.Mark
+	err     error
 }
 
 // NewView reads the shard's own rows, and in the same trip those that the
 // requests will need.
 func NewView(reader engine.Reader, requests []*kv.Request) *View {
-	keys := append(make([]string, 0, 3+2*len(requests)), headKey, settingsKey, lossesKey)
+	keys := append(make([]string, 0, 3+2*len(requests)), headKey, settingsKey, generationKey)
 	for i, r := range requests {
 		keys = append(keys, recordKey(r.Key))
 		if r.Client != 0 && (i == 0 || r.Client != requests[i-1].Client) {
@@ -42,7 +45,14 @@ func NewView(reader engine.Reader, requests []*kv.Request) *View {
 	var err error
 	v.settings, err = readSettings(v.rows[settingsKey])
 	v.check(settingsKey, err)
-	v.check(lossesKey, v.losses.parse(v.rows[lossesKey]))
+	v.check(generationKey, v.generation.parse(v.rows[generationKey]))
+	if clock, ok := reader.(engine.ClockReader); ok {
+		v.reading = clock.Clock()
+	}
+	v.last = kv.Mark{Generation: v.generation.number, Clock: v.head.reading.Clock, Time: v.head.now}
+	if v.last.Clock == v.reading.FormerClock {
+		v.last.Clock = v.reading.Clock
+	}
 	return v
 }
 
@@ -94,10 +104,10 @@ func (v *View) stored(key string) (s stored) {
 
 func (v *View) now() millis { return millis(v.head.now / time.Millisecond) }
 
-// visible returns what expiry and losses have left of s, without its tail.
+// visible returns what expiry and the generation have left of s, without its tail.
 func (v *View) visible(s stored) kv.Record {
 	age := duration(v.now() - min(v.now(), s.written))
-	return v.losses.apply(s, s.expiry.At(kv.Record{Revision: s.revision, Value: s.value}, age))
+	return v.generation.apply(s, s.expiry.At(kv.Record{Revision: s.revision, Value: s.value}, age))
 }
 
 // tailKey returns the key of the tail of s, or "" if it has none any more.
@@ -111,7 +121,7 @@ func (v *View) tailKey(s stored) string {
 // record returns what expiry has left of s.
 func (v *View) record(s stored) kv.Record {
 	r := v.visible(s)
-	if key := v.tailKey(s); key != "" && !v.losses.trims(s) {
+	if key := v.tailKey(s); key != "" && !v.generation.trims(s) {
 		tail := v.row(key)
 		if len(tail) != s.tailSize {
 			v.check(key, fmt.Errorf("it has %d bytes, not %d", len(tail), s.tailSize))
@@ -143,8 +153,8 @@ func (v *View) List(l kv.Listing) kv.Answer {
 		return v.elsewhere(l.Epoch)
 	}
 	end := v.settings.owned[v.settings.owned.find(l.Slot)].To
-	if v.losses.shards != 0 {
-		kept := spans(kv.SpansAmong(v.losses.shards, v.settings.index))
+	if v.generation.shards != 0 {
+		kept := spans(kv.SpansAmong(v.generation.shards, v.settings.index))
 		end = min(end, kept[kept.find(l.Slot)].To)
 	}
 	page := v.Page(l, end)

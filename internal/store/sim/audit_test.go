@@ -94,12 +94,13 @@ func (w *world) readBack(ctx context.Context, reader string, store kv.Store) err
 				found(claim, x.request)
 			}
 			// Only a recovery or a reset may leave a settled key without its answer.
-			if verdict.Standing == ledger.Answered || verdict.Version != 0 && x.began.Before(w.lossAccepted) {
+			done := string(verdict.Answer) == "done"
+			if done || verdict.Standing == ledger.Unknown && verdict.Version != 0 && x.began.Before(w.lossAccepted) {
 				found(answer, x.request)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			replayed[x.request] = verdict.Standing == ledger.Answered
+			replayed[x.request] = done
 			return err
 		})
 	}

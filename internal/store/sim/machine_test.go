@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/agent/table"
@@ -41,12 +42,15 @@ func ledgerKey(request int) kv.Key { return ledger.Key("", fmt.Sprint(request)) 
 
 // A machine is a gateway's ledger and a process's tables, which follow the managers' map.
 type machine struct {
-	name   string
-	node   *kv.Client
-	client *kv.Client // the process's
-	ledger *ledger.Ledger
-	model  *model
-	stop   func()
+	name    string
+	node    *kv.Client
+	client  *kv.Client // the process's
+	ledger  *ledger.Ledger
+	model   *model
+	stop    func()
+	alive   context.Context
+	running sync.WaitGroup
+	process atomic.Pointer[process]
 }
 
 // withTables returns a context with a new session, whose cache is empty.
@@ -60,13 +64,16 @@ func (w *world) startMachines() {
 		h := w.network.Join(w.Context(), fmt.Sprint("machine-", i), nearby)
 		m := &machine{name: h.Address, node: w.newClient(pki.Node, h), client: w.newClient(pki.Process, h), model: w.model}
 		m.ledger = ledger.New(m.node, ledger.Retention{})
-		ctx, endSession := withTables(h.Alive, watched{m.client, w.model})
+		ctx := h.Alive
+		m.alive = ctx
+		m.startProcess(ctx, 1)
 		managers := &admin.Client{Dialer: w.dialer(pki.Admin, h), Managers: addresses(w.managers)}
 
-		var running sync.WaitGroup
 		// A machine that is slow to hear from the managers must find moved records by itself.
 		every := pick(w, 200*time.Millisecond, 5*time.Second)
-		running.Go(func() { m.followMap(ctx, managers, every) })
+		m.running.Go(func() { m.followMap(ctx, managers, every) })
+		inspector := w.newClient(pki.Admin, h)
+		m.running.Go(func() { m.followFloor(ctx, inspector, every) })
 		for client := range clientsPerMachine {
 			random, load := rand.New(rand.NewPCG(w.random.Uint64(), 0)), w.workload
 			work := func() {
@@ -74,7 +81,7 @@ func (w *world) startMachines() {
 					sleep.For(ctx, time.Duration(random.Int64N(int64(slowHandler))))
 				}
 			}
-			running.Go(func() {
+			m.running.Go(func() {
 				for sleep.For(ctx, time.Duration(random.Int64N(int64(load.pause)))) {
 					room := room(random.IntN(load.keys))
 					if client == 1 && random.IntN(4) == 0 {
@@ -86,11 +93,10 @@ func (w *world) startMachines() {
 		}
 		m.stop = sync.OnceFunc(func() {
 			h.Kill()
-			endSession()
 			m.client.Close()
 			m.node.Close()
 			m.ledger.Close()
-			running.Wait()
+			m.running.Wait()
 			managers.Close()
 		})
 		w.Cleanup(m.stop)
@@ -128,7 +134,8 @@ func (m *machine) bookBurst(ctx context.Context, room string) {
 
 // book runs one request as a gateway and a handler would.
 func (m *machine) book(ctx context.Context, room string, keyed bool, work func()) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	p := m.process.Load()
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, table.SessionKey{}, p.session), requestTimeout)
 	defer cancel()
 	request := m.model.newRequest()
 	update := func() error {
@@ -155,11 +162,15 @@ func (m *machine) book(ctx context.Context, room string, keyed bool, work func()
 		}
 		return err
 	})
-	if err == nil && update() == nil {
-		_ = m.model.record(write{kind: answer, request: request, name: key.Name, machine: m.name}, func() error {
-			return m.ledger.Settle(attempt, 1, []byte("done"))
-		})
+	if err != nil || update() != nil {
+		return
 	}
+	done := write{kind: answer, request: request, name: key.Name, machine: m.name}
+	if request%4 == 0 {
+		m.settleLater(p, attempt, done)
+		return
+	}
+	_ = m.model.record(done, func() error { return m.ledger.Settle(attempt, p.version, []byte("done")) })
 }
 
 // A watched store shows the model each revision that a session learns.

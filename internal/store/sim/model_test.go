@@ -131,7 +131,7 @@ func (m *model) judge(reader string, writes []write, copies func(write) int) {
 			m.violate("refused write: %s has %v", reader, w)
 		case n == 0 && w.kind == booking && copies(write{kind: answer, request: w.request}) > 0 && !m.past.interrupts(w):
 			m.violate("false answer: %s would replay done, and lacks %v", reader, w)
-		case n > 1 && !m.past.interrupts(w):
+		case n > 1:
 			m.violate("repeated write: %s has %v %d times", reader, w, n)
 		}
 	}

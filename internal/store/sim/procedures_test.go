@@ -6,9 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -34,6 +36,19 @@ func (w *world) beginAddShard() (finish func()) {
 	shard := w.startGroup(pki.Store)
 	w.shards = append(w.shards, shard)
 	return w.add(shard)
+}
+
+// beginAddShardThroughLoss is for an operator whose command may fail at a lost shard, and who asks again at the end.
+func (w *world) beginAddShardThroughLoss() (finish func()) {
+	group := w.startGroup(pki.Store)
+	w.shards = append(w.shards, group)
+	ctx, cancel := context.WithCancel(w.Context())
+	operator := w.operator()
+	go func() { _ = operator.AddShard(ctx, addresses(group)) }()
+	return func() {
+		cancel()
+		w.add(group)()
+	}
 }
 
 func (w *world) add(shard []*server) (finish func()) {
@@ -100,7 +115,7 @@ func (w *world) replace() {
 }
 
 // outlive cuts one member of a group off, runs meanwhile, loses the others with
-// their disks, and recovers. It returns the span of time that the survivor may lack.
+// their disks, and recovers. It returns the span of time whose writes may be lost.
 func (w *world) outlive(group []*server, meanwhile func()) (from, to time.Time) {
 	w.awaitTrusted(group)
 	seat := w.random.IntN(groupSize)
@@ -112,18 +127,29 @@ func (w *world) outlive(group []*server, meanwhile func()) (from, to time.Time) 
 	meanwhile()
 	to = w.wipe(lost...)
 	w.network.Isolate(survivor.address, false)
-	w.recover(lost)
+	if !w.recover(lost) {
+		w.serve()
+		w.wipe(group...)
+		w.reset()
+		return time.Time{}, to
+	}
 	return from, to
 }
 
-func (w *world) recover(lost []*server) {
-	w.do(fmt.Sprint("recover ", addresses(lost)), func(ctx context.Context) error { return w.operator().Recover(ctx, addresses(lost)) })
+// recover reports whether the group has kept its disk. A shard that is refused must say why, and is reset.
+func (w *world) recover(lost []*server) (kept bool) {
+	var refusal error
+	w.do(fmt.Sprint("recover ", addresses(lost)), func(ctx context.Context) error {
+		err := w.operator().Recover(ctx, addresses(lost))
+		if err != nil && w.mayPredate && strings.Contains(err.Error(), "before the last `shard add`") {
+			refusal, err = err, nil
+		}
+		return err
+	})
 	if lost[0].role == pki.Store {
-		w.do("wait until every shard knows", func(ctx context.Context) error {
-			return w.withStore(ctx, func(store *kv.Client) error { store.AwaitLosses(ctx); return nil })
-		})
 		w.lossAccepted = time.Now()
 	}
+	return refusal == nil
 }
 
 // serve lets the clients write for long enough that a group elects a new leader.
@@ -159,44 +185,92 @@ func (w *world) recoverTwice() {
 }
 
 // recoverGiver takes a shard back to before it gave slots away. What a finished
-// move has put on the new shard must stay.
+// move has put on the new shard must stay, and a shard that has missed a whole move must be refused.
 func (w *world) recoverGiver() {
 	shard, finish := w.random.IntN(len(w.shards)), func() {}
 	slots := slotsOf(shard, len(w.shards))
+	var missedAMove bool
+	w.mayPredate = true
+	defer func() { w.mayPredate = false }()
 	from, to := w.outlive(w.shards[shard], func() {
 		if w.serve(); pick(w, true, false, false) {
 			w.addShard() // the survivor will be two maps behind
-			slots = slotsOf(shard, len(w.shards))
+			slots, missedAMove = slotsOf(shard, len(w.shards)), true
 		}
 		if pick(w, true, false) {
-			finish = w.beginAddShard()
+			finish = w.beginAddShardThroughLoss()
 			w.wait(2 * time.Second)
 		} else {
 			w.addShard()
-			slots = slotsOf(shard, len(w.shards))
+			slots, missedAMove = slotsOf(shard, len(w.shards)), true
 			w.serve()
 		}
 	})
+	if missedAMove && !from.IsZero() {
+		w.Fatalf("false success: recover took a disk from before a shard was added")
+	}
 	finish()
 	w.model.past = append(w.model.past, loss{from: from, to: to, slots: slots})
+}
+
+// recoverInAMove takes a giver back by a part of a move, which must not be refused.
+func (w *world) recoverInAMove() {
+	shard := w.random.IntN(len(w.shards))
+	slots := slotsOf(shard, len(w.shards))
+	w.awaitTrusted(w.shards[shard])
+	finish := w.beginAddShard()
+	w.do("wait for the move", func(ctx context.Context) error { return w.awaitMap(ctx, shard) })
+	from, to := w.outlive(w.shards[shard], func() { w.wait(moved) })
+	finish()
+	w.model.past = append(w.model.past, loss{from: from, to: to, slots: slots})
+}
+
+// awaitMap returns once a shard has heard of the newest.
+func (w *world) awaitMap(ctx context.Context, shard int) error {
+	return w.withStore(ctx, func(store *kv.Client) error {
+		for sleep.For(ctx, 10*time.Millisecond) {
+			if m := store.Inspect(ctx, addresses(w.shards[shard])).Settings.Map; m != nil && len(m.Shards) == len(w.shards) {
+				return nil
+			}
+		}
+		return ctx.Err()
+	})
+}
+
+// recoverTwoShards loses the majorities of two shards at once. The first must wait for the second.
+func (w *world) recoverTwoShards() {
+	if len(w.shards) == 1 {
+		w.addShard()
+	}
+	var losses []loss
+	second := w.shards[1]
+	w.awaitTrusted(second)
+	from, to := w.outlive(w.shards[0], func() {
+		began := time.Now()
+		time.Sleep(replicated)
+		w.network.Isolate(second[0].address, true)
+		w.serve()
+		losses = append(losses, loss{from: began, to: w.wipe(second[1:]...), slots: slotsOf(1, len(w.shards))})
+		w.network.Isolate(second[0].address, false)
+	})
+	if health := w.health(); !slices.Equal(health.Stopped, []int{0}) {
+		w.Fatalf("false success: the first shard serves while the second may replay answers to its lost writes")
+	}
+	w.recover(second[1:])
+	w.model.past = append(append(w.model.past, losses...), loss{from: from, to: to, slots: slotsOf(0, len(w.shards))})
 }
 
 // recoverTaker takes a new shard back to before it had all its slots. Old records
 // may be lost with them, but only if the managers say so.
 func (w *world) recoverTaker() {
-	group := w.startGroup(pki.Store)
-	w.shards = append(w.shards, group)
-	// The operator gives up waiting for the move, and asks again at the end.
-	ctx, cancel := context.WithCancel(w.Context())
-	defer cancel()
-	go func() { _ = w.operator().AddShard(ctx, addresses(group)) }()
-	from, to := w.outlive(group, w.serve)
+	finish := w.beginAddShardThroughLoss()
+	from, to := w.outlive(w.shards[len(w.shards)-1], w.serve)
 	time.Sleep(moved)
 	if w.health().Fault != "" {
 		w.reset()
 		from = time.Time{}
 	}
-	w.add(group)()
+	finish()
 	w.model.past = append(w.model.past, loss{from: from, to: to, slots: slotsOf(len(w.shards)-1, len(w.shards))})
 }
 

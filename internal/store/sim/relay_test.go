@@ -18,10 +18,8 @@ func (w *world) hurry() (stop func()) {
 	for _, m := range w.machines {
 		random, keys := rand.New(rand.NewPCG(w.random.Uint64(), 0)), w.workload.keys
 		running.Go(func() {
-			ctx, end := withTables(w.Context(), watched{m.client, w.model})
-			defer end()
 			for sleep.For(hurrying, 20*time.Millisecond/time.Duration(len(w.shards))) {
-				m.book(ctx, room(random.IntN(keys)), true, func() {})
+				m.book(w.Context(), room(random.IntN(keys)), true, func() {})
 			}
 		})
 	}

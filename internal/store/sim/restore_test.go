@@ -62,7 +62,7 @@ func (w *world) backUpInAnyState() {
 }
 
 func (w *world) load(ctx context.Context, backup storeBackup) error {
-	return w.withStore(ctx, func(c *kv.Client) error { return c.Restore(ctx, bytes.NewReader(backup.file)) })
+	return w.withStore(ctx, func(c *kv.Client) error { return w.operator().RestoreStore(ctx, c, bytes.NewReader(backup.file)) })
 }
 
 // restoreStore loads any backup into a store that stopped serving at lostAt.

@@ -28,7 +28,7 @@ var episodes = []episode{
 	{"recover-twice", (*world).recoverTwice},
 	{"recover-giver", (*world).recoverGiver},
 	{"back-up-two-owners", func(w *world) {
-		w.recoverGiver()
+		w.recoverInAMove()
 		w.storeBackups = nil
 		w.backUpStore()
 		w.restoreStore(w.wipe(slices.Concat(w.shards...)...))
@@ -64,6 +64,8 @@ var episodes = []episode{
 		w.loseShard()
 	}},
 	{"lose-forwarder", (*world).loseForwarder},
+	{"recover-in-move", (*world).recoverInAMove},
+	{"recover-two-shards", (*world).recoverTwoShards},
 }
 
 func TestProcedures(t *testing.T) {

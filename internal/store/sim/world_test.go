@@ -54,6 +54,8 @@ type world struct {
 	storeBackups   []storeBackup
 	// lossAccepted is when a recovery or reset of a shard last ended.
 	lossAccepted time.Time
+	// mayPredate is set while a survivor may be older than the last shard.
+	mayPredate bool
 }
 
 // A server is a manager or a store replica, which keeps its address when it restarts.
@@ -68,6 +70,9 @@ type server struct {
 
 func newWorld(t *testing.T, seed uint64) *world {
 	w := newStore(t, seed, nearby)
+	// No build is deployed, so the machines' first version takes its number from a generation.
+	w.do("shard resume", func(ctx context.Context) error { return w.operator().BeginGeneration(ctx, admin.Resumed) })
+	w.lossAccepted = time.Now()
 	w.startMachines()
 	return w
 }

@@ -148,8 +148,8 @@ type view struct {
 	term uint64
 }
 
-// Lineage implements engine.LineageReader.
-func (v view) Lineage() uint64 { return lineageOf(v.term) }
+// Clock implements engine.ClockReader.
+func (v view) Clock() engine.Reading { return engine.Reading{Lineage: lineageOf(v.term)} }
 
 func lineageOf(term uint64) uint64 { return 1 + replica.RecoveryEpoch(term) }
 

@@ -13,11 +13,12 @@ import (
 //
 // A cancelled wait for the standby is only a warning, so warnings must be sent.
 // The timeouts take the lock from a server that stalls inside a transaction, and a
-// statement's timeout would hide the lock's. The last two settings make a plan that
-// was made while the table was small suit it when large.
+// statement's timeout would hide the lock's. The next two settings make a plan that
+// was made while the table was small suit it when large. The last lets the transaction pass the tripwire.
 const configure = `SELECT set_config('synchronous_commit', 'on', true), set_config('client_min_messages', 'warning', true),
 	set_config('idle_in_transaction_session_timeout', '1s', true), set_config('lock_timeout', '1200ms', true),
-	set_config('statement_timeout', '0', true), set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true)`
+	set_config('statement_timeout', '0', true), set_config('enable_seqscan', 'off', true), set_config('jit', 'off', true),
+	set_config('placewell.server', 'on', true)`
 
 const readShard = `SELECT id, format, cluster, current_setting('synchronous_commit'), current_setting('client_min_messages')
 	FROM placewell_shard, placewell_owner`

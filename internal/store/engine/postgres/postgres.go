@@ -84,9 +84,9 @@ type Engine struct {
 	noFailover bool
 	id         atomic.Pointer[string] // of the database, once it has been reached
 	// These are clock.Times.
-	provenUntil, fullUntil atomic.Int64
-	refusing               atomic.Bool // the last check found the database unfit
-	pooled                 atomic.Bool // some connection has led to a pooler
+	provenUntil, fullUntil, nextTripwire atomic.Int64
+	refusing                             atomic.Bool // the last check found the database unfit
+	pooled                               atomic.Bool // some connection has led to a pooler
 }
 
 // Open checks the connection string. The database need not be up yet.

@@ -23,11 +23,11 @@ const fullFor = time.Second
 const (
 	lockRows     = `SELECT pg_advisory_xact_lock('placewell_rows'::regclass::oid::bigint)`
 	originWriter = `coalesce((SELECT xmin::text::bigint FROM placewell_rows WHERE key = '` + engine.OriginKey + `'), 0)`
-	// readClock also reads which transaction wrote the origin. That changes when a dump is loaded, and the
+	// readClock also reads which transaction wrote the origin. That changes when anyone else writes rows, and the
 	// database's id does when a copy takes its place. Neither does when the database starts from
 	// older files, or a standby that lagged is promoted.
 	readClock = `SELECT pg_postmaster_start_time(), clock_timestamp(), pg_relation_filenode('placewell_rows'),
-		` + originWriter + `, (SELECT oid FROM pg_database WHERE datname = current_database())`
+		` + originWriter + `, (SELECT oid FROM pg_database WHERE datname = current_database()), ` + hasTripwire
 	// sameOrigin fails unless the origin is still as readClock found it. An operator's restore does not take
 	// lockRows. But it replaces the head, so it has either ended once that is written, or waits for the commit.
 	sameOrigin = `SELECT 1 / (` + originWriter + ` = $1)::int`
@@ -58,6 +58,8 @@ type txn struct {
 	conn    *pgxpool.Conn
 	unsent  *pgx.Batch
 	reading engine.Reading
+	// hasTripwire is read with the clock.
+	hasTripwire bool
 	// positions are as of the last check of the database.
 	positions logPositions
 }
@@ -81,6 +83,7 @@ func (e *Engine) View(ctx context.Context, read func(engine.Reader) error) error
 	if err != nil {
 		return err
 	}
+	t.queueClock()
 	if err := read(t); err != nil {
 		t.Abort()
 		return err
@@ -101,19 +104,12 @@ func (e *Engine) Begin(ctx context.Context) (engine.Txn, error) {
 	return t, nil
 }
 
-// ReadClock implements engine.ClockReader.
-func (t *txn) ReadClock() (engine.Reading, error) {
-	t.queueClock()
-	err := t.send()
-	return t.reading, err
-}
-
 func (t *txn) queueClock() {
 	t.unsent.Queue(readClock).QueryRow(func(row pgx.Row) error {
 		var started, now time.Time
 		var file, database uint32
 		var origin uint64
-		err := row.Scan(&started, &now, &file, &origin, &database)
+		err := row.Scan(&started, &now, &file, &origin, &database, &t.hasTripwire)
 		if origin != 0 {
 			origin |= uint64(database) << 32
 		}
@@ -208,7 +204,11 @@ func (t *txn) Commit(changes engine.Changes, done func(error)) {
 	if !slices.ContainsFunc(changes.Rows, func(row engine.Row) bool { return row.Key == engine.OriginKey }) {
 		t.unsent.Queue(sameOrigin, int64(uint32(t.reading.Lineage)))
 	}
-	done(t.commit())
+	err := t.commit()
+	if err == nil && !t.hasTripwire && changes.Format >= tripwireFormat {
+		t.engine.setTripwire(t.ctx)
+	}
+	done(err)
 }
 
 // warningKey is where a connection keeps the last warning of its server.

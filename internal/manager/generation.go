@@ -1,0 +1,91 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// Every command that lets a shard go on from older rows begins a generation of the store; see
+// kv.Generation. The managers log it as a version that never runs, followed by a new version of the
+// build that served. Nothing is admitted until the cut to that one, whose processes remember no lost write.
+//
+// Only the command itself resumes a shard, so the operator's consent covers no later loss. If it
+// is interrupted, the shard is still stopped, and the next command begins another generation.
+
+// resume answers admin.OpBeginGeneration.
+func (s *stores) resume(ctx context.Context, cause admin.Cause) (uint64, error) {
+	s.editing.Lock()
+	defer s.editing.Unlock()
+	topology, err := s.discoverAll(ctx)
+	if err != nil {
+		return 0, err
+	}
+	generation, err := s.beginGeneration(ctx, topology, cause)
+	return generation.Number, err
+}
+
+// discoverAll returns a topology in which every shard has answered or is empty. The caller holds s.editing.
+func (s *stores) discoverAll(ctx context.Context) (*kv.Topology, error) {
+	if s.unwitnessed() {
+		return nil, outcome.Refused(awaitingWitnesses)
+	}
+	topology, err := s.rediscover(ctx)
+	if err == nil && topology.Silence() != "" {
+		return nil, outcome.Refused("every shard must answer, and %s", topology.Silence())
+	}
+	return topology, err
+}
+
+// beginGeneration logs a generation, and puts every shard in it that is not empty. The caller holds s.editing.
+func (s *stores) beginGeneration(ctx context.Context, topology *kv.Topology, cause admin.Cause) (next kv.Generation, _ error) {
+	if topology.Map == nil {
+		return next, errors.New("the cluster has no store")
+	}
+	if outdated := topology.Outdated(); outdated != "" {
+		return next, errors.New(outdated)
+	}
+	// Only a recovery stops an embedded shard, so that loss has been accepted. A database may have stopped by mistake.
+	mayResume := func(i int) bool {
+		return cause == admin.Resumed || topology.Shards[i].Members != nil || topology.Shards[i].Held
+	}
+	var shards []int
+	for i, in := range topology.Shards {
+		if in.Stopped && !mayResume(i) {
+			return next, fmt.Errorf("%s has stopped too; %s", topology.Name(i), kv.AfterStop)
+		}
+		if in.Answered() {
+			shards = append(shards, i)
+		}
+	}
+	if err := s.client.RequireRelease(ctx, topology.Map); err != nil {
+		return next, err
+	}
+	number, err := s.leaderState.logGeneration(topology.Floor(), cause)
+	if err != nil {
+		return next, err
+	}
+	next = kv.Generation{Number: number, Map: topology.Map}
+	if err := s.client.Begin(ctx, next, shards, mayResume); err != nil {
+		return next, err
+	}
+	_, err = s.rediscover(ctx)
+	return next, err
+}
+
+// logGeneration retires every version, and returns a number that is above them all and above floor.
+func (r *leaderState) logGeneration(floor uint64, cause admin.Cause) (uint64, error) {
+	r.deciding.Lock()
+	defer r.deciding.Unlock()
+	next := r.state().Restart(floor, string(cause), time.Now())
+	if err := r.advance(next, nil); err != nil {
+		return 0, err
+	}
+	r.Logger.Warn("a generation of the store begins", "generation", next.Floor, "cause", cause)
+	return next.Floor, nil
+}

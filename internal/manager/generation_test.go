@@ -1,0 +1,50 @@
+package manager_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/placewell/placewell/internal/manager/admin"
+	"github.com/placewell/placewell/internal/replica"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
+)
+
+// The replicas are recovered with no word to the managers, as by a command that was interrupted.
+func TestAStoppedShardServesAgainOnlyByACommandAndWithANewVersion(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2, shortLease)
+		one, two, three := c.freeAddress(), c.freeAddress(), c.freeAddress()
+		servers := []string{one, two, three}
+		c.startStore(one, two, three)
+		stopTwo, stopThree := c.startStore(two, one, three), c.startStore(three, one, two)
+		c.ok(c.AddShard(t.Context(), servers))
+		c.deploy("b1", build(2, ""))
+		before := c.status().Serving
+		operator := replica.Operator{Dialer: c.dialer(pki.Admin), Role: pki.Store, Members: servers}
+		c.ok(operator.AwaitHealthy(t.Context(), servers...))
+		stopTwo()
+		stopThree()
+		c.startStore(two, one, three)
+		c.startStore(three, one, two)
+		c.ok(operator.Recover(t.Context(), []string{two, three}))
+
+		c.eventually("the shard has stopped", func() bool { return c.status().Store.Stopped != nil })
+		health, shards := c.status().Store, [][]admin.Replica{{{State: "leader"}}, {{State: "leader"}}}
+		health.Explain(shards)
+		c.equal([]bool{shards[0][0].Waiting != "", shards[1][0].Waiting != ""}, []bool{true, false})
+		c.mentions(errors.New(health.Problem()), "placewell shard resume")
+		write := func(version uint64) error {
+			_, _, err := c.storeClient().Swap(t.Context(), kv.Write{Key: kv.Key{Space: "/s"}, Always: true, Version: version})
+			return err
+		}
+		c.mentions(write(before), "has stopped")
+
+		c.ok(c.BeginGeneration(t.Context(), admin.Resumed))
+		c.equal(errors.Is(write(before), kv.ErrFenced), true)
+		c.eventually("a new version serves", func() bool { return c.status().Serving > before })
+		c.ok(write(c.status().Serving))
+		history := c.status().Rollouts
+		c.equal(history[len(history)-1].Message, string(admin.Resumed))
+	})
+}

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
+)
+
+var (
+	errStopped   = outcome.Refused("the shard has gone back in time, and has stopped; see `placewell status`")
+	errUnchecked = outcome.Refused("the shard has yet to check that its database has lost nothing")
+)
+
+// viewRecords is view for a read whose records leave the shard.
+func (s *server) viewRecords(ctx context.Context, requests []*kv.Request, read func(*shard.View)) error {
+	var refused error
+	own := s.history.latest()
+	err := s.view(ctx, requests, func(v *shard.View) {
+		switch {
+		case v.Stopped():
+			refused = errStopped
+		case v.Unchecked(own):
+			refused = errUnchecked
+		default:
+			read(v)
+		}
+	})
+	return cmp.Or(err, refused)
+}
+
+// beginGeneration serves kv.OpBegin, which is the only change that a stopped shard takes.
+func (s *server) beginGeneration(ctx context.Context, next kv.Generation) (serves bool, err error) {
+	var rejected error
+	j := &job{ctx: ctx, whileStopped: true, done: make(chan struct{})}
+	j.change = func(b *shard.Batch) { serves, rejected = b.Begin(next) }
+	s.writes.add(j)
+	<-j.done
+	return serves, cmp.Or(j.err, rejected)
+}
+
+// reportStop logs when the shard stops, and when it serves again.
+func (s *server) reportStop(stopped bool) {
+	switch was := s.stopped.Swap(stopped); {
+	case stopped && !was:
+		s.log.Error("the shard has gone back in time, so it serves nothing; " + kv.AfterStop)
+	case was && !stopped:
+		s.log.Info("the shard is no longer stopped")
+	}
+}
+
+// checkLoss serves kv.OpCheckLoss.
+func checkLoss(context.Context, struct{}) (untold bool, _ error) { return false, nil }

@@ -1,0 +1,166 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/store/engine"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// generation is the row that says which generation of the store the shard is in; see kv.Generation.
+// Reads apply it to the records, so a new generation rewrites none.
+type generation struct {
+	number uint64
+	// lineage is the engine's, as the shard last accepted it, or 0. In any other the shard is stopped.
+	lineage uint64
+	// stopped is set if the rows were found to have gone back within their lineage.
+	stopped bool
+	// revision replaces that of each record which an earlier generation wrote with a TrimAfter.
+	revision uint64
+	// shards is how many the store had when the generation began, or 0; see View.serves.
+	shards int
+	losses recordedLosses
+}
+
+// recordedLosses says which records had been overtaken by the losses that v0.6.0 recorded. It marked
+// them by the time at which they were written. The first generation takes its place.
+type recordedLosses struct {
+	renumberedTo, trimmedTo millis
+	gaps                    []gap
+}
+
+// A gap is the times after from, up to and including to.
+type gap struct{ from, to millis }
+
+func (g *generation) renumbers(s stored) bool {
+	return s.expiry.TrimAfter > 0 && (s.generation < g.number || s.written < g.losses.renumberedTo)
+}
+
+func (g *generation) trims(s stored) bool {
+	within := func(g gap) bool { return g.from < s.written && s.written <= g.to }
+	return s.expiry.TrimAfter > 0 &&
+		(s.generation < g.number || s.written < g.losses.trimmedTo || slices.ContainsFunc(g.losses.gaps, within))
+}
+
+// apply returns what the generation shows of r, which is what expiry has left of s.
+func (g *generation) apply(s stored, r kv.Record) kv.Record {
+	if r.Revision != 0 && g.renumbers(s) {
+		r.Revision = g.revision
+	}
+	if g.trims(s) {
+		r.Value = r.Value[:min(s.expiry.TrimTo, len(r.Value))]
+	}
+	return r
+}
+
+// parse takes a shard that v0.6.0 left in the middle of reporting a loss for a stopped one.
+func (g *generation) parse(b []byte) error {
+	if b == nil {
+		return nil
+	}
+	in := field.Read(b)
+	g.lineage, g.revision = in.Uint(), in.Uint()
+	g.losses.renumberedTo, g.losses.trimmedTo = in.Uint(), in.Uint()
+	stopped := in.Uint() != 0
+	var untold, unconfirmed, hasShards, hasGaps, hasNumber bool
+	in.Flags(&untold, &unconfirmed, &hasShards, &hasGaps, &hasNumber)
+	g.stopped = stopped || untold || unconfirmed
+	if hasShards {
+		g.shards = in.Int(kv.MaxShards)
+	}
+	if hasGaps {
+		for range in.Int(len(b)) {
+			g.losses.gaps = append(g.losses.gaps, gap{in.Uint(), in.Uint()})
+		}
+	}
+	if hasNumber {
+		g.number = in.Uint()
+	}
+	for in.More() {
+		in.Uint() // v0.6.0 listed the losses that the shard had heard of.
+	}
+	return in.End()
+}
+
+func (b *Batch) saveGeneration() {
+	g := &b.generation
+	row := field.AppendUints(nil, g.lineage, g.revision, g.losses.renumberedTo, g.losses.trimmedTo, field.Flags(g.stopped))
+	row = field.AppendUints(row, field.Flags(false, false, g.shards != 0, len(g.losses.gaps) > 0, g.number != 0))
+	if g.shards != 0 {
+		row = field.AppendUints(row, uint64(g.shards))
+	}
+	if len(g.losses.gaps) > 0 {
+		row = field.AppendUints(row, uint64(len(g.losses.gaps)))
+		for _, gap := range g.losses.gaps {
+			row = field.AppendUints(row, gap.from, gap.to)
+		}
+	}
+	if g.number != 0 {
+		row = field.AppendUints(row, g.number)
+	}
+	b.set(generationKey, row)
+}
+
+// Stopped reports whether the rows have gone back, and no generation has begun since. A stopped
+// shard must show no record and take no change, until Begin resumes it.
+func (v *View) Stopped() bool {
+	g := &v.generation
+	return v.settings.shards != nil && (g.stopped || g.lineage != 0 && g.lineage != v.reading.Lineage)
+}
+
+func (b *Batch) stop() {
+	b.generation.stopped = true
+	b.saveGeneration()
+}
+
+// Begin puts the shard in a generation, and reports whether it now serves in that one or a later one.
+// A shard that is stopped changes only if it is to resume, in a generation that its rows have never been in.
+func (b *Batch) Begin(next kv.Generation) (serves bool, _ error) {
+	if err := next.Map.Validate(); err != nil {
+		return false, err
+	}
+	switch {
+	case b.settings.shards == nil:
+		return false, errors.New("the shard is empty")
+	case next.Number <= b.generation.number:
+		return !b.Stopped(), nil
+	case b.Stopped() && !next.Resume, b.Settings().Predates(next.Map):
+		return false, nil
+	}
+	b.enter(next.Number, len(next.Map.Shards))
+	return true, nil
+}
+
+func (b *Batch) enter(number uint64, shards int) {
+	b.counted = uncounted // The clock that paces the revisions may have gone back with the rows.
+	b.generation = generation{number: number, lineage: b.reading.Lineage, revision: b.nextID(), shards: shards}
+	b.head.format = kv.RowFormat
+	b.settings.floor = max(b.settings.floor, number)
+	b.saveGeneration()
+	b.saveSettings()
+	b.keepOrigin()
+}
+
+// keepOrigin writes the origin if the engine needs one. The next batch then accepts the lineage that it gives.
+func (b *Batch) keepOrigin() {
+	if b.reading.MayRewind && b.reading.Lineage == 0 {
+		b.set(engine.OriginKey, []byte{1})
+	}
+}
+
+// serves reports whether clients may use a slot here. A shard that went back in the middle of a move may own
+// slots again that it had granted, and their new shard would ignore whatever was written to them here.
+// So no shard serves slots that were due to leave when the generation began. They wait until they have moved.
+func (v *View) serves(slot int) bool {
+	shards := v.generation.shards
+	return v.settings.owns(slot) && (shards == 0 || kv.OwnerAmong(shards, slot) == v.settings.index)
+}
+
+// generationSpread is odd and has no pattern, so multiples of it lie far apart.
+const generationSpread = 0x9e3779b97f4a7c15
+
+// Date returns the shard's time for kv.Ticket.Issued. Each generation counts from another
+// offset, so in any other the date is ages away, and a write in doubt is Outdated.
+func (v *View) Date() uint64 { return v.now() + v.generation.number*generationSpread }
