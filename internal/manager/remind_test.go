@@ -99,7 +99,7 @@ func TestOnlyTheOperatorLeadsManagersBackToAForgottenStore(t *testing.T) {
 		c.equal(must(c.Stores(t.Context()))(t) == nil, true)
 
 		c.ok(c.AddShard(t.Context(), []string{address}))
-		c.equal(must(c.Stores(t.Context()))(t).Generation(), intact.Generation())
+		c.equal(must(c.Stores(t.Context()))(t).Store(), intact.Store())
 	})
 }
 

@@ -191,14 +191,14 @@ func (s *stores) startFrom(held kv.Inspection, servers []string) (*kv.Map, error
 		return nil, fmt.Errorf("%s holds a shard whose servers are %s; name them all", servers[0], strings.Join(held.Members, ","))
 	}
 	last, err := s.lastEpoch()
-	switch generation := (&kv.Map{Epoch: last}).Generation(); {
+	switch store := (&kv.Map{Epoch: last}).Store(); {
 	case err != nil:
 		return nil, err
-	case theirs.Generation() < generation:
+	case theirs.Store() < store:
 		return nil, fmt.Errorf("%s holds a shard of a store that a later one has replaced; start these servers empty", servers[0])
-	case known != nil && theirs.Generation() > generation && s.answers():
+	case known != nil && theirs.Store() > store && s.answers():
 		return nil, fmt.Errorf("%s holds a shard of a later store than the one in use; to change to it, first run `placewell shard forget`", servers[0])
-	case known != nil && theirs.Generation() == generation && index < len(known.Shards):
+	case known != nil && theirs.Store() == store && index < len(known.Shards):
 		if topology := s.latest(); topology != nil && topology.Shards[index].Answered() {
 			return known, nil
 		}

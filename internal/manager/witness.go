@@ -34,13 +34,13 @@ func (s *stores) news(m, known *kv.Map) bool {
 	if !m.Outgrows(known) {
 		return false
 	}
-	if known != nil && m.Generation() == known.Generation() {
+	if known != nil && m.Store() == known.Store() {
 		return true
 	}
 	forgotten, err1 := forgottenKey.Get(s.leaderState.group.State())
 	disowned, err2 := disownedKey.Get(s.leaderState.group.State())
 	last := kv.Map{Epoch: max(forgotten, disowned)}
-	return err1 == nil && err2 == nil && (last.Epoch == 0 || m.Generation() > last.Generation())
+	return err1 == nil && err2 == nil && (last.Epoch == 0 || m.Store() > last.Store())
 }
 
 // bestKnown returns the map from which to look for the store. The caller holds s.editing.

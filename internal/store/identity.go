@@ -29,8 +29,8 @@ func checkShard(ctx context.Context, v *shard.View, epoch uint64) error {
 	case has.Map == nil:
 	case named != kv.Unnamed && named != has.ID():
 		return outcome.Refused("this server holds %v, and the call is for %v", has.ID(), named)
-	case client.Generation() > has.Map.Generation():
-		return outcome.Refused("this server holds %v, and the call is for store %d", has.ID(), client.Generation())
+	case client.Store() > has.Map.Store():
+		return outcome.Refused("this server holds %v, and the call is for store %d", has.ID(), client.Store())
 	}
 	return nil
 }

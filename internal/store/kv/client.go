@@ -83,7 +83,7 @@ func (c *Client) SetMap(m *Map) {
 		return
 	}
 	kept := old.links
-	if len(kept) > 0 && m.Generation() != old.Generation() {
+	if len(kept) > 0 && m.Store() != old.Store() {
 		// This is another store. New links number their writes afresh, so they need a new name.
 		kept, c.incarnation = nil, rand.Uint64()
 		for _, l := range old.links {

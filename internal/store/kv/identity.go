@@ -9,7 +9,7 @@ import (
 // still give it for the first. So a link names its shard when it connects, and the server compares that
 // with its rows in the transaction of every operation. The link also checks what the server says it holds.
 
-// A ShardID names one shard among all that a cluster has ever had: its store's generation, and its place in the map.
+// A ShardID names one shard among all that a cluster has ever had: its store's number, and its place in the map.
 type ShardID uint64
 
 // These are given in place of a shard's ID.
@@ -21,7 +21,7 @@ const (
 )
 
 // ID returns the ID of a shard of m.
-func (m *Map) ID(shard int) ShardID { return ShardID(m.Generation()<<32 | uint64(shard+1)) }
+func (m *Map) ID(shard int) ShardID { return ShardID(m.Store()<<32 | uint64(shard+1)) }
 
 // ID returns the ID of the shard that has these settings.
 func (s Settings) ID() ShardID {

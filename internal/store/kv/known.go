@@ -14,8 +14,8 @@ func (m *Map) Outgrows(other *Map) bool {
 	switch {
 	case m == nil || other == nil:
 		return m != nil
-	case m.Generation() != other.Generation():
-		return m.Generation() > other.Generation()
+	case m.Store() != other.Store():
+		return m.Store() > other.Store()
 	}
 	return m.size() > other.size()
 }

@@ -117,7 +117,7 @@ func (c *Client) awaitShards(ctx context.Context, m *Map) (*Topology, error) {
 	if silence := topology.Silence(); silence != "" {
 		return nil, fmt.Errorf("%s; start all its servers, empty if their disks are lost, or give up these addresses with `placewell shard forget`", silence)
 	}
-	if topology.Map.size() != m.size() || topology.Map.Generation() != m.Generation() {
+	if topology.Map.size() != m.size() || topology.Map.Store() != m.Store() {
 		return nil, fmt.Errorf("%w: the store has a later one; try again", ErrBadMap)
 	}
 	return &topology, nil

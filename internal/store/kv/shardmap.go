@@ -26,7 +26,7 @@ const (
 // no shards. A map is only a hint: each shard knows which slots it owns, and
 // turns away the rest.
 type Map struct {
-	// Epoch rises with each change. Its upper half is the Generation.
+	// Epoch rises with each change. Its upper half is the Store.
 	Epoch uint64
 	// Shards holds the addresses of each shard's servers.
 	Shards [][]string
@@ -66,9 +66,9 @@ func (m *Map) Replace(old, replacement string) (*Map, error) {
 	return nil, fmt.Errorf("%w: no shard has the server %q", ErrBadMap, old)
 }
 
-// Generation tells apart the stores that a cluster has had. It changes only when
+// Store numbers the stores that a cluster has had. It changes only when
 // one is given up and another begun, and then rises.
-func (m *Map) Generation() uint64 { return m.Epoch >> 32 }
+func (m *Map) Store() uint64 { return m.Epoch >> 32 }
 
 // Stamp raises the epoch of a map that is about to replace the one of epoch last.
 // Managers that were restored cannot know which epochs were used after their backup.
@@ -79,7 +79,7 @@ func (m *Map) Stamp(last uint64, age time.Duration, fresh bool) {
 	if fresh {
 		m.Epoch = max(last>>32+1, seconds) << 32
 	}
-	m.Epoch = max(m.Epoch, last+1, m.Generation()<<32|seconds)
+	m.Epoch = max(m.Epoch, last+1, m.Store()<<32|seconds)
 }
 
 // SameServers reports whether two lists have the same addresses, in any order.

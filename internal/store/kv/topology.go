@@ -60,10 +60,10 @@ func (t *Topology) grow() bool {
 	for _, in := range t.Shards {
 		switch m := in.Settings.Map; {
 		case m == nil:
-		case m.Generation() > t.Map.Generation():
+		case m.Store() > t.Map.Store():
 			t.Map, t.Shards = &Map{Epoch: m.Epoch, Shards: slices.Clone(m.Shards), Moving: m.Moving}, nil
 			return true
-		case m.Generation() == t.Map.Generation() && m.size() > t.Map.size():
+		case m.Store() == t.Map.Store() && m.size() > t.Map.size():
 			t.Map.Shards, t.Map.Moving = append(t.Map.Shards, m.Shards[t.Map.size():]...), m.Moving
 			return true
 		}
@@ -96,7 +96,7 @@ func (t *Topology) locate(i int, inspect Inspector) {
 func (t *Topology) validate(i int, in Inspection) Inspection {
 	switch s := in.Settings; {
 	case s.Map == nil:
-	case s.Map.Generation() != t.Map.Generation():
+	case s.Map.Store() != t.Map.Store():
 		return Inspection{Problem: "its servers hold a shard of another store"}
 	case s.Index != i:
 		return Inspection{Problem: fmt.Sprintf("its servers hold shard %d", s.Index+1)}
@@ -107,7 +107,7 @@ func (t *Topology) validate(i int, in Inspection) Inspection {
 // maps returns the maps that the shards of this store hold.
 func (t *Topology) maps() (maps []*Map) {
 	for _, in := range t.Shards {
-		if m := in.Settings.Map; m != nil && m.Generation() == t.Map.Generation() {
+		if m := in.Settings.Map; m != nil && m.Store() == t.Map.Store() {
 			maps = append(maps, m)
 		}
 	}

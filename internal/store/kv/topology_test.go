@@ -114,7 +114,7 @@ func TestRestoresOfOneBackupShareNoEpoch(t *testing.T) {
 	var last uint64
 	for i, fresh := range []bool{false, false, true, true} {
 		m := &Map{Epoch: backedUp + 1}
-		if m.Stamp(backedUp, time.Duration(i+1)*time.Minute, fresh); m.Epoch <= last || fresh != (m.Generation() > last>>32) {
+		if m.Stamp(backedUp, time.Duration(i+1)*time.Minute, fresh); m.Epoch <= last || fresh != (m.Store() > last>>32) {
 			t.Errorf("epoch %#x follows %#x, and fresh is %v", m.Epoch, last, fresh)
 		}
 		last = m.Epoch

@@ -123,7 +123,7 @@ func (b *Batch) Configure(want kv.Settings) error {
 			if n == 1 {
 				s.owned = everySlot
 			}
-		case want.Map.Generation() != s.shards.Generation():
+		case want.Map.Store() != s.shards.Store():
 			return fmt.Errorf("%w: its shard %d belongs to another store", kv.ErrBadMap, want.Index)
 		case want.Index != s.index:
 			return fmt.Errorf("%w: its shard %d is shard %d", kv.ErrBadMap, want.Index, s.index)
