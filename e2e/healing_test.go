@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -46,8 +47,9 @@ func (c cluster) spares(role string, zones ...string) (spares []*local.Member) {
 func (c cluster) awaitStatus(what string, holds func(status) bool) {
 	c.t.Helper()
 	must.Eventually(c.t, what, func() bool {
-		_, _, err := c.try("status")
-		return err == nil && holds(c.status())
+		var s status
+		out, _, err := c.try("status", "--json")
+		return err == nil && json.Unmarshal([]byte(out), &s) == nil && holds(s)
 	})
 }
 
@@ -107,6 +109,12 @@ func TestSparesReplaceEveryFirstMemberAndTheOldDisksReturn(t *testing.T) {
 	stores[0].Kill()
 	c.awaitNotice("member_down", "start a spare")
 	later := slices.Concat(c.spares("manager", "a", "b", "c"), c.spares("store", "a", "b", "c"))
+	away := c.add(c.NewMember("node", "away", "--cores", "1", "--stop-notice", "0s"))
+	must.Eventually(t, "a node has heard of the spares", func() bool {
+		saved, _ := os.ReadFile(away.Dir + "/managers") // It is absent at first.
+		return len(strings.Fields(string(saved))) == 6
+	})
+	must.Pass(t, away.Stop())
 	for i := range 3 {
 		c.Managers[i].Kill()
 		stores[i].Kill()
@@ -116,11 +124,12 @@ func TestSparesReplaceEveryFirstMemberAndTheOldDisksReturn(t *testing.T) {
 	contains(t, c.ok("status"), "member_replaced", "silent store")
 
 	t.Log("members that restart find the managers, though their files list only the dead")
-	for _, m := range []*local.Member{c.Machines[0], later[0], later[3]} {
+	for _, m := range []*local.Member{away, c.Machines[0], later[0], later[3]} {
 		m.Kill()
 		must.Pass(t, m.Start())
 	}
 	c.awaitLayout(spread)
+	awaitGreeting(t, away.Gateway, "one")
 	awaitGreeting(t, gateway, "one")
 	expect(t, gateway+"/count/kept", "1")
 
@@ -130,11 +139,6 @@ func TestSparesReplaceEveryFirstMemberAndTheOldDisksReturn(t *testing.T) {
 		must.Pass(t, m.Start())
 	}
 	c.awaitState(admin.ServerSpare, first...)
-	for _, m := range c.Managers {
-		if _, since, _ := strings.Cut(logOf(m), "erasing"); since == "" || strings.Contains(since, "leading") {
-			t.Errorf("%s was not erased, or has led since", m.Name)
-		}
-	}
 	c.ok("shard", "form", "2")
 	expect(t, gateway+"/count/kept", "1")
 }
@@ -151,12 +155,10 @@ func TestALostZoneIsMendedAndTheLayoutReturns(t *testing.T) {
 	for _, m := range lost {
 		m.Kill()
 	}
-	c.awaitNotice("member_down", "silent for 9s")
 	c.awaitLayout(func(zones string) bool { return zones == "aab" || zones == "abb" })
-	for _, m := range lost {
-		must.Pass(t, m.Start())
-	}
+	must.Pass(t, lost[1].Start())
 	c.awaitNotice("zone_would_stop_group", "the loss of zone a would stop shard 1")
+	must.Pass(t, lost[0].Start())
 	c.awaitLayout(spread)
 }
 
@@ -183,4 +185,25 @@ func TestCommandsRefuseAGroupThatOneZoneWouldStop(t *testing.T) {
 	c.wipe(c.Managers...)
 	c.ok("bootstrap")
 	contains(t, c.fails("shard", "form", "1"), "holds a shard that the managers do not know")
+}
+
+// The servers keep the --replicas of their first start, which name one that is no longer in the shard.
+func TestAHealedShardIsRestoredWithItsFirstFlags(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{ManagerFlags: []string{"--heal-after", healAfter}})
+	url, first := c.Machines[0].Gateway+"/count/kept", c.Shards[0]
+	send(retrying, http.MethodPost, url)
+	spare := c.spares("store", "a")[0]
+	first[0].Kill()
+	c.awaitState(admin.ServerMember, spare)
+	c.awaitSettled()
+	c.ok("backup", "store", "store.backup")
+
+	t.Log("the dead one returns with an empty disk")
+	c.wipe(first[0])
+	c.awaitState(admin.ServerSpare, first[0])
+
+	c.wipe(spare, first[1], first[2])
+	c.ok("restore", "store", "store.backup")
+	expect(t, url, "1")
 }

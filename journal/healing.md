@@ -22,7 +22,7 @@ Only the chosen ones were built. The others were rejected on paper.
 
 ## Rules that came from thinking through failures
 
-- **Former members could elect a leader.** If all three first managers return together with old disks, they are a whole group. So a server with a state asks
+- **Former members could elect a leader.** If all three first managers return together from snapshots of one age, they are a whole group. So a server with a state asks
   the managers before it accepts any connection, and waits while it is told that it was replaced. It starts if none answers within a second, since a cluster must
   be able to start from cold. Former members that return together and reach no present manager remain the undetected case of a majority with old disks.
 - **A zone returns machine by machine.** The first one ended the zone's longer delay, and every other member was then overdue. Now it resets their silence.
@@ -33,7 +33,9 @@ Only the chosen ones were built. The others were rejected on paper.
 
 ## Evidence
 
-The simulation in `internal/manager/heal` checks each move and each erasure against the true state, over 60 seeds of deaths, reboots, partitions, lost zones
+The simulation in `internal/manager/heal` checks each move and each erasure against the true state, over 24 seeds of deaths, reboots, partitions, lost zones
 and changes of leader, and then requires every group to be whole and spread. It models a group by its rules for majorities, and does not run Raft.
+One run of 1,500 seeds found one fault (seed 1204): a member that had recovered while its leader was hidden from the managers kept its earlier silence, and was
+replaced early. A group that is unseen for over 3 s now starts its members' delays again, and the 1,500 pass.
 `e2e/healing_test.go` replaces every first member on real processes, and `e2e/audit/healing_test.go` does so under load with every answer checked.
 All use delays of seconds and small states, so the time of a large copy was not measured.

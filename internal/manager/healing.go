@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/cluster/presence"
+	"github.com/placewell/placewell/internal/manager/fleet"
 	"github.com/placewell/placewell/internal/manager/heal"
 	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -75,7 +76,7 @@ func (h *healer) step() {
 		}
 		return order
 	}))
-	view.Paused = h.paused(view)
+	view.Paused = h.awaitsUpgrade(view)
 	if h.confirm(h.ctx) != nil {
 		return // A manager that is cut off must not take that for the silence of others.
 	}
@@ -116,35 +117,29 @@ func (h *healer) look(reports map[string]*presence.Report) heal.View {
 	return view
 }
 
-// paused reports whether some member runs an earlier release, or the store waits for an operator.
-// A store server of such a release answers no poll, so this marks it as up in the view.
-func (h *healer) paused(view heal.View) bool {
+// awaitsUpgrade reports whether some member runs an earlier release. A store
+// server of such a release answers no poll, so this marks it as up in the view.
+func (h *healer) awaitsUpgrade(view heal.View) bool {
 	ctx, cancel := context.WithTimeout(h.ctx, presence.Every/4)
 	defer cancel()
+	unpolled := slices.DeleteFunc(h.stores.servers(), func(address string) bool { return view.Servers[address].Up })
+	earlier := make([]bool, len(unpolled))
 	var asking sync.WaitGroup
-	var earlier sync.Map
-	for _, address := range h.stores.servers() {
-		if !view.Servers[address].Up {
-			asking.Go(func() {
-				if runs, err := h.stores.client.Release(ctx, address); err == nil {
-					earlier.Store(address, runs < release.Current)
-				}
-			})
-		}
+	for i, address := range unpolled {
+		asking.Go(func() {
+			runs, err := h.stores.client.Release(ctx, address)
+			earlier[i] = err == nil && runs < release.Current
+		})
 	}
 	asking.Wait()
-	topology := h.stores.topology.Load()
-	paused := !h.upgraded() || topology == nil || topology.Fault() != ""
-	for address, server := range view.Servers {
-		if old, answered := earlier.Load(address); answered {
-			server.Up, server.Reserved = true, true
-			view.Servers[address], paused = server, paused || old.(bool)
+	for i, address := range unpolled {
+		if server, listed := view.Servers[address]; listed && earlier[i] {
+			server.Up = true
+			view.Servers[address] = server
 		}
 	}
-	for _, n := range h.fleet.Snapshot().Nodes {
-		paused = paused || n.Up && n.Machine.Release < release.Current
-	}
-	return paused
+	return !h.upgraded() || slices.Contains(earlier, true) ||
+		slices.ContainsFunc(h.fleet.Snapshot().Nodes, func(n fleet.Node) bool { return n.Up && n.Machine.Release < release.Current })
 }
 
 // remember logs the servers, if they have changed.
@@ -204,12 +199,13 @@ func (h *healer) move(move heal.Move) {
 		kind, why = "member_replaced", "which is dead"
 	}
 	text := fmt.Sprintf("%s: %s takes the seat of %s, %s", move.Group.Name, move.To, move.From, why)
-	h.Logger.Warn(text)
-	h.notices.Record(notice.Subject{Kind: kind}, text)
 	group := replica.Operator{Dialer: h.Dialer, Role: pki.Store, Members: move.Group.Addresses()}
 	if move.Group.Managers {
 		group.Role = pki.Manager
+		text += "; list it in the credential files from which you set up new machines"
 	}
+	h.Logger.Warn(text)
+	h.notices.Record(notice.Subject{Kind: kind}, text)
 	ctx, cancel := context.WithTimeout(h.ctx, heal.MoveTime)
 	defer cancel()
 	if err := group.Replace(ctx, move.From, move.To); err != nil {

@@ -51,6 +51,7 @@ func (d *dispatcher) pass() time.Duration {
 
 	common := control.Orders{Stores: d.stores.shards.Load(), Managers: d.members(), ReportEvery: reportEvery(len(snapshot.Nodes))}
 	common.Revoked = d.Credential.Revocations()
+	common.SpareManagers = d.healer.round.Load().view.Spares(true)
 	versions := d.prepare(state, placers, snapshot, common.Managers)
 	d.mu.Lock()
 	chores := d.assignments

@@ -130,7 +130,7 @@ func describeServer(address string, known knownServer, report *presence.Report) 
 	}
 	s.Up, s.Zone, s.Reserved = true, report.Zone, report.Listed || report.Replica == nil
 	if report.Replica != nil {
-		s.Holds, s.Applied = report.Replica.Group, report.Replica.Applied
+		s.Holds, s.Applied, s.Failing = report.Replica.Group, report.Replica.Applied, report.Replica.DiskFailing
 	}
 	return s
 }

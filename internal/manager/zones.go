@@ -31,8 +31,12 @@ func healingNotices(view heal.View, down []heal.Down, before []notice.Notice) (n
 		notices = append(notices, n)
 	}
 	for _, d := range down {
+		fault := "does not answer"
+		if view.Servers[d.Address].Failing {
+			fault = "has a failing disk"
+		}
 		if d.For >= min(downAfter, d.Delay/2) {
-			raise("member_down", d.Address, fmt.Sprintf("this member of %s does not answer; %s", groupName(d.Group), advise(d)))
+			raise("member_down", d.Address, fmt.Sprintf("this member of %s %s; %s", groupName(d.Group), fault, advise(d)))
 		}
 	}
 	for _, g := range view.Groups {
@@ -61,11 +65,11 @@ func advise(d heal.Down) string {
 	case d.Obstacle == heal.NoMajority:
 		return "no spare can help a group that does not serve, so start it again, or see `placewell recover --help`"
 	case d.Obstacle == heal.Paused:
-		return "start it again or run `placewell replace`, since healing waits for an upgrade, or for the store's problem to be mended"
+		return "start it again or run `placewell replace`, since healing waits until every member is upgraded"
 	case d.Obstacle == heal.NoSpare:
 		return "start it again, or start a spare, which takes its seat"
 	}
-	return fmt.Sprintf("a spare takes its seat once it has been silent for %v", d.Delay)
+	return fmt.Sprintf("a spare takes its seat once it has been down for %v", d.Delay)
 }
 
 // servers lists the managers and store servers for a status.
@@ -179,5 +183,5 @@ func (r *leaderState) formShards(ctx context.Context, want int) (admin.Forming, 
 	return admin.Forming{Shards: have, Waiting: fmt.Sprintf("shard %d (%s) is getting its share of the data", have+1, strings.Join(servers, ","))}, err
 }
 
-// firstRounds is how many polls it takes a leader to hear from every server that runs.
-const firstRounds = 3
+// firstRounds is how many polls it takes a leader to hear from every server that runs, including one that was polled until just now.
+const firstRounds = 5

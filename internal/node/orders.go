@@ -57,8 +57,9 @@ func (n *node) apply(orders control.Orders) {
 		router.Steer(v.Steering)
 	}
 	n.supervisor.Apply(orders)
-	if len(orders.Managers) > 0 && !slices.Equal(orders.Managers, previous.Managers) {
-		if err := n.config.Member.RememberManagers(orders.Managers); err != nil {
+	managers := slices.Concat(orders.Managers, orders.SpareManagers)
+	if len(managers) > 0 && !slices.Equal(managers, slices.Concat(previous.Managers, previous.SpareManagers)) {
+		if err := n.config.Member.RememberManagers(managers); err != nil {
 			slog.Warn("cannot save the managers' addresses", "cause", err)
 		}
 	}

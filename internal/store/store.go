@@ -10,9 +10,12 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 
@@ -125,6 +128,9 @@ func open(config Config, listener *rpc.Server, relay *relay) (engine.Engine, err
 	switch {
 	case config.Postgres != "" && len(config.Replicas) > 0:
 		return nil, errors.New("a store server cannot have both replicas and a PostgreSQL connection string")
+	case config.Postgres == "" && len(config.Replicas) == 0 && usedPostgres(config.Dir):
+		// As a spare it would report the shard as empty.
+		return nil, fmt.Errorf("the server in %s has used PostgreSQL; give it its connection string, or an empty directory to be a spare", config.Dir)
 	case config.Postgres != "":
 		return postgres.Open(postgres.Config{
 			Connection: config.Postgres, Cluster: config.Credential.Cluster(), NoFailover: config.PostgresNoFailover, Logger: config.Logger,
@@ -134,6 +140,11 @@ func open(config Config, listener *rpc.Server, relay *relay) (engine.Engine, err
 		Dir: config.Dir, Address: config.Address, Replicas: config.Replicas, CacheBytes: config.CacheBytes,
 		Dialer: config.Dialer, Server: listener, Logger: config.Logger, Relay: relay.take,
 	})
+}
+
+func usedPostgres(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, clockFile))
+	return err == nil
 }
 
 func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Listener) (err error) {

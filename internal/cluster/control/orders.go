@@ -35,6 +35,8 @@ type Orders struct {
 	Stores      *kv.Map
 	Managers    []string
 	ReportEvery time.Duration
+	// SpareManagers lets a node find the managers after it has been away while all were replaced.
+	SpareManagers []string `cbor:",omitempty"`
 	// Recall, when it changes, tells the node to renew its lease at once. It is a lease.Recall.
 	Recall uint64 `cbor:",omitempty"`
 	// Revoked lists the certificates that the node and its processes must turn away.

@@ -58,7 +58,7 @@ func (m Member) JoinProcesses(ctx context.Context, node *pki.Credential) (*pki.C
 func (m Member) Managers() []string {
 	saved, _ := os.ReadFile(filepath.Join(m.Dir, "managers")) // absent until RememberManagers
 	managers := strings.Fields(string(saved))
-	// An operator corrects the file when the managers move, and a store has no other way to hear of that.
+	// An operator corrects the file if the managers have all moved without the member hearing of it, as in a restore.
 	corrected, _ := Load(m.Path, m.File.Role) // It is empty if the file is gone or damaged.
 	for _, address := range slices.Concat(corrected.Managers, m.File.Managers) {
 		if !slices.Contains(managers, address) {

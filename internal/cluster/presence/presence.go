@@ -6,6 +6,7 @@
 package presence
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -73,6 +74,8 @@ type Agent struct {
 	Stop context.CancelCauseFunc
 
 	status func() replica.Status
+	// patience replaces Every as the time that a hello may take. Only tests set it.
+	patience time.Duration
 
 	mu     sync.Mutex
 	polled time.Time
@@ -169,7 +172,7 @@ func (a *Agent) hello(ctx context.Context) Order {
 }
 
 func (a *Agent) greet(ctx context.Context, address string, report Report) (Order, error) {
-	ctx, cancel := context.WithTimeout(ctx, Every)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(a.patience, Every))
 	defer cancel()
 	conn, err := a.Dialer.Dial(ctx, address, rpc.Target{Role: pki.Manager, Service: HelloService})
 	if err != nil {

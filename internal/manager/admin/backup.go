@@ -61,7 +61,7 @@ func (c *Client) Salvage(ctx context.Context, address string, w io.Writer) error
 	return c.backUp(ctx, w, source{
 		state:    func(w io.Writer) error { return c.group(pki.Manager, nil).Salvage(ctx, address, w) },
 		binaries: func() ([]string, error) { return OpOwnBinaries.Call(ctx, conn, struct{}{}) },
-		holders:  func() []string { return append([]string{address}, c.Managers...) },
+		holders:  func() []string { return append([]string{address}, c.members()...) },
 	})
 }
 
@@ -229,8 +229,8 @@ func withScratch(use func(*blob.Store) error) error {
 func (c *Client) known() []string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.link.address == "" || slices.Contains(c.Managers, c.link.address) {
-		return c.Managers
+	if c.link.address == "" || slices.Contains(c.members(), c.link.address) {
+		return c.members()
 	}
-	return append([]string{c.link.address}, c.Managers...)
+	return append([]string{c.link.address}, c.members()...)
 }

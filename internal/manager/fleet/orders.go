@@ -67,7 +67,8 @@ func sameButForAdvice(a, b control.VersionOrders) bool {
 func same(a, b control.Orders, versions func(a, b control.VersionOrders) bool) bool {
 	return a.Stores == b.Stores && a.Revoked == b.Revoked &&
 		a.ReportEvery == b.ReportEvery && a.Stranded == b.Stranded && a.Recall == b.Recall &&
-		slices.Equal(a.Managers, b.Managers) && slices.EqualFunc(a.Versions, b.Versions, versions)
+		slices.Equal(a.Managers, b.Managers) && slices.Equal(a.SpareManagers, b.SpareManagers) &&
+		slices.EqualFunc(a.Versions, b.Versions, versions)
 }
 
 func sameVersion(a, b control.VersionOrders) bool {

@@ -4,7 +4,7 @@
 // It keeps four promises.
 //
 //   - A member is replaced as dead only after it has been silent, both to its group's leader and to
-//     the managers, for the whole delay. Only time in which its group serves counts.
+//     the managers, or has had a failing disk, for the whole delay. Only time in which its group serves counts.
 //   - A group changes one seat at a time. A live member is moved only out of a group that
 //     has been whole for the delay, so no move leaves a group without a healthy majority.
 //   - At most MostCopies groups receive a copy at once.
@@ -96,6 +96,8 @@ type absence struct {
 	// unbroken is the length of the present silence. Counted adds up those since the
 	// member was last healthy, so that one which keeps crashing as it starts is replaced too.
 	unbroken, counted time.Duration
+	// unseen is for how long no leader has spoken for the member.
+	unseen time.Duration
 }
 
 type started struct {
@@ -124,11 +126,16 @@ func (h *Healer) countSilence(v View, elapsed time.Duration) {
 		for _, m := range g.Members {
 			a, server := h.members[m.Address], v.Servers[m.Address]
 			inZone[server.Zone]++
+			a.unseen += elapsed
+			if g.Leader != "" {
+				a.unseen = 0
+			}
+			// A member may have been healthy while the managers could not see its group for longer than an election.
 			// A zone's machines return one by one, so the first gives the others the whole delay.
-			if m.Healthy || h.zonesDown[server.Zone] && zonesUp[server.Zone] {
+			if m.Healthy || a.unseen > longestStep || h.zonesDown[server.Zone] && zonesUp[server.Zone] {
 				a.counted = 0
 			}
-			if m.Heard || server.Up {
+			if (m.Heard || server.Up) && !server.Failing {
 				a.unbroken = 0
 			} else {
 				a.unbroken += elapsed
@@ -169,7 +176,8 @@ func (h *Healer) delay(v View, address string) time.Duration {
 func (h *Healer) copying(v View, g Group) bool {
 	_, moving := h.started[g.Name]
 	return moving || slices.ContainsFunc(g.Members, func(m Member) bool {
-		return m.Heard && !m.Healthy && v.Servers[m.Address].Applied == 0
+		server := v.Servers[m.Address]
+		return m.Heard && !m.Healthy && server.Applied == 0 && !server.Failing
 	})
 }
 

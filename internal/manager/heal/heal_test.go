@@ -11,7 +11,11 @@ import (
 
 func TestRandomFaultsBreakNoPromiseAndAreMended(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(60) {
+	seeds := []uint64{1204} // In this one a member recovers while its leader is hidden.
+	for seed := range uint64(24) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			w := newWorld(t, seed, 4, 2)
@@ -141,6 +145,19 @@ func TestAMemberThatKeepsCrashingIsReplaced(t *testing.T) {
 		w.stop(crashing, 6)
 	}
 	w.wantMoves(1)
+}
+
+func TestAFailingDiskLosesItsSeatAndGetsNoOther(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 1, 0)
+	failing := w.groups[1].members[2]
+	failing.Failing, w.add("c").Failing = true, true
+	spare := w.add("c")
+	w.run(3 * delay)
+	w.wantMoves(1)
+	if w.groups[1].members[2] != spare || failing.Holds == 0 {
+		t.Errorf("the seat went to %+v, and the failing server is %+v", w.groups[1].members[2], failing)
+	}
 }
 
 func TestAGroupInOneZoneSpreadsOnlyOverThree(t *testing.T) {

@@ -25,6 +25,8 @@ type Server struct {
 	Host string
 	// Up means that it has just answered the leading manager.
 	Up bool
+	// Failing means that it answers, and says that its disk does not work. It is treated as silent, and is never a spare.
+	Failing bool
 	// Reserved means that an operator has told it its group or its database, so it is no spare.
 	Reserved bool
 	// Holds is the ID of the group whose state it has or is being sent, and Applied how much of that log it has.
@@ -86,7 +88,7 @@ func (v View) GroupOf(address string) string {
 // Spares returns, in order, the managers or the store servers that are up, empty and free to take any seat.
 func (v View) Spares(managers bool) (spares []string) {
 	for address, s := range v.Servers {
-		if s.Manager == managers && s.Up && !s.Reserved && s.Holds == 0 && v.GroupOf(address) == "" {
+		if s.Manager == managers && s.Up && !s.Failing && !s.Reserved && s.Holds == 0 && v.GroupOf(address) == "" {
 			spares = append(spares, address)
 		}
 	}
@@ -95,7 +97,7 @@ func (v View) Spares(managers bool) (spares []string) {
 }
 
 // Replaced returns the group that has given a server's seat to another, and whether the server's state can be erased.
-// It can once the group is whole without it. A state that is further on than the group's is never
+// It can once the group is whole without it, unless its disk is failing. A state that is further on than the group's is never
 // called replaced: either the view is out of date, or the group was recovered from a worse disk.
 func (v View) Replaced(address string, s Server) (from *Group, erase bool) {
 	id := s.Holds
@@ -106,7 +108,7 @@ func (v View) Replaced(address string, s Server) (from *Group, erase bool) {
 	if at < 0 || v.Paused || v.GroupOf(address) != "" {
 		return nil, false
 	}
-	return &v.Groups[at], v.Groups[at].whole()
+	return &v.Groups[at], v.Groups[at].whole() && !s.Failing
 }
 
 // zonesUp returns the zones in which a server or a node is up.

@@ -112,7 +112,7 @@ func (w *world) stopZone(zone string, seconds int) {
 }
 
 func (w *world) on(m *machine) bool      { return w.now >= m.downUntil }
-func (w *world) healthy(m *machine) bool { return w.on(m) && m.catchUp == 0 }
+func (w *world) healthy(m *machine) bool { return w.on(m) && m.catchUp == 0 && !m.Failing }
 
 func (w *world) count(g *group, is func(*machine) bool) int {
 	return len(slices.DeleteFunc(slices.Clone(g.members), func(m *machine) bool { return !is(m) }))
@@ -189,7 +189,7 @@ func (w *world) replicate(g *group) {
 	}
 	for _, m := range g.members {
 		switch {
-		case !w.on(m):
+		case !w.on(m) || m.Failing:
 			m.silent++
 		case led && m.catchUp > 0:
 			m.Holds = g.id
@@ -220,7 +220,7 @@ func (w *world) check(move Move) {
 		w.Fatalf("at %d: %+v makes %d copies", w.now, move, copies)
 	case 2*w.count(g, func(m *machine) bool { return m != from && w.healthy(m) }) < len(g.members):
 		w.Fatalf("at %d: %+v leaves no healthy majority", w.now, move)
-	case move.Dead && (w.on(from) || from.silent < delay):
+	case move.Dead && (w.on(from) && !from.Failing || from.silent < delay):
 		w.Fatalf("at %d: %+v replaces one that was silent for only %d s", w.now, move, from.silent)
 	case !move.Dead && w.count(g, w.healthy) < len(g.members):
 		w.Fatalf("at %d: %+v takes a live member from a group that is not whole", w.now, move)

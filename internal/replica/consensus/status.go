@@ -25,6 +25,8 @@ type Status struct {
 	Members []Member
 	Waiting string         // why it is not Healthy, for an operator
 	Release release.Number // what it runs
+	// DiskFailing means that its disk has stalled, or has failed a read or a probe. A full disk is not failing.
+	DiskFailing bool `cbor:",omitempty"`
 }
 
 // Healthy is the one verdict on a replica: it is trusted, it has a leader and keeps up with it, its
@@ -71,7 +73,7 @@ func (c *Core) Status() Status {
 	s := Status{
 		Address: c.config.Address, Bootstrapped: c.group != 0, Group: c.group, Trusted: c.trustState.trusted,
 		Leading: c.leading(), Leader: c.leader(), Term: c.hard.Term, Applied: c.log.applied.Index,
-		Waiting: c.waiting(),
+		Waiting: c.waiting(), DiskFailing: c.disk.trouble != "" || c.disk.waited(c.now) >= namedStallTicks,
 	}
 	for i, address := range c.addresses {
 		m, seat := Member{Address: address}, uint64(i+1)
