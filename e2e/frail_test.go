@@ -125,28 +125,29 @@ func TestReplicasThatLeakAreReplacedInTurn(t *testing.T) {
 	t.Parallel()
 	c := startFrail(t, local.Options{Machines: 2})
 	defer c.insistOnHello()()
-	grow := func(machine *local.Member, mib int) (pid int) {
-		a := send(fresh, http.MethodPost, fmt.Sprint(machine.Gateway, "/grow/", mib))
-		if _, err := fmt.Sscan(a.body, &pid); err != nil {
-			t.Fatal(a)
+	var first []int
+	must.Eventually(t, "both replicas run", func() bool {
+		s := c.status()
+		first = nil
+		for _, p := range s.processes() {
+			first = append(first, p.PID)
 		}
-		return pid
-	}
-	// A gateway may pass a request on, so each process is found by its id.
-	held := map[int]int{}
+		return s.running("front", "greeter", "reports") == 2 && len(first) == 2
+	})
+	// Each grows in one request, since it could be replaced between two. A gateway
+	// may pass a request on, so the request names the process.
 	growBoth := func(mib int) {
-		must.Eventually(t, "both replicas have grown", func() bool {
-			for _, machine := range c.Machines {
-				if held[grow(machine, 0)] < mib {
-					held[grow(machine, 20)] += 20
-				}
-			}
-			enough := 0
-			for _, each := range held {
-				enough += min(each/mib, 1)
-			}
-			return enough >= 2
-		})
+		for _, pid := range first {
+			must.Eventually(t, "the replica has grown", func() bool {
+				return slices.ContainsFunc(c.Machines, func(machine *local.Member) bool {
+					a := send(fresh, http.MethodPost, fmt.Sprint(machine.Gateway, "/grow/", mib, "?process=", pid))
+					if a.status != http.StatusOK {
+						t.Fatal(a)
+					}
+					return a.body == fmt.Sprint(pid, mib)
+				})
+			})
+		}
 	}
 
 	growBoth(120)
@@ -170,7 +171,7 @@ func TestReplicasThatLeakAreReplacedInTurn(t *testing.T) {
 		if serving == 0 || s.crashes() > 0 {
 			t.Fatalf("they were not replaced in turn: %+v", s.processes())
 		}
-		return serving == 2 && !slices.ContainsFunc(s.processes(), func(p admin.Process) bool { return held[p.PID] >= 420 })
+		return serving == 2 && !slices.ContainsFunc(s.processes(), func(p admin.Process) bool { return slices.Contains(first, p.PID) })
 	})
 	contains(t, c.ok("status"), "was replaced: its memory has grown by")
 	t.Logf("%d answers meanwhile\n%s", answers.Load(), c.ok("status"))
