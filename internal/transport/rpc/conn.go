@@ -55,6 +55,8 @@ type call struct {
 	lost  bool          // the connection ended, for the reason in err
 	done  chan struct{} // for Call
 	pipe  *pipe         // for Open
+	// detour marks a Detour's call, and fetched one for whose reply a ping was sent.
+	detour, fetched bool
 
 	// These are set by follow.
 	conn *Conn

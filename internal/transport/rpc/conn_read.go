@@ -78,9 +78,12 @@ func (c *Conn) receiveReply(k *call, h header, payload []byte) error {
 	k.reply = append(k.reply, payload...)
 	if !more {
 		k.ran = time.Duration(h.number)
-		sent := k.sent // k is its caller's again once it is settled
+		// The reply to a Detour may have been deferred until a ping, so its time says nothing of the server.
+		if !k.detour {
+			c.noteTime(k.sent)
+		}
 		c.settle(k, nil)
-		c.noteAnswer(sent)
+		c.noteAnswer()
 	}
 	return nil
 }

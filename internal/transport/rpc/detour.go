@@ -29,6 +29,7 @@ func (d *Detour) Free() {
 // Call is Conn.Call, and may be used once.
 func (d *Detour) Call(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
 	d.call.reply = reply
+	d.call.detour = true
 	if err := d.conn.start(ctx, &d.call, header{kind: kindCall, op: op}, request); err != nil {
 		return nil, err
 	}
@@ -45,8 +46,8 @@ func (d *Detour) Answer(reply []byte) {
 	if c.calls.get(k.id) == k {
 		k.reply = append(k.reply[:len(k.reply)-k.size], reply...)
 		c.liveness.detoured = true
-		sent := k.sent // k is its caller's again once it is settled
+		c.noteTime(k.sent)
 		c.settle(k, nil)
-		c.noteAnswer(sent)
+		c.noteAnswer()
 	}
 }

@@ -10,11 +10,13 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 )
 
-func probing(t *testing.T) (*Conn, *valve) {
+func probing(t *testing.T) (*Conn, *valve) { return probingAt(t, newServer(t, sleepy)) }
+
+func probingAt(t *testing.T, server *Server) (*Conn, *valve) {
 	near, far := net.Pipe()
 	v, target := &valve{Conn: far}, testTarget
 	target.Patience.Probe = 100 * time.Millisecond
-	go newServer(t, sleepy).ServeConn(v)
+	go server.ServeConn(v)
 	conn := must.Get(new(Dialer).Connect(t.Context(), near, target))
 	t.Cleanup(func() { conn.Close() })
 	return conn, v
@@ -65,5 +67,29 @@ func TestAShorterGiveUpCountsThePresentSilence(t *testing.T) {
 			t.Errorf("it gave up after %v", took)
 		}
 		time.Sleep(5 * time.Second) // for the valve
+	})
+}
+
+func TestADeferredReplyIsFetchedAfterOneProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := newServer(t, sleepy)
+		server.Intercept("test", func(call Taken) bool {
+			if call.Op() == 0 {
+				time.AfterFunc(10*time.Millisecond, func() { new(Replies).Defer(call, nil) })
+			}
+			return call.Op() == 0
+		})
+		conn, _ := probingAt(t, server)
+		usual := conn.Probe()
+		// The other call's reply comes first, so the connection is not silent.
+		other, began := startCall(t.Context(), conn, 5, nil), time.Now()
+		must.Have(conn.NewDetour().Call(t.Context(), 0, nil, nil))(t)
+		expect(t, <-other, nil)
+		if took := time.Since(began); took != usual {
+			t.Errorf("the reply took %v, with a probe of %v", took, usual)
+		}
+		if probe := conn.Probe(); probe != usual {
+			t.Errorf("the wait for it made the probe %v", probe)
+		}
 	})
 }

@@ -114,18 +114,22 @@ func (c *Conn) startWatch(now time.Duration) {
 	}
 }
 
-// noteAnswer is told when an answered call was sent. It stops the timer once every call has its answer, so that it seldom fires.
+// noteTime is told when an answered call was sent.
 //
 // A ping costs a server more than a small call. With a fixed wait, one that became slow would get a ping for each call
 // of a quiet link, and so stay slow. The wait therefore follows the slowest recent calls, as TCP's timeout does.
-func (c *Conn) noteAnswer(sent time.Duration) {
+func (c *Conn) noteTime(sent time.Duration) {
 	w := &c.liveness
 	if w.Probe > 0 {
 		last := time.Duration(w.longerProbe.Load())
 		w.longerProbe.Store(int64(min(max(2*(time.Since(epoch)-sent), last-last/4), longestProbe)))
 	}
-	if c.calls.size == 0 && !w.pinged {
-		w.stop()
+}
+
+// noteAnswer stops the timer once every call has its answer, so that it seldom fires.
+func (c *Conn) noteAnswer() {
+	if c.calls.size == 0 && !c.liveness.pinged {
+		c.liveness.stop()
 	}
 }
 
@@ -167,7 +171,23 @@ func (c *Conn) countSilence() (ping, giveUp bool) {
 	if ping {
 		w.pinged, w.newCall = true, false
 	}
-	return ping || lost, silence >= limit
+	overdue := c.takeOverdueDetours()
+	return ping || lost || overdue, silence >= limit
+}
+
+// takeOverdueDetours reports whether a Detour has waited for a whole probe, once for each. Its reply may
+// have been deferred after the last frame that was heard, so it needs a ping even if there is no silence.
+func (c *Conn) takeOverdueDetours() (overdue bool) {
+	if c.liveness.Probe == 0 {
+		return false
+	}
+	before := time.Since(epoch) - c.Probe()
+	for k := range c.calls.all() {
+		if k.detour && !k.fetched && k.sent <= before {
+			k.fetched, overdue = true, true
+		}
+	}
+	return overdue
 }
 
 func (c *Conn) hasCallFrom(before time.Duration) bool {
