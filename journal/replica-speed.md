@@ -100,7 +100,7 @@ DIR/log/       the Raft log, in numbered files of 16 MiB (a manager's: 1 MiB); t
   that gets under 256 bytes a second is ended after 5 s, so a quiet log stays at a few KiB. The write that ends a file waits for two more syncs.
 - A shard holds the effects of its last 12 to 20 MiB of commands in memory, and gives them to Pebble in bulk.
 - Compactions rest for three quarters of their time while they keep up, and less the further they fall behind.
-- A snapshot is streamed only to a member that the log cannot bring up to date. It replaces the state atomically, and needs
+- (Superseded, with the limits on the log below, by [catching up](catch-up.md).) A snapshot is streamed only to a member that the log cannot bring up to date. It replaces the state atomically, and needs
   room for both copies until then.
 
 | what | limit |

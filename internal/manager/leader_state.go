@@ -87,7 +87,11 @@ type leaderState struct {
 func (r *leaderState) load() error {
 	group, _ := r.group.Status()
 	r.logID = group.Group
-	log := r.group.State()
+	log, release, err := r.group.Pin()
+	if err != nil {
+		return err
+	}
+	defer release()
 	state, err1 := rolloutsKey.Get(log)
 	controls, err2 := controlsKey.Get(log)
 	shards, err3 := storesKey.Get(log)

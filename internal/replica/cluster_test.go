@@ -275,6 +275,9 @@ func (c *cluster) write(from, to int) {
 	}
 }
 
+// ignoredKeys is the prefix of keys that expect does not see.
+const ignoredKeys = "~"
+
 // expect checks that every running member comes to hold exactly the first n keys.
 func (c *cluster) expect(n int) {
 	c.Helper()
@@ -286,13 +289,16 @@ func (c *cluster) expect(n int) {
 		}
 		c.await("a member to catch up", func() bool { return m.status().Applied >= applied })
 		must.Pass(c, m.storeHeld())
-		iter, err := m.State().NewIter(&pebble.IterOptions{UpperBound: []byte{Reserved}})
+		state, release, err := m.Pin()
+		must.Pass(c, err)
+		iter, err := state.NewIter(&pebble.IterOptions{UpperBound: []byte(ignoredKeys)})
 		must.Pass(c, err)
 		var got, want []string
 		for iter.First(); iter.Valid(); iter.Next() {
 			got = append(got, string(iter.Key())+"="+string(iter.Value()))
 		}
 		must.Pass(c, iter.Close())
+		release()
 		for i := range n {
 			want = append(want, string(command(i)))
 		}

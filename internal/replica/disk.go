@@ -26,7 +26,7 @@ func (g *Group) runLog() error {
 			return nil
 		case w := <-g.writes:
 			if w.Install != nil {
-				if err := g.install(*w.Install); err != nil {
+				if err := g.install(); err != nil {
 					return fmt.Errorf("installing a snapshot: %w", err)
 				}
 			}
@@ -114,17 +114,17 @@ func (g *Group) runPreparer() error {
 	}
 }
 
-func (g *Group) nearlyFull() bool {
+func (g *Group) nearlyFull() bool { return g.freeBelow(1) }
+
+// freeBelow reports whether the disk has less free than some multiple of its reserve.
+func (g *Group) freeBelow(reserves uint64) bool {
 	usage, err := g.fs.GetDiskUsage(g.config.Dir)
-	return g.fs.Waiting() || err == nil && usage.AvailBytes < min(spaceReserve, usage.TotalBytes/10)
+	return g.fs.Waiting() || err == nil && usage.AvailBytes < reserves*min(spaceReserve, usage.TotalBytes/10)
 }
 
-// runHousekeeping watches free space, tells the operator of changes, and trims
-// the log once the state no longer needs it.
-func (g *Group) runHousekeeping() (err error) {
+// runHousekeeping watches free space, and tells the operator of changes.
+func (g *Group) runHousekeeping() error {
 	var reported Status
-	var flushed <-chan struct{}
-	var flushedIndex uint64
 	for sleep.For(g.ctx, housekeeping) {
 		full := g.nearlyFull()
 		_ = g.with(func(c *consensus.Core) { c.SetFull(full) })
@@ -133,23 +133,6 @@ func (g *Group) runHousekeeping() (err error) {
 		if s.Leader != reported.Leader || s.Trusted != reported.Trusted || s.Waiting != reported.Waiting {
 			g.config.Logger.Info("replica", "leader", s.Leader, "term", s.Term, "trusted", s.Trusted, "waiting", s.Waiting)
 			reported = s
-		}
-
-		select {
-		case <-flushed:
-			if flushed, err = nil, g.log.Trim(flushedIndex); err != nil {
-				return fmt.Errorf("trimming the log: %w", err)
-			}
-		default:
-		}
-		if flushed == nil && g.log.Long() && s.Applied > flushedIndex {
-			flushedIndex = s.Applied
-			if g.storeHeld() != nil {
-				return nil // the replica has stopped, with its own reason
-			}
-			if flushed, err = g.db.AsyncFlush(); err != nil {
-				return fmt.Errorf("flushing the state: %w", err)
-			}
 		}
 	}
 	return nil

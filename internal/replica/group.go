@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -27,8 +26,7 @@ import (
 
 const (
 	defaultPipeline = 16
-	// A leader keeps up to this many times LogBytes for a member that is catching up. The
-	// collector doubles that, so it is most of what a server may use beyond its cache.
+	// A follower holds up to this many times LogBytes of entries that it has yet to apply.
 	catchUpLogFactor = 8
 	releaseLimit     = 10 * time.Second
 	handOverLimit    = 2 * time.Second
@@ -55,7 +53,9 @@ type Group struct {
 	writes  chan *consensus.Write
 	applies chan *consensus.Apply
 
-	copying atomic.Bool // a staged state exists
+	copying     chan struct{} // holds a value while a copy of the state arrives
+	hasIncoming atomic.Bool   // part of a copy may be on disk
+	exports     exports
 
 	mu       sync.Mutex
 	core     *consensus.Core
@@ -66,7 +66,7 @@ type Group struct {
 	links    map[string]*link
 	sending  map[string]bool           // addresses to which a snapshot is under way
 	releases map[string]release.Number // by the address of each member that has been heard
-	offered  *stagedSnapshot
+	offered  *offer
 	closing  bool
 	founding bool // the core is about to be replaced, so it must hear nothing
 }
@@ -83,6 +83,7 @@ func Open(config Config, machine Machine) (*Group, error) {
 	g := &Group{
 		config: config, machine: machine, bufferState: bufferState{storing: make(chan struct{}, 1)},
 		writes: make(chan *consensus.Write, 1), applies: make(chan *consensus.Apply, 1),
+		copying: make(chan struct{}, 1), exports: exports{byMember: map[string]*export{}},
 		links: map[string]*link{}, sending: map[string]bool{},
 		releases: map[string]release.Number{config.Address: release.Current},
 	}
@@ -99,7 +100,7 @@ func Open(config Config, machine Machine) (*Group, error) {
 	g.pace = pacer{pace.Bucket{Every: cmp.Or(config.roundEvery, defaultRoundEvery), Burst: roundBurst}, newAlarm(g.resume)}
 	g.deferral = newAlarm(g.sendDeferred)
 	_ = g.with(func(*consensus.Core) {
-		for _, run := range []func() error{g.runLog, g.runApplier, g.runTicker, g.runHousekeeping, g.runPreparer, g.runProbe, g.runReclaimer} {
+		for _, run := range []func() error{g.runLog, g.runApplier, g.runTicker, g.runHousekeeping, g.runTrimmer, g.runPreparer, g.runProbe, g.runReclaimer} {
 			g.users.Go(func() { g.stop(run()) })
 		}
 	})
@@ -114,15 +115,16 @@ func (g *Group) load() (stored consensus.Stored, err error) {
 	}
 	// Pebble locks its directory, and syncs those above it.
 	g.db, stored.Checkpoint, err = statedb.Open(statedb.Options{
-		FS: g.fs, Dir: path("state"), Staging: path("staging"),
+		FS: g.fs, Dir: c.Dir,
 		CacheBytes: c.CacheBytes, MemtableBytes: c.MemtableBytes, Logger: c.Logger,
-		Failed: func(err error) { g.stop(fmt.Errorf("the disk has failed: %w", err)) },
+		Failed: func(err error) { g.stop(fmt.Errorf("the disk has failed: %w", err)) }, Damaged: g.health.noteFailedRead,
 	})
 	if err != nil {
 		return stored, err
 	}
+	g.hasIncoming.Store(g.db.Incoming().ID != "")
 	var all wal.Record
-	if g.log, all, err = wal.Open(g.fs, path("log"), int64(c.LogBytes)); err != nil {
+	if g.log, all, err = wal.Open(g.fs, path("log"), int64(c.LogBytes), stored.Checkpoint.Index); err != nil {
 		return stored, err
 	}
 	if stored.Hard, stored.Entries = all.Hard, all.Entries; !stored.Continues() {
@@ -185,6 +187,9 @@ func (g *Group) with(input func(*consensus.Core)) error {
 	for _, a := range work.Answers {
 		a.Tag.(*Pending).finish(a.Term, a.Err)
 	}
+	if work.Recall != 0 {
+		g.users.Go(func() { g.recall(work.Recall) })
+	}
 	if work.CatchUp {
 		g.users.Go(g.catchUp)
 	}
@@ -208,7 +213,7 @@ func (g *Group) runTicker() error {
 		trouble := g.health.tick()
 		_ = g.with(func(c *consensus.Core) {
 			c.SetTrouble(trouble)
-			if g.copying.Load() {
+			if len(g.copying) > 0 {
 				c.Copying()
 			}
 			c.Tick()
@@ -237,9 +242,6 @@ func (g *Group) catchUp() {
 	}
 	_ = g.with((*consensus.Core).CaughtUp)
 }
-
-// State reads the applied state. It must not be used after Close.
-func (g *Group) State() pebble.Reader { return g.db.DB }
 
 // Status returns the present status, and a channel that is closed when
 // Leading, Leader, Term, Trusted or the membership next changes.

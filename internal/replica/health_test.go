@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"sync"
@@ -88,11 +89,21 @@ func readFromDisk(m *member) {
 func TestALeaderWhoseReadFailsGivesWay(t *testing.T) {
 	a := newAiling(t)
 	leader := a.leader()
-	must.Pass(t, leader.db.Flush())
+	must.Pass(t, leader.db.Flush(a.ctx))
 	a.strike(leader, errorfs.OpFileReadAt, ".sst", func() error { return syscall.EIO })
 	readFromDisk(leader)
 	a.fault.Store(nil)
 	a.wantToGiveWay(leader, "input/output error")
+}
+
+func TestALeaderWhoseTableIsCutShortGivesWay(t *testing.T) {
+	a := newAiling(t)
+	leader := a.leader()
+	must.Pass(t, leader.db.Flush(a.ctx))
+	a.strike(leader, errorfs.OpFileReadAt, ".sst", func() error { return io.EOF })
+	readFromDisk(leader)
+	a.fault.Store(nil)
+	a.wantToGiveWay(leader, "cut short")
 }
 
 func TestAFailedFlushStopsTheReplica(t *testing.T) {
@@ -107,7 +118,7 @@ func TestAFailedFlushStopsTheReplica(t *testing.T) {
 func TestALeaderWhoseReadStallsGivesWay(t *testing.T) {
 	a := newAiling(t)
 	leader := a.leader()
-	must.Pass(t, leader.db.Flush())
+	must.Pass(t, leader.db.Flush(a.ctx))
 	var reading sync.WaitGroup
 	t.Cleanup(reading.Wait)
 	a.strike(leader, errorfs.OpFileReadAt, ".sst", a.stall())
@@ -178,13 +189,4 @@ func TestANearlyFullDiskGetsBackWhatIsDeleted(t *testing.T) {
 		must.Have(only.Propose(c.ctx, Proposal{Command: fmt.Append(nil, i), Reclaims: true}))(t)
 	}
 	c.await("the tables to shrink", func() bool { return only.db.Metrics().Total().TablesSize < 2*size })
-}
-
-func TestAShardsLogForADeadFollowerFitsItsMemory(t *testing.T) {
-	// A store server may use 550 MiB beyond its cache, and needs about half of that without a backlog.
-	const allowed = 275 << 20
-	c := newCluster(t, 1, func(config *Config) { config.LogBytes = 0 })
-	if kept := catchUpLogFactor * c.members[0].config.LogBytes; 2*kept > allowed {
-		t.Errorf("a log of %d MiB, which the collector doubles, does not fit", kept>>20)
-	}
 }

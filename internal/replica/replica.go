@@ -11,8 +11,8 @@
 // hands the resulting work to these, none of which it waits for: the log
 // writer, the applier, a sender for each peer, and one for each outgoing
 // snapshot. It writes a small message itself, if the socket has room.
-// A ticker keeps time, housekeeping trims the log and watches free
-// space, a preparer writes log files ahead of need, a probe tries the disk,
+// A ticker keeps time, housekeeping watches free space, a trimmer drops old log,
+// a preparer writes log files ahead of need, a probe tries the disk,
 // and a reclaimer frees space when little is left.
 package replica
 
@@ -55,7 +55,7 @@ type Machine interface {
 
 // Config describes one replica.
 type Config struct {
-	Dir     string      // created if missing; the replica uses log, state, staging and probe in it
+	Dir     string      // created if missing, and used by nothing else
 	Address string      // where the other members reach Server
 	Members []string    // the first members' addresses, Address included, or none for a spare; later the log decides
 	Role    pki.Role    // of every member
@@ -91,6 +91,7 @@ type Config struct {
 	Logger *slog.Logger // default slog.Default()
 	FS     vfs.FS       // default the operating system's
 
+	recordsOnly bool // for tests: it cannot fetch files, like v0.6.0
 	// Benchmarks override these defaults.
 	pipeline   int
 	roundEvery time.Duration

@@ -23,7 +23,15 @@ const (
 // Between members. The request is the sender's address, and a stream follows.
 const (
 	opEnvelopes = rpc.Op[string, struct{}](1)
-	opSnapshot  = rpc.Op[string, struct{}](2)
+	opSnapshot  = rpc.Op[string, struct{}](2) // only to and from v0.6.0
+)
+
+// Between members, for a copy of the state.
+const (
+	opInvite    = rpc.Op[invitation, struct{}](3)
+	opListCopy  = rpc.Op[copyRequest, statedb.Listing](4)
+	opFetchFile = rpc.Op[copyRequest, struct{}](5) // the file comes on the stream
+	opEndCopy   = rpc.Op[copyRequest, struct{}](6)
 )
 
 // From an Operator.
@@ -62,7 +70,13 @@ func (g *Group) serve() {
 		}
 		member := rpc.NewMux()
 		opEnvelopes.Handle(member, func(ctx context.Context, from string) (struct{}, error) { return g.receive(ctx, from, peer.Release) })
-		opSnapshot.Handle(member, g.receiveSnapshot)
+		opSnapshot.Handle(member, g.receiveRecords)
+		if !g.config.recordsOnly {
+			opInvite.Handle(member, g.acceptInvitation)
+		}
+		opListCopy.Handle(member, g.listCopy)
+		opFetchFile.Handle(member, g.sendFile)
+		opEndCopy.Handle(member, g.endCopy)
 		return member.Serve
 	})
 

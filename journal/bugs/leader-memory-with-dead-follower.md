@@ -8,4 +8,6 @@
 
 **Cost.** A follower that is over 128 MiB behind needs a copy of the state, and catches up only if less than that is written while the copy travels.
 
-**Test.** `TestAShardsLogForADeadFollowerFitsItsMemory` checks only the arithmetic; the case measures the process.
+**Later.** It still passed its bound in one run of four. A leader now keeps no log in memory for a follower, but [reads it back from disk](../catch-up.md).
+
+**Test.** `TestRuleOldLogIsReadBack` and `TestTheLogForAMemberThatGetsNowhereIsBounded`; the case measures the process.

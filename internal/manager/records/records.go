@@ -71,7 +71,7 @@ func (k Key[T]) Set(value T) Write {
 func (k Key[T]) Delete() Write { return Write{Key: string(k)} }
 
 // Get reads the key. It returns the zero value if there is none.
-func (k Key[T]) Get(state pebble.Reader) (value T, err error) {
+func (k Key[T]) Get(state replica.Getter) (value T, err error) {
 	encoded, closer, err := state.Get([]byte(k))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return value, nil

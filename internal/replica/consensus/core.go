@@ -31,8 +31,8 @@ const (
 type Config struct {
 	Address     string
 	Incarnation uint64 // random, not zero, and never used before; also seeds the timers
-	// KeepLog is how many bytes of applied entries stay in memory. MaxLog is
-	// how many may stay for a member that is catching up.
+	// KeepLog is how many bytes of applied entries stay in memory. A follower takes no more
+	// entries while its state is behind a log of MaxLog bytes.
 	KeepLog, MaxLog int
 	// Pipeline is how many batches of proposals may be uncommitted at once.
 	Pipeline int
@@ -99,7 +99,8 @@ func New(config Config, stored Stored) *Core {
 		c.hard.Commit = 0
 	} else if entries := stored.Entries; len(entries) > 0 {
 		if first := PositionOf(entries[0]); first.Index <= at.Index {
-			c.log.base, entries = first, entries[1:]
+			c.log.reset(first)
+			c.log.applied, entries = at, entries[1:]
 		}
 		c.log.add(entries)
 		c.appended(entries[at.Index-c.log.base.Index:])
@@ -164,6 +165,7 @@ func (c *Core) Tick() {
 		c.election.hadLeader = c.now
 	}
 	c.judgeHealth()
+	c.dropRuns()
 	if c.role == raft.StateLeader {
 		c.tickLeader()
 	} else {
@@ -193,6 +195,7 @@ func (c *Core) settle() {
 		c.startRound()
 		c.collect()
 	}
+	c.startRecall()
 	c.startDisk()
 }
 

@@ -12,15 +12,15 @@ import (
 )
 
 const (
-	unfitTicks  = 40  // after a stall or a resignation, a replica avoids leading for this long
-	yieldTicks  = 6   // how long proposals are held for a successor to catch up
-	keepTicks   = 600 // the log is kept for a silent member for this long, so that a restart needs no snapshot
+	unfitTicks  = 40 // after a stall or a resignation, a replica avoids leading for this long
+	yieldTicks  = 6  // how long proposals are held for a successor to catch up
 	recentTicks = 3 * heartbeatTicks
 	// nearEntries is how far behind a follower may be, for a hand-over to it to be short.
 	nearEntries = 64
 )
 
 func (c *Core) tickLeader() {
+	c.setKeepAfter()
 	if c.now%heartbeatTicks == 0 {
 		for _, p := range c.others() {
 			p.sentEmpty = false
@@ -160,20 +160,6 @@ func (c *Core) progress() (bySeat [MaxSeats + 1]tracker.Progress) {
 		bySeat[seatOf(id)] = p // ids come in order, so learners come last
 	})
 	return bySeat
-}
-
-// neededAfter returns the index after which a follower may still need the log.
-func (c *Core) neededAfter() uint64 {
-	index := c.last.Index
-	if c.role == raft.StateLeader {
-		progress := c.progress()
-		for seat, p := range c.others() {
-			if c.present(seat, keepTicks) && !p.is(isFull) {
-				index = min(index, max(progress[seat].Match, progress[seat].PendingSnapshot))
-			}
-		}
-	}
-	return index
 }
 
 // SnapshotSent reports the end of an attempt to deliver a snapshot envelope.

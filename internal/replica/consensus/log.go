@@ -12,7 +12,7 @@ const entryOverhead = 160
 
 func entryBytes(e *pb.Entry) int { return len(e.Data) + entryOverhead }
 
-// stableLog is the tail of the durable log, kept in memory. It is Raft's Storage.
+// stableLog is the durable log, of which the tail is in memory. It is Raft's Storage.
 type stableLog struct {
 	base    Position // of the entry before entries[0]
 	entries []*pb.Entry
@@ -20,22 +20,23 @@ type stableLog struct {
 	applied Position // what a snapshot would at least hold
 	hard    Hard     // as at the start
 	voters  *pb.ConfState
+	history history // what comes before base
 }
 
 func (l *stableLog) InitialState() (*pb.HardState, *pb.ConfState, error) {
 	return &pb.HardState{Term: new(l.hard.Term), Vote: new(l.hard.Vote), Commit: new(l.hard.Commit)}, l.voters, nil
 }
 
-func (l *stableLog) FirstIndex() (uint64, error) { return l.base.Index + 1, nil }
+func (l *stableLog) FirstIndex() (uint64, error) { return l.history.terms[0].Index + 1, nil }
 
 func (l *stableLog) LastIndex() (uint64, error) { return l.base.Index + uint64(len(l.entries)), nil }
 
 func (l *stableLog) Term(i uint64) (uint64, error) {
 	switch last, _ := l.LastIndex(); {
-	case i < l.base.Index:
+	case i < l.history.terms[0].Index:
 		return 0, raft.ErrCompacted
-	case i == l.base.Index:
-		return l.base.Term, nil
+	case i <= l.base.Index:
+		return l.history.terms[l.history.termOf(i)].Term, nil
 	case i > last:
 		return 0, raft.ErrUnavailable
 	}
@@ -44,10 +45,16 @@ func (l *stableLog) Term(i uint64) (uint64, error) {
 
 // Entries returns a copy, since messages hold it while the log moves on.
 func (l *stableLog) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
-	if lo <= l.base.Index {
+	var found []*pb.Entry
+	switch {
+	case lo <= l.history.terms[0].Index:
 		return nil, raft.ErrCompacted
+	case lo <= l.base.Index:
+		found = l.history.from(lo)
+	default:
+		found = l.entries[lo-l.base.Index-1:]
 	}
-	found := l.entries[lo-l.base.Index-1 : hi-l.base.Index-1]
+	found = found[:min(uint64(len(found)), hi-lo)]
 	var size uint64
 	for i, e := range found {
 		if size += uint64(entryBytes(e)); size > maxSize && i > 0 {
@@ -67,6 +74,7 @@ func (l *stableLog) snapshotAt(p Position) *pb.Snapshot {
 
 func (l *stableLog) reset(at Position) {
 	l.base, l.applied, l.entries, l.bytes = at, at, nil, 0
+	l.history.terms, l.history.runs = []Position{at}, nil
 }
 
 // add appends entries, replacing any from their first index on.
@@ -85,10 +93,11 @@ func (l *stableLog) add(entries []*pb.Entry) {
 	}
 }
 
-// trim forgets applied entries, up to index through, while over limit bytes.
-func (l *stableLog) trim(through uint64, limit int) {
-	for l.bytes > limit && l.base.Index < min(through, l.applied.Index) {
+// trim leaves applied entries to the disk, while over limit bytes are in memory.
+func (l *stableLog) trim(limit int) {
+	for l.bytes > limit && l.base.Index < l.applied.Index {
 		l.base = PositionOf(l.entries[0])
+		l.history.note(l.base)
 		l.bytes -= entryBytes(l.entries[0])
 		l.entries[0] = nil
 		l.entries = l.entries[1:]

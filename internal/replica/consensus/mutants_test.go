@@ -83,6 +83,11 @@ var safetyRules = map[string][]struct{ rule, right, wrong string }{
 		{"a move's commit is written", "install || settles || ", "install || settles && false || "},
 		{"a snapshot waits for the applies", "d.writes[0].Install == nil || len(d.applies) == 0", "true"},
 	},
+	"history.go": {
+		{"a copy is no later than its invitation", "sourceTerm <= e.Raft.GetTerm() && ", ""},
+		{"a copy does not outlive a recovery", " && RecoveryEpoch(sourceTerm) == RecoveryEpoch(e.Raft.GetTerm())", ""},
+		{"only applied entries are read back", "through-index+1)]", "through-index+100)]"},
+	},
 	"reads.go": {
 		{"a read needs a quorum", "c.node.ReadIndex(nil)", "c.roundEnded(c.hard.Commit)"},
 		{"a read joins no round that has begun", "r.readers = append(r.readers, tag)",

@@ -149,6 +149,7 @@ func (c *Core) follow(m *pb.Message) {
 		if m.GetCommit() > c.last.Index && m.GetTerm() >= c.hard.Term {
 			return // Raft would panic
 		}
+		c.noteKeepAfter(m)
 	case pb.MsgTimeoutNow:
 		if !c.mayCampaign() {
 			return
@@ -199,6 +200,9 @@ func (c *Core) sendRaft(m *pb.Message) {
 	}
 	if m.GetType() == pb.MsgApp {
 		c.lightenProbe(m)
+	}
+	if m.GetType() == pb.MsgHeartbeat {
+		m.Index = new(c.log.history.keepAfter)
 	}
 	e := c.wrap(m)
 	if toSeat && !p.is(isTrusted) {

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -18,6 +19,7 @@ type script struct {
 	answers map[any]error
 	written Hard
 	relayed []string
+	recall  uint64
 
 	writesStall, appliesStall, catchUpStalls bool
 	write                                    *Write
@@ -101,6 +103,7 @@ func (s *script) drain() {
 		for _, message := range work.Relay {
 			s.relayed = append(s.relayed, string(message))
 		}
+		s.recall = cmp.Or(work.Recall, s.recall)
 		if work.Write != nil {
 			s.write = work.Write
 		}

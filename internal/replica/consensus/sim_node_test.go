@@ -43,6 +43,7 @@ type node struct {
 
 	core          *Core // nil while down
 	state, staged machine
+	begun         packet // a copy that it has not installed, and may resume at a later invitation
 	disk          image
 	writing       *Write
 	deferring     *Core // whose SendDeferred is due
@@ -127,6 +128,10 @@ func (n *node) input(core *Core, f func()) {
 		n.deferring = core
 		n.later(deferFor, func() { n.deferring = nil; core.SendDeferred() })
 	}
+	if index := work.Recall; index != 0 {
+		entries := n.recall(index)
+		n.later(n.diskDelay(), func() { core.Recalled(index, entries) })
+	}
 	if work.CatchUp {
 		n.later(pick(n.world, 0, 0, 30, 300), core.CaughtUp)
 	}
@@ -142,6 +147,31 @@ func (n *node) input(core *Core, f func()) {
 	if n.damaged && core.trustState.trusted && n.disk.last() == core.last && n.disk.hard.Term == core.hard.Term && core.last.Index > 0 {
 		n.damaged = n.disabledRules != disabledRules{} && n.disk.last().Compare(n.lost.last()) < 0 // flawed trust is no cure
 	}
+}
+
+// recall reads a few entries from the disk, which may go on to some that are not committed.
+func (n *node) recall(index uint64) []*pb.Entry {
+	i := slices.IndexFunc(n.disk.entries, func(e *pb.Entry) bool { return e.GetIndex() == index })
+	if i < 0 {
+		return nil
+	}
+	n.recalls++
+	return slices.Clone(n.disk.entries[i:min(i+pick(n.world, 3, 1000), len(n.disk.entries))])
+}
+
+// takeCopy answers a snapshot envelope with its own copy or with an earlier one, or breaks off.
+func (n *node) takeCopy(p packet) {
+	source := p
+	if n.begun.from != nil && p.envelope.Admits(n.begun.envelope.Raft.GetTerm()) {
+		source = n.begun
+	}
+	n.begun = packet{}
+	if n.chance(0.2) {
+		n.begun = source
+		return
+	}
+	n.staged = source.state
+	n.core.Offer(p.envelope, source.state.Checkpoint)
 }
 
 func (n *node) diskDelay() int { return max(n.stalledUntil-n.now, 0) + n.random.IntN(n.slowness) }
@@ -172,6 +202,9 @@ func (n *node) apply(a *Apply) {
 	if n.chance(0.1) { // the state is flushed, and the log is trimmed
 		n.disk.state = n.state
 		through := n.state.Index - min(n.state.Index, n.random.Uint64N(5))
+		if n.chance(0.95) { // Otherwise the disk is short of room.
+			through = min(through, n.core.KeepAfter())
+		}
 		n.disk.entries = slices.DeleteFunc(n.disk.entries, func(e *pb.Entry) bool { return e.GetIndex() <= through })
 	}
 	n.core.Applied()

@@ -30,6 +30,7 @@ type oracle struct {
 	proposals []*proposal      // by id
 	promised  []*proposal      // relayed, and not yet applied anywhere
 	relays    uint64
+	recalls   uint64
 	recovered bool // the operator has called Recover
 
 	// The highest index and the latest read that a client has seen succeed.

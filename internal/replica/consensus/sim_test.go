@@ -76,7 +76,7 @@ func TestSimulation(t *testing.T) {
 		}
 		return
 	}
-	var entries, terms, reads, relays, failures atomic.Uint64
+	var entries, terms, reads, relays, recalls, failures atomic.Uint64
 	forSeeds(*seedCount, func(seed uint64) bool {
 		w, err := try(chaos, seed, disabledRules{}, nil)
 		if err != nil {
@@ -87,9 +87,11 @@ func TestSimulation(t *testing.T) {
 		terms.Add(uint64(len(w.leaders)))
 		reads.Add(w.reads)
 		relays.Add(w.relays)
+		recalls.Add(w.recalls)
 		return true
 	})
-	t.Logf("%d runs: %d entries committed, %d relayed, %d leaders, %d reads", *seedCount, entries.Load(), relays.Load(), terms.Load(), reads.Load())
+	t.Logf("%d runs: %d entries committed, %d relayed, %d leaders, %d reads, %d reads of old log",
+		*seedCount, entries.Load(), relays.Load(), terms.Load(), reads.Load(), recalls.Load())
 }
 
 func TestSeedReplaysRun(t *testing.T) {

@@ -181,8 +181,7 @@ func (p packet) deliver() {
 		if !p.envelope.IsSnapshot() {
 			n.core.Receive(p.envelope)
 		} else if !n.core.Installing() {
-			n.staged = p.state
-			n.core.Offer(p.envelope, p.state.Checkpoint)
+			n.takeCopy(p)
 		}
 	})
 }

@@ -13,7 +13,7 @@ const applyBytes = 64 << 10
 // Work is what the caller must do next. Its parts may run side by side.
 type Work struct {
 	// Send may be lost, delayed, reordered or duplicated. For one that
-	// IsSnapshot, stream the state, and then call SnapshotSent.
+	// IsSnapshot, have the recipient copy the state, and then call SnapshotSent.
 	Send []Envelope
 	// Write must be made durable, and then reported with Written.
 	Write *Write
@@ -25,6 +25,8 @@ type Work struct {
 	Relay [][]byte
 	// CatchUp asks, once, for whatever the state refers to. Then call CaughtUp.
 	CatchUp bool
+	// Recall, if not zero, asks for the durable log from that index on. Then call Recalled.
+	Recall uint64
 	// Round says that a quorum round began, for the sake of Hold.
 	Round bool
 }
@@ -241,10 +243,7 @@ func (c *Core) Applied() {
 	for _, m := range a.local {
 		c.step(m)
 	}
-	if c.log.bytes > c.config.KeepLog {
-		c.log.trim(c.neededAfter(), c.config.KeepLog)
-		c.log.trim(c.log.applied.Index, c.config.MaxLog)
-	}
+	c.log.trim(c.config.KeepLog)
 	c.catchUpIfAdmitted()
 	c.answerReads()
 	c.settle()

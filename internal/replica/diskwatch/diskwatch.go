@@ -4,8 +4,10 @@ package diskwatch
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 	"sync/atomic"
 	"syscall"
 
@@ -72,7 +74,7 @@ func (f FS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file{opened, f}, nil
+	return file{opened, f, name}, nil
 }
 
 // Unwrap implements vfs.FS.
@@ -80,13 +82,18 @@ func (f FS) Unwrap() vfs.FS { return f.FS }
 
 type file struct {
 	vfs.File
-	fs FS
+	fs   FS
+	name string
 }
 
 // ReadAt is how Pebble reads its tables.
 func (f file) ReadAt(p []byte, offset int64) (int, error) {
 	defer f.fs.Reads.Begin().Add(-1)
 	n, err := f.File.ReadAt(p, offset)
+	if n < len(p) && errors.Is(err, io.EOF) && strings.HasSuffix(f.name, ".sst") {
+		// Pebble knows each table's size, so it never reads past the end of one that is whole.
+		f.fs.Failed(fmt.Errorf("%s has been cut short", f.name))
+	}
 	f.fs.check(err)
 	return n, err
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/replica/frame"
 )
 
-// A copy, which is both a snapshot and a backup, is its magic, a frame with the
+// A copy of records, which is a backup or a snapshot of v0.6.0, is its magic, a frame with the
 // checkpoint, frames of keys and values in order, and an empty frame. Frames
 // are salted with their number, so none can be lost or moved unnoticed.
 const (
@@ -31,26 +31,35 @@ const (
 type View struct {
 	Checkpoint consensus.Checkpoint // zero if the state is empty
 	iter       *pebble.Iterator
+	release    func()
 }
 
 // View returns the present state.
 func (db *DB) View() (*View, error) {
-	iter, err := db.NewIter(nil)
+	release, err := db.Pin()
 	if err != nil {
 		return nil, err
 	}
-	v := &View{iter: iter}
+	iter, err := db.NewIter(nil)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	v := &View{iter: iter, release: release}
 	if iter.SeekGE(checkpointKey) {
 		v.Checkpoint, err = decodeCheckpoint(iter.Value())
 	}
 	if err = errors.Join(err, iter.Error()); err != nil {
-		return nil, errors.Join(err, iter.Close())
+		return nil, errors.Join(err, v.Close())
 	}
 	return v, nil
 }
 
 // Close releases the view.
-func (v *View) Close() error { return v.iter.Close() }
+func (v *View) Close() error {
+	defer v.release()
+	return v.iter.Close()
+}
 
 // Copy writes the state to w, in constant memory.
 func (v *View) Copy(w io.Writer) error {
@@ -121,7 +130,7 @@ type Staged struct {
 // Stage reads a copy to disk. If r is nil, the staged state is empty.
 func (db *DB) Stage(r io.Reader) (*Staged, error) {
 	s := &Staged{db: db}
-	err := db.options.FS.MkdirAll(db.staging, 0o700)
+	err := db.fs.MkdirAll(db.path(stagingDir), 0o700)
 	if err == nil && r != nil {
 		s.Checkpoint, err = ReadCopy(r, s.add)
 	}
@@ -133,9 +142,8 @@ func (db *DB) Stage(r io.Reader) (*Staged, error) {
 
 func (s *Staged) add(key, value []byte) error {
 	if s.writer == nil {
-		fs := s.db.options.FS
-		path := fs.PathJoin(s.db.staging, fmt.Sprint(len(s.paths)))
-		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+		path := s.db.path(stagingDir, fmt.Sprint(len(s.paths)))
+		file, err := s.db.fs.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
@@ -169,4 +177,4 @@ func (s *Staged) Install(at consensus.Checkpoint) error {
 }
 
 // Discard removes what is left of the staged files.
-func (s *Staged) Discard() error { return s.db.options.FS.RemoveAll(s.db.staging) }
+func (s *Staged) Discard() error { return s.db.fs.RemoveAll(s.db.path(stagingDir)) }

@@ -11,14 +11,13 @@ import (
 // Reclaim rewrites the tables that may hold deleted rows, for as long as needed returns true. It takes one
 // table at a time, since a compaction frees its input only once it has written all of its output.
 func (db *DB) Reclaim(ctx context.Context, needed func() bool) error {
-	flushed, err := db.AsyncFlush()
+	release, err := db.Pin()
 	if err != nil {
 		return err
 	}
-	select {
-	case <-flushed:
-	case <-ctx.Done():
-		return ctx.Err()
+	defer release()
+	if err := db.Flush(ctx); err != nil {
+		return err
 	}
 	levels, err := db.SSTables(pebble.WithProperties())
 	if err != nil {

@@ -6,6 +6,7 @@
 package statedb
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -30,23 +31,38 @@ var (
 	everyKey      = pebble.KeyRange{Start: []byte{0}, End: []byte{Reserved, 0xff}}
 )
 
+const (
+	stateDir    = "state"
+	nextDir     = "state.next" // a state that is about to replace it
+	stagingDir  = "staging"    // a copy of records that is arriving
+	incomingDir = "incoming"   // a copy of files that is arriving
+	outgoingDir = "outgoing"   // copies of files that other replicas are fetching
+)
+
 // Options say where a database is, and how large.
 type Options struct {
 	FS                        vfs.FS
-	Dir                       string
-	Staging                   string // a directory for incoming copies, on the same file system
+	Dir                       string // holds the directories below
 	CacheBytes, MemtableBytes int64
 	Logger                    *slog.Logger
 	// Failed is told if a flush or compaction fails for good. Pebble would try it again without a pause.
 	Failed func(error)
+	// Damaged is told of a table that is missing, or fails its checksums. The read that met it fails too.
+	Damaged func(error)
 }
 
-// DB is an open database.
+// DB is an open database. InstallIncoming replaces the embedded one: see Pin.
 type DB struct {
 	*pebble.DB
 	options *pebble.Options
-	staging string
+	fs      vfs.FS
+	dir     string
 	gentle  *throttledFS
+	pins    pins
+}
+
+func (db *DB) path(names ...string) string {
+	return db.fs.PathJoin(append([]string{db.dir}, names...)...)
 }
 
 // Open opens or creates a database, and returns its checkpoint.
@@ -79,6 +95,7 @@ func Open(o Options) (*DB, consensus.Checkpoint, error) {
 	options.EventListener = &pebble.EventListener{WriteStallBegin: func(stall pebble.WriteStallBeginInfo) {
 		o.Logger.Warn("the state's writes wait for the disk", "reason", stall.Reason)
 	}}
+	options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { o.Damaged(info.Details) }
 	options.EventListener.BackgroundError = func(err error) {
 		if diskwatch.Exhausted(err) {
 			o.Logger.Error("state database", "error", err)
@@ -87,26 +104,58 @@ func Open(o Options) (*DB, consensus.Checkpoint, error) {
 		}
 	}
 	options.EnsureDefaults()
-	pdb, err := pebble.Open(o.Dir, options)
-	if err != nil {
+	db := &DB{options: options, fs: o.FS, dir: o.Dir, gentle: gentle}
+	db.pins.changed.L = &db.pins.mu
+	if err := db.open(); err != nil {
 		return nil, consensus.Checkpoint{}, err
 	}
-	gentle.db.Store(pdb)
-	db := &DB{pdb, options, o.Staging, gentle}
-	view, err := db.View()
-	if err == nil {
-		err = errors.Join(view.Close(), o.FS.RemoveAll(o.Staging))
-	}
-	if err != nil {
+	at, err := checkpointOf(db.DB)
+	if err = errors.Join(err, o.FS.RemoveAll(db.path(stagingDir)), o.FS.RemoveAll(db.path(outgoingDir))); err != nil {
 		return nil, consensus.Checkpoint{}, errors.Join(err, db.Close())
 	}
-	return db, view.Checkpoint, nil
+	return db, at, nil
+}
+
+// checkpointOf returns the zero value for an empty state.
+func checkpointOf(state pebble.Reader) (consensus.Checkpoint, error) {
+	encoded, closer, err := state.Get(checkpointKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return consensus.Checkpoint{}, nil
+	} else if err != nil {
+		return consensus.Checkpoint{}, err
+	}
+	defer closer.Close()
+	return decodeCheckpoint(encoded)
 }
 
 // Close lets the running compactions finish at full speed, and closes the database.
 func (db *DB) Close() error {
-	db.gentle.db.Store(nil)
+	if db.gentle.db.Swap(nil) == nil {
+		return nil // A swap has closed it, and failed to open the next.
+	}
 	return db.DB.Close()
+}
+
+// Flush makes the state durable, unless ctx ends first.
+func (db *DB) Flush(ctx context.Context) error {
+	return db.Pinned(func() error {
+		flushed, err := db.AsyncFlush()
+		if err != nil {
+			return err
+		}
+		select {
+		case <-flushed:
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	})
+}
+
+// Size returns the bytes in the state's tables.
+func (db *DB) Size() (size int64) {
+	_ = db.Pinned(func() error { size = db.Metrics().Total().TablesSize; return nil }) // A state that is not open has none.
+	return size
 }
 
 // Commit commits batch, without waiting for the disk, as the state at a checkpoint.

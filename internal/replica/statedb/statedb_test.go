@@ -2,12 +2,15 @@ package statedb
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,7 +22,7 @@ import (
 )
 
 func options(fs vfs.FS) Options {
-	return Options{FS: fs, Dir: "/state", Staging: "/staging", MemtableBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}
+	return Options{FS: fs, Dir: "/", MemtableBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}
 }
 
 func open(tb testing.TB, fs vfs.FS) *DB {
@@ -49,6 +52,82 @@ func dump(tb testing.TB, db *DB) []byte {
 
 // The power fails before each write of an installation in turn.
 func TestInstallIsAtomic(t *testing.T) {
+	t.Run("records", func(t *testing.T) {
+		testInstall(t, func(source, db *DB) {
+			staged, err := db.Stage(bytes.NewReader(dump(t, source)))
+			must.Pass(t, err)
+			must.Pass(t, staged.Install(staged.Checkpoint))
+		})
+	})
+	t.Run("files", func(t *testing.T) {
+		testInstall(t, func(source, db *DB) {
+			l := Listing{FileSet: must.Have(source.Export(t.Context()))(t)}
+			must.Pass(t, db.Begin(l))
+			must.Pass(t, fetch(source, db, l))
+			if at := must.Have(db.Received(l))(t); at.Index != 9 {
+				t.Errorf("the copy is at %+v", at)
+			}
+			must.Pass(t, db.InstallIncoming(l))
+		})
+	})
+}
+
+func fetch(source, db *DB, l Listing) (err error) {
+	for name := range l.Sizes {
+		err = errors.Join(err, db.ReceiveFile(l, name, func(w io.Writer, offset int64) error { return source.SendFile(w, l.FileSet, name, offset) }))
+	}
+	return err
+}
+
+func TestAPartThatAPowerCutDamagedIsFetchedAgain(t *testing.T) {
+	source, db := open(t, vfs.NewMem()), open(t, vfs.NewMem())
+	fill(t, source, "new", 2000, 9)
+	l := Listing{FileSet: must.Have(source.Export(t.Context()))(t)}
+	must.Pass(t, db.Begin(l))
+	for name := range l.Sizes {
+		_ = db.ReceiveFile(l, name, func(w io.Writer, _ int64) error {
+			must.Get(w.Write(make([]byte, l.Sizes[name]/2)))
+			return io.ErrUnexpectedEOF
+		})
+	}
+	if err := fetch(source, db, l); !errors.Is(err, ErrDamaged) {
+		t.Fatalf("a table that begins with zeros gave %v", err)
+	}
+	must.Pass(t, fetch(source, db, l))
+	must.Pass(t, db.InstallIncoming(l))
+	if !bytes.Equal(dump(t, db), dump(t, source)) {
+		t.Error("the installed state is not the copy")
+	}
+}
+
+func TestAnInstallationWaitsForReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, db := open(t, vfs.NewMem()), open(t, vfs.NewMem())
+		fill(t, source, "new", 10, 9)
+		fill(t, db, "old", 10, 3)
+		before := dump(t, db)
+		l := Listing{FileSet: must.Have(source.Export(t.Context()))(t)}
+		must.Pass(t, errors.Join(db.Begin(l), fetch(source, db, l)))
+		view, installed := must.Have(db.View())(t), make(chan error, 1)
+		go func() { installed <- db.InstallIncoming(l) }()
+		synctest.Wait()
+		if len(installed) > 0 || !bytes.Equal(dump(t, db), before) {
+			t.Error("the state was replaced under a reader")
+		}
+		must.Pass(t, errors.Join(view.Close(), <-installed))
+	})
+}
+
+func TestAListingNamesOnlyItsOwnFiles(t *testing.T) {
+	db := open(t, vfs.NewMem())
+	for _, set := range []FileSet{{ID: ".."}, {ID: ""}, {"id", map[string]int64{"../../state/x": 1}}, {"id", map[string]int64{"a/b": 1}}} {
+		if db.Begin(Listing{FileSet: set}) == nil {
+			t.Errorf("%v passed", set)
+		}
+	}
+}
+
+func testInstall(t *testing.T, install func(source, db *DB)) {
 	source := open(t, vfs.NewMem())
 	fill(t, source, "new", 2000, 9)
 	after := dump(t, source)
@@ -66,16 +145,14 @@ func TestInstallIsAtomic(t *testing.T) {
 		return nil
 	})))
 	fill(t, db, "\x00old", 100, 3)
-	must.Pass(t, db.Flush())
+	must.Pass(t, db.Flush(t.Context()))
 	flushed := dump(t, db)
 	fill(t, db, "unflushed", 100, 4)
 	before := dump(t, db)
 	record := func(on bool) { mu.Lock(); installing = on; mu.Unlock() }
 
 	record(true)
-	staged, err := db.Stage(bytes.NewReader(after))
-	must.Pass(t, err)
-	must.Pass(t, staged.Install(staged.Checkpoint))
+	install(source, db)
 	record(false)
 	if !bytes.Equal(dump(t, open(t, disk.CrashClone(vfs.CrashCloneCfg{}))), after) || !bytes.Equal(dump(t, db), after) {
 		t.Fatal("the installed state is not the copy, or is not durable")
@@ -94,7 +171,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	batch := db.NewBatch()
 	must.Pass(t, batch.Set(checkpointKey, []byte{format + 1}, nil))
 	must.Pass(t, db.Apply(batch, pebble.NoSync))
-	must.Pass(t, db.Flush())
+	must.Pass(t, db.Flush(t.Context()))
 	if _, _, err := Open(options(disk.CrashClone(vfs.CrashCloneCfg{}))); err == nil || !strings.Contains(err.Error(), "newer Placewell") {
 		t.Fatalf("got %v", err)
 	}

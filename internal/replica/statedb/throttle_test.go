@@ -29,7 +29,7 @@ func TestPebbleNamesItsFlushesAndCompactions(t *testing.T) {
 	db := open(t, fs)
 	for index := range uint64(2) {
 		fill(t, db, "a", 100, index+1)
-		must.Pass(t, db.Flush())
+		must.Pass(t, db.Flush(t.Context()))
 	}
 	if fs.compacted.Load() || !fs.flushed.Load() {
 		t.Error("a flush was not taken for one")

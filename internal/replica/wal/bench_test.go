@@ -18,15 +18,15 @@ func BenchmarkAppend(b *testing.B) {
 		r := Record{Entries: entries(1, count, 1, 200)}
 		for _, reuse := range []bool{true, false} {
 			b.Run(fmt.Sprintf("entries=%d/reuse=%v", count, reuse), func(b *testing.B) {
-				log, _, err := Open(vfs.Default, b.TempDir(), 16<<20)
+				log, _, err := Open(vfs.Default, b.TempDir(), 16<<20, 0)
 				must.Pass(b, err)
 				defer log.Close()
-				for reuse && !log.Long() {
+				for reuse && !log.Long(0) {
 					must.Pass(b, log.Prepare())
 					must.Pass(b, log.Append(Record{Entries: entries(1, 1, 1, 16<<20)}))
 				}
 				for b.Loop() {
-					if reuse && log.Long() {
+					if reuse && log.Long(0) {
 						must.Pass(b, log.Trim(count))
 					}
 					must.Pass(b, log.Append(r))

@@ -7,11 +7,11 @@ import (
 	"github.com/placewell/placewell/internal/base/pace"
 )
 
-// Long reports whether it is time to make the state durable and call Trim.
-func (l *Log) Long() bool {
+// Long reports whether it is time to make the state durable and call Trim, given the index through which it last was.
+func (l *Log) Long(durable uint64) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.segments) > trimAbove
+	return len(l.segments) > trimAbove && l.segments[len(l.segments)-trimAbove].lastIndex > durable
 }
 
 // Trim drops old segments that hold no entry after index, through which the

@@ -31,7 +31,7 @@ const (
 	quietRate = 256
 )
 
-// Log is an open log. Its methods for trimming and spares may run beside Append.
+// Log is an open log. Its methods for reading, trimming and spares may run beside Append.
 type Log struct {
 	fs          vfs.FS
 	dir         string
@@ -55,32 +55,23 @@ type Log struct {
 }
 
 type segment struct {
-	number, lastIndex uint64
-	whole             bool // its file has the full size, so it is worth reusing
+	number uint64
+	// firstIndex is the lowest in this segment, and lastIndex the highest in it or an earlier one.
+	firstIndex, lastIndex uint64
+	whole                 bool // its file has the full size, so it is worth reusing
 }
 
-// Open reads the log in dir, which must exist, and returns all that it holds as
-// one record. A record that a crash tore is dropped.
-func Open(fs vfs.FS, dir string, segmentSize int64) (*Log, Record, error) {
+// Open reads the log in dir, which must exist, and returns it as one record, which may lack
+// entries through applied. A record that a crash tore is dropped.
+func Open(fs vfs.FS, dir string, segmentSize int64, applied uint64) (*Log, Record, error) {
 	l := &Log{fs: fs, dir: dir, segmentSize: segmentSize, wantsSpare: make(chan struct{}, 1)}
 	numbers, err := l.list()
 	if err != nil {
 		return nil, Record{}, err
 	}
-	var all Record
-	for i, number := range numbers {
-		records, err := l.read(number, i == 0)
-		if err != nil {
-			return nil, Record{}, fmt.Errorf("log file %s: %w", l.path(number), err)
-		}
-		l.segments = append(l.segments, segment{number: number})
-		for _, r := range records {
-			if r.Reset {
-				all.Entries = nil
-			}
-			all.Hard, all.Entries = r.Hard, consensus.Splice(all.Entries, r.Entries)
-			l.note(r)
-		}
+	all, err := l.load(numbers, applied)
+	if err != nil {
+		return nil, Record{}, err
 	}
 	// Writing over a torn record could make what follows it valid again.
 	return l, all, l.roll()
@@ -103,24 +94,6 @@ func (l *Log) list() ([]uint64, error) {
 		}
 	}
 	return numbers, err
-}
-
-func (l *Log) read(number uint64, first bool) ([]Record, error) {
-	file, err := l.fs.OpenReadWrite(l.path(number), category)
-	if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(file)
-	// After a crash of the process alone, the last record may not be durable yet.
-	if err = errors.Join(err, file.SyncData(), file.Close()); err != nil {
-		return nil, err
-	}
-	records, length, previous, err := parseSegment(data, number)
-	if err == nil && !first && previous != l.length {
-		err = fmt.Errorf("the file before it is damaged at byte %d of %d", l.length, previous)
-	}
-	l.number, l.length = number, length
-	return records, err
 }
 
 // Append makes r durable. After an error the log must be closed.
@@ -160,6 +133,7 @@ func (l *Log) note(r Record) {
 	defer l.mu.Unlock()
 	if n := len(r.Entries); n > 0 {
 		last := &l.segments[len(l.segments)-1]
+		last.firstIndex = min(last.firstIndex, r.Entries[0].GetIndex())
 		last.lastIndex = max(last.lastIndex, r.Entries[n-1].GetIndex())
 	}
 }
@@ -197,10 +171,18 @@ func (l *Log) roll() error {
 	if err := SyncDir(l.fs, l.dir); err != nil {
 		return err
 	}
+	l.addSegment(!l.grows)
+	return nil
+}
+
+func (l *Log) addSegment(whole bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.segments = append(l.segments, segment{number: l.number, whole: !l.grows})
-	return nil
+	s := segment{number: l.number, firstIndex: noEntries, whole: whole}
+	if n := len(l.segments); n > 0 {
+		s.lastIndex = l.segments[n-1].lastIndex
+	}
+	l.segments = append(l.segments, s)
 }
 
 // Close closes the log.

@@ -57,7 +57,7 @@ func TestPowerCuts(t *testing.T) {
 					return errorfs.ErrInjected
 				}
 				return nil
-			})), "/log", 8<<10)
+			})), "/log", 8<<10, trimmed)
 			if err != nil && left >= 0 {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
@@ -76,7 +76,7 @@ func TestPowerCuts(t *testing.T) {
 				r := Record{Hard: consensus.Hard{Term: term}, Entries: entries(first, 1+random.Uint64N(3), term, random.IntN(3000))}
 				attempted = Record{Hard: r.Hard, Entries: consensus.Splice(slices.Clone(done.Entries), r.Entries)}
 				if err = log.Append(r); err == nil {
-					if done = attempted; log.Long() {
+					if done = attempted; log.Long(trimmed) {
 						trimmed = first - 1
 						err = log.Trim(trimmed)
 					} else if random.IntN(4) == 0 {
@@ -93,14 +93,14 @@ func TestOnlyAQuietLogIsTrimmedEarly(t *testing.T) {
 	for gap, quiet := range map[time.Duration]bool{3 * time.Second: true, 100 * time.Millisecond: false} {
 		synctest.Test(t, func(t *testing.T) {
 			disk := newDisk(t)
-			log, _, err := Open(disk, "/log", 16<<20)
+			log, _, err := Open(disk, "/log", 16<<20, 0)
 			must.Pass(t, err)
 			const count = 300
 			var trimmed uint64
 			for i := range uint64(count) {
 				time.Sleep(gap)
 				must.Pass(t, log.Append(Record{Entries: entries(i+1, 1, 1, 100)}))
-				if log.Long() {
+				if log.Long(trimmed) {
 					trimmed = i
 					must.Pass(t, log.Trim(trimmed))
 				}
@@ -108,7 +108,7 @@ func TestOnlyAQuietLogIsTrimmedEarly(t *testing.T) {
 			if !quiet && log.number != 1 {
 				t.Errorf("a busy log went through %d files", log.number)
 			}
-			_, got, err := Open(disk, "/log", 16<<20)
+			_, got, err := Open(disk, "/log", 16<<20, trimmed)
 			must.Pass(t, err)
 			if !holds(got, Record{Entries: entries(1, count, 1, 100)}, trimmed) || quiet && len(got.Entries) > 12 {
 				t.Errorf("with an entry every %v, the log holds %d, trimmed through %d", gap, len(got.Entries), trimmed)
@@ -119,11 +119,11 @@ func TestOnlyAQuietLogIsTrimmedEarly(t *testing.T) {
 
 func TestResetAndDamage(t *testing.T) {
 	disk := newDisk(t)
-	log, _, err := Open(disk, "/log", 100)
+	log, _, err := Open(disk, "/log", 100, 0)
 	must.Pass(t, err)
 	must.Pass(t, log.Append(Record{Entries: entries(1, 5, 1, 100)}))
 	must.Pass(t, log.Append(Record{Reset: true}))
-	_, got, err := Open(disk, "/log", 100)
+	_, got, err := Open(disk, "/log", 100, 0)
 	if must.Pass(t, err); len(got.Entries) != 0 {
 		t.Errorf("%d entries outlived a reset", len(got.Entries))
 	}
@@ -133,9 +133,40 @@ func TestResetAndDamage(t *testing.T) {
 		must.Pass(t, err)
 		_, err = file.WriteAt([]byte("?"), offset)
 		must.Pass(t, err)
-		if _, _, err := Open(damaged, "/log", 100); err == nil || !strings.Contains(err.Error(), want) {
+		if _, _, err := Open(damaged, "/log", 100, 0); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("damage at %d gave %v", offset, err)
 		}
+	}
+}
+
+// Entries are replaced at random, within a segment and across segments.
+func TestReadGivesTheLatestOfEachEntry(t *testing.T) {
+	random, disk := rand.New(rand.NewPCG(1, 0)), newDisk(t)
+	log, _, err := Open(disk, "/log", 1<<10, 0)
+	must.Pass(t, err)
+	want := entries(1, 1, 1, 100)
+	must.Pass(t, log.Append(Record{Entries: want}))
+	for term := uint64(2); term < 200; term++ {
+		more := entries(max(uint64(len(want))+1-min(uint64(len(want)), random.Uint64N(4)), 1), 1+random.Uint64N(5), term, 100)
+		must.Pass(t, log.Append(Record{Entries: more}))
+		want = consensus.Splice(want, more)
+	}
+	const trimmed = 50
+	must.Pass(t, log.Trim(trimmed))
+	if got, err := log.Read(1); got != nil || err != nil {
+		t.Errorf("an entry that was trimmed gave %v, %v", got, err)
+	}
+	for i := trimmed; i < len(want); i++ {
+		got := must.Have(log.Read(uint64(i + 1)))(t)
+		if len(got) == 0 || !holds(Record{Entries: got}, Record{Entries: want[i:min(i+len(got), len(want))]}, 0) {
+			t.Fatalf("from entry %d on, the log has %v", i+1, got)
+		}
+	}
+
+	applied := uint64(len(want) - 5)
+	_, got, err := Open(disk, "/log", 1<<10, applied)
+	if must.Pass(t, err); !holds(got, Record{Entries: want}, applied) || len(got.Entries) > 60 {
+		t.Errorf("a start loaded %d entries of %d", len(got.Entries), len(want))
 	}
 }
 

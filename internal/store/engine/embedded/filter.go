@@ -119,12 +119,12 @@ func (e *Engine) scanKeys(visit func(key []byte)) (err error) {
 
 // scanPart returns the key at which to go on, or nil at the end.
 func (e *Engine) scanPart(from []byte, rester *pace.Rester, visit func(key []byte)) (next []byte, err error) {
-	e.open.RLock()
-	defer e.open.RUnlock()
-	if e.closed {
-		return nil, errClosed
+	state, release, err := e.pin()
+	if err != nil {
+		return nil, err
 	}
-	rows, err := e.group.State().NewIter(&pebble.IterOptions{UpperBound: []byte{replica.Reserved}})
+	defer release()
+	rows, err := state.NewIter(&pebble.IterOptions{UpperBound: []byte{replica.Reserved}})
 	if err != nil {
 		return nil, err
 	}

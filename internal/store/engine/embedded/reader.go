@@ -19,27 +19,45 @@ type reader struct {
 	pending []*proposal // oldest first
 	held    memorySnapshot
 	rows    *pebble.Iterator
+	release func()
 	sought  []byte
 	misses  int // lookups that the database had no row for
 }
 
 func (e *Engine) newReader(pending []*proposal) (*reader, error) {
-	e.open.RLock()
-	if e.closed {
-		e.open.RUnlock()
-		return nil, errClosed
-	}
-	held, rows, err := e.machine.open(e.group.State())
+	state, release, err := e.pin()
 	if err != nil {
-		e.open.RUnlock()
 		return nil, err
 	}
-	return &reader{engine: e, pending: pending, held: held, rows: rows}, nil
+	held, rows, err := e.machine.open(state)
+	if err != nil {
+		release()
+		return nil, err
+	}
+	return &reader{engine: e, pending: pending, held: held, rows: rows, release: release}, nil
+}
+
+// pin keeps the engine open, and its database in place, until release is called.
+func (e *Engine) pin() (state pebble.Reader, release func(), err error) {
+	e.open.RLock()
+	err = errClosed
+	if !e.closed {
+		state, release, err = e.group.Pin()
+	}
+	if err != nil {
+		e.open.RUnlock()
+		return nil, nil, err
+	}
+	unpin := release
+	return state, func() {
+		unpin()
+		e.open.RUnlock()
+	}, nil
 }
 
 func (r *reader) close() {
 	r.rows.Close() // It repeats the error of a read.
-	r.engine.open.RUnlock()
+	r.release()
 }
 
 // Get implements engine.Reader.

@@ -8,51 +8,14 @@ import (
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
-	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/replica/frame"
 	"github.com/placewell/placewell/internal/replica/statedb"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-const (
-	snapshotRetry = 500 * time.Millisecond
-	// A copy that brings no bytes for this long is given up, so that a sender
-	// that vanished cannot keep the next one out.
-	copyTimeout = 10 * time.Second
-)
-
-// stagedSnapshot is a received snapshot that the core has decided to install.
-type stagedSnapshot struct {
-	staged    *statedb.Staged
-	installed chan struct{}
-}
-
-// sendSnapshot streams the state to a member that the log cannot bring up to date.
-func (g *Group) sendSnapshot(e consensus.Envelope) {
-	var busy bool
-	_ = g.with(func(*consensus.Core) { busy, g.sending[e.Address] = g.sending[e.Address], true })
-	err := errors.New("another is under way")
-	if !busy {
-		err = g.streamSnapshot(e)
-	}
-	if err != nil && sleep.For(g.ctx, snapshotRetry) {
-		g.config.Logger.Warn("could not send a snapshot", "member", e.Address, "error", err)
-	}
-	_ = g.with(func(c *consensus.Core) {
-		if !busy {
-			delete(g.sending, e.Address)
-		}
-		c.SnapshotSent(e, err == nil)
-	})
-}
-
-func (g *Group) streamSnapshot(e consensus.Envelope) error {
-	conn, err := g.dial(e.Address) // its own, so that heartbeats do not queue behind it
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
+// sendRecords streams the state to a member of v0.6.0, which cannot fetch files.
+func (g *Group) sendRecords(conn *rpc.Conn, e consensus.Envelope) error {
 	stream, err := opSnapshot.Open(g.ctx, conn, g.config.Address)
 	if err != nil {
 		return err
@@ -85,10 +48,12 @@ func (g *Group) copyState(w io.Writer) error {
 
 // stage puts a copy on disk, or an empty state if r is nil, and then runs f.
 func (g *Group) stage(r io.Reader, f func(*statedb.Staged) error) error {
-	if g.copying.Swap(true) {
+	select {
+	case g.copying <- struct{}{}:
+		defer func() { <-g.copying }()
+	default:
 		return outcome.Refused("another copy of the state is arriving")
 	}
-	defer g.copying.Store(false)
 	return g.use(func() error {
 		staged, err := g.db.Stage(r)
 		if err != nil {
@@ -120,13 +85,13 @@ type timeoutReader struct {
 }
 
 func (t timeoutReader) Read(p []byte) (int, error) {
-	timer := time.AfterFunc(copyTimeout, func() { t.w.CloseWithError(errors.New("the sender fell silent")) })
+	timer := time.AfterFunc(copyTimeout, func() { t.w.CloseWithError(errSilentSource) })
 	defer timer.Stop()
 	return t.r.Read(p)
 }
 
-// receiveSnapshot returns once the snapshot is installed, or proves not to be needed.
-func (g *Group) receiveSnapshot(ctx context.Context, from string) (struct{}, error) {
+// receiveRecords takes the state from a leader of v0.6.0. It returns once that is installed, or proves not to be needed.
+func (g *Group) receiveRecords(ctx context.Context, from string) (struct{}, error) {
 	r, release := g.incoming(ctx)
 	defer release()
 	e, _, err := readEnvelope(r, from, nil)
@@ -134,31 +99,7 @@ func (g *Group) receiveSnapshot(ctx context.Context, from string) (struct{}, err
 		return struct{}{}, err
 	}
 	return struct{}{}, g.stage(r, func(staged *statedb.Staged) error {
-		var needed bool
-		o := &stagedSnapshot{staged, make(chan struct{})}
-		err := g.with(func(c *consensus.Core) {
-			g.offered = o
-			c.Offer(e, staged.Checkpoint)
-			needed = c.Installing()
-		})
-		if !needed {
-			return err
-		}
-		select {
-		case <-o.installed:
-			return nil
-		case <-g.ctx.Done():
-			return errClosed
-		}
+		_, err := g.offer(e, staged.Checkpoint, func() error { return staged.Install(staged.Checkpoint) })
+		return err
 	})
-}
-
-func (g *Group) install(at consensus.Checkpoint) error {
-	if err := g.storeHeld(); err != nil {
-		return err
-	}
-	if err := g.offered.staged.Install(at); err != nil {
-		return err
-	}
-	return g.machine.Restore(g.db.DB)
 }

@@ -1,0 +1,92 @@
+package statedb
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A FileSet is the state at one moment, as the files of a Pebble database.
+type FileSet struct {
+	ID    string           // random
+	Sizes map[string]int64 // by name
+}
+
+// Export sets the state's files aside, as hard links. They take more space as the state moves on,
+// until Unexport or the next Open.
+func (db *DB) Export(ctx context.Context) (FileSet, error) {
+	set := FileSet{ID: rand.Text(), Sizes: map[string]int64{}}
+	dir := db.path(outgoingDir, set.ID)
+	if err := db.Pinned(func() error { return errors.Join(db.Flush(ctx), db.Checkpoint(dir)) }); err != nil {
+		return set, errors.Join(err, db.Unexport(set))
+	}
+	names, err := db.fs.List(dir)
+	for _, name := range names {
+		info, err := db.fs.Stat(db.fs.PathJoin(dir, name))
+		if err != nil {
+			return set, errors.Join(err, db.Unexport(set))
+		}
+		set.Sizes[name] = info.Size()
+	}
+	return set, err
+}
+
+// Unexport removes the files of an Export.
+func (db *DB) Unexport(set FileSet) error { return db.fs.RemoveAll(db.path(outgoingDir, set.ID)) }
+
+// ErrDamaged marks a table that fails its checksums.
+var ErrDamaged = errors.New("a file of the state is damaged")
+
+// SendFile writes a file of an Export, from an offset on. It first checks a table that is sent from
+// its start, so that damage does not spread to other replicas.
+func (db *DB) SendFile(w io.Writer, set FileSet, name string, offset int64) error {
+	size, listed := set.Sizes[name]
+	if !listed || offset < 0 || offset > size {
+		return fmt.Errorf("the copy has no byte %d of a file %q", offset, name)
+	}
+	path := db.path(outgoingDir, set.ID, name)
+	if offset == 0 && isTable(name) {
+		if err := db.checkTable(path); err != nil {
+			return err
+		}
+	}
+	file, err := db.fs.Open(path, vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = io.CopyBuffer(w, io.NewSectionReader(file, offset, size-offset), make([]byte, pieceSize))
+	return err
+}
+
+// pieceSize is how much of a file is read or written at once.
+const pieceSize = 256 << 10
+
+func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }
+
+func (db *DB) checkTable(path string) error {
+	file, err := db.fs.Open(path)
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return errors.Join(err, file.Close())
+	}
+	reader, err := sstable.NewReader(context.Background(), readable, db.options.MakeReaderOptions())
+	if err != nil {
+		err = errors.Join(err, readable.Close())
+	} else {
+		err = errors.Join(reader.ValidateBlockChecksums(), reader.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s: %w", ErrDamaged, db.fs.PathBase(path), err)
+	}
+	return nil
+}

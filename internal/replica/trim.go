@@ -1,0 +1,78 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/replica/consensus"
+)
+
+// spareLogFiles is how many files of log may be kept for a member that is behind, however small the state.
+const spareLogFiles = 64
+
+// runTrimmer drops the log that neither the state nor a member that is behind still needs, and the
+// files of copies that nobody is fetching.
+func (g *Group) runTrimmer() error {
+	var flushed, trimmed uint64
+	for sleep.For(g.ctx, housekeeping) {
+		status, _ := g.Status()
+		if g.log.Long(flushed) && status.Applied > flushed {
+			if g.storeHeld() != nil {
+				return nil // the replica has stopped, with its own reason
+			}
+			if err := g.db.Flush(g.ctx); err != nil {
+				return fmt.Errorf("flushing the state: %w", err)
+			}
+			flushed = status.Applied
+		}
+		var keepAfter uint64
+		_ = g.with(func(c *consensus.Core) { keepAfter = c.KeepAfter() })
+		short := g.freeBelow(2)
+		if short || g.logOutgrewState() {
+			keepAfter = math.MaxUint64
+		}
+		if through := min(flushed, keepAfter); through > trimmed {
+			if err := g.log.Trim(through); err != nil {
+				return fmt.Errorf("trimming the log: %w", err)
+			}
+			trimmed = through
+		}
+		g.dropExports(func(e *export) bool { return short || time.Since(*e.used.Load()) > exportIdle })
+		if status.Healthy() {
+			g.discardIncoming()
+		}
+	}
+	return nil
+}
+
+// logOutgrewState reports whether a member that needs the whole log is getting nowhere. If its link is faster
+// than the writes, less than the state's size is logged while it copies the state, and the backlog then shrinks.
+func (g *Group) logOutgrewState() bool {
+	_, size := g.log.Extent()
+	size -= spareLogFiles * int64(g.config.LogBytes)
+	return size > 0 && size > 2*g.db.Size()
+}
+
+// discardIncoming removes the part of a copy that has turned out not to be needed.
+func (g *Group) discardIncoming() {
+	if !g.hasIncoming.Load() {
+		return
+	}
+	select {
+	case g.copying <- struct{}{}:
+		g.hasIncoming.Store(g.db.DiscardIncoming() != nil)
+		<-g.copying
+	default:
+	}
+}
+
+// recall reads entries back from the log, for a follower that is far behind.
+func (g *Group) recall(index uint64) {
+	entries, err := g.log.Read(index)
+	if err != nil {
+		g.config.Logger.Warn("a member will need a copy of the state, since the log could not be read", "error", err)
+	}
+	_ = g.with(func(c *consensus.Core) { c.Recalled(index, entries) })
+}
