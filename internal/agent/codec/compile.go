@@ -95,6 +95,9 @@ func (c *compiler) emitStructure(p *program, t reflect.Type, offset uintptr, pat
 	case reflect.Map:
 		o.code, o.mover = opMap, moverOf(t)
 		if o.key, err = c.program(t.Key(), path+"[key]"); err == nil {
+			o.checksKeys, err = c.keyCheck(t.Key(), path+"[key]")
+		}
+		if err == nil {
 			o.elem, err = c.program(t.Elem(), path+"[]")
 		}
 	default:

@@ -84,6 +84,7 @@ func (c *copier) entries(o *op, at unsafe.Pointer) {
 	// A copy of c goes to the heap, so that c does not for types without maps.
 	inner, b, fresh := *c, o.newBlock(old.Len()), reflect.MakeMapWithSize(o.typ, old.Len()).UnsafePointer()
 	o.mover.load(b, old.UnsafePointer(), func(n int) bool {
+		inner.checkKeys(o, b.keys, n)
 		inner.values(o.key, b.keys, n)
 		inner.values(o.elem, b.elems, n)
 		o.mover.store(b, fresh, n)

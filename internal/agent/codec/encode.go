@@ -133,6 +133,7 @@ func (e *encoder) entries(buf []byte, o *op, m reflect.Value) []byte {
 	}{*e, slices.Grow(buf, m.Len()*(o.key.minWire+o.elem.minWire))}
 	b := o.newBlock(m.Len())
 	o.mover.load(b, m.UnsafePointer(), func(n int) bool {
+		inner.checkKeys(o, b.keys, n)
 		inner.buf = inner.values(inner.buf, o.key, b.keys, n)
 		inner.buf = inner.values(inner.buf, o.elem, b.elems, n)
 		return inner.err == nil

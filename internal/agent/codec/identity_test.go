@@ -57,12 +57,11 @@ func TestATypeThatHidesAPointerKeepsItsMeaning(t *testing.T) {
 
 func TestTimesInOneZoneShareItAcrossAChangeOfTheClocks(t *testing.T) {
 	type stay struct {
-		First time.Time
-		Rates map[time.Time]int
+		First, Last time.Time
 	}
 	first := time.Date(2027, 3, 26, 0, 0, 0, 0, must.Get(time.LoadLocation("Europe/Paris")))
-	for _, got := range bothWays(t, stay{first, map[time.Time]int{first.AddDate(0, 0, 4): 100}}) {
-		if got.Rates[got.First.AddDate(0, 0, 4)] != 100 {
+	for _, got := range bothWays(t, stay{first, first.AddDate(0, 0, 4)}) {
+		if got.First.AddDate(0, 0, 4) != got.Last {
 			t.Error("a night in summer time is not found from one in winter time")
 		}
 	}

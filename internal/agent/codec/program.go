@@ -69,8 +69,10 @@ type op struct {
 	view
 	key, elem *program
 	mover     mover // for a map
-	variants  []*program
-	custom    *custom
+	// checksKeys is set for a map whose keys may differ from their copies.
+	checksKeys bool
+	variants   []*program
+	custom     *custom
 }
 
 func (p *program) flat() bool { return len(p.shared) == 0 }
