@@ -140,6 +140,9 @@ func (a *Agent) Apply(orders control.VersionOrders) {
 	a.setStage(orders.Version, orders.Stage)
 	a.host.Excuse(orders.OpenWithin)
 	a.wake(orders.Wake)
+	if orders.Stage < control.Draining && !orders.Settle {
+		a.workload.detached.reopen()
+	}
 	a.workload.watchQuiet(a.stopping, orders.Settle || orders.Stage == control.Standby, orders.Round, a.config.Changed)
 	var slot control.Slot
 	if len(orders.Slots) > 0 {
@@ -175,6 +178,9 @@ func (a *Agent) Stop() {
 	a.setAssignments(control.VersionOrders{}, control.Slot{})
 	a.assignmentWorkers.Wait()
 	a.host.Stop()
+	if !a.config.Yield {
+		a.workload.detached.abandon() // The process is not the agent's own, as in a test, so they do not end with it.
+	}
 	a.workload.awaitLast()
 	a.session.Close()
 	if tracer := a.config.Program.Tracer; tracer != nil {
@@ -218,7 +224,7 @@ func beginOperation(ctx context.Context, write bool) (charge table.Charge) {
 	}
 	if write {
 		f.scope.request.begin()
-		charge.Writing = f.scope.request
+		charge.Writing, charge.Refusal = f.scope.request, f.scope.request.admitStep(ctx)
 	}
 	if f.meter != nil {
 		f.meter.CountOperation()

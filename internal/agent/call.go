@@ -62,10 +62,6 @@ func Call[A, R any](ctx context.Context, m *decl.Method, arg A) (result R, err e
 // run runs a method in the replica that the call has entered.
 func run[A, R any](c *callState, f *frame, b *decl.Bound[A, R], arg A) (result R, err error) {
 	defer c.leave(&err)
-	if md := c.scope.metadata; md != nil && md.values[holderKey] != "" {
-		f = f.forHeldCall()
-		defer f.returned.Store(true)
-	}
 	if result, err = b.Run(f, c.replica.Value, arg); err == nil && !b.FlatResult {
 		if result, err = b.Result.Copy(result); err != nil {
 			err = b.BadResult(err)

@@ -135,7 +135,7 @@ func (c *callState) derive(ctx context.Context, m *decl.Method) (*frame, error) 
 	if from == nil {
 		return nil, fmt.Errorf("calling %s needs a context from the runtime: that of a request, method, task or test", m.Name)
 	}
-	outer, md, done := from.scope, from.passedOn(metadataOf(ctx)), ctx.Done()
+	outer, md, done := from.scope, metadataOf(ctx), ctx.Done()
 	if span := outer.agent.traceCall(ctx, m); span != nil {
 		md, c.cleanup.any, c.cleanup.span = md.in(span), true, span
 	}
@@ -149,6 +149,11 @@ func (c *callState) derive(ctx context.Context, m *decl.Method) (*frame, error) 
 	}
 	if md.size() > maxMetadata {
 		return nil, fmt.Errorf("calling %s: its metadata is over the limit of %d bytes", m.Name, maxMetadata)
+	}
+	if !inherited {
+		if err := outer.request.admitStep(ctx); err != nil {
+			return nil, err
+		}
 	}
 	a := outer.agent
 	s := &scope{agent: a, request: outer.request, parent: ctx, lease: a.lease.term.Load().ctx, metadata: md, timed: c.cleanup.timed}

@@ -130,7 +130,7 @@ func TestAProcessIsQuietOnlyOnceItsLastWorkHasWritten(t *testing.T) {
 			go func() { _, _ = inner.Call(context.WithoutCancel(r.Context()), nil) }()
 		}))
 		if p.run(stage(control.Alone), 0, 1); detached {
-			p.post()
+			go p.post() // The goroutine that starts a detached one is waited for, unless it is the runtime's.
 		}
 		<-begun
 		p.run(control.VersionOrders{Stage: control.Draining, Settle: true}, 0, 1)

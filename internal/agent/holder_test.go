@@ -83,7 +83,7 @@ func TestTheStoreRefusesWhatAJobLeftBehindWhenItMoved(t *testing.T) {
 	expectTakenOver(former, t, <-runs, first.ctx)
 }
 
-func TestWhatAMethodStartsForAJobOutlivesTheRun(t *testing.T) {
+func TestWhatAMethodStartsForAJobIsStillTheRuns(t *testing.T) {
 	for _, remote := range []bool{false, true} {
 		var runs atomic.Int32
 		flushers, again := make(chan context.Context, 2), make(chan struct{})
@@ -112,9 +112,14 @@ func TestWhatAMethodStartsForAJobOutlivesTheRun(t *testing.T) {
 		<-again
 		for range cap(flushers) {
 			flusher := <-flushers
-			must.Pass(t, write(flusher))
-			must.Have(outer.Call(flusher, nil))(t)
+			_, called := outer.Call(flusher, nil)
+			for _, err := range []error{write(flusher), called} {
+				if err == nil || !strings.Contains(err.Error(), "taken over") {
+					t.Errorf("with remote %v, the former run's goroutine wrote with %v", remote, err)
+				}
+			}
 		}
+		must.Pass(t, write(here.ctx))
 	}
 }
 

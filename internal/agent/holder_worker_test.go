@@ -38,34 +38,24 @@ func TestAMethodThatAJobsWorkerCalledIsStillTheRuns(t *testing.T) {
 	}
 }
 
-func TestAFlusherWritesWhileAnotherMethodOfItsFormerRunGoesOn(t *testing.T) {
-	var runs, calls atomic.Int32
-	flushers, entered, again, end := make(chan context.Context, 1), make(chan struct{}), make(chan struct{}), make(chan struct{})
-	defer close(end)
-	job := placewell.Job("billing", func(_ *empty, ctx context.Context) error {
+func TestAFlusherWithItsModulesContextOutlivesEveryRun(t *testing.T) {
+	var runs atomic.Int32
+	var opened context.Context
+	again := make(chan struct{})
+	job := placewell.Job("billing", func(*empty, context.Context) error {
 		if runs.Add(1) > 1 {
 			close(again)
 			return nil
 		}
-		_, _ = inner.Call(ctx, nil)
-		go func() { _, _ = inner.Call(ctx, nil) }()
-		<-entered
-		return errors.New("it fails, and leaves its worker")
+		return errors.New("it fails, and is started again")
 	})
-	method := func(ctx context.Context) error {
-		if calls.Add(1) == 1 {
-			flushers <- context.WithoutCancel(ctx)
-		} else {
-			close(entered)
-			<-end
-		}
-		return nil
-	}
-	here := start(t, kv.NewMemory(), module(inner, method), module(outer, write, job))
-	here.run(stage(control.Starting), 0, 1)
-	here.run(stage(control.Alone), 0, 1)
+	here := start(t, kv.NewMemory(), placewell.Define("billing", func(ctx context.Context) (*empty, error) {
+		opened = ctx
+		return new(empty), nil
+	}, job))
+	here.run(stage(control.Alone), 0)
 	<-again
-	if err := write(<-flushers); err != nil {
+	if err := write(opened); err != nil {
 		t.Error(err)
 	}
 }

@@ -184,7 +184,7 @@ func (t *taskRun) work(ctx context.Context, holder uint64) error {
 	own := a.outside(ctx, t.e, t.module)
 	own.scope.metadata = heldBy(holder)
 	defer own.scope.end()
-	defer own.scope.request.over.Store(true)
+	defer own.scope.request.finish()
 	err := own.guard("background work", func() error { return t.Run(own, t.replica.Value) })
 	t.finished = err == nil && a.lease.valid() && own.scope.lease.Err() == nil && ctx.Err() == nil
 	return err

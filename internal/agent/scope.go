@@ -38,8 +38,9 @@ type request struct {
 	// ranAway once a recursion within it has passed a bound.
 	recursive bool
 	ranAway   atomic.Bool
-	// over is set once its task, handler or method has returned.
-	over atomic.Bool
+	// over is set once its task, handler or method has returned, and endedAfter is then how many looks a drain had begun.
+	over       atomic.Bool
+	endedAfter atomic.Uint64
 	// mayResume is set once the handler has its settle token. The program may then finish the work
 	// later, so the client is never told that it has stopped.
 	mayResume atomic.Bool
@@ -95,8 +96,6 @@ type frame struct {
 	depth int
 	// meter is set if this run is sampled.
 	meter *traffic.Meter
-	// returned is nil unless it is that of a local call for a job.
-	returned *atomic.Bool
 }
 
 type frameKey struct{}

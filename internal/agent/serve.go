@@ -170,7 +170,7 @@ func (a *Agent) admit(ctx context.Context, e *versionState, edge *traffic.Edge, 
 	late := ctx.Err()
 	lasted = s.own.Err() == nil
 	s.end()
-	s.request.over.Store(true)
+	s.request.finish()
 	return ending{
 		err:     err,
 		late:    late,

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"errors"
@@ -59,7 +60,7 @@ func Settle(ctx context.Context, text string, status int, header http.Header, bo
 	a := f.scope.agent
 	f.scope.request.begin()
 	defer f.scope.request.end()
-	if err := a.gate(ctx, true); err != nil {
+	if err := cmp.Or(f.scope.request.admitStep(ctx), a.gate(ctx, true)); err != nil {
 		return false, err
 	}
 	answer := relay.Answer{Status: status, Header: relay.FieldsOf(withoutFraming(header)), Body: body}

@@ -9,7 +9,7 @@ import (
 )
 
 // A request may leave calls and writes running when it is answered, and a task may take a while to end. No gateway
-// sees that work, so the process counts it. A version's modules close only once every process has fallen quiet.
+// sees that work, so the process counts it, and lists its detached goroutines. A version's modules close only once every process has fallen quiet.
 
 const (
 	// quietFor is the time between the two looks that must find no work. It covers a goroutine that has yet to make its call.
@@ -24,7 +24,8 @@ type workload struct {
 	// watch is nil unless the orders ask whether the process is quiet. Only Apply sets it.
 	watch atomic.Pointer[quietWatch]
 	// served counts the calls from other processes that have ended during a watch.
-	served atomic.Uint64
+	served   atomic.Uint64
+	detached detachedWork
 }
 
 type quietWatch struct {
@@ -53,9 +54,11 @@ func (r *request) EndWrite() { r.end() }
 
 // awaitQuiet reports whether the work has ended before ctx did.
 func (w *workload) awaitQuiet(ctx context.Context) bool {
+	look := w.detached.beginLook()
 	for wasIdle := false; ; {
 		idle := w.count.Load() == 0
-		if idle && wasIdle {
+		// A goroutine may have begun a call that outlasts it, so the count is read again.
+		if idle && wasIdle && w.detached.tryShut(look) && w.count.Load() == 0 {
 			return true
 		}
 		if wasIdle = idle; !sleep.For(ctx, quietFor) {
@@ -104,11 +107,11 @@ func (w *workload) quiet() (quiet bool, round uint64, stirred bool) {
 	return false, 0, false
 }
 
-// awaitLast lets the calls and writes of a stopping process end. Its own exit would cancel those in other processes.
+// awaitLast lets the calls, writes and detached goroutines of a stopping process end. Its own exit would cancel those in other processes.
 func (w *workload) awaitLast() {
 	ctx, cancel := context.WithTimeout(context.Background(), lastCalls)
 	defer cancel()
-	if w.count.Load() > 0 {
+	if !w.detached.tryShut(w.detached.beginLook()) || w.count.Load() > 0 {
 		w.awaitQuiet(ctx)
 	}
 }

@@ -7,5 +7,5 @@
 - **Fix:** Each process counts its tasks, and the calls and writes that may outlast a handler. Once the gateways have drained, the leader asks every
   process to say when that count is zero, and waits up to 30 s. A stopping process also waits for its own remote calls.
 - **Cost:** A drain takes one more exchange with the fleet. Each remote or concurrent call makes two more atomic additions. A goroutine that is
-  between two calls is not seen.
+  between two calls was not seen, until [a later rule](../detached-goroutines.md).
 - **Test:** `TestAProcessIsQuietOnlyOnceItsLastWorkHasWritten` and `TestBlueStaysWholeUntilItsProcessesAreQuiet`.

@@ -1,5 +1,7 @@
 # A Job's fence refused a module's flusher
 
+**Superseded:** this fix let [a former run write](former-jobs-goroutine-writes.md), and has been deleted.
+
 - **Found by:** a model trying to break the fixes.
 - **How it showed:** While a timed-out method of a Job's former run went on, a flusher that another method of that run had started was refused its writes.
 - **Cause:** This was a regression from [an earlier fix](job-fence-misses-running-local-method.md), which counted running methods for the whole run.

@@ -32,6 +32,8 @@ type Config struct {
 
 // A Charge is what an operation is counted in, until it has ended and noted its outcome. Any part may be nil.
 type Charge struct {
+	// Refusal, if set, is why the operation may not begin.
+	Refusal error
 	// Waits is then lowered by one.
 	Waits   *atomic.Int32
 	Timed   *timing.Span

@@ -138,5 +138,8 @@ func enter(ctx context.Context, d *Declaration, key string, write bool) (o opera
 	if write {
 		o.author = s.authorOf(ctx)
 	}
+	if o.Refusal != nil {
+		return o, o.Refusal
+	}
 	return o, s.admit(ctx, write)
 }

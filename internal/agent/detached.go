@@ -1,0 +1,178 @@
+package agent
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"maps"
+	"reflect"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/agent/goroutine"
+	"github.com/placewell/placewell/internal/base/outcome"
+)
+
+// A goroutine is detached once it makes a call or write with a context that does not end with its request, such as
+// one from context.WithoutCancel. It may be between two steps when its version drains, and no count of calls shows that.
+// The goroutine that started it counts too, since that may fan out each of its steps and make none itself.
+//
+// Invariant: a drain either waits until such a goroutine has exited, or refuses its first step. A step is
+// admitted and the door is shut under one lock, and the door is shut only while no detached goroutine lives.
+
+const (
+	// detachedPatience is how long a drain waits for detached goroutines. It is as long as a rollout keeps a version whole.
+	detachedPatience = 30 * time.Second
+	// censusEvery spaces the looks at all goroutines, since each stops the world.
+	censusEvery = 100 * time.Millisecond
+	// mostListed is how many goroutines may be added to the list before a serving process takes a census to shorten it.
+	mostListed = 1 << 18
+)
+
+var errTooLate = outcome.Refused("this goroutine's request has ended and its process has drained, so it may not begin its work")
+
+// detachedWork is the set of a process's detached goroutines.
+type detachedWork struct {
+	// looks counts the drain's looks at the process. A request notes it as it ends.
+	looks atomic.Uint64
+
+	mu sync.Mutex
+	// goroutines may list some that have exited. It is true for those that have made a step, and false for their parents.
+	goroutines map[goroutine.Serial]bool
+	// survivors is how many the last census left.
+	survivors int
+	// The door is shut for the requests that ended before the look with this number.
+	shutBefore uint64
+	// giveUp is zero unless the process drains.
+	giveUp, lastCensus time.Time
+	gaveUp             bool
+}
+
+// admitStep is called before each call and write whose ctx is not simply a frame. It returns a refusal, or nil.
+func (r *request) admitStep(ctx context.Context) error {
+	if r.workload == nil || r.owner.IsCurrent() && !r.over.Load() || endsWithItsFrame(ctx) {
+		return nil
+	}
+	trace := goroutine.Trace(debug.Stack())
+	if isRuntimes(trace) {
+		return nil
+	}
+	d := &r.workload.detached
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	_, listed := d.goroutines[trace.Serial()]
+	if !listed && r.over.Load() && r.endedAfter.Load() < d.shutBefore {
+		return errTooLate
+	}
+	if d.goroutines == nil {
+		d.goroutines = map[goroutine.Serial]bool{}
+	}
+	d.goroutines[trace.Serial()] = true
+	if _, listed := d.goroutines[trace.Parent()]; !listed {
+		d.goroutines[trace.Parent()] = false
+	}
+	if len(d.goroutines) > d.survivors+mostListed {
+		d.takeCensus()
+	}
+	return nil
+}
+
+// finish notes that the request's task, handler or method has returned.
+func (r *request) finish() {
+	r.endedAfter.Store(r.workload.detached.looks.Load())
+	r.over.Store(true)
+}
+
+// endsWithItsFrame reports whether ctx is known to be cancelled when the frame that it comes from is.
+// Package context has no way to ask, so this follows the parents that contexts embed.
+func endsWithItsFrame(ctx context.Context) bool {
+	for {
+		if _, ok := ctx.(*frame); ok {
+			return true
+		}
+		v := reflect.Indirect(reflect.ValueOf(ctx))
+		if ctx.Done() == nil || v.Kind() != reflect.Struct {
+			return false
+		}
+		parent := v.FieldByName("Context")
+		if !parent.IsValid() || !parent.CanInterface() {
+			return false
+		}
+		if ctx, _ = reflect.TypeAssert[context.Context](parent); ctx == nil {
+			return false
+		}
+	}
+}
+
+// isRuntimes reports whether a trace is that of a handler, method, task or Close. Their
+// goroutines are waited for in other ways, and may go on to other work instead of exiting.
+func isRuntimes(trace goroutine.Trace) bool {
+	return bytes.Contains(trace, []byte("/internal/agent.(*frame).guard(")) || bytes.Contains(trace, []byte("/internal/agent.runApart["))
+}
+
+// startedByRuntime reports whether a goroutine is one of the runtime's, such as a server's worker that once ran a handler.
+func startedByRuntime(trace goroutine.Trace) bool {
+	return trace.Serial() == goroutine.Main || slices.ContainsFunc(trace.Origin(), func(function string) bool {
+		return strings.Contains(function, "github.com/placewell/placewell/internal/") && !strings.Contains(function, "_test.")
+	})
+}
+
+// beginLook returns the number of a new look, and starts the drain's patience at the first.
+func (d *detachedWork) beginLook() uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.giveUp.IsZero() {
+		d.giveUp = time.Now().Add(detachedPatience)
+	}
+	return d.looks.Add(1)
+}
+
+// tryShut shuts the door for the requests that ended before a look, unless a detached goroutine lives.
+func (d *detachedWork) tryShut(look uint64) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.giveUp.IsZero() {
+		return false // The process serves again.
+	}
+	if len(d.goroutines) > 0 && !d.gaveUp && time.Since(d.lastCensus) >= censusEvery {
+		d.takeCensus()
+	}
+	if len(d.goroutines) > 0 && !d.gaveUp {
+		return false
+	}
+	d.shutBefore = max(d.shutBefore, look)
+	return true
+}
+
+// takeCensus forgets the goroutines that have exited. Once patience has run out, it names one that has not.
+func (d *detachedWork) takeCensus() {
+	traces := goroutine.Traces()
+	maps.DeleteFunc(d.goroutines, func(serial goroutine.Serial, stepped bool) bool {
+		return traces[serial] == nil || !stepped && startedByRuntime(traces[serial])
+	})
+	d.lastCensus, d.survivors = time.Now(), len(d.goroutines)
+	if !d.giveUp.IsZero() && d.lastCensus.After(d.giveUp) && len(d.goroutines) > 0 {
+		d.gaveUp = true
+		example := slices.Min(slices.Collect(maps.Keys(d.goroutines)))
+		slog.Error("goroutines that outlast their requests are no longer waited for; an endless one should watch placewell.Draining",
+			"waited", detachedPatience, "goroutines", len(d.goroutines), "example", string(traces[example]))
+	}
+}
+
+// reopen ends a drain, since a rollback has adopted the process.
+func (d *detachedWork) reopen() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.shutBefore, d.giveUp, d.gaveUp = 0, time.Time{}, false
+}
+
+// abandon makes a drain wait for no goroutine.
+func (d *detachedWork) abandon() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.gaveUp = true
+}
