@@ -3,7 +3,6 @@ package manager_test
 import (
 	"context"
 	"fmt"
-	"net"
 	"strings"
 	"testing"
 
@@ -17,7 +16,7 @@ import (
 
 // addProber adds a machine that answers questions about binaries, as a real node does.
 func (c *cluster) addProber() {
-	dialer, listener := c.dialer(pki.Node), must(net.Listen("tcp", "127.0.0.1:0"))(c.T)
+	dialer, listener := c.dialer(pki.Node), c.listen(c.freeAddress())
 	server := &rpc.Server{Credential: dialer.Credential}
 	probe.Serve(server, must(blob.Open(c.TempDir()))(c.T), dialer)
 	go func() { _ = server.Serve(listener) }()
@@ -34,19 +33,21 @@ func acceptUnless(text string) string {
 }
 
 func TestADryRunShowsTheEarlierBinaryItsSettings(t *testing.T) {
-	c := startCluster(t, 1, 1, shortLease)
-	dryRun := func(d admin.Deploy) error {
-		d.DryRun = true
-		_, err := c.Rollback(t.Context(), d, nil)
-		return err
-	}
-	c.deploy("#!/bin/sh\n"+acceptUnless("soon")+"echo 'limit must be a number'\nexit 1\n", build(1, "m.limit = 5"))
-	c.deploy("#!/bin/sh\n"+acceptUnless("never"), build(1, "m.limit = 'later'"))
-	c.deploy("b3", build(1, "m.limit = 'soon'"))
-	c.puppets[0].stop()
-	c.eventually("no node can be asked", func() bool { return strings.Contains(fmt.Sprint(dryRun(admin.Deploy{})), "no node is up") })
-	c.addProber()
-	c.equal(dryRun(admin.Deploy{}), nil)
-	c.mentions(dryRun(admin.Deploy{To: 1}), "limit must be a number")
-	c.equal(dryRun(admin.Deploy{To: 1, WithSettings: true}), nil)
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 1, shortLease)
+		dryRun := func(d admin.Deploy) error {
+			d.DryRun = true
+			_, err := c.Rollback(t.Context(), d, nil)
+			return err
+		}
+		c.deploy("#!/bin/sh\n"+acceptUnless("soon")+"echo 'limit must be a number'\nexit 1\n", build(1, "m.limit = 5"))
+		c.deploy("#!/bin/sh\n"+acceptUnless("never"), build(1, "m.limit = 'later'"))
+		c.deploy("b3", build(1, "m.limit = 'soon'"))
+		c.puppets[0].stop()
+		c.eventually("no node can be asked", func() bool { return strings.Contains(fmt.Sprint(dryRun(admin.Deploy{})), "no node is up") })
+		c.addProber()
+		c.equal(dryRun(admin.Deploy{}), nil)
+		c.mentions(dryRun(admin.Deploy{To: 1}), "limit must be a number")
+		c.equal(dryRun(admin.Deploy{To: 1, WithSettings: true}), nil)
+	})
 }

@@ -2,7 +2,6 @@ package manager_test
 
 import (
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,17 +13,24 @@ import (
 )
 
 func TestWhatAReleaseStoredOpensWhole(t *testing.T) {
-	t.Parallel()
-	released.Test(t, writeManager, checkManager)
+	write := func(t *testing.T) (dir, addresses string) {
+		dir = t.TempDir() // outlasts the simulation's own directories
+		simulate(t, func(t *testing.T) { addresses = writeManager(t, dir) })
+		return dir, addresses
+	}
+	released.Test(t, write, func(t *testing.T, dir, addresses string) {
+		simulate(t, func(t *testing.T) { checkManager(t, dir, addresses) })
+	})
 }
 
 // authorityFile keeps the key of the settings with a directory. Up to v0.6.0 they needed none.
 const authorityFile = "authority.pem"
 
 // writeManager leaves one rollout in Pebble's files, and one only in the log.
-func writeManager(t *testing.T) (dir, addresses string) {
+func writeManager(t *testing.T, dir string) (addresses string) {
 	c := newCluster(t, 1, shortLease)
 	address := c.addresses[0]
+	c.dirs[address] = dir
 	c.startManager(address)
 	c.ok(c.Bootstrap(t.Context()))
 	c.join(2)
@@ -41,20 +47,12 @@ func writeManager(t *testing.T) (dir, addresses string) {
 	must(c.KeepApart(t.Context(), "m0", "m1", true))(t)
 	c.stops[address]()
 	c.ok(os.WriteFile(filepath.Join(c.dirs[address], authorityFile), c.authority.Encode(), 0o600))
-	return c.dirs[address], address + " " + shard[0]
+	return address + " " + shard[0]
 }
 
 func checkManager(t *testing.T, dir, addresses string) {
 	c := newCluster(t, 1, shortLease)
 	address, shard, _ := strings.Cut(addresses, " ")
-	// The manager will dial its shard. Holding that address also keeps out another run of this test.
-	c.eventually("the shard's address is free", func() bool {
-		listener, err := net.Listen("tcp", shard)
-		if err == nil {
-			t.Cleanup(func() { listener.Close() })
-		}
-		return err == nil
-	})
 	c.addresses[0], c.dirs[address] = address, dir
 	if encoded, err := os.ReadFile(filepath.Join(dir, authorityFile)); err == nil {
 		c.former = must(pki.DecodeAuthority(encoded))(t)
