@@ -1,5 +1,7 @@
 # Schema changes
 
+**Superseded** by [one form for a record](one-form.md), except for the choice about breaking changes. Builds of v0.6.0 still follow the rest.
+
 **Problem.** Blue's 2-second requests outlive the cut and meet what green wrote, and a rollback meets all of it.
 
 ## Breaking changes: refuse blue, or make green wait

@@ -1,5 +1,7 @@
 # A default for a blank field of a list's elements made writes fail
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests.
+
 - **Found by:** a model testing schema changes on a real cluster.
 - **How it showed:** `up` took each line's unit from `previous`, and gave a blank one the default "each". The new version could not write a line
   with no unit. v0.5.0 was right.

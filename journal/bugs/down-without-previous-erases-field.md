@@ -1,5 +1,7 @@
 # A `down` that ignored `previous` erased a removed field
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests.
+
 - **Found by:** a model testing schema changes on a real cluster. The manual admitted a part of it.
 - **How it showed:** After a plain rollback, the removed field was empty in every record that had been updated.
 - **Cause:** The record took whatever `down` returned.

@@ -1,5 +1,7 @@
 # An element that `down` left out was lost
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests. That closed what this entry left open, as `TestAnElementOrEntryThatDownLeavesOutIsRefused` shows.
+
 - **Found by:** a model trying to break [the fix for conversions](up-without-previous-erases-field.md).
 - **How it showed:** `down` hid the lines with a new `Refund` field, and `up` ignored `previous`. When the old version added a line, the refund was gone.
 - **Cause:** A field counted as dropped only if `down` did not read it.

@@ -1,5 +1,7 @@
 # A large record could not be written during a two-way change
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests. That closed what this entry left open, as `TestALargeRecordCanBeReplacedAfterARollback` shows.
+
 - **Found by:** a model testing schema changes on a real cluster.
 - **How it showed:** Every update of a 600 KiB record failed until the rollback window closed. After a rollback, the form that stays behind still
   counted.

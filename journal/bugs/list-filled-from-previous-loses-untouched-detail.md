@@ -1,4 +1,6 @@
-# Open: a write to a list rounds the elements that it did not touch
+# A write to a list rounded the elements that it did not touch
+
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests. That closed what this entry left open, as `TestDetailThatTheOldSchemaLacksIsRefusedUntilTheSecondDeploy` shows.
 
 - **Found by:** a model testing schema changes on a real cluster.
 - **How it showed:** A weight became a float, and `up` did not take the fraction from `previous`. The old version appended a line, and 2.75 kg read 2 kg.

@@ -1,5 +1,7 @@
 # The merge cancelled a revision that `up` raised
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests.
+
 - **Found by:** a model testing schema changes on a real cluster.
 - **How it showed:** `up` gave `previous.Rev + 1`. After an old write, the new version read the new text under the same revision. v0.5.0 was right.
 - **Cause:** The conversion raises it with or without the write, so it looked like a part that the write did not affect.

@@ -1,5 +1,7 @@
 # The merge overruled a list that `up` computed from `previous`
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests. That closed what this entry left open: there is no `previous`, and no conversion is overruled.
+
 - **Found by:** a model testing schema changes on a real cluster.
 - **How it showed:** `up` added a tag to those of `previous`, and the new version read the list without it. An `up` that altered a field of each element made
   writes fail. v0.5.0 was right in both.

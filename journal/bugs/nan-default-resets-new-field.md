@@ -1,5 +1,7 @@
 # An old version's write reset a new field whose default is NaN
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests.
+
 - **Found by:** a model reading the merge of forms.
 - **How it showed:** `up` ignored `previous` and gave a new field NaN. After a write by the old version, a stored 5 read as NaN.
 - **Cause:** The merge restores a part that the write left alike, and `reflect.DeepEqual` finds no NaN like another.

@@ -1,5 +1,7 @@
 # The merge gave a line another line's total
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests.
+
 - **Found by:** a model testing schema changes on a real cluster.
 - **How it showed:** A correct `down` sorted and numbered a list. A piano at 9000 then had a bolt's total of 5. v0.5.0 was right.
 - **Cause:** The merge paired the stored list with the converted one by place, and both of its guards missed this order.

@@ -1,5 +1,7 @@
 # An old write did not reach a field derived from what `up` drops
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests.
+
 - **Found by:** a model trying to break the fixes.
 - **How it showed:** `up` turned a map's entry into a currency, and dropped it. The old version moved a customer to JP, and the new one still read USD. v0.5.0
   was right.

@@ -1,5 +1,7 @@
 # Old writes that ended where they began brought back the new version's value
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests. That closed what this entry left open, as `TestAnOldWriteThatEndsWhereItBeganIsWhatTheNewVersionReads` shows.
+
 - **Found by:** a model trying to break the merge.
 - **How it showed:** The new version stored 1050 cents. The old one wrote 0 dollars and then 10, and the new one read 1050 cents, where `up` gives 1000.
 - **Cause:** The merge compares the old form with the base, so writes that cancel out look like none. v0.5.0 had no merge, and gives 1000.

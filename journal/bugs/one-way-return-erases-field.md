@@ -1,5 +1,7 @@
 # An old request erased a field that a one-way change had added again
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests.
+
 - **Found by:** a model testing schema changes on a real cluster.
 - **How it showed:** A field was removed and later added again, both times with `From(up, nil)`. No consent was asked, and an old request emptied the
   field.

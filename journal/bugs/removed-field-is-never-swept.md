@@ -1,5 +1,7 @@
 # A removed field was never swept
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests.
+
 - **Found by:** a model testing schema changes on a real cluster.
 - **How it showed:** A field was removed within the window of its addition, or a shard was added in the window. No sweep ran, and a later build showed
   the removed value.

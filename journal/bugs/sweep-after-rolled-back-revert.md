@@ -1,5 +1,7 @@
 # A sweep erased what a rolled-back revert had written
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests.
+
 - **Found by:** a model reading the catalog's code.
 - **How it showed:** A field was removed, a plain revert wrote it again, and the revert was rolled back. After the window, the policy let the sweep
   drop the revert's form.

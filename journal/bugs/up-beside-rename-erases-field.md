@@ -1,5 +1,7 @@
 # An old write erased a new field beside a rename, and left a derived field stale
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests.
+
 - **Found by:** models trying to break [the merge of `up`](up-without-previous-erases-field.md). The README listed both.
 - **How it showed:** An `up` that ignored `previous` lost the new field if the change also renamed one. A currency that `up` derived from a country kept
   its value when the old version cleared the country. Reading the code, I found a third: a derived field that was removed and added again stayed stale.

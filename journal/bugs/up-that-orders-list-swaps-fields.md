@@ -1,5 +1,7 @@
 # A conversion that orders a list made its elements swap fields
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests.
+
 - **Found by:** a model trying to break the merge, for `up` and for `down` (down-that-orders-list-swaps-fields).
 - **How it showed:** A correct conversion built a sorted list from a map. After the other version's write, a piano at 9000 had a bolt's price of 5.
 - **Cause:** The merge took one place in the converted list and in the stored one for one element.

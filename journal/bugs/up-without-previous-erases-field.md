@@ -1,5 +1,7 @@
 # A conversion that ignored `previous` could still erase a field
 
+**Superseded** by [one form for a record](../one-form.md), which deleted the merge and its tests.
+
 - **Found by:** a model reading the merge of `down`. The README listed it.
 - **How it showed:** An old request updated {40000 JPY}, and an `up` that ignored `previous` then read it as USD. A `down` lost a removed field in a
   reordered list, and gave it to the wrong element if the conversion sorted. A `down` that edited `previous` saw its own edits in its second call.

@@ -123,12 +123,14 @@ func (c *Catalog) checkOthers(t Table, consent Consent) error {
 	after := c.only(t.Name)
 	after.admit(math.MaxUint64, []Table{t}, consent)
 	after.Cut(math.MaxUint64)
+	written := after.find(math.MaxUint64).Uses[t.Name].stored(t)
 	for _, r := range slices.Backward(c.Releases) {
 		other, ok := r.table(t.Name)
-		if !ok || r.Phase == Admitted || r.Phase == Retired && c.checkFits(other) != nil {
+		if !ok || r.Phase == Admitted || r.Phase == Retired && cmp.Or(c.checkReads(other), c.checkFits(other)) != nil {
 			continue
 		}
-		err := after.checkFits(other)
+		// What a version that runs cannot read already, as after a restore, is not held against t.
+		err := cmp.Or(after.checkKnows(other, written), after.checkFits(other))
 		switch {
 		case err == nil:
 		case r.Phase == Writing:
@@ -142,17 +144,19 @@ func (c *Catalog) checkOthers(t Table, consent Consent) error {
 	return nil
 }
 
-// checkFits says why a version that has served could not go on using a table.
-func (c *Catalog) checkFits(t Table) error {
-	for _, set := range c.Held[t.Name] {
-		switch {
-		case c.reads(t, set...):
-		case t.Hashed():
-			return errors.New("it has the library of v0.6.0, and reads only its own types; deploy them unchanged with this library first")
-		default:
-			return fmt.Errorf("it cannot read %s; convert back to %s with the second function of state.From", labels(set), t.Forms[0].Label)
-		}
+// checkKnows says why a version that has served could not read the records that are written next.
+func (c *Catalog) checkKnows(t Table, written Form) error {
+	switch {
+	case c.reads(t, written):
+		return nil
+	case t.Hashed():
+		return errors.New("it has the library of v0.6.0, and reads only its own types; deploy them unchanged with this library first")
 	}
+	return fmt.Errorf("it cannot read %s; convert back to %s with the second function of state.From", written.Label, t.Forms[0].Label)
+}
+
+// checkFits says why a version that has served could not go on with the fields that the records have.
+func (c *Catalog) checkFits(t Table) error {
 	for _, f := range t.Forms {
 		if t.Hashed() || !c.holds(t, f) {
 			continue

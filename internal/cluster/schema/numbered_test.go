@@ -62,6 +62,16 @@ func TestAVersionsSchemaIsFixedAndARollbackThatMayAdoptItKeepsIt(t *testing.T) {
 	check(t, &c, twoWay(form(1, "A")), nil)
 }
 
+func TestTheBuildThatMendsARestoreNeedsNoConsent(t *testing.T) {
+	var c schema.Catalog
+	rollOut(t, &c, 1, twoWay(form(1, "A")))
+	c.Found(schema.Holdings{"t": {{schema.Numbered(0)}}}, new(c.Clone()))
+	rollOut(t, &c, 2, twoWay(form(1, "A"), form(0, "A")))
+	if len(c.Sweeps(2)) == 0 {
+		t.Error("the restored records are not swept")
+	}
+}
+
 // A store may be restored into a new cluster, whose erasures must still come after those that its records name.
 func TestErasuresAreStampedByTheClockAndNeverGoBack(t *testing.T) {
 	var c schema.Catalog
