@@ -38,18 +38,18 @@ func TestUpgradeOpensEarlierDisks(t *testing.T) {
 		}
 		r.awaitService()
 		r.count(1, 3)
-		must.Pass(r.t, r.deploy(today()+"/new"))
+		r.deployRebuilt()
 		r.count(1, 4)
 		isClosedTo(r, e)
 	})
 }
 
-// refusesRetiredBuilds starts with a build of a retired release as the one that serves, and ends with today's.
+// refusesRetiredBuilds starts with a build of a retired release as the one that serves, and ends with one of the previous release.
 func refusesRetiredBuilds(r *rig) {
 	r.awaitProblem("24081e0")
 	r.awaitProblem("the build is refused")
 	r.says(r.deploy(r.binary("both")), "24081e0", "build it again")
-	must.Pass(r.t, r.deploy(today()+"/both"))
+	must.Pass(r.t, r.deploy(previous.binaries(r.t)+"/both"))
 	r.says(r.try("rollback"), "24081e0")
 }
 
@@ -92,9 +92,7 @@ func TestUpgradeRestoresEarlierBackups(t *testing.T) {
 			m.Kill()
 		}
 		r.install(today(), "placewell")
-		if e != previous {
-			r.install(today(), shapes...)
-		}
+		r.install(previous.binaries(r.t), shapes...)
 		r.start(slices.Concat(stores, r.Machines)...)
 		r.empty(r.Managers...)
 		_ = r.restore("managers", "managers") // It gives the verdict only if the shards have their leaders by then.
@@ -111,7 +109,57 @@ func TestUpgradeRestoresEarlierBackups(t *testing.T) {
 		r.says(r.restore("store", "store"), "counters", "state.From")
 		r.start(r.Machines...)
 		r.sweep()
-		must.Pass(r.t, r.deploy(r.binary("new")))
+		r.deployRebuilt("--allow-breaking") // The shape "new" had a field again, in a form that "both" keeps.
 		r.count(1, 2)
+	})
+}
+
+// deployRebuilt follows an earlier release's "both" with this release's build of it, once that has swept.
+func (r *rig) deployRebuilt(flags ...string) {
+	rebuilt := today() + "/rebuilt"
+	must.Eventually(r.t, "the rebuilt program is accepted", func() bool { return r.deploy(rebuilt, append(flags, "--dry-run")...) == nil })
+	must.Pass(r.t, r.deploy(rebuilt, flags...))
+}
+
+// Some records have both forms, and in some the old version wrote after the new. Nothing but the backups survives.
+func TestUpgradeOpensABackupFromInsideAWindow(t *testing.T) {
+	forEachRelease(t, func(r *rig, e *release) {
+		setWindow := func(length string) {
+			for _, m := range r.Managers {
+				m.AddFlags("--rollback-window", length)
+			}
+		}
+		setWindow("1h")
+		r.restartOn(e.binaries(r.t), r.Managers...)
+		r.awaitService()
+		must.Pass(r.t, r.deploy(r.binary("both")))
+		r.count(1, 2)
+		r.ok("rollback")
+		r.count(1, 3)
+		must.Pass(r.t, r.deploy(r.binary("both")))
+		r.expectBody("/add/late/7", "7")
+		r.backUp("managers", "managers")
+		r.backUp("store", "store")
+
+		for _, m := range r.Machines {
+			m.Kill()
+		}
+		r.install(today(), "placewell")
+		r.empty(slices.Concat(r.Managers, r.Shards[0])...)
+		r.ok("restore", "managers", r.file("managers"), "--forget-shards")
+		r.ok("shard", "add", addressesOf(r.Shards[0]))
+		must.Pass(r.t, r.restore("store", "store"))
+		r.start(r.Machines...)
+		if e != previous {
+			must.Pass(r.t, r.deploy(previous.binaries(r.t)+"/both"))
+		}
+		r.awaitService()
+		r.says(r.deploy(today()+"/rebuilt", "--allow-breaking"), "counters", "has swept the table")
+
+		setWindow("1s")
+		r.restartOn(today(), r.Managers...)
+		r.deployRebuilt("--allow-breaking") // Restored managers keep the old form, in case a version that they do not know wrote it.
+		r.count(1, 4)
+		r.expectBody("/add/late/1", "8")
 	})
 }

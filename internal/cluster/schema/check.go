@@ -96,7 +96,7 @@ func (c *Catalog) checkReads(t Table) error {
 		if !t.Hashed() && !set[0].isNumbered() {
 			advice += "; v0.6.0 or older stored it, so to add or remove a field, first deploy its type unchanged with this library"
 		}
-		return fmt.Errorf("%w: some records may be only %s, and it reads only %s; %s", ErrUnreadable, labels(set), labels(t.Forms), advice)
+		return fmt.Errorf("%w: some records may be only %s, which it cannot read, since it knows only %s; %s", ErrUnreadable, labels(set), labels(t.Forms), advice)
 	}
 	return nil
 }

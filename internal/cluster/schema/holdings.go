@@ -44,12 +44,12 @@ func (h Holdings) Differences(other Holdings) []string {
 	})
 }
 
-// Labelled returns forms, with the labels that h has for those that are hashed.
+// Labelled returns forms, with the labels that h has for them.
 func (h Holdings) Labelled(table string, forms []Form) []Form {
 	known := Table{Forms: slices.Concat(h[table]...)}
 	forms = slices.Clone(forms)
 	for i, f := range forms {
-		if at := known.index(f.ID); at >= 0 && !f.isNumbered() {
+		if at := known.index(f.ID); at >= 0 {
 			forms[i].Label = known.Forms[at].Label
 		}
 	}

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"slices"
+	"strings"
 )
 
 // A Use says how one version reads and writes one table. The zero value writes the version's own schema.
@@ -32,7 +33,10 @@ func (u Use) stored(t Table) Form {
 	if u.Hashed {
 		return Form{ID: f.ID, Label: f.Label, Opaque: f.Opaque}
 	}
-	return Numbered(f.Number)
+	numbered := Numbered(f.Number)
+	typeName, _, _ := strings.Cut(f.Label, " number ")
+	numbered.Label += " (" + typeName + ")"
+	return numbered
 }
 
 // place returns the place in t.Forms of the form with which t reads a stored one, or -1.
