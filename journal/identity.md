@@ -11,7 +11,7 @@ raised on the wrong shard, and kept three managers from electing a leader when o
 
 | Thing | Identity | Why |
 | --- | --- | --- |
-| A shard | Its store's generation and its place in the map | Every map and every shard's rows have both already, on both engines. No format changes, and v0.6.0 can be asked for them |
+| A shard | Its store's number and its place in the map | Every map and every shard's rows have both already, on both engines. No format changes, and v0.6.0 can be asked for them |
 | A replica group | The random number with which it was founded | Every envelope had it. Now the greeting does, so a wrong connection ends instead of staying open and useless |
 | A member | Its advertised address | That is its name in the roster. The greeting gives the name that was dialled, and a server with another name refuses |
 
@@ -43,6 +43,12 @@ turned away by a shard that does not own the slot, and a write in doubt already 
 refusal by the shards of a store that has been replaced, and the epoch in each request gives that.
 
 A move between two servers that both run v0.6.0 has the old fault. Nothing can change that but the upgrade.
+
+## Questions that need no rows
+
+We first took the roll call for a question about a server, and left it unnamed. But a commit of another shard is one that the caller's rows lack, so a reused address would have stopped a
+healthy shard. The call now names its shard, and a server refuses it if the last rows that it saw were another's. A server that has not seen its database since it started still answers, from its
+disk, since a false stop is safer than a missed loss. An operator's commands to a replica demand its name, and `logs` and `why` compare the machine's name with its certificate.
 
 ## What needed nothing
 

@@ -83,7 +83,7 @@ type fleetLogs struct {
 func (f *fleetLogs) next(ctx context.Context, machines []admin.Machine, q logbook.Query) (all []machineLine) {
 	answers, errs := askMachines(ctx, machines, func(ctx context.Context, m admin.Machine) ([]logbook.Line, error) {
 		// Even when no line is wanted, the last one says where to go on from.
-		return f.client.Search(ctx, m.Address, logbook.Query{After: f.read[m.Name], Contains: q.Contains, Limit: max(q.Limit, 1)})
+		return f.client.Search(ctx, m.Name, m.Address, logbook.Query{After: f.read[m.Name], Contains: q.Contains, Limit: max(q.Limit, 1)})
 	})
 	for i, m := range machines {
 		if errs[i] != nil && !f.failing[m.Name] && ctx.Err() == nil {

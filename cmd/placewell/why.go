@@ -73,14 +73,14 @@ passed through, the cause, and what was logged. The ID is in the response's head
 
 func gatherStory(ctx context.Context, client logbook.Client, machines []admin.Machine, id string) failureStory {
 	stories, errs := askMachines(ctx, machines, func(ctx context.Context, m admin.Machine) (s failureStory, _ error) {
-		records, err := client.Failures(ctx, m.Address, failure.Query{RequestID: id, Limit: recordsPerMachine})
+		records, err := client.Failures(ctx, m.Name, m.Address, failure.Query{RequestID: id, Limit: recordsPerMachine})
 		for _, r := range records {
 			s.Parts = append(s.Parts, failurePart{m.Name, r})
 		}
 		if err != nil || id == "" {
 			return s, err
 		}
-		lines, err := client.Search(ctx, m.Address, logbook.Query{Contains: id, WholeWord: true, Limit: linesPerMachine})
+		lines, err := client.Search(ctx, m.Name, m.Address, logbook.Query{Contains: id, WholeWord: true, Limit: linesPerMachine})
 		for _, line := range lines {
 			s.Logs = append(s.Logs, machineLine{m.Name, line})
 		}
@@ -117,7 +117,7 @@ func crashesNear(ctx context.Context, client logbook.Client, machines []admin.Ma
 		return silentAt[m.Name].IsZero() || s.Unanswered[m.Name] != ""
 	})
 	found, _ := askMachines(ctx, machines, func(ctx context.Context, m admin.Machine) ([]logbook.Line, error) {
-		return client.Search(ctx, m.Address, logbook.Query{Contains: crashMessage, Limit: 1000})
+		return client.Search(ctx, m.Name, m.Address, logbook.Query{Contains: crashMessage, Limit: 1000})
 	}) // the story stands without them
 	for i, m := range machines {
 		for _, line := range found[i] {

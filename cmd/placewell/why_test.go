@@ -20,7 +20,6 @@ import (
 // Each machine is a real logbook behind TLS. Of every twenty, one refuses connections and one never answers.
 func TestWhyAsksSixHundredMachines(t *testing.T) {
 	authority := must.Get(pki.NewAuthority())
-	nodes := must.Get(authority.Issue(pki.Node, "node"))
 	var machines []admin.Machine
 	books, listeners := map[string]*logbook.Book{}, map[string]net.Listener{}
 	for i := range 600 {
@@ -34,7 +33,7 @@ func TestWhyAsksSixHundredMachines(t *testing.T) {
 		listeners[name] = must.Get(net.Listen("tcp", "127.0.0.1:0"))
 		defer listeners[name].Close()
 		if i%20 != 10 {
-			server := &rpc.Server{Credential: nodes}
+			server := &rpc.Server{Credential: must.Get(authority.Issue(pki.Node, name))}
 			books[name].Serve(server)
 			go func(l net.Listener) { _ = server.Serve(l) }(listeners[name])
 			defer server.Close()

@@ -34,9 +34,14 @@ type Operator struct {
 	Members []string
 }
 
-// on runs f on a connection to address.
+// on runs f on a connection to the member that is named address.
 func (o Operator) on(ctx context.Context, address string, f func(*rpc.Conn) error) error {
-	conn, err := o.Dialer.Dial(ctx, address, rpc.Target{Role: o.Role, Service: operatorService})
+	return o.at(ctx, address, true, f)
+}
+
+// at runs f on a connection to address. Unless byName is set, any member may answer there.
+func (o Operator) at(ctx context.Context, address string, byName bool, f func(*rpc.Conn) error) error {
+	conn, err := o.Dialer.Dial(ctx, address, rpc.Target{Role: o.Role, Service: operatorService, ByName: byName})
 	if err != nil {
 		return err
 	}
@@ -52,7 +57,9 @@ func (o Operator) describe(ctx context.Context, address string) (d description) 
 	o.Dialer.LookUp(ctx, address)
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
-	if err := o.on(ctx, address, func(conn *rpc.Conn) (err error) {
+	// A shard's servers come from its map, which has their names. An operator may know a manager by an alias.
+	byName := o.Role == pki.Store && slices.Contains(o.Members, address)
+	if err := o.at(ctx, address, byName, func(conn *rpc.Conn) (err error) {
 		d, err = opDescribe.Call(ctx, conn, struct{}{})
 		return err
 	}); err != nil {
@@ -301,7 +308,7 @@ func (o Operator) Salvage(ctx context.Context, address string, w io.Writer) erro
 }
 
 func (o Operator) copyFrom(ctx context.Context, address string, current bool, w io.Writer) error {
-	return o.on(ctx, address, func(conn *rpc.Conn) error {
+	return o.at(ctx, address, current, func(conn *rpc.Conn) error {
 		stream, err := opBackup.Open(ctx, conn, current)
 		if err != nil {
 			return err

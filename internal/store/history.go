@@ -34,6 +34,8 @@ type history struct {
 	// write that is acknowledged after a roll call is later than the answer to that.
 	committing sync.Mutex
 	last       atomic.Pointer[kv.Mark]
+	// shard is the kv.ShardID of the last rows that a batch found set up.
+	shard atomic.Uint64
 	// dir holds clockFile, unless it is empty.
 	dir string
 	// unsaved is set while clockFile is out of date. The server acknowledges nothing meanwhile.
@@ -144,8 +146,11 @@ func (s *server) begin(ctx context.Context) (engine.Txn, error) {
 	return s.engine.Begin(ctx)
 }
 
-// lastCommit answers kv.OpLastCommit.
-func (h *history) lastCommit(context.Context, struct{}) (kv.Mark, error) {
+// lastCommit answers kv.OpLastCommit. Another shard's rows would lack the commit, and that shard would stop.
+func (h *history) lastCommit(ctx context.Context, _ struct{}) (kv.Mark, error) {
+	if err := checkID(ctx, kv.ShardID(h.shard.Load())); err != nil {
+		return kv.Mark{}, err
+	}
 	h.committing.Lock()
 	defer h.committing.Unlock()
 	return h.latest(), nil
@@ -159,6 +164,9 @@ func (h *history) away() bool {
 
 // check has a batch check the shard's history, unless that needs a roll call first.
 func (h *history) check(b *shard.Batch) bool {
+	if id := b.Settings().ID(); id != kv.Unnamed {
+		h.shard.Store(uint64(id))
+	}
 	roll := h.roll
 	h.roll = nil
 	if b.Roll(h.away()) != nil && (roll == nil || h.rollClock != b.Mark().Clock) {
@@ -178,5 +186,5 @@ func (s *server) callRoll(ctx context.Context, b *shard.Batch) {
 	servers := b.Roll(true)
 	ctx, cancel := context.WithTimeout(ctx, stallAfter)
 	defer cancel()
-	s.history.roll, s.history.rollClock = s.peers.CallRoll(ctx, servers), b.Mark().Clock
+	s.history.roll, s.history.rollClock = s.peers.CallRoll(ctx, b.Settings().ID(), servers), b.Mark().Clock
 }

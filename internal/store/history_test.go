@@ -19,7 +19,7 @@ import (
 // awaitCommits returns once each server of a shard has a commit to show.
 func (c *cluster) awaitCommits(shard int) {
 	must.Eventually(c.t, "every server has committed", func() bool {
-		roll := c.manager.CallRoll(c.t.Context(), c.shards.Shards[shard])
+		roll := c.manager.CallRoll(c.t.Context(), c.shards.ID(shard), c.shards.Shards[shard])
 		return !slices.ContainsFunc(roll, func(m kv.Mark) bool { return m.Clock == 0 })
 	})
 }

@@ -22,15 +22,19 @@ import (
 // A client of v0.6.0 names no shard. It reads and writes slots, which a shard that does not own them turns
 // away, and epoch is that of its map. It is refused by the shards of a store that its own has replaced.
 func checkShard(ctx context.Context, v *shard.View, epoch uint64) error {
-	named, has := kv.ShardID(rpc.GroupOf(ctx)), v.Settings()
-	switch client := (kv.Map{Epoch: epoch}); {
+	has, client := v.Settings(), kv.Map{Epoch: epoch}
+	if err := checkID(ctx, has.ID()); err != nil || has.Map == nil || client.Store() <= has.Map.Store() {
+		return err
+	}
+	return outcome.Refused("this server holds %v, and the call is for store %d", has.ID(), client.Store())
+}
+
+func checkID(ctx context.Context, held kv.ShardID) error {
+	switch named := kv.ShardID(rpc.GroupOf(ctx)); {
 	case named == kv.ServerOnly:
 		return outcome.Refused("the call names no shard")
-	case has.Map == nil:
-	case named != kv.Unnamed && named != has.ID():
-		return outcome.Refused("this server holds %v, and the call is for %v", has.ID(), named)
-	case client.Store() > has.Map.Store():
-		return outcome.Refused("this server holds %v, and the call is for store %d", has.ID(), client.Store())
+	case named != kv.Unnamed && held != kv.Unnamed && named != held:
+		return outcome.Refused("this server holds %v, and the call is for %v", held, named)
 	}
 	return nil
 }

@@ -1,13 +1,16 @@
 package store_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/replica"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
@@ -90,7 +93,7 @@ func TestAServerDoesNoWorkThatNamesAnotherShard(t *testing.T) {
 	servers := c.addShard(3, "")
 	aboutTheServer := []uint16{
 		uint16(kv.OpAwait), uint16(kv.OpDescribe), uint16(kv.OpFound), uint16(kv.OpSubscribe), uint16(kv.OpInspect),
-		uint16(kv.OpUsage), uint16(kv.OpHandOver), uint16(kv.OpLastCommit), uint16(kv.OpCheckLoss),
+		uint16(kv.OpUsage), uint16(kv.OpHandOver), uint16(kv.OpCheckLoss),
 	}
 	write := kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{Key: kv.Key{Space: "s"}, Always: true, Value: []byte("stray")}}
 	listing := kv.Listing{From: write.Key}
@@ -132,6 +135,9 @@ func TestAServerDoesNoWorkThatNamesAnotherShard(t *testing.T) {
 				}
 				must.Eventually(t, fmt.Sprintf("operation %d for %v is refused as such", op|via, named), func() bool {
 					err := call(named, op, via)
+					if err == nil && op == uint16(kv.OpLastCommit) {
+						return false // A leader that has just been elected has yet to see the rows.
+					}
 					if err == nil {
 						t.Fatalf("operation %d for %v was done", op|via, named)
 					}
@@ -187,4 +193,28 @@ func TestAShardIsFoundPastAnAddressThatAnotherHasTaken(t *testing.T) {
 	if err := c.manager.SetUpNewest(t.Context(), setMap(c.manager, stale)); err == nil || must.Have(c.manager.Describe(t.Context(), empty[0]))(t).Used {
 		t.Errorf("servers that were started for another shard were founded: %v", err)
 	}
+}
+
+func TestARollCallHearsNoServerOfAnotherShard(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	database := startPostgres(t)
+	servers := []string{c.addShard(1, database.URL(database.Address))[0].config.Address}
+	must.Eventually(t, "its own shard hears it", func() bool { return c.manager.CallRoll(t.Context(), c.shards.ID(0), servers)[0].Clock != 0 })
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond) // A refusal is taken for silence, and so is waited out.
+	defer cancel()
+	if heard := c.manager.CallRoll(ctx, c.shards.ID(1), servers)[0]; heard != (kv.Mark{}) {
+		t.Errorf("another shard heard %+v, which its rows would lack", heard)
+	}
+}
+
+func TestAnOperatorTakesNoServerForAnother(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.detours = map[string]string{"s2:7410": c.addShard(1, "")[0].config.Address}
+	operator := replica.Operator{Dialer: c.dialer(pki.Admin, clientHost), Role: pki.Store, Members: []string{"s2:7410"}}
+	must.Eventually(t, "the server says that it is another", func() bool {
+		status := operator.Statuses(t.Context())[0]
+		return status.Unreachable && strings.Contains(status.Waiting, "not s2:7410")
+	})
 }

@@ -43,7 +43,9 @@ func (s *server) putBehindGate(database *localpg.Server) *gate {
 // useKeysToLose lets the first shard's time pass, and then returns answers that are stored in the second.
 func (c *cluster) useKeysToLose(later time.Duration) *keysInUse {
 	fill(c.t, c.store(), "lost", 10)
-	writer := func() time.Duration { return c.manager.CallRoll(c.t.Context(), c.shards.Shards[0][:1])[0].Time }
+	writer := func() time.Duration {
+		return c.manager.CallRoll(c.t.Context(), c.shards.ID(0), c.shards.Shards[0][:1])[0].Time
+	}
 	must.Eventually(c.t, "the server has committed", func() bool { return writer() != 0 })
 	from := writer()
 	must.Eventually(c.t, "the shard's time has passed", func() bool { return writer() > from+later })
@@ -125,7 +127,7 @@ func TestARestoreNeedsNoRestartOfTheServersOfAnEmptiedDatabase(t *testing.T) {
 	c.useKeysToLose(time.Second)
 	must.Pass(t, database.Exec(lockShard+"TRUNCATE placewell_rows"))
 	must.Eventually(t, "every server has seen the shard empty", func() bool {
-		return !slices.ContainsFunc(c.manager.CallRoll(t.Context(), c.shards.Shards[0]), func(m kv.Mark) bool { return m.Clock != 0 })
+		return !slices.ContainsFunc(c.manager.CallRoll(t.Context(), c.shards.ID(0), c.shards.Shards[0]), func(m kv.Mark) bool { return m.Clock != 0 })
 	})
 	must.Pass(t, admin.Restore(t.Context(), bytes.NewReader(backup.Bytes()), c.beginGeneration))
 	c.awaitCommits(0)

@@ -6,6 +6,7 @@ package logbook
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"sort"
 	"strings"
@@ -167,18 +168,28 @@ func NewClient(dialer *rpc.Dialer) Client {
 	return Client{rpc.NewPool(dialer, rpc.Target{Role: pki.Node, Service: service})}
 }
 
-// Search searches the book of the node at address.
-func (c Client) Search(ctx context.Context, address string, q Query) ([]Line, error) {
+// connect returns a connection to a machine. The address of one that is down may have gone to another.
+func (c Client) connect(ctx context.Context, machine, address string) (*rpc.Conn, error) {
 	conn, err := c.pool.Get(ctx, address)
+	if err == nil && conn.Server().Name != machine {
+		conn.Close()
+		return nil, fmt.Errorf("the node at %s is %s", address, conn.Server().Name)
+	}
+	return conn, err
+}
+
+// Search searches the book of a machine.
+func (c Client) Search(ctx context.Context, machine, address string, q Query) ([]Line, error) {
+	conn, err := c.connect(ctx, machine, address)
 	if err != nil {
 		return nil, err
 	}
 	return search.Call(ctx, conn, q)
 }
 
-// Failures searches the records of failed requests at the node at address.
-func (c Client) Failures(ctx context.Context, address string, q failure.Query) ([]failure.Record, error) {
-	conn, err := c.pool.Get(ctx, address)
+// Failures searches the records of failed requests at a machine.
+func (c Client) Failures(ctx context.Context, machine, address string, q failure.Query) ([]failure.Record, error) {
+	conn, err := c.connect(ctx, machine, address)
 	if err != nil {
 		return nil, err
 	}

@@ -2,14 +2,16 @@ package kv
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // OpLastCommit returns the Mark of the last batch that the server itself has committed, once any
-// commit that is under way has ended. It needs no database.
+// commit that is under way has ended. It needs no database. A server that last saw another shard's rows refuses it.
 var OpLastCommit = rpc.Op[struct{}, Mark](46)
 
 // A Mark is a point in a shard's history: a generation, one start of its database, and the shard's time in a batch.
@@ -20,14 +22,14 @@ type Mark struct {
 	Time  time.Duration
 }
 
-// CallRoll returns the last commit of each server, or the zero Mark for one that has not answered when ctx ends.
-func (c *Client) CallRoll(ctx context.Context, servers []string) []Mark {
+// CallRoll returns the last commit of each server of a shard, or the zero Mark for one that has not answered when ctx ends.
+func (c *Client) CallRoll(ctx context.Context, shard ShardID, servers []string) []Mark {
 	marks := make([]Mark, len(servers))
 	var asking sync.WaitGroup
 	for i, address := range servers {
 		asking.Go(func() {
 			for a := (attempts{ctx: ctx, closed: c.ctx}); ; {
-				mark, err := callServer(ctx, c, address, OpLastCommit)
+				mark, err := c.lastCommit(ctx, shard, address)
 				if err == nil {
 					marks[i] = mark
 				}
@@ -39,4 +41,16 @@ func (c *Client) CallRoll(ctx context.Context, servers []string) []Mark {
 	}
 	asking.Wait()
 	return marks
+}
+
+func (c *Client) lastCommit(ctx context.Context, shard ShardID, address string) (Mark, error) {
+	conn, err := c.pool.GetFor(ctx, address, uint64(shard))
+	if err != nil {
+		return Mark{}, err
+	}
+	mark, err := OpLastCommit.Call(ctx, conn, struct{}{})
+	if errors.Is(err, outcome.ErrRefused) && ctx.Err() == nil {
+		conn.Close() // The next one looks the name up again.
+	}
+	return mark, err
 }

@@ -36,6 +36,14 @@ type hello struct {
 // Release returns the release of Placewell that the server runs.
 func (c *Conn) Release() release.Number { return c.out.socket.release }
 
+// Server returns what the server's certificate proves. It is zero for a local one.
+func (c *Conn) Server() pki.Identity {
+	if secure := c.out.socket.secure; secure != nil {
+		return pki.PeerIdentity(secure.ConnectionState())
+	}
+	return pki.Identity{}
+}
+
 // Target says what must be at the other end of a connection.
 type Target struct {
 	// Role is checked on TCP, where a certificate proves it.
