@@ -8,6 +8,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/transport/pki"
 )
 
 func TestOnlyAServerOfTheSameDatabaseSucceedsAnother(t *testing.T) {
@@ -50,7 +51,7 @@ func TestClientsPassOverAServerWhoseDatabaseIsBlank(t *testing.T) {
 	}
 	servers[1].start()
 	wantContents(t, client, "kept", want)
-	if health := admin.ShardHealth(t.Context(), nil, c.manager, c.shards); health[0][0].State == admin.Reachable {
+	if health := admin.ShardHealth(t.Context(), c.dialer(pki.Admin, clientHost), c.manager, c.shards); health[0][0].State == admin.Reachable {
 		t.Errorf("its health is %v", health[0][0])
 	}
 }

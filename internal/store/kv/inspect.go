@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,14 +96,18 @@ func (c *Client) inspect(ctx context.Context, want ShardID, servers []string) In
 		}
 		asked = append(asked, address)
 		go func() {
-			reply, err := callServer(ctx, c, address, OpInspect)
-			if err != nil {
-				reply = Inspection{Problem: err.Error()}
-			} else if !reply.Answered() && reply.Leader != "" {
-				go c.inspectThrough(ctx, address, forwarded)
+			var reply Inspection
+			conn, err := c.pool.GetFor(ctx, address, uint64(cmp.Or(want, ServerOnly)))
+			if err == nil {
+				reply, err = OpInspect.Call(ctx, conn, struct{}{})
 			}
-			if want != Unnamed && reply.holder().check(want, servers) != nil {
-				c.pool.Drop(address) // The next connection looks the name up again.
+			switch {
+			case err != nil:
+				reply = Inspection{Problem: fmt.Sprintf("store server %s: %v", address, err)}
+			case want != Unnamed && reply.holder().check(want, servers) != nil:
+				conn.Close() // The next one looks the name up again.
+			case !reply.Answered() && reply.Leader != "":
+				go inspectThrough(ctx, conn, forwarded)
 			}
 			replies <- reply
 		}()
@@ -139,11 +144,11 @@ func (c *Client) inspect(ctx context.Context, want ShardID, servers []string) In
 }
 
 // inspectThrough gives the leader's account as a follower gets it, unless ctx ends soon.
-func (c *Client) inspectThrough(ctx context.Context, follower string, account chan<- Inspection) {
+func inspectThrough(ctx context.Context, follower *rpc.Conn, account chan<- Inspection) {
 	if !sleep.For(ctx, forwardAfter) {
 		return
 	}
-	if reply, err := callServer(ctx, c, follower, Forwarded(OpInspect)); err == nil && reply.Answered() {
+	if reply, err := Forwarded(OpInspect).Call(ctx, follower, struct{}{}); err == nil && reply.Answered() {
 		select {
 		case account <- reply:
 		case <-ctx.Done():

@@ -94,19 +94,6 @@ func (p *Pool) keep(to destination, l *link) {
 	}
 }
 
-// Drop closes the connection that Get would return, if it is open.
-func (p *Pool) Drop(address string) {
-	var conn *Conn
-	p.mu.Lock()
-	if l := p.latest[destination{address, p.target.Group}]; l != nil {
-		conn = l.conn
-	}
-	p.mu.Unlock()
-	if conn != nil {
-		conn.Close()
-	}
-}
-
 // Close closes every connection.
 func (p *Pool) Close() error {
 	p.mu.Lock()
