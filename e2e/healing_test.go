@@ -139,6 +139,7 @@ func TestSparesReplaceEveryFirstMemberAndTheOldDisksReturn(t *testing.T) {
 		must.Pass(t, m.Start())
 	}
 	c.awaitState(admin.ServerSpare, first...)
+	contains(t, c.ok("bootstrap"), "the cluster exists already")
 	c.ok("shard", "form", "2")
 	expect(t, gateway+"/count/kept", "1")
 }

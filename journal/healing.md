@@ -24,7 +24,12 @@ Only the chosen ones were built. The others were rejected on paper.
 
 - **Former members could elect a leader.** If all three first managers return together from snapshots of one age, they are a whole group. So a server with a state asks
   the managers before it accepts any connection, and waits while it is told that it was replaced. It starts if none answers within a second, since a cluster must
-  be able to start from cold. Former members that return together and reach no present manager remain the undetected case of a majority with old disks.
+  be able to start from cold.
+  That was not enough. On real processes, snapshots from before the spares existed knew no present manager, and led for 2 s until two polls had found them. Now
+  the leader's poll of a silent former member already carries the order to erase. Former members that are cut off from the leader remain the undetected
+  case of a majority with old disks.
+- **A disk from before a `recover` may hold the only copy of some commits.** Comparing log lengths protects it only until the group catches up, so a recovery
+  changes the group's identity for this purpose.
 - **A zone returns machine by machine.** The first one ended the zone's longer delay, and every other member was then overdue. Now it resets their silence.
 - **A crash loop never stays silent for the delay,** so silences add up until the member is next healthy.
 - **A spare that has just been seated looks like a replaced server** if its answer is later than its leader's. So erasing takes two views in a row, and

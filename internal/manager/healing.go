@@ -72,7 +72,7 @@ func (h *healer) step() {
 	view := h.look(h.directory.poll(h.ctx, h.known, func(address string) presence.Order {
 		order := plain
 		if from, erase := last.erase[address]; erase {
-			order.Erase = &presence.Erase{Group: from.ID, Before: from.Applied}
+			order.Erase = &presence.Erase{Lineage: from.ID, Before: from.Applied}
 		}
 		return order
 	}))
@@ -175,7 +175,7 @@ func (h *healer) answerHello(address string, s heal.Server) presence.Order {
 	if from, erase := view.Replaced(address, s); from != nil && s.Applied > 0 {
 		order.Replaced = true
 		if erase {
-			order.Erase = &presence.Erase{Group: from.ID, Before: from.Applied}
+			order.Erase = &presence.Erase{Lineage: from.ID, Before: from.Applied}
 		}
 	}
 	return order

@@ -130,7 +130,8 @@ func describeServer(address string, known knownServer, report *presence.Report) 
 	}
 	s.Up, s.Zone, s.Reserved = true, report.Zone, report.Listed || report.Replica == nil
 	if report.Replica != nil {
-		s.Holds, s.Applied, s.Failing = report.Replica.Group, report.Replica.Applied, report.Replica.DiskFailing
+		s.Holds, s.Applied, s.Failing = presence.Lineage(*report.Replica), report.Replica.Applied, report.Replica.DiskFailing
+		s.Led = report.Replica.Leader != ""
 	}
 	return s
 }
@@ -144,7 +145,7 @@ func describeGroup(name string, listed []string, leader replica.Status) heal.Gro
 		}
 		return g
 	}
-	g.Leader, g.ID, g.Applied = leader.Address, leader.Group, leader.Applied
+	g.Leader, g.ID, g.Applied = leader.Address, presence.Lineage(leader), leader.Applied
 	for _, m := range leader.Members {
 		g.Members = append(g.Members, heal.Member{Address: m.Address, Heard: m.Heard, Healthy: m.Heard && m.Trusted && m.Waiting == ""})
 	}

@@ -123,7 +123,8 @@ func (m Member) keep(ctx context.Context, role pki.Role, sponsor *pki.Credential
 		if !unanswered || errors.Is(err, pki.ErrRevoked) || ctx.Err() != nil {
 			return nil, fmt.Errorf("joining the cluster: %w", err)
 		}
-		slog.Warn("waiting for a manager to sign this member's certificate", "cause", err)
+		slog.Warn("waiting for a manager to sign this member's certificate; if the managers have been replaced, correct the list in its credential file",
+			"cause", err)
 		time.Sleep(backoff.Next())
 	}
 	go keepFresh(ctx, credential, renew)

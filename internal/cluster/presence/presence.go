@@ -58,8 +58,17 @@ type Order struct {
 }
 
 // Erase tells a replaced server to become a spare. The order may be late, so the server
-// obeys only if it still holds no other group's state, and less of Group's log than Before.
-type Erase struct{ Group, Before uint64 }
+// obeys only if it still holds no other lineage's state, and less of the log than Before.
+type Erase struct{ Lineage, Before uint64 }
+
+// Lineage identifies a replica's group, or is 0 if it has none. A recovery changes it, since
+// a disk from before one may hold commits that the group has lost, and must not be erased.
+func Lineage(s replica.Status) uint64 {
+	if s.Group == 0 {
+		return 0
+	}
+	return s.Group + replica.RecoveryEpoch(s.Term)
+}
 
 // ErrReplaced ends a server whose state is to be erased.
 var ErrReplaced = errors.New("this server has been replaced, and its group is whole without it")
@@ -137,7 +146,7 @@ func (a *Agent) obey(order Order) {
 		return
 	}
 	if erase := order.Erase; erase != nil && a.status != nil {
-		if s := a.status(); (s.Group == erase.Group || s.Group == 0) && s.Applied < erase.Before {
+		if s := a.status(); (Lineage(s) == erase.Lineage || s.Group == 0 && a.Listed) && s.Applied < erase.Before {
 			a.Stop(ErrReplaced)
 		}
 	}

@@ -22,14 +22,15 @@ func TestALateOrderErasesNoLaterState(t *testing.T) {
 		holds  replica.Status
 		erased bool
 	}{
-		"the state that was replaced": {replica.Status{Group: 7, Applied: 99}, true},
-		"no state":                    {replica.Status{}, true},
-		"a seat in the same group":    {replica.Status{Group: 7, Applied: 100}, false},
-		"a seat in another group":     {replica.Status{Group: 9, Applied: 1}, false},
+		"the state that was replaced":   {replica.Status{Group: 7, Applied: 99}, true},
+		"no state, as a spare":          {replica.Status{}, false},
+		"a seat in the same group":      {replica.Status{Group: 7, Applied: 100}, false},
+		"a state from another recovery": {replica.Status{Group: 7, Term: 1 << 62, Applied: 1}, false},
+		"a seat in another group":       {replica.Status{Group: 9, Applied: 1}, false},
 	} {
 		erased := false
 		a := Agent{Member: enrol.Member{Dir: t.TempDir()}, Stop: func(error) { erased = true }, status: func() replica.Status { return c.holds }}
-		a.obey(Order{Leader: "m:1", Managers: []string{"m:1", "m:2"}, Erase: &Erase{Group: 7, Before: 100}})
+		a.obey(Order{Leader: "m:1", Managers: []string{"m:1", "m:2"}, Erase: &Erase{Lineage: 7, Before: 100}})
 		if erased != c.erased {
 			t.Errorf("with %s, erased is %v", name, erased)
 		}
@@ -47,7 +48,7 @@ func TestAReplacedServerDoesNotStartBeforeItIsErased(t *testing.T) {
 	OpHello.Handle(mux, func(context.Context, Report) (Order, error) {
 		order := Order{Leader: "leader", Replaced: true}
 		if hellos.Add(1) > 1 {
-			order.Erase = &Erase{Group: 7, Before: 100}
+			order.Erase = &Erase{Lineage: 7, Before: 100}
 		}
 		return order, nil
 	})

@@ -47,7 +47,8 @@ type Move struct {
 // Plan is what to do now.
 type Plan struct {
 	Moves []Move
-	// Erase lists the servers that are to become spares, with the group that has replaced each.
+	// Erase lists the servers that are to become spares, with the group that has replaced each. It includes
+	// silent ones, so that the first poll to reach one erases it. Each server checks its own state first.
 	Erase map[string]Group
 	// Down lists the members that are silent.
 	Down []Down
@@ -246,7 +247,7 @@ func (h *Healer) spread(v View, g Group) Move {
 func (h *Healer) erasures(v View) map[string]Group {
 	erase, replaced := map[string]Group{}, map[string]bool{}
 	for address, s := range v.Servers {
-		if from, safe := v.Replaced(address, s); safe && s.Up {
+		if from, safe := v.Replaced(address, s); safe {
 			replaced[address] = true
 			if h.replaced[address] {
 				erase[address] = *from
@@ -264,10 +265,10 @@ func (h *Healer) down(v View) (down []Down) {
 			switch {
 			case d.For == 0:
 				continue
-			case !g.serves():
-				d.Obstacle = NoMajority
 			case v.Paused:
 				d.Obstacle = Paused
+			case !g.serves():
+				d.Obstacle = NoMajority
 			case len(v.Spares(g.Managers)) == 0:
 				d.Obstacle = NoSpare
 			}

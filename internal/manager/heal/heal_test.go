@@ -84,7 +84,7 @@ func TestADeadMemberIsReplacedInItsZoneAfterTheDelay(t *testing.T) {
 		w.wantMoves(1)
 		w.wantMended()
 		dead.downUntil = 0
-		w.run(3)
+		w.run(1)
 		w.wantMended()
 	}
 }
@@ -196,11 +196,13 @@ func TestOnlyAStateThatItsGroupHasOutgrownIsErased(t *testing.T) {
 		server Server
 		erased bool
 	}{
-		"an old disk":                        {Server{Holds: 2, Applied: 1}, true},
-		"an empty one with its former list":  {Server{Former: 2, Reserved: true}, true},
-		"one that waits for `shard add`":     {Server{Reserved: true}, false},
-		"a disk of another store":            {Server{Holds: 9, Applied: 1, Former: 2}, false},
-		"a disk that a recovery left behind": {Server{Holds: 2, Applied: 1000}, false},
+		"an old disk":                                {Server{Holds: 2, Applied: 1}, true},
+		"an empty one with its former list":          {Server{Former: 2, Reserved: true}, true},
+		"one that waits for `shard add`":             {Server{Reserved: true}, false},
+		"a former member that others lead":           {Server{Holds: 2, Applied: 1, Former: 2, Led: true}, true},
+		"a member that restored managers never knew": {Server{Holds: 2, Applied: 1, Led: true}, false},
+		"a disk of another store":                    {Server{Holds: 9, Applied: 1, Former: 2}, false},
+		"a disk that is ahead of the view":           {Server{Holds: 2, Applied: 1000}, false},
 	} {
 		w := newWorld(t, 0, 1, 0)
 		w.run(5)

@@ -27,6 +27,8 @@ type Server struct {
 	Up bool
 	// Failing means that it answers, and says that its disk does not work. It is treated as silent, and is never a spare.
 	Failing bool
+	// Led means that its replica follows a leader, or leads.
+	Led bool
 	// Reserved means that an operator has told it its group or its database, so it is no spare.
 	Reserved bool
 	// Holds is the ID of the group whose state it has or is being sent, and Applied how much of that log it has.
@@ -97,15 +99,16 @@ func (v View) Spares(managers bool) (spares []string) {
 }
 
 // Replaced returns the group that has given a server's seat to another, and whether the server's state can be erased.
-// It can once the group is whole without it, unless its disk is failing. A state that is further on than the group's is never
-// called replaced: either the view is out of date, or the group was recovered from a worse disk.
+// It can once the group is whole without it, unless its disk is failing. A state that is further on than the group's
+// is not called replaced, since the view may be out of date. A silent server is judged by its last seat.
 func (v View) Replaced(address string, s Server) (from *Group, erase bool) {
 	id := s.Holds
-	if id == 0 && s.Reserved {
+	if id == 0 && (s.Reserved || !s.Up) {
 		id = s.Former
 	}
 	at := slices.IndexFunc(v.Groups, func(g Group) bool { return g.Leader != "" && g.ID == id && s.Applied < g.Applied })
-	if at < 0 || v.Paused || v.GroupOf(address) != "" {
+	// A server that has a leader, and was never seen in the group, may be a later member than the view's.
+	if at < 0 || s.Led && s.Former != id || v.Paused || v.GroupOf(address) != "" {
 		return nil, false
 	}
 	return &v.Groups[at], v.Groups[at].whole() && !s.Failing

@@ -129,7 +129,7 @@ func (w *world) leader(g *group) *machine {
 func (w *world) view() View {
 	v := View{Servers: map[string]Server{}, Paused: w.paused}
 	for address, m := range w.machines {
-		v.Servers[address] = Server{Manager: m.Manager, Zone: m.Zone, Host: m.Host}
+		v.Servers[address] = Server{Manager: m.Manager, Zone: m.Zone, Host: m.Host, Former: m.Former}
 		if w.on(m) && w.now >= m.hiddenUntil {
 			s := m.Server
 			s.Up = true
@@ -188,6 +188,7 @@ func (w *world) replicate(g *group) {
 		g.applied++
 	}
 	for _, m := range g.members {
+		m.Former = g.id
 		switch {
 		case !w.on(m) || m.Failing:
 			m.silent++
@@ -241,8 +242,10 @@ func (w *world) erase(m *machine, from *group) {
 	if seated || w.paused || w.count(from, w.healthy) < len(from.members) {
 		w.Fatalf("at %d: %+v is erased, and %s may need it", w.now, m, from.name)
 	}
-	m.Holds, m.Applied = 0, 0
-	w.stop(m, 1)
+	if w.on(m) && w.now >= m.hiddenUntil {
+		m.Holds, m.Applied, m.Former = 0, 0, 0
+		w.stop(m, 1)
+	}
 }
 
 func (w *world) wantMoves(n int) {
