@@ -13,6 +13,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/spf13/cobra"
 
+	"github.com/placewell/placewell/internal/base/cores"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/gateway/ledger"
@@ -35,12 +36,13 @@ The program's processes listen on the 32 ports after --listen, and other machine
 dial them at the 32 ports after --advertise. On SIGTERM the node fails its health
 check, has its modules moved elsewhere and finishes its requests before it exits.
 A second signal ends it at once.`,
+		PreRunE: reapIfInit,
 	}
 	machine := control.Machine{Platform: hostPlatform}
 	flags := cmd.Flags()
 	flags.StringVar(&machine.Name, "name", "", "the machine's name, unique in the cluster (default: the host's)")
 	flags.StringSliceVar(&machine.Labels, "label", nil, "a `label` that modules may require")
-	flags.Float64Var(&machine.Cores, "cores", float64(runtime.GOMAXPROCS(0)), "the cores that each of its processes may use")
+	flags.Float64Var(&machine.Cores, "cores", cores.Available(), "the cores that each of its processes may use")
 	memory := flags.Float64("module-memory-mib", 0,
 		"the live heap that one version's modules may hold (default: what lets two versions fit)")
 	// This gives other programs the memory that the node holds for the next version. It is off

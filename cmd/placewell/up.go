@@ -26,7 +26,8 @@ func upCommand() *cobra.Command {
 PROGRAM is a binary or the directory of a main package. Other commands that are
 given in this directory meanwhile go to this cluster, or are refused if
 $PLACEWELL_CREDENTIAL names another. Its data ends with it.`,
-		Args: cobra.MaximumNArgs(1),
+		Args:    cobra.MaximumNArgs(1),
+		PreRunE: reapIfInit,
 	}
 	var options local.Options
 	flags := cmd.Flags()

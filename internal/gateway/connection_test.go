@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/gateway/ledger"
@@ -171,4 +172,18 @@ func TestRequestsLeaveDescriptorsFree(t *testing.T) {
 	if all := newRig(t, echo).config.MaxRequests * 5 / 4; all > 875 {
 		t.Errorf("with 1,000 descriptors, all routes together may have %d requests", all)
 	}
+}
+
+func TestOpenStreamsDoNotBlockTheirConnection(t *testing.T) {
+	r := newRig(t, func(w http.ResponseWriter, r *http.Request) {
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	})
+	address, client := r.listen(2)
+	client.Transport.(*http.Transport).HTTP2 = &http.HTTP2Config{StrictMaxConcurrentRequests: true}
+	client.Timeout = 30 * time.Second
+	for range 300 { // net/http's own limit is 250.
+		send(t, client, posting("http://"+address+"/only", nil))
+	}
+	r.expectRuns(300)
 }

@@ -140,9 +140,11 @@ func (g *Gateway) Server() *http.Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	return &http.Server{
-		Handler:           g,
-		ConnContext:       withConn,
-		Protocols:         &protocols,
+		Handler:     g,
+		ConnContext: withConn,
+		Protocols:   &protocols,
+		// A client may send all its calls over one connection, so only the quotas limit its streams: those that run, and as many that wait.
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 2 * (g.config.MaxRequests + g.config.MaxRequests/4 + 1)},
 		MaxHeaderBytes:    maxHeader,
 		ReadHeaderTimeout: clientTimeout,
 		IdleTimeout:       15 * time.Minute, // longer than a load balancer's, so that it closes first

@@ -74,7 +74,7 @@ func observeFleet(nodes []fleet.Node, older control.Version, watched *control.Re
 			m.OlderExits, before = m.OlderExits+p.Exits, append(before, p.Notices...)
 		}
 		for _, p := range n.Find(watched.Version).Processes {
-			m.Exits, m.Kills = m.Exits+p.Exits, m.Kills+p.Crashes-p.Exits
+			m.Exits, m.Kills = m.Exits+p.Exits, m.Kills+p.Crashes-p.Exits-p.FailedStarts
 			m.Problem, now = cmp.Or(p.Problem, m.Problem), append(now, p.Notices...)
 			for _, running := range p.Running {
 				if m.Up {

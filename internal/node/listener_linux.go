@@ -26,11 +26,13 @@ func setPortState(listener net.Listener, state portState) error {
 	}
 	return withDescriptor(listener, func(fd int) error {
 		if state == refusing {
-			return unix.Shutdown(fd, unix.SHUT_RD)
+			// Another socket could bind the port while this one does not listen, if both allowed its reuse.
+			return errors.Join(unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 0), unix.Shutdown(fd, unix.SHUT_RD))
 		}
+		reusable := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1) // or its own connections would keep it from listening
 		program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
 		attached := unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program)
-		return errors.Join(attached, unix.Listen(fd, math.MaxInt32)) // the kernel lowers that to its own limit, which Go asks for too
+		return errors.Join(reusable, attached, unix.Listen(fd, math.MaxInt32)) // the kernel lowers that to its own limit, which Go asks for too
 	})
 }
 

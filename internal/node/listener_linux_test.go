@@ -79,3 +79,23 @@ func TestAPortRefusesARushAndThenListensAgain(t *testing.T) {
 	must.Eventually(t, "it listens again", func() bool { return dial() == nil })
 	must.Pass(t, <-accepted)
 }
+
+func TestNobodyTakesAPortWhileItRefuses(t *testing.T) {
+	free := must.Have(net.Listen("tcp", "127.0.0.1:0"))(t)
+	address := free.Addr().String()
+	free.Close()
+	port := must.Have(ListenForClients(t.Context(), address))(t)
+	defer port.Close()
+	defer must.Have(net.Dial("tcp", address))(t).Close()
+	defer must.Have(port.Accept())(t).Close()
+
+	must.Pass(t, setPortState(port.Listener, refusing))
+	if other, err := net.Listen("tcp", address); err == nil {
+		other.Close()
+		t.Error("another listener took the port")
+	}
+	must.Pass(t, setPortState(port.Listener, accepting))
+	if ignores(t, port) {
+		t.Error("it does not listen again")
+	}
+}

@@ -113,6 +113,8 @@ type ProcessStatus struct {
 	Exits int `cbor:",omitempty"`
 	// LastExit describes the latest of the Exits. The node fills it in too.
 	LastExit *Exit `cbor:",omitempty"`
+	// FailedStarts counts the crashes in which no process began, as on a noexec mount. The node fills it in too.
+	FailedStarts int `cbor:",omitempty"`
 	// Replacing is set by the node from the order to replace a process until its successor runs.
 	Replacing bool `cbor:",omitempty"`
 

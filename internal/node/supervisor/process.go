@@ -84,7 +84,7 @@ func (s *Supervisor) start(version func() control.Version, binary string, lock *
 	}
 	if err != nil {
 		ours.Close()
-		return nil, fmt.Errorf("cannot start the binary: %w", err)
+		return nil, err
 	}
 	p.statm, _ = os.Open(fmt.Sprintf("/proc/%d/statm", p.cmd.Process.Pid))
 	p.channel = s.openChannel(ours, p, version)

@@ -2,6 +2,8 @@ package supervisor
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -35,9 +37,11 @@ type slot struct {
 	crashes int
 	exits   int // the crashes that no signal caused
 	// lastExit describes the latest of those.
-	lastExit  *control.Exit
-	lastCrash time.Time
-	problem   string
+	lastExit *control.Exit
+	// failedStarts counts the crashes in which no process began.
+	failedStarts int
+	lastCrash    time.Time
+	problem      string
 	// served is set if the process that has just exited was ready.
 	served bool
 	// replacing is set from the order to replace the process until its successor is ready.
@@ -82,6 +86,9 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, binary, hash str
 		slog.Error("a process has crashed", "version", version(), "slot", sl.name, "cause", err)
 		s.change(func() {
 			sl.crashes++
+			if errors.Is(err, errCannotStart) {
+				sl.failedStarts++
+			}
 			sl.lastCrash = time.Now()
 			sl.problem = err.Error()
 			if sl.served {
@@ -101,11 +108,13 @@ func (s *Supervisor) keepRunning(ctx context.Context, sl *slot, binary, hash str
 	}
 }
 
+var errCannotStart = errors.New("cannot start the binary")
+
 // runOnce runs a process until it gives up the slot, and returns why it exited, or nil if it was replaced.
 func (s *Supervisor) runOnce(sl *slot, version func() control.Version, binary string) error {
 	p, err := s.start(version, binary, sl.version.lock)
 	if err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errCannotStart, err)
 	}
 	s.change(func() { sl.process = p })
 	running, exited := context.WithCancel(context.Background())
@@ -175,6 +184,7 @@ func (s *Supervisor) slotStatus(sl *slot) control.ProcessStatus {
 		sl.replacing = sl.replacing && (sl.process.replaced || !sl.ready())
 	}
 	status.Slot, status.Crashes, status.Exits, status.LastExit = sl.name, sl.crashes, sl.exits, sl.lastExit
+	status.FailedStarts = sl.failedStarts
 	status.LastCrash = sl.lastCrash
 	status.Sick, status.Replacing = s.sickness(sl), sl.replacing
 	return status

@@ -197,8 +197,18 @@ func TestACrashIsExplainedAndRestarted(t *testing.T) {
 		return p.Crashes >= 2 && strings.Contains(p.Problem, "panic: unlucky")
 	})
 	f.order(f.version(1, control.Alone, 1))
-	if p := f.await(1, running(1)); p.Problem != "" || p.Crashes < 2 {
+	if p := f.await(1, running(1)); p.Problem != "" || p.Crashes < 2 || p.FailedStarts > 0 {
 		t.Errorf("after recovering: %+v", p)
+	}
+}
+
+func TestAStartThatFailsIsToldFromAKill(t *testing.T) {
+	f := newFixture(t)
+	f.config.Listen = "127.0.0.1:65535" // It has no port after it for a process.
+	f.order(f.version(1, control.Alone, 1))
+	p := f.await(1, func(p control.ProcessStatus) bool { return p.Crashes >= 2 })
+	if p.FailedStarts != p.Crashes || !strings.Contains(p.Problem, "cannot start the binary") {
+		t.Errorf("it reports %+v", p)
 	}
 }
 
