@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
+	"github.com/placewell/placewell/internal/base/release"
 	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/store/kv"
 	"github.com/placewell/placewell/internal/transport/pki"
@@ -59,6 +61,12 @@ func (s clusterStatus) releases() map[string]uint64 {
 func adviseOn(managers []admin.Replica) string {
 	every := func(states ...string) bool {
 		return !slices.ContainsFunc(managers, func(r admin.Replica) bool { return !slices.Contains(states, r.State) })
+	}
+	for _, r := range managers {
+		// They may well have a leader, so a recovery would do harm. The reason may have crossed as text.
+		if strings.Contains(r.Waiting, release.ErrRetired.Error()) {
+			return fmt.Sprintf("none that this command can ask; %s: %s", r.Address, r.Waiting)
+		}
 	}
 	switch {
 	case every("unreachable"):

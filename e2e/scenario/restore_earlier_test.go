@@ -71,7 +71,11 @@ func isClosedTo(r *rig, e *release) {
 	r.awaitService()
 	r.count(1, 5)
 	r.install(e.binaries(r.t), "placewell")
-	r.says(r.restore("store", "store"), "store backup")
+	if e == previous {
+		r.says(r.restore("store", "store"), "store backup")
+	} else { // Its command is refused before it reads the file.
+		r.says(r.restore("store", "store"), "24081e0")
+	}
 }
 
 // The stores' disks and the backups are of an earlier release. The shards of v0.4.0
