@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -207,4 +208,16 @@ func TestAHealedShardIsRestoredWithItsFirstFlags(t *testing.T) {
 	c.wipe(spare, first[1], first[2])
 	c.ok("restore", "store", "store.backup")
 	expect(t, url, "1")
+}
+
+func TestAMemberWhoseDiskFailsIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := startEmpty(t, local.Options{ManagerFlags: []string{"--heal-after", healAfter}})
+	// The replica cannot open the file with which it tries its disk.
+	probeFile := filepath.Join(c.Shards[0][0].Dir, "shard", "probe")
+	must.Eventually(t, "a directory is in the file's place", func() bool { return os.RemoveAll(probeFile) == nil && os.Mkdir(probeFile, 0o700) == nil })
+	c.awaitNotice("member_down", "has a failing disk")
+	c.awaitState(admin.ServerMember, c.spares("store", "a")...)
+	c.awaitSettled()
+	c.awaitState(admin.ServerUnused, c.Shards[0][0])
 }

@@ -43,4 +43,5 @@ and changes of leader, and then requires every group to be whole and spread. It 
 One run of 1,500 seeds found one fault (seed 1204): a member that had recovered while its leader was hidden from the managers kept its earlier silence, and was
 replaced early. A group that is unseen for over 3 s now starts its members' delays again, and the 1,500 pass.
 `e2e/healing_test.go` replaces every first member on real processes, and `e2e/audit/healing_test.go` does so under load with every answer checked.
-All use delays of seconds and small states, so the time of a large copy was not measured.
+They use delays of seconds. In one run with the default delay, the leading manager and a shard's leader were frozen together, and both seats had moved after
+189 s. The states were nearly empty, so the time of a large copy was not measured.

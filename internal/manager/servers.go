@@ -168,7 +168,9 @@ func describeShard(index int, servers []string, reports map[string]*presence.Rep
 			}
 		}
 	}
-	g := describeGroup(fmt.Sprint("shard ", index+1), servers, leader)
+	g := describeGroup(shardName(index), servers, leader)
 	g.Database = database
 	return g
 }
+
+func shardName(index int) string { return fmt.Sprint("shard ", index+1) }

@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,13 +75,17 @@ func advise(d heal.Down) string {
 
 // servers lists the managers and store servers for a status.
 func (h *healer) servers() (servers []admin.Server) {
-	view := h.round.Load().view
+	view, shards := h.round.Load().view, cmp.Or(h.stores.shards.Load(), &kv.Map{}).Shards
 	spares := slices.Concat(view.Spares(true), view.Spares(false))
 	for _, address := range slices.Sorted(maps.Keys(view.Servers)) {
 		known := view.Servers[address]
 		s := admin.Server{Address: address, Role: "store", Zone: known.Zone, Group: view.GroupOf(address), State: admin.ServerUnused}
 		if known.Manager {
 			s.Role = "manager"
+		}
+		// The map may have gained a shard since the last poll.
+		if i := slices.IndexFunc(shards, func(members []string) bool { return slices.Contains(members, address) }); i >= 0 {
+			s.Group = shardName(i)
 		}
 		switch {
 		case !known.Up:
