@@ -35,6 +35,9 @@ These were weighed by argument. Only the chosen ones were built.
 Serving past a silent server gave up something. A machine that goes back to a snapshot together with its server's disk had been caught by the old rule,
 and now had no witness. So the leading manager remembers each shard's mark, which it reads every second anyway.
 
+The first version still wrote to a table that was half loaded: it accepted the lineage of rows that had no map yet, and stored its verdicts on writes.
+That collided with the operator's inserts, and could hide the restore. An empty shard now takes no write, and one that lacks its own rows is stopped.
+
 ## What it costs
 
 Each command refuses requests for about one lease, in the whole program. A shard that has missed a whole `shard add` is refused, where it used to

@@ -232,6 +232,8 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		case j.change != nil:
 			j.change(batch)
 			taken = append(taken, j)
+		case batch.Settings().Map == nil:
+			j.end(errEmpty) // A verdict would leave rows in a table that an operator may be about to load.
 		default:
 			if j.answer = batch.Swap(&j.request); j.answer.Guessed() {
 				guessed = append(guessed, j)

@@ -11,6 +11,7 @@ import (
 
 var (
 	errStopped   = outcome.Refused("the shard has gone back in time, and has stopped; see `placewell status`")
+	errEmpty     = outcome.Refused("the shard is empty; see `placewell status`")
 	errUnchecked = outcome.Refused("the shard has yet to check that its database has lost nothing")
 )
 

@@ -198,3 +198,33 @@ func TestAStoppedShardWritesNothing(t *testing.T) {
 	c.wantRefusals(servers[0], before.answers[0])
 	must.Pass(t, database.Exec("SELECT 1 / (count(*) = 0)::int FROM (TABLE placewell_rows EXCEPT TABLE dump) changed"))
 }
+
+// Each of the shard's own rows may arrive first, and a client writes all the while.
+func TestRowsMayBeLoadedOneAtATime(t *testing.T) {
+	t.Parallel()
+	for _, order := range []string{"chlo", "lohc", "oclh"} {
+		t.Run(order, func(t *testing.T) {
+			t.Parallel()
+			database, c := startPostgres(t), newCluster(t)
+			only := c.addShard(1, database.URL(database.Address))[0]
+			must.Pass(t, c.manager.Configure(t.Context(), kv.Settings{Format: kv.RowFormat}))
+			swap(t, c.store(), kv.Write{Key: kv.Key{Space: "s", Name: "kept"}, Value: []byte("kept")}, true)
+			want := contents(t, c.store(), "s")
+			must.Pass(t, database.Exec(lockShard+"CREATE TABLE dump AS TABLE placewell_rows; DELETE FROM placewell_rows"))
+			pool := kv.NewPool(c.dialer(pki.Process, clientHost))
+			defer pool.Close()
+			conn := must.Have(pool.Get(t.Context(), only.config.Address))(t)
+			write := kv.Request{Ticket: kv.Ticket{Client: 1}, Write: kv.Write{Key: kv.Key{Space: "s"}, Always: true}}
+			for _, key := range order {
+				if _, err := conn.Call(t.Context(), kv.OpSwap, write.Append(nil), nil); !errors.Is(err, outcome.ErrRefused) {
+					t.Fatalf("before the row %c, a write gave %v", key, err)
+				}
+				must.Pass(t, database.Exec(fmt.Sprintf("%s INSERT INTO placewell_rows SELECT * FROM dump WHERE key = '%c'", lockShard, key)))
+			}
+			c.wantRefusals(only, write.Key)
+			must.Pass(t, database.Exec("INSERT INTO placewell_rows SELECT * FROM dump WHERE key NOT IN ('c', 'h', 'l', 'o')"))
+			c.resume(0)
+			wantContents(t, c.store(), "s", want)
+		})
+	}
+}

@@ -121,7 +121,7 @@ func (s *server) describe(ctx context.Context, _ struct{}) (kv.Description, erro
 	return d, err
 }
 
-// isBlank reports whether the server uses a database that holds no shard. Rows do not show that, since a refused write leaves one.
+// isBlank reports whether the server uses a database that holds no shard. Rows do not show that, since a raised floor leaves some.
 func (s *server) isBlank(ctx context.Context, d kv.Description) (blank bool, err error) {
 	if d.Database != "" && !s.hasShard.Load() {
 		err = s.viewAnyShard(ctx, nil, func(v *shard.View) { blank = v.Settings().Map == nil })

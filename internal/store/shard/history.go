@@ -98,14 +98,14 @@ func (b *Batch) Mark() kv.Mark {
 // CheckHistory stops the shard if its rows lack one of the commits, which must have been made
 // before the batch began. It must come before the batch's requests.
 func (b *Batch) CheckHistory(commits ...kv.Mark) {
-	if b.Stopped() {
+	if b.Stopped() || b.reading.MayRewind && b.settings.shards == nil {
 		return
 	}
 	if b.generation.lineage != b.reading.Lineage {
 		b.generation.lineage = b.reading.Lineage
 		b.saveGeneration()
 	}
-	if b.settings.shards == nil || !b.reading.MayRewind {
+	if !b.reading.MayRewind {
 		return
 	}
 	if b.watched() && slices.ContainsFunc(commits, b.lacks) {

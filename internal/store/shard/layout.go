@@ -36,6 +36,9 @@ import (
 // the format that it has until the managers raise it to kv.RowFormat.
 const originalFormat = 1
 
+// generationFormat is the first in which every shard has the row of its generation.
+const generationFormat = 3
+
 const (
 	settingsKey   = "c"
 	headKey       = "h"

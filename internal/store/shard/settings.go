@@ -138,7 +138,10 @@ func (b *Batch) Configure(want kv.Settings) error {
 			s.shards = want.Map
 		}
 	}
-	b.head.format = max(b.head.format, min(want.Format, kv.RowFormat))
+	if format := min(want.Format, kv.RowFormat); format > b.head.format {
+		b.head.format = format
+		b.saveGeneration()
+	}
 	s.floor = max(s.floor, want.Floor)
 	b.saveSettings()
 	return nil

@@ -46,6 +46,10 @@ func NewView(reader engine.Reader, requests []*kv.Request) *View {
 	v.settings, err = readSettings(v.rows[settingsKey])
 	v.check(settingsKey, err)
 	v.check(generationKey, v.generation.parse(v.rows[generationKey]))
+	// A shard that is set up has these rows, unless an operator is in the middle of loading them.
+	if v.settings.shards != nil && (v.rows[headKey] == nil || v.head.format >= generationFormat && v.rows[generationKey] == nil) {
+		v.generation.stopped = true
+	}
 	if clock, ok := reader.(engine.ClockReader); ok {
 		v.reading = clock.Clock()
 	}
