@@ -28,6 +28,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [local-call](local-call.md) | Checking the lease and counting a call with no allocation |
 | [codec](codec.md) | Encoding and copying values with no generator |
 | [errors-across-processes](errors-across-processes.md) | `errors.Is` and `errors.As` with nothing to register |
+| [declared-errors](declared-errors.md) | An error crosses as its text and what the program declared, which supersedes the entry above |
+| [detached-goroutines](detached-goroutines.md) | Work that outlasts its request, its job or its version |
 | [other-calls](other-calls.md) | Timing every feature on a real cluster; what sampling cost; streamed bodies |
 | [transport](transport.md) | Which goroutine writes, lanes for a busy link, and system calls that do no work |
 | [monitor-thread](monitor-thread.md) | Sockets that do not wake Go's monitor thread |
@@ -39,6 +41,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [express-lane](express-lane.md) | Plain HTTP/1.1 without net/http, and handing it the rest |
 | [gateway-cost](gateway-cost.md) | What a request touches in its gateway on real machines, and how much of that could go |
 | [replays](replays.md) | Who gets a replay, keyed redirects, and CORS |
+| [callers](callers.md) | When a replay checks the address and the port, and three shorter rules for redirects that failed |
+| [hidden-errors](hidden-errors.md) | Errors inside a 200, and `Succeed` |
 | [lost-writes](lost-writes.md) | Answers whose writes may have been lost |
 | [handlers](handlers.md) | Comparing handlers with net/http: lengths, half-closes, HTTP/1.0 and temporary files |
 | [resending](resending.md) | Proxies and clients that resend by themselves |
@@ -63,7 +67,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [judging](judging.md) | Telling a bad build from bad luck, without a canary |
 | [accepted-work](accepted-work.md) | Timers against the routes' own, when green may begin, and kept settings |
 | [schema-changes](schema-changes.md) | Records that two versions share, schemas that return, and values that read back |
-| [stored-formats](stored-formats.md) | Raising formats during an upgrade, and refusing a65e469 |
+| [one-form](one-form.md) | A record has one form, which supersedes the entry above |
+| [stored-formats](stored-formats.md) | Raising formats during an upgrade, and refusing older releases |
 | [manager-at-scale](manager-at-scale.md) | One leader and 5,000 nodes |
 | **Placement** | |
 | [placement-search](placement-search.md) | Finding overlapping shapes |
@@ -74,6 +79,12 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [saved-traffic](saved-traffic.md) | A new cluster's first regrouping, saved traffic, and a first layout under two leaders |
 | **Replication and the store** | |
 | [replica-trust](replica-trust.md) | Replicas that return with an empty or old disk |
+| [identity](identity.md) | An address is not an identity |
+| [real-networks](real-networks.md) | Slow name servers, machines that nobody can call, and datagrams on bad paths |
+| [replica-health](replica-health.md) | One verdict on a replica's health |
+| [catch-up](catch-up.md) | Copying files, and a log that is kept on disk |
+| [generations](generations.md) | A shard goes back only by a command |
+| [healing](healing.md) | Spares, when a member counts as dead, and why a replaced server erases itself |
 | [replica-speed](replica-speed.md) | What a commit costs |
 | [follower-receipts](follower-receipts.md) | A write in one and a half round trips, against a witness |
 | [write-latency](write-latency.md) | Where a write's time goes on real machines, and a collapse with many clients |
@@ -105,6 +116,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [checker](checker.md) | Judging a run from many hosts, and sabotage that proves it can fail |
 | [load-generator](load-generator.md) | An open-loop client that never resends unseen |
 | [fault-trials](fault-trials.md) | The first fault workloads on one host |
+| [trial-zones](trial-zones.md) | Zones in the trial and the rig, and the first losses of one |
 | [fleet-runs](fleet-runs.md) | One command for a run on separate hosts, and the checker at full size |
 | [power-loss](power-loss.md) | Losing unsynced writes on one host |
 | [recovery-simulation](recovery-simulation.md) | Recoveries, restores and moves under real clients, and what that found |
