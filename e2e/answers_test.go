@@ -106,7 +106,7 @@ func TestWhereTheTimeGoesAndWhatARecordHolds(t *testing.T) {
 	contains(t, c.ok("record", "tally", "sleep"), `"Levies": 1`)
 	contains(t, c.ok("record", "tally", "sleep", "--json"), `"revision"`, `"current": true`)
 	contains(t, c.ok("record", "tally"), `"sleep"`)
-	contains(t, c.ok("export", "tally"), `{"key":"sleep","value":{`, `"Levies":1`)
+	contains(t, c.ok("export", "tally"), `{"key":"sleep","schema":0,"value":{`, `"Levies":1`)
 	contains(t, c.fails("export", "tallies"), "no such table")
 	contains(t, c.fails("record", "tally", "other"), `has no record with the key "other"`)
 	contains(t, c.fails("record", "tallies"), "no such table")

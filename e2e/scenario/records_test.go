@@ -25,7 +25,7 @@ func TestExportAndRecordNameEachSchema(t *testing.T) {
 	if out := r.ok("export", "counters"); out != "" {
 		t.Errorf("the export of an empty table is %q", out)
 	}
-	r.says(r.try("export", "countres"), "no such table")
+	r.says(r.try("export", "tallies"), "no such table")
 	r.expectBody("/add/a/10", "10")
 	if out := r.ok("record", "counters", "a"); strings.Contains(out, "schema") {
 		t.Errorf("in a table of one schema, the record is %s", out)

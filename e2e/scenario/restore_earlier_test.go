@@ -81,7 +81,7 @@ func isClosedTo(r *rig, e *release) {
 // The stores' disks and the backups are of an earlier release. The shards of v0.4.0
 // have no seal, and were not told of every map.
 func TestUpgradeRestoresEarlierBackups(t *testing.T) {
-	forEachRelease(t, func(r *rig, e *release) {
+	forEachRelease(t, func(r *rig, _ *release) {
 		r.backUp("managers", "managers")
 		r.backUp("store", "store")
 		second := r.newShard("second")
