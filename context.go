@@ -3,6 +3,7 @@ package placewell
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/placewell/placewell/internal/agent"
 )
@@ -28,6 +29,11 @@ func Logger(ctx context.Context) *slog.Logger { return agent.Logger(ctx) }
 // Server-sent events and WebSockets need not watch it: their ctx ends 3 s later.
 // After a rollback a Resumable module may serve again, and new work gets a new channel.
 func Draining(ctx context.Context) <-chan struct{} { return agent.Draining(ctx) }
+
+// Heartbeat promises that a Job or Background function will call Heartbeat again, or return, within
+// the given time. If it does not, its ctx ends and it is started again, as after an error, even though
+// its goroutine may still be there. A time of 0 withdraws the promise. Elsewhere it does nothing.
+func Heartbeat(ctx context.Context, within time.Duration) { agent.Heartbeat(ctx, within) }
 
 // WithMetadata returns a context whose calls, and the calls that they make, carry
 // a value under key. A call may carry 16 KiB of metadata.

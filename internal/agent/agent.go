@@ -78,6 +78,8 @@ type Agent struct {
 	signals  signals
 
 	recursions recursions
+	// jobs maps the *heartbeat of each job that runs to the notice.Subject that names it.
+	jobs sync.Map
 
 	// versionState is the latest. Next is that of a rollback for which a standby has woken, and former
 	// the last that had been cut when a rollback adopted the process. All change under changing.
@@ -222,6 +224,7 @@ func beginOperation(ctx context.Context, write bool) (charge table.Charge) {
 	if f == nil {
 		return charge
 	}
+	f.scope.request.heartbeat.noteActive()
 	if write {
 		f.scope.request.begin()
 		charge.Writing, charge.Refusal = f.scope.request, f.scope.request.admitStep(ctx)

@@ -93,6 +93,7 @@ func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	if !clock.Before(a.lease.end()) && !a.lease.valid() {
 		return errNoLease
 	}
+	s.request.heartbeat.noteActive()
 	if !s.lasts() {
 		if err := c.checkScope(); err != nil {
 			return err

@@ -185,7 +185,7 @@ func (t *taskRun) work(ctx context.Context, holder uint64) error {
 	own.scope.metadata = heldBy(holder)
 	defer own.scope.end()
 	defer own.scope.request.finish()
-	err := own.guard("background work", func() error { return t.Run(own, t.replica.Value) })
+	err := t.runWatched(own)
 	t.finished = err == nil && a.lease.valid() && own.scope.lease.Err() == nil && ctx.Err() == nil
 	return err
 }

@@ -44,6 +44,8 @@ type request struct {
 	// mayResume is set once the handler has its settle token. The program may then finish the work
 	// later, so the client is never told that it has stopped.
 	mayResume atomic.Bool
+	// heartbeat is nil unless it is a run of a task.
+	heartbeat *heartbeat
 	// failure is set by Fail, and with undeclared once its work has met a missing declaration of an error.
 	failure    atomic.Pointer[error]
 	undeclared atomic.Bool

@@ -24,6 +24,9 @@ import (
 const (
 	// longestMove is how long leaked calls may keep a module that has moved away from closing.
 	longestMove = 30 * time.Second
+	// spinRefusalTicks is for how long calls that spin are refused, which is the managers' time to send them elsewhere.
+	// It is counted in ticks, since the more calls spin, the longer both a tick and a word to the managers take.
+	spinRefusalTicks = 10
 	// maxDumpBytes bounds the goroutines' stacks in the log.
 	maxDumpBytes = 64 << 10
 )
@@ -58,6 +61,8 @@ type watched struct {
 	about notice.Subject
 	// module is its index, and leaked the count in the last sample.
 	module, leaked int
+	// spunTicks counts the ticks in a row that found its calls spinning.
+	spunTicks int
 	// heldUp is how long its leaked calls have kept its module from closing.
 	heldUp                 time.Duration
 	stalled, failing, full error
@@ -120,6 +125,7 @@ func (w *Watchdog) tick(ctx context.Context, elapsed time.Duration) {
 		w.withdrawn = withdrawn
 		w.agent.config.Changed()
 	}
+	w.agent.addSilentJobs(conditions, elapsed)
 	w.show(conditions)
 	w.setSick(sick)
 }
@@ -165,12 +171,13 @@ func (w *Watchdog) refuse(s *watched, nodes []stall.Node) (full bool) {
 		w.agent.notices.Record(s.notice("calls_diverted", "%s were sent to other replicas, since none was finishing here"))
 	}
 	s.diverting = s.Diverting()
+	shedding := w.shedsSpinning(s)
 	for _, node := range nodes {
 		var refusal *error
 		switch {
 		case node.Full:
 			refusal, full = &s.full, true
-		case s.diverting, s.Clearing():
+		case s.diverting, s.Clearing(), shedding:
 			refusal = &s.stalled
 		case s.Failing():
 			refusal = &s.failing
@@ -183,6 +190,21 @@ func (w *Watchdog) refuse(s *watched, nodes []stall.Node) (full bool) {
 		}
 	}
 	return full
+}
+
+// shedsSpinning is called at each tick, and reports whether a subject's calls have just begun to spin and can go elsewhere. Each
+// one that is admitted would spin too, and delay the withdrawal. If every replica spins the managers grant none, so this must not last.
+func (w *Watchdog) shedsSpinning(s *watched) bool {
+	if !s.Spinning() {
+		s.spunTicks = 0
+		return false
+	}
+	s.spunTicks++
+	if s.spunTicks > spinRefusalTicks {
+		return false
+	}
+	_, others := w.peers.Others(s.module)
+	return others
 }
 
 func (s *watched) sickness() *control.Sickness {
@@ -229,8 +251,8 @@ func (w *Watchdog) Sick() *control.Sickness {
 	return w.sick
 }
 
-// Withdrawn reports whether the process should be sent no work. A refusal does not
-// help while calls spin, since it too has to wait for a processor.
+// Withdrawn reports whether the process should be sent no work. A refusal is not
+// enough while calls spin, since it too has to wait for a processor.
 func (w *Watchdog) Withdrawn() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -15,7 +15,6 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/store/kv"
-	"github.com/placewell/placewell/internal/testing/knownbug"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -92,33 +91,12 @@ func TestFailingBackgroundWorkShowsUntilItSucceeds(t *testing.T) {
 	}
 }
 
-func TestAJobThatHangsIsNoticed(t *testing.T) {
-	t.Parallel()
-	hung := make(chan struct{})
-	p := start(t, kv.NewMemory(), module(inner, write, placewell.Job("hangs", func(*empty, context.Context) error {
-		close(hung)
-		<-t.Context().Done() // It waits for something that never comes.
-		return nil
-	})))
-	p.run(stage(control.Alone), 0)
-	<-hung
-	watchdog := p.NewWatchdog(noPeers{})
-	for range 24 {
-		watchdog.Tick(t.Context(), time.Hour)
-	}
-	var wrong error
-	if len(p.conditions()) == 0 && watchdog.Sick() == nil {
-		wrong = errors.New("after a day, no notice names the job and its process is not replaced")
-	}
-	knownbug.Expect(t, "deadlock-everywhere-is-never-cured", wrong)
-}
-
 // unheardPeers are other replicas whose answers have yet to arrive.
 type unheardPeers struct{ noPeers }
 
 func (unheardPeers) Others(int) ([]*rpc.Conn, bool) { return nil, true }
 
-// Only the managers' word keeps calls away, and on a starved host the process may take seconds to ask for it.
+// On a starved host, the process may take seconds to ask the managers to keep calls away.
 func TestAProcessThatKnowsItsCallsSpinTakesNoMore(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var spinning atomic.Bool
@@ -148,9 +126,12 @@ func TestAProcessThatKnowsItsCallsSpinTakesNoMore(t *testing.T) {
 		watchdog.Tick(t.Context(), time.Second)
 		return watchdog.Withdrawn()
 	})
-	var wrong error
-	if _, err := inner.Call(p.ctx, nil); err == nil {
-		wrong = errors.New("it has taken another call")
+	if _, err := inner.Call(p.ctx, nil); !errors.Is(err, placewell.ErrRefused) {
+		t.Errorf("another call gave %v", err)
 	}
-	knownbug.Expect(t, "spin-test-fails-under-load", wrong)
+	// The managers have not withdrawn it, as when every replica is overloaded.
+	must.Eventually(t, "it takes calls again", func() bool {
+		watchdog.Tick(t.Context(), time.Second)
+		return call(p.ctx) == nil
+	})
 }

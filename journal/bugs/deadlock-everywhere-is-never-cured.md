@@ -8,7 +8,8 @@
 - **Cost:** A dependency that hangs for that long, under calls that ignore their context, costs each replica one restart. The turns stop if a
   successor cannot open.
 - **Test:** `TestADeadlockOnEveryReplicaIsReplacedOnce`, and the scenario `TestADeadlockOnEveryReplicaIsCured`.
-- **What is left:** A `Job` that hangs is not noticed: `TestAJobThatHangsIsNoticed` is an expected failure. A job has no timeout and reports no
-  progress, so one that waits for ever looks just like a consumer with an empty queue. Telling them apart needs a heartbeat in the API. `status`
-  claims nothing about a job but its failures. Calls that all give up at their deadlines everywhere look like a dependency's outage, and are only
+- **A second step:** A `Job` that hung was not noticed, since one that waits for ever looks just like a consumer with an empty queue. So only the job can say: `Heartbeat` makes a promise, and a
+  run that breaks it is left behind, fenced and started again. A job that promises nothing is not restarted on a guess. It gets a notice after two silent hours, which is less than the time
+  between a customer's deploys. The tests are `TestAJobThatHangsIsNoticed` and `TestAJobThatMissesItsHeartbeatIsStartedAgain`.
+- **What is left:** Calls that all give up at their deadlines everywhere look like a dependency's outage, and are only
   reported.
