@@ -38,7 +38,7 @@ var errTooLate = outcome.Refused("this goroutine's request has ended and its pro
 // detachedWork is the set of a process's detached goroutines.
 type detachedWork struct {
 	// looks counts the drain's looks at the process. A request notes it as it ends.
-	looks atomic.Uint64
+	looks atomic.Uint32
 
 	mu sync.Mutex
 	// goroutines may list some that have exited. It is true for those that have made a step, and false for their parents.
@@ -46,7 +46,7 @@ type detachedWork struct {
 	// survivors is how many the last census left.
 	survivors int
 	// The door is shut for the requests that ended before the look with this number.
-	shutBefore uint64
+	shutBefore uint32
 	// giveUp is zero unless the process drains.
 	giveUp, lastCensus time.Time
 	gaveUp             bool
@@ -122,7 +122,7 @@ func startedByRuntime(trace goroutine.Trace) bool {
 }
 
 // beginLook returns the number of a new look, and starts the drain's patience at the first.
-func (d *detachedWork) beginLook() uint64 {
+func (d *detachedWork) beginLook() uint32 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.giveUp.IsZero() {
@@ -132,7 +132,7 @@ func (d *detachedWork) beginLook() uint64 {
 }
 
 // tryShut shuts the door for the requests that ended before a look, unless a detached goroutine lives.
-func (d *detachedWork) tryShut(look uint64) bool {
+func (d *detachedWork) tryShut(look uint32) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.giveUp.IsZero() {

@@ -40,15 +40,16 @@ type request struct {
 	ranAway   atomic.Bool
 	// over is set once its task, handler or method has returned, and endedAfter is then how many looks a drain had begun.
 	over       atomic.Bool
-	endedAfter atomic.Uint64
+	endedAfter atomic.Uint32
 	// mayResume is set once the handler has its settle token. The program may then finish the work
 	// later, so the client is never told that it has stopped.
 	mayResume atomic.Bool
+	// undeclared is set once its work has met a missing declaration of an error.
+	undeclared atomic.Bool
 	// heartbeat is nil unless it is a run of a task.
 	heartbeat *heartbeat
-	// failure is set by Fail, and with undeclared once its work has met a missing declaration of an error.
-	failure    atomic.Pointer[error]
-	undeclared atomic.Bool
+	// failure is set by Fail, and with undeclared.
+	failure atomic.Pointer[error]
 	// handler is the frame of its HTTP handler, if that runs here. Only that frame has the
 	// exchange's values, since a method in another process would not.
 	handler  *frame
