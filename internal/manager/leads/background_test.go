@@ -1,0 +1,3 @@
+package leads
+
+import _ "github.com/placewell/placewell/internal/testing/background" // These tests only compute.

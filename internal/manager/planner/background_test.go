@@ -1,0 +1,3 @@
+package planner_test
+
+import _ "github.com/placewell/placewell/internal/testing/background" // These tests only compute.

@@ -1,0 +1,3 @@
+package sim
+
+import _ "github.com/placewell/placewell/internal/testing/background" // These tests only compute.
