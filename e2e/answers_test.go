@@ -128,15 +128,20 @@ func TestABookingSurvivesACrashBetweenAnyTwoSteps(t *testing.T) {
 	c.Machines[2].Kill()
 	t.Log(<-lost)
 	for i, point := range []string{"before-ships.Reserve", "before-bank.Charge", "before-books.Record", "after-books.Record"} {
-		customer := "exit-" + point
-		customers = append(customers, customer)
-		must.Eventually(t, customer+" has been sent", func() bool {
-			a := book(fresh, i%2, customer, customer)
+		// A request can be lost with the process or the machine that ended before it. It then opens no booking,
+		// and its key stays unknown, so another customer takes its place. A booking is open until it is paid.
+		id, tries := "exit-"+point, 0
+		var customer string
+		must.Eventually(t, id+" has been sent", func() bool {
+			tries++
+			customer = fmt.Sprint(id, "-", tries)
+			a := book(fresh, i%2, customer, id)
 			if a.outcome != "refused" && a.outcome != "unknown" {
 				t.Fatalf("%s gave %v", customer, a)
 			}
-			return a.outcome == "unknown"
+			return a.outcome == "unknown" && strings.Contains(c.ok("export", "open-bookings")+c.ok("export", "payments"), `"`+customer+`"`)
 		})
+		customers = append(customers, customer)
 	}
 	for _, customer := range customers {
 		var a answer

@@ -36,7 +36,8 @@ func TestAFieldThatIsAddedAgainOutlivesOldRequestsAndRollbacks(t *testing.T) {
 	var wg sync.WaitGroup
 	wg.Go(func() { expect("/contact/k?name=second&await=signal", "3 {second}") })
 	wg.Go(func() {
-		if err := r.deploy(r.binary("old")); err != nil {
+		// The polling below would pass for steady traffic that the new version has lost.
+		if err := r.deploy(r.binary("old"), "--judge-for", "0"); err != nil {
 			t.Error(err)
 		}
 	})

@@ -131,6 +131,7 @@ func TestPostgresCancelledWaitIsNotSuccess(t *testing.T) {
 	c.failsOver = true
 	c.addShard(1, primary.URL(primary.Address, standby.Address))
 	s, key, value := c.store(), kv.Key{Space: "s", Name: "k"}, []byte("on the primary alone")
+	must.Have(s.Get(t.Context(), key))(t) // The client finds the server while that can still read.
 	// A standby that is known to be down gets writes refused, so this one only falls silent.
 	var receiver int
 	must.Pass(t, standby.Scan("SELECT pid FROM pg_stat_wal_receiver", &receiver))
