@@ -132,6 +132,7 @@ func describeServer(address string, known knownServer, report *presence.Report) 
 	if report.Replica != nil {
 		s.Holds, s.Applied, s.Failing = presence.Lineage(*report.Replica), report.Replica.Applied, report.Replica.DiskFailing
 		s.Led = report.Replica.Leader != ""
+		s.Fetched = report.Replica.Fetched
 	}
 	return s
 }

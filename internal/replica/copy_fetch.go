@@ -36,6 +36,11 @@ func (g *Group) acceptInvitation(ctx context.Context, in invitation) (struct{}, 
 	if err != nil {
 		return struct{}{}, err
 	}
+	return struct{}{}, g.whileCopying(ctx, func(ctx context.Context) error { return g.takeCopy(ctx, in, e) })
+}
+
+// whileCopying runs f once no other copy is arriving. Its context also ends when the replica stops.
+func (g *Group) whileCopying(ctx context.Context, f func(context.Context) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(g.ctx, cancel)()
@@ -43,18 +48,19 @@ func (g *Group) acceptInvitation(ctx context.Context, in invitation) (struct{}, 
 	case g.copying <- struct{}{}:
 		defer func() { <-g.copying }()
 	case <-ctx.Done():
-		return struct{}{}, ctx.Err()
+		return ctx.Err()
 	}
-	return struct{}{}, g.use(func() error { return g.takeCopy(ctx, in, e) })
+	return g.use(func() error { return f(ctx) })
 }
 
 func (g *Group) takeCopy(ctx context.Context, in invitation, e consensus.Envelope) error {
 	status, _ := g.Status()
-	if status.Group != e.Group || status.Term > e.Raft.GetTerm() {
+	term := e.Raft.GetTerm()
+	if status.Group != e.Group || status.Term > term {
 		return fmt.Errorf("%s does not follow %s", g.config.Address, in.From)
 	}
 	listing := g.db.Incoming()
-	if listing.Group != e.Group || !e.Admits(listing.Term) || listing.Index+1 < in.FirstLog || listing.Index <= status.Applied {
+	if listing.Group != e.Group || !consensus.Admits(term, listing.Term) || listing.Index+1 < in.FirstLog || listing.Index <= status.Applied {
 		listing = statedb.Listing{}
 	}
 	conn, listing, err := g.openCopy(ctx, in.From, listing)
@@ -70,7 +76,7 @@ func (g *Group) takeCopy(ctx context.Context, in invitation, e consensus.Envelop
 		return errors.Join(fmt.Errorf("the copy from %s does not open: %w", listing.Source, err), g.db.DiscardIncoming())
 	}
 	// If the sender has been deposed meanwhile, the copy stays for its successor's invitation.
-	if !e.Admits(listing.Term) {
+	if !consensus.Admits(term, listing.Term) {
 		return fmt.Errorf("%s no longer leads", in.From)
 	}
 	installed, err := g.offer(e, at, func() error { return g.db.InstallIncoming(listing) })
@@ -130,6 +136,10 @@ func (g *Group) fetchFiles(ctx context.Context, conn *rpc.Conn, listing statedb.
 	defer cancel(nil)
 	silence := time.AfterFunc(copyTimeout, func() { cancel(errSilentSource) })
 	defer silence.Stop()
+	progressed := func(n int) {
+		silence.Reset(copyTimeout)
+		g.fetched.Add(uint64(n))
+	}
 	fetching, ctx := errgroup.WithContext(ctx)
 	fetching.SetLimit(filesAtOnce)
 	for name := range listing.Sizes {
@@ -139,7 +149,7 @@ func (g *Group) fetchFiles(ctx context.Context, conn *rpc.Conn, listing statedb.
 				return err
 			}
 			defer stream.Close()
-			_, err = io.CopyBuffer(progressWriter{w, func() { silence.Reset(copyTimeout) }}, stream, make([]byte, sendSize))
+			_, err = io.CopyBuffer(progressWriter{w, progressed}, stream, make([]byte, sendSize))
 			return err
 		}
 		fetching.Go(func() error {

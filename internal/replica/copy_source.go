@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -134,7 +135,7 @@ func (g *Group) sendFile(ctx context.Context, r copyRequest) (struct{}, error) {
 	if e == nil {
 		return struct{}{}, fmt.Errorf("%s no longer has the copy", g.config.Address)
 	}
-	err := g.db.SendFile(progressWriter{rpc.StreamOf(ctx), e.touch}, e.FileSet, r.Name, r.Offset)
+	err := g.db.SendFile(progressWriter{rpc.StreamOf(ctx), func(int) { e.touch() }}, e.FileSet, r.Name, r.Offset)
 	if errors.Is(err, statedb.ErrDamaged) {
 		// The member must get a new copy, from whoever leads once this replica has given way.
 		g.health.noteFailedRead(err)
@@ -146,6 +147,18 @@ func (g *Group) sendFile(ctx context.Context, r copyRequest) (struct{}, error) {
 func (g *Group) endCopy(_ context.Context, r copyRequest) (struct{}, error) {
 	g.dropExports(func(e *export) bool { return e.ID == r.ID })
 	return struct{}{}, nil
+}
+
+// oldestExport returns the index after which the log must go on from the oldest copy that is set aside. The core does not know
+// of one that is fetched ahead of a replacement.
+func (g *Group) oldestExport() uint64 {
+	g.exports.mu.Lock()
+	defer g.exports.mu.Unlock()
+	oldest := uint64(math.MaxUint64)
+	for _, e := range g.exports.byMember {
+		oldest = min(oldest, e.Index)
+	}
+	return oldest
 }
 
 // dropExports removes the copies that are not wanted any more.
@@ -169,10 +182,11 @@ func (g *Group) dropExports(unwanted func(*export) bool) {
 // progressWriter calls progressed after each write.
 type progressWriter struct {
 	io.Writer
-	progressed func()
+	progressed func(bytes int)
 }
 
 func (w progressWriter) Write(p []byte) (int, error) {
-	defer w.progressed()
-	return w.Writer.Write(p)
+	n, err := w.Writer.Write(p)
+	w.progressed(n)
+	return n, err
 }

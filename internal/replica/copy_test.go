@@ -32,6 +32,21 @@ const (
 )
 
 func newCopying(t *testing.T, size int) *copying {
+	c := newLarge(t, size)
+	c.empty = c.others(c.leader())[0]
+	c.stop(c.empty)
+	c.empty.disk = vfs.NewCrashableMem()
+	c.start(c.empty)
+	c.awaitMost()
+	return c
+}
+
+func (c *copying) awaitMost() {
+	c.await("most of the copy", func() bool { return c.fetched.Load() >= c.allowed.Load() && c.received() > stateSize/2 })
+}
+
+// newLarge returns the group before any member is empty.
+func newLarge(t *testing.T, size int) *copying {
 	t.Parallel()
 	c := &copying{cluster: newGroup(t, size, nil)}
 	for i := range ballastKeys {
@@ -43,9 +58,6 @@ func newCopying(t *testing.T, size int) *copying {
 		})
 	}
 	c.writeMore(10)
-	c.empty = c.others(c.leader())[0]
-	c.stop(c.empty)
-	c.empty.disk = vfs.NewCrashableMem()
 	c.allowed.Store(stateSize * 3 / 4)
 	t.Cleanup(func() { c.allowed.Store(math.MaxInt64) })
 	c.configure = func(config *Config) {
@@ -53,8 +65,6 @@ func newCopying(t *testing.T, size int) *copying {
 			config.Dialer = &rpc.Dialer{Credential: c.credential, Network: c.dial}
 		}
 	}
-	c.start(c.empty)
-	c.await("most of the copy", func() bool { return c.fetched.Load() >= c.allowed.Load() && c.received() > stateSize/2 })
 	return c
 }
 

@@ -55,6 +55,7 @@ type Group struct {
 
 	copying     chan struct{} // holds a value while a copy of the state arrives
 	hasIncoming atomic.Bool   // part of a copy may be on disk
+	fetched     atomic.Uint64 // bytes of copies
 	exports     exports
 
 	mu       sync.Mutex

@@ -153,7 +153,7 @@ func TestAStalledFollowerIsNamedAndNotReliedOn(t *testing.T) {
 	leader := a.leader()
 	healthy := slices.DeleteFunc(a.others(leader), func(m *member) bool { return m == stalled })[0]
 	replacement := leader.newPending()
-	must.Pass(t, leader.with(func(c *consensus.Core) { c.Replace(replacement, healthy.address, "127.0.0.1:1") }))
+	must.Pass(t, leader.with(func(c *consensus.Core) { c.Replace(replacement, healthy.address, "127.0.0.1:1", 0) }))
 	if _, err := replacement.Wait(a.ctx); !errors.Is(err, outcome.ErrRefused) {
 		t.Errorf("replacing the only healthy follower gave %v", err)
 	}

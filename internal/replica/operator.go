@@ -259,39 +259,6 @@ func (o Operator) Recover(ctx context.Context, lost []string) error {
 	})
 }
 
-// Replace moves a member's seat to an empty replica at another address, and
-// waits until that is healthy. The old member may be dead or alive. It is safe
-// to repeat.
-func (o Operator) Replace(ctx context.Context, from, to string) error {
-	if err := retry(ctx, func() error {
-		leader, err := o.leader(ctx)
-		if err != nil {
-			return err
-		}
-		seated := func(address string) bool {
-			return slices.ContainsFunc(leader.Members, func(m Member) bool { return m.Address == address })
-		}
-		if seated(to) && !seated(from) {
-			return nil
-		}
-		if d := o.describe(ctx, to); d.Status.Unreachable {
-			return outcome.Refused("%s must be running, and gave %s", to, d.Status.Waiting)
-		} else if d.Status.Bootstrapped {
-			return fmt.Errorf("%s is not empty", to)
-		} else if d.Status.Address != to {
-			return fmt.Errorf("the server at %s calls itself %s; give that address, or start it with another --advertise", to, d.Status.Address)
-		}
-		return o.on(ctx, leader.Address, func(conn *rpc.Conn) error {
-			_, err := opReplace.Call(ctx, conn, replacement{from, to})
-			return err
-		})
-	}); err != nil {
-		return err
-	}
-	o.Members = append(slices.DeleteFunc(slices.Clone(o.Members), func(a string) bool { return a == from }), to)
-	return o.AwaitHealthy(ctx, to)
-}
-
 // Backup writes the state as of some moment after the call, and checks it on the way.
 func (o Operator) Backup(ctx context.Context, w io.Writer) error {
 	var leader Status

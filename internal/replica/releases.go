@@ -19,7 +19,7 @@ func (g *Group) noteRetired(address string) {
 // status is the core's, with the members' releases. The caller holds mu.
 func (g *Group) status() Status {
 	s := g.core.Status()
-	s.Release = release.Current
+	s.Release, s.Fetched = release.Current, g.fetched.Load()
 	for i, m := range s.Members {
 		n, heard := g.releases[m.Address]
 		if !heard {

@@ -36,11 +36,12 @@ const (
 
 // From an Operator.
 const (
-	opDescribe = rpc.Op[struct{}, description](1)
-	opFound    = rpc.Op[founding, struct{}](2)
-	opRecover  = rpc.Op[[]string, struct{}](3)
-	opReplace  = rpc.Op[replacement, struct{}](4)
-	opBackup   = rpc.Op[bool, struct{}](5) // whether it must be current
+	opDescribe  = rpc.Op[struct{}, description](1)
+	opFound     = rpc.Op[founding, struct{}](2)
+	opRecover   = rpc.Op[[]string, struct{}](3)
+	opReplace   = rpc.Op[replacement, struct{}](4)
+	opBackup    = rpc.Op[bool, struct{}](5) // whether it must be current
+	opCopyAhead = rpc.Op[copySource, struct{}](6)
 )
 
 type description struct {
@@ -55,8 +56,6 @@ type founding struct {
 	// Members is nil from an operator of v0.6.0, who means Config.Members.
 	Members []string `cbor:",omitempty"`
 }
-
-type replacement struct{ From, To string }
 
 // restoreGap is how far a restored group's indexes jump, so that none that was
 // used after the backup is used again.
@@ -86,6 +85,7 @@ func (g *Group) serve() {
 	opRecover.Handle(operators, g.recover)
 	opReplace.Handle(operators, g.replace)
 	opBackup.Handle(operators, g.backup)
+	opCopyAhead.Handle(operators, g.copyAhead)
 	roles := []pki.Role{pki.Admin, pki.Viewer, pki.Manager, g.config.Role}
 	g.config.Server.Handle(operatorService, roles, func(_ context.Context, peer rpc.Peer) rpc.Handler {
 		if peer.Role == pki.Viewer {
@@ -167,15 +167,6 @@ func (g *Group) storeGenesis(staged *statedb.Staged, stored consensus.Stored) er
 func (g *Group) recover(_ context.Context, dead []string) (_ struct{}, err error) {
 	stopped := g.with(func(c *consensus.Core) { err = c.Recover(dead) })
 	return struct{}{}, errors.Join(stopped, err)
-}
-
-func (g *Group) replace(ctx context.Context, r replacement) (struct{}, error) {
-	p := g.newPending()
-	err := g.with(func(c *consensus.Core) { c.Replace(p, r.From, r.To) })
-	if err == nil {
-		_, err = p.Wait(ctx)
-	}
-	return struct{}{}, err
 }
 
 func (g *Group) backup(ctx context.Context, current bool) (struct{}, error) {

@@ -29,6 +29,7 @@ func (g *Group) runTrimmer() error {
 		}
 		var keepAfter uint64
 		_ = g.with(func(c *consensus.Core) { keepAfter = c.KeepAfter() })
+		keepAfter = min(keepAfter, g.oldestExport())
 		short := g.freeBelow(2)
 		if short || g.logOutgrewState() {
 			keepAfter = math.MaxUint64

@@ -4,9 +4,7 @@
 - How it shows: in a group of three, another member dies for good between the start of a `replace` and the end of the new
   member's catch-up. The group stops until an operator acts, even if the member that was being replaced is healthy. Nothing is lost.
 - Cause: a move takes the seat from its holder first, and the new holder counts only once the others have admitted it. Meanwhile both others are needed.
-- Open. Adding before removing needs a fourth Raft id and a joint quorum, and seats rule that out. Trusting the new holder after a `recover` is unsafe: if the
-  dead member returned and one disk were lost, the former holder could join a ballot that passes for one of everybody. That is how an earlier seed lost commits.
 - Also weighed: letting the leader take back a move that it cannot commit. The silent member may hold the move. If it returned while the leader came back
   with an old disk, those two and the new holder would pass for everybody, and lose what the leader had committed with the former holder. That trades a wait for a loss.
-- Fixed in part: `status` advised `recover`, which cannot end this wait while the move is uncommitted. It now says to start an empty replica at the dead member's address, which can.
-- Test: `TestAGroupOutlivesADeathDuringAMove` (consensus) is expected to fail. It also checks the advice, and that the remedy works.
+- Fix: see [a death during a move](../replica-moves.md).
+- Tests: `TestAGroupOutlivesADeathDuringAMove`, `TestAGroupOutlivesASecondDeathDuringACopy` and `TestAHealthyMemberKeepsItsSeatWhileItsSuccessorCopies`.

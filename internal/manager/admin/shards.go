@@ -29,6 +29,7 @@ func ShardHealth(ctx context.Context, dialer *rpc.Dialer, store *kv.Client, stor
 	dialer.LookUp(ctx, slices.Concat(stores.Shards...)...)
 	ctx, cancel := context.WithTimeout(ctx, shardPatience)
 	defer cancel()
+	var behind sync.Map // by their leaders' word, which a server of v0.6.0 does not pass on
 	ask := func(address string, database *string) Replica {
 		described, err := store.Describe(ctx, address)
 		runs := release.Previous
@@ -44,7 +45,13 @@ func ShardHealth(ctx context.Context, dialer *rpc.Dialer, store *kv.Client, stor
 			*database = described.Database
 			return Replica{Address: address, State: Reachable, Release: runs.String()}
 		}
-		return Describe(replica.Operator{Dialer: dialer, Role: pki.Store, Members: []string{address}}.Statuses(ctx))[0]
+		status := replica.Operator{Dialer: dialer, Role: pki.Store, Members: []string{address}}.Statuses(ctx)
+		for _, member := range status[0].Members {
+			if member.Waiting == replica.Behind {
+				behind.Store(member.Address, true)
+			}
+		}
+		return Describe(status)[0]
 	}
 	shards, databases := make([][]Replica, len(stores.Shards)), make([][]string, len(stores.Shards))
 	var asking sync.WaitGroup
@@ -57,6 +64,9 @@ func ShardHealth(ctx context.Context, dialer *rpc.Dialer, store *kv.Client, stor
 	asking.Wait()
 	for i, used := range databases {
 		for j, own := range used {
+			if _, lags := behind.Load(shards[i][j].Address); lags && shards[i][j].Healthy() {
+				shards[i][j].State, shards[i][j].Waiting = "catching up", replica.Behind
+			}
 			if other := slices.IndexFunc(used, func(d string) bool { return d != "" && d != own }); own != "" && other >= 0 {
 				shards[i][j].Waiting = "it does not use the same database as " + shards[i][other].Address
 			}

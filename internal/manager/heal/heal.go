@@ -102,8 +102,9 @@ type absence struct {
 }
 
 type started struct {
-	to string
-	at clock.Time
+	to      string
+	at      clock.Time
+	fetched uint64 // the spare's Server.Fetched then
 }
 
 // Step takes the latest view. It is to be called about once a second.
@@ -115,6 +116,11 @@ func (h *Healer) Step(now clock.Time, v View) Plan {
 	h.last = now
 	h.countSilence(v, elapsed)
 	h.countCalm(v, elapsed)
+	for _, s := range h.started {
+		if v.Servers[s.to].Fetched > s.fetched {
+			h.tried[s.to] = -1 // It is copying the state, so the next Move should go on with it.
+		}
+	}
 	maps.DeleteFunc(h.started, func(group string, s started) bool { return v.GroupOf(s.to) == group || now.Sub(s.at) > MoveTime })
 	maps.DeleteFunc(h.tried, func(address string, _ clock.Time) bool { return !v.Servers[address].Up })
 	return Plan{Moves: h.moves(now, v), Erase: h.erasures(v), Down: h.down(v)}
@@ -196,7 +202,7 @@ func (h *Healer) moves(now clock.Time, v View) (moves []Move) {
 			}
 			if move := propose(v, g); move.To != "" {
 				moves = append(moves, move)
-				h.started[g.Name], h.tried[move.To] = started{move.To, now}, now
+				h.started[g.Name], h.tried[move.To] = started{move.To, now, v.Servers[move.To].Fetched}, now
 				copies++
 			}
 		}

@@ -27,6 +27,9 @@ const (
 	never          = -1 << 40
 )
 
+// maxAppendBytes is the most that an append carries, unless that is one entry.
+const maxAppendBytes = 1 << 20
+
 // Config describes one incarnation of a replica.
 type Config struct {
 	Address     string
@@ -138,7 +141,7 @@ func (c *Core) sit(group, seat uint64, size int) {
 		Storage:                   &c.log,
 		Applied:                   c.log.applied.Index,
 		AsyncStorageWrites:        true,
-		MaxSizePerMsg:             1 << 20,
+		MaxSizePerMsg:             maxAppendBytes,
 		MaxCommittedSizePerReady:  4 << 20,
 		MaxInflightMsgs:           256,
 		MaxInflightBytes:          16 << 20,

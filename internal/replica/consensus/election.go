@@ -149,7 +149,7 @@ func (c *Core) campaigning() { c.election.next = c.now + c.patience() }
 
 func (c *Core) askedToVote(m *pb.Message) {
 	switch {
-	case !c.trustState.trusted || !c.leaderless() && string(m.Context) != handOverContext:
+	case !c.mayVoteFor(m) || !c.leaderless() && string(m.Context) != handOverContext:
 	case m.GetTerm() > c.trustState.votesAfter:
 		c.step(m)
 		if m.GetType() == pb.MsgPreVote {

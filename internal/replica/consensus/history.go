@@ -144,9 +144,9 @@ func (c *Core) noteKeepAfter(m *pb.Message) {
 	}
 }
 
-// Admits reports whether a copy of the state may be offered with the snapshot envelope e, given a term that its
-// source had reached once it had made the copy. The copy may be old, and from a former leader. But e's sender
-// must hold all of it, since that counts the acknowledgement as one of its own log.
-func (e Envelope) Admits(sourceTerm uint64) bool {
-	return sourceTerm <= e.Raft.GetTerm() && RecoveryEpoch(sourceTerm) == RecoveryEpoch(e.Raft.GetTerm())
+// Admits reports whether a copy of the state may be offered with a snapshot envelope of the leader of a term, given a
+// term that the copy's source had reached once it had made it. The copy may be old, and from a former leader. But
+// the envelope's sender must hold all of it, since that counts the acknowledgement as one of its own log.
+func Admits(leaderTerm, sourceTerm uint64) bool {
+	return sourceTerm <= leaderTerm && RecoveryEpoch(sourceTerm) == RecoveryEpoch(leaderTerm)
 }

@@ -65,9 +65,8 @@ func TestTheLogIsKeptForAMemberUntilItsSilenceIsLong(t *testing.T) {
 
 func TestRuleCopyFitsItsInvitation(t *testing.T) {
 	const term = termsPerRecovery + 5
-	invitation := Envelope{Raft: message(pb.MsgSnap, term, Position{})}
 	for sourceTerm, want := range map[uint64]bool{term - 1: true, term: true, term + 1: false, 5: false} {
-		if invitation.Admits(sourceTerm) != want {
+		if Admits(term, sourceTerm) != want {
 			t.Errorf("a copy from term %d is admitted: %v", sourceTerm, !want)
 		}
 	}

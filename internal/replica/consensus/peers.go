@@ -79,6 +79,7 @@ func (c *Core) receive(e Envelope) {
 	// A sender that the log here does not seat may have been seated by entries
 	// that are still to come, so it may lead or ask for votes. It is never counted.
 	if !c.holds(seat, e.Address) {
+		c.completeMove(e)
 		counted := e.kind == kindConfirmed || e.kind == kindRaft && isResponse(m.GetType())
 		outranks := e.kind == kindRaft && isFromLeader(m.GetType()) && m.GetTerm() >= c.hard.Term
 		if e.kind == kindHello {
@@ -174,6 +175,8 @@ func (c *Core) countResponse(seat uint64, p *peer, m *pb.Message) {
 	case p.is(isTrusted):
 		c.noteAck(p, m)
 		c.step(m)
+	case c.isAdmittedVote(seat, p, m):
+		c.step(m)
 	case p.learner == p.incarnation && c.vouchedFor(seat, p):
 		// Raft feeds only a learner that it hears, and an admission commits only under
 		// a true leader. A deposed one must not fill empty disks: that would hide
@@ -198,11 +201,13 @@ func (c *Core) sendRaft(m *pb.Message) {
 		}
 		p.sentEmpty = true
 	}
-	if m.GetType() == pb.MsgApp {
+	switch t := m.GetType(); {
+	case t == pb.MsgApp:
 		c.lightenProbe(m)
-	}
-	if m.GetType() == pb.MsgHeartbeat {
+	case t == pb.MsgHeartbeat:
 		m.Index = new(c.log.history.keepAfter)
+	case isVoteRequest(t):
+		c.nameAdmitted(m)
 	}
 	e := c.wrap(m)
 	if toSeat && !p.is(isTrusted) {

@@ -41,7 +41,7 @@ func TestRuleRelayGoesOnlyToAFollowerThatCompletesAMajority(t *testing.T) {
 	s.require(!s.sends(ofKind(kindRelay)), "a suspect is not counted")
 
 	s = asLeader(t, 3)
-	s.Replace("move", "n2", "n4")
+	s.Replace("move", "n2", "n4", 0)
 	s.drain()
 	s.hello(restartedPeer(3, 1))
 	s.propose("a")

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -77,7 +76,9 @@ type readRound struct {
 }
 
 func (c *Core) answer(tag any, err error) {
-	c.work.Answers = append(c.work.Answers, Answer{tag, c.hard.Term, err})
+	if tag != nil {
+		c.work.Answers = append(c.work.Answers, Answer{tag, c.hard.Term, err})
+	}
 }
 
 func (c *Core) notLeader() error { return outcome.Refused("%w", &NotLeader{c.leader()}) }
@@ -94,6 +95,7 @@ func (c *Core) Propose(p Proposal) error {
 		return outcome.Refused("over %d MiB of commands wait to commit", maxBacklog>>20)
 	}
 	c.queue(p.Tag, commandData(p.Command), p.Relay)
+	c.settle()
 	return nil
 }
 
@@ -101,7 +103,6 @@ func (c *Core) queue(tag any, data, relay []byte) {
 	r, entry := &c.requests, &pb.Entry{Data: data}
 	r.queued = append(r.queued, proposed{tag: tag, entry: entry, relay: relay})
 	r.backlog += entryBytes(entry)
-	c.settle()
 }
 
 // outOfSpace reports whether a commit would need a nearly full disk.
@@ -116,38 +117,6 @@ func (c *Core) outOfSpace() bool {
 	}
 	return c.disk.full || full > 0 && roomy < c.majority()
 }
-
-// Replace asks for a seat to move to another address. Its former holder is not
-// counted from then on, so the other members must be a majority by themselves.
-func (c *Core) Replace(tag any, from, to string) {
-	seat := uint64(slices.Index(c.addresses, from) + 1)
-	support := 1
-	for other, p := range c.others() {
-		// One that is unfit for any reason but space may be unable to store the move.
-		if other != seat && c.present(other, recentTicks) && p.is(isTrusted) && (p.is(isFit) || p.is(isFull)) {
-			support++
-		}
-	}
-	switch {
-	case !c.leading():
-		c.answer(tag, c.notLeader())
-	case seat == 0:
-		c.answer(tag, fmt.Errorf("%s is not one of the members %v", from, c.addresses))
-	case CheckAddresses([]string{to}) != nil || slices.Contains(c.addresses, to):
-		c.answer(tag, fmt.Errorf("%q cannot be a new member of %v", to, c.addresses))
-	case len(c.addresses) == 1:
-		c.answer(tag, errors.New("the only member cannot be replaced: use a backup"))
-	case seat == c.seat:
-		c.Resign()
-		c.answer(tag, outcome.Refused("%s must first stop leading", from))
-	case support < c.majority() || len(c.moves) > 0 || slices.ContainsFunc(c.requests.queued, isMove):
-		c.answer(tag, outcome.Refused("replacing %s needs a trusted majority with working disks without it, and no other replacement under way", from))
-	default:
-		c.queue(tag, moveEntry(seat, to), nil)
-	}
-}
-
-func isMove(p proposed) bool { return hasKind(p.entry, entryMove) }
 
 // startBatch puts the queued proposals in the log, unless the disk is busy or
 // the pipeline is full. They would have to wait for those anyway, and as one

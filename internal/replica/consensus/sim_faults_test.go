@@ -24,6 +24,7 @@ func chaos(seed uint64, f disabledRules, trace func(string, ...any)) *world {
 func torment(w *world) *world {
 	w.loss, w.duplication = pick(w, 0, 0, 0.02, 0.15), pick(w, 0, 0.05)
 	w.lateness, w.echo = pick(w, 0, 0.01, 0.1), pick(w, 0, 0.05)
+	w.faulty = true
 	w.slowness, w.encode = pick(w, 3, 3, 20, 120), w.chance(0.05)
 
 	// Each run has its own few kinds of fault, so that rare pairs meet often.
@@ -110,9 +111,14 @@ func (m *nemesis) kill(n *node) {
 	}
 }
 
-// retired reports whether n's seat has moved for good.
+// retired reports whether n's seat has moved for good, and its disk no longer matters. If it has helped to
+// commit the move, it matters until the member that missed the move has it too.
 func (w *world) retired(n *node) bool {
-	return n.id < w.size && w.latest.Roster.Addresses[n.seat-1] != n.address
+	if n.id >= w.size || w.latest.Roster.Addresses[n.seat-1] == n.address {
+		return false
+	}
+	n.helped = n.helped && slices.ContainsFunc(w.nodes[:w.size], func(other *node) bool { return other != n && !other.disk.moves(n) })
+	return !n.helped
 }
 
 // minorityWith reports whether the damaged seats and the given one are a minority.
@@ -151,10 +157,25 @@ func (m *nemesis) replace(n *node) {
 	if i < 0 || m.nodes[i] == n || m.majorityLoss || len(m.nodes) > m.size || !m.minorityWith(n.seat) {
 		return
 	}
-	leader, spare := m.nodes[i], m.addNode(n.seat)
-	m.log("%s is to replace %s", spare.address, n.address)
-	spare.start()
-	leader.input(leader.core, func() { leader.core.Replace("replace", n.address, spare.address) })
+	leader, other := m.nodes[i], pick(m.world, m.nodes...)
+	m.move(leader, n)
+	if m.chance(0.5) { // A second fault meets the move at each of its steps.
+		m.run(m.random.IntN(pick(m.world, 1, 4*m.slowness, 200)))
+		pick(m.world, m.cutOff, m.restart, m.pause)(other)
+	}
+}
+
+// move starts a new node, and asks leader to give it the seat of old.
+func (w *world) move(leader, old *node) (fresh *node) {
+	fresh = w.addNode(old.seat)
+	w.log("%s is to replace %s", fresh.address, old.address)
+	fresh.start()
+	incarnation := fresh.core.config.Incarnation
+	if w.faulty && w.chance(0.2) {
+		incarnation = 0 // as from an operator of v0.6.0
+	}
+	leader.input(leader.core, func() { leader.core.Replace("replace", old.address, fresh.address, incarnation) })
+	return fresh
 }
 
 // ambush freezes the leader until the others have moved on, and then leaves it

@@ -35,6 +35,13 @@ func (d image) last() Position {
 	return PositionOf(d.entries[len(d.entries)-1])
 }
 
+// moves reports whether the disk holds the move of n's seat.
+func (d image) moves(n *node) bool {
+	roster := d.state.Roster.Addresses
+	return roster != nil && roster[n.seat-1] != n.address ||
+		slices.ContainsFunc(d.entries, func(e *pb.Entry) bool { return isFor(e, entryMove, uint64(n.seat)) })
+}
+
 // node does for a core what package replica does.
 type node struct {
 	*world
@@ -49,12 +56,14 @@ type node struct {
 	deferring     *Core // whose SendDeferred is due
 
 	pausedUntil, stalledUntil int
+	copiesFrom                int // until then, its copies break off
 
 	// For the fault budget.
 	backups []image
 	damaged bool  // it lost part of its disk, and has not been trusted since
 	lost    image // the furthest that its disk had come by then
 	dead    bool  // for good
+	helped  bool  // it has taken the move of its own seat from a member that had no leader
 }
 
 func (n *node) leads() bool { return n.core != nil && n.core.role == raft.StateLeader }
@@ -162,11 +171,11 @@ func (n *node) recall(index uint64) []*pb.Entry {
 // takeCopy answers a snapshot envelope with its own copy or with an earlier one, or breaks off.
 func (n *node) takeCopy(p packet) {
 	source := p
-	if n.begun.from != nil && p.envelope.Admits(n.begun.envelope.Raft.GetTerm()) {
+	if n.begun.from != nil && Admits(p.envelope.Raft.GetTerm(), n.begun.envelope.Raft.GetTerm()) {
 		source = n.begun
 	}
 	n.begun = packet{}
-	if n.chance(0.2) {
+	if n.now < n.copiesFrom || n.chance(0.2) {
 		n.begun = source
 		return
 	}
@@ -181,6 +190,7 @@ func (n *node) persist(w *Write) {
 		n.disk.state, n.disk.entries = n.staged, nil
 	}
 	n.disk.hard, n.disk.entries = w.Hard, Splice(n.disk.entries, w.Entries)
+	n.helped = n.helped || n.id < n.size && image{entries: w.Entries}.moves(n)
 }
 
 func (n *node) written(w *Write) {

@@ -216,10 +216,9 @@ func TestNewHolderDoesNotCommitItsOwnMove(t *testing.T) {
 	for seed := range uint64(20) {
 		w, leader := settled(seed, 3)
 		witness, old := w.nodes[(leader.id+1)%3], w.nodes[(leader.id+2)%3]
-		fresh := w.addNode(old.seat)
-		fresh.start()
 		witness.crash()
-		leader.input(leader.core, func() { leader.core.Replace("replace", old.address, fresh.address) })
+		old.crash() // or it would complete the move
+		fresh := w.move(leader, old)
 		w.run(3 * second)
 
 		// The witness takes part in a ballot, and is cut off before it hears of the move.
@@ -231,7 +230,7 @@ func TestNewHolderDoesNotCommitItsOwnMove(t *testing.T) {
 		}
 		witness.start()
 		w.await("the ballot", func() bool { return leader.leads() || fresh.leads() })
-		if w.run(second); w.retired(old) {
+		if w.run(second); w.latest.Roster.Addresses[old.seat-1] != old.address {
 			t.Fatalf("seed %d: the move committed although only one of the other members holds it", seed)
 		}
 		w.tap = nil

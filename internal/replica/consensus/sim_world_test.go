@@ -34,7 +34,7 @@ type world struct {
 	// Weather, until the faults end.
 	loss, duplication, lateness, echo float64
 	slowness                          int
-	encode                            bool
+	encode, faulty                    bool
 	cut                               [MaxSeats + 1][MaxSeats + 1]bool // by node: from, to
 	attic                             []packet                         // may be delivered again at any time
 	tap                               func(packet)                     // sees every packet, even across a cut

@@ -133,6 +133,10 @@ func (r Roster) after(data []byte) Roster {
 
 func hasKind(e *pb.Entry, kind byte) bool { return len(e.Data) > 0 && e.Data[0] == kind }
 
+func isFor(e *pb.Entry, kind byte, seat uint64) bool {
+	return hasKind(e, kind) && len(e.Data) > 1 && uint64(e.Data[1]) == seat
+}
+
 func commandData(command []byte) []byte {
 	return append(append(make([]byte, 0, 1+len(command)), entryCommand), command...)
 }

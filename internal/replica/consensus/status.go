@@ -15,6 +15,7 @@ type Status struct {
 	Unreachable  bool   // it did not answer, so only Waiting is known
 	Bootstrapped bool   // it holds state, or has heard from a group that does
 	Group        uint64 // random, chosen when the group was founded; 0 unless it is bootstrapped
+	Incarnation  uint64 // random, and new at each start
 	Trusted      bool   // false from a start until it has been admitted again
 	// Leading means that this replica won Term and has applied an entry of
 	// it. Only Confirm proves that it still leads.
@@ -25,6 +26,7 @@ type Status struct {
 	Members []Member
 	Waiting string         // why it is not Healthy, for an operator
 	Release release.Number // what it runs
+	Fetched uint64         // the bytes of copies of the state that this incarnation has fetched
 	// DiskFailing means that its disk has stalled, or has failed a read or a probe. A full disk is not failing.
 	DiskFailing bool `cbor:",omitempty"`
 }
@@ -74,6 +76,7 @@ func (c *Core) Status() Status {
 		Address: c.config.Address, Bootstrapped: c.group != 0, Group: c.group, Trusted: c.trustState.trusted,
 		Leading: c.leading(), Leader: c.leader(), Term: c.hard.Term, Applied: c.log.applied.Index,
 		Waiting: c.waiting(), DiskFailing: c.disk.trouble != "" || c.disk.waited(c.now) >= namedStallTicks,
+		Incarnation: c.config.Incarnation,
 	}
 	for i, address := range c.addresses {
 		m, seat := Member{Address: address}, uint64(i+1)

@@ -1,35 +1,68 @@
 package consensus
 
 import (
-	"errors"
+	"fmt"
 	"strings"
 	"testing"
-
-	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
-// Only one member dies, and the one that is being replaced is in good health.
+// commitsAgain requires that the group commit within a few seconds, with no operator.
+func (w *world) commitsAgain(t *testing.T, what string) {
+	t.Helper()
+	w.run(5 * second)
+	index := w.latest.Index
+	if w.run(second); w.latest.Index == index {
+		t.Errorf("after %s, the group commits nothing", what)
+	}
+}
+
+// Only one member dies, at each instant of a move in turn, and the one that is being replaced is in good health.
 func TestAGroupOutlivesADeathDuringAMove(t *testing.T) {
+	forSeeds(400, func(seed uint64) bool {
+		w, leader := settled(seed, 3)
+		victim, old := w.nodes[(leader.id+1)%3], w.nodes[(leader.id+2)%3]
+		if seed%2 == 0 {
+			victim = leader
+		}
+		w.move(leader, old)
+		w.run(w.random.IntN(pick(w, 1, 10, 300)))
+		victim.crash()
+		victim.dead = true
+		w.commitsAgain(t, fmt.Sprint("a death in run ", seed))
+		return !t.Failed()
+	})
+}
+
+// The member that is being replaced is dead already, and the second dies while the new one copies the state.
+func TestAGroupOutlivesASecondDeathDuringACopy(t *testing.T) {
+	for seed := range uint64(20) {
+		w, leader := settled(seed, 3)
+		victim, old := w.nodes[(leader.id+1)%3], w.nodes[(leader.id+2)%3]
+		if seed%2 == 0 {
+			victim = leader
+		}
+		old.crash()
+		fresh := w.move(leader, old)
+		fresh.copiesFrom = w.now + 4*second
+		w.run(2 * second)
+		victim.crash()
+		w.commitsAgain(t, fmt.Sprint("two deaths in run ", seed))
+	}
+}
+
+// Two of three are dead before the move is committed, so no majority is left.
+func TestTheOperatorIsToldHowToEndAMoveThatLostItsMajority(t *testing.T) {
 	w, leader := settled(0, 3)
 	witness, old := w.nodes[(leader.id+1)%3], w.nodes[(leader.id+2)%3]
-	fresh := w.addNode(old.seat)
-	fresh.start()
 	witness.crash()
-	leader.input(leader.core, func() { leader.core.Replace("replace", old.address, fresh.address) })
-	w.run(second)
-	index := w.latest.Index
-	w.run(20 * second)
-	var stranded error
-	if w.latest.Index == index {
-		stranded = errors.New("the group commits nothing")
-	}
-	knownbug.Expect(t, "death-during-replace-strands-group", stranded)
-
+	old.crash()
+	w.move(leader, old)
+	w.run(21 * second)
 	if waiting := leader.core.Status().Waiting; !strings.Contains(waiting, "start empty replicas") {
 		t.Errorf("the operator is told %q", waiting)
 	}
 	// The remedy in the manual loses nothing, which the simulation checks.
-	witness.disk = image{}
+	witness.disk, old.dead = image{}, true
 	witness.start()
 	(&nemesis{world: w, majorityLoss: true}).heal()
 }

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
@@ -119,7 +117,20 @@ func (c *Core) vouchedFor(seat uint64, p *peer) bool {
 		b.term == c.hard.Term && b.voted[seat] == p.incarnation && !c.moving(seat)
 }
 
-// moving reports whether the log has a move of seat that is not known to be committed.
-func (c *Core) moving(seat uint64) bool {
-	return slices.ContainsFunc(c.moves, func(e *pb.Entry) bool { return len(e.Data) > 1 && uint64(e.Data[1]) == seat })
+// A suspect whose admission is committed may vote before it has caught up, for a candidate that knows of that
+// commit. Trust waits for the log so that the suspect's vote cannot elect a replica that lacks what former
+// incarnations acknowledged. All of that comes before the admission, which such a candidate holds.
+// Without this, a leader's death during a long copy would stop a group of three.
+
+// nameAdmitted puts in a request for a vote the incarnation whose vote would count. Raft does not use the field.
+func (c *Core) nameAdmitted(m *pb.Message) { m.Vote = new(c.roster.Admitted[m.GetTo()-1]) }
+
+func (c *Core) mayVoteFor(m *pb.Message) bool {
+	return c.trustState.trusted || m.GetVote() == c.config.Incarnation
+}
+
+// isAdmittedVote reports whether m is the vote of a suspect that may give one.
+func (c *Core) isAdmittedVote(seat uint64, p *peer, m *pb.Message) bool {
+	isVote := m.GetType() == pb.MsgVoteResp || m.GetType() == pb.MsgPreVoteResp
+	return isVote && c.roster.Admitted[seat-1] == p.incarnation
 }

@@ -134,3 +134,24 @@ func TestRuleSuspectIsFedOnlyOnceItsAdmissionHasCommitted(t *testing.T) {
 	s.ack(trustedPeer(2))
 	s.require(fed(), "it sends one once a majority has committed the admission")
 }
+
+func TestRuleAdmittedSuspectOnlyVotes(t *testing.T) {
+	for named, want := range map[uint64]bool{ownIncarnation: true, ownIncarnation - 1: false} {
+		s, request := asSuspect(t, 3), message(pb.MsgVote, 5, Position{4, 9})
+		request.Vote = new(named)
+		s.deliver(s.from(trustedPeer(2), kindRaft, request))
+		s.require(s.sends(ofType(pb.MsgVoteResp)) == want, "a suspect votes exactly for a candidate that names it as admitted")
+	}
+
+	s, admitted := asTrusted(t, 3), restartedPeer(3, 1)
+	s.commit(trustedPeer(2), 2, admitEntry(3, admitted.incarnation))
+	s.require(s.campaigns(), "a trusted member with no leader campaigns")
+	s.say(restartedPeer(3, 2), kindRaft, pb.MsgPreVoteResp, 3)
+	s.require(s.hard.Term == 2, "the vote of another incarnation does not count")
+	s.say(admitted, kindRaft, pb.MsgPreVoteResp, 3)
+	s.say(admitted, kindRaft, pb.MsgVoteResp, 3)
+	s.require(s.won(), "the admitted one's does")
+	committed := s.propose("a")
+	s.ack(admitted)
+	s.require(!committed(), "its acknowledgements do not")
+}

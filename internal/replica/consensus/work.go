@@ -196,9 +196,7 @@ func (c *Core) queueApply(m *pb.Message) {
 		}
 		c.moves = slices.DeleteFunc(c.moves, func(move *pb.Entry) bool { return move.GetIndex() <= e.GetIndex() })
 		c.setRoster(c.roster.after(e.Data), e.GetIndex())
-		if p.tag != nil {
-			c.answer(p.tag, nil)
-		}
+		c.answer(p.tag, nil)
 	}
 	a.Checkpoint = Checkpoint{PositionOf(m.Entries[len(m.Entries)-1]), c.roster}
 	a.local = append(a.local, m.Responses...)

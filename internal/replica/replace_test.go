@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+)
+
+// startReplacing makes a successor of old the empty member. Done gives the result of the replacement.
+func (c *copying) startReplacing(old *member) (done <-chan error) {
+	o, result := c.operator(), make(chan error, 1)
+	c.empty = c.newMember()
+	c.members[slices.Index(c.members, old)] = c.empty
+	c.start(c.empty)
+	go func() { result <- o.Replace(c.ctx, old.address, c.empty.address) }()
+	return result
+}
+
+func TestAHealthyMemberKeepsItsSeatWhileItsSuccessorCopies(t *testing.T) {
+	c := newLarge(t, 3)
+	c.awaitTrust()
+	followers := c.others(c.leader())
+	done := c.startReplacing(followers[0])
+	c.awaitMost()
+	c.members = append(c.members, followers[0])
+	c.crash(followers[1])
+	c.writeMore(longLog) // Each commit needs the member that is being replaced.
+
+	c.members = c.members[:3]
+	c.start(followers[1])
+	c.finish()
+	must.Pass(t, <-done)
+}
+
+func TestTheLeaderDiesWhileADeadMembersSuccessorCopies(t *testing.T) {
+	c := newLarge(t, 3)
+	dead := c.others(c.leader())[0]
+	c.crash(dead)
+	c.await("the death to be noticed", func() bool {
+		return slices.ContainsFunc(c.leader().status().Members, func(m Member) bool { return m.Address == dead.address && !m.Heard })
+	})
+	done := c.startReplacing(dead)
+	c.awaitMost()
+	leader := c.leader()
+	c.await("the move to be known", func() bool {
+		return !slices.ContainsFunc(c.others(c.empty), func(m *member) bool { return !m.hasAdmitted(c.empty) })
+	})
+	c.crash(leader)
+	c.allowed.Store(math.MaxInt64)
+	c.writeMore(100)
+	c.expect(c.keys)
+	must.Pass(t, <-done)
+}
+
+// hasAdmitted reports whether m's state holds the admission of another member.
+func (m *member) hasAdmitted(other *member) bool {
+	view := must.Get(m.db.View())
+	defer view.Close()
+	return slices.Contains(view.Checkpoint.Roster.Admitted, other.status().Incarnation)
+}
