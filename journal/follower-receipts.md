@@ -118,3 +118,9 @@ operations, [up to 250 ms](write-latency.md#a-slow-leader-stayed-slow). If the r
 
 A relay is not logged or sent again. The leader's reads wait for every entry whose relay it has sent, so they see whatever a follower has announced.
 Groups of other sizes send no relays.
+
+## A test on real files
+
+An outside check passed a build that sent receipts before the disks had the write. Killing a process leaves the kernel's cache intact, so such a check can hardly notice.
+`TestAReceiptComesOnlyOnceAMajorityOfDisksHaveTheWrite` takes what each disk has synced at the instant of each receipt, and reads the logs from that. It catches four such builds:
+the follower does not wait for its disk, the leader does not, the log is not synced, and the log writer reports a write before it makes it.

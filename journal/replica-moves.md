@@ -24,6 +24,12 @@ replica's incarnation. The third also helps a wiped replica whose leader dies du
 | Feed the new replica as a learner before the move | It would close the wait for the log that piles up during the copy. But a replica that has sat down cannot take another seat, and spares must stay spares |
 | Trust an admitted replica outright | The leader believes that the seat holds what its former incarnation acknowledged, and would have it commit a log that it lacks |
 
+## What the simulation found
+
+`TestSimulationOfMoves` cuts a member off at each step of a move, and then goes on with faults of every kind. Its one failure was the scenario's: it
+let the simulated operator recover with a former holder running, which the real command refuses, and which the other runs never mix. Then 30,000 runs passed.
+Each rule also has a scripted case and a mutant.
+
 ## The price
 
 When the old holder completes a move, the move is on its disk and one other. If both of those came back old, the member that missed the move

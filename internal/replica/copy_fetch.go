@@ -96,7 +96,6 @@ func (g *Group) openCopy(ctx context.Context, leader string, begun statedb.Listi
 		conn, listing, err := g.askForCopy(ctx, begun.Source, begun.ID)
 		switch {
 		case err == nil && listing.ID == begun.ID:
-			g.config.Logger.Info("resuming the copy of the state", "source", begun.Source)
 			return conn, begun, nil
 		case err == nil:
 			conn.Close()

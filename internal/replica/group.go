@@ -28,11 +28,7 @@ const (
 	defaultPipeline = 16
 	// A follower holds up to this many times LogBytes of entries that it has yet to apply.
 	catchUpLogFactor = 8
-	releaseLimit     = 10 * time.Second
-	handOverLimit    = 2 * time.Second
 )
-
-var errClosed = errors.New("the replica is closed")
 
 // Group is the local member of a group. It is safe for concurrent use.
 type Group struct {
@@ -124,6 +120,7 @@ func (g *Group) load() (stored consensus.Stored, err error) {
 		return stored, err
 	}
 	g.hasIncoming.Store(g.db.Incoming().ID != "")
+	stored.Parting = g.loadParting()
 	var all wal.Record
 	if g.log, all, err = wal.Open(g.fs, path("log"), int64(c.LogBytes), stored.Checkpoint.Index); err != nil {
 		return stored, err
@@ -266,48 +263,4 @@ func (g *Group) Resign() (yielding bool) {
 func (g *Group) HandOver(address string) (refusal error) {
 	stopped := g.with(func(c *consensus.Core) { refusal = c.HandOver(address) })
 	return cmp.Or(stopped, refusal)
-}
-
-// Done is closed when the replica has stopped; Close then gives the reason.
-func (g *Group) Done() <-chan struct{} { return g.ctx.Done() }
-
-// Close hands over leadership and stops. Call it before closing the Server.
-func (g *Group) Close() error { return g.close() }
-
-func (g *Group) shutDown() error {
-	var yielding bool
-	_ = g.with(func(c *consensus.Core) { g.closing, yielding = true, c.Resign() })
-	// It stays for its proposals, and until its successor has won, since its vote may help.
-	ctx, cancel := context.WithTimeout(g.ctx, handOverLimit)
-	defer cancel()
-	for done := false; !done && sleep.For(ctx, time.Millisecond); {
-		_ = g.with(func(c *consensus.Core) {
-			s := c.Status()
-			done = c.Idle() && (!yielding || s.Leader != "" && s.Leader != s.Address)
-		})
-	}
-	g.mu.Lock()
-	g.stop(errClosed)
-	g.mu.Unlock()
-	released := make(chan struct{})
-	go func() { g.users.Wait(); close(released) }()
-	select {
-	case <-released:
-	case <-time.After(releaseLimit):
-		return errors.New("the replica has stopped, but its files stay open: the disk is stalled or full")
-	}
-	if err := context.Cause(g.ctx); !errors.Is(err, errClosed) {
-		return errors.Join(err, g.closeFiles())
-	}
-	return g.closeFiles()
-}
-
-func (g *Group) closeFiles() (err error) {
-	if g.log != nil {
-		err = g.log.Close()
-	}
-	if g.db != nil {
-		err = errors.Join(err, g.db.Close())
-	}
-	return err
 }

@@ -100,6 +100,7 @@ func (g *Group) runLink(l *link) {
 		if errors.Is(err, release.ErrRetired) {
 			g.locked(func() { g.noteRetired(l.address) })
 		}
+		_ = g.with(func(c *consensus.Core) { c.Unreachable(l.address) })
 		sleep.For(g.ctx, redialAfter)
 	}
 	g.locked(func() { delete(g.links, l.address) })

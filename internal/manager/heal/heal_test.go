@@ -234,3 +234,23 @@ func TestNewShardsSpreadOverZonesOrWait(t *testing.T) {
 		}
 	}
 }
+
+func TestASpareThatIsCopyingIsNotPassedOver(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 1, 2)
+	w.addGroup("shard 2", "a", "a", "b")
+	var chosen []string
+	for range 3 * delay {
+		w.step()
+		for _, move := range w.pending {
+			chosen = append(chosen, move.To)
+		}
+		w.pending = nil // The copy is so large that no seat moves yet.
+		if len(chosen) > 0 {
+			w.machines[chosen[0]].Fetched++
+		}
+	}
+	if len(chosen) < 2 || len(slices.Compact(chosen)) != 1 {
+		t.Errorf("the moves went to %v", chosen)
+	}
+}

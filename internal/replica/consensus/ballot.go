@@ -99,6 +99,7 @@ func (c *Core) startBallot(term uint64) {
 	if c.now < c.election.excusedUntil {
 		term = (RecoveryEpoch(term) + 1) * termsPerRecovery
 	}
+	c.forgetTokens()
 	b := &c.election.ballot
 	*b = ballot{term: term + 2}
 	b.needed[c.seat] = true
@@ -117,6 +118,7 @@ func (c *Core) canvassed(from *peer, m *pb.Message) {
 	if m.GetTerm() <= c.hard.Term || !c.leaderless() {
 		return
 	}
+	c.forgetTokens()
 	c.step(m)
 	c.collect()
 	if c.hard.Vote == m.GetFrom() {

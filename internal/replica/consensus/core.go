@@ -83,6 +83,8 @@ type Core struct {
 	requests   requests
 	relays     relays
 	health     health
+	parting    parting
+	tokens     [MaxSeats + 1]token // by the seat that stopped
 	held       bool
 	acks       uint64 // how many have advanced a follower's progress
 }
@@ -113,6 +115,7 @@ func New(config Config, stored Stored) *Core {
 	}
 	c.hard.Commit = min(max(c.hard.Commit, at.Index), c.last.Index)
 	c.log.hard, c.disk.hard = c.hard, c.hard
+	c.findParting(stored.Parting)
 
 	if i := slices.Index(c.addresses, config.Address); i >= 0 {
 		c.sit(c.group, uint64(i+1), len(c.addresses))
@@ -160,6 +163,13 @@ func (c *Core) Tick() {
 	c.now++
 	if c.node == nil {
 		return
+	}
+	if c.parting.leaving {
+		c.askForTokens()
+		return
+	}
+	if !c.trustState.trusted {
+		c.showTokens()
 	}
 	if c.disk.waited(c.now) >= stallTicks/2 || c.disk.trouble != "" {
 		c.disk.stalledAt = c.now
@@ -225,6 +235,7 @@ func (c *Core) collect() {
 		if !raft.IsEmptySnap(ready.Snapshot) {
 			c.last, c.moves = c.disk.offered.Position, nil
 			c.setRoster(c.disk.offered.Roster, c.last.Index)
+			c.forgetTokens()
 		}
 		c.appended(ready.Entries)
 		c.trustIfElected()
@@ -243,42 +254,6 @@ func (c *Core) collect() {
 			c.roundEnded(read.Index)
 		}
 	}
-}
-
-// appended notes entries that joined the log. A move takes effect at once, not
-// when committed: whoever holds it stops counting the seat's former holder, so
-// two holders of one seat are never both counted.
-func (c *Core) appended(entries []*pb.Entry) {
-	if len(entries) == 0 {
-		return
-	}
-	c.last = PositionOf(entries[len(entries)-1])
-	changed := len(c.moves) > 0
-	c.moves = slices.DeleteFunc(c.moves, func(e *pb.Entry) bool { return e.GetIndex() >= entries[0].GetIndex() })
-	for _, e := range entries {
-		if hasKind(e, entryMove) {
-			c.moves, changed = append(c.moves, e), true
-		}
-	}
-	if changed {
-		c.reseat()
-	}
-}
-
-func (c *Core) reseat() {
-	roster := c.roster
-	for _, e := range c.moves {
-		roster = roster.after(e.Data)
-	}
-	if !slices.Equal(c.addresses, roster.Addresses) {
-		c.addresses = roster.Addresses
-		c.seating++
-	}
-}
-
-// holds reports whether this replica's log puts address in seat.
-func (c *Core) holds(seat uint64, address string) bool {
-	return seat <= uint64(len(c.addresses)) && c.addresses[seat-1] == address
 }
 
 func (c *Core) majority() int { return (len(c.peers)-1)/2 + 1 }

@@ -15,9 +15,11 @@
 // learner, so that its acknowledgements count in no quorum. It becomes trusted
 //
 //   - by applying an entry that names its incarnation, which a majority must
-//     have committed without it (trust.go); or
+//     have committed without it (trust.go);
 //   - by taking part in both phases of an election that needs every member,
-//     and then holding the winner's log (ballot.go).
+//     and then holding the winner's log (ballot.go); or
+//   - by showing the tokens that its peers gave it as it stopped cleanly, which
+//     they honour once (parting.go).
 //
 // Raft's timers are never used, since they draw on unseeded randomness.
 package consensus

@@ -17,6 +17,11 @@ const (
 	kindConfirm        // the second phase
 	kindConfirmed      // its answer
 	kindRelay          // Raft has an entry's term and index, and its proposal's Relay as Context
+	// These came after v0.6.0, which closes the link at one. See parting.go.
+	kindLeave    // the sender stops, and wants a token: Raft has its members as Context
+	kindToken    // the answer: Raft has the token as Index
+	kindReturn   // the sender has started, and shows the token, likewise
+	kindHonoured // the answer, if the token is good
 	kinds
 )
 
@@ -110,6 +115,10 @@ func (e Envelope) wellFormed() bool {
 		return m.GetTerm() > 0 && (isFromLeader(t) || isVoteRequest(t) || isResponse(t))
 	case kindCanvass:
 		return t == pb.MsgVote
+	case kindReturn:
+		return m.GetIndex() != 0
+	case kindLeave:
+		return len(m.Context) > 0
 	}
 	return true
 }

@@ -53,6 +53,43 @@ func (c *Core) Replace(tag any, from, to string, incarnation uint64) {
 
 func isMove(p proposed) bool { return hasKind(p.entry, entryMove) }
 
+// appended notes entries that joined the log. A move takes effect at once, not
+// when committed: whoever holds it stops counting the seat's former holder, so
+// two holders of one seat are never both counted.
+func (c *Core) appended(entries []*pb.Entry) {
+	if len(entries) == 0 {
+		return
+	}
+	c.last = PositionOf(entries[len(entries)-1])
+	changed := len(c.moves) > 0
+	c.moves = slices.DeleteFunc(c.moves, func(e *pb.Entry) bool { return e.GetIndex() >= entries[0].GetIndex() })
+	for _, e := range entries {
+		c.witness(e)
+		if hasKind(e, entryMove) {
+			c.moves, changed = append(c.moves, e), true
+		}
+	}
+	if changed {
+		c.reseat()
+	}
+}
+
+func (c *Core) reseat() {
+	roster := c.roster
+	for _, e := range c.moves {
+		roster = roster.after(e.Data)
+	}
+	if !slices.Equal(c.addresses, roster.Addresses) {
+		c.addresses = roster.Addresses
+		c.seating++
+	}
+}
+
+// holds reports whether this replica's log puts address in seat.
+func (c *Core) holds(seat uint64, address string) bool {
+	return seat <= uint64(len(c.addresses)) && c.addresses[seat-1] == address
+}
+
 // moving reports whether the log has a move of seat that is not known to be committed.
 func (c *Core) moving(seat uint64) bool {
 	return slices.ContainsFunc(c.moves, func(e *pb.Entry) bool { return isFor(e, entryMove, seat) })
@@ -65,8 +102,8 @@ func (c *Core) moving(seat uint64) bool {
 // that in the leader's term, they are a majority of the group as it was, and the move is committed by Raft's own
 // rule. The former holder is never counted for a later entry: it knows now that it has lost its seat.
 func (c *Core) completeMove(e Envelope) {
-	admission, m := c.pendingAdmission(uint64(e.From)), e.Raft
-	if admission == nil || !c.leaderless() || !c.trustState.trusted || c.majority() != 2 {
+	admit, m := c.pendingAdmission(uint64(e.From)), e.Raft
+	if admit == nil || !c.leaderless() || !c.trustState.trusted || c.majority() != 2 {
 		return
 	}
 	if e.Address != c.roster.Addresses[e.From-1] || e.flags&isTrusted == 0 {
@@ -74,12 +111,12 @@ func (c *Core) completeMove(e Envelope) {
 	}
 	acknowledges := e.kind == kindRaft && isAck(m) && m.GetTerm() == c.hard.Term
 	switch {
-	case acknowledges && m.GetIndex() >= admission.GetIndex():
+	case acknowledges && m.GetIndex() >= admit.GetIndex():
 		c.hear(e)
-		c.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(e.From)), Term: new(c.hard.Term), Commit: admission.Index})
+		c.step(&pb.Message{Type: pb.MsgHeartbeat.Enum(), From: new(uint64(e.From)), Term: new(c.hard.Term), Commit: admit.Index})
 		c.settle()
 	case acknowledges || e.kind == kindHello:
-		c.passLog(e, min(m.GetIndex(), admission.GetIndex()), admission.GetIndex())
+		c.passLog(e, min(m.GetIndex(), admit.GetIndex()), admit.GetIndex())
 	}
 }
 

@@ -69,6 +69,9 @@ func (c *Core) Offer(e Envelope, at Checkpoint) {
 }
 
 func (c *Core) receive(e Envelope) {
+	if c.parting.leaving && e.kind != kindToken {
+		return
+	}
 	if c.node == nil && (c.group == 0 || c.group == e.Group && int(e.Size) == len(c.addresses)) {
 		c.sit(e.Group, uint64(e.To), int(e.Size))
 	}
@@ -80,7 +83,7 @@ func (c *Core) receive(e Envelope) {
 	// that are still to come, so it may lead or ask for votes. It is never counted.
 	if !c.holds(seat, e.Address) {
 		c.completeMove(e)
-		counted := e.kind == kindConfirmed || e.kind == kindRaft && isResponse(m.GetType())
+		counted := e.kind == kindConfirmed || e.kind >= kindLeave || e.kind == kindRaft && isResponse(m.GetType())
 		outranks := e.kind == kindRaft && isFromLeader(m.GetType()) && m.GetTerm() >= c.hard.Term
 		if e.kind == kindHello {
 			c.noteUnknownPeer(unknownPeer{seat, e.Address, c.now})
@@ -95,6 +98,8 @@ func (c *Core) receive(e Envelope) {
 	switch {
 	case e.kind == kindHello:
 		p.greeted, p.term, p.last = c.now, m.GetTerm(), Position{m.GetLogTerm(), m.GetIndex()}
+	case e.kind >= kindLeave:
+		c.receiveToken(e)
 	case c.disk.waited(c.now) > deafTicks && m.GetType() != pb.MsgHeartbeat && !isResponse(m.GetType()):
 	case e.kind == kindCanvass:
 		c.canvassed(p, m)

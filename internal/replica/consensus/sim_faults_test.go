@@ -28,10 +28,11 @@ func torment(w *world) *world {
 	w.slowness, w.encode = pick(w, 3, 3, 20, 120), w.chance(0.05)
 
 	// Each run has its own few kinds of fault, so that rare pairs meet often.
-	m := &nemesis{world: w, majorityLoss: w.chance(0.2)}
+	// No run has both a move and a lost majority, since the real recover refuses while a former holder runs.
+	m := &nemesis{world: w, majorityLoss: w.chance(0.2) && len(w.nodes) == w.size}
 	all := []func(*node){
 		m.restart, m.restart, m.powerCut, m.wipe, m.wipe, m.rollBack, m.rollBack, m.pause, m.stall, m.fill,
-		m.cutOff, m.cutOff, m.cutLinks, m.resign, m.replace, m.kill, m.ambush, m.strandFollower,
+		m.cutOff, m.cutOff, m.cutLinks, m.resign, m.replace, m.kill, m.ambush, m.strandFollower, m.restartCleanly, m.returnTwice,
 	}
 	for range 3 + w.random.IntN(4) {
 		m.faults = append(m.faults, pick(w, all...))

@@ -19,6 +19,7 @@ type image struct {
 	state   machine
 	hard    Hard
 	entries []*pb.Entry
+	parting Parting
 }
 
 func (d image) clone() image {
@@ -26,10 +27,12 @@ func (d image) clone() image {
 	return d
 }
 
-func (d image) stored() Stored { return Stored{d.state.Checkpoint, d.hard, slices.Clone(d.entries)} }
+func (d image) stored() Stored {
+	return Stored{d.state.Checkpoint, d.hard, slices.Clone(d.entries), d.parting}
+}
 
 func (d image) last() Position {
-	if len(d.entries) == 0 || !(Stored{d.state.Checkpoint, d.hard, d.entries}).Continues() {
+	if len(d.entries) == 0 || !(Stored{Checkpoint: d.state.Checkpoint, Entries: d.entries}).Continues() {
 		return d.state.Position
 	}
 	return PositionOf(d.entries[len(d.entries)-1])

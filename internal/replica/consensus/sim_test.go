@@ -68,6 +68,23 @@ func forSeeds(count uint64, f func(seed uint64) bool) {
 	workers.Wait()
 }
 
+// simulate runs a scenario with count seeds, or replays one.
+func simulate(t *testing.T, run scenario, count uint64) {
+	if *replay >= 0 {
+		if _, err := try(run, uint64(*replay), disabledRules{}, t.Logf); err != nil {
+			t.Fatal(err)
+		}
+		return
+	}
+	forSeeds(count, func(seed uint64) bool {
+		_, err := try(run, seed, disabledRules{}, nil)
+		if err != nil {
+			t.Error(err)
+		}
+		return err == nil
+	})
+}
+
 func TestSimulation(t *testing.T) {
 	t.Parallel()
 	if *replay >= 0 {

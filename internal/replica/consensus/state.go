@@ -83,6 +83,7 @@ type Stored struct {
 	Checkpoint Checkpoint
 	Hard       Hard
 	Entries    []*pb.Entry // consecutive
+	Parting    Parting     // of the last clean stop, if there was one
 }
 
 // Continues reports whether the log is of use with the state: it holds the
@@ -109,6 +110,14 @@ const (
 
 func admitEntry(seat, incarnation uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{entryAdmit, byte(seat)}, incarnation)
+}
+
+// admission returns the seat and the incarnation that an entry admits, or zeros for any other entry.
+func admission(data []byte) (seat, incarnation uint64) {
+	if len(data) != 10 || data[0] != entryAdmit || data[1] > MaxSeats {
+		return 0, 0
+	}
+	return uint64(data[1]), binary.BigEndian.Uint64(data[2:])
 }
 
 func moveEntry(seat uint64, address string) []byte {

@@ -66,3 +66,26 @@ func TestTheOperatorIsToldHowToEndAMoveThatLostItsMajority(t *testing.T) {
 	witness.start()
 	(&nemesis{world: w, majorityLoss: true}).heal()
 }
+
+// interruptedMove is a run that begins with a move, in the middle of which another member is cut off for a while.
+// Then that one returns, and faults of every kind follow.
+func interruptedMove(seed uint64, _ disabledRules, trace func(string, ...any)) *world {
+	w, leader := settled(seed, 3)
+	w.trace, w.loss, w.echo = trace, pick(w, 0, 0.05), pick(w, 0, 0.05)
+	absent, old := w.nodes[(leader.id+1)%3], w.nodes[(leader.id+2)%3]
+	if w.chance(0.5) {
+		absent = leader
+	}
+	fresh := w.move(leader, old)
+	fresh.copiesFrom = w.now + pick(w, 0, 3*second)
+	w.run(w.random.IntN(pick(w, 2, 10, 300)))
+	w.isolate(absent, true)
+	w.run(w.random.IntN(3 * second))
+	for range 3 {
+		(&nemesis{world: w}).cutLinks(nil)
+		w.run(w.random.IntN(2 * second))
+	}
+	return torment(w)
+}
+
+func TestSimulationOfMoves(t *testing.T) { simulate(t, interruptedMove, *seedCount/16) }

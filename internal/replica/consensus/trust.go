@@ -103,10 +103,15 @@ func (c *Core) trustIfElected() {
 	p := &c.election.ballotVote
 	if p.confirmed && !c.moving(c.seat) && c.last.Term == p.term && c.hard.Term == p.term && c.lead == p.seat {
 		p.confirmed = false
-		c.trust()
-		if c.trustState.admittedAt == 0 {
-			c.trustState.admittedAt = c.last.Index
-		}
+		c.trustWithoutAdmission()
+	}
+}
+
+// trustWithoutAdmission leaves Work.CatchUp until the log that is here now has been applied.
+func (c *Core) trustWithoutAdmission() {
+	c.trust()
+	if c.trustState.admittedAt == 0 {
+		c.trustState.admittedAt = c.last.Index
 	}
 }
 

@@ -1,0 +1,147 @@
+package consensus
+
+import (
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/placewell/placewell/internal/testing/mutant"
+)
+
+// stopCleanly stops n as package replica does. It returns copies of its disk: from before the stop, from the
+// stop itself, and one that was made file by file, with the log from before and the tokens from after.
+func (w *world) stopCleanly(n *node) []image {
+	core, before := n.core, n.disk.clone()
+	if core == nil {
+		return nil
+	}
+	w.run(w.random.IntN(100))
+	w.log("%s leaves", n.address)
+	n.input(core, core.Leave)
+	for limit := w.now + second; n.core == core && w.now < limit; w.run(1) {
+		if parting, waiting := core.Parting(); parting != nil {
+			n.disk.parting = *parting
+			break
+		} else if !waiting {
+			break
+		}
+	}
+	atStop, torn := n.disk.clone(), before.clone()
+	torn.parting = atStop.parting
+	w.run(w.random.IntN(100)) // The process lives on for a moment.
+	if n.core == core {
+		n.crash()
+	}
+	return []image{before, atStop, atStop, torn}
+}
+
+func (m *nemesis) restartCleanly(n *node) {
+	n.backups = append(n.backups, m.stopCleanly(n)...)
+	m.after(m.span(), n.start)
+}
+
+// returnTwice restarts n cleanly, and lets it come to count in any of the ways that it can. It then commits with the
+// leader while the rest lag, goes back to a disk from around its stop, and is left alone with those that lag.
+func (m *nemesis) returnTwice(n *node) {
+	disks := m.stopCleanly(n)
+	if disks == nil {
+		return
+	}
+	if m.chance(0.7) {
+		m.returnOnce(n)
+		disks = append(disks, n.disk.clone())
+		m.outrun(n)
+	}
+	m.swapDisk(n, pick(m.world, disks...).clone())
+	if m.chance(0.2) {
+		m.replayAll()
+	}
+	if i := slices.IndexFunc(m.nodes, (*node).leads); i >= 0 && m.nodes[i] != n {
+		clear(m.cut[:])
+		m.isolate(m.nodes[i], true)
+	}
+	n.start()
+	m.run(3 * second)
+	clear(m.cut[:])
+}
+
+func (m *nemesis) returnOnce(n *node) {
+	if m.chance(0.5) { // With only its witnesses trusted, it may take a ballot.
+		for _, other := range m.nodes {
+			if other != n && n.disk.parting.Tokens[other.seat] == 0 {
+				m.restart(other)
+			}
+		}
+	}
+	if m.chance(0.7) {
+		n.disk.parting = Parting{} // as if it never reached its witnesses
+	}
+	n.start()
+	for limit := m.now + 5*second; m.now < limit && (n.core == nil || !n.core.trustState.trusted); {
+		m.run(tick)
+	}
+}
+
+// outrun has the leader commit with n and no more than it needs.
+func (m *nemesis) outrun(n *node) {
+	if n.leads() {
+		m.resign(n)
+		m.run(second)
+	}
+	followers := slices.DeleteFunc(slices.Clone(m.nodes), func(other *node) bool { return other == n || other.leads() })
+	m.random.Shuffle(len(followers), func(i, j int) { followers[i], followers[j] = followers[j], followers[i] })
+	for _, lagging := range followers[:min(m.size/2, len(followers))] {
+		m.isolate(lagging, true)
+	}
+	m.run(500)
+}
+
+// replayAll delivers again every old envelope about a token.
+func (m *nemesis) replayAll() {
+	for _, p := range m.attic {
+		if p.envelope.kind >= kindLeave {
+			m.after(m.random.IntN(second), p.deliver)
+		}
+	}
+}
+
+// partings is a run whose faults are all about clean stops.
+func partings(seed uint64, f disabledRules, trace func(string, ...any)) *world {
+	w := newWorld(seed, []int{3, 3, 5}[seed%3], f, trace)
+	w.loss, w.lateness, w.echo, w.slowness = pick(w, 0, 0, 0.05), pick(w, 0, 0.01), pick(w, 0, 1.0), pick(w, 3, 20)
+	w.await("the first election", func() bool { return w.whole(3) })
+	m := &nemesis{world: w}
+	m.faults = []func(*node){m.returnTwice, m.returnTwice, m.returnTwice, pick(w, m.restartCleanly, m.rollBack, m.cutOff, m.replace)}
+	for range 3 {
+		m.strike()
+		w.run(w.random.IntN(2 * second))
+	}
+	m.heal()
+	return w
+}
+
+func TestSimulationOfCleanStops(t *testing.T) { simulate(t, partings, *seedCount/4) }
+
+// The simulation alone must show that the loss of each of these rules loses a commit.
+func TestMutantsOfCleanStopsLoseCommits(t *testing.T) {
+	for _, r := range []struct{ rule, file, right, wrong string }{
+		{"a token is good once", "parting.go", "value == t.value && t.claim(e.FromIncarnation)", "value == t.value"},
+		{"only the last token is good", "parting.go", "value == t.value && ", ""},
+		{"a token needs its witness", "parting.go", "		c.parting.found = p\n", "c.parting.found, c.trustState.trusted = p, p.Tokens != Parting{}.Tokens\n"},
+		{"a token needs its log", "parting.go", " && p.Last == c.last", ""},
+		{"an admission uses a token up", "parting.go", "seat != 0 && incarnation != ", "false && incarnation != "},
+		{"a vote in a ballot ends a token", "ballot.go", "c.forgetTokens()\n	c.step(m)", "c.step(m)"},
+		{"a replica that leaves takes no more part", "peers.go", "c.parting.leaving && e.kind != kindToken", "false"},
+		{"the witnesses make a majority", "parting.go", "given != 0 && witnesses < c.majority()", "given != 0 && witnesses < c.majority() { witnesses++ }; if given != 0 && p.Tokens == (Parting{}).Tokens"},
+	} {
+		t.Run(r.rule, func(t *testing.T) {
+			t.Parallel()
+			output := mutant.Test(t, r.file, r.right, r.wrong, "-run", "^TestSimulationOfCleanStops$", "-seeds", "20000")
+			caught := regexp.MustCompile(`seed \d+: (` + errLostCommit.Error() + "|" + errStaleRead.Error() + `)`).Find(output)
+			if caught == nil {
+				t.Fatalf("no commit was lost:\n%.2000s", output)
+			}
+			t.Logf("%s", caught)
+		})
+	}
+}
