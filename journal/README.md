@@ -83,6 +83,8 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [real-networks](real-networks.md) | Slow name servers, machines that nobody can call, and datagrams on bad paths |
 | [replica-health](replica-health.md) | One verdict on a replica's health |
 | [catch-up](catch-up.md) | Copying files, and a log that is kept on disk |
+| [replica-moves](replica-moves.md) | A death during a `replace` |
+| [clean-stops](clean-stops.md) | Tokens that let a clean restart count while a zone is down |
 | [generations](generations.md) | A shard goes back only by a command |
 | [healing](healing.md) | Spares, when a member counts as dead, and why a replaced server erases itself |
 | [replica-speed](replica-speed.md) | What a commit costs |
