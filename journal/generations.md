@@ -49,5 +49,9 @@ The store's simulation now gives each machine a version that follows the floor, 
 excuses a write that is applied twice across a loss. It has two more episodes: a giver that goes back within a move, and two shards that lose their
 majorities at once. It found that a waiting `shard add` failed while a giver was stopped, and now that waits.
 
+Of the 14 default seeds, 5 show a false answer if `Settle` carries no version, and 5 if a generation trims nothing. None fails if a giver that went back
+serves the keys that are due to leave, which only the shard's own tests catch. 200 seeds showed no wrong answer and no lost write. In three of them a command
+failed: once that `shard add`, and twice a restore after another file's had ended, where the simulated operator did not empty the servers as the manual asks.
+
 The case `postgres-rollback-loses-write` put rows back and went on without a command. Its scenario is `TestACachedRecordNeverWinsAfterPostgresWentBack` and the
 audit's `TestPostgresRowsArePutBack`, which now resume the shard first.

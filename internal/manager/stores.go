@@ -150,8 +150,8 @@ func (s *stores) add(ctx context.Context, servers []string) (*kv.Map, error) {
 	}
 	has := topology.Map != nil && slices.ContainsFunc(topology.Map.Shards, func(shard []string) bool { return kv.SameServers(shard, servers) })
 	switch {
-	case has && topology.Map.Moving && topology.Stopped() != nil && topology.Outdated() == "":
-		return topology.Map, nil // The move goes on once the shard is resumed.
+	case has && topology.Stopped() != nil && topology.Outdated() == "":
+		return topology.Map, nil // Whatever is left of the move goes on once the shard is resumed.
 	case topology.Fault() != "":
 		return nil, errors.New(topology.Fault())
 	case has && topology.Map.Moving:

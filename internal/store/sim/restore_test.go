@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/placewell/placewell/internal/store/kv"
@@ -69,7 +70,18 @@ func (w *world) load(ctx context.Context, backup storeBackup) error {
 func (w *world) restoreStore(lostAt time.Time) {
 	i := w.random.IntN(len(w.storeBackups))
 	backup := w.storeBackups[i]
-	w.do(fmt.Sprint("restore store-", i), func(ctx context.Context) error { return w.load(ctx, backup) })
+	var finished bool
+	w.do(fmt.Sprint("restore store-", i), func(ctx context.Context) error {
+		err := w.load(ctx, backup)
+		if finished = err != nil && strings.Contains(err.Error(), "serves an earlier restore"); finished {
+			return nil
+		}
+		return err
+	})
+	if finished { // Another file's restore has ended, so the manual asks for empty servers again.
+		w.wipe(slices.Concat(w.shards...)...)
+		w.do(fmt.Sprint("restore store-", i), func(ctx context.Context) error { return w.load(ctx, backup) })
+	}
 	w.model.past = append(slices.Clone(backup.past), loss{backup.began, lostAt, everySlot, backup.ended})
 }
 
