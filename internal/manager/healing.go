@@ -181,8 +181,11 @@ func (h *healer) answerHello(address string, s heal.Server) presence.Order {
 	return order
 }
 
-// move gives a seat to a spare, as `placewell replace` does. The copy then goes on by itself, and the shard map follows the shard.
+// move gives a seat to a spare, as `placewell replace` does. Once the seat has moved, the copy goes on by itself, and the shard map follows the shard.
 func (h *healer) move(move heal.Move) {
+	// It ends before the next move can be decided, so that one which resumes a long copy does not find its spare taken.
+	ctx, cancel := context.WithTimeout(h.ctx, heal.MoveTime-presence.Every/2)
+	defer cancel()
 	h.stores.editing.Lock()
 	_, taken := h.taken.LoadOrStore(move.To, true)
 	listed := slices.Contains(h.stores.servers(), move.To)
@@ -204,10 +207,10 @@ func (h *healer) move(move heal.Move) {
 		group.Role = pki.Manager
 		text += "; list it in the credential files from which you set up new machines"
 	}
-	h.Logger.Warn(text)
-	h.notices.Record(notice.Subject{Kind: kind}, text)
-	ctx, cancel := context.WithTimeout(h.ctx, heal.MoveTime)
-	defer cancel()
+	if !move.Resumed {
+		h.Logger.Warn(text)
+		h.notices.Record(notice.Subject{Kind: kind}, text)
+	}
 	if err := group.Replace(ctx, move.From, move.To); err != nil {
 		h.Logger.Info("a spare has yet to catch up, or to get its seat", "spare", move.To, "cause", err)
 	}

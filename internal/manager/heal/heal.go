@@ -30,10 +30,12 @@ const (
 	ZoneFactor = 3
 	// MostCopies is how many groups may be receiving a copy when another is started, that one included.
 	MostCopies = 2
-	// MoveTime is how long a Move may take to give the seat to its spare.
+	// MoveTime is how long a Move may take to give the seat to its spare. After that another may be started.
 	MoveTime = 15 * time.Second
 	// longestStep bounds the silence that one step can add. A manager that was paused has seen nothing meanwhile.
 	longestStep = 3 * time.Second
+	// preferred is a time before any at which a spare was tried.
+	preferred clock.Time = -1
 )
 
 // Move gives the seat of From to the spare To.
@@ -42,6 +44,8 @@ type Move struct {
 	From, To string
 	// Dead is false if From is alive, and leaves a zone that has too many of the members.
 	Dead bool
+	// Resumed means that To has begun its copy under an earlier Move.
+	Resumed bool
 }
 
 // Plan is what to do now.
@@ -118,7 +122,7 @@ func (h *Healer) Step(now clock.Time, v View) Plan {
 	h.countCalm(v, elapsed)
 	for _, s := range h.started {
 		if v.Servers[s.to].Fetched > s.fetched {
-			h.tried[s.to] = -1 // It is copying the state, so the next Move should go on with it.
+			h.tried[s.to] = preferred // It is copying the state, so the next Move should go on with it.
 		}
 	}
 	maps.DeleteFunc(h.started, func(group string, s started) bool { return v.GroupOf(s.to) == group || now.Sub(s.at) > MoveTime })
@@ -201,6 +205,7 @@ func (h *Healer) moves(now clock.Time, v View) (moves []Move) {
 				continue
 			}
 			if move := propose(v, g); move.To != "" {
+				move.Resumed = h.tried[move.To] == preferred
 				moves = append(moves, move)
 				h.started[g.Name], h.tried[move.To] = started{move.To, now, v.Servers[move.To].Fetched}, now
 				copies++

@@ -243,6 +243,9 @@ func TestASpareThatIsCopyingIsNotPassedOver(t *testing.T) {
 	for range 3 * delay {
 		w.step()
 		for _, move := range w.pending {
+			if move.Resumed != (chosen != nil) {
+				t.Errorf("after %v came %+v", chosen, move)
+			}
 			chosen = append(chosen, move.To)
 		}
 		w.pending = nil // The copy is so large that no seat moves yet.
