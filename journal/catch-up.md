@@ -34,6 +34,9 @@ The follower pulls the files, and the leader only invites it to. So a copy goes 
 change of leader. Followers learn from heartbeats how much log to keep for that. A copy is then older than the invitation with which it is
 installed, which is safe only if the inviter holds all of it: `Envelope.Admits` has the rule.
 
+At first a source that was short of room dropped every copy. Reading the code again showed that a full shard could then never move to larger disks. A copy is
+made of hard links, so it now counts only for the files that the state no longer has.
+
 Copying files would copy damage too, where a scan would have met it. So the source checks each table's checksums first.
 
 ## Measurements

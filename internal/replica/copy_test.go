@@ -205,6 +205,9 @@ func TestTheLogForAMemberThatGetsNowhereIsBounded(t *testing.T) {
 			c.writeMore(longLog)
 			c.leader().free.Store(spaceReserve * 3 / 2)
 			c.awaitShortLog(c.leader())
+			// The copy costs room once the state has other files.
+			must.Pass(c, c.leader().db.Compact(c.ctx, []byte{0}, []byte{Reserved, Reserved}, false))
+			c.leader().free.Store(1 << 10)
 			c.await("the copy to be dropped", func() bool { return diskUse(c.leader().disk, "/replica/outgoing") == 0 })
 			c.leader().free.Store(diskSize)
 		},
@@ -218,6 +221,20 @@ func TestTheLogForAMemberThatGetsNowhereIsBounded(t *testing.T) {
 			c.expect(c.keys)
 		})
 	}
+}
+
+// This is how a shard moves to larger disks.
+func TestADiskThatIsShortOfRoomStillGivesACopy(t *testing.T) {
+	c := newCopying(t, 3)
+	source := c.leader()
+	source.free.Store(spaceReserve / 2)
+	c.awaitWaiting(source, ErrDiskFull.Error())
+	source.dropUnwantedExports()
+	if diskUse(source.disk, "/replica/outgoing") == 0 {
+		t.Fatal("a copy that takes next to no room was dropped")
+	}
+	source.free.Store(diskSize)
+	c.finish()
 }
 
 func TestADamagedTableIsNotCopied(t *testing.T) {

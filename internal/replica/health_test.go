@@ -87,23 +87,18 @@ func readFromDisk(m *member) {
 }
 
 func TestALeaderWhoseReadFailsGivesWay(t *testing.T) {
-	a := newAiling(t)
-	leader := a.leader()
-	must.Pass(t, leader.db.Flush(a.ctx))
-	a.strike(leader, errorfs.OpFileReadAt, ".sst", func() error { return syscall.EIO })
-	readFromDisk(leader)
-	a.fault.Store(nil)
-	a.wantToGiveWay(leader, "input/output error")
-}
-
-func TestALeaderWhoseTableIsCutShortGivesWay(t *testing.T) {
-	a := newAiling(t)
-	leader := a.leader()
-	must.Pass(t, leader.db.Flush(a.ctx))
-	a.strike(leader, errorfs.OpFileReadAt, ".sst", func() error { return io.EOF })
-	readFromDisk(leader)
-	a.fault.Store(nil)
-	a.wantToGiveWay(leader, "cut short")
+	t.Parallel()
+	for says, fault := range map[string]error{"input/output error": syscall.EIO, "cut short": io.EOF} {
+		t.Run(says, func(t *testing.T) {
+			a := newAiling(t)
+			leader := a.leader()
+			must.Pass(t, leader.db.Flush(a.ctx))
+			a.strike(leader, errorfs.OpFileReadAt, ".sst", func() error { return fault })
+			readFromDisk(leader)
+			a.fault.Store(nil)
+			a.wantToGiveWay(leader, says)
+		})
+	}
 }
 
 func TestAFailedFlushStopsTheReplica(t *testing.T) {

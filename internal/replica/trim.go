@@ -9,8 +9,12 @@ import (
 	"github.com/placewell/placewell/internal/replica/consensus"
 )
 
-// spareLogFiles is how many files of log may be kept for a member that is behind, however small the state.
-const spareLogFiles = 64
+const (
+	// spareLogFiles is how many files of log may be kept for a member that is behind, however small the state.
+	spareLogFiles = 64
+	// A disk with fewer reserves free than this gives up what it keeps for such a member, before it is nearly full.
+	shortReserves = 2
+)
 
 // runTrimmer drops the log that neither the state nor a member that is behind still needs, and the
 // files of copies that nobody is fetching.
@@ -30,8 +34,7 @@ func (g *Group) runTrimmer() error {
 		var keepAfter uint64
 		_ = g.with(func(c *consensus.Core) { keepAfter = c.KeepAfter() })
 		keepAfter = min(keepAfter, g.oldestExport())
-		short := g.freeBelow(2)
-		if short || g.logOutgrewState() {
+		if g.freeBelow(shortReserves) || g.logOutgrewState() {
 			keepAfter = math.MaxUint64
 		}
 		if through := min(flushed, keepAfter); through > trimmed {
@@ -40,12 +43,24 @@ func (g *Group) runTrimmer() error {
 			}
 			trimmed = through
 		}
-		g.dropExports(func(e *export) bool { return short || time.Since(*e.used.Load()) > exportIdle })
+		g.dropUnwantedExports()
 		if status.Healthy() {
 			g.discardIncoming()
 		}
 	}
 	return nil
+}
+
+// dropUnwantedExports removes the copies that are idle, or that take room which the disk lacks. A copy takes none
+// while the state has the same files, so a disk that is full can still give one to a larger disk.
+func (g *Group) dropUnwantedExports() {
+	g.dropExports(func(e *export) bool {
+		if time.Since(*e.used.Load()) > exportIdle {
+			return true
+		}
+		usage, _ := g.fs.GetDiskUsage(g.config.Dir) // If that fails, any room is too much.
+		return g.freeBelow(shortReserves) && g.db.Outlived(e.FileSet) > usage.AvailBytes/8
+	})
 }
 
 // logOutgrewState reports whether a member that needs the whole log is getting nowhere. If its link is faster

@@ -40,6 +40,16 @@ func (db *DB) Export(ctx context.Context) (FileSet, error) {
 // Unexport removes the files of an Export.
 func (db *DB) Unexport(set FileSet) error { return db.fs.RemoveAll(db.path(outgoingDir, set.ID)) }
 
+// Outlived returns the bytes in an Export's tables that the state no longer has, which is about the room that it takes.
+func (db *DB) Outlived(set FileSet) (bytes uint64) {
+	for name, size := range set.Sizes {
+		if _, err := db.fs.Stat(db.path(stateDir, name)); err != nil && isTable(name) {
+			bytes += uint64(size)
+		}
+	}
+	return bytes
+}
+
 // ErrDamaged marks a table that fails its checksums.
 var ErrDamaged = errors.New("a file of the state is damaged")
 
