@@ -11,9 +11,11 @@ import (
 )
 
 func TestATimeKeepsItsZone(t *testing.T) {
+	type day struct{ time.Time }
 	type sailing struct {
 		At    time.Time
 		Calls map[string][]*time.Time
+		Days  []day
 	}
 	sailings := statetest.NewTable[sailing]("t")
 	ctx := statetest.NewStore(t).Deploy(sailings).Context()
@@ -26,21 +28,15 @@ func TestATimeKeepsItsZone(t *testing.T) {
 		must.Get(time.LoadLocation("America/Argentina/Buenos_Aires")),
 	} {
 		at := time.Date(2030, 1, 2, 3, 4, 5, 6, zone)
-		must.Pass(t, sailings.Put(ctx, "k", sailing{at, map[string][]*time.Time{"a": {&at}}}))
+		must.Pass(t, sailings.Put(ctx, "k", sailing{at, map[string][]*time.Time{"a": {&at}}, []day{{at}}}))
 		got, _, err := sailings.Get(ctx, "k")
 		must.Pass(t, err)
-		if describe(got.At) != describe(at) || describe(*got.Calls["a"][0]) != describe(at) {
-			t.Errorf("stored %s, and got %s", describe(at), describe(got.At))
+		for _, back := range []time.Time{got.At, *got.Calls["a"][0], got.Days[0].Time} {
+			if describe(back) != describe(at) {
+				t.Errorf("stored %s, and got %s", describe(at), describe(back))
+			}
 		}
 	}
 	long := time.FixedZone(strings.Repeat("x", 64), 0)
 	expectError(t, sailings.Put(ctx, "k", sailing{At: time.Unix(1, 0).In(long)}), ".At: the name of its zone")
-}
-
-func TestATimeWhoseOwnMethodsLoseItsZoneIsRefused(t *testing.T) {
-	type stamp struct{ time.Time }
-	stamps := statetest.NewTable[stamp]("t")
-	ctx := statetest.NewStore(t).Deploy(stamps).Context()
-	must.Pass(t, stamps.Put(ctx, "k", stamp{time.Now()}))
-	expectError(t, stamps.Put(ctx, "k", stamp{time.Now().In(must.Get(time.LoadLocation("Asia/Tokyo")))}), "would lose the name of its zone")
 }

@@ -33,7 +33,7 @@ func appendStruct(buf []byte, entries []entry) []byte {
 }
 
 // carry adds the kept fields to data, which encodes the struct p. An inner struct that has a Rest
-// brings its own, since the program may have moved it, unless the whole value is a new one.
+// brings its own, since the program may have moved it, unless the whole value is a new one and that Rest is empty.
 func (d decoded) carry(p *part, data []byte, whole bool) ([]byte, error) {
 	entries, err := entriesOf(data)
 	if err != nil {
@@ -55,7 +55,8 @@ func (d decoded) carry(p *part, data []byte, whole bool) ([]byte, error) {
 			entries = append(entries, entry{name, inner})
 		}
 	}
-	if whole || p.rest == nil || p.path == "" {
+	isUnknown := func(e entry) bool { return p.members[e.name].part == nil }
+	if p.rest == nil || p.path == "" || whole && !slices.ContainsFunc(entries, isUnknown) {
 		for _, e := range d.kept[p] {
 			if find(e.name) < 0 {
 				entries = append(entries, e)

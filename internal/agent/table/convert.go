@@ -23,8 +23,9 @@ type stored struct {
 	decoded
 }
 
-// open decodes a record, which may be nil, in its own schema.
-func (d *Declaration) open(record []byte, use schema.Use) (stored, error) {
+// open decodes a record, which may be nil, in its own schema. With whole its value will be
+// replaced, and must be readable only if it has to be converted.
+func (d *Declaration) open(record []byte, use schema.Use, whole bool) (stored, error) {
 	if record == nil {
 		return stored{}, nil
 	}
@@ -46,7 +47,7 @@ func (d *Declaration) open(record []byte, use schema.Use) (stored, error) {
 				erased = append(erased, e.Path)
 			}
 		}
-		value, err := d.forms[place].decodeWithout(f.data, erased)
+		value, err := d.forms[place].decodeWithout(f.data, erased, whole && place == 0)
 		return stored{f, place, value}, err
 	}
 	return stored{}, ErrUnknownSchema
@@ -73,7 +74,7 @@ func (d *Declaration) read(s stored) any {
 // edit returns the record that follows old once change has been given its value. With whole, change
 // replaces the value without looking at it, as Put does.
 func (d *Declaration) edit(old []byte, use schema.Use, whole bool, change func(value any) error) ([]byte, error) {
-	s, err := d.open(old, use)
+	s, err := d.open(old, use, whole)
 	if err != nil {
 		return nil, err
 	}

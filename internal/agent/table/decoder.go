@@ -1,19 +1,20 @@
 package table
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
-	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/placewell/placewell/internal/cluster/schema"
 )
 
-// The CBOR library drops the fields that a type does not declare. So structs, and what holds them,
-// are decoded here, and the library decodes the rest.
+// The CBOR library drops the fields that a type does not declare, and reads any number as a float or a
+// time. So structs, floats and times, and what holds them, are decoded here, and the library decodes the rest.
 
 // A decoded is a value, and the stored fields that its type does not declare.
 type decoded struct {
@@ -38,18 +39,32 @@ func (d decoded) uncarried(sameSchema bool) string {
 type decoder struct {
 	decoded
 	erased []string
-	data   []byte
+	// replacing is set if only the unknown fields are wanted, so that a declared one need not be readable.
+	replacing bool
+	data      []byte
 }
 
 // part decodes the next item into v. With fixed, v lies in no list, map or pointer.
-func (d *decoder) part(p *part, v reflect.Value, fixed bool) (err error) {
+func (d *decoder) part(p *part, v reflect.Value, fixed bool) error {
+	start := d.data
+	err := d.byKind(p, v, fixed)
+	if err != nil && d.replacing {
+		d.data = start
+		_, err = d.item()
+	}
+	return err
+}
+
+func (d *decoder) byKind(p *part, v reflect.Value, fixed bool) (err error) {
 	switch {
 	case p.kind == reflect.Invalid:
 		d.data, err = decoding.UnmarshalFirst(d.data, v.Addr().Interface())
 	case d.data[0] == cborNull:
 		d.data = d.data[1:]
-	case p.typ == timeType:
-		d.data, err = decodeTime(d.data, v.Addr().Interface().(*time.Time))
+	case p.isTime:
+		d.data, err = decodeTime(d.data, v)
+	case v.CanFloat():
+		err = d.float(v)
 	case p.kind == reflect.Struct:
 		return d.structure(p, v, fixed)
 	case p.kind == reflect.Map:
@@ -68,6 +83,19 @@ func (p *part) blame(err error) error {
 		return err
 	}
 	return fmt.Errorf("the field %s: %w", p.path, err)
+}
+
+func (d *decoder) float(v reflect.Value) error {
+	switch {
+	case d.data[0] == cborFloat32 && v.Kind() == reflect.Float32:
+		v.SetFloat(float64(math.Float32frombits(binary.BigEndian.Uint32(d.data[1:]))))
+	case d.data[0] == cborFloat64 && v.Kind() == reflect.Float64:
+		v.SetFloat(math.Float64frombits(binary.BigEndian.Uint64(d.data[1:])))
+	default:
+		return errOtherType
+	}
+	d.data = d.data[1+v.Type().Size():]
+	return nil
 }
 
 func (d *decoder) sequence(p *part, v reflect.Value) error {
@@ -92,8 +120,10 @@ func (d *decoder) mapping(p *part, v reflect.Value) error {
 		return p.blame(err)
 	}
 	v.Set(reflect.MakeMapWithSize(p.typ, n))
+	key, elem := reflect.New(p.typ.Key()), reflect.New(p.typ.Elem()).Elem()
 	for range n {
-		key, elem := reflect.New(p.typ.Key()), reflect.New(p.typ.Elem()).Elem()
+		key.Elem().SetZero()
+		elem.SetZero()
 		if d.data, err = decoding.UnmarshalFirst(d.data, key.Interface()); err != nil {
 			return p.blame(err)
 		}

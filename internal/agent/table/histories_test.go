@@ -121,7 +121,7 @@ func (h *history) forget(matches func(cell) bool) {
 
 // check reads a record as w, and returns false if a breaking change has shut w out.
 func (h *history) check(w *writerOfHistory, use schema.Use, key int) bool {
-	s, err := w.open(h.records[key], use)
+	s, err := w.open(h.records[key], use, false)
 	if err != nil {
 		if !w.broken {
 			h.fail("version %d cannot read record %d: %v", w.version, key, err)

@@ -57,9 +57,8 @@ func (k *encodedKey) UnmarshalCBOR(data []byte) error {
 // plainValue decodes one item. What JSON lacks, such as NaN or a key that is a struct, becomes text.
 func plainValue(data []byte) (any, error) {
 	if z, rest := readZone(data); z.name != "" {
-		var text string
-		err := decoding.Unmarshal(rest, &text)
-		return plainText(text + "[" + z.name + "]"), err // as in RFC 9557
+		value, err := plainValue(rest)
+		return plainText(fmt.Sprintf("%v[%s]", value, z.name)), err // as in RFC 9557
 	}
 	switch data[0] & cborMajor {
 	case cborArray:

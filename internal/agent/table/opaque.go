@@ -41,7 +41,6 @@ func appendMarshalled(buf []byte, v reflect.Value) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	buf = append(buf, data...)
 	if err := decoding.Unmarshal(bytes.Clone(data), back); err != nil {
 		return nil, fmt.Errorf("it cannot be read back: %w", err)
 	}
@@ -52,12 +51,14 @@ func appendMarshalled(buf []byte, v reflect.Value) ([]byte, error) {
 	if u := embedded[url.URL](v); u != nil && marshalsAlike(u) && !sameParts(u, embedded[url.URL](reflect.ValueOf(back).Elem())) {
 		return nil, errors.New("this URL would read back with another host, path, query or fragment")
 	}
-	if t := embedded[time.Time](v); t != nil && losesZone(*t, *embedded[time.Time](reflect.ValueOf(back).Elem())) {
-		return nil, fmt.Errorf("the methods of %s would lose the name of its zone; give the time.Time in it a name, or store it in UTC", v.Type())
+	if t := embedded[time.Time](v); t != nil && losesZone(*t, *embedded[time.Time](reflect.ValueOf(back).Elem())) && wrapsTime(v.Type()) {
+		if buf, err = appendZone(buf, zoneOf(*t)); err != nil {
+			return nil, err
+		}
 	}
 	for range marshalSamples {
 		if marshalsAlike(back) || !marshalsAlike(value) {
-			return buf, nil
+			return append(buf, data...), nil
 		}
 	}
 	return nil, fmt.Errorf("the methods of %s would read it back as another value", v.Type())

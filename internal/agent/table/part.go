@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/placewell/placewell/internal/cluster/schema"
 )
 
@@ -22,8 +24,10 @@ type part struct {
 	typ reflect.Type
 	// path is that of the field which holds it, as in schema.Field.
 	path string
-	// kind is Invalid if it holds no struct and no time, so that the CBOR library can decode it.
-	kind    reflect.Kind
+	// kind is Invalid if it holds no struct, time or float, so that the CBOR library can decode it.
+	kind reflect.Kind
+	// isTime is set for a time.Time, and as wrapsTime says.
+	isTime  bool
 	elem    *part
 	members map[string]member
 	// structs names the members that are structs themselves.
@@ -52,6 +56,9 @@ func partsOf(t reflect.Type) (*part, []schema.Field) {
 	root.findMoving(false, moving)
 	for i, p := range w.structs {
 		w.fields[i].Closed = p != nil && p.rest == nil && moving[p]
+		if p != nil && p.rest != nil {
+			w.fields[i].Carrier = xxhash.Sum64String(p.typ.PkgPath() + " " + p.typ.String())
+		}
 	}
 	return root, w.fields
 }
@@ -69,7 +76,7 @@ func (w *partWriter) part(t reflect.Type, at int) *part {
 		f.Type += fmt.Sprintf("^%d", len(w.open)-i)
 		return w.open[i]
 	}
-	p := &part{typ: t, path: f.Path, kind: t.Kind()}
+	p := &part{typ: t, path: f.Path, kind: t.Kind(), isTime: t == timeType || wrapsTime(t)}
 	w.open = append(w.open, p)
 	defer func() { w.open = w.open[:len(w.open)-1] }()
 	switch {
@@ -77,17 +84,23 @@ func (w *partWriter) part(t reflect.Type, at int) *part {
 		f.Type += t.String()
 	case opaqueEncoder(t) != nil:
 		f.Type += t.String()
-		f.Package, p.kind = t.PkgPath(), reflect.Invalid
+		f.Package += t.PkgPath()
+		if !p.isTime {
+			p.kind = reflect.Invalid
+		}
 	case p.kind == reflect.Struct:
 		f.Type += "struct"
 		w.structs[at] = p
 		w.members(p)
 	case p.kind == reflect.Pointer || p.kind == reflect.Slice || p.kind == reflect.Array || p.kind == reflect.Map:
-		f.Type += prefixOf(t)
+		prefix, packages := prefixOf(t)
+		f.Type, f.Package = f.Type+prefix, f.Package+packages
 		p.elem = w.part(t.Elem(), at)
 		if p.elem.kind == reflect.Invalid {
 			p.kind = reflect.Invalid
 		}
+	case p.kind == reflect.Float32 || p.kind == reflect.Float64:
+		f.Type += t.Kind().String()
 	default:
 		f.Type += t.Kind().String()
 		p.kind = reflect.Invalid
@@ -102,23 +115,25 @@ func (w *partWriter) members(p *part) {
 	for _, f := range fields {
 		m := member{f.index, w.field(f.typ, schema.Path(p.path, f.name))}
 		p.members[f.name] = m
-		if m.kind == reflect.Struct && m.typ != timeType {
+		if m.kind == reflect.Struct && !m.isTime {
 			p.structs = append(p.structs, f.name)
 		}
 	}
 }
 
-func prefixOf(t reflect.Type) string {
+// prefixOf describes t as far as its element. Packages names the types in a map's key that marshal themselves.
+func prefixOf(t reflect.Type) (prefix, packages string) {
 	switch t.Kind() {
 	case reflect.Pointer:
-		return "*"
+		return "*", ""
 	case reflect.Array:
-		return fmt.Sprintf("[%d]", t.Len())
+		return fmt.Sprintf("[%d]", t.Len()), ""
 	case reflect.Map:
-		key, _ := new(shapeWriter).shape(t.Key(), "")
-		return "map[" + key + "]"
+		var w shapeWriter
+		key, _ := w.shape(t.Key(), "")
+		return "map[" + key + "]", strings.Join(append(w.opaque, ""), " ")
 	}
-	return "[]"
+	return "[]", ""
 }
 
 // findMoving marks the parts that lie in a list, a map or a pointer. The program can move or copy

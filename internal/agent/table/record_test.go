@@ -96,7 +96,7 @@ func FuzzRecord(f *testing.F) {
 		if err != nil {
 			return
 		}
-		if _, err := d.open(next, schema.Use{}); err != nil {
+		if _, err := d.open(next, schema.Use{}, false); err != nil {
 			t.Fatalf("wrote a record that cannot be read: %v", err)
 		}
 	})

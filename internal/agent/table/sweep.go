@@ -65,7 +65,7 @@ func (s *Session) Sweep(ctx context.Context, name string) error {
 
 // rewrite is the edit of a sweep. It returns old itself if that needs none.
 func (d *Declaration) rewrite(old []byte, use schema.Use) ([]byte, error) {
-	s, err := d.open(old, use)
+	s, err := d.open(old, use, false)
 	if err != nil || old == nil {
 		return old, err
 	}

@@ -36,7 +36,7 @@ func Get[T any](ctx context.Context, d *Declaration, key string) (value T, found
 
 // decode returns the value of a stored record in d's own schema.
 func decode[T any](d *Declaration, record []byte, use schema.Use) (value T, err error) {
-	s, err := d.open(record, use)
+	s, err := d.open(record, use, false)
 	if err != nil {
 		return value, err
 	}

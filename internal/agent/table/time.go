@@ -1,9 +1,12 @@
 package table
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -47,6 +50,12 @@ func losesZone(t, back time.Time) bool {
 	return t.Equal(back) && offset == offsetBack && zoneOf(t).name != zoneOf(back).name
 }
 
+// wrapsTime reports whether t is a struct that only embeds a time.Time, and is stored by binary methods.
+// Those have no place for a zone's name. Methods for CBOR are left alone, since an earlier build would give them the tags.
+func wrapsTime(t reflect.Type) bool {
+	return t != timeType && slices.Equal(marshallerOf(t), marshallers[1]) && embedded[time.Time](reflect.New(t).Elem()) != nil
+}
+
 // appendTime refuses seconds in an offset. RFC 3339 has none, and to round them would move the instant.
 func appendTime(buf []byte, t time.Time) ([]byte, error) {
 	text, err := t.AppendText(make([]byte, 0, len(time.RFC3339Nano)))
@@ -58,6 +67,11 @@ func appendTime(buf []byte, t time.Time) ([]byte, error) {
 	if t.IsZero() && (offset == 0 && z.name == "" || err != nil) {
 		return append(buf, cborNull), nil
 	}
+	buf, zoneErr := appendZone(buf, z)
+	return appendText(buf, text), cmp.Or(zoneErr, err)
+}
+
+func appendZone(buf []byte, z zone) ([]byte, error) {
 	if len(z.name) > maxZoneName || strings.Contains(z.name, "\x00") {
 		return nil, fmt.Errorf("the name of its zone must be text of at most %d bytes", maxZoneName)
 	}
@@ -66,7 +80,7 @@ func appendTime(buf []byte, t time.Time) ([]byte, error) {
 		name = name[copy(number[1:], name):]
 		buf = appendHead(buf, cborTag, binary.BigEndian.Uint64(number[:]))
 	}
-	return appendText(buf, text), err
+	return buf, nil
 }
 
 // readZone returns the zone that data begins with, if any, and what follows it.
@@ -82,13 +96,19 @@ func readZone(data []byte) (z zone, rest []byte) {
 	}
 }
 
-func decodeTime(data []byte, t *time.Time) (rest []byte, err error) {
+// decodeTime reads into v, which is a time.Time or wraps one.
+func decodeTime(data []byte, v reflect.Value) (rest []byte, err error) {
 	z, data := readZone(data)
-	rest, err = decoding.UnmarshalFirst(data, t)
-	if err == nil && z.name != "" {
-		*t = t.In(z.locate(*t))
+	if major := data[0] & cborMajor; major != cborText && major != cborBytes {
+		return nil, errOtherType
 	}
-	return rest, err
+	rest, err = decoding.UnmarshalFirst(data, v.Addr().Interface())
+	if err != nil || z.name == "" {
+		return rest, err
+	}
+	t := embedded[time.Time](v)
+	*t = t.In(z.locate(*t))
+	return rest, nil
 }
 
 // locations maps a name to its *time.Location. The zone database bounds it.

@@ -125,6 +125,7 @@ func (c *Catalog) Cut(version uint64) {
 			delete(c.Stored, t.Name) // The operator has given up any further forms.
 		}
 	}
+	c.noteCopies(*r)
 }
 
 // Gone records that the store refuses the writes of version and all before it.

@@ -50,7 +50,7 @@ func (c *Catalog) Check(tables []Table, consent Consent) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(checkSize(tables), c.checkNames(tables, consent))
+	return cmp.Or(checkSize(tables), c.checkNames(tables, consent), c.checkCopies(tables, consent.Erase))
 }
 
 // CheckReads is the part of Check that a survey of the records can turn against a version which has been admitted.
@@ -104,13 +104,15 @@ func (c *Catalog) checkReads(t Table) error {
 // checkFields checks each form of t that records have, or that it would write.
 func (c *Catalog) checkFields(t Table, consent Consent) error {
 	use := c.use(t, consent)
+	last, _ := c.last(t.Name)
 	for i, f := range t.Forms {
 		if i != use.Form && !c.holds(t, f) {
 			continue
 		}
 		// A deploy is told at once what the conversion will lose. A rollback that converts no record is not held up.
 		converts := i > use.Form || i > 0 && !consent.Rollback
-		if err := c.Histories[t.Name].checkFields(t.Name, f, c.fields(t.Name, f.Number), converts, consent); err != nil {
+		serving, _ := last.form(f.Number)
+		if err := c.Histories[t.Name].checkFields(t.Name, f, serving, c.fields(t.Name, f.Number), converts, consent); err != nil {
 			return err
 		}
 	}

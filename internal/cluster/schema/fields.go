@@ -17,8 +17,11 @@ type Field struct {
 	Package string `cbor:"3,keyasint,omitempty" json:",omitempty"`
 	// Closed is set if the struct in it cannot carry fields that it does not declare.
 	Closed bool `cbor:"4,keyasint,omitempty" json:",omitempty"`
-	// Removed is set in a History once a deploy has left the field out.
+	// Removed is set in a History from a deploy that leaves the field out until one that declares it.
+	// A rollback changes it neither way, so a build that mends a rolled-back one finds its fields.
 	Removed bool `cbor:"5,keyasint,omitempty" json:",omitempty"`
+	// Carrier is a hash of the Go type of the struct in it, if that has a state.Rest.
+	Carrier uint64 `cbor:"6,keyasint,omitempty" json:",omitempty"`
 }
 
 var escapeName = strings.NewReplacer("%", "%25", ".", "%2E")
@@ -139,11 +142,11 @@ func (c *Catalog) noteFields(r Release, t Table) {
 			now, ok := declared[field.Path]
 			switch {
 			case ok:
+				now.Removed = field.Removed && r.Rollback
 				field = now
 			case slices.ContainsFunc(erased, func(e Erasure) bool { return e.Number == f.Number && within(field.Path, e.Path) }):
 				continue
 			case !r.Rollback:
-				// What a rollback leaves out is not removed, so the mended build finds it again.
 				field.Removed = true
 			}
 			fields = append(fields, field)
@@ -153,10 +156,30 @@ func (c *Catalog) noteFields(r Release, t Table) {
 	put(&c.Histories, t.Name, h)
 }
 
+// checkRenames refuses a form that lacks a field of the serving one and has a new field of that type.
+// The field may have been renamed by mistake, as by a new tag, and would then read as empty in every record.
+func checkRenames(f, serving Form, known []Field) error {
+	declared, paths := byPath(f.Fields), byPath(known)
+	added := map[string]string{}
+	for _, field := range slices.Backward(f.Fields) {
+		if _, isKnown := paths[field.Path]; !isKnown {
+			added[field.Type] = field.Path
+		}
+	}
+	for _, was := range serving.Fields {
+		if _, declares := declared[was.Path]; !declares && added[was.Type] != "" {
+			return fmt.Errorf("%w: it removes the field %s and adds %s, which has the same type and will be empty in every record; "+
+				"if that is a new name, keep the stored one with a cbor tag, and otherwise make one change in each deploy, or pass --allow-breaking",
+				ErrBreaking, was.Path, added[was.Type])
+		}
+	}
+	return nil
+}
+
 // checkFields refuses a form that would misread, lose or bring back one of the known fields.
 // With converts, its values are turned into another schema, which has no place for what it lacks.
-func (h History) checkFields(table string, f Form, known []Field, converts bool, consent Consent) error {
-	declared := byPath(f.Fields)
+func (h History) checkFields(table string, f, serving Form, known []Field, converts bool, consent Consent) error {
+	declared, served := byPath(f.Fields), byPath(serving.Fields)
 	for _, field := range f.Fields {
 		if h.erasing(f.Number, field.Path) {
 			return fmt.Errorf("%w: it declares %s, which is being erased; wait until the table has been swept", ErrUnreadable, describe(field.Path))
@@ -165,6 +188,7 @@ func (h History) checkFields(table string, f Form, known []Field, converts bool,
 	for _, was := range known {
 		now, declares := declared[was.Path]
 		parent, hasParent := declared[parentOf(was.Path)]
+		_, inUse := served[was.Path]
 		what, name := describe(was.Path), FieldName{table, was.Path}
 		switch {
 		case declares && now.Type != was.Type:
@@ -174,7 +198,7 @@ func (h History) checkFields(table string, f Form, known []Field, converts bool,
 			return fmt.Errorf("%w: %s was marshalled by %s, and it would read it with %s; give the schema a higher state.Number and "+
 				"convert with state.From, or pass --allow-breaking if the code only moved and writes the same bytes",
 				ErrBreaking, what, was.Package, now.Package)
-		case declares && was.Removed && !consent.Rollback && !consent.revives(name):
+		case declares && was.Removed && !inUse && !consent.Rollback && !consent.revives(name):
 			return fmt.Errorf("%w: %s was removed, and records still hold its old values; use another name, "+
 				"pass --revive %s to get them back, or first deploy without it and with --erase %[3]s", ErrRemoved, what, name)
 		case declares || !hasParent || slices.Contains(consent.Erase, name):
@@ -186,7 +210,10 @@ func (h History) checkFields(table string, f Form, known []Field, converts bool,
 				ErrUnreadable, what, f.Label)
 		}
 	}
-	return nil
+	if consent.Breaking || consent.Rollback {
+		return nil
+	}
+	return checkRenames(f, serving, known)
 }
 
 // A FieldName is a field as an operator names it.

@@ -46,6 +46,10 @@ func (c *Catalog) needsHashedSweep(t Table) bool {
 
 func (c *Catalog) noteHashedSweep(t Table) {
 	c.Held[t.Name] = [][]Form{t.Forms[:1]}
+	if h, ok := c.Histories[t.Name]; ok {
+		h.Fields, h.Numbers = nil, nil // They describe the records that this sweep has converted.
+		c.Histories[t.Name] = h
+	}
 	gone := Table{Forms: c.unswept(t)}
 	put(&c.Stored, t.Name, slices.DeleteFunc(slices.Clone(c.Stored[t.Name]), func(f Form) bool { return gone.knows(f.ID) }))
 }

@@ -1,0 +1,40 @@
+package schema_test
+
+import (
+	"testing"
+
+	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/cluster/schema"
+)
+
+func rollBack(t *testing.T, c *schema.Catalog, version uint64, tables []schema.Table) {
+	t.Helper()
+	must.Pass(t, c.Admit(version, tables, schema.Consent{Rollback: true}))
+	c.Cut(version)
+	c.Gone(version - 1)
+}
+
+func TestAFieldStaysRemovedThroughARollbackOfItsRollback(t *testing.T) {
+	var c schema.Catalog
+	with, without := twoWay(form(0, "A", "B")), twoWay(form(0, "A"))
+	rollOut(t, &c, 1, with)
+	rollOut(t, &c, 2, without)
+	rollBack(t, &c, 3, with)
+	check(t, &c, twoWay(form(0, "A", "B", "C")), nil)
+	rollBack(t, &c, 4, without)
+	check(t, &c, twoWay(form(0, "A", "B", "C")), schema.ErrRemoved)
+}
+
+func TestATypeMayChangeUnderTheEarlierReleaseAfterARollbackToIt(t *testing.T) {
+	var c schema.Catalog
+	before, after := form(0, "A"), form(0, "A")
+	after.ID, after.Fields[1].Type = 2, "int"
+	rollOut(t, &c, 1, build(1, before.ID))
+	rollOut(t, &c, 2, twoWay(before))
+	rollBack(t, &c, 3, build(1, before.ID))
+	c.CloseWindow(2)
+	rollOut(t, &c, 4, build(2, after.ID, before.ID))
+	c.CloseWindow(3)
+	c.Swept(4, "t")
+	check(t, &c, twoWay(after), nil)
+}
