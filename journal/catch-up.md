@@ -49,6 +49,8 @@ compare, so whether a copy is felt at p99 is not measured.
 | A free link, 8,300 writes/s, 630 MiB | 7 s | 4 s | not measured |
 | 100 Mbit/s, 20,000 writes/s, 680 MiB | Never: after two copies it was 19,000 entries behind, and falling back | 117 s | 99 s, at 11.3 MiB/s less 4.5 |
 
+With eight million records on 120 Mbit/s, at the same rate, it caught up in 100 s and stayed within 12 entries for the next two minutes.
+
 The host was busier during the run of v0.6.0, which carried 16,000 to 20,000 writes a second. In a shard of both releases, under load, an empty replica of
 each caught up from a leader of the other.
 

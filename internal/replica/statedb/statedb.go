@@ -69,7 +69,7 @@ func (db *DB) path(names ...string) string {
 func Open(o Options) (*DB, consensus.Checkpoint, error) {
 	// Writes wait beyond this many. A large batch that awaits its flush takes about two.
 	const memtables = 8
-	gentle := &throttledFS{FS: o.FS}
+	gentle := &throttledFS{FS: manifestFS{o.FS}}
 	options := &pebble.Options{
 		FS:                          gentle,
 		DisableWAL:                  true,
