@@ -64,7 +64,8 @@ Members of v0.6.0 give their release when they connect, and all before them give
 older releases, and the table above of ways to tell them apart is gone. With it went the managers' guards for builds of v0.5.0: asking a binary
 which settings it knows, reading every key after a restore, and telling gateways which builds are kept. That was about 650 lines of the product.
 
-The managers' state, the shards' rows and both backups are at format 3. Two things that v0.6.0 checks must still be sent, though they now say
+The managers' state, the shards' rows and both backups are at format 3. A store's backup now begins with a shard's seal, for the tables' fields.
+Two things that v0.6.0 checks must still be sent, though they now say
 nothing: `Program.Adoptable`, and a flag in each envelope.
 
 One guard stays. A store may still hold keys of v0.5.0, which are bound to no `CallerHeader`, if its disks come straight from that release or it left

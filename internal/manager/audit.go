@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/cluster/schema"
-	"github.com/placewell/placewell/internal/manager/admin"
 	"github.com/placewell/placewell/internal/manager/records"
 	"github.com/placewell/placewell/internal/manager/rollout"
 	"github.com/placewell/placewell/internal/store/kv"
@@ -39,6 +37,8 @@ type seal struct {
 	// Survey marks the start of a reading. If it has gone by the end, the shard has
 	// been restored or has gone back meanwhile.
 	Survey uint64
+	// Histories is kept by histories.go.
+	Histories rollout.Histories `cbor:",omitempty"`
 }
 
 // sealOf takes a seal that it cannot read for none, which costs only a survey.
@@ -86,7 +86,7 @@ func (s *stores) reseal(ctx context.Context, from []kv.Inspection, change func(s
 
 func sealing(state *rollout.State) func(seal) seal {
 	promised := state.Data.Promised()
-	return func(seal) seal { return seal{Known: true, Holds: promised} }
+	return func(old seal) seal { return seal{Known: true, Holds: promised, Histories: old.Histories} }
 }
 
 // sealNewest gives an empty shard that is being added the seal of those that will fill it, so that no table needs
@@ -128,6 +128,8 @@ func (s *stores) doubt(state *rollout.State, tables []schema.Table) string {
 		return topology.Silence()
 	case s.undecided(), s.unwitnessed():
 		return awaitingWitnesses
+	case topology != nil && recalled(topology, state) != state:
+		return readingTables
 	case !relies(state, tables) || s.shards.Load() == nil:
 		return ""
 	case topology == nil:
@@ -204,6 +206,9 @@ func (s *stores) settle(ctx context.Context, request rollout.Request) (doubt str
 
 // audit reads the tables that are in dispute, and corrects the log and the seals.
 func (s *stores) audit(ctx context.Context) error {
+	if err := s.syncHistories(ctx); err != nil {
+		return err
+	}
 	r := s.leaderState
 	before := r.state()
 	if topology := s.latest(); topology == nil || unsealable(topology) != "" || !inDispute(topology, before) {
@@ -284,19 +289,4 @@ func labelsOf(topology *kv.Topology, state *rollout.State) schema.Holdings {
 		}
 	}
 	return labels
-}
-
-// health describes the store by a topology, which may be nil.
-func (s *stores) health(topology *kv.Topology) (h admin.StoreHealth) {
-	if asking := s.unwitnessed(); topology == nil || asking {
-		return admin.StoreHealth{Reading: s.shards.Load() != nil, Asking: asking}
-	}
-	state := s.leaderState.state()
-	h.Fault, h.Silence, h.Reading = topology.Fault(), topology.Silence(), inDispute(topology, state)
-	h.Stopped = topology.Stopped()
-	err := state.Data.CheckReads(state.Serving.Build.Tables)
-	if err != nil && !h.Reading && state.Active().Phase != rollout.Starting {
-		h.Unreadable = fmt.Sprintf("the managers' latest build does not match the store: %v, or the build that wrote those records", err)
-	}
-	return h
 }

@@ -91,8 +91,8 @@ func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Depl
 	command(m, mux, admin.OpForgetShards, func(r *leaderState, _ context.Context, none struct{}) (struct{}, error) {
 		return none, r.stores.forget()
 	})
-	command(m, mux, admin.OpBeginGeneration, func(r *leaderState, ctx context.Context, cause admin.Cause) (uint64, error) {
-		return r.stores.resume(ctx, cause)
+	command(m, mux, admin.OpBeginGeneration, func(r *leaderState, ctx context.Context, next admin.Generation) (uint64, error) {
+		return r.stores.resume(ctx, next)
 	})
 	command(m, mux, admin.OpResetShards, func(r *leaderState, ctx context.Context, _ struct{}) ([]string, error) {
 		return r.stores.reset(ctx)

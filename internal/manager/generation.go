@@ -19,14 +19,14 @@ import (
 // is interrupted, the shard is still stopped, and the next command begins another generation.
 
 // resume answers admin.OpBeginGeneration.
-func (s *stores) resume(ctx context.Context, cause admin.Cause) (uint64, error) {
+func (s *stores) resume(ctx context.Context, asked admin.Generation) (uint64, error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
 	topology, err := s.discoverAll(ctx)
 	if err != nil {
 		return 0, err
 	}
-	generation, err := s.beginGeneration(ctx, topology, cause)
+	generation, err := s.beginGeneration(ctx, topology, asked)
 	return generation.Number, err
 }
 
@@ -43,7 +43,7 @@ func (s *stores) discoverAll(ctx context.Context) (*kv.Topology, error) {
 }
 
 // beginGeneration logs a generation, and puts every shard in it that is not empty. The caller holds s.editing.
-func (s *stores) beginGeneration(ctx context.Context, topology *kv.Topology, cause admin.Cause) (next kv.Generation, _ error) {
+func (s *stores) beginGeneration(ctx context.Context, topology *kv.Topology, asked admin.Generation) (next kv.Generation, _ error) {
 	if topology.Map == nil {
 		return next, errors.New("the cluster has no store")
 	}
@@ -52,7 +52,7 @@ func (s *stores) beginGeneration(ctx context.Context, topology *kv.Topology, cau
 	}
 	// Only a recovery stops an embedded shard, so that loss has been accepted. A database may have stopped by mistake.
 	mayResume := func(i int) bool {
-		return cause == admin.Resumed || topology.Shards[i].Members != nil || topology.Shards[i].Held
+		return asked.Cause == admin.Resumed || topology.Shards[i].Members != nil || topology.Shards[i].Held
 	}
 	var shards []int
 	for i, in := range topology.Shards {
@@ -66,7 +66,7 @@ func (s *stores) beginGeneration(ctx context.Context, topology *kv.Topology, cau
 	if err := s.client.RequireRelease(ctx, topology.Map); err != nil {
 		return next, err
 	}
-	number, err := s.leaderState.logGeneration(topology.Floor(), cause)
+	number, err := s.leaderState.logGeneration(topology.Floor(), asked)
 	if err != nil {
 		return next, err
 	}
@@ -79,13 +79,14 @@ func (s *stores) beginGeneration(ctx context.Context, topology *kv.Topology, cau
 }
 
 // logGeneration retires every version, and returns a number that is above them all and above floor.
-func (r *leaderState) logGeneration(floor uint64, cause admin.Cause) (uint64, error) {
+func (r *leaderState) logGeneration(floor uint64, asked admin.Generation) (uint64, error) {
 	r.deciding.Lock()
 	defer r.deciding.Unlock()
-	next := r.state().Restart(floor, string(cause), time.Now())
+	next := r.state().Restart(floor, string(asked.Cause), time.Now())
+	next = next.Recalled(time.Now(), sealOf(kv.Inspection{Seal: asked.Seal}).Histories)
 	if err := r.advance(next, nil); err != nil {
 		return 0, err
 	}
-	r.Logger.Warn("a generation of the store begins", "generation", next.Floor, "cause", cause)
+	r.Logger.Warn("a generation of the store begins", "generation", next.Floor, "cause", asked.Cause)
 	return next.Floor, nil
 }

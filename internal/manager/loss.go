@@ -59,7 +59,7 @@ func (s *stores) reset(ctx context.Context) (names []string, _ error) {
 			continue
 		}
 		if generation.Number == 0 {
-			if generation, err = s.beginGeneration(ctx, topology, admin.Reset); err != nil {
+			if generation, err = s.beginGeneration(ctx, topology, admin.Generation{Cause: admin.Reset}); err != nil {
 				return nil, err
 			}
 		}

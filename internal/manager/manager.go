@@ -15,6 +15,7 @@
 //	stores.go          installs shards and raises their floors
 //	watch.go           keeps the shard map true to the shards
 //	audit.go           keeps the catalog of schemas true to the records
+//	histories.go       keeps a copy of the tables' fields in the store
 //	upgrade.go         raises the log's format once every manager is upgraded
 //	revoke.go          logs revocations, and takes them to managers and stores
 //	healing.go         polls the managers and stores, and gives dead members' seats to spares

@@ -92,6 +92,8 @@ type History struct {
 	// Erasures is in order of stamp. Those up to the stamp Swept have left every record.
 	Erasures []Erasure `cbor:",omitempty"`
 	Swept    uint64    `cbor:",omitempty"`
+	// Resweep is set if a restore may have brought back erased values. No program sees them, but an export would.
+	Resweep bool `cbor:",omitempty"`
 }
 
 // erasing reports whether a field has been erased, and some record may still hold it.
@@ -165,6 +167,9 @@ func checkRenames(f, serving Form, known []Field) error {
 		if _, isKnown := paths[field.Path]; !isKnown {
 			added[field.Type] = field.Path
 		}
+	}
+	if serving.Fields == nil { // The managers have not seen the build that wrote the records.
+		serving.Fields = slices.DeleteFunc(slices.Clone(known), func(field Field) bool { return field.Removed })
 	}
 	for _, was := range serving.Fields {
 		if _, declares := declared[was.Path]; !declares && added[was.Type] != "" {

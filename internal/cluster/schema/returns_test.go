@@ -38,3 +38,28 @@ func TestATypeMayChangeUnderTheEarlierReleaseAfterARollbackToIt(t *testing.T) {
 	c.Swept(4, "t")
 	check(t, &c, twoWay(after), nil)
 }
+
+func TestAnErasureOutlivesAnOlderBackupAndIsSweptAgain(t *testing.T) {
+	var c schema.Catalog
+	rollOut(t, &c, 1, twoWay(form(0, "A", "B")))
+	backup := c.Clone().Histories
+	rollOut(t, &c, 2, twoWay(form(0, "A")))
+	must.Pass(t, c.Admit(3, twoWay(form(0, "A")), schema.Consent{Breaking: true, Erase: []schema.FieldName{{Table: "t", Path: "B"}}}))
+	c.Cut(3)
+	c.Gone(2)
+	c.Swept(3, "t")
+
+	c.WentBack()
+	if len(c.Sweeps(3)) == 0 {
+		t.Error("the restored records are not swept")
+	}
+	c.Recall(backup)
+	if carried := c.Summaries(3)[0].Carried; carried != nil {
+		t.Errorf("the records carry %v", carried)
+	}
+	check(t, &c, twoWay(form(0, "A", "B")), nil)
+	c.Swept(3, "t")
+	if len(c.Sweeps(3)) > 0 {
+		t.Error("the sweep is repeated")
+	}
+}

@@ -136,13 +136,14 @@ func (c *Catalog) outdates(t Table, use Use, set []Form) bool {
 // needsSweep reports whether some record may be in an older form than use writes, or hold an erased field.
 func (c *Catalog) needsSweep(t Table, use Use) bool {
 	outdated := func(set []Form) bool { return c.outdates(t, use, set) }
-	return use.Erased() > c.Histories[t.Name].Swept || slices.ContainsFunc(c.Held[t.Name], outdated)
+	h := c.Histories[t.Name]
+	return h.Resweep || use.Erased() > h.Swept || slices.ContainsFunc(c.Held[t.Name], outdated)
 }
 
 func (c *Catalog) noteSweep(t Table, use Use) {
 	outdated := func(set []Form) bool { return c.outdates(t, use, set) }
 	put(&c.Held, t.Name, slices.DeleteFunc(slices.Clone(c.Held[t.Name]), outdated))
 	h := c.Histories[t.Name]
-	h.Swept = max(h.Swept, use.Erased())
+	h.Swept, h.Resweep = max(h.Swept, use.Erased()), false
 	put(&c.Histories, t.Name, h)
 }

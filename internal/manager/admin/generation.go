@@ -24,23 +24,38 @@ const (
 	Restored  Cause = "the store was restored from a backup"
 )
 
+// A Generation asks for one to begin.
+type Generation struct {
+	Cause Cause
+	// Seal is that of the backup which is being restored, as in kv.Inspection.
+	Seal []byte `cbor:",omitempty"`
+}
+
 // answerWithin is how long a recovery waits for every shard to answer.
 const answerWithin = 10 * time.Second
 
 // BeginGeneration begins a generation of the store. It waits until every shard answers or is empty.
 func (c *Client) BeginGeneration(ctx context.Context, cause Cause) error {
+	return c.beginGeneration(ctx, Generation{Cause: cause})
+}
+
+func (c *Client) beginGeneration(ctx context.Context, next Generation) error {
 	return c.withLeader(ctx, func(conn *rpc.Conn, leader string) error {
 		if err := requireUpgraded("a new generation of the store", leader, conn.Release()); err != nil {
 			return err
 		}
-		_, err := OpBeginGeneration.Call(ctx, conn, cause)
+		_, err := OpBeginGeneration.Call(ctx, conn, next)
 		return err
 	})
 }
 
 // RestoreStore loads a backup into the store, in a new generation.
 func (c *Client) RestoreStore(ctx context.Context, store *kv.Client, backup io.ReadSeeker) error {
-	return store.Restore(ctx, backup, func(ctx context.Context) error { return c.BeginGeneration(ctx, Restored) })
+	seal, err := kv.SealOfBackup(backup)
+	if err != nil {
+		return err
+	}
+	return store.Restore(ctx, backup, func(ctx context.Context) error { return c.beginGeneration(ctx, Generation{Restored, seal}) })
 }
 
 // recoverShard leaves the shard stopped if another does not answer, since that one may need a recovery

@@ -43,7 +43,7 @@ const (
 	// OpResetShards has damaged shards go on without what they lost, and names them.
 	OpResetShards = rpc.Op[struct{}, []string](15)
 	// OpBeginGeneration begins a generation of the store, in which stopped shards serve again, and returns its number.
-	OpBeginGeneration = rpc.Op[Cause, uint64](22)
+	OpBeginGeneration = rpc.Op[Generation, uint64](22)
 	// OpRollbackTo is OpDeploy for a rollback with a version.
 	OpRollbackTo = rpc.Op[Deploy, Rollout](17)
 	// OpRemove takes at most MostRemoved machines that are down off the list, all or none.

@@ -55,7 +55,7 @@ func (s *State) Check(request Request) (Build, error) {
 	if request.Rollback && build.Origin == 0 {
 		return Build{}, ErrNoEarlierBuild
 	}
-	return build, s.Data.Check(build.Tables, request.consent(time.Time{}))
+	return build, s.Data.Check(build.Tables, s.consent(request, time.Time{}))
 }
 
 // Abort drops a rollout before its cut. If it is dropped already, nothing changes.
@@ -93,6 +93,7 @@ func (s *State) Restart(highest control.Version, cause string, wall time.Time) *
 		// A backup's floor would lease versions that have since been declared gone.
 		s.Serving.Version, s.Floor, s.Blue, s.Standby, s.Restored = s.Last, s.Last, Running{}, false, true
 		s.Serving.Adopted, s.Older, s.Closing = 0, nil, 0
+		s.Data.WentBack()
 		if served.Origin != 0 {
 			s.Last++
 			// The build has served, so any consent that it needed has been given.
@@ -112,7 +113,7 @@ func (s *State) start(queued Rollout, wall time.Time) *State {
 	return s.edit(queued.Version, func(s *State, r *Rollout) {
 		build, err := s.Check(r.Request)
 		if err == nil {
-			err = s.Data.Admit(r.Version, build.Tables, r.consent(wall))
+			err = s.Data.Admit(r.Version, build.Tables, s.consent(r.Request, wall))
 		}
 		r.Build = build
 		if err != nil {

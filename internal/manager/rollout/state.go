@@ -82,8 +82,10 @@ type Request struct {
 	Note   Note
 }
 
-func (r Request) consent(wall time.Time) schema.Consent {
-	return schema.Consent{Breaking: r.AllowBreaking, Rollback: r.Rollback, Erase: r.Erase, Revive: r.Revive, At: wall}
+// consent takes the build that starts again after a restore for a rollback, so that it removes no field.
+func (s *State) consent(r Request, wall time.Time) schema.Consent {
+	again := s.Restored && r.Build.Origin != 0 && r.Build.Origin == s.Serving.Build.Origin
+	return schema.Consent{Breaking: r.AllowBreaking, Rollback: r.Rollback || again, Erase: r.Erase, Revive: r.Revive, At: wall}
 }
 
 // IsUrgent reports whether the version must not wait for room.

@@ -1,10 +1,32 @@
 package rollout
 
 import (
+	"reflect"
 	"time"
 
 	"github.com/placewell/placewell/internal/cluster/schema"
 )
+
+// Histories is a copy of those in a schema.Catalog.
+type Histories = map[string]schema.History
+
+// Recalled returns the state that also knows the store's copies of the histories, or s if they add nothing.
+// It is for a restored state, in which no version writes. A green was admitted without them, and is dropped.
+func (s *State) Recalled(wall time.Time, copies ...Histories) *State {
+	next := s.edit(0, func(s *State, _ *Rollout) {
+		for _, copied := range copies {
+			s.Data.Recall(copied)
+		}
+		s.Data.Gone(s.Serving.Version)
+	})
+	if reflect.DeepEqual(next.Data.Histories, s.Data.Histories) {
+		return s
+	}
+	if green := next.Active(); green.Phase == Starting {
+		return next.drop(green.Version, "the store has fields that the managers did not know of; deploy again", wall)
+	}
+	return next
+}
 
 // Surveyed returns the state that knows what a survey of some tables found. The
 // survey began in the state before. A green that cannot read it all is dropped.

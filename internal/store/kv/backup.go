@@ -14,10 +14,12 @@ import (
 )
 
 // A backup is backupHeader, then frames of a length, a running checksum and an
-// encoded Page, then an empty frame.
+// encoded Page, then an empty frame. Since format 3, the first page may be of sealSpace.
 const (
 	backupHeader = "placewell store backup 3\n"
 	maxFrame     = 3 * MaxValue
+	// sealSpace has one entry, which is not a record but the first shard's Inspection.Seal.
+	sealSpace = "\x00seal"
 )
 
 // readableHeaders all have the same layout. The number rises whenever an earlier release would misread the records.
@@ -34,6 +36,11 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	defer all.close()
+	m := c.Map()
+	first := c.inspect(ctx, m.ID(0), m.Shards[0])
+	if !first.Answered() {
+		return errors.New("the first shard stopped answering, so the backup must be taken again")
+	}
 	out := bufio.NewWriter(w)
 	_, _ = out.WriteString(backupHeader) // A bufio.Writer keeps its first error.
 	var (
@@ -46,6 +53,10 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 		sum = crc32.Update(sum, crc32.IEEETable, page)
 		head := binary.BigEndian.AppendUint32(nil, uint32(len(page)))
 		_, err := out.Write(append(binary.BigEndian.AppendUint32(head, sum), page...))
+		return err
+	}
+	seal := Page{Next: Listing{From: Key{Space: sealSpace}}, Entries: []Entry{{Record: Record{Revision: 1, Value: first.Seal}}}}
+	if err := frame(seal.Append(nil)); err != nil {
 		return err
 	}
 	if err := all.pages(func(p *Page) error { return frame(p.Append(nil)) }); err != nil {
@@ -81,7 +92,32 @@ func CountRecords(backup io.Reader) (records int, err error) {
 	return records, err
 }
 
+// SealOfBackup returns the seal in a backup, or nil if it has none, and rewinds the backup.
+func SealOfBackup(backup io.ReadSeeker) (seal []byte, _ error) {
+	errStop := errors.New("only the first page is wanted")
+	err := readPages(backup, func(p *Page) error {
+		if p.Next.From.Space == sealSpace && len(p.Entries) == 1 {
+			seal = p.Entries[0].Value
+		}
+		return errStop
+	})
+	if err == nil || errors.Is(err, errStop) {
+		_, err = backup.Seek(0, io.SeekStart)
+	}
+	return seal, err
+}
+
+// readBackup visits the pages of records.
 func readBackup(backup io.Reader, visit func(*Page) error) error {
+	return readPages(backup, func(p *Page) error {
+		if p.Next.From.Space == sealSpace {
+			return nil
+		}
+		return visit(p)
+	})
+}
+
+func readPages(backup io.Reader, visit func(*Page) error) error {
 	in := bufio.NewReader(backup)
 	header := make([]byte, len(backupHeader))
 	if _, err := io.ReadFull(in, header); err != nil || !slices.Contains(readableHeaders, string(header)) {

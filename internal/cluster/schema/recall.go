@@ -1,0 +1,63 @@
+package schema
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+// A record names its schema but not its fields, so a survey cannot tell a catalog that is new, or
+// that comes from a backup, which fields the store holds. The store and its backups keep a copy of the histories.
+
+// Recall adds a copy of the histories to what c knows. No version may write until
+// one has been admitted afterwards, since a version's erasures are fixed.
+func (c *Catalog) Recall(copied map[string]History) {
+	for table, theirs := range copied {
+		put(&c.Histories, table, c.Histories[table].joined(theirs))
+	}
+}
+
+// WentBack records that the store may again hold records from before a sweep.
+func (c *Catalog) WentBack() {
+	for table, h := range c.Histories {
+		h.Resweep = len(h.Erasures) > 0
+		c.Histories[table] = h
+	}
+}
+
+// joined returns all that either history knows, whichever is the later. Where they disagree
+// and no erasure explains it, theirs counts, since it lay with the records.
+func (h History) joined(theirs History) History {
+	joined := History{Swept: max(h.Swept, theirs.Swept), Numbers: maps.Clone(h.Numbers), Erasures: slices.Clone(h.Erasures)}
+	for id, number := range theirs.Numbers {
+		put(&joined.Numbers, id, number)
+	}
+	for _, e := range theirs.Erasures {
+		if !slices.Contains(h.Erasures, e) {
+			joined.Erasures = append(joined.Erasures, e)
+		}
+	}
+	slices.SortStableFunc(joined.Erasures, func(a, b Erasure) int { return cmp.Compare(a.Stamp, b.Stamp) })
+	joined.Resweep = len(joined.Erasures) > 0
+
+	for _, number := range slices.AppendSeq(slices.Collect(maps.Keys(h.Fields)), maps.Keys(theirs.Fields)) {
+		ours, copied := h.surviving(number, theirs.Erasures), theirs.surviving(number, h.Erasures)
+		paths := byPath(copied)
+		for i, field := range ours {
+			if other, ok := paths[field.Path]; ok {
+				ours[i].Type, ours[i].Package, ours[i].Removed = other.Type, other.Package, field.Removed || other.Removed
+			}
+		}
+		put(&joined.Fields, number, merged(ours, copied))
+	}
+	return joined
+}
+
+// surviving returns the fields of one number, but for those that were erased after h's time.
+func (h History) surviving(number uint64, erasures []Erasure) []Field {
+	return slices.DeleteFunc(slices.Clone(h.Fields[number]), func(field Field) bool {
+		return slices.ContainsFunc(erasures, func(e Erasure) bool {
+			return e.Stamp > latest(h.Erasures) && e.Number == number && within(field.Path, e.Path)
+		})
+	})
+}

@@ -1,0 +1,71 @@
+package manager
+
+import (
+	"context"
+	"errors"
+	"reflect"
+	"time"
+
+	"github.com/placewell/placewell/internal/manager/records"
+	"github.com/placewell/placewell/internal/manager/rollout"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// Each seal has a copy of the tables' histories, which follows the log within a look at the shards.
+// After a restore the copies are read first, and no build starts until the log has all that they know.
+
+// maxCopiedSeal leaves room in a seal for what must be sealed before a deploy.
+const maxCopiedSeal = kv.MaxValue * 3 / 4
+
+// recalled returns state, with what the seals know if it follows a restore.
+func recalled(topology *kv.Topology, state *rollout.State) *rollout.State {
+	if !state.Restored {
+		return state
+	}
+	var copies []rollout.Histories
+	for _, in := range topology.Shards {
+		copies = append(copies, sealOf(in).Histories)
+	}
+	return state.Recalled(time.Now(), copies...)
+}
+
+// syncHistories brings the log up to the seals after a restore, and then the seals up to the log.
+func (s *stores) syncHistories(ctx context.Context) error {
+	r := s.leaderState
+	state, topology := r.state(), s.latest()
+	switch {
+	case topology == nil:
+		return nil
+	case recalled(topology, state) != state:
+		r.deciding.Lock()
+		defer r.deciding.Unlock()
+		return r.advance(recalled(topology, r.state()), nil)
+	case topology.Floor() > state.Serving.Version:
+		return nil // The managers are about to be treated as restored.
+	}
+	return s.copyHistories(ctx, topology, state.Data.Histories)
+}
+
+func (s *stores) copyHistories(ctx context.Context, topology *kv.Topology, histories rollout.Histories) error {
+	ctx, cancel := context.WithTimeout(ctx, tellFor)
+	defer cancel()
+	for i, in := range topology.Shards {
+		old := sealOf(in)
+		next := old
+		next.Histories = histories
+		encoded, err := records.Encode(next)
+		if err != nil {
+			return err
+		}
+		unchanged := reflect.DeepEqual(old, sealOf(kv.Inspection{Seal: encoded}))
+		if unchanged || !old.Known || in.Stopped || len(encoded) > maxCopiedSeal {
+			continue
+		}
+		// A seal that a deploy has changed meanwhile is copied to at the next look.
+		if err := s.client.Reseal(ctx, i, in.Seal, encoded); err != nil && !errors.Is(err, kv.ErrSealBroken) {
+			return err
+		}
+		s.work.Ring()
+	}
+	return nil
+}
