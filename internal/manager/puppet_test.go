@@ -32,6 +32,10 @@ const (
 	hangs        = "hangs"
 	// With this one they start, and every answer is a 500.
 	answers500 = "answers 500"
+	// With this one, every answer of the first route is a 401.
+	rejectsFirstRoute = "rejects the first route"
+	// With this one, only brokenBinary starts.
+	needsBroken = "needs the broken binary"
 )
 
 // brokenBinary answers 500 whatever its configuration.
@@ -228,6 +232,10 @@ func (p *puppet) process(v control.VersionOrders, slot control.Slot, index int, 
 		Connected: connected, Checked: v.Check, Swept: v.Sweep,
 	}
 	fault := string(v.Release.Config)
+	if strings.Contains(fault, needsBroken) && v.Release.Binary != brokenHash {
+		process.Problem, process.Crashes, process.Exits = "a setting has the wrong type", 3, 3
+		return process
+	}
 	for _, module := range slot.Modules {
 		switch {
 		case module == 1 && fault == failsToStart:
@@ -264,6 +272,8 @@ func (p *puppet) report() control.Report {
 		ended := control.Tally{Count: [control.Fates]uint64{control.Answered: requests}}
 		if strings.Contains(string(v.Release.Config), answers500) || v.Release.Binary == brokenHash {
 			t.Statuses, ended.Count = control.Statuses{4: requests}, [control.Fates]uint64{control.Failed: requests}
+		} else if route == 0 && strings.Contains(string(v.Release.Config), rejectsFirstRoute) {
+			t.Statuses, ended.Count = control.Statuses{3: requests}, [control.Fates]uint64{control.Rejected: requests}
 		}
 		cohorts := []control.Cohort{{Oldest: every / 2, Ended: ended}}
 		profile.Accounts = append(profile.Accounts, control.Account{Pattern: v.Release.Program.Routes[route].Pattern, Cohorts: cohorts})

@@ -68,33 +68,6 @@ func (r *leaderState) rollBack(ctx context.Context, request rollout.Request, d a
 	return r.describe(a.repeats)
 }
 
-// undo queues the rollback of a version that was judged bad. The caller holds r.deciding.
-//
-// It keeps the serving settings, as an operator's rollback does. If they differ from the earlier ones, they
-// may be the fault, so that rollback is judged too. The earlier values return only once the later
-// ones have failed with the earlier binary.
-func (r *leaderState) undo(state *rollout.State, bad rollout.Rollout) (*rollout.State, *control.Release, error) {
-	// Without AllowBreaking, Submit refuses a build that could not read what this one writes.
-	request := rollout.Request{
-		ID: fmt.Sprint("undo-", bad.Version, "-", state.Last), Rollback: true,
-		Target: cmp.Or(bad.Target, state.Earlier[len(state.Earlier)-1].Origin),
-		Note:   rollout.Note{By: "placewell", Message: fmt.Sprintf("version %d was judged bad", bad.Version)},
-	}
-	a, err := r.aimAt(state, request, false)
-	if err != nil {
-		return nil, nil, err
-	}
-	next, err := state.Submit(a.request, time.Now())
-	if err != nil || a.request.Build.Origin == 0 {
-		return next, nil, err
-	}
-	a.release.Version = next.Last
-	if r.upgraded() { // A manager of v0.6.0 would compare it with the bad version.
-		next = next.Watch(next.Last, bad.JudgeFor)
-	}
-	return next, &a.release, nil
-}
-
 // aim chooses the binary and the settings that a rollback restores.
 //
 // The serving settings stay, since they may hold a credential that has replaced a revoked one. The
@@ -134,6 +107,9 @@ func (r *leaderState) aimAt(state *rollout.State, request rollout.Request, withS
 		return a, fmt.Errorf("the build of version %d serves now; `placewell abort` drops a rollback that is leaving it", request.Target)
 	}
 
+	if admin.IsSealed(earlier.Config) {
+		return a, fmt.Errorf("the settings of version %d are %w", request.Target, admin.ErrSealed)
+	}
 	if admin.IsSealed(serving.Config) && !withSettings {
 		return a, fmt.Errorf("the serving settings are %w", admin.ErrSealed)
 	}

@@ -53,6 +53,9 @@ func (c *rolloutRunner) pass() time.Duration {
 	c.mu.Unlock()
 
 	waiting := action.Waiting + c.nameBlockers(action.Blockers)
+	if action.Commit != nil && facts.Failed != "" {
+		action.Commit = c.undoWithSettings(action.Commit, c.state().Active())
+	}
 	if action.Commit != nil {
 		if err := c.stores.permit(c.state(), action.Commit); err != nil {
 			action.Commit, waiting = nil, err.Error()

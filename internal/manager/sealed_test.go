@@ -60,3 +60,22 @@ func TestABackupsSettingsNeedItsCredential(t *testing.T) {
 		}
 	})
 }
+
+func TestARollbackDoesNotTakeSettingsThatItCannotOpenForNone(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		old := startCluster(t, 1, 1, shortLease)
+		old.deploy("b1", build(1, secretSettings))
+		old.deploy("b2", build(1, secretSettings))
+		file := must(os.Create(filepath.Join(t.TempDir(), "backup")))(t)
+		old.ok(old.Backup(t.Context(), file))
+		old.ok(file.Close())
+
+		c := newCluster(t, 1, shortLease)
+		c.startManager(c.addresses[0])
+		c.ok(c.Restore(t.Context(), file.Name(), false))
+		c.join(1)
+		c.deploy("b3", build(1, "m.other = 1"))
+		_, err := c.Rollback(t.Context(), admin.Deploy{To: 1}, nil)
+		c.mentions(err, "the settings of version 1 are encrypted")
+	})
+}

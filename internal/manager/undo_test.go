@@ -41,3 +41,47 @@ func TestEarlierSettingsReturnOnceTheLaterHaveFailedWithTheEarlierBinary(t *test
 		c.equal(string(must(c.Settings(t.Context()))(t).Text), "m.mode = 'works'")
 	})
 }
+
+// Each of these releases is bad, and has settings that the earlier binary cannot run with.
+func TestABadReleaseIsUndoneEvenIfItsSettingsCannotStay(t *testing.T) {
+	for name, settings := range map[string]struct{ before, after string }{
+		"a value that the earlier binary rejects": {"m.mode = 'works'", "m.mode = '" + needsBroken + "'"},
+		"an item of which it knows more":          {"m.peers = [{host = 'a', port = 1}]", "m.peers = [{host = 'b'}, {host = 'c'}]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				c := startCluster(t, 1, 3, shortLease)
+				before, after := judged(settings.before), judged(settings.after)
+				before.Release.Program.Settings = []string{"m.mode", "m.peers.host", "m.peers.port"}
+				after.Release.Program.Settings = []string{"m.mode", "m.peers.host"}
+				c.deploy("b1", before)
+				good := c.deploy("b2", before)
+				_, err := c.Deploy(t.Context(), c.binary(brokenBinary), after, nil)
+				c.mentions(err, "runs the build of version 2\nsettings: ")
+				rollouts := c.status().Rollouts
+				back := rollouts[len(rollouts)-1]
+				c.allAdmit(back.Version)
+				c.equal([]any{back.Binary, rollouts[2].Undone}, []any{good.Binary, back.Version})
+				c.equal(string(must(c.Settings(t.Context()))(t).Text), settings.before)
+			})
+		})
+	}
+}
+
+func TestAChangeThatWasExpectedDoesNotCountAgainstTheKeptSettings(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 3, shortLease)
+		twoRoutes := func(config string) admin.Deploy {
+			d := judgedWithSettings(config)
+			d.Release.Program = build(2*chainLength, config).Release.Program
+			return d
+		}
+		c.deploy("b1", twoRoutes("m.key = 'old'"))
+		c.deploy("b2", twoRoutes("m.key = 'old'"))
+		rotated := twoRoutes("m.key = '" + rejectsFirstRoute + "'")
+		rotated.Exempt = []string{rotated.Release.Program.Routes[0].Pattern}
+		_, err := c.Deploy(t.Context(), c.binary(brokenBinary), rotated, nil)
+		c.mentions(err, "version 4 runs the build of version 2\nsettings: does not restore m.key")
+		c.equal(c.status().Rollouts[3].Verdict, admin.Good)
+	})
+}

@@ -10,7 +10,7 @@ who use it.
 **Fix.** The rollback keeps the serving settings, as an operator's does. If they differ from the earlier ones, that rollback is judged against the
 last good version, and a bad verdict on it restores the earlier file. A value thus returns only when the new settings have failed with a good binary.
 
-**Cost.** A deploy that changes both binary and settings cannot go back to its standby. If its settings are the fault, it takes two rollbacks. If
-the earlier binary rejects a new value outright, the bad version serves on, and `deploy` says to use `--with-settings`.
+**Cost.** A deploy that changes both binary and settings cannot go back to its standby. If its settings are the fault, it takes two rollbacks. So it does if
+the earlier binary [rejects a new value outright](kept-settings-block-automatic-rollback.md).
 
 **Tests.** `TestAnAutomaticRollbackKeepsARotatedKey`, `TestEarlierSettingsReturnOnceTheLaterHaveFailedWithTheEarlierBinary`.

@@ -33,6 +33,11 @@ func (s *State) Watch(version control.Version, length time.Duration) *State {
 	return s.edit(version, func(_ *State, r *Rollout) { r.JudgeFor = length })
 }
 
+// UndoneBy records the rollback that leaves the version that serves, after an earlier one was dropped.
+func (s *State) UndoneBy(rollback control.Version) *State {
+	return s.edit(s.Serving.Version, func(_ *State, r *Rollout) { r.Undone = rollback })
+}
+
 // Judged records the verdict on the version that serves.
 func (s *State) Judged(verdict, evidence string, bad bool) *State {
 	return s.editServing(func(s *State, r *Rollout) {
