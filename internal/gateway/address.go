@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -51,15 +52,21 @@ func (id *identity) appendAddresses(parts []string) []string {
 	proxies, peer := id.gateway.config.Proxies, withoutPort(id.r.RemoteAddr)
 	trusted := proxies.trusts(peer)
 	all := make([]string, 0, 8)
+	var earliest string
 	for _, name := range addressHeaders {
 		first := len(all)
 		all = appendReported(all, name, id.unlessPerAttempt(name))
-		for trusted && len(all) > first+1 && proxies.trusts(all[len(all)-1]) {
+		if earliest == "" && len(all) > first {
+			earliest = all[first]
+		}
+		for trusted && len(all) > first && proxies.trusts(all[len(all)-1]) {
 			all = all[:len(all)-1]
 		}
 	}
-	if !trusted || len(all) == 0 {
+	if !trusted {
 		all = append(all, peer)
+	} else if len(all) == 0 { // The client is on a proxy's machine or network.
+		all = append(all, cmp.Or(earliest, peer))
 	}
 	return append(append(parts, ":address"), slices.Compact(all)...)
 }

@@ -89,6 +89,9 @@ func TestATrustedProxyReportsItsClientsAddress(t *testing.T) {
 			fromPeer("10.0.0.2:1", forwardedFor, "192.0.2.1, 10.0.0.3", forwardedFor, "10.0.0.4"),
 			fromPeer("10.0.0.2:1", "Forwarded", "for=192.0.2.1;by=10.0.0.3, for=10.0.0.3"),
 			fromPeer("10.0.0.2:1", forwardedFor, "192.0.2.1", "X-Real-Ip", "192.0.2.1"),
+			// The second proxy of a chain gives the first as the real address.
+			fromPeer("10.0.0.2:1", forwardedFor, "192.0.2.1, 10.0.0.3", "X-Real-Ip", "10.0.0.3"),
+			fromPeer("10.0.0.2:1", forwardedFor, "192.0.2.1, 10.0.0.4", "X-Real-Ip", "10.0.0.4"),
 		},
 		{fromPeer("10.0.0.1:1", forwardedFor, "192.0.2.2")},
 		{fromPeer("10.0.0.1:1", "Forwarded", `for="[2001:db8::1]"`), fromPeer("[2001:db8::1]:1")},
@@ -112,6 +115,30 @@ func TestARetryWithACredentialMayComeFromAnyAddress(t *testing.T) {
 	r := newRig(t, private)
 	r.declare(private, func() { r.program.CredentialHeaders = []string{"Host", forwardedFor} })
 	r.expectClasses([][]way{{fromPeer("192.0.2.1:1")}, {fromPeer("192.0.2.2:1")}}, "Authorization", "alice")
+}
+
+func TestOnlyACredentialThatIsComparedStandsInForTheAddress(t *testing.T) {
+	apart := [][]way{{fromPeer("192.0.2.1:1")}, {fromPeer("192.0.2.2:1")}}
+	for name, value := range map[string]string{"Cookie": "AWSALB=1", "User-Agent": "curl/8", "Baggage": "a=1", "If-None-Match": `"1"`} {
+		r := newRig(t, private)
+		r.declare(private, func() { r.program.CredentialHeaders, r.program.AttemptCookies = []string{name}, []string{"AWSALB"} })
+		r.expectClasses(apart, name, value)
+	}
+	r := newRig(t, private)
+	r.declare(private, func() { r.program.CallerHeader, r.program.CredentialHeaders = "X-Tenant", []string{forwardedFor} })
+	r.expectClasses(apart, "X-Tenant", "acme")
+}
+
+// A browser's first request has no cookie. Its retry has those that the answer and the load balancer set.
+func TestAVisitorsRetryMayHaveGainedItsFirstCookies(t *testing.T) {
+	r := newRig(t, private)
+	r.declare(private, func() { r.program.CredentialHeaders, r.program.AttemptCookies = []string{"Cookie"}, []string{"AWSALB"} })
+	r.expect(r.sendBy(fromPeer("192.0.2.1:1"), keyHeader, "k"), 200, "done")
+	for _, cookies := range []string{"session=secret", "AWSALB=1", "AWSALB=1; session=secret"} {
+		r.expect(r.sendBy(fromPeer("192.0.2.1:2"), keyHeader, "k", "Cookie", cookies), 200, "done")
+		r.expectWithheld(r.sendBy(fromPeer("192.0.2.2:1"), keyHeader, "k", "Cookie", cookies), "credentials")
+	}
+	r.expectRuns(1)
 }
 
 func TestSitesAreToldApartByTheirPortsAndGatewaysAreNot(t *testing.T) {

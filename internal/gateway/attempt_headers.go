@@ -22,6 +22,9 @@ var attemptHeaders = slices.Concat(
 	addressHeaders, hostHeaders, pathHeaders, []string{portHeader},
 )
 
+// looselyCompared are the headers of which a retry need not repeat every byte.
+var looselyCompared = append([]string{"User-Agent", "Baggage"}, validators...)
+
 // headerRoles is what a program declares of its headers, whose names are canonical, and of its cookies.
 type headerRoles struct {
 	caller         string
@@ -54,8 +57,9 @@ func (h *headerRoles) compared(name string) bool {
 
 // isCredential reports whether a header is known to say who the caller is. A cookie or
 // an unknown header may be the same for every client, so neither counts unless it is declared.
+// To declare one that may normally change is only to have it compared exactly.
 func (h *headerRoles) isCredential(name string) bool {
-	return name == "Authorization" || slices.Contains(h.credentials, name) && !isAttemptHeader(name)
+	return name == "Authorization" || slices.Contains(h.credentials, name) && !isAttemptHeader(name) && !slices.Contains(looselyCompared, name)
 }
 
 // isAttemptHeader is given a canonical name.

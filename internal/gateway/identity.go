@@ -57,7 +57,7 @@ func (id *identity) fingerprint(without ...string) ledger.Fingerprint {
 		}
 	}
 	parts = id.appendSite(parts)
-	if id.goesByAddress() && !id.withoutAddress {
+	if !id.withoutAddress && id.goesByAddress(without) {
 		parts = id.appendAddresses(parts)
 	}
 	return asked.From(parts...)
@@ -76,10 +76,19 @@ func (id *identity) forms() (forms []identity) {
 }
 
 // goesByAddress reports whether the address says who the caller is, because nothing else does or the program has declared that.
-func (id *identity) goesByAddress() bool {
+// A cookie that is left out of the comparison says nothing.
+func (id *identity) goesByAddress(withoutCookies []string) bool {
 	roles := &id.version.headers
-	isCredential := func(f header.Field) bool { return roles.isCredential(f.Name) && len(f.Values) > 0 && f.Values[0] != "" }
-	return id.caller == "" && (!slices.ContainsFunc(id.header, isCredential) || slices.Contains(roles.credentials, forwardedFor))
+	namesCaller := func(f header.Field) bool {
+		if !roles.isCredential(f.Name) {
+			return false
+		}
+		if f.Name == "Cookie" {
+			return len(id.appendCookies(nil, f.Values, withoutCookies)) > 0
+		}
+		return len(f.Values) > 0 && f.Values[0] != ""
+	}
+	return slices.Contains(roles.credentials, forwardedFor) || id.caller == "" && !slices.ContainsFunc(id.header, namesCaller)
 }
 
 // unlessPerAttempt returns a header's lines, or nil if the program says that they may change.
