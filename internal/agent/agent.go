@@ -228,6 +228,9 @@ func beginOperation(ctx context.Context, write bool) (charge table.Charge) {
 	if write {
 		f.scope.request.begin()
 		charge.Writing, charge.Refusal = f.scope.request, f.scope.request.admitStep(ctx)
+		if _, plain := ctx.(*frame); !plain && ctx.Err() == nil && ctx.Done() != f.Done() {
+			charge.Writing = f.scope.request.listStep(ctx)
+		}
 	}
 	if f.meter != nil {
 		f.meter.CountOperation()

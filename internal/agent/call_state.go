@@ -50,6 +50,7 @@ type callCleanup struct {
 	timed  *timing.Span
 	// recursive is the scope of a call that is counted in a recursion.
 	recursive *scope
+	listed    *cancellable
 }
 
 func (t *callCleanup) release(err *error) {
@@ -58,6 +59,9 @@ func (t *callCleanup) release(err *error) {
 	}
 	if t.meter != nil {
 		t.meter.EndCall(t.paused)
+	}
+	if t.listed != nil {
+		t.listed.unlist()
 	}
 	if t.scope != nil {
 		t.scope.end()
@@ -107,6 +111,9 @@ func (c *callState) begin(ctx context.Context, m *decl.Method) (err error) {
 	}
 	if c.cleanup.scope != nil {
 		a.noteDeadline(ctx, site.Node)
+	}
+	if c.apart {
+		c.cleanup.listed = s.request.listStep(ctx)
 	}
 	if from.meter != nil {
 		c.cleanup.any, c.cleanup.meter, c.cleanup.paused = true, from.meter, from.meter.BeginCall(site.Edge)

@@ -25,7 +25,9 @@ func Succeed(ctx context.Context) {
 
 // inDoubt reports whether a call or write of the request has ended unknown, or may still be running.
 func (r *request) inDoubt() bool {
-	return r.calls.Load() > 0 || r.unknown.Load() || r.leftRunning.Load()
+	running := r.calls.Load() > 0
+	r.noteAbandoned()
+	return running || r.unknown.Load() || r.leftRunning.Load()
 }
 
 // reportsError reports whether the answer says, or may say, that the work was not done. The 4xx of
@@ -59,9 +61,10 @@ func (w *response) mayHideUnknown() bool {
 // overruled reports whether the answer is sure to give way to unknown. The client must then see no more of it, since
 // an error could arrive whole. Only a handler that is streaming gets an error, as it might otherwise never return.
 func (w *response) overruled() (bool, error) {
+	r := w.scope.request
+	r.noteAbandoned()
 	if w.withheld = w.withheld || w.mayHideUnknown(); w.withheld && w.Streaming() {
 		return true, errMayHideUnknown
 	}
-	r := w.scope.request
 	return (r.unknown.Load() || r.leftRunning.Load()) && !w.Streaming() && w.reportsError(), nil
 }

@@ -31,6 +31,8 @@ type request struct {
 	// calls of owner, which is the goroutine that runs the handler or method, if that is known.
 	calls atomic.Int32
 	owner goroutine.ID
+	// cancellables is nil until it has such a step.
+	cancellables atomic.Pointer[cancellables]
 	// workload is the process's, or nil for work that no drain waits for, such as that of an open function.
 	workload *workload
 	chain    chain

@@ -1,0 +1,74 @@
+package agent
+
+import (
+	"context"
+	"sync"
+)
+
+// A call or write whose context ends while it runs has an unknown outcome. Its own goroutine notes that, but another
+// that watches the same context may answer first, as a GraphQL server does at its deadline. So before an answer is
+// let through, the runtime looks at the contexts of the steps that are still under way.
+
+// A cancellable is a step whose context the program may end. It is listed until its outcome has been noted.
+type cancellable struct {
+	ctx        context.Context
+	request    *request
+	prev, next *cancellable
+}
+
+// cancellables lists a request's.
+type cancellables struct {
+	mu    sync.Mutex
+	first *cancellable
+}
+
+func (r *request) listStep(ctx context.Context) *cancellable {
+	list := r.cancellables.Load()
+	if list == nil {
+		r.cancellables.CompareAndSwap(nil, new(cancellables))
+		list = r.cancellables.Load()
+	}
+	list.mu.Lock()
+	defer list.mu.Unlock()
+	step := &cancellable{ctx: ctx, request: r, next: list.first}
+	if step.next != nil {
+		step.next.prev = step
+	}
+	list.first = step
+	return step
+}
+
+func (step *cancellable) unlist() {
+	list := step.request.cancellables.Load()
+	list.mu.Lock()
+	defer list.mu.Unlock()
+	if step.next != nil {
+		step.next.prev = step.prev
+	}
+	if step.prev != nil {
+		step.prev.next = step.next
+	} else {
+		list.first = step.next
+	}
+}
+
+// EndWrite implements table.Writing.
+func (step *cancellable) EndWrite() {
+	step.unlist()
+	step.request.end()
+}
+
+// noteAbandoned makes the request remember an unknown outcome if a step has outlasted its context.
+func (r *request) noteAbandoned() {
+	list := r.cancellables.Load()
+	if list == nil {
+		return
+	}
+	list.mu.Lock()
+	defer list.mu.Unlock()
+	for step := list.first; step != nil; step = step.next {
+		if step.ctx.Err() != nil {
+			r.SawUnknown()
+		}
+	}
+}
