@@ -41,6 +41,22 @@ func ErrorTypeOf(example error) struct{} {
 	return struct{}{}
 }
 
+// ErrorTypeVia is ErrorType for a type that is not valid as a result, since it holds an interface, a
+// lock or a function. It crosses as the F that to makes of it, and errors.As gives what from makes of that.
+//
+//	type coded struct {
+//		Code  connect.Code
+//		Cause error
+//	}
+//
+//	var _ = placewell.ErrorTypeVia(
+//		func(e *connect.Error) coded { return coded{e.Code(), e.Unwrap()} },
+//		func(c coded) *connect.Error { return connect.NewError(c.Code, c.Cause) })
+func ErrorTypeVia[E error, F any](to func(E) F, from func(F) E) struct{} {
+	travel.DeclareTypeVia(to, from)
+	return struct{}{}
+}
+
 var (
 	// ErrRefused matches the error of a call or table operation that provably
 	// never started. A refusal that a method returns to its own caller no longer

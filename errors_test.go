@@ -115,6 +115,14 @@ func TestABadDeclarationOfAnErrorStopsTheProgram(t *testing.T) {
 		placewell.ErrorType[*lockedError]()
 		placewell.ErrorType[overbooked]()
 		placewell.ErrorTypeOf(nil)
+		placewell.ErrorTypeVia(func(*overbooked) int { return 0 }, func(int) *overbooked { return nil })
+		placewell.ErrorTypeVia(func(*lockedError) any { return 0 }, func(any) *lockedError { return nil })
+		{
+			type namesake struct{ error }
+			placewell.ErrorType[namesake]()
+		}
+		type namesake struct{ error }
+		placewell.ErrorType[namesake]()
 		_ = placewell.Sentinel[error](nil)
 		for range 2 {
 			_ = placewell.Sentinel(errors.New("twin"))
@@ -126,7 +134,8 @@ func TestABadDeclarationOfAnErrorStopsTheProgram(t *testing.T) {
 	output, err := program.CombinedOutput()
 	for _, want := range []string{
 		"errors_test.go:", "lockedError.Mu cannot travel", "overbooked is not an error, but *placewell_test.overbooked is",
-		"a nil error has no type", "Sentinel was given nil", `two sentinels with the text "twin"`,
+		"a nil error has no type", "Sentinel was given nil", `two sentinels with the text "twin"`, "declare it with placewell.ErrorTypeVia",
+		"overbooked is declared already", "ErrorTypeVia: interface {} cannot travel", "two declared error types are named placewell_test.namesake",
 	} {
 		if err == nil || !strings.Contains(string(output), want) {
 			t.Errorf("it ended with %v, and did not say %q:\n%s", err, want, output)

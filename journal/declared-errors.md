@@ -21,8 +21,8 @@ The old objection was that a forgotten declaration works locally and fails remot
 So each error in the tree also crosses with its type and a digest of its text. A program can recover from a panic, so the runtime is also told: the request fails, in
 every process that it passed through, and `placewelltest` fails the test.
 
-Three false alarms remain, since nothing at the receiver could settle them: a fresh error with the type and text of an undeclared target, and an undeclared type's own `Is` or `As`
-method. One declaration ends each. The `Is` methods of the standard library match only built-in sentinels, as I checked in its source, so they raise none.
+Apart from that of [unexported methods](#naming-things-between-processes), three false alarms remain, since nothing at the receiver could settle them: a fresh error with the type and text of an undeclared target, and an undeclared type's own `Is` or `As`
+method. One declaration ends each. The `Is` methods of the standard library match only built-in sentinels, as I checked in its source, so they raise none. Its one `As` method [did](bugs/reset-stream-raises-false-alarm.md).
 
 One gap remains. The copy that `errors.As` gives is a plain value, so it is not `==` to an undeclared sentinel of its type, and nothing can see that comparison.
 
@@ -33,8 +33,8 @@ One gap remains. The copy that `errors.As` gives is a plain value, so it is not 
 | A sentinel | Its index among the declarations | A loop over a map declares in another order in each process, so one sentinel would arrive as another |
 | | Its type and text | Namesakes clash, and a text may hold a host's name |
 | | **A digest of the declaring stack, with the text only within a loop** | Chosen. Two in one loop with one text are refused at start-up |
-| A type | Its name and a list of its methods | `reflect.Type.Method` makes the linker keep every exported method. `examples/hello` grew from 16.8 to 19.4 MB, and unexported methods cannot be listed |
-| | **The distance of its descriptor from another's** | Chosen. It needs no list of types and no linkname, and `Implements` is exact. It trusts the sender to be this build, which the connection proves |
+| A type | The distance of its descriptor from another's | Built first. `Implements` was exact, but the receiver made a pointer from a number that it was sent |
+| | **A digest of its name, and of each method if it is undeclared** | Chosen, since it needs no `unsafe`. Listing methods makes the linker keep them all, so `examples/hello` grew from 16.3 to 18.9 MB. Unexported methods cannot be listed, so they are judged by their package, which can raise a false alarm |
 
 ## What went wrong
 
@@ -49,4 +49,4 @@ One gap remains. The copy that `errors.As` gives is a plain value, so it is not 
 
 Three outside cases use undeclared errors, and so now meet an alarm. The scenario of bad-argument-is-retryable-only-remotely is in `TestABadArgumentMeansTheSameInAnotherProcess`.
 The scenario of sentinels-with-one-text-match is in `TestAFreshErrorDoesNotMatchASentinelWithItsText`. That of values-survive is in
-`TestTheStandardLibrarysCommonErrorsAreBuiltIn`, except that `*json.UnmarshalTypeError` holds a `reflect.Type` and no longer crosses (`TestALibrarysErrorThatCannotTravelIsRefusedAloud`).
+`TestTheStandardLibrarysCommonErrorsAreBuiltIn`.

@@ -137,7 +137,9 @@ func (d *Dynamic) Flat() bool { return d.program.flat() }
 // of type error within it is encoded by appendError, in place of its delegate.
 func (d *Dynamic) Encode(v any, appendError func(buf []byte, err error) ([]byte, error)) ([]byte, error) {
 	box := reflect.New(d.program.typ)
-	box.Elem().Set(reflect.ValueOf(v))
+	if v != nil {
+		box.Elem().Set(reflect.ValueOf(v))
+	}
 	return encodeWith(nil, d.program, box.UnsafePointer(), customOf(appendError, nil))
 }
 

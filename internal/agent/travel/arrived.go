@@ -105,8 +105,8 @@ func (b *builder) build(n node) (built error) {
 	if l.Sentinel != 0 {
 		return b.sentinels[l.Sentinel]
 	}
-	form := b.types[l.Type.resolve()]
-	if form == nil || l.Lost != "" {
+	form := b.types[b.typesByID[l.Type]]
+	if form == nil || l.Shape != nil || l.Lost != "" {
 		return nil
 	}
 	safely(func() {

@@ -50,27 +50,52 @@ func declareBuiltIns() {
 	for _, t := range builtInTypes {
 		DeclareType(t)
 	}
-	// The codec refuses a uintptr and a net.Addr, so these two travel in another form.
-	declareAs(func(e syscall.Errno) uint64 { return uint64(e) }, func(n uint64) syscall.Errno { return syscall.Errno(n) })
-	declareAs(
+	// The codec refuses a uintptr, a net.Addr and a reflect.Type.
+	DeclareTypeVia(func(e syscall.Errno) uint64 { return uint64(e) }, func(n uint64) syscall.Errno { return syscall.Errno(n) })
+	DeclareTypeVia(
 		func(e *net.OpError) opError {
 			return opError{e.Op, e.Net, addressOf(e.Source), addressOf(e.Addr), e.Err}
 		},
 		func(e opError) *net.OpError {
 			return &net.OpError{Op: e.Op, Net: e.Net, Source: e.Source.addr(), Addr: e.Addr.addr(), Err: e.Err}
 		})
+	DeclareTypeVia(
+		func(e *json.UnmarshalTypeError) jsonTypeError {
+			return jsonTypeError{e.Value, e.Struct, e.Field, e.Offset, typeName{e.Type.String(), e.Type.Name(), e.Type.Kind()}}
+		},
+		func(e jsonTypeError) *json.UnmarshalTypeError {
+			return &json.UnmarshalTypeError{Value: e.Value, Struct: e.Struct, Field: e.Field, Offset: e.Offset, Type: e.Type.find()}
+		})
 }
 
-func declareAs[E error, F any](to func(E) F, from func(F) E) {
-	declare(func() error {
-		c, err := codec.ForType(reflect.TypeFor[F]())
-		registry.types[reflect.TypeFor[E]()] = &errorForm{
-			codec: c,
-			to:    func(err error) any { return to(err.(E)) }, //nolint:errorlint // the form was found by this type
-			from:  func(v any) error { return from(v.(F)) },
+type jsonTypeError struct {
+	Value, Struct, Field string
+	Offset               int64
+	Type                 typeName
+}
+
+type typeName struct {
+	text, name string
+	kind       reflect.Kind
+}
+
+// describedType stands for a type that the receiver cannot look up. Its other methods panic.
+type describedType struct {
+	reflect.Type
+	is typeName
+}
+
+func (t describedType) String() string     { return t.is.text }
+func (t describedType) Name() string       { return t.is.name }
+func (t describedType) Kind() reflect.Kind { return t.is.kind }
+
+func (n typeName) find() reflect.Type {
+	for _, predeclared := range []any{false, "", 0, int8(0), int16(0), int32(0), int64(0), uint(0), uint8(0), uint16(0), uint32(0), uint64(0), float32(0), 0.0} {
+		if t := reflect.TypeOf(predeclared); t.String() == n.text {
+			return t
 		}
-		return err
-	})
+	}
+	return describedType{is: n}
 }
 
 type opError struct {
@@ -125,6 +150,12 @@ const runtimePackages = "github.com/placewell/placewell/internal/"
 // matchesOnlyBuiltIns reports whether t's Is method is known to match no sentinel that a program could have left undeclared.
 func matchesOnlyBuiltIns(t reflect.Type) bool {
 	return slices.Contains([]string{"net", "net/http", "os/signal", "syscall", runtimePackages + "transport/rpc"}, named(t).PkgPath())
+}
+
+// mayConvert reports whether the As method of a link's original could give a want. The standard library has
+// one such method, which any call over HTTP/2 can meet, and it fills in only a struct with its own fields.
+func mayConvert(l *link, want reflect.Type) bool {
+	return l.Shape == nil || l.Shape.Name != "http.http2StreamError" || want.Kind() == reflect.Struct
 }
 
 // isRuntimes reports whether t is a type that the runtime looks for in a program's errors. No method of a program can give one.

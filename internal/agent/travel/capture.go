@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"unsafe"
 )
 
 // The limits on one error. docs/limits.md lists them.
@@ -36,20 +35,24 @@ type capturer struct {
 
 const unfinished = -1
 
-// An identity is equal for two errors if they are one. Unlike ==, it accepts every type.
+// An identity is equal for two errors only if they are alike. Unlike ==, it accepts every type.
 type identity struct {
-	words [2]unsafe.Pointer
-	// arrived is set in place of words for an error that has crossed before.
-	arrived node
+	key any
 	// converted marks the result of an As method, whose own As method is not asked.
 	converted bool
 }
 
 func identityOf(err error, converted bool) identity {
 	if a, ok := err.(arrived); ok {
-		return identity{arrived: a.self()}
+		return identity{key: a.self()}
 	}
-	return identity{words: *(*[2]unsafe.Pointer)(unsafe.Pointer(&err)), converted: converted}
+	switch v := reflect.ValueOf(err); {
+	case isComparable(err):
+		return identity{err, converted}
+	case v.Kind() == reflect.Slice && v.Len() > 0:
+		return identity{[...]any{v.Type(), v.Index(0).Addr().Interface(), v.Len()}, converted}
+	}
+	return identity{key: new(int)} // It crosses each time that it is met, within maxLinks.
 }
 
 func capture(err error) []link {
@@ -66,13 +69,14 @@ func (c *capturer) add(err error, converted bool) int {
 	}
 	c.seen[id] = unfinished
 	var l link
-	if id.arrived.tree != nil {
-		l = c.passOn(id.arrived)
+	if n, ok := id.key.(node); ok {
+		l = c.passOn(n)
 	} else {
 		l = c.describe(err, converted)
 	}
-	c.seen[id] = c.append(l)
-	return c.seen[id]
+	index := c.append(l)
+	c.seen[id] = index
+	return index
 }
 
 func (c *capturer) append(l link) int {
@@ -96,7 +100,9 @@ func (c *capturer) describe(err error, converted bool) link {
 		safely(func() { l.Temporary = t.Temporary() })
 	}
 	l.Causes = c.addCauses(causesOf(err))
-	if form := c.types[reflect.TypeOf(err)]; form != nil && l.Sentinel == 0 {
+	if form := c.types[reflect.TypeOf(err)]; form == nil {
+		l.Shape = shapeOf(reflect.TypeOf(err))
+	} else if l.Sentinel == 0 {
 		c.encode(&l, form, err)
 	}
 	if l.Methods.As && !converted {
@@ -192,7 +198,7 @@ func (c *capturer) addRest(rest []error) int {
 
 // encode sets the link's Value, or else its Lost.
 func (c *capturer) encode(l *link, form *errorForm, original error) {
-	err := errors.New("a method that marshals it panicked")
+	err := errors.New("a function that converts or marshals it panicked")
 	safely(func() {
 		l.Value, err = form.codec.Encode(form.to(original), func(buf []byte, field error) ([]byte, error) {
 			if field == nil {
@@ -245,6 +251,6 @@ func (c *capturer) convert(l *link, err error) {
 		if index == unfinished {
 			index = c.append(link{Lost: "an As method panicked, or gave a value that is no error or that contains itself"})
 		}
-		l.Conversions = append(l.Conversions, conversion{descriptorID(t), index})
+		l.Conversions = append(l.Conversions, conversion{idOf(t), index})
 	}
 }

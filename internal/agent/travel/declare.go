@@ -15,10 +15,14 @@ import (
 	"github.com/placewell/placewell/internal/agent/codec"
 )
 
-// A sentinelID names a declared sentinel to the other processes of one build. It is a digest of the
-// calls that led to the declaration, so it does not depend on the order in which a loop ranges over
-// a map. Sentinels that one loop declares are told apart by their text.
+// A sentinelID names a declared sentinel to the other processes of one build. Its high half is a digest of
+// the calls that led to the declaration, so it does not depend on the order in which a loop ranges over
+// a map. Its low half is a digest of the text if one loop declares several, and otherwise more of the first.
 type sentinelID uint64
+
+const halfID = 32
+
+func (id sentinelID) sharesLoopWith(other sentinelID) bool { return id>>halfID == other>>halfID }
 
 type sentinel struct {
 	err error
@@ -33,6 +37,8 @@ type errorForm struct {
 	// to and from convert to the codec's type and back.
 	to   func(error) any
 	from func(any) error
+	// flat is set if a copy is == to all that its original was.
+	flat bool
 }
 
 // declarations is an immutable view of all that has been declared.
@@ -40,8 +46,9 @@ type declarations struct {
 	ids       map[error]sentinelID
 	sentinels map[sentinelID]error
 	// types has no form for an interface.
-	types    map[reflect.Type]*errorForm
-	problems []error
+	types     map[reflect.Type]*errorForm
+	typesByID map[typeID]reflect.Type
+	problems  []error
 }
 
 // Declarations are package-level variables, so they belong to the process and not to an agent.
@@ -88,6 +95,34 @@ func DeclareType(t reflect.Type) {
 	})
 }
 
+// DeclareTypeVia is DeclareType for an E that cannot travel itself. It crosses as the F that to makes of it.
+func DeclareTypeVia[E error, F any](to func(E) F, from func(F) E) {
+	_, place := callers()
+	declare(func() error {
+		t := reflect.TypeFor[E]()
+		c, err := codec.ForType(reflect.TypeFor[F]())
+		switch {
+		case err != nil:
+		case t.Kind() == reflect.Interface:
+			err = fmt.Errorf("%v is an interface; declare each type that implements it", t)
+		case registry.types[t] != nil:
+			err = fmt.Errorf("%v is declared already", t)
+		}
+		if err != nil {
+			return fmt.Errorf("%s: placewell.ErrorTypeVia: %w", place, err)
+		}
+		registry.types[t] = &errorForm{
+			codec: c,
+			to:    func(err error) any { return to(err.(E)) }, //nolint:errorlint // the form was found by this type
+			from: func(v any) error {
+				form, _ := v.(F) // It is nil for a nil error.
+				return from(form)
+			},
+		}
+		return nil
+	})
+}
+
 func declare(add func() (problem error)) {
 	registry.Lock()
 	defer registry.Unlock()
@@ -114,14 +149,12 @@ func formOf(t reflect.Type) (*errorForm, error) {
 		return nil, fmt.Errorf("%v is not an error, but *%[1]v is", t)
 	case !t.Implements(errorType):
 		return nil, fmt.Errorf("%v is not an error", t)
-	case named(t).Name() == "":
-		return nil, fmt.Errorf("%v has no name", t)
 	}
 	c, err := codec.ForType(t)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w; declare it with placewell.ErrorTypeVia, in a form that can", err)
 	}
-	return &errorForm{codec: c, to: func(err error) any { return err }, from: func(v any) error { return v.(error) }}, nil
+	return &errorForm{codec: c, to: func(err error) any { return err }, from: func(v any) error { return v.(error) }, flat: c.Flat()}, nil
 }
 
 // callers returns a digest of the calls that led to its caller's caller, and the place of the program's own.
@@ -159,7 +192,13 @@ func declared() *declarations {
 	defer registry.Unlock()
 	d := &declarations{
 		ids: map[error]sentinelID{}, sentinels: map[sentinelID]error{},
-		types: maps.Clone(registry.types), problems: slices.Clone(registry.problems),
+		types: maps.Clone(registry.types), typesByID: map[typeID]reflect.Type{}, problems: slices.Clone(registry.problems),
+	}
+	for t := range d.types {
+		if d.typesByID[idOf(t)] != nil {
+			d.problems = append(d.problems, fmt.Errorf("two declared error types are named %v; rename one", t))
+		}
+		d.typesByID[idOf(t)] = t
 	}
 	sharers := map[uint64]int{}
 	for _, s := range registry.sentinels {
@@ -175,7 +214,7 @@ func declared() *declarations {
 func (d *declarations) add(s sentinel, inLoop bool) {
 	id := sentinelID(s.stack)
 	if inLoop {
-		id += sentinelID(digestOf(textOf(s.err)))
+		id ^= sentinelID(digestOf(textOf(s.err)) >> halfID)
 	}
 	switch {
 	case d.ids[s.err] != 0: // Two packages may declare the same one.
@@ -192,6 +231,14 @@ func (d *declarations) idOf(err error) sentinelID {
 		return 0
 	}
 	return d.ids[err]
+}
+
+// typeOf returns the type of a link's original, or nil if only its Shape is known.
+func (d *declarations) typeOf(l *link) reflect.Type {
+	if l.Shape == nil {
+		return d.typesByID[l.Type]
+	}
+	return reflect.TypeOf(d.sentinels[l.Sentinel])
 }
 
 // isComparable reports whether == and a map accept err without a panic.

@@ -29,6 +29,11 @@ type (
 	batch []error
 	// refusing claims to be a refusal.
 	refusing struct{ Why string }
+	// locked cannot travel, and crosses as its code.
+	locked struct {
+		sync.Mutex
+		code int
+	}
 	// askedFor is an interface that As methods are asked for.
 	askedFor interface{ StatusCode() int }
 )
@@ -62,6 +67,8 @@ func (r refusing) Error() string        { return r.Why }
 func (r refusing) Is(target error) bool { return target == outcome.ErrRefused }
 func (p *plain) Error() string          { return fmt.Sprint("plain ", p.Code) }
 func (p *plain) ErrorCode() int         { return p.Code }
+func (p *plain) secret()                {}
+func (l *locked) Error() string         { return "locked" }
 func (l level) Error() string           { return fmt.Sprint("level ", int(l)) }
 func (g *guarded) Error() string        { return "guarded" }
 func (h hiding) Error() string          { return "hiding" }
@@ -77,17 +84,19 @@ func sentinel[E error](err E) E {
 }
 
 var (
-	errMissing    = sentinel(errors.New("missing"))
-	errNamesake   = sentinel(errors.New("missing"))
-	errNoCustomer = sentinel(fmt.Errorf("lookup: %w", errMissing))
-	errNoDiscount = sentinel(fmt.Errorf("lookup: %w", errMissing))
-	errPlain      = sentinel(&plain{1})
-	errBusy       = sentinel(fmt.Errorf("busy: %w", outcome.ErrRefused))
-	errOwnText    = sentinel(fmt.Errorf("process %d is down", os.Getpid()))
-	errsByCode    = map[int]error{1: errors.New("one"), 2: errors.New("two"), 3: errors.New("three"), 4: errors.New("four")}
+	errMissing       = sentinel(errors.New("missing"))
+	errNamesake      = sentinel(errors.New("missing"))
+	errNoCustomer    = sentinel(fmt.Errorf("lookup: %w", errMissing))
+	errNoDiscount    = sentinel(fmt.Errorf("lookup: %w", errMissing))
+	errPlain         = sentinel(&plain{1})
+	errBusy          = sentinel(fmt.Errorf("busy: %w", outcome.ErrRefused))
+	errOwnText       = sentinel(fmt.Errorf("process %d is down", os.Getpid()))
+	errsWithOwnTexts = []error{fmt.Errorf("%d is full", os.Getpid()), fmt.Errorf("%d is empty", os.Getpid())}
+	errsByCode       = map[int]error{1: errors.New("one"), 2: errors.New("two"), 3: errors.New("three"), 4: errors.New("four")}
 
 	errForgotten       = errors.New("forgotten")
 	errForgottenStatus = &status{Code: 410}
+	errForgottenLocked = &locked{code: 1}
 	errUnrelated       = errors.New("unrelated")
 )
 
@@ -101,6 +110,10 @@ func init() {
 		reflect.TypeFor[batch](), reflect.TypeFor[refusing](), reflect.TypeFor[askedFor](),
 	} {
 		travel.DeclareType(t)
+	}
+	travel.DeclareTypeVia(func(l *locked) int { return l.code }, func(code int) *locked { return &locked{code: code} })
+	for _, err := range errsWithOwnTexts {
+		travel.DeclareSentinel(err)
 	}
 }
 

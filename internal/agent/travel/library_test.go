@@ -6,13 +6,15 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"reflect"
 	"strconv"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/net/http2"
 
 	"github.com/placewell/placewell/internal/base/must"
 )
@@ -37,6 +39,7 @@ func TestTheStandardLibrarysCommonErrorsAreBuiltIn(t *testing.T) {
 		second(strconv.Atoi("x")),
 		second(time.Parse(time.RFC3339, "x")),
 		json.Unmarshal([]byte("{"), new(int)),
+		json.Unmarshal([]byte(`{"N":"x"}`), new(struct{ N time.Duration })),
 		&http.MaxBytesError{Limit: 1},
 	} {
 		for where, got := range copiesOf(t, fmt.Errorf("wrapped: %w", original)) {
@@ -54,11 +57,45 @@ func TestTheStandardLibrarysCommonErrorsAreBuiltIn(t *testing.T) {
 	}
 }
 
-func TestALibrarysErrorThatCannotTravelIsRefusedAloud(t *testing.T) {
+func TestTheTypeInAnErrorOfJSONKeepsItsNameAndKind(t *testing.T) {
 	t.Parallel()
-	for where, got := range copiesOf(t, json.Unmarshal([]byte(`"text"`), new(int))) {
-		if _, alarm := as[*json.UnmarshalTypeError](got); !strings.Contains(alarm, "have the method return a declared error") {
-			t.Errorf("%s: the alarm is %q", where, alarm)
+	for _, into := range []any{new(int), new(time.Duration), new([]bool)} {
+		want := reflect.TypeOf(into).Elem()
+		for where, got := range copiesOf(t, json.Unmarshal([]byte(`"text"`), into)) {
+			found, _ := errors.AsType[*json.UnmarshalTypeError](got)
+			if is := found.Type; is.String() != want.String() || is.Name() != want.Name() || is.Kind() != want.Kind() || want.Name() == "int" && is != want {
+				t.Errorf("%s: %v arrived as %#v", where, want, is)
+			}
+		}
+	}
+}
+
+func TestATypeThatCannotTravelCrossesInItsDeclaredForm(t *testing.T) {
+	t.Parallel()
+	for where, got := range copiesOf(t, fmt.Errorf("in: %w", &locked{code: 7})) {
+		if found, ok := errors.AsType[*locked](got); !ok || found.code != 7 {
+			t.Errorf("%s: got %v", where, found)
+		}
+	}
+}
+
+// A retry library asks every error whether it is of the library's own type.
+func TestAResetStreamRaisesNoFalseAlarm(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	server.EnableHTTP2 = true
+	server.StartTLS()
+	defer server.Close()
+	_, reset := server.Client().Get(server.URL) //nolint:bodyclose // it fails
+	if !errors.As(reset, new(http2.StreamError)) {
+		t.Fatalf("got %v", reset)
+	}
+	for where, got := range copiesOf(t, reset) {
+		if found, alarm := as[*plain](got); found || alarm != "" {
+			t.Errorf("%s: got %v %s", where, found, alarm)
+		}
+		if _, alarm := as[http2.StreamError](got); alarm == "" {
+			t.Errorf("%s: a true match raises no alarm", where)
 		}
 	}
 }

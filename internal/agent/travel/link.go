@@ -12,7 +12,9 @@ type link struct {
 	// Text may be cut short, and Digest is that of the whole.
 	Text   string
 	Digest uint64
-	Type   typeID
+	// Shape is nil if its type is declared.
+	Type  typeID
+	Shape *shape
 	// Sentinel is set if it was a declared sentinel. Matches lists that, and those that its Is method accepted.
 	Sentinel sentinelID
 	Matches  []sentinelID

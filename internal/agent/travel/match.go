@@ -9,7 +9,7 @@ import (
 )
 
 // Is and As answer for one link, as package errors expects. Each gives the answer that the original
-// would have given, or panics. A declared sentinel always has an answer, so the runtime's own questions do.
+// would have given, or panics. A built-in sentinel always has an answer, so the runtime's own questions do.
 
 // Is reports whether the original was target, or said that it matched it.
 func (n node) Is(target error) bool {
@@ -21,9 +21,12 @@ func (n node) Is(target error) bool {
 		return false // The method that returned it ran.
 	case id == d.ids[outcome.ErrRefusedWithin] && slices.Contains(l.Matches, d.ids[outcome.ErrRefused]):
 		return true
-	default:
-		return slices.Contains(l.Matches, id)
+	case slices.Contains(l.Matches, id):
+		return true
+	case slices.ContainsFunc(l.Matches, func(theirs sentinelID) bool { return d.sentinels[theirs] == nil && theirs.sharesLoopWith(id) }):
+		n.alarm(unsteadyText(target))
 	}
+	return false
 }
 
 func (n node) isUndeclared(d *declarations, target error) bool {
@@ -47,8 +50,7 @@ func (n node) isUndeclared(d *declarations, target error) bool {
 	case l.Methods.Is && value.(matcher).Is(target):
 		return true
 	}
-	// A copy of a flat value is == to all that the original was.
-	flat := value != nil && d.types[reflect.TypeOf(value)].codec.Flat()
+	flat := value != nil && d.types[reflect.TypeOf(value)].flat
 	switch {
 	case !flat && l.mayHaveBeen(target):
 		n.alarm(missingSentinel(target))
@@ -83,12 +85,12 @@ func (n node) As(target any) bool {
 	_, isDeclared := d.types[want]
 	switch {
 	case l.Rest:
-	case l.mayHaveHad(want):
+	case l.mayHaveHad(d, want):
 		return n.give(d, into)
 	case !l.Methods.As:
 		return false
 	case isDeclared:
-		i := slices.IndexFunc(l.Conversions, func(c conversion) bool { return c.To == descriptorID(want) })
+		i := slices.IndexFunc(l.Conversions, func(c conversion) bool { return c.To == idOf(want) })
 		return i >= 0 && n.at(l.Conversions[i].Link).give(d, into)
 	}
 	b := builder{declarations: d}
@@ -96,7 +98,7 @@ func (n node) As(target any) bool {
 	switch {
 	case value != nil && value.(converter).As(target):
 		return true
-	case isRuntimes(want):
+	case isRuntimes(want), !mayConvert(l, want):
 		return false
 	case l.Rest:
 		n.alarm(beyondLimit("errors.As", want))
@@ -104,19 +106,24 @@ func (n node) As(target any) bool {
 		n.alarm(unaskedAs(l, want))
 	}
 	for field := range b.fields {
-		if t := field.link().Type.resolve(); t != nil && t.AssignableTo(want) && d.types[t] == nil { // The method may have tested the field's type.
+		if d.typeOf(field.link()) == nil && field.link().mayHaveHad(d, want) { // The method may have tested the field's type.
 			n.alarm(missingType(field.link(), want))
 		}
 	}
 	return false
 }
 
-// mayHaveHad reports whether the original may have been assignable to want. It was, if its type has a name.
-func (l *link) mayHaveHad(want reflect.Type) bool {
-	if want.Kind() != reflect.Interface {
-		return l.Type == idOf(want)
+// mayHaveHad reports whether the original may have been assignable to want.
+func (l *link) mayHaveHad(d *declarations, want reflect.Type) bool {
+	switch t := d.typeOf(l); {
+	case t != nil:
+		return t.AssignableTo(want)
+	case l.Shape == nil:
+		return true // It was left out, or only its sender declares its type.
+	case want.Kind() == reflect.Interface:
+		return l.Shape.mayImplement(want)
 	}
-	return l.Type == unnamedType || l.Type.resolve().Implements(want)
+	return l.Type == idOf(want)
 }
 
 // give sets into to the original's sentinel or copy, or to a stand-in if that has the methods that are asked for.

@@ -116,7 +116,7 @@ func TestErrorsMeanTheSameInAnotherProcess(t *testing.T) {
 	t.Parallel()
 	const variable = "TRAVEL_TEST_OUTPUT"
 	if path := os.Getenv(variable); path != "" {
-		var out []byte
+		out := field.AppendBytes(nil, travel.Append(nil, "", errsWithOwnTexts[0]))
 		for seed := range uint64(seeds) {
 			out = field.AppendBytes(out, travel.Append(nil, "", treeOf(seed, crossing)))
 		}
@@ -130,6 +130,10 @@ func TestErrorsMeanTheSameInAnotherProcess(t *testing.T) {
 		t.Fatalf("%v: %s", err, output)
 	}
 	in := field.Read(must.Have(os.ReadFile(path))(t))
+	unsteady := must.Have(travel.Decode(in.Bytes(), nil))(t)
+	if _, alarm := is(unsteady, errsWithOwnTexts[0]); !strings.Contains(alarm, "own line") || errors.Is(unsteady, errsByCode[1]) {
+		t.Errorf("for a loop's sentinel whose text differs between processes, the alarm is %q", alarm)
+	}
 	for seed := range uint64(seeds) {
 		compare(t, fmt.Sprint("seed ", seed), treeOf(seed, staying), must.Have(travel.Decode(in.Bytes(), nil))(t))
 	}

@@ -75,7 +75,7 @@ func Append(buf []byte, prefix string, err error) []byte {
 }
 
 // Decode returns the error that Append encoded, or else why it cannot. The data must
-// come from this build, since it names types by their place in the binary.
+// come from this build, since it names sentinels by where they are declared.
 func Decode(data []byte, witness Witness) (decoded, err error) {
 	var links []link
 	if err := linksCodec.Decode(data, &links); err != nil {

@@ -26,15 +26,17 @@ func TestAnAlarmSaysWhatToWrite(t *testing.T) {
 		ask  func(error) (bool, string)
 		want string
 	}{
-		"sentinel":     {errors.Join(io.EOF, fmt.Errorf("in: %w", errForgotten)), isForgotten, `"forgotten", which is not declared; write ` + "`var _ = placewell.Sentinel("},
-		"in a field":   {kinded{errForgotten}, isForgotten, "placewell.Sentinel("},
-		"Is method":    {hiding{errForgotten}, isForgotten, "placewell.ErrorType[travel_test.hiding]()"},
-		"value":        {level(1), func(err error) (bool, string) { return is(err, level(1)) }, "placewell.ErrorType[travel_test.level]()"},
-		"type":         {&plain{}, as[*plain], "`var _ = placewell.ErrorType[*travel_test.plain]()`"},
-		"interface":    {slow{&plain{}}, as[coder], "placewell.ErrorType[*travel_test.plain]()"},
-		"As method":    {hiding{&plain{}}, as[coder], "placewell.ErrorType[travel_test.coder]()"},
-		"invalid type": {new(guarded), as[*guarded], "cannot be declared: *travel_test.guarded.Mutex cannot travel"},
-		"large value":  {&status{notes: map[string]string{"": strings.Repeat("x", 5<<20)}}, as[*status], "4 MiB"},
+		"sentinel":           {errors.Join(io.EOF, fmt.Errorf("in: %w", errForgotten)), isForgotten, `"forgotten", which is not declared; write ` + "`var _ = placewell.Sentinel("},
+		"in a field":         {kinded{errForgotten}, isForgotten, "placewell.Sentinel("},
+		"Is method":          {hiding{errForgotten}, isForgotten, "placewell.ErrorType[travel_test.hiding]()"},
+		"value":              {level(1), func(err error) (bool, string) { return is(err, level(1)) }, "placewell.ErrorType[travel_test.level]()"},
+		"type":               {&plain{}, as[*plain], "`var _ = placewell.ErrorType[*travel_test.plain]()`"},
+		"interface":          {slow{&plain{}}, as[coder], "placewell.ErrorType[*travel_test.plain]()"},
+		"As method":          {hiding{&plain{}}, as[coder], "placewell.ErrorType[travel_test.coder]()"},
+		"invalid type":       {new(guarded), as[*guarded], "placewell.ErrorType[*travel_test.guarded]()"},
+		"unexported method":  {struct{ *plain }{&plain{}}, as[interface{ secret() }], "placewell.ErrorType[struct { *travel_test.plain }]()"},
+		"converted sentinel": {errForgottenLocked, func(err error) (bool, string) { return is(err, errForgottenLocked) }, "placewell.Sentinel("},
+		"large value":        {&status{notes: map[string]string{"": strings.Repeat("x", 5<<20)}}, as[*status], "4 MiB"},
 	} {
 		for where, got := range copiesOf(t, c.err) {
 			if _, alarm := c.ask(got); !strings.Contains(alarm, c.want) {
@@ -59,6 +61,7 @@ func TestAQuestionThatNothingCouldMatchRaisesNoAlarm(t *testing.T) {
 			"another number":         func() (bool, string) { return is(got, syscall.EPIPE) },
 			"an uncomparable target": func() (bool, string) { return is(got, batch{}) },
 			"another type":           func() (bool, string) { return as[*plain](got) },
+			"another signature":      func() (bool, string) { return as[interface{ Unwrap() string }](got) },
 			"another interface":      func() (bool, string) { return as[coder](got) },
 		} {
 			if answer, alarm := question(); answer || alarm != "" {

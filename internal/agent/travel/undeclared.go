@@ -3,10 +3,8 @@ package travel
 import (
 	"errors"
 	"fmt"
-	"go/token"
 	"log/slog"
 	"reflect"
-	"strings"
 )
 
 // alarm stops errors.Is or errors.As from giving an answer that may be wrong. A program
@@ -25,9 +23,13 @@ func (n node) alarm(problem string) {
 func missingSentinel(target error) string {
 	problem := fmt.Sprintf("errors.Is was asked whether an error from a call is %s, which is not declared; %s", quote(target), sentinelAdvice)
 	if t := reflect.TypeOf(target); t.Kind() != reflect.Pointer && !has[arrived](target) && declared().types[t] == nil {
-		problem += ", or for every value of its type, " + typeAdvice(t)
+		problem += ", or for every value of its type, " + typeAdvice(spell(t))
 	}
 	return problem
+}
+
+func unsteadyText(target error) string {
+	return fmt.Sprintf("errors.Is was asked about %s, which a loop declares, and another process has other texts for that loop's sentinels; declare each on its own line", quote(target))
 }
 
 func unaskedIs(l *link, target error) string {
@@ -41,7 +43,7 @@ func missingType(l *link, want reflect.Type) string {
 
 func unaskedAs(l *link, want reflect.Type) string {
 	return fmt.Sprintf("errors.As was asked for a %v, which is not declared, and an error from a call had an As method that could have given one; %s, or to have that method asked for any type, %s",
-		want, typeAdvice(want), linkAdvice(l))
+		want, typeAdvice(spell(want)), linkAdvice(l))
 }
 
 func beyondLimit(function string, target any) string {
@@ -60,35 +62,17 @@ const (
 
 // linkAdvice says how to make the link's value cross.
 func linkAdvice(l *link) string {
-	t := l.Type.resolve()
 	switch {
 	case l.Lost != "":
 		return fmt.Sprintf("%s, since its value could not be copied: %s", otherErrorAdvice, l.Lost)
 	case l.Rest:
 		return fmt.Sprintf("%s, since %v", otherErrorAdvice, errTooLarge)
-	case t == nil || t == reflect.TypeFor[onlyError]():
-		return otherErrorAdvice + ", since its type has no name"
-	case declared().types[t] != nil:
-		return fmt.Sprintf("%s, since the methods that marshal a %v refuse their own output", otherErrorAdvice, t)
+	case l.Shape == nil:
+		return otherErrorAdvice + ", since its value could not be rebuilt from what crossed"
 	}
-	return typeAdvice(t)
+	return typeAdvice(l.Shape.Name)
 }
 
-func typeAdvice(t reflect.Type) string {
-	if _, err := formOf(t); err != nil {
-		return fmt.Sprintf("%s, since %v cannot be declared: %v", otherErrorAdvice, t, err)
-	}
-	name, path := named(t).Name(), named(t).PkgPath()
-	if name == "" || token.IsExported(name) && !strings.Contains(path+"/", "/internal/") {
-		return fmt.Sprintf("write `var _ = placewell.ErrorType[%s]()` at package level", spell(t))
-	}
-	return fmt.Sprintf("write `var _ = placewell.ErrorType[%s]()` at package level, or where that name is hidden, `var _ = placewell.ErrorTypeOf(example)` with any error of that type", spell(t))
-}
-
-// spell returns t as a program writes it. No program can import package main.
-func spell(t reflect.Type) string {
-	if named(t).PkgPath() == "main" {
-		return strings.Replace(t.String(), "main.", "", 1)
-	}
-	return t.String()
+func typeAdvice(name string) string {
+	return fmt.Sprintf("write `var _ = placewell.ErrorType[%s]()` at package level, or if that name is hidden, `var _ = placewell.ErrorTypeOf(example)`", name)
 }
