@@ -27,10 +27,13 @@ import (
 const (
 	// detachedPatience is how long a drain waits for detached goroutines. It is as long as a rollout keeps a version whole.
 	detachedPatience = 30 * time.Second
-	// censusEvery spaces the looks at all goroutines, since each stops the world.
+	// A census stops the world, for about 0.6 s if there are 50,000 goroutines. So only a process that no request is waiting
+	// for takes one, and it then runs for censusEvery, or for censusRest times as long as the census took if that is more.
 	censusEvery = 100 * time.Millisecond
-	// mostListed is how many goroutines may be added to the list before a serving process takes a census to shorten it.
-	mostListed = 1 << 18
+	censusRest  = 9
+	// Each time that the list has grown by mostListed, it forgets the goroutines that have made no step for forgetAfter.
+	mostListed  = 1 << 18
+	forgetAfter = 2 * detachedPatience
 )
 
 var errTooLate = outcome.Refused("this goroutine's request has ended and its process has drained, so it may not begin its work")
@@ -41,15 +44,21 @@ type detachedWork struct {
 	looks atomic.Uint32
 
 	mu sync.Mutex
-	// goroutines may list some that have exited. It is true for those that have made a step, and false for their parents.
-	goroutines map[goroutine.Serial]bool
-	// survivors is how many the last census left.
+	// goroutines may list some that have exited.
+	goroutines map[goroutine.Serial]lastStep
+	// survivors is how many were left when it was last shortened.
 	survivors int
 	// The door is shut for the requests that ended before the look with this number.
 	shutBefore uint32
 	// giveUp is zero unless the process drains.
-	giveUp, lastCensus time.Time
+	giveUp, nextCensus time.Time
 	gaveUp             bool
+}
+
+// A lastStep is the latest of a goroutine and of those that it started. Own is set once it has made one itself.
+type lastStep struct {
+	at  time.Time
+	own bool
 }
 
 // admitStep is called before each call and write whose ctx is not simply a frame. It returns a refusal, or nil.
@@ -68,17 +77,21 @@ func (r *request) admitStep(ctx context.Context) error {
 	if !listed && r.over.Load() && r.endedAfter.Load() < d.shutBefore {
 		return errTooLate
 	}
-	if d.goroutines == nil {
-		d.goroutines = map[goroutine.Serial]bool{}
-	}
-	d.goroutines[trace.Serial()] = true
-	if _, listed := d.goroutines[trace.Parent()]; !listed {
-		d.goroutines[trace.Parent()] = false
-	}
-	if len(d.goroutines) > d.survivors+mostListed {
-		d.takeCensus()
-	}
+	d.list(trace.Serial(), trace.Parent())
 	return nil
+}
+
+func (d *detachedWork) list(stepping, parent goroutine.Serial) {
+	if d.goroutines == nil {
+		d.goroutines = map[goroutine.Serial]lastStep{}
+	}
+	now := time.Now()
+	d.goroutines[stepping] = lastStep{now, true}
+	d.goroutines[parent] = lastStep{now, d.goroutines[parent].own}
+	if len(d.goroutines) > d.survivors+mostListed {
+		maps.DeleteFunc(d.goroutines, func(_ goroutine.Serial, step lastStep) bool { return now.Sub(step.at) > forgetAfter })
+		d.survivors = len(d.goroutines)
+	}
 }
 
 // finish notes that the request's task, handler or method has returned.
@@ -88,23 +101,26 @@ func (r *request) finish() {
 }
 
 // endsWithItsFrame reports whether ctx is known to be cancelled when the frame that it comes from is.
-// Package context has no way to ask, so this follows the parents that contexts embed.
+// Package context has no way to ask, so this follows the parents that contexts hold as their first field.
 func endsWithItsFrame(ctx context.Context) bool {
 	for {
 		if _, ok := ctx.(*frame); ok {
 			return true
 		}
 		v := reflect.Indirect(reflect.ValueOf(ctx))
-		if ctx.Done() == nil || v.Kind() != reflect.Struct {
+		standard := v.IsValid() && v.Type().PkgPath() == "context"
+		for v.Kind() == reflect.Struct && v.NumField() > 0 {
+			v = v.Field(0)
+		}
+		if v.Kind() != reflect.Interface || !v.CanInterface() { // That of context.WithoutCancel is not exported.
 			return false
 		}
-		parent := v.FieldByName("Context")
-		if !parent.IsValid() || !parent.CanInterface() {
+		parent, _ := v.Interface().(context.Context)
+		// A program's own type may take its values from its parent, and its end from elsewhere.
+		if parent == nil || ctx.Done() == nil || !standard && ctx.Done() != parent.Done() {
 			return false
 		}
-		if ctx, _ = reflect.TypeAssert[context.Context](parent); ctx == nil {
-			return false
-		}
+		ctx = parent
 	}
 }
 
@@ -138,7 +154,7 @@ func (d *detachedWork) tryShut(look uint32) bool {
 	if d.giveUp.IsZero() {
 		return false // The process serves again.
 	}
-	if len(d.goroutines) > 0 && !d.gaveUp && time.Since(d.lastCensus) >= censusEvery {
+	if len(d.goroutines) > 0 && !d.gaveUp && !time.Now().Before(d.nextCensus) {
 		d.takeCensus()
 	}
 	if len(d.goroutines) > 0 && !d.gaveUp {
@@ -150,17 +166,25 @@ func (d *detachedWork) tryShut(look uint32) bool {
 
 // takeCensus forgets the goroutines that have exited. Once patience has run out, it names one that has not.
 func (d *detachedWork) takeCensus() {
+	began := time.Now()
 	traces := goroutine.Traces()
-	maps.DeleteFunc(d.goroutines, func(serial goroutine.Serial, stepped bool) bool {
-		return traces[serial] == nil || !stepped && startedByRuntime(traces[serial])
+	maps.DeleteFunc(d.goroutines, func(serial goroutine.Serial, step lastStep) bool {
+		return traces[serial] == nil || !step.own && startedByRuntime(traces[serial])
 	})
-	d.lastCensus, d.survivors = time.Now(), len(d.goroutines)
-	if !d.giveUp.IsZero() && d.lastCensus.After(d.giveUp) && len(d.goroutines) > 0 {
+	d.survivors = len(d.goroutines)
+	d.nextCensus = nextCensus(began, time.Now(), d.giveUp)
+	if !began.Before(d.giveUp) && len(d.goroutines) > 0 {
 		d.gaveUp = true
 		example := slices.Min(slices.Collect(maps.Keys(d.goroutines)))
 		slog.Error("goroutines that outlast their requests are no longer waited for; an endless one should watch placewell.Draining",
 			"waited", detachedPatience, "goroutines", len(d.goroutines), "example", string(traces[example]))
 	}
+}
+
+// nextCensus returns when a census that lasted from began to ended may be repeated. The last is due as patience runs out.
+func nextCensus(began, ended, giveUp time.Time) time.Time {
+	rest := max(censusEvery, censusRest*ended.Sub(began))
+	return ended.Add(min(rest, giveUp.Sub(ended)))
 }
 
 // reopen ends a drain, since a rollback has adopted the process.

@@ -40,6 +40,17 @@ func (p *process) isQuietAfter(d time.Duration) bool {
 	return p.Status().Quiet
 }
 
+type requestKey struct{}
+
+// endingElsewhere has the values of one context and the end of another.
+type endingElsewhere struct {
+	context.Context
+	ends context.Context
+}
+
+func (e endingElsewhere) Done() <-chan struct{} { return e.ends.Done() }
+func (e endingElsewhere) Err() error            { return e.ends.Err() }
+
 func TestADrainWaitsForAGoroutineThatIsBetweenTwoSteps(t *testing.T) {
 	t.Parallel()
 	for name, step := range map[string]func(context.Context) error{
@@ -50,6 +61,11 @@ func TestADrainWaitsForAGoroutineThatIsBetweenTwoSteps(t *testing.T) {
 			go func() { result <- call(ctx) }()
 			return <-result
 		},
+		"a context of the program's own": func(ctx context.Context) error {
+			ends, cancel := context.WithCancel(context.Background())
+			defer cancel()
+			return call(endingElsewhere{ctx.Value(requestKey{}).(context.Context), ends})
+		},
 		"call with a deadline": func(ctx context.Context) error {
 			ctx, cancel := context.WithTimeout(placewell.WithMetadata(ctx, "a", "b"), time.Second)
 			defer cancel()
@@ -59,10 +75,11 @@ func TestADrainWaitsForAGoroutineThatIsBetweenTwoSteps(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			steps := make(chan error, 2)
 			p := startDetaching(t, func(request context.Context) {
+				detached := context.WithValue(context.WithoutCancel(request), requestKey{}, request)
 				go func() {
-					steps <- step(context.WithoutCancel(request))
+					steps <- step(detached)
 					time.Sleep(20 * time.Second)
-					steps <- step(context.WithoutCancel(request))
+					steps <- step(detached)
 				}()
 				must.Pass(t, <-steps) // The first step ends before the request does.
 			})

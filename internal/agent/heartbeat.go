@@ -3,11 +3,12 @@ package agent
 import (
 	"context"
 	"fmt"
-	"runtime/debug"
+	"runtime/pprof"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
-	"github.com/placewell/placewell/internal/agent/goroutine"
 	"github.com/placewell/placewell/internal/cluster/notice"
 )
 
@@ -61,20 +62,29 @@ func (t *taskRun) runWatched(f *frame) error {
 		a.jobs.Store(h, notice.Subject{Kind: "job_silent", Module: a.moduleName(t.module), Job: t.Job})
 		defer a.jobs.Delete(h)
 	}
-	started, ended := make(chan goroutine.Serial, 1), make(chan error, 1)
+	run, ended := fmt.Sprintf("%p", h), make(chan error, 1)
 	go func() {
 		err := errExited
 		defer func() { ended <- err }()
-		started <- goroutine.Trace(debug.Stack()).Serial()
+		pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("placewell_run", run)))
 		err = f.guard("background work", func() error { return t.Run(f, t.replica.Value) })
 	}()
 	select {
 	case err := <-ended:
 		return err
 	case <-h.missed.C:
-		Logger(f).Error("background work has hung", "job", t.Job, "stack", string(goroutine.Traces()[<-started]))
+		Logger(f).Error("background work has hung", "job", t.Job, "stacks", stacksLabelled(run))
 		return fmt.Errorf("it has hung: it promised a heartbeat within %v", time.Duration(h.promised.Load()))
 	}
+}
+
+// stacksLabelled returns the stacks of a run's goroutine and of those that it started.
+// The process is serving, so it uses a profile, which does not stop the world as a dump does.
+func stacksLabelled(run string) string {
+	var profile strings.Builder
+	_ = pprof.Lookup("goroutine").WriteTo(&profile, 1) // a Builder cannot fail
+	stacks := slices.DeleteFunc(strings.Split(profile.String(), "\n\n"), func(stack string) bool { return !strings.Contains(stack, `"`+run+`"`) })
+	return strings.Join(stacks, "\n\n")
 }
 
 // addSilentJobs adds a condition for each job that has promised no heartbeat, and has long shown no sign of life.

@@ -40,8 +40,10 @@ func (t Trace) Origin() (functions []string) {
 
 // Traces returns the trace of each goroutine that has not exited. It stops the world meanwhile.
 func Traces() map[Serial]Trace {
+	// A buffer that is too small costs a whole stop, and its unused pages cost nothing.
+	const usualTrace = 4 << 10
 	var dump []byte
-	for size := 1 << 20; len(dump) == cap(dump); size *= 4 {
+	for size := usualTrace * (runtime.NumGoroutine() + 1); len(dump) == cap(dump); size *= 4 {
 		dump = make([]byte, size)
 		dump = dump[:runtime.Stack(dump, true)]
 	}
