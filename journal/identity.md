@@ -47,8 +47,8 @@ A move between two servers that both run v0.6.0 has the old fault. Nothing can c
 ## Questions that need no rows
 
 We first took the roll call for a question about a server, and left it unnamed. But a commit of another shard is one that the caller's rows lack, so a reused address would have stopped a
-healthy shard. The call now names its shard, and a server refuses it if the last rows that it saw were another's. A server that has not seen its database since it started still answers, from its
-disk, since a false stop is safer than a missed loss. An operator's commands to a replica demand its name, and `logs` and `why` compare the machine's name with its certificate.
+healthy shard. The call now names its shard, and a server refuses it if the last rows that it saw were another's. At first a server that had not seen its database since it started answered any
+shard, and [that stopped healthy ones](bugs/stray-server-stops-another-shard.md). Now each mark names its shard. An operator's commands to a replica demand its name, and `logs` and `why` compare the machine's name with its certificate.
 
 ## What needed nothing
 

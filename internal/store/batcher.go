@@ -265,9 +265,9 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 	defer s.history.committing.Unlock()
 	commit(txn, changes, taken, func(relayed bool, err error) {
 		cancel()
-		// The mark of a stopped shard would stop the right database too, if the server is pointed back at that.
-		if err == nil && !stopped {
-			s.hasShard.CompareAndSwap(false, hasShard)
+		// The mark of stopped or empty rows would stop the right database, if the server is pointed back at that.
+		if err == nil && !stopped && hasShard {
+			s.hasShard.Store(true)
 			s.history.present.Store(present)
 			if err = s.history.note(mark); err != nil {
 				s.log.Error("this server serves nothing until it can write its disk", "error", err)

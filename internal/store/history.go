@@ -25,7 +25,7 @@ import (
 
 // clockFile has a PostgreSQL server's last commit. With it a restarted server notices older rows in a database
 // that shows no new start: a copy that has been running all along, or one resumed from a snapshot of memory.
-// It is synced only for the first commit of a start or a generation, so after a power loss its time may be too early.
+// It is synced only for the first commit of a shard, a start or a generation, so after a power loss its time may be too early.
 const clockFile = "database-start"
 
 // A history is what a server knows of its own commits; see shard.Batch.CheckHistory.
@@ -34,7 +34,7 @@ type history struct {
 	// write that is acknowledged after a roll call is later than the answer to that.
 	committing sync.Mutex
 	last       atomic.Pointer[kv.Mark]
-	// shard is the kv.ShardID of the last rows that a batch found set up.
+	// shard is the kv.ShardID of the last rows that a batch found set up, or at first that of the last commit.
 	shard atomic.Uint64
 	// dir holds clockFile, unless it is empty.
 	dir string
@@ -61,11 +61,13 @@ func readClockFile(config Config) (dir string, last kv.Mark, err error) {
 		return "", last, err
 	}
 	// Earlier releases wrote only the first one or two fields.
-	fields := append(strings.Fields(string(text)), "0", "0", "0")
-	var errs [3]error
+	fields := append(strings.Fields(string(text)), "0", "0", "0", "0")
+	var errs [4]error
 	last.Clock, errs[0] = strconv.ParseUint(fields[0], 10, 64)
 	last.Time, errs[1] = time.ParseDuration(fields[1])
 	last.Generation, errs[2] = strconv.ParseUint(fields[2], 10, 64)
+	id, err := strconv.ParseUint(fields[3], 10, 64)
+	last.Shard, errs[3] = kv.ShardID(id), err
 	err = errors.Join(errs[:]...)
 	if err != nil {
 		return "", last, fmt.Errorf("%s is damaged, and may be deleted: %w", path, err)
@@ -86,7 +88,7 @@ func (h *history) note(commit kv.Mark) error {
 	h.last.Store(&commit)
 	switch {
 	case h.dir == "":
-	case commit.Clock == before.Clock && commit.Generation == before.Generation:
+	case commit.Clock == before.Clock && commit.Generation == before.Generation && commit.Shard == before.Shard:
 		h.advanceFile()
 	default:
 		if err := h.save(); err != nil {
@@ -96,12 +98,12 @@ func (h *history) note(commit kv.Mark) error {
 	return nil
 }
 
-// fileText has one length for each clock and generation, so that it can be overwritten in place.
+// fileText has one length for each clock, generation and shard, so that it can be overwritten in place.
 func (h *history) fileText() []byte {
 	last := h.latest()
 	text := fmt.Appendf(nil, "%d %024dns", last.Clock, last.Time)
-	if last.Generation != 0 { // Until then, a server of release.Previous may have to read the file again.
-		text = fmt.Appendf(text, " %d", last.Generation)
+	if last.Shard != kv.Unnamed { // Until then, a server of release.Previous may have to read the file again.
+		text = fmt.Appendf(text, " %d %d", last.Generation, last.Shard)
 	}
 	return text
 }

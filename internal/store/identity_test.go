@@ -199,7 +199,11 @@ func TestARollCallHearsNoServerOfAnotherShard(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	database := startPostgres(t)
-	servers := []string{c.addShard(1, database.URL(database.Address))[0].config.Address}
+	c.wantRollCallOnlyFromFirstShard(c.addShard(1, database.URL(database.Address))[0])
+}
+
+func (c *cluster) wantRollCallOnlyFromFirstShard(s *server) {
+	t, servers := c.t, []string{s.config.Address}
 	must.Eventually(t, "its own shard hears it", func() bool { return c.manager.CallRoll(t.Context(), c.shards.ID(0), servers)[0].Clock != 0 })
 	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond) // A refusal is taken for silence, and so is waited out.
 	defer cancel()

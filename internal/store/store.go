@@ -102,6 +102,7 @@ func Run(ctx context.Context, config Config) error {
 	s.keyTurns = keyTurns{submit: s.writes.add, lines: map[kv.Key]*turnQueue{}}
 	s.history.dir = dir
 	s.history.last.Store(&last)
+	s.history.shard.Store(uint64(last.Shard))
 	s.listTurn = newListTurn()
 	s.forwarder.group, _ = storage.(replicated)
 	s.forwarder.pool = kv.NewPool(config.Dialer)

@@ -55,6 +55,9 @@ func (v *View) watched() bool {
 // lacks reports whether the rows are known not to descend from a commit.
 func (v *View) lacks(commit kv.Mark) bool {
 	switch {
+	case commit.Shard != kv.Unnamed && commit.Shard != v.Settings().ID():
+		// The server has served another shard, or has been given the wrong connection string.
+		return false
 	case commit.Clock == 0:
 		// The server knows of none, or has seen the shard empty since. Records with no origin are then from a dump of v0.5.0.
 		return commit.Time != 0 && v.reading.Lineage == 0 && v.head.used
@@ -92,7 +95,11 @@ func (b *Batch) Roll(away bool) []string {
 
 // Mark returns the batch's point in the shard's history.
 func (b *Batch) Mark() kv.Mark {
-	return kv.Mark{Generation: b.generation.number, Clock: b.reading.Clock, Time: b.head.now}
+	mark := kv.Mark{Generation: b.generation.number, Clock: b.reading.Clock, Time: b.head.now}
+	if b.head.format >= generationFormat {
+		mark.Shard = b.Settings().ID()
+	}
+	return mark
 }
 
 // CheckHistory stops the shard if its rows lack one of the commits, which must have been made
