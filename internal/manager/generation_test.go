@@ -48,3 +48,20 @@ func TestAStoppedShardServesAgainOnlyByACommandAndWithANewVersion(t *testing.T) 
 		c.equal(history[len(history)-1].Message, string(admin.Resumed))
 	})
 }
+
+// Requests that wait for the new version are themselves taken for an overload.
+func TestANewGenerationDoesNotWaitForRoom(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2, shortLease)
+		store := c.freeAddress()
+		c.startStore(store)
+		c.ok(c.AddShard(t.Context(), []string{store}))
+		c.deploy("b1", build(2, ""))
+		before := c.status().Serving
+		for _, p := range c.puppets {
+			p.with(func() { p.overloaded = true })
+		}
+		c.ok(c.BeginGeneration(t.Context(), admin.Resumed))
+		c.eventually("a new version serves", func() bool { return c.status().Serving > before })
+	})
+}

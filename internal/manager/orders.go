@@ -112,7 +112,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 			v.common.Round = round
 		}
 		v.common.Wake, v.common.OpenWithin = state.Opening(staged)
-		v.common.Urgent = staged.Stage == control.Starting && state.Active().IsUrgent()
+		v.common.Urgent = staged.Stage == control.Starting && state.IsUrgent()
 		if staged.Version == state.Serving.Version {
 			d.balance(v.plan, snapshot)
 		}

@@ -251,7 +251,7 @@ func (p *placer) step() time.Duration {
 // waits for room lets the serving version's move, since a better layout may be what makes room.
 func heldByRollout(state *rollout.State, version control.Version, nodes []fleet.Node) bool {
 	active := state.Active()
-	if active.Phase == rollout.Starting && !active.IsUrgent() && version == state.Serving.Version {
+	if active.Phase == rollout.Starting && !state.IsUrgent() && version == state.Serving.Version {
 		return !readiness.Overloaded(nodes)
 	}
 	return active.Phase != 0

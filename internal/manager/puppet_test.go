@@ -63,6 +63,7 @@ type puppet struct {
 	silent     []string
 	leaving    bool
 	orphans    bool
+	overloaded bool
 	// unreachable is its verdict on itself.
 	unreachable string
 	// closing lists versions that still have a process here, whatever the orders say.
@@ -200,7 +201,7 @@ func (p *puppet) status() control.Status {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	status := control.Status{Machine: p.machine, Oldest: p.oldest, Silent: p.silent, Leaving: p.leaving, Orphans: p.orphans, Notices: p.notices.List()}
-	status.Unreachable = p.unreachable
+	status.Unreachable, status.Overloaded = p.unreachable, p.overloaded
 	for _, version := range p.closing {
 		if p.orders.Find(version).Version == 0 {
 			status.Versions = append(status.Versions, control.VersionStatus{Version: version, Drained: true, Processes: closingProcess})
@@ -209,6 +210,7 @@ func (p *puppet) status() control.Status {
 	for _, v := range p.orders.Versions {
 		// A binary needs a source, and a puppet that has run a version keeps it.
 		has := len(v.Sources) > 0 || v.Stage != control.Starting
+		has = has && (!p.overloaded || v.Urgent || v.Stage != control.Starting) // An overloaded node starts only what is urgent.
 		s := control.VersionStatus{
 			Version: v.Version, HasBinary: has, Connected: reachesAll(v),
 			Drained: !p.busy && p.rights.Closed(v.Version, clock.Now()),

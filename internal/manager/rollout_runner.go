@@ -131,7 +131,7 @@ func (c *rolloutRunner) observe() rollout.Facts {
 	case placement == nil:
 		facts.Waiting = "planning"
 	default:
-		c.judge.Urgent = state.Active().IsUrgent()
+		c.judge.Urgent = state.IsUrgent()
 		verdict := c.judge.Judge(clock.Now(), *placement, snapshot.Nodes)
 		facts.Ready, facts.Waiting, facts.Failed, facts.Warning = verdict.Ready, verdict.Waiting, verdict.Failed, verdict.Warning
 		facts.Slowed, facts.Overloaded = verdict.Slowed, verdict.Overloaded

@@ -88,8 +88,12 @@ func (s *State) consent(r Request, wall time.Time) schema.Consent {
 	return schema.Consent{Breaking: r.AllowBreaking, Rollback: r.Rollback || again, Erase: r.Erase, Revive: r.Revive, At: wall}
 }
 
-// IsUrgent reports whether the version must not wait for room.
-func (r Request) IsUrgent() bool { return r.Urgent || r.Rollback }
+// IsUrgent reports whether the active rollout must not wait for room. After a Restart nothing serves,
+// and the requests that wait for the cut would pass for an overload that puts it off.
+func (s *State) IsUrgent() bool {
+	active := s.Active()
+	return active.Urgent || active.Rollback || s.Restored
+}
 
 // Rollout is a Request and its history. Its times are only for people to read.
 type Rollout struct {
