@@ -49,19 +49,28 @@ func TestAStoppedShardServesAgainOnlyByACommandAndWithANewVersion(t *testing.T) 
 	})
 }
 
-// Requests that wait for the new version are themselves taken for an overload.
-func TestANewGenerationDoesNotWaitForRoom(t *testing.T) {
-	simulate(t, func(t *testing.T) {
-		c := startCluster(t, 1, 2, shortLease)
-		store := c.freeAddress()
-		c.startStore(store)
-		c.ok(c.AddShard(t.Context(), []string{store}))
-		c.deploy("b1", build(2, ""))
-		before := c.status().Serving
-		for _, p := range c.puppets {
-			p.with(func() { p.overloaded = true })
-		}
-		c.ok(c.BeginGeneration(t.Context(), admin.Resumed))
-		c.eventually("a new version serves", func() bool { return c.status().Serving > before })
-	})
+// Nothing serves until its cut. The requests that wait for that are themselves taken for an overload,
+// and whatever cost the shard its disks may have taken a dependency of the program too.
+func TestTheVersionOfANewGenerationWaitsForAsLittleAsARollback(t *testing.T) {
+	for name, trouble := range map[string]func(*puppet){
+		"an overload":               func(p *puppet) { p.overloaded = true },
+		"a check that fails":        func(p *puppet) { p.fault = failsChecks },
+		"a module that cannot open": func(p *puppet) { p.fault = failsToStart },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, func(t *testing.T) {
+				c := startCluster(t, 1, 2, shortLease)
+				store := c.freeAddress()
+				c.startStore(store)
+				c.ok(c.AddShard(t.Context(), []string{store}))
+				c.deploy("b1", build(2, ""))
+				before := c.status().Serving
+				for _, p := range c.puppets {
+					p.with(func() { trouble(p) })
+				}
+				c.ok(c.BeginGeneration(t.Context(), admin.Resumed))
+				c.eventually("a new version serves", func() bool { return c.status().Serving > before })
+			})
+		})
+	}
 }

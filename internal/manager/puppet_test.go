@@ -1,6 +1,7 @@
 package manager_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -64,6 +65,8 @@ type puppet struct {
 	leaving    bool
 	orphans    bool
 	overloaded bool
+	// fault, if set, takes the place of every release's, as an outage of a dependency does.
+	fault string
 	// unreachable is its verdict on itself.
 	unreachable string
 	// closing lists versions that still have a process here, whatever the orders say.
@@ -233,13 +236,15 @@ func (p *puppet) process(v control.VersionOrders, slot control.Slot, index int, 
 		Slot: slot.Name, Incarnation: p.machine.Incarnation ^ v.Version<<8 ^ uint64(index), Address: p.machine.Address,
 		Connected: connected, Checked: v.Check, Swept: v.Sweep,
 	}
-	fault := string(v.Release.Config)
+	fault := cmp.Or(p.fault, string(v.Release.Config))
 	if strings.Contains(fault, needsBroken) && v.Release.Binary != brokenHash {
 		process.Problem, process.Crashes, process.Exits = "a setting has the wrong type", 3, 3
 		return process
 	}
 	for _, module := range slot.Modules {
 		switch {
+		case module == 1 && p.fault == failsToStart && v.OpenWithin > 0:
+			process.Running = append(process.Running, control.ModuleStatus{Module: module, Down: "module m1: no database"})
 		case module == 1 && fault == failsToStart:
 			process.Problem = "module m1: no database"
 		case module == 1 && fault == hangs:

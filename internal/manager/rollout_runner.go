@@ -102,7 +102,7 @@ func (c *rolloutRunner) observe() rollout.Facts {
 	facts.Version = newest.release.Version
 	if facts.Version != c.assigned.version {
 		c.judge, c.maxHold, c.assigned = readiness.NewJudge(newest.release), 0, assignments{version: facts.Version}
-		if active := state.Active(); active.Version == facts.Version && active.Rollback {
+		if active := state.Active(); active.Version == facts.Version && active.HasServed() {
 			c.judge.ForRollback()
 		}
 	}

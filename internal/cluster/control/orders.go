@@ -64,7 +64,7 @@ type VersionOrders struct {
 	Round uint64 `cbor:",omitempty"`
 	// Wake, if set, is the rollback for which a standby should open the modules that it closed.
 	Wake Version `cbor:",omitempty"`
-	// OpenWithin is set until the cut of a rollback, which goes on without a module that
+	// OpenWithin is set until the cut of a rollback or a restart, which goes on without a module that
 	// fails to open or takes longer than this.
 	OpenWithin time.Duration `cbor:",omitempty"`
 

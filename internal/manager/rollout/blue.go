@@ -79,7 +79,7 @@ func (s *State) Opening(v Staged) (wake control.Version, within time.Duration) {
 	if r := s.Adopting(); r.Version != 0 && v.Stage == control.Standby {
 		return r.Version, s.OpenWithin(r)
 	}
-	if r := s.Active(); r.Rollback && v.Stage == control.Starting {
+	if r := s.Active(); r.HasServed() && v.Stage == control.Starting {
 		return 0, s.OpenWithin(r)
 	}
 	return 0, 0

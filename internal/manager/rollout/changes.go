@@ -108,6 +108,10 @@ func restoreID(version control.Version) string { return fmt.Sprint("restore-", v
 // FollowsRestore reports whether Restore queued r, and no operator did.
 func (r Rollout) FollowsRestore() bool { return r.ID == restoreID(r.Version) }
 
+// HasServed reports whether r brings back a build in an incident. A check or an open that fails
+// then tells of an outage elsewhere, which must not keep the rest of the build from serving.
+func (r Rollout) HasServed() bool { return r.Rollback || r.FollowsRestore() }
+
 // start gives a queued rollout its turn.
 func (s *State) start(queued Rollout, wall time.Time) *State {
 	return s.edit(queued.Version, func(s *State, r *Rollout) {
