@@ -14,6 +14,7 @@ another stopped the group until the first came back. The rule had to stay: a dis
 Using the token is not the only way in which a later incarnation can come to count. One that never reached its witness may be admitted, or take part in
 a ballot, commit, and then be rolled back to the disk of the stop. So the witnesses are enough to meet every majority that leaves the replica out, and a
 witness ties its token to the first incarnation whose admission it logs. It forgets all tokens at a ballot, a move or a snapshot.
+A suspect gives none, since it [may have lost its seat unawares](bugs/suspect-witness-honours-token.md).
 
 A token is shown only when the group has no leader or cannot commit. Otherwise an admission is better, since a manager then fetches its binaries before it is trusted.
 

@@ -93,7 +93,8 @@ var safetyRules = map[string][]struct{ rule, right, wrong string }{
 	},
 	"parting.go": {
 		{"a token is for the same members", " && string(e.Raft.Context) == c.membership()", ""},
-		{"no token during a move", "if len(c.moves) > 0 {", "if false {"},
+		{"no token during a move", "if len(c.moves) > 0 || !c.trustState", "if !c.trustState"},
+		{"a suspect gives no token", " || !c.trustState.trusted {", " {"},
 		{"a token is new for each stop", "c.random.Uint64() | 1", "e.FromIncarnation | 1"},
 		{"a token is honoured once", " && t.claim(e.FromIncarnation):", ":"},
 		{"a move ends the tokens", "if hasKind(e, entryMove) {", "if false {"},

@@ -98,8 +98,9 @@ func (c *Core) Parting() (_ *Parting, waiting bool) {
 
 // membership is the same at two replicas only if both have the same members, and no move under way. A
 // witness must be sure of that, or a group that it is no part of could admit the leaver's successors.
+// A suspect cannot be sure, since its disk may be from before a move.
 func (c *Core) membership() string {
-	if len(c.moves) > 0 {
+	if len(c.moves) > 0 || !c.trustState.trusted {
 		return ""
 	}
 	return strings.Join(c.addresses, ",")

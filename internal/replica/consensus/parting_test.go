@@ -31,6 +31,7 @@ const members = "n1,n2,n3"
 func TestRuleWitnessHonoursATokenOnce(t *testing.T) {
 	s := asTrusted(t, 3)
 	s.require(s.tokenFor(trustedPeer(3), "n1,former,n3") == 0, "a replica with other members gets no token")
+	s.require(asSuspect(t, 3).tokenFor(trustedPeer(3), members) == 0, "a suspect gives no token")
 	value := s.tokenFor(trustedPeer(3), members)
 	s.require(s.tokenFor(trustedPeer(3), members) == value, "a request that is repeated gets the same token")
 	s.require(!s.honours(restartedPeer(3, 1), value+2), "another token is not honoured")

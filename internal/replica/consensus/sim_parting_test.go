@@ -145,3 +145,45 @@ func TestMutantsOfCleanStopsLoseCommits(t *testing.T) {
 		})
 	}
 }
+
+// formerWitness is a run in which a member misses a move, and then stops cleanly beside the former holder, whose
+// disk has gone back to before the move. That one never learns how the member comes to count again.
+func formerWitness(seed uint64, _ disabledRules, trace func(string, ...any)) *world {
+	w, leader := settled(seed, 3)
+	w.trace = trace
+	m, absent, old := &nemesis{world: w}, w.nodes[(leader.id+1)%3], w.nodes[(leader.id+2)%3]
+	// apart cuts off one node, and leaves the former holder at most a link to the absent member.
+	apart := func(n *node, linked bool) {
+		clear(w.cut[:])
+		w.isolate(n, true)
+		w.isolate(old, true)
+		w.cut[old.id][absent.id], w.cut[absent.id][old.id] = !linked, !linked
+	}
+	beforeMove := old.disk.clone()
+	w.isolate(absent, true)
+	fresh := w.move(leader, old)
+	w.await("the new holder's trust", func() bool { return fresh.core.trustState.trusted })
+
+	apart(absent, true)
+	m.swapDisk(old, beforeMove)
+	w.run(4 * second)
+	atStop := w.stopCleanly(absent)[1]
+
+	apart(old, false)
+	absent.start()
+	w.await("the absent member's trust", func() bool { return absent.core.trustState.trusted })
+	lagging := fresh
+	if fresh.leads() {
+		leader, lagging = fresh, leader
+	}
+	apart(lagging, false)
+	w.run(second)
+
+	m.swapDisk(absent, atStop)
+	apart(leader, true)
+	w.run(8 * second)
+	m.heal()
+	return w
+}
+
+func TestSimulationOfAFormerHolderAsWitness(t *testing.T) { simulate(t, formerWitness, 40) }
