@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -220,4 +221,58 @@ func TestAMemberWhoseDiskFailsIsReplaced(t *testing.T) {
 	c.awaitState(admin.ServerMember, c.spares("store", "a")...)
 	c.awaitSettled()
 	c.awaitState(admin.ServerUnused, c.Shards[0][0])
+}
+
+// Two members go back to before a move. With the former holder, which is a spare by then, they are a whole group that has lost
+// the later writes, and the managers believe it. The successor, which now looks replaced, has the only copy of those.
+func TestAServerThatLooksReplacedKeepsTheOnlyCopy(t *testing.T) {
+	t.Parallel()
+	c := start(t, local.Options{})
+	url, staying, former := c.Machines[0].Gateway+"/count/kept", c.Shards[0][:2], c.Shards[0][2]
+	for _, m := range staying {
+		must.Pass(t, m.Stop())
+		must.Pass(t, os.CopyFS(m.Dir+".old", os.DirFS(m.Dir)))
+		c.add(m)
+		c.awaitSettled()
+	}
+	successor := c.spares("store", "a")[0]
+	c.ok("replace", former.Address, successor.Address)
+	c.awaitState(admin.ServerSpare, former)
+	send(retrying, http.MethodPost, url)
+	c.awaitSettled()
+
+	successor.Kill()
+	for _, m := range staying {
+		m.Kill()
+		must.Pass(t, errors.Join(os.RemoveAll(m.Dir), os.Rename(m.Dir+".old", m.Dir)))
+	}
+	c.add(staying[0])
+	c.add(staying[1])
+	c.awaitState(admin.ServerMember, former)
+	c.add(successor)
+	c.awaitStatus("the successor is a spare", func(s status) bool {
+		for range 10 { // The log must pass the successor's.
+			send(http.DefaultClient, http.MethodPost, url+"-not")
+		}
+		return s.server(successor).State == admin.ServerSpare
+	})
+
+	t.Log("the operator puts the state back, as the manual says")
+	for _, m := range append(c.Shards[0], successor) {
+		m.Kill()
+	}
+	c.awaitState(admin.ServerSilent, c.Shards[0]...)
+	kept := must.Get(filepath.Glob(successor.Dir + "/replaced/*"))
+	if len(kept) != 1 {
+		t.Fatalf("the successor has kept %v", kept)
+	}
+	must.Pass(t, errors.Join(os.RemoveAll(successor.Dir+"/shard"), os.Rename(kept[0], successor.Dir+"/shard")))
+	c.wipe(c.Shards[0]...)
+	c.add(successor)
+	c.awaitStatus("the empty servers have heard of the state", func(s status) bool {
+		return len(s.Shards) == 1 && slices.ContainsFunc(s.Shards[0], func(r admin.Replica) bool { return r.State == "catching up" })
+	})
+	c.ok("recover", staying[0].Address, staying[1].Address, "--accept-data-loss")
+	awaitGreeting(t, c.Machines[0].Gateway, "one")
+	expect(t, url, "1")
 }

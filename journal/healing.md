@@ -26,19 +26,20 @@ Only the chosen ones were built. The others were rejected on paper.
   the managers before it accepts any connection, and waits while it is told that it was replaced. It starts if none answers within a second, since a cluster must
   be able to start from cold.
   That was not enough. On real processes, snapshots from before the spares existed knew no present manager, and led for 2 s until two polls had found them. Now
-  the leader's poll of a silent former member already carries the order to erase. Former members that are cut off from the leader remain the undetected
+  the leader's poll of a silent former member already carries the order to become a spare. Former members that are cut off from the leader remain the undetected
   case of a majority with old disks.
 - **A disk from before a `recover` may hold the only copy of some commits.** Comparing log lengths protects it only until the group catches up, so a recovery
   changes the group's identity for this purpose.
+- **No rule proves that a state is not needed.** It was erased at first, and is now [set aside](bugs/replaced-server-erases-only-copy.md).
 - **A zone returns machine by machine.** The first one ended the zone's longer delay, and every other member was then overdue. Now it resets their silence.
 - **A crash loop never stays silent for the delay,** so silences add up until the member is next healthy.
-- **A spare that has just been seated looks like a replaced server** if its answer is later than its leader's. So erasing takes two views in a row, and
+- **A spare that has just been seated looks like a replaced server** if its answer is later than its leader's. So that order takes two views in a row, and
   the server checks the order again: its log must be shorter than the leader's was.
 - **A spare manager signs certificates,** so it is sent the revocations like a member.
 
 ## Evidence
 
-The simulation in `internal/manager/heal` checks each move and each erasure against the true state, over 24 seeds of deaths, reboots, partitions, lost zones
+The simulation in `internal/manager/heal` checks each move and each such order against the true state, over 24 seeds of deaths, reboots, partitions, lost zones
 and changes of leader, and then requires every group to be whole and spread. It models a group by its rules for majorities, and does not run Raft.
 One run of 1,500 seeds found one fault (seed 1204): a member that had recovered while its leader was hidden from the managers kept its earlier silence, and was
 replaced early. A group that is unseen for over 3 s now starts its members' delays again, and the 1,500 pass.

@@ -194,7 +194,7 @@ func replaceCommand() *cobra.Command {
 and wait until that has caught up. OLD may be dead or alive.
 
 NEW is a spare, or was started with --managers or --replicas listing it in place of OLD.
-If OLD runs on, it erases its state and becomes a spare.`,
+If OLD runs on, it sets its state aside and becomes a spare.`,
 		Args: cobra.ExactArgs(2),
 	}, func(ctx context.Context, o operator) error {
 		if err := enrol.CheckAddresses(o.args); err != nil {

@@ -12,27 +12,19 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/placewell/placewell/internal/base/durable"
 	"github.com/placewell/placewell/internal/cluster/presence"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-const (
-	// outgrownFile holds the list of members with which a server was started when it became a spare. That list no longer binds it.
-	outgrownFile = "outgrown"
-	// erasedDir is the name that a replica's directory gets before it is deleted, so that a crash leaves all of it or none.
-	erasedDir = "erased"
-)
+// outgrownFile holds the list of members with which a server was started when it became a spare. That list no longer binds it.
+const outgrownFile = "outgrown"
 
 // runReplica runs a manager or a store server, whose replica is in the subdirectory state. It gives run the group
-// that the server may found, which is nil for a spare. If the server is replaced, it erases the state and starts the process again.
+// that the server may found, which is nil for a spare. If the server is replaced, it sets the state aside and starts the process again.
 func (m member) runReplica(ctx context.Context, state string, group []string, dialer *rpc.Dialer,
 	run func(ctx context.Context, group []string, agent *presence.Agent) error,
 ) error {
-	outgrownPath, erased, list := filepath.Join(m.Dir, outgrownFile), filepath.Join(m.Dir, erasedDir), strings.Join(group, ",")
-	if err := os.RemoveAll(erased); err != nil {
-		return err
-	}
+	outgrownPath, list := filepath.Join(m.Dir, outgrownFile), strings.Join(group, ",")
 	outgrown, _ := os.ReadFile(outgrownPath) // It is absent until the server has been replaced.
 	if string(outgrown) == list || !slices.Contains(group, m.address) {
 		group = nil
@@ -42,12 +34,13 @@ func (m member) runReplica(ctx context.Context, state string, group []string, di
 	}
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	err := run(running, group, &presence.Agent{Member: m.Member, Zone: m.zone, Listed: group != nil, Dialer: dialer, Stop: stop})
+	agent := &presence.Agent{Member: m.Member, Zone: m.zone, Listed: group != nil, Dialer: dialer, Stop: stop}
+	err := run(running, group, agent)
 	if !errors.Is(context.Cause(running), presence.ErrReplaced) || ctx.Err() != nil {
 		return err
 	}
-	slog.Warn("erasing this server's state, and starting again as a spare", "cause", presence.ErrReplaced)
-	if err := errors.Join(os.WriteFile(outgrownPath, []byte(list), 0o600), os.Rename(filepath.Join(m.Dir, state), erased), durable.Names(erased)); err != nil {
+	slog.Warn("starting again as a spare", "cause", presence.ErrReplaced)
+	if err := errors.Join(os.WriteFile(outgrownPath, []byte(list), 0o600), agent.SetAside(filepath.Join(m.Dir, state))); err != nil {
 		return fmt.Errorf("becoming a spare: %w", err)
 	}
 	// The link leads to this release even if the binary on the disk has been upgraded since.

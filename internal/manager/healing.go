@@ -43,7 +43,7 @@ type healer struct {
 type healingRound struct {
 	number  int
 	view    heal.View
-	erase   map[string]heal.Group
+	vacate  map[string]heal.Group
 	notices []notice.Notice
 }
 
@@ -71,8 +71,8 @@ func (h *healer) step() {
 	plain := h.order(last.view)
 	view := h.look(h.directory.poll(h.ctx, h.known, func(address string) presence.Order {
 		order := plain
-		if from, erase := last.erase[address]; erase {
-			order.Erase = &presence.Erase{Lineage: from.ID, Before: from.Applied}
+		if from, vacate := last.vacate[address]; vacate {
+			order.Vacate = &presence.Vacate{Lineage: from.ID, Before: from.Applied}
 		}
 		return order
 	}))
@@ -81,7 +81,7 @@ func (h *healer) step() {
 		return // A manager that is cut off must not take that for the silence of others.
 	}
 	plan := h.decider.Step(clock.Now(), view)
-	h.round.Store(&healingRound{last.number + 1, view, plan.Erase, healingNotices(view, plan.Down, last.notices)})
+	h.round.Store(&healingRound{last.number + 1, view, plan.Vacate, healingNotices(view, plan.Down, last.notices)})
 	h.remember(view)
 	for _, move := range plan.Moves {
 		h.jobs.Go(func() { h.move(move) })
@@ -172,10 +172,10 @@ func (h *healer) order(view heal.View) presence.Order {
 func (h *healer) answerHello(address string, s heal.Server) presence.Order {
 	view := h.round.Load().view
 	order := h.order(view)
-	if from, erase := view.Replaced(address, s); from != nil && s.Applied > 0 {
+	if from, vacate := view.Replaced(address, s); from != nil && s.Applied > 0 {
 		order.Replaced = true
-		if erase {
-			order.Erase = &presence.Erase{Lineage: from.ID, Before: from.Applied}
+		if vacate {
+			order.Vacate = &presence.Vacate{Lineage: from.ID, Before: from.Applied}
 		}
 	}
 	return order

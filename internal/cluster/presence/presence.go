@@ -54,15 +54,15 @@ type Order struct {
 	Managers []string
 	// Replaced means that another server has the seat that this one's disk remembers.
 	Replaced bool
-	Erase    *Erase
+	Vacate   *Vacate
 }
 
-// Erase tells a replaced server to become a spare. The order may be late, so the server
+// Vacate tells a replaced server to become a spare. The order may be late, so the server
 // obeys only if it still holds no other lineage's state, and less of the log than Before.
-type Erase struct{ Lineage, Before uint64 }
+type Vacate struct{ Lineage, Before uint64 }
 
 // Lineage identifies a replica's group, or is 0 if it has none. A recovery changes it, since
-// a disk from before one may hold commits that the group has lost, and must not be erased.
+// a disk from before one may hold commits that the group has lost, and must stay in place.
 func Lineage(s replica.Status) uint64 {
 	if s.Group == 0 {
 		return 0
@@ -70,7 +70,7 @@ func Lineage(s replica.Status) uint64 {
 	return s.Group + replica.RecoveryEpoch(s.Term)
 }
 
-// ErrReplaced ends a server whose state is to be erased.
+// ErrReplaced ends a server whose state is to be set aside.
 var ErrReplaced = errors.New("this server has been replaced, and its group is whole without it")
 
 // Agent speaks for one manager or store server. A nil one does nothing.
@@ -110,6 +110,9 @@ func (a *Agent) Start(ctx context.Context, server *rpc.Server, status func() rep
 	for status != nil && status().Applied > 0 && a.hello(ctx).Replaced && sleep.For(ctx, Every) {
 		slog.Warn("this server has been replaced; it becomes a spare once its group is whole")
 	}
+	if status != nil {
+		go a.keepTidy(ctx)
+	}
 	go func() {
 		for ctx.Err() == nil {
 			if a.Leader() == "" {
@@ -145,8 +148,8 @@ func (a *Agent) obey(order Order) {
 	if order.Leader == "" {
 		return
 	}
-	if erase := order.Erase; erase != nil && a.status != nil {
-		if s := a.status(); (Lineage(s) == erase.Lineage || s.Group == 0 && a.Listed) && s.Applied < erase.Before {
+	if vacate := order.Vacate; vacate != nil && a.status != nil {
+		if s := a.status(); (Lineage(s) == vacate.Lineage || s.Group == 0 && a.Listed) && s.Applied < vacate.Before {
 			a.Stop(ErrReplaced)
 		}
 	}

@@ -16,11 +16,11 @@ import (
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
-func TestALateOrderErasesNoLaterState(t *testing.T) {
+func TestALateOrderVacatesNoLaterState(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		holds  replica.Status
-		erased bool
+		holds   replica.Status
+		vacated bool
 	}{
 		"the state that was replaced":   {replica.Status{Group: 7, Applied: 99}, true},
 		"no state, as a spare":          {replica.Status{}, false},
@@ -28,11 +28,11 @@ func TestALateOrderErasesNoLaterState(t *testing.T) {
 		"a state from another recovery": {replica.Status{Group: 7, Term: 1 << 62, Applied: 1}, false},
 		"a seat in another group":       {replica.Status{Group: 9, Applied: 1}, false},
 	} {
-		erased := false
-		a := Agent{Member: enrol.Member{Dir: t.TempDir()}, Stop: func(error) { erased = true }, status: func() replica.Status { return c.holds }}
-		a.obey(Order{Leader: "m:1", Managers: []string{"m:1", "m:2"}, Erase: &Erase{Lineage: 7, Before: 100}})
-		if erased != c.erased {
-			t.Errorf("with %s, erased is %v", name, erased)
+		vacated := false
+		a := Agent{Member: enrol.Member{Dir: t.TempDir()}, Stop: func(error) { vacated = true }, status: func() replica.Status { return c.holds }}
+		a.obey(Order{Leader: "m:1", Managers: []string{"m:1", "m:2"}, Vacate: &Vacate{Lineage: 7, Before: 100}})
+		if vacated != c.vacated {
+			t.Errorf("with %s, vacated is %v", name, vacated)
 		}
 		if saved := a.Member.Managers(); !slices.Equal(saved, []string{"m:1", "m:2"}) {
 			t.Errorf("the saved managers are %v", saved)
@@ -40,7 +40,7 @@ func TestALateOrderErasesNoLaterState(t *testing.T) {
 	}
 }
 
-func TestAReplacedServerDoesNotStartBeforeItIsErased(t *testing.T) {
+func TestAReplacedServerDoesNotStartBeforeItIsASpare(t *testing.T) {
 	t.Parallel()
 	authority := must.Get(pki.NewAuthority())
 	var hellos atomic.Int32
@@ -48,7 +48,7 @@ func TestAReplacedServerDoesNotStartBeforeItIsErased(t *testing.T) {
 	OpHello.Handle(mux, func(context.Context, Report) (Order, error) {
 		order := Order{Leader: "leader", Replaced: true}
 		if hellos.Add(1) > 1 {
-			order.Erase = &Erase{Lineage: 7, Before: 100}
+			order.Vacate = &Vacate{Lineage: 7, Before: 100}
 		}
 		return order, nil
 	})

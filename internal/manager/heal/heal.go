@@ -8,7 +8,7 @@
 //   - A group changes one seat at a time. A live member is moved only out of a group that
 //     has been whole for the delay, so no move leaves a group without a healthy majority.
 //   - At most MostCopies groups receive a copy at once.
-//   - A state is erased only if its group is whole without it, and further on.
+//   - A state is set aside only if its group is whole without it, and further on.
 //
 // A Healer holds nothing that a new leader needs. That one starts every delay again.
 package heal
@@ -51,9 +51,9 @@ type Move struct {
 // Plan is what to do now.
 type Plan struct {
 	Moves []Move
-	// Erase lists the servers that are to become spares, with the group that has replaced each. It includes
-	// silent ones, so that the first poll to reach one erases it. Each server checks its own state first.
-	Erase map[string]Group
+	// Vacate lists the servers that are to become spares, with the group that has replaced each. It includes
+	// silent ones, so that the first poll to reach one makes it a spare. Each server checks its own state first.
+	Vacate map[string]Group
 	// Down lists the members that are silent.
 	Down []Down
 }
@@ -93,7 +93,7 @@ type Healer struct {
 	started map[string]started
 	// tried is when each spare was last chosen, so that one which cannot take a seat does not hide the others.
 	tried map[string]clock.Time
-	// replaced holds the servers that could have been erased at the last step.
+	// replaced holds the servers that could have become spares at the last step.
 	replaced map[string]bool
 }
 
@@ -127,7 +127,7 @@ func (h *Healer) Step(now clock.Time, v View) Plan {
 	}
 	maps.DeleteFunc(h.started, func(group string, s started) bool { return v.GroupOf(s.to) == group || now.Sub(s.at) > MoveTime })
 	maps.DeleteFunc(h.tried, func(address string, _ clock.Time) bool { return !v.Servers[address].Up })
-	return Plan{Moves: h.moves(now, v), Erase: h.erasures(v), Down: h.down(v)}
+	return Plan{Moves: h.moves(now, v), Vacate: h.vacating(v), Down: h.down(v)}
 }
 
 func (h *Healer) countSilence(v View, elapsed time.Duration) {
@@ -254,19 +254,19 @@ func (h *Healer) spread(v View, g Group) Move {
 	return Move{Group: g, From: from, To: to}
 }
 
-// erasures needs two views in a row. In one, a spare may have answered just after it took a seat, and the group's leader just before.
-func (h *Healer) erasures(v View) map[string]Group {
-	erase, replaced := map[string]Group{}, map[string]bool{}
+// vacating needs two views in a row. In one, a spare may have answered just after it took a seat, and the group's leader just before.
+func (h *Healer) vacating(v View) map[string]Group {
+	vacate, replaced := map[string]Group{}, map[string]bool{}
 	for address, s := range v.Servers {
 		if from, safe := v.Replaced(address, s); safe {
 			replaced[address] = true
 			if h.replaced[address] {
-				erase[address] = *from
+				vacate[address] = *from
 			}
 		}
 	}
 	h.replaced = replaced
-	return erase
+	return vacate
 }
 
 func (h *Healer) down(v View) (down []Down) {

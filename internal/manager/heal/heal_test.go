@@ -190,11 +190,11 @@ func TestWhatKeepsADeadMemberInItsSeatIsNamed(t *testing.T) {
 	}
 }
 
-func TestOnlyAStateThatItsGroupHasOutgrownIsErased(t *testing.T) {
+func TestOnlyAStateThatItsGroupHasOutgrownIsSetAside(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
-		server Server
-		erased bool
+		server  Server
+		vacated bool
 	}{
 		"an old disk":                                {Server{Holds: 2, Applied: 1}, true},
 		"an empty one with its former list":          {Server{Former: 2, Reserved: true}, true},
@@ -209,11 +209,11 @@ func TestOnlyAStateThatItsGroupHasOutgrownIsErased(t *testing.T) {
 		v, h := w.view(), Healer{Delay: time.Minute}
 		c.server.Up = true
 		v.Servers["stray"] = c.server
-		if plan := h.Step(0, v); len(plan.Erase) > 0 {
-			t.Errorf("%s is erased after one view", name)
+		if plan := h.Step(0, v); len(plan.Vacate) > 0 {
+			t.Errorf("%s is set aside after one view", name)
 		}
-		if _, erased := h.Step(clock.Time(time.Second), v).Erase["stray"]; erased != c.erased {
-			t.Errorf("%s: erased is %v", name, erased)
+		if _, vacated := h.Step(clock.Time(time.Second), v).Vacate["stray"]; vacated != c.vacated {
+			t.Errorf("%s: vacated is %v", name, vacated)
 		}
 	}
 }

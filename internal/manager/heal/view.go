@@ -100,10 +100,10 @@ func (v View) Spares(managers bool) (spares []string) {
 	return spares
 }
 
-// Replaced returns the group that has given a server's seat to another, and whether the server's state can be erased.
+// Replaced returns the group that has given a server's seat to another, and whether the server's state can be set aside.
 // It can once the group is whole without it, unless its disk is failing. A state that is further on than the group's
 // is not called replaced, since the view may be out of date. A silent server is judged by its last seat.
-func (v View) Replaced(address string, s Server) (from *Group, erase bool) {
+func (v View) Replaced(address string, s Server) (from *Group, vacate bool) {
 	id := s.Holds
 	if id == 0 && (s.Reserved || !s.Up) {
 		id = s.Former

@@ -177,8 +177,8 @@ func (w *world) step() {
 		w.check(move)
 	}
 	w.pending = w.plan.Moves
-	for address, from := range w.plan.Erase {
-		w.erase(w.machines[address], w.named(from.Name))
+	for address, from := range w.plan.Vacate {
+		w.vacate(w.machines[address], w.named(from.Name))
 	}
 }
 
@@ -237,10 +237,10 @@ func (w *world) seat(move Move) {
 	}
 }
 
-func (w *world) erase(m *machine, from *group) {
+func (w *world) vacate(m *machine, from *group) {
 	seated := slices.ContainsFunc(w.groups, func(g *group) bool { return slices.Contains(g.members, m) })
 	if seated || w.paused || w.count(from, w.healthy) < len(from.members) {
-		w.Fatalf("at %d: %+v is erased, and %s may need it", w.now, m, from.name)
+		w.Fatalf("at %d: %+v is set aside, and %s may need it", w.now, m, from.name)
 	}
 	if w.on(m) && w.now >= m.hiddenUntil {
 		m.Holds, m.Applied, m.Former = 0, 0, 0
