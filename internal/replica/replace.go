@@ -54,6 +54,10 @@ func (o Operator) tryReplace(ctx context.Context, from, to string) error {
 		if err := o.copyAhead(ctx, to, leader); err != nil {
 			return err
 		}
+		// It stayed free for other groups during the copy, so one may have taken it.
+		if now := o.describe(ctx, to).Status; now.Bootstrapped || now.Incarnation != fresh.Incarnation {
+			return outcome.Refused("%s has changed during its copy", to)
+		}
 	}
 	err = o.on(ctx, leader.Address, func(conn *rpc.Conn) error {
 		_, err := opReplace.Call(ctx, conn, replacement{from, to, fresh.Incarnation})

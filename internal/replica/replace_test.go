@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
 // startReplacing makes a successor of old the empty member. Done gives the result of the replacement.
@@ -59,4 +60,30 @@ func (m *member) hasAdmitted(other *member) bool {
 	view := must.Get(m.db.View())
 	defer view.Close()
 	return slices.Contains(view.Checkpoint.Roster.Admitted, other.status().Incarnation)
+}
+
+func TestASuccessorThatJoinsAnotherGroupDuringItsCopyGetsNoSeat(t *testing.T) {
+	c := newLarge(t, 3)
+	c.awaitTrust()
+	leader := c.leader()
+	old := c.others(leader)[0]
+	done := c.startReplacing(old)
+	c.awaitMost()
+
+	founder, third := c.newMember(), c.newMember()
+	c.members = []*member{c.empty, founder, third}
+	c.start(founder, third)
+	must.Pass(t, c.operator().on(c.ctx, founder.address, func(conn *rpc.Conn) error {
+		_, err := opFound.Call(c.ctx, conn, founding{})
+		return err
+	}))
+	c.await("the other group to seat it", func() bool { return c.empty.status().Bootstrapped })
+	c.allowed.Store(math.MaxInt64)
+	c.await("the replacement to end, or the seat to move", func() bool {
+		return len(done) > 0 || slices.Contains(addresses(leader.status().Members), c.empty.address)
+	})
+	if !slices.Contains(addresses(leader.status().Members), old.address) {
+		t.Fatal("a member of another group has the seat")
+	}
+	wantError(t, <-done, "is not empty")
 }

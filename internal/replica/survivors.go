@@ -38,7 +38,8 @@ func (o Operator) survivors(ctx context.Context, lost []string) (members, former
 		groups, others = append(groups, d.Status.Group), slices.Concat(others, d.Configured, d.Heard, addresses(d.Status.Members))
 	}
 	others = slices.DeleteFunc(slices.Compact(sorted(others)), func(a string) bool { return slices.Contains(o.Members, a) })
-	for _, d := range (Operator{o.Dialer, o.Role, others}).describeAll(ctx) {
+	described := (Operator{o.Dialer, o.Role, others}).describeAll(ctx)
+	for _, d := range described {
 		// An address may since have gone to a member of another group.
 		if d.Status.Group != 0 && slices.Contains(groups, d.Status.Group) {
 			all = append(all, d)
@@ -61,7 +62,8 @@ func (o Operator) survivors(ctx context.Context, lost []string) (members, former
 	}
 	former = slices.DeleteFunc(o.listedBeside(all), func(a string) bool { return slices.Contains(members, a) })
 	for _, address := range former {
-		answers := slices.ContainsFunc(all, func(d description) bool { return d.Status.Address == address && !d.Status.Unreachable })
+		// One that has become a spare, or has joined another group, has no disk to wait for.
+		answers := slices.ContainsFunc(slices.Concat(all, described), func(d description) bool { return d.Status.Address == address && !d.Status.Unreachable })
 		if !answers && !slices.Contains(lost, address) {
 			return nil, nil, fmt.Errorf("%s does not answer, and may have taken a seat since %s last heard; wait for it, or name it as lost too if it was itself replaced", address, best.Address)
 		}
