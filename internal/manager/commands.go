@@ -101,6 +101,7 @@ func (m *manager) commands(deploy func(*leaderState, context.Context, admin.Depl
 		return r.wantedBinaries()
 	})
 	command(m, mux, admin.OpFormShards, (*leaderState).formShards)
+	command(m, mux, admin.OpHoldSpare, (*leaderState).holdSpare)
 	command(m, mux, admin.OpManagers, func(r *leaderState, _ context.Context, _ struct{}) (admin.Addresses, error) {
 		return admin.Addresses{Members: r.members(), Spares: r.healer.round.Load().view.Spares(true)}, nil
 	})

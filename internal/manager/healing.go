@@ -29,8 +29,9 @@ type healer struct {
 	*leaderState
 	// round is the outcome of the latest poll. It is never nil, and is not changed once it is stored.
 	round atomic.Pointer[healingRound]
-	// taken holds the spares that are being seated. An address is added only under stores.editing, so no new shard has it too.
-	taken sync.Map
+	// taken holds the spares that the healer is seating, and held has a hold for each that an operator is.
+	// An address is added only under stores.editing, so no new shard has it too.
+	taken, held sync.Map
 	// forming is held from counting the shards until one more has been logged.
 	forming lock
 
@@ -107,7 +108,9 @@ func (h *healer) look(reports map[string]*presence.Report) heal.View {
 		}
 	}
 	for address, known := range h.known {
-		view.Servers[address] = describeServer(address, known, reports[address])
+		server := describeServer(address, known, reports[address])
+		server.Reserved = server.Reserved || h.heldFor(address) != ""
+		view.Servers[address] = server
 	}
 	for _, n := range h.fleet.Snapshot().Nodes {
 		if n.Up && !slices.Contains(view.NodeZones, n.Machine.Zone) {
@@ -188,13 +191,13 @@ func (h *healer) move(move heal.Move) {
 	defer cancel()
 	h.stores.editing.Lock()
 	_, taken := h.taken.LoadOrStore(move.To, true)
-	listed := slices.Contains(h.stores.servers(), move.To)
+	spokenFor := slices.Contains(h.stores.servers(), move.To) || h.heldFor(move.To) != ""
 	h.stores.editing.Unlock()
 	if taken {
 		return
 	}
 	defer h.taken.Delete(move.To)
-	if listed {
+	if spokenFor {
 		return
 	}
 	kind, why := "member_moved", "so that the loss of one zone cannot stop it"

@@ -135,7 +135,7 @@ func (m *manager) checkZones(ctx context.Context, p admin.Proposal) (none struct
 // checkNewShard refuses servers that one zone's loss would stop, or that are being seated elsewhere. The caller holds s.editing.
 func (s *stores) checkNewShard(ctx context.Context, servers []string) error {
 	for _, address := range servers {
-		if _, taken := s.leaderState.healer.taken.Load(address); taken {
+		if _, taken := s.leaderState.healer.taken.Load(address); taken || s.leaderState.healer.heldFor(address) != "" {
 			return outcome.Refused("the spare %s is being given a seat in another shard", address)
 		}
 	}

@@ -73,19 +73,29 @@ func (c *Client) Replace(ctx context.Context, old, fresh string) error {
 			return err
 		}
 	}
-	seatless := false // A PostgreSQL shard's servers form no group.
-	if role == pki.Store {
-		store := kv.NewClient(c.dialer(), 0)
-		defer store.Close()
-		seatless, err = store.SharesDatabase(ctx, members, fresh)
+	if role == pki.Manager {
+		return c.group(role, members).Replace(ctx, old, fresh)
 	}
-	if err == nil && !seatless {
-		err = c.group(role, members).Replace(ctx, old, fresh)
+	if err := c.replaceInShard(ctx, members, old, fresh); err != nil {
+		return err
 	}
-	if err == nil && role == pki.Store {
-		_, err = call(ctx, c, OpMoveStore, [2]string{old, fresh})
-	}
+	_, err = call(ctx, c, OpMoveStore, [2]string{old, fresh})
 	return err
+}
+
+func (c *Client) replaceInShard(ctx context.Context, members []string, old, fresh string) error {
+	store := kv.NewClient(c.dialer(), 0)
+	defer store.Close()
+	group := c.group(pki.Store, members)
+	letGo, err := c.holdSpare(ctx, old, fresh)
+	if err != nil {
+		return err
+	}
+	defer letGo()
+	if seatless, err := store.SharesDatabase(ctx, members, fresh); err != nil || seatless {
+		return err // A PostgreSQL shard's servers form no group.
+	}
+	return group.Replace(ctx, old, fresh)
 }
 
 // Recover ends a group's wait for members that are dead for good, all of which

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/release"
@@ -19,7 +20,12 @@ const (
 	OpFormShards = rpc.Op[int, Forming](71)
 	// OpManagers lists the managers' addresses. A viewer may call it.
 	OpManagers = rpc.Op[struct{}, Addresses](72)
+	// OpHoldSpare keeps a store server for one seat, for HoldTime. It takes the old member's address and the spare's.
+	OpHoldSpare = rpc.Op[[2]string, struct{}](73)
 )
+
+// HoldTime is how long a spare is kept for a `replace` that has stopped asking.
+const HoldTime = 5 * time.Second
 
 // The states of a server.
 const (
@@ -145,4 +151,28 @@ func (c *Client) checkReplacement(ctx context.Context, role pki.Role, members []
 		return err
 	}
 	return nil
+}
+
+// holdSpare keeps the managers from giving a spare to another shard, until letGo is called.
+func (c *Client) holdSpare(ctx context.Context, old, fresh string) (letGo func(), _ error) {
+	ask := func(ctx context.Context) error {
+		if _, err := call(ctx, c, OpHoldSpare, [2]string{old, fresh}); !OpHoldSpare.LackedBy(err) {
+			return err
+		}
+		return nil
+	}
+	if err := ask(ctx); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var renewing sync.WaitGroup
+	renewing.Go(func() {
+		for sleep.For(ctx, HoldTime/5) {
+			_ = ask(ctx) // Without a leader nobody gives the spare away, and the group checks that it is empty.
+		}
+	})
+	return func() {
+		cancel()
+		renewing.Wait()
+	}, nil
 }

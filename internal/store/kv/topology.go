@@ -25,9 +25,11 @@ func DiscoverTopology(known *Map, inspect Inspector) Topology {
 		t.inspectRest(inspect)
 	}
 	latest, disputed := t.Map.Epoch, false
+	before := slices.Clone(t.Map.Shards)
 	for i := range t.Shards {
 		t.locate(i, inspect)
 	}
+	t.keepDistinct(before)
 	for _, m := range t.maps() {
 		t.Map.Moving = t.Map.Moving && (m.Moving || m.size() < t.Map.size())
 		latest = max(latest, m.Epoch)
@@ -89,6 +91,20 @@ func (t *Topology) locate(i int, inspect Inspector) {
 	// The counts differ only in the middle of a replacement.
 	if members := t.Shards[i].Members; len(members) == len(t.Map.Shards[i]) && !SameServers(members, t.Map.Shards[i]) {
 		t.Map.Shards[i] = members
+	}
+}
+
+// keepDistinct gives a shard back its earlier addresses if one of its present ones is also another shard's,
+// since no member accepts a map that has an address twice.
+func (t *Topology) keepDistinct(before [][]string) {
+	for undone := true; undone; {
+		undone = false
+		for i, servers := range t.Map.Shards {
+			others := slices.Concat(slices.Concat(t.Map.Shards[:i], t.Map.Shards[i+1:])...)
+			if !SameServers(servers, before[i]) && slices.ContainsFunc(servers, func(a string) bool { return slices.Contains(others, a) }) {
+				t.Map.Shards[i], undone = before[i], true
+			}
+		}
 	}
 }
 

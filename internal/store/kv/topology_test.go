@@ -138,3 +138,23 @@ func TestAShardThatIsSetUpWhileOthersAreAskedIsNotLost(t *testing.T) {
 		t.Error(fault)
 	}
 }
+
+func TestAMapFollowsItsShardsButNeverHasAnAddressTwice(t *testing.T) {
+	known := &Map{Epoch: 3, Shards: [][]string{{"a", "b"}, {"c", "d"}, {"e", "f"}}}
+	for name, c := range map[string]struct{ members, want [][]string }{
+		"two shards claim one server":  {[][]string{{"a", "d"}, {"c", "d"}, {"e", "g"}}, [][]string{{"a", "b"}, {"c", "d"}, {"e", "g"}}},
+		"a silent shard has freed one": {[][]string{nil, {"c", "b"}, {"e", "d"}}, known.Shards},
+		"two shards have swapped":      {[][]string{{"a", "d"}, {"c", "b"}, {"e", "f"}}, [][]string{{"a", "d"}, {"c", "b"}, {"e", "f"}}},
+	} {
+		topology := DiscoverTopology(known, func(_ ShardID, servers []string) Inspection {
+			i := slices.IndexFunc(known.Shards, func(shard []string) bool { return shard[0] == servers[0] })
+			if c.members[i] == nil {
+				return Inspection{Problem: "no answer"}
+			}
+			return Inspection{Members: c.members[i], Settings: Settings{Map: known, Index: i, Settled: true}}
+		})
+		if !slices.EqualFunc(topology.Map.Shards, c.want, SameServers) {
+			t.Errorf("%s: the map has %v, not %v", name, topology.Map.Shards, c.want)
+		}
+	}
+}
