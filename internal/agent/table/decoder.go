@@ -57,6 +57,8 @@ func (d *decoder) part(p *part, v reflect.Value, fixed bool) error {
 
 func (d *decoder) byKind(p *part, v reflect.Value, fixed bool) (err error) {
 	switch {
+	case p.isScalar:
+		err = d.scalar(v)
 	case p.kind == reflect.Invalid:
 		d.data, err = decoding.UnmarshalFirst(d.data, v.Addr().Interface())
 	case d.data[0] == cborNull:
@@ -83,6 +85,26 @@ func (p *part) blame(err error) error {
 		return err
 	}
 	return fmt.Errorf("the field %s: %w", p.path, err)
+}
+
+// scalar reads the commonest values itself, since a call of the library for each field doubles the time of a Get.
+func (d *decoder) scalar(v reflect.Value) (err error) {
+	n, rest, isUint := readHead(d.data, cborUint)
+	switch first := d.data[0]; {
+	case v.Kind() == reflect.String && first&cborMajor == cborText:
+		var text []byte
+		text, err = d.name()
+		v.SetString(string(text))
+	case v.Kind() == reflect.Bool && (first == cborTrue || first == cborFalse):
+		v.SetBool(first == cborTrue)
+		d.data = d.data[1:]
+	case isUint && v.CanInt() && n <= math.MaxInt64 && !v.OverflowInt(int64(n)):
+		v.SetInt(int64(n))
+		d.data = rest
+	default:
+		d.data, err = decoding.UnmarshalFirst(d.data, v.Addr().Interface())
+	}
+	return err
 }
 
 func (d *decoder) float(v reflect.Value) error {

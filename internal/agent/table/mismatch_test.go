@@ -42,6 +42,9 @@ func TestANumberIsNeverReadAsAnotherKindOfValue(t *testing.T) {
 	expectMismatch[[]int, []float32](t, []int{250})
 	expectMismatch[float64, float32](t, 0.1)
 	expectMismatch[float64, int](t, 2)
+	expectMismatch[int, int8](t, 128)
+	expectMismatch[uint64, int64](t, 1<<63)
+	expectMismatch[int, bool](t, 1)
 	expectMismatch[int64, time.Time](t, 1e12)
 	expectMismatch[float64, *time.Time](t, 1e9)
 }
@@ -75,5 +78,13 @@ func TestPutReplacesAFieldThatCannotBeReadAndKeepsTheUnknownOnes(t *testing.T) {
 	must.Pass(t, strict.Put(after, "k", holding[code]{code{"EUR"}}))
 	if got, _, err := earlier.Get(before, "k"); err != nil || string(got.Value) != "EUR" || got.Zone != 7 {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAFieldNamesThePackageOfItsMapsKey(t *testing.T) {
+	t.Parallel()
+	field := tablesOf(statetest.NewTable[map[code]int]("t"))[0].Forms[0].Fields[0]
+	if !strings.Contains(field.Package, "/agent/table_test") {
+		t.Errorf("got %+v", field)
 	}
 }

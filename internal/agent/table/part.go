@@ -26,6 +26,8 @@ type part struct {
 	path string
 	// kind is Invalid if it holds no struct, time or float, so that the CBOR library can decode it.
 	kind reflect.Kind
+	// isScalar is set for a boolean, an integer or a string that has no marshalling methods.
+	isScalar bool
 	// isTime is set for a time.Time, and as wrapsTime says.
 	isTime  bool
 	elem    *part
@@ -103,7 +105,7 @@ func (w *partWriter) part(t reflect.Type, at int) *part {
 		f.Type += t.Kind().String()
 	default:
 		f.Type += t.Kind().String()
-		p.kind = reflect.Invalid
+		p.kind, p.isScalar = reflect.Invalid, true
 	}
 	return p
 }
