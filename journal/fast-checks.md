@@ -5,11 +5,44 @@ Every run below shared its host with other work, so its wall times are too long.
 
 ## Where the time went
 
-The serial script's times for each step had not been kept. The first run side by side, with an empty build cache, measured them:
+The serial script's times for each step had not been kept. Three whole runs side by side measured them, at load averages of up to 160 to 190.
+The first and third had empty build caches. Each ran a later commit, with more tests, and each had one or more failures, which are listed below or were fixed by their authors.
 
-TABLE
+| check | first run, s | second run, s | third run, s | its CPU, s |
+| --- | --- | --- | --- | --- |
+| race | 490 | 512 | 583 | 3,527 |
+| e2e | 347 | 408 | 489 | 742 |
+| mutants | 104 | 117 | 148 | 468 |
+| scenarios | 513 | 499 | 400 | 439 |
+| install | 493 | 235 | 557 | 426 |
+| upgrade | 490 | 203 | 268 | 424 |
+| store-sim | 162 | 217 | 214 | 351 |
+| upgrade-load | in upgrade | 199 | 226 | 307 |
+| vet-darwin | 132 | 70 | 75 | 245 |
+| audit | 107 | 84 | 92 | 183 |
+| lint-root | 249 | 58 | 64 | 180 |
+| lint-bench | 101 | 22 | 56 | 122 |
+| consensus | 37 | 28 | 50 | 88 |
+| trial | 73 | 68 | 68 | 84 |
+| lint-port | 168 | 14 | 51 | 80 |
+| lint-e2e | 128 | 20 | 25 | 69 |
+| port | 47 | 45 | 82 | 66 |
+| vet-bench | 88 | 3 | 38 | 65 |
+| judge | 26 | 39 | 40 | 52 |
+| rollout-sim | 87 | 19 | 38 | 45 |
+| vet-root | 31 | 17 | 29 | 42 |
+| vet-port | 51 | 1 | 33 | 36 |
+| vet-e2e | 32 | 2 | 23 | 27 |
+| bench | 13 | 11 | 15 | 21 |
+| ledger | 4 | 5 | 10 | 9 |
+| budgets | 2 | 6 | 3 | 3 |
+| compiling first | 90 | 44 | 95 | |
+| **in all** | **657** | **about 560** | **745** | 8,101 |
 
 The race detector's run was the surprise. It is bound by CPU, and over a third of that is the planner's simulations, which take 135 s of CPU without the detector and over 1,100 s with it.
+
+**The goal of 8 minutes has not been seen, nor ten passes in a row.** From the CPU times, a quiet host should take about 7 minutes. That is an estimate.
+The run on 2 cores was not tried, and the same sums put it near 90 minutes. `.ci/faults` has the same runner, and was not run whole. Of its long audit, the two fleets of 51 machines passed on 7 cores.
 
 ## What changed
 
@@ -20,7 +53,7 @@ The race detector's run was the surprise. It is bound by CPU, and over a third o
 | The short scenarios run one to a core, and not two at once | Not measured alone. Two at once took 501 s and used under one core |
 | The upgrade under load is a check of its own | 490 s became 199 s and 203 s side by side. The second run also had a warm build cache |
 | The pure simulations' tests are parallel | `consensus` under the race detector went from 210 s to 85 s, and `rollout/sim` from 88 s to 32 s. The runs had different loads |
-| Those tests run at a low priority | See the last run below |
+| Those tests run at a low priority | Not shown. Other work shared the cores, and so went ahead of them too: the planner's took 547 s in the third run, and 449 s in the second |
 
 ## Simulated time for the managers
 
@@ -28,7 +61,7 @@ Three things kept the managers out of a bubble of `testing/synctest`. Sockets ar
 Leases are counted on the time since boot, which a bubble does not fake, so `clock.FollowPackageTime` switches that clock in tests. Disks stay real: time stands still during a sync.
 
 **It costs something.** In Go 1.26 the race detector crashes if two threads run the timers of one bubble, so these tests have one thread. Under the detector they take 180 s of CPU,
-one after another, where they used to wait side by side in about 100 s on ten cores. The issue's figure of 348 s was for few cores. So on a large host the gain is reliability, and not speed.
+one after another, where they used to wait side by side in about 100 s on ten cores. The 348 s that prompted this was probably measured on few cores. So on a large host the gain is reliability, and not speed.
 
 Polling less often saved under a tenth, and was dropped. Two fifths of the CPU goes to TLS handshakes, and the largest part of those are the leader's polls of managers that the rig starts with no presence service.
 
@@ -50,4 +83,5 @@ One test excused refusals on a starved host, by comparing the host's load with t
 | `TestABookingSurvivesACrashBetweenAnyTwoSteps` | The log has three crashes for four bookings. One was probably lost with the process before it, and so rightly stayed unknown. The test now sends another in its place |
 | `TestAFieldThatIsAddedAgainOutlivesOldRequestsAndRollbacks` | In a slow deploy its polling passed for steady traffic, which the new version then lacked. That deploy is no longer judged |
 | `TestPostgresCancelledWaitIsNotSuccess` | Not reproduced. No batch was tried, so the client probably could not find a server whose standby was already silent. It now connects first |
+| `TestTheLogForAMemberThatGetsNowhereIsBounded` | It required that no copy remain, though a member that has waited long may get a new one, which takes no room. With a delay of 12 s it failed three times of three. It now requires that no copy take room |
 | `TestTheLeadLeavesASlowServerAndFailsNothing` | **Not fixed.** It failed once at a load average of 160. A leader that uses under 0.05 cores counts as idle. At a load of 45 it used 0.10 to 0.14, so starvation is likely |
