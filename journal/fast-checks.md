@@ -37,7 +37,7 @@ The first and third had empty build caches. Each ran a later commit, with more t
 | ledger | 4 | 5 | 10 | 9 |
 | budgets | 2 | 6 | 3 | 3 |
 | compiling first | 90 | 44 | 95 | |
-| **in all** | **657** | **about 560** | **745** | 8,101 |
+| **in all** | **657** | **556** | **745** | 8,101 |
 
 The race detector's run was the surprise. It is bound by CPU, and over a third of that is the planner's simulations, which take 135 s of CPU without the detector and over 1,100 s with it.
 
@@ -83,5 +83,5 @@ One test excused refusals on a starved host, by comparing the host's load with t
 | `TestABookingSurvivesACrashBetweenAnyTwoSteps` | The log has three crashes for four bookings. One was probably lost with the process before it, and so rightly stayed unknown. The test now sends another in its place |
 | `TestAFieldThatIsAddedAgainOutlivesOldRequestsAndRollbacks` | In a slow deploy its polling passed for steady traffic, which the new version then lacked. That deploy is no longer judged |
 | `TestPostgresCancelledWaitIsNotSuccess` | Not reproduced. No batch was tried, so the client probably could not find a server whose standby was already silent. It now connects first |
-| `TestTheLogForAMemberThatGetsNowhereIsBounded` | It required that no copy remain, though a member that has waited long may get a new one, which takes no room. With a delay of 12 s it failed three times of three. It now requires that no copy take room |
+| `TestTheLogForAMemberThatGetsNowhereIsBounded` | It required that no copy remain, though a member that has waited long may get a new one, which takes no room. With a delay of 12 s it failed three times of three. The member is now down meanwhile. My first fix, which required only that no copy take room, passed with the product's rule removed |
 | `TestTheLeadLeavesASlowServerAndFailsNothing` | **Not fixed.** It failed once at a load average of 160. A leader that uses under 0.05 cores counts as idle. At a load of 45 it used 0.10 to 0.14, so starvation is likely |

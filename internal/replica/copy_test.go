@@ -191,20 +191,6 @@ func TestACopyOutlivesAChangeOfLeader(t *testing.T) {
 	c.finish()
 }
 
-// hasCostlyCopy reports whether a copy for another member has a table that the state no longer has.
-func hasCostlyCopy(disk vfs.FS) bool {
-	copies, _ := disk.List("/replica/outgoing")
-	for _, id := range copies {
-		names, _ := disk.List(disk.PathJoin("/replica/outgoing", id))
-		for _, name := range names {
-			if _, err := disk.Stat(disk.PathJoin("/replica/state", name)); err != nil && strings.HasSuffix(name, ".sst") {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func TestTheLogForAMemberThatGetsNowhereIsBounded(t *testing.T) {
 	for name, strain := range map[string]func(*copying){
 		"by the state's size": func(c *copying) {
@@ -216,14 +202,16 @@ func TestTheLogForAMemberThatGetsNowhereIsBounded(t *testing.T) {
 			c.keys = 600
 		},
 		"by the disk's room": func(c *copying) {
+			// A member that waits long asks for a new copy, which costs no room and rightly stays.
+			c.crash(c.empty)
+			defer c.start(c.empty)
 			c.writeMore(longLog)
 			c.leader().free.Store(spaceReserve * 3 / 2)
 			c.awaitShortLog(c.leader())
 			// The copy costs room once the state has other files.
 			must.Pass(c, c.leader().db.Compact(c.ctx, []byte{0}, []byte{Reserved, Reserved}, false))
 			c.leader().free.Store(1 << 10)
-			// The member may get a new copy at any time. That one costs no room, and rightly stays.
-			c.await("the copy to be dropped", func() bool { return !hasCostlyCopy(c.leader().disk) })
+			c.await("the copy to be dropped", func() bool { return diskUse(c.leader().disk, "/replica/outgoing") == 0 })
 			c.leader().free.Store(diskSize)
 		},
 	} {
