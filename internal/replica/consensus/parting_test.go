@@ -118,7 +118,7 @@ func TestRuleReturnNeedsItsOwnDiskAndEveryWitness(t *testing.T) {
 
 // A zone is lost, and both members that are left are then restarted in turn, twice.
 func TestCleanRestartsWithAMinorityDown(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range max(*seedCount/100, 2) {
 		size := 3 + 2*int(seed%2)
 		w, _ := settled(seed, size)
 		for _, n := range w.nodes[:size/2] {

@@ -18,7 +18,7 @@ func (w *world) commitsAgain(t *testing.T, what string) {
 
 // Only one member dies, at each instant of a move in turn, and the one that is being replaced is in good health.
 func TestAGroupOutlivesADeathDuringAMove(t *testing.T) {
-	forSeeds(400, func(seed uint64) bool {
+	forSeeds(*seedCount/10, func(seed uint64) bool {
 		w, leader := settled(seed, 3)
 		victim, old := w.nodes[(leader.id+1)%3], w.nodes[(leader.id+2)%3]
 		if seed%2 == 0 {
@@ -35,7 +35,7 @@ func TestAGroupOutlivesADeathDuringAMove(t *testing.T) {
 
 // The member that is being replaced is dead already, and the second dies while the new one copies the state.
 func TestAGroupOutlivesASecondDeathDuringACopy(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range max(*seedCount/200, 2) {
 		w, leader := settled(seed, 3)
 		victim, old := w.nodes[(leader.id+1)%3], w.nodes[(leader.id+2)%3]
 		if seed%2 == 0 {
