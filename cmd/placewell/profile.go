@@ -41,12 +41,12 @@ func profileCommand() *cobra.Command {
 		if err := request.Check(); err != nil {
 			return err
 		}
-		role, address, err := o.findServer(ctx, o.args[0], strings.Join(o.args[1:], ""), wanted)
+		subject, err := o.findServer(ctx, o.args[0], strings.Join(o.args[1:], ""), wanted)
 		if err != nil {
 			return err
 		}
 		fetch := func(ctx context.Context, out io.Writer) error {
-			return profiling.Fetch(ctx, o.Dialer, role, address, request, out)
+			return profiling.Fetch(ctx, o.Dialer, subject, request, out)
 		}
 		if *path == "-" {
 			return printProfile(ctx, o.out, request.Kind, fetch)
@@ -61,29 +61,29 @@ func profileCommand() *cobra.Command {
 }
 
 // findServer needs no leader for a server that is named by its address.
-func (o operator) findServer(ctx context.Context, what, name string, wanted processChoice) (pki.Role, string, error) {
+func (o operator) findServer(ctx context.Context, what, name string, wanted processChoice) (none profiling.Subject, _ error) {
 	switch {
 	case !slices.Contains([]string{"program", "node", "manager", "store"}, what):
-		return "", "", fmt.Errorf("cannot profile %q; say program, node, manager or store", what)
+		return none, fmt.Errorf("cannot profile %q; say program, node, manager or store", what)
 	case name == "" && what != "manager":
-		return "", "", fmt.Errorf("say which %s; `placewell status --machines` lists machines and store servers", what)
+		return none, fmt.Errorf("say which %s; `placewell status --machines` lists machines and store servers", what)
 	case name != "" && (what == "manager" || what == "store"):
-		return pki.Role(what), name, nil
+		return profiling.Subject{Role: pki.Role(what), Address: name}, nil
 	}
 	status, err := o.Status(ctx)
 	if err != nil || what == "manager" {
-		return pki.Manager, status.Leader, err
+		return profiling.Subject{Role: pki.Manager, Address: status.Leader}, err
 	}
 	machines, err := namedMachines(status.Machines, []string{name})
 	if err != nil {
-		return "", "", err
+		return none, err
 	}
 	if what == "node" {
-		return pki.Node, machines[0].Address, nil
+		return profiling.Subject{Role: pki.Node, Address: machines[0].Address, Machine: name}, nil
 	}
 	wanted.version = cmp.Or(wanted.version, status.Serving)
 	address, err := wanted.on(machines[0])
-	return pki.Process, address, err
+	return profiling.Subject{Role: pki.Process, Address: address, Machine: name}, err
 }
 
 // processChoice picks one of a machine's processes.

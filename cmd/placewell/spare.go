@@ -30,7 +30,7 @@ func (m member) runReplica(ctx context.Context, state string, group []string, di
 		group = nil
 	}
 	if group == nil {
-		slog.Info("this server has no list of members with its address, so it is a spare unless a group has given it a seat", "address", m.address)
+		slog.Info("this server has no list of members with its address, so it is a spare unless it has a seat or a database", "address", m.address)
 	}
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

@@ -163,7 +163,7 @@ var ErrSealBroken = errors.New("its records may have changed meanwhile")
 func (c *Client) Reseal(ctx context.Context, shard int, from, to []byte) error {
 	replaced, err := callShard(ctx, c, shard, OpReseal, Reseal{From: from, To: to})
 	if err == nil && !replaced {
-		err = fmt.Errorf("store shard %d: %w", shard, ErrSealBroken)
+		err = fmt.Errorf("store shard %d: %w", shard+1, ErrSealBroken)
 	}
 	return err
 }
@@ -197,7 +197,7 @@ func (c *Client) Hold(ctx context.Context, shard int) error {
 func callShard[Req, Resp any](ctx context.Context, c *Client, shard int, op rpc.Op[Req, Resp], request Req) (reply Resp, err error) {
 	links := c.routes.Load().links
 	if shard >= len(links) {
-		return reply, fmt.Errorf("%w: it has no shard %d", ErrBadMap, shard)
+		return reply, fmt.Errorf("%w: it has no shard %d", ErrBadMap, shard+1)
 	}
 	return repeat(ctx, links[shard], op, request)
 }

@@ -119,7 +119,7 @@ func (l *link) do(a *attempts, try func(*path) error) error {
 			err = a.pause(err)
 		}
 		if err != nil {
-			return fmt.Errorf("store shard %d: %w", l.shard, err)
+			return fmt.Errorf("store shard %d: %w", l.shard+1, err)
 		}
 	}
 }
@@ -146,7 +146,7 @@ func (l *link) enter(a *attempts) error {
 		if taken {
 			l.leave()
 		}
-		return outcome.Refused("store shard %d: %w", l.shard, err)
+		return outcome.Refused("store shard %d: %w", l.shard+1, err)
 	}
 	return nil
 }
@@ -209,9 +209,9 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 	})
 	switch {
 	case forgotten:
-		return Answer{}, outcome.Unknown("store shard %d was replaced while the write was in doubt", l.shard)
+		return Answer{}, outcome.Unknown("store shard %d was replaced while the write was in doubt", l.shard+1)
 	case err == nil && answer.Status == Outdated:
-		return Answer{}, outcome.Unknown("store shard %d no longer remembers whether it applied the write", l.shard)
+		return Answer{}, outcome.Unknown("store shard %d no longer remembers whether it applied the write", l.shard+1)
 	case err == nil:
 		return answer, nil
 	case r.Try > 0:

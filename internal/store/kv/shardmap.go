@@ -40,7 +40,7 @@ func (m *Map) Add(servers []string) (*Map, error) {
 	next := &Map{Epoch: 1, Shards: [][]string{slices.Clone(servers)}, Moving: true}
 	if m != nil {
 		if m.Moving {
-			return nil, fmt.Errorf("%w: shard %d is still being added", ErrBadMap, len(m.Shards)-1)
+			return nil, fmt.Errorf("%w: shard %d is still being added", ErrBadMap, len(m.Shards))
 		}
 		next.Epoch, next.Shards = m.Epoch+1, slices.Concat(m.Shards, next.Shards)
 	}

@@ -145,7 +145,7 @@ func (all snapshots) take() error {
 	} {
 		for i := range all {
 			if err := step(&all[i]); err != nil {
-				return fmt.Errorf("store shard %d: %w", i, err)
+				return fmt.Errorf("store shard %d: %w", i+1, err)
 			}
 		}
 	}
@@ -214,7 +214,7 @@ func (s snapshot) pages(visit func(*Page) error, shard int) error {
 		if err := s.in.Decode(&encoded); err == io.EOF { //nolint:errorlint // A broken connection's error may wrap io.EOF.
 			return nil
 		} else if err != nil {
-			return fmt.Errorf("store shard %d lost its snapshot, so the backup must be taken again: %w", shard, err)
+			return fmt.Errorf("store shard %d lost its snapshot, so the backup must be taken again: %w", shard+1, err)
 		}
 		var page Page
 		if err := page.Parse(encoded); err != nil {

@@ -45,9 +45,9 @@ func (b *Batch) Hold(want kv.Settings) (kv.Status, error) {
 	case b.head.used:
 		return kv.InUse, nil
 	case want.Index < 0 || want.Index >= len(want.Map.Shards):
-		return 0, fmt.Errorf("%w: it has no shard %d", kv.ErrBadMap, want.Index)
+		return 0, fmt.Errorf("%w: it has no shard %d", kv.ErrBadMap, want.Index+1)
 	case s.shards != nil && (s.index != want.Index || len(s.shards.Shards) > len(want.Map.Shards)):
-		return 0, fmt.Errorf("%w: its shard %d is shard %d of %d", kv.ErrBadMap, want.Index, s.index, len(s.shards.Shards))
+		return 0, fmt.Errorf("%w: its shard %d is shard %d of %d", kv.ErrBadMap, want.Index+1, s.index+1, len(s.shards.Shards))
 	}
 	*s = settings{floor: s.floor, shards: want.Map, index: want.Index, held: true}
 	if b.generation.shards != 0 {

@@ -115,25 +115,25 @@ func (b *Batch) Configure(want kv.Settings) error {
 		}
 		switch n := len(want.Map.Shards); {
 		case want.Index < 0 || want.Index >= n:
-			return fmt.Errorf("%w: it has no shard %d", kv.ErrBadMap, want.Index)
+			return fmt.Errorf("%w: it has no shard %d", kv.ErrBadMap, want.Index+1)
 		case s.shards == nil && (!want.Map.Moving || want.Index != n-1):
-			return fmt.Errorf("%w: shard %d is empty, though it is not new", kv.ErrBadMap, want.Index)
+			return fmt.Errorf("%w: shard %d is empty, though it is not new", kv.ErrBadMap, want.Index+1)
 		case s.shards == nil:
 			s.shards, s.index = want.Map, want.Index
 			if n == 1 {
 				s.owned = everySlot
 			}
 		case want.Map.Store() != s.shards.Store():
-			return fmt.Errorf("%w: its shard %d belongs to another store", kv.ErrBadMap, want.Index)
+			return fmt.Errorf("%w: its shard %d belongs to another store", kv.ErrBadMap, want.Index+1)
 		case want.Index != s.index:
-			return fmt.Errorf("%w: its shard %d is shard %d", kv.ErrBadMap, want.Index, s.index)
+			return fmt.Errorf("%w: its shard %d is shard %d", kv.ErrBadMap, want.Index+1, s.index+1)
 		case !want.Map.Newer(s.shards.Epoch):
 		case n < len(s.shards.Shards):
 			return fmt.Errorf("%w: shard %d has a map of %d shards that it cannot leave for one of %d",
-				kv.ErrBadMap, s.index, len(s.shards.Shards), n)
+				kv.ErrBadMap, s.index+1, len(s.shards.Shards), n)
 		case b.Settings().Predates(want.Map):
 			b.stop()
-			return fmt.Errorf("%w: the rows of shard %d are from before the last was added", kv.ErrBadMap, s.index)
+			return fmt.Errorf("%w: the rows of shard %d are from before the last was added", kv.ErrBadMap, s.index+1)
 		default:
 			s.shards = want.Map
 		}

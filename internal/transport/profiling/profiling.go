@@ -117,13 +117,24 @@ func during(out io.Writer, start func(io.Writer) error, wait, stop func()) error
 	return nil
 }
 
-// Fetch writes to out a profile of the server with the given role and address.
-func Fetch(ctx context.Context, dialer *rpc.Dialer, role pki.Role, address string, r Request, out io.Writer) error {
-	conn, err := dialer.Dial(ctx, address, rpc.Target{Role: role, Service: service})
+// A Subject is the server of which a profile is wanted.
+type Subject struct {
+	Role    pki.Role
+	Address string
+	// Machine, if set, must be the name in its certificate. The address of a machine that is down may have gone to another.
+	Machine string
+}
+
+// Fetch writes a profile to out.
+func Fetch(ctx context.Context, dialer *rpc.Dialer, of Subject, r Request, out io.Writer) error {
+	conn, err := dialer.Dial(ctx, of.Address, rpc.Target{Role: of.Role, Service: service})
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
+	if reached := conn.Server().Name; of.Machine != "" && reached != of.Machine {
+		return fmt.Errorf("the machine at %s is %s, not %s", of.Address, reached, of.Machine)
+	}
 	stream, err := take.Open(ctx, conn, r)
 	if err != nil {
 		return err

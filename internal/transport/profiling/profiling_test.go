@@ -15,12 +15,17 @@ import (
 
 // serve returns a function that asks a server for a profile, in some role.
 func serve(stopping context.Context, t *testing.T) func(pki.Role, Request, io.Writer) error {
+	return serveAs(stopping, t, "test")
+}
+
+// serveAs is serve for a server on any machine. The function always asks for the machine named test.
+func serveAs(stopping context.Context, t *testing.T, machine string) func(pki.Role, Request, io.Writer) error {
 	authority, err := pki.NewAuthority()
 	if err != nil {
 		t.Fatal(err)
 	}
 	issue := func(role pki.Role) *pki.Credential {
-		credential, err := authority.Issue(role, "test")
+		credential, err := authority.Issue(role, machine)
 		if err != nil {
 			t.Error(err)
 		}
@@ -35,7 +40,7 @@ func serve(stopping context.Context, t *testing.T) func(pki.Role, Request, io.Wr
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Close() })
 	return func(role pki.Role, r Request, out io.Writer) error {
-		return Fetch(t.Context(), &rpc.Dialer{Credential: issue(role)}, pki.Process, listener.Addr().String(), r, out)
+		return Fetch(t.Context(), &rpc.Dialer{Credential: issue(role)}, Subject{pki.Process, listener.Addr().String(), "test"}, r, out)
 	}
 }
 
@@ -88,5 +93,13 @@ func TestOneRunsAtATimeAndAShutdownCutsItShort(t *testing.T) {
 	stop()
 	if err := <-ended; err != nil || !strings.HasPrefix(outs[0].String()+outs[1].String(), gzipped) {
 		t.Errorf("the first got %v", err)
+	}
+}
+
+func TestAnotherMachineAtTheAddressGivesNoProfile(t *testing.T) {
+	var out bytes.Buffer
+	err := serveAs(t.Context(), t, "other")(pki.Admin, Request{"heap", time.Second}, &out)
+	if err == nil || !strings.Contains(err.Error(), "is other, not test") || out.Len() > 0 {
+		t.Errorf("%v, and %d bytes", err, out.Len())
 	}
 }
