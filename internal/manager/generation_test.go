@@ -10,26 +10,43 @@ import (
 	"github.com/placewell/placewell/internal/transport/pki"
 )
 
-// The replicas are recovered with no word to the managers, as by a command that was interrupted.
+// stopShard adds a shard, and recovers it with no word to the managers, as a command does that is interrupted.
+// It returns the replicas that were lost, and the version that served.
+func (c *cluster) stopShard() (lost []string, served uint64) {
+	one, two, three := c.freeAddress(), c.freeAddress(), c.freeAddress()
+	servers := []string{one, two, three}
+	c.startStore(one, two, three)
+	stopTwo, stopThree := c.startStore(two, one, three), c.startStore(three, one, two)
+	c.ok(c.AddShard(c.Context(), servers))
+	c.deploy("b1", build(2, ""))
+	served = c.status().Serving
+	operator := replica.Operator{Dialer: c.dialer(pki.Admin), Role: pki.Store, Members: servers}
+	c.ok(operator.AwaitHealthy(c.Context(), servers...))
+	stopTwo()
+	stopThree()
+	c.startStore(two, one, three)
+	c.startStore(three, one, two)
+	c.ok(operator.Recover(c.Context(), servers[1:]))
+	c.eventually("the shard has stopped", func() bool { return c.status().Store.Stopped != nil })
+	c.ok(operator.AwaitHealthy(c.Context(), servers...))
+	return servers[1:], served
+}
+
+func TestAnInterruptedRecoveryEndsWhenItIsRepeated(t *testing.T) {
+	simulate(t, func(t *testing.T) {
+		c := startCluster(t, 1, 2, shortLease)
+		lost, before := c.stopShard()
+		c.ok(c.Recover(t.Context(), lost))
+		c.eventually("a new version serves", func() bool { return c.status().Serving > before })
+		c.equal(c.status().Store.Problem(), "")
+		c.mentions(c.Recover(t.Context(), lost), "is not dead")
+	})
+}
+
 func TestAStoppedShardServesAgainOnlyByACommandAndWithANewVersion(t *testing.T) {
 	simulate(t, func(t *testing.T) {
 		c := startCluster(t, 1, 2, shortLease)
-		one, two, three := c.freeAddress(), c.freeAddress(), c.freeAddress()
-		servers := []string{one, two, three}
-		c.startStore(one, two, three)
-		stopTwo, stopThree := c.startStore(two, one, three), c.startStore(three, one, two)
-		c.ok(c.AddShard(t.Context(), servers))
-		c.deploy("b1", build(2, ""))
-		before := c.status().Serving
-		operator := replica.Operator{Dialer: c.dialer(pki.Admin), Role: pki.Store, Members: servers}
-		c.ok(operator.AwaitHealthy(t.Context(), servers...))
-		stopTwo()
-		stopThree()
-		c.startStore(two, one, three)
-		c.startStore(three, one, two)
-		c.ok(operator.Recover(t.Context(), []string{two, three}))
-
-		c.eventually("the shard has stopped", func() bool { return c.status().Store.Stopped != nil })
+		_, before := c.stopShard()
 		health, shards := c.status().Store, [][]admin.Replica{{{State: "leader"}}, {{State: "leader"}}}
 		health.Explain(shards)
 		c.equal([]bool{shards[0][0].Waiting != "", shards[1][0].Waiting != ""}, []bool{true, false})

@@ -87,6 +87,18 @@ func TestARecoveryEndsTheAnswersOfEveryShard(t *testing.T) {
 	c.useKeys("after").want(ledger.Answered, true)
 }
 
+func TestAMoveCarriesNoAnswerPastAGeneration(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.addShard(1, "")
+	before := c.useKeys("before")
+	must.Pass(t, c.beginGeneration(t.Context()))
+	after := c.useKeys("after")
+	c.addShard(1, "")
+	before.want(ledger.Unknown, false)
+	after.want(ledger.Answered, true)
+}
+
 // wantRefusals requires a server to refuse every operation on a record.
 func (c *cluster) wantRefusals(s *server, key kv.Key) {
 	c.t.Helper()

@@ -68,9 +68,6 @@ func (c *Client) recoverShard(ctx context.Context, members, dead []string) error
 	if !slices.ContainsFunc(group.Statuses(ctx), mayHaveDisk) {
 		return errors.New("the shard has no disk left to recover from; start its servers empty, and " + kv.AfterLoss)
 	}
-	if _, err := group.CheckLost(ctx, dead); err != nil {
-		return err
-	}
 	goesBack := !group.Serves(ctx)
 	if goesBack {
 		if err := c.requireStoreRelease(ctx); err != nil {
@@ -82,7 +79,12 @@ func (c *Client) recoverShard(ctx context.Context, members, dead []string) error
 	}
 	began := time.Now()
 	health, err := c.awaitStore(ctx, func(h StoreHealth) bool { return !h.Asking && h.Silence == "" || time.Since(began) > answerWithin })
-	if err != nil || health.Silence != "" || !goesBack && health.Stopped == nil {
+	// A recovery that was interrupted leaves a group that serves, with its lost members caught up, and a shard that is stopped.
+	if err == nil && !goesBack && health.Stopped == nil {
+		_, err = group.CheckLost(ctx, dead)
+		return err
+	}
+	if err != nil || health.Silence != "" {
 		return err
 	}
 	return c.BeginGeneration(ctx, Recovered)
