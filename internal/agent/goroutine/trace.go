@@ -40,10 +40,10 @@ func (t Trace) Origin() (functions []string) {
 
 // Traces returns the trace of each goroutine that has not exited. It stops the world meanwhile.
 func Traces() map[Serial]Trace {
-	// A buffer that is too small costs a whole stop, and its unused pages cost nothing.
-	const usualTrace = 4 << 10
+	// A buffer that is too small costs a whole stop, so the first is meant to be enough.
+	const usualTrace = 2 << 10
 	var dump []byte
-	for size := usualTrace * (runtime.NumGoroutine() + 1); len(dump) == cap(dump); size *= 4 {
+	for size := usualTrace * (runtime.NumGoroutine() + 1); len(dump) == cap(dump); size *= 2 {
 		dump = make([]byte, size)
 		dump = dump[:runtime.Stack(dump, true)]
 	}

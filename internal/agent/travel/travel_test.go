@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/placewell/placewell/internal/agent/codec"
 	"github.com/placewell/placewell/internal/agent/travel"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -212,4 +213,29 @@ func TestATruncatedErrorIsRefused(t *testing.T) {
 			t.Fatalf("%d bytes of %d were accepted", n, len(data))
 		}
 	}
+}
+
+func TestErrorsInsideValuesTravel(t *testing.T) {
+	t.Parallel()
+	original, c := []error{nil, &status{Code: 7, Cause: errMissing}, errForgotten}, must.Have(codec.For[[]error]())(t)
+	var remote []error
+	must.Pass(t, c.Decode(must.Have(c.Append(nil, &original))(t), &remote))
+	for where, got := range map[string][]error{"local": must.Have(c.Copy(original))(t), "remote": remote} {
+		found, _ := errors.AsType[*status](got[1])
+		if _, alarm := is(got[2], errForgotten); got[0] != nil || !errors.Is(got[1], errMissing) || found.Code != 7 || alarm == "" {
+			t.Errorf("%s: got %v, and the alarm %q", where, got, alarm)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for seed := range uint64(10) {
+		f.Add(travel.Append(nil, "", treeOf(seed, crossing)))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		got, err := travel.Decode(data, nil)
+		if err == nil && travel.Copy(got, nil).Error() != got.Error() {
+			t.Errorf("%q changes when it is passed on", got)
+		}
+	})
 }
