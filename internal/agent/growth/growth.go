@@ -26,6 +26,8 @@ const (
 	leastBytes = 32 << 20
 	// The report changes when the growth has changed by stepBytes and by one part in stepParts.
 	stepBytes, stepParts = 8 << 20, 20
+	// A rise of only stepBytes is reported too, once it has lasted for creepChecks and creepCollections.
+	creepChecks, creepCollections = 10, 2
 	// Growth counts once lastingChecks in a row have seen it.
 	lastingChecks = 3
 	// A process has a backlog while it has over twice its usual goroutines, and leastBacklog more.
@@ -58,6 +60,7 @@ type Meter struct {
 	goroutines  float64 // the usual number
 	grownChecks int     // in a row that have read leastBytes or more
 	perCall     int64   // the growth for each call under way, when a backlog last explained all of it
+	creep       creep
 	running     []control.ModuleStatus
 	report      atomic.Pointer[report]
 }
@@ -65,6 +68,27 @@ type Meter struct {
 type report struct {
 	total    int64
 	byModule map[int]int64
+}
+
+// creep follows a rise that is less than a step. A process may stop growing within one step
+// of its last report, and yet be past its memory limit. So small a rise is not worth
+// collections of its own, and waits for those that run anyway to confirm it.
+type creep struct {
+	checks int    // in a row that have seen the rise
+	since  uint64 // the count of collections at the first of them
+}
+
+// lasts takes a reading, and reports whether the rise is confirmed.
+func (c *creep) lasts(rise int64, collections uint64) bool {
+	if rise <= stepBytes {
+		*c = creep{}
+		return false
+	}
+	if c.checks == 0 {
+		c.since = collections
+	}
+	c.checks++
+	return c.checks >= creepChecks && collections-c.since >= creepCollections
 }
 
 // Check takes a reading, given the process's status, and reports whether Annotate has news.
@@ -106,10 +130,12 @@ func (m *Meter) Check(status control.ProcessStatus) (changed bool) {
 		m.recent[at] -= waiting
 		grown = min(grown, m.recent[at])
 	}
+	crept := m.creep.lasts(grown-reported, m.collections[at])
 	switch {
 	case grown < leastBytes:
 		return m.report.Swap(nil) != nil
-	case grown > reported+step || grown < reported-step:
+	case crept || grown > reported+step || grown < reported-step:
+		m.creep = creep{}
 		m.report.Store(&report{grown, m.share(grown)})
 		return true
 	}

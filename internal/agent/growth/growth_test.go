@@ -151,3 +151,33 @@ func TestWhatTheRuntimeHoldsForCallsIsNotGrowth(t *testing.T) {
 	}
 	runtime.KeepAlive(request)
 }
+
+// On a large machine, one step is more than lies between the size for replacement and the memory limit.
+func TestARiseOfLessThanAStepIsReportedIfItStays(t *testing.T) {
+	m := &Meter{}
+	grownAfter := func(checks int) int64 {
+		for range checks {
+			runtime.GC()
+			m.Check(control.ProcessStatus{})
+		}
+		var status control.ProcessStatus
+		m.Annotate(&status)
+		return status.Grown
+	}
+	held := make([]byte, 400<<20)
+	first := grownAfter(1 + lastingChecks)
+
+	passing := make([]byte, 16<<20)
+	grownAfter(creepChecks / 2)
+	runtime.KeepAlive(passing)
+	if got := grownAfter(creepChecks); got != first {
+		t.Errorf("a rise that passed changed the report from %d to %d MiB", first>>20, got>>20)
+	}
+
+	staying := make([]byte, 16<<20)
+	if got := grownAfter(2 * creepChecks); got < first+12<<20 {
+		t.Errorf("another 16 MiB changed the report from %d to %d MiB", first>>20, got>>20)
+	}
+	runtime.KeepAlive(held)
+	runtime.KeepAlive(staying)
+}
