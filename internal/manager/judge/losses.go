@@ -2,6 +2,7 @@ package judge
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/placewell/placewell/internal/cluster/control"
 )
@@ -56,4 +57,11 @@ func (c *comparison) withoutStore(s series, points timeline[point]) float64 {
 		}
 	}
 	return 1.25 * ratio(struck, all)
+}
+
+// worseWithStore reports whether too many requests were lost while every machine had the store.
+// The store then explains nothing, however much it might have cost in the rest of the time.
+func (c *comparison) worseWithStore(s series, points timeline[point]) bool {
+	p := s.pool(slices.DeleteFunc(slices.Clone(points), func(each timed[point]) bool { return c.troubles.lostStore(each.slot) }))
+	return p.sum >= leastEvents && s.above(p.sample, p.allowed) < unlikely
 }

@@ -237,7 +237,7 @@ func (c *comparison) explained(s series, points timeline[point]) string {
 	ran := count(p.requests, fates[control.Failed]+abandoned+p.requests.Overdue)
 	switch {
 	case s.above(p.sample, p.allowed) < unlikely:
-	case s.sign == lost && p.mean() <= min(p.limit+c.withoutStore(s, points), 0.5):
+	case s.sign == lost && p.mean() <= min(p.limit+c.withoutStore(s, points), 0.5) && !c.worseWithStore(s, points):
 		return "which is the share of the machines that cannot reach the store"
 	case starved > 0.5 && (s.sign == slow || s.sign == lost && ran.mean() <= p.limit+0.1):
 		return "since its machines are short of CPU, of which it uses no more"
