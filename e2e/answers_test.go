@@ -127,15 +127,18 @@ func TestABookingSurvivesACrashBetweenAnyTwoSteps(t *testing.T) {
 	must.Eventually(t, "the booking hangs", func() bool { return strings.Contains(c.ok("logs"), "hanging") })
 	c.Machines[2].Kill()
 	t.Log(<-lost)
+	var replaced []string
 	for i, point := range []string{"before-ships.Reserve", "before-bank.Charge", "before-books.Record", "after-books.Record"} {
 		// A request can be lost with the process or the machine that ended before it. It then opens no booking,
 		// and its key stays unknown, so another customer takes its place. A booking is open until it is paid.
 		id, tries := "exit-"+point, 0
 		var customer string
 		must.Eventually(t, id+" has been sent", func() bool {
-			tries++
-			customer = fmt.Sprint(id, "-", tries)
-			a := book(fresh, i%2, customer, id)
+			if tries++; tries > 1 {
+				replaced = append(replaced, customer)
+			}
+			customer = fmt.Sprint(id, "_", tries)
+			a := book(fresh, i%2, customer, customer)
 			if a.outcome != "refused" && a.outcome != "unknown" {
 				t.Fatalf("%s gave %v", customer, a)
 			}
@@ -162,5 +165,12 @@ func TestABookingSurvivesACrashBetweenAnyTwoSteps(t *testing.T) {
 	}
 	if held := strings.Count(c.ok("record", "voyages", "lisbon"), `"k1.`); held != len(customers) {
 		t.Errorf("%d places are held", held)
+	}
+	c.awaitOutput("logs", "exiting for")
+	logs := c.ok("logs")
+	for _, customer := range replaced {
+		if strings.Contains(logs, "exiting for "+customer+".") {
+			t.Errorf("%s reached its crash, and yet had no open booking", customer)
+		}
 	}
 }

@@ -1,10 +1,11 @@
 // Crashing is the booking example, in which a request's ID can name a point at which to stop,
-// such as "exit-before-bank.Charge" or "hang-after-books.Record".
+// such as "exit-before-bank.Charge" or "hang-after-books.Record". An underscore and any text may follow.
 package main
 
 import (
 	"context"
 	"os"
+	"strings"
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/examples/booking/freight"
@@ -12,8 +13,10 @@ import (
 )
 
 func stopAt(ctx context.Context, point string) {
-	switch placewell.RequestID(ctx) {
+	id := placewell.RequestID(ctx)
+	switch order, _, _ := strings.Cut(id, "_"); order {
 	case "exit-" + point:
+		placewell.Logger(ctx).Info("exiting for " + id + ".")
 		os.Exit(1)
 	case "hang-" + point:
 		placewell.Logger(ctx).Info("hanging")

@@ -202,6 +202,12 @@ func TestTheLogForAMemberThatGetsNowhereIsBounded(t *testing.T) {
 			c.keys = 600
 		},
 		"by the disk's room": func(c *copying) {
+			c.writeMore(longLog)
+			c.leader().free.Store(spaceReserve * 3 / 2)
+			c.awaitShortLog(c.leader())
+			c.leader().free.Store(diskSize)
+		},
+		"and so is its copy": func(c *copying) {
 			// A member that waits long asks for a new copy, which costs no room and rightly stays.
 			c.crash(c.empty)
 			defer c.start(c.empty)
