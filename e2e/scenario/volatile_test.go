@@ -50,6 +50,8 @@ type node struct {
 	fs.Inode
 	disk        *volatileDisk
 	now, synced contents
+	// links counts a file's names beyond the first. The kernel will not link a file whose count has fallen to zero.
+	links uint32
 }
 
 func newVolatileDisk(t *testing.T, dir string) *volatileDisk {
@@ -156,7 +158,7 @@ func (n *node) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
 }
 
 func (n *node) describe(out *fuse.Attr) {
-	out.Mode, out.Size, out.Nlink = n.now.mode, n.now.size, 1
+	out.Mode, out.Size, out.Nlink = n.now.mode, n.now.size, 1+n.links
 	out.Owner = *fuse.CurrentOwner()
 	out.SetTimes(nil, &n.now.modified, nil)
 }
@@ -245,8 +247,16 @@ func (n *node) Mkdir(ctx context.Context, _ string, mode uint32, out *fuse.Entry
 
 func (n *node) Link(_ context.Context, target fs.InodeEmbedder, _ string, out *fuse.EntryOut) (*fs.Inode, syscall.Errno) {
 	defer n.lock()()
+	target.(*node).links++
 	target.(*node).describe(&out.Attr)
 	return target.EmbeddedInode(), 0
+}
+
+func (n *node) Unlink(_ context.Context, name string) syscall.Errno {
+	defer n.lock()()
+	file := n.GetChild(name).Operations().(*node)
+	file.links -= min(file.links, 1)
+	return 0
 }
 
 // The library moves and removes the names.
@@ -279,7 +289,8 @@ func TestVolatileDiskKeepsOnlyWhatWasSynced(t *testing.T) {
 		}
 		return string(out)
 	}
-	shell(`echo kept >whole; echo kept >grown; echo lost >empty; echo kept >removed; mkdir dir; echo lost >dir/unnamed
+	shell(`echo kept >first; ln first second; rm first; ln second whole; rm second
+		echo kept >grown; echo lost >empty; echo kept >removed; mkdir dir; echo lost >dir/unnamed
 		sync whole grown removed dir/unnamed .
 		echo lost >>grown; rm removed; echo lost >new; sync new`)
 	d.stall()
