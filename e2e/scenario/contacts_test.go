@@ -35,9 +35,10 @@ func TestAFieldThatIsAddedAgainOutlivesOldRequestsAndRollbacks(t *testing.T) {
 	// The old request writes only once the new version has stored the phone.
 	var wg sync.WaitGroup
 	wg.Go(func() { expect("/contact/k?name=second&await=signal", "3 {second}") })
+	// Requests go on until the verdict, or the polling below would pass for traffic that the new version has lost.
+	stopAsking := r.keepAsking()
 	wg.Go(func() {
-		// The polling below would pass for steady traffic that the new version has lost.
-		if err := r.deploy(r.binary("old"), "--judge-for", "0"); err != nil {
+		if err := r.deploy(r.binary("old")); err != nil {
 			t.Error(err)
 		}
 	})
@@ -46,6 +47,7 @@ func TestAFieldThatIsAddedAgainOutlivesOldRequestsAndRollbacks(t *testing.T) {
 	expect("/contact/k?phone=555", "4 {first 555}")
 	expect("/contact/signal?name=now", "4 {now }")
 	wg.Wait()
+	stopAsking()
 	expect("/contact/k", "4 {second 555}")
 
 	must.Have(r.run("rollback"))(t)
