@@ -81,7 +81,7 @@ func CredentialHeader(name string) Option {
 }
 
 // AttemptHeader names a request header that may change between retries, on every
-// route of the program, such as one that a CDN or a tracer renews. It must not
+// route of the program, besides those of common proxies and tracers. It must not
 // say who the caller is: a stored answer is replayed whatever its value. A program
 // that serves one site under several names can name Host.
 func AttemptHeader(name string) Option {
@@ -90,7 +90,7 @@ func AttemptHeader(name string) Option {
 	}}
 }
 
-// AttemptCookie is AttemptHeader for one cookie, such as a load balancer's.
+// AttemptCookie is AttemptHeader for one cookie.
 func AttemptCookie(name string) Option {
 	return Option{func(m *decl.Module) { m.AttemptCookies = append(m.AttemptCookies, name) }}
 }

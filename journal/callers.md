@@ -28,9 +28,12 @@ only behind a proxy, since a container's port is often mapped to another on each
 
 ## The lists
 
-What remains is the headers of HTTP and of the protocols that the gateway speaks. A program declares the rest, with `AttemptHeader` and the new
-`AttemptCookie`. A missing declaration gives `mismatch`. The nine headers in which proxies report a site stay, because with `CallerHeader` no other
-header is compared, and to forget one would join two sites.
+The list was first deleted, in favour of declarations with `AttemptHeader` and the new `AttemptCookie`. That lost. Two checkers that had been written
+for v0.6.0 got `mismatch` for every retry, 13% of their attempts, because they number attempts in `X-Attempt`. So would each program behind a CDN or load
+balancer that stamps its requests, from the moment that its nodes were upgraded. A mismatch cannot name the header, and v0.6.0 could not declare a cookie.
+
+The leak had come only from the addresses on the list. So the list is back unchanged, and a request with no credential must repeat the address in
+each of those headers. The headers in which proxies report a site are compared even with `CallerHeader`, since to forget one would join two sites.
 
 ## Redirects
 

@@ -15,6 +15,11 @@ const forwardedFor = "X-Forwarded-For"
 // addressHeaders are where a proxy reports its client's address, after any that the client reported.
 var addressHeaders = []string{forwardedFor, "Forwarded", "X-Real-Ip"}
 
+// clientHeaders are where some products report their client's address, perhaps in none of addressHeaders.
+var clientHeaders = strings.Fields(`Cf-Connecting-Ip Cf-Connecting-Ipv6 Cf-Pseudo-Ipv4 Client-Ip Fastly-Client-Ip
+	Fly-Client-Ip L5d-Remote-Ip True-Client-Ip X-Azure-Clientip X-Azure-Socketip X-Client-Ip X-Cluster-Client-Ip X-Envoy-External-Address
+	X-Original-For X-Original-Forwarded-For X-Vercel-Forwarded-For`)
+
 // Proxies are the networks whose word on a client's address the operator trusts.
 type Proxies []netip.Prefix
 
@@ -68,7 +73,16 @@ func (id *identity) appendAddresses(parts []string) []string {
 	} else if len(all) == 0 { // The client is on a proxy's machine or network.
 		all = append(all, cmp.Or(earliest, peer))
 	}
-	return append(append(parts, ":address"), slices.Compact(all)...)
+	parts = append(append(parts, ":address"), slices.Compact(all)...)
+	// These only add to what must be repeated, so nobody gains by forging one.
+	for _, name := range clientHeaders {
+		for _, address := range appendReported(nil, name, id.unlessPerAttempt(name)) {
+			if !trusted || !proxies.trusts(address) {
+				parts = append(parts, ":"+name, address)
+			}
+		}
+	}
+	return parts
 }
 
 // isProxied reports whether a proxy has reported a client's address.

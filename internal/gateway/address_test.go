@@ -80,6 +80,17 @@ func TestWithoutACredentialAnAnswerGoesOnlyToItsAddress(t *testing.T) {
 	}
 }
 
+func TestAProductsOwnHeaderTellsItsClientsApart(t *testing.T) {
+	for _, name := range clientHeaders {
+		first, second := fromPeer("10.0.0.1:1", name, "192.0.2.1"), fromPeer("10.0.0.1:1", name, "192.0.2.2")
+		r := newRig(t, private)
+		r.config.Proxies = must.Get(ParseProxies([]string{"10.0.0.0/24"}))
+		r.expectClasses([][]way{{first, fromPeer("10.0.0.1:2", name, "10.0.0.3, 192.0.2.1:7")}, {second}})
+		newRig(t, private).expectClasses([][]way{{first}, {second}})
+		newRig(t, private).expectClasses([][]way{{first, second}}, "Authorization", "alice")
+	}
+}
+
 func TestATrustedProxyReportsItsClientsAddress(t *testing.T) {
 	r := newRig(t, private)
 	r.config.Proxies = must.Get(ParseProxies([]string{"10.0.0.0/24", "2001:db8::7"}))
@@ -149,11 +160,12 @@ func TestSitesAreToldApartByTheirPortsAndGatewaysAreNot(t *testing.T) {
 		newRigWithCallers(t, private, "x-tenant").expectClasses([][]way{
 			{
 				toPort(8080, "shop.example:8080"), toPort(8081, "shop.example:8081"), proxied(8080, "shop.example"), proxied(8080, "shop.example:443"),
-				proxied(8081, "10.0.1.1:8081", "X-Forwarded-Host", "shop.example", portHeader, "443"),
+				proxied(8081, "10.0.1.1:8081", "X-Forwarded-Host", "shop.example", "X-Forwarded-Port", "443"),
 			},
 			{
-				toPort(8080, "shop.example:8001"), proxied(8081, "shop.example:8001"), proxied(8080, "shop.example", portHeader, "8001"),
-				proxied(8081, "10.0.1.1:8081", "X-Forwarded-Host", "shop.example:8001", portHeader, "8001"),
+				toPort(8080, "shop.example:8001"), proxied(8081, "shop.example:8001"), proxied(8080, "shop.example", "X-Forwarded-Port", "8001"),
+				proxied(8081, "10.0.1.1:8081", "X-Forwarded-Host", "shop.example:8001", "X-Forwarded-Port", "8001"),
+				proxied(8080, "shop.example", "Fly-Forwarded-Port", "8001"),
 			},
 			{toPort(8080, "shop.example:8002"), proxied(8080, "10.0.1.1:8080", "Forwarded", `host="shop.example:8002"`)},
 			{proxied(8080, "shop.example:8080")},

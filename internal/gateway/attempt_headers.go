@@ -4,65 +4,93 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-
-	"github.com/placewell/placewell/internal/cluster/control"
 )
 
-// attemptHeaders describe how one attempt travelled, and not who sent it. They are those of HTTP,
-// its extensions and the protocols that the gateway speaks, and the few that all proxies share.
-// No product's own header is among them: a program declares those.
-var attemptHeaders = slices.Concat(
-	// The connection, the framing, and what caches and browsers add.
-	strings.Fields(`Idempotency-Key Connection Proxy-Connection Keep-Alive Te Trailer Transfer-Encoding Content-Length Expect
-	Upgrade Http2-Settings Sec-Websocket-Key Priority Early-Data Alt-Used Accept-Encoding Date Max-Forwards Cache-Control
-	Pragma Referer Via Cdn-Loop X-Forwarded-Proto`),
-	// Traces and deadlines.
-	strings.Fields(`Traceparent Tracestate X-Request-Id Grpc-Timeout Grpc-Accept-Encoding Connect-Timeout-Ms Connect-Accept-Encoding`),
-	// These are compared as the address and the site, however a proxy spells them.
-	addressHeaders, hostHeaders, pathHeaders, []string{portHeader},
+// attemptHeaders describe how one attempt travelled, and not who sent it. Every other
+// header must be repeated. Those that name a site or an address are compared by site.go and address.go.
+// They are named one by one, never by a prefix, because the same products put identity under the same
+// prefixes: X-Forwarded-User, X-Forwarded-Client-Cert, Cf-Access-Jwt-Assertion, X-Amzn-Oidc-Data, X-Envoy-Peer-Metadata.
+var attemptHeaders = headerSet(
+	// The connection, the framing, and what caches add.
+	`Idempotency-Key Connection Proxy-Connection Keep-Alive Te Trailer Transfer-Encoding Content-Length Expect
+	Upgrade Http2-Settings Priority Early-Data Alt-Used Accept-Encoding Date Max-Forwards Cache-Control Pragma
+	Surrogate-Capability Sec-Websocket-Key`,
+	// What a browser says of its page and its network. A client that follows a redirect names the last gateway in Referer.
+	`Referer Rtt Downlink Ect Save-Data`, //nolint:misspell // ECT is the effective connection type
+	// Proxies and load balancers.
+	`Via Forwarded X-Forwarded-For X-Forwarded-Host X-Forwarded-Port X-Forwarded-Proto X-Forwarded-Proto-Version
+	X-Forwarded-Protocol X-Forwarded-Scheme X-Forwarded-Server X-Forwarded-Ssl X-Forwarded-By X-Forwarded-Prefix
+	X-Forwarded-Path X-Forwarded-Uri X-Forwarded-Method X-Original-For X-Original-Forwarded-For X-Original-Host
+	X-Original-Proto X-Original-Uri X-Original-Url X-Scheme X-Url-Scheme Front-End-Https X-Real-Ip X-Real-Port X-Client-Ip
+	X-Client-Port Client-Ip True-Client-Ip X-Cluster-Client-Ip X-Request-Start X-Queue-Start X-Unique-Id X-Varnish
+	X-Cache X-Served-By Connect-Time Total-Route-Time X-Heroku-Queue-Wait-Time X-Arr-Log-Id X-Amzn-Tls-Version
+	X-Amzn-Tls-Cipher-Suite`,
+	// Content delivery networks and hosting platforms.
+	`Cdn-Loop Cf-Ray Cf-Connecting-Ip Cf-Connecting-Ipv6 Cf-Pseudo-Ipv4 Cf-Ipcountry Cf-Ipcontinent Cf-Ipcity Cf-Iplatitude
+	Cf-Iplongitude Cf-Region Cf-Region-Code Cf-Metro-Code Cf-Postal-Code Cf-Timezone Cf-Visitor Cf-Ew-Via
+	X-Amz-Cf-Id X-Amz-Cf-Pop Cloudfront-Forwarded-Proto Cloudfront-Viewer-Address Cloudfront-Viewer-Asn Cloudfront-Viewer-Tls
+	Cloudfront-Viewer-Http-Version Cloudfront-Viewer-Country Cloudfront-Viewer-Country-Name Cloudfront-Viewer-Country-Region
+	Cloudfront-Viewer-Country-Region-Name Cloudfront-Viewer-City Cloudfront-Viewer-Latitude Cloudfront-Viewer-Longitude
+	Cloudfront-Viewer-Postal-Code Cloudfront-Viewer-Metro-Code Cloudfront-Viewer-Time-Zone
+	Fastly-Client-Ip Fastly-Client Fastly-Ff Fastly-Ssl Fastly-Orig-Accept-Encoding X-Timer
+	Akamai-Origin-Hop Akamai-Grn X-Akamai-Edgescape X-Akamai-Config-Log-Detail
+	X-Azure-Ref X-Azure-Clientip X-Azure-Socketip X-Azure-Requestchain X-Azure-Requestchainv2 X-Fd-Ref X-Appgw-Trace-Id
+	Fly-Client-Ip Fly-Region Fly-Forwarded-Port Fly-Forwarded-Proto Fly-Forwarded-Ssl X-Vercel-Id X-Vercel-Forwarded-For`,
+	// Service meshes.
+	`X-Envoy-Expected-Rq-Timeout-Ms X-Envoy-Is-Timeout-Retry X-Envoy-External-Address X-Envoy-Internal X-Envoy-Original-Path
+	X-Envoy-Original-Host X-Envoy-Original-Dst-Host X-Envoy-Decorator-Operation X-Envoy-Force-Trace X-Envoy-Retry-On
+	X-Envoy-Retry-Grpc-On X-Envoy-Upstream-Rq-Timeout-Ms X-Envoy-Upstream-Rq-Per-Try-Timeout-Ms
+	L5d-Dst-Canonical L5d-Dst-Override L5d-Remote-Ip L5d-Orig-Proto L5d-Reqid L5d-Ctx-Trace L5d-Ctx-Deadline`,
+	// Tracers.
+	`Traceparent Tracestate Request-Context B3 X-B3-Traceid X-B3-Spanid X-B3-Parentspanid
+	X-B3-Sampled X-B3-Flags Jaeger-Debug-Id Ot-Tracer-Sampled X-Ot-Span-Context X-Trace Grpc-Trace-Bin Grpc-Tags-Bin
+	X-Datadog-Parent-Id X-Datadog-Sampling-Priority X-Datadog-Origin X-Datadog-Tags Sentry-Trace Newrelic X-Newrelic-Id
+	X-Newrelic-Transaction X-Dynatrace X-Dtpc X-Instana-T X-Instana-S X-Instana-L Sw8 Sw8-X
+	X-Honeycomb-Trace Singularityheader X-Ms-Request-Root-Id`,
+	// The retry counters and deadlines of client libraries.
+	`Amz-Sdk-Invocation-Id Amz-Sdk-Request Amz-Sdk-Retry X-Goog-Api-Client X-Stainless-Timeout X-Stainless-Read-Timeout
+	X-Stripe-Client-Telemetry Grpc-Timeout Grpc-Accept-Encoding Connect-Timeout-Ms Connect-Accept-Encoding X-Server-Timeout
+	Request-Timeout X-Request-Timeout X-Request-Deadline`,
 )
 
-// looselyCompared are the headers of which a retry need not repeat every byte.
-var looselyCompared = append([]string{"User-Agent", "Baggage"}, validators...)
+// A header is also about one attempt if its name ends in one of attemptEndings, as the
+// names of most in-house tracers and retry counters do, and has none of identityWords.
+var (
+	attemptEndings = strings.Fields(`Request-Id Requestid Correlation-Id Correlationid Trace-Id Traceid Span-Id Spanid
+		Trace-Context Traceparent Attempt Attempts Attempt-Count Attempt-Number Retry Retries Retry-Count Retry-Num Retry-Number`)
+	identityWords = strings.Fields(`Auth Access Account Caller Cert Cred Csrf Ident Jwt Key Login Pass Secret Session Sign Tenant Token User`)
+)
 
-// headerRoles is what a program declares of its headers, whose names are canonical, and of its cookies.
-type headerRoles struct {
-	caller         string
-	credentials    []string
-	perAttempt     []string
-	attemptCookies []string
-}
+// baggageHeaders carry a caller's own pairs, such as its tenant, among those that tracers renew for each attempt.
+var baggageHeaders = strings.Fields(`Baggage Correlation-Context Jaeger-Baggage`)
 
-func rolesOf(program *control.Program) headerRoles {
-	return headerRoles{
-		caller:         http.CanonicalHeaderKey(program.CallerHeader),
-		credentials:    canonical(program.CredentialHeaders),
-		perAttempt:     canonical(program.AttemptHeaders),
-		attemptCookies: program.AttemptCookies,
+// tracerPrefix begins the name of each pair that is a tracer's.
+const tracerPrefix = "sentry-"
+
+// attemptCookies are renewed by load balancers, bot filters and analytics as a
+// visit goes on. So are those whose names begin with "_ga_".
+var attemptCookies = strings.Fields(`AWSALB AWSALBCORS AWSALBTG AWSALBTGCORS __cf_bm __cflb _cfuvid _dd_s`)
+
+func headerSet(lists ...string) map[string]bool {
+	set := map[string]bool{}
+	for name := range strings.FieldsSeq(strings.Join(lists, " ")) {
+		set[http.CanonicalHeaderKey(name)] = true
 	}
-}
-
-func canonical(names []string) []string {
-	names = slices.Clone(names)
-	for i, name := range names {
-		names[i] = http.CanonicalHeaderKey(name)
-	}
-	return names
-}
-
-// compared reports whether a retry must repeat a header or trailer.
-func (h *headerRoles) compared(name string) bool {
-	return slices.Contains(h.credentials, name) || !isAttemptHeader(name) && !slices.Contains(h.perAttempt, name)
-}
-
-// isCredential reports whether a header is known to say who the caller is. A cookie or
-// an unknown header may be the same for every client, so neither counts unless it is declared.
-// To declare one that may normally change is only to have it compared exactly.
-func (h *headerRoles) isCredential(name string) bool {
-	return name == "Authorization" || slices.Contains(h.credentials, name) && !isAttemptHeader(name) && !slices.Contains(looselyCompared, name)
+	return set
 }
 
 // isAttemptHeader is given a canonical name.
 func isAttemptHeader(name string) bool {
-	return slices.Contains(attemptHeaders, name) || isRetryCounter(name)
+	endsName := func(ending string) bool {
+		before, ok := strings.CutSuffix(name, ending)
+		return ok && (before == "" || before[len(before)-1] == '-')
+	}
+	inName := func(word string) bool {
+		return strings.Contains(name, word) || strings.Contains(name, strings.ToLower(word))
+	}
+	return attemptHeaders[name] || slices.ContainsFunc(attemptEndings, endsName) && !slices.ContainsFunc(identityWords, inName)
+}
+
+func isAttemptCookie(name string) bool {
+	return slices.Contains(attemptCookies, name) || strings.HasPrefix(name, "_ga_")
 }

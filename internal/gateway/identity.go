@@ -113,10 +113,8 @@ func (id *identity) appendCredentials(parts []string, fields header.List, withou
 			parts = id.appendCookies(parts, f.Values, withoutCookies)
 		case name == "User-Agent" && !slices.Contains(id.version.headers.credentials, name):
 			parts = appendProducts(parts, value)
-		case name == "Baggage" && !slices.Contains(id.version.headers.credentials, name):
-			for _, pair := range slices.Sorted(slices.Values(appendItems(nil, f.Values))) { // Libraries write them in any order.
-				parts = append(parts, name, pair)
-			}
+		case slices.Contains(baggageHeaders, name) && !slices.Contains(id.version.headers.credentials, name):
+			parts = appendBaggage(parts, name, f.Values)
 		default:
 			parts = append(parts, name, value)
 		}
@@ -135,7 +133,7 @@ func (id *identity) appendCookies(parts, lines, without []string) []string {
 	for _, line := range lines {
 		for cookie := range strings.SplitSeq(line, ";") {
 			cookie = strings.TrimSpace(cookie)
-			if cookie != "" && !slices.Contains(id.version.headers.attemptCookies, nameOf(cookie)) && !slices.Contains(without, cookie) {
+			if cookie != "" && id.version.headers.comparesCookie(nameOf(cookie)) && !slices.Contains(without, cookie) {
 				cookies = append(cookies, cookie)
 			}
 		}
@@ -144,6 +142,16 @@ func (id *identity) appendCookies(parts, lines, without []string) []string {
 	slices.SortStableFunc(cookies, func(a, b string) int { return strings.Compare(nameOf(a), nameOf(b)) })
 	for _, cookie := range cookies {
 		parts = append(parts, "Cookie", cookie)
+	}
+	return parts
+}
+
+// appendBaggage adds the pairs that are not a tracer's. Libraries write them in any order.
+func appendBaggage(parts []string, name string, lines []string) []string {
+	for _, pair := range slices.Sorted(slices.Values(appendItems(nil, lines))) {
+		if pair != "" && !strings.HasPrefix(pair, tracerPrefix) {
+			parts = append(parts, name, pair)
+		}
 	}
 	return parts
 }

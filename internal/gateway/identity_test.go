@@ -48,7 +48,7 @@ func TestACredentialInAnyHeaderFailsClosed(t *testing.T) {
 		X-Forwarded-User X-Forwarded-Email X-Forwarded-Client-Cert X-Forwarded-Access-Token X-Auth-Request-User X-Auth-Request-Id
 		Remote-User Cf-Access-Jwt-Assertion Cloudfront-Viewer-Cert-Subject X-Amzn-Oidc-Identity X-Envoy-Peer-Metadata L5d-Client-Id
 		X-Goog-Iap-Jwt-Assertion X-Ms-Client-Principal X-Ssl-Client-Dn Client-Cert X-B3-Token X-Datadog-Api-Key
-		X-Session-Trace-Id X-Oauth-Request-Id Sec-Websocket-Protocol Origin Accept X-Entry X-Acme-Trace-Id Cf-Ray`)
+		X-Session-Trace-Id X-Oauth-Request-Id Sec-Websocket-Protocol Origin Accept X-Entry`)
 	for _, name := range names {
 		as := func(values ...string) *httptest.ResponseRecorder {
 			headers := []string{keyHeader, name}
@@ -92,9 +92,9 @@ func TestAnHonestRetryIsReplayedHoweverItTravels(t *testing.T) {
 	vendors := strings.Fields(`b3 X-B3-TraceId X-B3-ParentSpanId uber-trace-id X-Amzn-Trace-Id X-Cloud-Trace-Context sentry-trace
 		x-datadog-trace-id x-datadog-parent-id elastic-apm-traceparent ot-tracer-spanid Request-Id X-Correlation-ID X-Acme-Trace-Id
 		x-ms-client-request-id CF-Ray CF-Connecting-IP X-Amz-Cf-Id Fastly-FF X-Azure-Ref X-Request-Start x-envoy-expected-rq-timeout-ms
-		amz-sdk-request X-Retry-Count`)
+		amz-sdk-request X-Retry-Count X-Attempt`)
 	r := newRig(t, private)
-	r.declare(private, func() { r.program.AttemptHeaders, r.program.AttemptCookies = vendors, []string{"AWSALB"} })
+	r.declare(private, func() { r.program.AttemptHeaders, r.program.AttemptCookies = []string{"X-Own"}, []string{"own"} })
 	credentials := []string{keyHeader, "k", "Authorization", "alice"}
 	send := func(more ...string) *httptest.ResponseRecorder {
 		return r.post("/only", "order", slices.Concat(credentials, more)...)
@@ -104,13 +104,15 @@ func TestAnHonestRetryIsReplayedHoweverItTravels(t *testing.T) {
 	standard := strings.Fields(`traceparent tracestate X-Request-ID X-Forwarded-For X-Forwarded-Proto Forwarded Via X-Real-IP
 		x-envoy-attempt-count X-Stainless-Retry-Count Retry-Attempt grpc-previous-rpc-attempts grpc-timeout Connection Accept-Encoding
 		TE Expect Priority Date Referer`)
-	for _, name := range slices.Concat(standard, vendors) {
+	for _, name := range slices.Concat(standard, vendors, r.program.AttemptHeaders) {
 		if w := send(append(steady, name, "second")...); w.Body.String() != "secret" {
 			t.Errorf("with another %s: %s", name, w.Body)
 		}
 	}
-	r.expectWithheld(send(append(steady, "Baggage", "tenant=globex")...), "credentials")
-	r.expectWithheld(send(append(steady, "Cookie", "_ga_1=undeclared")...), "credentials")
+	r.expect(send(append(steady, "Baggage", "sentry-trace_id=second")...), 200, "done")
+	r.expectWithheld(send(append(steady, "Baggage", "sentry-trace_id=second,tenant=globex")...), "credentials")
+	r.expect(send(append(steady, "Cookie", "_ga_1=new; own=new")...), 200, "done")
+	r.expectWithheld(send(append(steady, "Cookie", "other=undeclared")...), "credentials")
 	r.expect(send("Cookie", "b=2;AWSALB=new", "Cookie", "a=1", "Accept", "text/html", "Accept", "*/*", "User-Agent", "shop/1.3 (Linux)",
 		"Baggage", "b=2, a=1"), 200, "done")
 	r.expect(send(append(steady, "Cookie", "session=secret")...), 200, "done") // as the answer set it

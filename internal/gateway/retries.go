@@ -13,15 +13,6 @@ var retryCounters = [...]struct {
 	first  int
 }{{"Retry-Attempt", 0}, {"Grpc-Previous-Rpc-Attempts", 0}, {"X-Stainless-Retry-Count", 0}, {"X-Envoy-Attempt-Count", 1}}
 
-func isRetryCounter(name string) bool {
-	for _, counter := range retryCounters {
-		if counter.header == name {
-			return true
-		}
-	}
-	return false
-}
-
 // retriesOf returns how often a request says that it has been sent before. A count that is no number is 0.
 func retriesOf(h header.List) (retries int) {
 	for _, counter := range retryCounters {

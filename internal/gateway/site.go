@@ -19,10 +19,9 @@ var (
 	hostHeaders = []string{"X-Forwarded-Host", "X-Original-Host", "X-Envoy-Original-Host"}
 	// pathHeaders are where proxies that rewrite the path put the client's.
 	pathHeaders = []string{"X-Forwarded-Prefix", "X-Forwarded-Path", "X-Forwarded-Uri", "X-Original-Uri", "X-Original-Url", "X-Envoy-Original-Path"}
+	// portHeaders are where proxies that remove the port from Host put it.
+	portHeaders = []string{"X-Forwarded-Port", "Fly-Forwarded-Port"}
 )
-
-// portHeader is where proxies that remove the port from Host put it.
-const portHeader = "X-Forwarded-Port"
 
 // appendSite adds the site that the client asked for. It adds nothing for a request that
 // only names a gateway, so that a retry can go to any other.
@@ -65,8 +64,11 @@ func (id *identity) appendPorts(parts, hosts []string) []string {
 	for _, host := range hosts {
 		ports = append(ports, portOf(host))
 	}
+	for _, header := range portHeaders {
+		ports = appendItems(ports, id.unlessPerAttempt(header))
+	}
 	var last string
-	for _, port := range appendItems(ports, id.unlessPerAttempt(portHeader)) {
+	for _, port := range ports {
 		if port != "" && port != "80" && port != "443" && port != last {
 			parts, last = append(parts, ":port", port), port
 		}
