@@ -7,7 +7,7 @@ The time has three parts, and each has its own small rule.
 
 | while | rule |
 | --- | --- |
-| The state is copied, and the old holder is healthy | The move waits. The new replica fetches the leader's files [ahead](catch-up.md), and stays empty as far as consensus knows |
+| The state is copied, and the old holder answers | The move waits. The new replica fetches the leader's files [ahead](catch-up.md), and stays empty as far as consensus knows |
 | The move is logged, and not known to be committed | A member with no leader passes the move to the old holder, in the last leader's term. The two are a majority of the old group, so it commits |
 | The new holder is admitted, and is catching up | It may vote for a candidate that knows of its admission, since that one holds all that the seat ever acknowledged |
 

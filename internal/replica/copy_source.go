@@ -149,8 +149,7 @@ func (g *Group) endCopy(_ context.Context, r copyRequest) (struct{}, error) {
 	return struct{}{}, nil
 }
 
-// oldestExport returns the index after which the log must go on from the oldest copy that is set aside. The core does not know
-// of one that is fetched ahead of a replacement.
+// oldestExport returns the index after which the log must go on from the oldest copy that is set aside.
 func (g *Group) oldestExport() uint64 {
 	g.exports.mu.Lock()
 	defer g.exports.mu.Unlock()

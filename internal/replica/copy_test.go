@@ -260,9 +260,10 @@ func TestADamagedTableIsNotCopied(t *testing.T) {
 	c.allowed.Store(math.MaxInt64)
 	c.start(c.empty)
 	c.await("the source to name its fault", func() bool { return strings.Contains(source.status().Waiting, "damaged") })
-	if c.empty.status().Applied > 0 {
-		t.Error("the damage has spread")
-	}
+	// The source must give way, although the other follower cannot be elected without its vote.
+	c.await("a copy from the other follower", func() bool { return c.empty.status().Healthy() })
+	c.members = c.others(source)
+	c.expect(c.keys)
 }
 
 func TestAMemberOfTheReleaseBeforeIsSentRecords(t *testing.T) {

@@ -48,9 +48,10 @@ func (o Operator) tryReplace(ctx context.Context, from, to string) error {
 	case fresh.Address != to:
 		return fmt.Errorf("the server at %s calls itself %s; give that address, or start it with another --advertise", to, fresh.Address)
 	}
-	// A healthy member keeps its seat until its successor has the files, so that the group is not one short meanwhile.
+	// A member that answers keeps its seat until its successor has the files, so that the group is not one short meanwhile.
+	// It need not be healthy, which no member is for a moment after an election.
 	// A leader is first refused, which makes it hand over: the files must come from the replica that will lead.
-	if old >= 0 && leader.Members[old].Waiting == "" && from != leader.Address && min(leader.Release, fresh.Release) > release.Previous {
+	if old >= 0 && leader.Members[old].Heard && from != leader.Address && min(leader.Release, fresh.Release) > release.Previous {
 		if err := o.copyAhead(ctx, to, leader); err != nil {
 			return err
 		}

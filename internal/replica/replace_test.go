@@ -4,8 +4,10 @@ import (
 	"math"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/must"
+	"github.com/placewell/placewell/internal/replica/consensus"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -32,6 +34,43 @@ func TestAHealthyMemberKeepsItsSeatWhileItsSuccessorCopies(t *testing.T) {
 	c.members = c.members[:3]
 	c.start(followers[1])
 	c.finish()
+	must.Pass(t, <-done)
+}
+
+// No member is healthy for a moment after an election. One whose disk is nearly full stays so.
+func TestAnUnhealthyMemberKeepsItsSeatWhileItsSuccessorCopies(t *testing.T) {
+	c := newLarge(t, 3)
+	c.awaitTrust()
+	old := c.others(c.leader())[0]
+	old.free.Store(1 << 10)
+	c.await("the leader to know of its disk", func() bool {
+		return slices.ContainsFunc(c.leader().status().Members, func(m Member) bool { return m.Waiting == consensus.ErrDiskFull.Error() })
+	})
+	done := c.startReplacing(old)
+	c.awaitMost()
+	if !slices.Contains(addresses(c.leader().status().Members), old.address) {
+		t.Fatal("it has lost its seat before the copy has ended")
+	}
+	c.finish()
+	must.Pass(t, <-done)
+}
+
+// Whoever leads next will need that log, or the successor must copy the state again while the group is one short.
+func TestFollowersKeepTheLogForASuccessorThatCopiesAhead(t *testing.T) {
+	c := newLarge(t, 3)
+	c.awaitTrust()
+	followers := c.others(c.leader())
+	done := c.startReplacing(followers[0])
+	c.awaitMost()
+	copied := c.empty.db.Incoming()
+	for began := time.Now(); time.Since(began) < 2*housekeeping; { // Several heartbeats must pass.
+		c.write(0, 10)
+	}
+	c.await("a follower to keep the log", func() (keeps bool) {
+		_ = followers[1].with(func(core *consensus.Core) { keeps = core.KeepAfter() <= copied.Index })
+		return keeps || c.leader().address != copied.Source // A busy host may cause an election.
+	})
+	c.allowed.Store(math.MaxInt64)
 	must.Pass(t, <-done)
 }
 

@@ -31,9 +31,11 @@ func (g *Group) runTrimmer() error {
 			}
 			flushed = status.Applied
 		}
-		var keepAfter uint64
-		_ = g.with(func(c *consensus.Core) { keepAfter = c.KeepAfter() })
-		keepAfter = min(keepAfter, g.oldestExport())
+		keepAfter := g.oldestExport()
+		_ = g.with(func(c *consensus.Core) {
+			c.SetExported(keepAfter)
+			keepAfter = min(keepAfter, c.KeepAfter())
+		})
 		if g.freeBelow(shortReserves) || g.logOutgrewState() {
 			keepAfter = math.MaxUint64
 		}

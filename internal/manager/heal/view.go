@@ -33,7 +33,7 @@ type Server struct {
 	Reserved bool
 	// Holds is the ID of the group whose state it has or is being sent, and Applied how much of that log it has.
 	Holds, Applied uint64
-	// Fetched rises while it copies a state, which a spare does before it takes the seat of a healthy member.
+	// Fetched rises while it copies a state, which a spare does before it takes the seat of a member that answers.
 	Fetched uint64
 	// Former is the ID of the group in which it last had a seat, unless it has been a spare since.
 	Former uint64

@@ -32,6 +32,7 @@ type history struct {
 	readThrough uint64
 
 	keepAfter uint64 // as the leader last said
+	exported  uint64 // how far the oldest copy that is set aside here has come, or zero
 }
 
 // note takes the entry that has just left memory.
@@ -124,9 +125,13 @@ func (c *Core) dropRuns() {
 // are behind. Followers keep what their leader does, so that a copy outlives a change of leader.
 func (c *Core) KeepAfter() uint64 { return c.log.history.keepAfter }
 
+// SetExported gives the index of the oldest copy of the state that is being fetched from this replica.
+// One that is fetched ahead of a move is for a replica that has no seat yet.
+func (c *Core) SetExported(index uint64) { c.log.history.exported = index }
+
 // setKeepAfter runs at a leader's ticks.
 func (c *Core) setKeepAfter() {
-	index, progress := c.last.Index, c.progress()
+	index, progress := min(c.last.Index, cmp.Or(c.log.history.exported, math.MaxUint64)), c.progress()
 	for seat, p := range c.others() {
 		// Followers do not hear each other, so a new leader does not know who has just been heard.
 		if c.now-max(p.heard, c.election.ledSince) <= keepTicks && !p.is(isFull) {

@@ -117,6 +117,9 @@ func (c *Core) startYield() {
 // another like it; but one that resigns will take an unfit successor.
 func (c *Core) successor() uint64 {
 	best, voters, progress := raft.None, 0, c.progress()
+	if c.disk.trouble != "" && c.disk.trouble != DiskStalled {
+		voters++ // It can still vote, and a member that needs a copy can get none from damaged files.
+	}
 	for seat, p := range c.others() {
 		if !c.present(seat, recentTicks) || !p.is(isTrusted) {
 			continue
