@@ -34,6 +34,11 @@ func TestTheDashboardFollowsARealCluster(t *testing.T) {
 	c.fails(c.deployment(`stuck = true`)...)
 	b.await(`/^Version 3 dropped.*the database is away/.test(text("article:first-of-type"))`)
 	b.screenshot("live")
+
+	c.Machines[0].Kill()
+	c.Machines[1].Kill()
+	b.await(`count("#down a") == 3 && text("header").includes("Programsunknown")`)
+	b.expect(`[all(".group").filter(g => !g.children[1].textContent.startsWith("0 of")).length, count(".edge")]`, "0,0")
 }
 
 func TestTheDashboardTellsWhatRealRequestsMet(t *testing.T) {
@@ -72,5 +77,6 @@ func TestTheDashboardTellsWhatRealRequestsMet(t *testing.T) {
 	}
 	must.Pass(t, c.Managers[0].Start())
 	b.await(`stale.hidden && /gateways refused 10\d before/.test(text("#failures")) && text("header .bad").includes("%")`)
+	b.expect(`text("#routes h2").includes("The leader changed")`, true)
 	b.screenshot("outage")
 }

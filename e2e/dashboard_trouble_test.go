@@ -23,7 +23,7 @@ func withBookings(recent map[string]uint64, ago time.Duration) dashboard.View {
 	done := map[string]uint64{"done": 10_000}
 	view.Routes = append(view.Routes, admin.Route{
 		Pattern: "POST /book/<b>", Outcomes: done, Statuses: map[string]uint64{"5xx": 8300},
-		Recent: admin.Recent{PerSecond: 500, P50MS: 8, P99MS: 129, Outcomes: done, Statuses: recent},
+		Recent: admin.Recent{PerSecond: 500, P50MS: 8, P99MS: 129, Outcomes: done, Statuses: recent, Failed: recent["5xx"]},
 	})
 	view.History["POST /book/<b>"] = []traffic.Point{{End: view.Now.Add(-ago), Requests: 10_000, NotDone: 8300, P50MS: 8, P99MS: 102}}
 	return view
@@ -92,6 +92,7 @@ func TestDroppedDeploysHideNeitherTheServingVersionNorARollback(t *testing.T) {
 	view.Notices = slices.Insert(slices.Clone(view.Notices), 3,
 		condition("store_needs_hosts", "the store needs more hosts; add a shard on new ones"), condition("packet_loss", "2% are lost"),
 		condition("release_regressed", "version 2 is doing worse than version 1 did, and `placewell rollback` goes back"))
+	view.Rollouts[1].Regression = "POST /book fails"
 	b.show(view)
 	b.screenshot("regressed")
 	b.expect(`[text(".condition.bad b"), text(".condition.warn b"), text(".verdict .bad")]`,

@@ -54,6 +54,9 @@ func note(r admin.Rollout) string {
 	if r.Verdict == admin.Bad || r.Verdict == admin.Doubtful {
 		parts = append(parts, r.Verdict+": "+r.Evidence)
 	}
+	if r.Regression != "" {
+		parts = append(parts, "regressed: "+r.Regression)
+	}
 	return strings.Join(slices.DeleteFunc(append(parts, r.Reason), func(s string) bool { return s == "" }), " | ")
 }
 

@@ -97,12 +97,15 @@ func showPlacement(out io.Writer, s admin.Status) {
 }
 
 func showRoutes(out io.Writer, routes []admin.Route) {
-	t := newTable(out, "ROUTE", "REQUESTS/S", "P50 MS", "P99 MS", "MOST TIME IN", "REMOTE CALLS", "RECENT OUTCOMES", "RECENT STATUSES")
+	t := newTable(out, "ROUTE", "REQUESTS/S", "P50 MS", "P99 MS", "MOST TIME IN", "REMOTE CALLS", "RECENT OUTCOMES", "RECENT STATUSES", "FAILED", "WAITING")
 	defer t.end()
 	for _, route := range routes {
 		r := route.Recent
+		if route.Removed {
+			route.Pattern += " (removed)"
+		}
 		t.row(route.Pattern, fmt.Sprintf("%.1f", r.PerSecond), fmt.Sprintf("%.1f", r.P50MS), fmt.Sprintf("%.1f", r.P99MS),
-			mostTime(route.Time), fmt.Sprintf("%.2f", r.RemoteCalls), counts(r.Outcomes), counts(r.Statuses))
+			mostTime(route.Time), fmt.Sprintf("%.2f", r.RemoteCalls), counts(r.Outcomes), counts(r.Statuses), r.Failed, route.Waiting)
 	}
 }
 

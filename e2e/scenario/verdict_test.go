@@ -273,8 +273,10 @@ func TestABuildThatBreaksAfterItsVerdictIsNoticed(t *testing.T) {
 	if page := string(must.Have(io.ReadAll(response.Body))(t)); !strings.Contains(page, "placewell_release_regressed 1") {
 		t.Errorf("the metrics are:\n%s", page)
 	}
+	logged := func() bool { return strings.Contains(s.status().Rollouts[1].Regression, "/pay/{id}") }
+	must.Eventually(t, "the history has the regression", logged)
 	s.sour(false)
-	must.Eventually(t, "the notice ends", func() bool { return !noticed() })
+	must.Eventually(t, "the notice ends, and the history has the recovery", func() bool { return !noticed() && !logged() })
 }
 
 func TestABuildThatBreaksLateInItsWatchIsNotCalledGood(t *testing.T) {

@@ -101,11 +101,13 @@ type Gateway struct {
 	versions map[control.Version]*version
 	// removed holds the versions that had requests in flight when they were removed.
 	removed []*version
-	news    sleep.Bell // rings when held requests should look again
-	holds   uint64
-	held    time.Duration
-	closing *time.Timer // runs when the older version is closed for good
-	gate    overload.Gate
+	// unreported holds the removed versions whose last requests TakeProfiles has yet to return.
+	unreported []*version
+	news       sleep.Bell // rings when held requests should look again
+	holds      uint64
+	held       time.Duration
+	closing    *time.Timer // runs when the older version is closed for good
+	gate       overload.Gate
 }
 
 // defaultMaxRequests leaves connections for the quarter more that all routes together may have.

@@ -114,6 +114,9 @@ func (q *request) end() {
 		e.count(q.outcome, q.hopped, q.key != "", q.waited+now.Sub(q.pinned))
 		e.traffic.statuses.Count(q.status)
 		e.total.statuses.Count(q.status)
+		if q.outcome == done && q.status >= http.StatusInternalServerError {
+			e.traffic.done5xx++
+		}
 		e.countTime(q, q.waited+now.Sub(q.pinned))
 	}
 	if q.limiter != nil {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ type traffic struct {
 	outcomes              [len(outcomeNames)]uint64
 	latency               [control.LatencyBuckets]uint64
 	statuses              control.Statuses
+	done5xx               uint64
 	outside               control.GatewayTime
 }
 
@@ -39,7 +41,7 @@ func (t *traffic) count(outcome outcomeName, hopped, keyed bool, latency time.Du
 
 func (t *traffic) report(route int) control.RouteTraffic {
 	r := control.RouteTraffic{Route: route, Requests: t.requests, Hops: t.hops, Keyed: t.keyed, Outcomes: map[string]uint64{}}
-	r.Statuses = t.statuses
+	r.Statuses, r.Done5xx = t.statuses, t.done5xx
 	if t.outside.Samples > 0 {
 		r.Outside = new(t.outside)
 	}
@@ -57,13 +59,15 @@ func (t *traffic) report(route int) control.RouteTraffic {
 }
 
 // TakeProfiles returns the requests that have ended since it was last called, for
-// each version that had any or has some in flight.
+// each version that had any or has some in flight. That includes versions that have been removed.
 func (g *Gateway) TakeProfiles() []control.Profile {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	var profiles []control.Profile
 	now := g.config.Now()
-	for _, v := range g.versions {
+	versions := slices.AppendSeq(slices.Clone(g.unreported), maps.Values(g.versions))
+	g.unreported = slices.DeleteFunc(g.unreported, func(v *version) bool { return v.inFlight == 0 })
+	for _, v := range versions {
 		profile := control.Profile{Version: v.number, InFlight: v.inFlight}
 		for pattern, a := range v.unrouted {
 			profile.Accounts = a.take(profile.Accounts, pattern, now)

@@ -83,6 +83,8 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 		v.noteFormer(serving)
 	}
 	g.versions[v.number] = v
+	// If managers that began afresh have used the number again, the former counts are not this version's.
+	g.unreported = slices.DeleteFunc(g.unreported, func(old *version) bool { return old.number == v.number })
 	g.lastPinned.CompareAndSwap(nil, v)
 	g.news.Ring()
 	return nil
@@ -92,9 +94,14 @@ func (g *Gateway) AddVersion(release *control.Release, router Router) error {
 func (g *Gateway) RemoveVersion(number control.Version) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if v := g.versions[number]; v != nil && v.inFlight > 0 {
+	v := g.versions[number]
+	if v == nil {
+		return
+	}
+	if v.inFlight > 0 {
 		g.removed = append(g.removed, v)
 	}
+	g.unreported = append(g.unreported, v)
 	delete(g.versions, number)
 }
 

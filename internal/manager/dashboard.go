@@ -13,6 +13,7 @@ func (r *leaderState) dashboard(ctx context.Context, reference string) (admin.Do
 	return dashboard.Render(reference, func() (dashboard.View, error) {
 		shards := admin.ShardHealth(ctx, r.Dialer, r.stores.client, r.stores.shards.Load())
 		status, err := r.status(ctx, struct{}{})
+		status.Store.Explain(shards)
 		status.AddZones(shards...)
 		now := time.Now()
 		return dashboard.View{

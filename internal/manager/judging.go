@@ -37,8 +37,6 @@ type judging struct {
 	// waiting says why there is no verdict on watched yet, and regression how it has done worse since.
 	watched             control.Version
 	waiting, regression string
-	// relapsed is the latest version that was still doing worse when its watch ended.
-	relapsed control.Version
 	// Only the job uses these, which say when the notes were last logged, and when it last rechecked.
 	noted, rechecked time.Time
 }
@@ -70,13 +68,6 @@ func (j *judging) hasRegressed() bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	return j.regression != ""
-}
-
-// leftRegressed reports whether a version was doing worse than the one before when the next deploy began.
-func (j *judging) leftRegressed(version control.Version) bool {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	return version != 0 && j.relapsed == version
 }
 
 func (r *leaderState) runJudge() {
@@ -143,10 +134,15 @@ func (r *leaderState) judgeOnce() error {
 	}
 	seen := observeFleet(snapshot.Nodes, watch.Blue, release)
 	seen.Outage = r.stores.health(r.stores.latest()).Problem() != ""
+	wasRegressed := j.hasRegressed()
 	verdict, notes := j.look(green, seen)
 	switch {
 	case green.Verdict != "":
 		r.tellRegression(watch, verdict.Text)
+		// A new leader has yet to see any evidence, so only one that saw the regression can log its end.
+		if wasRegressed != j.hasRegressed() {
+			return r.logRegression(green.Version, verdict.Text)
+		}
 	case verdict.Result != "":
 		return r.conclude(green.Version, verdict)
 	case len(notes.Usual.Routes) > 0:
@@ -159,7 +155,8 @@ func (r *leaderState) judgeOnce() error {
 // so it gets no better than the latest verdict on its build, which may be from before a rollback to it.
 func (r *leaderState) verdictOnTwin(state *rollout.State, version control.Version) judge.Verdict {
 	const same = "its binary and settings are those of the version before"
-	if r.judging.leftRegressed(state.Before(version)) {
+	before := state.Before(version)
+	if slices.ContainsFunc(state.Rollouts, func(each rollout.Rollout) bool { return each.Version == before && each.Regression != "" }) {
 		return judge.Verdict{Result: judge.Doubtful, Text: same + ", which had regressed"}
 	}
 	for _, earlier := range slices.Backward(state.Rollouts) {
@@ -181,9 +178,6 @@ func (r *leaderState) follow(watch judge.Watch) {
 	defer j.mu.Unlock()
 	j.judge.Follow(watch)
 	if j.watched != watch.Green {
-		if j.regression != "" {
-			j.relapsed = j.watched
-		}
 		j.watched, j.waiting, j.regression, j.noted = watch.Green, "", "", time.Time{}
 		r.notices.Clear(regressed)
 	}
@@ -220,6 +214,13 @@ func (r *leaderState) tellRegression(watch judge.Watch, regression string) {
 		return
 	}
 	r.notices.Raise(regressed, fmt.Sprintf("version %d is doing worse than version %d did, and `placewell rollback` goes back: %s", watch.Green, watch.Blue, regression))
+}
+
+// logRegression keeps the evidence in the history, where it outlasts the version and the leader.
+func (r *leaderState) logRegression(version control.Version, evidence string) error {
+	r.deciding.Lock()
+	defer r.deciding.Unlock()
+	return r.advance(r.state().Regressed(version, evidence), nil)
 }
 
 // conclude logs a verdict. If it is bad, the rollback is in the same entry, so that no leader sees one without the other.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/placewell/placewell/internal/base/clock"
 	"github.com/placewell/placewell/internal/base/outcome"
@@ -40,6 +41,8 @@ const (
 type leaderState struct {
 	*manager
 	term uint64
+	// began is when it became the leader.
+	began time.Time
 	// logID identifies the managers' group.
 	logID uint64
 	ctx   context.Context

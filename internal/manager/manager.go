@@ -218,7 +218,7 @@ func (m *manager) lead(ctx context.Context, term uint64, again bool) error {
 			return err
 		}
 	}
-	r := &leaderState{manager: m, term: term, ctx: ctx, end: end, deciding: newLock()}
+	r := &leaderState{manager: m, term: term, began: time.Now(), ctx: ctx, end: end, deciding: newLock()}
 	if err := r.load(); err != nil {
 		return err
 	}

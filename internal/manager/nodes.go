@@ -187,12 +187,28 @@ func (s *session) report(_ context.Context, report control.Report) (control.None
 	_, placers := s.running()
 	for _, p := range placers {
 		p.observe(machine.Name, report)
-		for _, profile := range report.Profiles {
-			if profile.Version == p.release.Version {
-				s.traffic.Add(time.Now(), &p.release.Program, profile)
-			}
+	}
+	for _, profile := range report.Profiles {
+		if release := s.releaseOf(profile.Version); release != nil {
+			s.traffic.Add(time.Now(), &release.Program, profile)
 		}
 	}
+	s.traffic.SetWaiting(time.Now(), machine.Name, report)
 	s.judging.report(machine, report, placers)
 	return control.None{}, nil
+}
+
+// releaseOf returns what a version runs or ran, or nil. A version's last reports come after it has been stopped.
+func (r *leaderState) releaseOf(version control.Version) *control.Release {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if p := r.placers[version]; p != nil {
+		return p.release
+	}
+	for _, each := range r.driver.State().Rollouts {
+		if each.Version == version {
+			return r.releases[each.Build.Origin]
+		}
+	}
+	return nil
 }

@@ -122,7 +122,7 @@ func (d *dispatcher) prepare(state *rollout.State, placers []*placer, snapshot f
 		versions[staged.Version], ready = v, append(ready, v)
 	}
 	if len(versions) < len(d.versions) {
-		d.traffic.Keep(programs)
+		d.traffic.Keep(time.Now(), programs)
 	}
 	d.versions = versions
 	d.reportConditions(placers, ready)

@@ -22,7 +22,7 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 	status := admin.Status{
 		Leader: r.Address, Serving: state.Serving.Version, Managers: r.replicas(), Stores: r.stores.shards.Load(),
 		Controls: *r.controls.Load(), Rollouts: r.history(), ModuleStarts: r.oldMoves.Load(),
-		Store: r.stores.health(r.stores.latest()), Servers: r.healer.servers(),
+		Store: r.stores.health(r.stores.latest()), Servers: r.healer.servers(), LeaderSince: r.began,
 	}
 	status.AddZones(status.Managers)
 	if state.Restored {
@@ -31,6 +31,7 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 	if state.Standby {
 		status.Standby = state.Blue.Version
 	}
+	snapshot := r.fleet.Snapshot()
 	programs := map[control.Version]*control.Program{}
 	for _, p := range placers {
 		programs[p.release.Version] = &p.release.Program
@@ -40,12 +41,12 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 		if p.release.Version != status.Serving {
 			continue
 		}
-		status.Edges, status.HotEdges = summary.Edges, summary.HotEdges
+		if slices.ContainsFunc(snapshot.Nodes, func(n fleet.Node) bool { return n.Up }) {
+			status.Edges, status.HotEdges = summary.Edges, summary.HotEdges
+		}
 		status.Pending, status.Problem = summary.Pending, summary.Problem
 		status.Routes = r.traffic.Routes(time.Now(), &p.release.Program)
-		for _, s := range summary.Shapes {
-			status.Shapes = append(status.Shapes, admin.Shape{Modules: s.Modules, Replicas: s.Processes, Ready: s.Ready, Memory: s.Memory})
-		}
+		status.Shapes = describeShapes(summary.Shapes, snapshot)
 	}
 	if err := r.checkLibrary(state.Serving.Build.Origin); err != nil && !state.Restored {
 		status.Problem = fmt.Sprintf("upgraded nodes refuse version %d, since %v, and deploy it", state.Serving.Version, err)
@@ -53,7 +54,6 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 	if !r.stores.silenceLasts() {
 		status.Store.Silence = ""
 	}
-	snapshot := r.fleet.Snapshot()
 	notices := r.allNotices(snapshot)
 	status.Notices = notices[:min(len(notices), mostNotices)]
 	for _, n := range r.inventory.machines(snapshot) {
@@ -62,6 +62,19 @@ func (r *leaderState) status(context.Context, struct{}) (admin.Status, error) {
 		status.Machines = append(status.Machines, m)
 	}
 	return status, nil
+}
+
+// describeShapes checks the planner's counts against the fleet, since planning pauses while many machines are missing.
+func describeShapes(planned []planner.ShapeSummary, snapshot fleet.Snapshot) (shapes []admin.Shape) {
+	working := map[string]bool{}
+	for _, n := range snapshot.Nodes {
+		working[n.Machine.Name] = n.Up && n.Unreachable == ""
+	}
+	for _, s := range planned {
+		ready := slices.DeleteFunc(s.ReadyOn, func(name string) bool { return !working[name] })
+		shapes = append(shapes, admin.Shape{Modules: s.Modules, Replicas: s.Processes, Ready: len(ready), Memory: s.Memory})
+	}
+	return shapes
 }
 
 func (r *leaderState) replicas() []admin.Replica {

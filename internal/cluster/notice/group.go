@@ -6,10 +6,14 @@ func Group(notices []Notice) (groups [][]Notice) {
 	type key struct {
 		Subject
 		action bool
+		advice string
 	}
 	places := map[key]int{}
 	for _, n := range notices {
-		k := key{n.Subject, n.Action()}
+		k := key{Subject: n.Subject, action: n.Action()}
+		if n.Kind == "member_down" {
+			k.advice = n.Text // It names the group, and what suits one group may not suit another.
+		}
 		k.Machine = ""
 		if _, found := places[k]; !found {
 			places[k], groups = len(groups), append(groups, nil)

@@ -28,7 +28,7 @@ type Status struct {
 	Machines []Machine   `json:"machines"`
 	Controls Controls    `json:"controls"`
 	Shapes   []Shape     `json:"shapes"`
-	// Edges is the call graph between modules, and HotEdges its busiest remote part.
+	// Edges is the call graph between modules, and HotEdges its busiest remote part. Both are empty while no machine reports.
 	Edges    []planner.EdgeSummary `json:"edges"`
 	HotEdges []planner.EdgeSummary `json:"hot_edges"`
 	// Pending says what a move waits for, and Problem why placement is stuck.
@@ -39,6 +39,8 @@ type Status struct {
 	// Rollouts holds the latest, oldest first.
 	Rollouts []Rollout `json:"rollouts"`
 	Routes   []Route   `json:"routes"`
+	// LeaderSince is when this leader began to count. It knows nothing of the requests before.
+	LeaderSince time.Time `json:"leader_since,omitzero"`
 	// ModuleStarts counts replicas started by re-placement under this leader.
 	ModuleStarts uint64 `json:"module_starts"`
 }
@@ -140,7 +142,7 @@ type Process struct {
 // Shape is one group of modules of the serving version.
 type Shape struct {
 	Modules []string `json:"modules"`
-	// Replicas counts its planned processes, and Ready those that run all of it.
+	// Replicas counts its planned processes, and Ready those that run all of it on a machine that is heard and can be called.
 	Replicas int   `json:"replicas"`
 	Ready    int   `json:"ready"`
 	Memory   int64 `json:"memory_bytes"`
@@ -186,6 +188,8 @@ type Rollout struct {
 	// Verdict and Evidence say how it did against the version before, if it has been judged.
 	Verdict  string `json:"verdict,omitempty"`
 	Evidence string `json:"evidence,omitempty"`
+	// Regression says how it did worse after its verdict, unless it was seen to recover.
+	Regression string `json:"regression,omitempty"`
 	// Undone is the rollback that ended it after its cut.
 	Undone uint64 `json:"undone_by,omitempty"`
 	State  string `json:"state"`
@@ -214,6 +218,11 @@ type Route struct {
 	// Statuses counts their responses by class, such as "5xx".
 	Statuses map[string]uint64 `json:"statuses"`
 	Recent   Recent            `json:"recent"`
+	// Removed is set if the serving version lacks the route. It stays listed for 10 minutes after its last request.
+	Removed bool `json:"removed,omitempty"`
+	// Waiting counts the requests that have had no response for a second or more. The oldest has waited LongestWaitMS.
+	Waiting       uint64  `json:"waiting,omitempty"`
+	LongestWaitMS float64 `json:"longest_wait_ms,omitempty"`
 	// Time is nil until a request has been sampled.
 	Time *RouteTime `json:"time,omitempty"`
 }
@@ -222,6 +231,8 @@ type Route struct {
 type Recent struct {
 	Seconds   float64 `json:"seconds"`
 	PerSecond float64 `json:"per_second"`
+	// Failed counts the requests that were not done, had a 5xx status, or both.
+	Failed uint64 `json:"failed"`
 	// P50MS and P99MS are the upper bounds of histogram buckets, 26% apart.
 	P50MS float64 `json:"p50_ms"`
 	P99MS float64 `json:"p99_ms"`

@@ -28,7 +28,7 @@ func failuresOf(recent admin.Recent, points []traffic.Point, now time.Time) (f f
 	for _, n := range recent.Outcomes {
 		f.Requests += n
 	}
-	f.Failed = max(f.Requests-recent.Outcomes["done"], recent.Statuses["5xx"])
+	f.Failed = recent.Failed
 	for _, p := range points {
 		f.add(failures{Charted: p.NotDone, Ago: now.Sub(p.End)})
 	}
@@ -60,14 +60,17 @@ func (f failures) gravity() float64 {
 	return 0
 }
 
-// figure is green only if there were requests, and none has failed in the time that the charts cover.
-func (f failures) figure() figure {
+// figure is green only if there were requests, and none is known to have failed in the time that the
+// charts cover. A gap says which of that time's requests the leader does not know of.
+func (f failures) figure(gap string) figure {
 	shown := figure{Label: "Not done or 5xx", Value: "none", Tone: "good"}
 	switch {
 	case f.Failed > 0:
 		shown.Value, shown.Tone = percent(f.Share()), "bad"
 	case f.Charted > 0:
 		shown.Value, shown.Tone, shown.Note = tally(f.Charted), "warn", fmt.Sprintf("until %s ago", roughly(f.Ago))
+	case gap != "":
+		shown.Value, shown.Tone, shown.Note = "unknown", "quiet", gap
 	case f.Requests == 0:
 		shown.Value, shown.Tone = "–", "quiet"
 	}

@@ -72,7 +72,7 @@ func short(n int, text string) string {
 // tone is the style for the state of a machine, a replica or a rollout, or for a verdict.
 func tone(state string) string {
 	switch state {
-	case admin.MachineUp, admin.Done, admin.Good, "leader", "follower", admin.Reachable:
+	case admin.MachineUp, admin.Done, admin.Good, "leader", "follower", admin.Reachable, admin.ServerSpare:
 		return "good"
 	case admin.MachineSilent, admin.MachineExpired, admin.Dropped, rolledBack, admin.Bad, regressed, "unreachable", "refused":
 		return "bad"

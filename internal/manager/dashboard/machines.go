@@ -25,7 +25,7 @@ type fleet struct {
 	Unlisted int
 	// Down machines are silent or expired. On the Failing ones the program has a problem
 	// now, and on the Crashed ones it has been restarted after a crash.
-	Down, Failing, Crashed affected
+	Down, Unreachable, Failing, Crashed affected
 }
 
 // affected counts the machines with one kind of trouble, and holds the first few.
@@ -50,6 +50,8 @@ func (a *affected) add(m machine) {
 
 func (all *fleet) noteTrouble(m machine) {
 	switch {
+	case m.State == admin.MachineUnreachable:
+		all.Unreachable.add(m)
 	case tone(m.State) == "bad":
 		all.Down.add(m)
 	case m.Problem != "" || slices.ContainsFunc(m.Processes, func(p admin.Process) bool { return p.Problem != "" }):

@@ -12,9 +12,10 @@ const (
 	// topConditions is how many conditions are repeated at the top of the page.
 	topConditions = 3
 	listedNotices = 100
-	// releaseRegressed is the one condition that calls for a rollback, so older ones must not hide it.
-	releaseRegressed = "release_regressed"
 )
+
+// grave lists the conditions that older ones must not hide, the gravest last.
+var grave = []string{"machine_unreachable", "member_down", "release_regressed"}
 
 // events holds the standing conditions and the runtime's own actions.
 type events struct {
@@ -43,12 +44,12 @@ func newEvents(v View) (all events) {
 			e.Tone = "warn"
 			all.Conditions++
 		}
-		at := len(all.Listed)
-		if e.Kind == releaseRegressed {
-			e.Tone, at = "bad", 0
+		if slices.Contains(grave, e.Kind) {
+			e.Tone = "bad"
 		}
-		all.Listed = slices.Insert(all.Listed, at, e)
+		all.Listed = append(all.Listed, e)
 	}
+	slices.SortStableFunc(all.Listed, func(a, b event) int { return slices.Index(grave, b.Kind) - slices.Index(grave, a.Kind) })
 	all.Top = all.Listed[:min(all.Conditions, topConditions)]
 	all.Below, all.Unlisted = all.Conditions-len(all.Top), max(0, len(all.Listed)-listedNotices)
 	all.Listed = all.Listed[:len(all.Listed)-all.Unlisted]

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/manager/admin"
 )
 
@@ -40,9 +39,9 @@ type timeline struct {
 
 type rolloutEntry struct {
 	admin.Rollout
-	Ago    time.Duration
-	Serves bool
-	Phases []phase
+	Ago              time.Duration
+	Serves, StandsBy bool
+	Phases           []phase
 	// Processes is set while the version starts. Filled and CutMark are places on
 	// the progress bar, and are 0 for a rollout that has ended.
 	Processes       Readiness
@@ -88,12 +87,12 @@ func newTimeline(v View) (t timeline) {
 
 func newRolloutEntry(r admin.Rollout, v View) rolloutEntry {
 	const shortestPhase = 50 * time.Millisecond
-	entry := rolloutEntry{Rollout: r, Ago: v.Now.Sub(r.Requested), Serves: r.Version == v.Serving}
+	entry := rolloutEntry{Rollout: r, Ago: v.Now.Sub(r.Requested), Serves: r.Version == v.Serving, StandsBy: r.Version == v.Standby}
 	if r.Undone != 0 {
 		entry.State = rolledBack
 	}
-	if entry.Serves && slices.ContainsFunc(v.Notices, func(n notice.Notice) bool { return n.Kind == releaseRegressed }) {
-		entry.Verdict, entry.Evidence = regressed, ""
+	if r.Regression != "" {
+		entry.Verdict, entry.Evidence = regressed, r.Regression
 	}
 	end := orNow(r.Ended, v.Now)
 	cut := orNow(r.Cut, end)

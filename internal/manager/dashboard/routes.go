@@ -21,8 +21,12 @@ type routeTable struct {
 	// Window is the time that they cover, up to now.
 	Window   time.Duration
 	Rollouts []band
-	// Rows has the routes in trouble first, and Failing the worst of them.
-	Rows, Failing []routeRow
+	// Rows has the routes in trouble first, and Failing the worst of them. On the Hanging ones, requests wait and none has ended lately.
+	Rows, Failing, Hanging []routeRow
+	// Since is when the leader began, if the charts would otherwise reach back to requests that it never heard of.
+	Since string
+	// Unheard is set if no machine reports.
+	Unheard bool
 	// Failures adds up all the routes.
 	Failures failures
 }
@@ -81,6 +85,10 @@ func mishaps(outcomes map[string]uint64) (all []mishap) {
 
 func newRouteTable(v View, f focus) routeTable {
 	t := routeTable{Window: shortestWindow}
+	servedBefore := func(r admin.Rollout) bool { return !r.Cut.IsZero() && r.Cut.Before(v.LeaderSince) }
+	if v.Now.Sub(v.LeaderSince) < traffic.Memory && slices.ContainsFunc(v.Rollouts, servedBefore) {
+		t.Since = v.LeaderSince.UTC().Format(time.TimeOnly)
+	}
 	for _, points := range v.History {
 		if len(points) > 0 {
 			t.Window = max(t.Window, min(v.Now.Sub(points[0].End)+traffic.Step, traffic.Memory))
@@ -113,9 +121,14 @@ func newRouteTable(v View, f focus) routeTable {
 			// This row is the last and holds only failures, so its share is taken of all the requests.
 			row.Failures.Requests = t.Failures.Requests
 		}
+		if r.Waiting > 0 && row.Failures.Requests == 0 && len(t.Hanging) < namedRoutes {
+			t.Hanging = append(t.Hanging, row)
+		}
 		t.Rows = append(t.Rows, row)
 	}
-	slices.SortStableFunc(t.Rows, func(a, b routeRow) int { return cmp.Compare(b.Failures.gravity(), a.Failures.gravity()) })
+	slices.SortStableFunc(t.Rows, func(a, b routeRow) int {
+		return cmp.Or(cmp.Compare(b.Failures.gravity(), a.Failures.gravity()), cmp.Compare(min(b.Waiting, 1), min(a.Waiting, 1)))
+	})
 	for _, row := range t.Rows[:min(len(t.Rows), namedRoutes)] {
 		if row.Failures.Share() >= alarmingShare {
 			t.Failing = append(t.Failing, row)

@@ -40,6 +40,8 @@ type ShapeSummary struct {
 	// Ready counts the processes that run all of its modules.
 	Processes int `json:"processes"`
 	Ready     int `json:"ready"`
+	// ReadyOn names the machine of each that is ready.
+	ReadyOn []string `json:"-"`
 }
 
 // RouteSummary is the recent traffic of one route.
@@ -97,6 +99,7 @@ func (p *Planner) shapeSummaries() (shapes []ShapeSummary) {
 			}
 			if modules.Minus(m.Running).Empty() {
 				shapes[at].Ready++
+				shapes[at].ReadyOn = append(shapes[at].ReadyOn, m.Name)
 			}
 		}
 	}

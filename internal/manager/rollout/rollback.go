@@ -45,6 +45,11 @@ func (s *State) Judged(verdict, evidence string, bad bool) *State {
 	})
 }
 
+// Regressed records how a version has done worse since its verdict, or with "" that it has recovered.
+func (s *State) Regressed(version control.Version, evidence string) *State {
+	return s.edit(version, func(_ *State, r *Rollout) { cmp.Or(r, new(Rollout)).Regression = control.Clip(evidence) })
+}
+
 // Before returns the version that served until the cut of the given one, or that serves
 // if there has been no such cut. It is 0 if history has none.
 func (s *State) Before(version control.Version) control.Version {

@@ -110,6 +110,8 @@ type Rollout struct {
 	// Verdict and Evidence are the judge's, and Undone is the rollback that overtook it after its cut.
 	Verdict, Evidence string          `cbor:",omitempty"`
 	Undone            control.Version `cbor:",omitempty"`
+	// Regression says how it did worse after its verdict, unless it was seen to recover.
+	Regression string `cbor:",omitempty"`
 }
 
 // Running is a version and its build. The zero value is none.

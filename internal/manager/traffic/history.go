@@ -15,7 +15,7 @@ const (
 // Point is the traffic of a route that was reported in the Step before End.
 type Point struct {
 	End time.Time
-	// NotDone counts those with another outcome than done or, if they are more, those with a 5xx status.
+	// NotDone counts those with another outcome than done or with a 5xx status.
 	Requests, NotDone uint64
 	P50MS, P99MS      float64
 }
@@ -40,8 +40,7 @@ func (m *Meter) step(now time.Time) {
 	}
 	for _, r := range m.routes {
 		if c := &r.step; c.requests > 0 {
-			notDone := max(c.requests-c.outcomes["done"], c.statuses.ByClass()["5xx"])
-			r.points = append(r.points, Point{m.stepEnds, c.requests, notDone, c.quantile(0.5), c.quantile(0.99)})
+			r.points = append(r.points, Point{m.stepEnds, c.requests, c.failed, c.quantile(0.5), c.quantile(0.99)})
 		}
 		r.step = counts{}
 		r.points = slices.DeleteFunc(r.points, func(p Point) bool { return now.Sub(p.End) > Memory })

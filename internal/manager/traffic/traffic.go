@@ -28,19 +28,23 @@ type Meter struct {
 	// The two periods of recent traffic began at these times.
 	began, beganBefore time.Time
 	stepEnds           time.Time
+	// waiting is keyed by machine.
+	waiting map[string]waiting
 }
 
 type route struct {
 	total, latest, before, step counts
 	points                      []Point
 	times                       times
+	// last is when requests were last reported.
+	last time.Time
 }
 
 type counts struct {
-	requests, remote, hops uint64
-	outcomes               map[string]uint64
-	statuses               control.Statuses
-	latency                [control.LatencyBuckets]uint64
+	requests, failed, remote, hops uint64
+	outcomes                       map[string]uint64
+	statuses                       control.Statuses
+	latency                        [control.LatencyBuckets]uint64
 }
 
 // Add counts a profile of a version that runs program.
@@ -59,7 +63,11 @@ func (m *Meter) Add(now time.Time, program *control.Program, profile control.Pro
 		m.route(program, sample.Route).times.add(now, program, sample)
 	}
 	for _, t := range profile.Routes {
+		m.route(program, t.Route).last = now
+		// The second count is the larger only for a gateway that leaves out Done5xx.
+		failed := max(t.Requests-min(t.Outcomes["done"], t.Requests)+t.Done5xx, t.Statuses.ByClass()["5xx"])
 		each(t.Route, func(c *counts) {
+			c.failed += failed
 			c.add(t.Requests, t.Hops, t.Outcomes, t.Latency)
 			c.statuses.Add(t.Statuses)
 		})
@@ -87,6 +95,7 @@ func (m *Meter) AddTurnedAway(now time.Time, requests uint64) {
 	r := m.named(NoRoute)
 	for _, c := range []*counts{&r.total, &r.latest, &r.step} {
 		c.add(requests, 0, map[string]uint64{"refused": requests}, nil)
+		c.failed += requests
 	}
 }
 
@@ -105,26 +114,36 @@ func (m *Meter) named(pattern string) *route {
 	return m.routes[pattern]
 }
 
-// Keep forgets the routes that none of the programs has.
-func (m *Meter) Keep(programs []*control.Program) {
+// Keep forgets the routes that none of the programs has, and that have had no request for Memory.
+func (m *Meter) Keep(now time.Time, programs []*control.Program) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	maps.DeleteFunc(m.routes, func(pattern string, _ *route) bool {
-		return pattern != NoRoute && !slices.ContainsFunc(programs, func(p *control.Program) bool {
+	maps.DeleteFunc(m.routes, func(pattern string, r *route) bool {
+		return pattern != NoRoute && now.Sub(r.last) > Memory && !slices.ContainsFunc(programs, func(p *control.Program) bool {
 			return slices.ContainsFunc(p.Routes, func(r control.Route) bool { return r.Pattern == pattern })
 		})
 	})
 }
 
-// Routes describes the routes of program.
+// Routes describes the routes of program, and then the others that have had requests within Memory.
 func (m *Meter) Routes(now time.Time, program *control.Program) []admin.Route {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.roll(now)
 	var routes []admin.Route
+	others := maps.Clone(m.routes)
 	for _, declared := range program.Routes {
 		routes = append(routes, m.describe(now, declared.Pattern))
+		delete(others, declared.Pattern)
 	}
+	for _, pattern := range slices.Sorted(maps.Keys(others)) {
+		if now.Sub(others[pattern].last) <= Memory {
+			removed := m.describe(now, pattern)
+			removed.Removed = true
+			routes = append(routes, removed)
+		}
+	}
+	m.addWaiting(now, routes)
 	return routes
 }
 
@@ -176,11 +195,12 @@ func (r route) recent(over time.Duration) admin.Recent {
 	for _, c := range []counts{r.before, r.latest} {
 		sum.add(c.requests, c.hops, c.outcomes, c.latency[:])
 		sum.remote += c.remote
+		sum.failed += c.failed
 		sum.statuses.Add(c.statuses)
 	}
 	seconds := max(over, time.Second).Seconds()
 	return admin.Recent{
-		Seconds: seconds, PerSecond: float64(sum.requests) / seconds,
+		Seconds: seconds, PerSecond: float64(sum.requests) / seconds, Failed: sum.failed,
 		P50MS: sum.quantile(0.5), P99MS: sum.quantile(0.99),
 		RemoteCalls: float64(sum.remote) / float64(max(sum.requests, 1)), Outcomes: sum.outcomes, Statuses: sum.statuses.ByClass(),
 	}

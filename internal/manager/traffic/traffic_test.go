@@ -32,7 +32,7 @@ func TestRecentTrafficFadesAndTotalsStay(t *testing.T) {
 	if later.Recent.PerSecond != 0 || later.Recent.P99MS != 0 || later.Requests != 3500 || later.Outcomes["done"] != 3500 {
 		t.Errorf("a minute later, got %+v", later)
 	}
-	if m.Keep(nil); m.Routes(now, program)[0].Requests != 0 {
+	if m.Keep(now.Add(Memory), nil); m.Routes(now, program)[0].Requests != 0 {
 		t.Error("a route that no program has was kept")
 	}
 }
@@ -53,5 +53,58 @@ func TestHistoryHasAPointForEachStepWithTraffic(t *testing.T) {
 	}
 	if got := m.History(began.Add(Memory + time.Minute))["/a"]; !slices.Equal(got, want[1:]) {
 		t.Errorf("later, got %v, want %v", got, want[1:])
+	}
+}
+
+func TestFailuresAreTheUnionOfNotDoneAnd5xx(t *testing.T) {
+	program := &control.Program{Routes: []control.Route{{Pattern: "/a"}}}
+	outcomes := map[string]uint64{"done": 80, "refused": 20}
+	for want, counted := range map[uint64]control.RouteTraffic{
+		40: {Statuses: control.Statuses{3: 20, 4: 20}, Done5xx: 20},
+		20: {Statuses: control.Statuses{4: 20}},
+		30: {Statuses: control.Statuses{4: 30}}, // from a gateway of v0.6.0
+	} {
+		var m Meter
+		now := time.Unix(1000, 0)
+		counted.Requests, counted.Outcomes = 100, outcomes
+		m.Add(now, program, control.Profile{Routes: []control.RouteTraffic{counted}})
+		if recent, charted := m.Routes(now, program)[0].Recent.Failed, m.History(now.Add(Step))["/a"][0].NotDone; recent != want || charted != want {
+			t.Errorf("%d are recent and %d charted, want %d", recent, charted, want)
+		}
+	}
+}
+
+func TestARouteOutlastsTheBuildThatAddedIt(t *testing.T) {
+	serving := &control.Program{Routes: []control.Route{{Pattern: "/a"}}}
+	bad := &control.Program{Routes: []control.Route{{Pattern: "/new"}}}
+	var m Meter
+	now := time.Unix(1000, 0)
+	m.AddTurnedAway(now, 1)
+	m.Add(now, bad, control.Profile{Routes: []control.RouteTraffic{{Requests: 9}}})
+	m.Keep(now, []*control.Program{serving})
+	if got := m.Routes(now, serving); len(got) != 2 || got[0].Removed || !got[1].Removed || got[1].Recent.Failed != 9 {
+		t.Errorf("got %+v", got)
+	}
+	if got := m.Routes(now.Add(Memory+time.Second), serving); len(got) != 1 {
+		t.Errorf("later, got %+v", got)
+	}
+}
+
+func TestWaitingRequestsAreThoseOfEachMachinesLastReport(t *testing.T) {
+	program := &control.Program{Routes: []control.Route{{Pattern: "/a"}}}
+	hanging := control.Report{Profiles: []control.Profile{{Accounts: []control.Account{{Pattern: "/a", Cohorts: []control.Cohort{
+		{Youngest: 9 * time.Second}, {Youngest: 5 * time.Second, Waiting: 2}, {Youngest: time.Millisecond, Waiting: 7},
+	}}}}}}
+	var m Meter
+	now := time.Unix(1000, 0)
+	for _, machine := range []string{"a", "a", "b", "c"} {
+		m.SetWaiting(now, machine, hanging)
+	}
+	m.SetWaiting(now, "c", control.Report{})
+	if got := m.Routes(now, program)[0]; got.Waiting != 4 || got.LongestWaitMS != 5000 {
+		t.Errorf("got %+v", got)
+	}
+	if got := m.Routes(now.Add(time.Minute), program)[0]; got.Waiting != 0 {
+		t.Errorf("once the machines are silent, got %+v", got)
 	}
 }

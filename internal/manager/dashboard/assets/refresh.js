@@ -49,21 +49,31 @@ async function refresh(asked) {
   timer = setTimeout(refresh, periodMS);
 }
 
-// show replaces each part of the page, and keeps its scrolling and the keyboard's place.
+// replace keeps a part's scrolling and the keyboard's place. A link is known by its target, since rows
+// come and go. Only one that was just followed, and so has another target, is known by its position.
+function replace(old, next, asked) {
+  const within = (part, selector) => [...part.querySelectorAll(selector)];
+  const focused = document.activeElement;
+  const alike = (part) => within(part, "a, .scroll").filter((e) => e.getAttribute("href") === focused.getAttribute("href"));
+  const scrolled = within(old, ".scroll").map((box) => [box.scrollLeft, box.scrollTop]);
+  const moved = asked ? within(next, "a")[within(old, "a").indexOf(focused)] : undefined;
+  const heir = old.contains(focused) && (alike(next)[alike(old).indexOf(focused)] ?? moved ?? Object.assign(next, { tabIndex: -1 }));
+  old.replaceWith(next);
+  within(next, ".scroll").forEach((box, i) => scrolled[i] && box.scrollTo(...scrolled[i]));
+  if (heir) heir.focus({ preventScroll: true });
+}
+
+// show replaces each part of the page.
 // Unless the reader asked for this page, a part that is in use stays, and is marked as held.
 function show(html, asked) {
-  const scrolled = all(".scroll").map((box) => [box.scrollLeft, box.scrollTop]);
-  const focused = all("main a").indexOf(document.activeElement);
   const parts = [...new DOMParser().parseFromString(html, "text/html").querySelector("main").children];
   const selection = getSelection();
   all("main > *").forEach((old, i) => {
     const selected = !selection.isCollapsed && selection.containsNode(old, true);
-    if (asked || !(selected || old.querySelector("a:active"))) old.replaceWith(parts[i]);
+    if (asked || !(selected || old.querySelector("a:active"))) replace(old, parts[i], asked);
     else old.classList.toggle("held", selected);
   });
   document.getElementById("paused").hidden = all(".held").length === 0;
-  all(".scroll").forEach((box, i) => scrolled[i] && box.scrollTo(...scrolled[i]));
-  all("main a")[focused]?.focus({ preventScroll: true });
 }
 
 addEventListener("click", async (event) => {

@@ -89,7 +89,7 @@ func Troubled(modules, machines int, text func(string) string) dashboard.View {
 		for age := 595; age >= 0; age -= 5 {
 			p := traffic.Point{End: ago(age), Requests: 200_000 + random.Uint64N(9000), P50MS: 8, P99MS: 25 + 9*random.Float64()}
 			if i == 0 && age < 20 {
-				p.NotDone, p.P99MS, outcomes["refused"] = 40, 90, 160
+				p.NotDone, p.P99MS, outcomes["refused"], r.Recent.Failed = 40, 90, 160, 160
 			}
 			v.History[r.Pattern] = append(v.History[r.Pattern], p)
 		}
@@ -102,6 +102,10 @@ func Troubled(modules, machines int, text func(string) string) dashboard.View {
 			State: admin.MachineUp, CPU: 0.3 + 0.55*random.Float64(),
 		}
 		m.Processes = []admin.Process{{Version: 41, Modules: v.Shapes[i%8].Modules}, {Version: 42}}
+		// A small fleet, too, runs every module.
+		for shape := 1; i == 0 && machines < 2*len(v.Shapes) && shape < len(v.Shapes); shape++ {
+			m.Processes = append(m.Processes, admin.Process{Version: 41, Modules: v.Shapes[shape].Modules})
+		}
 		switch i % 199 {
 		case 3:
 			m.State, m.CPU, m.Processes = admin.MachineSilent, 0, nil

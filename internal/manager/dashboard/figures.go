@@ -1,0 +1,125 @@
+package dashboard
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/placewell/placewell/internal/manager/admin"
+)
+
+// figure is one of the numbers at the top. It is green only for what the leader knows to be well.
+type figure struct{ Label, Value, Tone, Note string }
+
+func (p page) figures() []figure {
+	var rate float64
+	for _, r := range p.Routes {
+		rate += r.Recent.PerSecond
+	}
+	up := slices.DeleteFunc(slices.Clone(p.Machines), func(m admin.Machine) bool { return m.State != admin.MachineUp })
+	requests := figure{Label: "Requests a second", Value: amount(rate)}
+	standing := figure{Label: "Conditions", Value: "none", Tone: "good"}
+	if p.Traffic.Unheard {
+		requests.Value, requests.Tone = "unknown", "quiet"
+		standing.Value, standing.Tone = "unknown", "quiet"
+	}
+	if n := p.Events.Conditions; n > 0 {
+		standing.Value, standing.Tone = strconv.Itoa(n), p.Events.Top[0].Tone
+	}
+	return []figure{
+		p.serving(), requests, p.Traffic.Failures.figure(p.gap()), p.programs(), standing,
+		share("Machines up", len(up), len(p.Machines)), healthy("Managers", p.Managers), healthy("Store servers", p.Shards...),
+	}
+}
+
+func (p page) serving() figure {
+	f := figure{Label: "Serving", Value: fmt.Sprint("version ", p.Serving)}
+	if p.Serving == 0 {
+		f.Value = "nothing yet"
+	}
+	for _, r := range p.Rollouts {
+		if r.Version == p.Serving && !r.Cut.IsZero() {
+			f.Note = "since " + r.Cut.UTC().Format("2 Jan 15:04:05")
+		}
+	}
+	return f
+}
+
+// gap says which requests may have failed without the leader knowing, or is "".
+func (p page) gap() string {
+	switch {
+	case p.Traffic.Unheard:
+		return "on every machine"
+	case slices.ContainsFunc(p.Machines, func(m admin.Machine) bool { return m.State == admin.MachineSilent }):
+		return "on silent machines"
+	case len(p.Traffic.Hanging) > 0:
+		return "while requests wait"
+	case p.Traffic.Since != "":
+		return "before " + p.Traffic.Since
+	}
+	return ""
+}
+
+func (p page) programs() figure {
+	missing := 0
+	for _, replicas := range p.Replicas {
+		if replicas == 0 {
+			missing++
+		}
+	}
+	f := figure{Label: "Programs", Value: "healthy", Tone: "good"}
+	switch machines := p.Fleet; {
+	case p.Traffic.Unheard:
+		f.Value, f.Tone = "unknown", "quiet"
+	case machines.Failing.Count > 0:
+		f.Value, f.Tone = fmt.Sprint("failing on ", machines.Failing.Count), "bad"
+	case missing > 0:
+		f.Value, f.Tone, f.Note = fmt.Sprintf("%d of %d", missing, len(p.Replicas)), "bad", "modules run nowhere"
+	case machines.Crashed.Count > 0:
+		f.Value, f.Tone = fmt.Sprint("crashed on ", machines.Crashed.Count), "warn"
+	case len(p.Replicas) == 0:
+		f.Value, f.Tone = "–", "quiet"
+	case len(p.Traffic.Failing)+len(p.Traffic.Hanging)+machines.Unreachable.Count > 0 || p.Store.Problem() != "":
+		f.Value, f.Tone = "running", ""
+	}
+	return f
+}
+
+// healthy is red if any one of the groups has lost its majority.
+func healthy(label string, groups ...[]admin.Replica) figure {
+	count := func(replicas []admin.Replica) figure {
+		return share(label, len(replicas)-len(unhealthy(replicas)), len(replicas))
+	}
+	f := count(slices.Concat(groups...))
+	if slices.ContainsFunc(groups, func(g []admin.Replica) bool { return count(g).Tone == "bad" }) {
+		f.Tone = "bad"
+	}
+	return f
+}
+
+func unhealthy(replicas []admin.Replica) []admin.Replica {
+	return slices.DeleteFunc(slices.Clone(replicas), admin.Replica.Healthy)
+}
+
+// Unwell names the managers and store servers that are not healthy.
+func (p page) Unwell() string {
+	var named []string
+	for _, r := range unhealthy(slices.Concat(p.Managers, slices.Concat(p.Shards...))) {
+		if tone(r.State) == "good" {
+			r.State = r.Waiting
+		}
+		named = append(named, fmt.Sprintf("%s (%s)", strings.TrimSuffix(r.Address+" in "+r.Zone, " in "), r.State))
+	}
+	return strings.Join(named, ", ")
+}
+
+func share(label string, good, all int) figure {
+	f := figure{Label: label, Value: fmt.Sprintf("%d of %d", good, all), Tone: "good"}
+	if 2*good <= all {
+		f.Tone = "bad"
+	} else if good < all {
+		f.Tone = "warn"
+	}
+	return f
+}
