@@ -94,8 +94,7 @@ func restartTheManager(_ context.Context, s *site) {
 // leaveAProcessBehind retires a version whose process does not exit.
 func leaveAProcessBehind(s *site) {
 	s.shipUnjudged(wire.Renamed, wire.WorkSticks, firstKey)
-	go s.command(s.shipping(wire.Old, "", firstKey)...) // it may wait for that process, and ends with the test
-	s.awaitServing(wire.Old)
+	s.do(s.shipping(wire.Old, "", firstKey)...) // it waits 130 s for that process, which then stays
 }
 
 func testBrokenSitesAreRolledBack(t *testing.T) {

@@ -16,7 +16,7 @@ func (g *Grantor) Heard(status control.Status) {
 		drained, exited := finished(status)
 		r.drained, r.exited = max(r.drained, drained), max(r.exited, exited)
 		r.closed = max(r.closed, g.doneUpTo(status, func(v control.VersionStatus) bool { return v.Asleep }))
-		r.quiet = max(r.quiet, g.doneUpTo(status, func(v control.VersionStatus) bool { return v.Quiet || g.hurried[v.Version] }))
+		r.quiet = max(r.quiet, g.doneUpTo(status, func(v control.VersionStatus) bool { return v.Quiet || g.givenUp(v.Version) }))
 		g.noteRound(r, status.Versions)
 	}
 }
@@ -25,7 +25,7 @@ func (g *Grantor) noteRound(r *record, versions []control.VersionStatus) {
 	r.answered = 0
 	for _, v := range versions {
 		switch {
-		case v.Round == 0 || g.hurried[v.Version]:
+		case v.Round == 0 || g.givenUp(v.Version):
 		case !v.Quiet || v.Round != g.round:
 			r.answered = 1
 		default:
@@ -49,14 +49,19 @@ func (g *Grantor) AskAgain() { g.round, g.stirred = g.round+1, false }
 // Hurry says that nothing is to wait for a version's last work, or for its modules to close.
 func (g *Grantor) Hurry(version control.Version) { g.hurried[version] = true }
 
-// doneUpTo returns the version up to which each of a node's is done, hurried or gone for good.
+// givenUp reports whether a version is hurried, or has had its time and gets no more leases.
+func (g *Grantor) givenUp(version control.Version) bool {
+	return g.hurried[version] || version < g.floor
+}
+
+// doneUpTo returns the version up to which each of a node's is done, given up or gone for good.
 func (g *Grantor) doneUpTo(status control.Status, done func(control.VersionStatus) bool) control.Version {
 	upTo := max(status.Oldest, 1) - 1
 	for _, v := range inOrder(status.Versions) {
 		switch {
 		case done(v):
 			upTo = max(upTo, v.Version)
-		case !g.hurried[v.Version] || v.Version >= status.Oldest:
+		case !g.givenUp(v.Version) || v.Version >= status.Oldest:
 			return min(upTo, v.Version-1)
 		}
 	}

@@ -157,3 +157,17 @@ func TestAStandbyThatNeverClosesIsWaitedForOnce(t *testing.T) {
 		t.Error("the next deploy still waits for it")
 	}
 }
+
+// Its process may stay until its node kills it, but it has had its time, and has no lease.
+func TestARetiredVersionThatIsStuckHoldsUpNoLaterOne(t *testing.T) {
+	c := newCloser(t, false)
+	c.pass(settleTime+control.CloseTimeout+5*c.state.Lease, true)
+	c.expect(true)
+
+	c.status.Oldest = 3 // Version 2 exits as soon as it is asked to.
+	c.facts.Version = 3
+	c.submit(Request{Build: Build{Binary: "c"}})
+	if c.pass(3*c.state.Lease, true); c.state.Active().Phase != 0 || c.state.Serving.Version != 3 {
+		t.Errorf("the next rollout is %v", c.state.Active().Phase)
+	}
+}
