@@ -41,7 +41,7 @@ func (r *rig) await(what string, holds func() bool) {
 	}
 }
 
-type replica struct{ Address, State, Waiting string }
+type replica struct{ Address, State, Waiting, Zone string }
 
 type machine struct{ Name, State string }
 
