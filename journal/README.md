@@ -86,7 +86,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [replica-moves](replica-moves.md) | A death during a `replace` |
 | [clean-stops](clean-stops.md) | Tokens that let a clean restart count while a zone is down |
 | [generations](generations.md) | A shard goes back only by a command |
-| [healing](healing.md) | Spares, when a member counts as dead, and why a replaced server erases itself |
+| [healing](healing.md) | Spares, when a member counts as dead, and why a replaced server sets its state aside |
 | [replica-speed](replica-speed.md) | What a commit costs |
 | [follower-receipts](follower-receipts.md) | A write in one and a half round trips, against a witness |
 | [write-latency](write-latency.md) | Where a write's time goes on real machines, and a collapse with many clients |
@@ -124,7 +124,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [recovery-simulation](recovery-simulation.md) | Recoveries, restores and moves under real clients, and what that found |
 | [fault-check](fault-check.md) | Model-labelled outside checks of the promises, and the audit that is kept |
 | [fast-checks](fast-checks.md) | The checks side by side, the managers' tests in simulated time, and tests that failed now and then |
-| [check-errors](check-errors.md), [check-records](check-records.md), [check-store](check-store.md), [check-callers-and-settings](check-callers-and-settings.md) | Model-labelled attempts to break each rule of v0.7.0 |
+| [check-errors](check-errors.md), [check-records](check-records.md), [check-store](check-store.md), [check-groups](check-groups.md), [check-callers-and-settings](check-callers-and-settings.md) | Model-labelled attempts to break each rule of v0.7.0 |
 | [changed-tests](changed-tests.md) | A model's review of the tests that changed after v0.5.0 |
 | [fault-tracing](fault-tracing.md) | Tying each failed request to a machine, and the fault goals at peak load |
 | [names](names.md) | Private names that were replaced; older entries use the old ones |

@@ -23,3 +23,7 @@ excused every failure for as long as a fault lasted, which for a zone is the ver
 | losing 2% of its packets | 0 | |
 
 The third misses the goal of one second. A cut-off zone's gateways go on taking requests that need the store until their leases end.
+
+On the rig, with the same program on 6 machines that shared two cores of a loaded host, 83% of the members' packets and 82% of their bytes crossed zones.
+In `zone-cut`, 0.21 s of traffic failed, the rollout finished, and the p99 from 30 s on was 1.07 times the steady figure. The zone's return was felt: the
+p99 of the next 5 s was 9 times the steady figure. These are single runs, and the rig has not yet been run with zones at peak or with 24 machines.
