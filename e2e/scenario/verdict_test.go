@@ -177,11 +177,17 @@ func TestEachKindOfBadBuildIsUndone(t *testing.T) {
 				must.Have(fmt.Sscan(rate, &rel.rate))(t)
 				s := newShop(t, rel)
 				rollouts, err := s.roll()
-				if err == nil || len(rollouts) != 2 || rollouts[0].Verdict != admin.Bad || !strings.Contains(rollouts[0].Evidence, kind.evidence) {
+				// The fault is a setting. If the binary changed too, the first rollback keeps that setting, and is undone in turn.
+				bad := 1
+				if rel.binary != "" && rel.fault != "" {
+					bad = 2
+				}
+				if err == nil || len(rollouts) != bad+1 || !strings.Contains(rollouts[0].Evidence, kind.evidence) ||
+					rollouts[0].Verdict != admin.Bad || rollouts[bad-1].Verdict != admin.Bad || rollouts[bad].Restores != rollouts[0].Version-1 {
 					t.Fatalf("%v: %+v", err, rollouts)
 				}
 				t.Logf("undone in %.1f s, judged in %.1f s: %s",
-					rollouts[1].Cut.Sub(rollouts[0].Cut).Seconds(), rollouts[1].Requested.Sub(rollouts[0].Cut).Seconds(), rollouts[0].Evidence)
+					rollouts[bad].Cut.Sub(rollouts[0].Cut).Seconds(), rollouts[1].Requested.Sub(rollouts[0].Cut).Seconds(), rollouts[0].Evidence)
 			})
 		}
 	}
