@@ -104,7 +104,8 @@ func (p *policy) observe(s Sample, elapsed, spent time.Duration) {
 		p.quietFor = 0
 	}
 	p.overloadedFor = max(p.overloadedFor-elapsed, 0)
-	if recent, _ := p.queued(); p.spare() < overloadedSpare && (p.held > 0.5 || recent > longQueue.Seconds()) {
+	// With no requests the recent queueing is the usual one, which takes minutes to fade.
+	if recent, _ := p.queued(); p.quietFor < quietTime && p.spare() < overloadedSpare && (p.held > 0.5 || recent > longQueue.Seconds()) {
 		p.overloadedFor = overloadHold
 	}
 }
