@@ -110,7 +110,8 @@ func sendCopies(from *net.IPConn, datagram []byte, to net.Addr) {
 // keep their larger datagrams, which the kernel then cuts into fragments.
 func (r *rig) limitMTU() {
 	for _, m := range r.Members() {
-		must.Pass(r.t, run("ip", "route", "add", "local", m.IP.String(), "dev", "lo", "table", "local", "mtu", "1500"))
+		// Without src, a client would come from the address of whichever gateway it calls, and its retries would be a stranger's.
+		must.Pass(r.t, run("ip", "route", "add", "local", m.IP.String(), "dev", "lo", "table", "local", "src", "127.0.0.1", "mtu", "1500"))
 	}
 }
 
