@@ -124,7 +124,7 @@ measured then, often on a busy host. The current ones are in [docs/](../README.m
 | [recovery-simulation](recovery-simulation.md) | Recoveries, restores and moves under real clients, and what that found |
 | [fault-check](fault-check.md) | Model-labelled outside checks of the promises, and the audit that is kept |
 | [fast-checks](fast-checks.md) | The checks side by side, the managers' tests in simulated time, and tests that failed now and then |
-| [check-errors](check-errors.md), [check-records](check-records.md), [check-store](check-store.md), [check-groups](check-groups.md), [check-promises](check-promises.md), [check-callers-and-settings](check-callers-and-settings.md) | Model-labelled attempts to break each rule of v0.7.0 |
+| [check-errors](check-errors.md), [check-records](check-records.md), [check-store](check-store.md), [check-groups](check-groups.md), [check-promises](check-promises.md), [check-faults](check-faults.md), [check-callers-and-settings](check-callers-and-settings.md) | Model-labelled attempts to break each rule of v0.7.0 |
 | [changed-tests](changed-tests.md) | A model's review of the tests that changed after v0.5.0 |
 | [fault-tracing](fault-tracing.md) | Tying each failed request to a machine, and the fault goals at peak load |
 | [names](names.md) | Private names that were replaced; older entries use the old ones |
