@@ -1,7 +1,7 @@
 # Fast checks
 
 `.ci/run` took 1,397 s on 32 cores, since it ran 26 checks in series and most of them wait. The goal was 8 minutes, with nothing dropped or loosened.
-Every run below shared its host with other work, so its wall times are too long. CPU times are the better guide.
+The runs in the next section shared its host with other work, so its wall times are too long. CPU times are the better guide.
 
 ## Where the time went
 
@@ -41,8 +41,16 @@ The first and third had empty build caches. Each ran a later commit, with more t
 
 The race detector's run was the surprise. It is bound by CPU, and over a third of that is the planner's simulations, which take 135 s of CPU without the detector and over 1,100 s with it.
 
-**The goal of 8 minutes has not been seen, nor ten passes in a row.** From the CPU times, a quiet host should take about 7 minutes. That is an estimate.
-The run on 2 cores was not tried, and the same sums put it near 90 minutes. `.ci/faults` has the same runner, and was not run whole. Of its long audit, the two fleets of 51 machines passed on 7 cores.
+## On a quiet host
+
+A fresh clone of 1a15672 passed every check in **421 s** on 32 cores, with an empty test cache and the dependencies already compiled. Ten passes in a row have not
+been seen. The run on 2 cores was not tried, and the CPU times put it near 90 minutes.
+
+`.ci/faults` then ran whole at 792fdf8, in 1,618 s. The scenarios, the 200 rollouts and all 15 workloads passed. Two parts failed, and neither has been run again:
+
+- `overload`, at `impatient:3`, with a goodput of 11%. That is [the retry storm](bugs/overload-feeds-itself.md). Its other three triggers passed.
+- One test of the audit, `TestConnectionsAreCutWhileDatagramsPass`. It found no broken promise, but its 5 s cut of the TCP into a shard's leader met no packet, and the test
+  fails a fault that shows nothing. All of that traffic may have gone as datagrams. The cause has not been confirmed.
 
 ## What changed
 

@@ -27,3 +27,6 @@ The third misses the goal of one second. A cut-off zone's gateways go on taking 
 On the rig, with the same program on 6 machines that shared two cores of a loaded host, 83% of the members' packets and 82% of their bytes crossed zones.
 In `zone-cut`, 0.21 s of traffic failed, the rollout finished, and the p99 from 30 s on was 1.07 times the steady figure. The zone's return was felt: the
 p99 of the next 5 s was 9 times the steady figure. These are single runs, and the rig has not yet been run with zones at peak or with 24 machines.
+
+A second run of `faults-zones.json`, on three cores of its own, failed 0.07, 0.10, 0.89 and 0 s of traffic. While a zone lost 2% of its packets, the p99 from
+30 s on was 5.75 times the steady figure, and 3.49 in the first run, against a goal of 1.5.
