@@ -46,7 +46,11 @@ The race detector's run was the surprise. It is bound by CPU, and over a third o
 A fresh clone of 1a15672 passed every check in **421 s** on 32 cores, with an empty test cache and the dependencies already compiled. Ten passes in a row have not
 been seen. The run on 2 cores was not tried, and the CPU times put it near 90 minutes.
 
-`.ci/faults` then ran whole at 792fdf8, in 1,618 s. The scenarios, the 200 rollouts and all 15 workloads passed. Two parts failed, and neither has been run again:
+A second run, of 18d5127, also took 421 s, and failed one test: the mutant whose leader does not wait for its disk was not caught. It shows only if a relay
+wins a race with the second follower's disk, and one run of its test gave it ten proposals in which to do so. Each such mutant now gets up to 100 runs, and
+must still be caught. A test that forces that order would be better.
+
+`.ci/faults` had run whole at 792fdf8, in 1,618 s. The scenarios, the 200 rollouts and all 15 workloads passed. Two parts failed, and neither has been run again:
 
 - `overload`, at `impatient:3`, with a goodput of 11%. That is [the retry storm](bugs/overload-feeds-itself.md). Its other three triggers passed.
 - One test of the audit, `TestConnectionsAreCutWhileDatagramsPass`. It found no broken promise, but its 5 s cut of the TCP into a shard's leader met no packet, and the test

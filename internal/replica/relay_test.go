@@ -96,7 +96,8 @@ func TestMutantsWithEarlyReceiptsAreCaught(t *testing.T) {
 	} {
 		t.Run(r.build, func(t *testing.T) {
 			t.Parallel()
-			output := mutant.Test(t, r.file, r.right, r.wrong, "-run", "^TestAReceiptComesOnly")
+			// An early receipt shows only if it wins a race with the disks, so the test has many runs in which to see one.
+			output := mutant.Test(t, r.file, r.right, r.wrong, "-run", "^TestAReceiptComesOnly", "-count", "100", "-failfast")
 			if !regexp.MustCompile(`was on [01] disks`).Match(output) {
 				t.Errorf("not caught:\n%s", output)
 			}
