@@ -47,8 +47,9 @@ A fresh clone of 1a15672 passed every check in **421 s** on 32 cores, with an em
 been seen. The run on 2 cores was not tried, and the CPU times put it near 90 minutes.
 
 A second run, of 18d5127, also took 421 s, and failed one test: the mutant whose leader does not wait for its disk was not caught. It shows only if a relay
-wins a race with the second follower's disk, and one run of its test gave it ten proposals in which to do so. Each such mutant now gets up to 100 runs, and
-must still be caught. A test that forces that order would be better.
+wins a race with the second follower's disk, and one run of its test gave it ten proposals in which to do so. More runs alone were not enough: catching it took
+from 5 to 68 s of them. The test now also forces that order, with one fast disk and overlapping writes, and six of six such mutants were caught within 6 s.
+Each mutant may still have up to 100 runs.
 
 `.ci/faults` had run whole at 792fdf8, in 1,618 s. The scenarios, the 200 rollouts and all 15 workloads passed. Two parts failed, and neither has been run again:
 

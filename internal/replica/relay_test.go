@@ -66,6 +66,22 @@ func TestAReceiptComesOnlyOnceAMajorityOfDisksHaveTheWrite(t *testing.T) {
 			return receipts() >= wanted || leaderIsSlow && tries >= 10
 		})
 	}
+
+	// With only one fast disk, a write that arrives during the leader's sync of another is not yet committed when that ends.
+	leader := c.leader()
+	fast := c.members[0]
+	if fast == leader {
+		fast = c.members[1]
+	}
+	slow.isSlow.Store(new(func(address string) bool { return address != fast.address }))
+	var overlapping sync.WaitGroup
+	for range 20 {
+		written++
+		proposal := Proposal{Command: command(written), Relay: command(written)}
+		overlapping.Go(func() { _, _ = leader.Propose(c.ctx, proposal) })
+		time.Sleep(5 * time.Millisecond) // This spreads them over the slow syncs.
+	}
+	overlapping.Wait()
 	c.crash(c.members...)
 
 	for _, at := range cuts {
