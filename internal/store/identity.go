@@ -52,7 +52,7 @@ func checkUnnamedLoad(ctx context.Context, has kv.Settings, load kv.Load) error 
 		}
 	}
 	holdsGrant := func(own kv.Span) bool { return own.From <= load.Grant.From && load.Grant.To <= own.To }
-	foreign := func(e kv.Entry) bool { return has.Map.Owner(kv.Slot(e.Name)) != has.Index }
+	foreign := func(e kv.Entry) bool { return has.Map.Owner(page.Key(e).Slot()) != has.Index }
 	if slices.ContainsFunc(page.Entries, foreign) || load.Grant != (kv.Span{}) && !slices.ContainsFunc(has.Map.Spans(has.Index), holdsGrant) {
 		return outcome.Refused("this server holds %v, and the records are moving to another", has.ID())
 	}

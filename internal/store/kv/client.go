@@ -121,7 +121,7 @@ func (c *Client) Get(ctx context.Context, key Key) (Record, error) {
 		return Record{}, err
 	}
 	a := c.newAttempts(ctx)
-	answer, err := c.atOwner(&a, Slot(key.Name), func(l *link, epoch uint64) (Answer, error) {
+	answer, err := c.atOwner(&a, key.Slot(), func(l *link, epoch uint64) (Answer, error) {
 		request := Request{Epoch: epoch, Write: Write{Key: key}}
 		return l.ask(&a, OpGet, request.Append)
 	})
@@ -141,7 +141,7 @@ func (c *Client) Swap(ctx context.Context, w Write) (Record, bool, error) {
 			return Record{}, false, err
 		}
 		a := c.newAttempts(ctx)
-		answer, err := c.atOwner(&a, Slot(w.Key.Name), func(l *link, epoch uint64) (Answer, error) {
+		answer, err := c.atOwner(&a, w.Key.Slot(), func(l *link, epoch uint64) (Answer, error) {
 			if l.shard >= checked {
 				return Answer{}, errUnchecked
 			}

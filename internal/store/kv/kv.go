@@ -102,6 +102,8 @@ func (k Key) Validate() error {
 		return fmt.Errorf("%w: a table's name must have 1 to %d bytes, not %d", ErrInvalid, MaxSpace, len(k.Space))
 	case len(k.Name) > MaxName:
 		return fmt.Errorf("%w: a key of %d bytes is over the limit of %d", ErrInvalid, len(k.Name), MaxName)
+	case k.Pinned() && k.Name != "" && len(k.Name) < pinSize:
+		return fmt.Errorf("%w: a key of %s must begin with its slot", ErrInvalid, k.Space)
 	}
 	return nil
 }

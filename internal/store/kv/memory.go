@@ -100,7 +100,7 @@ func (m *Memory) scan(ctx context.Context, from Listing, visit func(name string,
 	var places []Listing
 	m.mu.Lock()
 	for key := range m.records {
-		if place := (Listing{From: key, Slot: Slot(key.Name)}); key.Space == from.From.Space && order(place, from) >= 0 {
+		if place := (Listing{From: key, Slot: key.Slot()}); key.Space == from.From.Space && order(place, from) >= 0 {
 			places = append(places, place)
 		}
 	}

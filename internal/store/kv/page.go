@@ -20,7 +20,7 @@ type Listing struct {
 
 // ListAfter returns the listing of the records that follow key.
 func ListAfter(key Key) Listing {
-	return Listing{From: Key{Space: key.Space, Name: key.Name + "\x00"}, Slot: Slot(key.Name)}
+	return Listing{From: Key{Space: key.Space, Name: key.Name + "\x00"}, Slot: key.Slot()}
 }
 
 // A Page is some records of one space.
@@ -132,7 +132,7 @@ func (p *Page) keepToOwner(first int, owner *[Slots]uint8) {
 	for end := first; end < min(p.Next.Slot+1, Slots); end++ {
 		if owner[end] != owner[first] {
 			p.Next = Listing{From: Key{Space: p.Next.From.Space}, Slot: end}
-			p.Entries = slices.DeleteFunc(p.Entries, func(e Entry) bool { return Slot(e.Name) >= end })
+			p.Entries = slices.DeleteFunc(p.Entries, func(e Entry) bool { return p.Key(e).Slot() >= end })
 			return
 		}
 	}

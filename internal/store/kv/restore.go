@@ -178,7 +178,7 @@ func (r *restore) load(ctx context.Context, backup io.ReadSeeker) error {
 	err := readBackup(backup, func(p *Page) error {
 		parts := map[int][]Entry{}
 		for _, e := range p.Entries {
-			shard := r.shards.Owner(Slot(e.Name))
+			shard := r.shards.Owner(p.Key(e).Slot())
 			parts[shard] = append(parts[shard], e)
 		}
 		for shard, entries := range parts {

@@ -194,7 +194,7 @@ func (all snapshots) pages(visit func(*Page) error) error {
 	for shard, s := range all {
 		go func() {
 			ended <- s.pages(func(p *Page) error {
-				p.Entries = slices.DeleteFunc(p.Entries, func(e Entry) bool { return sources[Slot(e.Name)] != shard })
+				p.Entries = slices.DeleteFunc(p.Entries, func(e Entry) bool { return sources[p.Key(e).Slot()] != shard })
 				return visit(p)
 			}, shard)
 		}()

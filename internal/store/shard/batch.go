@@ -82,7 +82,7 @@ func (b *Batch) swap(r *kv.Request, s *session) kv.Answer {
 	case r.Holder != 0 && b.session(r.Holder).settled > 0:
 		// See kv.Dismissal. This comes first, or the writer would be sent to a shard that was added since.
 		return kv.Answer{Status: kv.Dismissed}
-	case !b.serves(kv.Slot(r.Key.Name)):
+	case !b.serves(r.Key.Slot()):
 		return b.elsewhere(r.Epoch)
 	case r.Fenced(b.settings.floor):
 		return kv.Answer{Status: kv.Fenced}

@@ -62,7 +62,7 @@ func position(space string, slot int, name string) string {
 	return recordTag + string([]byte{byte(len(space))}) + space + string([]byte{byte(slot >> 16), byte(slot >> 8), byte(slot)}) + name
 }
 
-func recordKey(k kv.Key) string { return position(k.Space, kv.Slot(k.Name), k.Name) }
+func recordKey(k kv.Key) string { return position(k.Space, k.Slot(), k.Name) }
 
 // splitKey reverses recordKey.
 func splitKey(key string) (kv.Key, error) {

@@ -115,7 +115,7 @@ func (b *Batch) load(load kv.Load, today time.Time) (kv.Status, error) {
 	}
 	b.fetch(slices.Clone(keys))
 	for i, e := range page.Entries {
-		if s.awaits(kv.Slot(e.Name)) {
+		if s.awaits(page.Key(e).Slot()) {
 			b.head.used = b.head.used || !load.Restore
 			b.head.revision = max(b.head.revision, e.Revision)
 			if load.Restore && e.Expiry.DeleteAfter > 0 {

@@ -137,7 +137,7 @@ func (v *View) record(s stored) kv.Record {
 
 // Get answers a read.
 func (v *View) Get(r *kv.Request) kv.Answer {
-	if !v.serves(kv.Slot(r.Key.Name)) {
+	if !v.serves(r.Key.Slot()) {
 		return v.elsewhere(r.Epoch)
 	}
 	return kv.Answer{Record: v.record(v.stored(recordKey(r.Key)))}
@@ -188,7 +188,7 @@ func (v *View) Page(l kv.Listing, end int) kv.Page {
 		}
 		size += len(row.Key) + len(row.Value)
 		if size >= pageBytes || len(rows) == pageRows && row.Key == rows[pageRows-1].Key {
-			page.Next = kv.Listing{From: kv.Key{Space: space, Name: key.Name + "\x00"}, Slot: kv.Slot(key.Name)}
+			page.Next = kv.Listing{From: kv.Key{Space: space, Name: key.Name + "\x00"}, Slot: key.Slot()}
 			break
 		}
 	}
