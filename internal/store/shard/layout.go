@@ -135,7 +135,7 @@ func (h *head) parse(b []byte) error {
 type stored struct {
 	revision uint64
 	value    []byte
-	// The rest is set only if the row expires.
+	// The fields up to the parts are set only if the row expires.
 	expiry  kv.Expiry
 	written millis
 	alarm   alarm
@@ -144,6 +144,51 @@ type stored struct {
 	tailSize int
 	// generation is the one in which the record was written.
 	generation uint64
+	parts
+}
+
+// The numbers of the parts that may follow a row's generation, in this order. Each is followed by
+// its bytes, with their length. None may be written below generationFormat.
+const (
+	datePart   = 1
+	intentPart = 2
+)
+
+// parts are those of a row. They name nothing outside it, so they can be copied to any shard as they are.
+type parts struct {
+	// date is what a table's expiry counts from, in seconds on the wall clock, or 0.
+	date uint64
+	// intent is what a transaction means to write, or nil. A row may have one and no revision.
+	intent []byte
+}
+
+func (p *parts) noParts() bool { return p.date == 0 && len(p.intent) == 0 }
+
+func (p *parts) appendParts(buf []byte) []byte {
+	if p.date != 0 {
+		buf = field.AppendBytes(append(buf, datePart), field.AppendUints(nil, p.date))
+	}
+	if len(p.intent) > 0 {
+		buf = field.AppendBytes(append(buf, intentPart), p.intent)
+	}
+	return buf
+}
+
+func (p *parts) readParts(in *field.Reader) error {
+	for in.More() {
+		switch number, content := in.Uint(), in.Bytes(); number {
+		case datePart:
+			date := field.Read(content)
+			if p.date = date.Uint(); date.End() != nil {
+				return field.ErrMalformed
+			}
+		case intentPart:
+			p.intent = content
+		default:
+			return fmt.Errorf("it has a part %d, which this program does not know", number)
+		}
+	}
+	return in.End()
 }
 
 func (s *stored) expires() bool { return s.expiry != kv.Expiry{} }
@@ -159,14 +204,17 @@ func (s *stored) tailDue() millis {
 func (s *stored) deleteDue() millis { return s.written + ceil(s.expiry.DeleteAfter) }
 
 func (s *stored) encode() []byte {
-	buf := field.AppendUints(make([]byte, 0, len(s.value)+56), s.revision)
+	buf := field.AppendUints(make([]byte, 0, len(s.value)+len(s.intent)+56), s.revision)
 	buf = field.AppendBytes(buf, s.value)
-	if e := s.expiry; s.expires() {
-		buf = field.AppendUints(buf, ceil(e.TrimAfter), uint64(e.TrimTo), ceil(e.DeleteAfter),
-			s.written, s.alarm.due, s.alarm.id, s.tail, uint64(s.tailSize))
+	more := s.generation != 0 || !s.noParts()
+	if e := s.expiry; s.expires() || more {
+		buf = field.AppendUints(buf, ceil(e.TrimAfter), uint64(e.TrimTo), ceil(e.DeleteAfter))
 	}
-	if s.generation != 0 {
-		buf = field.AppendUints(buf, s.generation)
+	if s.expires() {
+		buf = field.AppendUints(buf, s.written, s.alarm.due, s.alarm.id, s.tail, uint64(s.tailSize))
+	}
+	if more {
+		buf = s.appendParts(field.AppendUints(buf, s.generation))
 	}
 	return buf
 }
@@ -179,10 +227,12 @@ func (s *stored) parse(b []byte) error {
 	s.revision, s.value = in.Uint(), in.Bytes()
 	if in.More() {
 		s.expiry = kv.Expiry{TrimAfter: duration(in.Uint()), TrimTo: in.Int(kv.MaxValue), DeleteAfter: duration(in.Uint())}
+	}
+	if s.expires() {
 		s.written, s.alarm, s.tail, s.tailSize = in.Uint(), alarm{in.Uint(), in.Uint()}, in.Uint(), in.Int(kv.MaxValue)
 	}
 	if in.More() {
 		s.generation = in.Uint()
 	}
-	return in.End()
+	return s.readParts(&in)
 }
