@@ -67,6 +67,12 @@ type Txn interface {
 	Abort()
 }
 
+// A DropLimiter is a transaction of an engine whose work for a drop grows with the rows in it.
+type DropLimiter interface {
+	// LimitDrop returns the end of as much of a range as one transaction should drop.
+	LimitDrop(from, to string) (string, error)
+}
+
 // A RelayTxn is a transaction of an engine in which another server may learn of a
 // commit before the one that makes it.
 type RelayTxn interface {
@@ -113,8 +119,7 @@ const MaxChanges = 4<<20 - 64<<10
 type Changes struct {
 	// Rows are sorted. A nil Value deletes its key.
 	Rows []Row
-	// The rows with DropFrom <= key < DropTo are deleted. No key in that range may
-	// be read or written again.
+	// The rows with DropFrom <= key < DropTo are deleted first.
 	DropFrom, DropTo string
 	// Format is that of the rows. A server that does not know it must not take the changes.
 	Format uint64

@@ -22,11 +22,15 @@ type chain struct {
 // A proposal is a transaction that is being committed.
 type proposal struct {
 	rows            []engine.Row
+	drops           []keyRange // they come before its rows
 	applied, failed atomic.Bool
 }
 
 func (c *chain) extend(next *command) *proposal {
 	p := &proposal{rows: next.Rows}
+	if next.DropFrom < next.DropTo {
+		p.drops = []keyRange{{next.DropFrom, next.DropTo}}
+	}
 	c.stamp, c.pending = next.stamp, append(c.pending, p)
 	return p
 }

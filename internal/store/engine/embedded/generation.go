@@ -27,7 +27,7 @@ type generation struct {
 	versions []version    // oldest first; element 0 stands for none
 	newest   []int32      // the last version in each bucket
 	lanes    [256][]int32 // the versions by the first byte of their keys
-	drops    []keyRange
+	drops    []drop       // replaced and never changed, since readers keep it
 }
 
 // A version is one write of a row.
@@ -36,8 +36,6 @@ type version struct {
 	older           int32 // the one before it in its bucket
 	hash            uint32
 }
-
-type keyRange struct{ from, to string }
 
 func newGeneration() *generation {
 	g := &generation{versions: make([]version, 1)}
@@ -64,7 +62,8 @@ func (g *generation) link(v version) {
 }
 
 // add takes the rows of a command, and keeps them.
-func (g *generation) add(rows []byte, drop keyRange) error {
+func (g *generation) add(rows []byte, dropped keyRange) error {
+	g.addDrop(dropped)
 	g.commands, g.bytes = append(g.commands, rows), g.bytes+len(rows)
 	in := field.Read(rows)
 	for in.More() {
@@ -78,13 +77,6 @@ func (g *generation) add(rows []byte, drop keyRange) error {
 		}
 		g.lanes[key[0]] = append(g.lanes[key[0]], int32(len(g.versions)))
 		g.link(version{command: int32(len(g.commands) - 1), offset: int32(offset), hash: uint32(maphash.Bytes(seed, key))})
-	}
-	switch last := len(g.drops) - 1; {
-	case drop.from >= drop.to:
-	case last >= 0 && g.drops[last].to == drop.from:
-		g.drops[last].to = drop.to
-	default:
-		g.drops = append(g.drops, drop)
 	}
 	return in.End()
 }
@@ -134,7 +126,7 @@ func (g *generation) write(batch *pebble.Batch, pause func()) error {
 			}
 			var err error
 			switch key, value := g.row(number); {
-			case g.find(key, int32(len(g.versions))) != number || g.dropped(key):
+			case g.find(key, int32(len(g.versions))) != number || hides(g.drops, key, number):
 			case value == nil:
 				err = batch.Delete(key, nil)
 			default:
@@ -146,8 +138,4 @@ func (g *generation) write(batch *pebble.Batch, pause func()) error {
 		}
 	}
 	return nil
-}
-
-func (g *generation) dropped(key []byte) bool {
-	return slices.ContainsFunc(g.drops, func(drop keyRange) bool { return drop.from <= string(key) && string(key) < drop.to })
 }

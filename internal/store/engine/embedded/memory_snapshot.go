@@ -21,6 +21,7 @@ type memorySnapshot struct {
 type layer struct {
 	*generation
 	limit int32
+	drops []drop
 }
 
 // open returns the applied state, as a memorySnapshot to lay over the database's rows.
@@ -29,9 +30,9 @@ type layer struct {
 func (m *machine) open(state pebble.Reader) (memorySnapshot, *pebble.Iterator, error) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	now := memorySnapshot{m, m.stamp, []layer{{m.young, m.whole}}, m.summary}
+	now := memorySnapshot{m, m.stamp, []layer{{m.young, m.whole, m.young.drops}}, m.summary}
 	if m.sealed != nil {
-		now.layers = append(now.layers, layer{m.sealed, int32(len(m.sealed.versions))})
+		now.layers = append(now.layers, layer{m.sealed, int32(len(m.sealed.versions)), m.sealed.drops})
 	}
 	// Most keys of a ledger are new, so the last level's filters pay too.
 	rows, err := state.NewIter(&pebble.IterOptions{UpperBound: []byte{replica.Reserved}, UseL6Filters: true})
@@ -42,7 +43,11 @@ func (at memorySnapshot) get(key []byte) (value []byte, found bool) {
 	at.machine.mu.RLock()
 	defer at.machine.mu.RUnlock()
 	for _, l := range at.layers {
-		if number := l.find(key, l.limit); number != 0 {
+		number := l.find(key, l.limit)
+		if hides(l.drops, key, number) {
+			return nil, true
+		}
+		if number != 0 {
 			_, value = l.row(number)
 			return value, true
 		}
@@ -62,10 +67,14 @@ func (at memorySnapshot) scan(into *lowestRows) {
 				at.machine.scanned.Store(l.generation)
 			}
 			for _, number := range slices.Backward(lane) {
-				if key, value := g.row(number); number < l.limit && string(key) < into.to && string(key) >= into.from {
+				key, value := g.row(number)
+				if number < l.limit && string(key) < into.to && string(key) >= into.from && !hides(l.drops, key, number) {
 					into.add(engine.Row{Key: string(key), Value: value})
 				}
 			}
+		}
+		for _, d := range l.drops {
+			into.dropped = append(into.dropped, d.keyRange)
 		}
 	}
 }

@@ -22,7 +22,7 @@ type bench struct {
 	machine *machine
 	model   map[string][]byte
 	stamps  int
-	dropped int    // the keys "t0" up to this one may not be used again
+	dropped int    // the keys "t0" up to this one have been dropped
 	store   func() // stores what was sealed; nil if nothing is
 	opened  []openReader
 }
@@ -34,7 +34,7 @@ type openReader struct {
 
 func (b *bench) key() string {
 	if rapid.Bool().Draw(b.T, "tail") {
-		return fmt.Sprintf("t%03d", b.dropped+rapid.IntRange(0, 5).Draw(b.T, "due"))
+		return fmt.Sprintf("t%03d", b.dropped+rapid.IntRange(-2, 5).Draw(b.T, "due"))
 	}
 	return rapid.StringMatching("[abu][a-d]{0,2}").Draw(b.T, "key")
 }
@@ -45,6 +45,9 @@ func (b *bench) apply(*rapid.T) {
 	next.DropFrom = fmt.Sprintf("t%03d", b.dropped)
 	b.dropped += rapid.IntRange(0, 2).Draw(b.T, "drop")
 	next.DropTo = fmt.Sprintf("t%03d", b.dropped)
+	if rapid.Bool().Draw(b.T, "anywhere") {
+		next.DropFrom, next.DropTo = b.key(), b.key()
+	}
 	maps.DeleteFunc(b.model, func(key string, _ []byte) bool { return next.DropFrom <= key && key < next.DropTo })
 	for range rapid.IntRange(0, 60).Draw(b.T, "rows") {
 		row := engine.Row{Key: b.key()}
@@ -127,6 +130,12 @@ func between(model map[string][]byte, from, to string, limit int) (rows []engine
 
 func (b *bench) read(*rapid.T) {
 	b.opened = append(b.opened, openReader{b.openOn(b.machine), maps.Clone(b.model)})
+	if last := b.opened[len(b.opened)-1]; rapid.Bool().Draw(b.T, "proposed") {
+		next := command{Changes: engine.Changes{DropFrom: b.key(), DropTo: b.key(), Rows: []engine.Row{{Key: b.key(), Value: []byte("p")}}}}
+		last.pending = []*proposal{new(chain).extend(&next)}
+		maps.DeleteFunc(last.want, func(key string, _ []byte) bool { return next.DropFrom <= key && key < next.DropTo })
+		last.want[next.Rows[0].Key] = next.Rows[0].Value
+	}
 	for _, r := range b.opened {
 		key, limit := b.key(), rapid.IntRange(1, 30).Draw(b.T, "limit")
 		values, err := r.Get([]string{key})
@@ -164,7 +173,7 @@ func TestAScanOfManyVersionsSealsThemEarly(t *testing.T) {
 	}
 	_, err := m.Apply(nil, 1, next.encode())
 	must.Pass(t, err)
-	now := memorySnapshot{machine: m, layers: []layer{{m.young, m.whole}}}
+	now := memorySnapshot{machine: m, layers: []layer{{m.young, m.whole, nil}}}
 	if now.scan(&lowestRows{from: "x", to: "y", limit: 1}); m.Full() {
 		t.Error("a scan of other rows sealed them")
 	}

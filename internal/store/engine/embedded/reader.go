@@ -88,6 +88,9 @@ func (r *reader) changed(key string) (value []byte, found bool) {
 		if at, found := p.find(key); found {
 			return p.rows[at].Value, true
 		}
+		if within(p.drops, key) {
+			return nil, true
+		}
 	}
 	r.sought = append(r.sought[:0], key...)
 	return r.held.get(r.sought)
@@ -105,7 +108,8 @@ func (r *reader) Range(from, to string, limit, size int) (rows []engine.Row, err
 		changed := changes.rows
 		// The bound keeps the iterator from wading through deleted rows beyond it.
 		r.rows.SetBounds(nil, []byte(changes.to))
-		for stored := r.rows.SeekGE([]byte(from)); (stored || len(changed) > 0) && len(rows) < limit && size > 0; {
+		stored := r.pastDrops(r.rows.SeekGE([]byte(from)), changes.dropped)
+		for (stored || len(changed) > 0) && len(rows) < limit && size > 0 {
 			var row engine.Row
 			if len(changed) > 0 && (!stored || changed[0].Key <= string(r.rows.Key())) {
 				row, changed = changed[0], changed[1:]
@@ -113,7 +117,7 @@ func (r *reader) Range(from, to string, limit, size int) (rows []engine.Row, err
 				row = engine.Row{Key: string(r.rows.Key()), Value: bytes.Clone(r.rows.Value())}
 			}
 			if stored && row.Key == string(r.rows.Key()) {
-				stored = r.rows.Next()
+				stored = r.pastDrops(r.rows.Next(), changes.dropped)
 			}
 			if row.Value != nil {
 				rows, size = append(rows, row), size-len(row.Value)
@@ -138,6 +142,7 @@ func (r *reader) changes(from, to string, limit int) *lowestRows {
 			}
 			l.add(row)
 		}
+		l.dropped = append(l.dropped, p.drops...)
 	}
 	r.held.scan(l)
 	l.trim()
@@ -150,9 +155,14 @@ type lowestRows struct {
 	from, to string
 	limit    int
 	rows     []engine.Row
+	// dropped has the ranges in which no more rows count, since something newer has deleted them.
+	dropped []keyRange
 }
 
 func (l *lowestRows) add(row engine.Row) {
+	if within(l.dropped, row.Key) {
+		return
+	}
 	if l.rows = append(l.rows, row); len(l.rows) > 2*l.limit+64 {
 		l.trim()
 	}

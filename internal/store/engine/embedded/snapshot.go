@@ -35,7 +35,7 @@ func (s *snapshot) Pin(context.Context) (err error) {
 func (s *snapshot) Range(from, to string, limit, size int) ([]engine.Row, error) {
 	if s.held.layers != nil {
 		sorted := s.changes("", string([]byte{replica.Reserved}), math.MaxInt32)
-		s.pending, s.held.layers = []*proposal{{rows: sorted.rows}}, nil
+		s.pending, s.held.layers = []*proposal{{rows: sorted.rows, drops: sorted.dropped}}, nil
 	}
 	return s.reader.Range(from, to, limit, size)
 }

@@ -59,7 +59,10 @@ func (m *machine) stored() {
 	sealed, short, filter, next := m.sealed, *m.summary.short, m.summary.filter, m.nextFilter
 	m.mu.RUnlock()
 	for key := range short {
-		if number := sealed.find([]byte{byte(key)}, int32(len(sealed.versions))); number != 0 {
+		number := sealed.find([]byte{byte(key)}, int32(len(sealed.versions)))
+		if hides(sealed.drops, []byte{byte(key)}, number) {
+			short[key] = nil
+		} else if number != 0 {
 			_, value := sealed.row(number)
 			short[key] = bytes.Clone(value)
 		}

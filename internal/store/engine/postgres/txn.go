@@ -44,6 +44,8 @@ const (
 			SELECT key, value, sum(octet_length(value)) OVER (ORDER BY key ROWS UNBOUNDED PRECEDING) - octet_length(value) AS before
 			FROM placewell_rows WHERE key >= $1 AND key < $2 ORDER BY key LIMIT $3
 		) page WHERE before < $4 ORDER BY key`
+	// endOfDrop keeps a drop to about a millisecond of work.
+	endOfDrop  = `SELECT key, ''::bytea FROM placewell_rows WHERE key >= $1 AND key < $2 ORDER BY key OFFSET 1024 LIMIT 1`
 	dropRows   = `DELETE FROM placewell_rows WHERE key >= $1 AND key < $2`
 	deleteRows = `DELETE FROM placewell_rows WHERE key = ANY($1)`
 	putRows    = `INSERT INTO placewell_rows SELECT * FROM unnest($1::bytea[], $2::bytea[])
@@ -164,6 +166,13 @@ func (t *txn) Get(keys []string) ([][]byte, error) {
 func (t *txn) Range(from, to string, limit, size int) (rows []engine.Row, err error) {
 	err = t.query(func(row engine.Row) { rows = append(rows, row) }, rangeRows, []byte(from), []byte(to), limit, size)
 	return rows, err
+}
+
+// LimitDrop implements engine.DropLimiter.
+func (t *txn) LimitDrop(from, to string) (end string, err error) {
+	end = to
+	err = t.query(func(row engine.Row) { end = row.Key }, endOfDrop, []byte(from), []byte(to))
+	return end, err
 }
 
 func (t *txn) Clock() engine.Reading { return t.reading }
