@@ -12,6 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/state/statetest"
 )
 
@@ -22,7 +23,7 @@ func expectStored[T any](t *testing.T, declared interface {
 }, record string, want T,
 ) {
 	t.Helper()
-	store := kv.NewMemory()
+	store := memory.New()
 	session := table.NewSession(table.Config{Store: store, Tables: []table.Any{declared}})
 	defer session.Close()
 	_, _, err := store.Swap(t.Context(), kv.Write{Key: kv.Key{Space: "t", Name: "k"}, Always: true, Value: must.Get(hex.DecodeString(record))})

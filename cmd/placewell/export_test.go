@@ -11,11 +11,12 @@ import (
 	"github.com/placewell/placewell/internal/base/terminal"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/state/statetest"
 )
 
 func TestAnExportLosesNothingAndSaysWhatItLacks(t *testing.T) {
-	notes, store := statetest.NewTable[string]("notes"), kv.NewMemory()
+	notes, store := statetest.NewTable[string]("notes"), memory.New()
 	session := agenttable.NewSession(agenttable.Config{Store: store, Tables: []agenttable.Any{notes}})
 	defer session.Close()
 	ctx := context.WithValue(t.Context(), agenttable.SessionKey{}, session)

@@ -23,6 +23,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/transport/rpc"
 	"github.com/placewell/placewell/state"
 )
@@ -106,7 +107,7 @@ func write(ctx context.Context) error { return counts.Put(ctx, "k", 1) }
 
 func TestNothingIsWrittenUntilTheCutIsProven(t *testing.T) {
 	modules := []placewell.Module{module(inner, write)}
-	green, caller := start(t, kv.NewMemory(), modules...), start(t, kv.NewMemory(), modules...)
+	green, caller := start(t, memory.New(), modules...), start(t, memory.New(), modules...)
 	caller.connect(green)
 	green.run(stage(control.Starting), 0)
 	if _, _, err := counts.Get(green.ctx, "k"); err != nil {
@@ -133,7 +134,7 @@ func TestAKeyedCallLeavesForTheKeysOwner(t *testing.T) {
 	who := func(replica int, _ context.Context, _ []byte) (int, error) { return replica, nil }
 	m := placewell.Define("both", open, placewell.Bind(outer, who),
 		placewell.BindKeyed(inner, who, func(key []byte) string { return string(key) }))
-	here, owner := start(t, kv.NewMemory(), m), start(t, kv.NewMemory(), m)
+	here, owner := start(t, memory.New(), m), start(t, memory.New(), m)
 	here.connect(owner)
 	here.run(stage(control.Alone), 0)
 	owner.run(stage(control.Alone), 0)
@@ -150,7 +151,7 @@ func (c *closer) Close() { c.closed.Store(true) }
 
 func TestNoLocalCallRunsInAClosedReplica(t *testing.T) {
 	var runs atomic.Int64
-	p := start(t, kv.NewMemory(),
+	p := start(t, memory.New(),
 		placewell.Define("inner", placewell.New[closer], placewell.Bind(inner, func(c *closer, _ context.Context, _ []byte) (int, error) {
 			if runs.Add(1)%10 == 0 {
 				time.Sleep(time.Millisecond)
@@ -191,8 +192,8 @@ func TestWorkStopsWithTheLease(t *testing.T) {
 		return nil
 	})
 	modules := []placewell.Module{waits, module(inner, func(context.Context) error { return nil })}
-	server = start(t, kv.NewMemory(), modules...)
-	caller := start(t, kv.NewMemory(), modules...)
+	server = start(t, memory.New(), modules...)
+	caller := start(t, memory.New(), modules...)
 	caller.connect(server)
 	server.run(stage(control.Alone), 0, 1)
 
@@ -214,7 +215,7 @@ func TestWorkStopsWithTheLease(t *testing.T) {
 
 func TestBackgroundWorkRunsBetweenTheCuts(t *testing.T) {
 	events := make(chan string, 10)
-	p := start(t, kv.NewMemory(), module(inner, write, placewell.Background(func(_ *empty, ctx context.Context) error {
+	p := start(t, memory.New(), module(inner, write, placewell.Background(func(_ *empty, ctx context.Context) error {
 		events <- "started"
 		<-ctx.Done()
 		events <- "stopped"
@@ -256,7 +257,7 @@ func TestAJobMovesWithItsReplica(t *testing.T) {
 		<-ctx.Done()
 		return ctx.Err()
 	}))
-	store := kv.NewMemory()
+	store := memory.New()
 	blue, green := start(t, store, m), start(t, store, m)
 	blue.run(stage(control.Alone), 0)
 	<-started
@@ -271,7 +272,7 @@ func TestChecks(t *testing.T) {
 		return placewell.Check(func(_ *empty, ctx context.Context) error { return run(ctx) })
 	}
 	refusals := 1
-	p := start(t, kv.NewMemory(),
+	p := start(t, memory.New(),
 		module(outer, write, check(func(context.Context) error {
 			if refusals--; refusals >= 0 {
 				return outcome.Refused("its peer is still starting")
@@ -319,7 +320,7 @@ func TestProfile(t *testing.T) {
 		return nil
 	})
 	for _, remote := range []uint64{0, 3} {
-		here, there := start(t, kv.NewMemory(), fanOut, busy), start(t, kv.NewMemory(), fanOut, busy)
+		here, there := start(t, memory.New(), fanOut, busy), start(t, memory.New(), fanOut, busy)
 		here.SampleFirstRuns()
 		there.SampleFirstRuns()
 		here.connect(there)
@@ -351,7 +352,7 @@ func TestProfile(t *testing.T) {
 
 func BenchmarkRemoteCall(b *testing.B) {
 	m := module(inner, func(context.Context) error { return nil })
-	here, there := start(b, kv.NewMemory(), m), start(b, kv.NewMemory(), m)
+	here, there := start(b, memory.New(), m), start(b, memory.New(), m)
 	here.connect(there)
 	there.run(stage(control.Alone), 0)
 	arg := make([]byte, 128)

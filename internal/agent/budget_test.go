@@ -13,7 +13,7 @@ import (
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/base/lifetime"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -63,7 +63,7 @@ func mustEcho(ctx context.Context, t *testing.T) {
 }
 
 func TestALocalCallAllocatesOnlyItsCopies(t *testing.T) {
-	p := start(t, kv.NewMemory(), orders)
+	p := start(t, memory.New(), orders)
 	p.run(stage(control.Alone), 0)
 	mustEcho(p.ctx, t) // later work has a frame for the method
 	ctx := p.Context(t.Context())
@@ -75,7 +75,7 @@ func TestALocalCallAllocatesOnlyItsCopies(t *testing.T) {
 func TestARemoteCallKeepsToItsBudget(t *testing.T) {
 	watchful := placewell.Define("orders", placewell.New[empty],
 		placewell.Bind(echoOrder, func(_ *empty, ctx context.Context, o order) (order, error) { return o, ctx.Err() }))
-	here, there := start(t, kv.NewMemory(), watchful), start(t, kv.NewMemory(), watchful)
+	here, there := start(t, memory.New(), watchful), start(t, memory.New(), watchful)
 	here.connect(there)
 	there.run(stage(control.Alone), 0)
 	limited, cancel := context.WithTimeout(t.Context(), time.Hour)
@@ -90,7 +90,7 @@ func TestARelayedRequestKeepsToItsBudget(t *testing.T) {
 		mustEcho(r.Context(), t)
 		_, _ = io.WriteString(w, "booked")
 	}))
-	p := start(t, kv.NewMemory(), front, orders)
+	p := start(t, memory.New(), front, orders)
 	p.run(stage(control.Alone), 0, 1)
 	sent := httptest.NewRequest(http.MethodGet, "/book?key=1", nil)
 	sent.Header.Set("Accept", "*/*")

@@ -11,7 +11,7 @@ import (
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 var settling = control.VersionOrders{Stage: control.Draining, Settle: true}
@@ -23,7 +23,7 @@ func call(ctx context.Context) error {
 
 // startDetaching starts a process, and has it answer one request with handler.
 func startDetaching(t *testing.T, handler func(request context.Context)) *process {
-	p := start(t, kv.NewMemory(), module(inner, write), front(func(_ http.ResponseWriter, r *http.Request) { handler(r.Context()) }))
+	p := start(t, memory.New(), module(inner, write), front(func(_ http.ResponseWriter, r *http.Request) { handler(r.Context()) }))
 	p.run(stage(control.Alone), 0, 1)
 	answered := make(chan struct{})
 	go func() { // A server runs a handler on a goroutine that is not the test's.

@@ -17,6 +17,7 @@ import (
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -27,7 +28,7 @@ type slowStore struct {
 }
 
 func newSlowStore() *slowStore {
-	return &slowStore{kv.NewMemory(), make(chan struct{}, 1), make(chan struct{})}
+	return &slowStore{memory.New(), make(chan struct{}, 1), make(chan struct{})}
 }
 
 func (s *slowStore) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, error) {
@@ -97,7 +98,7 @@ func TestAnErrorAfterAnUnknownCallIsNeverStreamed(t *testing.T) {
 		status int
 		body   string
 	}{{402, "not paid"}, {402, strings.Repeat("x", 4<<20)}, {200, `{"errors":[{"message":"not paid"}]}`}, {200, strings.Repeat("x", 4<<20)}} {
-		p := start(t, kv.NewMemory(), module(inner, func(context.Context) error { return outcome.Unknown("lost") }),
+		p := start(t, memory.New(), module(inner, func(context.Context) error { return outcome.Unknown("lost") }),
 			front(func(w http.ResponseWriter, r *http.Request) {
 				_, _ = inner.Call(r.Context(), nil)
 				w.WriteHeader(c.status)
@@ -126,7 +127,7 @@ func TestAProcessIsQuietOnlyOnceItsLastWorkHasWritten(t *testing.T) {
 		if !detached {
 			options = append(options, placewell.Background(func(_ *empty, ctx context.Context) error { return last(ctx) }))
 		}
-		p := start(t, kv.NewMemory(), module(inner, last, options...), front(func(_ http.ResponseWriter, r *http.Request) {
+		p := start(t, memory.New(), module(inner, last, options...), front(func(_ http.ResponseWriter, r *http.Request) {
 			go func() { _, _ = inner.Call(context.WithoutCancel(r.Context()), nil) }()
 		}))
 		if p.run(stage(control.Alone), 0, 1); detached {
@@ -146,7 +147,7 @@ func TestAProcessIsQuietOnlyOnceItsLastWorkHasWritten(t *testing.T) {
 
 func TestAFinishedJobOnlyTakesItsClaimAgain(t *testing.T) {
 	var runs atomic.Int32
-	store, holder := kv.NewMemory(), kv.Key{Space: "/job-holders", Name: "once"}
+	store, holder := memory.New(), kv.Key{Space: "/job-holders", Name: "once"}
 	p := start(t, store, module(inner, write, placewell.Job("once", func(*empty, context.Context) error { runs.Add(1); return nil })))
 	p.run(stage(control.Alone), 0)
 	must.Eventually(t, "the job has finished", func() bool { return runs.Load() == 1 && p.AwaitsWork() == 0 })

@@ -12,7 +12,7 @@ import (
 	"github.com/placewell/placewell/internal/agent"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/transport/relay"
 )
 
@@ -45,7 +45,7 @@ func TestAnErrorThatPanicsFailsOnlyItsRequest(t *testing.T) {
 			module(inner, func(context.Context) error { return bad }),
 			front(func(w http.ResponseWriter, r *http.Request) { placewell.Fail(w, r, bad) }),
 		}
-		here, there := start(t, kv.NewMemory(), modules...), start(t, kv.NewMemory(), modules...)
+		here, there := start(t, memory.New(), modules...), start(t, memory.New(), modules...)
 		here.connect(there)
 		there.run(stage(control.Alone), 0, 1)
 		if _, err := inner.Call(here.ctx, nil); err == nil || errors.Is(err, placewell.ErrUnknown) {
@@ -59,7 +59,7 @@ func TestAnErrorThatPanicsFailsOnlyItsRequest(t *testing.T) {
 
 func TestABadArgumentMeansTheSameInAnotherProcess(t *testing.T) {
 	m := placewell.Define("picky", placewell.New[empty], placewell.Bind(picky, func(*empty, context.Context, touchy) (int, error) { return 1, nil }))
-	here, there := start(t, kv.NewMemory(), m), start(t, kv.NewMemory(), m)
+	here, there := start(t, memory.New(), m), start(t, memory.New(), m)
 	here.connect(there)
 	there.run(stage(control.Alone), 0)
 	for name, p := range map[string]*process{"local": there, "remote": here} {
@@ -73,7 +73,7 @@ func TestARecursionThatDoesNotWaitComesToAnEnd(t *testing.T) {
 	const tooMany = 200_000
 	var calls atomic.Int64
 	var pending sync.WaitGroup
-	p := start(t, kv.NewMemory(), module(inner, func(ctx context.Context) error {
+	p := start(t, memory.New(), module(inner, func(ctx context.Context) error {
 		for i := 0; i < 2 && calls.Add(1) < tooMany; i++ {
 			pending.Go(func() {
 				<-ctx.Done() // Its caller has returned.

@@ -13,13 +13,13 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 func TestAJobThatHangsIsNoticed(t *testing.T) {
 	t.Parallel()
 	runs := make(chan context.Context, 1)
-	p := start(t, kv.NewMemory(), module(inner, func(context.Context) error { return nil }, placewell.Job("hangs", func(_ *empty, ctx context.Context) error {
+	p := start(t, memory.New(), module(inner, func(context.Context) error { return nil }, placewell.Job("hangs", func(_ *empty, ctx context.Context) error {
 		runs <- ctx
 		<-t.Context().Done() // It waits for something that never comes.
 		return nil
@@ -54,7 +54,7 @@ func TestAJobThatMissesItsHeartbeatIsStartedAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var count atomic.Int32
 		runs := make(chan context.Context, 2)
-		p := start(t, kv.NewMemory(), module(inner, write, placewell.Job("hangs", func(_ *empty, ctx context.Context) error {
+		p := start(t, memory.New(), module(inner, write, placewell.Job("hangs", func(_ *empty, ctx context.Context) error {
 			runs <- ctx
 			if count.Add(1) == 1 {
 				for range 10 {

@@ -11,6 +11,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 var jobWrites = map[string]func(context.Context) error{
@@ -46,7 +47,7 @@ func TestTheStoreRefusesAJobsFormerHolder(t *testing.T) {
 		<-wakes
 		return nil
 	})
-	store, modules := kv.NewMemory(), []placewell.Module{module(outer, write, job), module(inner, write)}
+	store, modules := memory.New(), []placewell.Module{module(outer, write, job), module(inner, write)}
 	first, second, callee := start(t, store, modules...), start(t, store, modules...), start(t, store, modules...)
 	first.connect(callee)
 	second.connect(callee)
@@ -71,7 +72,7 @@ func TestTheStoreRefusesWhatAJobLeftBehindWhenItMoved(t *testing.T) {
 		<-ctx.Done()
 		return ctx.Err()
 	})
-	store, modules := kv.NewMemory(), []placewell.Module{module(outer, write, job), module(inner, write)}
+	store, modules := memory.New(), []placewell.Module{module(outer, write, job), module(inner, write)}
 	first, second, callee := start(t, store, modules...), start(t, store, modules...), start(t, store, modules...)
 	first.connect(callee)
 	second.connect(callee)
@@ -96,7 +97,7 @@ func TestWhatAMethodStartsForAJobIsStillTheRuns(t *testing.T) {
 			_, _ = inner.Call(placewell.WithMetadata(ctx, "a", "b"), nil)
 			return errors.New("it fails, and is started again")
 		})
-		store, modules := kv.NewMemory(), []placewell.Module{
+		store, modules := memory.New(), []placewell.Module{
 			module(inner, func(ctx context.Context) error { flushers <- context.WithoutCancel(ctx); return nil }), module(outer, write, job),
 		}
 		here, there := start(t, store, modules...), start(t, store, modules...)
@@ -143,7 +144,7 @@ func TestAMethodThatItsJobGaveUpOnIsStillTheRuns(t *testing.T) {
 		wrote <- write(context.WithoutCancel(ctx))
 		return nil
 	}
-	here := start(t, kv.NewMemory(), module(inner, late), module(outer, write, job))
+	here := start(t, memory.New(), module(inner, late), module(outer, write, job))
 	here.run(stage(control.Starting), 0, 1)
 	here.run(stage(control.Alone), 0, 1)
 	if err := <-wrote; err == nil || !strings.Contains(err.Error(), "taken over") {

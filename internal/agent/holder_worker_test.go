@@ -9,7 +9,7 @@ import (
 
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 func TestAMethodThatAJobsWorkerCalledIsStillTheRuns(t *testing.T) {
@@ -30,7 +30,7 @@ func TestAMethodThatAJobsWorkerCalledIsStillTheRuns(t *testing.T) {
 		wrote <- write(context.WithoutCancel(ctx))
 		return nil
 	}
-	here := start(t, kv.NewMemory(), module(inner, late), module(outer, write, job))
+	here := start(t, memory.New(), module(inner, late), module(outer, write, job))
 	here.run(stage(control.Starting), 0, 1)
 	here.run(stage(control.Alone), 0, 1)
 	if err := <-wrote; err == nil || !strings.Contains(err.Error(), "taken over") {
@@ -49,7 +49,7 @@ func TestAFlusherWithItsModulesContextOutlivesEveryRun(t *testing.T) {
 		}
 		return errors.New("it fails, and is started again")
 	})
-	here := start(t, kv.NewMemory(), placewell.Define("billing", func(ctx context.Context) (*empty, error) {
+	here := start(t, memory.New(), placewell.Define("billing", func(ctx context.Context) (*empty, error) {
 		opened = ctx
 		return new(empty), nil
 	}, job))

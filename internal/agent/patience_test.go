@@ -7,14 +7,14 @@ import (
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/testing/knownbug"
 )
 
 func TestTheOnlyReplicaCanCallItselfAsItLeaves(t *testing.T) {
 	own := placewell.Method[[]byte, int]("outer.Own")
 	entered, withdrawn, ended := make(chan struct{}), make(chan struct{}), make(chan error)
-	p := start(t, kv.NewMemory(), module(inner, write), module(outer, func(ctx context.Context) error {
+	p := start(t, memory.New(), module(inner, write), module(outer, func(ctx context.Context) error {
 		close(entered)
 		<-withdrawn
 		_, err := own.Call(ctx, nil)

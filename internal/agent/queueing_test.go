@@ -14,6 +14,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -42,7 +43,7 @@ func (p *process) queuedIn(t *testing.T, work func(context.Context) error) time.
 
 func TestACallsQueueCountsWhateverItsContext(t *testing.T) {
 	m := module(inner, func(context.Context) error { return nil })
-	caller, callee := start(t, kv.NewMemory(), m), start(t, kv.NewMemory(), m)
+	caller, callee := start(t, memory.New(), m), start(t, memory.New(), m)
 	caller.run(stage(control.Alone))
 	callee.run(stage(control.Alone), 0)
 	caller.peer = serve(t, func(ctx context.Context, op uint16, request, reply []byte) ([]byte, error) {
@@ -70,7 +71,7 @@ func TestACallsQueueCountsWhateverItsContext(t *testing.T) {
 }
 
 func TestWaitingForAnotherCallersUpdateIsAQueue(t *testing.T) {
-	p := start(t, kv.NewMemory(), module(inner, write))
+	p := start(t, memory.New(), module(inner, write))
 	p.run(stage(control.Alone), 0)
 	// The edit may end before the request arrives, so the test goes on until it has not.
 	must.Eventually(t, "the wait is counted", func() bool {
@@ -141,7 +142,7 @@ func TestOnlyALongWaitForAStoreThatAnswersIsAQueue(t *testing.T) {
 	} {
 		for name, operation := range operations {
 			synctest.Test(t, func(t *testing.T) {
-				c.store.Store = kv.NewMemory()
+				c.store.Store = memory.New()
 				p := start(t, c.store, module(inner, write))
 				p.run(stage(control.Alone), 0)
 				queued := p.queuedIn(t, func(ctx context.Context) error {

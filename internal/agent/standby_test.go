@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 // flusher cannot resume, and writes as it closes.
@@ -33,7 +34,7 @@ func startFlusher(t *testing.T, store kv.Store) (p *process, opens chan uint64, 
 }
 
 func TestAProcessThatHearsLateOfItsStandbyWritesNothing(t *testing.T) {
-	store := kv.NewMemory()
+	store := memory.New()
 	p, _, closes := startFlusher(t, store)
 	standby := control.VersionOrders{Version: 7, Stage: control.Standby}
 	p.Lease(clock.Now())
@@ -47,7 +48,7 @@ func TestAProcessThatHearsLateOfItsStandbyWritesNothing(t *testing.T) {
 }
 
 func TestAProcessThatMissedItsStandbyReopensWhenAdopted(t *testing.T) {
-	p, opens, closes := startFlusher(t, kv.NewMemory())
+	p, opens, closes := startFlusher(t, memory.New())
 	p.run(control.VersionOrders{Version: 9, Stage: control.Serving}, 0, 1)
 	if err, version := <-closes, <-opens; err == nil || version != 9 {
 		t.Errorf("the old replica's write gave %v, and the new one opened for version %d", err, version)
@@ -55,7 +56,7 @@ func TestAProcessThatMissedItsStandbyReopensWhenAdopted(t *testing.T) {
 }
 
 func TestADroppedRollbackLeavesNothingOpen(t *testing.T) {
-	p, opens, closes := startFlusher(t, kv.NewMemory())
+	p, opens, closes := startFlusher(t, memory.New())
 	standby := control.VersionOrders{Version: 7, Stage: control.Standby}
 	p.run(standby, 0, 1)
 	must.Pass(t, <-closes)
@@ -74,7 +75,7 @@ func TestADroppedRollbackLeavesNothingOpen(t *testing.T) {
 func TestAStandbyIsAsleepOnlyOnceItsCloseHasWritten(t *testing.T) {
 	closes := make(chan error)
 	open := func(ctx context.Context) (*flusher, error) { return &flusher{context.WithoutCancel(ctx), closes}, nil }
-	p := start(t, kv.NewMemory(), module(inner, write, placewell.Resumable()), placewell.Define("flusher", open))
+	p := start(t, memory.New(), module(inner, write, placewell.Resumable()), placewell.Define("flusher", open))
 	p.run(control.VersionOrders{Version: 7, Stage: control.Alone}, 0, 1)
 	p.run(control.VersionOrders{Version: 7, Stage: control.Standby}, 0, 1)
 	if p.Status().Asleep {
@@ -85,7 +86,7 @@ func TestAStandbyIsAsleepOnlyOnceItsCloseHasWritten(t *testing.T) {
 }
 
 func TestAProcessThatIsAdoptedAsItStopsWritesUnderItsNewNumber(t *testing.T) {
-	store := kv.NewMemory()
+	store := memory.New()
 	p, _, closes := startFlusher(t, store)
 	p.Bequeath(control.VersionOrders{Version: 9, Stage: control.Serving})
 	must.Pass(t, store.RaiseFloor(t.Context(), 9))
@@ -94,7 +95,7 @@ func TestAProcessThatIsAdoptedAsItStopsWritesUnderItsNewNumber(t *testing.T) {
 }
 
 func TestWorkThatProvesAnAdoptionWritesUnderTheNewNumber(t *testing.T) {
-	store, modules := kv.NewMemory(), []placewell.Module{module(inner, write, placewell.Resumable())}
+	store, modules := memory.New(), []placewell.Module{module(inner, write, placewell.Resumable())}
 	standby, caller := start(t, store, modules...), start(t, store, modules...)
 	caller.connect(standby)
 	standby.run(control.VersionOrders{Version: 7, Stage: control.Standby}, 0)
@@ -105,7 +106,7 @@ func TestWorkThatProvesAnAdoptionWritesUnderTheNewNumber(t *testing.T) {
 
 // A process takes a rollback's number when its cut is logged, which is ahead of the cut itself.
 func TestADrainingVersionWritesUntilTheCutOfTheRollbackThatAdoptsIt(t *testing.T) {
-	store, opened := kv.NewMemory(), make(chan context.Context, 1)
+	store, opened := memory.New(), make(chan context.Context, 1)
 	open := func(ctx context.Context) (struct{}, error) {
 		opened <- ctx
 		return struct{}{}, nil

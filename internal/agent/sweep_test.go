@@ -13,6 +13,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -31,7 +32,7 @@ func (s *scanCounter) Scan(ctx context.Context, space string, visit func(string,
 
 func TestASweepThatMeetsABadRecordSaysSoAndRests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, names := &scanCounter{Store: kv.NewMemory()}, statetest.NewTable[string]("surnames")
+		store, names := &scanCounter{Store: memory.New()}, statetest.NewTable[string]("surnames")
 		old := table.NewSession(table.Config{Store: store, Tables: []table.Any{names}})
 		defer old.Close()
 		must.Pass(t, names.Put(context.WithValue(t.Context(), table.SessionKey{}, old), "singer", "Prince"))

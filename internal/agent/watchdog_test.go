@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/cluster/control"
 	"github.com/placewell/placewell/internal/cluster/notice"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -42,7 +43,7 @@ func (p *process) conditions() []notice.Notice {
 func TestAMethodThatWaitsForTheStoreIsNotBlamed(t *testing.T) {
 	t.Parallel()
 	var gate sync.RWMutex
-	p := start(t, gatedStore{kv.NewMemory(), &gate},
+	p := start(t, gatedStore{memory.New(), &gate},
 		module(outer, func(ctx context.Context) error { _, _, err := counts.Get(ctx, "k"); return err }),
 		module(inner, func(context.Context) error { gate.RLock(); defer gate.RUnlock(); return nil }))
 	p.run(stage(control.Alone), 0, 1)
@@ -73,7 +74,7 @@ func TestAMethodThatWaitsForTheStoreIsNotBlamed(t *testing.T) {
 func TestFailingBackgroundWorkShowsUntilItSucceeds(t *testing.T) {
 	t.Parallel()
 	var cured atomic.Bool
-	p := start(t, kv.NewMemory(), module(inner, write, placewell.Background(func(*empty, context.Context) error {
+	p := start(t, memory.New(), module(inner, write, placewell.Background(func(*empty, context.Context) error {
 		if cured.Load() {
 			return nil
 		}
@@ -102,7 +103,7 @@ func TestAProcessThatKnowsItsCallsSpinTakesNoMore(t *testing.T) {
 	var spinning atomic.Bool
 	var entered atomic.Int32
 	const spinners = 16
-	p := start(t, kv.NewMemory(), module(inner, func(context.Context) error {
+	p := start(t, memory.New(), module(inner, func(context.Context) error {
 		for spins := entered.Add(1) <= spinners; spins && spinning.Load(); {
 			runtime.Gosched()
 		}

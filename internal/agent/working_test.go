@@ -7,12 +7,12 @@ import (
 	"github.com/placewell/placewell"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/control"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 func TestAQuietProcessSaysThatItHasServedACallSince(t *testing.T) {
 	modules := []placewell.Module{module(inner, func(context.Context) error { return nil })}
-	callee, caller := start(t, kv.NewMemory(), modules...), start(t, kv.NewMemory(), modules...)
+	callee, caller := start(t, memory.New(), modules...), start(t, memory.New(), modules...)
 	caller.connect(callee)
 	caller.run(stage(control.Alone))
 	var round uint64

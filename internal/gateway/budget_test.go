@@ -100,7 +100,7 @@ func gatewayAllocations() map[string]int64 {
 		}
 		// The sender starts a goroutine for each write here, since a pipe in memory takes none without waiting.
 		inGateway := strings.Contains(stack, "gateway.(*request)") || strings.Contains(stack, "express.(*conn)") || strings.Contains(stack, "rpc.(*Conn)")
-		if inGateway && !strings.Contains(stack, "store/kv") && !strings.Contains(stack, "rpc.(*sender)") {
+		if inGateway && !strings.Contains(stack, "internal/store/") && !strings.Contains(stack, "rpc.(*sender)") {
 			sites[site] += record.AllocObjects
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/gateway/ledger"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 func (r *rig) restore(key kv.Key, entry string) {
@@ -74,7 +75,7 @@ func TestAKeyOfV05NeverRunsAgainAndIsReplayedOnlyToItsProvedCaller(t *testing.T)
 }
 
 func TestAKeyThatCannotBeReadIsNotTakenForClosed(t *testing.T) {
-	store := kv.NewMemory()
+	store := memory.New()
 	_, _, err := store.Swap(t.Context(), kv.Write{Key: kv.Key{Space: ledger.Space, Name: string(make([]byte, 16))}, Value: []byte("a later format")})
 	must.Pass(t, err)
 	if settlement, err := ledger.SettleLater(t.Context(), store, ledger.Token{}, 1, nil); err == nil {

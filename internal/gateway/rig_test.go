@@ -25,6 +25,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway/express"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/transport/relay"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -79,7 +80,7 @@ func newRig(t testing.TB, handler http.HandlerFunc) *rig {
 
 func newRigWithCallers(t testing.TB, handler http.HandlerFunc, callerHeader string) *rig {
 	start := time.Now()
-	r := &rig{t: t, store: &flakyStore{Store: kv.NewMemory()}}
+	r := &rig{t: t, store: &flakyStore{Store: memory.New()}}
 	r.now = func() clock.Time { return clock.Time(time.Hour).Add(time.Since(start)) }
 	r.program = control.Program{
 		Routes: []control.Route{

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -47,6 +48,9 @@ type job struct {
 	relay   bool  // its client listens for a follower's word
 	relayed bool  // a follower has been given its receipt
 	err     error // of its batch, or the job's own refusal
+	// reads is set for a read, which goes through a batch of writes if it has met a lock.
+	reads     bool
+	blockedAt time.Time
 	// whileStopped lets its change be made in a shard that has stopped.
 	whileStopped bool
 	// ended, if set, is called first. Then done, if set, is closed; otherwise
@@ -161,7 +165,7 @@ func (s *server) runReads(ctx context.Context) {
 				}
 			})
 			s.read.add(jobs, began, err)
-			endAll(jobs, err)
+			endAll(slices.DeleteFunc(jobs, s.lockWaits.takeRead), err)
 		}
 	}
 }
@@ -235,7 +239,10 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		case batch.Settings().Map == nil:
 			j.end(errEmpty) // A verdict would leave rows in a table that an operator may be about to load.
 		default:
-			if j.answer = batch.Swap(&j.request); j.answer.Guessed() {
+			if j.answerIn(batch); j.answer.Status == kv.Blocked {
+				batch.Transacted = true
+				s.lockWaits.add(work, j)
+			} else if j.answer.Guessed() {
 				guessed = append(guessed, j)
 			} else {
 				j.decided()
@@ -244,6 +251,7 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		}
 	}
 	changes, idle, err := batch.Finish()
+	ended := s.noteTransactions(batch)
 	s.guessed.Add(int64(len(guessed)))
 	endAll(guessed, refusal(err))
 	stopped := batch.Stopped()
@@ -279,6 +287,9 @@ func (s *server) runBatch(work context.Context, jobs []*job) (left []*job, backl
 		}
 		endAll(taken, err)
 		s.report(err)
+		if err == nil {
+			s.resolver.add(ended)
+		}
 		if err == nil && giving {
 			s.wakeMover()
 		}

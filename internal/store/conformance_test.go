@@ -16,24 +16,28 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 // A subject is an empty store of some kind.
 type subject struct {
 	kv.Store
-	newClient  func() kv.Store
-	raiseFloor func(context.Context, uint64) error
+	newClient   func() kv.Store
+	raiseFloor  func(context.Context, uint64) error
+	raiseFormat func()
 }
 
-func (c *cluster) subject() subject { return subject{c.store(), c.store, c.manager.RaiseFloor} }
+func (c *cluster) subject() subject {
+	return subject{c.store(), c.store, c.manager.RaiseFloor, c.raiseFormat}
+}
 
 // It runs before the parallel tests, whose traffic takes all the CPU it can get:
 // its largest writes must commit within the store's own patience.
 func TestConformance(t *testing.T) {
 	for name, start := range map[string]func(*testing.T) subject{
 		"memory": func(*testing.T) subject {
-			m := kv.NewMemory()
-			return subject{m, func() kv.Store { return m }, m.RaiseFloor}
+			m := memory.New()
+			return subject{m, func() kv.Store { return m }, m.RaiseFloor, func() {}}
 		},
 		"embedded": func(t *testing.T) subject {
 			c := newCluster(t)
@@ -58,6 +62,7 @@ func TestConformance(t *testing.T) {
 			t.Run("floor", s.testFloor)
 			t.Run("expiry", s.testExpiry)
 			t.Run("scan", s.testScan)
+			t.Run("transactions", s.testTransactions)
 			t.Run("linearizable", func(t *testing.T) { startTraffic(t, s.newClient).verify() })
 		})
 	}
@@ -121,7 +126,7 @@ func (s subject) testGuess(t *testing.T) {
 	// As from a leader whose batch was lost: the same revision, with another value.
 	w.If = kv.Record{Revision: stored.Revision, Value: []byte("never committed")}.Guess().Revision
 	lost := swap(t, s, w, false)
-	if _, inMemory := s.Store.(*kv.Memory); !inMemory {
+	if _, inMemory := s.Store.(*memory.Store); !inMemory {
 		stored = stored.Guess()
 	}
 	wantRecord(t, lost, stored.Revision, value)

@@ -67,6 +67,7 @@ func (s *server) operate(call rpc.Taken) bool {
 	case err != nil:
 		j.end(refusal(err))
 	case op == kv.OpGet:
+		j.reads = true
 		s.reads.add(j)
 	case j.request.Queue:
 		s.keyTurns.add(j)

@@ -44,15 +44,22 @@ func (s *server) list(ctx context.Context, _ uint16, request, reply []byte) ([]b
 		return nil, errGone
 	}
 	var answer kv.Answer
+	var locked []kv.Key
 	var misdirected error
 	err := s.viewRecords(ctx, nil, func(v *shard.View) {
 		began := time.Now()
 		misdirected = checkShard(ctx, v, listing.Epoch)
 		answer = v.List(listing)
+		locked = v.Locked
 		next = time.Now().Add(min(listRest*time.Since(began), longestListRest))
 	})
 	if err = cmp.Or(err, misdirected); err != nil {
 		return nil, err
+	}
+	if len(locked) > 0 {
+		if answer.Value, err = s.reread(ctx, answer.Value, locked); err != nil {
+			return nil, refusal(err)
+		}
 	}
 	return answer.Append(reply), nil
 }

@@ -37,6 +37,7 @@ func (s *server) measure(p metrics.Page) {
 	s.read.measure(p, "read", s.reads)
 	s.written.measure(p, "write", s.writes)
 	p.Counter("store_guesses_total", "Writes that lost, and were answered without waiting for a commit.", float64(s.guessed.Load()))
+	p.Counter("store_lock_waits_total", "Waits for a transaction's lock, each of at most 0.1 s.", float64(s.lockWaits.count.Load()))
 	p.Counter("store_relayed_total", "Writes that it answered as a follower, ahead of the leader.", float64(s.relay.sent.Load()))
 	p.Counter("store_forwarded_total", "Calls that it forwarded to its leader, for clients that could not reach that.", float64(s.forwarder.sent.Load()))
 	p.Counter("store_hand_overs_total", "Times that it gave up the lead because most clients could not reach it.", float64(s.forwarder.handOvers.Load()))

@@ -2,7 +2,7 @@
 // batches, has package shard decide them, and has an engine make them durable.
 //
 // One goroutine runs the batches of writes, a few run those of reads, one sends
-// receipts, and one moves slots to a new shard. A server holds no state that
+// receipts, two resolve transactions, and one moves slots to a new shard. A server holds no state that
 // matters: after any failure, clients send their writes again, to whichever server then serves.
 package store
 
@@ -68,6 +68,8 @@ type server struct {
 	read, written batches
 	guessed       atomic.Int64
 	keyTurns      keyTurns
+	lockWaits     lockWaits
+	resolver      resolver
 	listTurn      listTurn
 	relay         *relay
 	forwarder     forwarder
@@ -100,6 +102,8 @@ func Run(ctx context.Context, config Config) error {
 		reads: make(queue, maxQueued), writes: make(queue, maxQueued), giving: make(chan struct{}, 1),
 	}
 	s.keyTurns = keyTurns{submit: s.writes.add, lines: map[kv.Key]*turnQueue{}}
+	s.lockWaits = lockWaits{submit: s.writes.add, unblock: s.unblock, queues: map[kv.Key][]*job{}}
+	s.resolver.due = make(chan struct{}, 1)
 	s.history.dir = dir
 	s.history.last.Store(&last)
 	s.history.shard.Store(uint64(last.Shard))
@@ -157,6 +161,8 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 		loops.Go(func() { s.runReads(work) })
 	}
 	others.Go(func() { s.runMover(work) })
+	others.Go(func() { s.runResolver(work) })
+	others.Go(func() { s.runHunts(work) })
 	others.Go(func() { s.relay.run(work) })
 	others.Go(func() { s.runHandOvers(work) })
 	broken := make(chan error, 1)
@@ -171,6 +177,7 @@ func (s *server) serve(ctx context.Context, listener *rpc.Server, socket net.Lis
 	// queued meanwhile is refused, until the last handler has returned.
 	stop()
 	loops.Wait()
+	s.lockWaits.watchers.Wait()
 	closed := make(chan struct{})
 	go func() {
 		defer close(closed)

@@ -17,7 +17,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/cluster/schema"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/state"
 )
 
@@ -35,7 +35,7 @@ func NewTable[T any](name string, options ...state.Option) *state.Table[T] {
 // on error, and must be called from the test's goroutine.
 type Store struct {
 	t        testing.TB
-	memory   *kv.Memory
+	memory   *memory.Store
 	catalog  schema.Catalog
 	versions []*Version     // version n is at n-1
 	next     schema.Consent // for the next deploy
@@ -52,7 +52,7 @@ type Version struct {
 func (v *Version) Context() context.Context { return v.ctx }
 
 // NewStore returns an empty store.
-func NewStore(t testing.TB) *Store { return &Store{t: t, memory: kv.NewMemory()} }
+func NewStore(t testing.TB) *Store { return &Store{t: t, memory: memory.New()} }
 
 // Check returns the error with which Deploy would reject tables, or nil.
 func (s *Store) Check(tables ...Table) error {

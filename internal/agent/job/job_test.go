@@ -11,6 +11,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 // flaky is one replica's way to the store. It is cut off at times, and loses replies.
@@ -38,7 +39,7 @@ func TestOneReplicaRunsTheJobThroughFaults(t *testing.T) {
 	for seed := range uint64(50) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, stop := context.WithCancel(t.Context())
-			store := kv.NewMemory()
+			store := memory.New()
 			var running, starts atomic.Int32
 			work := func(ctx context.Context, _ uint64) error {
 				if starts.Add(1); running.Add(1) > 1 {

@@ -15,11 +15,12 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 // lapsingStore drops the first booking that is written down, and reports what lapse returns.
 type lapsingStore struct {
-	*kv.Memory
+	*memory.Store
 	lapse  func(context.Context) error
 	lapsed atomic.Bool
 }
@@ -28,7 +29,7 @@ func (s *lapsingStore) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, e
 	if strings.Contains(w.Key.Space, "open-bookings") && !s.lapsed.Swap(true) {
 		return kv.Record{}, false, s.lapse(ctx)
 	}
-	return s.Memory.Swap(ctx, w)
+	return s.Store.Swap(ctx, w)
 }
 
 // No sweeper can find such a booking, so its handler must see to its answer after the request has ended.
@@ -45,7 +46,7 @@ func TestABookingThatWasNotWrittenDownGetsAnAnswer(t *testing.T) {
 			program := must.Have(decl.Compile(freight.Modules))(t)
 			box := must.Have(onebox.Start(t.Context(), onebox.Config{
 				Program: program, Settings: must.Have(settings.Parse(nil, program.Modules))(t),
-				Store: &lapsingStore{Memory: kv.NewMemory(), lapse: lapse},
+				Store: &lapsingStore{Store: memory.New(), lapse: lapse},
 			}, onebox.Together(len(freight.Modules))))(t)
 			defer box.Close()
 			var w *httptest.ResponseRecorder

@@ -22,6 +22,7 @@ import (
 	"github.com/placewell/placewell/internal/gateway"
 	"github.com/placewell/placewell/internal/route"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
 
@@ -77,7 +78,7 @@ type Box struct {
 func Start(ctx context.Context, config Config, layout Layout) (*Box, error) {
 	b := &Box{config: config, layout: layout, changed: make(chan struct{}, 1)}
 	b.route(layout)
-	store := cmp.Or[kv.Store](config.Store, kv.NewMemory())
+	store := cmp.Or[kv.Store](config.Store, memory.New())
 	b.Gateway = gateway.New(gateway.Config{Store: store})
 	var err error
 	for i := range layout {

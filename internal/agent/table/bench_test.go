@@ -9,12 +9,12 @@ import (
 	"testing"
 
 	"github.com/placewell/placewell/internal/agent/table"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 // BenchmarkOperations gives the CPU cost of a table, over a store in memory.
 func BenchmarkOperations(b *testing.B) {
-	ctx := process(b, table.Config{Store: kv.NewMemory()})
+	ctx := process(b, table.Config{Store: memory.New()})
 	measure := func(name string, operation func()) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()

@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/outcome"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -51,7 +52,7 @@ type network struct {
 }
 
 func newNetwork(seed uint64) *network {
-	return &network{Store: kv.NewMemory(), oneWay: time.Millisecond, random: rand.New(rand.NewPCG(seed, 0))}
+	return &network{Store: memory.New(), oneWay: time.Millisecond, random: rand.New(rand.NewPCG(seed, 0))}
 }
 
 // plan counts an operation, and draws its delays and its fault (0 for none).

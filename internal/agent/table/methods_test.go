@@ -10,7 +10,7 @@ import (
 
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
-	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/state/statetest"
 )
 
@@ -53,7 +53,7 @@ var (
 )
 
 func usingMethods(t *testing.T) context.Context {
-	session := table.NewSession(table.Config{Store: kv.NewMemory(), Tables: []table.Any{statuses, messages}})
+	session := table.NewSession(table.Config{Store: memory.New(), Tables: []table.Any{statuses, messages}})
 	t.Cleanup(session.Close)
 	return context.WithValue(t.Context(), table.SessionKey{}, session)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/placewell/placewell/internal/agent/table"
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -26,7 +27,7 @@ type holding[T any] struct{ Value T }
 
 func expectMismatch[Stored, Declared any](t *testing.T, value Stored) {
 	t.Helper()
-	store := kv.NewMemory()
+	store := memory.New()
 	writer, ctx := unchecked[holding[Stored]](t, store)
 	must.Pass(t, writer.Put(ctx, "k", holding[Stored]{value}))
 	reader, ctx := unchecked[holding[Declared]](t, store)
@@ -68,7 +69,7 @@ func TestPutReplacesAFieldThatCannotBeReadAndKeepsTheUnknownOnes(t *testing.T) {
 		Value []byte
 		Zone  int
 	}
-	store := kv.NewMemory()
+	store := memory.New()
 	earlier, before := unchecked[lax](t, store)
 	must.Pass(t, earlier.Put(before, "k", lax{[]byte("euro"), 7}))
 	strict, after := unchecked[holding[code]](t, store)

@@ -15,6 +15,7 @@ import (
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/cluster/schema"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 	"github.com/placewell/placewell/state"
 	"github.com/placewell/placewell/state/statetest"
 )
@@ -48,7 +49,7 @@ func eachRelease(t *testing.T, test func(*testing.T, release)) {
 }
 
 func storeOf(records map[string][]byte) kv.Store {
-	store := kv.NewMemory()
+	store := memory.New()
 	for key, record := range records {
 		_, _, _ = store.Swap(context.Background(), kv.Write{Key: kv.Key{Space: "prices", Name: key}, Always: true, Value: record})
 	}
@@ -176,7 +177,7 @@ func packedRecord() []byte {
 
 // A build of v0.6.0 gives the value to the library, after a header of 11 bytes.
 func TestAnEarlierBuildReadsATimeWhoseZoneHasAName(t *testing.T) {
-	store, at := kv.NewMemory(), priced.In(time.FixedZone("Mountain Standard Time", -7*3600))
+	store, at := memory.New(), priced.In(time.FixedZone("Mountain Standard Time", -7*3600))
 	session := table.NewSession(table.Config{Store: store, Tables: []table.Any{prices}})
 	session.SetPolicy(&schema.Policy{Uses: map[string]schema.Use{"prices": {Hashed: true}}})
 	must.Pass(t, prices.Put(context.WithValue(t.Context(), table.SessionKey{}, session), "k", price{At: at}))

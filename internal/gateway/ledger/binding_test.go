@@ -8,6 +8,7 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 // bind returns the reservation, if there is one.
@@ -21,7 +22,7 @@ func bind(t *testing.T, book *Ledger, header string, timeout time.Duration, want
 }
 
 func TestABindingIsReleasedOnlyIfNobodyElseReliesOnIt(t *testing.T) {
-	store := &steppedStore{Store: kv.NewMemory()}
+	store := &steppedStore{Store: memory.New()}
 	book := New(store, Retention{})
 	defer book.Close()
 	book.Release(bind(t, book, "X-Org", time.Second, OwnCallers))
@@ -32,7 +33,7 @@ func TestABindingIsReleasedOnlyIfNobodyElseReliesOnIt(t *testing.T) {
 	bind(t, book, "X-User", time.Second, OwnCallers)
 	bind(t, book, "X-Org", time.Second, OtherCallers)
 
-	store.Store = kv.NewMemory()
+	store.Store = memory.New()
 	first = bind(t, book, "X-User", time.Second, OwnCallers)
 	book.Release(bind(t, book, "X-User", time.Second, OwnCallers))
 	bind(t, book, "X-Org", time.Second, OtherCallers)
@@ -57,7 +58,7 @@ func (s *steppedStore) Swap(ctx context.Context, w kv.Write) (kv.Record, bool, e
 func TestAQuickRouteDoesNotShortenTheBindingOfASlowOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const slow = 12 * time.Hour
-		book := New(kv.NewMemory(), Retention{})
+		book := New(memory.New(), Retention{})
 		defer book.Close()
 		bind(t, book, "X-Tenant", slow, OwnCallers)
 		bind(t, book, "X-Tenant", time.Second, OwnCallers)
@@ -68,7 +69,7 @@ func TestAQuickRouteDoesNotShortenTheBindingOfASlowOne(t *testing.T) {
 
 func TestABindingOutlivesTheRecordOfItsLastCaller(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, ctx := kv.NewMemory(), t.Context()
+		store, ctx := memory.New(), t.Context()
 		book := New(store, Retention{})
 		defer book.Close()
 		expect := func(header string, want Scope) {

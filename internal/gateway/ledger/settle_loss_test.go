@@ -8,13 +8,14 @@ import (
 
 	"github.com/placewell/placewell/internal/base/must"
 	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/memory"
 )
 
 // An overtakenStore begins a generation just after a record is read, as another shard's loss does.
-type overtakenStore struct{ *kv.Memory }
+type overtakenStore struct{ *memory.Store }
 
 func (s overtakenStore) Get(ctx context.Context, key kv.Key) (kv.Record, error) {
-	r, err := s.Memory.Get(ctx, key)
+	r, err := s.Store.Get(ctx, key)
 	if err == nil {
 		_, _, err = s.Swap(ctx, kv.Write{Key: key, If: r.Revision, Value: r.Value})
 	}
@@ -22,7 +23,7 @@ func (s overtakenStore) Get(ctx context.Context, key kv.Key) (kv.Record, error) 
 }
 
 func TestASettlementThatMeetsALossStoresNoAnswer(t *testing.T) {
-	ctx, store := t.Context(), kv.NewMemory()
+	ctx, store := t.Context(), memory.New()
 	book := New(store, Retention{})
 	defer book.Close()
 	attempt, _, err := book.Claim(ctx, Key("", "k"), Fingerprint{}, time.Hour)

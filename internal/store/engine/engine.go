@@ -107,6 +107,8 @@ type Reading struct {
 	// MayRewind says that a new Clock may come with older rows and the same Lineage.
 	// Clock is then the date at which Time was 0, in microseconds.
 	MayRewind bool
+	// Exact says that the shard and all its clients have this one clock, so it cannot be fast.
+	Exact bool
 }
 
 // OriginKey is a row that is written only once, so that an engine can tell if the rows have been put back from a copy.

@@ -15,6 +15,9 @@ type attempts struct {
 	began       time.Time
 	deadline    time.Time // zero until something has gone wrong
 	delay       time.Duration
+	// blocked is set once the operation has met a lock. It then takes no place among those
+	// under way, or it could keep the lock's owner from finishing.
+	blocked bool
 }
 
 // pause waits a little longer each time, and not at all the first.

@@ -123,7 +123,7 @@ func (c *Client) Get(ctx context.Context, key Key) (Record, error) {
 	a := c.newAttempts(ctx)
 	answer, err := c.atOwner(&a, key.Slot(), func(l *link, epoch uint64) (Answer, error) {
 		request := Request{Epoch: epoch, Write: Write{Key: key}}
-		return l.ask(&a, OpGet, request.Append)
+		return l.ask(&a, OpGet, l.encoder(&a, &request))
 	})
 	return answer.Record, err
 }
@@ -135,22 +135,7 @@ func (c *Client) Swap(ctx context.Context, w Write) (Record, bool, error) {
 	if err := w.Validate(); err != nil {
 		return Record{}, false, err
 	}
-	for {
-		checked, err := c.checkPermit(ctx, w.Holder)
-		if err != nil {
-			return Record{}, false, err
-		}
-		a := c.newAttempts(ctx)
-		answer, err := c.atOwner(&a, w.Key.Slot(), func(l *link, epoch uint64) (Answer, error) {
-			if l.shard >= checked {
-				return Answer{}, errUnchecked
-			}
-			return l.write(&a, &Request{Epoch: epoch, Write: w})
-		})
-		if !errors.Is(err, errUnchecked) {
-			return answer.Record, err == nil && answer.Status == OK, err
-		}
-	}
+	return won(c.send(ctx, w, nil))
 }
 
 func (c *Client) newAttempts(ctx context.Context) attempts {
@@ -171,14 +156,16 @@ func (c *Client) atOwner(a *attempts, slot int, run func(l *link, epoch uint64) 
 			shard = r.owner[slot]
 		}
 		l := r.links[shard]
-		if err := l.enter(a); err != nil {
-			return Answer{}, err
-		}
-		answer, err := run(l, r.Epoch)
-		l.leave()
+		answer, err := l.inPlace(a, r.Epoch, run)
 		switch {
 		case err != nil:
 			return Answer{}, err
+		case answer.Status == Blocked:
+			a.blocked = true
+			if _, err := a.wait(nil, 0, ErrBlocked); err != nil {
+				return Answer{}, outcome.Refused("store: %w", err)
+			}
+			continue
 		case answer.Status != Elsewhere:
 			return answer, answer.Status.Err()
 		case answer.Map.Newer(r.Epoch):
@@ -197,8 +184,14 @@ func (c *Client) atOwner(a *attempts, slot int, run func(l *link, epoch uint64) 
 // Err returns the error that a verdict means to its caller, if any.
 func (s Status) Err() error {
 	switch s {
-	case OK, Lost:
+	case OK, Lost, Own:
 		return nil
+	case Aborted:
+		return ErrAborted
+	case OldFormat:
+		return ErrOldFormat
+	case Overflow:
+		return ErrOverflow
 	case Fenced:
 		return ErrFenced
 	case Dismissed:

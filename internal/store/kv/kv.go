@@ -77,7 +77,7 @@ type Expiry struct {
 }
 
 // Store is the shared data of a cluster. Every error matches either
-// outcome.ErrRefused or, from Swap and Dismiss alone, outcome.ErrUnknown.
+// outcome.ErrRefused or, from Swap, Step and Dismiss alone, outcome.ErrUnknown.
 type Store interface {
 	// Get reads a record.
 	Get(ctx context.Context, key Key) (Record, error)
@@ -86,6 +86,8 @@ type Store interface {
 	// as a Get. A winner gets no Value back, and revision 0 after a delete. Swap keeps
 	// no reference to w.Value, and a returned Value is the caller's own.
 	Swap(ctx context.Context, w Write) (Record, bool, error)
+	// Step is what the methods of Txn are made of. It waits while it is blocked, and its verdict is OK, Lost or Own.
+	Step(ctx context.Context, w Write, s Step) (Answer, error)
 	// Dismiss returns nil once no write with the given Holder can be applied any more.
 	Dismiss(ctx context.Context, holder uint64) error
 	// Scan visits every record that is in space for the whole scan, once, in order of slot

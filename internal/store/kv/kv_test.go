@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"pgregory.net/rapid"
 
@@ -99,21 +98,6 @@ func TestAClientWithoutAShardRefuses(t *testing.T) {
 		if _, _, err := c.Swap(t.Context(), Write{Key: Key{Space: "s"}}); !errors.Is(err, errNoShards) ||
 			!errors.Is(err, outcome.ErrRefused) {
 			t.Errorf("got %v", err)
-		}
-	})
-}
-
-func TestMemoryFreesWhatHasExpired(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := NewMemory()
-		for i := range 20_000 {
-			if _, _, err := m.Swap(t.Context(), Write{Key: Key{"s", fmt.Sprint(i)}, Expiry: Expiry{DeleteAfter: time.Second}}); err != nil {
-				t.Fatal(err)
-			}
-			time.Sleep(time.Millisecond)
-		}
-		if len(m.records) > 2000 {
-			t.Errorf("%d records are held, of which 1000 are live", len(m.records))
 		}
 	})
 }

@@ -133,6 +133,19 @@ func (l *link) noteOutcome(ctx context.Context, p *path, err error) {
 	}
 }
 
+// inPlace runs an operation in one of the places for those under way, unless it waits for a lock.
+func (l *link) inPlace(a *attempts, epoch uint64, run func(l *link, epoch uint64) (Answer, error)) (Answer, error) {
+	if a.blocked {
+		l.watch()
+		return run(l, epoch)
+	}
+	if err := l.enter(a); err != nil {
+		return Answer{}, err
+	}
+	defer l.leave()
+	return run(l, epoch)
+}
+
 // enter waits for a place among the operations under way.
 func (l *link) enter(a *attempts) error {
 	defer l.watch()
@@ -194,6 +207,7 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 		if r.Try == 0 {
 			r.Issued = p.description.Time // No copy is in doubt, so the ticket may have a new date.
 		}
+		r.offerToWait(a, p)
 		if first := a.deadline.IsZero(); first && p.via == 0 && l.relays.offered.Load() {
 			answer, err = l.relays.swap(a, p, r, p.conn.Probe())
 		} else {
@@ -204,6 +218,10 @@ func (l *link) write(a *attempts, r *Request) (answer Answer, err error) {
 		}
 		if err == nil && answer.Status == Outdated && r.Try == 0 {
 			return errOutdated
+		}
+		if err == nil && answer.Status == Blocked && r.Try > 0 {
+			a.blocked = true
+			return ErrBlocked // An earlier copy may yet be applied, so the write keeps its ticket.
 		}
 		return err
 	})

@@ -81,6 +81,29 @@ func (p *Page) Parse(b []byte) error {
 	return in.End()
 }
 
+// Reread replaces the entries of the locked keys, which are in the page's order, by what get returns
+// for them. The page ends before a key for which that fails. If nothing comes before it, Reread fails too.
+func (p *Page) Reread(locked []Key, get func(Key) (Record, error)) error {
+	for i, key := range locked {
+		at, found := slices.BinarySearchFunc(p.Entries, key, func(e Entry, key Key) int {
+			return cmp.Or(cmp.Compare(p.Key(e).Slot(), key.Slot()), cmp.Compare(e.Name, key.Name))
+		})
+		if found {
+			p.Entries = slices.Delete(p.Entries, at, at+1)
+		}
+		switch r, err := get(key); {
+		case err != nil && i == 0 && at == 0:
+			return err
+		case err != nil:
+			p.Entries, p.Next = p.Entries[:at], Listing{From: key, Slot: key.Slot()}
+			return nil
+		case r.Revision != 0:
+			p.Entries = slices.Insert(p.Entries, at, Entry{Name: key.Name, Record: r})
+		}
+	}
+	return nil
+}
+
 // Scan implements Store.
 func (c *Client) Scan(ctx context.Context, space string, visit func(name string, r Record) error) error {
 	return c.scan(ctx, Listing{From: Key{Space: space}}, visit)

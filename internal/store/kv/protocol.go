@@ -129,9 +129,14 @@ type Request struct {
 	Epoch uint64
 	Ticket
 	Write
+	// Step, if set, says what to do with the Write.
+	Step *Step
+	// A request that meets a lock is Blocked at once if it is Prompt, and after a wait if it is
+	// Patient. Any other is refused after that wait, since a client of release.Previous knows no such status.
+	Prompt, Patient bool
 }
 
-// Status is a shard's verdict. Every one but Stale and Outdated is final: unless it is OK, no
+// Status is a shard's verdict. Every one but Stale, Outdated and Blocked is final: unless it is OK, no
 // copy of the write has been or will be applied, up to and including this try.
 type Status uint8
 
@@ -146,6 +151,11 @@ const (
 	Stale            // the client had already given up this copy
 	Dismissed        // the write's holder has been dismissed
 	Outdated         // this copy was not applied, and the shard may have forgotten an earlier one
+	Blocked          // another transaction's lock is in the way
+	Own              // like Lost, but the transaction has locked the record, and sees it as it has left it
+	Aborted          // the transaction is no longer pending
+	OldFormat        // the shard's rows cannot hold a transaction or a counter yet
+	Overflow         // the counter would be over MaxQuantity
 )
 
 // Answer is the reply to a Request or a Listing. The Value of the latter is an
@@ -155,14 +165,19 @@ type Answer struct {
 	Record
 	// Map comes with Elsewhere if the shard's is newer than the client's.
 	Map *Map
+	// Waited is how long an operation took that met a lock. The client sets it, even beside an error.
+	Waited time.Duration
 }
 
 // Append appends the encoding of r.
 func (r *Request) Append(buf []byte) []byte {
 	buf = field.AppendBytes(field.AppendBytes(buf, r.Key.Space), r.Key.Name)
 	buf = field.AppendUints(buf, r.Epoch, r.Client, r.Sequence, r.Sequence-r.Settled, r.Try,
-		field.Flags(r.Always, r.Delete, r.Queue, r.Guess), r.If, r.Version)
+		field.Flags(r.Always, r.Delete, r.Queue, r.Guess, r.Prompt, r.Patient, r.Step != nil), r.If, r.Version)
 	buf = field.AppendBytes(r.Expiry.append(buf), r.Value)
+	if r.Step != nil {
+		buf = r.Step.append(buf)
+	}
 	if r.Holder != 0 || r.Issued != 0 {
 		buf = field.AppendUints(buf, r.Holder, r.Issued)
 	}
@@ -170,18 +185,22 @@ func (r *Request) Append(buf []byte) []byte {
 }
 
 // Parse reverses Append, and checks the limits. The Value refers to b.
-func (r *Request) Parse(b []byte) error {
+func (r *Request) Parse(b []byte) (err error) {
 	in := field.Read(b)
 	r.Key = Key{string(in.Bytes()), string(in.Bytes())}
 	r.Epoch, r.Client, r.Sequence = in.Uint(), in.Uint(), in.Uint()
 	r.Settled, r.Try = r.Sequence-min(r.Sequence, uint64(in.Int(MaxUnsettled))), in.Uint()
-	in.Flags(&r.Always, &r.Delete, &r.Queue, &r.Guess)
+	var hasStep bool
+	in.Flags(&r.Always, &r.Delete, &r.Queue, &r.Guess, &r.Prompt, &r.Patient, &hasStep)
 	r.If, r.Version, r.Expiry, r.Value = in.Uint(), in.Uint(), readExpiry(&in), in.Bytes()
-	r.Holder, r.Issued = 0, 0
+	r.Holder, r.Issued, r.Step = 0, 0, nil
+	if hasStep {
+		r.Step, err = readStep(&in)
+	}
 	if in.More() {
 		r.Holder, r.Issued = in.Uint(), in.Uint()
 	}
-	return cmp.Or(in.End(), r.Validate())
+	return cmp.Or(err, in.End(), r.Validate())
 }
 
 // Append appends the encoding of a.
@@ -196,7 +215,7 @@ func (a *Answer) Append(buf []byte) []byte {
 // Parse reverses Append. The Value refers to b.
 func (a *Answer) Parse(b []byte) (err error) {
 	in := field.Read(b)
-	*a = Answer{Status: Status(in.Int(int(Outdated))), Record: readRecord(&in)}
+	*a = Answer{Status: Status(in.Int(int(Overflow))), Record: readRecord(&in)}
 	if in.More() {
 		a.Map, err = ReadMap(&in)
 	}

@@ -32,6 +32,14 @@ type Batch struct {
 	counted  uint64   // head.revision, unless it was inherited from another clock or shard
 	sessions map[uint64]*session
 	alarms   map[millis][]byte
+	ids      int // how many nextID has given
+
+	// Transacted says that the batch has had a step of a transaction or on a counter.
+	Transacted bool
+	// Freed are the keys on which it may have unblocked an operation.
+	Freed []kv.Key
+	// Ended are the locks that the transactions which it has ended still hold. They are for kv.Conclude.
+	Ended []kv.Lock
 }
 
 // NewBatch starts a batch that will be given the writes. It advances the time,
@@ -43,7 +51,9 @@ func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 	}
 	reading := b.reading
 	b.paceRevisions(reading)
-	if reading.Clock == b.head.reading.Clock {
+	if reading.Exact {
+		b.head.now += reading.Time - b.head.reading.Time
+	} else if reading.Clock == b.head.reading.Clock {
 		b.head.now += surely(min(max(reading.Time-b.head.reading.Time, 0), maxStep))
 	}
 	b.head.reading = reading
@@ -55,7 +65,9 @@ func NewBatch(txn engine.Txn, writes []*kv.Request) *Batch {
 func surely(d time.Duration) time.Duration { return d * 10 / 11 }
 
 // Room reports whether the batch can take one more request, of any size.
-func (b *Batch) Room() bool { return b.size < engine.MaxChanges-5*kv.MaxValue/2 }
+func (b *Batch) Room() bool {
+	return b.size < engine.MaxChanges-5*kv.MaxValue/2 && b.ids < revisionBlock-4*kv.MaxTxnKeys
+}
 
 func (b *Batch) set(key string, value []byte) {
 	b.rows[key], b.changed = value, append(b.changed, key)
@@ -64,6 +76,9 @@ func (b *Batch) set(key string, value []byte) {
 
 // Swap answers a write, and applies it unless some copy of it has been.
 func (b *Batch) Swap(r *kv.Request) kv.Answer {
+	if r.Step != nil && !r.Step.NeedsTicket() {
+		return b.swap(r, nil)
+	}
 	s := b.session(r.Client)
 	s.forever = r.Dismisses()
 	if answer, known := s.recall(r.Ticket); known {
@@ -73,7 +88,9 @@ func (b *Batch) Swap(r *kv.Request) kv.Answer {
 		return kv.Answer{Status: kv.Outdated}
 	}
 	answer := b.swap(r, s)
-	s.remember(r.Ticket, answer)
+	if answer.Status != kv.Blocked {
+		s.remember(r.Ticket, answer)
+	}
 	return answer
 }
 
@@ -86,7 +103,14 @@ func (b *Batch) swap(r *kv.Request, s *session) kv.Answer {
 		return b.elsewhere(r.Epoch)
 	case r.Fenced(b.settings.floor):
 		return kv.Answer{Status: kv.Fenced}
+	case r.Step != nil:
+		return b.step(r, s)
 	}
+	return b.write(r, s)
+}
+
+// write replaces or deletes a record outside any transaction.
+func (b *Batch) write(r *kv.Request, s *session) kv.Answer {
 	key := recordKey(r.Key)
 	old := b.stored(key)
 	current := b.visible(old)
@@ -94,6 +118,8 @@ func (b *Batch) swap(r *kv.Request, s *session) kv.Answer {
 		current = b.record(old)
 	}
 	switch {
+	case old.intent != nil:
+		return kv.Answer{Status: kv.Blocked}
 	case !r.Matches(current) && (!r.Follows(current) || !s.wrote(current.Revision)):
 		return lost(r, b.record(old))
 	case b.full && !r.Delete:

@@ -58,6 +58,7 @@ func (b *Batch) paceRevisions(now engine.Reading) {
 func (b *Batch) nextID() uint64 {
 	b.skipIfInherited()
 	b.head.revision++
+	b.ids++
 	b.counted = b.head.revision
 	return b.head.revision
 }

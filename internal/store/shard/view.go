@@ -27,6 +27,8 @@ type View struct {
 	reading engine.Reading
 	last    kv.Mark
 	err     error
+	// Locked are the keys with intents that Page has met. What it shows of them may be out of date.
+	Locked []kv.Key
 }
 
 // NewView reads the shard's own rows, and in the same trip those that the
@@ -57,6 +59,7 @@ func NewView(reader engine.Reader, requests []*kv.Request) *View {
 	if v.last.Clock == v.reading.FormerClock {
 		v.last.Clock = v.reading.Clock
 	}
+	v.fetchForSteps(requests)
 	return v
 }
 
@@ -140,7 +143,11 @@ func (v *View) Get(r *kv.Request) kv.Answer {
 	if !v.serves(r.Key.Slot()) {
 		return v.elsewhere(r.Epoch)
 	}
-	return kv.Answer{Record: v.record(v.stored(recordKey(r.Key)))}
+	if r.Step != nil && r.Step.Kind != kv.StepGet {
+		return v.readStep(r.Key, r.Step)
+	}
+	seen, status := v.seenBy(r.Txn(), r.Key)
+	return kv.Answer{Status: status, Record: v.record(seen)}
 }
 
 func (v *View) elsewhere(epoch uint64) kv.Answer {
@@ -182,6 +189,9 @@ func (v *View) Page(l kv.Listing, end int) kv.Page {
 		v.check(row.Key, s.parse(row.Value))
 		if v.visible(s).Revision != 0 {
 			held, page.Entries = append(held, s), append(page.Entries, kv.Entry{Name: key.Name, Expiry: s.expiry})
+		}
+		if s.intent != nil {
+			v.Locked = append(v.Locked, key)
 		}
 		if tail := v.tailKey(s); tail != "" {
 			tails, size = append(tails, tail), size+s.tailSize

@@ -80,10 +80,11 @@ func TestAUsersBinaryLinksNoServer(t *testing.T) {
 	if err != nil || !slices.Contains(linked, module+"/internal/agent") {
 		t.Fatalf("go list gave %v, %v", linked, err)
 	}
+	inMemory := []string{"store/kv", "store/memory", "store/shard", "store/engine"}
 	libraries := regexp.MustCompile(`raft|pebble|pgx|prometheus|opentelemetry`)
 	for _, path := range linked {
 		own, ours := strings.CutPrefix(path, module+"/internal/")
-		if libraries.MatchString(path) || ours && own != "store/kv" && within(own,
+		if libraries.MatchString(path) || ours && !slices.Contains(inMemory, own) && within(own,
 			"manager", "replica", "store", "node", "trial", "base/metrics", "cluster/blob", "cluster/enrol") {
 			t.Errorf("a user's binary links %s", path)
 		}

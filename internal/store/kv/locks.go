@@ -1,0 +1,164 @@
+package kv
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/placewell/placewell/internal/base/field"
+)
+
+// MaxLocks is the most locks that one step names.
+const MaxLocks = 512
+
+// A Lock is a transaction's intent on a record, or its hold on a counter. With the transaction's own Key, it stands for its row.
+type Lock struct {
+	Txn  Txn
+	Key  Key
+	Fate Fate
+	// A deadlock has a transaction that waits, and that an older one waits for. So only such a one is aborted.
+	// In a question, Wounded says that an older transaction waits for Txn, and Waiting that Txn waits itself.
+	Wounded, Waiting bool
+}
+
+// A Fate is what the deciding shard says of a lock.
+type Fate uint8
+
+// The fates.
+const (
+	Unheard Fate = iota // the shard has not answered, or does not own the slot
+	Open                // the transaction is pending
+	Apply               // it has committed
+	Drop                // it has aborted, or the lock has been resolved since it was seen
+)
+
+// Ask sets the Fate of each lock whose deciding shard answers. That aborts a transaction that is overdue or deadlocked.
+func Ask(ctx context.Context, s Store, locks []Lock) error {
+	fates, err := scatter(ctx, s, StepAsk, locks, func(l Lock) Key { return l.Txn.Key() })
+	for i, fate := range fates {
+		locks[i].Fate = fate
+	}
+	return err
+}
+
+// Resolve applies or drops locks, as their fates say, and is harmless to repeat. It returns Unheard for each that may remain.
+func Resolve(ctx context.Context, s Store, locks []Lock) ([]Fate, error) {
+	return scatter(ctx, s, StepResolve, locks, func(l Lock) Key { return l.Key })
+}
+
+// Conclude resolves locks of transactions that have ended, and then deletes the decisions whose locks are all
+// gone. The locks of one decision must all be given.
+func Conclude(ctx context.Context, s Store, locks []Lock) error {
+	fates, err := Resolve(ctx, s, locks)
+	keep := map[Txn]bool{}
+	for i, l := range locks {
+		if fates[i] == Unheard {
+			keep[l.Txn] = true
+		}
+	}
+	var decisions []Lock
+	for i, l := range locks {
+		if l.Fate == Apply && !keep[l.Txn] && (i == 0 || l.Txn != locks[i-1].Txn) {
+			decisions = append(decisions, Lock{Txn: l.Txn, Key: l.Txn.Key(), Fate: Apply})
+		}
+	}
+	_, deleteErr := Resolve(ctx, s, decisions)
+	return cmp.Or(err, deleteErr)
+}
+
+// Clear asks about locks, as Ask does, and resolves those whose transactions have ended.
+func Clear(ctx context.Context, s Store, locks []Lock) error {
+	err := Ask(ctx, s, locks)
+	ended := slices.DeleteFunc(slices.Clone(locks), func(l Lock) bool { return l.Fate <= Open || l.Key.Space == TxnSpace })
+	_, resolveErr := Resolve(ctx, s, ended)
+	return cmp.Or(err, resolveErr)
+}
+
+// Unblock clears the locks on a key, and breaks any deadlock of the given transactions, which have waited long
+// for it. It returns those of them that are no longer pending.
+func Unblock(ctx context.Context, s Store, key Key, waiters []Txn) (aborted []Txn, _ error) {
+	answer, err := s.Step(ctx, Write{Key: key}, Step{Kind: StepLocks})
+	if err != nil {
+		return nil, err
+	}
+	in := field.Read(answer.Value)
+	locks := readLocks(&in)
+	waiters = slices.DeleteFunc(waiters, func(t Txn) bool { return t.ID == 0 })
+	if len(waiters) > 0 {
+		oldest := slices.MinFunc(waiters, Txn.Compare)
+		for i, l := range locks {
+			locks[i].Wounded = oldest.Compare(l.Txn) < 0
+		}
+	}
+	for _, t := range waiters {
+		locks = append(locks, Lock{Txn: t, Key: t.Key(), Waiting: true})
+	}
+	err = Clear(ctx, s, locks)
+	for _, l := range locks {
+		if l.Waiting && l.Fate == Drop {
+			aborted = append(aborted, l.Txn)
+		}
+	}
+	return aborted, err
+}
+
+// scatter sends each lock to the owner of its place, with one step for many, and returns the owners' answers.
+// A step is routed by its first lock. The shard passes over any other whose slot has moved, which is then sent again.
+func scatter(ctx context.Context, s Store, kind StepKind, locks []Lock, place func(Lock) Key) ([]Fate, error) {
+	groups := map[uint8][]int{}
+	for i, l := range locks {
+		owner := likelyOwner(s, place(l).Slot())
+		groups[owner] = append(groups[owner], i)
+	}
+	fates := make([]Fate, len(locks))
+	var all errgroup.Group
+	for _, left := range groups {
+		all.Go(func() error {
+			for len(left) > 0 {
+				step := Step{Kind: kind, Locks: make([]Lock, min(len(left), MaxLocks))}
+				for i := range step.Locks {
+					step.Locks[i] = locks[left[i]]
+				}
+				answer, err := s.Step(ctx, Write{Key: place(step.Locks[0])}, step)
+				if err != nil {
+					return err
+				}
+				for i, fate := range answer.Value {
+					fates[left[i]] = Fate(fate)
+				}
+				left = slices.DeleteFunc(left, func(i int) bool { return fates[i] != Unheard })
+			}
+			return nil
+		})
+	}
+	return fates, all.Wait()
+}
+
+func likelyOwner(s Store, slot int) uint8 {
+	if c, ok := s.(*Client); ok && c.routes.Load().owner != nil {
+		return c.routes.Load().owner[slot]
+	}
+	return 0
+}
+
+// AppendLocks appends the encoding of at most MaxLocks locks.
+func AppendLocks(buf []byte, locks []Lock) []byte {
+	buf = field.AppendUints(buf, uint64(len(locks)))
+	for _, l := range locks {
+		buf = field.AppendUints(l.Key.Append(l.Txn.Append(buf)), uint64(l.Fate), field.Flags(l.Wounded, l.Waiting))
+	}
+	return buf
+}
+
+func readLocks(in *field.Reader) (locks []Lock) {
+	count := in.Int(MaxLocks)
+	locks = slices.Grow(locks, count)
+	for range count {
+		l := Lock{Txn: ReadTxn(in), Key: ReadKey(in), Fate: Fate(in.Int(int(Drop)))}
+		in.Flags(&l.Wounded, &l.Waiting)
+		locks = append(locks, l)
+	}
+	return locks
+}

@@ -1,0 +1,154 @@
+package kv
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/placewell/placewell/internal/base/field"
+)
+
+// A Step turns a Request into an operation of a transaction or on a counter. The methods of Txn make them.
+type Step struct {
+	Kind StepKind
+	Txn  Txn
+	// Number is the amount to take or give, or the Mark to check.
+	Number uint64
+	// Keys and Writes are those of a Decision.
+	Keys   []Key
+	Writes []Write
+	// Locks are those to ask about or to resolve. The answer has a Fate for each.
+	Locks []Lock
+}
+
+// A StepKind says what a Step does.
+type StepKind uint8
+
+// The kinds of steps. Those before StepBegin change nothing.
+const (
+	StepGet StepKind = iota
+	StepPeek
+	StepCount
+	StepLocks // lists the locks on a key
+	StepCheck // is Lost unless a Read still holds
+	StepBegin
+	StepLock
+	StepSwap
+	StepTake
+	StepGive
+	StepCommit
+	StepDiscard
+	StepAbort
+	StepAsk
+	StepResolve
+)
+
+// Reads reports whether s changes nothing.
+func (s *Step) Reads() bool { return s.Kind < StepBegin }
+
+// NeedsTicket reports whether a second copy of s would do harm.
+func (s *Step) NeedsTicket() bool {
+	return StepBegin <= s.Kind && s.Kind <= StepDiscard && s.Kind != StepLock
+}
+
+// Txn returns the transaction to which r belongs, or the zero Txn.
+func (r *Request) Txn() Txn {
+	if r.Step == nil {
+		return Txn{}
+	}
+	return r.Step.Txn
+}
+
+// Validate reports whether r is well formed and within the limits.
+func (r *Request) Validate() error {
+	if r.Step == nil {
+		return r.Write.Validate()
+	}
+	return r.Step.validate(&r.Write)
+}
+
+func (s *Step) validate(w *Write) error {
+	counts := s.Kind == StepCount || s.Kind == StepTake || s.Kind == StepGive
+	onLocks, ends := s.Kind == StepLocks || s.Kind >= StepAsk, StepCommit <= s.Kind && s.Kind <= StepAbort
+	switch {
+	case s.Txn.Slot < 0 || s.Txn.Slot >= Slots, s.Txn.ID == 0 && !counts && !onLocks && s.Kind != StepPeek:
+		return fmt.Errorf("%w: %+v names no transaction", ErrInvalid, s.Txn)
+	case s.Kind != StepCheck && !onLocks && counts != w.Key.IsCounter():
+		return fmt.Errorf("%w: %s cannot be used both for records and for counters", ErrInvalid, w.Key.Space)
+	case counts && s.Number > MaxQuantity:
+		return fmt.Errorf("%w: an amount must be from 0 to 2^60, not %d", ErrInvalid, int64(s.Number))
+	case w.Queue || w.Guess || w.OnGuess(), s.Kind != StepBegin && w.Expiry != Expiry{}:
+		return fmt.Errorf("%w: a transaction's write cannot queue, guess or be a lease", ErrInvalid)
+	case s.Kind == StepBegin && w.Key.Slot() != s.Txn.Slot, ends && w.Key != s.Txn.Key():
+		return fmt.Errorf("%w: a transaction begins and ends in its own slot", ErrInvalid)
+	}
+	err, size := w.Validate(), 0
+	for _, key := range s.Keys {
+		err = cmp.Or(err, key.Validate())
+	}
+	for i := range s.Writes {
+		other := &s.Writes[i]
+		size += len(other.Value)
+		if other.Key.Slot() != s.Txn.Slot || other.Key.IsCounter() || size > MaxValue {
+			return fmt.Errorf("%w: a decision's writes must be to records in its slot, with at most %d bytes", ErrInvalid, MaxValue)
+		}
+		err = cmp.Or(err, other.Validate())
+	}
+	return err
+}
+
+func (s *Step) append(buf []byte) []byte {
+	buf = s.Txn.Append(field.AppendUints(buf, uint64(s.Kind), s.Number))
+	buf = field.AppendUints(AppendLocks(AppendKeys(buf, s.Keys), s.Locks), uint64(len(s.Writes)))
+	for _, w := range s.Writes {
+		// The value is kept apart, so that it is copied only once.
+		bare := Request{Write: w}
+		bare.Value = nil
+		buf = field.AppendBytes(field.AppendBytes(buf, bare.Append(make([]byte, 0, 128))), w.Value)
+	}
+	return buf
+}
+
+func readStep(in *field.Reader) (*Step, error) {
+	s := &Step{Kind: StepKind(in.Int(int(StepResolve))), Number: in.Uint(), Txn: ReadTxn(in), Keys: ReadKeys(in), Locks: readLocks(in)}
+	for range in.Int(MaxTxnKeys) {
+		var bare Request
+		if err := bare.Parse(in.Bytes()); err != nil {
+			return nil, err
+		}
+		bare.Value = in.Bytes()
+		s.Writes = append(s.Writes, bare.Write)
+	}
+	return s, nil
+}
+
+// Append appends the encoding of t.
+func (t Txn) Append(buf []byte) []byte { return field.AppendUints(buf, uint64(t.Slot), t.ID, t.Born) }
+
+// ReadTxn reverses Txn.Append.
+func ReadTxn(in *field.Reader) Txn { return Txn{in.Int(Slots - 1), in.Uint(), in.Uint()} }
+
+// Append appends the encoding of k.
+func (k Key) Append(buf []byte) []byte {
+	return field.AppendBytes(field.AppendBytes(buf, k.Space), k.Name)
+}
+
+// ReadKey reverses Key.Append.
+func ReadKey(in *field.Reader) Key { return Key{string(in.Bytes()), string(in.Bytes())} }
+
+// AppendKeys appends the encoding of at most MaxTxnKeys keys.
+func AppendKeys(buf []byte, keys []Key) []byte {
+	buf = field.AppendUints(buf, uint64(len(keys)))
+	for _, key := range keys {
+		buf = key.Append(buf)
+	}
+	return buf
+}
+
+// ReadKeys reverses AppendKeys.
+func ReadKeys(in *field.Reader) []Key {
+	keys := make([]Key, in.Int(MaxTxnKeys))
+	for i := range keys {
+		keys[i] = ReadKey(in)
+	}
+	return keys
+}

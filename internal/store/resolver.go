@@ -1,0 +1,144 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/pace"
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
+)
+
+// A deciding shard resolves the locks of its transactions on other shards in rounds, soon after they end.
+// Nothing depends on that but speed. Whoever meets a lock resolves it, and each shard hunts for the rest.
+
+const (
+	// A round sends a message to each shard, so in the long run rounds are roundPerShard
+	// apart for each shard of the store. After a quiet spell, roundBurst need not wait.
+	roundPerShard = 2 * time.Millisecond
+	roundBurst    = 8
+	// peerTimeout bounds a round or a question. What it cuts short is found by the hunt.
+	peerTimeout = 3 * time.Second
+	// A shard that has transactions hunts every huntEvery, and any other in one period of idleHunts.
+	huntEvery = 2 * time.Second
+	idleHunts = 30
+	// After each page, a hunt rests for huntRest times as long as that took to read.
+	huntRest = 50
+)
+
+type resolver struct {
+	due chan struct{}
+	// active says that the rows may have gained a transaction's since the last hunt began.
+	active atomic.Bool
+
+	mu    sync.Mutex
+	ended []kv.Lock
+}
+
+// add takes the locks of the transactions that a committed batch has ended.
+func (r *resolver) add(locks []kv.Lock) {
+	if len(locks) == 0 {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.ended = append(r.ended, locks...)
+	sleep.Wake(r.due)
+}
+
+func (r *resolver) take() (locks []kv.Lock) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	locks, r.ended = r.ended, nil
+	return locks
+}
+
+// noteTransactions returns the locks to resolve once b has committed. A server
+// does not connect to the other shards until a batch has met a transaction.
+func (s *server) noteTransactions(b *shard.Batch) (ended []kv.Lock) {
+	if b.Transacted {
+		s.resolver.active.Store(true)
+		s.peers.SetMap(b.Settings().Map)
+		s.lockWaits.wake(b.Freed)
+	}
+	return b.Ended
+}
+
+// runResolver starts rounds until ctx ends. They overlap, so that a shard which is down holds up no other's locks.
+func (s *server) runResolver(ctx context.Context) {
+	var rounds sync.WaitGroup
+	defer rounds.Wait()
+	for bucket := (pace.Bucket{Burst: roundBurst}); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.resolver.due:
+		}
+		bucket.Every = roundPerShard * time.Duration(len(s.peers.Map().Shards))
+		time.Sleep(bucket.Wait(time.Now()))
+		bucket.Spend(time.Now())
+		locks := s.resolver.take()
+		rounds.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+			defer cancel()
+			if kv.Conclude(ctx, s.peers, locks) != nil {
+				s.resolver.active.Store(true)
+			}
+		})
+	}
+}
+
+func (s *server) unblock(ctx context.Context, key kv.Key, waiters []kv.Txn) []kv.Txn {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	aborted, _ := kv.Unblock(ctx, s.peers, key, waiters) // It is repeated for as long as anyone waits.
+	return aborted
+}
+
+// runHunts hunts until ctx ends. A server that cannot serve keeps trying, so it hunts as soon as it takes over.
+func (s *server) runHunts(ctx context.Context) {
+	for period := 0; sleep.For(ctx, huntEvery); period++ {
+		due := s.resolver.active.Swap(false) || period%idleHunts == 0
+		if due && !s.hunt(ctx) {
+			s.resolver.active.Store(true)
+		}
+	}
+}
+
+// hunt goes once through the rows of transactions, and reports whether it is sure that there were none.
+func (s *server) hunt(ctx context.Context) (none bool) {
+	none = true
+	for found := (shard.Leftovers{}); ; {
+		var rest time.Duration
+		var shards *kv.Map
+		err := s.viewRecords(ctx, nil, func(v *shard.View) {
+			began := time.Now()
+			found, shards = v.Hunt(found.Next, began), v.Settings().Map
+			rest = min(huntRest*time.Since(began), huntEvery)
+		})
+		if err != nil {
+			return false
+		}
+		if found.Rows > 0 {
+			none = false
+			s.peers.SetMap(shards)
+			s.clearLeftovers(ctx, found)
+		}
+		if found.Next == "" || !sleep.For(ctx, rest) {
+			return none
+		}
+	}
+}
+
+// clearLeftovers ignores failures, since the next hunt finds what they leave.
+func (s *server) clearLeftovers(ctx context.Context, found shard.Leftovers) {
+	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	var both sync.WaitGroup
+	both.Go(func() { _ = kv.Conclude(ctx, s.peers, found.Decided) })
+	both.Go(func() { _ = kv.Clear(ctx, s.peers, found.Overdue) })
+	both.Wait()
+}

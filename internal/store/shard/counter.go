@@ -1,0 +1,93 @@
+package shard
+
+import (
+	"github.com/placewell/placewell/internal/base/field"
+	"github.com/placewell/placewell/internal/store/kv"
+)
+
+// A counter is the value of a record in a space of counters. It keeps the sums of its holds, so a
+// take costs the same however many are open. Its row is never deleted, since everGiven must not fall.
+type counter struct {
+	// quantity leaves out the holds.
+	quantity int64
+	// taken and given are the sums of the holds.
+	taken, given int64
+	// everGiven is the sum, modulo 2^64, of all the gives that were ever made, whatever became of them.
+	// The most that the counter can be rises by no more than this does.
+	everGiven uint64
+}
+
+func (v *View) counter(key string) (c counter) {
+	if s := v.stored(key); s.revision != 0 {
+		in := field.Read(s.value)
+		c = counter{int64(in.Uint()), int64(in.Uint()), int64(in.Uint()), in.Uint()}
+		v.check(key, in.End())
+	}
+	return c
+}
+
+func (b *Batch) saveCounter(key string, c counter) {
+	value := field.AppendUints(make([]byte, 0, 40), uint64(c.quantity), uint64(c.taken), uint64(c.given), c.everGiven)
+	row := stored{revision: 1, value: value}
+	b.set(key, row.encode())
+}
+
+// bounds returns the least and the most that c can become, if the hold own is applied.
+func (c counter) bounds(own lock) (least, most int64) {
+	return max(c.quantity-c.taken+own.given, 0), c.quantity + c.given - own.taken
+}
+
+// givenByOthers is everGiven without the hold own.
+func (c counter) givenByOthers(own lock) uint64 { return c.everGiven - uint64(own.given) }
+
+func (v *View) count(t kv.Txn, k kv.Key) []byte {
+	least, most := v.counter(recordKey(k)).bounds(v.lock(lockKey(k, t)))
+	return field.AppendUints(nil, uint64(least), uint64(most))
+}
+
+// stillShort reports whether a take of t that fell short with the given mark would have done so ever since.
+func (v *View) stillShort(t kv.Txn, k kv.Key, mark uint64) bool {
+	return int64(v.counter(recordKey(k)).givenByOthers(v.lock(lockKey(k, t)))-mark) <= 0
+}
+
+// takeOrGive answers kv.StepTake and kv.StepGive.
+func (b *Batch) takeOrGive(k kv.Key, step *kv.Step) kv.Answer {
+	key, holdKey, amount := recordKey(k), lockKey(k, step.Txn), int64(step.Number)
+	c, own := b.counter(key), b.lock(holdKey)
+	var taken, given int64
+	switch least, most := c.bounds(own); {
+	case b.full:
+		return kv.Answer{Status: kv.Full}
+	case step.Kind == kv.StepGive && c.quantity+c.given+amount > kv.MaxQuantity:
+		return kv.Answer{Status: kv.Overflow}
+	case step.Kind == kv.StepGive:
+		given = amount
+	case amount <= least:
+		taken = amount
+	case amount <= most:
+		return kv.Answer{Status: kv.Blocked}
+	default:
+		mark := c.givenByOthers(own) + uint64(amount-most-1)
+		return kv.Answer{Status: kv.Lost, Record: kv.Record{Value: field.AppendUints(nil, mark)}}
+	}
+	c.everGiven += uint64(given)
+	if step.Txn.ID == 0 {
+		c.quantity += given - taken
+		b.Freed = append(b.Freed, k)
+	} else {
+		c.taken, c.given = c.taken+taken, c.given+given
+		own = lock{txn: step.Txn, taken: own.taken + taken, given: own.given + given}
+		b.set(holdKey, own.encode())
+	}
+	b.saveCounter(key, c)
+	return kv.Answer{}
+}
+
+func (b *Batch) resolveHold(key string, hold lock, fate kv.Fate) {
+	c := b.counter(key)
+	c.taken, c.given = c.taken-hold.taken, c.given-hold.given
+	if fate == kv.Apply {
+		c.quantity += hold.given - hold.taken
+	}
+	b.saveCounter(key, c)
+}

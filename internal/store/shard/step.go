@@ -1,0 +1,89 @@
+package shard
+
+import "github.com/placewell/placewell/internal/store/kv"
+
+// txnFormat is the first with transactions and counters.
+const txnFormat = 3
+
+// fetchForSteps reads in one more trip whatever rows the requests' steps will need, if they have any.
+func (v *View) fetchForSteps(requests []*kv.Request) {
+	var keys []string
+	add := func(t kv.Txn, k kv.Key) {
+		if k.Space != kv.TxnSpace && v.serves(k.Slot()) {
+			keys = append(keys, recordKey(k), lockKey(k, t))
+		}
+	}
+	for _, r := range requests {
+		step := r.Step
+		if step == nil {
+			continue
+		}
+		if step.Kind == kv.StepBegin {
+			keys = append(keys, recordKey(step.Txn.Key()))
+		} else {
+			add(step.Txn, r.Key)
+		}
+		for _, k := range step.Keys {
+			add(step.Txn, k)
+		}
+		for i := range step.Writes {
+			keys = append(keys, recordKey(step.Writes[i].Key))
+		}
+		for _, l := range step.Locks {
+			if step.Kind == kv.StepAsk {
+				keys = append(keys, recordKey(l.Txn.Key()))
+			} else {
+				add(l.Txn, l.Key)
+			}
+		}
+	}
+	v.fetch(keys)
+}
+
+// readStep answers a step that neither changes anything nor waits.
+func (v *View) readStep(k kv.Key, step *kv.Step) (answer kv.Answer) {
+	switch t := step.Txn; {
+	case step.Kind == kv.StepPeek:
+		answer.Record = v.record(v.stored(recordKey(k)))
+	case step.Kind == kv.StepCount:
+		answer.Value = v.count(t, k)
+	case step.Kind == kv.StepLocks:
+		answer.Value = kv.AppendLocks(nil, v.locksOn(k))
+	case k.IsCounter() && !v.stillShort(t, k, step.Number), !k.IsCounter() && !v.stillHolds(t, k, step.Number):
+		answer.Status = kv.Lost
+	}
+	return answer
+}
+
+// step answers a step that may change something, once its slot, version and holder have passed.
+func (b *Batch) step(r *kv.Request, s *session) (answer kv.Answer) {
+	if b.head.format < txnFormat {
+		return kv.Answer{Status: kv.OldFormat}
+	}
+	b.head.used, b.Transacted = true, true
+	switch step := r.Step; step.Kind {
+	case kv.StepBegin:
+		return b.begin(r, s)
+	case kv.StepLock, kv.StepSwap:
+		return b.intend(r)
+	case kv.StepTake, kv.StepGive:
+		return b.takeOrGive(r.Key, step)
+	case kv.StepCommit, kv.StepDiscard:
+		return b.commit(step, s)
+	case kv.StepAbort:
+		b.abort(step)
+	case kv.StepAsk:
+		answer.Value = fates(step.Locks, b.ask)
+	default:
+		answer.Value = fates(step.Locks, b.obey)
+	}
+	return answer
+}
+
+func fates(locks []kv.Lock, of func(kv.Lock) kv.Fate) []byte {
+	all := make([]byte, len(locks))
+	for i, l := range locks {
+		all[i] = byte(of(l))
+	}
+	return all
+}

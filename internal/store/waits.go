@@ -1,0 +1,168 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/placewell/placewell/internal/base/sleep"
+	"github.com/placewell/placewell/internal/store/kv"
+	"github.com/placewell/placewell/internal/store/shard"
+)
+
+const (
+	// askEvery is how often a server asks about the locks that a job waits for. Most are resolved unasked before that.
+	askEvery = kv.WoundAfter / 2
+	// maxWait is how long a job waits for a lock. Its client then sends it again, unless it has given up.
+	maxWait = 100 * time.Millisecond
+)
+
+// lockWaits keeps the jobs that have met another transaction's lock. They are tried again in a batch
+// of writes, even if they only read, whenever a lock on their key is resolved. The oldest transaction
+// goes first. This is soft state: a job that waits has changed nothing.
+type lockWaits struct {
+	submit func(*job)
+	// unblock is kv.Unblock.
+	unblock func(ctx context.Context, key kv.Key, waiters []kv.Txn) (aborted []kv.Txn)
+
+	count    atomic.Int64
+	watchers sync.WaitGroup
+
+	mu     sync.Mutex
+	queues map[kv.Key][]*job // Each has a watcher, even while it is empty.
+}
+
+// answerIn has a batch of writes answer j.
+func (j *job) answerIn(b *shard.Batch) {
+	if j.reads {
+		j.answer = b.Get(&j.request)
+	} else {
+		j.answer = b.Swap(&j.request)
+	}
+}
+
+// takeRead takes a read that has to wait, and reports whether j is one.
+func (w *lockWaits) takeRead(j *job) bool {
+	waits := j.answer.Status == kv.Blocked && !j.request.Prompt
+	if waits {
+		w.submit(j)
+	}
+	return waits
+}
+
+// add takes a job that a batch has found blocked. Only the goroutine that runs the batches calls
+// add and wake, so a job cannot miss the resolution of the lock that it met.
+func (w *lockWaits) add(ctx context.Context, j *job) {
+	if j.request.Prompt {
+		j.end(nil)
+		return
+	}
+	if j.blockedAt.IsZero() {
+		j.blockedAt = time.Now()
+		w.count.Add(1)
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	key := j.request.Key
+	if _, watched := w.queues[key]; !watched {
+		w.watchers.Go(func() { w.watch(ctx, key) })
+	}
+	w.queues[key] = append(w.queues[key], j)
+}
+
+// wake submits the jobs that wait for the given keys.
+func (w *lockWaits) wake(keys []kv.Key) {
+	for _, key := range keys {
+		jobs := w.take(key, func(*job) bool { return true })
+		slices.SortStableFunc(jobs, func(a, b *job) int { return a.request.Txn().Compare(b.request.Txn()) })
+		for _, j := range jobs {
+			w.submit(j)
+		}
+	}
+}
+
+// take removes and returns the chosen jobs of a key.
+func (w *lockWaits) take(key kv.Key, chosen func(*job) bool) (taken []*job) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if jobs := w.queues[key]; len(jobs) > 0 {
+		w.queues[key] = slices.DeleteFunc(jobs, func(j *job) bool {
+			if !chosen(j) {
+				return false
+			}
+			taken = append(taken, j)
+			return true
+		})
+	}
+	return taken
+}
+
+// watch looks after a key's queue until that is empty. A deciding shard may be slow or
+// down, so the questions to it, one at a time, do not delay the jobs whose time is up.
+func (w *lockWaits) watch(ctx context.Context, key kv.Key) {
+	var asking atomic.Bool
+	for {
+		closing := !sleep.For(ctx, askEvery)
+		waiters, empty := w.review(key)
+		if empty {
+			return
+		}
+		if !asking.Swap(true) {
+			w.watchers.Go(func() {
+				defer asking.Store(false)
+				w.endAborted(key, w.unblock(ctx, key, waiters))
+			})
+		}
+		for _, j := range w.take(key, func(j *job) bool { return closing || time.Since(j.blockedAt) >= maxWait }) {
+			if !j.request.Patient {
+				j.err = kv.ErrBlocked // Its client may not know the status.
+			}
+			j.end(nil)
+		}
+	}
+}
+
+// review returns the transactions that have waited long for a key. It deletes a queue that is empty.
+func (w *lockWaits) review(key kv.Key) (waiters []kv.Txn, empty bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	jobs := w.queues[key]
+	if len(jobs) == 0 {
+		delete(w.queues, key)
+	}
+	for _, j := range jobs {
+		if time.Since(j.blockedAt) >= kv.WoundAfter {
+			waiters = append(waiters, j.request.Txn())
+		}
+	}
+	return waiters, len(jobs) == 0
+}
+
+func (w *lockWaits) endAborted(key kv.Key, aborted []kv.Txn) {
+	for _, j := range w.take(key, func(j *job) bool { return slices.Contains(aborted, j.request.Txn()) }) {
+		j.answer = kv.Answer{Status: kv.Aborted}
+		j.end(nil)
+	}
+}
+
+// reread has a page wait for the intents among its records, as so many reads would.
+func (s *server) reread(ctx context.Context, encoded []byte, locked []kv.Key) ([]byte, error) {
+	var page kv.Page
+	if err := page.Parse(encoded); err != nil {
+		return nil, err
+	}
+	reads := map[kv.Key]*job{}
+	for _, key := range locked {
+		reads[key] = &job{ctx: ctx, request: kv.Request{Write: kv.Write{Key: key}}, reads: true, done: make(chan struct{})}
+		s.writes.add(reads[key])
+	}
+	err := page.Reread(locked, func(key kv.Key) (kv.Record, error) {
+		j := reads[key]
+		<-j.done
+		return j.answer.Record, cmp.Or(j.err, j.answer.Status.Err())
+	})
+	return page.Append(nil), err
+}
