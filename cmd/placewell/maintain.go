@@ -137,13 +137,12 @@ func losing(cmd *cobra.Command, loss string, run func(context.Context, operator)
 
 // locate has no answer for a key that is due to move, since only the shards know whether it has.
 func locate(stores *kv.Map, key string) ([]string, error) {
-	slot, last := kv.Slot(key), len(stores.Shards)-1
-	if owner := stores.Owner(slot); !stores.Moving || owner < last || last == 0 {
-		return stores.Shards[owner], nil
+	run := stores.RunOf(kv.Slot(key))
+	if !stores.Moving || run.Giver == run.Owner {
+		return stores.Shards[run.Owner], nil
 	}
-	from := (&kv.Map{Shards: stores.Shards[:last]}).Owner(slot)
-	return nil, fmt.Errorf("the key is moving from %s to %s; ask again once that shard has been added",
-		strings.Join(stores.Shards[from], ","), strings.Join(stores.Shards[last], ","))
+	return nil, fmt.Errorf("the key is moving from %s to %s; ask again once the move has ended",
+		strings.Join(stores.Shards[run.Giver], ","), strings.Join(stores.Shards[run.Owner], ","))
 }
 
 // awaitStores waits for servers that may have been started only a moment ago.

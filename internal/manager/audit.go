@@ -56,7 +56,7 @@ func disputed(topology *kv.Topology, state *rollout.State) (tables []string, all
 	promised := state.Data.Promised()
 	for i, in := range topology.Shards {
 		// A shard that is being added has only what the others vouch for.
-		if s := sealOf(in); in.Answered() && (s.Known || i == 0 || !topology.Map.Moving || i < len(topology.Shards)-1) {
+		if s := sealOf(in); in.Answered() && (s.Known || i == 0 || !topology.Map.Adding(i)) {
 			tables, all = append(tables, promised.Differences(s.Holds)...), all || !s.Known
 		}
 	}
@@ -72,6 +72,9 @@ func inDispute(topology *kv.Topology, state *rollout.State) bool {
 func (s *stores) reseal(ctx context.Context, from []kv.Inspection, change func(seal) seal) error {
 	defer s.work.Ring()
 	for i := range from {
+		if from[i].Removed {
+			continue
+		}
 		next, err := records.Encode(change(sealOf(from[i])))
 		if err == nil {
 			err = s.client.Reseal(ctx, i, from[i].Seal, next)
@@ -94,7 +97,7 @@ func sealing(state *rollout.State) func(seal) seal {
 func (s *stores) sealNewest(ctx context.Context, topology *kv.Topology) error {
 	newest, state := len(topology.Shards)-1, s.leaderState.state()
 	givers := &kv.Topology{Map: topology.Map, Shards: topology.Shards[:newest]}
-	unsealed := func(in kv.Inspection) bool { return !sealOf(in).Known }
+	unsealed := func(in kv.Inspection) bool { return !sealOf(in).Known && !in.Removed }
 	if newest == 0 || !topology.Shards[newest].Empty || slices.ContainsFunc(givers.Shards, unsealed) || inDispute(givers, state) {
 		return nil
 	}
@@ -113,7 +116,7 @@ func (s *stores) sealNewest(ctx context.Context, topology *kv.Topology) error {
 
 // unsealable says why not every shard's seal can be changed, or returns "".
 func unsealable(topology *kv.Topology) string {
-	if slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool { return !in.Answered() }) {
+	if slices.ContainsFunc(topology.Shards, func(in kv.Inspection) bool { return !in.Answered() && !in.Removed }) {
 		return cmp.Or(topology.Fault(), topology.Silence(), "a shard is being set up")
 	}
 	return topology.Fault()

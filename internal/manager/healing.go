@@ -96,8 +96,8 @@ func (h *healer) look(reports map[string]*presence.Report) heal.View {
 	managers.Managers = true
 	view := heal.View{Servers: map[string]heal.Server{}, Groups: []heal.Group{managers}, Paused: true}
 	if shards := h.stores.shards.Load(); shards != nil {
-		for i, servers := range shards.Shards {
-			view.Groups = append(view.Groups, describeShard(i, servers, reports))
+		for _, i := range shards.Present() {
+			view.Groups = append(view.Groups, describeShard(i, shards.Shards[i], reports))
 		}
 	}
 	for _, g := range view.Groups {

@@ -26,7 +26,7 @@ func (s *stores) forget() error {
 	// The command that adds a shard asks again until the move ends. It would take the old store
 	// back, or found an empty one on its servers.
 	if t := s.latest(); s.shards.Load() != nil && s.shards.Load().Moving && (t == nil || t.Silence() == "" && t.Fault() == "") {
-		return errors.New("a shard is being added; wait for that, or stop its servers")
+		return errors.New(s.shards.Load().Change() + "; wait for that, or stop its servers")
 	}
 	if err := s.leaderState.commit(forgetting(s.shards.Load())...); err != nil {
 		return err
@@ -44,20 +44,25 @@ func forgetting(shards *kv.Map) []records.Write {
 }
 
 // reset has each damaged shard serve again in a new generation, without the records that it has lost.
-// It goes oldest first, since mending a giver can show that a taker lacks slots.
+// It looks again after each, since mending a giver can show that a taker lacks slots.
 func (s *stores) reset(ctx context.Context) (names []string, _ error) {
 	s.editing.Lock()
 	defer s.editing.Unlock()
 	defer s.work.Ring()
 	var generation kv.Generation
-	for i := 0; ; i++ {
+	for mended := map[int]bool{}; ; {
 		topology, err := s.discoverAll(ctx)
-		if err != nil || i >= len(topology.Shards) {
+		if err != nil {
 			return names, err
 		}
-		if !topology.Shards[i].Held && !slices.Contains(topology.Damaged(), i) {
-			continue
+		left := slices.DeleteFunc(topology.Map.Present(), func(i int) bool {
+			return mended[i] || !topology.Shards[i].Held && !slices.Contains(topology.Damaged(), i)
+		})
+		if len(left) == 0 {
+			return names, nil
 		}
+		i := left[0]
+		mended[i] = true
 		if generation.Number == 0 {
 			if generation, err = s.beginGeneration(ctx, topology, admin.Generation{Cause: admin.Reset}); err != nil {
 				return nil, err
@@ -80,7 +85,7 @@ func (s *stores) resetShard(ctx context.Context, topology *kv.Topology, shard in
 		}
 	}
 	var kept []kv.Span
-	for _, giver := range topology.Shards[:shard] {
+	for _, giver := range topology.Givers(shard) {
 		kept = append(kept, giver.Keeps...)
 	}
 	return s.client.Claim(ctx, shard, kept...)

@@ -163,7 +163,9 @@ func (s *stores) add(ctx context.Context, servers []string) (*kv.Map, error) {
 		if !has {
 			return nil, outcome.Refused("records are still moving between the shards")
 		}
-		return &kv.Map{Epoch: topology.Map.Epoch, Shards: topology.Map.Shards, Moving: true}, nil
+		unfinished := topology.Map.Clone()
+		unfinished.Moving = true
+		return unfinished, nil
 	case has:
 		return topology.Map, nil
 	}
@@ -199,12 +201,15 @@ func (s *stores) startFrom(held kv.Inspection, servers []string) (*kv.Map, error
 	case known != nil && theirs.Store() > store && s.answers():
 		return nil, fmt.Errorf("%s holds a shard of a later store than the one in use; to change to it, first run `placewell shard forget`", servers[0])
 	case known != nil && theirs.Store() == store && index < len(known.Shards):
+		if known.Removed(index) {
+			return nil, fmt.Errorf("%s holds shard %d, which has been removed; start these servers empty", servers[0], index+1)
+		}
 		if topology := s.latest(); topology != nil && topology.Shards[index].Answered() {
 			return known, nil
 		}
 		theirs = known
 	}
-	from := &kv.Map{Epoch: theirs.Epoch, Shards: slices.Clone(theirs.Shards), Moving: theirs.Moving}
+	from := theirs.Clone()
 	from.Shards[index] = servers
 	return from, from.Validate()
 }

@@ -23,7 +23,7 @@ const awaitingWitnesses = "the managers are asking the machines which shards the
 func (s *stores) witnessed(nodes []fleet.Node, known *kv.Map) (latest *kv.Map) {
 	for _, n := range nodes {
 		if m := n.Stores; m.Outgrows(latest) && s.news(m, known) && m.Validate() == nil {
-			latest = &kv.Map{Epoch: m.Epoch, Shards: m.Shards, Moving: m.Moving}
+			latest = m.Clone()
 		}
 	}
 	return latest

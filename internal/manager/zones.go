@@ -162,12 +162,14 @@ func (r *leaderState) formShards(ctx context.Context, want int) (admin.Forming, 
 	if topology.Map != nil {
 		shards = topology.Map.Shards
 	}
-	round, have := r.healer.round.Load(), len(shards)
+	round, have := r.healer.round.Load(), len(topology.Map.Present())
 	switch {
 	case topology.Fault() != "":
 		return admin.Forming{}, errors.New(topology.Fault())
+	case have > 0 && topology.Map.Adding(len(shards)-1):
+		return admin.Forming{Shards: have - 1, Waiting: filling(len(shards), shards[len(shards)-1])}, nil
 	case have > 0 && topology.Map.Moving:
-		return admin.Forming{Shards: have - 1, Waiting: fmt.Sprintf("shard %d (%s) is getting its share of the data", have, strings.Join(shards[have-1], ","))}, nil
+		return admin.Forming{}, errors.New(topology.Map.Change())
 	case have >= want:
 		return admin.Forming{Shards: have}, nil
 	case round.number < firstRounds || len(round.view.Groups) != 1+have:
@@ -182,10 +184,14 @@ func (r *leaderState) formShards(ctx context.Context, want int) (admin.Forming, 
 	servers := round.view.NewShard()
 	if servers == nil {
 		return admin.Forming{Shards: have, Waiting: fmt.Sprintf("shard %d needs %d spare store servers, in different zones if there are three; the spares are %v",
-			have+1, heal.ShardSize, round.view.Spares(false))}, nil
+			len(shards)+1, heal.ShardSize, round.view.Spares(false))}, nil
 	}
 	_, err = r.stores.add(ctx, servers)
-	return admin.Forming{Shards: have, Waiting: fmt.Sprintf("shard %d (%s) is getting its share of the data", have+1, strings.Join(servers, ","))}, err
+	return admin.Forming{Shards: have, Waiting: filling(len(shards)+1, servers)}, err
+}
+
+func filling(number int, servers []string) string {
+	return fmt.Sprintf("shard %d (%s) is getting its share of the data", number, strings.Join(servers, ","))
 }
 
 // firstRounds is how many polls it takes a leader to hear from every server that runs, including one that was polled until just now.

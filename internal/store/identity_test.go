@@ -20,7 +20,7 @@ import (
 func movingName(shards int) string {
 	for i := 0; ; i++ {
 		slot := kv.Slot(fmt.Sprint(i))
-		if kv.OwnerAmong(shards-1, slot) == 0 && kv.OwnerAmong(shards, slot) == shards-1 {
+		if kv.Unlisted(shards-1).Owner(slot) == 0 && kv.Unlisted(shards).Owner(slot) == shards-1 {
 			return fmt.Sprint(i)
 		}
 	}
@@ -162,7 +162,7 @@ func TestAServerChecksTheWorkOfAClientThatNamesNoShard(t *testing.T) {
 		page := kv.Page{Next: kv.Listing{From: kv.Key{Space: "s"}}, Entries: []kv.Entry{{Name: name, Record: kv.Record{Revision: 1}}}}
 		return kv.Load{Page: page.Append(nil)}
 	}
-	for what, load := range map[string]kv.Load{"page": pageOf(movingName(3)), "grant": {Grant: kv.SpansAmong(3, 2)[0]}} {
+	for what, load := range map[string]kv.Load{"page": pageOf(movingName(3)), "grant": {Grant: kv.Unlisted(3).Spans(2)[0]}} {
 		if _, err := kv.OpLoad.Call(t.Context(), conn, load); err == nil || !strings.Contains(err.Error(), "moving to another") {
 			t.Errorf("the third shard's %s gave %v", what, err)
 		}

@@ -66,21 +66,23 @@ func (c *Client) Backup(ctx context.Context, w io.Writer) error {
 }
 
 // Spaces lists the spaces that have records.
-// It asks the shards oldest first. Records move only to a newer shard, and
-// leave the old one last, so none is missed.
+// Records reach their new shard before they leave the old, so two rounds within one layout miss none.
 func (c *Client) Spaces(ctx context.Context) ([]string, error) {
 	if len(c.routes.Load().links) == 0 {
 		return nil, errNoShards
 	}
 	names := map[string]bool{}
-	for i := 0; i < len(c.routes.Load().links); i++ {
-		reply, err := repeat(ctx, c.routes.Load().links[i], OpSpaces, struct{}{})
-		if err != nil {
-			return nil, err
-		}
-		c.SetMap(reply.Map)
-		for _, name := range reply.Names {
-			names[string(name)] = true
+	for asked := new(routes); asked.Layout() != c.Map().Layout(); {
+		asked = c.routes.Load()
+		for _, l := range slices.Repeat(asked.present, 2) {
+			reply, err := repeat(ctx, l, OpSpaces, struct{}{})
+			if err != nil {
+				return nil, err
+			}
+			c.SetMap(reply.Map)
+			for _, name := range reply.Names {
+				names[string(name)] = true
+			}
 		}
 	}
 	return slices.Sorted(maps.Keys(names)), nil

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/placewell/placewell/internal/base/outcome"
+	"github.com/placewell/placewell/internal/base/sleep"
 	"github.com/placewell/placewell/internal/transport/pki"
 	"github.com/placewell/placewell/internal/transport/rpc"
 )
@@ -44,10 +46,11 @@ type Client struct {
 // routes is a map with the links to its shards.
 type routes struct {
 	Map
-	links []*link
+	// links has one for each shard, and present those of the shards that have not been removed.
+	links, present []*link
 	// owner is each slot's shard once the map has settled, and giver its shard
 	// before the move.
-	owner, giver *[Slots]uint8
+	owner, giver *slotTable
 	// given holds, for each shard, a slot below which it has given up all that it
 	// will. Shards give up slots in order.
 	given []atomic.Int32
@@ -90,23 +93,36 @@ func (c *Client) SetMap(m *Map) {
 			l.retire(m.Epoch)
 		}
 	}
-	if len(m.Shards) < len(kept) {
+	if len(m.Shards) < len(kept) || len(kept) > 0 && m.Layout() < old.Layout() {
 		return
 	}
 	n := len(m.Shards)
-	r := &routes{Map: *m, links: make([]*link, n), owner: owners(n), giver: owners(n), given: make([]atomic.Int32, n)}
-	if m.Moving && n > 1 {
-		r.giver = owners(n - 1)
-	}
+	r := &routes{Map: *m, links: make([]*link, n), given: make([]atomic.Int32, n)}
+	r.owner, r.giver = m.tables()
 	copy(r.links, kept)
 	for i, servers := range m.Shards {
 		if r.links[i] == nil {
 			r.links[i] = newLink(c, m, i)
 		}
-		r.links[i].setServers(servers, m.Epoch)
-		r.links[i].search()
+		l := r.links[i]
+		if !m.Removed(i) {
+			l.setServers(servers, m.Epoch)
+			l.search()
+			r.present = append(r.present, l)
+		} else if slices.Contains(old.present, l) {
+			// A write that is on its way there must first be told Elsewhere, or its outcome would be unknown.
+			c.retireLater(l, m.Epoch)
+		}
 	}
 	c.routes.Store(r)
+}
+
+func (c *Client) retireLater(l *link, epoch uint64) {
+	go func() {
+		if sleep.For(c.ctx, RetryTimeout) {
+			l.retire(epoch)
+		}
+	}()
 }
 
 // Close ends the client's connections, and the operations that wait on them.

@@ -67,12 +67,12 @@ func (c *Client) checkPermit(ctx context.Context, holder uint64) (shards int, _ 
 // Dismiss implements Store.
 func (c *Client) Dismiss(ctx context.Context, holder uint64) error {
 	for {
-		links := c.routes.Load().links
-		if len(links) == 0 {
+		r := c.routes.Load()
+		if len(r.links) == 0 {
 			return outcome.Refused("store: %w", errNoShards)
 		}
 		var group errgroup.Group
-		for _, l := range links {
+		for _, l := range r.present {
 			group.Go(func() error {
 				a := c.newAttempts(ctx)
 				return l.do(&a, func(p *path) error {
@@ -85,7 +85,7 @@ func (c *Client) Dismiss(ctx context.Context, holder uint64) error {
 		if err := group.Wait(); err != nil {
 			return outcome.Unknown("%w", err)
 		}
-		if len(c.routes.Load().links) == len(links) {
+		if len(c.routes.Load().links) == len(r.links) {
 			return nil
 		}
 	}

@@ -65,10 +65,10 @@ func (c *Client) Begin(ctx context.Context, next Generation, shards []int, mayRe
 // AfterStop tells an operator what can be done about a shard that has stopped.
 const AfterStop = "if its present rows are the ones to keep, run `placewell shard resume --accept-data-loss`"
 
-// Predates reports whether a shard's rows are from before a `shard add` that has ended in m. Such a shard would
-// serve keys whose records are on another by now. Every shard hears of a new one before the move ends.
+// Predates reports whether a shard's rows are from before a move that has ended in m. Such a shard would
+// serve keys whose records are on another by now. Every shard hears of a layout before its move ends.
 func (s Settings) Predates(m *Map) bool {
-	missed := m.size() - s.Map.size()
+	missed := m.Layout() - s.Map.Layout()
 	return missed > 1 || missed == 1 && (!m.Moving || !s.Settled)
 }
 

@@ -32,6 +32,8 @@ var (
 type Inspection struct {
 	// Empty means that its servers run and hold no shard.
 	Empty bool
+	// Removed means that it has left the store, and was not asked.
+	Removed bool `cbor:"-"`
 	// Problem says why it gave no account.
 	Problem string
 	// Leader names the member of an embedded shard that serves, or that may.

@@ -8,7 +8,7 @@ func (c *Client) Map() *Map {
 	return nil
 }
 
-// Outgrows reports whether m is of a later store than other, or of the same one with more shards.
+// Outgrows reports whether m is of a later store than other, or of the same one in a later layout.
 // Epochs cannot say that, since managers that went back in time stamp an old map with a new one.
 func (m *Map) Outgrows(other *Map) bool {
 	switch {
@@ -17,5 +17,5 @@ func (m *Map) Outgrows(other *Map) bool {
 	case m.Store() != other.Store():
 		return m.Store() > other.Store()
 	}
-	return m.size() > other.size()
+	return m.Layout() > other.Layout()
 }

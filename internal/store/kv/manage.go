@@ -79,7 +79,7 @@ func (c *Client) Install(ctx context.Context, m *Map) error {
 	if len(links) < len(m.Shards) {
 		return fmt.Errorf("%w: a later map has fewer shards", ErrBadMap)
 	}
-	if m.Moving {
+	if m.Adding(len(m.Shards) - 1) {
 		if err := c.found(ctx, m.Shards[len(m.Shards)-1]); err != nil {
 			return err
 		}
@@ -87,7 +87,7 @@ func (c *Client) Install(ctx context.Context, m *Map) error {
 	for {
 		settled := true
 		// The newest goes first: no shard gives up a slot until it can take it.
-		for i := range slices.Backward(m.Shards) {
+		for _, i := range slices.Backward(m.Present()) {
 			has, err := repeat(ctx, links[i], OpConfigure, Settings{Map: m, Index: i})
 			if err != nil {
 				return err
@@ -127,7 +127,7 @@ func (c *Client) RaiseFloor(ctx context.Context, version uint64) error {
 	for {
 		r := c.routes.Load()
 		var group errgroup.Group
-		for _, l := range r.links {
+		for _, l := range r.present {
 			group.Go(func() error {
 				has, err := repeat(ctx, l, OpConfigure, Settings{Floor: version})
 				c.SetMap(has.Map)

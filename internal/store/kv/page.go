@@ -151,7 +151,7 @@ func (c *Client) pages(ctx context.Context, from Listing, visit func(*Page) erro
 
 // keepToOwner ends a page that began at the slot first where the map's owner changes.
 // A shard that was recovered may go on into slots that it has long given away.
-func (p *Page) keepToOwner(first int, owner *[Slots]uint8) {
+func (p *Page) keepToOwner(first int, owner *slotTable) {
 	for end := first; end < min(p.Next.Slot+1, Slots); end++ {
 		if owner[end] != owner[first] {
 			p.Next = Listing{From: Key{Space: p.Next.From.Space}, Slot: end}

@@ -78,8 +78,8 @@ func (c *Client) Restore(ctx context.Context, backup io.ReadSeeker, beginGenerat
 		return err
 	}
 	r, digest := &restore{client: c, shards: m}, [sha256.Size]byte(hash.Sum(nil))
-	for _, in := range topology.Shards {
-		r.marks = append(r.marks, in.Restore)
+	for _, shard := range m.Present() {
+		r.marks = append(r.marks, topology.Shards[shard].Restore)
 	}
 	switch opened := slices.IndexFunc(r.marks, func(m RestoreMark) bool { return m.Stage == Opened }); {
 	case r.onlyOpeningIsLeft(digest):
@@ -117,7 +117,7 @@ func (c *Client) awaitShards(ctx context.Context, m *Map) (*Topology, error) {
 	if silence := topology.Silence(); silence != "" {
 		return nil, fmt.Errorf("%s; start all its servers, empty if their disks are lost, or give up these addresses with `placewell shard forget`", silence)
 	}
-	if topology.Map.size() != m.size() || topology.Map.Store() != m.Store() {
+	if topology.Map.Layout() != m.Layout() || topology.Map.Store() != m.Store() {
 		return nil, fmt.Errorf("%w: the store has a later one; try again", ErrBadMap)
 	}
 	return &topology, nil
@@ -138,7 +138,7 @@ func checkUnused(topology *Topology) error {
 	return nil
 }
 
-// A restore is one run of the command. Marks has what it last knew of each shard.
+// A restore is one run of the command. Marks has what it last knew of each shard that is present.
 type restore struct {
 	client *Client
 	shards *Map
@@ -160,11 +160,11 @@ func (r *restore) hasLoaded(digest [sha256.Size]byte) bool {
 // begin holds and erases every shard, none of which serves an earlier attempt.
 func (r *restore) begin(ctx context.Context, digest [sha256.Size]byte) error {
 	first := RestoreMark{Attempt: rand.Uint64() | 1, Backup: digest, Stage: Loading}
-	for i := range r.marks {
-		if err := r.client.found(ctx, r.shards.Shards[i]); err != nil {
+	for i, shard := range r.shards.Present() {
+		if err := r.client.found(ctx, r.shards.Shards[shard]); err != nil {
 			return err
 		}
-		if err := r.step(ctx, i, RestoreStep{To: first, Shard: Settings{Map: r.shards, Index: i}}); err != nil {
+		if err := r.step(ctx, i, RestoreStep{To: first, Shard: Settings{Map: r.shards, Index: shard}}); err != nil {
 			return err
 		}
 	}
@@ -176,9 +176,9 @@ func (r *restore) load(ctx context.Context, backup io.ReadSeeker) error {
 		return err
 	}
 	err := readBackup(backup, func(p *Page) error {
-		parts := map[int][]Entry{}
+		parts, present := map[int][]Entry{}, r.shards.Present()
 		for _, e := range p.Entries {
-			shard := r.shards.Owner(p.Key(e).Slot())
+			shard := slices.Index(present, r.shards.Owner(p.Key(e).Slot()))
 			parts[shard] = append(parts[shard], e)
 		}
 		for shard, entries := range parts {
@@ -206,12 +206,13 @@ func (r *restore) advanceAll(ctx context.Context, stage RestoreStage) error {
 	return nil
 }
 
-func (r *restore) step(ctx context.Context, shard int, step RestoreStep) error {
-	step.From = r.marks[shard]
+func (r *restore) step(ctx context.Context, i int, step RestoreStep) error {
+	shard := r.shards.Present()[i]
+	step.From = r.marks[i]
 	taken, err := callShard(ctx, r.client, shard, OpRestore, step)
 	if err == nil && !taken {
 		err = fmt.Errorf("store shard %d: %w", shard+1, ErrRestoreDisplaced)
 	}
-	r.marks[shard] = step.To
+	r.marks[i] = step.To
 	return err
 }

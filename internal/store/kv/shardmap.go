@@ -1,13 +1,10 @@
 package kv
 
 import (
-	"bytes"
 	"fmt"
-	"hash/crc32"
+	"math"
 	"slices"
-	"sync"
 	"time"
-	"unsafe"
 
 	"github.com/placewell/placewell/internal/base/field"
 )
@@ -28,36 +25,60 @@ const (
 type Map struct {
 	// Epoch rises with each change. Its upper half is the Store.
 	Epoch uint64
-	// Shards holds the addresses of each shard's servers.
+	// Shards holds the addresses of each shard's servers. One that has been removed keeps its place, and has none.
 	Shards [][]string
-	// Moving is set while the last shard is still being set up and filled.
+	// Moving is set while slots are on their way from the last layout to this one.
 	Moving bool
+	// Rearranged counts the layouts that did not add a shard. From the first, Runs lists every slot in order.
+	// Until then the slots follow from the number of shards, which is all that release.Previous can read.
+	Rearranged int   `cbor:",omitempty" json:",omitempty"`
+	Runs       []Run `cbor:",omitempty" json:",omitempty"`
 }
 
-// Add returns the map with one more shard. The caller makes it durable, passes
-// it to Client.Install until that succeeds, and then replaces it by Settled.
-func (m *Map) Add(servers []string) (*Map, error) {
-	next := &Map{Epoch: 1, Shards: [][]string{slices.Clone(servers)}, Moving: true}
-	if m != nil {
-		if m.Moving {
-			return nil, fmt.Errorf("%w: shard %d is still being added", ErrBadMap, len(m.Shards))
+// Clone returns a copy of m, whose list of shards may be changed.
+func (m *Map) Clone() *Map {
+	clone := *m
+	clone.Shards = slices.Clone(m.Shards)
+	return &clone
+}
+
+// Present lists the shards that have not been removed.
+func (m *Map) Present() (shards []int) {
+	for i := range m.size() {
+		if !m.Removed(i) {
+			shards = append(shards, i)
 		}
-		next.Epoch, next.Shards = m.Epoch+1, slices.Concat(m.Shards, next.Shards)
 	}
-	if err := next.Validate(); err != nil {
-		return nil, err
-	}
-	return next, nil
+	return shards
 }
 
-// Settled returns the map that follows m once its last shard has been filled.
-func (m *Map) Settled() *Map { return &Map{Epoch: m.Epoch + 1, Shards: m.Shards} }
+// Removed reports whether a shard has left the store.
+func (m *Map) Removed(shard int) bool { return len(m.Shards[shard]) == 0 }
+
+// Settled returns the map that follows m once its slots have moved.
+func (m *Map) Settled() *Map {
+	next := m.Clone()
+	next.Epoch++
+	next.settle()
+	return next
+}
+
+// settle removes any shard that has given up all its slots.
+func (m *Map) settle() {
+	m.Moving = false
+	for i := range m.Shards {
+		if m.Listed() && m.Spans(i) == nil {
+			m.Shards[i] = nil
+		}
+	}
+}
 
 // Replace returns the map in which a server has a new address.
 func (m *Map) Replace(old, replacement string) (*Map, error) {
 	for i := range m.size() {
 		if at := slices.Index(m.Shards[i], old); at >= 0 {
-			next := &Map{Epoch: m.Epoch + 1, Shards: slices.Clone(m.Shards), Moving: m.Moving}
+			next := m.Clone()
+			next.Epoch++
 			next.Shards[i] = slices.Clone(m.Shards[i])
 			next.Shards[i][at] = replacement
 			return next, next.Validate()
@@ -89,7 +110,7 @@ func SameServers(a, b []string) bool {
 
 // sameShape reports whether two maps differ in their epochs at most.
 func (m *Map) sameShape(other *Map) bool {
-	return m.Moving == other.Moving && slices.EqualFunc(m.Shards, other.Shards, SameServers)
+	return m.Moving == other.Moving && m.Layout() == other.Layout() && slices.EqualFunc(m.Shards, other.Shards, SameServers)
 }
 
 func (m *Map) size() int {
@@ -104,11 +125,17 @@ func (m *Map) Newer(epoch uint64) bool { return m != nil && m.Epoch > epoch }
 
 // Append appends the encoding of m.
 func (m *Map) Append(buf []byte) []byte {
-	buf = field.AppendUints(buf, m.Epoch, field.Flags(m.Moving), uint64(len(m.Shards)))
+	buf = field.AppendUints(buf, m.Epoch, field.Flags(m.Moving, m.Listed()), uint64(len(m.Shards)))
 	for _, servers := range m.Shards {
 		buf = field.AppendUints(buf, uint64(len(servers)))
 		for _, address := range servers {
 			buf = field.AppendBytes(buf, address)
+		}
+	}
+	if m.Listed() {
+		buf = field.AppendUints(buf, uint64(m.Rearranged), uint64(len(m.Runs)))
+		for _, run := range m.Runs {
+			buf = field.AppendUints(buf, uint64(run.To), uint64(run.Owner), uint64(run.Giver))
 		}
 	}
 	return buf
@@ -117,11 +144,18 @@ func (m *Map) Append(buf []byte) []byte {
 // ReadMap reverses Append, and validates the map.
 func ReadMap(in *field.Reader) (*Map, error) {
 	m := &Map{Epoch: in.Uint()}
-	in.Flags(&m.Moving)
+	var listed bool
+	in.Flags(&m.Moving, &listed)
 	m.Shards = make([][]string, in.Int(MaxShards))
 	for i := range m.Shards {
 		for range in.Int(MaxServers) {
 			m.Shards[i] = append(m.Shards[i], string(in.Bytes()))
+		}
+	}
+	if listed {
+		m.Rearranged, m.Runs = in.Int(math.MaxInt32), make([]Run, in.Int(Slots))
+		for i := range m.Runs {
+			m.Runs[i] = Run{To: in.Int(Slots), Owner: in.Int(MaxShards), Giver: in.Int(MaxShards)}
 		}
 	}
 	return m, m.Validate()
@@ -134,7 +168,7 @@ func (m *Map) Validate() error {
 	}
 	seen := map[string]bool{}
 	for _, servers := range m.Shards {
-		if len(servers) == 0 || len(servers) > MaxServers {
+		if len(servers) == 0 && !m.Listed() || len(servers) > MaxServers {
 			return fmt.Errorf("%w: a shard must have 1 to %d servers, not %d", ErrBadMap, MaxServers, len(servers))
 		}
 		for _, address := range servers {
@@ -144,60 +178,5 @@ func (m *Map) Validate() error {
 			seen[address] = true
 		}
 	}
-	return nil
-}
-
-// Owner returns the shard that holds slot once m has settled.
-func (m *Map) Owner(slot int) int { return OwnerAmong(len(m.Shards), slot) }
-
-// OwnerAmong is Owner for any map of so many shards.
-func OwnerAmong(shards, slot int) int { return int(owners(shards)[slot]) }
-
-// Spans returns, in order, the slots that a shard holds once m has settled.
-func (m *Map) Spans(shard int) []Span { return SpansAmong(len(m.Shards), shard) }
-
-// SpansAmong is Spans for any map of so many shards.
-func SpansAmong(shards, shard int) (spans []Span) {
-	table := owners(shards)[:]
-	for at := 0; ; {
-		skip := bytes.IndexByte(table[at:], byte(shard))
-		if skip < 0 {
-			return spans
-		}
-		from := at + skip
-		at = Slots - len(bytes.TrimLeft(table[from:], string(rune(shard))))
-		spans = append(spans, Span{from, at})
-	}
-}
-
-// Slot returns the slot of the records with the given name, in every space.
-// It is part of the stored format.
-func Slot(name string) int {
-	// The multiplication breaks up the CRC's linearity, which would otherwise
-	// crowd names that differ in a few digits.
-	unchanged := unsafe.Slice(unsafe.StringData(name), len(name)) // A copy would be on the heap.
-	return int(crc32.ChecksumIEEE(unchanged) * 0x9e3779b1 >> 16)
-}
-
-var ownerTables sync.Map // by number of shards
-
-// owners returns each slot's shard. A new shard takes an equal share from the
-// top of every other, so slots move in long runs, only to the newest shard, and
-// never back. It is part of the stored format.
-func owners(shards int) *[Slots]uint8 {
-	if table, ok := ownerTables.Load(shards); ok {
-		return table.(*[Slots]uint8)
-	}
-	table := new([Slots]uint8)
-	for n := 2; n <= shards; n++ {
-		var kept [MaxShards]int
-		share := Slots / n
-		for slot, shard := range table {
-			if kept[shard]++; kept[shard] > share {
-				table[slot] = uint8(n - 1)
-			}
-		}
-	}
-	ownerTables.Store(shards, table)
-	return table
+	return m.validateRuns()
 }

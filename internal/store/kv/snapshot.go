@@ -79,7 +79,8 @@ func AwaitSignal(stream io.Reader) error {
 func (c *Client) snapshots(ctx context.Context) (snapshots, error) {
 	backoff := sleep.Backoff{First: firstPause, Longest: MaxPause}
 	for attempt := 1; ; attempt++ {
-		pause, links := backoff.Next(), c.routes.Load().links
+		r := c.routes.Load()
+		pause, links := backoff.Next(), r.present
 		if len(links) == 0 {
 			return nil, errNoShards
 		}
@@ -90,7 +91,7 @@ func (c *Client) snapshots(ctx context.Context) (snapshots, error) {
 		}
 		err := all.take()
 		for _, s := range all {
-			if c.SetMap(s.Map); s.Map.size() > len(all) {
+			if c.SetMap(s.Map); s.Map.size() > r.size() {
 				err = errors.New("a shard was added")
 			}
 		}

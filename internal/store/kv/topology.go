@@ -20,18 +20,19 @@ type Topology struct {
 
 // DiscoverTopology starts from a map that was once right. It calls inspect concurrently.
 func DiscoverTopology(known *Map, inspect Inspector) Topology {
-	t := Topology{Map: &Map{Epoch: known.Epoch, Shards: slices.Clone(known.Shards), Moving: known.Moving}}
+	t := Topology{Map: known.Clone()}
 	for t.inspectRest(inspect); t.grow(); {
 		t.inspectRest(inspect)
 	}
+	t.noteSettled()
 	latest, disputed := t.Map.Epoch, false
 	before := slices.Clone(t.Map.Shards)
-	for i := range t.Shards {
+	for _, i := range t.Map.Present() {
 		t.locate(i, inspect)
 	}
 	t.keepDistinct(before)
+	t.noteSettled()
 	for _, m := range t.maps() {
-		t.Map.Moving = t.Map.Moving && (m.Moving || m.size() < t.Map.size())
 		latest = max(latest, m.Epoch)
 		disputed = disputed || m.Epoch > known.Epoch || m.Epoch == known.Epoch && !m.sameShape(known)
 	}
@@ -47,26 +48,46 @@ func DiscoverTopology(known *Map, inspect Inspector) Topology {
 	return t
 }
 
+// noteSettled ends the map's move if any shard knows that it has ended.
+func (t *Topology) noteSettled() {
+	if slices.ContainsFunc(t.maps(), func(m *Map) bool { return !m.Moving && m.Layout() >= t.Map.Layout() }) {
+		t.Map.settle()
+	}
+	for i := range t.Shards {
+		if t.Map.Removed(i) {
+			t.Shards[i] = Inspection{Removed: true}
+		}
+	}
+}
+
 func (t *Topology) inspectRest(inspect Inspector) {
 	from := len(t.Shards)
 	t.Shards = append(t.Shards, make([]Inspection, t.Map.size()-from)...)
 	var asking sync.WaitGroup
 	for i := from; i < len(t.Shards); i++ {
-		asking.Go(func() { t.Shards[i] = inspect(t.Map.ID(i), t.Map.Shards[i]) })
+		if !t.Map.Removed(i) {
+			asking.Go(func() { t.Shards[i] = inspect(t.Map.ID(i), t.Map.Shards[i]) })
+		}
 	}
 	asking.Wait()
 }
 
-// grow takes over a later store, or more shards, from some shard's map.
+// grow takes over a later store, or a later layout, from some shard's map.
 func (t *Topology) grow() bool {
 	for _, in := range t.Shards {
 		switch m := in.Settings.Map; {
 		case m == nil:
 		case m.Store() > t.Map.Store():
-			t.Map, t.Shards = &Map{Epoch: m.Epoch, Shards: slices.Clone(m.Shards), Moving: m.Moving}, nil
+			t.Map, t.Shards = m.Clone(), nil
 			return true
-		case m.Store() == t.Map.Store() && m.size() > t.Map.size():
-			t.Map.Shards, t.Map.Moving = append(t.Map.Shards, m.Shards[t.Map.size():]...), m.Moving
+		case m.Store() == t.Map.Store() && m.Layout() > t.Map.Layout() && m.size() >= t.Map.size():
+			later := m.Clone()
+			for _, i := range t.Map.Present() {
+				if !later.Removed(i) {
+					later.Shards[i] = t.Map.Shards[i]
+				}
+			}
+			later.Epoch, t.Map = t.Map.Epoch, later
 			return true
 		}
 	}
@@ -80,7 +101,7 @@ func (t *Topology) locate(i int, inspect Inspector) {
 	whole := func(in Inspection) bool { return in.Answered() && !in.Lacking }
 	tried := [][]string{t.Map.Shards[i]}
 	for _, m := range t.maps() {
-		if whole(t.Shards[i]) || i >= m.size() || slices.ContainsFunc(tried, func(s []string) bool { return SameServers(s, m.Shards[i]) }) {
+		if whole(t.Shards[i]) || i >= m.size() || m.Removed(i) || slices.ContainsFunc(tried, func(s []string) bool { return SameServers(s, m.Shards[i]) }) {
 			continue
 		}
 		tried = append(tried, m.Shards[i])
@@ -134,16 +155,30 @@ func (t *Topology) maps() (maps []*Map) {
 // newest shard is set up before any other is told of it.
 func (t *Topology) Lost(i int) bool {
 	announced := slices.ContainsFunc(t.maps(), func(m *Map) bool { return m.size() > i })
-	return t.Shards[i].Empty && (announced || !t.Map.Moving || i < t.Map.size()-1)
+	return t.Shards[i].Empty && (announced || !t.Map.Adding(i))
 }
 
-// stranded reports whether shard i waits for slots that nobody has. Slots move
-// only from older shards, and each of those has given up all that it will.
+// stranded reports whether shard i waits for slots that nobody has, since each of its givers has given up all that it will.
 func (t *Topology) stranded(i int) bool {
 	in := t.Shards[i]
-	return in.Lacking && !in.Held && !slices.ContainsFunc(t.Shards[:i], func(giver Inspection) bool {
-		return !giver.Settings.Settled || giver.Settings.Map.size() <= i
+	return in.Lacking && !in.Held && !slices.ContainsFunc(t.Givers(i), func(giver Inspection) bool {
+		told := giver.Settings.Map
+		return !giver.Settings.Settled || told.size() <= i || t.Map.Listed() && told.Layout() < t.Map.Layout()
 	})
+}
+
+// Givers returns the accounts of the shards that may keep slots which are meant for shard i.
+// Without a list, slots move only from older shards.
+func (t *Topology) Givers(i int) (givers []Inspection) {
+	if !t.Map.Listed() {
+		return t.Shards[:i]
+	}
+	for _, other := range t.Map.Present() {
+		if other != i && slices.ContainsFunc(t.Map.Runs, func(run Run) bool { return run.Giver == other && run.Owner == i }) {
+			givers = append(givers, t.Shards[other])
+		}
+	}
+	return givers
 }
 
 // Damaged lists the shards that have lost records for good, in whole or in part.
@@ -195,7 +230,7 @@ func (t *Topology) Stopped() (shards []int) {
 func (t *Topology) Outdated() string {
 	for _, i := range t.Stopped() {
 		if t.Shards[i].Settings.Predates(t.Map) {
-			return t.Name(i) + " has gone back to before the last `shard add`, so it cannot serve again; " +
+			return t.Name(i) + " has gone back to before the last `shard add`, `remove` or `move`, so it cannot serve again; " +
 				"give it later rows, or start its servers empty and " + AfterLoss
 		}
 	}
@@ -205,7 +240,7 @@ func (t *Topology) Outdated() string {
 // Silence names a shard that is not known to be empty and gave no account, or returns "".
 func (t *Topology) Silence() string {
 	for i, in := range t.Shards {
-		if !in.Answered() && !in.Empty {
+		if !in.Answered() && !in.Empty && !in.Removed {
 			return fmt.Sprintf("%s does not answer: %s", t.Name(i), in.Problem)
 		}
 	}

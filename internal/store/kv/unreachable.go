@@ -10,7 +10,7 @@ const unreachableAfter = 500 * time.Millisecond
 
 // Unreachable reports whether the client has been looking for some shard for a while, with no reply from it.
 func (c *Client) Unreachable() bool {
-	return slices.ContainsFunc(c.routes.Load().links, func(l *link) bool {
+	return slices.ContainsFunc(c.routes.Load().present, func(l *link) bool {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		s := l.searching

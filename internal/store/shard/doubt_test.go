@@ -12,7 +12,7 @@ import (
 func TestARestoredGiverSendsNoWriteInDoubtElsewhere(t *testing.T) {
 	f := newFleet(t)
 	giver, key := f.shards[0], kv.Key{Space: "s"}
-	for i := 0; key.Name == "" || kv.OwnerAmong(2, kv.Slot(key.Name)) != 1; i++ {
+	for i := 0; key.Name == "" || kv.Unlisted(2).Owner(kv.Slot(key.Name)) != 1; i++ {
 		key.Name = fmt.Sprint(i)
 	}
 	backup := maps.Clone(giver.rows)

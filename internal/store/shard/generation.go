@@ -155,7 +155,7 @@ func (b *Batch) keepOrigin() {
 // So no shard serves slots that were due to leave when the generation began. They wait until they have moved.
 func (v *View) serves(slot int) bool {
 	shards := v.generation.shards
-	return v.settings.owns(slot) && (shards == 0 || kv.OwnerAmong(shards, slot) == v.settings.index)
+	return v.settings.owns(slot) && (shards == 0 || kv.Unlisted(shards).Owner(slot) == v.settings.index)
 }
 
 // generationSpread is odd and has no pattern, so multiples of it lie far apart.

@@ -165,7 +165,7 @@ func (v *View) List(l kv.Listing) kv.Answer {
 	}
 	end := v.settings.owned[v.settings.owned.find(l.Slot)].To
 	if v.generation.shards != 0 {
-		kept := spans(kv.SpansAmong(v.generation.shards, v.settings.index))
+		kept := spans(kv.Unlisted(v.generation.shards).Spans(v.settings.index))
 		end = min(end, kept[kept.find(l.Slot)].To)
 	}
 	page := v.Page(l, end)
